@@ -12,6 +12,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [one-round-trip](one-round-trip.md) | offers, also in a joint view and with five copies |
 | [tombstones](tombstones.md) | dropping them without a clock |
 | [placement](placement.md) | few replica sets against scattered ones |
+| [founding](founding.md) | an `init` that can be run again |
 
 | the server | |
 | --- | --- |

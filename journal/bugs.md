@@ -110,3 +110,10 @@ The same soak found, in 2 seeds, that the cache's queue kept a dropped copy's re
 **Found** by `TestHiccupsAtHighLoadRefuseNothing` on a quiet machine: one *outcome unknown* in each of two mixes. A write whose
 offer had lost gave up as soon as the member with the verdict lagged. **Fix:** it waits 750 ms first. No write failed in the
 next 15 mixes. The price is that such a write may now take that long, where it used to fail sooner.
+
+## A fault during `init` left a server, or the whole cluster, waiting for ever
+
+**Found** by the soak, in 5 seeds of 3 million. A server took the first charter that it was offered for life, so one that
+accepted a charter which never started could not join the cluster that did (440973, 4680028). And `init` reported success once its
+own disk knew of the start; if that disk then went, nobody knew, and a second `init` waited for the lost server (889395, 2779068, 4686721).
+**Fix:** see [founding.md](founding.md). Each cause has a script in `internal/sim/founding_test.go` that fails on the old code.

@@ -76,7 +76,9 @@ times. Those three are played by hand in `register/script_test.go`, and the plan
 | a witness forgets when it restarts | 324 | 118 |
 | a restarted server votes without a quorum's word | 689 | 250 |
 | a restarted server doesn't wait for objections | 17 | 41 |
-| a founder accepts a second charter | 41 | 19 |
+| a founder breaks its promise | 46 | 20 |
+| a founder answers before the sync | 9 | 16 |
+| an init ignores the charter that was accepted | 460 | 750 |
 | an operation is remembered for ever | 1 | 1 |
 | lagging copies are never repaired | 1 | 2 |
 | a dropped copy's word counts, without a mandate | none in 4,000 | caught by a script |
@@ -115,18 +117,9 @@ On eight-core virtual machines a million seeds take about 1.7 core-hours, and ar
 | `143d67a` | 1 to 1,000,000 | 0 | 440973, 889395 |
 | `80e7e53` | 4,000,001 to 5,000,000 | 0 | 4680028, 4686721 |
 
-**So the soak still exits 1.** All five that remain are faults during `init`, which [promise 4](../docs/promises.md#4-replaceable) leaves out.
-
-- In 440973 and 4680028, rival inits and a crash bind one server to a beginning that never starts. The others serve. The simulator
-  means to wipe such a server, as an operator is told to, and misses these.
-- In 889395, 2779068 and 4686721, the only servers that have synced the start are wiped before the others have. The cluster then never
-  starts, though it holds no data. In two of them `init` had reported success, which it does once its own server has synced.
-  Waiting for a majority would make that word good.
-
-The check was left as it is, rather than taught to excuse them.
+The five that remained were all faults during `init`, which has since been [made to survive them](founding.md).
 
 ## Not covered
 
 `Recover`, which breaks the promises on purpose; announced restarts, except as lies of gossip; values large enough
-for a second chunk or page of a copy; damaged disks, which are the store's business. Inits that know of different
-founders may bind a server to a charter that never starts. It waits until it is wiped, and the simulator wipes it.
+for a second chunk or page of a copy; damaged disks, which are the store's business.

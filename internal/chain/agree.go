@@ -33,7 +33,7 @@ func (s *Shard) considerBallot(from quorum.ServerID, m *Message) {
 	if rec.View.Joint() || !s.Serves() {
 		return
 	}
-	if m.Ballot.less(rec.Promised) {
+	if m.Ballot.Less(rec.Promised) {
 		s.tell(from, &Message{Kind: Outbid, Ballot: rec.Promised})
 		return
 	}
@@ -54,12 +54,12 @@ func (s *Shard) countBallot(from quorum.ServerID, m *Message) {
 	switch {
 	case p == nil:
 	case m.Kind == Outbid:
-		if p.outbidBy.less(m.Ballot) {
+		if p.outbidBy.Less(m.Ballot) {
 			p.outbidBy = m.Ballot
 		}
 	case m.Ballot != p.ballot:
 	case m.Kind == Promise && !p.prepared:
-		if p.adopted.less(m.Accepted) {
+		if p.adopted.Less(m.Accepted) {
 			p.adopted, p.members = m.Accepted, m.Members
 		}
 		p.promised.Add(from)

@@ -78,7 +78,8 @@ type Object struct {
 // that a restarted proposer can't use a ballot twice.
 type Ballot struct{ Round, Boot uint64 }
 
-func (b Ballot) less(c Ballot) bool {
+// Less reports whether c outbids b.
+func (b Ballot) Less(c Ballot) bool {
 	return cmp.Or(cmp.Compare(b.Round, c.Round), cmp.Compare(b.Boot, c.Boot)) < 0
 }
 

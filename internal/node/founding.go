@@ -11,26 +11,37 @@ import (
 	"github.com/theseus-mem/theseus/internal/quorum"
 )
 
-// Errors of Init. After either, nothing has changed.
+// Errors of Init. After either, it has started nothing.
 var (
 	ErrInitialised = errors.New("the cluster is already initialised")
 	ErrCannotFound = errors.New("cannot initialise")
 )
 
-// founding is an Init under way. No shard serves until every founder has the
-// charter on its disk, so two beginnings that share a server can't both start.
-//
-// The lowest founder is asked first and alone. Rival Inits then meet there, and
-// the loser has bound nobody.
+// founding is an Init under way. It is single-decree Paxos on the charter, and
+// its quorum is every server that it can see. So two Inits that see any server
+// in common start the same cluster, and one that fails can be run again.
 type founding struct {
-	charter  Charter
-	accepted quorum.Set
+	voters  quorum.Set
+	charter Charter // its own draft, unless a voter has accepted another
+	ballot  chain.Ballot
+	outbid  chain.Ballot
+
+	stage    stage
+	answered quorum.Set // in this stage
 	deadline time.Duration
 	done     func(error)
 }
 
-// Init founds a cluster on the servers that are waiting, or finishes founding
-// the one that this server has already accepted.
+type stage uint8
+
+const (
+	promising stage = iota
+	accepting
+	starting
+)
+
+// Init founds a cluster on the servers that are waiting. If one of them has
+// accepted the charter of an earlier Init, it starts that one instead.
 func (n *Node) Init(replicas, shards int, timeout time.Duration, done func(error)) {
 	defer n.finishEvent()
 	charter, err := n.draftCharter(replicas, shards)
@@ -38,30 +49,30 @@ func (n *Node) Init(replicas, shards int, timeout time.Duration, done func(error
 		done(err)
 		return
 	}
-	n.founding = &founding{charter: charter, deadline: n.host.Now() + timeout, done: done}
-	n.found(n.founding)
+	f := &founding{voters: quorum.Set{n.id}, charter: charter, deadline: n.host.Now() + timeout, done: done}
+	for _, m := range n.members {
+		f.voters.Add(m.ID)
+	}
+	n.founding = f
+	n.bid(f, n.charter.Promised)
+	n.persist(f)
 }
 
 func (n *Node) draftCharter(replicas, shards int) (Charter, error) {
 	switch {
-	case n.charter.Started || slices.ContainsFunc(n.members, func(m Member) bool { return m.State.Up() && m.Cluster != 0 }):
+	case n.charter.Started || slices.ContainsFunc(n.members, func(m Member) bool { return m.Cluster != 0 }):
 		return Charter{}, ErrInitialised
 	case n.founding != nil:
 		return Charter{}, fmt.Errorf("%w: another init is under way", ErrCannotFound)
-	case n.charter.ID != 0:
-		return n.charter, nil
 	case replicas != 3 && replicas != 5:
 		return Charter{}, fmt.Errorf("%w: an object has 3 or 5 copies, not %d", ErrCannotFound, replicas)
 	case shards < 1 || shards > MaxShards:
 		return Charter{}, fmt.Errorf("%w: a cluster has 1 to %d shards, not %d", ErrCannotFound, MaxShards, shards)
 	}
-	c := Charter{ID: n.rand.Uint64() | 1, Replicas: replicas}
+	c := Charter{Replicas: replicas}
 	var founders []placement.Server
 	regions := map[string]bool{}
 	for _, m := range n.members {
-		if m.Cluster != 0 {
-			return Charter{}, fmt.Errorf("%w: an earlier init got as far as server %v; run init there to finish it", ErrCannotFound, m.ID)
-		}
 		if m.State == placement.Waiting {
 			c.Founders = append(c.Founders, m.ID)
 			founders = append(founders, placement.Server{ID: m.ID, Region: m.Region})
@@ -71,130 +82,98 @@ func (n *Node) draftCharter(replicas, shards int) (Charter, error) {
 	if len(founders) < replicas {
 		return Charter{}, fmt.Errorf("%w: %d copies need %d servers, and %d are up; check their --join", ErrCannotFound, replicas, replicas, len(founders))
 	}
-	c.Regions, c.Layout = len(regions), placement.Layout(founders, shards, replicas)
+	c.ID, c.Regions, c.Layout = n.rand.Uint64()|1, len(regions), placement.Layout(founders, shards, replicas)
 	return c, nil
 }
 
-// found asks the founders that haven't accepted, until all have or time is up.
-func (n *Node) found(f *founding) {
-	if n.founding != f {
-		return
+func (n *Node) bid(f *founding, above chain.Ballot) {
+	f.ballot = chain.Ballot{Round: above.Round + 1, Boot: n.boot}
+	n.enterStage(f, promising)
+}
+
+func (n *Node) enterStage(f *founding, s stage) {
+	f.stage, f.answered = s, nil
+	n.canvass(f)
+}
+
+// canvass asks the voters that haven't answered.
+func (n *Node) canvass(f *founding) {
+	m := &Founding{Ballot: f.ballot}
+	if f.stage != promising {
+		m.Charter = new(f.charter)
 	}
-	missing := slices.DeleteFunc(slices.Clone(f.charter.Founders), f.accepted.Has)
-	if n.host.Now() >= f.deadline {
-		n.endFounding(fmt.Errorf("servers %v did not answer; run init again once they are back", missing))
-		return
+	for _, id := range f.silent() {
+		n.sendFounding(id, m)
 	}
-	if len(f.accepted) == 0 {
-		missing = missing[:1]
-	}
-	for _, id := range missing {
-		n.sendFounding(id, &Founding{Charter: &f.charter})
-	}
-	asked := len(f.accepted) > 0
-	n.after(time.Second, func() {
-		if asked == (len(f.accepted) > 0) {
-			n.found(f)
+}
+
+func (f *founding) silent() quorum.Set {
+	return slices.DeleteFunc(slices.Clone(f.voters), f.answered.Has)
+}
+
+// persist asks again until the founding ends or time is up. Its jitter lets one of two rivals through.
+func (n *Node) persist(f *founding) {
+	n.after(min(n.jitter(canvassEvery), f.deadline-n.host.Now()), func() {
+		switch late := n.host.Now() >= f.deadline; {
+		case n.founding != f:
+			return
+		case late && f.stage == starting:
+			n.endFounding(fmt.Errorf("the cluster has started, but servers %v have not said that they know", f.silent()))
+			return
+		case late:
+			n.endFounding(fmt.Errorf("servers %v did not agree in time; run init again", f.silent()))
+			return
+		case f.stage != starting && f.ballot.Less(f.outbid):
+			n.bid(f, f.outbid)
+		default:
+			n.canvass(f)
 		}
+		n.persist(f)
 	})
 }
 
-func (n *Node) endFounding(err error) {
-	if f := n.founding; f != nil {
-		n.founding = nil
-		f.done(err)
-	}
-}
-
-func (n *Node) sendFounding(to quorum.ServerID, m *Founding) {
-	if to == n.id {
-		n.after(0, func() { n.receiveFounding(to, m) })
-	} else {
-		n.host.Send(to, Envelope{Body: m})
-	}
-}
-
-func (n *Node) receiveFounding(from quorum.ServerID, m *Founding) {
-	switch {
-	case m.Ask:
-		if n.shards != nil {
-			n.sendFounding(from, &Founding{Charter: new(n.charter), Views: n.viewsBeyond(nil)})
-		}
-	case m.Charter == nil:
-		n.countFounder(from, m.Accepted)
-	case m.Charter.Started:
-		n.startCluster(*m.Charter, m.Views)
-	default:
-		if n.charter.ID == 0 {
-			n.charter = *m.Charter
-			n.written = n.host.SaveCharter(n.charter)
-		}
-		n.afterSync(func() { n.sendFounding(from, &Founding{Accepted: n.charter.ID}) })
-	}
-}
-
-func (n *Node) countFounder(from quorum.ServerID, accepted uint64) {
+// countVoter takes in what a voter has on its disk.
+func (n *Node) countVoter(from quorum.ServerID, held Charter) {
 	f := n.founding
+	if f == nil || !f.voters.Has(from) {
+		return
+	}
+	if f.outbid.Less(held.Promised) {
+		f.outbid = held.Promised
+	}
 	switch {
-	case f == nil || !slices.Contains(f.charter.Founders, from):
-	case accepted != f.charter.ID && len(f.accepted) == 0:
-		n.endFounding(ErrInitialised)
-	case accepted != f.charter.ID:
-		n.endFounding(fmt.Errorf("server %v belongs to another beginning; wipe the waiting servers and init once", from))
-	case !f.accepted.Add(from):
-	case len(f.accepted) == len(f.charter.Founders):
-		started := f.charter
-		started.Started = true
-		for _, id := range started.Founders {
-			n.sendFounding(id, &Founding{Charter: &started})
+	case f.stage == promising && held.Promised == f.ballot:
+		if held.ID != 0 && !held.Accepted.Less(f.charter.Accepted) {
+			f.charter = held
 		}
-	case len(f.accepted) == 1:
-		n.found(f)
+		if f.answered.Add(from); len(f.answered) == len(f.voters) {
+			n.proposeCharter(f)
+		}
+	case f.stage == accepting && held.Accepted == f.ballot:
+		if f.answered.Add(from); len(f.answered) == len(f.voters) {
+			f.charter.Started = true
+			n.enterStage(f, starting)
+		}
+	case f.stage == starting && held.Started && held.ID == f.charter.ID:
+		// From now on, whatever losses the shards survive, so does the news.
+		if f.answered.Add(from); f.answered.Has(n.id) && f.charter.carriedBy(f.answered) {
+			n.endFounding(nil)
+		}
 	}
 }
 
-// startCluster begins to serve a cluster, as a founder or a later arrival.
-func (n *Node) startCluster(c Charter, views []ShardView) {
-	if n.shards != nil || n.charter.ID != 0 && n.charter.ID != c.ID {
+func (n *Node) proposeCharter(f *founding) {
+	f.charter.Absent = slices.DeleteFunc(slices.Clone(f.charter.Founders), f.voters.Has)
+	if !f.charter.carriedBy(f.voters) {
+		n.endFounding(fmt.Errorf("%w: an earlier init counted on servers %v, and too many are away; bring them back, or wipe the others",
+			ErrCannotFound, f.charter.Absent))
 		return
 	}
-	if n.charter.ID == 0 && slices.Contains(c.Founders, n.id) {
-		n.host.Reached(0, chain.Forgot)
-		return
-	}
-	records := make(map[quorum.Shard]chain.Record, len(c.Layout))
-	for i, members := range c.Layout {
-		r := chain.Record{View: quorum.View{Current: quorum.Config{Number: 1, Members: members}}}
-		if r.View.Has(n.id) {
-			r.Since = 1
-		}
-		records[quorum.Shard(i)] = r
-		n.host.SaveRecord(quorum.Shard(i), r)
-	}
-	n.charter = c
-	n.written = n.host.SaveCharter(c)
-	n.openShards(records)
-	n.learnAll(views)
-	n.rumours = nil
-	n.wakeVouched()
-	if f := n.founding; f != nil && f.charter.ID != c.ID {
-		n.endFounding(ErrInitialised)
-	} else {
-		n.afterSync(func() { n.endFounding(nil) })
-	}
+	n.enterStage(f, accepting)
 }
 
-// seekCluster asks some server that is serving for its charter.
-func (n *Node) seekCluster() {
-	serving := slices.DeleteFunc(slices.Clone(n.members), func(m Member) bool { return m.ID == n.id || !m.State.Up() || m.Cluster == 0 })
-	if len(serving) == 0 || n.host.Now() < n.compareAt {
-		return
-	}
-	n.rand.Shuffle(len(serving), func(i, j int) { serving[i], serving[j] = serving[j], serving[i] })
-	// One that is leaving may not have the charter itself, so it gets no preference.
-	near := max(0, slices.IndexFunc(serving, func(m Member) bool {
-		return m.State == placement.Live && m.Region == n.region && !n.peer(m.ID).Suspect
-	}))
-	n.sendFounding(serving[near].ID, &Founding{Ask: true})
-	n.compareAt = n.host.Now() + compareEvery/2
+func (n *Node) endFounding(err error) {
+	f := n.founding
+	n.founding = nil
+	f.done(err)
 }

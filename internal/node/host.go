@@ -96,6 +96,8 @@ const (
 	restingChoreEvery = time.Second // well under settleFor
 	stirredFor        = 3 * time.Second
 
+	canvassEvery = time.Second // the least gap between an Init's repeats
+
 	rumourFanout        = 3
 	compareEvery        = time.Second // directories, with one peer
 	restingCompareEvery = 8 * time.Second

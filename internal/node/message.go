@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/chain"
 	"github.com/theseus-mem/theseus/internal/quorum"
 	"github.com/theseus-mem/theseus/internal/register"
 )
@@ -62,20 +63,11 @@ type ShardView struct {
 	View  quorum.View
 }
 
-// Charter is what a cluster was founded with. A server accepts one for life.
-type Charter struct {
-	ID       uint64
-	Replicas int
-	Regions  int
-	Founders []quorum.ServerID
-	Layout   [][]quorum.ServerID // each shard's first members
-	Started  bool                // every founder has accepted it
-}
-
-// Founding asks for a charter, proposes one, or answers either.
+// Founding is a request if it has Ask or a Ballot, and otherwise an answer with
+// the Charter on its sender's disk. Whoever gets one that has Started serves it.
 type Founding struct {
-	Ask      bool        // tell me of your cluster, if it has started
-	Charter  *Charter    // accept this; if it has Started, serve it
-	Views    []ShardView // with a Started charter
-	Accepted uint64      // the charter that the sender has on its disk
+	Ask     bool         // tell me of your cluster, if it has started
+	Ballot  chain.Ballot // promise this, and accept the Charter if there is one
+	Charter *Charter
+	Views   []ShardView // in answer to Ask
 }

@@ -132,8 +132,8 @@ func (n *Node) State() placement.State {
 // Ready reports whether the node can take operations.
 func (n *Node) Ready() bool { return n.shards != nil && n.checked }
 
-// Cluster is the id of the charter that the node has accepted, or zero.
-func (n *Node) Cluster() uint64 { return n.charter.ID }
+// Cluster is the id of the node's cluster, or zero before it has started.
+func (n *Node) Cluster() uint64 { return n.charter.Cluster() }
 
 // Shards is how many shards the cluster has, or zero before it has started.
 func (n *Node) Shards() int { return len(n.shards) }

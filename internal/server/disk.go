@@ -73,8 +73,8 @@ func (h host) SaveRecord(shard quorum.Shard, r chain.Record) uint64 {
 func (h host) SaveCharter(c node.Charter) uint64 {
 	// At once, so that nothing is said for this cluster on a link that was
 	// opened when the server had none.
-	h.mesh.SetCluster(c.ID)
-	h.cluster.Store(c.ID)
+	h.mesh.SetCluster(c.Cluster())
+	h.cluster.Store(c.Cluster())
 	return h.change(h.store.SetRecord(charterKey, wire.EncodeCharter(c)))
 }
 

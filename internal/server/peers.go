@@ -95,7 +95,9 @@ func (p peers) Receive(from *mesh.Hello, progress uint64, frames [][]byte) {
 		}
 		for _, e := range batch {
 			// A peer without a cluster can only be founding one, or looking for one.
-			if _, founding := e.Body.(*node.Founding); founding || from.Cluster == p.cluster.Load() {
+			// A node without one only turns requests away.
+			_, founding := e.Body.(*node.Founding)
+			if mine := p.cluster.Load(); founding || mine == 0 || from.Cluster == mine {
 				p.node.Receive(from.ID, e)
 			}
 		}

@@ -87,9 +87,9 @@ func open(ctx context.Context, cfg Config, socks *sockets) (_ *Server, err error
 	if err := s.store.Entries(s.node.Restore); err != nil {
 		return nil, err
 	}
-	s.published.init(saved.Charter.ID)
+	s.published.init(saved.Charter.Cluster())
 	s.mesh, err = mesh.New(mesh.Config{
-		Self:     mesh.Hello{ID: id, Cluster: saved.Charter.ID, Region: cfg.Region, Lineage: s.store.Lineage()},
+		Self:     mesh.Hello{ID: id, Cluster: saved.Charter.Cluster(), Region: cfg.Region, Lineage: s.store.Lineage()},
 		Listener: socks.peers, Packets: socks.packets, Advertise: socks.address, HTTP: socks.httpAddress,
 		Join: cfg.Join, Remembered: remembered, State: mesh.Waiting, Emulate: cfg.Emulate, ClockError: cfg.ClockError,
 		Clients: func(c net.Conn) { s.doors.native.ServeConn(c) },

@@ -135,7 +135,10 @@ func (p *process) SaveRecord(s quorum.Shard, r chain.Record) uint64 {
 }
 
 func (p *process) SaveCharter(c node.Charter) uint64 {
-	p.w.checkCharter(c)
+	if !p.dead {
+		p.w.checkCharter(c)
+		p.w.markIf(p.disk.charter.ID != 0 && p.disk.charter.ID != c.ID, "gave up a rival charter")
+	}
 	return p.write(change{what: "charter", apply: func() { p.disk.charter = c }})
 }
 

@@ -54,10 +54,16 @@ func (w *world) checkCharter(c node.Charter) {
 		w.failf("two clusters have started, on %v and on %v", short(w.charter.Founders), short(c.Founders))
 	}
 	for _, id := range c.Founders {
-		if w.disks[id].charter.ID != c.ID {
+		if w.disks[id].charter.ID != c.ID && !slices.Contains(c.Absent, id) {
 			w.failf("the cluster starts before s%d has synced its charter", id)
 		}
 	}
+	for s, members := range c.Layout {
+		if !(quorum.Config{Members: members}).Majority(func(id quorum.ServerID) bool { return w.disks[id].charter.ID == c.ID }) {
+			w.failf("the cluster starts without a majority of shard %d", s)
+		}
+	}
+	w.markIf(len(c.Absent) > 0, "founded without a founder")
 	w.charter = c
 	for _, members := range c.Layout {
 		first := quorum.Config{Number: 1, Members: members}

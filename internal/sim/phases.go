@@ -18,87 +18,6 @@ const (
 	settleLimit = 20 * time.Minute
 )
 
-// found starts the servers, and runs init until it succeeds somewhere.
-func (w *world) found() {
-	w.createObjects()
-	w.startFounders()
-	if w.mix.SplitInits {
-		for _, p := range w.running() {
-			p.unaware = oneOf(w.dice, w.machines...).id
-		}
-	}
-	w.gossip()
-	founded := false
-	if w.mix.RivalInits || w.mix.SplitInits {
-		w.rivalInits(&founded)
-	}
-	w.await(foundingLimit, func() string {
-		if founded || w.charter.Started && slices.ContainsFunc(w.disks[1:], func(d *disk) bool { return d.charter.Started }) {
-			return ""
-		}
-		w.init(&founded)
-		return "no init has succeeded"
-	})
-	for _, m := range w.machines {
-		if m.proc != nil {
-			m.proc.unaware = 0
-		}
-	}
-}
-
-func (w *world) startFounders() {
-	for i := range w.mix.Servers {
-		w.addServer(regionName(i % w.mix.Regions))
-	}
-}
-
-func (w *world) init(founded *bool) {
-	if procs := w.running(); len(procs) > 0 {
-		p := oneOf(w.dice, procs...)
-		w.logf(p.machine, "init")
-		if known := len(p.members); w.mix.Replicas <= known && known < len(w.machines) {
-			w.mix.SplitInits = true // a crash has hidden a founder from this one
-		}
-		p.run(func() {
-			p.node.Init(w.mix.Replicas, w.mix.Shards, 3*time.Second, func(err error) {
-				w.logf(p.machine, "init ends: %v", err)
-				*founded = *founded || err == nil && !p.dead
-			})
-		})
-	}
-}
-
-// rivalInits races inits and crashes. Inits that know of different servers may
-// bind them to different charters, and the operator is then told to wipe them.
-func (w *world) rivalInits(founded *bool) {
-	w.stormy = true
-	for range 4 {
-		w.init(founded)
-		w.runFor(w.spell(2 * w.mix.Latency))
-		if w.chance(300) {
-			w.crash(oneOf(w.dice, w.machines...), w.spell(w.mix.Latency))
-		}
-	}
-	w.runFor(10 * w.mix.Latency)
-	w.stormy = false
-	if !w.mix.SplitInits {
-		return
-	}
-	w.runFor(w.mix.Storm + longest)
-	started := slices.ContainsFunc(w.disks[1:], func(d *disk) bool { return d.charter.Started })
-	for _, m := range w.machines {
-		if !started || m.disk.charter.ID != 0 && m.disk.charter.ID != w.charter.ID {
-			w.mark("wiped after a split init")
-			w.remove(m, "belongs to a failed beginning")
-			w.addServer(m.region)
-		}
-	}
-	if !started {
-		w.oracle = oracle{}
-	}
-	w.runFor(200 * ms)
-}
-
 // storm runs clients, handovers and faults all at once.
 func (w *world) storm() {
 	w.logf(nil, "THE STORM BEGINS")
@@ -131,6 +50,7 @@ func (w *world) repeat(gap time.Duration, f func(*process)) {
 // healMajorities takes down as many servers as promise 4 allows, and heals the rest.
 func (w *world) healMajorities() {
 	w.logf(nil, "ONLY THE MAJORITIES ARE HEALED")
+	w.finishFounding()
 	var benched []quorum.ServerID
 	machines := slices.Clone(w.machines)
 	w.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
@@ -138,7 +58,7 @@ func (w *world) healMajorities() {
 		switch {
 		case m.stale != nil || m.disk.lost:
 			w.replace(m, "is one of two twins")
-		case m.disk.charter.Started && !w.othersKnowCharter(m):
+		case !w.founded && m.disk.charter.Started && !w.othersKnowCharter(m):
 			w.heal(m)
 		case w.canLose(append(benched, m.id)...):
 			benched, m.benched = append(benched, m.id), true
@@ -151,14 +71,6 @@ func (w *world) healMajorities() {
 	w.runFor(200 * ms) // a write sent to a server that has just gone is rightly unknown
 	w.await(handoverLimit, w.unfinishedHandover)
 	w.callEverywhere(opWrite, opRead, opScan)
-}
-
-// othersKnowCharter is false of the only server that can tell the rest that the
-// cluster has started. Founding needs every founder, not a majority.
-func (w *world) othersKnowCharter(m *machine) bool {
-	return slices.ContainsFunc(w.machines, func(x *machine) bool {
-		return x != m && !x.benched && !x.disk.lost && x.stale == nil && x.disk.charter.Started
-	})
 }
 
 func (w *world) heal(m *machine) {

@@ -4,7 +4,7 @@
 // A seed decides everything: the shape of the cluster, which faults it meets and
 // how often (mix.go), and every delay. A run has four phases (phases.go):
 //
-//  1. Founding, with rival inits.
+//  1. Founding, with rival inits (founding.go).
 //  2. The storm: clients work while faults overlap (faults.go, stale.go).
 //  3. Only a majority of each configuration is healed. Every operation and
 //     every handover must finish.

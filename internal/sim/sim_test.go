@@ -21,7 +21,7 @@ func wantedMarks() []string {
 		"rejoined a shard", "jumped two configurations", "message three configurations late",
 		"message from an earlier start", "finished in a joint view", "crash loses writes",
 		"drained and wiped", "died", "rolled back", "twinned", "disk refused", "stale disk vouched for",
-		"wiped after a split init", "unavailable", "unknown", "unchanged", "scanned", "marooned", "schism", "starved", "old value after its tombstone", "writes merged",
+		"gave up a rival charter", "unavailable", "unknown", "unchanged", "scanned", "marooned", "schism", "starved", "old value after its tombstone", "writes merged",
 		"offer accepted after being passed on", "offer refused after being passed on",
 		"offer from a retired configuration", "passed on to the newcomer",
 	}

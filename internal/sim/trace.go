@@ -127,10 +127,11 @@ func describe(e node.Envelope) string {
 	case *node.Gossip:
 		return fmt.Sprintf("gossip epochs=%v views=%v", m.Epochs, m.Views)
 	case *node.Founding:
+		text := fmt.Sprintf("founding ask=%v ballot=%x", m.Ask, m.Ballot)
 		if c := m.Charter; c != nil {
-			return fmt.Sprintf("founding charter=%x founders=%s started=%v", c.ID, short(c.Founders), c.Started)
+			text += fmt.Sprintf(" charter=%x founders=%s started=%v promised=%x accepted=%x", c.ID, short(c.Founders), c.Started, c.Promised, c.Accepted)
 		}
-		return fmt.Sprintf("founding ask=%v accepted=%x", m.Ask, m.Accepted)
+		return text
 	}
 	return fmt.Sprintf("%s %+v", about, e.Body)
 }

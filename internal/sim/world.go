@@ -29,6 +29,7 @@ type world struct {
 	machines []*machine // those that still have their disk
 	disks    []*disk    // by server id, including the lost
 	boots    uint64
+	founded  bool          // some init has reported success
 	stormy   bool          // faults are being made
 	grain    time.Duration // timers run only at multiples of this, which makes long waits cheap
 	chatter  int           // messages about shards so far

@@ -19,7 +19,7 @@ func (d *decoder) gossip(b []byte) node.Envelope {
 }
 
 func encodeFounding(m *node.Founding) message {
-	p := &peerpb.Founding{Ask: m.Ask, Views: encodeViews(m.Views), Accepted: m.Accepted}
+	p := &peerpb.Founding{Ask: m.Ask, Views: encodeViews(m.Views), Ballot: encodeBallot(m.Ballot)}
 	if m.Charter != nil {
 		p.Charter = encodeCharter(*m.Charter)
 	}
@@ -29,7 +29,7 @@ func encodeFounding(m *node.Founding) message {
 func (d *decoder) founding(b []byte) node.Envelope {
 	var p peerpb.Founding
 	d.check(p.UnmarshalVTUnsafe(b))
-	m := &node.Founding{Ask: p.Ask, Views: d.views(p.Views), Accepted: p.Accepted}
+	m := &node.Founding{Ask: p.Ask, Views: d.views(p.Views), Ballot: decodeBallot(p.Ballot)}
 	if p.Charter != nil {
 		m.Charter = new(d.charter(p.Charter))
 	}
@@ -51,7 +51,10 @@ func (d *decoder) views(p []*peerpb.ShardView) (views []node.ShardView) {
 }
 
 func encodeCharter(c node.Charter) *peerpb.Charter {
-	p := &peerpb.Charter{Id: c.ID, Replicas: uint32(c.Replicas), Regions: uint32(c.Regions), Founders: convert[uint64](c.Founders), Started: c.Started}
+	p := &peerpb.Charter{
+		Id: c.ID, Replicas: uint32(c.Replicas), Regions: uint32(c.Regions), Founders: convert[uint64](c.Founders), Absent: convert[uint64](c.Absent),
+		Started: c.Started, Promised: encodeBallot(c.Promised), Accepted: encodeBallot(c.Accepted),
+	}
 	for _, members := range c.Layout {
 		for _, id := range members {
 			p.Layout = append(p.Layout, uint32(slices.Index(c.Founders, id)))
@@ -61,7 +64,13 @@ func encodeCharter(c node.Charter) *peerpb.Charter {
 }
 
 func (d *decoder) charter(p *peerpb.Charter) node.Charter {
-	c := node.Charter{ID: p.Id, Replicas: int(p.Replicas), Regions: int(p.Regions), Founders: convert[quorum.ServerID](p.Founders), Started: p.Started}
+	if p.Id == 0 && !p.Started && p.Promised != nil {
+		return node.Charter{Promised: decodeBallot(p.Promised)}
+	}
+	c := node.Charter{
+		ID: p.Id, Replicas: int(p.Replicas), Regions: int(p.Regions), Founders: convert[quorum.ServerID](p.Founders), Absent: convert[quorum.ServerID](p.Absent),
+		Started: p.Started, Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted),
+	}
 	d.require(c.ID != 0 && c.Replicas > 0 && len(p.Layout) > 0 && len(p.Layout)%c.Replicas == 0 && len(p.Layout)/c.Replicas <= node.MaxShards, "bad charter")
 	d.require(!slices.ContainsFunc(p.Layout, func(i uint32) bool { return int(i) >= len(p.Founders) }), "bad layout")
 	if d.err != nil {

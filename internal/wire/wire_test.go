@@ -21,9 +21,10 @@ var (
 	value   = register.Value{Data: []byte("value"), Sum: api.Checksum([]byte("value"))}
 	version = register.Version{Tag: tag, Value: value}
 	ballot  = chain.Ballot{Round: 1, Boot: 2}
-	charter = node.Charter{ID: 7, Replicas: 3, Regions: 2, Founders: members, Layout: [][]quorum.ServerID{{3, 1, 2}, members}, Started: true}
-	record  = chain.Record{View: view, Since: 2, Horizon: register.Horizon{Floor: 1, Fence: 2}, Consent: members, Promised: ballot, Accepted: ballot, Proposal: members}
-	views   = []node.ShardView{{Shard: 1, View: view}}
+	charter = node.Charter{ID: 7, Replicas: 3, Regions: 2, Founders: members, Layout: [][]quorum.ServerID{{3, 1, 2}, members}, Started: true,
+		Absent: members[:1], Promised: ballot, Accepted: ballot}
+	record = chain.Record{View: view, Since: 2, Horizon: register.Horizon{Floor: 1, Fence: 2}, Consent: members, Promised: ballot, Accepted: ballot, Proposal: members}
+	views  = []node.ShardView{{Shard: 1, View: view}}
 )
 
 func samples() []node.Envelope {
@@ -38,7 +39,8 @@ func samples() []node.Envelope {
 		about(&chain.Message{Kind: chain.Values, Ballot: ballot, Accepted: ballot, Members: members, Pull: 1, Digest: register.Digest{3: 1}, After: "a",
 			Entries: []register.Entry{{Name: "n", Tag: tag, Size: 2, Deleted: true}}, More: true, Paced: true, Horizon: register.Horizon{Floor: 1, Fence: 2}, Objects: []chain.Object{{Name: "n", Version: version}}}),
 		{Body: &node.Gossip{Sum: 1, Epochs: []quorum.Epoch{2}, Views: views}},
-		{Body: &node.Founding{Ask: true, Charter: &charter, Views: views, Accepted: 7}},
+		{Body: &node.Founding{Ask: true, Charter: &charter, Views: views, Ballot: ballot}},
+		{Body: &node.Founding{Charter: &node.Charter{Promised: ballot}}},
 	}
 }
 

@@ -1099,7 +1099,7 @@ type Founding struct {
 	Ask           bool                   `protobuf:"varint,1,opt,name=ask,proto3" json:"ask,omitempty"`
 	Charter       *Charter               `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"`
 	Views         []*ShardView           `protobuf:"bytes,3,rep,name=views,proto3" json:"views,omitempty"`
-	Accepted      uint64                 `protobuf:"fixed64,4,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Ballot        *Ballot                `protobuf:"bytes,5,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,11 +1155,11 @@ func (x *Founding) GetViews() []*ShardView {
 	return nil
 }
 
-func (x *Founding) GetAccepted() uint64 {
+func (x *Founding) GetBallot() *Ballot {
 	if x != nil {
-		return x.Accepted
+		return x.Ballot
 	}
-	return 0
+	return nil
 }
 
 type Charter struct {
@@ -1170,6 +1170,9 @@ type Charter struct {
 	Founders      []uint64               `protobuf:"fixed64,4,rep,packed,name=founders,proto3" json:"founders,omitempty"`
 	Layout        []uint32               `protobuf:"varint,5,rep,packed,name=layout,proto3" json:"layout,omitempty"` // indexes into founders, replicas to a shard
 	Started       bool                   `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"`
+	Absent        []uint64               `protobuf:"fixed64,7,rep,packed,name=absent,proto3" json:"absent,omitempty"`
+	Promised      *Ballot                `protobuf:"bytes,8,opt,name=promised,proto3" json:"promised,omitempty"`
+	Accepted      *Ballot                `protobuf:"bytes,9,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1244,6 +1247,27 @@ func (x *Charter) GetStarted() bool {
 		return x.Started
 	}
 	return false
+}
+
+func (x *Charter) GetAbsent() []uint64 {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
+func (x *Charter) GetPromised() *Ballot {
+	if x != nil {
+		return x.Promised
+	}
+	return nil
+}
+
+func (x *Charter) GetAccepted() *Ballot {
+	if x != nil {
+		return x.Accepted
+	}
+	return nil
 }
 
 type Record struct {
@@ -1560,19 +1584,22 @@ const file_peer_proto_rawDesc = "" +
 	"\x06Gossip\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x16\n" +
 	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\x12-\n" +
-	"\x05views\x18\x03 \x03(\v2\x17.theseus.peer.ShardViewR\x05views\"\x98\x01\n" +
+	"\x05views\x18\x03 \x03(\v2\x17.theseus.peer.ShardViewR\x05views\"\xb0\x01\n" +
 	"\bFounding\x12\x10\n" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\x12/\n" +
 	"\acharter\x18\x02 \x01(\v2\x15.theseus.peer.CharterR\acharter\x12-\n" +
-	"\x05views\x18\x03 \x03(\v2\x17.theseus.peer.ShardViewR\x05views\x12\x1a\n" +
-	"\baccepted\x18\x04 \x01(\x06R\baccepted\"\x9d\x01\n" +
+	"\x05views\x18\x03 \x03(\v2\x17.theseus.peer.ShardViewR\x05views\x12,\n" +
+	"\x06ballot\x18\x05 \x01(\v2\x14.theseus.peer.BallotR\x06ballotJ\x04\b\x04\x10\x05\"\x99\x02\n" +
 	"\aCharter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\rR\aregions\x12\x1a\n" +
 	"\bfounders\x18\x04 \x03(\x06R\bfounders\x12\x16\n" +
 	"\x06layout\x18\x05 \x03(\rR\x06layout\x12\x18\n" +
-	"\astarted\x18\x06 \x01(\bR\astarted\"\x8c\x02\n" +
+	"\astarted\x18\x06 \x01(\bR\astarted\x12\x16\n" +
+	"\x06absent\x18\a \x03(\x06R\x06absent\x120\n" +
+	"\bpromised\x18\b \x01(\v2\x14.theseus.peer.BallotR\bpromised\x120\n" +
+	"\baccepted\x18\t \x01(\v2\x14.theseus.peer.BallotR\baccepted\"\x8c\x02\n" +
 	"\x06Record\x12&\n" +
 	"\x04view\x18\x01 \x01(\v2\x12.theseus.peer.ViewR\x04view\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
@@ -1645,15 +1672,18 @@ var file_peer_proto_depIdxs = []int32{
 	9,  // 10: theseus.peer.Gossip.views:type_name -> theseus.peer.ShardView
 	12, // 11: theseus.peer.Founding.charter:type_name -> theseus.peer.Charter
 	9,  // 12: theseus.peer.Founding.views:type_name -> theseus.peer.ShardView
-	1,  // 13: theseus.peer.Record.view:type_name -> theseus.peer.View
-	6,  // 14: theseus.peer.Record.promised:type_name -> theseus.peer.Ballot
-	6,  // 15: theseus.peer.Record.accepted:type_name -> theseus.peer.Ballot
-	15, // 16: theseus.peer.Ledger.marks:type_name -> theseus.peer.Ledger.Mark
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 13: theseus.peer.Founding.ballot:type_name -> theseus.peer.Ballot
+	6,  // 14: theseus.peer.Charter.promised:type_name -> theseus.peer.Ballot
+	6,  // 15: theseus.peer.Charter.accepted:type_name -> theseus.peer.Ballot
+	1,  // 16: theseus.peer.Record.view:type_name -> theseus.peer.View
+	6,  // 17: theseus.peer.Record.promised:type_name -> theseus.peer.Ballot
+	6,  // 18: theseus.peer.Record.accepted:type_name -> theseus.peer.Ballot
+	15, // 19: theseus.peer.Ledger.marks:type_name -> theseus.peer.Ledger.Mark
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
