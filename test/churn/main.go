@@ -11,11 +11,11 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"os"
 	"os/signal"
 	"strconv"
-	"sync"
 	"syscall"
 	"time"
 
@@ -26,6 +26,9 @@ var (
 	binary    = flag.String("binary", "theseus", "the server program")
 	dir       = flag.String("dir", "", "folder for the servers' disks and logs (default: a temporary one)")
 	servers   = flag.Int("servers", 9, "servers, in three regions")
+	fleet     = flag.Int("fleet", 0, "servers to wait for before init, counting those of other machines")
+	host      = flag.String("host", "", "this machine's name, if the fleet spans several (no TLS)")
+	join      = flag.String("join", "", "address of the first machine's first server: only run servers and sample them, until interrupted")
 	elders    = flag.Int("elders", 3, "servers that are never replaced")
 	shards    = flag.Int("shards", 0, "shards (default: as for init)")
 	cacheMB   = flag.Int("cache-mb", 32, "each server's --cache-mb")
@@ -42,11 +45,6 @@ var (
 	samples   = flag.String("samples", "samples.csv", "file for the samples")
 )
 
-const (
-	startTogether = 24
-	joinRest      = 8 * time.Millisecond // for each server so far, as they all must hear of the new ones
-)
-
 func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -57,30 +55,33 @@ func main() {
 }
 
 func run(ctx context.Context) (err error) {
-	began := time.Now()
 	cluster, err := local.New(local.Options{
-		Binary: *binary, Dir: *dir, Shards: *shards, RTT: *rtt, Cores: 2, PortBase: *ports,
+		Binary: *binary, Dir: *dir, Shards: *shards, RTT: *rtt, Cores: 2, PortBase: *ports, Host: *host,
 		Flags: []string{"--cache-mb", strconv.Itoa(*cacheMB)},
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Crashes(), cluster.Close()) }()
-	if err := found(ctx, cluster); err != nil {
-		return err
-	}
-	log.Printf("%d servers started and settled in %.1f s", *servers, time.Since(began).Seconds())
-
-	l, err := newLoad(ctx, cluster.Target())
-	if err != nil {
-		return err
-	}
-	defer l.close()
 	out, err := os.Create(*samples)
 	if err != nil {
 		return err
 	}
 	defer out.Close()
+	if err := start(ctx, cluster); err != nil {
+		return err
+	}
+	if *join != "" {
+		return assist(ctx, cluster, out)
+	}
+	if err := found(ctx, cluster); err != nil {
+		return err
+	}
+	l, err := newLoad(ctx, cluster.Target())
+	if err != nil {
+		return err
+	}
+	defer l.close()
 	s := newSampler(cluster, out)
 
 	stopLoad := background(ctx, l.offer)
@@ -95,23 +96,14 @@ func run(ctx context.Context) (err error) {
 	return l.check()
 }
 
-// found starts the servers several at a time, so that one packet tells of many.
-func found(ctx context.Context, c *local.Cluster) error {
-	for started := 0; started < *servers; {
-		errs := make([]error, min(*servers-started, max(started/3, 1), startTogether))
-		var all sync.WaitGroup
-		for i := range errs {
-			region := "abc"[(started+i)%3:][:1]
-			all.Go(func() { _, errs[i] = c.Add(ctx, region) })
-		}
-		all.Wait()
-		if err := errors.Join(errs...); err != nil {
-			return err
-		}
-		started += len(errs)
-		sleep(ctx, time.Duration(started)*joinRest)
+// assist samples servers that belong to another machine's run.
+func assist(ctx context.Context, cluster *local.Cluster, out io.Writer) error {
+	if err := awaitReady(ctx, cluster); err != nil {
+		return err
 	}
-	return c.Init(ctx)
+	log.Printf("%d servers are ready", *servers)
+	newSampler(cluster, out).run(ctx)
+	return nil
 }
 
 // background runs f until stop, which waits for it.
