@@ -47,7 +47,9 @@ const (
 
 	// clockDeadBand is the lead that a peer's clock may have without being followed.
 	clockDeadBand = 250 * time.Microsecond
-	// After following one by more than clockJump, idle links go on pinging busily for a while.
+	// After following one by more than clockJump, idle links go on pinging for a while,
+	// at gaps of roughPingStep for each sample that they have.
 	clockJump     = 10 * time.Millisecond
+	roughPingStep = 20 * time.Millisecond
 	clockRoughFor = 30 * time.Second
 )

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -249,19 +250,33 @@ func (l *link) pingAndPong(now time.Duration) {
 	if l.retiring {
 		return
 	}
-	if now-l.pingedAt >= busyPing && l.eager(now) || now-l.pingedAt >= idlePing && l.lane == LaneTag {
+	if since := now - l.pingedAt; since >= busyPing && since >= l.pingGap(now) {
 		l.pingedAt, l.busy = now, false
 		l.enqueue(kindPing, binary.BigEndian.AppendUint64(buffer[:0], uint64(now)), nil, now)
 		l.ask(now)
 		l.p.ask(now)
 	}
-	if l.eager(now) {
-		l.p.m.tickBy(l.pingedAt + busyPing)
+	if gap := l.pingGap(now); gap < idlePing {
+		l.p.m.tickBy(l.pingedAt + gap)
 	}
 }
 
-// eager reports whether there is a reason to ping soon.
-func (l *link) eager(now time.Duration) bool {
-	measuring := l.lane == LaneTag && (l.p.samples.unsettled() || l.p.lag.Load() != 0 || l.p.m.clock.rough(now))
-	return l.busy || measuring || l.p.suspect.Load() && !l.asking()
+// pingGap is how long after one ping the next is due.
+func (l *link) pingGap(now time.Duration) time.Duration {
+	p := l.p
+	switch {
+	case l.busy || p.suspect.Load() && !l.asking():
+		return busyPing
+	case l.lane != LaneTag:
+		return math.MaxInt64
+	case p.samples.unsettled() || p.lag.Load() != 0:
+		if p.m.gossip.Starved() {
+			return p.m.gossip.Patience() // every sample would be a surprise, and ask for another
+		}
+		return busyPing
+	case p.m.clock.rough(now):
+		return min(time.Duration(p.samples.count)*roughPingStep, idlePing) // each sample adds less
+	default:
+		return idlePing
+	}
 }

@@ -98,6 +98,7 @@ func open(ctx context.Context, cfg Config, socks *sockets) (_ *Server, err error
 	if err != nil {
 		return nil, fmt.Errorf("joining: %w", err)
 	}
+	s.mesh.SetFounders(saved.Charter.Founders, saved.Charter.Started)
 	return s, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/beat"
@@ -43,14 +44,17 @@ type Gossip struct {
 	workers sync.WaitGroup
 	nudge   chan struct{} // makes the upkeep loop look now
 
+	lateness atomic.Int64 // the worst of late, of its timers
+
 	life sync.Mutex // orders restarting, publishing, leaving and shutting down
 	left bool
 
-	mu      sync.Mutex // taken inside memberlist's locks: never call it with mu held
-	self    Member
-	session *session
-	lost    map[string]loss // by address
-	trying  map[string]bool // addresses and seeds with an attempt under way
+	mu       sync.Mutex // taken inside memberlist's locks: never call it with mu held
+	self     Member
+	session  *session
+	founders founders
+	lost     map[string]loss // by address
+	trying   map[string]bool // addresses and seeds with an attempt under way
 }
 
 // New prepares to gossip. Nobody is contacted or heard before Start.
@@ -95,7 +99,7 @@ func (g *Gossip) Members() []Member {
 	members := append(make([]Member, 0, 1+len(g.session.others)), g.self)
 	for _, m := range g.session.others {
 		if m.ID != g.self.ID && !Foreign(m.Cluster, g.self.Cluster) {
-			members = append(members, m)
+			members = append(members, g.founders.presume(m, g.self.Cluster))
 		}
 	}
 	g.mu.Unlock()
@@ -203,8 +207,11 @@ func (g *Gossip) upkeep() {
 			g.seek()
 		}
 		g.life.Unlock()
+		wait := beat.Until(upkeepEvery)
+		due := g.now() + wait
 		select {
-		case <-beat.Next(upkeepEvery):
+		case <-time.After(wait):
+			g.noteLateness(g.now() - due)
 		case <-g.nudge:
 		case <-g.ctx.Done():
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"time"
 
@@ -22,6 +23,8 @@ type session struct {
 	othersSum   uint32            // of their digests
 	published   Member
 	publishedAt time.Duration
+	restFactor  float64 // random, or servers that spoke together once would do so ever after
+	ownDigest   uint32  // of published
 	heardAt     time.Duration
 	dispute     dispute
 	seeds       int           // how many were last tried at once
@@ -36,6 +39,7 @@ func (g *Gossip) newSession() (*session, error) {
 	c := tuned()
 	c.Name = g.cfg.Self.name()
 	c.Transport, c.Delegate, c.Events, c.Alive = s, s, s, s
+	c.DisableTcpPingsForNode = func(string) bool { return !g.Starved() }
 	c.Logger = slog.NewLogLogger(g.cfg.Logger.Handler(), slog.LevelDebug)
 	var err error
 	s.list, err = memberlist.Create(c)
@@ -54,7 +58,7 @@ func (s *session) staleLocked() bool {
 }
 
 // digest is equal on servers whose lists agree in all but sizes.
-func (s *session) digest() uint32 { return s.othersSum + s.published.digest() }
+func (s *session) digest() uint32 { return s.othersSum + s.ownDigest }
 
 func (m Member) digest() uint32 {
 	m.Bytes = 0
@@ -70,8 +74,9 @@ func (s *session) publish() {
 	if change := g.self.Bytes - s.published.Bytes; max(change, -change) < max(slightBytes, s.published.Bytes/slightShare) {
 		rest *= 1 + members/6 // every server pays for each piece of news
 	}
-	rested := g.now()-s.publishedAt > rest
-	worthIt := differ(s.published, g.self) || (rested && s.published != g.self)
+	rested := g.now()-s.publishedAt > time.Duration(float64(rest)*s.restFactor)
+	urgent := differ(s.published, g.self) && !g.founders.goesWithoutSaying(s.published, g.self, g.now())
+	worthIt := urgent || (rested && s.published != g.self)
 	g.mu.Unlock()
 	if worthIt {
 		_ = s.list.UpdateNode(time.Nanosecond) // the error only says that we did not wait for it to spread
@@ -91,7 +96,8 @@ func (s *session) notePublished(m Member) {
 	s.g.mu.Lock()
 	defer s.g.mu.Unlock()
 	m.Address = s.g.self.Address // as we spell it
-	s.published, s.publishedAt = m, s.g.now()
+	s.published, s.ownDigest = m, m.digest()
+	s.publishedAt, s.restFactor = s.g.now(), 0.5+rand.Float64()
 }
 
 // NotifyMsg implements memberlist.Delegate.

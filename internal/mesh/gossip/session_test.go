@@ -4,11 +4,14 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/mesh/netem"
+	"github.com/theseus-mem/theseus/internal/quorum"
 )
 
-func TestStateThatMemberlistDroppedIsPublishedAgain(t *testing.T) {
+// alone is a server that is never started.
+func alone(t *testing.T, id quorum.ServerID) *Gossip {
 	packets, err := net.ListenPacket("udp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -17,21 +20,50 @@ func TestStateThatMemberlistDroppedIsPublishedAgain(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer network.Close()
+	t.Cleanup(network.Close)
 	g, err := New(Config{
-		Self:    Member{ID: 1, Region: "a", Address: packets.LocalAddr().String()},
+		Self:    Member{ID: id, Region: "a", Address: packets.LocalAddr().String()},
 		Packets: packets, Network: network, Logger: slog.New(slog.DiscardHandler), Changed: func() {},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer g.Close()
+	t.Cleanup(g.Close)
+	return g
+}
 
-	g.Update(func(self *Member) { self.State = Leaving })
+// told is the state that the others would hear of.
+func told(t *testing.T, g *Gossip) State {
 	s := g.current()
-	s.NodeMeta(0) // an update that a denial of death then overtook
 	s.publish()
-	if m, err := parseNode(s.list.LocalNode()); err != nil || m.State != Leaving {
-		t.Errorf("the others are told %v (%v)", m.State, err)
+	m, err := parseNode(s.list.LocalNode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m.State
+}
+
+func TestStateThatMemberlistDroppedIsPublishedAgain(t *testing.T) {
+	g := alone(t, 1)
+	g.Update(func(self *Member) { self.State = Leaving })
+	g.current().NodeMeta(0) // an update that a denial of death then overtook
+	if got := told(t, g); got != Leaving {
+		t.Errorf("the others are told %v", got)
+	}
+}
+
+func TestPatienceFollowsLateness(t *testing.T) {
+	g := alone(t, 1)
+	if g.noteLateness(5 * time.Millisecond); g.Starved() {
+		t.Error("an ordinary delay counts as starvation")
+	}
+	if g.noteLateness(time.Minute); g.Patience() != streamTimeout {
+		t.Errorf("patience is %v after a pause", g.Patience())
+	}
+	for range 10 * time.Second / upkeepEvery {
+		g.noteLateness(0)
+	}
+	if g.Starved() {
+		t.Error("a pause is remembered for over 10 s")
 	}
 }

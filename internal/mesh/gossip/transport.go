@@ -114,7 +114,8 @@ func (g *Gossip) hear(e envelope, from net.Addr) *session {
 // cluster yet could be captured by one that used to own its address.
 func (s *session) DialAddressTimeout(address memberlist.Address, timeout time.Duration) (net.Conn, error) {
 	g := s.g
-	ctx, cancel := context.WithTimeout(g.ctx, timeout)
+	deadline := time.Now().Add(max(timeout, g.Patience()))
+	ctx, cancel := context.WithDeadline(g.ctx, deadline)
 	defer cancel()
 	conn, found, err := g.cfg.Dial(ctx, address.Addr)
 	wanted, _ := parseName(address.Name)
@@ -129,16 +130,19 @@ func (s *session) DialAddressTimeout(address memberlist.Address, timeout time.Du
 		_ = conn.Close()
 		return nil, fmt.Errorf("no use for server %s at %s", found.ID, address.Addr)
 	}
-	return g.newStream(conn, found), nil
+	opened := g.newStream(conn, found)
+	opened.soonest = deadline
+	return opened, nil
 }
 
 // stream delays and counts an exchange of lists. That is one write each way, so
 // the writer can simply sleep.
 type stream struct {
 	net.Conn
-	g      *Gossip
-	peer   Member
-	forget func() bool
+	g       *Gossip
+	peer    Member
+	forget  func() bool
+	soonest time.Time // that its deadline may be
 }
 
 func (g *Gossip) newStream(conn net.Conn, peer Member) *stream {

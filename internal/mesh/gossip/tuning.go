@@ -9,8 +9,14 @@ import (
 // These only decide how fast news travels. The reasons are in journal/mesh.md.
 const (
 	upkeepEvery   = 250 * time.Millisecond
+	probeEvery    = 650 * time.Millisecond
 	streamTimeout = 5 * time.Second
 	leaveTimeout  = 2 * time.Second
+
+	// An answer over a new stream waits on about wakesPerStream wake-ups, at both
+	// ends. The worst delay of one is forgotten by one part in latenessMemory at each upkeep.
+	wakesPerStream = 25
+	latenessMemory = 16
 
 	// staleAfter of hearing nobody, a server stops trusting its list. It is
 	// shorter than the time memberlist takes to declare a death unconfirmed.
@@ -26,6 +32,11 @@ const (
 	// A change of under slightBytes, or of one part in slightShare, waits longer.
 	slightBytes = 1 << 20
 	slightShare = 50
+
+	// The first founders, the heralds, say at once that they have joined their
+	// cluster. The nth of the others waits n² times founderGap.
+	heralds    = 16
+	founderGap = 250 * time.Millisecond
 
 	// firstSeeds are tried at once by a server that is alone, and twice as many each time after.
 	firstSeeds = 3
@@ -43,7 +54,7 @@ const (
 
 func tuned() *memberlist.Config {
 	c := memberlist.DefaultWANConfig()
-	c.ProbeInterval = 650 * time.Millisecond
+	c.ProbeInterval = probeEvery
 	c.ProbeTimeout = 350 * time.Millisecond
 	c.SuspicionMult = 3
 	c.SuspicionMaxTimeoutMult = 2
@@ -53,7 +64,6 @@ func tuned() *memberlist.Config {
 	c.GossipToTheDeadTime = 15 * time.Second
 	c.PushPullInterval = 30 * time.Second
 	c.TCPTimeout = streamTimeout
-	c.DisableTcpPings = true    // a stream takes longer to open than a probe may last
 	c.EnableCompression = false // it builds an LZW table for every packet
 	c.UDPBufferSize = maxPacket - envelopeSize
 	return c

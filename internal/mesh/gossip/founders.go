@@ -1,0 +1,50 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/quorum"
+)
+
+// founders keeps the founding of a large cluster from being news of every server
+// to every other, all at once. Each has the charter, and can tell from it what
+// the others would say. So only the first few speak up at once, for the sake of
+// servers that have no charter yet, and the rest follow ever more slowly.
+type founders struct {
+	silent     map[quorum.ServerID]bool // in a cluster that has started
+	quietUntil time.Duration            // this server need not say that it has joined
+}
+
+// SetFounders says which servers this one's cluster is founded on, and whether
+// they have all agreed. It should come before the cluster is set.
+func (g *Gossip) SetFounders(ids []quorum.ServerID, started bool) {
+	ids = ids[min(heralds, len(ids)):]
+	g.mu.Lock()
+	if rank := time.Duration(slices.Index(ids, g.id()) + 1); rank > 0 {
+		g.founders.quietUntil = g.now() + rank*rank*founderGap
+	}
+	if started {
+		g.founders.silent = make(map[quorum.ServerID]bool, len(ids))
+		for _, id := range ids {
+			g.founders.silent[id] = true
+		}
+	}
+	g.mu.Unlock()
+	g.cfg.Changed()
+}
+
+// presume brings up to date what a founder said before the founding. Its disk has
+// had the charter since, so a word from any later boot would name the cluster.
+func (f *founders) presume(m Member, cluster uint64) Member {
+	if m.Cluster == 0 && m.State == Waiting && f.silent[m.ID] {
+		m.Cluster, m.State = cluster, Live
+	}
+	return m
+}
+
+// goesWithoutSaying reports whether this server has done no more than take its
+// part in the founding since it last spoke.
+func (f *founders) goesWithoutSaying(said, self Member, now time.Duration) bool {
+	return now < f.quietUntil && said.Cluster == 0 && said.State == Waiting && (self.State == Waiting || self.State == Live)
+}

@@ -1,0 +1,45 @@
+package gossip
+
+import (
+	"testing"
+
+	"github.com/theseus-mem/theseus/internal/quorum"
+)
+
+func TestOnlyHeraldsAnnounceAFounding(t *testing.T) {
+	var ids []quorum.ServerID
+	for i := range 600 {
+		ids = append(ids, quorum.ServerID(i+1))
+	}
+	for id, want := range map[quorum.ServerID]State{1: Live, heralds: Live, 600: Waiting, 601: Live} {
+		g := alone(t, id)
+		g.SetFounders(ids, true)
+		g.Update(func(self *Member) { self.Cluster, self.State = 7, Live })
+		if got := told(t, g); got != want {
+			t.Errorf("server %d says %v, want %v", id, got, want)
+		}
+		g.Update(func(self *Member) { self.State = Leaving })
+		if got := told(t, g); got != Leaving {
+			t.Errorf("server %d is leaving, and says %v", id, got)
+		}
+	}
+}
+
+func TestSilentFoundersAreTakenForLive(t *testing.T) {
+	ids := make([]quorum.ServerID, heralds, heralds+3)
+	ids[0] = 2
+	ids = append(ids, 3, 4, 5)
+	g := alone(t, 1)
+	g.Update(func(self *Member) { self.Cluster = 7 })
+	for _, m := range []Member{{ID: 2}, {ID: 3}, {ID: 4, Cluster: 7}, {ID: 5, State: Leaving}, {ID: 6}} {
+		g.session.others[m.name()] = m
+	}
+	for _, started := range []bool{false, true} {
+		g.SetFounders(ids, started)
+		for _, m := range g.Members() {
+			if want := started && m.ID == 3; (m.State == Live && m.Cluster == 7) != want {
+				t.Errorf("started %t: %+v", started, m)
+			}
+		}
+	}
+}
