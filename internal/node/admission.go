@@ -1,36 +1,44 @@
 package node
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// gate refuses new work once there is more under way than has lately been getting
-// done in a second. It needn't know whether the processor, a disk or a link is the
-// limit, here or on a peer, nor what the capacity is.
+// gate lets no more be under way than has lately been getting done in a second. It
+// needn't know whether the processor, a disk or a link is the limit, here or on a
+// peer, nor what the capacity is. Work that is merely stuck, as on a shard without
+// a majority, doesn't close it: it stays open while answers come promptly.
 //
-// A stall of less than that second never closes it, at any load that can be kept
-// up. Nor does work that is merely stuck, as on a shard without a majority: it
-// stays open while answers come promptly.
+// A pile-up may be a stall, which should fail nothing, or an overload. Which it is
+// shows only later, so the excess waits in a line outside. There it burdens no
+// disk or link, and can still be refused: a write that is under way can't be.
 type gate struct {
 	open int // weight under way
+	line []waiter
 
-	// The weight answered in this window, and in the last two in which anything
-	// ended. A stall may have spoilt one of those.
-	answered [3]int
-	windowAt time.Duration
+	pace    int // weight answered in about the last gateWindow
+	fadedAt time.Duration
 
-	took    time.Duration // by recent answers, smoothed
-	movedAt time.Duration // the last answer, or when there was last little to do
-	roomyAt time.Duration // when it was last under half full
-	stalled bool          // the pile since then began with a silence
+	took      time.Duration // by recent answers, smoothed
+	movedAt   time.Duration // the last answer, or when there was last little to do
+	shedUntil time.Duration // until then, nobody may join the line
 }
 
 const (
+	// The pace fades in silences too. A busy disk answers all that is under way in
+	// one burst, so by its bursts alone any length of queue would look right.
 	gateWindow = time.Second
+	fadeEvery  = 50 * time.Millisecond
+
 	// Answers that take less than prompt show that there is no queue to speak of.
 	prompt = 300 * time.Millisecond
-	// For the first grace of a pile-up, half as much again is let in. A stall and the
-	// scramble after it are over by then, and an overload is not. If answers stopped
-	// before the pile grew, it is known to be a stall, and twice as much is let in.
-	grace = 3 * time.Second
+	// Nothing waits in line for more than maxWait, or half of its timeout. A wait
+	// that long shows an overload. Its excess is then refused at once, until
+	// there has been none for shedFor.
+	maxWait   = 1250 * time.Millisecond
+	shedFor   = 2 * time.Second
+	lineEvery = 10 * time.Millisecond
 
 	// An operation weighs opWeight and its value's bytes. Up to alwaysAdmitted is
 	// let in even when nothing is answered, which is how a gate finds its new pace.
@@ -41,14 +49,21 @@ const (
 // gates keeps reads from writes, as a slow disk holds up only the writes.
 type gates struct{ reads, writes gate }
 
-// pass is an admitted operation's place in a gate. The zero pass has none.
+// pass is an operation's place in a gate, if it needs one.
 type pass struct {
 	gate   *gate
 	weight int
-	at     time.Duration
+	at     time.Duration // when it arrived
 }
 
-// admit reports whether req may start. If so, its pass must be handed back.
+type waiter struct {
+	pass
+	until time.Duration
+	then  func(admitted bool)
+}
+
+// admit reports whether req may start at once. If not, it can await its turn.
+// The pass of whatever starts must be handed back.
 func (n *Node) admit(gs *gates, req *Request) (pass, bool) {
 	p := pass{weight: opWeight + len(req.Value.Data), at: n.host.Now()}
 	switch req.Op { // the others wait on purpose, or are bounded by the doors
@@ -57,38 +72,93 @@ func (n *Node) admit(gs *gates, req *Request) (pass, bool) {
 	case Write:
 		p.gate = &gs.writes
 	}
-	if n.host.Busy(req.Op == Write) || p.gate != nil && !p.gate.enter(p) {
+	return p, !n.host.Busy(req.Op == Write) && (p.gate == nil || p.gate.enter(p))
+}
+
+// await calls start or refuse, now or later, for what admit didn't let in.
+func (n *Node) await(p pass, req *Request, start, refuse func()) {
+	g, write := p.gate, req.Op == Write
+	then := func(admitted bool) {
+		if admitted {
+			start()
+			return
+		}
 		n.refused++
-		return pass{}, false
+		refuse()
 	}
-	return p, true
+	if g == nil || !g.join(waiter{p, p.at + min(maxWait, req.Timeout/2), then}) {
+		then(false)
+	} else if len(g.line) == 1 {
+		n.tendLine(g, write)
+	}
+}
+
+func (n *Node) tendLine(g *gate, write bool) {
+	n.after(lineEvery, func() {
+		if g.advance(n.host.Now(), n.host.Busy(write)); len(g.line) > 0 {
+			n.tendLine(g, write)
+		}
+	})
 }
 
 // Refused counts the operations that were turned away for lack of capacity.
 func (n *Node) Refused() uint64 { return n.refused }
 
 func (g *gate) enter(p pass) bool {
-	limit := max(alwaysAdmitted, g.answered[0], g.answered[1], g.answered[2])
-	if g.open < limit/2 {
-		g.roomyAt, g.stalled = p.at, false
-	} else if g.movedAt <= g.roomyAt && p.at-g.movedAt > prompt {
-		g.stalled = true
-	}
-	switch {
-	case p.at-g.roomyAt >= grace:
-	case g.stalled:
-		limit *= 2
-	default:
-		limit += limit / 2
-	}
-	if g.open < alwaysAdmitted {
-		g.movedAt = p.at
-	}
-	if g.open >= limit && (g.took > prompt || p.at-g.movedAt > prompt) {
+	if len(g.line) > 0 || g.full(p.at) {
 		return false
 	}
 	g.open += p.weight
 	return true
+}
+
+func (g *gate) full(now time.Duration) bool {
+	if g.fade(now); g.open < alwaysAdmitted {
+		g.movedAt = now
+		return false
+	}
+	return g.open >= g.pace && (g.took > prompt || now-g.movedAt > prompt)
+}
+
+func (g *gate) fade(now time.Duration) {
+	const steps = int(gateWindow / fadeEvery)
+	for ; now-g.fadedAt >= fadeEvery; g.fadedAt += fadeEvery {
+		if g.pace -= g.pace / steps; g.pace < steps {
+			g.fadedAt = now
+			return
+		}
+	}
+}
+
+func (g *gate) join(w waiter) bool {
+	if w.at < g.shedUntil {
+		g.shedUntil = w.at + shedFor
+		return false
+	}
+	g.line = append(g.line, w)
+	return true
+}
+
+// advance lets in those at the head of the line, and refuses those whose time is up.
+func (g *gate) advance(now time.Duration, busy bool) {
+	g.line = slices.DeleteFunc(g.line, func(w waiter) bool {
+		switch {
+		case now >= w.until:
+			if now-w.at >= maxWait {
+				g.shedUntil = now + shedFor
+			}
+			w.then(false)
+		case busy || g.full(now):
+			return false
+		default:
+			g.open += w.weight
+			w.then(true)
+		}
+		return true
+	})
+	if len(g.line) == 0 {
+		g.line = nil
+	}
 }
 
 func (p pass) handBack(now time.Duration, answered bool) {
@@ -97,13 +167,11 @@ func (p pass) handBack(now time.Duration, answered bool) {
 		return
 	}
 	g.open -= p.weight
-	if now-g.windowAt >= gateWindow {
-		g.answered, g.windowAt = [3]int{0, g.answered[0], g.answered[1]}, now
-	}
 	if !answered {
 		return
 	}
-	g.answered[0] += p.weight
+	g.fade(now)
+	g.pace += p.weight
 	g.took += (now - p.at - g.took) / 32
 	g.movedAt = now
 }

@@ -10,33 +10,51 @@ type plant struct {
 	gate     gate
 	now      time.Duration
 	distance time.Duration // added to every answer
-	queue    []pass
+	queue    []job
 	stuck    []pass
 
 	answered, refused int
 	slowest           time.Duration
 }
 
+type job struct {
+	pass
+	began time.Duration
+}
+
 // run takes rates by the millisecond. Of those offered, stuck are never answered.
 func (p *plant) run(d time.Duration, offered, stuck, served int) {
 	for end := p.now + d; p.now < end; p.now += time.Millisecond {
 		for i := range offered {
-			switch op := (pass{&p.gate, opWeight, p.now}); {
-			case !p.gate.enter(op):
-				p.refused++
-			case i < stuck:
-				p.stuck = append(p.stuck, op)
-			default:
-				p.queue = append(p.queue, op)
-			}
+			p.offer(i < stuck)
 		}
-		for left := served; left > 0 && len(p.queue) > 0 && p.now-p.queue[0].at >= p.distance; left-- {
+		if p.now%lineEvery == 0 {
+			p.gate.advance(p.now, false)
+		}
+		for left := served; left > 0 && len(p.queue) > 0 && p.now-p.queue[0].began >= p.distance; left-- {
 			p.queue[0].handBack(p.now, true)
 			p.answered, p.slowest, p.queue = p.answered+1, max(p.slowest, p.now-p.queue[0].at), p.queue[1:]
 		}
 		for ; len(p.stuck) > 0 && p.now-p.stuck[0].at > 5*time.Second; p.stuck = p.stuck[1:] {
 			p.stuck[0].handBack(p.now, false)
 		}
+	}
+}
+
+func (p *plant) offer(stuck bool) {
+	op := pass{&p.gate, opWeight, p.now}
+	then := func(admitted bool) {
+		switch {
+		case !admitted:
+			p.refused++
+		case stuck:
+			p.stuck = append(p.stuck, op)
+		default:
+			p.queue = append(p.queue, job{op, p.now})
+		}
+	}
+	if admitted := p.gate.enter(op); admitted || !p.gate.join(waiter{op, p.now + maxWait, then}) {
+		then(admitted)
 	}
 }
 
@@ -58,6 +76,10 @@ func TestAGateStaysOpen(t *testing.T) {
 			p.run(3*time.Second, 10, 0, 20)
 			p.distance += 500 * time.Millisecond
 			p.run(20*time.Second, 10, 0, 20)
+		},
+		"from idle on a long way": func(p *plant) {
+			p.distance = 500 * time.Millisecond
+			p.run(10*time.Second, 10, 0, 20)
 		},
 		"while half of the shards are stuck": func(p *plant) { p.run(20*time.Second, 10, 5, 20) },
 	} {

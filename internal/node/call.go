@@ -54,11 +54,15 @@ func (n *Node) begin(shard quorum.Shard, only quorum.ServerID, req Request, done
 		return
 	}
 	pass, ok := n.admit(&n.clients, &req)
+	c := &call{req: req, shard: n.shards[shard], only: only, deadline: pass.at + req.Timeout, done: done, pass: pass}
 	if !ok {
-		done(status(register.Unavailable))
+		n.await(pass, &req, func() { n.start(c) }, func() { done(status(register.Unavailable)) })
 		return
 	}
-	c := &call{req: req, shard: n.shards[shard], only: only, deadline: n.host.Now() + req.Timeout, done: done, pass: pass}
+	n.start(c)
+}
+
+func (n *Node) start(c *call) {
 	n.hedges = min(n.hedges+1, hedgeBurst*hedgeCost)
 	n.route(c)
 	n.watch(c)
@@ -119,7 +123,7 @@ func (n *Node) try(c *call, to quorum.ServerID) bool {
 	n.calls[req.ID] = c
 	c.pending = append(c.pending, attempt{req.ID, to})
 	if to == n.id {
-		n.coordinate(c.shard, &req, n.receiveReply)
+		n.coordinate(c.shard, &req, n.host.Now(), n.receiveReply)
 	}
 	return true
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/theseus-mem/theseus/internal/quorum"
 	"github.com/theseus-mem/theseus/internal/register"
 )
@@ -14,11 +16,13 @@ func (n *Node) receiveRequest(from quorum.ServerID, s *shard, epoch quorum.Epoch
 		pass.handBack(n.host.Now(), r.Status == register.OK)
 		s.post(from, r, epoch < s.View().Epoch())
 	}
-	if !ok {
-		reply(&Reply{ID: req.ID, Result: register.Result{Status: register.Unavailable}})
+	if ok {
+		n.coordinate(s, req, pass.at, reply)
 		return
 	}
-	n.coordinate(s, req, reply)
+	n.await(pass, req, func() { n.coordinate(s, req, pass.at, reply) }, func() {
+		s.post(from, &Reply{ID: req.ID, Result: register.Result{Status: register.Unavailable}}, epoch < s.View().Epoch())
+	})
 }
 
 // refuseEarly sends on a request that came before this server knew its cluster.
@@ -28,9 +32,9 @@ func (n *Node) refuseEarly(from quorum.ServerID, e Envelope) {
 	}
 }
 
-// coordinate runs a request on this server's copy.
-func (n *Node) coordinate(s *shard, req *Request, reply func(*Reply)) {
-	id, began, timed := req.ID, n.host.Now(), req.Op == Read || req.Op == Write
+// coordinate runs a request on this server's copy. Its timeout counts from began.
+func (n *Node) coordinate(s *shard, req *Request, began time.Duration, reply func(*Reply)) {
+	id, timed := req.ID, req.Op == Read || req.Op == Write
 	deadline := began + req.Timeout
 	done := func(res register.Result) {
 		if timed && res.Status == register.OK {

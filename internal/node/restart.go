@@ -24,7 +24,7 @@ func (n *Node) Needed() (shards int) {
 }
 
 // Relaying reports whether a write that another server passed on is under way.
-func (n *Node) Relaying() bool { return n.relays.writes.open > 0 }
+func (n *Node) Relaying() bool { return n.relays.writes.open > 0 || len(n.relays.writes.line) > 0 }
 
 // Behind counts the copies that can't vote yet, or are waiting to be brought up to date.
 func (n *Node) Behind() (behind int) {
