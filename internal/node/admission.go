@@ -16,6 +16,7 @@ import (
 type gate struct {
 	open int // weight under way
 	line []waiter
+	held int // bytes in the line
 
 	pace    int // weight answered in about the last gateWindow
 	fadedAt time.Duration
@@ -39,6 +40,9 @@ const (
 	maxWait   = 1250 * time.Millisecond
 	shedFor   = 2 * time.Second
 	lineEvery = 10 * time.Millisecond
+	// A line holds at most maxHeld bytes: its values, and waiterBytes for each.
+	maxHeld     = 128 << 20
+	waiterBytes = 1 << 10
 
 	// An operation weighs opWeight and its value's bytes. Up to alwaysAdmitted is
 	// let in even when nothing is answered, which is how a gate finds its new pace.
@@ -61,6 +65,8 @@ type waiter struct {
 	until time.Duration
 	then  func(admitted bool)
 }
+
+func (w waiter) bytes() int { return w.weight - opWeight + waiterBytes }
 
 // admit reports whether req may start at once. If not, it can await its turn.
 // The pass of whatever starts must be handed back.
@@ -86,7 +92,7 @@ func (n *Node) await(p pass, req *Request, start, refuse func()) {
 		n.refused++
 		refuse()
 	}
-	if g == nil || !g.join(waiter{p, p.at + min(maxWait, req.Timeout/2), then}) {
+	if g == nil || req.Timeout < 2*lineEvery || !g.join(waiter{p, p.at + min(maxWait, req.Timeout/2), then}) {
 		then(false)
 	} else if len(g.line) == 1 {
 		n.tendLine(g, write)
@@ -131,11 +137,11 @@ func (g *gate) fade(now time.Duration) {
 }
 
 func (g *gate) join(w waiter) bool {
-	if w.at < g.shedUntil {
+	if w.at < g.shedUntil || g.held >= maxHeld {
 		g.shedUntil = w.at + shedFor
 		return false
 	}
-	g.line = append(g.line, w)
+	g.line, g.held = append(g.line, w), g.held+w.bytes()
 	return true
 }
 
@@ -154,6 +160,7 @@ func (g *gate) advance(now time.Duration, busy bool) {
 			g.open += w.weight
 			w.then(true)
 		}
+		g.held -= w.bytes()
 		return true
 	})
 	if len(g.line) == 0 {

@@ -121,3 +121,17 @@ func TestAnOverloadIsNotTakenForAStall(t *testing.T) {
 		t.Errorf("%d were let in, where 20,000 a second get done", len(p.queue))
 	}
 }
+
+// A disk that syncs everything at once must not be given more than it does in a second.
+func TestBurstsOfAnswersAreNotTakenForAPace(t *testing.T) {
+	p := &plant{distance: time.Millisecond}
+	p.run(3*time.Second, 10, 0, 20)
+	for range 10 {
+		p.run(time.Duration(len(p.queue)/2)*time.Millisecond, 10, 0, 0) // 2,000 a second
+		p.run(2*time.Millisecond, 10, 0, len(p.queue))
+		p.run(20*time.Millisecond, 1000, 0, 0)
+	}
+	if len(p.queue) > 3000 {
+		t.Errorf("%d are under way", len(p.queue))
+	}
+}
