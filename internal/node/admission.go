@@ -27,8 +27,6 @@ type gate struct {
 }
 
 const (
-	// The pace fades in silences too. A busy disk answers all that is under way in
-	// one burst, so by its bursts alone any length of queue would look right.
 	gateWindow = time.Second
 	fadeEvery  = 50 * time.Millisecond
 
@@ -177,8 +175,11 @@ func (p pass) handBack(now time.Duration, answered bool) {
 	if !answered {
 		return
 	}
+	// A busy disk answers all that is under way in one burst, by which any length of
+	// queue would look right. So what took three windows counts for a third.
+	took := now - p.at
 	g.fade(now)
-	g.pace += p.weight
-	g.took += (now - p.at - g.took) / 32
+	g.pace += int(time.Duration(p.weight) * gateWindow / max(took, gateWindow))
+	g.took += (took - g.took) / 32
 	g.movedAt = now
 }
