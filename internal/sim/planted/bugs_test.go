@@ -67,7 +67,7 @@ var bugs = []bug{
 	{"an acceptor replies before the sync", "chain/agree.go",
 		"s.afterSync(func() { s.tell(from, reply) })", "s.tell(from, reply)"},
 	{"an acceptor breaks its promise", "chain/agree.go",
-		"if m.Ballot.Less(rec.Promised) {", "if m.Kind == Prepare && m.Ballot.less(rec.Promised) {"},
+		"if m.Ballot.Less(rec.Promised) {", "if m.Kind == Prepare && m.Ballot.Less(rec.Promised) {"},
 	{"a proposer ignores what was accepted", "chain/agree.go",
 		"if p.adopted.Less(m.Accepted) {", "if false {"},
 	{"a proposer counts replies to an old ballot", "chain/agree.go",
