@@ -26,6 +26,12 @@ hour at 20 ms jitter); at 20 ns it is 16 ms. With one clock 5 s off, 60 servers 
 two seconds after linking and 0.5 ms after nine. The price: if a route gets longer for good,
 servers with wrong clocks lag by half the difference for a long while.
 
+**On a starved machine** it is only as good as the quickest pong. `TestClockFollowsThePeerAhead` wanted 2 ms within 30 s, and failed once.
+With 110 or 170 busy loops on its core, the same steps failed 4 times in 8: the median trip over 40 ms took 80 to 370 ms, the doubt stayed at several
+milliseconds, and in two runs no trip at all was under 51 ms. The follower ended 2.5 to 15 ms behind, and the leader never crept. A late pong can't be
+told from a slow clock, and guessing high is the 138 ms above, so the system stays. The test was wrong to time a shared machine. Allowing for its own late wake-ups still failed 2 runs in 8.
+Now `clock_test.go` carries the real pings and pongs by hand, in a time of its own, and wants the 2 ms within 3 s; over sockets it asks only that the jump is followed.
+
 **Gossip** is memberlist, and needs UDP. A probe lasts 650 ms so that a server slowed by 500 ms
 stays a member. Three things are added, from reading how memberlist merges lists:
 

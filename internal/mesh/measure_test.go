@@ -23,19 +23,6 @@ func TestRoundTripFollowsASlowedPeer(t *testing.T) {
 	eventually(t, "the delay passes", func() bool { return rtt() < 200*time.Millisecond })
 }
 
-func TestClockFollowsThePeerAhead(t *testing.T) {
-	t.Parallel()
-	a, b := pair(t, "a-b=40")
-	b.clock.offset.Add(int64(5 * time.Second))
-	linkUp(t, a, b)
-	eventually(t, "the clocks agree", func() bool {
-		return time.Duration(a.clock.at(a.now())-b.clock.at(b.now())).Abs() < 2*time.Millisecond
-	})
-	if lead := time.Until(time.UnixMicro(int64(a.Now()))); lead < 4*time.Second {
-		t.Errorf("cluster time leads the wall clock by %v", lead)
-	}
-}
-
 func TestOneStallIsIgnored(t *testing.T) {
 	var s samples
 	for _, millis := range []time.Duration{80, 80, 80, 80, 80, 80, 175_000, 80} {
