@@ -68,7 +68,7 @@ Still unchecked from outside: `GetMany`, WebSocket, TypeScript, rotation, per-to
 
 | what | commit | seen |
 | --- | --- | --- |
-| the soak | see [simulator](simulator.md#the-soak) | no wrong answer; two bugs, fixed; 5 seeds in 3 million still fail, all in `init` |
+| the soak | see [simulator](simulator.md#the-soak) | no wrong answer; two bugs, fixed; 5 seeds in 3 million still fail, all in `init` ([since fixed](founding.md)) |
 | `test/faults -full`, but for overload | `e4dc664`, `7e14bee` | passed, the sleepers and the death at every step included |
 | `test/outside`, 19 runs of 40 s | `e4dc664`, `80e7e53` | 18 passed. In one the test copied a new server's folder before it existed; it now waits for it |
 | the demo, two cores, empty caches | `e4dc664` | atomic, in 140 s with the build; nothing left running |
@@ -114,7 +114,7 @@ ones. Six servers were also built with a bug each, and run for 30 to 40 s a seed
 | simulator: a read may return a version that no disk stored | Yes: it still needs one value a tag, and a majority at or above it |
 | simulator: "absent" stands for the newest dropped tombstone | Only with the history check, which needs a read to land. Now storing a value below a dropped tombstone fails at once |
 | simulator: a passed-on message isn't held to its passer's disk | Yes, as it must repeat what was just received |
-| simulator: an init that a crash split ends in a wipe | No, but no data exists yet. Now listed as not promised |
+| simulator: an init that a crash split ends in a wipe | No. Since [fixed](founding.md), and the wipe is gone |
 | simulator: a twin is removed before it takes a new shard | No: it avoids an undetected case. Now listed as such |
 | simulator: 200 ms for gossip before the last calls | Yes for answers; it excuses only an *unknown* that promise 3 allows |
 | simulator: the sleeper counts rounds | Yes: rounds are what is promised, and attempts are still counted |
@@ -152,6 +152,22 @@ version and page tests were never committed, so those were judged from their aut
 **One more test was changed, in this review.** The sleeper test failed once with *no* attempt on a retired server. It
 required one within 3 s, to show that it can count them, but gossip picks its moments at random. It now waits for the
 first attempt and then watches as long as before. The limit of two is the same.
+
+**A third look,** by someone who wrote neither of these two changes.
+
+- *The sleeper test* is as strict as what it replaced, but for one side effect, now removed. Dropping the 7 s wait makes it harder. Waiting for a
+  first attempt relaxes only the proof that attempts are counted, which is no promise, and still fails if none comes. Attempts are counted from the
+  freeze, so a longer watch can only find more. But the views allowed grew with each reconfiguration up to the *end* of that watch, though the views
+  entered were counted before it. The allowance is now fixed before any waiting, which is stricter than both earlier forms.
+- *`checkVersions`* is **not** as strict as its first form, and the system can't meet that form for free. A writer whose offer has no verdict, and
+  who sees a higher tag, can't tell two runs apart. In one the offer was accepted and read, so its version is the offer's. In the other it was refused
+  because that higher write had already finished, so its version must be higher. Only the verdict tells, and waiting for it costs time, or
+  the outcome when it is lost. So the check follows the documents, and was still looser than they are: any overlapping write without a version
+  (through Redis, or *unknown*) excused the put, even one that reads had seen *below* it. A rival now stands where its readers saw it, and
+  `TestEveryCheckCanFail` has that case. One that nobody read may have stood anywhere, so it still excuses.
+
+The same person changed three other checks, which **nobody else has reviewed yet**: the [clock test](mesh.md), the simulator's
+[founding](founding.md), and its [leak check](simulator.md#long-copies-restarts-and-recovery).
 
 **The newer tests can fail.** Each was read, and three bugs were planted. A backup that skips some names failed
 `TestAnOperatorsDay`, a restart that doesn't wait its turn failed `TestARestartKeepsItsShardsAndItsTurn`, and a prefix

@@ -77,6 +77,7 @@ func TestSleepersCatchUpInOneJump(t *testing.T) {
 	for _, db := range crowd.clients {
 		l.insist(db, history.Get, own[0])
 	}
+	since := 2 * (config(awake) - newest) // before the waits, in which it could only grow
 	retired := []string{known[1].Address, known[2].Address}
 	attemptsOn := func(address string) int {
 		return strings.Count(readLog(t, sleeper)[logBefore:], "msg=dialling server="+sleeper.ID()+" address="+address+"\n")
@@ -90,7 +91,6 @@ func TestSleepersCatchUpInOneJump(t *testing.T) {
 	time.Sleep(sized(3*time.Second, 20*time.Second)) // for any further attempts
 
 	crowd.judge(retired)
-	since := 2 * (config(awake) - newest)
 	t.Logf("the server entered %d views", views)
 	if views > maxViewsEntered+since {
 		t.Errorf("that is more than %d", maxViewsEntered+since)

@@ -41,6 +41,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"one value, two versions", "k", []op{at(0, 5, put, 1).as("b"), at(1, 2, get, 1).as("a")}, -1},
 		{"one value, two versions", "k", []op{at(0, 5, put, 1).as("c"), at(1, 2, get, 1).as("a"), second.as("b")}, -1},
 		{"one value, two versions", "k", []op{at(0, 5, put, 1).as("b"), at(1, 2, get, 1).as("a"), at(6, 7, put, 2).as("c")}, -1},
+		{"one value, two versions", "k", []op{at(0, 5, put, 1).as("c"), at(1, 2, get, 1).as("a"), at(0, 5, put, 2), at(3, 4, get, 2).as("b")}, -1},
 		{"version went back", "k", []op{first.as("b"), second.as("a")}, -1},
 		{"watch went back", "k", []op{first, at(2, 9, put, 2), at(3, 4, get, 2).as("b").watching(), at(3, 5, event, 1).as("a").watching()}, -1},
 		{"watch repeated itself", "k", []op{first, at(2, 3, event, 1).as("a").watching(), at(2, 4, event, 1).as("a").watching()}, -1},

@@ -166,7 +166,7 @@ func checkVersions(ops []op) []violation {
 			continue
 		}
 		// A put that was overwritten before it ended may be given a later version than its readers were.
-		if o.version < read.version || !overwrittenEarly(o, all) {
+		if o.version < read.version || !overwrittenEarly(o, all, byValue) {
 			return violated("one value, two versions", o, read)
 		}
 	}
@@ -186,11 +186,13 @@ func checkVersions(ops []op) []violation {
 }
 
 // overwrittenEarly reports whether another write can have replaced a put before
-// it ended, and nobody read the put's value afterwards.
-func overwrittenEarly(p op, ops []op) bool {
+// it ended, and nobody read the put's value afterwards. A rival stands where its
+// readers saw it, whatever it was told itself.
+func overwrittenEarly(p op, ops []op, reads map[int64]op) bool {
 	rival := func(w op) bool {
 		overlaps := w.writes() && w.value != p.value && w.start <= p.end && w.over() >= p.start
-		return overlaps && (w.version == "" || w.version > p.version)
+		version := cmp.Or(reads[w.value].version, w.version)
+		return overlaps && (version == "" || version > p.version)
 	}
 	late := func(r op) bool { return r.value == p.value && r.start > p.end }
 	return slices.ContainsFunc(ops, rival) && !slices.ContainsFunc(ops, late)
