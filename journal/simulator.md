@@ -88,6 +88,11 @@ times. Those three are played by hand in `register/script_test.go`, and the plan
 | a majority is enough to drop a tombstone | 1260 | 667 |
 | a new tag may be below a dropped tombstone | 159 | 333 |
 | a newcomer doesn't inherit the horizon | 5 | 35 |
+| a copy ends with the first page | 28 | 21 |
+| a copy ends with the first of its chunks to arrive | 523 | 444 |
+| values that outgrew their chunk are left out | none in 8,000 | caught by a script |
+| a restart is waited for without end | 349 | 195 |
+| a restart gives up a copy that it has consented to | 9 | 57 |
 
 The first two tombstone bugs were 0 in 5,000 until old values were kept back for the moment of the drop, and one server
 heard of no delete. Three more were 0 in 5,000 before that and are caught by scripts (`chain/bury_test.go`, `register/script_test.go`): no fresh look at its own copy when a query's
@@ -119,7 +124,20 @@ On eight-core virtual machines a million seeds take about 1.7 core-hours, and ar
 
 The five that remained were all faults during `init`, which has since been [made to survive them](founding.md).
 
+## Long copies, restarts and recovery
+
+Six tiny objects never fill a chunk, so some seeds shrink the pages and chunks instead (`chain.Portions`), pad the values, and
+rewrite an object just as it is listed. Of 10,000 seeds, 1,742 reach a second page, 124 more chunks than a window, and 167 an
+answer that no longer fits. The oracle now also requires a filled member to hold all that clients knew when its configuration
+was chosen. The leak check counts a cached value's bytes, and so leaves the padding out.
+
+A third of the seeds have announced restarts, in or out of turn, and one server in five never comes back.
+
+`TestRecovery` (`-recoveries N`, 50 ms each) destroys most or all of a shard's members between two storms. The other shards answer, the lost
+refuse, `Recover` brings back the newest that any survivor has, and the oracle and the history hold from there. 1,500 seeds passed.
+None of the three found a bug.
+
 ## Not covered
 
-`Recover`, which breaks the promises on purpose; announced restarts, except as lies of gossip; values large enough
-for a second chunk or page of a copy; damaged disks, which are the store's business.
+Faults *during* a recovery, rival recoveries, and the return of servers given up for lost: `test/faults` has the last two.
+Damaged disks, which are the store's business.

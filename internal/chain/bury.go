@@ -34,7 +34,7 @@ func (s *Shard) Bury(least int) {
 	if !s.Serves() || view.Joint() || s.burial != nil || s.copy.Tombstones() < least || s.self != slices.Min(view.Current.Members) {
 		return
 	}
-	entries, _ := s.copy.Entries("", listPage, func(e register.Entry) bool { return e.Deleted })
+	entries, _ := s.copy.Entries("", maxBurial, func(e register.Entry) bool { return e.Deleted })
 	b := &burial{id: s.newID(), entries: entries, config: view.Current}
 	s.burial = b
 	s.tellAll(view.Current.Members, &Message{Kind: Hold, Pull: b.id, Entries: entries})

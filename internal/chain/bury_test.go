@@ -44,6 +44,7 @@ func (s *stage) Unique() (boot, seq uint64)                  { s.seq++; return 1
 func (s *stage) Cache() *register.Cache                      { return &s.cache }
 func (s *stage) SaveRecord(Record)                           {}
 func (s *stage) Remove(string)                               {}
+func (s *stage) Portions() Portions                          { return DefaultPortions }
 func (s *stage) Entered()                                    {}
 func (s *stage) Reached(Step)                                {}
 

@@ -40,6 +40,7 @@ type Host interface {
 	LoadMany(names []string, done func([]register.Version))
 	// Pace calls f when so many bytes of background copying can be afforded.
 	Pace(bytes int, f func())
+	Portions() Portions
 
 	// Jitter returns a random duration from d to 2d.
 	Jitter(d time.Duration) time.Duration
@@ -48,6 +49,16 @@ type Host interface {
 	// Reached reports a step of a handover in which this server has a copy.
 	Reached(Step)
 }
+
+// Portions are the sizes in which a shard is copied.
+type Portions struct {
+	Page  int // entries in a listing
+	Names int // in a fetch
+	Bytes int // of values in a fetch, unless one alone is larger
+}
+
+// DefaultPortions suit real objects. The simulator's are too few and small to fill one.
+var DefaultPortions = Portions{Page: 2048, Names: 256, Bytes: 256 << 10}
 
 // Step is a point in a handover, as one server passes it.
 type Step string
@@ -68,10 +79,8 @@ const (
 )
 
 const (
-	listPage   = 2048      // entries in a listing
-	chunkBytes = 256 << 10 // values in a fetch, unless one alone is larger
-	chunkNames = 256
-	pullWindow = 3 // fetches that one pull has under way
+	maxBurial  = 2048 // tombstones that go together
+	pullWindow = 3    // fetches that one pull has under way
 
 	// tendEvery is the least gap between repeats of a step that hasn't worked.
 	tendEvery = 500 * time.Millisecond

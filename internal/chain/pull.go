@@ -55,7 +55,8 @@ func (s *Shard) advancePull(p *pull) {
 
 // nextChunk takes from wanted what the copy still lacks, up to a chunk.
 func (s *Shard) nextChunk(p *pull) (chunk []register.Entry, bytes int) {
-	for len(p.wanted) > 0 && len(chunk) < chunkNames && bytes < chunkBytes {
+	most := s.host.Portions()
+	for len(p.wanted) > 0 && len(chunk) < most.Names && bytes < most.Bytes {
 		e := p.wanted[0]
 		p.wanted = p.wanted[1:]
 		if s.lacks(e) {
@@ -149,7 +150,7 @@ func (s *Shard) list(to quorum.ServerID, m *Message) {
 		return
 	}
 	s.afterSync(func() {
-		entries, more := s.copy.Differences(m.Digest, m.After, listPage)
+		entries, more := s.copy.Differences(m.Digest, m.After, s.host.Portions().Page)
 		s.host.Tell(to, &Message{Kind: Listing, Pull: m.Pull, Entries: entries, More: more, Horizon: s.record.Horizon})
 	})
 }
@@ -167,7 +168,7 @@ func (s *Shard) fetch(to quorum.ServerID, m *Message) {
 	var names []string
 	bytes := 0
 	for _, e := range m.Entries {
-		if bytes >= 2*chunkBytes {
+		if bytes >= 2*s.host.Portions().Bytes {
 			break
 		}
 		names, bytes = append(names, e.Name), bytes+s.copy.Entry(e.Name).Size

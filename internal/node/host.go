@@ -68,8 +68,9 @@ type Config struct {
 	Boot      uint64 // random, and never used before; also seeds the node's choices
 	Restarted bool   // the disk has been used before, so peers must vouch for it
 
-	CacheBytes int // for values
-	BuryAt     int // tombstones in a shard that are worth a reconfiguration; at least 1
+	CacheBytes int            // for values
+	BuryAt     int            // tombstones in a shard that are worth a reconfiguration; at least 1
+	Portions   chain.Portions // or zero for the default
 
 	Charter Charter
 	Records map[quorum.Shard]chain.Record

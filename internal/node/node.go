@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -23,6 +24,7 @@ type Node struct {
 	shards              []*shard // nil until the cluster has started
 	leaving, restarting bool
 	cache               register.Cache
+	portions            chain.Portions
 
 	clients, relays gates // for this server's own clients, and for other servers'
 	refused         uint64
@@ -48,6 +50,7 @@ func New(cfg Config, host Host) *Node {
 		rand:     rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))),
 		charter:  cfg.Charter,
 		cache:    register.Cache{Budget: cfg.CacheBytes},
+		portions: cmp.Or(cfg.Portions, chain.DefaultPortions),
 		roster:   roster{servers: map[quorum.ServerID]*server{}},
 		vouching: newVouching(cfg),
 		repairer: repairer{buryAt: max(cfg.BuryAt, 1)},

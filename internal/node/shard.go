@@ -81,6 +81,7 @@ func (s *shard) AfterSync(f func())        { s.node.afterSync(f) }
 
 func (s *shard) Peer(id quorum.ServerID) register.Peer { return s.node.peer(id) }
 func (s *shard) Pace(bytes int, f func())              { s.node.pace(bytes, f) }
+func (s *shard) Portions() chain.Portions              { return s.node.portions }
 func (s *shard) Now() time.Duration                    { return s.node.host.Now() }
 func (s *shard) Time() uint64                          { return s.node.host.Time() }
 func (s *shard) After(d time.Duration, f func())       { s.node.after(d, f) }

@@ -121,10 +121,24 @@ func (w *world) thwart(k *packet) (loses bool, delay time.Duration) {
 		}
 		return starved(k.to), 0
 	case *chain.Message:
+		if m.Kind == chain.Listing && len(m.Entries) > 1 && w.mix.Padding > 0 && w.chance(w.mix.Rush) {
+			return false, w.outgrow(k.from, m.Entries[0])
+		}
 		return m.Kind == chain.Values && k.to == t.newcomer && starved(k.to) ||
 			m.Kind == chain.IsFilled && t.ahead.Has(from) && !t.ahead.Has(k.to), 0
 	}
 	return false, 0
+}
+
+// outgrow rewrites an object that p has just listed, and returns how long to hold
+// the listing back so that the new value, often larger, is the one fetched.
+func (w *world) outgrow(p *process, listed register.Entry) time.Duration {
+	w.after(0, func() {
+		if w.stormy {
+			w.call(p, opWrite, w.object(listed.Name), w.mix.Timeout, nil)
+		}
+	})
+	return 3 * w.mix.Latency
 }
 
 // maroon strikes the first server to store a write. One old member gets to hear

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"time"
@@ -29,7 +30,10 @@ func (k opKind) String() string {
 
 func (k opKind) writes() bool { return k == opWrite || k == opDelete }
 
-const maxObjects = 6
+const (
+	maxObjects = 6
+	padding    = "0" // makes a value longer, and leaves its number alone
+)
 
 // clients are all those who use the cluster. They share what they have seen.
 type clients struct {
@@ -166,7 +170,11 @@ func (w *world) prepare(c *call, timeout time.Duration) {
 			c.req.Known = c.known.Tag
 		}
 	case opWrite:
-		c.req.Op, c.req.Value = node.Write, register.Value{Data: strconv.AppendInt(nil, int64(c.number), 10), Sum: uint32(c.number)}
+		var data []byte
+		if w.mix.Padding > 0 && w.chance(500) {
+			data = bytes.Repeat([]byte(padding), w.mix.Padding)
+		}
+		c.req.Op, c.req.Value = node.Write, register.Value{Data: strconv.AppendInt(data, int64(c.number), 10), Sum: uint32(c.number)}
 	case opDelete:
 		c.req.Op, c.req.Value = node.Write, register.Value{Deleted: true}
 	case opScan:

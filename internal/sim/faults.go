@@ -33,6 +33,7 @@ func init() {
 		{"lying gossip", 3, (*world).lie},
 		{"join", 1, (*world).join},
 		{"drain", 3, (*world).swap},
+		{"announced restart", 3, (*world).restart},
 		{"death", 2, (*world).kill},
 		{"backup or rollback", 3, (*world).rollBack},
 		{"backup or twin", 2, (*world).twin},
@@ -113,6 +114,27 @@ func (w *world) swap(p *process) {
 		w.addServer(p.region)
 		w.drain(p.machine)
 	}
+}
+
+// restart announces a restart, whether or not it is p's turn, and stops p a
+// little later. Some servers break their word and never come back.
+func (w *world) restart(p *process) {
+	if p.draining {
+		return
+	}
+	w.markIf(p.node.Needed() > 0, "restarted out of turn")
+	p.restarting = true
+	p.run(p.node.Restart)
+	w.after(w.upTo(longest/2), func() {
+		switch {
+		case p.dead || !w.stormy:
+		case w.chance(200) && w.canLose(p.id):
+			w.mark("never came back from a restart")
+			w.replace(p.machine, "doesn't come back")
+		default:
+			w.crash(p.machine, w.spell(longest))
+		}
+	})
 }
 
 func (w *world) kill(p *process) {

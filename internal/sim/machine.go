@@ -42,7 +42,7 @@ func (w *world) start(m *machine) {
 	d := m.disk
 	boot := (w.Uint64N(256)<<12 | w.boots) << 24 // short in a trace, in no order, and far apart
 	cfg := node.Config{ID: m.id, Region: m.region, Boot: boot, Restarted: d.lineage != nil,
-		Charter: d.charter, Records: map[quorum.Shard]chain.Record{}, Ledger: d.ledger,
+		Charter: d.charter, Records: map[quorum.Shard]chain.Record{}, Ledger: d.ledger, Portions: w.mix.Portions,
 		CacheBytes: int(boot>>24) % 3 * 200} // none, one value or a few
 	for s, r := range d.records {
 		cfg.Records[quorum.Shard(s)] = r

@@ -39,6 +39,9 @@ func (w *world) markDelivery(p *process, k *packet) {
 	case *chain.Message:
 		w.markIf(m.Kind == chain.Promise && m.Members != nil, "promise reveals a proposal")
 		w.markIf(m.Kind == chain.Outbid, "outbid")
+		w.markIf(m.Kind == chain.List && m.After != "", "second page of a listing")
+		w.markIf(m.Kind == chain.Listing && len(m.Entries) > 3*w.mix.Portions.Names && w.mix.Portions.Names > 0, "more chunks than a window")
+		w.markIf(m.Kind == chain.Values && len(m.Entries) > 0, "values outgrew their chunk")
 	case *register.Message:
 		w.markIf(m.Kind == register.Accept && len(m.Via) > 0, "offer accepted after being passed on")
 		w.markIf(m.Kind == register.Refuse && len(m.Via) > 0, "offer refused after being passed on")

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/chain"
 	"github.com/theseus-mem/theseus/internal/quorum"
 )
 
@@ -36,6 +37,8 @@ type mix struct {
 	Skew      time.Duration // of the cluster clock, either way
 	BadPeers  perMille      // servers whose measurements of their peers are nonsense
 	CopyRate  int
+	Portions  chain.Portions
+	Padding   int // added to half of the values
 
 	RivalInits, SplitInits bool
 
@@ -98,6 +101,10 @@ func drawMix(d dice) mix {
 	m.Ops[opRead] += oneOf(d, 1, 3, 3, 30)
 	m.Ops[opWrite] += oneOf(d, 1, 3, 6)
 	m.Mourning = oneOf[perMille](d, 0, 0, 100, 500)
+	if m.Objects > 2 && d.chance(700) {
+		m.Portions = chain.Portions{Page: oneOf(d, 1, 2, 6), Names: oneOf(d, 1, 3, 6), Bytes: oneOf(d, 4, 12)}
+		m.Padding = oneOf(d, 0, 40, 40)
+	}
 	for _, f := range faults {
 		m.Faults = append(m.Faults, f.weight*oneOf(d, 0, 0, 1, 3))
 	}

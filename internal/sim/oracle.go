@@ -28,12 +28,23 @@ type truth struct {
 	installed quorum.Config // the newest that anyone has taken to stand alone
 	retired   int           // how many a majority of a later one durably knows to be over
 
+	toldAtChoice [maxObjects]register.Tag // when the newest was chosen
+	leap         uint64                   // the numbers that a recovery skipped
+
 	plot
 }
 
 type acceptance struct {
 	number uint64
 	ballot chain.Ballot
+}
+
+// place is where in the chain, from 1, the configuration with that number stands.
+func (t *truth) place(number uint64) int {
+	if number > t.leap {
+		number -= t.leap
+	}
+	return int(number)
 }
 
 func (t *truth) active() []quorum.Config { return slices.Concat(t.configs[t.retired:], t.proposals) }
@@ -78,11 +89,11 @@ func (w *world) checkRecord(p *process, s quorum.Shard, r chain.Record) {
 	}
 	t := w.chains[s]
 	for _, c := range []quorum.Config{r.View.Current, r.View.Newest()} {
-		if int(c.Number) > len(t.configs) || !slices.Equal(c.Members, t.configs[c.Number-1].Members) {
+		if at := t.place(c.Number); at > len(t.configs) || !slices.Equal(c.Members, t.configs[at-1].Members) {
 			w.failf("%v enters %v of shard %d, which a majority has not durably chosen", p, r.View, s)
 		}
 	}
-	if r.Consent != nil && int(r.View.Current.Number) == len(t.configs) {
+	if r.Consent != nil && t.place(r.View.Current.Number) == len(t.configs) {
 		t.proposals = append(t.proposals, quorum.Config{Members: r.Consent})
 		if len(t.proposals) > 1 {
 			w.mark("rival proposals")
@@ -106,7 +117,7 @@ func (w *world) recordSynced(p *process, s quorum.Shard, r chain.Record) {
 	t, current := w.chains[s], r.View.Current
 	knows := func(id quorum.ServerID) bool { return w.disks[id].records[s].View.Current.Number >= current.Number }
 	if current.Majority(knows) {
-		t.retired = max(t.retired, int(current.Number)-1)
+		t.retired = max(t.retired, t.place(current.Number)-1)
 	}
 	if r.Proposal == nil {
 		return
@@ -115,15 +126,32 @@ func (w *world) recordSynced(p *process, s quorum.Shard, r chain.Record) {
 	acceptors := t.accepted[key]
 	acceptors.Add(p.id)
 	t.accepted[key] = acceptors
-	switch {
+	switch at := t.place(key.number); {
 	case !current.Majority(acceptors.Has):
-	case int(key.number) > len(t.configs):
+	case at > len(t.configs):
 		w.markChoice(t, r.Proposal)
 		t.configs, t.proposals = append(t.configs, quorum.Config{Number: key.number, Members: r.Proposal}), nil
 		t.putForward = nil
-		w.planSchism(t, t.configs[key.number-1])
-	case !slices.Equal(t.configs[key.number-1].Members, r.Proposal):
-		w.failf("configuration %d of shard %d is chosen twice: %v and %v", key.number, s, short(t.configs[key.number-1].Members), short(r.Proposal))
+		for i, o := range w.objects {
+			t.toldAtChoice[i] = o.told
+		}
+		w.planSchism(t, t.configs[at-1])
+	case !slices.Equal(t.configs[at-1].Members, r.Proposal):
+		w.failf("configuration %d of shard %d is chosen twice: %v and %v", key.number, s, short(t.configs[at-1].Members), short(r.Proposal))
+	}
+}
+
+// checkFilled requires a member that says it is filled to have all that clients
+// were told before its configuration was chosen.
+func (w *world) checkFilled(p *process, s quorum.Shard) {
+	t := w.chains[s]
+	if t.place(p.node.View(s).Next.Number) != len(t.configs) {
+		return
+	}
+	for i, o := range w.objects {
+		if o.shard == s && o.tagOn(p.disk).Less(t.toldAtChoice[i]) {
+			w.failf("%v is filled without %s at %v", p, o.name, t.toldAtChoice[i])
+		}
 	}
 }
 

@@ -76,6 +76,9 @@ func (w *world) healMajorities() {
 func (w *world) heal(m *machine) {
 	m.benched = false
 	clear(m.routes)
+	if m.proc != nil && m.proc.restarting {
+		w.stop(m)
+	}
 	w.start(m)
 	if p := m.proc; p != nil {
 		p.delusion, p.liedUntil = 0, 0

@@ -19,6 +19,8 @@ type process struct {
 	lineage witness.Lineage
 	dead    bool
 
+	restarting bool // it has said that it will stop
+
 	clock
 	tickAt   time.Duration // true time of the next Tick
 	onTick   func()
@@ -160,6 +162,9 @@ func (p *process) Reached(s quorum.Shard, step chain.Step) {
 	w.mark(string(step))
 	if step == chain.Dropped && p.stale == nil {
 		w.checkDrop(p, s)
+	}
+	if step == chain.Filled && p.stale == nil {
+		w.checkFilled(p, s)
 	}
 	switch {
 	case p.stale != nil && (step == chain.Forgot || step == chain.Warming):

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 
@@ -89,9 +90,12 @@ func (f *footprint) add(v reflect.Value) {
 			f.add(v.Field(i))
 		}
 	case reflect.Slice:
-		if v.Type().Elem().Kind() == reflect.Slice {
+		switch v.Type().Elem().Kind() {
+		case reflect.Slice:
 			f.items += max(0, v.Len()-maxPool)
-		} else {
+		case reflect.Uint8:
+			f.items += len(bytes.TrimLeft(v.Bytes(), padding))
+		default:
 			f.items += v.Len()
 		}
 		for i := 0; i < v.Len() && v.Type().Elem() != serverIDType; i++ {

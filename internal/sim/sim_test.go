@@ -24,6 +24,8 @@ func wantedMarks() []string {
 		"gave up a rival charter", "unavailable", "unknown", "unchanged", "scanned", "marooned", "schism", "starved", "old value after its tombstone", "writes merged",
 		"offer accepted after being passed on", "offer refused after being passed on",
 		"offer from a retired configuration", "passed on to the newcomer",
+		"second page of a listing", "more chunks than a window", "values outgrew their chunk",
+		"restarted out of turn", "never came back from a restart",
 	}
 	for _, f := range faults {
 		marks = append(marks, f.name)

@@ -93,6 +93,23 @@ var bugs = []bug{
 	{"a newcomer proposes before its consent is synced", "chain/warm.go",
 		"s.afterSync(func() {", "s.after(0, func() {"},
 
+	// Copies in several parts.
+	{"a copy ends with the first page", "chain/pull.go",
+		"p.more = m.More && len(m.Entries) > 0;", "p.more = false;"},
+	{"a copy ends with the first of its chunks to arrive", "chain/pull.go",
+		"p.fetching--", "p.fetching = 0"},
+
+	// Announced restarts.
+	{"a restart is waited for without end", "placement/fleet.go",
+		"hold = RestartHold", "hold = 1000 * RestartHold"},
+	{"a restart gives up a copy that it has consented to", "node/restart.go",
+		"	n.abandonUnplanned(nil)\n", `	for _, s := range n.shards {
+			if s.Copy() != nil && !s.View().Has(n.id) {
+				s.Abandon()
+			}
+		}
+`},
+
 	// Disks and beginnings.
 	{"a witness ignores how far a start got", "witness/lineage.go",
 		"m.Progress >= seen.Progress", "true"},
@@ -129,6 +146,8 @@ var rareBugs = []bug{
 		"op.highest = higher(op.highest, op.object.held)", ""},
 	{"a removed copy's mandate keeps growing", "chain/shard.go",
 		"case view.Current.Has(s.self) || s.record.Consent != nil:", "default:"},
+	{"values that outgrew their chunk are left out", "chain/pull.go",
+		"p.wanted = append(p.wanted, m.Entries...)", ""},
 	{"a burial ignores an earlier proposal", "chain/bury.go",
 		" || !b.ordered", ""},
 }
