@@ -46,7 +46,7 @@ func replace(ctx context.Context, c *local.Cluster, victim *local.Server, kill b
 	if err != nil {
 		return err
 	}
-	id := victim.ID()
+	id, newID := victim.ID(), newcomer.ID()
 	var restored time.Duration
 	for settled := false; !settled; {
 		if !sleep(ctx, askEvery) {
@@ -60,7 +60,7 @@ func replace(ctx context.Context, c *local.Cluster, victim *local.Server, kill b
 			restored = time.Since(began)
 		}
 		settled = status.Settled && slices.ContainsFunc(status.Servers, func(s api.ServerStatus) bool {
-			return s.Address == newcomer.Address && s.State == api.Live
+			return s.ID == newID && s.State == api.Live
 		})
 	}
 	settled, exit := time.Since(began), <-exited
