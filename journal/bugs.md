@@ -117,3 +117,10 @@ next 15 mixes. The price is that such a write may now take that long, where it u
 accepted a charter which never started could not join the cluster that did (440973, 4680028). And `init` reported success once its
 own disk knew of the start; if that disk then went, nobody knew, and a second `init` waited for the lost server (889395, 2779068, 4686721).
 **Fix:** see [founding.md](founding.md). Each cause has a script in `internal/sim/founding_test.go` that fails on the old code.
+
+
+## Servers short of CPU accused each other without end
+
+**Found** when `init` on 600 servers saturated their machine, and none became live. Missed probes made gossip, which made
+more missed probes. **Fix:** a server whose own timers are late asks again before it accuses, and founders no longer all announce
+themselves ([fleet.md](fleet.md)).

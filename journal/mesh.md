@@ -52,5 +52,5 @@ stays a member. Three things are added, from reading how memberlist merges lists
 | all lists whole after that partition heals | 0.5 s | |
 
 600 servers joining at 25 a second formed. At 100 a second, sharing 16 cores, they ran out of CPU
-and did not. A process frozen with SIGSTOP at 80 ms was suspect after 136 to 262 ms; woken after
+and did not ([why](fleet.md)). A process frozen with SIGSTOP at 80 ms was suspect after 136 to 262 ms; woken after
 both servers that it knew had been replaced, it was a member again in 250 ms.

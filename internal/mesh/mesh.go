@@ -163,7 +163,7 @@ func (m *Mesh) SetState(s State) { m.gossip.Update(func(self *Member) { self.Sta
 func (m *Mesh) SetBytes(n int64) { m.gossip.Update(func(self *Member) { self.Bytes = n }) }
 
 // SetFounders spares a large cluster the news that each of its founders has joined it.
-func (m *Mesh) SetFounders(ids []quorum.ServerID, started bool) { m.gossip.SetFounders(ids, started) }
+func (m *Mesh) SetFounders(ids []quorum.ServerID) { m.gossip.SetFounders(ids) }
 
 // SetCluster changes this server's Hello. Open links shake hands again in place,
 // so no frame is lost, and those sent from now on arrive with the new Hello.

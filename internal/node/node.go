@@ -82,6 +82,9 @@ func (n *Node) Start() {
 	if n.restarted {
 		n.distrustRoster(restartSettleFor)
 	}
+	for id := range n.ledger {
+		n.server(id) // so that those that are gone are forgotten in time
+	}
 	n.Run(n.chores)
 }
 

@@ -71,7 +71,9 @@ func (h host) SaveRecord(shard quorum.Shard, r chain.Record) uint64 {
 }
 
 func (h host) SaveCharter(c node.Charter) uint64 {
-	h.mesh.SetFounders(c.Founders, c.Started)
+	if c.Started {
+		h.mesh.SetFounders(c.Founders)
+	}
 	// At once, so that nothing is said for this cluster on a link that was
 	// opened when the server had none.
 	h.mesh.SetCluster(c.Cluster())

@@ -98,7 +98,9 @@ func open(ctx context.Context, cfg Config, socks *sockets) (_ *Server, err error
 	if err != nil {
 		return nil, fmt.Errorf("joining: %w", err)
 	}
-	s.mesh.SetFounders(saved.Charter.Founders, saved.Charter.Started)
+	if saved.Charter.Started {
+		s.mesh.SetFounders(saved.Charter.Founders)
+	}
 	return s, nil
 }
 

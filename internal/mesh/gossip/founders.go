@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/quorum"
@@ -12,30 +11,28 @@ import (
 // the others would say. So only the first few speak up at once, for the sake of
 // servers that have no charter yet, and the rest follow ever more slowly.
 type founders struct {
-	silent     map[quorum.ServerID]bool // in a cluster that has started
-	quietUntil time.Duration            // this server need not say that it has joined
+	silent     map[quorum.ServerID]bool
+	quietUntil time.Duration // this server need not say that it has joined
 }
 
-// SetFounders says which servers this one's cluster is founded on, and whether
-// they have all agreed. It should come before the cluster is set.
-func (g *Gossip) SetFounders(ids []quorum.ServerID, started bool) {
-	ids = ids[min(heralds, len(ids)):]
-	g.mu.Lock()
-	if rank := time.Duration(slices.Index(ids, g.id()) + 1); rank > 0 {
-		g.founders.quietUntil = g.now() + rank*rank*founderGap
-	}
-	if started {
-		g.founders.silent = make(map[quorum.ServerID]bool, len(ids))
-		for _, id := range ids {
-			g.founders.silent[id] = true
+// SetFounders says which servers this one's cluster has started on. It should
+// come before the cluster is set.
+func (g *Gossip) SetFounders(ids []quorum.ServerID) {
+	f := founders{silent: map[quorum.ServerID]bool{}}
+	for i, id := range ids[min(heralds, len(ids)):] {
+		f.silent[id] = true
+		if rank := time.Duration(i + 1); id == g.id() {
+			f.quietUntil = g.now() + rank*rank*founderGap
 		}
 	}
+	g.mu.Lock()
+	g.founders = f
 	g.mu.Unlock()
 	g.cfg.Changed()
 }
 
-// presume brings up to date what a founder said before the founding. Its disk has
-// had the charter since, so a word from any later boot would name the cluster.
+// presume brings up to date what a founder said before the founding. One that has
+// missed the start turns requests away until it has asked a herald for the charter.
 func (f *founders) presume(m Member, cluster uint64) Member {
 	if m.Cluster == 0 && m.State == Waiting && f.silent[m.ID] {
 		m.Cluster, m.State = cluster, Live

@@ -13,7 +13,7 @@ func TestOnlyHeraldsAnnounceAFounding(t *testing.T) {
 	}
 	for id, want := range map[quorum.ServerID]State{1: Live, heralds: Live, 600: Waiting, 601: Live} {
 		g := alone(t, id)
-		g.SetFounders(ids, true)
+		g.SetFounders(ids)
 		g.Update(func(self *Member) { self.Cluster, self.State = 7, Live })
 		if got := told(t, g); got != want {
 			t.Errorf("server %d says %v, want %v", id, got, want)
@@ -34,12 +34,10 @@ func TestSilentFoundersAreTakenForLive(t *testing.T) {
 	for _, m := range []Member{{ID: 2}, {ID: 3}, {ID: 4, Cluster: 7}, {ID: 5, State: Leaving}, {ID: 6}} {
 		g.session.others[m.name()] = m
 	}
-	for _, started := range []bool{false, true} {
-		g.SetFounders(ids, started)
-		for _, m := range g.Members() {
-			if want := started && m.ID == 3; (m.State == Live && m.Cluster == 7) != want {
-				t.Errorf("started %t: %+v", started, m)
-			}
+	g.SetFounders(ids)
+	for _, m := range g.Members() {
+		if want := m.ID == 3; (m.State == Live && m.Cluster == 7) != want {
+			t.Errorf("listed as %+v", m)
 		}
 	}
 }

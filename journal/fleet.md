@@ -1,0 +1,36 @@
+# Why 600 servers did not found
+
+600 servers on 32 cores all joined, and `init` then saturated the machine for good. 120 or 150 servers on **four** cores do
+the same, in a minute, so the figures here are from that: one run each, with emulated round trips.
+
+**The cause was a loop, and `init` only started it.** Any piece of news makes every server send about a dozen packets, so five
+a second run gossip flat out. That starves the machine; probes then miss their 650 ms; and each miss is an accusation and
+a denial, which are two more pieces of news. Counting memberlist's own messages showed it: 25 accusations a second among 120
+healthy servers, for 40 s. A profile had shown nothing, as the cost was spread over wake-ups.
+
+| tried | result |
+| --- | --- |
+| as it was, 150 servers | `init` timed out; 244 sightings of a death, all false |
+| founders don't announce themselves, 150 | not enough: opening shards and links starved the machine, and the loop began anyway |
+| and memberlist's own back-off, up to 8 times instead of 2; 120 | 62 s from the first start until settled; 945 accusations; one drain set it off again, and took 15 s |
+| instead, a starved server asks again before it accuses; 120 | 25 s; 6 false accusations from about 340 missed probes; a drain took 2.0 s |
+| and pings that back off; 150 | `init` settled in 17 s. The cores are then 95% busy at rest, and a drain takes 12 s, but the cluster recovers |
+
+What stayed:
+
+- **A founding is one piece of news, not one for each founder.** Each of them used to tell all the others its cluster and
+  then that it was live: 1,200 items, each sent 12 times by each of 600 servers. But they all hold the charter, which says
+  as much. Now the first 16 speak, so that a newcomer finds someone to ask; the others are presumed live, and speak ever more slowly.
+  A cluster of up to 16 behaves as before.
+- **A server whose own timers ring over 26 ms late doesn't trust its probes.** It pings again over a stream, and waits 25 times
+  its lateness, up to 5 s. A dead process refuses the stream and is accused at once. The price: if every server is starved, a
+  frozen or vanished one is found up to 5 s later. It doesn't help when only the target is starved.
+- **Idle links had a loop of their own.** A surprising round trip asks for another ping, and a jump of the clock for 30 s of
+  them, and under starvation both are constant. They now ping at longer gaps then.
+- Servers that reported their size together once did so together ever after. The gap is now random.
+
+Not built: a cap on gossip's packets. It would slow the denials too, and turn accusations into deaths.
+
+**Memory that rose for an hour** had been measured on a build with cgo, where Pebble's cache comes from the C allocator. What we
+ship has no cgo. In that build, 228 replacements in ten minutes left resident memory at 84 to 96 MB with no trend, and heap profiles
+showed nothing that grew. Reading found one slow leak: after a restart, the ledger kept for ever the servers that had just gone.
