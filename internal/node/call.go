@@ -24,6 +24,7 @@ type call struct {
 
 	tried    quorum.Set
 	pending  []attempt
+	expected time.Duration // for the latest attempt
 	hedgeAt  time.Duration
 	rerouted int
 }
@@ -31,6 +32,7 @@ type call struct {
 type attempt struct {
 	id uint64
 	to quorum.ServerID
+	at time.Duration
 }
 
 // Do starts a Read, Await or Write. It calls done once, by the request's
@@ -83,7 +85,9 @@ func (n *Node) route(c *call) {
 		if c.req.Op == Await {
 			wait += register.AwaitFor
 		}
-		c.hedgeAt = n.host.Now() + max(wait+wait/4, rerouteGap)
+		c.expected = max(wait+wait/4, rerouteGap)
+		c.hedgeAt = n.host.Now() + c.expected
+		n.reexamine(candidates, c)
 		return
 	}
 	// Nobody is left. Start over after a while, when the view may be newer.
@@ -102,7 +106,7 @@ func (n *Node) coordinators(buf []quorum.ServerID, c *call) []quorum.ServerID {
 		return append(buf, c.only)
 	}
 	view := c.shard.View()
-	return slices.DeleteFunc(register.ByDistance(buf, view.Members(), n.peer), func(id quorum.ServerID) bool {
+	return slices.DeleteFunc(register.ByDistance(buf, view.Members(), n.asCoordinator), func(id quorum.ServerID) bool {
 		if id == n.id {
 			return !c.shard.Serves()
 		}
@@ -121,7 +125,7 @@ func (n *Node) try(c *call, to quorum.ServerID) bool {
 		return false
 	}
 	n.calls[req.ID] = c
-	c.pending = append(c.pending, attempt{req.ID, to})
+	c.pending = append(c.pending, attempt{req.ID, to, n.host.Now()})
 	if to == n.id {
 		n.coordinate(c.shard, &req, n.host.Now(), n.receiveReply)
 	}
@@ -134,7 +138,9 @@ func (n *Node) receiveReply(r *Reply) {
 		return
 	}
 	delete(n.calls, r.ID)
-	c.pending = slices.DeleteFunc(c.pending, func(a attempt) bool { return a.id == r.ID })
+	i := slices.IndexFunc(c.pending, func(a attempt) bool { return a.id == r.ID })
+	n.noteAnswer(c, c.pending[i], r.Status)
+	c.pending = slices.Delete(c.pending, i, i+1)
 	switch {
 	case r.Status == register.OK:
 		n.end(c, *r)
@@ -162,6 +168,9 @@ func (n *Node) watch(c *call) {
 	}
 	n.after(min(wait, c.deadline-now), func() {
 		now, staked := n.host.Now(), c.req.Op == Write && len(c.pending) > 0
+		if now >= c.hedgeAt {
+			n.noteOverdue(c)
+		}
 		switch {
 		case c.done == nil:
 		case staked && (now >= c.deadline || n.gone(c.pending[0].to)):
@@ -169,6 +178,7 @@ func (n *Node) watch(c *call) {
 		case now >= c.deadline:
 			n.end(c, status(register.Unavailable))
 		case staked || now < c.hedgeAt:
+		case c.only != 0 && len(c.pending) > 0: // there is nobody else to ask
 		case n.mayHedge(c):
 			n.route(c)
 		default:

@@ -24,6 +24,7 @@ type server struct {
 	state   placement.State
 	since   time.Duration
 	running bool
+	standing
 }
 
 // forgetAfter is how long an absent server that no view names is remembered.

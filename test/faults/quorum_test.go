@@ -119,6 +119,28 @@ func TestACutOffRegionServesNothingAndMovesNothing(t *testing.T) {
 	l.finish()
 }
 
+// The cut-off server still answers its neighbour's pings, but can finish nothing.
+func TestARelayAvoidsANeighbourThatCannotReachItsPeers(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Servers: 6, Shards: 64, RTT: nearRegions})
+	r, own := newRecord(t, 512), span(firstOwn, 64)
+	relay, lame := c.in("a")[0], c.in("a")[1]
+	db := c.pinned(relay)
+	r.insist(db, history.Put, own...)
+
+	must(t, lame.SetFaults(t.Context(), local.Faults{Isolated: true, Except: []string{relay.ID()}}))
+	t.Logf("%d of %d writes were answered while the relay found out", r.attempt(db, history.Put, own...), len(own))
+	for range 20 {
+		if answered := r.attempt(db, history.Put, own...); answered < len(own) {
+			t.Fatalf("afterwards, only %d were", answered)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	must(t, local.Heal(t.Context(), lame))
+	r.readBack(db)
+	r.check()
+}
+
 // A server that has nowhere to put its shards must not say that it can be wiped.
 func TestADrainWaitsForASuccessor(t *testing.T) {
 	t.Parallel()
