@@ -36,10 +36,11 @@ func (r *Replica) launch(b *batch) {
 	b.next = nil
 	r.begin(op)
 	trip := r.roundTrip(op.asked)
-	gap := min(max(trip/readRounds, time.Duration(size)*time.Second/writeRate), trip/fewestRounds)
+	rounds := min(max(trip/roundWait, usualRounds), mostRounds)
+	gap := min(max(trip/rounds, time.Duration(size)*time.Second/writeRate), trip/fewestRounds)
 	// Every event looks at all of the object's open operations. If they piled up
 	// during a stall, that alone would keep the stall going.
-	piled := max(0, len(op.object.open)-pileFrom)
+	piled := max(0, len(op.object.open)-pileTrips*int(rounds))
 	b.freeAt = r.host.Now() + gap + time.Duration(piled)*pileGap
 }
 

@@ -83,15 +83,18 @@ const (
 	// maxRetryGap caps the back-off, so that work resumes soon after a cut heals.
 	maxRetryGap = 500 * time.Millisecond
 
-	// An object starts at most readRounds reads in a round trip, and as many
-	// writes. Large writes start less often, down to fewestRounds, to stay
-	// within writeRate bytes a second.
-	readRounds   = 32
+	// An object starts at most usualRounds reads in a round trip, and as many
+	// writes. Over long distances it starts up to mostRounds, so that no caller
+	// waits more than roundWait for the next. Large writes start less often, down
+	// to fewestRounds, to stay within writeRate bytes a second.
+	usualRounds  = 32
+	mostRounds   = 128
 	fewestRounds = 8
+	roundWait    = 2500 * time.Microsecond
 	writeRate    = 16 << 20
-	// Each operation that is open beyond pileFrom puts the next off by pileGap.
-	pileFrom = 3 * readRounds
-	pileGap  = 200 * time.Microsecond
+	// Each open operation beyond pileTrips round trips' worth puts the next off by pileGap.
+	pileTrips = 3
+	pileGap   = 200 * time.Microsecond
 
 	// strandAfter is the least that a write waits for its offer's verdict. It is
 	// longer than a hiccup, which should fail nothing.
