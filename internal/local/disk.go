@@ -30,8 +30,8 @@ func (s *Server) Rollback() error {
 func (s *Server) oldDir() string { return s.DataDir + ".old" }
 
 // CopyDisk replaces dir with the disk as a crash would now leave it. A running
-// server is frozen meanwhile. To keep that short, the files that Pebble never
-// rewrites are shared by hard link, so damage done to them shows in both copies.
+// server is frozen meanwhile. To keep that short, the files that are never
+// rewritten are shared by hard link, so damage done to them shows in both copies.
 func (s *Server) CopyDisk(dir string) error {
 	if err := os.RemoveAll(dir); err != nil {
 		return err
@@ -49,7 +49,7 @@ func (s *Server) CopyDisk(dir string) error {
 		if entry.IsDir() {
 			return os.MkdirAll(to, 0o755)
 		}
-		if ext := filepath.Ext(name); ext == ".sst" || ext == ".blob" {
+		if ext := filepath.Ext(name); ext == ".sst" || ext == ".blob" || ext == ".pack" {
 			return os.Link(from, to)
 		}
 		return copyFile(from, to)

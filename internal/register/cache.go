@@ -14,8 +14,8 @@ type Cache struct {
 	queue []*object // oldest first; each at most once
 }
 
-// cacheOverhead stands for the queue entry and the rounding of an allocation.
-const cacheOverhead = 128
+// cacheOverhead stands for the object, its entries here and in its copy, and the rounding of an allocation.
+const cacheOverhead = 256
 
 func (c *Cache) add(o *object, v Value) {
 	o.cached = v
@@ -37,6 +37,7 @@ func (c *Cache) add(o *object, v Value) {
 		c.take(oldest)
 		oldest.queued = false
 		c.bytes -= cacheOverhead
+		oldest.leaveIfUnused()
 	}
 }
 

@@ -29,11 +29,9 @@ func (r *Replica) Tombstones() int { return r.tombstones }
 // Forget drops a tombstone, unless it has been overwritten or is in use: an
 // operation under way must not find that this copy has gone back.
 func (r *Replica) Forget(e Entry) bool {
-	o := r.objects[e.Name]
-	if o == nil || o.latest != e.Tag || !o.deleted || o.activity != nil {
+	if s := r.known.Get(e.Name); s.latest != e.Tag || !s.deleted || r.inUse(e.Name) {
 		return false
 	}
-	r.index(o, Entry{})
-	delete(r.objects, e.Name)
+	r.index(Entry{Name: e.Name})
 	return true
 }

@@ -24,30 +24,41 @@ func fingerprint(nameHash uint64, t Tag) uint64 {
 	return h
 }
 
-// index makes e the object's latest version.
-func (r *Replica) index(o *object, e Entry) {
-	h := quorum.HashName(o.name)
-	r.digest[bucketOf(h)] ^= fingerprint(h, o.latest) ^ fingerprint(h, e.Tag)
-	r.bytes += int64(e.Size) - int64(o.size)
-	if o.deleted {
+// index makes e the latest version of its name. With the zero Tag there is none.
+func (r *Replica) index(e Entry) {
+	var old summary
+	now := summary{e.Tag, int32(e.Size), e.Deleted}
+	if e.Tag.IsZero() {
+		old = r.known.Delete(e.Name)
+	} else {
+		old = r.known.Swap(e.Name, now)
+	}
+	if o := r.objects[e.Name]; o != nil {
+		o.summary = now
+	}
+	h := quorum.HashName(e.Name)
+	r.digest[bucketOf(h)] ^= fingerprint(h, old.latest) ^ fingerprint(h, e.Tag)
+	r.bytes += int64(e.Size) - int64(old.size)
+	if old.deleted {
 		r.tombstones--
 	}
 	if e.Deleted {
 		r.tombstones++
 	}
-	o.latest, o.size, o.deleted = e.Tag, int32(e.Size), e.Deleted
 }
 
-func (o *object) entry() Entry {
-	return Entry{Name: o.name, Tag: o.latest, Size: int(o.size), Deleted: o.deleted}
+func (s summary) entry(name string) Entry {
+	return Entry{Name: name, Tag: s.latest, Size: int(s.size), Deleted: s.deleted}
+}
+
+// inUse reports whether the named object has an activity.
+func (r *Replica) inUse(name string) bool {
+	o := r.objects[name]
+	return o != nil && o.activity != nil
 }
 
 // Restore adds an object that was found on disk.
-func (r *Replica) Restore(e Entry) {
-	o := &object{name: e.Name}
-	r.objects[e.Name] = o
-	r.index(o, e)
-}
+func (r *Replica) Restore(e Entry) { r.index(e) }
 
 // Keep takes in a version that was copied from another member.
 func (r *Replica) Keep(name string, v Version) {
@@ -58,12 +69,7 @@ func (r *Replica) Keep(name string, v Version) {
 }
 
 // Entry describes the latest version of the named object that this copy has.
-func (r *Replica) Entry(name string) Entry {
-	if o := r.objects[name]; o != nil {
-		return o.entry()
-	}
-	return Entry{Name: name}
-}
+func (r *Replica) Entry(name string) Entry { return r.known.Get(name).entry(name) }
 
 // Digest sums the latest versions.
 func (r *Replica) Digest() Digest { return r.digest }
@@ -73,8 +79,11 @@ func (r *Replica) Bytes() int64 { return r.bytes }
 
 // Entries lists, by name, up to limit objects that are beyond after and match.
 func (r *Replica) Entries(after string, limit int, match func(Entry) bool) (entries []Entry, more bool) {
-	for _, o := range r.objects {
-		if e := o.entry(); !e.Tag.IsZero() && e.Name > after && match(e) {
+	for name, s := range r.known.All() {
+		if string(name) <= after {
+			continue
+		}
+		if e := s.entry(string(name)); match(e) {
 			entries = append(entries, e)
 		}
 	}

@@ -6,16 +6,21 @@ import (
 	"github.com/theseus-mem/theseus/internal/quorum"
 )
 
-// object is what a copy remembers of a name. At rest that is its tag alone,
-// synced, with the value on disk.
-type object struct {
-	name    string
+// summary is all that a copy remembers of a name at rest, when its value is synced.
+type summary struct {
 	latest  Tag // the newest version taken in, synced or not
 	size    int32
 	deleted bool
+}
 
-	read, queued bool  // for the Cache
-	cached       Value // the latest, while it rests, if there is room
+// object is a name that is in use, or in the Cache.
+type object struct {
+	name string
+	summary
+
+	read, queued bool               // for the Cache
+	cached       Value              // the latest, while it rests, if there is room
+	home         map[string]*object // its Replica's objects
 
 	*activity
 }
@@ -53,7 +58,7 @@ func (a *activity) coordinating() bool {
 func (r *Replica) activate(name string) *object {
 	o := r.objects[name]
 	if o == nil {
-		o = &object{name: name}
+		o = &object{name: name, summary: r.known.Get(name), home: r.objects}
 		r.objects[name] = o
 	}
 	if o.activity != nil {
@@ -88,8 +93,12 @@ func (r *Replica) rest(o *object) {
 		r.cache.add(o, v.Value)
 	}
 	o.activity = nil
-	if o.latest.IsZero() {
-		delete(r.objects, o.name)
+	o.leaveIfUnused()
+}
+
+func (o *object) leaveIfUnused() {
+	if o.activity == nil && !o.queued {
+		delete(o.home, o.name)
 	}
 }
 
@@ -99,7 +108,7 @@ func (r *Replica) keep(o *object, v Version) {
 	if !o.latest.Less(v.Tag) {
 		return
 	}
-	r.index(o, Entry{Tag: v.Tag, Size: len(v.Value.Data), Deleted: v.Value.Deleted})
+	r.index(Entry{Name: o.name, Tag: v.Tag, Size: len(v.Value.Data), Deleted: v.Value.Deleted})
 	tag := v.Tag
 	r.host.Save(o.name, v, func() { r.synced(o, tag) })
 }

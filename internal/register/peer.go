@@ -39,14 +39,8 @@ func (p *peer) heard(m *Message) {
 // answerAtRest answers a query about an object on which both copies agree,
 // which is nearly every query, without waking the object.
 func (r *Replica) answerAtRest(from quorum.ServerID, m *Message) bool {
-	var tag Tag
-	if o := r.objects[m.Name]; o != nil {
-		if o.activity != nil {
-			return false
-		}
-		tag = o.latest
-	}
-	if tag != m.Held {
+	tag := r.known.Get(m.Name).latest
+	if tag != m.Held || r.inUse(m.Name) {
 		return false
 	}
 	r.host.Send(from, &Message{Kind: Answer, Name: m.Name, Round: m.Round, Tag: tag, Held: tag, Mandate: r.mandate})

@@ -3,6 +3,7 @@ package register
 import (
 	"slices"
 
+	"github.com/theseus-mem/theseus/internal/names"
 	"github.com/theseus-mem/theseus/internal/quorum"
 )
 
@@ -22,7 +23,8 @@ type Replica struct {
 	horizon Horizon
 	closed  bool
 
-	objects    map[string]*object
+	known      names.Table[summary] // every object
+	objects    map[string]*object   // those that are in use, or have a value in the cache
 	digest     Digest
 	bytes      int64
 	tombstones int
@@ -126,4 +128,5 @@ func (r *Replica) Close() {
 			o.recent, o.recentBytes, o.passed = nil, 0, nil
 		}
 	}
+	clear(r.objects)
 }

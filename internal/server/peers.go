@@ -3,12 +3,14 @@ package server
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/chain"
 	"github.com/theseus-mem/theseus/internal/mesh"
 	"github.com/theseus-mem/theseus/internal/node"
 	"github.com/theseus-mem/theseus/internal/placement"
+	"github.com/theseus-mem/theseus/internal/register"
 	"github.com/theseus-mem/theseus/internal/wire"
 )
 
@@ -76,8 +78,15 @@ func (p peers) Receive(from *mesh.Hello, progress uint64, frames [][]byte) {
 		case *node.Request:
 			relayed = true
 		case *chain.Message:
-			if len(m.Objects) > 0 {
-				p.metrics.copied.WithLabelValues(scope(from.Region == p.cfg.Region)).Add(float64(len(frame)))
+			if len(m.Objects) == 0 {
+				break
+			}
+			p.metrics.copied.WithLabelValues(scope(from.Region == p.cfg.Region)).Add(float64(len(frame)))
+			// The node gets the values once they are on disk, so storing them costs it only their tags.
+			if p.store.Pack(e.Shard, versions(m.Objects), func(release func()) {
+				p.post(event{run: func() { p.deliver(from, progress, e); release() }})
+			}) {
+				continue
 			}
 		default:
 			if len(frame) > smallFrame && p.store.Backlog() > dropDiskQueue {
@@ -87,21 +96,36 @@ func (p peers) Receive(from *mesh.Hello, progress uint64, frames [][]byte) {
 		batch = append(batch, e)
 	}
 	p.post(event{run: func() {
-		if !p.node.Witness(from.ID, from.Lineage.Running().Boot, progress) {
-			return
-		}
 		if relayed {
 			p.lastRequest.Store(int64(p.now))
 		}
-		for _, e := range batch {
-			// A peer without a cluster can only be founding one, or looking for one.
-			// A node without one only turns requests away.
-			_, founding := e.Body.(*node.Founding)
-			if mine := p.cluster.Load(); founding || mine == 0 || from.Cluster == mine {
-				p.node.Receive(from.ID, e)
+		p.deliver(from, progress, batch...)
+	}})
+}
+
+// deliver runs in a turn of the engine.
+func (p peers) deliver(from *mesh.Hello, progress uint64, batch ...node.Envelope) {
+	if !p.node.Witness(from.ID, from.Lineage.Running().Boot, progress) {
+		return
+	}
+	for _, e := range batch {
+		// A peer without a cluster can only be founding one, or looking for one.
+		// A node without one only turns requests away.
+		_, founding := e.Body.(*node.Founding)
+		if mine := p.cluster.Load(); founding || mine == 0 || from.Cluster == mine {
+			p.node.Receive(from.ID, e)
+		}
+	}
+}
+
+func versions(objects []chain.Object) iter.Seq2[string, register.Version] {
+	return func(yield func(string, register.Version) bool) {
+		for _, o := range objects {
+			if !yield(o.Name, o.Version) {
+				return
 			}
 		}
-	}})
+	}
 }
 
 var states = map[mesh.State]placement.State{

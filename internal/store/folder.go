@@ -141,6 +141,10 @@ func (f folder) beginServer(who identity) error {
 	if err := f.sync(); err != nil {
 		return err
 	}
+	return f.draftIdentity(who)
+}
+
+func (f folder) draftIdentity(who identity) error {
 	file, err := f.fs.Create(f.path(newIdentityFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -149,7 +153,7 @@ func (f folder) beginServer(who identity) error {
 	return cmp.Or(err, file.Sync(), file.Close(), f.sync())
 }
 
-// finishServer is the moment at which a new server comes to exist.
+// finishServer is the moment at which a drafted identity takes effect.
 func (f folder) finishServer() error {
 	if err := f.sync(); err != nil {
 		return err

@@ -23,11 +23,11 @@ func TestRefusedFolderIsUnchanged(t *testing.T) {
 		"another region": {ErrForeign, func(dir string) { used(dir, "b") }},
 		"a newer format": {ErrVersion, func(dir string) {
 			used(dir, "a")
-			write(dir, identityFile, sealIdentity([]byte("theseus disk format 2\nanything\n")))
+			write(dir, identityFile, sealIdentity([]byte("theseus disk format 3\nanything\n")))
 		}},
 		"another server's data": {ErrDamaged, func(dir string) {
 			used(dir, "a")
-			write(dir, identityFile, identity{7, "a"}.encode())
+			write(dir, identityFile, identity{diskFormat, 7, "a"}.encode())
 		}},
 		"data gone": {ErrDamaged, func(dir string) {
 			used(dir, "a")

@@ -10,8 +10,9 @@ import (
 	"github.com/theseus-mem/theseus/internal/witness"
 )
 
-// diskFormat is the version of all that this file describes.
-const diskFormat = 1
+// diskFormat is the version of all that this file describes. The first had no
+// packs, so a disk in that format needs only a new label.
+const diskFormat = 2
 
 // A key's first byte says what it holds. An object has two keys, so that a
 // start can list every object without reading a value, and a read needs only one.
@@ -20,7 +21,7 @@ const (
 	lineageSpace = 'l' // the Lineage
 	recordSpace  = 'r' // name: opaque bytes
 	stateSpace   = 's' // state, rewritten by every commit
-	valueSpace   = 'v' // shard, name: head, then the value's bytes
+	valueSpace   = 'v' // shard, name: head, then the value's bytes unless they are in a pack
 )
 
 var (
@@ -46,12 +47,35 @@ type head struct {
 	tag       register.Tag
 	size, sum uint32
 	deleted   bool
+	at        place
 }
 
-const headSize = register.TagSize + 4 + 4 + 1 + 4
+// A head is a tag, a size, a sum, one of these kinds, a place if it is packed, and a checksum.
+const (
+	plainHead = iota
+	deletedHead
+	packedHead
 
-func headOf(v register.Version) head {
-	return head{v.Tag, uint32(len(v.Value.Data)), v.Value.Sum, v.Value.Deleted}
+	kindAt    = register.TagSize + 4 + 4
+	headSize  = kindAt + 1 + 4
+	placeSize = 4 + 4
+)
+
+func headOf(v register.Version, at place) head {
+	return head{v.Tag, uint32(len(v.Value.Data)), v.Value.Sum, v.Value.Deleted, at}
+}
+
+func (h head) packed() bool { return h.at != place{} }
+
+// version checks data against the head.
+func (h head) version(key, data []byte) (register.Version, error) {
+	if len(data) != int(h.size) || crc32.Checksum(data, castagnoli) != h.sum {
+		return register.Version{}, because(ErrDamaged, "the value of %q fails its checksum", key)
+	}
+	if len(data) == 0 {
+		data = nil
+	}
+	return register.Version{Tag: h.tag, Value: register.Value{Data: data, Sum: h.sum, Deleted: h.deleted}}, nil
 }
 
 // append ends with a checksum that covers the object's shard and name too, so
@@ -59,10 +83,13 @@ func headOf(v register.Version) head {
 func (h head) append(b, key []byte) []byte {
 	start := len(b)
 	b = be.AppendUint32(be.AppendUint32(h.tag.Append(b), h.size), h.sum)
-	if h.deleted {
-		b = append(b, 1)
-	} else {
-		b = append(b, 0)
+	switch {
+	case h.packed():
+		b = be.AppendUint32(be.AppendUint32(append(b, packedHead), h.at.pack), h.at.offset)
+	case h.deleted:
+		b = append(b, deletedHead)
+	default:
+		b = append(b, plainHead)
 	}
 	return be.AppendUint32(b, headSum(key, b[start:]))
 }
@@ -71,30 +98,24 @@ func headSum(key, fields []byte) uint32 {
 	return crc32.Update(crc32.Checksum(key[1:], castagnoli), castagnoli, fields)
 }
 
-func parseHead(key, b []byte) (head, error) {
-	const flag = headSize - 5
-	if len(b) != headSize || b[flag] > 1 || be.Uint32(b[flag+1:]) != headSum(key, b[:flag+1]) {
-		return head{}, because(ErrDamaged, "the tag of %q fails its checksum", key)
+// parseHead checks the head at the start of b, and returns what follows it.
+func parseHead(key, b []byte) (h head, rest []byte, err error) {
+	size := headSize
+	if len(b) > kindAt && b[kindAt] == packedHead {
+		size += placeSize
 	}
-	tag, _ := register.ParseTag(b[:register.TagSize])
-	b = b[register.TagSize:]
-	return head{tag, be.Uint32(b), be.Uint32(b[4:]), b[8] == 1}, nil
-}
-
-// parseValue checks what a value key holds. The Data that it returns is part of b.
-func parseValue(key, b []byte) (register.Version, error) {
-	h, err := parseHead(key, b[:min(len(b), headSize)])
-	if err != nil {
-		return register.Version{}, err
+	if len(b) < size || b[kindAt] > packedHead || be.Uint32(b[size-4:]) != headSum(key, b[:size-4]) {
+		return head{}, nil, because(ErrDamaged, "the tag of %q fails its checksum", key)
 	}
-	data := b[headSize:]
-	if len(data) != int(h.size) || crc32.Checksum(data, castagnoli) != h.sum {
-		return register.Version{}, because(ErrDamaged, "the value of %q fails its checksum", key)
+	h.tag, _ = register.ParseTag(b[:register.TagSize])
+	h.size, h.sum, h.deleted = be.Uint32(b[kindAt-8:]), be.Uint32(b[kindAt-4:]), b[kindAt] == deletedHead
+	if b[kindAt] == packedHead {
+		h.at = place{be.Uint32(b[kindAt+1:]), be.Uint32(b[kindAt+5:])}
+		if h.at.pack == 0 {
+			return head{}, nil, because(ErrDamaged, "the value of %q is in no pack", key)
+		}
 	}
-	if len(data) == 0 {
-		data = nil
-	}
-	return register.Version{Tag: h.tag, Value: register.Value{Data: data, Sum: h.sum, Deleted: h.deleted}}, nil
+	return h, b[size:], nil
 }
 
 // state says whose commit this is, which one, and what the disk holds after it.
@@ -135,6 +156,7 @@ func parseLineage(b []byte) (l witness.Lineage, err error) {
 // Every format keeps its first line and its last, so that a newer format can
 // be told from a damaged file.
 type identity struct {
+	format int
 	id     quorum.ServerID
 	region string
 }
@@ -146,7 +168,7 @@ const (
 )
 
 func (i identity) encode() []byte {
-	return sealIdentity(fmt.Appendf(nil, identityBody, diskFormat, uint64(i.id), i.region))
+	return sealIdentity(fmt.Appendf(nil, identityBody, i.format, uint64(i.id), i.region))
 }
 
 func sealIdentity(body []byte) []byte {
@@ -159,12 +181,11 @@ func parseIdentity(b []byte) (identity, error) {
 		return identity{}, because(ErrDamaged, "%s fails its checksum", identityFile)
 	}
 	var i identity
-	var format int
-	_, err := fmt.Sscanf(string(body), identityBody, &format, (*uint64)(&i.id), &i.region)
-	if format != 0 && format != diskFormat {
-		return identity{}, because(ErrVersion, "it has format %d and this release reads %d", format, diskFormat)
+	_, err := fmt.Sscanf(string(body), identityBody, &i.format, (*uint64)(&i.id), &i.region)
+	if i.format > diskFormat {
+		return identity{}, because(ErrVersion, "it has format %d and this release reads up to %d", i.format, diskFormat)
 	}
-	if err != nil || i.id == 0 || string(i.encode()) != string(b) {
+	if err != nil || i.format < 1 || i.id == 0 || string(i.encode()) != string(b) {
 		return identity{}, because(ErrDamaged, "%s makes no sense", identityFile)
 	}
 	return i, nil

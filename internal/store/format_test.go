@@ -34,15 +34,29 @@ func FuzzObjectKey(f *testing.F) {
 }
 
 func FuzzHead(f *testing.F) {
-	fuzzDecoder(f, headOf(version(1, 20)),
+	fuzzDecoder(f, headOf(version(1, 20), place{3, 4}),
 		func(h head) []byte { return h.append(nil, someKey) },
-		func(b []byte) (head, error) { return parseHead(someKey, b) })
+		func(b []byte) (head, error) {
+			h, rest, err := parseHead(someKey, b)
+			if len(rest) > 0 {
+				return h, ErrDamaged // that is a value
+			}
+			return h, err
+		})
 }
 
 func FuzzValue(f *testing.F) {
 	fuzzDecoder(f, version(1, 20),
-		func(v register.Version) []byte { return append(headOf(v).append(nil, someKey), v.Value.Data...) },
-		func(b []byte) (register.Version, error) { return parseValue(someKey, b) })
+		func(v register.Version) []byte {
+			return append(headOf(v, place{}).append(nil, someKey), v.Value.Data...)
+		},
+		func(b []byte) (register.Version, error) {
+			h, data, err := parseHead(someKey, b)
+			if err != nil || h.packed() {
+				return register.Version{}, ErrDamaged
+			}
+			return h.version(someKey, data)
+		})
 }
 
 func FuzzState(f *testing.F) {
@@ -56,7 +70,7 @@ func FuzzLineage(f *testing.F) {
 
 // The checksum is added for the fuzzer, which would never get past it.
 func FuzzIdentity(f *testing.F) {
-	fuzzDecoder(f, identity{9, "eu \"west\""},
+	fuzzDecoder(f, identity{diskFormat, 9, "eu \"west\""},
 		func(i identity) []byte { b := i.encode(); return b[:len(b)-len(sealIdentity(nil))] },
 		func(b []byte) (identity, error) {
 			_, _ = parseIdentity(b)

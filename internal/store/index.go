@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/theseus-mem/theseus/internal/names"
 	"github.com/theseus-mem/theseus/internal/quorum"
 )
 
@@ -13,19 +14,22 @@ import (
 // its tail, or one of two logs goes missing, it opens without complaint, with the
 // latest commits present and earlier ones gone. Only the digest shows that.
 type index struct {
-	shards    map[quorum.Shard]map[string]indexed
+	shards    map[quorum.Shard]*names.Table[indexed]
 	records   map[string]uint64
 	digest    uint64
 	liveBytes int64
+
+	packedBytes int64            // of the live ones
+	packed      map[uint32]int64 // the same, by pack
 }
 
 type indexed struct {
 	fingerprint uint64
-	size        uint32
+	size, pack  uint32
 }
 
 func newIndex() *index {
-	return &index{shards: map[quorum.Shard]map[string]indexed{}, records: map[string]uint64{}}
+	return &index{shards: map[quorum.Shard]*names.Table[indexed]{}, records: map[string]uint64{}, packed: map[uint32]int64{}}
 }
 
 func fingerprint(key, value []byte) uint64 {
@@ -35,24 +39,51 @@ func fingerprint(key, value []byte) uint64 {
 func (x *index) put(shard quorum.Shard, name string, now indexed) {
 	objects := x.shards[shard]
 	if objects == nil {
-		objects = map[string]indexed{}
+		objects = new(names.Table[indexed])
 		x.shards[shard] = objects
 	}
-	old := objects[name]
-	objects[name] = now
-	x.digest += now.fingerprint - old.fingerprint
-	x.liveBytes += int64(now.size) - int64(old.size)
+	x.count(objects.Swap(name, now), -1)
+	x.count(now, 1)
 }
 
 func (x *index) remove(shard quorum.Shard, name string) {
 	objects := x.shards[shard]
-	old := objects[name]
-	delete(objects, name)
-	if len(objects) == 0 {
+	if objects == nil {
+		return
+	}
+	x.count(objects.Delete(name), -1)
+	if objects.Len() == 0 {
 		delete(x.shards, shard)
 	}
-	x.digest -= old.fingerprint
-	x.liveBytes -= int64(old.size)
+}
+
+func (x *index) get(o object) indexed {
+	if objects := x.shards[o.shard]; objects != nil {
+		return objects.Get(o.name)
+	}
+	return indexed{}
+}
+
+func (x *index) list(shard quorum.Shard) (found []string) {
+	if objects := x.shards[shard]; objects != nil {
+		for name := range objects.All() {
+			found = append(found, string(name))
+		}
+	}
+	return found
+}
+
+// count adds an object to the sums, or with a sign of -1 takes it out.
+func (x *index) count(o indexed, sign int64) {
+	x.digest += uint64(sign) * o.fingerprint
+	x.liveBytes += sign * int64(o.size)
+	if o.pack == 0 {
+		return
+	}
+	x.packedBytes += sign * int64(o.size)
+	if x.packed[o.pack] += sign * int64(o.size); x.packed[o.pack] == 0 {
+		delete(x.packed, o.pack)
+	}
 }
 
 func (x *index) putRecord(name string, fingerprint uint64) {

@@ -16,6 +16,18 @@ const (
 	// blobWriteBytes is the size of the writes to a file of values.
 	blobWriteBytes = 256 << 10
 
+	// Fewer bytes than leastPacked aren't worth a sync of their own, nor is a value
+	// under leastPackedValue worth a second read.
+	leastPacked      = 64 << 10
+	leastPackedValue = 1 << 10
+	packBytes        = 32 << 20
+	packSyncBytes    = 2 << 20 // the most that a client's sync should find ahead of it
+	packQueue        = 256
+	// A pack with less than sparsePack of it still current is emptied, at this pace.
+	sparsePack         = 0.4
+	unpackBytesPerTick = 4 << 20
+	unpackCommitBytes  = 256 << 10
+
 	// changeOverhead is what a queued change counts for besides its name and value.
 	changeOverhead = 128
 

@@ -19,6 +19,7 @@ func (s *Store) open() error {
 		if s.db != nil {
 			_ = survive(s.db.Close)
 		}
+		_ = s.packs.close()
 		_ = lock.Close()
 		return err
 	}
@@ -44,14 +45,14 @@ func (s *Store) start(f folder) error {
 	s.index = newIndex()
 	if found {
 		s.id = who.id
-		return s.resume(f)
+		return s.resume(f, who)
 	}
 	s.id = quorum.ServerID(randomID())
 	return s.mint(f)
 }
 
 func (s *Store) mint(f folder) error {
-	if err := f.beginServer(identity{s.id, s.opts.Region}); err != nil {
+	if err := f.beginServer(identity{diskFormat, s.id, s.opts.Region}); err != nil {
 		return diskError(err)
 	}
 	if err := s.recordStart(f); err != nil {
@@ -65,7 +66,7 @@ func (s *Store) mint(f folder) error {
 
 // resume checks the disk before it lets Pebble write to it, because Pebble
 // tidies up as it opens, and would delete the files that a damaged manifest forgot.
-func (s *Store) resume(f folder) error {
+func (s *Store) resume(f folder, who identity) error {
 	if _, err := f.fs.Stat(f.path(engineDir)); err != nil {
 		return readError(err)
 	}
@@ -76,22 +77,35 @@ func (s *Store) resume(f folder) error {
 		if err != nil {
 			return err
 		}
-		return cmp.Or(s.load(db), db.Close())
+		return cmp.Or(s.load(f, db), db.Close())
 	})
 	if err != nil {
 		return err
+	}
+	if who.format < diskFormat {
+		who.format = diskFormat
+		if err := f.draftIdentity(who); err != nil {
+			return diskError(err)
+		}
+		if err := f.finishServer(); err != nil {
+			return diskError(err)
+		}
 	}
 	return s.recordStart(f)
 }
 
 // load reads the last commit's state, and checks that the disk holds what it says.
-func (s *Store) load(db *pebble.DB) error {
+func (s *Store) load(f folder, db *pebble.DB) error {
 	var last state
+	reach := map[uint32]int64{}
 	err := cmp.Or(
 		lookUp(db, stateKey, func(b []byte) (err error) { last, err = parseState(b); return err }),
 		lookUp(db, lineageKey, func(b []byte) (err error) { s.lineage, err = parseLineage(b); return err }),
 		scanHeads(db, func(shard quorum.Shard, name string, h head, fingerprint uint64) {
-			s.index.put(shard, name, indexed{fingerprint, h.size})
+			s.index.put(shard, name, indexed{fingerprint, h.size, h.at.pack})
+			if h.packed() {
+				reach[h.at.pack] = max(reach[h.at.pack], int64(h.at.offset)+int64(h.size))
+			}
 		}),
 		scan(db, recordSpace, func(key, value []byte) error {
 			s.index.putRecord(string(key[1:]), fingerprint(key, value))
@@ -107,7 +121,7 @@ func (s *Store) load(db *pebble.DB) error {
 		return because(ErrDamaged, "some of what was written before commit %d is missing", last.progress)
 	}
 	s.progress.Store(last.progress)
-	return nil
+	return s.packs.open(f, reach)
 }
 
 func (s *Store) recordStart(f folder) error {

@@ -12,7 +12,8 @@ import (
 // not change. Like every change it never blocks, and returns its place in the
 // order, to compare with what Synced reports.
 func (s *Store) Put(shard quorum.Shard, name string, v register.Version) uint64 {
-	return s.queue.add(change{kind: putObject, object: object{shard, name}, version: v})
+	o := object{shard, name}
+	return s.queue.add(change{kind: putObject, object: o, version: v, at: s.packs.claim(o, v.Tag)})
 }
 
 // Remove forgets an object or its tombstone.
@@ -59,9 +60,13 @@ type change struct {
 	kind changeKind
 	object
 	version register.Version
+	at      place // pinned until the change is committed
 }
 
 func (c *change) bytes() int64 {
+	if c.at != (place{}) {
+		return int64(changeOverhead + len(c.name))
+	}
 	return int64(changeOverhead + len(c.name) + len(c.version.Value.Data))
 }
 

@@ -18,16 +18,37 @@ func (s *Store) Get(shard quorum.Shard, name string) (register.Version, error) {
 	var v register.Version
 	err := s.read(func() error {
 		key := appendObjectKey(make([]byte, 0, 5+len(name)), valueSpace, shard, name)
-		return lookUp(s.db, key, func(stored []byte) (err error) {
-			v, err = parseValue(key, stored)
-			v.Value.Data = bytes.Clone(v.Value.Data)
-			return err
-		})
+		// A pack that goes during the read has been replaced by something newer.
+		for before := (head{}); ; {
+			var h head
+			var err error
+			if h, v, err = s.readValue(s.db, key); !errors.Is(err, errPackGone) || h == before {
+				return err
+			}
+			before = h
+		}
 	})
 	if err != nil {
 		return register.Version{}, err
 	}
 	return v, nil
+}
+
+// readValue returns zeros for an object that is absent.
+func (s *Store) readValue(db pebble.Reader, key []byte) (h head, v register.Version, err error) {
+	var data []byte
+	err = lookUp(db, key, func(stored []byte) (err error) {
+		h, data, err = parseHead(key, stored)
+		data = bytes.Clone(data)
+		return err
+	})
+	if err == nil && h.packed() {
+		data, err = s.packs.read(h.at, h.size)
+	}
+	if err == nil {
+		v, err = h.version(key, data)
+	}
+	return h, v, err
 }
 
 // Entries lists every object, by shard and name, without reading any value.
@@ -103,7 +124,7 @@ func scanHeads(db pebble.Reader, visit func(shard quorum.Shard, name string, h h
 		if err != nil {
 			return err
 		}
-		h, err := parseHead(key, value)
+		h, _, err := parseHead(key, value)
 		if err == nil {
 			visit(shard, name, h, fingerprint(key, value))
 		}

@@ -22,8 +22,9 @@ func (r *reclaimer) step(ctx context.Context, s *Store) error {
 
 	// Pebble learns that a value is dead only when a compaction meets both it and
 	// what replaced it. Compacting everything is cheap: it moves keys, not values.
-	dead := int64(now.BytesWritten) - now.LiveBytes
-	if used.bytes > 2*now.LiveBytes && dead-r.dead >= max(reclaimSlack, now.LiveBytes/2) {
+	live := now.LiveBytes - s.packedBytes.Load()
+	dead := int64(now.BytesWritten) - live
+	if used.bytes-used.packBytes > 2*live && dead-r.dead >= max(reclaimSlack, live/2) {
 		r.dead = dead
 		if err := s.db.Compact(ctx, []byte{0}, []byte{0xff}, false); ctx.Err() == nil {
 			return err
@@ -43,17 +44,17 @@ func (r *reclaimer) step(ctx context.Context, s *Store) error {
 func (s *Store) dropLogs(logs []string) error {
 	err := s.db.Flush()
 	for i := 0; err == nil && i < len(logs); i++ {
-		err = guardFS{s.opts.FS, &s.health}.Remove(logs[i])
+		err = s.guarded().fs.Remove(logs[i])
 	}
 	return err
 }
 
 type spaceUsed struct {
-	bytes, logBytes int64
-	logs            []string
+	bytes, logBytes, packBytes int64
+	logs                       []string
 }
 
-// measure adds up Pebble's files, skipping any that vanish meanwhile.
+// measure adds up the files, skipping any that vanish meanwhile.
 func (s *Store) measure() (used spaceUsed) {
 	f := folder{s.opts.FS, s.opts.Dir}
 	names, _ := f.fs.List(f.path(engineDir))
@@ -64,6 +65,9 @@ func (s *Store) measure() (used spaceUsed) {
 			continue
 		}
 		used.bytes += info.Size()
+		if strings.HasSuffix(name, packSuffix) {
+			used.packBytes += info.Size()
+		}
 		if strings.HasSuffix(name, ".log") {
 			used.logBytes += info.Size()
 			used.logs = append(used.logs, path)

@@ -3,7 +3,8 @@
 // Changes are queued, and one goroutine commits them in groups. The changes
 // between two calls of Flush always share a commit, and a commit is atomic, so
 // after a crash the disk holds a prefix of what was queued that includes all
-// that was reported Synced.
+// that was reported Synced. Values that are copied in bulk go round that queue,
+// into files of their own (pack.go), and only their tags go through it.
 //
 // A disk that fails once is never trusted again: nothing more is written to it
 // (guard.go) and nothing more is acknowledged. A disk that has lost its latest
@@ -56,6 +57,10 @@ type Store struct {
 	dbOpen sync.RWMutex // readers hold it so that Close can't pull db from under them
 	closed bool         // guarded by dbOpen
 
+	packs     packs
+	shipments chan *shipment // for the packer
+	errands   chan func(*writer)
+
 	queue  queue
 	index  *index // belongs to the writer
 	health health
@@ -70,6 +75,7 @@ type Store struct {
 	syncTime     atomic.Int64
 	diskBytes    atomic.Int64
 	liveBytes    atomic.Int64
+	packedBytes  atomic.Int64
 
 	stop     chan struct{} // closed when Close begins
 	stopped  chan struct{} // closed when the folder has been released
@@ -102,7 +108,7 @@ func Open(opts Options) (*Store, error) {
 func newStore(opts Options) *Store {
 	opts.CacheBytes = cmp.Or(opts.CacheBytes, DefaultCacheBytes)
 	opts.tick = cmp.Or(opts.tick, defaultTick)
-	opts.FS = cmp.Or(opts.FS, vfs.Default)
+	opts.FS = cmp.Or(opts.FS, realFS)
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
 	if opts.Synced == nil {
 		opts.Synced = func(uint64) {}
@@ -111,11 +117,14 @@ func newStore(opts Options) *Store {
 		opts.Failed = func(error) {}
 	}
 	return &Store{
-		opts:    opts,
-		queue:   queue{wake: make(chan struct{}, 1)},
-		health:  health{failed: make(chan struct{})},
-		stop:    make(chan struct{}),
-		stopped: make(chan struct{}),
+		opts:      opts,
+		queue:     queue{wake: make(chan struct{}, 1)},
+		packs:     packs{all: map[uint32]*pack{}, ready: map[object]*packed{}},
+		shipments: make(chan *shipment, packQueue),
+		errands:   make(chan func(*writer)),
+		health:    health{failed: make(chan struct{})},
+		stop:      make(chan struct{}),
+		stopped:   make(chan struct{}),
 	}
 }
 
@@ -125,13 +134,14 @@ func (s *Store) run() {
 	var workers sync.WaitGroup
 	workers.Go(s.write)
 	workers.Go(s.tend)
+	workers.Go(s.pack)
 	workers.Wait()
 	<-s.stop
 
 	s.dbOpen.Lock()
 	defer s.dbOpen.Unlock()
 	s.closed = true
-	s.closeErr = cmp.Or(survive(s.db.Close), s.unlock())
+	s.closeErr = cmp.Or(survive(s.db.Close), s.packs.close(), s.unlock())
 	close(s.stopped)
 }
 

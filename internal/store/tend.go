@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,7 +32,8 @@ func (s *Store) tend() {
 		case <-ticker.C:
 		}
 		// An error has been reported through health, which ends this loop.
-		_ = s.read(func() error { return scrub.step(s.db) })
+		_ = s.read(func() error { return scrub.step(s) })
+		_ = s.read(s.tidyPacks)
 		if tick%reclaimTicks == 0 {
 			_ = s.read(func() error { return space.step(ctx, s) })
 		}
@@ -45,12 +47,12 @@ type scrubber struct {
 	rest int    // ticks until the next pass
 }
 
-func (c *scrubber) step(db *pebble.DB) error {
+func (c *scrubber) step(s *Store) error {
 	if c.rest > 0 {
 		c.rest--
 		return nil
 	}
-	snapshot := db.NewSnapshot()
+	snapshot := s.db.NewSnapshot()
 	defer snapshot.Close()
 	heads, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: []byte{headSpace}, UpperBound: []byte{headSpace + 1}})
 	if err != nil {
@@ -59,7 +61,7 @@ func (c *scrubber) step(db *pebble.DB) error {
 	heads.SeekGE(c.next)
 	for budget := scrubBytesPerTick; budget > 0 && heads.Valid() && err == nil; heads.Next() {
 		var size int
-		size, err = checkObject(snapshot, heads.Key(), heads.Value())
+		size, err = s.checkObject(snapshot, heads.Key(), heads.Value())
 		budget -= max(size, 4<<10) // a small object still costs a block
 	}
 	if heads.Valid() {
@@ -71,16 +73,17 @@ func (c *scrubber) step(db *pebble.DB) error {
 }
 
 // checkObject verifies that the value which a head promises is there and whole.
-func checkObject(db pebble.Reader, headKey, storedHead []byte) (size int, err error) {
-	key := append([]byte{valueSpace}, headKey[1:]...)
-	matches := false
-	err = lookUp(db, key, func(stored []byte) error {
-		size, matches = len(stored), bytes.HasPrefix(stored, storedHead)
-		_, err := parseValue(key, stored)
-		return err
-	})
-	if err == nil && !matches {
-		err = because(ErrDamaged, "the value of %q is missing or out of date", key)
+func (s *Store) checkObject(db pebble.Reader, headKey, storedHead []byte) (size int, err error) {
+	promised, _, err := parseHead(headKey, storedHead)
+	if err != nil {
+		return 0, err
 	}
-	return size, err
+	key := append([]byte{valueSpace}, headKey[1:]...)
+	switch found, _, err := s.readValue(db, key); {
+	case err != nil && !errors.Is(err, errPackGone): // the snapshot has outlived the object
+		return 0, err
+	case found != promised:
+		return 0, because(ErrDamaged, "the value of %q is missing or out of date", key)
+	}
+	return int(promised.size), nil
 }

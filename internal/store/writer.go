@@ -25,6 +25,8 @@ func (s *Store) write() {
 	for stopping := false; !stopping; {
 		select {
 		case <-s.queue.wake:
+		case errand := <-s.errands:
+			errand(&w)
 		case <-s.stop:
 			stopping = true
 		case <-s.health.failed:
@@ -32,6 +34,20 @@ func (s *Store) write() {
 		}
 		w.commitQueued()
 	}
+}
+
+// between has the writer run f between two commits, when the index is what the
+// disk holds. It reports false if the store stopped first.
+func (s *Store) between(f func(*writer)) bool {
+	done := make(chan struct{})
+	select {
+	case s.errands <- func(w *writer) { f(w); close(done) }:
+		<-done
+		return s.health.err() == nil
+	case <-s.stop:
+	case <-s.health.failed:
+	}
+	return false
 }
 
 func (w *writer) commitQueued() {
@@ -52,6 +68,11 @@ func (w *writer) commitQueued() {
 		return
 	}
 	w.queue.bytes.Add(-bytes)
+	for i := range w.changes {
+		if at := w.changes[i].at; at != (place{}) {
+			w.packs.unpin(at.pack)
+		}
+	}
 
 	w.acking.Lock()
 	defer w.acking.Unlock()
@@ -82,7 +103,7 @@ func (w *writer) add(batch *pebble.Batch, c *change) {
 		w.remove(batch, c.shard, c.name)
 	case dropShard:
 		// Not a range deletion, which would slow every read while it is in memory.
-		for name := range w.index.shards[c.shard] {
+		for _, name := range w.index.list(c.shard) {
 			w.remove(batch, c.shard, name)
 		}
 	case setRecord:
@@ -91,17 +112,20 @@ func (w *writer) add(batch *pebble.Batch, c *change) {
 }
 
 func (w *writer) put(batch *pebble.Batch, c *change) {
-	data := c.version.Value.Data
+	h, data := headOf(c.version, c.at), c.version.Value.Data
+	if h.packed() {
+		data = nil
+	}
 	w.key = appendObjectKey(w.key[:0], headSpace, c.shard, c.name)
-	w.head = headOf(c.version).append(w.head[:0], w.key)
-	w.index.put(c.shard, c.name, indexed{fingerprint(w.key, w.head), uint32(len(data))})
+	w.head = h.append(w.head[:0], w.key)
+	w.index.put(c.shard, c.name, indexed{fingerprint(w.key, w.head), h.size, c.at.pack})
 	_ = batch.Set(w.key, w.head, nil)
 
 	w.key[0] = valueSpace
-	op := batch.SetDeferred(len(w.key), headSize+len(data))
+	op := batch.SetDeferred(len(w.key), len(w.head)+len(data))
 	copy(op.Key, w.key)
 	copy(op.Value, w.head)
-	copy(op.Value[headSize:], data)
+	copy(op.Value[len(w.head):], data)
 	_ = op.Finish()
 }
 
@@ -157,5 +181,6 @@ func (s *Store) commit(batch *pebble.Batch) error {
 	s.commits.Add(1)
 	s.bytesWritten.Add(uint64(size))
 	s.liveBytes.Store(s.index.liveBytes)
+	s.packedBytes.Store(s.index.packedBytes)
 	return batch.Close()
 }

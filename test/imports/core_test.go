@@ -12,7 +12,7 @@ import (
 
 // core lists the packages that the simulator stands in for the world of. Each
 // may import only those before it.
-var core = []string{"quorum", "witness", "register", "placement", "chain", "node"}
+var core = []string{"names", "quorum", "witness", "register", "placement", "chain", "node"}
 
 // inert is the standard library that can't reach outside, and what may be used
 // of the packages that can. Nil means anything.
@@ -21,6 +21,7 @@ var inert = map[string][]string{
 	"maps": nil, "math": nil, "math/bits": nil, "slices": nil, "strconv": nil, "strings": nil,
 
 	"fmt":          {"Errorf", "Sprintf", "Sprint"},
+	"hash/maphash": {"MakeSeed", "String"}, // no more random than the order of a map
 	"math/rand/v2": {"New", "NewPCG", "Rand"},
 	"time":         {"Duration", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
 }

@@ -1,0 +1,161 @@
+package store
+
+import (
+	"iter"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/theseus-mem/theseus/internal/quorum"
+	"github.com/theseus-mem/theseus/internal/register"
+)
+
+// Pack writes copied values to the disk ahead of their Puts, which then commit
+// only tags. It changes nothing that can be read. Once they are synced it calls
+// ready on another goroutine; whoever has then made the Puts that it wants must
+// call release. It reports false, and does nothing, if the values are too few.
+func (s *Store) Pack(shard quorum.Shard, values iter.Seq2[string, register.Version], ready func(release func())) bool {
+	sh := &shipment{ready: ready}
+	for name, v := range values {
+		if len(v.Value.Data) >= leastPackedValue && !v.Value.Deleted {
+			sh.values = append(sh.values, packed{object: object{shard, name}, version: v})
+			sh.bytes += len(v.Value.Data)
+		}
+	}
+	if sh.bytes < leastPacked {
+		return false
+	}
+	select {
+	case s.shipments <- sh:
+	case <-s.stop:
+	case <-s.health.failed:
+	}
+	return true
+}
+
+// shipment is the values of one call of Pack.
+type shipment struct {
+	values []packed
+	bytes  int
+	ready  func(release func())
+}
+
+type packed struct {
+	object
+	version register.Version
+	at      place
+}
+
+// packer appends shipments to the open pack.
+type packer struct {
+	*Store
+	number uint32
+	open   *pack
+	buffer []byte
+}
+
+// pack is the packer goroutine. Like the writer it can't see a write fail: the
+// guard then stops every commit, so nothing comes to point at what is missing.
+func (s *Store) pack() {
+	p := packer{Store: s}
+	for {
+		var idle <-chan time.Time
+		if p.open != nil {
+			idle = time.After(s.opts.tick)
+		}
+		select {
+		case sh := <-s.shipments:
+			p.packQueued(sh)
+		case <-idle:
+			p.seal()
+		case <-s.stop:
+			return
+		case <-s.health.failed:
+			return
+		}
+	}
+}
+
+// packQueued gives one sync to sh and to whatever is waiting behind it.
+func (p *packer) packQueued(sh *shipment) {
+	if p.open == nil {
+		p.number, p.open = p.packs.add(p.create)
+	}
+	group := []*shipment{sh}
+	for p.gather(sh); len(p.buffer) < packSyncBytes && len(p.shipments) > 0; p.gather(sh) {
+		sh = <-p.shipments
+		group = append(group, sh)
+	}
+	_, _ = p.open.file.Write(p.buffer)
+	_ = p.open.file.SyncData()
+	if err := p.checkSpace(); err != nil {
+		p.health.fail(err)
+	}
+	p.packs.offer(p.open, group)
+	p.buffer = p.buffer[:0]
+	if p.open.size >= packBytes {
+		p.seal()
+	}
+	for _, sh := range group {
+		sh.ready(func() { p.packs.withdraw(sh) })
+	}
+}
+
+func (p *packer) create(number uint32) vfs.File {
+	f := p.guarded()
+	file, _ := f.fs.Create(f.packPath(number), vfs.WriteCategoryUnspecified)
+	_ = folder{f.fs, f.path(engineDir)}.sync()
+	return file
+}
+
+func (p *packer) gather(sh *shipment) {
+	for i := range sh.values {
+		v := &sh.values[i]
+		v.at = place{p.number, uint32(p.open.size) + uint32(len(p.buffer))}
+		p.buffer = append(p.buffer, v.version.Value.Data...)
+	}
+}
+
+func (p *packer) seal() {
+	p.packs.unpin(p.number)
+	p.open, p.buffer = nil, nil
+}
+
+// guarded is the folder as Pebble sees it: a change to it never returns an error.
+func (s *Store) guarded() folder { return folder{guardFS{s.opts.FS, &s.health}, s.opts.Dir} }
+
+// offer lets Put find shipments that have been synced to the end of a pack.
+func (p *packs) offer(in *pack, group []*shipment) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, sh := range group {
+		in.size += int64(sh.bytes)
+		in.pins++
+		for i := range sh.values {
+			p.ready[sh.values[i].object] = &sh.values[i]
+		}
+	}
+}
+
+func (p *packs) withdraw(sh *shipment) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range sh.values {
+		if v := &sh.values[i]; p.ready[v.object] == v {
+			delete(p.ready, v.object)
+		}
+	}
+	p.all[sh.values[0].at.pack].pins--
+}
+
+// claim pins the place of a version that is on offer, if it is. A tag only ever has one value.
+func (p *packs) claim(o object, tag register.Tag) place {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	v := p.ready[o]
+	if v == nil || v.version.Tag != tag {
+		return place{}
+	}
+	p.all[v.at.pack].pins++
+	return v.at
+}

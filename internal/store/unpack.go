@@ -1,0 +1,90 @@
+package store
+
+// tidyPacks deletes the packs that hold nothing current, and moves a little of
+// the sparsest into Pebble. By then most of its objects have been written again.
+func (s *Store) tidyPacks() error {
+	var empty []uint32
+	var sparsest uint32
+	var movers []object
+	if !s.packs.any() || !s.between(func(w *writer) {
+		if empty, sparsest = s.packs.survey(w.index.packed); sparsest != 0 {
+			movers = w.index.inPack(sparsest, unpackBytesPerTick)
+		}
+	}) {
+		return nil
+	}
+	for _, number := range empty {
+		if err := s.packs.remove(s.guarded(), number); err != nil {
+			return err
+		}
+	}
+	var moves []change
+	bytes := 0
+	for i, o := range movers {
+		_, v, err := s.readValue(s.db, appendObjectKey(nil, valueSpace, o.shard, o.name))
+		if err != nil {
+			return err
+		}
+		moves, bytes = append(moves, change{object: o, version: v}), bytes+len(v.Value.Data)
+		if bytes < unpackCommitBytes && i < len(movers)-1 {
+			continue
+		}
+		if !s.between(func(w *writer) { w.unpack(sparsest, moves) }) {
+			break
+		}
+		moves, bytes = nil, 0
+	}
+	return nil
+}
+
+// unpack rewrites those objects that are still in the pack. Nothing new can come
+// to point into an unpinned pack, so they are the versions that were read.
+func (w *writer) unpack(from uint32, moves []change) {
+	batch := w.db.NewBatch()
+	for i := range moves {
+		if c := &moves[i]; w.index.get(c.object).pack == from {
+			w.put(batch, c)
+		}
+	}
+	w.watchSpace(batch.Len())
+	_ = w.commit(batch) // it reports through health
+}
+
+func (p *packs) any() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.all) > 0
+}
+
+// survey looks at the unpinned packs, given how much of each is current.
+func (p *packs) survey(live map[uint32]int64) (empty []uint32, sparsest uint32) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	least := sparsePack
+	for number, k := range p.all {
+		switch share := float64(live[number]) / float64(k.size); {
+		case k.pins > 0:
+		case live[number] == 0:
+			empty = append(empty, number)
+		case share < least:
+			sparsest, least = number, share
+		}
+	}
+	return empty, sparsest
+}
+
+// inPack lists about so many bytes of the objects that lie in a pack.
+func (x *index) inPack(number uint32, bytes int) (found []object) {
+	for shard, objects := range x.shards {
+		for name, o := range objects.All() {
+			if o.pack != number {
+				continue
+			}
+			found = append(found, object{shard, string(name)})
+			if bytes -= int(o.size); bytes <= 0 {
+				return found
+			}
+		}
+	}
+	return found
+}
