@@ -19,11 +19,13 @@ func paceCollector(cacheBytes int64) (ballast []byte) {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
-	debug.SetGCPercent(40)
+	debug.SetGCPercent(75)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		go limitHeap(cacheBytes/2 + cacheBytes + workingBytes)
 	}
-	return make([]byte, cacheBytes/2)
+	ballast = make([]byte, cacheBytes/2)
+	preferHugePages(cacheBytes + workingBytes)
+	return ballast
 }
 
 // limitHeap keeps an overload's garbage within usual. The limit gives way to what

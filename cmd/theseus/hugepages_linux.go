@@ -1,0 +1,18 @@
+package main
+
+import (
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// preferHugePages asks for huge pages under the next so many bytes of heap. A
+// server touches its objects at random, and with small pages nearly every touch
+// misses the processor's address cache, which is dearest in a virtual machine.
+//
+// Go has no setting for this. But advice belongs to addresses, and the heap
+// reuses those of a block that it has collected. The block is never touched.
+func preferHugePages(bytes int64) {
+	_ = unix.Madvise(make([]byte, bytes), unix.MADV_HUGEPAGE) // it is only advice
+	runtime.GC()
+}
