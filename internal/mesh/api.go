@@ -29,7 +29,13 @@ const (
 	LaneTag Lane = iota
 	LaneValue
 	LaneBulk
-	laneCount
+	firstSpare // see spill.go
+
+	laneCount = firstSpare + valueSpares + bulkSpares
+
+	// AnyOrder is added to LaneValue or LaneBulk to let a frame take another
+	// connection when the lane's own can't keep up.
+	AnyOrder Lane = 1 << 7
 )
 
 // Hello is how a server introduces itself.

@@ -13,8 +13,8 @@ import (
 
 // A server speaks wireVersion, and can talk to those from oldestWireVersion on.
 const (
-	wireVersion       = 1
-	oldestWireVersion = 1
+	wireVersion       = 2
+	oldestWireVersion = 1 // which has no spare lanes
 )
 
 // step counts the three messages of a handshake.

@@ -56,7 +56,11 @@ func (p *peer) send(lane Lane, head, body []byte, queueing bool) bool {
 	defer p.mu.Unlock()
 	p.queueing = queueing
 	defer func() { p.queueing = false }()
-	now, ln := p.m.now(), &p.lanes[lane]
+	now := p.m.now()
+	if lane&AnyOrder != 0 {
+		lane = p.spill(lane&^AnyOrder, now)
+	}
+	ln := &p.lanes[lane]
 	ln.usedAt = now
 	if ln.link == nil && !p.open(lane, now) {
 		return false
@@ -264,9 +268,9 @@ func (p *peer) tick(now time.Duration) {
 
 // idle reports whether a lane has gone unused. Tags and values go together.
 func (p *peer) idle(lane Lane, now time.Duration) bool {
-	usedAt := p.lanes[LaneBulk].usedAt
-	if lane != LaneBulk {
-		usedAt = max(usedAt, p.lanes[LaneTag].usedAt, p.lanes[LaneValue].usedAt)
+	usedAt := p.lanes[lane].usedAt
+	if lane < LaneBulk {
+		usedAt = max(p.lanes[LaneBulk].usedAt, p.lanes[LaneTag].usedAt, p.lanes[LaneValue].usedAt)
 	}
 	return now-usedAt > idleAfter
 }

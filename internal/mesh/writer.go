@@ -36,6 +36,14 @@ func (o *outbox) backlog(now time.Duration) int {
 	return o.adding.Bytes(o.adding.DueBy(now)) + o.writing.Bytes(o.writing.DueBy(now)) - o.writing.Bytes(o.written)
 }
 
+// oldestDue is when the first frame of a backlog should have been written.
+func (o *outbox) oldestDue() time.Duration {
+	if o.written < o.writing.Len() {
+		return o.writing.Due(o.written)
+	}
+	return o.adding.Due(0)
+}
+
 // enqueue needs p.mu.
 func (l *link) enqueue(kind frame.Kind, head, body []byte, now time.Duration) {
 	if !l.retiring {

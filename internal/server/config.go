@@ -65,6 +65,8 @@ const (
 	tickGap = 2 * time.Millisecond
 	// smallFrame is the most that may share a connection with the tags.
 	smallFrame = 2 << 10
+	// bulkFrame is the most of a copy that may share one with clients' values.
+	bulkFrame = 64 << 10
 	// slack is what an answer may need beyond the network: a sync, and a turn on a busy core.
 	slack = 10 * time.Millisecond
 

@@ -40,9 +40,10 @@ func (h host) Send(to quorum.ServerID, e node.Envelope) bool {
 	head, body := h.encoder.Encode(e)
 	lane := mesh.LaneTag
 	if len(head)+len(body) > smallFrame {
-		lane = mesh.LaneValue
-		if _, ok := e.Body.(*chain.Message); ok {
-			lane = mesh.LaneBulk
+		lane = mesh.LaneValue | mesh.AnyOrder
+		// A handover's listings and last few values mustn't wait behind other shards' copies.
+		if _, ok := e.Body.(*chain.Message); ok && len(body) > bulkFrame {
+			lane = mesh.LaneBulk | mesh.AnyOrder
 		}
 	}
 	return h.mesh.Queue(to, lane, head, body)

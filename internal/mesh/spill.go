@@ -1,0 +1,47 @@
+package mesh
+
+import "time"
+
+// Unless a machine is tuned, TCP keeps at most 4 MB in flight, which is 30 MB/s
+// between distant regions. So a lane that backs up spills into spare connections,
+// which close again once they are idle (journal/spare-connections.md).
+const (
+	valueSpares = 3
+	bulkSpares  = 7
+
+	spillAfter      = 512 << 10
+	maxSpareBacklog = 4 << 20
+)
+
+// spill picks, of a lane and its spares, the first that is keeping up, or else
+// the least behind. No frame waits for a spare to be dialled. It needs p.mu.
+func (p *peer) spill(lane Lane, now time.Duration) Lane {
+	own := p.lanes[lane].link
+	if own == nil || own.version < 2 {
+		return lane
+	}
+	// A new connection starts slowly, so a client's value is better off waiting out a burst.
+	first, count, patience := firstSpare, Lane(valueSpares), p.info().RTT
+	if lane == LaneBulk {
+		first, count, patience = firstSpare+valueSpares, bulkSpares, 0
+	}
+	behind := func(l *link) bool { return l.backlog(now) > spillAfter && now-l.oldestDue() >= patience }
+	if !behind(own) {
+		return lane
+	}
+	best, least := lane, min(own.backlog(now), maxSpareBacklog)
+	for spare := first; spare < first+count; spare++ {
+		switch l := p.lanes[spare].link; {
+		case l == nil:
+			if !p.down && !p.suspect.Load() {
+				p.dial(spare, now)
+			}
+		case l.backlog(now) >= maxSpareBacklog:
+		case !behind(l):
+			return spare
+		case l.backlog(now) < least:
+			best, least = spare, l.backlog(now)
+		}
+	}
+	return best
+}
