@@ -17,7 +17,10 @@ One file for each key decision: the problem, the options with their numbers, wha
 | the server | |
 | --- | --- |
 | [storage](storage.md) | Pebble, and disks that fail |
+| [packs](packs.md) | copied values go round Pebble |
 | [mesh](mesh.md) | links, gossip and time |
+| [spare-connections](spare-connections.md) | TCP's window, which made repair slow |
+| [collector](collector.md) | what a slow request waits for on two cores |
 | [cpu](cpu.md) | wake-ups, the value cache, and what wasn't built |
 | [pacing](pacing.md) | how fast to copy |
 | [overload](overload.md) | when to refuse |

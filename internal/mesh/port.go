@@ -28,6 +28,7 @@ func (m *Mesh) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	resendSoon(conn)
 	if m.cfg.Keys == nil {
 		return socket.Wrap(conn), nil
 	}
@@ -74,6 +75,7 @@ func (m *Mesh) accept(conn net.Conn) {
 		}
 		return
 	}
+	resendSoon(conn)
 	defer time.AfterFunc(handshakeTimeout, cancel).Stop()
 	if err = binary.Read(h.conn, binary.BigEndian, &first); err != nil {
 		return

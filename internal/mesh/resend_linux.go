@@ -1,0 +1,30 @@
+package mesh
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// leastResend is what TCP waits, beyond the round trip, before it resends.
+	leastResend = 20 * time.Millisecond
+	latestAck   = leastResend / 2
+)
+
+// resendSoon shortens TCP's wait of 200 ms, which doubles with each further loss
+// and holds up every operation on the link. That wait allows for a slow
+// acknowledgement, but here both ends are ours. Before Linux 6.15 it does nothing.
+func resendSoon(conn net.Conn) {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastResend.Microseconds()))
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DELACK_MAX_US, int(latestAck.Microseconds()))
+		})
+	}
+}
