@@ -39,4 +39,4 @@ These machines' tunnels drop packets when they are busy, up to 3,000 a second. T
 it. The wait allows for a slow acknowledgement, but between servers both ends are ours. So links ask for 20 ms, which Linux 6.15 and later allow.
 
 Two of the four runs in the second row had it, and they were the worse two (1,421 and 1,937), so it may hurt a link that is simply full. Once links could spill, it won every pair.
-LOSS
+
