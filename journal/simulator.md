@@ -121,8 +121,9 @@ On eight-core virtual machines a million seeds take about 1.7 core-hours, and ar
 | `7e14bee` | the same | 0 | 2779068 |
 | `143d67a` | 1 to 1,000,000 | 0 | 440973, 889395 |
 | `80e7e53` | 4,000,001 to 5,000,000 | 0 | 4680028, 4686721 |
+| `60a6402`, `d9447bc` | 1 to 100,000, and on to 290,000 | 0 | 0 |
 
-The five that remained were all faults during `init`, which has since been [made to survive them](founding.md).
+The five that remained at `80e7e53` were all faults during `init`, which has since been [made to survive them](founding.md).
 
 ## Long copies, restarts and recovery
 
@@ -134,7 +135,7 @@ was chosen. The leak check counts a cached value's bytes, and so leaves the padd
 A third of the seeds have announced restarts, in or out of turn, and one server in five never comes back.
 
 `TestRecovery` (`-recoveries N`, 50 ms each) destroys most or all of a shard's members between two storms. The other shards answer, the lost
-refuse, `Recover` brings back the newest that any survivor has, and the oracle and the history hold from there. 1,500 seeds passed.
+refuse, `Recover` brings back the newest that any survivor has, and the oracle and the history hold from there. 10,000 seeds passed.
 None of the three found a bug.
 
 ## Not covered
