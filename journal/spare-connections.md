@@ -38,5 +38,6 @@ About 330 failures are the writes under way at the server that is killed.
 These machines' tunnels drop packets when they are busy, up to 3,000 a second. TCP waits at least 200 ms before it resends, and doubles that, with every operation on the link behind
 it. The wait allows for a slow acknowledgement, but between servers both ends are ours. So links ask for 20 ms, which Linux 6.15 and later allow.
 
-Two of the four runs in the second row had it, and they were the worse two (1,421 and 1,937), so it may hurt a link that is simply full. Once links could spill, it won every pair.
-
+Two of the four runs in the second row had it, and they were the worse two (1,421 and 1,937), so it may hurt a link that is simply full. Once links could spill, its three runs all beat the two without.
+With 0.3% of packets dropped at random instead, it made no difference: p99 was 191 and 210 ms with it, and 197 and 176 without. A busy link has later packets to
+reveal a loss, so it seldom needs the timer. It is kept for the bursts, on thin evidence.
