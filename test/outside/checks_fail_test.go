@@ -28,6 +28,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"invented", "k", []op{first, at(2, 3, get, decode("k", encode("other", 1)))}, -1},
 		{"invented", "/hot/", []op{at(0, 1, get, 2), second}, -1},
 		{"refused but applied", "k", []op{first.ending(refused), at(2, 3, get, 1)}, -1},
+		{"outlived its deadline", "k", []op{{kind: get, outcome: refused, deadline: time.Second, end: 3 * time.Second}}, -1},
 		{"not atomic", "k", []op{first, at(2, 3, get, absent)}, -1},
 		{"not atomic", "k", []op{first, at(2, 3, del, absent), at(4, 5, get, 1)}, -1},
 		{"not atomic", "k", []op{first.ending(unknown), at(1, 2, get, 1), at(3, 4, put, 2), at(5, 6, get, 1)}, -1},

@@ -28,7 +28,7 @@ func check(r *record) (found []violation) {
 	effective := map[string][]op{}
 	for name, all := range r.objects {
 		slices.SortFunc(all, func(a, b op) int { return cmp.Compare(a.start, b.start) })
-		found = append(found, checkSources(all)...)
+		found = slices.Concat(found, checkSources(all), checkDeadlines(all))
 		ops := slices.DeleteFunc(slices.Clone(all), func(o op) bool {
 			return o.outcome == refused || o.outcome == unknown && !o.writes()
 		})
@@ -63,6 +63,14 @@ func checkSources(ops []op) []violation {
 		} else if source.outcome == refused {
 			return violated("refused but applied", source, o)
 		}
+	}
+	return nil
+}
+
+// checkDeadlines finds a call that outlived its deadline by more than a busy machine can explain.
+func checkDeadlines(ops []op) []violation {
+	if i := slices.IndexFunc(ops, func(o op) bool { return o.overdue() > time.Second }); i >= 0 {
+		return violated("outlived its deadline", ops[i])
 	}
 	return nil
 }

@@ -1,11 +1,30 @@
 package outside
 
 import (
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path/filepath"
 	"time"
 )
+
+// watchPacks shows that the run has reached what cargo is for. Its result stops it, and counts.
+func (c *cluster) watchPacks() func() int {
+	ctx, stop := context.WithCancel(c.t.Context())
+	count := make(chan int, 1)
+	go func() {
+		seen := map[string]bool{}
+		for rest(ctx, 200*time.Millisecond) {
+			paths, _ := filepath.Glob(filepath.Join(c.dir, "*/*/*.pack")) // the pattern is sound
+			for _, path := range paths {
+				seen[path] = true
+			}
+		}
+		count <- len(seen)
+	}()
+	return func() int { stop(); return <-count }
+}
 
 // offline changes a server's disk while nothing can start it.
 func (c *chaos) offline(s *server, change func()) {

@@ -67,6 +67,7 @@ func startLoad(t *testing.T, s *site) *load {
 		}
 	}
 	l.sweep()
+	l.haul()
 	l.clients.Go(l.countBurials)
 	l.clients.Go(func() {
 		for rest(l.running, 300*time.Millisecond) {
@@ -108,6 +109,10 @@ func (l *load) repeat(i int, pause time.Duration, step func(door)) {
 			d = commandDoor{l.site}
 		case i%4 == 2 && len(l.http()) > 0:
 			d = &httpDoor{site: l.site}
+		case i%8 == 1 && len(l.http()) > 0:
+			s := &socketDoor{site: l.site}
+			defer s.Close()
+			d = s
 		case i%4 == 3 && len(l.resp()) > 0:
 			r := &redisDoor{site: l.site}
 			defer r.Close()
@@ -132,6 +137,9 @@ func (l *load) attempt(d door, k kind, name string) op {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	o.start = l.now()
+	if _, own := d.(*nativeDoor); own {
+		o.deadline = o.start + limit
+	}
 	err := d.call(ctx, &o)
 	o.end = l.now()
 	if err != nil {
@@ -147,6 +155,25 @@ func (l *load) do(d door, k kind, name string) op {
 		rest(l.running, 30*time.Millisecond)
 	}
 	return o
+}
+
+// getMany records a read of each name. After an error, one that is left out may exist.
+func (l *load) getMany(names ...string) {
+	const limit = 2 * time.Second
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	start := l.now()
+	found, err := anyOf(l.natives).GetMany(ctx, names...)
+	end := l.now()
+	for _, name := range names {
+		o := op{name: name, kind: get, outcome: ok, start: start, end: end, deadline: start + limit, door: "get many"}
+		if object, exists := found[name]; exists {
+			o.value, o.version = decode(name, object.Value), string(object.Version)
+		} else if err != nil {
+			o.outcome = refused
+		}
+		l.add(o)
+	}
 }
 
 // sweep writes, deletes and rewrites the same names, while others read them.
@@ -230,9 +257,15 @@ func (l *load) readBack(ctx context.Context) {
 	for share := range slices.Chunk(names, 1+len(names)/64) {
 		readers.Go(func() {
 			for _, name := range share {
-				if !until(ctx, func() bool { return l.do(&nativeDoor{Client: anyOf(l.natives)}, get, name).outcome == ok }) {
-					l.t.Errorf("%s can't be read", name)
-					return
+				through := []*client.Client{anyOf(l.natives)}
+				if isCargo(name) { // each region reads a copy of its own
+					through = l.natives[:len(l.regions)]
+				}
+				for _, c := range through {
+					if !until(ctx, func() bool { return l.do(&nativeDoor{Client: c}, get, name).outcome == ok }) {
+						l.t.Errorf("%s can't be read", name)
+						return
+					}
 				}
 			}
 		})

@@ -24,6 +24,7 @@ var (
 	seeds    = flag.Uint64("seeds", 1, "how many seeds to run")
 	duration = flag.Duration("for", 15*time.Second, "how long each run's faults or load go on")
 	patience = flag.Duration("patience", 90*time.Second, "how long anything that is promised to happen may take")
+	cargo    = flag.Int("cargo", 400, "how many objects of 1 to 64 KB the load keeps")
 	binary   = flag.String("binary", "", "the theseus to test (default: build it)")
 
 	addr      = flag.String("addr", "", "for TestRemote: a running cluster's stable name")
@@ -99,7 +100,9 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 			if seed != 0 {
 				mix = weighted(r)
 			}
+			packs := c.watchPacks()
 			storm.run(r, mix, *duration)
+			storm.counts["packs seen"] = packs()
 			t.Log(storm.counts)
 			c.await("the healed cluster to settle", c.settled)
 			l.finishInto(dir)

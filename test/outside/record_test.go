@@ -45,6 +45,7 @@ type op struct {
 	version    string // empty if the door gives none
 	outcome    outcome
 	start, end time.Duration
+	deadline   time.Duration // if keeping it was up to the system's own client
 	door       string
 	watch      int64 // shared by a watch's events and its client's reads meanwhile
 }
@@ -62,6 +63,13 @@ func (o op) over() time.Duration {
 		return never
 	}
 	return o.end
+}
+
+func (o op) overdue() time.Duration {
+	if o.deadline == 0 {
+		return 0
+	}
+	return o.end - o.deadline
 }
 
 // listing is one that reached its last page.
@@ -101,6 +109,7 @@ func (r *record) tally() map[string]int {
 	n := map[string]int{"objects": len(r.objects), "listings": len(r.listings)}
 	for _, ops := range r.objects {
 		for _, o := range ops {
+			n["most ms overdue"] = max(n["most ms overdue"], int(o.overdue().Milliseconds()))
 			if !o.writes() && o.outcome != ok {
 				n["failed reads"]++
 				continue
@@ -130,11 +139,13 @@ func (r *record) save(path string) error {
 	return w.Flush()
 }
 
-// encode gives bytes that fit only this name and number. One in 50 is large.
+// encode gives bytes that fit only this name and number. Cargo is large, and so is one in 50 of the rest.
 func encode(name string, value int64) []byte {
 	unit := fmt.Sprintf("%d %s;", value, name)
 	size := 200
-	if value%50 == 0 {
+	if isCargo(name) && value > 0 {
+		size = cargoSize(value)
+	} else if value%50 == 0 {
 		size = 64 << 10
 	}
 	return []byte(strings.Repeat(unit, 1+size/len(unit)))
