@@ -43,6 +43,56 @@ another object through the same servers. Its p99 went from about 53 ms to 77-129
 Most of the miss is thus the load generator's, but not all: what is left is still over 1.25. Each two-core server then makes 25,000 socket writes a
 second, one for each watcher's event, and goes from 0.35 to 0.85 of a core. The remedy is fewer watchers a server, or several on one connection.
 
+## Regions 240 ms apart
+
+With up to 20 ms of jitter, p50 was 261 for a hot object and 257 for the rest. We had taken the floor to be 250, the mean draw, and looked
+for 7 ms in the server. **The floor was wrong.** A frame can't pass a slower one ahead of it, as in TCP, so a busy link runs near the top of its jitter.
+A bare echo (`go test ./internal/mesh -run - -bench Jitter`, two runs each) takes:
+
+| echoes a second | 20 | 250 | 500 | 1,000 | 2,000 |
+| --- | --- | --- | --- | --- | --- |
+| p50, ms | 250 | 252 | 253 | 254.5 | 256 |
+
+At 2,000, about what the row sends on a link, p99 is 259. So cold objects were 1 to 2 ms late, as they are at 40 ms. The hot object's other 4 ms were
+ours: its callers waited for the next of 32 rounds in a round trip. Three alternating runs each, with p50 in the worst region:
+
+| longest wait for a round | hot p50 | cold reads' p50 | bytes over two copies | CPU µs/op |
+| --- | --- | --- | --- | --- |
+| 7.5 ms, as it was | 261, 261, 261 | 257, 257, 257 | 0.48 | 200 to 236 |
+| **2.5 ms, and at most 128 rounds** | 259, 258, 259 | 258, 257, 258 | 0.64 | 198 to 280 |
+| 1 ms, and at most 256 | 259, 258, 259 | 258, 258, 258 | 0.76 | 252 to 326 |
+
+**The cost** is a third more bytes in that row, as fewer writes merge. Going further gains nothing, since more frames raise the floor.
+Below 80 ms nothing changes: 32 rounds are already closer than that.
+
+## A wrong clock, and 64 KB writes
+
+Both rows had missed now and then, in runs that shared the machine with other clusters. To test that, we ran them alone and beside neighbours
+(etcd under a hot object, and the 64 KB row), while another process timed its own syncs. Each figure is one run's p99 of the objects' writes from region a.
+
+| | alone | beside neighbours | beside them, with its data in memory |
+| --- | --- | --- | --- |
+| one clock 5 s off (target 60) | 45, 46 | 59, 72, 56 | 47, 48 |
+| no clock off | | 76, 49 | 63, 45 |
+| 64 KB writes (target 80) | 50, 51, 51, 51, 50, 60 | 61, 112, 78, 74, 53, 53, 52, 68, 55 | |
+| the other process's p99 for a sync | 1 to 2 | 3 to 10 | |
+
+The clock has no part in it: a right one misses as badly. The causes were the shared disk and, in the worst runs, the host withholding 2 to 4 cores.
+So the fix was to the measurement, and rows now run alone. What is ours is that a write's two syncs come one after the other, so a slow disk counts twice. That is the
+[price of one round trip](one-round-trip.md), and stays.
+
 ## Driftline at scale 0.1
 
-p99 is about 40 ms over the floor, against 20, with each server at 1.4 of its two cores. See [CPU](cpu.md).
+Each server is at 1.4 to 1.5 of its two cores. The attempts are in [CPU](cpu.md) and [the collector](collector.md). To split what is left, we
+alternated runs at `d9447bc` between the disk and memory. Each cell is three runs from region a:
+
+| | reads, p99 | writes, p50 | writes, p99 |
+| --- | --- | --- | --- |
+| on the one disk | 72, 146, 62 | 49, 47, 47 | 99, 166, 73 |
+| in memory | 67, 116, 63 | 44, 44, 43 | 71, 118, 69 |
+
+So the median's miss is six servers on one disk, and p99 would be missed by about 10 ms with no disk at all. Some of that is the load generator's: its own collector
+runs for 20 to 30 ms every 3.5 s, and it sends 2 to 7 ms late at p99. In the second run of each it was 60 ms late. That didn't recur in five runs with its collector traced, and isn't explained.
+
+Three runs before the collector's changes were far worse: p99 of 567 and 1,053 ms, and one with 20,000 failures. The host was withholding cores in all three, so they show
+how little room these servers have, and not what the changes gained.
