@@ -124,3 +124,9 @@ own disk knew of the start; if that disk then went, nobody knew, and a second `i
 **Found** when `init` on 600 servers saturated their machine, and none became live. Missed probes made gossip, which made
 more missed probes. **Fix:** a server whose own timers are late asks again before it accuses, and founders no longer all announce
 themselves ([fleet.md](fleet.md)).
+
+## A relay kept sending writes to a neighbour that could finish none
+
+**Found** by a test written on that suspicion. A server that was cut off from all but its neighbour still answered that neighbour's pings, and so
+kept getting its writes, which all failed. **Fix:** a relay examines a coordinator whose answers are overdue
+([speed-targets.md](speed-targets.md#writes-that-are-relayed-to-a-slow-server)).

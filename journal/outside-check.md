@@ -145,7 +145,8 @@ version and page tests were never committed, so those were judged from their aut
 - *The full overload test fails.* Its limit of 1% unknown is unchanged. A starved machine gave 1.7% and 7%. On a quiet
   8-core machine (e4dc664) both kinds of large writes passed, with 0.67% and 0.21%, in 810 and 1,852 MB. Small reads failed:
   1.74% unknown, and the generator reached only 1.7 times capacity. The short form doesn't apply the limit, and had 5.6% at
-  a capacity of 219 a second. A likely cause at such rates is that each gate always admits 170 large writes. Not fixed.
+  a capacity of 219 a second. A likely cause at such rates is that each gate always admits 170 large writes. For the full form, see
+  [the later fix](overload.md#a-line-outside-the-gate).
 - *The hiccup test failed* in that quiet run too: it refused nothing, but two of three mixes had one unknown write each.
   That is fixed; [later runs](#again-on-separate-machines) of both tests still miss in other ways.
 

@@ -22,10 +22,10 @@ The machine was shared, and for the last two rows half of its processor time was
 | --- | --- | --- | --- | --- | --- |
 | fixed bounds | 38,775 | 3,665 | 707,173 | 109,908 | not recovered in 10 s |
 | gates | 36,847 | 31,429 | 1,364,881 | 24 | recovered in 3 s |
-| as now, but peers' events first | 8,353 | 8,126 | 97,924 | 16,648 | not recovered in 5 s |
-| as now | 8,372 | 6,526 | 205,676 | 3,481 | recovered in 4 s |
+| the first finished gate, but peers' events first | 8,353 | 8,126 | 97,924 | 16,648 | not recovered in 5 s |
+| the first finished gate | 8,372 | 6,526 | 205,676 | 3,481 | recovered in 4 s |
 
-The last row misses the test's limit of 1% unknown, and the code as it is now has not been run on a quiet machine.
+The last row misses the test's limit of 1% unknown; for the cure, see [the line](#a-line-outside-the-gate).
 With 64 KB writes the disk is the limit: goodput stayed at or above measured capacity, and the share of unknown went
 from under 0.1% on the better runs to 1.3% and 7% on starved ones.
 
@@ -33,8 +33,8 @@ from under 0.1% on the better runs to 1.3% and 7% on starved ones.
 
 - *A limit of exactly one second's work* refused 1,046 and 3,775 operations in `TestHiccupsAtHighLoadRefuseNothing`: the
   scramble after a stall lowers the measured pace just as the pile is highest. Twice as much for the first 3 s made the
-  onset of a real overload too slow. It is now half as much again, and that test then passed. But that refused 1,210 in
-  a modelled stall of 1.5 s, so a pile-up that begins with silence, as an overload doesn't, gets twice as much.
+  onset of a real overload too slow. Half as much again came next, and that test then passed. But that refused 1,210 in
+  a modelled stall of 1.5 s, so a pile-up that begins with silence, as an overload doesn't, got twice as much.
 - *The pace was updated only by answers.* A starved server whose every operation timed out kept its old limit, refilled it,
   and answered nothing for 20 s. Timeouts now lower the limit.
 - *Letting peers' events go before clients'* seemed the obvious cure for that too. It is the third row: what was admitted
@@ -45,11 +45,53 @@ from under 0.1% on the better runs to 1.3% and 7% on starved ones.
 - *Stuck readers* held up to 1.8 GB in the kernel, which no budget counted, and filling it took other clients' p99 to 0.9 and
   1.8 s. With `TCP_NOTSENT_LOWAT` it was under 0.5 GB and 0.3 s.
 
+With a 768 MB cache, a full server peaked at 1,925 to 2,187 MB under overload, against a limit of 2,048. The default is now 600 MB.
+The published speed figures were taken with 768.
+
+## A line outside the gate
+
+**The problem.** Large writes still failed the test, with 1.0 to 1.3% of failures *unknown*, and hiccups had 27 to 416 refusals. One
+number, how much is let in, had to be high for a stall and low for an overload.
+
+**Where the 4 s went.** Each server logged its queues twice a second. A gate held up to 1,970 writes, where about 650 were done in a second:
+
+- A busy disk answers everything in one burst, so "the most answered in a recent second" was just what had been let in.
+- The silence before each burst looked like a stall, which doubled that. The next burst was then larger still.
+- The pile overflowed the links (32 MB) and the disks' queues (120 MB). One server dropped 17,000 frames in 20 s, and what was dropped had to be sent again.
+
+So no one queue held the time. Commits of over 100 MB took 0.5 to 3.5 s, and a write waits for two disks in turn.
+
+**The change.** The gate lets in one second's work and never more, so the extra half and the rule for stalls are gone. The excess waits
+outside for up to 1.25 s, where it costs only memory and can still be refused. A wait that long shows an overload, and from then on the
+excess is refused at once. Peers that report their disks' backlog were not needed.
+
+| 64 KB writes, small cache, one run each | goodput | p50, p99 in ms | unavailable | unknown |
+| --- | --- | --- | --- | --- |
+| before | 3,110 | 580, 4,151 | 85,213 | 862 |
+| a line for the first 3 s of each pile-up | 2,729 | 617, 3,651 | 92,206 | 48 |
+| no line while shedding; a fading pace, and 0.75 s of it | 3,523 | 172, 2,226 | 81,320 | 0 |
+| as now: 1 s of it, and slow answers count for less | 3,588 | 201, 2,028 | 83,243 | 3 |
+
+- The second row's line opened again after every burst, as each looked like the end of the pile-up.
+- The third row's gate was slow to open on a long path. In the model, going from idle to 3,000 a second at 500 ms refused 8,950; now none.
+- *Wrong guess:* that a fading pace could not be fooled by bursts. `TestBurstsOfAnswersAreNotTakenForAPace`, written to show that, had 17,114 under
+  way for 2,000 a second. So an answer that took three seconds now counts for a third.
+
+**Three full runs of each test**, on 16 cores and the disk of a shared machine, as other changes landed (`e025c54` to `bf352c1`). No other runs were made of this code.
+
+| three times capacity | capacity | times offered | unknown, of failures | p99 in s | peak MB |
+| --- | --- | --- | --- | --- | --- |
+| large writes, small cache | 2,605; 2,457; 2,098 | 3.0; 3.0; 3.0 | 3 of 83,246; 0 of 75,794; 2 of 64,824 | 2.0; 2.4; 2.2 | 724; 749; 815 |
+| large writes, full cache | 2,489; 2,472; 2,327 | 3.0; 3.0; 3.0 | 1 of 76,825; 7 of 76,629; 2 of 70,966 | 2.4; 2.3; 2.9 | 1,673; 1,677; 1,723 |
+| small reads | 48,589; 53,277; 48,341 | 2.9; 2.7; **2.0** | 1, 6 and 1, of 1.3 to 1.6 million | 3.1; 3.3; 3.4 | 554; 582; 554 |
+
+**The third run failed on small reads,** as its generator offered under 2.5 times capacity. The servers met every other limit in it.
+The hiccup test passed all three times, with no refusal and no failure in any mix.
+
 ## Still open
 
-With a 768 MB cache, a full server peaked at 1,925 to 2,187 MB under overload, against a limit of 2,048. The default is now 600 MB, and one run
-peaked at 1,688. The published speed figures were taken with 768.
-
-That same run, with the test suite on the same disk, **failed the full overload test for large writes**: 1.05% and 1.3% of the failures were
-*outcome unknown*, against a limit of 1%. An earlier run on a machine of its own had 0.2% and 0.7%. The slowest writes that are let in take about
-4 s, which is too near their 5 s deadline. Small reads passed at three times capacity (0.05%). The limit was left as it is.
+- At the onset of an overload, those who waited in line and then got in take up to 3.9 s.
+- Outside the stretches that the tests judge, the full-cache mix had 0 to 20 unknown writes a run, and in three runs of six 3,900 to 10,300 refusals.
+  They probably come while capacity is measured, when 1,200 callers saturate the disk. They were not traced.
+- A path of over 600 ms is nearly a window long, so a gate opens slowly on it. In the model, going from idle to 10,000 a second at 620 ms
+  refuses 23,000, where the old gate refused 5,000. Up to 500 ms it refuses none, where the old one refused up to 2,900.

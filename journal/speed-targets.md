@@ -28,6 +28,40 @@ none. A write that is *relayed* to a slowed server was left alone, since a late 
 In the first slowed run, regions a and c had a p99 of 543 ms, exactly the slowed server's median, as if some of their
 clients were using it. That wasn't seen again, and isn't explained.
 
+## Writes that are relayed to a slow server
+
+With more than three servers, a write can be staked on a slowed neighbour, and may then go nowhere else. The guess was that relays kept going
+back to it. They didn't: every slow success began within about 200 ms of the fault, which is how long pings take to notice. But a neighbour that
+answered pings and could reach nobody else got its share of the writes, and failed them all.
+
+| option | |
+| --- | --- |
+| Go elsewhere as soon as an answer is overdue | Rejected: the fault may be the *next* member's, and the detour leads straight to it |
+| Ping four times as often, or probe with every request | Rejected: a cost on every calm link, and each small pause would cause detours |
+| Ask the coordinator before staking a write | Rejected: a further exchange for every relayed write, and those already there would still be late |
+| End a relayed write as *unknown* just before 500 ms | Meets the target's letter. Rejected: every such write below succeeded, and a 300 ms hiccup would fail writes |
+| **Examine a server that is overdue and has answered nothing since** (`node/standing.go`) | Chosen. A peek shows within milliseconds whether it is silent, and a read whether it can finish anything. It ranks last until it answers in time, and only probes are risked on it |
+
+Only the last was built. The figures are from `workloads/targets/slowed.json` with 6 and with 9 servers, three seeds each: 4,000 operations a second
+of 1 to 8 KB on 3,000 objects, no hot object, on four cores and memory for disks. Each run slows a server of each region in turn by 500 ms for 5 s.
+That is 18 faults, and other servers' clients made about 34,000 operations around each. None failed, and no read took over 500 ms.
+
+| other clients' writes over 500 ms, in 18 faults | before | after |
+| --- | --- | --- |
+| under way when the fault began: 540 to 620 ms | 37 | 40 |
+| sent before the relay noticed: 1.0 to 1.7 s | 101 | 75 |
+| of those, sent over 100 ms after the fault | 28 | 3 |
+| the last of those was sent after | 188 ms | 121 ms |
+| begun 200 to 310 ms after it, taking 540 to 590 ms; not traced | 1 | 2 |
+
+**So the target is still missed with more than three servers,** by 3 to 14 writes a fault at this rate. No choice of coordinator can save a write that is
+already there, and a relay can't know of a fault until an answer is overdue, about one round trip later.
+
+The larger gain is the neighbour that is cut off from all but the relay. Before, 28 to 42 of 64 writes failed in the second round as in the first. Now only the first
+round does (`TestARelayAvoidsANeighbourThatCannotReachItsPeers`). A server whose reads are prompt and whose writes alone are slow is not avoided.
+
+Calm, at 12,000 operations a second on the same cores, bytes between regions and CPU were unchanged, and p99 was 132 and 127 ms before, 129 and 134 after.
+
 ## 10,000 watchers slow the writers
 
 On a quiet machine, freshness and rate are met (age 86 to 127 ms at p99, 30 events a second), so those earlier misses
