@@ -13,9 +13,15 @@ func TestClockFollowsThePeerAhead(t *testing.T) {
 	a, b := pair(t, "a-b=40")
 	b.clock.offset.Add(int64(5 * time.Second))
 	linkUp(t, a, b)
-	eventually(t, "cluster time leads the wall clock", func() bool {
-		return time.Until(time.UnixMicro(int64(a.Now()))) > 4*time.Second
+	// A starved machine makes trips longer, and only that excuses a follower's lag.
+	eventually(t, "the clocks agree", func() bool {
+		lag := b.clock.at(b.now()) - a.clock.at(a.now())
+		excess := max(0, a.Peer(b.id).RTT-40*time.Millisecond)
+		return lag > -2*time.Millisecond && lag < 2*time.Millisecond+excess
 	})
+	if lead := time.Until(time.UnixMicro(int64(a.Now()))); lead < 4*time.Second {
+		t.Errorf("cluster time leads the wall clock by %v", lead)
+	}
 }
 
 // A pong that waits for a processor looks just like a clock that is behind. So
