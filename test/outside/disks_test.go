@@ -1,6 +1,7 @@
 package outside
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -24,6 +25,17 @@ func (c *cluster) watchPacks() func() int {
 		count <- len(seen)
 	}()
 	return func() int { stop(); return <-count }
+}
+
+// checkUndamaged finds a server that spoilt its own disk, which repair would
+// otherwise hide. No fault here damages one.
+func (c *cluster) checkUndamaged() {
+	logs, _ := filepath.Glob(filepath.Join(c.dir, "*.log")) // the pattern is sound
+	for _, path := range logs {
+		if log, err := os.ReadFile(path); err != nil || bytes.Contains(log, []byte("the stored data is damaged")) {
+			c.t.Errorf("%s tells of a damaged disk, or can't be read: %v", path, err)
+		}
+	}
 }
 
 // offline changes a server's disk while nothing can start it.

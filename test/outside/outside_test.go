@@ -106,6 +106,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 			t.Log(storm.counts)
 			c.await("the healed cluster to settle", c.settled)
 			l.finishInto(dir)
+			c.checkUndamaged()
 		})
 	}
 }
