@@ -35,7 +35,14 @@ func (s *Shard) gatherNext(g *gather) {
 		s.endGather(g, true)
 		return
 	}
-	for _, id := range register.ByDistance(nil, s.record.View.Current.Members, s.host.Peer) {
+	peer := func(id quorum.ServerID) register.Peer {
+		p := s.host.Peer(id)
+		if g.paced {
+			p.Lag = 0 // a busy neighbour is still a cheaper source than another region
+		}
+		return p
+	}
+	for _, id := range register.ByDistance(nil, s.record.View.Current.Members, peer) {
 		if g.pulled.Has(id) || g.failed.Has(id) {
 			continue
 		}

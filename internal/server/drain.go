@@ -1,16 +1,18 @@
 package server
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
 const (
-	// neighbourWait is how long clients are kept for a server of their own
-	// region to turn up, rather than being sent to another region.
+	// Clients are kept until their region has as many servers staying as leaving,
+	// or they would all land on the first newcomer, or in another region. It takes
+	// leaversWait to hear who else is leaving, and neighbourWait is the most.
+	leaversWait   = time.Second
 	neighbourWait = 10 * time.Second
 	// A server that holds nothing stays until relays have stopped asking it,
 	// because a write that met a closed socket would end as "outcome unknown".
@@ -27,14 +29,15 @@ func (s *Server) drain() error {
 		s.node.Drain()
 		s.announce(s.node.State())
 	})
-	clientsTold := false
+	clientsTold, patience := false, min(neighbourWait, cmp.Or(s.cfg.Notice, DefaultNotice)/3)
 	for reported := began; ; {
 		var shards int
 		var bytes int64
 		if !s.event(func() { shards, bytes = s.node.Holding() }) {
 			return context.Cause(s.life)
 		}
-		if !clientsTold && (shards == 0 || s.hasNeighbour() || time.Since(began) > neighbourWait) {
+		waited := time.Since(began)
+		if !clientsTold && (shards == 0 || waited > patience || waited > leaversWait && s.regionHasRoom()) {
 			clientsTold = true
 			close(s.leaving)
 		}
@@ -70,7 +73,12 @@ func (s *Server) depart() {
 	s.mesh.Leave(leave)
 }
 
-func (s *Server) hasNeighbour() bool {
-	live, _ := s.Members()
-	return slices.ContainsFunc(live, func(m api.Member) bool { return m.Region == s.self.Region && m.ID != s.self.ID })
+func (s *Server) regionHasRoom() bool {
+	count := map[mesh.State]int{}
+	for _, m := range s.mesh.Members() {
+		if m.Region == s.self.Region {
+			count[m.State]++
+		}
+	}
+	return count[mesh.Live] >= count[mesh.Leaving]
 }

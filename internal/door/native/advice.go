@@ -58,6 +58,12 @@ func (a *adviser) current() *picture {
 	}
 	var members []api.Member
 	members, a.changed = m.Members()
+	// A server that has begun to leave is no longer listed, but isn't sending its
+	// clients away yet. They would take any list without it as a reason to go.
+	listed := slices.ContainsFunc(members, func(member api.Member) bool { return member.ID == p.self.Id })
+	if !listed && !move && old != nil && !old.move && old.cluster == cluster {
+		return old
+	}
 	for _, member := range members {
 		h := fnv.New64a()
 		h.Write([]byte(member.ID))

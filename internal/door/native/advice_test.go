@@ -1,0 +1,36 @@
+package native
+
+import (
+	"testing"
+
+	"github.com/theseus-mem/theseus/internal/api"
+)
+
+type membership struct {
+	members          []api.Member
+	changed, leaving chan struct{}
+}
+
+func (m *membership) Self() api.Member                         { return api.Member{ID: "self", Region: "a"} }
+func (m *membership) ClusterID() string                        { return "cluster" }
+func (m *membership) Ready() bool                              { return true }
+func (m *membership) Leaving() <-chan struct{}                 { return m.leaving }
+func (m *membership) Members() ([]api.Member, <-chan struct{}) { return m.members, m.changed }
+
+// When a whole region leaves, its clients must not all be drawn to the first newcomer.
+func TestALeaverNamesNobodyNewUntilItSendsItsClientsAway(t *testing.T) {
+	m := &membership{changed: make(chan struct{}), leaving: make(chan struct{})}
+	m.members = []api.Member{m.Self()}
+	a := adviser{membership: m}
+	before := a.current().advice("a", 1)
+
+	close(m.changed)
+	m.members, m.changed = []api.Member{{ID: "newcomer", Region: "a"}}, make(chan struct{})
+	if now := a.current().advice("a", 1); !sameAdvice(now, before) {
+		t.Fatalf("the advice changed to %v", now)
+	}
+	close(m.leaving)
+	if now := a.current().advice("a", 1); !now.Move || len(now.Servers) != 1 || now.Servers[0].Id != "newcomer" {
+		t.Fatalf("the advice is %v", now)
+	}
+}
