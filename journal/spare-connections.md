@@ -17,7 +17,7 @@ half of its reads are relayed to the next region, 60 MB/s of them. The lane fill
 
 ## Options
 
-- **Tell operators to raise `tcp_wmem`.** It works for those who read it and may. A program can't set a larger buffer without privileges.
+- **Tell operators to raise `tcp_wmem`.** We already did, in `deploy/sysctl.conf`, and then ran our own tests without it. So will others. A program can't set a larger buffer without privileges.
 - **Always stripe.** Every pair of servers would hold a dozen connections, each too idle to keep its window open.
 - **Spill** (`mesh/spill.go`). A lane that is 512 KB behind opens spares, three for values and seven for copies, and they close when idle. A client's value spills only
   once the lane is also a round trip behind, since a new connection starts slowly. The protocol never needed order. Chosen.
@@ -41,3 +41,13 @@ it. The wait allows for a slow acknowledgement, but between servers both ends ar
 Two of the four runs in the second row had it, and they were the worse two (1,421 and 1,937), so it may hurt a link that is simply full. Once links could spill, its three runs all beat the two without.
 With 0.3% of packets dropped at random instead, it made no difference: p99 was 191 and 210 ms with it, and 197 and 176 without. A busy link has later packets to
 reveal a loss, so it seldom needs the timer. It is kept for the bursts, on thin evidence.
+
+**It was nearly a regression.** Linux also shrinks the window of a connection that has been idle for that long, which the 60,000-byte packets of our test network hid.
+Plain sockets 40 ms apart, with 1,500-byte packets, untuned, sending values of 1 to 64 KB at random; the share that took an extra round trip:
+
+| values a second | 10 | 30 | 100 | 300 |
+| --- | --- | --- | --- | --- |
+| 200 ms | 4.6% | 0.1% | 0.2% | 0.2% |
+| 20 ms | **30%** | **11%** | 0.2% | 0.2% |
+
+So only links within a region ask for it now. The runs above, and those at full size, had it on every link.

@@ -20,13 +20,14 @@ type handshake struct {
 	m      *Mesh
 	ctx    context.Context
 	conn   net.Conn
+	tcp    net.Conn // beneath conn
 	keep   func() bool
 	peer   Hello // zero until it has spoken
 	unsaid int   // bytes sent before we knew to which region
 }
 
-func (m *Mesh) newHandshake(ctx context.Context, conn net.Conn) *handshake {
-	return &handshake{m: m, ctx: ctx, conn: conn, keep: context.AfterFunc(ctx, func() { _ = conn.Close() })}
+func (m *Mesh) newHandshake(ctx context.Context, tcp, conn net.Conn) *handshake {
+	return &handshake{m: m, ctx: ctx, conn: conn, tcp: tcp, keep: context.AfterFunc(ctx, func() { _ = conn.Close() })}
 }
 
 // say writes a greeting, preceded by the given bytes and its length.
@@ -58,6 +59,9 @@ func (h *handshake) hear(want step) (greeting, error) {
 	network := h.m.network
 	network.Count(g.Hello.Region, h.unsaid)
 	h.peer, h.unsaid = g.Hello, 0
+	if g.Hello.Region == h.m.cfg.Self.Region {
+		resendSoon(h.tcp)
+	}
 	path := network.Path(g.Hello.Region)
 	delay := path.Draw()
 	if want == stepOffer {
@@ -87,11 +91,10 @@ func readGreeting(r io.Reader) (greeting, error) {
 // offer dials an address and swaps greetings with whoever is there.
 func (m *Mesh) offer(ctx context.Context, address string, first byte, ours greeting) (*handshake, greeting, error) {
 	m.log.Debug("dialling", "address", address)
-	conn, err := m.dial(ctx, address)
+	h, err := m.dial(ctx, address)
 	if err != nil {
 		return nil, greeting{}, err
 	}
-	h := m.newHandshake(ctx, conn)
 	if err := h.say(ours, first); err != nil {
 		return nil, greeting{}, err
 	}

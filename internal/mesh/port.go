@@ -22,20 +22,23 @@ const (
 )
 
 // dial is the only place where a connection to another server is made.
-func (m *Mesh) dial(ctx context.Context, address string) (net.Conn, error) {
+func (m *Mesh) dial(ctx context.Context, address string) (*handshake, error) {
 	var dialer net.Dialer
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	tcp, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	resendSoon(conn)
 	if m.cfg.Keys == nil {
-		return socket.Wrap(conn), nil
+		return m.newHandshake(ctx, tcp, socket.Wrap(tcp)), nil
 	}
-	if conn, err = m.cfg.Keys.DialPeer(ctx, conn); err != nil && ctx.Err() == nil {
+	conn, err := m.cfg.Keys.DialPeer(ctx, tcp)
+	if err == nil {
+		return m.newHandshake(ctx, tcp, conn), nil
+	}
+	if ctx.Err() == nil {
 		m.warnOfKeys("cannot secure a connection to another server; has it the same credentials?", address, err)
 	}
-	return conn, err
+	return nil, err
 }
 
 func (m *Mesh) acceptAll() {
@@ -59,7 +62,7 @@ func (m *Mesh) acceptAll() {
 func (m *Mesh) accept(conn net.Conn) {
 	ctx, cancel := context.WithTimeout(m.ctx, firstByteTimeout)
 	defer cancel()
-	h := m.newHandshake(ctx, socket.Wrap(conn))
+	h := m.newHandshake(ctx, conn, socket.Wrap(conn))
 	first, err := peek(conn)
 	if err != nil {
 		return
@@ -75,7 +78,6 @@ func (m *Mesh) accept(conn net.Conn) {
 		}
 		return
 	}
-	resendSoon(conn)
 	defer time.AfterFunc(handshakeTimeout, cancel).Stop()
 	if err = binary.Read(h.conn, binary.BigEndian, &first); err != nil {
 		return

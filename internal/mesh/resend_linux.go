@@ -16,6 +16,9 @@ const (
 // resendSoon shortens TCP's wait of 200 ms, which doubles with each further loss
 // and holds up every operation on the link. That wait allows for a slow
 // acknowledgement, but here both ends are ours. Before Linux 6.15 it does nothing.
+//
+// It is only for neighbours. A connection that is idle for that long starts slowly
+// again, which between regions costs a large value whole round trips.
 func resendSoon(conn net.Conn) {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
