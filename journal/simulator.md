@@ -122,6 +122,8 @@ On eight-core virtual machines a million seeds take about 1.7 core-hours, and ar
 | `143d67a` | 1 to 1,000,000 | 0 | 440973, 889395 |
 | `80e7e53` | 4,000,001 to 5,000,000 | 0 | 4680028, 4686721 |
 | `60a6402`, `d9447bc` | 1 to 100,000, and on to 290,000 | 0 | 0 |
+| `eff97fd` | 180,000, from 10,000,001 | 0 | 0 |
+| `4c3299f` | 11,000,001 to 12,000,000 | 0 | 0 |
 
 The five that remained at `80e7e53` were all faults during `init`, which has since been [made to survive them](founding.md).
 
@@ -141,4 +143,4 @@ None of the three found a bug.
 ## Not covered
 
 Faults *during* a recovery, rival recoveries, and the return of servers given up for lost: `test/faults` has the last two.
-Damaged disks, which are the store's business.
+Damaged disks and packs, which are the store's business.
