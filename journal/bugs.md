@@ -130,3 +130,8 @@ themselves ([fleet.md](fleet.md)).
 **Found** by a test written on that suspicion. A server that was cut off from all but its neighbour still answered that neighbour's pings, and so
 kept getting its writes, which all failed. **Fix:** a relay examines a coordinator whose answers are overdue
 ([speed-targets.md](speed-targets.md#writes-that-are-relayed-to-a-slow-server)).
+
+## Repair was too slow for a bad day, and 960 objects were lost
+
+**Found** by `bad-day.json --scale 0.1` on separate machines, where a second disk goes 40 s after the first. A copy had one TCP connection, which
+carries about 30 MB/s between regions. **Fix:** [spare connections](spare-connections.md), and [packs](packs.md). Copies now come back in 22 to 29 s there.

@@ -70,24 +70,18 @@ After the run at `eff97fd`, bytes were overwritten in the packs of one running s
 | `test/faults -full`, once, on ten cores of a shared machine | `eff97fd` | 23 tests passed, and **both overload tests failed**, on small reads only (below) |
 | the same without those two, the sleepers and the death at every step | `4c3299f` | all 21 passed |
 | the seven fuzzers of `store` and `wire`, 5 s each | `4c3299f` | nothing found, though three tried only about 1,000 inputs |
-| the demo, two cores, empty caches | `e4dc664` | atomic, in 140 s with the build; nothing left running |
-| `./test.sh`, two cores | `143d67a` | passed in 438 s, and a cold cache adds about 100 |
+| the demo, two cores of a busy machine, empty caches | `6ded228` | atomic, in 223 s with downloads and the build (140 s at `e4dc664`, on a quiet one) |
+| `./test.sh`, the same | `6ded228` | passed in 1,006 s, of which about 220 were downloads and building |
 | one server killed, frozen or slowed, 4 runs each | `2d45a3b` | others' slowest success was 362 to 366 ms, and when slowed 395 to 399 but **once 583**, against 500 |
 
 - *Three times capacity:* the generator, left four cores, could offer only 1.7 times. The servers met every other limit, with 190 of 983,200 failures *unknown*.
 - *Hiccups:* the servers counted one refusal, where none is allowed. No call of 346,813 failed. The cause is unknown, and it is not fixed.
   One guess is a relay's own probe, which may wait only 150 ms in line. Six runs that logged each refusal, made to find out, all passed.
 
-**`bad-day.json --scale 0.1` lost data in one run of two.** Six servers, each on two cores of a five-core machine, took 51,564 operations a second.
+With 22 cores left to the generator, at `4c3299f`, *three times capacity* was offered in full and passed in every mix: at most 10 failures of 726,000 were *unknown*, and
+the peak was 1,543 MB. Twenty more logged runs of the hiccups, on 8 to 24 cores, had no refusal. That doesn't explain the one.
 
-| commit | notices kept | p50, p99 in ms | failed, of 18.6 million | violations | objects unreadable, of 200,004 |
-| --- | --- | --- | --- | --- | --- |
-| `c599cb5` | 13 of 14 | 85, 2,925 | 142,271, mostly a cut-off region's | 0 | 0 |
-| `2d45a3b` | 11 of 14 | 72, over 1% failed | 253,100 | 0 | **960** |
-
-The workload takes one disk at 120 s and another at 160 s. The first run had restored every copy after 39.0 s. In the second, 10 shards were
-still waiting, and so lost two disks of three. Promise 2 doesn't cover that, and they refused and were named by `status`. But under this
-load a repair of 1.5 GB needs about 40 s, and the first run passed by luck. Two runs can't tell the commits apart.
+`bad-day.json --scale 0.1` once [lost data](bugs.md#repair-was-too-slow-for-a-bad-day-and-960-objects-were-lost). [Every run](../docs/performance-scale.md#six-servers---scale-01).
 
 ## The checks can fail
 
@@ -114,7 +108,7 @@ Each was judged by someone who wrote neither it nor the change. The latest, from
 
 | change | as strict? |
 | --- | --- |
-| `mesh/clock_test.go`: 2 ms is required only of pings carried by hand | **No.** Over sockets a clock could be a second out, so nothing tested the real time stamps. Now it is 2 ms there too, plus what the measured trip exceeds 40 ms by. That passed 8 of 8 beside 110 busy loops, and fails if a pong's travel time is ignored. **Nobody else has reviewed this** |
+| `mesh/clock_test.go`: 2 ms is required only of pings carried by hand | **No.** Over sockets a clock could be a second out, so nothing tested the real time stamps. Now it is 2 ms there too, plus what the measured trip exceeds 40 ms by. That passed 8 of 8 beside 110 busy loops, and fails if a pong's travel time is ignored. A third person found it stricter than the form before it, whose assertion it keeps |
 | simulator: founding has no wipe, and may run `init` again | Stricter. It runs again only if none reported success. A founder may be absent, but then a majority of each shard must have synced the charter. Three planted bugs replace one |
 | simulator: the leak check leaves padding out | Yes. A number has no leading zeros, so a value counts for what it did before it was padded |
 | `store/format_test.go`: the fuzzers put the decoder's two halves together themselves | Nearly. It is now the test, not the decoder, that rejects bytes after a head. The digest covers those at every start |

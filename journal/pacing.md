@@ -46,14 +46,23 @@ Shards one loss from losing their majority go first, then other repairs, drains,
 
 Replacing all 60 servers moved 110 GB with every drain done in 76 s of its 120, at 1.4 times the calm p99. We have no run of that at a fixed rate to compare.
 
-**Open:** every late drain in the full-size churn runs overlapped a death. Drains should probably hurry whenever any shard is short of a copy.
-
 ## Half the notice
 
 At full size every missed notice overlapped a death, with drains planned for 60 to 65% of it. A larger region now plans for half, and 32 shards
-are on their way at once rather than 16, as each step of a copy is slow on a busy server. Neither change has been run at full size.
+are on their way at once rather than 16, as each step of a copy is slow on a busy server.
 
-With both, 92 s of `driftline.json --scale 0.1` on two-core servers (one run, one quiet machine, one disk) kept all six notices, in 10 to 18 s,
-restored a dead server's copies in 11.6 s and lost nothing. **Hurrying is felt:** p99 was 204 ms against about 105 when calm, and 497 in the worst 5 s.
-The servers were at 1.6 of their two cores, the shared disk wrote 500 to 780 MB/s, and Pebble stalled writes 40 times. Ingesting copied shards
-as ready-made files, past the log and the memtable, is the obvious next attempt.
+Neither was the cure. Late drains and slow repairs were [a full TCP connection](spare-connections.md), whatever the pace allowed. Since that was fixed,
+no notice has been missed on separate machines.
+
+Is the hurry in a small region still needed? Six servers on one busy machine, three drains, one run each: planned for 6 s they took 14 to 16 s at a p99 of 185 ms, and planned for 15 s
+they took 17 to 18 at 162. We kept the slack.
+
+## When a whole region leaves
+
+The worst 5 s of a big move was 965 ms, in the first seconds of a region's notice, and we took it for copying. But one server had 7,600 goroutines where the others had 1,700:
+five times its share of clients. A leaver sent its clients away as soon as it knew of *any* live neighbour, which was the first newcomer to have joined.
+
+It now keeps them, and names no new server to them, for a second and then until as many servers of its region are live as are leaving, for a third of its notice at most.
+The next two runs' worst windows were 238 and 339 ms. Their leavers also knew their real notice, which the first run's didn't, so the gain is not all from this.
+
+In that first run 6.5 GB were copied across regions, since a newcomer passed over a neighbour whose last answer had been slow. A warm-up now ignores that: 2.7 and 1.8 GB.

@@ -40,3 +40,22 @@ At half the rate the median is 53 ms again.
 What would help most is not relaying: 19 requests in 20 cross the region's network twice, which nearly doubles the bytes that a server sends. We didn't try it.
 
 The rest of what full size showed was about [pacing](pacing.md).
+
+## Sixty again
+
+That first round ended with a calm p99 of 169 to 215 ms, 4 notices of 20 missed, and repairs of 19 to 26 s. Four changes followed: [syncs that give up their processor, and less for the
+collector to do](collector.md), [packs](packs.md), and [spare connections](spare-connections.md). Each was measured on six servers, and only all together on sixty, on other machines:
+p99 123 to 134, no notice missed, repairs of 10 to 19 s.
+
+### The rate a server at sixty
+
+It is 62% of that at fifteen, against 85%. The server uses the same CPU at both sizes, so the limit is the tunnel, which costs by the packet. Two attempts to send fewer, at 450,000 operations a second, 14 s each:
+
+| | p50 | p99 of all | cores of the machine |
+| --- | --- | --- | --- |
+| as it is | 76 / 74 / 108 | 221 | 2.63 |
+| relayed requests and their answers on one connection, so that each carries the other's acknowledgement | 74 / 76 / 109 | 278 | 2.61 |
+| writes to peers gathered for 1 ms | 71 / 71 / 107 | 242 | 2.63 |
+
+Neither is outside the noise (an earlier run as it is gave 314), and neither was kept. A link to one of 19 neighbours carries a message every 2 or 3 ms, so there is little to gather.
+What would work is not relaying, which needs a client with a connection to every server of its region.

@@ -50,4 +50,5 @@ Plain sockets 40 ms apart, with 1,500-byte packets, untuned, sending values of 1
 | 200 ms | 4.6% | 0.1% | 0.2% | 0.2% |
 | 20 ms | **30%** | **11%** | 0.2% | 0.2% |
 
-So only links within a region ask for it now. The runs above, and those at full size, had it on every link.
+So only links within a region ask for it now. The runs above, and those at full size, had it on every link. Taking it off the others made no difference that we can see
+through the noise: calm p99 at Driftline 0.1, in alternating runs, was 539, 128, 102 and 271 ms with it and 126, 171, 214 and 260 without.

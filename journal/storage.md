@@ -50,8 +50,7 @@ machine. Until it is, the cause could also be Pebble's occasional rewrite of all
 Of the CPU, reads take 35%, the log and its syncs 18%, writing values out 14% and the memtable 6%.
 
 **Wrong guesses.** Pausing between background writes did nothing for the tail. Spacing commits halved the log's CPU
-(0.05 core) but added 2 ms to every write, and latency comes first. Not tried: a cache of decoded values, which
-the profile suggests would save under 0.1 core, and ingesting copied shards as ready-made files.
+(0.05 core) but added 2 ms to every write, and latency comes first. Later, values got a [cache of their own](cpu.md), and copied ones [files of their own](packs.md).
 
 ## Limits
 
