@@ -28,6 +28,9 @@ none. A write that is *relayed* to a slowed server was left alone, since a late 
 In the first slowed run, regions a and c had a p99 of 543 ms, exactly the slowed server's median, as if some of their
 clients were using it. That wasn't seen again, and isn't explained.
 
+**The 585 came back.** In the final runs, at `eff97fd`, the slowed row gave 581, 583 and 582, with no failed write. One run at `d9447bc` had given 395.
+The figure is about 500 ms plus a round trip, so some operation waits for the slowed server's answer. We haven't found which, or what changed.
+
 ## Writes that are relayed to a slow server
 
 With more than three servers, a write can be staked on a slowed neighbour, and may then go nowhere else. The guess was that relays kept going
