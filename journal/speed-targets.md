@@ -29,7 +29,15 @@ In the first slowed run, regions a and c had a p99 of 543 ms, exactly the slowed
 clients were using it. That wasn't seen again, and isn't explained.
 
 **The 585 came back.** In the final runs, at `eff97fd`, the slowed row gave 581, 583 and 582, with no failed write. One run at `d9447bc` had given 395.
-The figure is about 500 ms plus a round trip, so some operation waits for the slowed server's answer. We haven't found which, or what changed.
+The figure is about 500 ms plus a round trip, so some operation waits for the slowed server's answer. It is the stranded write of 1, which has waited 750 ms
+rather than giving up ever since [a hiccup failed one](bugs.md#a-300-ms-stall-failed-a-write). Fifteen alternating runs of each at `6ded228`:
+
+| a stranded write waits | runs with a success over 500 ms | runs with an *unknown* write |
+| --- | --- | --- |
+| 750 ms | 5 (585 to 609 ms) | 0 |
+| 300 ms | 0 (at most 420) | 3, one write each |
+
+So the target can be met, by turning a success that is 90 ms late into a failure, and risking that in every 300 ms hiccup too. We kept 750.
 
 ## Writes that are relayed to a slow server
 
