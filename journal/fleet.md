@@ -39,3 +39,14 @@ The whole hour, at 4726bf1, then held 144 to 145 MB from its tenth minute on ([f
 **Left as it is:** among 600, repair after a kill ends 2 s later than among 60, as memberlist's suspicion lasts 3 × log₁₀ N probes.
 Its only setting is that whole number, and at 2 it stops waiting for a second accuser. Taking a refused connection as proof of death
 would speed up a test's `kill -9`, and not a machine that vanishes.
+
+Two attempts, among 240 servers on one machine at `6ded228`, four kills each:
+
+| | from a kill until copies are restored, s | founding, s |
+| --- | --- | --- |
+| as it is | 7.6 to 8.9 | 14.7 |
+| suspicion of 2 × log₁₀ N probes | 6.3 to 7.4 | 14.4 |
+| a probe every 450 ms rather than 650, given 250 ms rather than 350 | 5.7 to 6.8 | 17.8 |
+
+Either would close most of the gap. Neither is in: both also make small clusters quicker to call a stalled server dead, which costs a copy across regions,
+the second gives up on a probe before a round trip of 240 ms and its jitter, and neither has been through the fault tests.
