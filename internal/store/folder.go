@@ -153,12 +153,21 @@ func (f folder) draftIdentity(who identity) error {
 	return cmp.Or(err, file.Sync(), file.Close(), f.sync())
 }
 
-// finishServer is the moment at which a drafted identity takes effect.
-func (f folder) finishServer() error {
+// commitIdentity is the moment at which a drafted identity takes effect.
+func (f folder) commitIdentity() error {
 	if err := f.sync(); err != nil {
 		return err
 	}
 	return cmp.Or(f.fs.Rename(f.path(newIdentityFile), f.path(identityFile)), f.sync())
+}
+
+// relabel marks a disk of an older format as one of this release's.
+func (f folder) relabel(who identity) error {
+	who.format = diskFormat
+	if err := f.draftIdentity(who); err != nil {
+		return err
+	}
+	return f.commitIdentity()
 }
 
 func (f folder) setAside() error {

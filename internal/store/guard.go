@@ -20,6 +20,9 @@ type guardFS struct {
 	health *health
 }
 
+// guarded is the folder as Pebble sees it: a change to it never returns an error.
+func (s *Store) guarded() folder { return folder{guardFS{s.opts.FS, &s.health}, s.opts.Dir} }
+
 // change runs op if the disk is still healthy, and always claims success.
 func (h *health) change(op func() error) error {
 	if h.err() == nil {

@@ -58,7 +58,7 @@ func (s *Store) mint(f folder) error {
 	if err := s.recordStart(f); err != nil {
 		return err
 	}
-	if err := f.finishServer(); err != nil {
+	if err := f.commitIdentity(); err != nil {
 		return diskError(err)
 	}
 	return nil
@@ -83,11 +83,7 @@ func (s *Store) resume(f folder, who identity) error {
 		return err
 	}
 	if who.format < diskFormat {
-		who.format = diskFormat
-		if err := f.draftIdentity(who); err != nil {
-			return diskError(err)
-		}
-		if err := f.finishServer(); err != nil {
+		if err := f.relabel(who); err != nil {
 			return diskError(err)
 		}
 	}

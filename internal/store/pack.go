@@ -9,12 +9,16 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/theseus-mem/theseus/internal/register"
 )
 
 // A pack is a file of values that were copied from another server, end to end.
 // Pebble would write each of them twice, in line with clients' writes; this way
 // it stores only their places (journal/packs.md). A pack is synced before any
 // commit points into it, and is never written to after a restart.
+//
+// packer.go writes packs, and unpack.go empties and deletes them.
 type pack struct {
 	file vfs.File
 	size int64
@@ -83,6 +87,43 @@ func (p *packs) add(create func(number uint32) vfs.File) (uint32, *pack) {
 	defer p.mu.Unlock()
 	p.all[p.last] = added
 	return p.last, added
+}
+
+// offer lets Put find shipments that have been synced to the end of a pack.
+func (p *packs) offer(in *pack, group []*shipment) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, sh := range group {
+		in.size += int64(sh.bytes)
+		in.pins++
+		for i := range sh.values {
+			p.ready[sh.values[i].object] = &sh.values[i]
+		}
+	}
+}
+
+// withdraw undoes offer, and gives up its pin.
+func (p *packs) withdraw(sh *shipment) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range sh.values {
+		if v := &sh.values[i]; p.ready[v.object] == v {
+			delete(p.ready, v.object)
+		}
+	}
+	p.all[sh.values[0].at.pack].pins--
+}
+
+// claim pins the place of a version that is on offer, if it is. A tag only ever has one value.
+func (p *packs) claim(o object, tag register.Tag) place {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	v := p.ready[o]
+	if v == nil || v.version.Tag != tag {
+		return place{}
+	}
+	p.all[v.at.pack].pins++
+	return v.at
 }
 
 func (p *packs) unpin(number uint32) {

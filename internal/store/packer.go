@@ -54,9 +54,9 @@ type packer struct {
 	buffer []byte
 }
 
-// pack is the packer goroutine. Like the writer it can't see a write fail: the
+// runPacker is the packer goroutine. Like the writer it can't see a write fail: the
 // guard then stops every commit, so nothing comes to point at what is missing.
-func (s *Store) pack() {
+func (s *Store) runPacker() {
 	p := packer{Store: s}
 	for {
 		var idle <-chan time.Time
@@ -82,9 +82,11 @@ func (p *packer) packQueued(sh *shipment) {
 		p.number, p.open = p.packs.add(p.create)
 	}
 	group := []*shipment{sh}
-	for p.gather(sh); len(p.buffer) < packSyncBytes && len(p.shipments) > 0; p.gather(sh) {
-		sh = <-p.shipments
-		group = append(group, sh)
+	p.gather(sh)
+	for len(p.buffer) < packSyncBytes && len(p.shipments) > 0 {
+		next := <-p.shipments
+		group = append(group, next)
+		p.gather(next)
 	}
 	_, _ = p.open.file.Write(p.buffer)
 	_ = p.open.file.SyncData()
@@ -108,6 +110,7 @@ func (p *packer) create(number uint32) vfs.File {
 	return file
 }
 
+// gather gives each value its place, and adds it to the next write.
 func (p *packer) gather(sh *shipment) {
 	for i := range sh.values {
 		v := &sh.values[i]
@@ -116,46 +119,8 @@ func (p *packer) gather(sh *shipment) {
 	}
 }
 
+// seal ends the open pack, which may from then on be emptied and deleted.
 func (p *packer) seal() {
 	p.packs.unpin(p.number)
 	p.open, p.buffer = nil, nil
-}
-
-// guarded is the folder as Pebble sees it: a change to it never returns an error.
-func (s *Store) guarded() folder { return folder{guardFS{s.opts.FS, &s.health}, s.opts.Dir} }
-
-// offer lets Put find shipments that have been synced to the end of a pack.
-func (p *packs) offer(in *pack, group []*shipment) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, sh := range group {
-		in.size += int64(sh.bytes)
-		in.pins++
-		for i := range sh.values {
-			p.ready[sh.values[i].object] = &sh.values[i]
-		}
-	}
-}
-
-func (p *packs) withdraw(sh *shipment) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for i := range sh.values {
-		if v := &sh.values[i]; p.ready[v.object] == v {
-			delete(p.ready, v.object)
-		}
-	}
-	p.all[sh.values[0].at.pack].pins--
-}
-
-// claim pins the place of a version that is on offer, if it is. A tag only ever has one value.
-func (p *packs) claim(o object, tag register.Tag) place {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	v := p.ready[o]
-	if v == nil || v.version.Tag != tag {
-		return place{}
-	}
-	p.all[v.at.pack].pins++
-	return v.at
 }

@@ -71,7 +71,6 @@ type Store struct {
 	commits      atomic.Uint64
 	bytesWritten atomic.Uint64
 	writeStalls  atomic.Uint64
-	lastSync     atomic.Int64
 	syncTime     atomic.Int64
 	diskBytes    atomic.Int64
 	liveBytes    atomic.Int64
@@ -88,9 +87,8 @@ type Stats struct {
 	DiskBytes    int64 // all files, a few seconds ago
 	LiveBytes    int64 // the values that are current
 	Commits      uint64
-	BytesWritten uint64 // committed; Pebble writes each of them two or three times
-	WriteStalls  uint64 // times that Pebble made a commit wait for its background work
-	LastSync     time.Duration
+	BytesWritten uint64        // committed; Pebble writes each of them two or three times
+	WriteStalls  uint64        // times that Pebble made a commit wait for its background work
 	SyncTime     time.Duration // of all commits
 }
 
@@ -134,7 +132,7 @@ func (s *Store) run() {
 	var workers sync.WaitGroup
 	workers.Go(s.write)
 	workers.Go(s.tend)
-	workers.Go(s.pack)
+	workers.Go(s.runPacker)
 	workers.Wait()
 	<-s.stop
 
@@ -189,6 +187,5 @@ func (s *Store) Stats() Stats {
 		BytesWritten: s.bytesWritten.Load(),
 		WriteStalls:  s.writeStalls.Load(),
 		SyncTime:     time.Duration(s.syncTime.Load()),
-		LastSync:     time.Duration(s.lastSync.Load()),
 	}
 }

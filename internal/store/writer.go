@@ -176,8 +176,7 @@ func (s *Store) commit(batch *pebble.Batch) error {
 	}
 
 	s.progress.Store(next.progress)
-	s.lastSync.Store(int64(time.Since(began)))
-	s.syncTime.Add(s.lastSync.Load())
+	s.syncTime.Add(int64(time.Since(began)))
 	s.commits.Add(1)
 	s.bytesWritten.Add(uint64(size))
 	s.liveBytes.Store(s.index.liveBytes)
