@@ -14,7 +14,8 @@ import (
 // A server speaks wireVersion, and can talk to those from oldestWireVersion on.
 const (
 	wireVersion       = 2
-	oldestWireVersion = 1 // which has no spare lanes
+	oldestWireVersion = 1
+	sparesWireVersion = 2 // the first with spare lanes
 )
 
 // step counts the three messages of a handshake.

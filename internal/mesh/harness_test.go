@@ -219,3 +219,18 @@ func expectSequence(t *testing.T, n *node, count int) {
 		}
 	}
 }
+
+// Backlog is the bytes that wait for a connection, not counting emulated delay.
+func (m *Mesh) Backlog(to quorum.ServerID, lane Lane) int {
+	p := m.peer(to)
+	if p == nil {
+		return 0
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	ln := &p.lanes[lane]
+	if ln.link == nil {
+		return ln.waiting.Bytes(ln.waiting.Len())
+	}
+	return ln.link.backlog(m.now())
+}

@@ -33,6 +33,7 @@ const (
 	// A tick late by pausedAfter means that this process was not running.
 	pausedAfter = 2 * tickEvery
 
+	// restPerPeer, times the number of peers, is the least gap between looks at the members.
 	restPerPeer = 250 * time.Microsecond
 
 	firstByteTimeout = 10 * time.Second

@@ -115,19 +115,11 @@ func (m *Mesh) Flush() {
 	}
 }
 
-// Backlog is the bytes that wait for a connection, not counting emulated delay.
-func (m *Mesh) Backlog(to quorum.ServerID, lane Lane) int {
-	if p := m.peer(to); p != nil {
-		return p.backlog(lane)
-	}
-	return 0
-}
-
 // Connect opens the tag and value lanes, or keeps them from closing as idle.
-// False means what it does for Send.
-func (m *Mesh) Connect(to quorum.ServerID) bool {
-	p := m.peer(to)
-	return p != nil && p.connect()
+func (m *Mesh) Connect(to quorum.ServerID) {
+	if p := m.peer(to); p != nil {
+		p.connect()
+	}
 }
 
 // Linked lists, in order, the peers whose tag lane is open.

@@ -88,22 +88,12 @@ func (p *peer) full(lane Lane, size int, now time.Duration) bool {
 	return held > maxBacklog && (held > maxInFlight || ln.link.backlog(now)+size > maxBacklog)
 }
 
-func (p *peer) backlog(lane Lane) int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	ln := &p.lanes[lane]
-	if ln.link == nil {
-		return ln.waiting.Bytes(ln.waiting.Len())
-	}
-	return ln.link.backlog(p.m.now())
-}
-
-func (p *peer) connect() bool {
+func (p *peer) connect() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := p.m.now()
 	p.lanes[LaneTag].usedAt = now
-	return p.open(LaneTag, now) || p.lanes[LaneTag].link != nil
+	p.open(LaneTag, now)
 }
 
 // open makes sure that a lane is open or being dialled, along with the tag and

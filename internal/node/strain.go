@@ -16,7 +16,7 @@ type Strain struct {
 	Ops, Slow int   // coordinated here, and those that took well over their round trip
 
 	Drain, Repair Debt
-	Neighbours    int // live servers in this region
+	Neighbours    int // live servers in this region; like the debts, counted only while copying
 }
 
 // Debt is copying that this server has still to do, in or out.

@@ -44,7 +44,7 @@ type Gossip struct {
 	workers sync.WaitGroup
 	nudge   chan struct{} // makes the upkeep loop look now
 
-	lateness atomic.Int64 // the worst of late, of its timers
+	lateness atomic.Int64 // how late its timers have recently rung, at worst; see patience.go
 
 	life sync.Mutex // orders restarting, publishing, leaving and shutting down
 	left bool
