@@ -29,9 +29,10 @@ func init() {
 		Long: `Starts real servers on this machine with emulated delays, plays the workload's
 clients and events, reads everything back and checks the history. It exits 1 if
 a promise was broken. The standard workloads are built in: driftline, handover,
-sleeper, big-move and bad-day.
+sleeper, big-move and bad-day. So are those in workloads/targets, such as targets/mix.
 
-The commands below spread one run over several machines: see docs/benchmarking.md.`,
+Except for watch, the commands below spread one run over several machines: see
+docs/benchmarking.md.`,
 		Example: `  theseus bench handover --duration 30s --html report.html
   theseus bench driftline --scale 0.1 --calm --binary old/theseus`,
 		Args: operands(1, 1),

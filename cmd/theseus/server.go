@@ -11,19 +11,23 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/theseus-mem/theseus/internal/mesh"
 	"github.com/theseus-mem/theseus/internal/server"
 )
 
+// serverFlags is a server's Config, and the flags that don't fit it as they are.
+type serverFlags struct {
+	cfg           server.Config
+	rtt           string
+	jitterMS      float64
+	cacheMB       uint32
+	level, format string
+}
+
 func init() {
-	var (
-		cfg           server.Config
-		rtt           string
-		jitterMS      float64
-		cacheMB       uint32
-		level, format string
-	)
+	var s serverFlags
 	cmd := &cobra.Command{
 		Use:   "server",
 		Short: "Run one server",
@@ -35,22 +39,14 @@ wiped. A second signal stops it at once.
 SIGUSR1 is for restarts and upgrades: the server keeps its shards and exits 75,
 and the others wait three minutes for it to be started again.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if cfg.Logger, err = newLogger(level, format); err != nil {
-				return err
-			}
-			if cfg.Emulate, err = mesh.ParseEmulation(rtt, time.Duration(jitterMS*float64(time.Millisecond))); err != nil {
-				return fmt.Errorf("--emulate-rtt: %w", err)
-			}
-			cfg.AllowFaults = cfg.AllowFaults || rtt != ""
-			cfg.CacheBytes = int64(cacheMB) << 20
-			cfg.Restart = onRestartSignal()
-			defer runtime.KeepAlive(paceCollector(cfg.CacheBytes))
-			ctx, drain := onSignals(cmd.Context())
-			return serverExit(cfg.Logger, format, server.Run(ctx, cfg, drain))
-		},
+		RunE: s.run,
 	}
-	f := cmd.Flags()
+	s.register(cmd.Flags())
+	root.AddCommand(cmd)
+}
+
+func (s *serverFlags) register(f *pflag.FlagSet) {
+	cfg := &s.cfg
 	f.StringVar(&cfg.DataDir, "data-dir", "", "folder for this server's identity and objects")
 	f.StringVar(&cfg.Region, "region", "", "name of the region that it runs in")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:7400", "HOST:PORT for servers and native clients, TCP and UDP")
@@ -63,15 +59,30 @@ and the others wait three minutes for it to be started again.`,
 	f.StringVar(&cfg.Credentials.HTTPCert, "http-cert", "", "a certificate that browsers trust, for the HTTP door (PEM)")
 	f.StringVar(&cfg.Credentials.HTTPKey, "http-key", "", "its private key (PEM)")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without --credentials: anyone who reaches it may do anything")
-	f.Uint32Var(&cacheMB, "cache-mb", server.DefaultCacheMB, "memory for cached values and recent writes; the process needs about twice this")
+	f.Uint32Var(&s.cacheMB, "cache-mb", server.DefaultCacheMB, "memory for cached values and recent writes; the process needs about twice this")
 	f.DurationVar(&cfg.Notice, "notice", server.DefaultNotice, "time that servers get between SIGTERM and SIGKILL; a drain hurries only as much as this demands")
-	f.StringVar(&level, "log-level", "info", "debug, info, warn or error")
-	f.StringVar(&format, "log-format", "text", "text or json")
-	f.StringVar(&rtt, "emulate-rtt", "", "for tests: round trips between regions in ms, such as a-b=40,b-c=80,a-c=120")
-	f.Float64Var(&jitterMS, "emulate-jitter", 0, "for tests: random extra on each round trip, in ms")
+	f.StringVar(&s.level, "log-level", "info", "debug, info, warn or error")
+	f.StringVar(&s.format, "log-format", "text", "text or json")
+	f.StringVar(&s.rtt, "emulate-rtt", "", "for tests: round trips between regions in ms, such as a-b=40,b-c=80,a-c=120")
+	f.Float64Var(&s.jitterMS, "emulate-jitter", 0, "for tests: random extra on each round trip, in ms")
 	f.DurationVar(&cfg.ClockError, "emulate-clock-error", 0, "for tests: how far ahead this server's wall clock is, such as 5s or -5s")
 	f.BoolVar(&cfg.AllowFaults, "allow-faults", false, "for tests: accept POST /debug/faults and /debug/die-at")
-	root.AddCommand(cmd)
+}
+
+func (s *serverFlags) run(cmd *cobra.Command, _ []string) (err error) {
+	cfg := s.cfg
+	if cfg.Logger, err = newLogger(s.level, s.format); err != nil {
+		return err
+	}
+	if cfg.Emulate, err = mesh.ParseEmulation(s.rtt, time.Duration(s.jitterMS*float64(time.Millisecond))); err != nil {
+		return fmt.Errorf("--emulate-rtt: %w", err)
+	}
+	cfg.AllowFaults = cfg.AllowFaults || s.rtt != ""
+	cfg.CacheBytes = int64(s.cacheMB) << 20
+	cfg.Restart = onRestartSignal()
+	defer runtime.KeepAlive(paceCollector(cfg.CacheBytes))
+	ctx, drain := onSignals(cmd.Context())
+	return serverExit(cfg.Logger, s.format, server.Run(ctx, cfg, drain))
 }
 
 // onSignals closes drain at the first signal, and ends ctx at the second.
