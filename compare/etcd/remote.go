@@ -132,11 +132,11 @@ func drive(ctx context.Context, w *workload.Workload, opts bench.DriveOptions, a
 	if !first || !opts.Play {
 		return bench.Drive(ctx, w, opts)
 	}
-	host := record.Host{Slot: opts.Part, Servers: make([]record.Series, len(addresses))}
+	host := record.Host{Servers: make([]record.Series, len(addresses))}
 	metering, stop := context.WithCancel(ctx)
 	var meters sync.WaitGroup
 	for i, address := range addresses {
-		host.Servers[i] = record.Series{Name: address, Region: opts.Part.Region}
+		host.Servers[i] = record.Series{Name: address}
 		meters.Go(func() { host.Servers[i].Samples = meter(metering, w.Timeline(opts.Start), address) })
 	}
 	run, err := bench.Drive(ctx, w, opts)

@@ -53,7 +53,6 @@ type Options struct {
 type Spec struct {
 	Region string
 	Flags  []string
-	Env    []string
 	Join   []string // besides this cluster's running servers
 	Ports  Ports    // used where free, say to take over a retired server's address
 }

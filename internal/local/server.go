@@ -118,7 +118,7 @@ func (s *Server) command() Command {
 	if opts.JitterMS > 0 {
 		args = append(args, "--emulate-jitter", fmt.Sprint(opts.JitterMS))
 	}
-	env := slices.Concat(opts.Env, s.spec.Env)
+	env := slices.Clone(opts.Env)
 	if opts.Cores > 0 {
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(opts.Cores))
 	}

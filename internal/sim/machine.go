@@ -26,11 +26,10 @@ type machine struct {
 }
 
 // addServer starts a server with an empty disk.
-func (w *world) addServer(region string) *machine {
+func (w *world) addServer(region string) {
 	m := &machine{id: quorum.ServerID(len(w.disks)), region: region, disk: newDisk(w.mix.Shards)}
 	w.disks, w.machines = append(w.disks, m.disk), append(w.machines, m)
 	w.start(m)
-	return m
 }
 
 // start runs a process on m, from what its disk has.

@@ -25,7 +25,7 @@ func start(ctx context.Context, c *local.Cluster) error {
 		errs := make([]error, min(*servers-started, max(started/3, 1), startTogether))
 		var all sync.WaitGroup
 		for i := range errs {
-			spec := local.Spec{Region: "abc"[(started+i)%3:][:1], Join: seeds}
+			spec := local.Spec{Region: region(started + i), Join: seeds}
 			all.Go(func() { _, errs[i] = c.AddSpec(ctx, spec) })
 		}
 		all.Wait()

@@ -3,7 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
-	bin "encoding/binary"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log"
@@ -38,7 +38,7 @@ func newLoad(ctx context.Context, target string) (*load, error) {
 	l := &load{history: history.NewRecorder(), noise: make([]byte, 2*maxValue)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(l.noise)
 	for i := range *clients {
-		db, err := client.Dial(ctx, target, client.WithRegion("abc"[i%3:][:1]))
+		db, err := client.Dial(ctx, target, client.WithRegion(region(i)))
 		if err != nil {
 			l.close()
 			return nil, err
@@ -90,12 +90,12 @@ func (l *load) offer(ctx context.Context) {
 // value follows from the write's id alone, so that a read can be verified.
 func (l *load) value(id uint64) []byte {
 	size := int(1024 * math.Pow(maxValue/1024, float64(quorum.Mix(id))/math.MaxUint64))
-	return append(bin.BigEndian.AppendUint64(make([]byte, 0, size), id), l.noise[id*7919%maxValue:][:size-8]...)
+	return append(binary.BigEndian.AppendUint64(make([]byte, 0, size), id), l.noise[id*7919%maxValue:][:size-8]...)
 }
 
 func (l *load) identify(value []byte) uint64 {
 	if len(value) >= 8 {
-		if id := bin.BigEndian.Uint64(value); bytes.Equal(value, l.value(id)) {
+		if id := binary.BigEndian.Uint64(value); bytes.Equal(value, l.value(id)) {
 			return id
 		}
 	}

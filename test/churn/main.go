@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	binary    = flag.String("binary", "theseus", "the server program")
+	program   = flag.String("binary", "theseus", "the server program")
 	dir       = flag.String("dir", "", "folder for the servers' disks and logs (default: a temporary one)")
 	servers   = flag.Int("servers", 9, "servers, in three regions")
 	fleet     = flag.Int("fleet", 0, "servers to wait for before init, counting those of other machines")
@@ -56,7 +56,7 @@ func main() {
 
 func run(ctx context.Context) (err error) {
 	cluster, err := local.New(local.Options{
-		Binary: *binary, Dir: *dir, Shards: *shards, RTT: *rtt, Cores: 2, PortBase: *ports, Host: *host,
+		Binary: *program, Dir: *dir, Shards: *shards, RTT: *rtt, Cores: 2, PortBase: *ports, Host: *host,
 		Flags: []string{"--cache-mb", strconv.Itoa(*cacheMB)},
 	})
 	if err != nil {
@@ -105,6 +105,9 @@ func assist(ctx context.Context, cluster *local.Cluster, out io.Writer) error {
 	newSampler(cluster, out).run(ctx)
 	return nil
 }
+
+// region deals servers and clients to the regions in turn.
+func region(i int) string { return []string{"a", "b", "c"}[i%3] }
 
 // background runs f until stop, which waits for it.
 func background(ctx context.Context, f func(context.Context)) (stop func()) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -86,7 +85,7 @@ func countRecords(server *local.Server, dir string) (string, error) {
 	if err := server.CopyDisk(dir); err != nil {
 		return ",", err
 	}
-	disk, err := store.Open(store.Options{Dir: dir, Region: server.Region, Logger: slog.New(slog.DiscardHandler), Synced: func(uint64) {}, Failed: func(error) {}})
+	disk, err := store.Open(store.Options{Dir: dir, Region: server.Region})
 	if err != nil {
 		return ",", err
 	}

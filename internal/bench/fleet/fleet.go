@@ -113,7 +113,7 @@ func (f *Fleet) owns(seat workload.Seat) bool {
 
 func (f *Fleet) admit(server Server, seat workload.Seat, newcomer bool) {
 	m := &member{Server: server, seat: seat.ID, region: seat.Region}
-	m.series = record.Series{Name: server.Name(), Region: seat.Region, Newcomer: newcomer}
+	m.series = record.Series{Name: server.Name(), Newcomer: newcomer}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.members, f.everyone = append(f.members, m), append(f.everyone, m)
@@ -146,7 +146,7 @@ func (f *Fleet) Run(ctx context.Context, timeline workload.Timeline) record.Host
 	stopWatching()
 	watchers.Wait()
 
-	f.host.Slot, f.host.Originals = f.Slot, len(originals)
+	f.host.Originals = len(originals)
 	for _, m := range f.members {
 		f.noteCrash(m)
 		if slices.Contains(originals, m) {

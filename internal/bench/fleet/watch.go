@@ -96,7 +96,7 @@ func (f *Fleet) countConfigs(ctx context.Context) {
 	if _, config, err := f.holders(ctx); err == nil {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.host.HotConfigs = append(f.host.HotConfigs, record.HotConfig{At: f.timeline.Now(), Config: config})
+		f.host.HotConfig = append(f.host.HotConfig, config)
 	}
 }
 

@@ -130,13 +130,12 @@ type Stall struct {
 
 // Host is what happened to the servers of one slot, or of all.
 type Host struct {
-	Slot         workload.Part // no region if it had them all
-	Originals    int           // servers at the start
-	Survivors    int           // those of them that were never wiped
+	Originals    int // servers at the start
+	Survivors    int // those of them that were never wiped
 	Actions      []Action
 	Servers      []Series
 	Observations []Observation
-	HotConfigs   []HotConfig
+	HotConfig    []uint64 // the number of the first hot object's configuration, each time that it was asked for
 	Problems     []string // crashes, and steps that couldn't be carried out
 }
 
@@ -152,9 +151,9 @@ type Action struct {
 
 // Series is one server's metrics, once a second.
 type Series struct {
-	Name, Region string
-	Newcomer     bool // its counters began during the run
-	Samples      []Sample
+	Name     string
+	Newcomer bool // its counters began during the run
+	Samples  []Sample
 }
 
 // Sample is one reading of a server's metrics.
@@ -185,10 +184,4 @@ type Member struct {
 	Up         bool // believed to be running, even if leaving
 	Leaving    bool
 	Shards     int
-}
-
-// HotConfig is how often the first hot object's shard had been reconfigured.
-type HotConfig struct {
-	At     float64
-	Config uint64
 }

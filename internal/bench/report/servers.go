@@ -179,9 +179,7 @@ func (r *Report) addPlacement(run *record.Run) {
 
 	var configs []uint64
 	for _, host := range run.Hosts {
-		for _, c := range host.HotConfigs {
-			configs = append(configs, c.Config)
-		}
+		configs = append(configs, host.HotConfig...)
 	}
 	if len(configs) > 0 {
 		r.Reconfigurations = slices.Max(configs) - slices.Min(configs)
