@@ -23,6 +23,7 @@ const (
 	packBytes        = 32 << 20
 	packSyncBytes    = 2 << 20 // the most that a client's sync should find ahead of it
 	packQueue        = 256
+	manyPacks        = 256
 	// A pack with less than sparsePack of it still current is emptied, at this pace.
 	sparsePack         = 0.4
 	unpackBytesPerTick = 4 << 20

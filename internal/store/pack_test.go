@@ -206,3 +206,22 @@ func TestFirstFormatIsRelabelled(t *testing.T) {
 		t.Fatalf("the label is now %q", got)
 	}
 }
+
+func TestSmallPacksAreEmptiedOnlyAmongTooMany(t *testing.T) {
+	p, live := packs{all: map[uint32]*pack{}}, map[uint32]int64{}
+	add := func(size int64) uint32 {
+		p.last++
+		p.all[p.last], live[p.last] = &pack{size: size}, size
+		_, sparsest := p.survey(live)
+		return sparsest
+	}
+	add(leastPacked)
+	for range manyPacks - 1 {
+		if number := add(packBytes); number != 0 {
+			t.Fatalf("pack %d of %d is emptied, though all of it is current", number, len(p.all))
+		}
+	}
+	if number := add(packBytes); number != 1 {
+		t.Errorf("pack %d is emptied, and not the small one", number)
+	}
+}

@@ -61,8 +61,13 @@ func (p *packs) survey(live map[uint32]int64) (empty []uint32, sparsest uint32) 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	least := sparsePack
+	// Each pack keeps a file open, so among too many a small one counts as sparse.
+	var fullSize int64
+	if len(p.all) > manyPacks {
+		fullSize = packBytes
+	}
 	for number, k := range p.all {
-		switch share := float64(live[number]) / float64(k.size); {
+		switch share := float64(live[number]) / float64(max(k.size, fullSize)); {
 		case k.pins > 0:
 		case live[number] == 0:
 			empty = append(empty, number)
