@@ -71,6 +71,8 @@ func (w waiter) bytes() int { return w.weight - opWeight + waiterBytes }
 func (n *Node) admit(gs *gates, req *Request) (pass, bool) {
 	p := pass{weight: opWeight + len(req.Value.Data), at: n.host.Now()}
 	switch req.Op { // the others wait on purpose, or are bounded by the doors
+	case Peek:
+		return p, true // it costs no more to answer than to refuse
 	case Read:
 		p.gate = &gs.reads
 	case Write:

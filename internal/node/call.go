@@ -18,6 +18,7 @@ type call struct {
 	req      Request
 	shard    *shard
 	only     quorum.ServerID // if set, the one server to ask
+	probe    bool            // its deadline is a test of that server's speed
 	deadline time.Duration
 	done     func(Reply) // nil once it has ended
 	pass     pass
@@ -121,6 +122,9 @@ func (n *Node) try(c *call, to quorum.ServerID) bool {
 	// can tell whether a write that ran out of time was applied.
 	left := c.deadline - n.host.Now()
 	req.ID, req.Timeout = boot+seq, max(left-left/16-n.peer(to).Patience, left/2)
+	if c.probe {
+		req.Timeout = probeTimeout
+	}
 	if to != n.id && !c.shard.post(to, &req, len(c.tried) > 1 || c.rerouted > 0 || c.shard.View().Joint()) {
 		return false
 	}

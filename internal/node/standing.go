@@ -23,6 +23,10 @@ type standing struct {
 // has to ask a second member because the first is silent.
 const overduePatience = 3
 
+// probeTimeout is what the examined server is told. The examiner stops listening
+// much sooner, but a probe that couldn't wait in line would be refused in any stall.
+const probeTimeout = 2 * maxWait
+
 // asCoordinator puts slow servers after all others but suspects.
 func (n *Node) asCoordinator(id quorum.ServerID) register.Peer {
 	p := n.peer(id)
@@ -74,7 +78,7 @@ func (n *Node) examine(id quorum.ServerID, c *call) {
 	timelyAt := s.timelyAt
 	probe := func(op Op, timeout time.Duration) {
 		n.start(&call{
-			req: Request{Op: op, Name: c.req.Name, Timeout: timeout}, shard: c.shard, only: id, deadline: n.host.Now() + timeout,
+			req: Request{Op: op, Name: c.req.Name, Timeout: timeout}, shard: c.shard, only: id, probe: true, deadline: n.host.Now() + timeout,
 			done: func(r Reply) { s.slow = s.slow || r.Status != register.OK && s.timelyAt == timelyAt },
 		})
 	}

@@ -28,6 +28,7 @@ type process struct {
 
 	pausedUntil time.Duration
 	backlog     []func()
+	busyUntil   time.Duration
 
 	dropped [maxObjects]register.Tag // the last tombstone of each object that it has dropped
 
@@ -83,7 +84,9 @@ func (p *process) Now() time.Duration {
 // Time is the cluster clock, which may be wrong by any amount and go back.
 func (p *process) Time() uint64 { return uint64((24*time.Hour + p.w.now + p.skew).Microseconds()) }
 
-func (p *process) Busy(bool) bool { return p.w.stormy && p.w.chance(p.w.mix.Loss/8) }
+func (p *process) Busy(bool) bool {
+	return p.w.now < p.busyUntil || p.w.stormy && p.w.chance(p.w.mix.Loss/8)
+}
 
 // run makes f an event of this process: now, after its pause, or never.
 func (p *process) run(f func()) {
