@@ -46,7 +46,6 @@ func (s *Shard) Bury(least int) {
 }
 
 func (s *Shard) hold(from quorum.ServerID, m *Message) {
-	// A new configuration would make a newcomer start its warm copy again.
 	if !s.Serves() || s.host.Now() < s.warmingUntil {
 		return
 	}
@@ -77,7 +76,10 @@ func (s *Shard) finishBurial() {
 	// The wait lets operations in flight pass before the fence goes up.
 	s.after(retireAfter, func() {
 		s.tellAll(view.Current.Members, &Message{Kind: Forget, Entries: b.entries})
-		s.after(retireAfter, func() { s.burial = nil })
+		s.after(retireAfter, func() {
+			s.burial = nil
+			s.Bury(maxBurial) // repairs alone come too seldom for a flood of deletes
+		})
 	})
 }
 

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -145,5 +146,28 @@ func TestBurialNeedsASuccessorChosenAfterIt(t *testing.T) {
 	deliver()
 	if member.Copy().Entry("k").Tag == ghost.Tag {
 		t.Fatal("the deleted value is back")
+	}
+}
+
+func TestAFencedSenderIsToldOfTheView(t *testing.T) {
+	view := stable(1, 1, 2, 3)
+	member, asleep := newStage(1, view, tombstone), newStage(3, view, ghost)
+	member.bury(Ballot{})
+	member.told = nil
+	asleep.haunt(member)()
+	if member.last(Notice) == nil {
+		t.Fatal("it was ignored in silence")
+	}
+}
+
+func TestAFloodOfDeletesIsBuriedWithoutWaitingForARepair(t *testing.T) {
+	member := newStage(1, stable(1, 1, 2, 3), tombstone)
+	for i := range 2 * maxBurial {
+		member.Copy().Keep(strconv.Itoa(i), tombstone)
+	}
+	member.runFor(0)
+	member.bury(Ballot{})
+	if member.burial == nil || member.burial.config.Number != 2 {
+		t.Fatalf("%d tombstones are left, and no second burial has begun", member.Copy().Tombstones())
 	}
 }

@@ -90,6 +90,8 @@ const (
 	retireAfter = 500 * time.Millisecond
 
 	burialTimeout = 10 * time.Second
+	// warmingFor is how long burials wait after a newcomer's last word.
+	warmingFor = 8 * time.Second
 
 	pullTimeout      = time.Second
 	pacedPullTimeout = 8 * time.Second

@@ -34,10 +34,12 @@ const (
 	Forget  // Entries
 
 	Decline // the offer whose round is Pull came to a server with no vote, and went no further
+
+	IsWarming // the sender is copying the shard, so burials should wait
 )
 
 var kindNames = [...]string{"?", "notice", "prepare", "promise", "accept", "accepted", "outbid",
-	"list", "listing", "fetch", "values", "filled", "check", "installed", "hold", "holding", "forget", "decline"}
+	"list", "listing", "fetch", "values", "filled", "check", "installed", "hold", "holding", "forget", "decline", "warming"}
 
 func (k Kind) String() string {
 	if int(k) >= len(kindNames) {

@@ -160,9 +160,6 @@ func (s *Shard) fetch(to quorum.ServerID, m *Message) {
 	if !s.Serves() {
 		return
 	}
-	if !s.record.View.Has(to) {
-		s.warmingUntil = s.host.Now() + pacedPullTimeout
-	}
 	// Objects may have grown since they were listed. What no longer fits goes
 	// back, to be asked for again.
 	var names []string

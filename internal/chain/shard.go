@@ -25,7 +25,7 @@ type Shard struct {
 // whatever the old one had scheduled.
 type progress struct {
 	warming      bool
-	warmingUntil time.Duration // a newcomer is probably copying from this member
+	warmingUntil time.Duration // until then, a newcomer is probably copying the shard
 	proposal     *proposal
 	pulls        []*pull
 	gathers      []*gather
@@ -128,7 +128,9 @@ func (s *Shard) Learn(view quorum.View) {
 func (s *Shard) ReceiveRegister(from quorum.ServerID, epoch quorum.Epoch, m *register.Message) {
 	switch {
 	case s.votes():
-		s.copy.Receive(from, m)
+		if !s.copy.Receive(from, m) { // its sender would otherwise wait for gossip
+			s.host.Tell(cmp.Or(m.Origin, from), &Message{Kind: Notice})
+		}
 	case m.Kind == register.Offer:
 		// All else is sent again, but a write whose offer gets no verdict may never end.
 		s.host.Tell(cmp.Or(m.Origin, from), &Message{Kind: Decline, Pull: m.Round})
@@ -166,6 +168,8 @@ func (s *Shard) Receive(from quorum.ServerID, epoch quorum.Epoch, m *Message) {
 		s.confirmInstalled([]quorum.ServerID{from})
 	case IsInstalled:
 		s.countInstalled(from)
+	case IsWarming:
+		s.warmingUntil = s.host.Now() + warmingFor
 	case Hold:
 		s.hold(from, m)
 	case Holding:

@@ -19,6 +19,7 @@ func (s *Shard) Join(out quorum.ServerID) bool {
 	s.openCopy()
 	s.warming = true
 	s.host.Reached(Warming)
+	s.announceWarming()
 	s.gather(&gather{
 		paced:  true,
 		enough: func(pulled quorum.Set) bool { return len(pulled) > 0 },
@@ -29,6 +30,15 @@ func (s *Shard) Join(out quorum.ServerID) bool {
 		},
 	})
 	return true
+}
+
+// announceWarming holds burials off, however slowly the copy goes. The newcomer
+// would have to start again after one: it may have values that were buried.
+func (s *Shard) announceWarming() {
+	if s.warming {
+		s.tellAll(s.record.View.Current.Members, &Message{Kind: IsWarming})
+		s.after(warmingFor/4, s.announceWarming)
+	}
 }
 
 // Warming reports whether a Join is still copying, and so can be abandoned.

@@ -56,10 +56,11 @@ func (r *Replica) SetView(view quorum.View, mandate quorum.Mandate) {
 	}
 }
 
-// Receive handles a message from another copy.
-func (r *Replica) Receive(from quorum.ServerID, m *Message) {
+// Receive handles a message from another copy. It reports false if it had to
+// ignore it, as coming from before the fence.
+func (r *Replica) Receive(from quorum.ServerID, m *Message) bool {
 	if r.fenced(m) {
-		return
+		return false
 	}
 	if m.Origin != 0 {
 		from = m.Origin
@@ -67,7 +68,7 @@ func (r *Replica) Receive(from quorum.ServerID, m *Message) {
 		r.includeNewcomer(from, m)
 	}
 	if m.Kind == Query && r.answerAtRest(from, m) {
-		return
+		return true
 	}
 	o := r.activate(m.Name)
 	p := o.peer(from)
@@ -89,6 +90,7 @@ func (r *Replica) Receive(from quorum.ServerID, m *Message) {
 		r.refused(o, p, m)
 	}
 	r.advance(o)
+	return true
 }
 
 // includeNewcomer passes on what was sent by a member that hadn't yet heard of

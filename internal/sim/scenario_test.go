@@ -20,10 +20,17 @@ var update = flag.Bool("update", false, "rewrite the traces in testdata")
 // on servers 1 to 3. A message takes 5 ms and a sync 1 ms.
 type scene struct{ *world }
 
+var plain = mix{Replicas: 3, Servers: 3, Regions: 1, Shards: 1, Objects: 1, CopyRate: 1 << 20}
+
 func play(t *testing.T, script func(scene)) {
 	t.Helper()
+	playWith(t, plain, script)
+}
+
+func playWith(t *testing.T, m mix, script func(scene)) {
+	t.Helper()
 	w := newWorld(1, nil)
-	w.mix = mix{Replicas: 3, Servers: 3, Regions: 1, Shards: 1, Objects: 1, CopyRate: 1 << 20}
+	w.mix = m
 	err := w.try(func() {
 		w.found()
 		w.runFor(5 * time.Second)
@@ -36,8 +43,10 @@ func play(t *testing.T, script func(scene)) {
 }
 
 // do runs an operation at a server, and what follows from it.
-func (s scene) do(at quorum.ServerID, kind opKind) {
-	c := s.call(s.listener(at), kind, s.objects[0], 5*time.Second, nil)
+func (s scene) do(at quorum.ServerID, kind opKind) { s.doTo(s.objects[0], at, kind) }
+
+func (s scene) doTo(o *object, at quorum.ServerID, kind opKind) {
+	c := s.call(s.listener(at), kind, o, 5*time.Second, nil)
 	for !c.ended {
 		s.runFor(ms)
 	}
