@@ -19,6 +19,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [storage](storage.md) | Pebble, and disks that fail |
 | [packs](packs.md) | copied values go round Pebble |
 | [mesh](mesh.md) | links, gossip and time |
+| [fleet](fleet.md) | the storm of gossip that kept 600 servers from founding |
 | [spare-connections](spare-connections.md) | TCP's window, which made repair slow |
 | [collector](collector.md) | what a slow request waits for on two cores |
 | [cpu](cpu.md) | wake-ups, the value cache, and what wasn't built |
