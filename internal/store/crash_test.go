@@ -15,7 +15,18 @@ import (
 
 // before calls hook ahead of each operation on fs, which fails if hook does.
 func before(fs vfs.FS, hook func(errorfs.Op) error) vfs.FS {
-	return errorfs.Wrap(fs, errorfs.InjectorFunc(hook))
+	return errorfs.Wrap(reuseInTwoSteps{fs}, errorfs.InjectorFunc(hook))
+}
+
+// reuseInTwoSteps avoids MemFS.ReuseForWrite, which takes a read lock twice and
+// so deadlocks with a power cut on another goroutine.
+type reuseInTwoSteps struct{ vfs.FS }
+
+func (fs reuseInTwoSteps) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.Rename(old, name); err != nil {
+		return nil, err
+	}
+	return fs.OpenReadWrite(name, c)
 }
 
 func isWrite(op errorfs.Op) bool { return op.Kind.ReadOrWrite() == errorfs.OpIsWrite }
