@@ -37,7 +37,7 @@ func (s *Shard) Bury(least int) {
 	entries, _ := s.copy.Entries("", maxBurial, func(e register.Entry) bool { return e.Deleted })
 	b := &burial{id: s.newID(), entries: entries, config: view.Current}
 	s.burial = b
-	s.tellAll(view.Current.Members, &Message{Kind: Hold, Pull: b.id, Entries: entries})
+	s.tellAll(view.Current.Members, &Message{Kind: Hold, ID: b.id, Entries: entries})
 	s.host.After(burialTimeout, func() {
 		if s.burial == b {
 			s.burial = nil
@@ -57,11 +57,11 @@ func (s *Shard) hold(from quorum.ServerID, m *Message) {
 		}
 	}
 	s.raiseHorizon(h)
-	s.afterSync(func() { s.tell(from, &Message{Kind: Holding, Pull: m.Pull}) })
+	s.afterSync(func() { s.tell(from, &Message{Kind: Holding, ID: m.ID}) })
 }
 
 func (s *Shard) countHolding(from quorum.ServerID, m *Message) {
-	if b := s.burial; b != nil && b.id == m.Pull && b.holding.Add(from) && len(b.holding) == len(b.config.Members) {
+	if b := s.burial; b != nil && b.id == m.ID && b.holding.Add(from) && len(b.holding) == len(b.config.Members) {
 		s.propose(b.config.Members)
 		s.proposal.burial = b
 	}

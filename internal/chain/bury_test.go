@@ -100,7 +100,7 @@ func (s *stage) bury(earlier Ballot) {
 	c := s.View().Current
 	s.Bury(1)
 	for _, id := range c.Members[1:] {
-		s.hear(id, Message{Kind: Holding, Pull: s.last(Hold).Pull})
+		s.hear(id, Message{Kind: Holding, ID: s.last(Hold).ID})
 	}
 	ballot := s.last(Prepare).Ballot
 	s.hear(2, Message{Kind: Promise, Ballot: ballot, Accepted: earlier, Members: c.Members})

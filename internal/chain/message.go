@@ -20,20 +20,20 @@ const (
 	Accepted // Ballot
 	Outbid   // the higher Ballot that was promised
 
-	List    // Pull, Digest, After
-	Listing // Pull, Entries, More, Horizon
-	Fetch   // Pull, Entries, Paced
-	Values  // Pull, Objects, Horizon, and the Entries that didn't fit
+	List    // ID, Digest, After
+	Listing // ID, Entries, More, Horizon
+	Fetch   // ID, Entries, Paced
+	Values  // ID, Objects, Horizon, and the Entries that didn't fit
 
 	IsFilled    // the sender has everything that the old configuration had
 	CheckView   // a removed member asks for IsInstalled
 	IsInstalled // the sender knows durably that the old configuration is retired
 
-	Hold    // Pull, and the tombstones in Entries
-	Holding // Pull
+	Hold    // ID, and the tombstones in Entries
+	Holding // ID
 	Forget  // Entries
 
-	Decline // the offer whose round is Pull came to a server with no vote, and went no further
+	Decline // the offer whose round is ID came to a server with no vote, and went no further
 
 	IsWarming // the sender is copying the shard, so burials should wait
 )
@@ -56,7 +56,7 @@ type Message struct {
 	Accepted Ballot
 	Members  []quorum.ServerID
 
-	Pull    uint64
+	ID      uint64 // of a pull, a burial or an offer's round
 	Digest  register.Digest
 	After   string
 	Entries []register.Entry

@@ -83,12 +83,12 @@ func (s *Shard) request(p *pull, m *Message) {
 	if p.waiting++; p.waiting == 1 {
 		p.heardAt = s.host.Now()
 	}
-	m.Pull = p.id
+	m.ID = p.id
 	s.host.Tell(p.from, m)
 }
 
 func (s *Shard) pulled(from quorum.ServerID, m *Message) {
-	i := slices.IndexFunc(s.pulls, func(p *pull) bool { return p.id == m.Pull && p.from == from })
+	i := slices.IndexFunc(s.pulls, func(p *pull) bool { return p.id == m.ID && p.from == from })
 	if i < 0 {
 		return
 	}
@@ -151,7 +151,7 @@ func (s *Shard) list(to quorum.ServerID, m *Message) {
 	}
 	s.afterSync(func() {
 		entries, more := s.copy.Differences(m.Digest, m.After, s.host.Portions().Page)
-		s.host.Tell(to, &Message{Kind: Listing, Pull: m.Pull, Entries: entries, More: more, Horizon: s.record.Horizon})
+		s.host.Tell(to, &Message{Kind: Listing, ID: m.ID, Entries: entries, More: more, Horizon: s.record.Horizon})
 	})
 }
 
@@ -170,7 +170,7 @@ func (s *Shard) fetch(to quorum.ServerID, m *Message) {
 		}
 		names, bytes = append(names, e.Name), bytes+s.copy.Entry(e.Name).Size
 	}
-	reply := &Message{Kind: Values, Pull: m.Pull, Entries: m.Entries[len(names):]}
+	reply := &Message{Kind: Values, ID: m.ID, Entries: m.Entries[len(names):]}
 	send := s.inView(func() {
 		reply.Horizon = s.record.Horizon
 		s.host.Tell(to, reply)

@@ -133,7 +133,7 @@ func (s *Shard) ReceiveRegister(from quorum.ServerID, epoch quorum.Epoch, m *reg
 		}
 	case m.Kind == register.Offer:
 		// All else is sent again, but a write whose offer gets no verdict may never end.
-		s.host.Tell(cmp.Or(m.Origin, from), &Message{Kind: Decline, Pull: m.Round})
+		s.host.Tell(cmp.Or(m.Origin, from), &Message{Kind: Decline, ID: m.Round})
 	case epoch < s.record.View.Epoch():
 		s.host.Tell(from, &Message{Kind: Notice})
 	}
@@ -142,7 +142,7 @@ func (s *Shard) ReceiveRegister(from quorum.ServerID, epoch quorum.Epoch, m *reg
 // Receive handles a message whose sender's view has been passed to Learn.
 func (s *Shard) Receive(from quorum.ServerID, epoch quorum.Epoch, m *Message) {
 	if m.Kind == Decline && s.votes() {
-		s.copy.Declined(m.Pull) // true in any epoch
+		s.copy.Declined(m.ID) // true in any epoch
 	}
 	if epoch != s.record.View.Epoch() {
 		s.host.Tell(from, &Message{Kind: Notice})

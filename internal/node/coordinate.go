@@ -34,7 +34,7 @@ func (n *Node) refuseEarly(from quorum.ServerID, e Envelope) {
 
 // coordinate runs a request on this server's copy. Its timeout counts from began.
 func (n *Node) coordinate(s *shard, req *Request, began time.Duration, reply func(*Reply)) {
-	id, timed := req.ID, req.Op == Read || req.Op == Write
+	id, timed := req.ID, req.Op.timed()
 	deadline := began + req.Timeout
 	done := func(res register.Result) {
 		if timed && res.Status == register.OK {

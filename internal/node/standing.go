@@ -36,14 +36,14 @@ func (n *Node) asCoordinator(id quorum.ServerID) register.Peer {
 	return p
 }
 
-// timed reports whether c's answer says something of its coordinator's speed.
-func (c *call) timed() bool { return c.req.Op == Read || c.req.Op == Write }
+// timed reports whether op's answer says something of its coordinator's speed.
+func (op Op) timed() bool { return op == Read || op == Write }
 
 func (c *call) allowance() time.Duration { return max(prompt, overduePatience*c.expected) }
 
 func (n *Node) noteAnswer(c *call, a attempt, status register.Status) {
 	s := n.servers[a.to]
-	if s != nil && c.timed() && (status == register.OK || status == register.Moved) && n.host.Now()-a.at <= c.allowance() {
+	if s != nil && c.req.Op.timed() && (status == register.OK || status == register.Moved) && n.host.Now()-a.at <= c.allowance() {
 		s.timelyAt, s.slow = max(s.timelyAt, a.at), false
 	}
 }
@@ -70,7 +70,7 @@ func (n *Node) reexamine(ids []quorum.ServerID, c *call) {
 // soon overdue. A read shows whether the server can reach its peers and its disk.
 func (n *Node) examine(id quorum.ServerID, c *call) {
 	s, p := n.servers[id], n.peer(id)
-	if s.examining || id == n.id || p.Suspect || c.only != 0 || !c.timed() {
+	if s.examining || id == n.id || p.Suspect || c.only != 0 || !c.req.Op.timed() {
 		return
 	}
 	s.examining = true

@@ -17,7 +17,7 @@ func encodeChain(e node.Envelope, m *chain.Message) message {
 	p := &peerpb.Chain{
 		Shard: uint32(e.Shard), Epoch: uint64(e.Epoch), View: encodeView(e.View), Kind: uint32(m.Kind),
 		Ballot: encodeBallot(m.Ballot), Accepted: encodeBallot(m.Accepted), Members: convert[uint64](m.Members),
-		Pull: m.Pull, After: []byte(m.After), More: m.More, Paced: m.Paced, Floor: m.Horizon.Floor, Fence: m.Horizon.Fence,
+		Pull: m.ID, After: []byte(m.After), More: m.More, Paced: m.Paced, Floor: m.Horizon.Floor, Fence: m.Horizon.Fence,
 	}
 	if m.Digest != (register.Digest{}) {
 		p.Digest = m.Digest[:]
@@ -37,7 +37,7 @@ func (d *decoder) chain(b []byte) node.Envelope {
 	d.check(p.UnmarshalVTUnsafe(b))
 	m := &chain.Message{
 		Kind: chain.Kind(p.Kind), Ballot: decodeBallot(p.Ballot), Accepted: decodeBallot(p.Accepted), Members: d.members(p.Members),
-		Pull: p.Pull, After: d.name(p.After), More: p.More, Paced: p.Paced, Horizon: register.Horizon{Floor: p.Floor, Fence: p.Fence},
+		ID: p.Pull, After: d.name(p.After), More: p.More, Paced: p.Paced, Horizon: register.Horizon{Floor: p.Floor, Fence: p.Fence},
 	}
 	d.require(m.Kind != chain.Accept || len(m.Members) > 0, "empty proposal")
 	copy(m.Digest[:], p.Digest)

@@ -36,7 +36,7 @@ func samples() []node.Envelope {
 		{Body: &register.Message{Kind: register.Answer, Name: "n", Tag: tag, Held: tag}},
 		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Value: value, Known: tag, Timeout: time.Second, After: "a", Limit: 2}),
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Moved, Version: version, Unchanged: true}, Names: []string{"a"}, More: true, Size: 3}),
-		about(&chain.Message{Kind: chain.Values, Ballot: ballot, Accepted: ballot, Members: members, Pull: 1, Digest: register.Digest{3: 1}, After: "a",
+		about(&chain.Message{Kind: chain.Values, Ballot: ballot, Accepted: ballot, Members: members, ID: 1, Digest: register.Digest{3: 1}, After: "a",
 			Entries: []register.Entry{{Name: "n", Tag: tag, Size: 2, Deleted: true}}, More: true, Paced: true, Horizon: register.Horizon{Floor: 1, Fence: 2}, Objects: []chain.Object{{Name: "n", Version: version}}}),
 		{Body: &node.Gossip{Sum: 1, Epochs: []quorum.Epoch{2}, Views: views}},
 		{Body: &node.Founding{Ask: true, Charter: &charter, Views: views, Ballot: ballot}},
