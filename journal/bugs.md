@@ -135,3 +135,22 @@ kept getting its writes, which all failed. **Fix:** a relay examines a coordinat
 
 **Found** by `bad-day.json --scale 0.1` on separate machines, where a second disk goes 40 s after the first. A copy had one TCP connection, which
 carries about 30 MB/s between regions. **Fix:** [spare connections](spare-connections.md), and [packs](packs.md). Copies now come back in 22 to 29 s there.
+
+## `recover` threw away data that a stopped server still had
+
+**Found** from outside, on a real cluster. A server slept while its shards moved to another. Then two disks were lost, and that other server was
+stopped. Nobody who was up knew of the move, so `recover` at the sleeper started from its old copies, and the stopped server dropped its newer ones on
+its return: 11 objects of 20 went back. **Fix:** `recover` refuses while any server that holds a shard is neither running nor named
+(`TestRecoveryWaitsForAnUnnamedServerThatIsDown`). It can't ask for a server that no running one has heard of, so it also tells the operator to start them all.
+
+## Steady deletes kept a slow newcomer from ever finishing
+
+**Found** by reading, and then shown in the simulator: 40 fresh starts in 20 minutes, and no move. Each burial changed the view, and
+the newcomer dropped its copy. **Fix:** it now says that it is warming, and burials wait ([tombstones.md](tombstones.md#burials-and-newcomers)).
+
+## A stall was counted as an overload
+
+**Found** by `TestHiccupsAtHighLoadRefuseNothing`, once: a refusal, with no failed call. A relay's probes have short timeouts, so a stalled server
+refused them where clients' calls waited in line. **Fix:** a probe may wait as long as a call, and only its sender is in a hurry; a peek is always answered.
+The simulator shows two such refusals before the fix and none after (`TestAStallRefusesNotEvenProbes`), and what is counted hasn't changed.
+**That this caused the one real refusal is an inference.** It never came again on the old code, in 26 logged runs and four more with eight times the stalls.

@@ -33,6 +33,7 @@ also has [the sync change](collector.md):
 
 - A second kind of file, and a second disk format. A disk of the first is relabelled when it is opened, and there is no way back.
 - Up to 40% of what was copied is written once more, minutes later.
+- Each pack keeps a file open. Beyond 256 of them, those with under 13 MB of current values are emptied too, one a second.
 - A value in a pack takes a look-up and a read, and isn't in Pebble's cache.
 
 The sender's cost is unchanged, about 3.5 ms of CPU for a megabyte, spread thinly over the look-up, the read, three checksums and two copies.

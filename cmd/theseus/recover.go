@@ -58,6 +58,7 @@ func explainRecovery(s client.Status) string {
 
 %s
 If they can come back with their disks, start them: nothing will be lost.
+Start every other server that still has its disk, too, even if it isn't listed.
 
 Recovery restarts those shards from the copies that survive. Acknowledged writes that
 only the dead servers held are lost: objects may return to older values, vanish, or

@@ -96,6 +96,13 @@ func (n *Node) Recover(lost quorum.Set) ([]quorum.Shard, error) {
 			return nil, fmt.Errorf("server %v is running", id)
 		}
 	}
+	// Shards may have moved since this server last heard, and a forced view overrules
+	// all others. One who is down may be alone in knowing that, and in having the data.
+	for _, s := range h.Servers {
+		if h.Load[s.ID] > 0 && !n.servers[s.ID].running && !lost.Has(s.ID) {
+			return nil, fmt.Errorf("server %v is down too, and may have newer data: start it, or name it as lost", s.ID)
+		}
+	}
 	var recovered []quorum.Shard
 	for _, s := range n.shards {
 		if !s.View().Quorum(func(id quorum.ServerID) bool { return !lost.Has(id) }) {

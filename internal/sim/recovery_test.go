@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -162,4 +163,33 @@ func (w *world) restartHistory(o *object, best register.Version) {
 		read.Kind = history.Put
 		w.history = append(w.history, read)
 	}
+}
+
+// A server sleeps while its shard moves to an heir, and wakes when only the heir's
+// disk knows that. Recovering from the sleeper's old copy would undo the heir's.
+func TestRecoveryWaitsForAnUnnamedServerThatIsDown(t *testing.T) {
+	m := plain
+	m.Servers, m.Shards = 4, 8
+	playWith(t, m, func(s scene) {
+		holders := s.chains[s.objects[0].shard].installed.Members
+		i := slices.IndexFunc(s.machines, func(m *machine) bool { return !slices.Contains(holders, m.id) })
+		sleeper, heir, lost := s.listener(holders[0]).machine, s.machines[i], quorum.Set(holders[1:])
+		s.do(sleeper.id, opWrite)
+		s.stop(sleeper)
+		s.runFor(time.Minute)
+		s.do(heir.id, opWrite)
+		s.runFor(time.Second)
+		s.stop(heir)
+		for _, id := range lost {
+			s.replace(s.listener(id).machine, "is destroyed")
+		}
+		s.heal(sleeper)
+		s.runFor(time.Minute)
+		if _, err := sleeper.proc.node.Recover(lost); err == nil || !strings.Contains(err.Error(), heir.id.String()) {
+			s.failf("recover should ask for %v, and says: %v", heir, err)
+		}
+		s.heal(heir)
+		s.runFor(time.Minute)
+		s.recover(lost) // which requires the second write
+	})
 }
