@@ -101,6 +101,8 @@ func narrowing(s site) {
 	if res := c.next(); res.Code != denied || len(res.Value)+len(res.Version) > 0 {
 		s.t.Errorf("the watch was sent %v", res)
 	}
+	// The watch that the server ended no longer counts against the limit.
+	c.expect(renew(s.token(auth.Grant{Read: under(name), Limits: auth.Limits{Watches: 1}})), ok).expect(request(watch, name), ok)
 }
 
 // limits must hold for a subject, whichever tokens, connections and doors it uses.

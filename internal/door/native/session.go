@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -39,6 +40,8 @@ type session struct {
 	// Only the reader touches these.
 	req     pb.Request // the one being read
 	watches map[uint64]*subscription
+
+	watchEnded atomic.Bool // the server has ended one that is still in watches
 
 	mu     sync.Mutex
 	region string

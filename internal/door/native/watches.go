@@ -28,7 +28,7 @@ type subscription struct {
 
 func (s *session) startWatch(req *pb.Request, cost int) error {
 	id := req.Id
-	if len(s.watches) >= door.MaxWatches || s.watches[id] != nil {
+	if s.watchEnded.Swap(false) { // its client needn't unwatch it to get its place back
 		s.dropWatches(func(sub *subscription) bool { return sub.ended.Load() })
 	}
 	switch {
@@ -77,6 +77,7 @@ func (s *session) deliver(sub *subscription, event *api.Result) {
 	}
 	if event.Err != nil && !errors.Is(event.Err, api.ErrNotFound) {
 		sub.ended.Store(true)
+		s.watchEnded.Store(true)
 	}
 	if sub.unsent.Swap(event) == nil {
 		s.out.send(reply{id: sub.id, watch: sub})
