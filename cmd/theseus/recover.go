@@ -50,6 +50,9 @@ func explainRecovery(s client.Status) string {
 		return "Every shard has a live majority. There is nothing to recover.\n"
 	}
 	dead := deadServers(s)
+	if len(dead) == 0 {
+		return fmt.Sprintf("No server is dead: %s wait for servers that are still starting. There is nothing to recover.\n", shardList(s.Lost))
+	}
 	var ids []string
 	for _, server := range dead {
 		ids = append(ids, server.ID)

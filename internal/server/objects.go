@@ -12,7 +12,7 @@ import (
 
 var (
 	errOverloaded = fmt.Errorf("%w: the server has too much to do", api.ErrUnavailable)
-	errNotReady   = fmt.Errorf("%w: the server is not serving yet; a new cluster needs 'theseus init'", api.ErrUnavailable)
+	errNotReady   = fmt.Errorf("%w: the server is not serving yet; a new cluster needs 'theseus init', and a restarted server must reach one other", api.ErrUnavailable)
 	errNoQuorum   = fmt.Errorf("%w: the object's servers are overloaded, or a majority of them did not answer in time", api.ErrUnavailable)
 	errUnknown    = fmt.Errorf("%w: the write was under way when time ran out or its server failed; it may still land", api.ErrUnknown)
 	errChecksum   = fmt.Errorf("%w: the value does not match its checksum", api.ErrInvalid)
