@@ -75,15 +75,25 @@ func checkDeadlines(ops []op) []violation {
 	return nil
 }
 
+// Deletes of unknown outcome are all alike once they have begun. So the search
+// loses nothing by landing them in turn, and is spared trying every subset.
+type state struct{ value, doubtsLanded int64 }
+
+type doubtfulDelete struct{ turn int64 }
+
 var register = porcupine.Model{
-	Init: func() any { return int64(absent) },
-	Step: func(state, input, _ any) (bool, any) {
+	Init: func() any { return state{value: absent} },
+	Step: func(before, input, _ any) (bool, any) {
+		s := before.(state)
+		if d, is := input.(doubtfulDelete); is {
+			return d.turn == s.doubtsLanded, state{absent, s.doubtsLanded + 1}
+		}
 		o := input.(op)
-		return o.writes() || state == o.value, o.value
+		return o.writes() || s.value == o.value, state{o.value, s.doubtsLanded}
 	},
 }
 
-// checkBySearch asks Porcupine. A put of unknown outcome that nobody read may
+// checkBySearch asks Porcupine, of ops in the order that they began. A put of unknown outcome that nobody read may
 // be taken never to have landed, and one that was read had landed by then.
 func checkBySearch(ops []op) []violation {
 	firstRead := map[int64]time.Duration{}
@@ -93,8 +103,13 @@ func checkBySearch(ops []op) []violation {
 		}
 	}
 	var history []porcupine.Operation
+	var doubts int64
 	for _, o := range ops {
-		end := o.over()
+		input, end := any(o), o.over()
+		if o.kind == del && o.outcome == unknown {
+			input = doubtfulDelete{doubts}
+			doubts++
+		}
 		if o.kind == put && o.outcome == unknown {
 			at, seen := firstRead[o.value]
 			if !seen {
@@ -102,7 +117,7 @@ func checkBySearch(ops []op) []violation {
 			}
 			end = max(at, o.start)
 		}
-		history = append(history, porcupine.Operation{Input: o, Call: int64(o.start), Return: int64(end)})
+		history = append(history, porcupine.Operation{Input: input, Call: int64(o.start), Return: int64(end)})
 	}
 	switch porcupine.CheckOperationsTimeout(register, history, 20*time.Second) {
 	case porcupine.Illegal:

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -22,6 +23,8 @@ import (
 
 // shape is the kind of cluster that a seed runs on.
 type shape struct {
+	seed                      uint64
+	older                     string // the build to start with, if not the one under test
 	replicas, servers, shards int
 	secure                    bool
 	rtt                       string
@@ -36,6 +39,9 @@ type cluster struct {
 	mu      sync.Mutex
 	servers []*server // those not yet wiped for good
 	made    int
+
+	handing, signing sync.Mutex   // of credentials
+	upgrading        atomic.Int32 // the chance in 100 that a server starts as the newer build
 }
 
 // server is an address and a folder, with at most one process at a time.
@@ -43,6 +49,8 @@ type server struct {
 	*cluster
 	name, region string
 	port         int // and the next two
+
+	upgraded atomic.Bool
 
 	life    sync.Mutex
 	process *process
@@ -56,12 +64,16 @@ type process struct {
 }
 
 func startCluster(t *testing.T, dir string, sh shape) *cluster {
+	t.Logf("%+v", sh)
 	c := &cluster{t: t, shape: sh, dir: dir}
 	c.site = &site{target: "file:" + filepath.Join(dir, "servers"), regions: []string{"a", "b", "c"},
 		resp: func() []string { return c.addresses(1) }, http: func() []string { return c.addresses(2) }}
 	if sh.secure {
 		c.must("credentials", "new", filepath.Join(dir, "creds"))
-		c.ca, c.tokenFile = filepath.Join(dir, "creds/ca.pem"), filepath.Join(dir, "creds/admin.token")
+		c.ca, c.tokenFile = filepath.Join(dir, "clients/ca.pem"), filepath.Join(dir, "clients/token")
+		c.handOut(c.creds("ca.pem"), c.ca)
+		c.handOut(c.creds("admin.token"), c.tokenFile)
+		c.handOut(c.creds("token.key"), filepath.Join(dir, "login/token.key"))
 	}
 	if err := c.login(); err != nil {
 		t.Fatal(err)
@@ -165,11 +177,11 @@ func (s *server) start() {
 	if s.process != nil || s.gone {
 		return
 	}
-	cmd := exec.Command(*binary, "server", "--data-dir", s.disk(), "--region", s.region,
+	cmd := exec.Command(s.program(), "server", "--data-dir", s.disk(), "--region", s.region,
 		"--listen", loopback(s.port), "--resp", loopback(s.port+1), "--http", loopback(s.port+2),
 		"--join", strings.Join(s.addresses(0), ","), "--emulate-rtt", s.rtt, "--allow-faults", "--cache-mb", "32", "--log-level", "debug")
 	if s.secure {
-		cmd.Args = append(cmd.Args, "--credentials", filepath.Join(s.dir, "creds/server"))
+		cmd.Args = append(cmd.Args, "--credentials", s.takeKeys())
 	}
 	log, err := os.OpenFile(s.disk()+".log", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
 	s.check(err)

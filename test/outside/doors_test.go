@@ -28,21 +28,28 @@ type site struct {
 	regions       []string
 	resp, http    func() []string
 
-	tls   *tls.Config
-	token string
-	web   *http.Client
+	tls *tls.Config
+	web *http.Client
+}
+
+// token, like the authority, is read at each use, as it may be rotated.
+func (s *site) token() string {
+	token, _ := os.ReadFile(s.tokenFile) // an open cluster has none
+	return strings.TrimSpace(string(token))
 }
 
 func (s *site) login() error {
 	if s.ca != "" {
-		pem, err := os.ReadFile(s.ca)
-		token, err2 := os.ReadFile(s.tokenFile)
-		if err := errors.Join(err, err2); err != nil {
-			return err
+		if s.token() == "" {
+			return fmt.Errorf("no token in %q", s.tokenFile)
 		}
-		s.tls = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "server.theseus.internal"}
-		s.tls.RootCAs.AppendCertsFromPEM(pem)
-		s.token = strings.TrimSpace(string(token))
+		s.tls = &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(c tls.ConnectionState) error {
+			pem, err := os.ReadFile(s.ca)
+			roots := x509.NewCertPool()
+			roots.AppendCertsFromPEM(pem)
+			_, untrusted := c.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: roots, DNSName: "server.theseus.internal"})
+			return errors.Join(err, untrusted)
+		}}
 	}
 	s.web = &http.Client{Transport: &http.Transport{TLSClientConfig: s.tls, MaxIdleConnsPerHost: 16}}
 	return nil
@@ -70,8 +77,8 @@ func (s *site) request(ctx context.Context, method, address, path string, body [
 	if err != nil {
 		return nil, nil, err
 	}
-	if s.token != "" {
-		req.Header.Set("Authorization", "Bearer "+s.token)
+	if s.tls != nil {
+		req.Header.Set("Authorization", "Bearer "+s.token())
 	}
 	if etag != "" {
 		req.Header.Set("If-None-Match", etag)
@@ -186,13 +193,15 @@ func broken(err error) outcome {
 // redisDoor stays with one server until that fails it.
 type redisDoor struct {
 	*site
-	conn *redis.Client
+	conn  *redis.Client
+	shown string // the token
 }
 
 func (d *redisDoor) call(ctx context.Context, o *op) (err error) {
 	o.door = "redis"
 	if d.conn == nil {
-		d.conn = redis.NewClient(&redis.Options{Addr: anyOf(d.resp()), Password: d.token, TLSConfig: d.tls,
+		d.shown = d.token()
+		d.conn = redis.NewClient(&redis.Options{Addr: anyOf(d.resp()), Password: d.shown, TLSConfig: d.tls,
 			MaxRetries: -1, DialerRetries: 1, PoolSize: 1, ContextTimeoutEnabled: true, DialTimeout: time.Second})
 	}
 	switch o.kind {
@@ -215,7 +224,7 @@ func (d *redisDoor) call(ctx context.Context, o *op) (err error) {
 	switch {
 	case !errors.As(err, &answer):
 		o.outcome = broken(err)
-	case strings.HasPrefix(answer.Error(), "UNAVAILABLE"):
+	case strings.HasPrefix(answer.Error(), "UNAVAILABLE"), strings.HasPrefix(answer.Error(), "NOAUTH") && d.shown != d.token():
 		o.outcome = refused
 	case !strings.HasPrefix(answer.Error(), "UNKNOWN"):
 		return err

@@ -28,6 +28,17 @@ type chaos struct {
 	counts map[string]int
 }
 
+func newChaos(c *cluster, l *load) *chaos {
+	return &chaos{cluster: c, clock: l.record, losses: make(chan struct{}, c.replicas/2), counts: map[string]int{}}
+}
+
+func (c *chaos) finish(l *load) {
+	c.t.Log(c.counts)
+	c.await("the healed cluster to settle", c.settled)
+	l.finishInto(c.dir)
+	c.checkUndamaged()
+}
+
 // A fault gets a server to itself, though a power cut may still restart that.
 type fault struct {
 	name      string

@@ -1,6 +1,7 @@
 package outside
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -30,13 +31,15 @@ type load struct {
 	*record
 	prefix  string
 	natives []*client.Client
+	scripts []*script
 	numbers atomic.Int64
+	issued  sync.Map // when the put of each value began
 	buried  atomic.Int64
 	running context.Context
 	stop    func()
 	clients sync.WaitGroup
-	// lastEvents holds what each lasting watch has delivered last, by name.
-	lastEvents map[string]*atomic.Pointer[op]
+	lasting []*lastingWatch
+	amend   func() // if set, allows in the record for what the operator gave up
 }
 
 func startLoad(t *testing.T, s *site) *load {
@@ -44,6 +47,9 @@ func startLoad(t *testing.T, s *site) *load {
 	l.running, l.stop = context.WithCancel(t.Context())
 	for i := range 9 {
 		l.natives = append(l.natives, l.connect(i))
+	}
+	for i := 0; *scripted && i < len(s.regions); i++ {
+		l.scripts = append(l.scripts, l.startScript(i))
 	}
 	for room := range rooms {
 		var turns atomic.Int64
@@ -55,8 +61,9 @@ func startLoad(t *testing.T, s *site) *load {
 				}
 			})
 		}
-		watcher := l.connect(room)
-		l.clients.Go(func() { l.follow(watcher, current) })
+		for _, w := range l.watchers(room) {
+			l.clients.Go(func() { l.follow(w, current) })
+		}
 		if room == 0 {
 			l.repeat(-1, 200*time.Millisecond, func(d door) { l.do(d, anyOf([]kind{get, put, del}), current()) })
 		}
@@ -107,6 +114,8 @@ func (l *load) repeat(i int, pause time.Duration, step func(door)) {
 		switch {
 		case i < 0:
 			d = commandDoor{l.site}
+		case i%4 == 0 && len(l.scripts) > 0:
+			d = anyOf(l.scripts)
 		case i%4 == 2 && len(l.http()) > 0:
 			d = &httpDoor{site: l.site}
 		case i%8 == 1 && len(l.http()) > 0:
@@ -136,12 +145,15 @@ func (l *load) attempt(d door, k kind, name string) op {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	o.start = l.now()
-	if _, own := d.(*nativeDoor); own {
+	if o.start = l.now(); k == put {
+		l.issued.Store(o.value, o.start)
+	}
+	switch d.(type) {
+	case *nativeDoor, *script:
 		o.deadline = o.start + limit
 	}
 	err := d.call(ctx, &o)
-	o.end = l.now()
+	o.end = cmp.Or(o.end, l.now())
 	if err != nil {
 		l.t.Errorf("undocumented answer to %v: %v", o, err)
 	}
@@ -244,6 +256,9 @@ func (l *load) finish() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.t.Log(l.tally(), "buried:", l.buried.Load())
+	if l.amend != nil {
+		l.amend()
+	}
 	for _, v := range check(l.record) {
 		l.t.Error(v)
 	}

@@ -26,6 +26,9 @@ var (
 	patience = flag.Duration("patience", 90*time.Second, "how long anything that is promised to happen may take")
 	cargo    = flag.Int("cargo", 400, "how many objects of 1 to 64 KB the load keeps")
 	binary   = flag.String("binary", "", "the theseus to test (default: build it)")
+	long     = flag.Bool("long", false, "also check rotation, limits and recovery")
+	scripted = flag.Bool("typescript", false, "make a quarter of a local load TypeScript clients; needs Node")
+	older    = flag.String("from", "", "for TestUpgrade: an older theseus")
 
 	addr      = flag.String("addr", "", "for TestRemote: a running cluster's stable name")
 	respAddrs = flag.String("resp", "", "for TestRemote: Redis doors, separated by commas")
@@ -80,35 +83,42 @@ func (l *load) finishInto(dir string) {
 	}
 }
 
-// A seed fixes the cluster's shape and the draws of faults, but not how they interleave.
-func TestPromisesHoldThroughFaults(t *testing.T) {
+// eachSeed draws a cluster's shape. A seed fixes that and the draws of faults, but not how they interleave.
+func eachSeed(t *testing.T, run func(*testing.T, *rand.Rand, shape)) {
 	for seed := *first; seed < *first+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 0))
-			sh := shape{replicas: 3, shards: 2 << r.IntN(3), secure: seed%2 == 0,
+			sh := shape{seed: seed, replicas: 3, shards: 2 << r.IntN(3), secure: seed%2 == 0,
 				rtt: []string{"a-b=1,b-c=1,a-c=1", "a-b=4,b-c=8,a-c=12", "a-b=40,b-c=80,a-c=120"}[r.IntN(3)]}
 			if seed%3 == 0 && seed != 0 {
 				sh.replicas = 5
 			}
 			sh.servers = sh.replicas + r.IntN(4)
-			t.Logf("%+v", sh)
-			dir := evidence(t)
-			c := startCluster(t, dir, sh)
-			l := startLoad(t, c.site)
-			storm := &chaos{cluster: c, clock: l.record, losses: make(chan struct{}, sh.replicas/2), counts: map[string]int{}}
-			mix := faults // the default run leaves nothing out
-			if seed != 0 {
-				mix = weighted(r)
-			}
-			packs := c.watchPacks()
-			storm.run(r, mix, *duration)
-			storm.counts["packs seen"] = packs()
-			t.Log(storm.counts)
-			c.await("the healed cluster to settle", c.settled)
-			l.finishInto(dir)
-			c.checkUndamaged()
+			run(t, r, sh)
 		})
 	}
+}
+
+func needLong(t *testing.T) {
+	if !*long {
+		t.Skip("needs -long")
+	}
+}
+
+func TestPromisesHoldThroughFaults(t *testing.T) {
+	eachSeed(t, func(t *testing.T, r *rand.Rand, sh shape) {
+		c := startCluster(t, evidence(t), sh)
+		l := startLoad(t, c.site)
+		storm := newChaos(c, l)
+		mix := faults // the default run leaves nothing out
+		if sh.seed != 0 {
+			mix = weighted(r)
+		}
+		packs := c.watchPacks()
+		storm.run(r, mix, *duration)
+		storm.counts["packs seen"] = packs()
+		storm.finish(l)
+	})
 }
 
 func TestRemote(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 // The numbers of proto/client.proto.
 const (
 	opHello = 1
+	opWatch = 7
 
 	codeOK          = 0
 	codeNotFound    = 1
@@ -91,7 +92,7 @@ func (d *socketDoor) connect(ctx context.Context) error {
 		return err
 	}
 	d.conn = abrupt{websocket.NetConn(context.Background(), ws, websocket.MessageBinary), ws}
-	hello := withBytes(withNumber(nil, 1, 1), 5, []byte(d.token))
+	hello := withBytes(withNumber(nil, 1, 1), 5, []byte(d.token()))
 	r, err := d.exchange(ctx, withBytes(withNumber(nil, 2, opHello), 7, hello))
 	if r.goodbye {
 		return errors.New(r.complaint)

@@ -37,11 +37,23 @@ func (l *load) watch(ctx context.Context, c *client.Client, name string, deliver
 	}
 }
 
-func (l *load) follow(c *client.Client, current func() string) {
+type watcher func(ctx context.Context, name string, delivered func(op))
+
+// watchers are a new Go client and every TypeScript one.
+func (l *load) watchers(i int) []watcher {
+	c := l.connect(i)
+	all := []watcher{func(ctx context.Context, name string, delivered func(op)) { l.watch(ctx, c, name, delivered) }}
+	for _, s := range l.scripts {
+		all = append(all, s.watch)
+	}
+	return all
+}
+
+func (l *load) follow(watch watcher, current func() string) {
 	for l.running.Err() == nil {
 		ctx, cancel := context.WithTimeout(l.running, 3*time.Second)
 		name := current()
-		l.watch(ctx, c, name, func(op) {
+		watch(ctx, name, func(op) {
 			if current() != name {
 				cancel()
 			}
@@ -50,28 +62,36 @@ func (l *load) follow(c *client.Client, current func() string) {
 	}
 }
 
+type lastingWatch struct {
+	name string
+	last atomic.Pointer[op]
+}
+
 // startLastingWatches starts watches that outlast the writers: of the hot
 // objects, and of some whose tombstones get dropped.
 func (l *load) startLastingWatches() {
-	l.lastEvents = map[string]*atomic.Pointer[op]{}
 	for i := range hotObjects + 6 {
-		name, c, last, done := l.swept(i, 0), l.connect(i), new(atomic.Pointer[op]), make(chan struct{})
+		name := l.swept(i, 0)
 		if i < hotObjects {
 			name = l.hot(i)
 		}
-		l.lastEvents[name] = last
-		l.t.Cleanup(func() { <-done })
-		go func() {
-			defer close(done)
-			l.watch(l.t.Context(), c, name, func(o op) { last.Store(&o) })
-		}()
+		for _, watch := range l.watchers(i) {
+			w, done := &lastingWatch{name: name}, make(chan struct{})
+			l.lasting = append(l.lasting, w)
+			l.t.Cleanup(func() { <-done })
+			go func() {
+				defer close(done)
+				watch(l.t.Context(), name, func(o op) { w.last.Store(&o) })
+			}()
+		}
 	}
 }
 
 // checkLastingWatches requires each to give the state that the load left, and then one more.
 func (l *load) checkLastingWatches(ctx context.Context) {
 	d := &nativeDoor{Client: anyOf(l.natives)}
-	for name, last := range l.lastEvents {
+	for _, w := range l.lasting {
+		name, last := w.name, &w.last
 		current := func() bool { return caughtUp(l.do(d, get, name), last.Load()) }
 		written := func() bool { return l.do(d, put, name).outcome == ok }
 		if !until(ctx, current) || !until(ctx, written) || !until(ctx, current) {
