@@ -141,7 +141,8 @@ carries about 30 MB/s between regions. **Fix:** [spare connections](spare-connec
 **Found** from outside, on a real cluster. A server slept while its shards moved to another. Then two disks were lost, and that other server was
 stopped. Nobody who was up knew of the move, so `recover` at the sleeper started from its old copies, and the stopped server dropped its newer ones on
 its return: 11 objects of 20 went back. **Fix:** `recover` refuses while any server that holds a shard is neither running nor named
-(`TestRecoveryWaitsForAnUnnamedServerThatIsDown`). It can't ask for a server that no running one has heard of, so it also tells the operator to start them all.
+(`TestRecoveryWaitsForAnUnnamedServerThatIsDown`). **That first fix was too little:** a script that started the server and tried again at once lost the same
+data, 4 times of 4, as gossip called it running before its views had come. So `recover` now first hears from every running server. It can't ask for a server that no running one has heard of, so it also tells the operator to start them all.
 
 ## Steady deletes kept a slow newcomer from ever finishing
 

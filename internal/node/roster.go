@@ -24,6 +24,7 @@ type server struct {
 	state   placement.State
 	since   time.Duration
 	running bool
+	heard   bool // this server has caught up with its views since BeginRecovery
 	standing
 }
 

@@ -68,6 +68,9 @@ func (n *Node) caughtUpWith(peer quorum.ServerID) {
 	if !n.checked {
 		n.briefers.Add(peer)
 	}
+	if s := n.servers[peer]; s != nil {
+		s.heard = true
+	}
 }
 
 // wakeVouched lets the shards vote that may.

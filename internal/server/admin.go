@@ -17,6 +17,10 @@ import (
 )
 
 const (
+	// A recovery waits for a silent server for longer than gossip takes to give it up.
+	hearingEvery = 250 * time.Millisecond
+	hearingTries = 80
+
 	initTimeout = 15 * time.Second
 	peekTimeout = time.Second
 )
@@ -167,7 +171,7 @@ func (s *Server) Drain(context.Context) error {
 	return nil
 }
 
-func (s *Server) Recover(_ context.Context, lostServers []string) ([]int, error) {
+func (s *Server) Recover(ctx context.Context, lostServers []string) ([]int, error) {
 	var lost quorum.Set
 	for _, name := range lostServers {
 		id, err := quorum.ParseServerID(name)
@@ -178,7 +182,7 @@ func (s *Server) Recover(_ context.Context, lostServers []string) ([]int, error)
 	}
 	var shards []quorum.Shard
 	var err error
-	if !s.Ready() || !s.event(func() { shards, err = s.node.Recover(lost) }) {
+	if !s.Ready() || !s.hearEveryone(ctx) || !s.event(func() { shards, err = s.node.Recover(lost) }) {
 		return nil, errNotReady
 	}
 	if err != nil {
@@ -186,4 +190,22 @@ func (s *Server) Recover(_ context.Context, lostServers []string) ([]int, error)
 	}
 	s.log.Warn("an operator accepted the loss of servers", "lost", lostServers, "shards", len(shards))
 	return shardNumbers(shards), nil
+}
+
+// hearEveryone gives the running servers a while to say what they know, and
+// reports whether the caller is still waiting. The node refuses if any has not.
+func (s *Server) hearEveryone(ctx context.Context) bool {
+	s.event(s.node.BeginRecovery)
+	for range hearingTries {
+		var unheard []quorum.ServerID
+		if !s.event(func() { unheard = s.node.AskUnheard() }) || len(unheard) == 0 {
+			break
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(hearingEvery):
+		}
+	}
+	return true
 }

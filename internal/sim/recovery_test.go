@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/history"
+	"github.com/theseus-mem/theseus/internal/placement"
 	"github.com/theseus-mem/theseus/internal/quorum"
 	"github.com/theseus-mem/theseus/internal/register"
 )
@@ -51,7 +52,7 @@ func (w *world) loseAndRecover() {
 	if w.chance(500) { // which gives the survivors time to catch up with each other
 		w.requireRefusals(lost)
 	}
-	w.recover(lost)
+	w.recover(w.anyReady(), lost)
 	weather()
 }
 
@@ -99,9 +100,19 @@ func (w *world) read(o *object) *call {
 	return c
 }
 
+func (w *world) hearEveryone(p *process) {
+	p.run(p.node.BeginRecovery)
+	w.await(callLimit, func() string {
+		if unheard := p.node.AskUnheard(); len(unheard) > 0 {
+			return "recover still waits for " + unheard[0].String()
+		}
+		return ""
+	})
+}
+
 // recover is the operator's command, and tells the oracle what has been given up.
-func (w *world) recover(lost quorum.Set) {
-	p := w.anyReady()
+func (w *world) recover(p *process, lost quorum.Set) {
+	w.hearEveryone(p)
 	named := slices.DeleteFunc(slices.Clone(lost), func(id quorum.ServerID) bool { return p.node.Health().Load[id] == 0 })
 	objects := slices.DeleteFunc(slices.Clone(w.objects), func(o *object) bool { return !w.isLost(o.shard, lost) })
 	best := map[*object]register.Version{}
@@ -185,11 +196,20 @@ func TestRecoveryWaitsForAnUnnamedServerThatIsDown(t *testing.T) {
 		}
 		s.heal(sleeper)
 		s.runFor(time.Minute)
-		if _, err := sleeper.proc.node.Recover(lost); err == nil || !strings.Contains(err.Error(), heir.id.String()) {
-			s.failf("recover should ask for %v, and says: %v", heir, err)
+		refuses := func() {
+			if _, err := sleeper.proc.node.Recover(lost); err == nil || !strings.Contains(err.Error(), heir.id.String()) {
+				s.failf("recover should ask for %v, and says: %v", heir, err)
+			}
 		}
+		s.hearEveryone(sleeper.proc)
+		refuses()
 		s.heal(heir)
-		s.runFor(time.Minute)
-		s.recover(lost) // which requires the second write
+		s.stepUntil(func() bool { // it is known to be running, and has yet to tell of the move
+			return slices.ContainsFunc(sleeper.proc.node.Health().Servers, func(x placement.Server) bool {
+				return x.ID == heir.id && x.State != placement.Absent
+			})
+		})
+		refuses()
+		s.recover(sleeper.proc, lost) // which requires the second write
 	})
 }
