@@ -95,27 +95,35 @@ var register = porcupine.Model{
 
 // checkBySearch asks Porcupine, of ops in the order that they began. A put of unknown outcome that nobody read may
 // be taken never to have landed, and one that was read had landed by then.
+// A put's value stands for one stretch of time. If that meets the read of it that
+// ends first and the one that starts last it meets all, so the rest are left out.
 func checkBySearch(ops []op) []violation {
-	firstRead := map[int64]time.Duration{}
+	endsFirst, startsLast := map[int64]op{}, map[int64]op{}
 	for _, o := range ops {
-		if at, seen := firstRead[o.value]; !o.writes() && (!seen || o.end < at) {
-			firstRead[o.value] = o.end
+		if read, seen := endsFirst[o.value]; !o.writes() && (!seen || o.end < read.end) {
+			endsFirst[o.value] = o
+		}
+		if read, seen := startsLast[o.value]; !o.writes() && (!seen || o.start > read.start) {
+			startsLast[o.value] = o
 		}
 	}
 	var history []porcupine.Operation
 	var doubts int64
 	for _, o := range ops {
+		if !o.writes() && o.value != absent && o != endsFirst[o.value] && o != startsLast[o.value] {
+			continue
+		}
 		input, end := any(o), o.over()
 		if o.kind == del && o.outcome == unknown {
 			input = doubtfulDelete{doubts}
 			doubts++
 		}
 		if o.kind == put && o.outcome == unknown {
-			at, seen := firstRead[o.value]
+			read, seen := endsFirst[o.value]
 			if !seen {
 				continue
 			}
-			end = max(at, o.start)
+			end = max(read.end, o.start)
 		}
 		history = append(history, porcupine.Operation{Input: input, Call: int64(o.start), Return: int64(end)})
 	}
