@@ -155,3 +155,8 @@ the newcomer dropped its copy. **Fix:** it now says that it is warming, and buri
 refused them where clients' calls waited in line. **Fix:** a probe may wait as long as a call, and only its sender is in a hurry; a peek is always answered.
 The simulator shows two such refusals before the fix and none after (`TestAStallRefusesNotEvenProbes`), and what is counted hasn't changed.
 **That this caused the one real refusal is an inference.** It never came again on the old code, in 26 logged runs and four more with eight times the stalls.
+
+## A watch that the server ended kept its place in the token's limit
+
+**Found** from outside, by a client written from `protocol.md`, which doesn't unwatch after an error. Once its watches had gone over `bytes_per_s`, it could
+start no more on that connection. **Fix:** the connection's next watch first clears those that have ended. Until then they still count for the subject's other connections.

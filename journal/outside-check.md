@@ -21,17 +21,30 @@ and `docs/`. `test/outside` uses only the binary, its flags and signals, and the
 | A watch gives what a read could, never goes back, rides out faults, and ends on the last state | events are reads in the history; order by version; eight lasting watches | held |
 | A listing has a lasting name once, and no unwritten or deleted one | paged listings against the writes | held |
 | A deleted value never returns | 480 names deleted and rewritten throughout, until tombstones are seen dropped | held |
+| The TypeScript client keeps the same promises | three Node processes make a quarter of the load and most of the watches, in the same history | held |
+| Rotation turns no honest client away, and `retire` ends old tokens | all three steps, again and again during faults, with 10 s tokens and a leaked one | held |
+| A token's limits hold over all doors, and the excess is not applied | five limits pressed at one server, beside the load | **broken once**, for watches |
+| An upgrade loses nothing, and our own clients don't notice it | faults while two builds are mixed; then `restart --all`, when none of their calls with a 2 s deadline may fail | held |
+| `recover` starts from the newest that a survivor has, and touches no other shard | survivors inspected first; each lost object's history is checked in two parts, the others' whole | **broken twice** |
+| A backup has each object at least as new as when it began | taken during faults, restored elsewhere, and entered in the history as reads; a one-off | held |
+| An `init` that is cut short can be run again, and makes one cluster | two rivals, while half the servers are killed or paused; a one-off | held |
+| A server's own timeout is honest; an older build leaves a newer disk alone; an open cluster can be secured, and renewed | one probe each, before `754b55c` | held |
 
 1. **Merged puts shared a version.** Fixed ([bugs.md](bugs.md)).
 2. **A put can report a later version than its readers saw,** if it was overwritten while its offer was unanswered. Only the offer's
    verdict tells whether it was taken, and waiting for that costs time, or the outcome when it is lost. So the documents were changed instead,
    and the check with them: that version must be higher, a rival write must explain it, and no read begun after the put may return the value.
+3. **A watch that the server ended still counted against its token,** unless the client unwatched it. Ours do, but the protocol doesn't ask it. Fixed.
+4. **`recover` dropped what a stopped server had** ([bugs.md](bugs.md)). The first fix refused while that server was down, but lost the same data if asked again
+   within 0.3 s of its start. `TestRecoveryAtASleeper` fails on that fix and passes on the second.
+5. **A lone survivor that restarts can't recover,** and was told to run `init`. It must first meet any other server. The message and the runbook now say so.
 
 At `e4dc664`, 74 probes with `curl` and the command line all got what `security.md` and `operating.md` say of tokens, prefixes, origins,
 plain text, size and backups. They were not repeated.
 
-**Promised, and not checked from outside:** the TypeScript client, rotation, per-token limits, a server's own timeout, and what only `test/faults`
-and the simulator cover: `recover`, overload, failing disks, the sleepers' attempt counts, faults during `init`, and upgrades.
+**Promised, and not checked from outside:** the TypeScript client in a browser, `--http-cert`, the token limits `lists` and `bytes`, and what only
+`test/faults` and the simulator cover: overload, failing disks, and the sleepers' attempt counts. The last eight rows of the table were checked on one
+machine only, so without real power loss or clock jumps. No two builds yet differ in the protocol's version.
 Old disks start only while their peers are up, and no more than a minority of disks is lost at a time, as the promises require.
 
 ## On one machine
@@ -40,6 +53,22 @@ Runs of 40 s on 3 to 8 servers, with 3 or 5 copies, half with credentials. Up to
 kills of the whole cluster, drains of one server or nearly all, empty disks, rollbacks and twins. A seed fixes the draws, not their interleaving.
 The first 68 passed after the two findings above. With large values, so did 24 at `826f7f3` (seeds from 7010, 7020 and 7030), 6 at `4c3299f` (8100)
 and 12 at `6ded228` (9000 and 9100). That last commit changes only where a socket option is set, and was not run on separate machines.
+
+At `ecce1b4`, the last product code, with TypeScript clients in every run, 12 of the 35 with 5 copies, and three or four clusters at a time on twelve cores:
+
+| test | runs, from seed | answers | what happened | result |
+| --- | --- | --- | --- | --- |
+| faults | 9, 11200 | 903,437 | 122 faults; 143,888 calls and 199,824 events were TypeScript's | held |
+| rotation, and limits once | 6, 12100 | 587,998 | 19 whole rotations during 90 faults | held |
+| upgrade from `0539f85`, disk format 1 | 4, 13101 | 914,641 | 20 faults while mixed, in two runs; 21 servers then upgraded in turn | held |
+| upgrade from `e53306c` | 4, 13201 | 915,358 | 22 faults while mixed, in two runs; 15 servers then upgraded in turn | held |
+| recovery | 12, 14200 | 709,712 | 29 shards lost, 2 with no survivor; `recover` was run 23 times, with its server killed, paused or cut off in each first try | held |
+
+Two more runs took 9 backups during faults, and 12 clusters were founded during faults; all held.
+
+Some 75 more ran on the commits from `e53306c` to `754b55c`, three of them with 9,600 names being deleted, and found no wrong answer under load. Six failed
+through the check itself: in one Node was timed before it had started, in one a survivor's value was misnamed, and four were too tangled for
+Porcupine. Two of those came from the first way of timing TypeScript's events. The records of the other two pass with the faster search [below](#tests-that-their-authors-changed).
 
 ## On separate machines
 
@@ -98,6 +127,13 @@ ones. Servers were also built with a bug each:
 | a drain exits at once | shards lost. Missed by single drains, which repair covers; hence the mass drain |
 | values get the wrong place in their pack | a server spoilt its own disk |
 | a pack isn't synced (separate machines) | one power cut, and nine disks of 18 were set aside; objects unreadable |
+| TypeScript resends a write that was sent | one value, two versions; not atomic |
+| TypeScript calls a sent write unavailable | refused but applied |
+| a TypeScript watch ignores what other calls saw | watch went back |
+| a retired key still counts | a connection outlived its token's key |
+| a restart exits at once | a client noticed. Exiting only 1.5 s after the advice to move was not noticed |
+| `recover` keeps only the copy of the server asked | not atomic. Missed by two seeds of three, probably as that server was the survivor |
+| (a record) a backup is dated 2 s after its end | not atomic |
 
 Eleven bugs were planted in the packs for the store's own tests, and **five got through**: emptying a pack undoes a newer write, a pack is deleted
 while on offer or before its commit, an offer outlives its pack, and a read fails when its pack goes. The code was right. `pack_race_test.go` now catches each.
@@ -117,6 +153,9 @@ Each was judged by someone who wrote neither it nor the change. The latest, from
 | the sleeper's allowance is fixed before it waits | Stricter |
 | the core may import `hash/maphash` | Yes: it decides only the order of a listing that is then sorted |
 | a copied disk shares packs by hard link; gossip's and the wire's tests | Yes: the same assertions |
+
+One later change has been judged only by its author. `checkBySearch` now lands deletes of unknown outcome in the order that they began, and keeps two reads of each
+value. Neither should change a verdict: old and new agree on 100,000 random histories, of which 83,461 are wrong, and two planted bugs' records still fail.
 
 Earlier ones:
 
