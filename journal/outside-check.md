@@ -73,7 +73,7 @@ Porcupine. Two of those came from the first way of timing TypeScript's events. T
 ## On separate machines
 
 Nine three-core virtual machines, in three sites 40, 80 and 120 ms apart, each ran a server of a 3-copy and of a 5-copy cluster, with
-credentials. A tenth, which no cut touched, ran `TestRemote` twice against each. The first three rows are from before [packs](packs.md).
+credentials. A tenth, which no cut touched, ran `TestRemote` twice against each (once in the last two rows). The first three rows are from before [packs](packs.md).
 
 | commit | shards | load | answers, 3 and 5 copies | drains, each wiped | power lost everywhere | packs seen | result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -83,13 +83,30 @@ credentials. A tenth, which no cut touched, ran `TestRemote` twice against each.
 | `826f7f3` | 12 | 240 s | 610,451 and 591,928 | 48 | 3 times | 727 | held |
 | `eff97fd`, the same code | 4 | 340 s | 920,822 and 878,952 | 80 | 4 times | 989 | held |
 | `4c3299f` | 32 | 270 s | 830,553 and 815,161 | 70 | 4 times | 771 | held |
+| `ecce1b4`, the last product code | 3 | 250 s | 229,899 and 194,356 | 8 | once | 275 | held |
+| `ecce1b4` | 10 | 220 s | 254,004 and 219,316 | 44 | 3 times | 432 | held |
 
-In the last three, a machine lost power, and its unsynced data, 108 times: 60 within half a second of a pack growing, and 43 within a second of one
+From `826f7f3` to `4c3299f`, a machine lost power, and its unsynced data, 108 times: 60 within half a second of a pack growing, and 43 within a second of one
 being deleted. Five deleted packs came back. Overlapping with that were 5 cuts (3 one-way), 65 kills, 50 restarts, 57 pauses, 169 settings of a clock (from
 30 minutes behind to 10 days ahead), up to 4% loss and 20% reordering, slow disks, drains of a whole region, and in each run one disk lost outright with 3 copies
 and two with 5. 63,138 writes ended *unavailable* and 54,537 *unknown*. No server exited by itself or set a good disk aside.
 
 After the run at `eff97fd`, bytes were overwritten in the packs of one running server of each cluster. Each set its disk aside within seconds, and 233,408 more answers held.
+
+### Deletes during slow handovers
+
+The two runs at `ecce1b4` added a one-off client that deleted distinct names, up to 1,700 a second in each cluster, a fifth of them written first. It read old
+names throughout, and at the end read all that it had written and listed everything. It caught a value and a delete that were planted behind its back.
+
+- **No wrong answer** in its 756,167 deletes and 263,676 reads, nor in `TestRemote`, where 14,475 writes ended *unavailable* and 11,160 *unknown*, and no call was over 5 ms late.
+- **Tombstones went.** At the end of each load, 69 to 89 of 100 sampled were on no copy.
+- **Drains finished.** Of 69, 52 exited 0 and were wiped. The other 17 were cut short by a kill or by power loss. Every cluster ended settled.
+- In the first run a shard was 100 MB, and a site's machines were capped at 90 or 110 Mbit/s, or their disks at 8 MiB/s. Newcomers warmed for up to 44 s, and a burial
+  cost none of them more than a second's copying. Drains took 16 to 52 s, and one, with 5 copies, 100 s: its newcomer started again three times, as other servers' drains changed the view or the plan.
+
+The faults: a machine lost power 43 times (all at once during a one-way cut, and twice within 6 s just after disks were lost; one site alone), 6 cuts (4 one-way, 3 not along sites),
+20 kills, 18 restarts, 18 pauses and one of a whole site, 171 settings of a clock, up to 3% loss, 10% duplicates and 10% reordering, disks of 300 operations a second, and in each run one disk
+lost outright with 3 copies and two with 5. No server exited by itself or set a disk aside. `recover` was not run here.
 
 ## Other runs
 
@@ -104,11 +121,15 @@ After the run at `eff97fd`, bytes were overwritten in the packs of one running s
 | one server killed, frozen or slowed, 4 runs each | `2d45a3b` | others' slowest success was 362 to 366 ms, and when slowed 395 to 399 but **once 583**, against 500 |
 
 - *Three times capacity:* the generator, left four cores, could offer only 1.7 times. The servers met every other limit, with 190 of 983,200 failures *unknown*.
-- *Hiccups:* the servers counted one refusal, where none is allowed. No call of 346,813 failed. The cause is unknown, and it is not fixed.
-  One guess is a relay's own probe, which may wait only 150 ms in line. Six runs that logged each refusal, made to find out, all passed.
+- *Hiccups:* the servers counted one refusal, where none is allowed. No call of 346,813 failed. A relay's own probes could be refused in a stall, which is
+  [now fixed](bugs.md#a-stall-was-counted-as-an-overload). That they were the cause is an inference: six runs that logged each refusal, made to find out, all passed.
 
 With 22 cores left to the generator, at `4c3299f`, *three times capacity* was offered in full and passed in every mix: at most 10 failures of 726,000 were *unknown*, and
-the peak was 1,543 MB. Twenty more logged runs of the hiccups, on 8 to 24 cores, had no refusal. That doesn't explain the one.
+the peak was 1,543 MB. Twenty more logged runs of the hiccups, on 8 to 24 cores, had no refusal.
+
+The fix to the probes hides nothing. The test and the counter are unchanged, a probe is now served where it was turned away, and one that outwaits the line is still counted.
+It has a price: a busy server answers a peek, so a relay learns that it is slow only from the read, after 300 ms or more. And a watch's wait or a listing is still
+refused at once while a server's queue of disk reads is long. The hiccup test makes neither.
 
 `bad-day.json --scale 0.1` once [lost data](bugs.md#repair-was-too-slow-for-a-bad-day-and-960-objects-were-lost). [Every run](../docs/performance-scale.md#six-servers---scale-01).
 
@@ -140,7 +161,7 @@ while on offer or before its commit, an offer outlives its pack, and a read fail
 
 ## Tests that their authors changed
 
-Each was judged by someone who wrote neither it nor the change. The latest, from `0539f85` to `6ded228`:
+Each was judged by someone who wrote neither it nor the change. From `0539f85` to `6ded228`:
 
 | change | as strict? |
 | --- | --- |
@@ -154,8 +175,16 @@ Each was judged by someone who wrote neither it nor the change. The latest, from
 | the core may import `hash/maphash` | Yes: it decides only the order of a listing that is then sorted |
 | a copied disk shares packs by hard link; gossip's and the wire's tests | Yes: the same assertions |
 
-One later change has been judged only by its author. `checkBySearch` now lands deletes of unknown outcome in the order that they began, and keeps two reads of each
-value. Neither should change a verdict: old and new agree on 100,000 random histories, of which 83,461 are wrong, and two planted bugs' records still fail.
+From `e53306c` to `9e6e4cf`:
+
+| change | as strict? |
+| --- | --- |
+| `store/crash_test.go`: a log is reused by a rename and an open | Yes: those are the in-memory disk's own two steps, and power can now fail between them. Both power-cut tests fail if commits aren't synced |
+| simulator: `recover` first hears from every running server | Yes: the server does so too, and the same values are required after it. It fails if only one survivor's copy is kept |
+| simulator: a scene may choose its mix, a process may be made busy, and a trace has three more messages | Yes: only additions. Each of the three new scenes fails with its fix taken out |
+| `checkBySearch`: deletes of unknown outcome land in the order that they began, and only two reads of a value are kept | Yes: any other read must overlap the time between those two. Old and new agree on 100,000 random histories by its author, and on 200,000 by its judge, 15,240 of them wrong |
+| `test/outside`: the token and the authority are read at each use, and Redis's `NOAUTH` is a refusal | Yes: chain and name are still verified. `NOAUTH` passes only if the token has since changed, and that write must then never appear |
+| `test/outside`: TypeScript's calls bring their own end time, each client has lasting watches, and a record may be amended | Yes for the existing tests: other doors are timed as before, and only the test of recovery amends |
 
 Earlier ones:
 
@@ -193,13 +222,19 @@ No schedule was found that gives a wrong answer or loses a write, in `register`,
 the syncs, the tables of names, spare connections, founding, the line at the gate or the last changes to drains and resending. The three tombstone rules that had no
 test are all needed, and each now has a script (`register/script_test.go`, `chain/bury_test.go`).
 
-Each pack keeps a file open, and small ones that stay current are never merged, so their number has no bound but the data's. Since `4c3299f` a newcomer
-warms from its neighbour even if that one is slow. A connection that is reset in mid-handshake is logged as a question about credentials.
+Nor was one found in the changes up to `ecce1b4`: newcomers that hold burials off, repeated burials, probes, recovery and ended watches.
 
-Three more things can cost time. They come from reading, and were not reproduced:
+Since `4c3299f` a newcomer warms from its neighbour even if that one is slow. A connection that is reset in mid-handshake is logged as a question about credentials.
 
-- A fenced message is dropped in silence, so a member that missed a burial's view waits for gossip to learn it.
-- A burial changes the view, and a newcomer that is warming then throws its copy away. With steady deletes, a shard that
-  takes longer to warm than the gap between repairs (a minute, or less while peers come and go) might never move.
-- One burial takes at most 2,048 tombstones and follows a repair. A shard with more deletes of distinct names than
-  that in a minute falls behind for good.
+Four things that an earlier reading found are fixed: small packs had [no bound](packs.md), a fenced message was dropped in silence, one burial a minute fell behind
+steady deletes ([tombstones.md](tombstones.md#burials-and-newcomers)), and burials could [starve a slow newcomer](bugs.md#steady-deletes-kept-a-slow-newcomer-from-ever-finishing).
+
+These still cost time. The first two were seen at `ecce1b4`, once each, on a busy machine, with one shard of 100 MB and regions 40, 80 and 120 ms apart:
+
+- **Burials keep up with about 700 deletes a second in one shard.** Well beyond that they fall ever further behind: under writes each one's fill lists the whole shard,
+  and `Entries` sorts it again for every page. Offered 4,000 a second, a shard had 170,000 tombstones after a minute, one change of view took over 20 s, operations
+  slowed several times over, and a drain had not finished after 58 s. No answer was wrong. At 400 and 750 a second, drains took 5 and 8 s.
+- **A newcomer of a build before `6535dd3` doesn't say that it is warming,** and newer members no longer guess it. Under steady deletes one started again 13 times, until the
+  backlog was buried. So in an upgrade, start newcomers on the new build.
+- Any other change of view still costs a warming newcomer its copy, as when two regions drain at once.
+- From reading: a watch that the server ended gives its token's place back when its own connection next starts a watch, unwatches or closes. Until then another connection can't have it.
