@@ -112,7 +112,8 @@ lost outright with 3 copies and two with 5. No server exited by itself or set a 
 
 | what | commit | seen |
 | --- | --- | --- |
-| the soak | `4c3299f` | [a million seeds](simulator.md#the-soak) |
+| the soak | `ecce1b4` | [a million seeds](simulator.md#the-soak) |
+| `test/faults -full`, once: the overload tests alone on 32 cores, and the rest on twelve | `ecce1b4` | all passed. Three times capacity was offered in full, with at most 15 of 86,015 failures *unknown* and a peak of 1,584 MB; the hiccups had no refusal |
 | `test/faults -full`, once, on ten cores of a shared machine | `eff97fd` | 23 tests passed, and **both overload tests failed**, on small reads only (below) |
 | the same without those two, the sleepers and the death at every step | `4c3299f` | all 21 passed |
 | the seven fuzzers of `store` and `wire`, 5 s each | `4c3299f` | nothing found, though three tried only about 1,000 inputs |

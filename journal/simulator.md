@@ -124,6 +124,8 @@ On eight-core virtual machines a million seeds take about 1.7 core-hours, and ar
 | `60a6402`, `d9447bc` | 1 to 100,000, and on to 290,000 | 0 | 0 |
 | `eff97fd` | 180,000, from 10,000,001 | 0 | 0 |
 | `4c3299f` | 11,000,001 to 12,000,000 | 0 | 0 |
+| `55904a8` | 13,000,001 to 14,000,000 | 0 | 0 |
+| `ecce1b4` | 14,000,001 to 15,000,000 | 0 | 0 |
 
 The five that remained at `80e7e53` were all faults during `init`, which has since been [made to survive them](founding.md).
 
@@ -142,5 +144,5 @@ None of the three found a bug.
 
 ## Not covered
 
-Faults *during* a recovery, rival recoveries, and the return of servers given up for lost: `test/faults` has the last two.
+Faults *during* a recovery, which `test/outside` has; rival recoveries and the return of servers given up for lost, which `test/faults` has.
 Damaged disks and packs, which are the store's business.

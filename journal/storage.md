@@ -59,3 +59,8 @@ Of the CPU, reads take 35%, the log and its syncs 18%, writing values out 14% an
   The scrub reads through the caches, so it misses damage beneath a cached page.
 - A read that hangs is not reported; a commit that hangs is.
 - Closing a store that met a damaged file can leave one of Pebble's goroutines behind.
+
+## A test that hung
+
+`TestPowerCut` hung in 6 runs of 1,228 on a busy machine. All six had the same stacks: Pebble's in-memory disk takes a read lock twice to reuse a log, and a simulated
+power cut on another goroutine asks for the write lock in between. A real disk has no such lock. The tests now reuse a log in two steps, and 1,861 runs had no hang.
