@@ -21,3 +21,8 @@ It is right for five copies too, and rises when a region goes dark.
 **The buttons are in no server.** `theseus dev` serves them, with the plaza, from ports of its own that
 lead to whichever server works. At first the well-known ports belonged to the first server, and a button
 that replaced it would have taken away the page and every command's default address.
+
+**A move that has ended is shown for ten seconds more.** `TestPages` failed once, waiting for a move to appear: 2,048 nearly empty shards had gone in about a second,
+and the page looks twice a second. Either it missed them, or it showed them too briefly for the test to see; a person would have fared no better. Giving the test more shards had
+only widened its margin. The page now also lists each server that holds fewer shards than it did ten seconds ago, which no timing can hide. The server
+can't do that for it, as the one that is being replaced may be the one that it was asking.

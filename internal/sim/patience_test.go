@@ -22,6 +22,10 @@ func TestDeletesDoNotStarveASlowNewcomer(t *testing.T) {
 		leaver := s.machines[2]
 		s.mix.CopyRate = 1 // for the newcomer alone: a value in 40 s
 		s.swap(leaver.proc)
+		s.runFor(5 * time.Second)
+		if moves := s.listener(1).node.Health().Moves; len(moves) != 1 || moves[0].Out != leaver.id {
+			s.failf("the dashboard would be told of the moves %v", moves)
+		}
 		for began := s.now; !leaver.gone; s.runFor(time.Second) {
 			if s.do(1, opDelete); s.now-began > 20*time.Minute {
 				s.failf("the shard has not moved, and its newcomer has started again %d times", s.marks[string(chain.Abandoned)])

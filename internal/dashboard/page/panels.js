@@ -1,6 +1,7 @@
 // Latency, shards and hot objects.
 import { $, h, setText } from "./dom.js";
 import { byRegion, regionName } from "./servers.js";
+import { gaveLately, LATELY_S } from "./lately.js";
 import { count, ms, number, short, sum } from "./words.js";
 
 const MAX_FLOWS = 5;
@@ -51,10 +52,13 @@ export function showShards({ status, moving, flows }) {
 
   const why = { repair: "to restore a copy", drain: "as a server leaves", balance: "for balance" };
   const rest = sum(flows.slice(MAX_FLOWS), (f) => f.shards);
+  const ended = gaveLately(status).filter((gave) => !flows.some((f) => f.from === gave.from));
   $("flows").replaceChildren(
     ...flows.slice(0, MAX_FLOWS).map((f) =>
       h("li", h("code", f.from ? short(f.from) : "new"), " → ", h("code", short(f.to)), ` ${count(f.shards, "shard")} `, h("span.quiet", why[f.reason]))),
     ...(rest > 0 ? [h("li.quiet", `and ${count(rest, "shard")} between other servers`)] : []),
+    ...ended.slice(0, MAX_FLOWS).map((gave) =>
+      h("li.quiet", h("code", short(gave.from)), ` → others: ${count(gave.shards, "shard")} in the last ${LATELY_S} s`)),
   );
 }
 

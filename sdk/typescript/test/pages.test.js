@@ -62,3 +62,20 @@ test("two tabs share the plaza while the dashboard replaces, freezes and kills s
   await shows(dashboard, "#headline", "All data is safe, and nothing is moving");
   await totalIs(4);
 });
+
+// Real moves are too short to be sure of catching, so these two are staged in the overview.
+test("the dashboard shows a move that is under way, and one that it never saw", async (t) => {
+  const dashboard = await (await openBrowser(t)).newPage();
+  const overview = await (await fetch(`${url}/v1/overview`)).json();
+  const [from, to] = overview.status.servers.filter((s) => s.shards > 0);
+  await dashboard.route("**/v1/overview", (route) => route.fulfill({ json: overview }));
+  await dashboard.goto(url);
+  await shows(dashboard, "#legend", "0 moving");
+
+  from.shards -= 7;
+  await shows(dashboard, "#flows", `${from.id.slice(0, 6)} → others: 7 shards`);
+
+  overview.flows = [{ from: from.id, to: to.id, reason: "drain", shards: 3 }];
+  await shows(dashboard, "#flows", `${from.id.slice(0, 6)} → ${to.id.slice(0, 6)} 3 shards as a server leaves`);
+  assert.equal(await dashboard.locator("#flows li").count(), 1);
+});
