@@ -187,6 +187,12 @@ From `e53306c` to `9e6e4cf`:
 | `test/outside`: the token and the authority are read at each use, and Redis's `NOAUTH` is a refusal | Yes: chain and name are still verified. `NOAUTH` passes only if the token has since changed, and that write must then never appear |
 | `test/outside`: TypeScript's calls bring their own end time, each client has lasting watches, and a record may be amended | Yes for the existing tests: other doors are timed as before, and only the test of recovery amends |
 
+At `30f1eb9`:
+
+| change | as strict? |
+| --- | --- |
+| `TestPages`: its wait for a move can now be met by the page's line for one that has ended; a staged page test and an assertion in the simulator are added | **No.** With the server giving the overview no moves, it failed before and passed after. `TestOverviewNamesAMoveUnderWay`, by the judge, now holds a real drain still and requires its exact flow. That fails if moves are dropped in `Health`, `survey` or `overview`, or if `from` is renamed, and passed 120 of 120 on crowded cores. The slow newcomer's scene still fails without `announceWarming`. The new line is a net count from whichever server answers: fed a later look that lags an earlier one, it names the receiver as a giver, and it misses a move made while a tab was hidden for over 10 s |
+
 Earlier ones:
 
 | change | as strict? |
