@@ -24,5 +24,7 @@ that replaced it would have taken away the page and every command's default addr
 
 **A move that has ended is shown for ten seconds more.** `TestPages` failed once, waiting for a move to appear: 2,048 nearly empty shards had gone in about a second,
 and the page looks twice a second. Either it missed them, or it showed them too briefly for the test to see; a person would have fared no better. Giving the test more shards had
-only widened its margin. The page now also lists each server that holds fewer shards than it did ten seconds ago, which no timing can hide. The server
+only widened its margin. The page now also lists each server that holds fewer shards than it did ten seconds ago, however short the move. The server
 can't do that for it, as the one that is being replaced may be the one that it was asking.
+The line misses moves made while the tab is hidden, and if the page switches to a server whose news is older, it can name the wrong giver for those ten seconds.
+It also lets `TestPages` pass with no live flow, so `TestOverviewNamesAMoveUnderWay` now guards those.
