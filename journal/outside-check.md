@@ -193,6 +193,9 @@ At `30f1eb9`:
 | --- | --- |
 | `TestPages`: its wait for a move can now be met by the page's line for one that has ended; a staged page test and an assertion in the simulator are added | **No.** With the server giving the overview no moves, it failed before and passed after. `TestOverviewNamesAMoveUnderWay`, by the judge, now holds a real drain still and requires its exact flow. That fails if moves are dropped in `Health`, `survey` or `overview`, or if `from` is renamed, and passed 120 of 120 on crowded cores. The slow newcomer's scene still fails without `announceWarming`. The new line is a net count from whichever server answers: fed a later look that lags an earlier one, it names the receiver as a giver, and it misses a move made while a tab was hidden for over 10 s |
 
+One change was **not** judged by anyone else. `TestOperatorsVerbs`, which makes no fault, asked any server for its status after waiting for only the first to settle. It now waits for
+all, with the same assertions. On crowded cores it failed 12 runs of 106 before, and none of 109 after.
+
 Earlier ones:
 
 | change | as strict? |

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,20 @@ func (c *Cluster) WaitSettled(ctx context.Context) error {
 			return err
 		}
 		return settledOn(status, awake)
+	})
+}
+
+// WaitAllSettled returns once every running server finds the cluster settled.
+// Gossip may tell the others a moment after the first.
+func (c *Cluster) WaitAllSettled(ctx context.Context) error {
+	return c.await(ctx, "every server to find the cluster settled", func() error {
+		for _, s := range c.Running() {
+			status, err := s.Status(ctx)
+			if err = cmp.Or(err, settledOn(status, c.Running())); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 

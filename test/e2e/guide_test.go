@@ -70,6 +70,9 @@ func TestOperatorsVerbs(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Servers: 4})
 	leaver := cluster.Servers()[3]
+	if err := cluster.WaitAllSettled(t.Context()); err != nil { // the commands may ask any server
+		t.Fatal(err)
+	}
 	newShell(t, cluster.Target()).play(t, `
 $ theseus init 2>&1 | grep -c already; theseus status | grep -c -e Settled -e ' live '
 1
