@@ -117,8 +117,8 @@ lost outright with 3 copies and two with 5. No server exited by itself or set a 
 | `test/faults -full`, once, on ten cores of a shared machine | `eff97fd` | 23 tests passed, and **both overload tests failed**, on small reads only (below) |
 | the same without those two, the sleepers and the death at every step | `4c3299f` | all 21 passed |
 | the seven fuzzers of `store` and `wire`, 5 s each | `4c3299f` | nothing found, though three tried only about 1,000 inputs |
-| the demo, two cores of a busy machine, empty caches | `6ded228` | atomic, in 223 s with downloads and the build (140 s at `e4dc664`, on a quiet one) |
-| `./test.sh`, the same | `6ded228` | passed in 1,006 s, of which about 220 were downloads and building |
+| the demo, a clean clone on two cores, empty caches | `2595999` | atomic, in 156 s with downloads and the build (223 s at `6ded228`, on a busy machine) |
+| `./test.sh`, the same | `301e9ad` | passed in 650 s (1,006 s at `6ded228`, on a busy machine). The commit before it failed `TestOperatorsVerbs`, [since fixed](#tests-that-their-authors-changed) |
 | one server killed, frozen or slowed, 4 runs each | `2d45a3b` | others' slowest success was 362 to 366 ms, and when slowed 395 to 399 but **once 583**, against 500 |
 
 - *Three times capacity:* the generator, left four cores, could offer only 1.7 times. The servers met every other limit, with 190 of 983,200 failures *unknown*.
