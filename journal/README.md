@@ -13,6 +13,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [tombstones](tombstones.md) | dropping them without a clock |
 | [placement](placement.md) | few replica sets against scattered ones |
 | [founding](founding.md) | an `init` that can be run again |
+| [recovery](recovery.md) | what `recover` must know before it acts |
 
 | the server | |
 | --- | --- |
