@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// minLease and maxLease bound how long one attempt at a write has to itself. Within its
-	// lease the server can get round a dead peer. The client's next attempt waits the lease out.
-	minLease = 500 * time.Millisecond
-	maxLease = 2 * time.Second
-	// leasePerByte allows for sending the value at 2 MB a second.
-	leasePerByte = 500 * time.Nanosecond
-	// freeLapses is how many attempts may outlast their leases at no cost to the retry budget.
+	// minRange and maxRange bound how long one attempt at a write has to itself. Within its
+	// tag range the server can get round a dead peer. The client's next attempt waits the tag range out.
+	minRange = 500 * time.Millisecond
+	maxRange = 2 * time.Second
+	// rangePerByte allows for sending the value at 2 MB a second.
+	rangePerByte = 500 * time.Nanosecond
+	// freeLapses is how many attempts may outlast their tag ranges at no cost to the retry budget.
 	freeLapses = 2
 	// retryWindow is how long servers remember a write's attempts.
 	retryWindow = 10 * time.Second
@@ -36,11 +36,11 @@ type attempts struct {
 
 func (a *attempts) inDoubt() bool { return a.from != 0 }
 
-// lapsed reports whether one of the first attempts failed only because its lease ran out. A stall
+// lapsed reports whether one of the first attempts failed only because its tag range ran out. A stall
 // does that to many writes at once. They weren't refused, so their retries need no budget.
 func (a *attempts) lapsed() bool { return a.retry != nil && a.earliest != 0 && a.count <= freeLapses }
 
-// wait is how much is left of the lease in doubt. A server refuses the next attempt until then.
+// wait is how much is left of the tag range in doubt. A server refuses the next attempt until then.
 func (a *attempts) wait(cn *conn) time.Duration {
 	now := cn.clock.now()
 	if now == 0 || a.from <= now {
@@ -64,8 +64,8 @@ func (a *attempts) next(cn *conn, req *pb.Request) bool {
 		retry.Id, retry.Born, a.began = make([]byte, api.WriteIDSize), now, time.Now()
 		rand.Read(retry.Id)
 	}
-	lease := cn.client.pace.lease(a.count) + time.Duration(len(req.Value))*leasePerByte
-	retry.Until = max(now, a.from, a.earliest) + uint64(lease.Microseconds())
+	tagRange := cn.client.pace.tagRange(a.count) + time.Duration(len(req.Value))*rangePerByte
+	retry.Until = max(now, a.from, a.earliest) + uint64(tagRange.Microseconds())
 	a.retry, req.Retry, a.count = retry, retry, a.count+1
 	return true
 }

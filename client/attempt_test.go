@@ -106,8 +106,8 @@ func TestARefusedWriteStartsAfresh(t *testing.T) {
 	}
 }
 
-// A stall makes many leases run out at once, and the retry budget must not fail those writes.
-func TestWritesThatOutlastTheirLeasesAreRetriedOutsideTheBudget(t *testing.T) {
+// A stall makes many tag ranges run out at once, and the retry budget must not fail those writes.
+func TestWritesThatOutlastTheirRangesAreRetriedOutsideTheBudget(t *testing.T) {
 	c, first, _ := pair(t)
 	var mu sync.Mutex
 	attempts := map[string]int{}

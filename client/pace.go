@@ -55,9 +55,9 @@ func (p *pace) pingWait() time.Duration {
 	return backoff(minPingWait+3*p.roundTrip, p.recentAlarms(), maxPingWait)
 }
 
-// lease is for a write's attempt, after so many others.
-func (p *pace) lease(attempts int) time.Duration {
-	return backoff(max(minLease, 2*p.overdue()), attempts, maxLease) + p.lastRoundTrip()
+// tagRange is for a write's attempt, after so many others.
+func (p *pace) tagRange(attempts int) time.Duration {
+	return backoff(max(minRange, 2*p.overdue()), attempts, maxRange) + p.lastRoundTrip()
 }
 
 func (p *pace) lastRoundTrip() time.Duration {

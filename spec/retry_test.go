@@ -2,12 +2,12 @@ package spec
 
 import "testing"
 
-func TestWitnesses(t *testing.T) {
-	check(t, "witness.pml", []search{
+func TestConfirm(t *testing.T) {
+	check(t, "confirm.pml", []search{
 		{},
 		{defines: "-DGROW", long: true},
-		{defines: "-DTWO_WITNESSES", bug: true},         // a read returns what two of five have seen
-		{defines: "-DLATE_WITNESS", bug: true},          // a member confirms what it has reported as unseen
+		{defines: "-DTWO_CONFIRM", bug: true},           // a read returns what two of five have seen
+		{defines: "-DLATE_CONFIRM", bug: true},          // a member confirms what it has reported as unseen
 		{defines: "-DNO_BAR", bug: true},                // a report doesn't stop the read under way
 		{defines: "-DONLY_ONE_MISSING", bug: true},      // a retry can't do without two members
 		{defines: "-DGROW -DFORGETS_GROWTH", bug: true}, // it does without two that were once a quorum

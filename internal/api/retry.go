@@ -16,7 +16,7 @@ type Retry struct {
 	ID    [WriteIDSize]byte // random, and the same in every attempt
 	Born  uint64            // when the write began; the same in every attempt
 	From  uint64            // the Until of the latest attempt that may have been applied, or zero
-	Until uint64            // the end of this attempt's lease; zero if the write is not retried
+	Until uint64            // the end of this attempt's tag range; zero if the write is not retried
 }
 
 func (r Retry) validate() error {

@@ -9,8 +9,8 @@ import (
 // encodeRetry adds to c.register the fields that let a write be retried.
 func (c *Encoder) encodeRetry(m *register.Message) {
 	c.register.Cutoff = m.Cutoff
-	for _, tag := range m.Witnessed {
-		c.register.Witnessed = append(c.register.Witnessed, c.tag(tag))
+	for _, tag := range m.Confirmed {
+		c.register.Confirmed = append(c.register.Confirmed, c.tag(tag))
 	}
 	if p := m.TagProposal; p != nil {
 		c.proposal = peerpb.Proposal{Until: p.Until, Valid: p.Valid, Unguarded: p.Unguarded}
@@ -38,8 +38,8 @@ func (c *Encoder) encodeAttempt(a register.Attempt) *peerpb.Attempt {
 // retry is the inverse of encodeRetry.
 func (d *decoder) retry(p *peerpb.Register, m *register.Message) {
 	m.Cutoff = p.Cutoff
-	for _, tag := range p.Witnessed {
-		m.Witnessed = append(m.Witnessed, d.tag(tag))
+	for _, tag := range p.Confirmed {
+		m.Confirmed = append(m.Confirmed, d.tag(tag))
 	}
 	if p.Proposal != nil {
 		m.TagProposal = new(d.proposal(p.Proposal))

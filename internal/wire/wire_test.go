@@ -36,7 +36,7 @@ func samples() []node.Envelope {
 			Origin: 4, Base: 5, Writer: 6, Next: 3, Via: quorum.Votes{{By: 7, ConfigRange: quorum.ConfigRange{From: 8, To: 9}}}}),
 		{Body: &register.Message{Kind: register.Answer, Name: "n", Tag: tag, Held: tag}},
 		about(&register.Message{Kind: register.Offer, Name: "n", Tag: tag, TagProposal: &register.TagProposal{Tag: tag, Until: 5, Valid: true}}),
-		about(&register.Message{Kind: register.Query, Name: "n", TagProposal: &register.TagProposal{Tag: tag, Until: 5, Unguarded: true}, Inquiry: &attempt, Cutoff: 6, Witnessed: []register.Tag{tag},
+		about(&register.Message{Kind: register.Query, Name: "n", TagProposal: &register.TagProposal{Tag: tag, Until: 5, Unguarded: true}, Inquiry: &attempt, Cutoff: 6, Confirmed: []register.Tag{tag},
 			Report: &register.Report{Complete: true, Voted: register.TagProposal{Tag: tag, Until: 7}, Stored: tag, Departed: []register.Departure{{ID: 1, Config: 2, HandedOn: true}}}}),
 		about(&reconfig.Message{Kind: reconfig.HandOnLog, Log: &register.FinalLog{Config: 1, Forgotten: 2,
 			Entries: []register.LogEntry{{TagProposal: register.TagProposal{Tag: tag, Until: 3, Valid: true}}, {TagProposal: register.TagProposal{Tag: tag}, Stored: true}}}}),

@@ -8,7 +8,7 @@ import (
 
 // TestAWrongClockLeavesNothingBehind restarts servers with clocks that are hours or days
 // out, and then sets the clocks right. Every operation must work again soon afterwards,
-// whatever times the wrong clocks have put into tags, leases and records of updates.
+// whatever times the wrong clocks have put into tags, tag ranges and records of updates.
 func TestAWrongClockLeavesNothingBehind(t *testing.T) {
 	needLong(t)
 	eachSeed(t, func(t *testing.T, r *rand.Rand, sh shape) {

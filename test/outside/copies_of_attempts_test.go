@@ -10,7 +10,7 @@ import (
 )
 
 // TestAReplayedAttemptIsNeverApplied puts a value, overwrites it, and then sends the very bytes of
-// the put again: on its own connection, and on a new one to every server. Its lease is still running.
+// the put again: on its own connection, and on a new one to every server. Its tag range is still running.
 func TestAReplayedAttemptIsNeverApplied(t *testing.T) {
 	eachSeed(t, func(t *testing.T, _ *rand.Rand, sh shape) {
 		if !*long && sh.seed != *first {

@@ -15,7 +15,7 @@ import (
 )
 
 // TestForgedRetriesHurtNobodyElse has hostile clients write the hot objects with one id
-// and with any times that a server will take. Others park writes whose leases begin far in
+// and with any times that a server will take. Others park writes whose tag ranges begin far in
 // the future. The history must stay atomic, and no honest call may fail.
 func TestForgedRetriesHurtNobodyElse(t *testing.T) {
 	needLong(t)
@@ -77,7 +77,7 @@ func anyRetry() []byte {
 	return retry(born, from, anyOf([]uint64{max(born, from) + 1, near(), clockIn(time.Second), clockIn(24 * time.Hour), math.MaxUint64}))
 }
 
-// park sends writes that claim to follow an attempt whose lease has most of a minute to run.
+// park sends writes that claim to follow an attempt whose tag range has most of a minute to run.
 func (d *socketDriver) park(t *testing.T, writes int) error {
 	err := d.connect(bounded(t))
 	for i := 0; i < writes && err == nil; i++ {

@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// minLease and maxLease bound the range of tag times that one attempt is given. A
-	// longer lease is less likely to expire under load, but the next attempt must wait it out.
-	minLease = 100 * time.Millisecond
-	maxLease = 2 * time.Second
-	// retryLeases is how many times longer a retry's lease is. It has an inquiry to make first.
-	retryLeases = 4
+	// minRange and maxRange bound the range of tag times that one attempt is given. A
+	// longer tag range is less likely to expire under load, but the next attempt must wait it out.
+	minRange = 100 * time.Millisecond
+	maxRange = 2 * time.Second
+	// retryFactor is how many times longer a retry's tag range is. It has an inquiry to make first.
+	retryFactor = 4
 	// overdueCheckGap is how often an overdue attempt's coordinator is judged again.
 	overdueCheckGap = 20 * time.Millisecond
 	// maxExpired is how many attempts may expire before a write goes back to a client that retries.
@@ -25,21 +25,21 @@ const (
 // retrier is a write's state between its attempts (see register.Attempt).
 //
 // A write has one current attempt at most. The router abandons it when its coordinator
-// gives up, or when its lease has run out and its coordinator has fallen silent. The next
+// gives up, or when its tag range has run out and its coordinator has fallen silent. The next
 // attempt may then give the write another tag. So an abandoned attempt's success counts
 // only if it is Chosen, or if every later attempt has said that it stored nothing.
 //
-// A client that retries by itself gives the write its id, and a lease. Every attempt of
-// this server's stays inside that lease, so the client's next attempt supersedes them all.
+// A client that retries by itself gives the write its id, and a tag range. Every attempt of
+// this server's stays inside that tag range, so the client's next attempt supersedes them all.
 type retrier struct {
 	given     register.Attempt // by the client; without an Until if this server owns the write
 	abandoned []abandoned      // oldest first, without those known to have stored nothing
 	earliest  uint64           // for the next Until
-	expired   int              // attempts whose lease was too short
+	expired   int              // attempts whose tag range was too short
 
 	current  uint64 // the request id of the current attempt, or zero
-	until    uint64 // of the latest attempt; zero if it went to a legacy server, which ignores leases
-	leaseEnd time.Duration
+	until    uint64 // of the latest attempt; zero if it went to a legacy server, which ignores tag ranges
+	rangeEnd time.Duration
 }
 
 // abandoned is an attempt that the router no longer waits for, and that may have been applied.
@@ -77,14 +77,14 @@ func (w *retrier) next() register.Attempt {
 // inDoubt reports whether an attempt other than the current one may have been applied.
 func (w *retrier) inDoubt() bool { return len(w.abandoned) > 0 || w.given.IsRetry() }
 
-// acceptsLegacy reports whether a server that ignores leases may coordinate the next attempt.
+// acceptsLegacy reports whether a server that ignores tag ranges may coordinate the next attempt.
 func (w *retrier) acceptsLegacy() bool { return w.given.Until == 0 && !w.inDoubt() }
 
 // beginAttempt admits a client's attempt once this server's clock has reached the attempt's
 // times, so that a client can never push tags or cutoffs into the future. An attempt holds no
 // permit while it waits.
 //
-// It refuses an attempt that comes long after its lease or its window has ended. Running
+// It refuses an attempt that comes long after its tag range or its window has ended. Running
 // that would be safe, but it would most likely fail, and slowly.
 func (r *router) beginAttempt(s *shard, req Request, done func(Reply)) {
 	a, now := req.Attempt, r.host.Time()
@@ -92,7 +92,7 @@ func (r *router) beginAttempt(s *shard, req Request, done func(Reply)) {
 	// An update's object knows whether it still has the record, which it does after a jump of the clock.
 	stale := req.Op != Update && a.IsRetry() && a.Born < now-micros(register.RetryWindow)
 	switch {
-	case a.Until < now-micros(maxLease), stale, early >= micros(req.Timeout):
+	case a.Until < now-micros(maxRange), stale, early >= micros(req.Timeout):
 		done(failure(a.IsRetry(), 0))
 	case early > 0:
 		wait := time.Duration(early) * time.Microsecond
@@ -127,7 +127,7 @@ func (r *router) resume(c *call, wait time.Duration) {
 		return
 	}
 	if w.given.Until != 0 && (w.given.Until < w.earliest || w.expired > maxExpired) {
-		r.failWrite(c) // the client's lease has no room left, or is no help
+		r.failWrite(c) // the client's tag range has no room left, or is no help
 		return
 	}
 	c.hedgeAt = r.Now() + wait
@@ -138,20 +138,20 @@ func (r *router) resume(c *call, wait time.Duration) {
 	})
 }
 
-// lease turns req into the write's next attempt, and returns how long its lease lasts.
-func (r *router) lease(c *call, req *Request, to quorum.ServerID) time.Duration {
+// beginRange turns req into the write's next attempt, and returns how long its tag range lasts.
+func (r *router) beginRange(c *call, req *Request, to quorum.ServerID) time.Duration {
 	w := c.retry
 	invariant.Check(w.current == 0, "a write has one current attempt")
 	if r.members.peer(to).Legacy && w.acceptsLegacy() {
 		return 0
 	}
-	lease := max(minLease, c.expected, 2*r.writeLatency.high()) << min(w.expired, 4)
+	tagRange := max(minRange, c.expected, 2*r.writeLatency.high()) << min(w.expired, 4)
 	if w.inDoubt() {
-		lease *= retryLeases
+		tagRange *= retryFactor
 	}
 	a := w.next()
 	start := max(r.host.Time(), a.Born, a.From, w.earliest)
-	if a.Until = start + micros(min(lease, maxLease)); w.given.Until != 0 {
+	if a.Until = start + micros(min(tagRange, maxRange)); w.given.Until != 0 {
 		a.Until = min(a.Until, w.given.Until)
 	}
 	req.Op, req.Attempt = WriteAttempt, a
@@ -192,7 +192,7 @@ func (r *router) writeAnswered(c *call, a attempt, reply *Reply) {
 			return
 		}
 		w.abandon(reply)
-		wait, c.tried = w.leaseEnd-r.Now(), without(c.tried, from)
+		wait, c.tried = w.rangeEnd-r.Now(), without(c.tried, from)
 	default:
 		if !w.inDoubt() {
 			r.end(c, *reply)
@@ -230,8 +230,8 @@ func (r *router) checkWrite(c *call) {
 		if r.members.gone(c.pending[len(c.pending)-1].to) {
 			r.failWrite(c)
 		}
-	case now < w.leaseEnd || !r.worthRetrying(c):
-		c.hedgeAt = max(w.leaseEnd, now+overdueCheckGap)
+	case now < w.rangeEnd || !r.worthRetrying(c):
+		c.hedgeAt = max(w.rangeEnd, now+overdueCheckGap)
 	default:
 		w.abandon(nil)
 		r.resume(c, 0)

@@ -39,7 +39,7 @@ type router struct {
 	relayed     uint64 // operations on shards that this server doesn't serve, for the metrics
 
 	hedgeTokens int
-	// writeLatency lengthens leases when the cluster is slow, so that attempts aren't wasted.
+	// writeLatency lengthens tag ranges when the cluster is slow, so that attempts aren't wasted.
 	writeLatency latency
 	calls        map[uint64]*call // by the id of each pending attempt
 }
@@ -195,15 +195,15 @@ func (r *router) try(c *call, to quorum.ServerID) bool {
 	if c.probe {
 		req.Timeout = probeTimeout
 	}
-	var lease time.Duration
+	var tagRange time.Duration
 	if c.retry != nil {
-		lease = r.lease(c, &req, to)
+		tagRange = r.beginRange(c, &req, to)
 	}
 	if to != r.id && !c.shard.post(to, &req, len(c.tried) > 1 || c.rerouted > 0 || c.shard.View().Joint() || req.Op == Index) {
 		return false
 	}
 	if c.retry != nil {
-		c.retry.current, c.retry.until, c.retry.leaseEnd = req.ID, req.Attempt.Until, r.Now()+lease
+		c.retry.current, c.retry.until, c.retry.rangeEnd = req.ID, req.Attempt.Until, r.Now()+tagRange
 	}
 	r.calls[req.ID] = c
 	c.pending = append(c.pending, attempt{req.ID, to, r.Now()})

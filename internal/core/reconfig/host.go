@@ -96,7 +96,7 @@ const (
 	// retireAfter is how long a removed member keeps its copy for operations
 	// that began in the joint view.
 	retireAfter = 500 * time.Millisecond
-	// giveUpWritesAfter is how long it lets its writes run. That is the longest lease of an attempt.
+	// giveUpWritesAfter is how long it lets its writes run. That is the longest tag range of an attempt.
 	giveUpWritesAfter = 2 * time.Second
 
 	gcTimeout = 10 * time.Second

@@ -30,9 +30,6 @@ func (t Tag) writeID() WriteID { return WriteID{t.Boot, t.Seq} }
 // within that range. So the retrier has a bound on every tag that an earlier attempt
 // can ever use, without having heard from that attempt's coordinator.
 //
-// Package node and the clients call that range the attempt's lease. Unlike a leader's
-// lease, it gives no server any authority.
-//
 // The times are read from the cluster clock so that the ranges are useful. Safety
 // needs only that the ranges of one write are in order.
 type Attempt struct {

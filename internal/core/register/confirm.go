@@ -19,23 +19,23 @@ import (
 // With three copies the rule costs no messages, because nearly every version either came from
 // a peer, or is what a peer names in its answer to the query. With five it costs none unless
 // writes overlap. Members then skip different versions, so each lists on its messages the versions
-// that it has seen, and so is their witness. If a version still has too few witnesses, the reader
+// that it has seen, which confirms them. If too few have confirmed a version, the reader
 // asks other members to log it, usually within its region.
 
 // sighting is a version that this copy has in memory.
 type sighting struct {
 	Version
-	seenBy witnesses
-	probed bool // the members that it lacked have been asked to be witnesses
+	seenBy confirmers
+	probed bool // the members that it lacked have been asked to confirm it
 }
 
-// witnesses lists other members that are known to have seen a version, the latest first.
+// confirmers lists other members that are known to have seen a version, the latest first.
 // Unused places are zero.
-type witnesses [4]quorum.ServerID
+type confirmers [4]quorum.ServerID
 
-func (w *witnesses) has(id quorum.ServerID) bool { return slices.Contains(w[:], id) }
+func (w *confirmers) has(id quorum.ServerID) bool { return slices.Contains(w[:], id) }
 
-func (w *witnesses) add(id quorum.ServerID) {
+func (w *confirmers) add(id quorum.ServerID) {
 	if !w.has(id) {
 		copy(w[1:], w[:])
 		w[0] = id
@@ -63,7 +63,7 @@ func (r *Replica) noteSeen(o *object, id quorum.ServerID, tag Tag) {
 
 // confirmed reports whether op may reveal a version to a client.
 //
-// The witnesses must have been in the view when op's query began. An inquiry that
+// Those who confirm it must have been in the view when op's query began. An inquiry that
 // overtakes op is then sure to ask them. One that joined later was never asked.
 func (r *Replica) confirmed(op *operation, s *sighting) bool {
 	switch {
@@ -73,7 +73,7 @@ func (r *Replica) confirmed(op *operation, s *sighting) bool {
 		return false
 	}
 	for _, p := range op.object.peers { // the value may have been loaded after the peer spoke
-		if !s.seenBy.has(p.id) && (p.holds == s.Tag || slices.Contains(p.witnessed, s.Tag)) && r.view.Has(p.id) {
+		if !s.seenBy.has(p.id) && (p.holds == s.Tag || slices.Contains(p.confirmed, s.Tag)) && r.view.Has(p.id) {
 			s.seenBy.add(p.id)
 		}
 	}
@@ -92,27 +92,27 @@ func (r *Replica) confirmedTag(op *operation, tag Tag) bool {
 	return r.view.Has(r.self) && i >= 0 && o.recent[i].Tag == tag && r.confirmed(op, &o.recent[i])
 }
 
-// askWitnesses probes the nearest members that a version still lacks, once.
-func (r *Replica) askWitnesses(o *object, s *sighting) {
-	if s.probed || !r.mayWitness(s.Tag) {
+// askToConfirm probes the nearest members that a version still lacks, once.
+func (r *Replica) askToConfirm(o *object, s *sighting) {
+	if s.probed || !r.mayConfirm(s.Tag) {
 		return
 	}
 	s.probed = true
 	var buf [8]quorum.ServerID
 	for _, id := range r.nearestQuorum(o, buf[:0], r.view, s.seenBy.has) {
-		r.send(o, id, Message{Kind: Probe, Flags: WantWitness, Tag: s.Tag})
+		r.send(o, id, Message{Kind: Probe, Flags: WantConfirm, Tag: s.Tag})
 	}
 }
 
-// mayWitness is false for a version from before the cutoff. A retry may have been
+// mayConfirm is false for a version from before the cutoff. A retry may have been
 // told that this copy has not seen that version, and will never confirm it.
-func (r *Replica) mayWitness(tag Tag) bool {
+func (r *Replica) mayConfirm(tag Tag) bool {
 	return majorityOf(r.view) > 2 && tag.RMW == 0 && tag.Time >= r.horizon.Cutoff
 }
 
-// witness logs a version that another member has stored, if it may.
-func (r *Replica) witness(o *object, tag Tag) bool {
-	if !r.mayWitness(tag) {
+// confirm logs a version that another member has stored, if it may.
+func (r *Replica) confirm(o *object, tag Tag) bool {
+	if !r.mayConfirm(tag) {
 		return false
 	}
 	if i := o.after(tag) - 1; i < 0 || o.recent[i].Tag != tag {
@@ -124,26 +124,26 @@ func (r *Replica) witness(o *object, tag Tag) bool {
 // tellReaders has the next message to each reader name a version that has just been logged.
 func (r *Replica) tellReaders(o *object, tag Tag) {
 	for _, p := range o.peers {
-		if p.reads && r.mayWitness(tag) {
+		if p.reads && r.mayConfirm(tag) {
 			p.untold = appendRecent(p.untold, tag)
 		}
 	}
 }
 
-func (r *Replica) addWitnessed(o *object, to quorum.ServerID, m *Message) {
+func (r *Replica) addConfirmed(o *object, to quorum.ServerID, m *Message) {
 	if p := o.peer(to); len(p.untold) > 0 {
-		m.Witnessed, p.untold = slices.DeleteFunc(p.untold, func(t Tag) bool { return t == m.Held }), nil
+		m.Confirmed, p.untold = slices.DeleteFunc(p.untold, func(t Tag) bool { return t == m.Held }), nil
 	}
 }
 
-// maxWitnessed bounds a list of witnessed versions. One that is left out costs a reader time at worst.
-const maxWitnessed = 8
+// maxConfirmed bounds a list of confirmed versions. One that is left out costs a reader time at worst.
+const maxConfirmed = 8
 
 func appendRecent(tags []Tag, tag Tag) []Tag {
 	if slices.Contains(tags, tag) {
 		return tags
 	}
-	if len(tags) == maxWitnessed {
+	if len(tags) == maxConfirmed {
 		tags = slices.Delete(tags, 0, 1)
 	}
 	return append(tags, tag)

@@ -74,8 +74,8 @@ const (
 	WantHolds
 	// Spread, on a Store, asks for it to be sent on to the other members.
 	Spread
-	// WantWitness, on a Probe, asks the receiver to be a witness of Tag (confirm.go).
-	WantWitness
+	// WantConfirm, on a Probe, asks the receiver to confirm Tag (confirm.go).
+	WantConfirm
 
 	// Forward, on a Store, asks for it to be sent on to the other members in the receiver's region.
 	Forward Flags = 1 << 7
@@ -106,7 +106,7 @@ type Message struct {
 	Inquiry     *Attempt     // Query: cut off this retry's earlier attempts, and send a Report
 	Report      *Report      // Answer to such a Query
 	Cutoff      uint64       // Answer, Refuse: no vote was cast, because of this Horizon.Cutoff
-	Witnessed   []Tag        // versions that the sender has logged as stored, since its last message (confirm.go)
+	Confirmed   []Tag        // versions that the sender has logged as stored, since its last message (confirm.go)
 }
 
 var kindNames = [...]string{"?", "query", "answer", "store", "probe", "holds", "offer", "accept", "refuse",
@@ -130,8 +130,8 @@ func (m *Message) String() string {
 	if m.Report != nil {
 		s += fmt.Sprintf(" report=%+v", *m.Report)
 	}
-	if len(m.Witnessed) > 0 {
-		s += fmt.Sprintf(" witnessed=%v", m.Witnessed)
+	if len(m.Confirmed) > 0 {
+		s += fmt.Sprintf(" confirmed=%v", m.Confirmed)
 	}
 	if m.Cutoff != 0 {
 		s += fmt.Sprintf(" cutoff=%d", m.Cutoff)

@@ -272,7 +272,7 @@ func (r *Replica) accepted(o *object, acceptor *peer, m *Message) {
 	if m.Writer != 0 {
 		if i := slices.IndexFunc(o.passed, func(v Version) bool { return v.Tag == m.Tag }); i >= 0 {
 			r.keep(o, o.passed[i])
-		} else if r.witness(o, m.Tag) { // it has been overwritten here
+		} else if r.confirm(o, m.Tag) { // it has been overwritten here
 			r.tellReaders(o, m.Tag)
 		}
 		r.report(o, o.peer(m.Writer), m.Tag)

@@ -23,9 +23,9 @@ type peer struct {
 	willReport Tag // it will say when it holds this
 	wants      Tag // it is waiting to hear that we hold this
 
-	reads     bool  // it has coordinated a read, and so is told what this copy has witnessed
+	reads     bool  // it has coordinated a read, and so is told what this copy has confirmed
 	untold    []Tag // the latest such versions, until the next message to it
-	witnessed []Tag // the latest versions that it has said it has witnessed
+	confirmed []Tag // the latest versions that it has said it has confirmed
 }
 
 // heard records the evidence in m.
@@ -66,7 +66,7 @@ func (r *Replica) queried(o *object, p *peer, m *Message) {
 }
 
 func (r *Replica) probed(o *object, p *peer, m *Message) {
-	if m.Flags&WantWitness != 0 && r.witness(o, m.Tag) {
+	if m.Flags&WantConfirm != 0 && r.confirm(o, m.Tag) {
 		p.untold = appendRecent(p.untold, m.Tag)
 		r.send(o, p.id, Message{Kind: Holds})
 	} else {

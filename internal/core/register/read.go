@@ -64,7 +64,7 @@ func (r *Replica) advanceRead(op *operation, settled Tag) {
 		r.load(o)
 	}
 	if op.unconfirmed && !op.ended {
-		r.askWitnesses(o, &o.recent[newest+1])
+		r.askToConfirm(o, &o.recent[newest+1])
 	}
 }
 

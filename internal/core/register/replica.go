@@ -117,8 +117,8 @@ func (r *Replica) Receive(from quorum.ServerID, m *Message) bool {
 		r.receiveConsensus(o, from, m)
 	}
 	r.noteSeen(o, from, m.Held)
-	for _, tag := range m.Witnessed {
-		p.witnessed = appendRecent(p.witnessed, tag)
+	for _, tag := range m.Confirmed {
+		p.confirmed = appendRecent(p.confirmed, tag)
 		r.noteSeen(o, from, tag)
 	}
 	if m.Kind == Store || m.Kind == Accept || m.Kind == Answer {
@@ -153,7 +153,7 @@ func (r *Replica) Idle() bool {
 // event, so that a seal can never come between the two.
 func (r *Replica) send(o *object, to quorum.ServerID, m Message) bool {
 	m.Name, m.Held, m.ConfigRange = o.name, o.held, r.configRange
-	r.addWitnessed(o, to, &m)
+	r.addConfirmed(o, to, &m)
 	return r.host.Send(to, &m)
 }
 

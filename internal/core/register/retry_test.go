@@ -185,7 +185,7 @@ func TestAReportStopsTheReadsUnderWay(t *testing.T) {
 }
 
 // A client can choose its Until. One that expires at once must not take a batch down with it.
-func TestAnExpiredLeaseStarvesNoBatch(t *testing.T) {
+func TestAnExpiredRangeStarvesNoBatch(t *testing.T) {
 	c := newCast(t, 1, 2, 3)
 	c.write(1, "h", rival)
 	c.among(1, 2, 3)
@@ -316,8 +316,8 @@ func TestTwoOfFiveDoNotReturnWhatOnlyTheyHaveSeen(t *testing.T) {
 	c.requireOneVersion(read, retried)
 }
 
-// Server 1's read finds v, and asks server 2 to be the third witness. That request comes after the retry.
-func TestAMemberIsNoWitnessOfWhatItHasReportedAsUnseen(t *testing.T) {
+// Server 1's read finds v, and asks server 2 for the third confirmation. That request comes after the retry.
+func TestAMemberDoesNotConfirmWhatItHasReportedAsUnseen(t *testing.T) {
 	c := newCast(t, 1, 2, 3, 4, 5)
 	c.write(1, "v", first)
 	c.oneWay(1, 2)

@@ -24,7 +24,7 @@ const (
 	// adviseEvery merges changes that come close together.
 	adviseEvery = 250 * time.Millisecond
 	// impairedEvery is how often a server with clients asks whether it is impaired. They must hear of that
-	// before they get its slow answers, which would lengthen the leases that they then have to wait out.
+	// before they get its slow answers, which would lengthen the tag ranges that they then have to wait out.
 	impairedEvery = 50 * time.Millisecond
 
 	// A leaver sends its clients away a few at a time, since each move costs the next

@@ -52,7 +52,7 @@ func objectRequest(wire *pb.Request) (api.Request, error) {
 	}
 	if r := wire.Retry; r != nil && req.Op != api.Get {
 		if len(r.Id) != api.WriteIDSize || r.Until == 0 {
-			return req, fmt.Errorf("%w: a retry needs an id of %d bytes, and a lease", api.ErrInvalid, api.WriteIDSize)
+			return req, fmt.Errorf("%w: a retry needs an id of %d bytes, and a tag range", api.ErrInvalid, api.WriteIDSize)
 		}
 		req.Retry = api.Retry{ID: [api.WriteIDSize]byte(r.Id), Born: r.Born, From: r.From, Until: r.Until}
 	}

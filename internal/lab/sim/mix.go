@@ -22,7 +22,7 @@ type mix struct {
 	Ops     [opKinds]int // weights
 
 	Retrying  perMille      // writes whose client retries them at other servers
-	Lease     time.Duration // that such a client gives each attempt
+	TagRange  time.Duration // that such a client gives each attempt
 	KeptVotes int           // records of a vote log that outlive a process
 
 	QuietAfterDelete perMille        // deletes after which clients leave the object alone, so that its tombstone is collected
@@ -119,7 +119,7 @@ func drawMix(d dice) mix {
 	for _, f := range faults {
 		m.Faults = append(m.Faults, f.weight*oneOf(d, 0, 0, 1, 3))
 	}
-	m.Retrying, m.Lease = oneOf[perMille](d, 0, 0, 300, 1000), oneOf(d, m.Latency, 4*m.Latency, 600*ms)
+	m.Retrying, m.TagRange = oneOf[perMille](d, 0, 0, 300, 1000), oneOf(d, m.Latency, 4*m.Latency, 600*ms)
 	m.LoneDamage = oneOf[perMille](d, 0, 0, 0, 0, 0, 0, 30, 200)
 	m.KeptVotes = oneOf(d, 0, 0, 12, 10_000)
 	return m

@@ -39,7 +39,7 @@ func (w *world) sendAttempt(c *call, p *process) {
 		a.ID = register.NewWriteID(w.Uint64N(256)<<36|1, uint64(c.number<<8|count))
 		a.Born = now - uint64(w.spell(w.mix.Latency).Microseconds())
 	}
-	a.Until = max(now, a.From, r.earliest) + uint64(w.mix.Lease.Microseconds())
+	a.Until = max(now, a.From, r.earliest) + uint64(w.mix.TagRange.Microseconds())
 	req := c.req
 	req.Attempt = *a
 	w.logf(nil, "%v makes attempt %d at %v: %+v", c, count, p, *a)
@@ -71,7 +71,7 @@ func (w *world) sendAttempt(c *call, p *process) {
 	default:
 		send()
 	}
-	w.after(w.mix.Lease+w.spell(20*w.mix.Latency), func() { answered(node.Reply{Result: register.Result{Status: register.Unknown}}) })
+	w.after(w.mix.TagRange+w.spell(20*w.mix.Latency), func() { answered(node.Reply{Result: register.Result{Status: register.Unknown}}) })
 }
 
 // attemptID is the request id of every attempt, since each has a connection to itself.
@@ -83,7 +83,7 @@ func (w *world) replayLater(c *call, p *process, own *replay.Guard, req node.Req
 	if !w.stormy || !w.chance(200) {
 		return
 	}
-	w.after(w.spell(2*w.mix.Lease), func() {
+	w.after(w.spell(2*w.mix.TagRange), func() {
 		connection := own
 		if procs := w.running(); len(procs) > 0 && (*own == replay.Guard{Nonce: own.Nonce} || w.chance(500)) {
 			p, connection = oneOf(w.dice, procs...), &replay.Guard{Nonce: replay.Nonce{2}}

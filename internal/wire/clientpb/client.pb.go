@@ -465,7 +465,7 @@ type Retry struct {
 	Born uint64 `protobuf:"fixed64,2,opt,name=born,proto3" json:"born,omitempty"`
 	// The `until` of the latest attempt that may have been applied, or 0 if none may.
 	From uint64 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
-	// The end of this attempt's lease. The next attempt is held until then.
+	// The end of this attempt's tag range. The next attempt is held until then.
 	Until uint64 `protobuf:"fixed64,4,opt,name=until,proto3" json:"until,omitempty"`
 	// The `connection` in the answer to the hello. The attempt is applied on no other connection,
 	// and only if its request id is above those of the connection's earlier attempts.
@@ -781,7 +781,7 @@ type Response struct {
 	// The cluster clock, in microseconds. It is 0 unless every server of the cluster can
 	// retry a write, and a request with `retry` must then not be sent.
 	Clock uint64 `protobuf:"fixed64,13,opt,name=clock,proto3" json:"clock,omitempty"`
-	// A write that failed: the next attempt's lease should start no earlier than this.
+	// A write that failed: the next attempt's tag range should start no earlier than this.
 	Earliest uint64 `protobuf:"fixed64,16,opt,name=earliest,proto3" json:"earliest,omitempty"`
 	// HELLO: names this connection, for Retry.connection.
 	Connection []byte `protobuf:"bytes,17,opt,name=connection,proto3" json:"connection,omitempty"`

@@ -326,7 +326,7 @@ type Register struct {
 	Inquiry         *Attempt               `protobuf:"bytes,21,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
 	Report          *Report                `protobuf:"bytes,22,opt,name=report,proto3" json:"report,omitempty"`
 	Cutoff          uint64                 `protobuf:"fixed64,23,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
-	Witnessed       [][]byte               `protobuf:"bytes,24,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
+	Confirmed       [][]byte               `protobuf:"bytes,24,rep,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Next            uint64                 `protobuf:"fixed64,25,opt,name=next,proto3" json:"next,omitempty"`
 	Expires         uint64                 `protobuf:"varint,29,opt,name=expires,proto3" json:"expires,omitempty"`
 	Consensus       *Consensus             `protobuf:"bytes,30,opt,name=consensus,proto3" json:"consensus,omitempty"`
@@ -519,9 +519,9 @@ func (x *Register) GetCutoff() uint64 {
 	return 0
 }
 
-func (x *Register) GetWitnessed() [][]byte {
+func (x *Register) GetConfirmed() [][]byte {
 	if x != nil {
-		return x.Witnessed
+		return x.Confirmed
 	}
 	return nil
 }
@@ -2784,7 +2784,7 @@ const file_peer_proto_rawDesc = "" +
 	"\ainquiry\x18\x15 \x01(\v2\x15.theseus.peer.AttemptR\ainquiry\x12,\n" +
 	"\x06report\x18\x16 \x01(\v2\x14.theseus.peer.ReportR\x06report\x12\x16\n" +
 	"\x06cutoff\x18\x17 \x01(\x06R\x06cutoff\x12\x1c\n" +
-	"\twitnessed\x18\x18 \x03(\fR\twitnessed\x12\x12\n" +
+	"\tconfirmed\x18\x18 \x03(\fR\tconfirmed\x12\x12\n" +
 	"\x04next\x18\x19 \x01(\x06R\x04next\x12\x18\n" +
 	"\aexpires\x18\x1d \x01(\x04R\aexpires\x125\n" +
 	"\tconsensus\x18\x1e \x01(\v2\x17.theseus.peer.ConsensusR\tconsensus\x12\x14\n" +

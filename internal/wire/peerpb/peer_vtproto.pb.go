@@ -287,11 +287,11 @@ func (m *Register) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc9
 	}
-	if len(m.Witnessed) > 0 {
-		for iNdEx := len(m.Witnessed) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Witnessed[iNdEx])
-			copy(dAtA[i:], m.Witnessed[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Witnessed[iNdEx])))
+	if len(m.Confirmed) > 0 {
+		for iNdEx := len(m.Confirmed) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Confirmed[iNdEx])
+			copy(dAtA[i:], m.Confirmed[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Confirmed[iNdEx])))
 			i--
 			dAtA[i] = 0x1
 			i--
@@ -2725,8 +2725,8 @@ func (m *Register) SizeVT() (n int) {
 	if m.Cutoff != 0 {
 		n += 10
 	}
-	if len(m.Witnessed) > 0 {
-		for _, b := range m.Witnessed {
+	if len(m.Confirmed) > 0 {
+		for _, b := range m.Confirmed {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4610,7 +4610,7 @@ func (m *Register) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 24:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witnessed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -4637,8 +4637,8 @@ func (m *Register) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Witnessed = append(m.Witnessed, make([]byte, postIndex-iNdEx))
-			copy(m.Witnessed[len(m.Witnessed)-1], dAtA[iNdEx:postIndex])
+			m.Confirmed = append(m.Confirmed, make([]byte, postIndex-iNdEx))
+			copy(m.Confirmed[len(m.Confirmed)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 25:
 			if wireType != 1 {
@@ -11118,7 +11118,7 @@ func (m *Register) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 24:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witnessed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -11145,7 +11145,7 @@ func (m *Register) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Witnessed = append(m.Witnessed, dAtA[iNdEx:postIndex])
+			m.Confirmed = append(m.Confirmed, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 25:
 			if wireType != 1 {

@@ -4,21 +4,21 @@ import { backoff } from "./time.js";
 import type { Pace } from "./watchdog.js";
 import { Code, isWrite, type Request, type Response, type Retry } from "./wire.js";
 
-/** How long one attempt has to itself. Within its lease the server can get round a dead peer. The next attempt waits the lease out. */
-const MIN_LEASE_MS = 500;
-const MAX_LEASE_MS = 2000;
-/** The lease also allows for sending the value. */
+/** How long one attempt has to itself. Within its tag range the server can get round a dead peer. The next attempt waits the tag range out. */
+const MIN_RANGE_MS = 500;
+const MAX_RANGE_MS = 2000;
+/** The tag range also allows for sending the value. */
 const BYTES_PER_MS = 2000;
 /** How long servers remember a write's attempts. */
 const RETRY_WINDOW_MS = 10_000;
-/** How many attempts may outlast their leases at no cost to the retry budget. */
+/** How many attempts may outlast their tag ranges at no cost to the retry budget. */
 const FREE_LAPSES = 2;
 /** How long a reading of the cluster clock is preferred to slower ones. */
 const CLOCK_MEMORY_MS = 10_000;
 
 /** One write's state between its attempts. */
 export class Attempts {
-  /** The server's hint for the start of the next lease. */
+  /** The server's hint for the start of the next tag range. */
   earliest = 0;
   /** Of the latest attempt, unless its server offered no retries. */
   private retry?: Retry;
@@ -32,14 +32,14 @@ export class Attempts {
   }
 
   /**
-   * Whether one of the first attempts failed only because its lease ran out. A stall does that
+   * Whether one of the first attempts failed only because its tag range ran out. A stall does that
    * to many writes at once. They weren't refused, so their retries need no budget.
    */
   get lapsed(): boolean {
     return this.retry !== undefined && this.earliest !== 0 && this.count <= FREE_LAPSES;
   }
 
-  /** How many milliseconds are left of the lease in doubt. A server refuses the next attempt until then. */
+  /** How many milliseconds are left of the tag range in doubt. A server refuses the next attempt until then. */
   wait(clock: ClusterClock, pace: Pace): number {
     return clock.now() && (this.from - clock.now()) / 1000 - pace.roundTrip;
   }
@@ -53,9 +53,9 @@ export class Attempts {
     // Until an attempt is in doubt, the next is as good as a new write.
     const { id, born } = this.inDoubt ? this.retry! : { id: crypto.getRandomValues(new Uint8Array(16)), born: now };
     if (!this.inDoubt) this.began = performance.now();
-    const usual = Math.max(MIN_LEASE_MS, 2 * pace.overdue());
-    const lease = backoff(usual, this.count++, MAX_LEASE_MS) + pace.roundTrip + (request.value?.length ?? 0) / BYTES_PER_MS;
-    return (this.retry = { id, born, connection, from: this.from, until: Math.max(now, this.from, this.earliest) + Math.round(lease * 1000) });
+    const usual = Math.max(MIN_RANGE_MS, 2 * pace.overdue());
+    const tagRange = backoff(usual, this.count++, MAX_RANGE_MS) + pace.roundTrip + (request.value?.length ?? 0) / BYTES_PER_MS;
+    return (this.retry = { id, born, connection, from: this.from, until: Math.max(now, this.from, this.earliest) + Math.round(tagRange * 1000) });
   }
 
   /** Notes that no attempt so far will ever be applied. */

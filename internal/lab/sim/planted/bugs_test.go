@@ -264,7 +264,7 @@ var rareBugs = []bug{
 		"inq.passed(r.view, earlier, majority)", "true"},
 	{"two of five members confirm a version", "register/confirm.go",
 		"max(majorityOf(op.began), majorityOf(r.view))", "2"},
-	{"a member is a witness of what it has reported as unseen", "register/confirm.go",
+	{"a member confirms what it has reported as unseen", "register/confirm.go",
 		" && tag.Time >= r.horizon.Cutoff", ""},
 	{"a restart forgets who has left", "register/logrecord.go",
 		"r.logDeparture(rec.Departure, rec.Time)", ""},

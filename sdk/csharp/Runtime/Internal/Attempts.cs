@@ -9,13 +9,13 @@ namespace Theseus.Internal
     /// </summary>
     sealed class Attempts
     {
-        // How long one attempt has to itself. Within its lease the server can get round a dead peer.
-        const double MinLeaseMs = 500, MaxLeaseMs = 2000;
-        // The lease also allows for sending the value.
+        // How long one attempt has to itself. Within its tag range the server can get round a dead peer.
+        const double MinRangeMs = 500, MaxRangeMs = 2000;
+        // The tag range also allows for sending the value.
         const double BytesPerMs = 2000;
         // How long servers remember a write's attempts.
         const double RetryWindowMs = 10000;
-        // How many attempts may outlast their leases at no cost to the retry budget.
+        // How many attempts may outlast their tag ranges at no cost to the retry budget.
         const int FreeLapses = 2;
 
         static readonly RandomNumberGenerator random = RandomNumberGenerator.Create();
@@ -25,13 +25,13 @@ namespace Theseus.Internal
         int count;
         double began;
 
-        /// <summary>The server's hint for the start of the next lease.</summary>
+        /// <summary>The server's hint for the start of the next tag range.</summary>
         public ulong Earliest;
 
         public bool InDoubt => from != 0;
 
         /// <summary>
-        /// Whether one of the first attempts failed only because its lease ran out. A stall does that
+        /// Whether one of the first attempts failed only because its tag range ran out. A stall does that
         /// to many writes at once. They weren't refused, so their retries need no budget.
         /// </summary>
         public bool Lapsed => retry != null && Earliest != 0 && count <= FreeLapses;
@@ -43,7 +43,7 @@ namespace Theseus.Internal
             return bytes;
         }
 
-        /// <summary>How much is left of the lease in doubt. A server refuses the next attempt until then.</summary>
+        /// <summary>How much is left of the tag range in doubt. A server refuses the next attempt until then.</summary>
         public double WaitMs(ClusterClock clock, Pace pace)
         {
             var now = clock.Now;
@@ -60,15 +60,15 @@ namespace Theseus.Internal
             if (now == 0) return retry = null;
             // Until an attempt is in doubt, the next is as good as a new write.
             if (!InDoubt) began = Time.Now;
-            var leaseMs = Time.Backoff(Math.Max(MinLeaseMs, 2 * pace.Overdue), count++, MaxLeaseMs) + pace.RoundTrip;
-            if (request.Value != null) leaseMs += request.Value.Length / BytesPerMs;
+            var rangeMs = Time.Backoff(Math.Max(MinRangeMs, 2 * pace.Overdue), count++, MaxRangeMs) + pace.RoundTrip;
+            if (request.Value != null) rangeMs += request.Value.Length / BytesPerMs;
             return retry = new Retry
             {
                 Id = InDoubt ? retry.Id : RandomBytes(16),
                 Born = InDoubt ? retry.Born : now,
                 Connection = connection,
                 From = from,
-                Until = Math.Max(now, Math.Max(from, Earliest)) + (ulong)(leaseMs * 1000),
+                Until = Math.Max(now, Math.Max(from, Earliest)) + (ulong)(rangeMs * 1000),
             };
         }
 

@@ -21,7 +21,7 @@ byte members = 31;
 #endif
 byte held[5];
 byte logged;    /* who has the guess in its log, as stored */
-byte witnesses; /* who has said so, as its newest version or in a list */
+byte confirmers; /* who has said so, as its newest version or in a list */
 byte cutOff;
 bool grew;      /* since the guess was stored: the departure of nobody */
 
@@ -31,15 +31,15 @@ bool barred, revealed;
 byte unseen;    /* who has reported that it holds the rival, and has not seen the guess */
 bool valid, newTag;
 
-#ifdef TWO_WITNESSES
+#ifdef TWO_CONFIRM
 #define ENOUGH 2
 #else
 #define ENOUGH MAJORITY
 #endif
-#ifdef LATE_WITNESS
-#define MAY_WITNESS(s) true
+#ifdef LATE_CONFIRM
+#define MAY_CONFIRM(s) true
 #else
-#define MAY_WITNESS(s) !IN(s, cutOff)
+#define MAY_CONFIRM(s) !IN(s, cutOff)
 #endif
 #ifdef NO_BAR
 #define BAR(s) skip
@@ -61,7 +61,7 @@ bool valid, newTag;
 /* A member accepts the guess while a quorum is not cut off. After that it may arrive anywhere, however late. */
 #define GUESS_AT(s) d_step { IN(s, members) && (logged != 0 || !IN(s, cutOff) && held[s] == 0 && SIZE(members & ~cutOff) >= MAJORITY) -> \
 	logged = logged | BIT(s); \
-	if :: held[s] < GUESS -> held[s] = GUESS; witnesses = witnesses | BIT(s) :: else -> witnesses = witnesses | (MAY_WITNESS(s) -> BIT(s) : 0) fi }
+	if :: held[s] < GUESS -> held[s] = GUESS; confirmers = confirmers | BIT(s) :: else -> confirmers = confirmers | (MAY_CONFIRM(s) -> BIT(s) : 0) fi }
 #define RIVAL_AT(s) d_step { IN(s, members) -> held[s] = RIVAL }
 #define REPORT(s) d_step { IN(s, members) && !newTag && !valid -> cutOff = cutOff | BIT(s); valid = IN(s, logged); \
 	if :: held[s] == RIVAL -> BAR(s); unseen = unseen | (valid -> 0 : BIT(s)) :: else fi }
@@ -72,7 +72,7 @@ end:	do
 	EACH(RIVAL_AT)
 	EACH(REPORT)
 	:: d_step { began == 0 && held[0] < RIVAL && SIZE(members & LOW) >= MAJORITY -> began = members }
-	:: d_step { began != 0 && IN(0, logged) && !barred && SIZE((witnesses | BIT(0)) & began) >= ENOUGH -> revealed = true; assert(!newTag) }
+	:: d_step { began != 0 && IN(0, logged) && !barred && SIZE((confirmers | BIT(0)) & began) >= ENOUGH -> revealed = true; assert(!newTag) }
 	:: d_step { !valid && UNREAD -> newTag = true; assert(!revealed) }
 	:: d_step { !grew && SIZE(unseen) >= MAJORITY -> assert(UNREAD) }
 	/* The fill gives the newcomers what a majority held and had promised, and the inquiry starts again. */
