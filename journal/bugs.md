@@ -680,3 +680,20 @@ No message changes, and an empty disk is covered too. The alternative was for th
 **Found** by `TestSleepersCatchUpInOneJump -full`, which failed two runs of four while four suites shared eight cores. On a quiet machine it took 0.7 s of the 3 s allowed.
 
 **Not fixed.** The client starts another dial every 200 ms until one answers (`stagger` in `client/dial.go`), so a starved machine gets more dials just when each is slow. That is the probable cause, and it is not proven.
+
+## A client could crash a majority with two attempts at one put
+
+**Found** from outside. Any token that might write could send two attempts with one id, the second born after the first had ended. Two servers of three panicked.
+
+**Cause.** The second attempt's inquiry found the first one's tag and adopted it, though the tag lay outside the attempt's range. An assertion then stopped the server. Attempts that arrive in the wrong order did the same from the other side of the range.
+
+**Fix.** The write's id covers `Born`, so such attempts are two writes. And an inquiry that finds a tag outside its range ends the attempt, as a Paxos proposer does that meets a higher ballot.
+`TestForgedAttemptsReachNoAssertion` draws ids, ranges and their order at random, and panicked before.
+
+## The vote log grew with every handover
+
+**Found** in `workloads/rollout.json`, where p99 passed a second after 25 s. In one run of two, 100 shards then lost their majority.
+
+**Cause.** A member that left handed its vote log to those that stayed. They appended all of it, duplicates included and with a fresh age, and handed it on in their turn. So the log grew 1.8 times with each handover.
+
+**Fix.** An heir takes only the entries that it lacks, and a leaver hands on none whose tag is older than the retry window (`TestHandoversDoNotMultiplyTheVoteLog`, `TestAnOldVoteIsNotHandedOn`).

@@ -27,11 +27,12 @@ func (r Retry) validate() error {
 }
 
 // WriteID identifies a write that its client retries. It covers all of the write's arguments
-// as well as the client's id. A client that reuses an id therefore only makes two unrelated
-// writes, and can't get two values stored under one version.
+// and its Born, as well as the client's id. A client that reuses an id therefore only makes two
+// unrelated writes, and can't get two values stored under one version.
 func (r Request) WriteID() (high, low uint64) {
 	h := sha256.New()
-	h.Write(binary.BigEndian.AppendUint32(append(r.Retry.ID[:], byte(r.Op)), uint32(len(r.Name))))
+	head := binary.BigEndian.AppendUint64(append(r.Retry.ID[:], byte(r.Op)), r.Retry.Born)
+	h.Write(binary.BigEndian.AppendUint32(head, uint32(len(r.Name))))
 	h.Write([]byte(r.Name))
 	if r.IsUpdate() {
 		fmt.Fprintf(h, "%d %x %d %d %t;", r.If, r.Match, r.Delta, r.TTL, r.KeepTTL)

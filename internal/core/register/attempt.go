@@ -50,6 +50,9 @@ type Attempt struct {
 // IsRetry reports whether an earlier attempt may have been applied.
 func (a Attempt) IsRetry() bool { return a.From != 0 }
 
+// covers reports whether this attempt may store a tag, which may be an earlier attempt's.
+func (a Attempt) covers(t Tag) bool { return a.Born <= t.Time && t.Time < a.Until }
+
 // TagProposal asks a member to vote for giving a write a tag.
 type TagProposal struct {
 	Tag   Tag

@@ -170,6 +170,9 @@ func (r *Replica) advanceInquiry(op *operation, settled Tag) {
 		r.endIfOverwritten(op, settled)
 	case earlier.IsZero():
 		r.proposeAbove(op, op.highest)
+	case !w.attempt.covers(earlier):
+		// A later attempt has overtaken this one, or the client has broken the rules for its times.
+		r.endExpired(op, earlier.Time)
 	case o.latest.IsZero() && r.underFloor(earlier):
 		// The earlier tag may have been deleted, and the tombstone dropped since. To
 		// store the value now could bring it back, and to leave it could lose it.

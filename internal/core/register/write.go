@@ -236,7 +236,7 @@ func (r *Replica) commit(op *operation) {
 func (r *Replica) store(op *operation) {
 	w := op.write
 	invariant.Check(w.state == guessing || w.state == confirming, "a write is stored once, after it was proposed")
-	invariant.Check(w.tagProposal.Tag.Time >= w.attempt.Born && w.tagProposal.Tag.Time < w.attempt.Until, "a tag is within its attempt's range")
+	invariant.Check(w.attempt.covers(w.tagProposal.Tag), "a tag is within its attempt's range")
 	w.state, w.inTime, op.queried = storing, !r.cutOff(w.attempt.Until), true
 	r.keep(op.object, Version{w.tagProposal.Tag, w.value})
 }
