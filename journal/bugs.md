@@ -697,3 +697,8 @@ No message changes, and an empty disk is covered too. The alternative was for th
 **Cause.** A member that left handed its vote log to those that stayed. They appended all of it, duplicates included and with a fresh age, and handed it on in their turn. So the log grew 1.8 times with each handover.
 
 **Fix.** An heir takes only the entries that it lacks, and a leaver hands on none whose tag is older than the retry window (`TestHandoversDoNotMultiplyTheVoteLog`, `TestAnOldVoteIsNotHandedOn`).
+## `PSUBSCRIBE` heard nothing of a key that was set and soon deleted
+
+**Found** from outside: 31 to 42 keys of 50 had no notification. A place's mirror read the key only after the delete, and left out the deletion of an object that its watchers had never seen.
+
+**Fix.** The mirror sends every new tombstone (`TestAnObjectThatCameAndWentUnseenIsSentAsDeleted`). The native clients already drop the deletion of a name that they never showed.

@@ -228,11 +228,12 @@ func (m *mirror) replace(it *item, e *Entry) {
 	}
 }
 
-// takeChanges returns what the watchers haven't been sent.
+// takeChanges returns what the watchers haven't been sent. A tombstone is sent even if they never
+// saw the object, because every change must be followed by a keyspace notification.
 func (m *mirror) takeChanges() []Entry {
 	entries := make([]Entry, 0, len(m.changed))
 	for _, it := range m.changed {
-		if it.shown || it.present() {
+		if it.shown || len(it.latest.Version) > 0 {
 			entries = append(entries, *it.latest)
 		}
 		it.changed, it.shown = false, it.present()

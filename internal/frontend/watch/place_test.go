@@ -236,3 +236,35 @@ func TestAWatcherKeepsNoBatchThatItHasTaken(t *testing.T) {
 		}
 	})
 }
+
+func TestAWatcherThatIsPartlyCaughtUpGoesOnlyForward(t *testing.T) {
+	play(t, always(time.Millisecond), func(s scene) {
+		v := s.view()
+		v.wantAfter(time.Second, "")
+		for _, value := range []string{"1", "2"} {
+			s.set("ball", value)
+			time.Sleep(time.Second)
+		}
+		synctest.Wait()
+		v.watch.Next()
+		s.set("ball", "3")
+		v.wantAfter(5*time.Second, "ball:3")
+	})
+}
+
+// Keyspace notifications rest on this: every change is followed by a notification.
+func TestAnObjectThatCameAndWentUnseenIsSentAsDeleted(t *testing.T) {
+	play(t, always(trip), func(s scene) {
+		s.set("earlier", "1")
+		s.remove("earlier")
+		v := s.view()
+		v.wantAfter(2*trip, "")
+		s.set("brief", "1")
+		s.remove("brief")
+		v.wantAfter(2*trip, "")
+		s.Forget("{p}/brief") // the collection of a tombstone is no change
+		if v.wantAfter(5*time.Second, ""); v.entries != 1 || v.versions["brief"] == "" {
+			t.Errorf("got %d entries, of %q, and want only the deletion of brief", v.entries, v.versions)
+		}
+	})
+}
