@@ -120,7 +120,7 @@ A soak runs a million seeds in about 1.7 core-hours. [results/soaks.md](../resul
 
 ## Long copies, restarts and recovery
 
-Six tiny objects never fill a chunk, so some seeds shrink the pages and chunks instead (`reconfig.Portions`), pad the values, and
+Six tiny objects never fill a chunk, so some seeds shrink the pages and chunks instead (`core/limits`), pad the values, and
 rewrite an object just as it is listed. Of 10,000 seeds, 1,742 reach a second page, 124 more chunks than a window, and 167 an
 answer that no longer fits. The oracle now also requires a filled member to hold all that clients knew when its configuration
 was chosen. The leak check counts a cached value's bytes, and so leaves the padding out.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
@@ -90,14 +91,14 @@ func (d *salvageDisk) page(shard quorum.Shard, after string) (page reconfig.Salv
 	if err := d.open(); err != nil {
 		return page, err
 	}
-	record, most := d.record(shard), reconfig.DefaultPortions
+	record, most := d.record(shard), limits.Default
 	page.AsOf, page.Horizon = record.AsOf(d.ID), record.Horizon
 	next, found := slices.BinarySearchFunc(d.names[shard], after, strings.Compare)
 	if found {
 		next++
 	}
 	names := d.names[shard][next:]
-	for bytes := 0; len(names) > 0 && len(page.Objects) < most.Names && bytes < most.Bytes; names = names[1:] {
+	for bytes := 0; len(names) > 0 && len(page.Objects) < most.FetchNames && bytes < most.FetchBytes; names = names[1:] {
 		page.Last = names[0]
 		switch v, err := d.remains.Get(shard, page.Last); {
 		case errors.Is(err, store.ErrBadValue):

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// maxComparisons bounds the shards that are compared with their other copies at once.
-	maxComparisons = 16
 	// rotateEvery is how long the rotation over all of this server's copies takes.
 	rotateEvery = time.Minute
 	// It runs eagerRotations times as fast while a server is short of memory for names, since
@@ -24,11 +22,12 @@ const (
 // copies are also compared in a slow rotation, to find background messages that were lost.
 type antiEntropy struct {
 	*scheduler
-	ticker      *ticker
-	shards      *shardTable
-	members     *membership
-	gcThreshold int // tombstones in a shard that are worth collecting
-	gcAge       time.Duration
+	ticker       *ticker
+	shards       *shardTable
+	members      *membership
+	maxComparing int
+	gcThreshold  int // tombstones in a shard that are worth collecting
+	gcAge        time.Duration
 
 	queue                []*shard // each at most once
 	comparing            int
@@ -77,7 +76,7 @@ func (a *antiEntropy) rotate() {
 		run := 0
 		for range a.shards.all {
 			s := a.shards.all[a.rotateNext]
-			if run == maxComparisons || run > 0 && !s.Serves() {
+			if run == a.maxComparing || run > 0 && !s.Serves() {
 				break
 			}
 			if s.Serves() {
@@ -92,7 +91,7 @@ func (a *antiEntropy) rotate() {
 }
 
 func (a *antiEntropy) startComparisons() {
-	for len(a.queue) > 0 && a.comparing < maxComparisons {
+	for len(a.queue) > 0 && a.comparing < a.maxComparing {
 		s := a.queue[0]
 		a.queue, s.lag.queued = a.queue[1:], false
 		a.comparing++

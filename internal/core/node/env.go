@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -17,12 +19,13 @@ type env struct {
 	boot   uint64 // names this start of the server
 	seq    uint64 // see unique
 	rand   *rand.Rand
+	limits *limits.Limits
 }
 
 func newEnv(cfg Config, host Host) *env {
 	return &env{
 		scheduler: &scheduler{clock: host}, host: host, id: cfg.ID, region: cfg.Region, boot: cfg.Boot,
-		rand: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))),
+		rand: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))), limits: cmp.Or(cfg.Limits, &limits.Default),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/copyrate"
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
@@ -77,13 +78,12 @@ type Config struct {
 	Boot      uint64 // random, and never used before; also seeds the node's choices
 	Restarted bool   // the disk has been used before, so peers must check it
 
-	CacheBytes  int                // for values
-	GCThreshold int                // tombstones in a shard that are worth a reconfiguration; at least 1
-	GCAge       time.Duration      // that a tombstone must have before it is dropped
-	Portions    reconfig.Portions  // or zero for the default
-	Retention   register.Retention // or zero for the default
-	Notice      time.Duration      // that a drain must fit in, or zero for the default
-	CopyLimits  copyrate.Limits    // or zero for the default
+	CacheBytes  int             // for values
+	GCThreshold int             // tombstones in a shard that are worth a reconfiguration; at least 1
+	GCAge       time.Duration   // that a tombstone must have before it is dropped
+	Limits      *limits.Limits  // or nil for the default
+	Notice      time.Duration   // that a drain must fit in, or zero for the default
+	CopyLimits  copyrate.Limits // or zero for the default
 	// SilenceTimeout is how long a member may send nothing before a stand-in takes
 	// its seat. With zero there are no heartbeats, and this server invites no stand-ins.
 	SilenceTimeout time.Duration

@@ -10,9 +10,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// maxIndex bounds the entries, tombstones included, that are taken from one member.
-const maxIndex = 100_000
-
 // indexing is the query phase of a read, for every name under a prefix at once. It
 // asks all the members for their names and tags, and merges the answers of a quorum.
 //
@@ -100,7 +97,7 @@ func (x *indexing) ask(a *indexAttempt, id quorum.ServerID, entries []register.E
 			}
 		case r.Unchanged:
 			x.merge(a, id, x.known)
-		case len(entries)+len(r.Entries) > maxIndex:
+		case len(entries)+len(r.Entries) > x.router.limits.IndexEntries:
 			x.end(Reply{More: true})
 		case r.More && len(r.Entries) > 0:
 			x.router.After(0, func() { x.ask(a, id, append(entries, r.Entries...)) })
@@ -136,7 +133,7 @@ func answerIndex(s *shard, req *Request) *Reply {
 		return reply
 	}
 	entries = slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Name <= req.After })
-	reply.Entries = register.Page(entries)
+	reply.Entries = s.Copy().Page(entries)
 	reply.More = len(reply.Entries) < len(entries)
 	return reply
 }

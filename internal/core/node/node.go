@@ -20,8 +20,6 @@ type Node struct {
 	leaving, restarting bool
 	cache               register.Cache       // shared by all the copies
 	hedges              register.HedgeBudget // likewise
-	portions            reconfig.Portions
-	retention           register.Retention
 
 	ticker      *ticker
 	shards      *shardTable
@@ -51,13 +49,12 @@ type Node struct {
 // disk to Restore, and calls Start.
 func New(cfg Config, host Host) *Node {
 	e := newEnv(cfg, host)
-	n := &Node{host: host, env: e, cache: register.Cache{Budget: cfg.CacheBytes}, portions: cmp.Or(cfg.Portions, reconfig.DefaultPortions)}
-	n.retention = cmp.Or(cfg.Retention, register.DefaultRetention)
+	n := &Node{host: host, env: e, cache: register.Cache{Budget: cfg.CacheBytes}}
 	n.ticker = &ticker{scheduler: e.scheduler, work: n}
 	n.shards = &shardTable{config: cfg.ClusterConfig}
 	n.members = &membership{env: e, servers: map[quorum.ServerID]*server{}}
 	n.directory = &directory{env: e, members: n.members, shards: n.shards}
-	n.antiEntropy = &antiEntropy{scheduler: e.scheduler, members: n.members, ticker: n.ticker, shards: n.shards, gcThreshold: max(cfg.GCThreshold, 1), gcAge: cfg.GCAge}
+	n.antiEntropy = &antiEntropy{scheduler: e.scheduler, members: n.members, ticker: n.ticker, shards: n.shards, maxComparing: e.limits.Comparisons, gcThreshold: max(cfg.GCThreshold, 1), gcAge: cfg.GCAge}
 	n.diskCheck = newDiskCheck(e, cfg, n.shards, n.directory, n.antiEntropy)
 	n.members.ledger = n.diskCheck.ledger
 	n.amnesia = &amnesia{env: e, members: n.members, shards: n.shards}

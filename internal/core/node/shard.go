@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
@@ -133,8 +134,7 @@ func (s *shard) Peer(id quorum.ServerID) register.Peer { return s.node.members.p
 func (s *shard) Linked() quorum.Set                    { return s.node.host.Linked() }
 func (s *shard) Leaving() bool                         { return s.node.leaving }
 func (s *shard) Pace(bytes int, f func() bool)         { s.node.copyLoad.pacer.Pace(bytes, f) }
-func (s *shard) Retention() register.Retention         { return s.node.retention }
-func (s *shard) Portions() reconfig.Portions           { return s.node.portions }
+func (s *shard) Limits() *limits.Limits                { return s.node.env.limits }
 func (s *shard) Failing(id quorum.ServerID) bool       { return s.node.heartbeats.failing(id) }
 func (s *shard) MayStandIn() bool {
 	return s.node.backfill.available() && s.node.State() == placement.Live

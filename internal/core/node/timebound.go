@@ -8,16 +8,10 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-const (
-	// boundLead is how far the time bound is kept ahead of the tags in use: at least
-	// this, and at most twice this. A longer lead needs fewer syncs. But after a crash,
-	// the server can't help to retry writes until the cluster clock has passed its bound.
-	boundLead = 2 * time.Second
-	// maxDeferred bounds the events that wait for the bound to be synced. Peers' messages may
-	// take only part of that room: one that is dropped is sent again, but a write would fail.
-	maxDeferred         = 8192
-	maxDeferredMessages = 4096
-)
+// boundLead is how far the time bound is kept ahead of the tags in use: at least
+// this, and at most twice this. A longer lead needs fewer syncs. But after a crash,
+// the server can't help to retry writes until the cluster clock has passed its bound.
+const boundLead = 2 * time.Second
 
 // timeBound is a durable upper bound on the time of every tag that this server has
 // voted for or taken in.
@@ -48,7 +42,7 @@ func (b *timeBound) covers(t uint64) bool {
 // later runs f once the bound that covers has asked for is durable. It reports false,
 // and drops f, if too much is waiting already.
 func (b *timeBound) later(f func()) bool {
-	if b.deferred >= maxDeferred {
+	if b.deferred >= b.limits.Deferred {
 		return false
 	}
 	b.deferred++
@@ -79,7 +73,8 @@ func (b *timeBound) admits(s *shard, from quorum.ServerID, e Envelope) bool {
 	if b.covers(t) {
 		return true
 	}
-	if deferrable && b.deferred < maxDeferredMessages {
+	// Messages may take only half of the room: one that is dropped is sent again, but a write would fail.
+	if deferrable && b.deferred < b.limits.Deferred/2 {
 		b.later(func() { s.receive(from, e) })
 	}
 	return false

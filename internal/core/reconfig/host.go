@@ -26,7 +26,6 @@ type Host interface {
 	// many bytes may be sent or asked for.
 	// If f reports false, nothing was copied.
 	Pace(bytes int, f func() bool)
-	Portions() Portions
 	// MayStandIn reports whether this server may take a seat before it has the data.
 	MayStandIn() bool
 	// Failing reports whether a peer has just fallen silent, so that its seats may be about to be swapped.
@@ -41,16 +40,6 @@ type Host interface {
 	// Reached reports a step of a handover in which this server has a copy.
 	Reached(Step)
 }
-
-// Portions are the sizes in which a shard is copied.
-type Portions struct {
-	Page  int // entries in a listing
-	Names int // in a fetch
-	Bytes int // of values in a fetch, unless one alone is larger
-}
-
-// DefaultPortions suit real objects. The simulator's are too few and small to fill one.
-var DefaultPortions = Portions{Page: 2048, Names: 256, Bytes: 256 << 10}
 
 // Step is a point in a handover, as one server passes it.
 type Step string
@@ -83,9 +72,6 @@ const (
 )
 
 const (
-	maxGCBatch = 2048 // tombstones in one round of GC
-	pullWindow = 3    // fetches that one pull has under way
-
 	// maxFillsSkipped is how many rounds a stand-in leaves a fill to the complete members.
 	maxFillsSkipped = 4
 

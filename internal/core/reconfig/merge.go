@@ -96,14 +96,14 @@ func (s *Shard) readPage(to quorum.ServerID, m *Message) {
 }
 
 func (s *Shard) loadPage(after string, done func(SalvagePage)) {
-	most := s.host.Portions()
-	entries, more := s.copy.Entries(after, most.Names, func(register.Entry) bool { return true })
+	most := s.host.Limits()
+	entries, more := s.copy.Entries(after, most.FetchNames, func(register.Entry) bool { return true })
 	page := SalvagePage{AsOf: s.AsOf(), Horizon: s.record.Horizon}
 	if !s.whole() {
 		page.Horizon = withoutFence(page.Horizon)
 	}
 	var names []string
-	for bytes := 0; len(names) < len(entries) && bytes < most.Bytes; {
+	for bytes := 0; len(names) < len(entries) && bytes < most.FetchBytes; {
 		e := entries[len(names)]
 		names, bytes, page.Last = append(names, e.Name), bytes+e.Size, e.Name
 	}

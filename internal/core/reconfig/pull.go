@@ -59,7 +59,7 @@ func (s *Shard) pull(p *pull) {
 }
 
 func (s *Shard) advancePull(p *pull) {
-	for !p.ended && p.fetching < pullWindow {
+	for !p.ended && p.fetching < s.host.Limits().PullWindow {
 		chunk, bytes := s.nextChunk(p)
 		if len(chunk) == 0 {
 			break
@@ -82,8 +82,8 @@ func (s *Shard) advancePull(p *pull) {
 
 // nextChunk takes from wanted what the copy still lacks, up to a chunk.
 func (s *Shard) nextChunk(p *pull) (chunk []register.Entry, bytes int) {
-	most := s.host.Portions()
-	for len(p.wanted) > 0 && len(chunk) < most.Names && bytes < most.Bytes {
+	most := s.host.Limits()
+	for len(p.wanted) > 0 && len(chunk) < most.FetchNames && bytes < most.FetchBytes {
 		e := p.wanted[0]
 		p.wanted = p.wanted[1:]
 		if s.lacks(e) || p.fallbacks() != nil {
@@ -242,7 +242,7 @@ func (s *Shard) list(to quorum.ServerID, m *Message) {
 	}
 	partial := !s.Complete() // read before the sync, so that a complete copy is so on disk
 	s.afterSync(func() {
-		entries, more := s.copy.Differences(m.Digest, m.After, s.host.Portions().Page)
+		entries, more := s.copy.Differences(m.Digest, m.After, s.host.Limits().ListingPage)
 		s.host.Tell(to, &Message{Kind: Listing, ID: m.ID, Entries: entries, More: more, Horizon: s.record.Horizon, Seen: s.copy.Seen(), Partial: partial})
 	})
 }
@@ -255,7 +255,7 @@ func (s *Shard) fetch(to quorum.ServerID, m *Message) {
 	// Objects may have grown since they were listed. What no longer fits goes
 	// back, to be asked for again.
 	count, bytes := 0, 0
-	for ; count < len(m.Entries) && bytes < 2*s.host.Portions().Bytes; count++ {
+	for ; count < len(m.Entries) && bytes < 2*s.host.Limits().FetchBytes; count++ {
 		bytes += s.copy.Entry(m.Entries[count].Name).Size
 	}
 	// A puller that has given up asks again. Answering its old requests too would keep

@@ -24,7 +24,6 @@ import (
 // The other members need to know nothing of all this: they see pulls and handovers.
 
 const (
-	maxWithheld       = 64 // objects in one shard; the rest wait for their next repair
 	retractionPoll    = 250 * time.Millisecond
 	retractionTimeout = 20 * time.Second // without progress; the objects can then be written here again
 )
@@ -48,7 +47,7 @@ type fallbacks struct {
 
 // retract adds a damaged object to the retraction, which it starts if there is none.
 func (s *Shard) retract(name string) {
-	if entries, _ := s.copy.Withheld(); len(entries) >= maxWithheld || s.copy.Withholds(name) {
+	if entries, _ := s.copy.Withheld(); len(entries) >= s.host.Limits().Withheld || s.copy.Withholds(name) {
 		return
 	}
 	s.copy.Withhold(name)

@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	scanWindow      = 2048 // tombstones that one scan reads at once
 	scanReadTimeout = 5 * time.Second
 	sweepPollEvery  = 20 * time.Millisecond
 
@@ -111,7 +110,7 @@ func (s *Shard) confirmDeletes(page *scanPage, deleted []string) {
 		page.fail()
 		return
 	}
-	window := deleted[:min(len(deleted), scanWindow)]
+	window := deleted[:min(len(deleted), s.host.Limits().ScanWindow)]
 	if slices.ContainsFunc(window, func(name string) bool { return s.copy.ExpiresBy(name, page.expired) }) {
 		for _, name := range window {
 			s.copy.Hasten(name, register.ForListing)

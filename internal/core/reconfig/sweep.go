@@ -8,11 +8,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-const (
-	maxSweep = 512 // objects in one sweep
-	// sweepResendGap is how long a sweep waits for answers before it asks again.
-	sweepResendGap = 500 * time.Millisecond
-)
+// sweepResendGap is how long a sweep waits for answers before it asks again.
+const sweepResendGap = 500 * time.Millisecond
 
 // sweep deletes a batch of expired objects. register/sweep.go says why that is safe.
 //
@@ -31,7 +28,7 @@ type sweep struct {
 // Sweep starts to delete up to limit objects that are due. It returns how many, and whether it left any.
 // key picks the order in which the members take their turns. The shard must be one that this server Serves.
 func (s *Shard) Sweep(key uint64, limit int) (started int, more bool) {
-	batch, more := s.copy.Due(key, min(limit, maxSweep))
+	batch, more := s.copy.Due(key, min(limit, s.host.Limits().Sweep))
 	if len(batch.Entries) > 0 {
 		w := &sweep{id: s.newID(), Batch: batch, objected: map[string]bool{}, deadline: s.host.Now() + register.ExpiryTimeout}
 		s.sweeps = append(s.sweeps, w)

@@ -47,7 +47,7 @@ func (s *Shard) CollectTombstones(least int, age time.Duration) {
 	}
 	now := s.host.Time()
 	old := func(e register.Entry) bool { return age == 0 || e.Tag.Time+uint64(age.Microseconds()) < now }
-	entries, _ := s.copy.Entries("", maxGCBatch, func(e register.Entry) bool { return e.Deleted && old(e) && !s.copy.Undecided(e.Name) })
+	entries, _ := s.copy.Entries("", s.host.Limits().GCBatch, func(e register.Entry) bool { return e.Deleted && old(e) && !s.copy.Undecided(e.Name) })
 	if len(entries) == 0 {
 		return
 	}
@@ -125,8 +125,8 @@ func (s *Shard) finishTombstoneGC() {
 		s.tellAll(view.Current.Members, &Message{Kind: Forget, Entries: b.entries})
 		s.after(retireAfter, func() {
 			s.tombstoneGC = nil
-			if len(b.entries) == maxGCBatch {
-				s.CollectTombstones(maxGCBatch, b.age) // anti-entropy, the usual trigger, is too rare for a flood of deletes
+			if len(b.entries) == s.host.Limits().GCBatch {
+				s.CollectTombstones(s.host.Limits().GCBatch, b.age) // anti-entropy, the usual trigger, is too rare for a flood of deletes
 			}
 		})
 	})

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -45,11 +46,10 @@ func (s *stage) Unique() (boot, seq uint64)                  { s.seq++; return 1
 func (s *stage) SinceClockJump() time.Duration               { return time.Hour }
 func (s *stage) HedgeBudget() *register.HedgeBudget          { return new(register.HedgeBudget) }
 func (s *stage) KeepLogRecord(register.LogRecord)            {}
-func (s *stage) Retention() register.Retention               { return register.DefaultRetention }
+func (s *stage) Limits() *limits.Limits                      { return &limits.Default }
 func (s *stage) Cache() *register.Cache                      { return &s.cache }
 func (s *stage) SaveRecord(Record)                           {}
 func (s *stage) Remove(string)                               {}
-func (s *stage) Portions() Portions                          { return DefaultPortions }
 func (s *stage) Failing(quorum.ServerID) bool                { return false }
 func (s *stage) Entered()                                    {}
 func (s *stage) Reached(Step)                                {}
@@ -178,7 +178,7 @@ func TestAFencedSenderIsToldOfTheView(t *testing.T) {
 
 func TestAFloodOfDeletesIsCollectedWithoutWaitingForAntiEntropy(t *testing.T) {
 	member := newStage(1, stable(1, 1, 2, 3), tombstone)
-	for i := range 2 * maxGCBatch {
+	for i := range 2 * limits.Default.GCBatch {
 		member.Copy().Keep(strconv.Itoa(i), tombstone)
 	}
 	member.runFor(0)

@@ -20,9 +20,6 @@ import (
 // overwrites the older version, and so rules out the retraction of a write that never finished.
 const waitForValue = 30 * time.Second
 
-// maxNeeded bounds the values that one IsInstalled names. A member that needs more releases no copy.
-const maxNeeded = 2048
-
 // unreadableVersions has the versions that one gather asked for, and that members could not read.
 type unreadableVersions struct {
 	reports map[register.Entry]unreadableReport
@@ -71,7 +68,7 @@ func (s *Shard) keepTags(entries []register.Entry) {
 func (s *Shard) installedMessage(id uint64) *Message {
 	m := &Message{Kind: IsInstalled, ID: id}
 	if s.copy.Damaged() > 0 {
-		m.Entries, m.More = s.copy.Entries("", maxNeeded, func(e register.Entry) bool { return e.Damaged })
+		m.Entries, m.More = s.copy.Entries("", s.host.Limits().Needed, func(e register.Entry) bool { return e.Damaged })
 	}
 	return m
 }
@@ -80,9 +77,9 @@ func (s *Shard) installedMessage(id uint64) *Message {
 // the sender may need any of this copy's, in which case the message must not be counted.
 func (s *Shard) supply(to quorum.ServerID, m *Message) (needed bool) {
 	var names []string
-	most, bytes := s.host.Portions(), 0
+	most, bytes := s.host.Limits(), 0
 	for _, e := range m.Entries {
-		if have := s.copy.Entry(e.Name); have.Tag == e.Tag && !have.Damaged && len(names) < most.Names && bytes < most.Bytes {
+		if have := s.copy.Entry(e.Name); have.Tag == e.Tag && !have.Damaged && len(names) < most.FetchNames && bytes < most.FetchBytes {
 			names, bytes = append(names, e.Name), bytes+have.Size
 		}
 	}

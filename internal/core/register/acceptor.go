@@ -75,9 +75,6 @@ type proposalVote struct {
 	tag Tag
 }
 
-// maxUnchosen bounds the proposals that are remembered while they wait for votes.
-const maxUnchosen = 128
-
 func (o *object) updates() *consensus {
 	if o.consensus == nil {
 		o.consensus = &consensus{}
@@ -147,7 +144,7 @@ func (r *Replica) voteFor(o *object, proposal, version Version, announcement Mes
 	c := o.updates()
 	r.keepInternal(proposalPrefix+o.name, proposal)
 	if n := len(c.accepted); n == 0 || c.accepted[n-1].tag.Less(proposal.Tag) {
-		c.accepted = append(c.accepted[max(0, n-maxUnchosen+1):], acceptedProposal{proposal.Tag, version})
+		c.accepted = append(c.accepted[max(0, n-r.limits.Unchosen+1):], acceptedProposal{proposal.Tag, version})
 	}
 	r.afterSyncInView(o, func(o *object) {
 		for _, id := range r.view.Members() {

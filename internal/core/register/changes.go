@@ -15,18 +15,9 @@ const (
 	// FollowFor is how long Follow waits for a change.
 	FollowFor = 500 * time.Millisecond
 
-	changeLogLinger  = 5 * time.Second // after the last Follow
-	maxLoggedChanges = 4096
-	maxFollowers     = 1024 // that a change wakes; any more wait out their time
+	changeLogLinger = 5 * time.Second // after the last Follow
 
-	// Every watched prefix is listed again and again. So a shard with more names than
-	// maxScannedNames is searched through an index, or a few hundred watches would stall its servers.
-	// Pages of a listing use the same index.
-	maxScannedNames = 2048
-
-	// A page of entries fits in one message.
-	pageBytes     = 512 << 10
-	entryOverhead = 64
+	entryOverhead = 64 // bytes of a message that an entry takes beside its name
 )
 
 // Cursor is a position in one copy's change log. The zero Cursor is in no log.
@@ -58,7 +49,7 @@ type follower struct {
 
 // Under lists the objects and tombstones whose names start with prefix, by name.
 func (r *Replica) Under(prefix string) (entries []Entry) {
-	if r.known.Len() > maxScannedNames {
+	if r.known.Len() > r.limits.UnsortedNames {
 		for name := range r.sorted.Under(prefix, "") {
 			if s := r.known.Get(name); !Internal(name) {
 				entries = append(entries, Entry{Name: name, Tag: s.latest, Size: int(s.size)})
@@ -75,11 +66,11 @@ func (r *Replica) Under(prefix string) (entries []Entry) {
 	return entries
 }
 
-// Page returns as many of the entries as fit in a message.
-func Page(entries []Entry) []Entry {
+// Page returns as many of the entries as fit in a message, and at least one.
+func (r *Replica) Page(entries []Entry) []Entry {
 	bytes := 0
 	for i, e := range entries {
-		if bytes += len(e.Name) + entryOverhead; bytes > pageBytes {
+		if bytes += len(e.Name) + entryOverhead; bytes > r.limits.EntryPageBytes && i > 0 {
 			return entries[:i]
 		}
 	}
@@ -110,7 +101,7 @@ func (r *Replica) Follow(prefix string, cursor Cursor, deadline time.Duration, d
 		return
 	}
 	f := &follower{prefix, changes.Cursor, done}
-	if len(log.followers) < maxFollowers {
+	if len(log.followers) < r.limits.Followers {
 		log.followers = append(log.followers, f)
 	}
 	r.host.After(min(FollowFor, (deadline-r.host.Now())/2), func() {
@@ -137,11 +128,11 @@ func (r *Replica) changesSince(prefix string, cursor Cursor) Changes {
 				entries = append(entries, e)
 			}
 		}
-		if len(Page(entries)) == len(entries) {
+		if len(r.Page(entries)) == len(entries) {
 			return Changes{Entries: entries, Cursor: end}
 		}
 	}
-	return Changes{Entries: Page(r.Under(prefix)), Cursor: end, Reset: true}
+	return Changes{Entries: r.Page(r.Under(prefix)), Cursor: end, Reset: true}
 }
 
 // logChange notes that o.held has risen, and answers those who were waiting for that.
@@ -150,9 +141,9 @@ func (r *Replica) logChange(o *object) {
 	if log == nil || Internal(o.name) {
 		return
 	}
-	if len(log.entries) == maxLoggedChanges {
-		log.entries = slices.Delete(log.entries, 0, maxLoggedChanges/2)
-		log.first += maxLoggedChanges / 2
+	if half := (r.limits.LoggedChanges + 1) / 2; len(log.entries) == r.limits.LoggedChanges {
+		log.entries = slices.Delete(log.entries, 0, half)
+		log.first += uint64(half)
 	}
 	log.entries = append(log.entries, Entry{Name: o.name, Tag: o.held, Size: int(o.size)})
 	log.followers = slices.DeleteFunc(log.followers, func(f *follower) bool {

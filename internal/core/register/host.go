@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -27,7 +28,7 @@ type Host interface {
 	KeepLogRecord(LogRecord)
 	Cache() *Cache
 	HedgeBudget() *HedgeBudget
-	Retention() Retention
+	Limits() *limits.Limits
 
 	Now() time.Duration
 	// Time is in microseconds, and with luck about the same on every server.
@@ -107,10 +108,4 @@ const (
 	// Each open operation beyond pileTrips round trips' worth puts the next off by pileGap.
 	pileTrips = 3
 	pileGap   = 200 * time.Microsecond
-
-	// maxPassed bounds the offers of one object that wait for a verdict.
-	maxPassed = 256
-
-	// maxRecentBytes bounds the overwritten values kept for one object's open reads.
-	maxRecentBytes = 32 << 20
 )

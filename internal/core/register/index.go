@@ -64,10 +64,10 @@ func (r *Replica) index(e Entry) {
 // small, and then changed a name at a time, so no event ever has to sort a large shard.
 func (r *Replica) keepSorted(name string, came bool) {
 	switch {
-	case r.sorted == nil && r.known.Len() > maxScannedNames:
+	case r.sorted == nil && r.known.Len() > r.limits.UnsortedNames:
 		r.sorted = r.known.Sorted()
 	case r.sorted == nil:
-	case r.known.Len() < maxScannedNames/2:
+	case r.known.Len() < r.limits.UnsortedNames/2:
 		r.sorted = nil
 	case came:
 		r.sorted.Add(name)
@@ -142,7 +142,7 @@ func (r *Replica) Entries(after string, limit int, match func(Entry) bool) (entr
 // EntriesUnder is Entries for the names that start with prefix. In a large shard it
 // looks only at the page's own range, so a client's listing costs what it is charged.
 func (r *Replica) EntriesUnder(prefix, after string, limit int, match func(Entry) bool) (entries []Entry, more bool) {
-	if r.known.Len() <= maxScannedNames {
+	if r.known.Len() <= r.limits.UnsortedNames {
 		return r.Entries(after, limit, func(e Entry) bool { return strings.HasPrefix(e.Name, prefix) && match(e) })
 	}
 	for name := range r.sorted.Under(prefix, after) {
@@ -166,7 +166,7 @@ func (r *Replica) Differences(theirs Digest, after string, limit int) (entries [
 		b := bucketOf(quorum.HashName(name))
 		return theirs[b] != r.digest[b]
 	}
-	if r.known.Len() <= maxScannedNames {
+	if r.known.Len() <= r.limits.UnsortedNames {
 		return r.Entries(after, limit, func(e Entry) bool { return differs(e.Name) })
 	}
 	for name := range r.sorted.Under("", after) {

@@ -184,12 +184,12 @@ func (a *activity) remember(v Version) {
 
 // forget drops the values that no read can need: a read returns nothing older
 // than what this copy held when it began.
-func (a *activity) forget() {
+func (a *activity) forget(maxBytes int) {
 	oldest := a.held
 	if len(a.open) > 0 {
 		oldest = a.open[0].heldAtStart
 	}
-	for len(a.recent) > 1 && (a.recent[0].Tag.Less(oldest) || a.recentBytes > maxRecentBytes) {
+	for len(a.recent) > 1 && (a.recent[0].Tag.Less(oldest) || a.recentBytes > maxBytes) {
 		a.recentBytes -= len(a.recent[0].Value.Data)
 		a.recent[0] = sighting{}
 		a.recent = a.recent[1:]

@@ -203,7 +203,7 @@ func (r *Replica) acceptOrPassOn(o *object, writer *peer, m *Message) bool {
 	if !r.host.Send(next[0], &passed) {
 		return false
 	}
-	o.passed = append(o.passed[max(0, len(o.passed)-maxPassed+1):], Version{m.Tag, m.Value})
+	o.passed = append(o.passed[max(0, len(o.passed)-r.limits.PassedOffers+1):], Version{m.Tag, m.Value})
 	return true
 }
 

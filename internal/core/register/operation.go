@@ -64,7 +64,7 @@ func (r *Replica) advance(o *object) {
 		}
 		o.open = slices.DeleteFunc(o.open, func(op *operation) bool { return op.ended })
 	}
-	o.forget()
+	o.forget(r.limits.OverwrittenBytes)
 }
 
 func (r *Replica) end(op *operation, res Result) {

@@ -38,28 +38,12 @@ type page struct {
 	ids    []Tag  // kept in memory only
 }
 
-// Retention is how many outcomes an object keeps.
-type Retention struct {
-	Window   time.Duration // an update may be sent again for this long
-	PageSize int           // the fewest outcomes that are worth a page
-}
-
-// DefaultRetention suits real clients. The simulator's are too few and brief to reach it.
-var DefaultRetention = Retention{Window: 10 * time.Second, PageSize: 128}
-
-// These bound the outcomes of one object, and so shorten the window of an object that
-// has more than about 3,000 updates a second.
-const (
-	maxPages  = 256
-	maxRecent = 4096
-)
-
 // window is how long an update may be sent again, in microseconds.
-func (r *Replica) window() uint64 { return uint64(r.host.Retention().Window.Microseconds()) }
+func (r *Replica) window() uint64 { return uint64(r.limits.OutcomeWindow.Microseconds()) }
 
 // mayForget reports whether a record that is a window old by the clock really is. Just after
 // the clock has jumped, every record looks old, even those of updates that are under way.
-func (r *Replica) mayForget() bool { return r.host.SinceClockJump() >= r.host.Retention().Window }
+func (r *Replica) mayForget() bool { return r.host.SinceClockJump() >= r.limits.OutcomeWindow }
 
 func (out outcome) result(u *Update) Result {
 	v := Version{Tag: out.tag}
@@ -110,15 +94,15 @@ func pageName(object string, number uint64) string {
 func (r *Replica) tidyOutcomes(o *object, s *sequencer) {
 	t, now := &s.outcomes, r.host.Time()
 	old := func(time uint64) bool { return time+r.window() < now && r.mayForget() }
-	for len(t.pages) > maxPages || len(t.pages) > 0 && old(t.pages[0].newest) {
+	for len(t.pages) > r.limits.OutcomePages || len(t.pages) > 0 && old(t.pages[0].newest) {
 		t.forget(t.pages[0].ids...)
 		t.pages = slices.Delete(t.pages, 0, 1)
 	}
-	for len(t.recent) > maxRecent || !t.paging && len(t.recent) > 0 && old(t.recent[0].id.Time) {
+	for len(t.recent) > r.limits.RecentOutcomes || !t.paging && len(t.recent) > 0 && old(t.recent[0].id.Time) {
 		t.forget(t.recent[0].id)
 		t.recent = t.recent[1:]
 	}
-	size := r.host.Retention().PageSize
+	size := r.limits.OutcomePage
 	// Rivals that replace each other before a proposal is chosen would each write the same outcomes again.
 	if t.paging || len(t.recent) < size || s.chosen == 0 {
 		return

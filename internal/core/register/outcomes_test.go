@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -41,7 +42,7 @@ func newPagingStage(chosen uint64) *pagingStage {
 	s.SetView(quorum.View{Current: config(1, 1, 2, 3)}, always)
 	s.o = s.activate("k")
 	seq := &sequencer{state: leading, chosen: chosen, reading: 1}
-	for i := range DefaultRetention.PageSize {
+	for i := range limits.Default.OutcomePage {
 		seq.outcomes.record(outcome{id: Tag{Time: 100, Seq: uint64(i)}})
 	}
 	s.o.updates().sequencer = seq

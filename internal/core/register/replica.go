@@ -3,6 +3,7 @@ package register
 import (
 	"slices"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/names"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
@@ -18,6 +19,7 @@ type Replica struct {
 	host        Host
 	cache       *Cache
 	hedges      *HedgeBudget
+	limits      *limits.Limits
 	view        quorum.View
 	retired     quorum.Config // the one before view.Current, if this copy saw it go
 	configRange quorum.ConfigRange
@@ -36,7 +38,7 @@ type Replica struct {
 	expiries   schedule
 	changes    *changeLog // nil unless a prefix is being followed
 
-	sorted *names.Sorted // the names of known; never nil while there are more than maxScannedNames
+	sorted *names.Sorted // the names of known; never nil while there are more than Limits.UnsortedNames
 
 	busy   []*object             // those with an activity
 	rounds map[uint64]*operation // by Message.Round, the request id of their query and of their offer
@@ -54,7 +56,7 @@ type Owner interface {
 
 // NewReplica returns an empty copy that has no vote until SetView gives it one.
 func NewReplica(self quorum.ServerID, host Host, owner Owner) *Replica {
-	return &Replica{self: self, host: host, owner: owner, cache: host.Cache(), hedges: host.HedgeBudget(), objects: map[string]*object{}, rounds: map[uint64]*operation{}}
+	return &Replica{self: self, host: host, owner: owner, cache: host.Cache(), hedges: host.HedgeBudget(), limits: host.Limits(), objects: map[string]*object{}, rounds: map[uint64]*operation{}}
 }
 
 // SetView moves the copy, and the operations under way, to a later view.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -34,7 +35,7 @@ func (s *stage) RepairFailed(string, bool)               {}
 func (s *stage) Load(string, func(Version))              {}
 func (s *stage) AfterSync(f func())                      { f() }
 func (s *stage) HedgeBudget() *HedgeBudget               { return &s.hedges }
-func (s *stage) Retention() Retention                    { return DefaultRetention }
+func (s *stage) Limits() *limits.Limits                  { return &limits.Default }
 func (s *stage) Cache() *Cache                           { return &s.cache }
 func (s *stage) Now() time.Duration                      { return time.Second }
 func (s *stage) Time() uint64                            { return 100 }

@@ -7,13 +7,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
-const (
-	// proposeGap is the least time between two proposals for one object.
-	proposeGap = 2500 * time.Microsecond
-	// maxBatch bounds the updates in one proposal, and maxQueued those that wait for one.
-	maxBatch  = 512
-	maxQueued = 16384
-)
+// proposeGap is the least time between two proposals for one object.
+const proposeGap = 2500 * time.Microsecond
 
 type sequencerState uint8
 
@@ -110,7 +105,7 @@ func (r *Replica) sequence(o *object, req request, deadline time.Duration, submi
 	if s.state != recovering { // whose reads end at the deadline, and are not repeated
 		s.deadline = max(s.deadline, deadline)
 	}
-	if s.reading+len(s.ready)+len(s.turn.held) >= maxQueued {
+	if s.reading+len(s.ready)+len(s.turn.held) >= r.limits.QueuedUpdates {
 		return
 	}
 	s.reading++
@@ -192,8 +187,8 @@ func (r *Replica) proposeSoon(o *object, s *sequencer) {
 	}
 	s.due = true
 	r.later(s.freeAt-r.host.Now(), o, func(o *object) {
-		if s.due = false; o.updates().sequencer == s && s.last-s.chosen < maxUnchosen {
-			if len(s.ready) > 0 && r.propose(o, s, min(len(s.ready), maxBatch)) {
+		if s.due = false; o.updates().sequencer == s && s.last-s.chosen < uint64(r.limits.Unchosen) {
+			if len(s.ready) > 0 && r.propose(o, s, min(len(s.ready), r.limits.UpdateBatch)) {
 				r.proposeSoon(o, s)
 			}
 		}

@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// maxLogEntries bounds one copy's vote log. It is RetryWindow at 6,000 entries a second.
-const maxLogEntries = 1 << 16
-
 // voteLog is what a copy remembers of recent writes, so that it can answer a retry's
 // inquiry. The log is not on the disk, so that it adds no sync to a write. It outlives the
 // process (see LogRecord), but not the machine. A copy may therefore forget, but it always
@@ -94,7 +91,7 @@ func (r *Replica) logStored(o *object, tag Tag) {
 func (r *Replica) appendToLog(e LogEntry) {
 	r.host.KeepLogRecord(e.record())
 	r.log.seen = max(r.log.seen, e.Tag.Time)
-	if len(r.log.entries) == maxLogEntries {
+	if len(r.log.entries) == r.limits.VoteLog {
 		r.dropOldestEntry()
 	}
 	r.log.entries = append(r.log.entries, logEntry{e, r.host.Now()})

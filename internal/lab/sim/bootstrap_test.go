@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -16,7 +17,7 @@ var bootstraps = flag.Int("bootstraps", 1000, "how many seeds TestBootstrapUnder
 func beforeInit(t *testing.T, script func(*world)) {
 	t.Helper()
 	w := newWorld(1, nil)
-	w.mix = mix{Replicas: 3, Servers: 5, Regions: 1, Shards: 1, Objects: 1, CopyRate: 1 << 20}
+	w.mix = mix{Replicas: 3, Servers: 5, Regions: 1, Shards: 1, Objects: 1, CopyRate: 1 << 20, Limits: limits.Default}
 	if err := w.try(func() {
 		w.createObjects()
 		w.startFounders()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	heartbeats "github.com/theseus-mem/theseus/internal/core/detector"
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -15,8 +16,8 @@ import (
 func (s scene) mortal(ttl time.Duration) *counter {
 	s.seed = updateSeeds
 	s.createCounters()
+	s.mix.Limits = limits.Default
 	s.weights[putWithTTL]++ // so that the oracle allows for expiry
-	s.retention = register.DefaultRetention
 	s.renew(s.counters[0], 1, ttl)
 	return s.counters[0]
 }
@@ -85,7 +86,6 @@ func TestAMassExpiryYieldsToReads(t *testing.T) {
 	t.Parallel()
 	play(t, func(s scene) {
 		const objects = 3000
-		s.retention = register.DefaultRetention
 		p, due := s.listener(1), s.now+2*time.Second
 		name := func(i int) string { return fmt.Sprint("mass/", i) }
 		do := func(req node.Request, done func(node.Reply)) {

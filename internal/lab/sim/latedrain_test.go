@@ -3,15 +3,14 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/theseus-mem/theseus/internal/core/reconfig"
 )
 
 // slowFive has five copies of one shard, which takes about 16 s to copy.
 func slowFive() mix {
 	m := withHeartbeats(7, 1)
 	m.Replicas, m.Objects, m.Padding = 5, 6, 28
-	m.CopyRate, m.Portions = 8, reconfig.Portions{Page: 6, Names: 1, Bytes: 1}
+	m.CopyRate = 8
+	m.Limits.ListingPage, m.Limits.FetchNames, m.Limits.FetchBytes = 6, 1, 1
 	return m
 }
 

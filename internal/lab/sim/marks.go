@@ -40,7 +40,7 @@ func (w *world) markDelivery(p *process, k *packet) {
 		w.markIf(m.Kind == reconfig.Promise && m.Members != nil, "promise reveals a proposal")
 		w.markIf(m.Kind == reconfig.Outbid, "outbid")
 		w.markIf(m.Kind == reconfig.List && m.After != "", "second page of a listing")
-		w.markIf(m.Kind == reconfig.Listing && len(m.Entries) > 3*w.mix.Portions.Names && w.mix.Portions.Names > 0, "more chunks than a window")
+		w.markIf(m.Kind == reconfig.Listing && len(m.Entries) > w.mix.Limits.PullWindow*w.mix.Limits.FetchNames, "more chunks than a window")
 		w.markIf(m.Kind == reconfig.Values && len(m.Entries) > 0, "values outgrew their chunk")
 	case *register.Message:
 		w.markIf(m.Kind == register.Accept && len(m.Via) > 0, "offer accepted after being passed on")

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/reconfig"
 )
 
 // mix is the shape of one seed's cluster, and how often it meets each kind of fault.
@@ -43,7 +43,7 @@ type mix struct {
 	BadPeers     perMille      // servers whose measurements of their peers are nonsense
 	Silence      time.Duration // after which a member is voted out; zero turns heartbeats off
 	CopyRate     int
-	Portions     reconfig.Portions
+	Limits       limits.Limits
 	Padding      int // added to half of the values
 
 	RivalInits, SplitInits bool
@@ -88,6 +88,8 @@ func drawMix(d dice) mix {
 		BadPeers:     oneOf[perMille](d, 0, 0, 300, 1000),
 		CopyRate:     oneOf(d, 200, 100<<20, 100<<20),
 
+		Limits: limits.Default,
+
 		RivalInits: d.chance(200), SplitInits: d.chance(50),
 
 		Storm:         oneOf(d, 4*time.Second, 8*time.Second, 12*time.Second),
@@ -112,7 +114,7 @@ func drawMix(d dice) mix {
 	m.Ops[opWrite] += oneOf(d, 1, 3, 6)
 	m.QuietAfterDelete = oneOf[perMille](d, 0, 0, 100, 500)
 	if m.Objects > 2 && d.chance(700) {
-		m.Portions = reconfig.Portions{Page: oneOf(d, 1, 2, 6), Names: oneOf(d, 1, 3, 6), Bytes: oneOf(d, 4, 12)}
+		m.Limits.ListingPage, m.Limits.FetchNames, m.Limits.FetchBytes = oneOf(d, 1, 2, 6), oneOf(d, 1, 3, 6), oneOf(d, 4, 12)
 		m.Padding = oneOf(d, 0, 40, 40)
 	}
 	m.Silence = oneOf(d, 0, 450*ms, 900*ms)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -95,7 +96,7 @@ func TestAnUpdateOutOfItsWindowDoesNotWaitForADeadMember(t *testing.T) {
 			// The second add forgets the first, and so moves the window an hour ahead.
 			s.ahead(1, func() {
 				add(1)
-				s.runFor(register.DefaultRetention.Window)
+				s.runFor(limits.Default.OutcomeWindow)
 				add(1)
 			})
 			s.stop(s.machines[dead])

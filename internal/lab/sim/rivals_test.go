@@ -56,7 +56,6 @@ func newContest(s scene, rtt [3]time.Duration) *contest {
 	}
 	s.seed = updateSeeds
 	s.createCounters()
-	s.retention = register.DefaultRetention
 	s.weights[putWithTTL]++ // so that the oracle allows for expiry
 	return &contest{scene: s, ball: s.counters[0]}
 }

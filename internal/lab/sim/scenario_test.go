@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -20,7 +21,7 @@ var update = flag.Bool("update", false, "rewrite the traces in testdata")
 // on servers 1 to 3. A message takes 5 ms and a sync 1 ms.
 type scene struct{ *world }
 
-var plain = mix{Replicas: 3, Servers: 3, Regions: 1, Shards: 1, Objects: 1, CopyRate: 1 << 20}
+var plain = mix{Replicas: 3, Servers: 3, Regions: 1, Shards: 1, Objects: 1, CopyRate: 1 << 20, Limits: limits.Default}
 
 func play(t *testing.T, script func(scene)) {
 	t.Helper()

@@ -155,7 +155,8 @@ func TestStandInsAreInvitedOnceAReplacementShowsThatTheRegionIsUp(t *testing.T) 
 
 func TestStandInsTakeOverFromADrainThatRunsOutOfNotice(t *testing.T) {
 	m := withHeartbeats(4, 1)
-	m.Objects, m.CopyRate, m.Portions = 6, 1, reconfig.Portions{Page: 6, Names: 1, Bytes: 1}
+	m.Objects, m.CopyRate = 6, 1
+	m.Limits.ListingPage, m.Limits.FetchNames, m.Limits.FetchBytes = 6, 1, 1
 	playWith(t, m, func(s scene) {
 		leaver := s.member(0)
 		for _, o := range s.objects {

@@ -11,7 +11,8 @@ import (
 // chunks are far apart must still finish, while tombstones keep coming.
 func TestDeletesDoNotStarveASlowNewcomer(t *testing.T) {
 	m := plain
-	m.Objects, m.Portions = maxObjects, reconfig.Portions{Page: maxObjects, Names: 1, Bytes: 1}
+	m.Objects = maxObjects
+	m.Limits.ListingPage, m.Limits.FetchNames, m.Limits.FetchBytes = maxObjects, 1, 1
 	m.Padding = 40
 	playWith(t, m, func(s scene) {
 		for _, o := range s.objects {

@@ -35,12 +35,11 @@ var counterOpNames = [...]string{"read", "write", "delete", "add", "put if versi
 
 // updaters is the counters' clients, and what the oracle has seen of their work.
 type updaters struct {
-	counters  []*counter
-	updates   []*counterCall // by number
-	weights   [counterOps]int
-	retention register.Retention
-	resend    perMille // calls that are sent again
-	pause     perMille // deletes after which a counter is left alone, so that its tombstone can go
+	counters []*counter
+	updates  []*counterCall // by number
+	weights  [counterOps]int
+	resend   perMille // calls that are sent again
+	pause    perMille // deletes after which a counter is left alone, so that its tombstone can go
 }
 
 // counterCall is one operation on a counter, with all its attempts.
@@ -84,7 +83,7 @@ func (w *world) createCounters() {
 	w.weights[oneOf(w.dice, addTo, addTo, putIfAbsent, putIfVersion)] += 4
 	w.weights[readCounter]++
 	w.weights[deleteCounter] += oneOf(w.dice, 0, 3)
-	w.retention = register.Retention{Window: oneOf(w.dice, 200*ms, 1000*ms, 5000*ms), PageSize: oneOf(w.dice, 2, 6, 128)}
+	w.mix.Limits.OutcomeWindow, w.mix.Limits.OutcomePage = oneOf(w.dice, 200*ms, 1000*ms, 5000*ms), oneOf(w.dice, 2, 6, 128)
 	w.resend, w.pause = oneOf[perMille](w.dice, 0, 200, 700), oneOf[perMille](w.dice, 0, 300, 800)
 }
 
