@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -31,14 +30,10 @@ func (c *Client) Inspect(ctx context.Context, name string) (Inspection, error) {
 }
 
 // SetReplicas changes the number of copies of each object, to 3 or 5. It returns
-// once the change is durable, and Status then shows the copying. It is refused during
-// an upgrade, with too few live servers, and while some shard has no majority.
+// once the change is durable, and Status then shows the copying. It is refused
+// with too few live servers, and while some shard has no majority.
 func (c *Client) SetReplicas(ctx context.Context, replicas int) error {
-	err := c.admin(ctx, frame.AdminReplicas, replicas, nil)
-	if errors.Is(err, ErrInvalid) && strings.Contains(err.Error(), "unknown call") {
-		return fmt.Errorf("%w: this server runs an earlier release; finish the upgrade first", ErrInvalid)
-	}
-	return err
+	return c.admin(ctx, frame.AdminReplicas, replicas, nil)
 }
 
 // Recover restarts the shards that lost their majority with the named servers,

@@ -34,7 +34,6 @@ type router struct {
 
 // routeTable never changes once it is published.
 type routeTable struct {
-	places  bool
 	byShard []*link // nil where no holder is known
 	links   []*link
 }
@@ -58,7 +57,7 @@ func (r *router) pick(name []byte, avoid *conn) *conn {
 	}
 	now := time.Now()
 	r.probeMain(now)
-	shard := shardOf(name, len(t.byShard), t.places)
+	shard := shardOf(name, len(t.byShard))
 	if cn := t.byShard[shard].usable(now); cn != nil && cn != avoid {
 		return cn
 	}
@@ -78,7 +77,7 @@ func (r *router) bypasses(name string, cn *conn) bool {
 	if t == nil {
 		return false
 	}
-	holder := t.byShard[shardOf([]byte(name), len(t.byShard), t.places)].usable(time.Now())
+	holder := t.byShard[shardOf([]byte(name), len(t.byShard))].usable(time.Now())
 	return holder != nil && holder != cn
 }
 
@@ -110,7 +109,7 @@ func (r *router) apply(from *conn, delta *pb.ShardMap) {
 	}
 	type identity struct{ id, address string }
 	known := map[identity]*link{}
-	t := &routeTable{places: delta.Places, byShard: make([]*link, delta.Shards)}
+	t := &routeTable{byShard: make([]*link, delta.Shards)}
 	old := r.table.Load()
 	if old != nil {
 		copy(t.byShard, old.byShard)

@@ -33,7 +33,7 @@ func newRegion(t *testing.T, servers int) region {
 // nameIn returns a name with a hash tag that is in the given shard.
 func (r region) nameIn(shard int) string {
 	for i := 0; ; i++ {
-		if name := fmt.Sprintf("{%d}/ball", i); int(quorum.Sharding{Count: len(r.servers), Places: true}.Of(name)) == shard {
+		if name := fmt.Sprintf("{%d}/ball", i); int(quorum.Sharding{Count: len(r.servers)}.Of(name)) == shard {
 			return name
 		}
 	}

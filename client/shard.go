@@ -3,12 +3,10 @@ package client
 import "bytes"
 
 // shardOf is the cluster's function from names to shards, which docs/protocol.md specifies.
-func shardOf(name []byte, shards int, places bool) int {
-	if places {
-		_, rest, _ := bytes.Cut(name, []byte("{"))
-		if tag, _, closed := bytes.Cut(rest, []byte("}")); closed && len(tag) > 0 {
-			name = tag
-		}
+func shardOf(name []byte, shards int) int {
+	_, rest, _ := bytes.Cut(name, []byte("{"))
+	if tag, _, closed := bytes.Cut(rest, []byte("}")); closed && len(tag) > 0 {
+		name = tag
 	}
 	h := uint64(14695981039346656037)
 	for _, b := range name {

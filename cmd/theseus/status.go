@@ -131,7 +131,7 @@ func statusVerdict(s client.Status) string {
 	if s.Cluster == "" {
 		return "These servers are in no cluster yet. If they are the first, run 'theseus init'.\n"
 	}
-	out := fmt.Sprintf("Cluster %s: %d shards, %d copies of each.\n", s.Cluster, s.Shards, s.Replicas) + placesNote(s) + replicasAdvice(s)
+	out := fmt.Sprintf("Cluster %s: %d shards, %d copies of each.\n", s.Cluster, s.Shards, s.Replicas) + replicasAdvice(s)
 	if s.Settled {
 		return out + "The data is safe. Settled: every copy is on a live server and nothing is moving.\n"
 	}
@@ -215,11 +215,4 @@ func byteSize(n int64) string {
 		size /= 1000
 	}
 	return fmt.Sprintf("%.1f %cB", size, "kMGTPE"[unit])
-}
-
-func placesNote(s client.Status) string {
-	if s.Places {
-		return "It has places: names with the same {tag} share a shard.\n"
-	}
-	return "It has no places, since an older release took part in creating it: a {tag} in a name means nothing.\n"
 }

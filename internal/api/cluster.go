@@ -28,8 +28,7 @@ type Membership interface {
 	ClusterID() string
 	// Members lists the Live servers. The channel is closed when the list changes.
 	Members() ([]Member, <-chan struct{})
-	// Clock reads the cluster clock, in microseconds. It returns zero while some
-	// server runs a release that can't retry a write.
+	// Clock reads the cluster clock, in microseconds.
 	Clock() uint64
 	// Impaired reports whether the server alone is slow to reach its peers.
 	Impaired() bool
@@ -69,7 +68,6 @@ type Status struct {
 	Cluster  string         `json:"cluster"` // empty before init
 	Replicas int            `json:"replicas"`
 	Shards   int            `json:"shards"`
-	Places   bool           `json:"places"`   // names with the same {tag} share a shard
 	Settled  bool           `json:"settled"`  // every copy is on a live server and nothing is moving
 	Moving   int            `json:"moving"`   // shards that are changing servers, or are due to
 	Degraded []int          `json:"degraded"` // shards that are short of a complete copy

@@ -82,10 +82,6 @@ type Request struct {
 	Delta   int64         // Add
 	TTL     time.Duration // Put, Add, Expire: servers delete the object after this long
 	KeepTTL bool          // Put: leave the time to live as it is, as an Add without a TTL does
-
-	// Implicit marks an update that a frontend makes on its own account, for a client that asked
-	// for a plain write. It is refused with ErrUpgrading more readily, and the frontend does without.
-	Implicit bool
 }
 
 // Result ends a Request.

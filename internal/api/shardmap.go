@@ -3,7 +3,6 @@ package api
 // ShardMap says which servers of one region can coordinate each shard without a
 // relay. It is a hint, and may be out of date. It never changes once it is made.
 type ShardMap struct {
-	Places  bool        // names with the same hash tag share a shard
 	Holders [][]*Member // by shard, in order of id; empty if the region has none
 }
 

@@ -27,9 +27,6 @@ const ReservedPrefix = "\x00\xfftheseus\x00"
 // The Result has the object as it was found. An Expire of an absent object fails in this way too.
 var ErrConditionFailed = errors.New("condition failed")
 
-// ErrUpgrading refuses an update while some server runs a release that has none.
-var ErrUpgrading = fmt.Errorf("%w: conditional writes, adds and expiry need every server to be upgraded", ErrUnavailable)
-
 // An Add that fails with one of these has changed nothing. They match ErrInvalid too.
 var (
 	ErrNotANumber error = refusal("not a number") // the value is not a decimal 64-bit integer

@@ -117,11 +117,6 @@ type PeerInfo struct {
 	Lag time.Duration
 	// Suspect says that the peer is unknown, unreachable, or late in answering.
 	Suspect bool
-	// Legacy says that the peer is not known to speak this server's wire version,
-	// either from gossip or from a handshake.
-	Legacy bool
-	// Unknown says that the mesh has no record of the peer, so Legacy is only a default.
-	Unknown bool
 }
 
 // Stats are totals since New, except for Links.

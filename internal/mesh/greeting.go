@@ -13,14 +13,9 @@ import (
 
 // A server speaks wireVersion, and can talk to those from oldestWireVersion on.
 const (
-	wireVersion       = 3
-	oldestWireVersion = 1
-	sparesWireVersion = 2 // the first with spare lanes
-	placesWireVersion = 3 // the first with places
+	wireVersion       = 4
+	oldestWireVersion = 4
 )
-
-// IsLegacy reports whether a member speaks only older versions of the wire.
-func IsLegacy(m Member) bool { return m.Wire < wireVersion }
 
 // step counts the three messages of a handshake.
 type step uint8
@@ -62,22 +57,11 @@ func refusalOf(err error) string {
 }
 
 func (m *Mesh) greeting(s step) greeting {
-	return greeting{Version: wireVersion, Oldest: m.oldest(), Step: s, Hello: m.hello(), Address: m.address}
-}
-
-// RequirePlaces makes this server refuse peers whose release doesn't know places.
-func (m *Mesh) RequirePlaces() { m.places.Store(true) }
-
-// oldest is the oldest wire version that this server will talk to.
-func (m *Mesh) oldest() int {
-	if m.places.Load() {
-		return placesWireVersion
-	}
-	return oldestWireVersion
+	return greeting{Version: wireVersion, Oldest: oldestWireVersion, Step: s, Hello: m.hello(), Address: m.address}
 }
 
 func (m *Mesh) compatible(theirs greeting) bool {
-	if theirs.Version < m.oldest() {
+	if theirs.Version < oldestWireVersion {
 		m.log.Warn("refused a server whose release is too old for this cluster", "peer", theirs.Hello.ID, "address", theirs.Address)
 		return false
 	}

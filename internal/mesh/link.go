@@ -44,7 +44,6 @@ type link struct {
 	conn      net.Conn
 	id        uint64 // the same at both ends
 	lane      Lane
-	version   int // of the wire, as the peer speaks it
 	boot      rollback.Mark
 	region    string
 	path      netem.Path
@@ -89,7 +88,7 @@ type ping struct {
 func (m *Mesh) openLink(conn net.Conn, theirs greeting, dialled bool, told uint64) {
 	hello := theirs.Hello
 	l := &link{
-		conn: conn, id: theirs.Link, lane: theirs.Lane, version: theirs.Version, boot: hello.Lineage.Running(),
+		conn: conn, id: theirs.Link, lane: theirs.Lane, boot: hello.Lineage.Running(),
 		region: hello.Region, path: m.network.Path(hello.Region), preferred: dialled == (m.cfg.Self.ID < hello.ID),
 		drained: make(chan struct{}), wake: newSignal(),
 	}

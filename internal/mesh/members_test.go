@@ -18,7 +18,6 @@ func TestNewsSpreadsAndTheDeadGo(t *testing.T) {
 	a.SetBytes(1234)
 	want := a.hello().member()
 	want.Address, want.HTTP, want.State, want.Bytes = a.address, "host:80", Leaving, 1234
-	want.Wire = wireVersion
 	eventually(t, "c hears the news", func() bool { return slices.Contains(c.Members(), want) })
 
 	linkUp(t, a, b)

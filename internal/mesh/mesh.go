@@ -31,7 +31,6 @@ type Mesh struct {
 	ticker  ticker
 
 	cluster     atomic.Uint64
-	places      atomic.Bool  // see RequirePlaces
 	resumedAt   atomic.Int64 // when this process last came back from a pause
 	wokeAt      atomic.Int64 // and from one so long that its peers gave up their links
 	dropped     atomic.Uint64
@@ -74,7 +73,7 @@ func New(cfg Config) (*Mesh, error) {
 		cfg.Packets = cfg.Keys.SecureGossip(cfg.Packets)
 	}
 	self := cfg.Self.member()
-	self.Address, self.HTTP, self.State, self.Wire = address, cfg.HTTP, cfg.State, wireVersion
+	self.Address, self.HTTP, self.State = address, cfg.HTTP, cfg.State
 	m.gossip, err = gossip.New(gossip.Config{
 		Self: self, Packets: cfg.Packets, Network: m.network, Join: cfg.Join, Remembered: cfg.Remembered,
 		Logger: m.log, Dial: m.dialGossip, Changed: m.membersChanged.raise,
@@ -142,8 +141,7 @@ func (m *Mesh) Peer(id quorum.ServerID) PeerInfo {
 	if p := m.peer(id); p != nil {
 		return p.info()
 	}
-	other := id != m.cfg.Self.ID
-	return PeerInfo{Suspect: other, Legacy: other, Unknown: other}
+	return PeerInfo{Suspect: id != m.cfg.Self.ID}
 }
 
 // Members lists the servers that gossip thinks alive, this one included, in

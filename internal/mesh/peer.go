@@ -22,7 +22,6 @@ type peer struct {
 	region   atomic.Pointer[region]
 	lag      atomic.Int64
 	suspect  atomic.Bool
-	version  atomic.Int32 // of the wire, or zero if unknown
 
 	mu         sync.Mutex
 	address    string
@@ -54,7 +53,7 @@ func (p *peer) info() PeerInfo {
 	}
 	return PeerInfo{
 		RTT: rtt, Spread: spread, Lag: time.Duration(p.lag.Load()),
-		Suspect: p.suspect.Load(), Legacy: p.version.Load() < wireVersion,
+		Suspect: p.suspect.Load(),
 	}
 }
 
@@ -175,7 +174,6 @@ func (p *peer) adopt(l *link, address string, now time.Duration) bool {
 	}
 	p.links = append(p.links, l)
 	p.address, p.down = address, false
-	p.version.Store(int32(l.version))
 	p.heard()
 	ln := &p.lanes[l.lane]
 	ln.usedAt = now
@@ -193,9 +191,6 @@ func (p *peer) setMember(member Member) {
 	}
 	p.isMember, p.memberBoot, p.address = true, member.Boot, member.Address
 	p.down, p.backoff, p.retryAt = false, 0, 0
-	if len(p.links) == 0 { // a link's handshake is fresher evidence than gossip
-		p.version.Store(int32(member.Wire))
-	}
 	if p.suspect.Load() {
 		p.m.tickBy(0)
 	}

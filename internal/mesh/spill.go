@@ -17,7 +17,7 @@ const (
 // the least behind. No frame waits for a spare to be dialled. It needs p.mu.
 func (p *peer) spill(lane Lane, now time.Duration) Lane {
 	own := p.lanes[lane].link
-	if own == nil || own.version < sparesWireVersion {
+	if own == nil {
 		return lane
 	}
 	// A new connection starts slowly, so a client's value is better off waiting out a burst.

@@ -46,7 +46,7 @@ func (b *addressBook) encode() []byte {
 	return []byte(strings.Join(words, " "))
 }
 
-// lookUp returns where a server may be. An older release saved only the seeds.
+// lookUp returns where a server may be. Until a peer has been saved, that is at any seed.
 func (b *addressBook) lookUp(id quorum.ServerID) []string {
 	if address, ok := b.peers[id]; ok {
 		return []string{address}

@@ -61,7 +61,7 @@ func (s *Server) Status(context.Context) (api.Status, error) {
 func (s *Server) survey() (st api.Status, h node.Health, err error) {
 	if !s.event(func() {
 		h, st.Self = s.node.Health(), s.report()
-		st.Shards, st.Places = s.node.Shards(), s.node.Sharding().Places
+		st.Shards = s.node.Shards()
 	}) {
 		return st, h, errNotReady
 	}

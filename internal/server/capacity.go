@@ -112,8 +112,8 @@ func publicCapacity(c mesh.Capacity) api.Capacity {
 }
 
 // overflows reports whether a peer's message brings values that would eat into the store's
-// reserve. That is the last defence, against coordinators that haven't heard or are of an
-// older release. Losing a message is always safe, and anti-entropy makes up for it later.
+// reserve. That is the last defence, against coordinators that haven't heard.
+// Losing a message is always safe, and anti-entropy makes up for it later.
 func (s *Server) overflows(e node.Envelope) bool {
 	var brings bool
 	switch m := e.Body.(type) {

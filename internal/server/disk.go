@@ -105,21 +105,13 @@ func (h host) SaveRecord(shard quorum.Shard, r reconfig.Record) uint64 {
 
 func (h host) SaveClusterConfig(c node.ClusterConfig) uint64 {
 	if c.Started {
-		h.tellMesh(c)
+		h.mesh.SetFounders(c.Founders)
 	}
 	// At once, so that nothing is said for this cluster on a link that was
 	// opened when the server had none.
 	h.mesh.SetCluster(c.Cluster())
 	h.cluster.Store(c.Cluster())
 	return h.change(h.store.SetRecord(clusterConfigKey, wire.EncodeClusterConfig(c)))
-}
-
-// tellMesh passes on what the mesh needs to know of a cluster that has started.
-func (s *Server) tellMesh(c node.ClusterConfig) {
-	s.mesh.SetFounders(c.Founders)
-	if c.Places {
-		s.mesh.RequirePlaces()
-	}
 }
 
 func (h host) SaveLedger(l rollback.Ledger) uint64 {

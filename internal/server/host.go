@@ -1,9 +1,7 @@
 package server
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
@@ -66,16 +64,5 @@ func (h host) Linked() []quorum.ServerID  { return h.mesh.Linked() }
 
 func (h host) Peer(id quorum.ServerID) register.Peer {
 	p := h.mesh.Peer(id)
-	if p.Unknown {
-		p.Legacy = !h.listedAsCurrent(id)
-	}
-	return register.Peer{RTT: p.RTT, Lag: p.Lag, Timeout: p.RTT + p.RTT/4 + 4*p.Spread + slack, Suspect: p.Suspect, Legacy: p.Legacy}
-}
-
-// listedAsCurrent reports whether the node's list of members has the server, with this release's wire version.
-// The mesh and the node learn of a join or a death at different moments. In between, the node
-// must not take that member for a legacy server, or it would act as if an upgrade were under way.
-func (h host) listedAsCurrent(id quorum.ServerID) bool {
-	i, found := slices.BinarySearchFunc(h.listed, id, func(m mesh.Member, id quorum.ServerID) int { return cmp.Compare(m.ID, id) })
-	return found && !mesh.IsLegacy(h.listed[i])
+	return register.Peer{RTT: p.RTT, Lag: p.Lag, Timeout: p.RTT + p.RTT/4 + 4*p.Spread + slack, Suspect: p.Suspect}
 }

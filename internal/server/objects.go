@@ -30,23 +30,20 @@ func (s *Server) Do(req api.Request, done func(api.Result)) {
 		done(api.Result{Err: err})
 		return
 	}
-	op, implicit := req.Op, req.Implicit
+	op := req.Op
 	s.post(event{
-		run:     func() { s.begin(op, implicit, call, done) },
+		run:     func() { s.begin(op, call, done) },
 		dropped: func() { done(api.Result{Err: errNotReady}) },
 	})
 }
 
 // begin runs in the engine. It hands the request to the node, unless the server must refuse it.
-func (s *Server) begin(op api.Op, implicit bool, call node.Request, done func(api.Result)) {
+func (s *Server) begin(op api.Op, call node.Request, done func(api.Result)) {
 	finish := func(r api.Result) { s.finished = append(s.finished, finished{done, r}) }
 	began, name, size, waits := s.now, call.Name, int64(len(call.Value.Data)), call.Op == node.Await
 	switch {
 	case !s.node.Ready():
 		finish(api.Result{Err: errNotReady})
-		return
-	case call.Op == node.Update && !s.admitUpdate(implicit, s.node.Sharding().Places):
-		finish(api.Result{Err: api.ErrUpgrading})
 		return
 	case max(call.Attempt.Born, call.Attempt.From) > s.mesh.Now()+uint64(maxEarly.Microseconds()):
 		finish(api.Result{Err: errEarly})
@@ -65,21 +62,6 @@ func (s *Server) begin(op api.Op, implicit bool, call node.Request, done func(ap
 		}
 		s.finished = append(s.finished, finished{done, result(op, r, s.mesh.Now())})
 	})
-}
-
-// admitUpdate reports whether an update may be made. A legacy server can't read an update's tag,
-// so none is made while one is running. A cluster without places also admits legacy servers that
-// come later, so its first update ends the upgrade for good. Only an application's explicit
-// request may do that.
-func (s *Server) admitUpdate(implicit, places bool) bool {
-	switch {
-	case s.mixed.Load():
-		return false
-	case implicit:
-		return places || s.updatesUsed.Load()
-	}
-	s.updatesUsed.Store(true)
-	return true
 }
 
 func translate(req api.Request) (node.Request, error) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/bufpool"
@@ -163,10 +162,6 @@ func (p peers) Changed() {
 	for i, m := range running {
 		members[i] = node.Member{ID: m.ID, Region: m.Region, Address: m.Address, Cluster: m.Cluster, State: states[m.State], Fullness: node.Fullness(m.Fullness)}
 	}
-	p.event(func() {
-		p.listed = running
-		p.node.SetMembers(members)
-	})
-	p.mixed.Store(slices.ContainsFunc(running, mesh.IsLegacy))
+	p.event(func() { p.node.SetMembers(members) })
 	p.publishMembers(running)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-var errNoPlaces = fmt.Errorf("%w: this cluster was started by a release without places, so a {tag}'s names are not kept together", api.ErrInvalid)
+var errNoPlace = fmt.Errorf("%w: the prefix has no whole {tag}", api.ErrInvalid)
 
 // Index implements api.Places.
 func (s *Server) Index(prefix string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
@@ -40,7 +40,7 @@ func (s *Server) askPlace(prefix string, done func(api.Hints), ask func(quorum.S
 			if !s.node.Ready() {
 				finish(node.Reply{}, errNotReady)
 			} else if shard, ok := s.node.Sharding().OfPrefix(prefix); !ok {
-				finish(node.Reply{}, errNoPlaces)
+				finish(node.Reply{}, errNoPlace)
 			} else {
 				ask(shard, func(r node.Reply) { finish(r, nil) })
 			}

@@ -60,12 +60,7 @@ func publicMember(m mesh.Member) api.Member {
 }
 
 // Clock implements api.Membership.
-func (s *Server) Clock() uint64 {
-	if s.mixed.Load() {
-		return 0
-	}
-	return s.mesh.Now()
-}
+func (s *Server) Clock() uint64 { return s.mesh.Now() }
 
 // Self implements api.Membership, as do the next six.
 func (s *Server) Self() api.Member         { return s.self }

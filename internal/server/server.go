@@ -46,8 +46,7 @@ type Server struct {
 
 	published
 	shardMapper      shardMapper
-	addresses        addressBook   // belongs to the engine's turn
-	listed           []mesh.Member // the node's list of members; belongs to the engine's turn
+	addresses        addressBook // belongs to the engine's turn
 	metrics          *metrics
 	monitor          monitor
 	trafficCollector *trafficCollector
@@ -55,8 +54,6 @@ type Server struct {
 
 	started     atomic.Bool  // the node can take events
 	admitted    atomic.Bool  // by any peer, ever
-	mixed       atomic.Bool  // some member runs a legacy release
-	updatesUsed atomic.Bool  // a client has asked this server for an update, and was not refused
 	lastRequest atomic.Int64 // when a peer last relayed one, in node time
 }
 
@@ -120,7 +117,7 @@ func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Se
 		return nil, fmt.Errorf("joining: %w", err)
 	}
 	if saved.ClusterConfig.Started {
-		s.tellMesh(saved.ClusterConfig)
+		s.mesh.SetFounders(saved.ClusterConfig.Founders)
 	}
 	return s, nil
 }

@@ -32,29 +32,28 @@ func (s *Server) ShardMap() *api.ShardMap {
 		}
 	}
 	var views []quorum.View
-	var places bool
 	s.event(func() {
 		if m.latest != nil && m.views == s.node.ViewsEntered() && maps.Equal(m.servers, servers) {
 			return
 		}
-		m.views, m.servers, places = s.node.ViewsEntered(), servers, s.node.Sharding().Places
+		m.views, m.servers = s.node.ViewsEntered(), servers
 		views = make([]quorum.View, s.node.Shards())
 		for i := range views {
 			views[i] = s.node.View(quorum.Shard(i))
 		}
 	})
 	if len(views) > 0 {
-		m.latest = mapShards(views, servers, places)
+		m.latest = mapShards(views, servers)
 	}
 	return m.latest
 }
 
-func mapShards(views []quorum.View, servers map[quorum.ServerID]api.Member, places bool) *api.ShardMap {
+func mapShards(views []quorum.View, servers map[quorum.ServerID]api.Member) *api.ShardMap {
 	shared := make(map[quorum.ServerID]*api.Member, len(servers))
 	for id, member := range servers {
 		shared[id] = &member
 	}
-	m := &api.ShardMap{Places: places, Holders: make([][]*api.Member, len(views))}
+	m := &api.ShardMap{Holders: make([][]*api.Member, len(views))}
 	for i, view := range views {
 		// The old configuration serves until a handover ends, so clients move once.
 		if m.Holders[i] = holders(view.Current, shared); len(m.Holders[i]) == 0 {

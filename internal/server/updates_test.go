@@ -16,22 +16,3 @@ func TestClientsCannotNameAnInternalObject(t *testing.T) {
 		t.Fatal("a client may delete a proposal")
 	}
 }
-
-func TestDelMakesNoUpdateWhereLegacyServersMayJoin(t *testing.T) {
-	var s Server
-	for _, step := range []struct {
-		what                          string
-		mixed, implicit, places, want bool
-	}{
-		{what: "a DEL in a new cluster", implicit: true, places: true, want: true},
-		{what: "an add during an upgrade", mixed: true},
-		{what: "a DEL while no legacy server happens to run", implicit: true},
-		{what: "an add after the upgrade", want: true},
-		{what: "a DEL after that add", implicit: true, want: true},
-	} {
-		s.mixed.Store(step.mixed)
-		if got := s.admitUpdate(step.implicit, step.places); got != step.want {
-			t.Errorf("%s: admitted is %v", step.what, got)
-		}
-	}
-}

@@ -85,9 +85,6 @@ func encodeClusterConfig(c node.ClusterConfig) *peerpb.ClusterConfig {
 			p.Layout = append(p.Layout, uint32(slices.Index(c.Founders, id)))
 		}
 	}
-	if c.Places {
-		p.Layout, p.LayoutWithPlaces = nil, p.Layout
-	}
 	return p
 }
 
@@ -98,9 +95,6 @@ func (d *decoder) clusterConfig(p *peerpb.ClusterConfig) node.ClusterConfig {
 	c := node.ClusterConfig{
 		ID: p.Id, Replicas: int(p.Replicas), Regions: int(p.Regions), Founders: convert[quorum.ServerID](p.Founders), Absent: convert[quorum.ServerID](p.Absent),
 		Started: p.Started, Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted), Replication: d.replication(p.Replication),
-	}
-	if c.Places = len(p.LayoutWithPlaces) > 0; c.Places {
-		p.Layout = p.LayoutWithPlaces
 	}
 	d.require(c.ID != 0 && c.Replicas > 0 && len(p.Layout) > 0 && len(p.Layout)%c.Replicas == 0 && len(p.Layout)/c.Replicas <= node.MaxShards, "bad cluster config")
 	d.require(!slices.ContainsFunc(p.Layout, func(i uint32) bool { return int(i) >= len(p.Founders) }), "bad layout")

@@ -43,7 +43,7 @@ func (d *decoder) reconfig(b []byte) node.Envelope {
 	d.check(p.UnmarshalVTUnsafe(b))
 	m := &reconfig.Message{
 		Kind: reconfig.Kind(p.Kind), Ballot: decodeBallot(p.Ballot), Accepted: decodeBallot(p.Accepted), Members: d.members(p.Members),
-		ID: p.Pull, After: d.name(p.After), More: p.More, Paced: p.Paced, Horizon: register.Horizon{Floor: p.Floor, Fence: p.Fence, Collected: collected(&p), Cutoff: p.Cutoff, Expired: p.Expired},
+		ID: p.Pull, After: d.name(p.After), More: p.More, Paced: p.Paced, Horizon: register.Horizon{Floor: p.Floor, Fence: p.Fence, Collected: p.Collected, Cutoff: p.Cutoff, Expired: p.Expired},
 		Seen: p.Seen, Log: d.finalLog(p.Log),
 		StandIns: d.standIns(p.StandIns, p.Members), Out: quorum.ServerID(p.Out), Partial: p.Partial,
 		Purpose: reconfig.Purpose(p.Purpose), Source: reconfig.Source{Server: quorum.ServerID(p.SourceServer), Disk: p.SourceDisk}, AsOf: p.AsOf,

@@ -26,7 +26,7 @@ func DecodeRecord(b []byte) (reconfig.Record, error) {
 	d.check(p.UnmarshalVT(b))
 	r := reconfig.Record{
 		View: d.view(p.View), Since: p.Since, Orphan: p.Orphan, Amnesia: p.Amnesia, Consent: d.members(p.Consent),
-		Horizon:  register.Horizon{Cutoff: p.Cutoff, Expired: p.Expired, Floor: p.Floor, Fence: p.Fence, Collected: collected(&p)},
+		Horizon:  register.Horizon{Cutoff: p.Cutoff, Expired: p.Expired, Floor: p.Floor, Fence: p.Fence, Collected: p.Collected},
 		Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted), Proposal: d.members(p.Proposal),
 		StandsInFor: quorum.ServerID(p.StandsInFor), LastMember: p.LastMember, ProposalStandIns: d.standIns(p.ProposalStandIns, p.Proposal),
 	}

@@ -13,7 +13,7 @@ func (c *Encoder) encodeRetry(m *register.Message) {
 		c.register.Confirmed = append(c.register.Confirmed, c.tag(tag))
 	}
 	if p := m.TagProposal; p != nil {
-		c.proposal = peerpb.Proposal{Until: p.Until, Valid: p.Valid, Unguarded: p.Unguarded}
+		c.proposal = peerpb.Proposal{Until: p.Until, Valid: p.Valid}
 		if m.Kind != register.Offer {
 			c.proposal.Tag = c.tag(p.Tag)
 		}
@@ -41,6 +41,7 @@ func (d *decoder) retry(p *peerpb.Register, m *register.Message) {
 	for _, tag := range p.Confirmed {
 		m.Confirmed = append(m.Confirmed, d.tag(tag))
 	}
+	d.require(p.Proposal != nil || m.Kind != register.Offer, "an offer has no proposal")
 	if p.Proposal != nil {
 		m.TagProposal = new(d.proposal(p.Proposal))
 		if m.Kind == register.Offer {
@@ -59,7 +60,7 @@ func (d *decoder) retry(p *peerpb.Register, m *register.Message) {
 }
 
 func (d *decoder) proposal(p *peerpb.Proposal) register.TagProposal {
-	return register.TagProposal{Tag: d.tag(p.GetTag()), Until: p.GetUntil(), Valid: p.GetValid(), Unguarded: p.GetUnguarded()}
+	return register.TagProposal{Tag: d.tag(p.GetTag()), Until: p.GetUntil(), Valid: p.GetValid()}
 }
 
 func (d *decoder) attempt(p *peerpb.Attempt) register.Attempt {
@@ -70,7 +71,7 @@ func (d *decoder) attempt(p *peerpb.Attempt) register.Attempt {
 }
 
 func encodeProposal(p register.TagProposal) *peerpb.Proposal {
-	return &peerpb.Proposal{Tag: p.Tag.Append(nil), Until: p.Until, Valid: p.Valid, Unguarded: p.Unguarded}
+	return &peerpb.Proposal{Tag: p.Tag.Append(nil), Until: p.Until, Valid: p.Valid}
 }
 
 func encodeFinalLog(l *register.FinalLog) *peerpb.FinalLog {

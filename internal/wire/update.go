@@ -59,16 +59,3 @@ func optionalTag(t register.Tag) []byte {
 	}
 	return t.Append(nil)
 }
-
-// collected reads Horizon.Collected. A release before version 3 of the peer protocol
-// doesn't write it, and then the floor takes its place.
-func collected(p interface {
-	GetFloor() uint64
-	GetFence() uint64
-	GetCollected() uint64
-}) uint64 {
-	if p.GetCollected() == 0 && p.GetFence() != 0 {
-		return p.GetFloor()
-	}
-	return p.GetCollected()
-}

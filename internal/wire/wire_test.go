@@ -21,7 +21,7 @@ var (
 	value         = register.Value{Data: []byte("value"), Sum: api.Checksum([]byte("value"))}
 	version       = register.Version{Tag: tag, Value: value}
 	ballot        = reconfig.Ballot{Round: 1, Boot: 2}
-	clusterConfig = node.ClusterConfig{ID: 7, Replicas: 3, Regions: 2, Places: true, Founders: members, Layout: [][]quorum.ServerID{{3, 1, 2}, members}, Started: true,
+	clusterConfig = node.ClusterConfig{ID: 7, Replicas: 3, Regions: 2, Founders: members, Layout: [][]quorum.ServerID{{3, 1, 2}, members}, Started: true,
 		Absent: members[:1], Promised: ballot, Accepted: ballot}
 	record  = reconfig.Record{View: view, Since: 2, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Consent: members, Promised: ballot, Accepted: ballot, Proposal: members}
 	attempt = register.Attempt{ID: register.WriteID{Boot: 1, Seq: 2}, Born: 3, From: 4, Until: 5, Prior: tag}
@@ -36,12 +36,12 @@ func samples() []node.Envelope {
 			Origin: 4, Base: 5, Writer: 6, Next: 3, Via: quorum.Votes{{By: 7, ConfigRange: quorum.ConfigRange{From: 8, To: 9}}}}),
 		{Body: &register.Message{Kind: register.Answer, Name: "n", Tag: tag, Held: tag}},
 		about(&register.Message{Kind: register.Offer, Name: "n", Tag: tag, TagProposal: &register.TagProposal{Tag: tag, Until: 5, Valid: true}}),
-		about(&register.Message{Kind: register.Query, Name: "n", TagProposal: &register.TagProposal{Tag: tag, Until: 5, Unguarded: true}, Inquiry: &attempt, Cutoff: 6, Confirmed: []register.Tag{tag},
+		about(&register.Message{Kind: register.Query, Name: "n", TagProposal: &register.TagProposal{Tag: tag, Until: 5}, Inquiry: &attempt, Cutoff: 6, Confirmed: []register.Tag{tag},
 			Report: &register.Report{Complete: true, Voted: register.TagProposal{Tag: tag, Until: 7}, Stored: tag, Departed: []register.Departure{{ID: 1, Config: 2, HandedOn: true}}}}),
 		about(&reconfig.Message{Kind: reconfig.HandOnLog, Log: &register.FinalLog{Config: 1, Forgotten: 2,
 			Entries: []register.LogEntry{{TagProposal: register.TagProposal{Tag: tag, Until: 3, Valid: true}}, {TagProposal: register.TagProposal{Tag: tag}, Stored: true}}}}),
 		about(&reconfig.Message{Kind: reconfig.Sweep, Entries: []register.Entry{{Name: "m", Tag: tag}, {Name: "n", Tag: tag}}, Ballots: []register.Tag{{}, tag}}),
-		about(&node.Request{ID: 1, Op: node.WriteAttempt, Name: "n", Attempt: attempt}),
+		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Attempt: attempt}),
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Expired, Chosen: true, Earliest: 5}}),
 		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Value: value, Known: tag, Timeout: time.Second, After: "a", Limit: 2}),
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Moved, Version: version, Unchanged: true}, Names: []string{"a"}, More: true, Size: 3, Cost: 7}),

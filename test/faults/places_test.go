@@ -22,9 +22,6 @@ func TestNamesOfOnePlaceShareAShardAndAreListedFromIt(t *testing.T) {
 	db, err := c.Running()[0].Dial(ctx)
 	must(t, err)
 	defer db.Close()
-	if status, err := db.Status(ctx); err != nil || !status.Places {
-		t.Fatalf("a new cluster has no places: %v", err)
-	}
 	var names []string
 	shards := map[int]bool{}
 	for i := range 1100 { // more than a page

@@ -41,10 +41,9 @@ type load struct {
 	lasting   []*lastingWatch
 	amend     func() // if set, allows in the record for what the operator gave up
 
-	atomics  *atomics             // if they have been started
-	turns    [places]atomic.Int64 // calls made in each place
-	mirrors  []*mirror
-	upgraded time.Duration // from when all servers ran the build under test
+	atomics *atomics             // if they have been started
+	turns   [places]atomic.Int64 // calls made in each place
+	mirrors []*mirror
 }
 
 func startLoad(t *testing.T, s *site) *load {
@@ -277,7 +276,7 @@ func (l *load) finish() {
 	if l.amend != nil {
 		l.amend()
 	}
-	for _, v := range checkPutVersions(l.record, l.upgraded) {
+	for _, v := range checkPutVersions(l.record) {
 		l.t.Error(v)
 	}
 	for _, v := range check(l.record) {

@@ -61,12 +61,9 @@ func (l *load) connectWith(opts ...client.Option) *client.Client {
 	return c
 }
 
-// checkPlaces requires the names of a place to share a shard, in a cluster that has places.
+// checkPlaces requires the names of a place to share a shard.
 func (l *load) checkPlaces(ctx context.Context) {
 	c := anyOf(l.natives)
-	if status, err := c.Status(ctx); err != nil || !status.Places {
-		return
-	}
 	shards := map[int]bool{}
 	for i := range 16 {
 		if found, err := c.Inspect(ctx, fmt.Sprint(i, "{0}", i)); err == nil {

@@ -26,7 +26,7 @@ type mirror struct {
 	values  map[string]int64
 }
 
-// watchPlaces adds clients that read and watch whole places. The cluster must have places.
+// watchPlaces adds clients that read and watch whole places.
 func (l *load) watchPlaces() {
 	for i := range places {
 		c := l.connect(i)

@@ -39,7 +39,7 @@ func TestReplayedAttemptsTakeEffectOnce(t *testing.T) {
 			replays := l.startReplays()
 			c.await("fifty writes to be replayed", func() bool { return replays.replayed.Load() >= 50 })
 			l.halt()
-			for _, v := range append(append(check(l.record), checkPutVersions(l.record, 0)...), replays.check()...) {
+			for _, v := range append(append(check(l.record), checkPutVersions(l.record)...), replays.check()...) {
 				t.Error(v)
 			}
 			return

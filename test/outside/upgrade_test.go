@@ -36,7 +36,6 @@ func TestUpgrade(t *testing.T) {
 		began := l.now()
 		storm.restartAll()
 		l.checkUnnoticed(began)
-		l.upgraded = l.now()
 		storm.finish(l)
 	})
 }

@@ -3,13 +3,10 @@ package outside
 import (
 	"slices"
 	"testing"
-	"time"
 )
 
 // checkPutVersions requires that a put returns the version that its readers see.
-// Releases before writes could be retried did not promise that, so a run that
-// starts with one of them says from when the rule holds.
-func checkPutVersions(r *record, since time.Duration) []violation {
+func checkPutVersions(r *record) []violation {
 	for _, ops := range r.objects {
 		reads, readsLast := map[int64]op{}, map[int64]op{}
 		for _, o := range ops {
@@ -21,7 +18,7 @@ func checkPutVersions(r *record, since time.Duration) []violation {
 			}
 		}
 		for _, o := range ops {
-			if read, seen := reads[o.value]; seen && o.kind == put && o.start >= since && o.version != "" && o.version != read.version {
+			if read, seen := reads[o.value]; seen && o.kind == put && o.version != "" && o.version != read.version {
 				return violated("a put's version is not its readers'", o, read)
 			}
 			if last := readsLast[o.value]; o.lacksVersion() && last.start > o.end {
@@ -44,7 +41,7 @@ func TestTheChecksOfPutVersionsCanFail(t *testing.T) {
 		{at(0, 1, put, 1), at(2, 3, get, 1).as("a")},
 	} {
 		r := newRecord()
-		if r.objects["k"] = ops; checkPutVersions(r, 0) == nil {
+		if r.objects["k"] = ops; checkPutVersions(r) == nil {
 			t.Errorf("%v passes", ops)
 		}
 	}

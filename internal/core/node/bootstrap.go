@@ -90,9 +90,7 @@ func (b *bootstrap) draft(replicas, shards int) (ClusterConfig, error) {
 	case shards < 1 || shards > MaxShards:
 		return ClusterConfig{}, fmt.Errorf("%w: a cluster has 1 to %d shards, not %d", ErrCannotBootstrap, MaxShards, shards)
 	}
-	// A founder that runs an older release would not know where names with a hash tag belong.
-	legacy := slices.ContainsFunc(b.members.running, func(m Member) bool { return b.members.peer(m.ID).Legacy })
-	c := ClusterConfig{Replicas: replicas, Places: !legacy}
+	c := ClusterConfig{Replicas: replicas}
 	var founders []placement.Server
 	regions := map[string]bool{}
 	for _, m := range b.members.running {

@@ -22,7 +22,6 @@ type ClusterConfig struct {
 	ID       uint64 // zero if no proposal has been accepted
 	Replicas int
 	Regions  int
-	Places   bool                // see quorum.Sharding
 	Founders []quorum.ServerID   // the servers that Layout was made for
 	Absent   []quorum.ServerID   // founders that were away when a later Init finished the work
 	Layout   [][]quorum.ServerID // each shard's first members
@@ -109,7 +108,7 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 		if s.Copy() != nil && logs != nil {
 			s.Copy().RestoreLog(logs.Records[s.id], logs.Forgotten)
 		} else if s.Copy() != nil && n.diskCheck.restarted {
-			// A legacy release kept no bound, and then the clock is all there is to go by.
+			// A server that stopped before it had saved a bound has only the clock to go by.
 			s.Copy().ForgotUntil(cmp.Or(n.timeBound.atStart, n.host.Time()))
 		}
 		n.shards.all[i] = s

@@ -79,18 +79,12 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, reply fun
 		}
 	case Await:
 		s.Copy().Await(req.Name, req.Known, deadline, done)
-	case WriteAttempt:
+	case Write:
 		if c.timeBound.covers(req.Attempt.Until) {
 			s.Copy().Write(req.Name, req.Value, req.Attempt, deadline, done)
 		} else if !c.timeBound.later(func() { c.run(s, req, began, reply) }) {
 			done(register.Result{Status: register.Unavailable})
 		}
-	case Write: // from a legacy relay, which leaves the retries to this server
-		write := Request{Op: Write, Name: req.Name, Value: req.Value, Timeout: deadline - c.Now()}
-		c.router.begin(s, 0, write, func(r Reply) {
-			r.ID = id
-			reply(&r)
-		})
 	case Update:
 		s.Copy().Update(req.Name, req.Update, deadline, done)
 	case Scan:

@@ -49,7 +49,7 @@ func (f *failover) review() (busy bool) {
 	h.update()
 	overdue := h.Quiet(h.Timeout()/2, now)
 	resigning := f.resignAt != 0 && now >= f.resignAt
-	if len(overdue) == 0 && !resigning || f.members.anyLegacy() {
+	if len(overdue) == 0 && !resigning {
 		return false
 	}
 	outs := slices.DeleteFunc(overdue, func(id quorum.ServerID) bool { return !f.regionReachable(id) })

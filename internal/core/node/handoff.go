@@ -102,7 +102,7 @@ func (h *handoff) handOn(s *shard, source reconfig.Source) {
 // targets lists the servers that could keep an orphan of s, those in this region first.
 func (h *handoff) targets(s *shard) (ids []quorum.ServerID) {
 	for _, m := range h.members.running {
-		if m.State == placement.Live && m.ID != h.id && !s.View().Has(m.ID) && !h.members.peer(m.ID).Legacy {
+		if m.State == placement.Live && m.ID != h.id && !s.View().Has(m.ID) {
 			ids = append(ids, m.ID)
 		}
 	}

@@ -84,14 +84,11 @@ func (h *heartbeats) fellowMembers() []quorum.ServerID {
 // excused reports whether a peer has a good reason to send nothing.
 func (h *heartbeats) excused(id quorum.ServerID) bool {
 	s := h.members.server(id)
-	return s.State() == placement.Restarting || s.State() == placement.Waiting && h.Now()-s.Since() < linkingFor ||
-		s.running && h.host.Peer(id).Legacy
+	return s.State() == placement.Restarting || s.State() == placement.Waiting && h.Now()-s.Since() < linkingFor
 }
 
 func (h *heartbeats) send(to quorum.ServerID, probe bool) {
-	if !h.host.Peer(to).Legacy {
-		h.host.Send(to, Envelope{Body: &detector.Heartbeat{Silent: h.silent, Probe: probe, Available: h.backfill.available() && !h.diskStalled(), SyncLag: h.syncLag(), ReadsQueue: h.admitter.readsQueue()}})
-	}
+	h.host.Send(to, Envelope{Body: &detector.Heartbeat{Silent: h.silent, Probe: probe, Available: h.backfill.available() && !h.diskStalled(), SyncLag: h.syncLag(), ReadsQueue: h.admitter.readsQueue()}})
 }
 
 // receive answers a probe, and reports whether the heartbeat accuses a peer anew.
@@ -132,15 +129,8 @@ func (h *heartbeats) probeRegion(region string, silent quorum.ServerID) (respons
 }
 
 // seemsCutOff reports whether gossip lists servers in a region, and none answers a probe.
-// Legacy servers answer no probes, so they prove nothing.
 func (h *heartbeats) seemsCutOff(region string) bool {
-	listed := false
-	for _, m := range h.members.running {
-		if m.Region == region && m.ID != h.id && h.host.Peer(m.ID).Legacy {
-			return false
-		}
-		listed = listed || m.Region == region
-	}
+	listed := slices.ContainsFunc(h.members.running, func(m Member) bool { return m.Region == region })
 	return listed && h.enabled() && !h.probeRegion(region, 0)
 }
 

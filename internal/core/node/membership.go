@@ -177,14 +177,7 @@ func (m *membership) cluster(shards *shardTable) placement.Cluster {
 		default:
 			continue
 		}
-		c.Servers = append(c.Servers, placement.Server{ID: id, Region: s.region, State: s.State(), For: age, Room: s.fullness.room(), Returned: s.Returned(), CrashLoop: s.CrashLoop(now),
-			Legacy: s.running && id != m.id && m.host.Peer(id).Legacy})
+		c.Servers = append(c.Servers, placement.Server{ID: id, Region: s.region, State: s.State(), For: age, Room: s.fullness.room(), Returned: s.Returned(), CrashLoop: s.CrashLoop(now)})
 	}
 	return c
-}
-
-// anyLegacy reports whether a rolling upgrade is still under way. Features that an
-// older release can't take part in stay off until it is over.
-func (m *membership) anyLegacy() bool {
-	return slices.ContainsFunc(m.running, func(other Member) bool { return other.ID != m.id && m.host.Peer(other.ID).Legacy })
 }

@@ -28,13 +28,8 @@ const (
 	Scan   // list a shard's names that start with Name
 	Peek   // what one server's copy has of an object; not atomic
 	Update // a read-modify-write
-
-	// WriteAttempt is how a router sends one attempt at a Write to a coordinator. A
-	// legacy server refuses it, where it would have ignored a Write's Attempt.
-	WriteAttempt Op = 16
-
-	Follow Op = 20 // what one copy has synced lately under the prefix in Name
-	Index  Op = 21 // one copy's names and tags under that prefix (index.go)
+	Follow // what one copy has synced lately under the prefix in Name
+	Index  // one copy's names and tags under that prefix (index.go)
 )
 
 // repeatable reports whether it is safe to run op at two coordinators. An operation
@@ -49,7 +44,7 @@ func (op Op) mutates() bool {
 }
 
 // timed reports whether the latency of op says something of its coordinator's speed.
-func (op Op) timed() bool { return op == Read || op == Write || op == WriteAttempt }
+func (op Op) timed() bool { return op == Read || op == Write }
 
 // Request is an operation, on its way to a member of its shard.
 type Request struct {
@@ -57,7 +52,7 @@ type Request struct {
 	Op      Op
 	Name    string
 	Value   register.Value
-	Attempt register.Attempt // WriteAttempt; also a Write whose client retries it
+	Attempt register.Attempt // Write: the router's attempt; before that the client's, if the client retries
 	Known   register.Tag
 	Update  *register.Update // its Value is the request's
 	Timeout time.Duration
@@ -75,7 +70,7 @@ type Reply struct {
 	register.Result
 	Names []string // Scan
 	More  bool     // Scan, Index
-	Cost  int      // Scan: see reconfig.Scanned. A legacy coordinator reports none
+	Cost  int      // Scan: see reconfig.Scanned
 	Size  int      // Peek
 	Full  bool     // with Unavailable: refused because a member of the shard has no room
 

@@ -141,8 +141,6 @@ func (r *recovery) salvage(s *shard, lost quorum.Set) (done bool, err error) {
 		case state == reconfig.Salvaged:
 		case r.members.gone(c.Server):
 			return false, fmt.Errorf("server %v, which has a copy of shard %d, has stopped: start it, or try again without it", c.Server, s.id)
-		case r.members.peer(heir).Legacy:
-			return false, fmt.Errorf("server %v runs an older release, which can't take in the other copies of shard %d: upgrade it", heir, s.id)
 		default:
 			return false, nil
 		}

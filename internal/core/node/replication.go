@@ -76,9 +76,6 @@ func (n *Node) SetReplicas(replicas int, timeout time.Duration, done func(error)
 func (r *replication) check(replicas int) error {
 	live, up, seated := 0, quorum.Set{}, r.shards.members()
 	for _, m := range r.members.running {
-		if m.ID != r.id && r.host.Peer(m.ID).Legacy {
-			return fmt.Errorf("server %v runs an earlier release; finish the upgrade first", m.ID)
-		}
 		// Just after a start, gossip may still say that a member of a shard is waiting.
 		if m.State == placement.Live || m.State == placement.Waiting && seated.Has(m.ID) {
 			live++
@@ -160,7 +157,7 @@ func (r *replication) receive(from quorum.ServerID, g *Gossip) {
 	if g.Ask != 0 {
 		answer := &Gossip{Replication: held, Answer: g.Ask}
 		r.AfterSync(func() { r.host.Send(from, Envelope{Body: answer}) })
-	} else if g.Replication.older(held) && !r.host.Peer(from).Legacy {
+	} else if g.Replication.older(held) {
 		r.host.Send(from, Envelope{Body: &Gossip{Replication: held}})
 	}
 	r.count(from, g.Answer)

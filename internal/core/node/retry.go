@@ -38,7 +38,7 @@ type retrier struct {
 	expired   int              // attempts whose tag range was too short
 
 	current  uint64 // the request id of the current attempt, or zero
-	until    uint64 // of the latest attempt; zero if it went to a legacy server, which ignores tag ranges
+	until    uint64 // of the latest attempt
 	rangeEnd time.Duration
 }
 
@@ -76,9 +76,6 @@ func (w *retrier) next() register.Attempt {
 
 // inDoubt reports whether an attempt other than the current one may have been applied.
 func (w *retrier) inDoubt() bool { return len(w.abandoned) > 0 || w.given.IsRetry() }
-
-// acceptsLegacy reports whether a server that ignores tag ranges may coordinate the next attempt.
-func (w *retrier) acceptsLegacy() bool { return w.given.Until == 0 && !w.inDoubt() }
 
 // beginAttempt admits a client's attempt once this server's clock has reached the attempt's
 // times, so that a client can never push tags or cutoffs into the future. An attempt holds no
@@ -139,12 +136,9 @@ func (r *router) resume(c *call, wait time.Duration) {
 }
 
 // beginRange turns req into the write's next attempt, and returns how long its tag range lasts.
-func (r *router) beginRange(c *call, req *Request, to quorum.ServerID) time.Duration {
+func (r *router) beginRange(c *call, req *Request) time.Duration {
 	w := c.retry
 	invariant.Check(w.current == 0, "a write has one current attempt")
-	if r.members.peer(to).Legacy && w.acceptsLegacy() {
-		return 0
-	}
 	tagRange := max(minRange, c.expected, 2*r.writeLatency.high()) << min(w.expired, 4)
 	if w.inDoubt() {
 		tagRange *= retryFactor
@@ -154,7 +148,7 @@ func (r *router) beginRange(c *call, req *Request, to quorum.ServerID) time.Dura
 	if a.Until = start + micros(min(tagRange, maxRange)); w.given.Until != 0 {
 		a.Until = min(a.Until, w.given.Until)
 	}
-	req.Op, req.Attempt = WriteAttempt, a
+	req.Attempt = a
 	return time.Duration(a.Until-min(start, a.Until)) * time.Microsecond
 }
 
@@ -187,10 +181,6 @@ func (r *router) writeAnswered(c *call, a attempt, reply *Reply) {
 		wait, c.tried = rerouteGap*time.Duration(min(max(w.expired-2, 0), 8)), without(c.tried, from)
 		r.beginAgain(w, reply.Earliest)
 	case register.Unknown:
-		if w.until == 0 {
-			r.failWrite(c)
-			return
-		}
 		w.abandon(reply)
 		wait, c.tried = w.rangeEnd-r.Now(), without(c.tried, from)
 	default:
@@ -226,10 +216,6 @@ func (r *router) checkWrite(c *call) {
 	case now < c.hedgeAt:
 	case w.current == 0:
 		r.route(c)
-	case w.until == 0:
-		if r.members.gone(c.pending[len(c.pending)-1].to) {
-			r.failWrite(c)
-		}
 	case now < w.rangeEnd || !r.worthRetrying(c):
 		c.hedgeAt = max(w.rangeEnd, now+overdueCheckGap)
 	default:

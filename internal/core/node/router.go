@@ -178,8 +178,7 @@ func (r *router) candidates(buf []quorum.ServerID, c *call) []quorum.ServerID {
 		if id == r.id {
 			return !c.shard.Serves()
 		}
-		p := r.members.peer(id)
-		return !c.req.Op.repeatable() && p.Suspect || c.retry != nil && p.Legacy && !c.retry.acceptsLegacy()
+		return !c.req.Op.repeatable() && r.members.peer(id).Suspect
 	})
 }
 
@@ -197,7 +196,7 @@ func (r *router) try(c *call, to quorum.ServerID) bool {
 	}
 	var tagRange time.Duration
 	if c.retry != nil {
-		tagRange = r.beginRange(c, &req, to)
+		tagRange = r.beginRange(c, &req)
 	}
 	if to != r.id && !c.shard.post(to, &req, len(c.tried) > 1 || c.rerouted > 0 || c.shard.View().Joint() || req.Op == Index) {
 		return false

@@ -32,7 +32,7 @@ func (n *Node) Shards() int { return len(n.shards.all) }
 
 // Sharding maps the cluster's names to its shards.
 func (n *Node) Sharding() quorum.Sharding {
-	return quorum.Sharding{Count: n.Shards(), Places: n.shards.started() && n.shards.config.Places}
+	return quorum.Sharding{Count: n.Shards()}
 }
 
 // View is the newest that the node knows of a shard.

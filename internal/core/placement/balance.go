@@ -65,13 +65,9 @@ func (f *fleet) balanceStep(r *region) (best step) {
 			}
 		}
 	}
-	// As in pick, a legacy server is the last choice.
-	for _, legacy := range []bool{false, true} {
-		if best.bundle != nil {
-			break
-		}
+	if best.bundle == nil {
 		for _, in := range r.live {
-			if in.load < f.up(mean) && in.Legacy == legacy {
+			if in.load < f.up(mean) {
 				consider(fullest, in)
 			}
 		}

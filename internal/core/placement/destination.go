@@ -53,13 +53,12 @@ func (f *fleet) pick(r *region, b *bundle, out *holder, why Reason) (best *holde
 		limit = min(f.up(mean*(1+rereplicationSlack)), f.down(mean*(1+maxExcess)))
 	}
 	most := max(limit, f.up(r.mean()))
-	// A replacement takes all of its predecessor's seats, if balance allows. The old
-	// rule stays while an earlier release is planning too.
+	// A replacement takes all of its predecessor's seats, if balance allows.
 	inheriting := why != Rereplicate && f.narrows()
 	if inheriting {
 		limit, most = f.down(r.mean()*(1-imbalance)), max(most, f.down(r.mean()*(1+imbalance)))
 	}
-	var bestRank [6]int
+	var bestRank [5]int
 	for _, h := range r.live {
 		after, room := h.load+len(b.shards), 0
 		switch {
@@ -79,9 +78,6 @@ func (f *fleet) pick(r *region, b *bundle, out *holder, why Reason) (best *holde
 		}
 		rank := [...]int{
 			room,
-			// An earlier release ranks by room too, but then differently. If this plan chose
-			// a legacy server and that server's plan chose this one, neither would copy.
-			bit(h.Legacy),
 			// An empty server would have a whole re-replication to itself, and be slow at it.
 			// It is filled afterwards, from its own region.
 			bit(why == Rereplicate && out != nil && after < f.down(r.mean())),

@@ -18,7 +18,6 @@ type fleet struct {
 	share   float64 // of a server in the largest region, when no copy is missing
 	width   width
 	setSize int  // see overlap.go
-	mixed   bool // a rolling upgrade is under way
 	mingles bool // see sole.go
 }
 
@@ -59,7 +58,6 @@ func survey(c Cluster) *fleet {
 		}
 		holders[i] = holder{Server: s, region: r}
 		byID[s.ID] = &holders[i]
-		f.mixed = f.mixed || s.Legacy
 		if s.State == Live {
 			f.live++
 			if r.live = append(r.live, &holders[i]); len(r.live) == 1 {

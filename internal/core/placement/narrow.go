@@ -7,16 +7,16 @@ import (
 )
 
 // Narrowing is a local search that raises the overlap without spoiling the balance.
-// It converts a cluster that an earlier release scattered, and mends what churn leaves.
+// It mends what churn leaves.
 //
 // A balanced region has little room, so most improvements are exchanges of two groups.
 // The plan makes only the first move of an exchange. Balance then has to make the
 // second, and a move is planned only if a rehearsal shows that both together gain.
 // The overlap thus rises with each exchange, and the search ends.
 //
-// The whole cluster narrows one group at a time, so converting it is never a burst of copying.
+// The whole cluster narrows one group at a time, so narrowing is never a burst of copying.
 
-func (f *fleet) narrows() bool { return f.setSize > 0 && !f.mixed }
+func (f *fleet) narrows() bool { return f.setSize > 0 }
 
 func (p *planner) narrow() {
 	if !p.narrows() || slices.ContainsFunc(p.regions, (*region).misleading) {

@@ -32,7 +32,7 @@ func (m *model) width() float64 {
 	return float64(len(fatal)) / perSet * float64(m.Replicas) / float64(len(m.Servers))
 }
 
-// scatter exchanges members between groups at random, which tends to the placement of earlier releases.
+// scatter exchanges members between groups at random.
 func (m *model) scatter() {
 	run := max(len(m.Views)/leastGroups, 1)
 	for first := 0; first < len(m.Views); first += run {
@@ -123,15 +123,6 @@ func TestAReplacementInheritsItsPredecessorsSeats(t *testing.T) {
 		if m.pass(time.Hour); m.width() > 1.7 || m.narrowing > 0 || how == Leaving && m.replicaSets() != before {
 			t.Errorf("from %d sets to %d, of width %.1f, with %d moves to narrow them", before, m.replicaSets(), m.width(), m.narrowing)
 		}
-	}
-}
-
-func TestNothingIsNarrowedDuringAnUpgrade(t *testing.T) {
-	m := newModel(t, 60, 3, 5, shards)
-	m.scatter()
-	m.Servers[0].Legacy = true
-	if m.trickle(); m.moves > 0 {
-		t.Errorf("%d copies were made", m.moves)
 	}
 }
 

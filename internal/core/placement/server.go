@@ -30,5 +30,4 @@ type Server struct {
 	Room      Room
 	Returned  bool          // see History
 	CrashLoop time.Duration // see History
-	Legacy    bool          // it runs an earlier release, whose plans choose other destinations
 }

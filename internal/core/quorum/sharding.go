@@ -2,13 +2,9 @@ package quorum
 
 import "strings"
 
-// Sharding maps names to shards. It is fixed when a cluster is created.
-type Sharding struct {
-	Count int
-	// Places says that names with the same hash tag share a shard. Clusters from
-	// before places existed hash the whole name, and always will.
-	Places bool
-}
+// Sharding maps names to shards. Names with the same hash tag share a shard.
+// The count is fixed when a cluster is created.
+type Sharding struct{ Count int }
 
 // Of returns the shard that holds a name.
 func (s Sharding) Of(name string) Shard {
@@ -21,7 +17,7 @@ func (s Sharding) Of(name string) Shard {
 // OfPrefix returns the shard that holds every name with this prefix, if one shard does.
 func (s Sharding) OfPrefix(prefix string) (shard Shard, ok bool) {
 	tag := HashTag(prefix)
-	if !s.Places || tag == "" {
+	if tag == "" {
 		return 0, false
 	}
 	return ShardOf(tag, s.Count), true

@@ -13,22 +13,16 @@ func TestHashTagsFollowRedisCluster(t *testing.T) {
 	}
 }
 
-func TestOnlyClustersWithPlacesHashTheTag(t *testing.T) {
-	with, without := Sharding{Count: 2048, Places: true}, Sharding{Count: 2048}
+func TestAPlaceHashesItsTag(t *testing.T) {
+	with := Sharding{Count: 2048}
 	const name = "world/{plaza}/ball"
 	if got, want := with.Of(name), ShardOf("plaza", 2048); got != want {
-		t.Errorf("with places, the shard is %d, want %d", got, want)
-	}
-	if got, want := without.Of(name), ShardOf(name, 2048); got != want {
-		t.Errorf("without places, the shard is %d, want %d", got, want)
+		t.Errorf("the shard is %d, want %d", got, want)
 	}
 	for end := range len(name) + 1 {
 		shard, ok := with.OfPrefix(name[:end])
 		if whole := end >= len("world/{plaza}"); ok != whole || ok && shard != with.Of(name) {
 			t.Errorf("prefix %q: shard %d, %v", name[:end], shard, ok)
-		}
-		if _, ok := without.OfPrefix(name[:end]); ok {
-			t.Errorf("prefix %q names one shard in a cluster without places", name[:end])
 		}
 	}
 }

@@ -161,7 +161,7 @@ func (s *Shard) handOnLog(lastConfig uint64) {
 		}
 		m := &Message{Kind: HandOnLog, Log: replica.FinalLog(lastConfig), Seen: replica.Seen()}
 		for _, id := range s.record.View.Members() {
-			if id != s.self && !s.host.Peer(id).Legacy {
+			if id != s.self {
 				s.host.Tell(id, m)
 			}
 		}

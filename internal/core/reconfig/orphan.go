@@ -73,8 +73,7 @@ func (s *Shard) answerProbe(to quorum.ServerID, id uint64) {
 }
 
 func (s *Shard) countProbe(from quorum.ServerID, id uint64) {
-	// An older release doesn't echo the id, and doesn't hand copies on either.
-	if s.probe == nil || id != s.probe.id && (id != 0 || !s.host.Peer(from).Legacy) {
+	if s.probe == nil || id != s.probe.id {
 		return
 	}
 	s.probe.answered.Add(from)

@@ -297,7 +297,7 @@ func (s *Shard) sendValues(to quorum.ServerID, m *Message, count, polls int) {
 			s.sendValues(to, m, min(2*count, len(m.Entries)), polls) // what didn't fit may be readable
 		case polls > 0:
 			s.after(repairPoll, func() { s.sendValues(to, m, count, polls-1) })
-		case !s.host.Peer(to).Legacy:
+		default:
 			if reply.Kind, reply.Entries = Unreadable, unreadable; slices.ContainsFunc(names, s.copy.Withholds) {
 				reply.Entries = nil // a tag that is being retracted must not spread
 			}

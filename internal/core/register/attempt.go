@@ -60,9 +60,6 @@ type TagProposal struct {
 	// Valid says that a completed query has shown Tag to be above every write that
 	// finished before this one began. Otherwise Tag is a guess.
 	Valid bool
-	// Unguarded says that some member runs a release whose reads may return a version
-	// that no other member has seen. A retry then can't prove that Tag was never read.
-	Unguarded bool
 }
 
 // supersedes reports whether p was proposed after q, for the same write.

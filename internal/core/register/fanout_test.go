@@ -16,7 +16,6 @@ type site struct {
 
 type network struct {
 	regions   string // of servers 1 to 5
-	legacy    bool
 	sites     []*site
 	queue     []func()
 	crossings int // of a value, from one region to another
@@ -24,7 +23,7 @@ type network struct {
 
 func (s *site) Peer(id quorum.ServerID) Peer {
 	here, there := int(s.net.regions[s.id-1]), int(s.net.regions[id-1])
-	return Peer{RTT: time.Duration(max(here-there, there-here)), Timeout: time.Second, Region: string(rune(there)), Legacy: s.net.legacy}
+	return Peer{RTT: time.Duration(max(here-there, there-here)), Timeout: time.Second, Region: string(rune(there))}
 }
 
 func (s *site) Save(_ string, _ Version, synced func()) { s.net.queue = append(s.net.queue, synced) }
@@ -41,27 +40,25 @@ func (s *site) Send(to quorum.ServerID, m *Message) bool {
 func TestAValueCrossesToEachRegionOnce(t *testing.T) {
 	for _, regions := range []string{"aabbc", "abcac", "abbcc"} {
 		for writer := range 5 {
-			for _, legacy := range []bool{false, true} {
-				n := &network{regions: regions, legacy: legacy}
-				for id := range quorum.ServerID(5) {
-					s := &site{id: id + 1, net: n}
-					s.Replica = NewReplica(s.id, s, s)
-					s.SetView(quorum.View{Current: config(1, 1, 2, 3, 4, 5)}, always)
-					n.sites = append(n.sites, s)
+			n := &network{regions: regions}
+			for id := range quorum.ServerID(5) {
+				s := &site{id: id + 1, net: n}
+				s.Replica = NewReplica(s.id, s, s)
+				s.SetView(quorum.View{Current: config(1, 1, 2, 3, 4, 5)}, always)
+				n.sites = append(n.sites, s)
+			}
+			var written Tag
+			n.sites[writer].Write("k", Value{Data: []byte("v")}, first, time.Hour, func(r Result) { written = r.Version.Tag })
+			for ; len(n.queue) > 0; n.queue = n.queue[1:] {
+				n.queue[0]()
+			}
+			for _, s := range n.sites {
+				if written.IsZero() || s.Entry("k").Tag != written {
+					t.Errorf("%s, written at %d: server %d lacks the value", regions, writer+1, s.id)
 				}
-				var written Tag
-				n.sites[writer].Write("k", Value{Data: []byte("v")}, first, time.Hour, func(r Result) { written = r.Version.Tag })
-				for ; len(n.queue) > 0; n.queue = n.queue[1:] {
-					n.queue[0]()
-				}
-				for _, s := range n.sites {
-					if written.IsZero() || s.Entry("k").Tag != written {
-						t.Errorf("%s, written at %d: server %d lacks the value", regions, writer+1, s.id)
-					}
-				}
-				if !legacy && n.crossings != 2 {
-					t.Errorf("%s, written at %d: the value crossed %d times", regions, writer+1, n.crossings)
-				}
+			}
+			if n.crossings != 2 {
+				t.Errorf("%s, written at %d: the value crossed %d times", regions, writer+1, n.crossings)
 			}
 		}
 	}

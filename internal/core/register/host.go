@@ -51,11 +51,6 @@ type Peer struct {
 	Suspect bool
 	Down    bool   // a suspect that is not merely late: it has been silent for a while, or gossip doesn't list it as up
 	Region  string // empty if unknown
-	// Legacy is set unless the peer is known to speak version 3 of the peer
-	// protocol. A legacy peer ignores the messages, flags and fields that version 3
-	// added. A server can restart as another release at any moment, so a message
-	// may reach a legacy peer even though Legacy was false when it was sent.
-	Legacy bool
 }
 
 // delay is how long the peer's next answer is likely to take.

@@ -27,7 +27,7 @@ type inquiry struct {
 	voted      TagProposal // the latest in any report
 	stored     Tag         // the highest in any report
 	departures []Departure
-	answered   quorum.Set // with any report, or with none if they are legacy members
+	answered   quorum.Set // with any report
 	// complete has the members whose reports were Complete, with what they held then.
 	complete []holding
 	// askedAgain has the members that were asked for a second report.
@@ -157,7 +157,7 @@ func (r *Replica) advanceInquiry(op *operation, settled Tag) {
 	majority := majorityOf(r.view)
 	voted, informed := inq.voted, inq.missing(r.view, Tag{}) < majority
 	if prior := w.attempt.Prior; !informed && voted.Tag != prior {
-		voted = TagProposal{Tag: prior, Unguarded: true}
+		voted = TagProposal{Tag: prior}
 	}
 	// informed means that only a minority is missing, so the reports show every tag that a
 	// quorum has voted for. The cases follow the list in the comment on inquiry.
@@ -183,9 +183,9 @@ func (r *Replica) advanceInquiry(op *operation, settled Tag) {
 		} else {
 			r.proposeValid(op, earlier)
 		}
-	case informed && !voted.Unguarded && inq.passed(r.view, earlier, majority):
+	case informed && inq.passed(r.view, earlier, majority):
 		r.proposeAbove(op, op.highest)
-	case informed && !voted.Unguarded:
+	case informed:
 		r.overtake(op, earlier)
 	default:
 		r.endIfOverwritten(op, settled)

@@ -59,7 +59,7 @@ func (r *Replica) guess(op *operation) {
 	}
 	tag, _ = r.tagAbove(w.attempt, op.object.latest, r.arrivalAt(path))
 	w.state = guessing
-	w.tagProposal = TagProposal{Tag: tag, Until: w.attempt.Until, Unguarded: slices.ContainsFunc(r.view.Members(), r.legacy)}
+	w.tagProposal = TagProposal{Tag: tag, Until: w.attempt.Until}
 	r.castVote(w.tagProposal)
 	r.sendOffer(op, path)
 }
@@ -129,7 +129,6 @@ func (r *Replica) sendOffer(op *operation, path []quorum.ServerID) bool {
 }
 
 func (r *Replica) suspect(id quorum.ServerID) bool { return r.host.Peer(id).Suspect }
-func (r *Replica) legacy(id quorum.ServerID) bool  { return r.host.Peer(id).Legacy }
 
 // noteSilence keeps the object's next operations away from members that have said nothing
 // about it since an offer that is now overdue. On a hot object that shows a dead member
@@ -152,8 +151,7 @@ func (r *Replica) giveUpIfStranded(op *operation) {
 	silent := func(id quorum.ServerID) bool {
 		p := r.host.Peer(id)
 		overdue := r.host.Now()-w.offer.at > p.Timeout+strandAfter
-		// Beside a legacy member a retry can do little, so there must be no doubt.
-		return p.Suspect || overdue && op.object.silent.Has(id) && !w.tagProposal.Unguarded
+		return p.Suspect || overdue && op.object.silent.Has(id)
 	}
 	// The offer or its verdict may be lost, too. If the members' logs can't help the retry, it
 	// needs this attempt's tag (Attempt.Prior), which it can adopt while nothing is higher.
@@ -165,10 +163,7 @@ func (r *Replica) giveUpIfStranded(op *operation) {
 
 // consider accepts an offer, passes it on or refuses it.
 func (r *Replica) consider(o *object, writer *peer, m *Message) {
-	proposal := TagProposal{Tag: m.Tag, Until: m.Tag.Time + 1, Unguarded: true} // as a legacy member sends it
-	if m.TagProposal != nil {
-		proposal = *m.TagProposal
-	}
+	proposal := *m.TagProposal
 	refusal := Message{Kind: Refuse, Round: m.Round, Tag: o.latest, Via: m.Via}
 	if !r.castVote(proposal) {
 		refusal.Cutoff = r.horizon.Cutoff
@@ -208,7 +203,7 @@ func (r *Replica) acceptOrPassOn(o *object, writer *peer, m *Message) bool {
 }
 
 // nextHops lists the members that an offer with these votes should visit next. That is the one that
-// its coordinator has named, unless this copy finds it silent or slow. A legacy coordinator names none.
+// its coordinator has named, unless this copy finds it silent or slow.
 func (r *Replica) nextHops(o *object, named quorum.ServerID, span quorum.View, votes quorum.Votes) []quorum.ServerID {
 	nearest := r.nearestQuorum(o, nil, span, votes.Has)
 	if len(nearest) == 0 || named == nearest[0] || !span.Has(named) || votes.Has(named) || o.silent.Has(named) {

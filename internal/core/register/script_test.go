@@ -104,7 +104,7 @@ func TestOfferFromRetiredConfigurationNeedsItsMajority(t *testing.T) {
 	for _, base := range []uint64{1, 2} {
 		s := newStage(quorum.View{Current: old, Next: next})
 		s.SetView(quorum.View{Current: next}, always)
-		s.hear(2, Message{Kind: Offer, Round: 7, Tag: Tag{Time: 5}, Base: base, ConfigRange: always})
+		s.hear(2, Message{Kind: Offer, Round: 7, Tag: Tag{Time: 5}, TagProposal: &TagProposal{Tag: Tag{Time: 5}, Until: 6}, Base: base, ConfigRange: always})
 		if accepted := s.said(Accept); accepted != (base == 2) {
 			t.Errorf("an offer from configuration %d: accepted=%v", base, accepted)
 		}
@@ -159,7 +159,7 @@ func TestQueryThatOutlivesTombstoneGCStillFindsTheDelete(t *testing.T) {
 // in the new one may be known to servers 4 and 5 alone.
 func TestOfferInAJointViewNeedsBothMajorities(t *testing.T) {
 	s := newStage(quorum.View{Current: config(1, 1, 2, 3), Next: config(2, 1, 4, 5)})
-	s.hear(2, Message{Kind: Offer, Round: 7, Tag: Tag{Time: 5}, Base: 1, ConfigRange: always})
+	s.hear(2, Message{Kind: Offer, Round: 7, Tag: Tag{Time: 5}, TagProposal: &TagProposal{Tag: Tag{Time: 5}, Until: 6}, Base: 1, ConfigRange: always})
 	if s.said(Accept) || !s.said(Offer) {
 		t.Fatal("the offer was not passed on to a member of the new configuration")
 	}

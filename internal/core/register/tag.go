@@ -22,8 +22,7 @@ type Tag struct {
 	RMW uint64
 }
 
-// An encoded tag has PlainTagSize bytes if its RMW is zero, and otherwise
-// MaxTagSize. Releases before version 3 of the peer protocol read only the first form.
+// An encoded tag has PlainTagSize bytes if its RMW is zero, and otherwise MaxTagSize.
 const (
 	PlainTagSize = 28
 	MaxTagSize   = PlainTagSize + 8

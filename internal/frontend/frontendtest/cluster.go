@@ -89,10 +89,10 @@ func (c *Cluster) change(edit func()) {
 	c.changed = make(chan struct{})
 }
 
-// Hold gives the cluster places, and as many shards as it is given holders for them.
+// Hold gives the cluster as many shards as it is given holders for them.
 // Only the shard map changes: every server still answers every request.
 func (c *Cluster) Hold(holders ...*Server) {
-	m := &api.ShardMap{Places: true}
+	m := &api.ShardMap{}
 	for _, s := range holders {
 		m.Holders = append(m.Holders, []*api.Member{&s.Member})
 	}

@@ -79,8 +79,8 @@ func (s *session) noteName(name string) {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.shardMap == nil || !s.shardMap.Places {
-		f.enabled = s.shardMap == nil
+	if s.shardMap == nil {
+		f.enabled = true
 		return
 	}
 	walked := f.crowd == nil || f.crowd.place != p
@@ -158,7 +158,7 @@ func (f *follower) amend(advice *pb.Advice) {
 // resume takes up what the client's last server knew.
 func (s *session) resume(encoded []byte) {
 	c, ok := parseCookie(encoded)
-	if !ok || s.shardMap == nil || !s.shardMap.Places {
+	if !ok || s.shardMap == nil {
 		return
 	}
 	s.enter(c.place)

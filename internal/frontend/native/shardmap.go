@@ -44,7 +44,7 @@ func (s *session) sendRoutes(old *api.ShardMap) {
 // It never withdraws a route. A server that is cut off believes that all the others
 // are dead, and must not talk its clients out of using them.
 func mapDelta(old, m *api.ShardMap) *pb.ShardMap {
-	delta := &pb.ShardMap{Shards: uint32(len(m.Holders)), Places: m.Places}
+	delta := &pb.ShardMap{Shards: uint32(len(m.Holders)), Places: true}
 	routes := map[*api.Member]*pb.Route{}
 	for shard := range m.Holders {
 		holder := m.Holder(shard)

@@ -52,10 +52,10 @@ func del(c *call) any {
 func (c *call) deleteKey(key string) any {
 	req := api.Request{Op: api.Delete, Name: key}
 	if c.session.pass.Grants(auth.Read, key) {
-		req.If, req.Implicit = api.IfPresent, true
+		req.If = api.IfPresent
 	}
 	err := c.do(req).Err
-	if req.If != api.Always && (errors.Is(err, api.ErrUpgrading) || errors.Is(err, api.ErrFull)) {
+	if req.If != api.Always && errors.Is(err, api.ErrFull) {
 		// A delete must work even where conditions don't. Rivals may then both count 1.
 		if err = c.get(key).Err; err == nil {
 			err = c.do(api.Request{Op: api.Delete, Name: key}).Err

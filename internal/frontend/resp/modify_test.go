@@ -44,7 +44,7 @@ func TestARivalsWriteIsNotOverwritten(t *testing.T) {
 }
 
 func TestDelWorksWhereConditionsDoNot(t *testing.T) {
-	for _, refusal := range []error{api.ErrUpgrading, api.ErrFull} {
+	for _, refusal := range []error{api.ErrFull} {
 		f := start(t)
 		f.server.Intercept(func(req api.Request, done func(api.Result)) {
 			if req.IsUpdate() {

@@ -25,16 +25,10 @@ func (p *process) Peer(id quorum.ServerID) register.Peer {
 	if p.noiseSeed != 0 {
 		h := quorum.Mix(p.noiseSeed + uint64(id) + uint64(w.now>>29))
 		rtt := time.Duration(h>>8) % (4 * w.mix.Latency)
-		return register.Peer{RTT: rtt, Timeout: w.mix.Latency/2 + rtt<<(h>>4%3), Suspect: h%8 == 0, Legacy: w.looksLegacy(id)}
+		return register.Peer{RTT: rtt, Timeout: w.mix.Latency/2 + rtt<<(h>>4%3), Suspect: h%8 == 0}
 	}
 	rtt := 2 * w.latency(p.route(id))
-	return register.Peer{RTT: rtt, Timeout: 2*rtt + 10*ms, Suspect: w.disks[id].lost, Legacy: w.looksLegacy(id)}
-}
-
-// looksLegacy makes some servers pass for an older release during the storm of
-// one seed in eight, so that their peers fall back to the older protocol.
-func (w *world) looksLegacy(id quorum.ServerID) bool {
-	return w.stormy && quorum.Mix(w.seed)%8 == 0 && quorum.Mix(w.seed+uint64(id))%2 == 0
+	return register.Peer{RTT: rtt, Timeout: 2*rtt + 10*ms, Suspect: w.disks[id].lost}
 }
 
 // gossip tells the processes, each in its own time, of those that they can hear.

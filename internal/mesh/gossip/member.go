@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 
@@ -46,11 +45,10 @@ type Member struct {
 	State                 State
 	Bytes                 int64
 	Number                uint64 // of this boot in its disk's lineage
-	Wire                  int    // the wire version that it speaks; releases before version 3 say nothing, which reads as zero
 	Capacity
 }
 
-// Capacity is how full a server is. Releases before wire version 3 say nothing of it.
+// Capacity is how full a server is.
 type Capacity struct {
 	Fullness                  uint8 // a node.Fullness, which is spread at once
 	DiskPercent, NamesPercent uint8 // for operators, and spread lazily
@@ -100,14 +98,14 @@ func (m Member) meta() []byte {
 	b = binary.BigEndian.AppendUint64(b, m.Number)
 	b = binary.BigEndian.AppendUint64(b, uint64(m.Bytes))
 	b = append(append(b, byte(len(m.HTTP))), m.HTTP...)
-	return append(b, byte(min(m.Wire, math.MaxUint8)), m.Fullness, m.DiskPercent, m.NamesPercent)
+	return append(b, m.Fullness, m.DiskPercent, m.NamesPercent)
 }
 
 // parseNode ignores bytes after those it knows, which leaves room for more.
 func parseNode(n *memberlist.Node) (Member, error) {
 	m, err := parseName(n.Name)
 	b := n.Meta
-	if err != nil || len(b) < metaSize || b[0] != format || len(b) < metaSize+int(b[metaSize-1]) {
+	if err != nil || len(b) < metaSize || b[0] != format || len(b) < metaSize+int(b[metaSize-1])+3 {
 		return Member{}, errMalformed
 	}
 	m.State = State(b[1])
@@ -115,9 +113,8 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	m.Number = binary.BigEndian.Uint64(b[10:])
 	m.Bytes = int64(binary.BigEndian.Uint64(b[18:]))
 	m.HTTP = string(b[metaSize:][:b[metaSize-1]])
-	var added [4]byte // in wire version 3
-	copy(added[:], b[metaSize+len(m.HTTP):])
-	m.Wire, m.Capacity = int(added[0]), Capacity{added[1], added[2], added[3]}
+	capacity := b[metaSize+len(m.HTTP):]
+	m.Capacity = Capacity{capacity[0], capacity[1], capacity[2]}
 	m.Address = n.Address()
 	return m, nil
 }

@@ -61,11 +61,8 @@ func (s *session) staleLocked() bool {
 // digest is equal on servers whose lists agree in all but sizes.
 func (s *session) digest() uint32 { return s.othersSum + s.ownDigest }
 
-// digest covers only what every release knows, unless the server is full. Otherwise the
-// digests of old and new servers would always differ during an upgrade.
 func (m Member) digest() uint32 {
-	common := m.withoutSizes().meta()[:metaSize+len(m.HTTP)]
-	return crc32.ChecksumIEEE(append(common, m.name()...)) + uint32(m.Fullness)
+	return crc32.ChecksumIEEE(append(m.withoutSizes().meta(), m.name()...))
 }
 
 // publish spreads what has changed about this server, if it is worth it yet.

@@ -44,7 +44,6 @@ type slot struct {
 	shard, bump uint32
 	kind        register.LogKind
 	valid       bool // or handed on
-	unguarded   bool
 }
 
 // File is one server's file. A nil File keeps nothing. It is not safe for concurrent use.
@@ -76,7 +75,7 @@ func (s *slot) record() register.LogRecord {
 	switch s.kind {
 	case register.LoggedVote, register.LoggedStore:
 		tag := register.Tag{Time: s.time, Bump: s.bump, Boot: s.high, Seq: s.low}
-		rec.TagProposal = register.TagProposal{Tag: tag, Until: s.until, Valid: s.valid, Unguarded: s.unguarded}
+		rec.TagProposal = register.TagProposal{Tag: tag, Until: s.until, Valid: s.valid}
 	case register.LoggedDeparture:
 		rec.Departure = register.Departure{ID: quorum.ServerID(s.high), Config: s.low, HandedOn: s.valid}
 	}
@@ -103,7 +102,7 @@ func (f *File) Append(shard quorum.Shard, rec register.LogRecord) {
 		r.first.Store(next + 1 - capacity)
 	}
 	p := rec.TagProposal
-	*s = slot{time: rec.Time, until: p.Until, high: p.Tag.Boot, low: p.Tag.Seq, shard: uint32(shard), bump: p.Tag.Bump, kind: rec.Kind, valid: p.Valid, unguarded: p.Unguarded}
+	*s = slot{time: rec.Time, until: p.Until, high: p.Tag.Boot, low: p.Tag.Seq, shard: uint32(shard), bump: p.Tag.Bump, kind: rec.Kind, valid: p.Valid}
 	if d := rec.Departure; rec.Kind == register.LoggedDeparture {
 		s.high, s.low, s.valid = uint64(d.ID), d.Config, d.HandedOn
 	}

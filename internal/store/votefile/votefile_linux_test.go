@@ -29,7 +29,7 @@ func TestTheNextStartFindsTheLatestRecords(t *testing.T) {
 		f.Append(0, register.LogRecord{Kind: register.LoggedSeen, Time: 1_000_000 - i})
 	}
 	want := []register.LogRecord{
-		{Kind: register.LoggedVote, Time: 1, TagProposal: register.TagProposal{Tag: register.Tag{Time: 1, Bump: 2, Boot: 3, Seq: 4}, Until: 5, Valid: true, Unguarded: true}},
+		{Kind: register.LoggedVote, Time: 1, TagProposal: register.TagProposal{Tag: register.Tag{Time: 1, Bump: 2, Boot: 3, Seq: 4}, Until: 5, Valid: true}},
 		{Kind: register.LoggedDeparture, Time: 6, Departure: register.Departure{ID: 7, Config: 8, HandedOn: true}},
 	}
 	for _, rec := range want {

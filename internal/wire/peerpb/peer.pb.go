@@ -760,7 +760,6 @@ type Proposal struct {
 	Tag           []byte                 `protobuf:"bytes,1,opt,name=tag,proto3" json:"tag,omitempty"` // left out in an offer, whose own tag it is
 	Until         uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
 	Valid         bool                   `protobuf:"varint,3,opt,name=valid,proto3" json:"valid,omitempty"`
-	Unguarded     bool                   `protobuf:"varint,4,opt,name=unguarded,proto3" json:"unguarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -812,13 +811,6 @@ func (x *Proposal) GetUntil() uint64 {
 func (x *Proposal) GetValid() bool {
 	if x != nil {
 		return x.Valid
-	}
-	return false
-}
-
-func (x *Proposal) GetUnguarded() bool {
-	if x != nil {
-		return x.Unguarded
 	}
 	return false
 }
@@ -2337,22 +2329,19 @@ func (x *Bootstrap) GetBallot() *Ballot {
 }
 
 type ClusterConfig struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Id          uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Replicas    uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Regions     uint32                 `protobuf:"varint,3,opt,name=regions,proto3" json:"regions,omitempty"`
-	Founders    []uint64               `protobuf:"fixed64,4,rep,packed,name=founders,proto3" json:"founders,omitempty"`
-	Layout      []uint32               `protobuf:"varint,5,rep,packed,name=layout,proto3" json:"layout,omitempty"` // indexes into founders, replicas to a shard
-	Started     bool                   `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"`
-	Absent      []uint64               `protobuf:"fixed64,7,rep,packed,name=absent,proto3" json:"absent,omitempty"`
-	Promised    *Ballot                `protobuf:"bytes,8,opt,name=promised,proto3" json:"promised,omitempty"`
-	Accepted    *Ballot                `protobuf:"bytes,9,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Replication *Replication           `protobuf:"bytes,60,opt,name=replication,proto3" json:"replication,omitempty"`
-	// Takes the place of layout in a cluster with places. A release that would put
-	// names in the wrong shards then finds no layout, and rejects the config.
-	LayoutWithPlaces []uint32 `protobuf:"varint,70,rep,packed,name=layout_with_places,json=layoutWithPlaces,proto3" json:"layout_with_places,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Replicas      uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Regions       uint32                 `protobuf:"varint,3,opt,name=regions,proto3" json:"regions,omitempty"`
+	Founders      []uint64               `protobuf:"fixed64,4,rep,packed,name=founders,proto3" json:"founders,omitempty"`
+	Layout        []uint32               `protobuf:"varint,5,rep,packed,name=layout,proto3" json:"layout,omitempty"` // indexes into founders, replicas to a shard
+	Started       bool                   `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"`
+	Absent        []uint64               `protobuf:"fixed64,7,rep,packed,name=absent,proto3" json:"absent,omitempty"`
+	Promised      *Ballot                `protobuf:"bytes,8,opt,name=promised,proto3" json:"promised,omitempty"`
+	Accepted      *Ballot                `protobuf:"bytes,9,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Replication   *Replication           `protobuf:"bytes,60,opt,name=replication,proto3" json:"replication,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterConfig) Reset() {
@@ -2451,13 +2440,6 @@ func (x *ClusterConfig) GetAccepted() *Ballot {
 func (x *ClusterConfig) GetReplication() *Replication {
 	if x != nil {
 		return x.Replication
-	}
-	return nil
-}
-
-func (x *ClusterConfig) GetLayoutWithPlaces() []uint32 {
-	if x != nil {
-		return x.LayoutWithPlaces
 	}
 	return nil
 }
@@ -2808,12 +2790,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x05delta\x18\x05 \x01(\x12R\x05delta\x12\x15\n" +
 	"\x06ttl_us\x18\x06 \x01(\x04R\x05ttlUs\x12\x1f\n" +
 	"\vkeep_expiry\x18\a \x01(\bR\n" +
-	"keepExpiry\"f\n" +
+	"keepExpiry\"H\n" +
 	"\bProposal\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\fR\x03tag\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x14\n" +
-	"\x05valid\x18\x03 \x01(\bR\x05valid\x12\x1c\n" +
-	"\tunguarded\x18\x04 \x01(\bR\tunguarded\"\x83\x01\n" +
+	"\x05valid\x18\x03 \x01(\bR\x05valid\"\x83\x01\n" +
 	"\aAttempt\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x06R\x03seq\x12\x12\n" +
@@ -2960,7 +2941,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\x12B\n" +
 	"\x0ecluster_config\x18\x02 \x01(\v2\x1b.theseus.peer.ClusterConfigR\rclusterConfig\x12-\n" +
 	"\x05views\x18\x03 \x03(\v2\x17.theseus.peer.ShardViewR\x05views\x12,\n" +
-	"\x06ballot\x18\x05 \x01(\v2\x14.theseus.peer.BallotR\x06ballotJ\x04\b\x04\x10\x05\"\x8a\x03\n" +
+	"\x06ballot\x18\x05 \x01(\v2\x14.theseus.peer.BallotR\x06ballotJ\x04\b\x04\x10\x05\"\xdc\x02\n" +
 	"\rClusterConfig\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x18\n" +
@@ -2971,8 +2952,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06absent\x18\a \x03(\x06R\x06absent\x120\n" +
 	"\bpromised\x18\b \x01(\v2\x14.theseus.peer.BallotR\bpromised\x120\n" +
 	"\baccepted\x18\t \x01(\v2\x14.theseus.peer.BallotR\baccepted\x12;\n" +
-	"\vreplication\x18< \x01(\v2\x19.theseus.peer.ReplicationR\vreplication\x12,\n" +
-	"\x12layout_with_places\x18F \x03(\rR\x10layoutWithPlaces\"\x98\x04\n" +
+	"\vreplication\x18< \x01(\v2\x19.theseus.peer.ReplicationR\vreplication\"\x98\x04\n" +
 	"\x06Record\x12&\n" +
 	"\x04view\x18\x01 \x01(\v2\x12.theseus.peer.ViewR\x04view\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
