@@ -206,7 +206,7 @@ func (m *member) Crash() error {
 func (m *member) Sample(ctx context.Context) (record.Sample, error) {
 	sample, err := sampleAt(ctx, m.address)
 	inRegion, across := m.network.Sent()
-	sample.SentInRegion, sample.SentAcross = float64(inRegion), float64(across)
+	sample.Counters[record.SentInRegion], sample.Counters[record.SentAcross] = float64(inRegion), float64(across)
 	return sample, err
 }
 

@@ -34,7 +34,7 @@ func scrape(ctx context.Context, address string) (cluster.Metrics, error) {
 func sampleAt(ctx context.Context, address string) (record.Sample, error) {
 	m, err := scrape(ctx, address)
 	return record.Sample{
-		Counters:   record.Counters{CPU: m.Sum("process_cpu_seconds_total"), SentAcross: m.Sum("etcd_network_peer_sent_bytes_total")},
+		Counters:   record.Counters{record.CPU: m.Sum("process_cpu_seconds_total"), record.SentAcross: m.Sum("etcd_network_peer_sent_bytes_total")},
 		Memory:     m.Sum("process_resident_memory_bytes"),
 		Disk:       m.Sum("etcd_mvcc_db_total_size_in_bytes"),
 		Live:       m.Sum("etcd_mvcc_db_total_size_in_use_in_bytes"),

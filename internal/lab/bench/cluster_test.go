@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -40,7 +41,7 @@ func mustPass(t *testing.T, run *record.Run) *report.Report {
 	var text bytes.Buffer
 	r.Print(&text)
 	t.Log(&text)
-	if !r.Verdict.OK || r.Succeeded == 0 || r.Cost.CPUPerOp == 0 || r.Cost.Across == 0 {
+	if !r.Verdict.OK || r.Succeeded == 0 || r.Cost.CPUPerOp == 0 || r.Cost.Across == 0 || r.Cost.Allocations == 0 || runtime.GOOS == "linux" && r.Cost.Switches == 0 {
 		t.Error("the run failed, or measured nothing")
 	}
 	for _, e := range r.Events {

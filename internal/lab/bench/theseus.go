@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -170,19 +171,24 @@ func (s server) Isolate(ctx context.Context, withItsRegion bool) error {
 func (s server) Sample(ctx context.Context) (record.Sample, error) {
 	const across, inRegion = `scope="across_regions"`, `scope="in_region"`
 	m, err := s.Metrics(ctx)
+	usage := s.Process().Usage()
 	return record.Sample{
 		Counters: record.Counters{
-			CPU:            m.Sum("process_cpu_seconds_total"),
-			SentAcross:     m.Sum("theseus_peer_sent_bytes_total", across),
-			SentInRegion:   m.Sum("theseus_peer_sent_bytes_total", inRegion),
-			CopiedAcross:   m.Sum("theseus_copied_bytes_total", across),
-			Requests:       m.Sum("theseus_request_duration_seconds_count"),
-			Relayed:        m.Sum("theseus_relayed_total"),
-			Connections:    m.Sum("theseus_client_hellos_total"),
-			FalseAlarms:    m.Sum("theseus_false_alarms_total"),
-			CopiedInRegion: m.Sum("theseus_copied_bytes_total", inRegion),
+			record.CPU:             m.Sum("process_cpu_seconds_total"),
+			record.Allocations:     m.Sum("go_memstats_mallocs_total"),
+			record.AllocatedBytes:  m.Sum("go_memstats_alloc_bytes_total"),
+			record.SystemCalls:     usage.SystemCalls,
+			record.ContextSwitches: usage.ContextSwitches,
+			record.SentAcross:      m.Sum("theseus_peer_sent_bytes_total", across),
+			record.SentInRegion:    m.Sum("theseus_peer_sent_bytes_total", inRegion),
+			record.CopiedAcross:    m.Sum("theseus_copied_bytes_total", across),
+			record.Requests:        m.Sum("theseus_request_duration_seconds_count"),
+			record.Relayed:         m.Sum("theseus_relayed_total"),
+			record.Connections:     m.Sum("theseus_client_hellos_total"),
+			record.FalseAlarms:     m.Sum("theseus_false_alarms_total"),
+			record.CopiedInRegion:  m.Sum("theseus_copied_bytes_total", inRegion),
 		},
-		Memory:     m.Sum("process_resident_memory_bytes"),
+		Memory:     cmp.Or(usage.Memory, m.Sum("process_resident_memory_bytes")),
 		Disk:       m.Sum("theseus_disk_bytes"),
 		Live:       m.Sum("theseus_live_bytes"),
 		Goroutines: m.Sum("go_goroutines"),

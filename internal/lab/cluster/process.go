@@ -28,6 +28,9 @@ type Process struct {
 	os   *os.Process
 	done chan struct{}
 	code int
+
+	tracing  sync.Once
+	counters []*os.File // of system calls
 }
 
 var spawning sync.Mutex

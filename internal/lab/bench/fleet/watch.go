@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -32,9 +33,16 @@ func (f *Fleet) watch(ctx context.Context, wg *sync.WaitGroup) {
 			}
 		})
 	}
-	repeat(-1, sampleEvery, func() {
+	// Each seat has its own moment of the second. A scrape costs a server a few milliseconds,
+	// so all at once they would show in the p99 of a large cluster on one machine.
+	repeat(-2, sampleEvery, func() {
 		for _, m := range f.where(anyone) {
-			wg.Go(func() { f.sample(ctx, m) })
+			_, offset := math.Modf(float64(f.seatOf(m).ID) * math.Phi)
+			wg.Go(func() {
+				if f.timeline.Wait(ctx, f.timeline.Now()+offset*sampleEvery) {
+					f.sample(ctx, m)
+				}
+			})
 		}
 	})
 	// The slots take turns, so that watching costs a large cluster no more than a small one.
@@ -65,9 +73,9 @@ func (f *Fleet) sample(ctx context.Context, m *member) {
 	if err != nil {
 		return
 	}
-	sample.At = f.timeline.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	sample.At = f.timeline.Now()
 	m.series.Samples = append(m.series.Samples, sample)
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // format changes whenever an older file would be misread.
-const format = "theseus bench record 2"
+const format = "theseus bench record 3"
 
 // file keeps the histories in their own format, which is far more compact than gob.
 type file struct {

@@ -160,18 +160,38 @@ type Series struct {
 
 // Sample is one reading of a server's metrics.
 type Sample struct {
-	At float64
-	Counters
+	At                                    float64
+	Counters                              Counters
 	Memory, Disk, Live, Goroutines, Links float64
 }
 
 // Counters only grow, until the server restarts.
-type Counters struct {
-	CPU                            float64 // seconds
-	SentAcross, SentInRegion       float64
-	CopiedAcross, CopiedInRegion   float64
-	FalseAlarms                    float64
-	Requests, Relayed, Connections float64 // of clients
+type Counters [counterKinds]float64
+
+// These index Counters.
+const (
+	CPU = iota // seconds
+	Allocations
+	AllocatedBytes
+	SystemCalls
+	ContextSwitches
+	SentAcross
+	SentInRegion
+	CopiedAcross
+	CopiedInRegion
+	FalseAlarms
+	Requests // this and the next two are of clients
+	Relayed
+	Connections
+	counterKinds
+)
+
+// Plus adds a multiple of other counters.
+func (c Counters) Plus(times float64, other Counters) Counters {
+	for i := range c {
+		c[i] += times * other[i]
+	}
+	return c
 }
 
 // Observation is one healthy server's picture of the cluster.

@@ -40,11 +40,11 @@ func TestADeathIsNotSettledBeforeItIsNoticed(t *testing.T) {
 func TestCountersSurviveARestartAndSkipTheWarmUp(t *testing.T) {
 	var series record.Series
 	for i, cpu := range []float64{100, 102, 104, 1, 3, 50} {
-		series.Samples = append(series.Samples, record.Sample{At: float64(i - 1), Counters: record.Counters{CPU: cpu}})
+		series.Samples = append(series.Samples, record.Sample{At: float64(i - 1), Counters: record.Counters{record.CPU: cpu}})
 	}
 	var spent float64
 	for _, in := range intervals(series, 3) {
-		spent += in.CPU * in.measured
+		spent += in.Counters[record.CPU] * in.measured
 	}
 	if spent != 5 {
 		t.Errorf("%v seconds of CPU", spent)

@@ -12,6 +12,10 @@ import (
 // Cost is what the servers spent in the measured time.
 type Cost struct {
 	CPUPerOp       float64 `json:"cpu_us_per_operation"`
+	Allocations    float64 `json:"allocations_per_operation"`
+	AllocatedBytes float64 `json:"bytes_allocated_per_operation"`
+	SystemCalls    float64 `json:"system_calls_per_operation,omitempty"`
+	Switches       float64 `json:"context_switches_per_operation,omitempty"`
 	MeanCores      float64 `json:"mean_cores_per_server"`
 	MeanMemory     float64 `json:"mean_memory_bytes"`
 	PeakMemory     float64 `json:"peak_memory_bytes"`
@@ -43,20 +47,10 @@ type Server struct {
 
 // growth is how much each counter grew since the sample before, or since a restart.
 func growth(before, now record.Counters) record.Counters {
-	if now.CPU < before.CPU || now.SentAcross < before.SentAcross {
+	if now[record.CPU] < before[record.CPU] || now[record.SentAcross] < before[record.SentAcross] {
 		return now
 	}
-	return add(now, before, -1)
-}
-
-func add(a, b record.Counters, times float64) record.Counters {
-	return record.Counters{
-		CPU:        a.CPU + times*b.CPU,
-		SentAcross: a.SentAcross + times*b.SentAcross, SentInRegion: a.SentInRegion + times*b.SentInRegion,
-		CopiedAcross: a.CopiedAcross + times*b.CopiedAcross, CopiedInRegion: a.CopiedInRegion + times*b.CopiedInRegion,
-		FalseAlarms: a.FalseAlarms + times*b.FalseAlarms,
-		Requests:    a.Requests + times*b.Requests, Relayed: a.Relayed + times*b.Relayed, Connections: a.Connections + times*b.Connections,
-	}
+	return now.Plus(-1, before)
 }
 
 // interval is the time between two samples. Its counters are rates.
@@ -73,7 +67,7 @@ func intervals(series record.Series, duration float64) (list []interval) {
 	for i := 1; i < len(samples); i++ {
 		before, now := samples[i-1], samples[i]
 		if measured := min(now.At, duration) - max(before.At, 0); measured > 0 {
-			now.Counters = add(record.Counters{}, growth(before.Counters, now.Counters), 1/(now.At-before.At))
+			now.Counters = record.Counters{}.Plus(1/(now.At-before.At), growth(before.Counters, now.Counters))
 			list = append(list, interval{now, measured})
 		}
 	}
@@ -100,7 +94,7 @@ func (r *Report) addServers(run *record.Run) {
 			}
 			var lived float64
 			for _, in := range list {
-				spent = add(spent, in.Counters, in.measured)
+				spent = spent.Plus(in.measured, in.Counters)
 				lived += in.measured
 				memorySeconds += in.Memory * in.measured
 				s.PeakMemory = max(s.PeakMemory, in.Memory)
@@ -108,18 +102,20 @@ func (r *Report) addServers(run *record.Run) {
 					seconds[at] = append(seconds[at], in.Sample)
 				}
 			}
-			s.Cores, s.Copied = spent.CPU/lived, spent.CopiedAcross+spent.CopiedInRegion
+			s.Cores, s.Copied = spent[record.CPU]/lived, spent[record.CopiedAcross]+spent[record.CopiedInRegion]
 			r.Servers = append(r.Servers, s)
 			r.Cost.PeakMemory = max(r.Cost.PeakMemory, s.PeakMemory)
-			total, serverSeconds = add(total, spent, 1), serverSeconds+lived
+			total, serverSeconds = total.Plus(1, spent), serverSeconds+lived
 		}
 	}
-	c, succeeded := &r.Cost, float64(r.Overall.Ops-r.Overall.Failed)
-	c.CPUPerOp, c.MeanCores, c.MeanMemory = ratio(total.CPU*1e6, succeeded), ratio(total.CPU, serverSeconds), ratio(memorySeconds, serverSeconds)
-	c.Across, c.AcrossPerOp, c.OverTwoCopies = total.SentAcross, ratio(total.SentAcross, succeeded), ratio(total.SentAcross, 2*c.Written)
-	c.InRegion, c.CopiedAcross, c.CopiedInRegion = total.SentInRegion, total.CopiedAcross, total.CopiedInRegion
-	c.Relayed, c.Connections = ratio(total.Relayed, total.Requests), total.Connections/run.Workload.Duration
-	c.FalseAlarms = math.Round(total.FalseAlarms)
+	c, perOp := &r.Cost, record.Counters{}.Plus(ratio(1, float64(r.Overall.Ops-r.Overall.Failed)), total)
+	c.Allocations, c.AllocatedBytes = perOp[record.Allocations], perOp[record.AllocatedBytes]
+	c.SystemCalls, c.Switches = perOp[record.SystemCalls], perOp[record.ContextSwitches]
+	c.CPUPerOp, c.MeanCores, c.MeanMemory = perOp[record.CPU]*1e6, ratio(total[record.CPU], serverSeconds), ratio(memorySeconds, serverSeconds)
+	c.Across, c.AcrossPerOp, c.OverTwoCopies = total[record.SentAcross], perOp[record.SentAcross], ratio(total[record.SentAcross], 2*c.Written)
+	c.InRegion, c.CopiedAcross, c.CopiedInRegion = total[record.SentInRegion], total[record.CopiedAcross], total[record.CopiedInRegion]
+	c.Relayed, c.Connections = ratio(total[record.Relayed], total[record.Requests]), total[record.Connections]/run.Workload.Duration
+	c.FalseAlarms = math.Round(total[record.FalseAlarms])
 	r.plotServers(seconds)
 	r.addPlacement(run)
 }
@@ -148,16 +144,18 @@ func (r *Report) plotServers(seconds map[int][]record.Sample) {
 		line.Name = name
 		return line
 	}
-	spread("cpu", "Server CPU", "cores", func(s record.Sample) float64 { return s.CPU })
+	spread("cpu", "Server CPU", "cores", func(s record.Sample) float64 { return s.Counters[record.CPU] })
 	spread("memory", "Server memory", "MB", func(s record.Sample) float64 { return s.Memory / 1e6 })
 	spread("goroutines", "Server goroutines", "", func(s record.Sample) float64 { return s.Goroutines })
 	r.plot("disk", "Data on all servers", "MB",
 		total("on disk", func(s record.Sample) float64 { return s.Disk }),
 		total("live", func(s record.Sample) float64 { return s.Live }))
 	r.plot("traffic", "Traffic between servers", "MB a second",
-		total("across regions", func(s record.Sample) float64 { return s.SentAcross }),
-		total("within regions", func(s record.Sample) float64 { return s.SentInRegion }),
-		total("of which copying", func(s record.Sample) float64 { return s.CopiedAcross + s.CopiedInRegion }))
+		total("across regions", func(s record.Sample) float64 { return s.Counters[record.SentAcross] }),
+		total("within regions", func(s record.Sample) float64 { return s.Counters[record.SentInRegion] }),
+		total("of which copying", func(s record.Sample) float64 {
+			return s.Counters[record.CopiedAcross] + s.Counters[record.CopiedInRegion]
+		}))
 }
 
 func observations(run *record.Run) (list []record.Observation) {

@@ -134,11 +134,10 @@ func (r *Report) facts() (t table) {
 func (r *Report) serverFacts(t *table) {
 	c := r.Cost
 	t.row("server CPU\t%.0f µs an operation, %.2f cores a server", c.CPUPerOp, c.MeanCores)
-	t.row("server memory\t%s on average, %s at most", size(c.MeanMemory), size(c.PeakMemory))
+	t.row("an operation\t%.1f allocations of %s, %s system calls, %s context switches", c.Allocations, size(c.AllocatedBytes), counted(c.SystemCalls), counted(c.Switches))
+	t.row("server memory\t%s on average, %s at most, without the page cache", size(c.MeanMemory), size(c.PeakMemory))
 	t.row("across regions\t%s an operation, which is %.2f times two copies of the %s written", size(c.AcrossPerOp), c.OverTwoCopies, size(c.Written))
-	if c.Relayed > 0 || c.Connections > 0 { // older servers count neither
-		t.row("relayed\t%.1f%% of the operations; clients opened %.1f connections a second", 100*c.Relayed, c.Connections)
-	}
+	t.row("relayed\t%.1f%% of the operations; clients opened %.1f connections a second", 100*c.Relayed, c.Connections)
 	t.row("copied\t%s within regions, %s across", size(c.CopiedInRegion), size(c.CopiedAcross))
 	t.row("false alarms\t%.0f running servers voted out", c.FalseAlarms)
 	t.row("churn\t%d of the %d original servers wiped; the hot shard reconfigured %d times", r.Originals-r.Survivors, r.Originals, r.Reconfigurations)
@@ -152,6 +151,13 @@ func (r *Report) serverFacts(t *table) {
 	if r.WorstBalance > 0 {
 		t.row("balance\twhen settled, no server held over %.2f times its region's mean", r.WorstBalance)
 	}
+}
+
+func counted(n float64) string {
+	if n == 0 {
+		return "uncounted"
+	}
+	return fmt.Sprintf("%.2f", n)
 }
 
 func networkStalls(stalls []record.Stall) string {

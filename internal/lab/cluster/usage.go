@@ -1,0 +1,51 @@
+package cluster
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// Usage is what the kernel has counted for a process. It is zero without Linux's /proc.
+type Usage struct {
+	// SystemCalls counts from the first call of Usage. It stays zero unless we may trace the kernel.
+	SystemCalls     float64
+	ContextSwitches float64 // of the threads that are still alive
+	Memory          float64 // resident bytes, without mapped files
+}
+
+// Usage needs nothing of the program, so it works for any build.
+func (p *Process) Usage() (u Usage) {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", p.Pid())) // the pattern is well formed
+	for _, thread := range threads {
+		status, err := os.ReadFile(thread + "/status")
+		if err != nil {
+			continue // it has ended
+		}
+		field := func(name string) (n float64) {
+			_, rest, _ := strings.Cut(string(status), "\n"+name+":")
+			_, _ = fmt.Sscan(rest, &n)
+			return n
+		}
+		u.ContextSwitches += field("voluntary_ctxt_switches") + field("nonvoluntary_ctxt_switches")
+		u.Memory = 1024 * (field("RssAnon") + field("RssShmem"))
+	}
+	p.tracing.Do(func() {
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(filepath.Base(thread))
+			if counter, err := countSystemCalls(id); err == nil {
+				p.counters = append(p.counters, counter)
+			}
+		}
+	})
+	for _, counter := range p.counters {
+		var count uint64
+		if binary.Read(counter, binary.NativeEndian, &count) == nil {
+			u.SystemCalls += float64(count)
+		}
+	}
+	return u
+}
