@@ -35,6 +35,8 @@ About 330 failures are the writes under way at the server that is killed.
 
 ## Resending sooner
 
+**This setting has been removed,** and links use TCP's own timers. It helped only on one test network, and once nearly did harm. What follows is its history.
+
 These machines' tunnels drop packets when they are busy, up to 3,000 a second. TCP waits at least 200 ms before it resends, and doubles that, with every operation on the link behind
 it. The wait allows for a slow acknowledgement, but between servers both ends are ours. So links ask for 20 ms, which Linux 6.15 and later allow.
 

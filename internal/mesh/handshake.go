@@ -20,14 +20,13 @@ type handshake struct {
 	m         *Mesh
 	ctx       context.Context
 	conn      net.Conn
-	tcp       net.Conn // beneath conn
 	keep      func() bool
 	peer      Hello // zero until it has spoken
 	uncounted int   // bytes sent before we knew to which region
 }
 
-func (m *Mesh) newHandshake(ctx context.Context, tcp, conn net.Conn) *handshake {
-	return &handshake{m: m, ctx: ctx, conn: conn, tcp: tcp, keep: context.AfterFunc(ctx, func() { _ = conn.Close() })}
+func (m *Mesh) newHandshake(ctx context.Context, conn net.Conn) *handshake {
+	return &handshake{m: m, ctx: ctx, conn: conn, keep: context.AfterFunc(ctx, func() { _ = conn.Close() })}
 }
 
 // send writes a greeting, preceded by the given bytes and its length.
@@ -59,9 +58,6 @@ func (h *handshake) receive(want step) (greeting, error) {
 	network := h.m.network
 	network.Count(g.Hello.Region, h.uncounted)
 	h.peer, h.uncounted = g.Hello, 0
-	if g.Hello.Region == h.m.cfg.Self.Region {
-		resendSoon(h.tcp)
-	}
 	path := network.Path(g.Hello.Region)
 	delay := path.Draw()
 	if want == stepHello {

@@ -30,11 +30,11 @@ func (m *Mesh) dial(ctx context.Context, address string) (*handshake, error) {
 		return nil, err
 	}
 	if m.cfg.Keys == nil {
-		return m.newHandshake(ctx, tcp, socket.Wrap(tcp)), nil
+		return m.newHandshake(ctx, socket.Wrap(tcp)), nil
 	}
 	conn, err := m.cfg.Keys.DialPeer(ctx, tcp)
 	if err == nil {
-		return m.newHandshake(ctx, tcp, conn), nil
+		return m.newHandshake(ctx, conn), nil
 	}
 	if ctx.Err() == nil {
 		m.warnOfKeys("cannot secure a connection to another server; has it the same credentials?", address, err)
@@ -63,7 +63,7 @@ func (m *Mesh) acceptAll() {
 func (m *Mesh) accept(conn net.Conn) {
 	ctx, cancel := context.WithTimeout(m.ctx, firstByteTimeout)
 	defer cancel()
-	h := m.newHandshake(ctx, conn, socket.Wrap(conn))
+	h := m.newHandshake(ctx, socket.Wrap(conn))
 	first, err := peek(conn)
 	if err != nil {
 		return
