@@ -29,6 +29,7 @@ Run logs are in [results](../results/README.md). Older entries may use names tha
 | [damage](damage.md) | a bad value costs one value; a refusal costs nothing |
 | [packs](packs.md) | copied values go round Pebble |
 | [mesh](mesh.md) | links, gossip and time |
+| [clocks](clocks.md) | why the cluster clock is a median |
 | [fleet](fleet.md) | the storm of gossip that kept 600 servers from bootstrapping |
 | [spare-connections](spare-connections.md) | TCP's window, which made re-replication slow |
 | [collector](collector.md) | what a slow request waits for on two cores |

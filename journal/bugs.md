@@ -702,3 +702,15 @@ No message changes, and an empty disk is covered too. The alternative was for th
 **Found** from outside: 31 to 42 keys of 50 had no notification. A place's mirror read the key only after the delete, and left out the deletion of an object that its watchers had never seen.
 
 **Fix.** The mirror sends every new tombstone (`TestAnObjectThatCameAndWentUnseenIsSentAsDeleted`). The native clients already drop the deletion of a name that they never showed.
+
+## One fast clock deleted data
+
+**What.** A newcomer whose clock was two hours fast removed every object that had an hour to live. The cluster clock followed the fastest
+server by any amount, and stayed ahead after that server had left. **Found** by a review from outside. **Fix.** The cluster clock is a median
+([clocks.md](clocks.md)). `TestOneWrongClockChangesNoExpiry` shows it.
+
+## Expired locks were renewed just after a restart
+
+**What.** For half a second after its start, a server took nothing for expired, in case its own clock was wrong. So a lock that had fallen due
+while all servers were down could be read and renewed. **Found** by a review from outside. **Fix.** The wait is gone, since peers now set a server's
+clock before it serves. `TestNothingOverdueIsSeenAfterARestart` shows it.

@@ -17,7 +17,7 @@ process rounds its timers up to a millisecond. An echo over 40 ms took 0.98 ms t
 0.65 ms once the alarm allowed for its own lag. Opening a link pays for TCP's handshake too.
 Not emulated: a killed process's reset arrives at once, and its frames in flight die with it.
 
-**Cluster time** only jumps forward, so every overestimate stays. The first version took half of
+**Cluster time** is now [a median](clocks.md). At first it only jumped forward, so every overestimate stayed. The first version took half of
 each link's quickest round trip as the one-way time. With 60 servers linking at once, the first
 samples were all slow, and the cluster's clock ran 138 ms ahead. It now uses the quickest trip to
 the whole region, less a doubt that shrinks with the number of samples: 1 ms ahead after the same

@@ -2,35 +2,37 @@ package mesh
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/mesh/frame"
 )
 
-func TestClockFollowsThePeerAhead(t *testing.T) {
+func TestAFastClockIsSetByTheHandshake(t *testing.T) {
 	t.Parallel()
-	a, b := pair(t, "a-b=40")
-	b.clock.offset.Add(int64(5 * time.Second))
+	a := start(t)
+	b := start(t, join(a), func(cfg *Config) { cfg.ClockError = 2 * time.Hour })
+	converge(t, a, b)
 	linkUp(t, a, b)
-	// A starved machine makes trips longer, and only that excuses a follower's lag.
-	eventually(t, "the clocks agree", func() bool {
-		lag := b.clock.at(b.now()) - a.clock.at(a.now())
-		excess := max(0, a.Peer(b.id).RTT-40*time.Millisecond)
-		return lag > -2*time.Millisecond && lag < 2*time.Millisecond+excess
-	})
-	if lead := time.Until(time.UnixMicro(int64(a.Now()))); lead < 4*time.Second {
-		t.Errorf("cluster time leads the wall clock by %v", lead)
+	for _, n := range []*node{a, b} {
+		if lead := time.Until(time.UnixMicro(int64(n.Now()))); lead.Abs() > handshakeTimeout {
+			t.Errorf("the cluster clock leads the true time by %v", lead)
+		}
+	}
+	if a.ClockError().Abs() > handshakeTimeout || b.ClockError() < time.Hour {
+		t.Errorf("the servers take their clocks to be out by %v and %v", a.ClockError(), b.ClockError())
 	}
 }
 
 // A pong that waits for a processor looks just like a clock that is behind. So
 // how closely clocks agree is tested in a time that no scheduler can stretch.
 func TestClocksComeWithinTwoMilliseconds(t *testing.T) {
-	const oneWay, ahead = 20 * time.Millisecond, 5 * time.Second
+	const oneWay, right = 20 * time.Millisecond, time.Hour
 	a, b := newHandLink(t), newHandLink(t)
-	a.m.clock.offset.Store(0)
-	b.m.clock.offset.Store(int64(ahead))
+	a.m.clock.init(func() time.Duration { return right }, 0)
+	b.m.clock.init(func() time.Duration { return right + 5*time.Second }, 0)
 	for now := time.Second; now < 4*time.Second; now += time.Millisecond {
 		if now%tickEvery == 0 {
 			a.tick(now, now+oneWay, b)
@@ -40,8 +42,95 @@ func TestClocksComeWithinTwoMilliseconds(t *testing.T) {
 		b.read(t, now)
 	}
 	for _, end := range []*handLink{a, b} {
-		if off := end.m.clock.at(0) - ahead; off.Abs() >= 2*time.Millisecond {
-			t.Errorf("a clock is %v from the one that was ahead", off)
+		if off := end.m.clock.at(0) - right; off.Abs() >= 2*time.Millisecond {
+			t.Errorf("a clock is out by %v", off)
+		}
+	}
+}
+
+// clockFleet is servers that ping each other at random. Their monotonic clocks all read zero.
+type clockFleet struct {
+	*rand.Rand
+	jitter  time.Duration
+	servers []*fleetServer
+}
+
+type fleetServer struct {
+	clock
+	wrong  time.Duration // its wall clock
+	region region
+	links  [60]samples
+}
+
+const fleetTime = 1000 * time.Hour
+
+func (f *clockFleet) restart(i int, wrong, floor time.Duration) {
+	s := &fleetServer{wrong: wrong}
+	s.init(func() time.Duration { return fleetTime + s.wrong }, floor)
+	f.servers[i] = s
+}
+
+func (f *clockFleet) ping(each int) {
+	leg := func() time.Duration { return 60*time.Millisecond + time.Duration(f.Int64N(int64(f.jitter/2))) }
+	for range each * len(f.servers) {
+		i, j := f.IntN(len(f.servers)), f.IntN(len(f.servers))
+		if s, out, back := f.servers[i], leg(), leg(); i != j {
+			s.links[j].add(out + back)
+			s.region.blend(&s.links[j])
+			least := s.region.leastOneWay(&s.links[j])
+			s.observe(quorum.ServerID(j), f.servers[j].read(out), out+back, least, out+back-least)
+		}
+	}
+}
+
+func TestOneServerCannotMoveTheClusterClock(t *testing.T) {
+	for _, size := range []int{3, 4, 60} {
+		for _, jitter := range []time.Duration{200 * time.Microsecond, 20 * time.Millisecond} {
+			f := &clockFleet{rand.New(rand.NewPCG(1, 2)), jitter, make([]*fleetServer, size)}
+			expect := func(after string, lead time.Duration) {
+				f.ping(600)
+				for i, s := range f.servers {
+					if off := s.at(0) - fleetTime - lead; off.Abs() > jitter+time.Millisecond {
+						t.Fatalf("%d servers, %v of jitter: after %s, server %d is out by %v", size, jitter, after, i, off)
+					}
+				}
+			}
+			restartAll := func(wrong, floor time.Duration) {
+				for i := range size {
+					f.restart(i, wrong, floor)
+				}
+			}
+			for _, wrong := range []time.Duration{2 * time.Hour, -2 * time.Hour, time.Second} {
+				restartAll(0, 0)
+				f.restart(0, wrong, 0)
+				expect("a cold start", 0)
+				f.restart(0, -wrong, 0)
+				expect("a restart", 0)
+				f.servers[0].wrong = 10 * wrong
+				expect("a step of a wall clock", 0)
+				f.servers[0].offset.Add(int64(wrong))
+				expect("a step of a monotonic clock", 0)
+			}
+			for _, s := range f.servers {
+				s.wrong = time.Hour
+			}
+			expect("a step of every wall clock", time.Hour)
+			restartAll(0, fleetTime+time.Hour)
+			expect("a restart of all with earlier wall clocks", time.Hour)
+		}
+	}
+}
+
+// An hour of pings.
+func TestClocksDoNotCreep(t *testing.T) {
+	f := &clockFleet{rand.New(rand.NewPCG(1, 2)), 20 * time.Millisecond, make([]*fleetServer, 20)}
+	for i := range f.servers {
+		f.restart(i, 0, 0)
+	}
+	f.ping(3600 * len(f.servers))
+	for _, s := range f.servers {
+		if off := s.at(0) - fleetTime; off.Abs() > time.Millisecond {
+			t.Errorf("a clock has crept by %v", off)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
@@ -37,6 +38,9 @@ type greeting struct {
 	Lane            Lane            `json:",omitempty"`
 	Link            uint64          `json:",omitempty"`
 	Refusal         string          `json:",omitempty"`
+	Clock           clockReading
+
+	askedAt, readAt time.Duration // when the receiver sent the step before this one, and read this
 }
 
 var (

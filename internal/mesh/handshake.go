@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/mesh/gossip"
@@ -21,8 +22,9 @@ type handshake struct {
 	ctx       context.Context
 	conn      net.Conn
 	keep      func() bool
-	peer      Hello // zero until it has spoken
-	uncounted int   // bytes sent before we knew to which region
+	peer      Hello         // zero until it has spoken
+	uncounted int           // bytes sent before we knew to which region
+	sentAt    time.Duration // of our last greeting
 }
 
 func (m *Mesh) newHandshake(ctx context.Context, conn net.Conn) *handshake {
@@ -35,6 +37,8 @@ func (h *handshake) send(g greeting, first ...byte) error {
 	if err := network.Sleep(h.ctx, network.Lateness()); err != nil {
 		return err
 	}
+	h.sentAt = h.m.now()
+	g.Clock = h.m.clock.read(h.sentAt)
 	body := g.encode()
 	n, err := h.conn.Write(append(binary.BigEndian.AppendUint16(first, uint16(len(body))), body...))
 	if h.peer.ID == 0 {
@@ -66,7 +70,9 @@ func (h *handshake) receive(want step) (greeting, error) {
 			delay += path.Draw() + path.Draw() // and TLS's
 		}
 	}
-	return g, errors.Join(network.Sleep(h.ctx, delay), network.Reach(h.ctx, g.Hello.ID))
+	err = errors.Join(network.Sleep(h.ctx, delay), network.Reach(h.ctx, g.Hello.ID))
+	g.askedAt, g.readAt = h.sentAt, h.m.now()
+	return g, err
 }
 
 func readGreeting(r io.Reader) (greeting, error) {
@@ -151,6 +157,7 @@ func (h *handshake) acceptLink() error {
 		return err
 	}
 	if h.keep() {
+		theirs.Clock, theirs.askedAt, theirs.readAt = verdict.Clock, verdict.askedAt, verdict.readAt
 		m.openLink(h.conn, theirs, false, answer.Hello.Cluster)
 	}
 	return nil

@@ -46,9 +46,9 @@ const (
 	warnEvery        = 10 * time.Second
 	leaveFlush       = 2 * time.Second
 
-	// clockDeadBand is the lead that a peer's clock may have without being followed.
+	// clockDeadBand is how far the cluster clock may be from its peers' without being moved.
 	clockDeadBand = 250 * time.Microsecond
-	// After following one by more than clockJump, idle links go on pinging for a while,
+	// After a step of more than clockJump, idle links go on pinging for a while,
 	// at gaps of roughPingStep for each sample that they have.
 	clockJump     = 10 * time.Millisecond
 	roughPingStep = 20 * time.Millisecond

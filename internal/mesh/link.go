@@ -23,7 +23,7 @@ const (
 	kindData     frame.Kind = iota
 	kindProgress            // the sender's progress, whenever it has changed
 	kindPing                // the sender's monotonic time
-	kindPong                // the ping's time, how long it was held, and cluster time
+	kindPong                // the ping's time, how long it was held, and a clockReading
 	kindGreeting            // a step of a handshake
 	kindBye                 // nothing more will be sent
 	kindFollow              // what comes next follows all that was sent on the link with this id
@@ -123,6 +123,9 @@ func (m *Mesh) install(l *link, theirs greeting, told uint64) bool {
 	if !p.adopt(l, theirs.Address, now) {
 		return false
 	}
+	if l.lane == LaneTag || !m.clock.isSet.Load() {
+		m.clock.observe(p.id, theirs.Clock, theirs.readAt, 0, theirs.readAt-theirs.askedAt)
+	}
 	if told != m.cluster.Load() {
 		l.greetAgain()
 	}
@@ -162,6 +165,7 @@ func (l *link) close(err error) {
 	if len(p.links) == 0 {
 		p.asking, p.samples = false, samples{}
 		p.measured.store(0, 0)
+		p.m.clock.forget(p.id)
 		if !p.isMember {
 			p.m.membersChanged.raise() // so that the peer is forgotten
 		}
@@ -246,12 +250,14 @@ func (l *link) redundant(now time.Duration) bool {
 // pingAndPong queues a ping or a pong if one is due. Send calls it, so that on a busy
 // link both are piggybacked on data and cost no write of their own.
 func (l *link) pingAndPong(now time.Duration) {
-	var buffer [24]byte
+	var buffer [32]byte
 	if l.owed.pending {
 		l.owed.pending = false
 		b := binary.BigEndian.AppendUint64(buffer[:0], l.owed.stamp)
 		b = binary.BigEndian.AppendUint64(b, uint64(now-l.owed.arrivedAt))
-		l.enqueue(kindPong, binary.BigEndian.AppendUint64(b, uint64(l.p.m.clock.at(now))), nil, now)
+		reading := l.p.m.clock.read(now)
+		b = binary.BigEndian.AppendUint64(b, uint64(reading.Wall))
+		l.enqueue(kindPong, binary.BigEndian.AppendUint64(b, uint64(reading.Cluster)), nil, now)
 	}
 	if l.retiring {
 		return

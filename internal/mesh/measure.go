@@ -46,9 +46,8 @@ func (r *region) blend(s *samples) {
 	r.store(rtt, spread)
 }
 
-// leastOneWay is a lower bound on how long a peer's pong took to arrive, if the path
-// is symmetric. It errs low, because the cluster clock never goes back, so every
-// overestimate would push it ahead for good. It uses the whole region's quickest trip,
+// leastOneWay is a lower bound on how long a ping or a pong took to arrive, if the path
+// is symmetric. It errs low, because an overestimate would move a clock that is right. It uses the whole region's quickest trip,
 // since one link may have been under load ever since it opened.
 func (r *region) leastOneWay(s *samples) time.Duration {
 	if s.count < window {
@@ -91,28 +90,3 @@ func (s *samples) add(sample time.Duration) {
 
 // unsettled reports whether more samples are wanted soon, even on an idle link.
 func (s *samples) unsettled() bool { return s.count < 2*window || s.deviant }
-
-// clock is cluster time: monotonic time plus an offset that starts from the
-// wall clock and only grows, to follow whichever server is furthest ahead.
-type clock struct {
-	offset     atomic.Int64
-	roughUntil atomic.Int64 // until then it is still converging after a jump, and wants more samples
-}
-
-// at converts monotonic time to time since 1970.
-func (c *clock) at(now time.Duration) time.Duration { return now + time.Duration(c.offset.Load()) }
-
-func (c *clock) rough(now time.Duration) bool { return int64(now) < c.roughUntil.Load() }
-
-// follow is told that a peer's clock read at least theirs at monotonic time now.
-func (c *clock) follow(theirs, now time.Duration) {
-	for {
-		offset := c.offset.Load()
-		if theirs-now > time.Duration(offset)+clockJump {
-			c.roughUntil.Store(int64(now + clockRoughFor))
-		}
-		if theirs-now <= time.Duration(offset)+clockDeadBand || c.offset.CompareAndSwap(offset, int64(theirs-now)) {
-			return
-		}
-	}
-}

@@ -68,7 +68,7 @@ func New(cfg Config) (*Mesh, error) {
 	if m.network, err = netem.New(cfg.Self.Region, cfg.Emulate); err != nil {
 		return nil, err
 	}
-	m.clock.offset.Store(max(time.Now().Add(cfg.ClockError).UnixNano(), int64(cfg.NotBefore)*1000) - int64(m.now()))
+	m.clock.init(m.wallOffset, time.Duration(cfg.NotBefore)*time.Microsecond-m.now())
 	if cfg.Keys != nil {
 		cfg.Packets = cfg.Keys.SecureGossip(cfg.Packets)
 	}
@@ -175,9 +175,6 @@ func (m *Mesh) SetCluster(cluster uint64) {
 	m.gossip.Update(func(self *Member) { self.Cluster = cluster })
 	m.eachLink((*link).greetAgain)
 }
-
-// Now is cluster time in microseconds. It never goes back.
-func (m *Mesh) Now() uint64 { return uint64(m.clock.at(m.now()) / time.Microsecond) }
 
 // Stats returns the counters.
 func (m *Mesh) Stats() Stats {

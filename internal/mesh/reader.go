@@ -114,8 +114,8 @@ func (r *receiver) control(kind frame.Kind, payload []byte) error {
 		r.progress = number(0)
 	case kind == kindPing && len(payload) == 8:
 		r.ping(number(0))
-	case kind == kindPong && len(payload) == 24:
-		r.pong(time.Duration(number(0)), time.Duration(number(1)), time.Duration(number(2)))
+	case kind == kindPong && len(payload) == 32:
+		r.pong(time.Duration(number(0)), time.Duration(number(1)), clockReading{time.Duration(number(2)), time.Duration(number(3))})
 	case kind == kindFollow && len(payload) == 8:
 		r.follow(number(0))
 	case kind == kindGreeting:
@@ -144,7 +144,7 @@ func (r *receiver) ping(stamp uint64) {
 
 // pong measures the round trip. Only the tag lane's is used, as the others'
 // includes their queues.
-func (r *receiver) pong(sentAt, held, theirClock time.Duration) {
+func (r *receiver) pong(sentAt, held time.Duration, theirs clockReading) {
 	p := r.l.p
 	rtt := r.readAt - sentAt - held
 	p.mu.Lock()
@@ -164,7 +164,9 @@ func (r *receiver) pong(sentAt, held, theirClock time.Duration) {
 	p.lag.Store(int64(lag))
 	region := p.region.Load()
 	region.blend(&p.samples)
-	r.m.clock.follow(theirClock+region.leastOneWay(&p.samples), r.readAt)
+	if least := region.leastOneWay(&p.samples); !r.l.closed {
+		r.m.clock.observe(p.id, theirs, r.readAt, least, rtt-least)
+	}
 }
 
 // follow keeps a lane's frames in order when the peer moves the lane to this link. It

@@ -11,7 +11,7 @@ func FuzzControlFrame(f *testing.F) {
 	linkUp(f, a, b)
 	var open *link
 	a.eachLink(func(l *link) { open = l })
-	for kind, size := range map[frame.Kind]int{kindProgress: 8, kindPing: 8, kindPong: 24, kindFollow: 8, kindGreeting: 40} {
+	for kind, size := range map[frame.Kind]int{kindProgress: 8, kindPing: 8, kindPong: 32, kindFollow: 8, kindGreeting: 40} {
 		f.Add(uint8(kind), make([]byte, size))
 	}
 	f.Fuzz(func(_ *testing.T, kind uint8, payload []byte) {

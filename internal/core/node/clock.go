@@ -2,8 +2,8 @@ package node
 
 import "time"
 
-// The cluster clock (Host.Time) follows the fastest server's, so one wrong clock makes it
-// jump forward everywhere. No answer depends on it. But updates and retries are dated by
+// The cluster clock (Host.Time) jumps forward when most servers' wall clocks do.
+// No answer depends on it. But updates and retries are dated by
 // it, and make progress only if it keeps two rules:
 //
 //   - It never goes far back, even when every server restarts (Config.Clock).
@@ -24,7 +24,7 @@ type clockReading struct {
 }
 
 // sinceJump is how long the cluster clock has run without a jump. The server's
-// start counts as one, because it may be this server whose clock is wrong.
+// start counts as one, because the clock may have jumped while it was down.
 func (d *jumpDetector) sinceJump() time.Duration {
 	now := d.Now()
 	offset := time.Duration(d.host.Time())*time.Microsecond - now
@@ -38,6 +38,3 @@ func (d *jumpDetector) sinceJump() time.Duration {
 	d.latest.offset = offset
 	return now - d.latest.jumpedAt
 }
-
-// unjumped is what the cluster clock would read without the last jump that sinceJump has seen.
-func (d *jumpDetector) unjumped() uint64 { return micros(d.Now() + d.beforeJump.offset) }

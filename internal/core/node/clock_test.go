@@ -31,15 +31,3 @@ func TestAJumpOfTheClockIsNotTimeThatHasPassed(t *testing.T) {
 		}
 	}
 }
-
-// What was overdue when a long event began must stay so, although the event looks like a jump.
-func TestAJumpLeavesTheTimeBeforeIt(t *testing.T) {
-	h := &skewed{lead: time.Hour}
-	d := &jumpDetector{env: newEnv(Config{}, h)}
-	d.sinceJump()
-	before := h.Time()
-	h.lead += time.Minute
-	if d.sinceJump(); d.unjumped() != before {
-		t.Errorf("the clock read %d before its jump, not %d", before, d.unjumped())
-	}
-}

@@ -141,7 +141,6 @@ func (s *shard) MayStandIn() bool {
 }
 func (s *shard) Now() time.Duration                   { return s.node.host.Now() }
 func (s *shard) Time() uint64                         { return s.node.host.Time() }
-func (s *shard) UnjumpedTime() uint64                 { return s.node.clock.unjumped() }
 func (s *shard) SinceClockJump() time.Duration        { return s.node.clock.sinceJump() }
 func (s *shard) After(d time.Duration, f func())      { s.node.env.After(d, f) }
 func (s *shard) Jitter(d time.Duration) time.Duration { return s.node.env.jitter(d) }

@@ -78,7 +78,7 @@ func (s *Shard) Scan(prefix, after string, limit int, done func(page Scanned, ok
 
 // fillPage takes the page's names from this copy, and returns the deleted names among them.
 func (s *Shard) fillPage(page *scanPage, prefix, after string) (tombstones []string) {
-	page.expired = s.copy.ExpiryTime()
+	page.expired = s.host.Time()
 	entries, more := s.copy.EntriesUnder(prefix, after, page.limit, func(e register.Entry) bool {
 		visible := !register.Internal(e.Name)
 		e.Deleted = e.Deleted || s.copy.ExpiresBy(e.Name, page.expired)

@@ -23,21 +23,10 @@ const (
 	expiryStagger = 300 * time.Millisecond
 	// ExpiryTimeout is how long a member waits for a sweep or an expiry before it tries again.
 	ExpiryTimeout = 2 * time.Second
-	// expiryHold is how long a jump of the clock makes nothing expire. In that time the other
-	// servers follow the jump, so a version that one of them has just dated doesn't go at once.
-	expiryHold = 500 * time.Millisecond
 )
 
-// ExpiryTime is the latest expiry that this copy takes to have passed.
-func (r *Replica) ExpiryTime() uint64 {
-	if r.host.SinceClockJump() < expiryHold {
-		return min(r.host.UnjumpedTime(), r.host.Time())
-	}
-	return r.host.Time()
-}
-
 // Overdue reports whether v's time to live is over. A client must not be shown such a value.
-func (r *Replica) Overdue(v Value) bool { return v.Expires != 0 && v.Expires <= r.ExpiryTime() }
+func (r *Replica) Overdue(v Value) bool { return v.Expires != 0 && v.Expires <= r.host.Time() }
 
 // ExpiresBy reports whether the named object's latest version here expires at time or before.
 func (r *Replica) ExpiresBy(name string, time uint64) bool {
@@ -103,7 +92,7 @@ func (r *Replica) Expire(limit int) (started int) {
 	if len(r.expiries.contended) == 0 { // as in most shards, and the clock is not free to read
 		return 0
 	}
-	for now := r.ExpiryTime(); started < limit && r.expiries.contended.next() <= now; started++ {
+	for now := r.host.Time(); started < limit && r.expiries.contended.next() <= now; started++ {
 		e := r.expiries.contended[0]
 		e.postpone(now, ExpiryTimeout)
 		if r.Withholds(e.name) {

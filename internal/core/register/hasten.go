@@ -25,7 +25,7 @@ func (r *Replica) Urgency() Urgency { return min(Urgency(r.expiries.toSweep.next
 // if the object isn't overdue here, or if only an update can delete it.
 func (r *Replica) Hasten(name string, u Urgency) bool {
 	e := r.expiries.byName[name]
-	if e == nil || e.queue != &r.expiries.toSweep || e.expires > r.ExpiryTime() || isOpen(r.lastBallot(name)) {
+	if e == nil || e.queue != &r.expiries.toSweep || e.expires > r.host.Time() || isOpen(r.lastBallot(name)) {
 		return false
 	}
 	if e.at <= e.expires { // or else its sweep is under way

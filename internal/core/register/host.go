@@ -35,8 +35,6 @@ type Host interface {
 	Time() uint64
 	// SinceClockJump is how long Time has run without a jump forward, and at most since the server started.
 	SinceClockJump() time.Duration
-	// UnjumpedTime is what Time would be without its last jump. After the start it is long ago.
-	UnjumpedTime() uint64
 	After(d time.Duration, f func())
 
 	// Unique returns a pair that no server has used or will use again.

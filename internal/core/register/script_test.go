@@ -39,7 +39,6 @@ func (s *stage) Limits() *limits.Limits                  { return &limits.Defaul
 func (s *stage) Cache() *Cache                           { return &s.cache }
 func (s *stage) Now() time.Duration                      { return time.Second }
 func (s *stage) Time() uint64                            { return 100 }
-func (s *stage) UnjumpedTime() uint64                    { return 0 }
 func (s *stage) SinceClockJump() time.Duration           { return time.Hour }
 func (s *stage) After(time.Duration, func())             {}
 func (s *stage) Unique() (boot, seq uint64)              { s.seq++; return 1, s.seq }

@@ -77,7 +77,7 @@ func (r *Replica) QuorumRoundTrip() time.Duration {
 // Due takes up to limit objects from the schedule for a sweep, and reports whether more are due.
 // key picks the order in which the members take their turns.
 func (r *Replica) Due(key uint64, limit int) (b Batch, more bool) {
-	q, now := &r.expiries.toSweep, r.ExpiryTime()
+	q, now := &r.expiries.toSweep, r.host.Time()
 	if q.next() > now {
 		return b, false
 	}
