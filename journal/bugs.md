@@ -714,3 +714,21 @@ server by any amount, and stayed ahead after that server had left. **Found** by 
 **What.** For half a second after its start, a server took nothing for expired, in case its own clock was wrong. So a lock that had fallen due
 while all servers were down could be read and renewed. **Found** by a review from outside. **Fix.** The wait is gone, since peers now set a server's
 clock before it serves. `TestNothingOverdueIsSeenAfterARestart` shows it.
+## A damaged copy took its seat back, and an acknowledged value was lost
+
+**Found** by seed 53204889 at `417efe0`. A member alone had a write, could not read it, and was voted out. It then took its seat back from a sound stand-in, and another member died.
+Nobody could now tell that the write had never finished. After 30 s both healthy servers took its tag alone, which overwrote the last copies of the acknowledged value.
+
+**Fix.** A returning copy reads the versions that its source lacks, and takes no seat from a running stand-in while it has any damage (`TestADamagedCopyLeavesItsSeatToTheStandIn`).
+The same dead end can be reached without a false alarm, by damage and a death together. So a tag alone no longer destroys a value: the puller first saves it under `lost+found/`, as an ordinary object of the same shard.
+
+We considered removing the return of a seat altogether. Every crash with a quick restart would then copy the server's data twice, where `TestAFalseAlarmIsCountedAndCopiesLittle` allows half of it once.
+We also considered never taking a tag alone. One unreadable object would then leave its whole shard without a margin for good.
+
+## Stand-ins left their region
+
+**Found** from outside. After late drains in region c, shards had two members in b, though c had a healthy server. The loss of b then cost 306 shards their majority.
+
+**Cause.** The ranking preferred c, but the inviter took the first candidate that had answered its probe, and it probed three from all regions.
+
+**Fix.** The inviter waits for the best region. It turns to the next only when every candidate there has declined or left a probe unanswered for 0.8 s, or after four invitations have failed (`TestStandInsComeFromTheMembersRegion`).

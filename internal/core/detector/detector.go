@@ -22,6 +22,7 @@
 package detector
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -60,7 +61,9 @@ type peer struct {
 	heardAt   time.Duration // zero if never
 	countFrom time.Duration // silence before this doesn't count
 	probedAt  time.Duration
-	report    Heartbeat // its latest
+	askedAt   time.Duration // of the first probe since it was last heard, or zero
+	report    Heartbeat     // its latest
+	reported  bool          // it has sent one
 }
 
 // New returns a detector that watches nobody.
@@ -104,7 +107,7 @@ func (d *Detector) peer(id quorum.ServerID) *peer {
 // Heard notes that a message of any kind has come from id.
 func (d *Detector) Heard(id quorum.ServerID, now time.Duration) {
 	if p := d.peers[id]; p != nil {
-		p.heardAt = now
+		p.heardAt, p.askedAt = now, 0
 	}
 }
 
@@ -115,7 +118,7 @@ func (d *Detector) Report(from quorum.ServerID, h Heartbeat) (news bool) {
 		return false
 	}
 	news = slices.ContainsFunc(h.Silent, func(id quorum.ServerID) bool { return d.watches(id) && !slices.Contains(p.report.Silent, id) })
-	p.report = h
+	p.report, p.reported = h, true
 	return news
 }
 
@@ -125,8 +128,16 @@ func (d *Detector) Probe(id quorum.ServerID, now time.Duration) bool {
 	if p.probedAt != 0 && now-p.probedAt < d.Interval() {
 		return false
 	}
-	p.probedAt = now
+	p.probedAt, p.askedAt = now, cmp.Or(p.askedAt, now)
 	return true
+}
+
+// Unanswered is how long id has sent nothing in spite of being probed.
+func (d *Detector) Unanswered(id quorum.ServerID, now time.Duration) time.Duration {
+	if p := d.peers[id]; p != nil && p.askedAt != 0 {
+		return now - p.askedAt
+	}
+	return 0
 }
 
 // Prune forgets the peers that are neither watched nor being probed. It is called at each heartbeat.
@@ -190,6 +201,11 @@ func (d *Detector) Outlived(id, silent quorum.ServerID, now time.Duration) bool 
 // Available reports whether id is responsive, and has offered to stand in.
 func (d *Detector) Available(id quorum.ServerID, now time.Duration) bool {
 	return d.Responsive(id, now) && d.peers[id].report.Available
+}
+
+// Declines reports whether id is responsive, and has said that it would not stand in.
+func (d *Detector) Declines(id quorum.ServerID, now time.Duration) bool {
+	return d.Responsive(id, now) && d.peers[id].reported && !d.peers[id].report.Available
 }
 
 // Convicted reports whether a majority of c, self included, finds the member silent.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 const (
 	// candidateProbes is how many of a shard's best candidates are probed.
 	candidateProbes = 3
+	// homeInvitations is how many invitations may fail in the best region before others are tried too.
+	homeInvitations = 4
 	// inviteEvery gives a stand-in time to be chosen before the next candidate is asked.
 	inviteEvery = 1500 * time.Millisecond
 	// A drain keeps the last third of its notice for finding stand-ins, which is slow under
@@ -103,7 +106,7 @@ func (f *failover) replaceOne(ranker *placement.StandInRanker, s *shard, outs []
 			continue
 		}
 		candidates := slices.DeleteFunc(ranker.StandIns(s.id, out), h.overdue)
-		candidates = f.probeCandidates(candidates)
+		candidates = f.probeCandidates(candidates, s.invitation.sent >= homeInvitations)
 		if len(candidates) == 0 || out != f.id && !h.Convicted(config, f.id, out, now) || !s.CanInvite() {
 			continue
 		}
@@ -139,20 +142,27 @@ func (f *failover) resignsLate(s *shard) bool {
 }
 
 // probeCandidates probes the best few candidates, and returns those that are available.
-// A candidate that has refused doesn't count, so that the probes reach the next.
-func (f *failover) probeCandidates(ranked []quorum.ServerID) (available []quorum.ServerID) {
-	h, now, hopeful := f.heartbeats, f.Now(), 0
+//
+// Unless any region will do, they all come from the best region that may have an established server, however
+// soon the others answer. A candidate is passed over only if it has declined, or has left a probe unanswered
+// for as long as it takes to convict a member. The probes go on to the next candidate in half that time.
+func (f *failover) probeCandidates(ranked []quorum.ServerID, anyRegion bool) (available []quorum.ServerID) {
+	h, now, hopeful, best := f.heartbeats, f.Now(), 0, ""
 	for _, id := range ranked {
 		if hopeful == candidateProbes {
 			break
 		}
 		h.probe(id)
-		if h.Available(id, now) {
-			available = append(available, id)
-		} else if h.Responsive(id, now) {
+		unanswered, region := h.Unanswered(id, now), f.members.server(id).region
+		if !h.Available(id, now) && (h.Declines(id, now) || unanswered >= h.Timeout()) {
 			continue
 		}
-		hopeful++
+		if best = cmp.Or(best, region); h.Available(id, now) && (anyRegion || region == best) {
+			available = append(available, id)
+		}
+		if unanswered < h.Timeout()/2 {
+			hopeful++
+		}
 	}
 	return available
 }

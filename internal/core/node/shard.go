@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
@@ -145,6 +146,20 @@ func (s *shard) SinceClockJump() time.Duration        { return s.node.clock.sinc
 func (s *shard) After(d time.Duration, f func())      { s.node.env.After(d, f) }
 func (s *shard) Jitter(d time.Duration) time.Duration { return s.node.env.jitter(d) }
 func (s *shard) Unique() (boot, seq uint64)           { return s.node.env.unique() }
+
+// LostAndFound appends the first number that makes the name hash to this shard. A name
+// that is too long for that is replaced by its hash.
+func (s *shard) LostAndFound(name string) string {
+	const longest = 1000
+	if len(name) > longest {
+		name = strconv.FormatUint(quorum.HashName(name), 16)
+	}
+	for i := 0; ; i++ {
+		if found := "lost+found/" + name + "." + strconv.Itoa(i); s.node.Sharding().Of(found) == s.id {
+			return found
+		}
+	}
+}
 
 func (s *shard) Entered() {
 	s.upToDate, s.amnesiacs, s.invitation = nil, nil, invitation{}

@@ -21,6 +21,7 @@ type gather struct {
 	listed       func(entries int, first bool) // as for a pull
 	fallbacks    *fallbacks                    // if set, it copies nothing else (retract.go)
 	unreadable   unreadableVersions
+	ahead        []string // objects of which a reclaiming copy has a newer version than its source
 	pulled       quorum.Set
 	failed       quorum.Set
 	retries      int

@@ -26,6 +26,8 @@ type Host interface {
 	// many bytes may be sent or asked for.
 	// If f reports false, nothing was copied.
 	Pace(bytes int, f func() bool)
+	// LostAndFound is the name in this shard under which to save a displaced version of the named object.
+	LostAndFound(name string) string
 	// MayStandIn reports whether this server may take a seat before it has the data.
 	MayStandIn() bool
 	// Failing reports whether a peer has just fallen silent, so that its seats may be about to be swapped.

@@ -21,7 +21,7 @@ const (
 	Outbid   // the higher Ballot that was promised
 
 	List    // ID, Digest, After
-	Listing // ID, Entries, More, Horizon, Partial
+	Listing // ID, Digest, Entries, More, Horizon, Partial
 	Fetch   // ID, Entries, Paced
 	Values  // ID, Objects, Horizon, and the Entries that didn't fit
 

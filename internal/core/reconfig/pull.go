@@ -174,6 +174,9 @@ func (s *Shard) pulled(from quorum.ServerID, m *Message) {
 	if p.listed != nil && len(m.Entries) > 0 {
 		p.listed(len(m.Entries), p.after == "")
 	}
+	if s.reclaiming && p.gather != nil {
+		p.gather.ahead = append(p.gather.ahead, s.newerThan(m, p.after)...)
+	}
 	if p.more = m.More && len(m.Entries) > 0; p.more {
 		p.after = m.Entries[len(m.Entries)-1].Name
 	}
@@ -194,10 +197,10 @@ func (s *Shard) fetched(p *pull, m *Message) {
 		}
 	}
 	if m.Kind == Unreadable {
-		s.keepTags(m.Entries)
-	} else {
-		p.wanted = append(p.wanted, m.Entries...)
+		s.keepTags(p, m.Entries)
+		return
 	}
+	p.wanted = append(p.wanted, m.Entries...)
 	s.afterSync(func() { s.chunkDone(p) }) // so that a slow disk slows the copy
 }
 
@@ -243,7 +246,7 @@ func (s *Shard) list(to quorum.ServerID, m *Message) {
 	partial := !s.Complete() // read before the sync, so that a complete copy is so on disk
 	s.afterSync(func() {
 		entries, more := s.copy.Differences(m.Digest, m.After, s.host.Limits().ListingPage)
-		s.host.Tell(to, &Message{Kind: Listing, ID: m.ID, Entries: entries, More: more, Horizon: s.record.Horizon, Seen: s.copy.Seen(), Partial: partial})
+		s.host.Tell(to, &Message{Kind: Listing, ID: m.ID, Digest: s.copy.Digest(), Entries: entries, More: more, Horizon: s.record.Horizon, Seen: s.copy.Seen(), Partial: partial})
 	})
 }
 

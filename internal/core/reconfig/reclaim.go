@@ -1,6 +1,9 @@
 package reconfig
 
-import "github.com/theseus-mem/theseus/internal/core/quorum"
+import (
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
 
 // VotedOut reports whether this server has a copy, and a stand-in has its seat.
 // The copy is kept until the stand-in's is complete.
@@ -17,26 +20,76 @@ func (s *Shard) CanReclaim() bool {
 // Reclaim takes a voted-out server's seat back from the stand-in. It is an ordinary
 // handover whose warm-up starts from the kept copy, so only what has changed is
 // copied. That is what makes a false alarm cheap. It calls done when the warm-up ends.
+//
+// The kept copy may have the only trace of a write that never finished. If it can't read that value,
+// it would hide the members' older one. So a copy with damage takes no seat from a stand-in that is up.
 func (s *Shard) Reclaim(done func()) {
 	current := s.record.View.Current
-	members := replaced(current, current.StandInFor(s.self), s.self)
+	standIn := current.StandInFor(s.self)
+	members := replaced(current, standIn, s.self)
 	s.reclaiming = true
 	s.host.Reached(Reclaiming)
 	s.tellAll(current.Members, &Message{Kind: IsWarming, Members: members})
-	s.gather(&gather{
-		paced: true, fromComplete: true, giveUp: true,
-		enough: func(pulled quorum.Set) bool { return len(pulled) > 0 },
-		done: func(ok bool) {
-			switch {
-			case ok:
+	tryLater := func() { s.after(s.host.Jitter(retryEvery), func() { s.reclaiming = false }) }
+	g := &gather{paced: true, fromComplete: true, giveUp: true, enough: func(pulled quorum.Set) bool { return len(pulled) > 0 }}
+	g.done = func(ok bool) {
+		switch {
+		case ok:
+			s.checkUnshared(g.ahead, func() {
+				if s.copy.Damaged() > 0 && !s.host.Peer(standIn).Down {
+					tryLater()
+					return
+				}
 				s.afterDiskCheck(func() { s.consent(members) })
-			case s.tooOld:
-				s.advance() // which drops the copy, so that the plan can give it a new one
-			default:
-				s.after(s.host.Jitter(retryEvery), func() { s.reclaiming = false })
+			})
+		case s.tooOld:
+			s.advance() // which drops the copy, so that the plan can give it a new one
+		default:
+			tryLater()
+		}
+		done()
+	}
+	s.gather(g)
+}
+
+// newerThan lists the objects in the range of a Listing of which this copy has a newer version than the sender.
+func (s *Shard) newerThan(m *Message, after string) (names []string) {
+	theirs := make(map[string]register.Tag, len(m.Entries))
+	for _, e := range m.Entries {
+		theirs[e.Name] = e.Tag
+	}
+	for more := true; more; {
+		var mine []register.Entry
+		mine, more = s.copy.Differences(m.Digest, after, s.host.Limits().ListingPage)
+		for _, e := range mine {
+			if m.More && len(m.Entries) > 0 && e.Name > m.Entries[len(m.Entries)-1].Name {
+				return names
 			}
-			done()
-		},
+			if after = e.Name; theirs[e.Name].Less(e.Tag) {
+				names = append(names, e.Name)
+			}
+		}
+	}
+	return names
+}
+
+// checkUnshared reads the values that the source of a reclaim lacked, to learn whether any is damaged.
+func (s *Shard) checkUnshared(names []string, then func()) {
+	if len(names) == 0 {
+		then()
+		return
+	}
+	began := s.viewState
+	s.host.LoadMany(names, func(versions []register.Version) {
+		if s.viewState != began {
+			return
+		}
+		for i, v := range versions {
+			if v.Value.Damaged {
+				s.ValueDamaged(names[i], v.Tag)
+			}
+		}
+		then()
 	})
 }
 

@@ -14,6 +14,9 @@ type willing struct{ *stage }
 
 func (willing) MayStandIn() bool   { return true }
 func (willing) Linked() quorum.Set { return quorum.Set{1, 2, 3, 4} }
+func (willing) LoadMany(names []string, done func([]register.Version)) {
+	done(make([]register.Version, len(names)))
+}
 
 // swapped is configuration 3, in which server 4 stands in for server 3.
 func swapped() quorum.View {

@@ -12,6 +12,9 @@ import (
 // shard short of a copy, a puller takes the tag alone, as a damaged value of its own. Reads of
 // that object fail until it is written again, or the value comes back.
 //
+// Nobody can tell whether that write finished. If it didn't, the puller's older version is the one that
+// was last acknowledged. So the puller first saves that version as an ordinary object under "lost+found/".
+//
 // Invariant: a server that is no longer a member keeps its copy until a majority of the
 // members has said that it needs none of that copy's values. A finished write's tag is on a
 // majority, so one of those members has the value, or names it.
@@ -55,13 +58,33 @@ func (s *Shard) takesTagsAlone(g *gather, from quorum.ServerID, entries []regist
 	return onMajority || u.waited
 }
 
-func (s *Shard) keepTags(entries []register.Entry) {
-	for _, e := range entries {
-		if s.copy.KeepTag(e.Name, e.Tag) {
-			s.host.Reached(KeptTagAlone)
-		}
+// keepTags takes the tags alone, once it has saved the values that they displace.
+func (s *Shard) keepTags(p *pull, entries []register.Entry) {
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name
 	}
-	s.repairLater()
+	began := s.viewState
+	s.host.LoadMany(names, func(displaced []register.Version) {
+		if s.viewState != began {
+			return
+		}
+		for i, e := range entries {
+			switch v := displaced[i]; {
+			case !s.lacks(e):
+			case v.Tag != s.copy.Entry(e.Name).Tag: // it has been written since the load
+				p.wanted = append(p.wanted, e)
+			default:
+				if !v.Tag.IsZero() && !v.Value.Damaged && !v.Value.Deleted && !register.Internal(e.Name) {
+					s.copy.Keep(s.host.LostAndFound(e.Name), v)
+				}
+				s.copy.KeepTag(e.Name, e.Tag)
+				s.host.Reached(KeptTagAlone)
+			}
+		}
+		s.repairLater()
+		s.afterSync(func() { s.chunkDone(p) })
+	})
 }
 
 // installedMessage is an IsInstalled, to be sent after a sync. It names the values that this member needs.

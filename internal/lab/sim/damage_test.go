@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
@@ -185,5 +187,67 @@ func TestADamagedWriteHoldsUpNoFallToThreeCopies(t *testing.T) {
 		s.require(damaged.disk.objects[0].Tag == acknowledged, "the copy lacks the acknowledged version")
 		s.do(damaged.id, opRead)
 		s.do(damaged.id, opScan)
+	})
+}
+
+// loseLoneWrite leaves a write on one member's disk, where it can't be read. That member stays down.
+func (s scene) loseLoneWrite() *machine {
+	writer, holder := s.member(0).machine, s.member(1).machine
+	s.cut(writer, s.member(2).machine, 200*ms, false)
+	for _, to := range s.machines {
+		s.cut(holder, to, 200*ms, false)
+	}
+	s.call(writer.proc, opWrite, s.objects[0], 30*ms, nil)
+	s.runFor(100 * ms)
+	s.require(holder.disk.objects[0].Tag != writer.disk.objects[0].Tag, "the write is not on one disk")
+	s.stop(holder)
+	holder.disk.damaged[0] = holder.disk.objects[0].Tag
+	return holder
+}
+
+// A member alone has a write, can't read it, and is voted out. Back in its seat, it would hide the
+// acknowledged version at the next death. It may or may not know of the damage when it returns.
+func TestADamagedCopyLeavesItsSeatToTheStandIn(t *testing.T) {
+	for _, known := range []bool{true, false} {
+		t.Run(fmt.Sprint("known=", known), func(t *testing.T) {
+			playWith(t, withHeartbeats(4, 1), func(s scene) {
+				s.do(s.member(0).id, opWrite)
+				for _, p := range s.running() {
+					p.liedUntil = s.now + 2*time.Second // gossip lists everyone, so the plan stays out of it
+				}
+				damaged := s.loseLoneWrite()
+				for began := s.now; s.installed().Has(damaged.id); s.runFor(ms) {
+					s.require(s.now-began < 10*time.Second, "no stand-in has the seat")
+				}
+				standIn := s.listener(s.installed().StandInFor(damaged.id))
+				s.start(damaged)
+				if known {
+					s.scrubLater(damaged, s.objects[0], damaged.disk.damaged[0], 0)
+				}
+				for range 3000 {
+					s.runFor(ms)
+					s.require(!s.installed().Has(damaged.id), "the damaged copy took its seat back")
+				}
+				s.remove(s.others(damaged)[0], "dies")
+				s.do(standIn.id, opRead)
+			})
+		})
+	}
+}
+
+// Nobody can tell that the damaged write never finished, since another member is gone for good.
+func TestAnUnreadableVersionDisplacesTheAcknowledgedOneToLostAndFound(t *testing.T) {
+	playWith(t, withHeartbeats(4, 1), func(s scene) {
+		s.do(s.member(0).id, opWrite)
+		acknowledged := s.member(0).disk.objects[0]
+		damaged := s.loseLoneWrite()
+		s.start(damaged)
+		others := s.others(damaged)
+		s.remove(others[0], "dies")
+		s.runFor(3 * time.Minute)
+		s.swapOut(others[1])
+		s.require(s.installed().Majority(func(id quorum.ServerID) bool {
+			return bytes.Equal(s.disks[id].others["lost+found/k0.0"].Value.Data, acknowledged.Value.Data)
+		}), "the acknowledged value is gone")
 	})
 }

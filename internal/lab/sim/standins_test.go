@@ -236,3 +236,44 @@ func TestStandInsAreInstalledUnderOverload(t *testing.T) {
 		})
 	}
 }
+
+// The servers of the other regions answer at once, and the leaver's neighbour is slow to.
+func TestStandInsComeFromTheMembersRegion(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		playWith(t, withHeartbeats(6, 3), func(s scene) {
+			out := s.member(2)
+			for _, p := range s.running() {
+				if p.region == out.region && p != out {
+					s.after(map[bool]time.Duration{true: 400 * ms}[dies], func() { p.pause(700 * ms) })
+				}
+			}
+			if dies {
+				out.pause(time.Hour)
+			} else {
+				s.drain(out.machine)
+				out.run(func() { out.node.ExpectKill(100 * ms) })
+			}
+			for began := s.now; s.installed().Has(out.id) && s.now-began < 10*time.Second; {
+				s.runFor(10 * ms)
+			}
+			standIn := s.installed().StandInFor(out.id)
+			s.require(standIn != 0 && s.listener(standIn).region == out.region, "the stand-in is from another region")
+		})
+	}
+}
+
+// Gossip still lists the leaver's neighbour, which is dead.
+func TestStandInsComeFromAnotherRegionIfNoNeighbourAnswers(t *testing.T) {
+	playWith(t, withHeartbeats(6, 3), func(s scene) {
+		out := s.member(2)
+		for _, p := range s.running() {
+			if p.region == out.region && p != out {
+				p.pause(time.Hour)
+			}
+		}
+		s.drain(out.machine)
+		out.run(func() { out.node.ExpectKill(100 * ms) })
+		s.runFor(1500 * ms)
+		s.require(s.installed().StandInFor(out.id) != 0, "no stand-in has the seat")
+	})
+}
