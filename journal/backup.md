@@ -26,4 +26,8 @@ is absent fails the same way, after a delete. So the restore reads, counts the w
 value, and otherwise reports the name and exits 4. Only the operator knows that nothing else is writing, and
 can finish with `--existing keep`.
 
+**Object storage and pipes.** The files are the same everywhere, and `SHA256SUMS` still commits them, so a backup that was cut short is refused by the same
+rule in all three places. A pipe carries them as a tar archive. A restore copies the archive to a temporary folder, since it must check everything before it writes.
+For S3 we use minio-go, which adds 4 MB to the program. `gocloud.dev/blob` would also have given Google's and Azure's own protocols; it was not tried, as only S3 was asked for.
+
 **Left.** No incremental backups, no compression, no encryption, and a failed backup starts over.

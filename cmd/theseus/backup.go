@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,9 +21,13 @@ func init() {
 	var opts backup.Options
 	var prefix string
 	cmd := &cobra.Command{
-		Use:   "backup DIR",
-		Short: "Copy a running cluster's objects to a new folder",
-		Long: `Copy a running cluster's objects to a new folder, with checksums.
+		Use:   "backup DIR | - | s3://BUCKET/PATH",
+		Short: "Copy a running cluster's objects to a new folder, a pipe or object storage",
+		Long: `Copy a running cluster's objects to a new folder, to standard output as a tar
+archive, or to a new path in object storage, with checksums.
+
+Object storage is found through AWS_ENDPOINT_URL and AWS_REGION, and entered with
+AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, ~/.aws/credentials or the machine's role.
 
 Each object is at least as new as it was when the backup began. This is no
 snapshot: of two objects written meanwhile, it may have one's new value and the
@@ -31,23 +37,31 @@ other's old.`,
 	backupFlags(cmd.Flags(), &opts)
 	cmd.Flags().StringVar(&prefix, "prefix", "", "copy only the names that start with this")
 	r.verb(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if out, err := os.Stdout.Stat(); args[0] == backup.Pipe && err == nil && out.Mode()&os.ModeCharDevice != 0 {
+			return errors.New("standard output is a terminal or a device: send it to a file or a pipe")
+		}
+		signal.Ignore(syscall.SIGPIPE) // a reader that has gone is then an error like any other
 		opts.Progress = showProgress("copied", 0)
 		m, err := backup.Take(ctx, c, args[0], prefix, opts)
 		if err != nil {
 			return err
 		}
+		if args[0] == backup.Pipe {
+			os.Stdout = os.Stderr // for the report
+		}
 		return r.report(m, "Backed up %s.\n", describeBackup(m))
 	})
 	cmd.AddCommand(&cobra.Command{
-		Use:   "verify DIR",
+		Use:   "verify DIR | - | s3://BUCKET/PATH",
 		Short: "Read a whole backup and check it; needs no cluster",
 		Args:  operands(1, 1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			b, err := backup.Open(args[0], showProgress("checked", 0))
-			if err == nil {
-				fmt.Printf("The backup is whole: %s.\n", describeBackup(b.Manifest))
+		RunE: func(cmd *cobra.Command, args []string) error {
+			b, err := backup.Open(cmd.Context(), args[0], showProgress("checked", 0))
+			if err != nil {
+				return err
 			}
-			return err
+			fmt.Printf("The backup is whole: %s.\n", describeBackup(b.Manifest))
+			return b.Close()
 		},
 	})
 }

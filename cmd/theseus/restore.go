@@ -18,10 +18,11 @@ func init() {
 	var opts backup.Options
 	var existing backup.Existing
 	cmd := &cobra.Command{
-		Use:   "restore DIR",
+		Use:   "restore DIR | - | s3://BUCKET/PATH",
 		Short: "Write a backup into a cluster of any size",
 		Long: `Write a backup into a cluster of any size. Nothing is written until the whole
-backup has been checked, and nothing is ever deleted.
+backup has been checked, and nothing is ever deleted. A backup on standard input
+is first copied to $TMPDIR, which must have room for it.
 
 Keep applications from writing the same names until it has finished.`,
 		Args: operands(1, 1),
@@ -32,10 +33,11 @@ Keep applications from writing the same names until it has finished.`,
 		if !slices.Contains([]backup.Existing{backup.Refuse, backup.Keep, backup.Overwrite}, existing) {
 			return fmt.Errorf("--existing is refuse, keep or overwrite, not %q", existing)
 		}
-		b, err := backup.Open(args[0], showProgress("checked", 0))
+		b, err := backup.Open(ctx, args[0], showProgress("checked", 0))
 		if err != nil {
 			return fmt.Errorf("%w\nNothing was written", err)
 		}
+		defer b.Close()
 		opts.Progress = showProgress("restored", b.Objects)
 		out, err := b.Restore(ctx, c, existing, opts)
 		if err != nil || len(out.Doubtful) > 0 {

@@ -136,7 +136,7 @@ func TestABackupKeepsExpiry(t *testing.T) {
 	must(t, err)
 
 	time.Sleep(time.Until(briefEnds.Add(500 * time.Millisecond)))
-	b, err := backup.Open(folder, nil)
+	b, err := backup.Open(ctx, folder, nil)
 	must(t, err)
 	outcome, err := b.Restore(ctx, to, backup.Refuse, opts)
 	must(t, err)

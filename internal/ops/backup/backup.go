@@ -1,5 +1,5 @@
-// Package backup copies a running cluster's objects to a folder, and back into any
-// cluster. It works as an ordinary client, so it needs nothing of the servers.
+// Package backup copies a running cluster's objects to a folder, object storage or a pipe,
+// and back into any cluster. It works as an ordinary client, so it needs nothing of the servers.
 //
 // A backup is a fuzzy dump, not a snapshot. It lists the names, and then reads each
 // object atomically, while applications go on writing.
@@ -7,7 +7,7 @@
 // Invariants:
 //   - Each object in a backup is at least as new as it was when the backup began.
 //   - An object that a backup lacks was absent at some moment during the backup.
-//   - A folder is a backup only once its checksums are on disk. They are written
+//   - A backup is whole only once its checksums are there. They are written
 //     last, and a restore verifies all of them before it writes anything.
 package backup
 

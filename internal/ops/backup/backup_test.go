@@ -96,7 +96,7 @@ func taken(t *testing.T, objects map[string][]byte, prefix string) (*Backup, str
 	if _, err := Take(t.Context(), holding(objects), dir, prefix, options); err != nil {
 		t.Fatal(err)
 	}
-	b, err := Open(dir, nil)
+	b, err := Open(t.Context(), dir, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -123,7 +123,7 @@ func TestAnyDamageIsRefused(t *testing.T) {
 		path := filepath.Join(dir, file)
 		good, _ := os.ReadFile(path)
 		refused := func(what string, damage error) {
-			if _, err := Open(dir, nil); damage != nil || !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrIncomplete) {
+			if _, err := Open(t.Context(), dir, nil); damage != nil || !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrIncomplete) {
 				t.Fatalf("%s %s: %v, %v", file, what, damage, err)
 			}
 		}
@@ -146,7 +146,7 @@ func TestABackupThatMissedAnObjectIsUnfinished(t *testing.T) {
 	if _, err := Take(t.Context(), source, dir, "", Options{Parallel: 64, Timeout: 300 * time.Millisecond}); !errors.Is(err, client.ErrUnavailable) {
 		t.Fatal(err)
 	}
-	if _, err := Open(dir, nil); !errors.Is(err, ErrIncomplete) {
+	if _, err := Open(t.Context(), dir, nil); !errors.Is(err, ErrIncomplete) {
 		t.Fatal(err)
 	}
 }

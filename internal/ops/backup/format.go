@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -8,15 +9,14 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
 )
 
-// A folder holds numbered parts, a manifest, and the checksums of both in the
-// form that `sha256sum -c` reads. The checksums are written last, so a folder
+// A backup has numbered parts, a manifest, and the checksums of both in the
+// form that `sha256sum -c` reads. The checksums are written last, so a backup
 // without them is unfinished. A part is a run of objects. Each is a name and a value,
 // both after their length, and then when it expires, in Unix milliseconds or 0 for never.
 // Numbers are uvarints. Format 1 had no expiry.
@@ -79,38 +79,51 @@ func cutObject(part []byte, format int) (name string, object client.Object, rest
 	return string(key), object, rest, ok
 }
 
-// Backup is a folder whose manifest and every part have been checked.
+// Backup is one whose manifest and every part have been checked.
 type Backup struct {
 	Manifest
-	dir  string
-	sums map[string]string // by file
+	from  location
+	spool string            // the temporary folder that holds what came through a pipe
+	sums  map[string]string // by file
 }
 
-// Open reads a whole backup, and refuses it if anything is missing or wrong.
-func Open(dir string, progress func(Tally)) (*Backup, error) {
-	b := &Backup{dir: dir, sums: map[string]string{}}
-	if err := requireLocal(dir); err != nil {
-		return nil, err
+// Open reads a whole backup from a folder, an S3 URL or the Pipe, and refuses it if anything is missing or wrong.
+func Open(ctx context.Context, where string, progress func(Tally)) (_ *Backup, err error) {
+	b := &Backup{sums: map[string]string{}}
+	if where != Pipe {
+		b.from, err = locate(where)
+	} else if b.spool, err = os.MkdirTemp("", "theseus-backup-"); err == nil {
+		b.from, err = folder(b.spool), unpack(ctx, os.Stdin, folder(b.spool))
 	}
-	if err := b.readManifest(); err != nil {
-		return nil, fmt.Errorf("%s: %w", dir, err)
-	}
-	m := Options{Progress: progress}.meter()
-	err := b.each(func(_ string, object client.Object) error {
-		m.add(object.Value)
-		return nil
-	})
-	if err == nil && m.tally != b.Tally {
-		err = fmt.Errorf("%w: it holds %d objects, and should hold %d", ErrDamaged, m.tally.Objects, b.Objects)
+	if err == nil {
+		err = b.verify(ctx, progress)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", dir, err)
+		return nil, errors.Join(fmt.Errorf("can't use the backup in %s: %w", where, err), b.Close())
 	}
 	return b, nil
 }
 
-func (b *Backup) readManifest() error {
-	sums, err := os.ReadFile(filepath.Join(b.dir, sumsFile))
+// Close removes the temporary copy of a backup that came through a pipe.
+func (b *Backup) Close() error { return os.RemoveAll(b.spool) }
+
+func (b *Backup) verify(ctx context.Context, progress func(Tally)) error {
+	if err := b.readManifest(ctx); err != nil {
+		return err
+	}
+	m := Options{Progress: progress}.meter()
+	err := b.each(ctx, func(_ string, object client.Object) error {
+		m.add(object.Value)
+		return nil
+	})
+	if err == nil && m.tally != b.Tally {
+		return fmt.Errorf("%w: it holds %d objects, and should hold %d", ErrDamaged, m.tally.Objects, b.Objects)
+	}
+	return err
+}
+
+func (b *Backup) readManifest(ctx context.Context) error {
+	sums, err := b.from.read(ctx, sumsFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: it has no %s", ErrIncomplete, sumsFile)
 	} else if err != nil {
@@ -120,7 +133,7 @@ func (b *Backup) readManifest() error {
 		sum, file, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "  ")
 		b.sums[file] = sum
 	}
-	manifest, err := b.read(manifestFile)
+	manifest, err := b.read(ctx, manifestFile)
 	if err != nil {
 		return err
 	}
@@ -131,8 +144,8 @@ func (b *Backup) readManifest() error {
 }
 
 // read returns a file only if it matches its checksum.
-func (b *Backup) read(file string) ([]byte, error) {
-	content, err := os.ReadFile(filepath.Join(b.dir, file))
+func (b *Backup) read(ctx context.Context, file string) ([]byte, error) {
+	content, err := b.from.read(ctx, file)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, file)
@@ -143,9 +156,9 @@ func (b *Backup) read(file string) ([]byte, error) {
 }
 
 // each visits every object. It checks the parts anew, as they may have changed since Open.
-func (b *Backup) each(visit func(name string, object client.Object) error) error {
+func (b *Backup) each(ctx context.Context, visit func(name string, object client.Object) error) error {
 	for i := range b.Parts {
-		part, err := b.read(partFile(i))
+		part, err := b.read(ctx, partFile(i))
 		for err == nil && len(part) > 0 {
 			name, object, rest, ok := cutObject(part, b.Format)
 			if !ok {

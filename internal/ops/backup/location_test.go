@@ -9,7 +9,7 @@ import (
 func TestRemoteStorageIsNotMistakenForAFolder(t *testing.T) {
 	t.Chdir(t.TempDir())
 	cluster, opts := holding(map[string][]byte{"k": []byte("v")}), Options{Timeout: time.Minute}
-	for _, location := range []string{"s3://bucket/x", "gs://bucket", "https://host/x", "file:///tmp/x", "s3:/bucket", "me@host:backups", "remote:dir/x"} {
+	for _, location := range []string{"s3://bucket", "s3:///x", "gs://bucket", "https://host/x", "file:///tmp/x", "s3:/bucket", "me@host:backups", "remote:dir/x"} {
 		if _, err := Take(t.Context(), cluster, location, "", opts); err == nil {
 			t.Errorf("a backup to %s succeeded", location)
 		}

@@ -55,7 +55,7 @@ func (b *Backup) Restore(ctx context.Context, c Cluster, existing Existing, opts
 	meter, room := opts.meter(), semaphore.NewWeighted(frontend.ConnectionBytes/2)
 	writers, writing := errgroup.WithContext(ctx)
 	writers.SetLimit(max(1, opts.Parallel))
-	readErr := b.each(func(name string, object client.Object) error {
+	readErr := b.each(writing, func(name string, object client.Object) error {
 		value := object.Value
 		if err := room.Acquire(writing, int64(len(value))); err != nil {
 			return err
