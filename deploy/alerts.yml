@@ -38,6 +38,14 @@ groups:
           summary: "{{ $value }} shards are short of a copy, and repair is not mending it."
           runbook: docs/runbook.md#repair-or-a-drain-is-stuck
 
+      - alert: TheseusCannotLoseARegion
+        expr: quantile by (job) (0.5, theseus_shards_region_exposed) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards would not survive the loss of a region."
+          runbook: docs/runbook.md#a-dead-server
+
       - alert: TheseusDrainStuck
         expr: >-
           theseus_state{state="leaving"} == 1

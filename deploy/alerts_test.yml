@@ -54,6 +54,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'theseus_shards_region_exposed{job="c",instance="s"}', values: 0x5 12x2 0x10 12x20}
+    alert_rule_test:
+      - {alertname: TheseusCannotLoseARegion, eval_time: 8m}
+      - alertname: TheseusCannotLoseARegion
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: c, severity: warning}
+            exp_annotations: {summary: "12 shards would not survive the loss of a region.", runbook: "docs/runbook.md#a-dead-server"}
+
+  - interval: 1m
+    input_series:
       - {series: 'theseus_shards_degraded{job="c",instance="s"}', values: 96x60}
     alert_rule_test:
       - alertname: TheseusShortOfCopies

@@ -28,6 +28,7 @@ const (
 	exitRefused     = 5
 	exitKeepDisk    = 6
 	exitCondition   = 7
+	exitNoMajority  = 8
 	exitRestart     = 75 // EX_TEMPFAIL; not 0, which means that the disk can be wiped
 )
 

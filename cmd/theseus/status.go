@@ -24,6 +24,7 @@ func init() {
 		Use:   "status [SERVER]",
 		Short: "Show whether the data is safe and what is moving, or whether a server can be wiped",
 		Long: `Show the servers, whether the data is safe, and what is moving.
+The exit status is 8 while any shard has no majority.
 
 With a SERVER (an address, an id or the start of one), say whether its disk can
 be wiped. The exit status is then 0 if it can, and 6 if it must be kept.`,
@@ -36,7 +37,11 @@ be wiped. The exit status is then 0 if it can, and 6 if it must be kept.`,
 		if err != nil {
 			return err
 		}
-		return r.report(s, "%s\n%s%s", serverTable(s.Servers), statusVerdict(s), fullServers(s.Servers))
+		err = r.report(s, "%s\n%s%s", serverTable(s.Servers), statusVerdict(s), fullServers(s.Servers))
+		if err == nil && len(s.Lost) > 0 {
+			return exitError{errReported, exitNoMajority}
+		}
+		return err
 	})
 }
 
@@ -132,6 +137,9 @@ func statusVerdict(s client.Status) string {
 		return "These servers are in no cluster yet. If they are the first, run 'theseus init'.\n"
 	}
 	out := fmt.Sprintf("Cluster %s: %d shards, %d copies of each.\n", s.Cluster, s.Shards, s.Replicas) + replicasAdvice(s)
+	if len(s.RegionExposed) > 0 {
+		out += fmt.Sprintf("Would not survive the loss of a region: %s.\n", shardList(s.RegionExposed))
+	}
 	if s.Settled {
 		return out + "The data is safe. Settled: every copy is on a live server and nothing is moving.\n"
 	}

@@ -36,6 +36,8 @@ type Membership interface {
 	Outpaced() bool
 	// Ready reports whether the server can serve clients.
 	Ready() bool
+	// CutOff reports whether the server reaches a majority of no shard, and so can answer nothing.
+	CutOff() bool
 	// Leaving is closed when clients should move elsewhere. The server goes on
 	// answering until its frontends are shut down.
 	Leaving() <-chan struct{}
@@ -79,6 +81,10 @@ type Status struct {
 	// becomes true again within seconds, and the second when the copying ends.
 	CanLoseAnother bool `json:"can_lose_another"` // no shard is exposed or lost
 	CopiesComplete bool `json:"copies_complete"`  // no shard is degraded or lost
+
+	// RegionExposed lists the shards that serve, but that the loss of one region would stop.
+	// It is empty in a cluster of fewer than three regions.
+	RegionExposed []int `json:"region_exposed"`
 
 	Moves Moves `json:"moves"`
 	// UnsettledFor is how long this server has seen the cluster unsettled, and

@@ -67,7 +67,7 @@ func (s *Server) survey() (st api.Status, h node.Health, err error) {
 	}
 	st.Cluster, st.Replicas, st.Settled, st.Moving = s.ClusterID(), h.Replicas, h.Settled(), h.Moving
 	st.Degraded, st.Lost = shardNumbers(h.Degraded), shardNumbers(h.Lost)
-	st.Exposed = shardNumbers(h.Exposed)
+	st.Exposed, st.RegionExposed = shardNumbers(h.Exposed), shardNumbers(h.RegionExposed)
 	if serving := h.Replicas > 0 && len(h.Lost) == 0; serving {
 		st.CanLoseAnother, st.CopiesComplete = len(h.Exposed) == 0, len(h.Degraded) == 0
 	}

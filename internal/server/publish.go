@@ -17,6 +17,7 @@ import (
 type published struct {
 	cluster  atomic.Uint64
 	ready    atomic.Bool
+	cutOff   atomic.Bool
 	stranded atomic.Pointer[refusal]
 
 	announced placement.State // belongs to the engine's turn
@@ -67,9 +68,10 @@ func (s *Server) Clock() uint64 {
 	return s.mesh.Now()
 }
 
-// Self implements api.Membership, as do the next six.
+// Self implements api.Membership, as do the next seven.
 func (s *Server) Self() api.Member         { return s.self }
 func (s *Server) Ready() bool              { return s.ready.Load() && s.life.Err() == nil }
+func (s *Server) CutOff() bool             { return s.cutOff.Load() }
 func (s *Server) Leaving() <-chan struct{} { return s.leaving }
 
 // Impaired is never true of an overloaded server, whose round trips are long because its peers are
@@ -104,6 +106,7 @@ func (s *Server) runPublisher() {
 		s.store.RefreshSpace()
 		s.event(func() {
 			s.checkCapacity()
+			s.cutOff.Store(s.node.CutOff())
 			_, bytes := s.node.Holding()
 			s.mesh.SetBytes(bytes)
 			s.updateAddressBook()

@@ -167,7 +167,7 @@ func TestRecoveryUsesADiskWithNoManifest(t *testing.T) {
 	must(t, damage(func([]byte) []byte { return nil }, "MANIFEST-*")(spoilt))
 	d.boot(laggard, spoilt)
 	d.awaitNamed(laggard, d.objects)
-	eventually(t, "the new server to join", func() error { return spoilt.Ready(t.Context()) })
+	eventually(t, "the new server to join", func() error { return spoilt.Joined(t.Context()) })
 	d.accept(laggard)
 	d.readBack(d.pinned(laggard))
 	bulk.check(t, d.pinned(laggard))

@@ -148,7 +148,7 @@ func (tr trio) repaired(db *client.Client) error {
 func (tr trio) forgottenShards() int {
 	log, _ := os.ReadFile(tr.suspect.Log)
 	said := regexp.MustCompile(`withdrawing from those.*shards\W+(\d+)`).FindSubmatch(log)
-	if said == nil || tr.suspect.Ready(tr.testCluster.t.Context()) != nil {
+	if said == nil || tr.suspect.Joined(tr.testCluster.t.Context()) != nil {
 		return 0
 	}
 	shards, _ := strconv.Atoi(string(said[1]))

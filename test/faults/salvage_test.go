@@ -27,7 +27,7 @@ func TestTheLastCopiesMoveOnWithTheFleet(t *testing.T) {
 	for range 2 {
 		next := []*cluster.Server{d.add("a"), d.add("b"), d.add("c")}
 		for _, s := range next {
-			eventually(t, "a replacement to join", func() error { return s.Ready(t.Context()) })
+			eventually(t, "a replacement to join", func() error { return s.Joined(t.Context()) })
 		}
 		for _, s := range fleet {
 			if s == survivor { // it stays to vote, so its notice runs out
@@ -136,7 +136,7 @@ func TestRecoveryUsesASetAsideDisk(t *testing.T) {
 			d.boot(laggard, spoilt)
 			d.add("b")
 			d.awaitNamed(laggard, d.objects)
-			eventually(t, "the new server to join", func() error { return spoilt.Ready(t.Context()) })
+			eventually(t, "the new server to join", func() error { return spoilt.Joined(t.Context()) })
 			if name == "after a drain" {
 				if exit := spoilt.Terminate(waitLimit); exit.Code != 0 {
 					t.Fatalf("the drain ended with %+v", exit)

@@ -19,6 +19,9 @@ type Health struct {
 	Degraded  []quorum.Shard          // short of a complete copy
 	Exposed   []quorum.Shard          // with a quorum, which the loss of one more server could end
 	Lost      []quorum.Shard          // without a quorum of servers that are up
+	// RegionExposed lists those with a quorum, which the loss of one region would end.
+	// It is empty in a cluster of fewer than three regions, where that is true of every shard.
+	RegionExposed []quorum.Shard
 }
 
 // Settled reports whether every copy is on a live server and nothing is moving.
@@ -32,8 +35,10 @@ func (n *Node) Health() Health {
 		return h
 	}
 	h.Replicas = c.Replicas
+	regions := map[string]bool{}
 	for i, s := range c.Servers {
 		if s.State == placement.Live {
+			regions[s.Region] = true
 			c.Servers[i].For = max(s.For, unsettledFor) // count the moves that are only being held back
 		}
 	}
@@ -73,19 +78,22 @@ func (n *Node) Health() Health {
 		if copies < c.Replicas {
 			h.Degraded = append(h.Degraded, s.id)
 		}
-		if !survivesAnyLoss(view, voting) {
+		if !survivesAnyLoss(view, voting, func(a, b quorum.ServerID) bool { return a == b }) {
 			h.Exposed = append(h.Exposed, s.id)
+		}
+		if max(c.Regions, len(regions)) >= 3 && !survivesAnyLoss(view, voting, n.members.sameRegion) {
+			h.RegionExposed = append(h.RegionExposed, s.id)
 		}
 	}
 	h.Mortality = n.members.deaths.mortality(c, h.Load, n.host.Now())
 	return h
 }
 
-// survivesAnyLoss reports whether the view keeps a quorum whichever member dies
-// next. A stand-in counts, since a majority without it has the old data.
-func survivesAnyLoss(v quorum.View, voting func(quorum.ServerID) bool) bool {
+// survivesAnyLoss reports whether the view keeps a quorum whichever member dies next, along with those
+// that share its fate. A stand-in counts, since a majority without it has the old data.
+func survivesAnyLoss(v quorum.View, voting func(quorum.ServerID) bool, shareFate func(a, b quorum.ServerID) bool) bool {
 	return !slices.ContainsFunc(v.Members(), func(lost quorum.ServerID) bool {
-		return !v.Quorum(func(id quorum.ServerID) bool { return id != lost && voting(id) })
+		return !v.Quorum(func(id quorum.ServerID) bool { return !shareFate(id, lost) && voting(id) })
 	})
 }
 

@@ -116,6 +116,10 @@ func (m *membership) hasQuorum(s *shard) bool {
 	})
 }
 
+func (m *membership) sameRegion(a, b quorum.ServerID) bool {
+	return m.server(a).region == m.server(b).region
+}
+
 // notLiveFor is how long a server has been leaving, absent or otherwise not live.
 func (m *membership) notLiveFor(id quorum.ServerID) time.Duration {
 	if s := m.servers[id]; s != nil && s.State() != placement.Live {

@@ -24,6 +24,11 @@ func (n *Node) State() placement.State {
 // Ready reports whether the node can take operations.
 func (n *Node) Ready() bool { return n.shards.started() && n.diskCheck.unopposed }
 
+// CutOff reports whether no shard has a quorum of servers that this node can reach.
+func (n *Node) CutOff() bool {
+	return n.Ready() && !slices.ContainsFunc(n.shards.all, n.members.hasQuorum)
+}
+
 // Cluster is the id of the node's cluster, or zero before it has started.
 func (n *Node) Cluster() uint64 { return n.shards.config.Cluster() }
 

@@ -62,7 +62,10 @@ func Plan(c Cluster) []Move {
 	if p.each(p.shrink); p.resizing {
 		return p.moves // the loads mean little until that is over
 	}
-	p.each(p.spread)
+	urgent := len(p.moves)
+	if p.each(p.spread); len(p.moves) > urgent {
+		return p.moves // surviving the loss of a region comes before balance
+	}
 	for _, r := range p.regions {
 		if !r.changing && !p.reunite(r) {
 			p.balance(r)
@@ -136,14 +139,16 @@ func (p *planner) replace(b *bundle, out *holder, why Reason) bool {
 	return true
 }
 
-// spread moves a copy to a region that is new, or has come back.
+// spread moves a copy to a region that is new, has come back, or had no server to stand in. It waits
+// for that region to be quiet, unless the shard's majority is in one region and the server has settled.
 func (p *planner) spread(b *bundle) {
 	for _, out := range b.members {
 		beside := b.copies(out.region, out)
 		if beside == 0 || !b.idle() || !slices.ContainsFunc(p.regions, func(r *region) bool { return b.copies(r, out) < beside }) {
 			continue
 		}
-		if in, copies := p.destination(b, out, Balance); in != nil && copies < beside && !in.region.changing {
+		concentrated := beside >= len(b.members)/2
+		if in, copies := p.destination(b, out, Balance); in != nil && copies < beside && (!in.region.changing || concentrated && in.For >= quietHold) {
 			p.move(b, out, in, Move{Reason: Balance})
 			return
 		}

@@ -167,3 +167,27 @@ func unseen(servers []Server) []Server {
 	}
 	return servers
 }
+
+// One shard has two members in a region, and the region that lacks it is busy with a drain and a newcomer.
+func TestAShardMovesHomeBeforeAnyRebalancing(t *testing.T) {
+	m := newModel(t, 12, 3, 3, shards)
+	members := m.Views[0].Current.Members
+	home, abroad := m.Servers[m.find(members[0])].Region, m.Servers[m.find(members[1])].Region
+	guest := slices.IndexFunc(m.Servers, func(s Server) bool { return s.Region == abroad && s.ID != members[1] })
+	m.apply(Move{Shard: 0, Out: members[0], In: m.Servers[guest].ID})
+	m.add(abroad)
+	for i := range m.Servers {
+		m.Servers[i].For = time.Hour
+	}
+	m.Servers[m.find(members[0])].State = Leaving
+
+	var others []Move
+	for _, move := range Plan(m.Cluster) {
+		if move.Reason != Drain {
+			others = append(others, move)
+		}
+	}
+	if len(others) != 1 || others[0].Shard != 0 || m.Servers[m.find(others[0].In)].Region != home {
+		t.Fatalf("beside the drain there are %d moves, beginning with %+v", len(others), others[:min(len(others), 1)])
+	}
+}

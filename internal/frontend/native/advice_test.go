@@ -19,6 +19,7 @@ func (m *membership) Impaired() bool                           { return false }
 func (m *membership) Outpaced() bool                           { return false }
 func (m *membership) Self() api.Member                         { return api.Member{ID: "self", Region: "a"} }
 func (m *membership) ClusterID() string                        { return "cluster" }
+func (m *membership) CutOff() bool                             { return false }
 func (m *membership) Ready() bool                              { return true }
 func (m *membership) Leaving() <-chan struct{}                 { return m.leaving }
 func (m *membership) Members() ([]api.Member, <-chan struct{}) { return m.members, m.changed }

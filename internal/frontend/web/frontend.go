@@ -103,6 +103,10 @@ func (d *Frontend) ready(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "not ready", http.StatusServiceUnavailable)
 		return
 	}
+	if d.backend.CutOff() {
+		http.Error(w, "no majority in reach", http.StatusServiceUnavailable)
+		return
+	}
 	w.Write([]byte("ready\n"))
 }
 

@@ -292,6 +292,7 @@ components:
         moving: {type: integer}
         degraded: {type: [array, "null"], items: {type: integer}, description: Shards that are short of a complete copy.}
         exposed: {type: [array, "null"], items: {type: integer}, description: Shards that one more lost server could stop.}
+        region_exposed: {type: [array, "null"], items: {type: integer}, description: Shards that the loss of one region would stop. Empty with fewer than three regions.}
         can_lose_another: {type: boolean, description: No shard is exposed or lost.}
         copies_complete: {type: boolean, description: No shard is degraded or lost.}
         lost: {type: [array, "null"], items: {type: integer}, description: Shards without a live majority.}

@@ -69,6 +69,14 @@ func (s *Server) Ready(ctx context.Context) error {
 	return err
 }
 
+// Joined is Ready for a server whose shards may all have lost their majority.
+func (s *Server) Joined(ctx context.Context) error {
+	if err := s.Ready(ctx); err != nil && !strings.Contains(err.Error(), "no majority in reach") {
+		return err
+	}
+	return nil
+}
+
 // ID is the server's id, or the last one that it gave if it can't answer now.
 // It asks each time, because a server that distrusts its disk takes a new id.
 func (s *Server) ID() string {

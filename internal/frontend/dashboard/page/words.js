@@ -35,6 +35,8 @@ export function verdict({ self, status, flows, traffic, suspects = [] }, dev) {
     return ["bad", `${number(lost.length)} of ${count(shards, "shard")} can't be read or written.`,
       `${silent}Too few copies can be reached from here, so requests fail rather than give a wrong answer. Bring those servers back with their disks. Only if the disks are gone for good, see “theseus recover”.${load}`];
   }
+  const bound = status.region_exposed?.length ?? 0;
+  const regionRisk = bound > 0 ? `${count(bound, "shard")} would not survive the loss of a region.` : "";
   if (degraded.length > 0) {
     let repair = "No new copies are being made yet: they need a live server in the same region";
     if (!servers.some((s) => s.state === "dead")) repair = "The missing copies are expected back with their disks";
@@ -42,7 +44,7 @@ export function verdict({ self, status, flows, traffic, suspects = [] }, dev) {
     const exposed = status.exposed?.length ?? 0;
     const margin = status.can_lose_another ? "Every shard can lose another server. " : `${count(exposed, "shard")} can't lose another server yet. `;
     return ["warn", `Nothing is lost, but ${count(degraded.length, "shard")} ${are(degraded.length)} short of a copy.`,
-      `${silent}${margin}${repair}. Until then, take no other server away.${eta}${load}`];
+      `${silent}${margin}${regionRisk && `${regionRisk} `}${repair}. Until then, take no other server away.${eta}${load}`];
   }
   // Gossip takes seconds to declare a server dead. Until then its copies still count, so they can't be called safe.
   const stopped = dev?.servers.filter((child) => child.frozen || !child.running).map((child) => child.id) ?? [];
@@ -50,6 +52,9 @@ export function verdict({ self, status, flows, traffic, suspects = [] }, dev) {
   if (overdue > 0) {
     return ["warn", `${count(overdue, "server")} ${are(overdue)} not answering.`,
       `The cluster has not yet given up on the copies there. Take no other server away for now.${load}`];
+  }
+  if (regionRisk) {
+    return ["warn", regionRisk, `Most of their copies are in one region. They move apart as soon as every region has a live server with room.${eta}${load}`];
   }
   const copies = `Every shard has its ${replicas} copies`;
   if (moving > 0) {
