@@ -1,69 +1,75 @@
-// Package bufpool reuses the buffers in which relayed values pass through a server.
+// Package bufpool reuses the buffers in which values pass through a server, so that they make no garbage.
 //
-// Nearly every value in a server is immutable and left to the garbage collector, since
-// queues, the cache, the store and the core all share it. The exception is the answer
-// to a relayed read, which has one owner and lives for one turn of the engine. Whoever
-// is lent such a value is told so (api.Result.Borrowed), and copies it to keep it.
+// A buffer has one owner, who may Put it once. Bytes that are passed to a function or a callback
+// are lent until that call returns, and whoever needs them for longer makes a copy. An owner that
+// never calls Put only leaves the buffer to the garbage collector.
 //
-// Invariant: Put poisons the end of a buffer, where a frame's value lies, in production
-// too. So a use after Put fails the value's checksum every time, and not only when the
-// buffer happens to have been taken again.
+// Invariant: Put poisons the buffer, in production too. So a value that is used after Put fails
+// its checksum, whether or not the buffer has been taken again.
 package bufpool
 
 import (
 	"math/bits"
 	"sync"
+	"unsafe"
 )
 
 const (
-	// Buffers have a power of two as their capacity, from Min to Max.
-	Min = 1 << minShift
-	Max = 1 << maxShift
+	// Capacities run from 1<<minShift to 1<<maxShift, with four for each doubling.
+	minShift, maxShift = 6, 24
 
-	minShift, maxShift = 10, 17
-
-	keptBytes   = 2 << 20 // of each capacity
-	poisonBytes = 64
+	// Put changes the last byte, and one in every poisonEvery.
+	poisonEvery = 1 << 10
 )
 
-// Pool is a bounded free list for each capacity. The zero Pool is empty.
-type Pool struct {
-	mu   sync.Mutex
-	free [maxShift - minShift + 1][][]byte // last in, first out, which is likeliest to be in the CPU's cache
+// pools hold a pointer to each buffer's first byte, since putting a slice in an interface would allocate.
+var pools [4*(maxShift-minShift) + 1]sync.Pool
+
+// class returns the pool with the least capacity that holds size.
+func class(size int) (index, capacity int) {
+	if size <= 1<<minShift {
+		return 0, 1 << minShift
+	}
+	shift := bits.Len(uint(size-1)) - 3
+	quarters := (size-1)>>shift + 1 // from 5 to 8
+	return 4*(shift+2-minShift) + quarters - 4, quarters << shift
 }
 
-// Fits reports whether a Pool has buffers of this size.
-func Fits(size int) bool { return Min <= size && size <= Max }
-
-func class(size int) int { return bits.Len(uint(size-1)) - minShift }
-
-// Clone copies b, whose length must fit, into a buffer that the caller may Put.
-func (p *Pool) Clone(b []byte) []byte {
-	var buffer []byte
-	p.mu.Lock()
-	if free := &p.free[class(len(b))]; len(*free) > 0 {
-		last := len(*free) - 1
-		buffer, (*free)[last] = (*free)[last], nil
-		*free = (*free)[:last]
+// Get returns a buffer of the given length. Its contents are arbitrary.
+func Get(size int) []byte {
+	index, capacity := class(size)
+	if index >= len(pools) {
+		return make([]byte, size)
 	}
-	p.mu.Unlock()
-	if buffer == nil {
-		buffer = make([]byte, 0, Min<<class(len(b)))
+	if first, ok := pools[index].Get().(*byte); ok {
+		return unsafe.Slice(first, capacity)[:size]
 	}
-	return append(buffer, b...)
+	return make([]byte, size, capacity)
 }
 
-// Put takes a buffer whose length fits, and to which nobody may still refer.
-func (p *Pool) Put(b []byte) {
-	for i := len(b) - poisonBytes; i < len(b); i++ {
-		b[i] = ^b[i]
+// Clone copies b into a buffer. An empty b needs none, and gives nil.
+func Clone(b []byte) []byte {
+	if len(b) == 0 {
+		return nil
 	}
-	if bits.OnesCount(uint(cap(b))) != 1 || cap(b) > Max {
-		return // not from Clone
+	return append(Get(len(b))[:0], b...)
+}
+
+// Grow returns b with room for n more bytes. If it has to move b, it puts the old buffer.
+func Grow(b []byte, n int) []byte {
+	if n <= cap(b)-len(b) {
+		return b
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if free := &p.free[class(cap(b))]; len(*free)*cap(b) < keptBytes {
-		*free = append(*free, b[:0])
+	defer Put(b)
+	return append(Get(max(len(b)+n, 2*len(b)))[:0], b...)
+}
+
+// Put takes a buffer to which nobody may still refer. It may be nil.
+func Put(b []byte) {
+	for i := len(b) - 1; i >= 0; i -= poisonEvery {
+		b[i]++
+	}
+	if index, capacity := class(cap(b)); capacity == cap(b) && index < len(pools) {
+		pools[index].Put(unsafe.SliceData(b))
 	}
 }

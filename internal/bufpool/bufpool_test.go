@@ -5,31 +5,39 @@ import (
 	"testing"
 )
 
-func TestPutPoisonsABufferAndCloneReusesIt(t *testing.T) {
-	var p Pool
-	for _, size := range []int{Min, Min + 1, 5000, Max - 1, Max} {
+func TestEverySizeHasOneClassThatWastesLittle(t *testing.T) {
+	lastIndex, lastCapacity := class(0)
+	for size := 1; size <= 1<<maxShift; size++ {
+		index, capacity := class(size)
+		if size > lastCapacity {
+			lastIndex, lastCapacity = lastIndex+1, capacity
+		}
+		if index != lastIndex || capacity != lastCapacity || capacity < size || capacity > max(size+size/4, 1<<minShift) {
+			t.Fatalf("%d bytes get class %d, of %d", size, index, capacity)
+		}
+	}
+	if lastIndex != len(pools)-1 {
+		t.Errorf("the last class is %d of %d", lastIndex, len(pools))
+	}
+}
+
+func TestPutPoisonsEveryKilobyte(t *testing.T) {
+	for _, size := range []int{1, 64, 65, 5000, 1 << 20, 1<<maxShift + 1} {
 		want := bytes.Repeat([]byte{byte(size)}, size)
-		first := p.Clone(want)
-		if other := p.Clone(want); &other[0] == &first[0] {
-			t.Fatalf("a buffer of %d bytes was handed out twice", size)
+		b := Clone(want)
+		if other := Clone(want); &other[0] == &b[0] || !bytes.Equal(b, want) {
+			t.Fatalf("a buffer of %d bytes was handed out twice, or is wrong", size)
 		}
-		p.Put(first)
-		if bytes.Equal(first, want) {
-			t.Errorf("a buffer of %d bytes is intact after Put", size)
-		}
-		if second := p.Clone(want); &second[0] != &first[0] || !bytes.Equal(second, want) {
-			t.Errorf("a buffer of %d bytes was not reused, or is still poisoned", size)
+		Put(b)
+		if n := min(size, poisonEvery); bytes.Equal(b[:n], want[:n]) || b[size-1] == want[size-1] {
+			t.Errorf("part of a buffer of %d bytes is intact after Put", size)
 		}
 	}
 }
 
-func TestAPoolKeepsLittle(t *testing.T) {
-	var p Pool
-	for range 100 {
-		p.Put(make([]byte, Max))
-		p.Put(make([]byte, Max-1))
-	}
-	if kept := len(p.free[class(Max)]); kept != keptBytes/Max {
-		t.Errorf("kept %d buffers", kept)
+func TestAWarmPoolAllocatesNothing(t *testing.T) {
+	// The average is rounded down, which allows for the buffers that sync.Pool drops under the race detector.
+	if n := testing.AllocsPerRun(1000, func() { Put(Grow(Get(5000), 20_000)) }); n != 0 {
+		t.Errorf("%v allocations", n)
 	}
 }

@@ -25,7 +25,6 @@ type engine struct {
 	queue   []event
 	turning bool // someone has the turn
 
-	buffers bufpool.Pool
 	helper  chan struct{} // wakes runLeftovers
 	yielded chan func()   // for runYielded; it always has room
 
@@ -120,7 +119,7 @@ func (s *Server) turn() {
 		f.done(f.result)
 	}
 	for _, frame := range lent {
-		s.buffers.Put(frame)
+		bufpool.Put(frame)
 	}
 	for _, dropped := range stopped {
 		dropped()

@@ -63,13 +63,15 @@ func (p peers) Refused(by mesh.Hello, why error) {
 }
 
 // reusable reports whether a frame goes back to the pool after the turn that delivers it.
-func reusable(frame []byte) bool { return wire.IsReply(frame) && bufpool.Fits(len(frame)) }
+func reusable(frame []byte) bool {
+	return wire.IsReply(frame) && len(frame) > 1<<10 && len(frame) < 96<<10
+}
 
 func (s *Server) copyFrame(frame []byte) []byte {
 	if !reusable(frame) {
 		return nil
 	}
-	return s.buffers.Clone(frame)
+	return bufpool.Clone(frame)
 }
 
 // Receive decodes on the link's goroutine, then gives the node the whole batch at once.
