@@ -18,7 +18,7 @@ import (
 
 // The keys of the store's records.
 const (
-	clusterConfigKey = "charter" // its former name, which existing disks have
+	clusterConfigKey = "cluster config"
 	ledgerKey        = "ledger"
 	addressesKey     = "addresses" // see addressBook
 	timeBoundKey     = "time bound"

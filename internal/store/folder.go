@@ -168,12 +168,3 @@ func (f folder) draftIdentity(who identity) error {
 func (f folder) commitIdentity() error {
 	return inOrder(f.sync, f.renamer(newIdentityFile, identityFile), f.sync)
 }
-
-// relabel marks a disk of an older format as one of this release's.
-func (f folder) relabel(who identity) error {
-	who.format = diskFormat
-	if err := f.draftIdentity(who); err != nil {
-		return err
-	}
-	return f.commitIdentity()
-}

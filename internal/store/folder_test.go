@@ -25,6 +25,10 @@ func TestRefusedFolderIsUnchanged(t *testing.T) {
 			used(dir, "a")
 			write(dir, identityFile, sealIdentity([]byte("theseus disk format 99\nanything\n")))
 		}},
+		"an older format": {ErrVersion, func(dir string) {
+			used(dir, "a")
+			write(dir, identityFile, identity{diskFormat - 1, 7, "a"}.encode())
+		}},
 		"another server's data": {ErrDamaged, func(dir string) {
 			used(dir, "a")
 			write(dir, identityFile, identity{diskFormat, 7, "a"}.encode())

@@ -11,9 +11,8 @@ import (
 )
 
 // diskFormat is the version of all that this file describes, and of the records kept
-// in it. Format 2 added packs. Format 3 added records that an older release would take
-// for damage, such as the config of a cluster with places. An older disk needs only a new label.
-const diskFormat = 3
+// in it. A disk of any other format is refused.
+const diskFormat = 4
 
 // A key's first byte says what it holds. An object has two keys, and its head (the
 // tag, size and checksum) is under both. So a start can list every object without
@@ -211,7 +210,7 @@ func parseLineage(b []byte) (l rollback.Lineage, err error) {
 }
 
 // identity is the one file that can be read without Pebble, and by people.
-// Every format keeps its first line and its last, so that a newer format can
+// Every format keeps its first line and its last, so that another format can
 // be told from a damaged file.
 type identity struct {
 	format int
@@ -240,8 +239,8 @@ func parseIdentity(b []byte) (identity, error) {
 	}
 	var i identity
 	_, err := fmt.Sscanf(string(body), identityBody, &i.format, (*uint64)(&i.id), &i.region)
-	if i.format > diskFormat {
-		return identity{}, because(ErrVersion, "it has format %d and this release reads up to %d", i.format, diskFormat)
+	if i.format > 0 && i.format != diskFormat {
+		return identity{}, because(ErrVersion, "it has format %d, and this build reads only %d", i.format, diskFormat)
 	}
 	if err != nil || i.format < 1 || i.id == 0 || string(i.encode()) != string(b) {
 		return identity{}, because(ErrDamaged, "%s makes no sense", identityFile)

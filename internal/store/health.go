@@ -12,7 +12,7 @@ import (
 var (
 	ErrTaken   = errors.New("another running server is using it; stop that one, or choose another folder")
 	ErrForeign = errors.New("it is not this server's; choose an empty folder")
-	ErrVersion = errors.New("it is in a disk format that this release can't read; run the release that wrote it")
+	ErrVersion = errors.New("it is in a disk format that this build can't read; run the build that wrote it, or back its cluster up with that build and restore into a new one")
 	ErrDamaged = errors.New("the stored data is damaged")
 	ErrFull    = errors.New("the disk is full; free some space or give the server a larger disk, then start it again")
 	ErrFailing = errors.New("the disk can't be used; check the device and the folder's permissions, or replace this server")

@@ -45,7 +45,7 @@ func (s *Store) start(f folder) error {
 	s.index = newIndex()
 	if found {
 		s.id = who.id
-		return s.resume(f, who)
+		return s.resume(f)
 	}
 	s.id = quorum.ServerID(randomID())
 	return s.create(f)
@@ -57,7 +57,7 @@ func (s *Store) create(f folder) error {
 	if err := f.beginServer(identity{diskFormat, s.id, s.opts.Region}); err != nil {
 		return diskError(err)
 	}
-	if err := s.recordStart(f, nil); err != nil {
+	if err := s.recordStart(f); err != nil {
 		return err
 	}
 	if err := f.commitIdentity(); err != nil {
@@ -68,30 +68,23 @@ func (s *Store) create(f folder) error {
 
 // resume checks the disk before it lets Pebble write to it, because Pebble
 // tidies up as it opens, and would delete the files that a damaged manifest forgot.
-func (s *Store) resume(f folder, who identity) error {
+func (s *Store) resume(f folder) error {
 	if _, err := f.fs.Stat(f.path(engineDir)); err != nil {
 		return readError(err)
 	}
 	opts := s.engineOptions()
 	opts.ReadOnly, opts.DisableTableStats = true, true
-	var rewrite map[string][]byte
 	err := s.opening(func() error {
 		db, err := pebble.Open(f.path(engineDir), opts)
 		if err != nil {
 			return err
 		}
-		rewrite, err = recordsWithoutSpares(db)
-		return cmp.Or(err, s.load(s.guarded(), db), db.Close())
+		return cmp.Or(s.load(s.guarded(), db), db.Close())
 	})
 	if err != nil {
 		return err
 	}
-	if who.format < diskFormat {
-		if err := f.relabel(who); err != nil {
-			return diskError(err)
-		}
-	}
-	return s.recordStart(f, rewrite)
+	return s.recordStart(f)
 }
 
 // load reads the last commit's state, and checks that the disk holds what it says.
@@ -107,6 +100,7 @@ func (s *Store) load(f folder, db *pebble.DB) error {
 				reach[h.at.pack] = max(reach[h.at.pack], int64(h.at.offset)+int64(h.size))
 			}
 		}),
+		scan(db, spareSpace, func(_, _ []byte) error { return nil }), // so that damage there is met before anything is written
 		scan(db, recordSpace, func(key, value []byte) error {
 			s.index.putRecord(string(key[1:]), fingerprint(key, value))
 			return nil
@@ -124,8 +118,8 @@ func (s *Store) load(f folder, db *pebble.DB) error {
 	return s.packs.open(f, reach)
 }
 
-// recordStart makes the first commit of a start, which also writes the given records again.
-func (s *Store) recordStart(f folder, rewrite map[string][]byte) error {
+// recordStart makes the first commit of a start.
+func (s *Store) recordStart(f folder) error {
 	err := s.opening(func() (err error) {
 		s.db, err = pebble.Open(f.path(engineDir), s.engineOptions())
 		return err
@@ -135,9 +129,6 @@ func (s *Store) recordStart(f folder, rewrite map[string][]byte) error {
 	}
 	s.lineage = s.lineage.Restart(randomID(), s.Progress())
 	batch := s.db.NewBatch()
-	for key, value := range rewrite {
-		setTwice(batch, []byte(key), value)
-	}
 	s.setLineage(batch, appendLineage(nil, s.lineage))
 	defer s.measure()
 	return s.commit(batch)

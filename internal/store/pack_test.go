@@ -194,19 +194,6 @@ func TestSparsePacksGoAway(t *testing.T) {
 	}
 }
 
-func TestFirstFormatIsRelabelled(t *testing.T) {
-	mem, h := vfs.NewMem(), history{}
-	r := mustOpen(t, Options{FS: mem})
-	must(t, h.extend(r, rand.New(rand.NewPCG(9, 9)), 5))
-	must(t, r.Close())
-	path := mem.PathJoin(testDir, identityFile)
-	old := readFiles(t, mem, testDir).with(t, path, identity{1, r.ID(), ""}.encode())
-	h.check(t, old, r.Progress())
-	if got := readFiles(t, old, testDir)[path]; string(got) != string(identity{diskFormat, r.ID(), ""}.encode()) {
-		t.Fatalf("the label is now %q", got)
-	}
-}
-
 func TestSmallPacksAreEmptiedOnlyAmongTooMany(t *testing.T) {
 	p, live := packs{all: map[uint32]*pack{}}, map[uint32]int64{}
 	add := func(size int64) uint32 {

@@ -6,8 +6,7 @@ import "github.com/cockroachdb/pebble/v2"
 // last commit's state. So each of those has a spare copy, as each head has, at the other end of
 // the key order and therefore in another block. Only a rebuild or a salvage reads the spares.
 //
-// Invariant: a spare is written in the same commit as its original. A disk from an older
-// release lacks spares until its next start. A wrong spare would fail the rebuild's digest.
+// Invariant: a spare is written in the same commit as its original. A wrong spare would fail the rebuild's digest.
 
 func spareOf(key []byte) []byte { return append([]byte{spareSpace}, key...) }
 
@@ -24,19 +23,6 @@ func setTwice(batch *pebble.Batch, key, value []byte) {
 func deleteTwice(batch *pebble.Batch, key []byte) {
 	_ = batch.Delete(key, nil)
 	_ = batch.Delete(spareOf(key), nil)
-}
-
-// recordsWithoutSpares returns the records, by key, if an older release wrote them.
-func recordsWithoutSpares(db *pebble.DB) (map[string][]byte, error) {
-	records, hasSpares := map[string][]byte{}, false
-	if err := scan(db, spareSpace, func(_, _ []byte) error { hasSpares = true; return nil }); err != nil || hasSpares {
-		return nil, err
-	}
-	err := scan(db, recordSpace, func(key, value []byte) error {
-		records[string(key)] = append([]byte{}, value...)
-		return nil
-	})
-	return records, err
 }
 
 // lookUpOrSpare is lookUp for a key that has a spare.

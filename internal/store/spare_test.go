@@ -102,17 +102,3 @@ func TestLosingBothCopiesLeavesTheDiskUnproved(t *testing.T) {
 		}
 	}
 }
-
-func TestAnOlderDiskGetsItsSparesAtItsNextStart(t *testing.T) {
-	opts := Options{FS: vfs.NewMem(), tick: time.Hour}
-	r := mustOpen(t, opts)
-	must(t, r.sync(r.SetRecord("record", []byte("kept"))))
-	must(t, r.db.DeleteRange([]byte{spareSpace}, []byte{spareSpace + 1}, nil))
-	must(t, r.Close())
-
-	var spare string
-	must(t, lookUp(mustOpen(t, opts).db, spareOf([]byte("rrecord")), func(b []byte) error { spare = string(b); return nil }))
-	if spare != "kept" {
-		t.Fatalf("the spare is %q", spare)
-	}
-}
