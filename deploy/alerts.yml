@@ -127,6 +127,14 @@ groups:
           summary: "A sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#overload
 
+      - alert: TheseusClockWrong
+        expr: abs(theseus_clock_error_seconds) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the cluster's."
+          runbook: docs/runbook.md#a-wrong-clock
+
       - alert: TheseusCertificateExpiring
         expr: min by (job) (theseus_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 5m

@@ -227,3 +227,14 @@ tests:
         exp_alerts:
           - exp_labels: {job: c, instance: s, resource: names, severity: warning}
             exp_annotations: {summary: "s has used 85% of its room (names), and at 100% refuses growth.", runbook: "docs/runbook.md#a-full-disk"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'theseus_clock_error_seconds{job="c",instance="s"}', values: -30x60}
+      - {series: 'theseus_clock_error_seconds{job="c",instance="t"}', values: 0.2x60}
+    alert_rule_test:
+      - alertname: TheseusClockWrong
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: c, instance: s, severity: warning}
+            exp_annotations: {summary: "The clock of s is 30s from the cluster's.", runbook: "docs/runbook.md#a-wrong-clock"}

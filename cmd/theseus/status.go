@@ -37,7 +37,7 @@ be wiped. The exit status is then 0 if it can, and 6 if it must be kept.`,
 		if err != nil {
 			return err
 		}
-		err = r.report(s, "%s\n%s%s", serverTable(s.Servers), statusVerdict(s), fullServers(s.Servers))
+		err = r.report(s, "%s\n%s%s", serverTable(s.Servers), statusVerdict(s), fullServers(s.Servers)+wrongClocks(s.Servers))
 		if err == nil && len(s.Lost) > 0 {
 			return exitError{errReported, exitNoMajority}
 		}
@@ -119,6 +119,20 @@ func fullServers(servers []client.ServerStatus) (out string) {
 	}
 	if out != "" {
 		out += "Delete objects, add servers to the region, or give those servers more disk or --names-mb.\n"
+	}
+	return out
+}
+
+func wrongClocks(servers []client.ServerStatus) (out string) {
+	for _, s := range byRegion(servers) {
+		if s.ClockError > 0 {
+			out += fmt.Sprintf("The clock of server %s is %s fast.\n", s.ID, seconds(float64(s.ClockError)))
+		} else if s.ClockError < 0 {
+			out += fmt.Sprintf("The clock of server %s is %s slow.\n", s.ID, seconds(float64(-s.ClockError)))
+		}
+	}
+	if out != "" {
+		out += "Objects expire by the clocks of the majority. Check NTP on those machines.\n"
 	}
 	return out
 }

@@ -148,6 +148,8 @@ type ServerStatus struct {
 	Capacity
 
 	Forgotten int `json:"forgotten,omitempty"` // those of its Shards in which damage to its disk has cost its vote
+	// ClockError is how many seconds its machine's clock is ahead of the cluster's, if they are 2 or more apart.
+	ClockError int64 `json:"clock_error_seconds,omitempty"`
 }
 
 // Capacity is how close a server is to being full. At 100% of either resource, the

@@ -158,6 +158,11 @@ func (m *Mesh) SetState(s State) { m.gossip.Update(func(self *Member) { self.Sta
 // SetBytes tells the other servers, in due course, how much this one stores.
 func (m *Mesh) SetBytes(n int64) { m.gossip.Update(func(self *Member) { self.Bytes = n }) }
 
+// SetClockError tells the other servers by how many seconds this one's wall clock is wrong.
+func (m *Mesh) SetClockError(seconds int64) {
+	m.gossip.Update(func(self *Member) { self.ClockError = seconds })
+}
+
 // SetCapacity tells the other servers how full this one is.
 func (m *Mesh) SetCapacity(c Capacity) { m.gossip.Update(func(self *Member) { self.Capacity = c }) }
 

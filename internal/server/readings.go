@@ -69,6 +69,7 @@ func (r readings) ofSelf(out scrape) {
 	out.gauge("theseus_fullness_ratio", fullHelp, float64(self.DiskPercent)/100, "resource", "disk")
 	out.gauge("theseus_fullness_ratio", fullHelp, float64(self.NamesPercent)/100, "resource", "names")
 	out.gauge("theseus_names_bytes", "Estimated memory for the names held here, tombstones included.", float64(r.store.Space().NameBytes))
+	out.gauge("theseus_clock_error_seconds", "How far this machine's clock is ahead of the cluster clock.", r.mesh.ClockError().Seconds())
 	out.gauge("theseus_requests_in_flight", "Clients' requests under way.", float64(calls))
 	const help = "Clients connected. Native includes WebSocket."
 	out.gauge("theseus_connections", help, float64(r.frontends.native.Connections()), "door", "native")

@@ -3,6 +3,7 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -31,13 +32,22 @@ func TestOneWrongClockChangesNoExpiry(t *testing.T) {
 		}
 	}
 	put(db)
-	for _, wrong := range []string{"2h", "-2h"} {
-		s, err := c.AddSpec(bounded(t), cluster.Spec{Region: "a", Flags: []string{"--emulate-clock-error=" + wrong}})
+	for _, wrong := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
+		s, err := c.AddSpec(bounded(t), cluster.Spec{Region: "a", Flags: []string{"--emulate-clock-error=" + wrong.String()}})
 		must(t, err)
 		c.settle()
 		direct := dial(t, s.Address)
 		put(direct)
 		check(direct)
+		eventually(t, "the wrong clock to be reported", func() error {
+			status, err := db.Status(bounded(t))
+			row, _ := client.FindServer(status, s.ID())
+			metric := c.metric(s, "theseus_clock_error_seconds")
+			if math.Abs(float64(row.ClockError)-wrong.Seconds()) > 2 || math.Abs(metric-wrong.Seconds()) > 2 {
+				return fmt.Errorf("status has %d s and the metric %.0f s: %v", row.ClockError, metric, err)
+			}
+			return nil
+		})
 		c.retire(s)
 		check(db)
 	}

@@ -307,4 +307,5 @@ components:
                   bytes: {type: integer}
                   disk_percent: {type: integer, description: At 100 its shards refuse growth.}
                   names_percent: {type: integer, description: At 100 its shards refuse new names.}
+                  clock_error_seconds: {type: integer, description: How far its machine's clock is ahead of the cluster's. Absent under 2 s either way.}
                   refusing: {enum: [shards, new names, growth, puts], description: Absent while it has room.}

@@ -45,6 +45,7 @@ type Member struct {
 	State                 State
 	Bytes                 int64
 	Number                uint64 // of this boot in its disk's lineage
+	ClockError            int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
 	Capacity
 }
 
@@ -98,7 +99,7 @@ func (m Member) meta() []byte {
 	b = binary.BigEndian.AppendUint64(b, m.Number)
 	b = binary.BigEndian.AppendUint64(b, uint64(m.Bytes))
 	b = append(append(b, byte(len(m.HTTP))), m.HTTP...)
-	return append(b, m.Fullness, m.DiskPercent, m.NamesPercent)
+	return binary.AppendVarint(append(b, m.Fullness, m.DiskPercent, m.NamesPercent), m.ClockError)
 }
 
 // parseNode ignores bytes after those it knows, which leaves room for more.
@@ -115,6 +116,7 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	m.HTTP = string(b[metaSize:][:b[metaSize-1]])
 	capacity := b[metaSize+len(m.HTTP):]
 	m.Capacity = Capacity{capacity[0], capacity[1], capacity[2]}
+	m.ClockError, _ = binary.Varint(capacity[3:])
 	m.Address = n.Address()
 	return m, nil
 }
