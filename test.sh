@@ -2,7 +2,7 @@
 # usage: ./test.sh [tests|lint|race|all|long|full]
 #
 #   tests  (the default) unit tests, the simulator, and faults on real clusters, but for a few slow tests
-#   lint   gofmt, go vet, staticcheck, a build for macOS, and compare/etcd
+#   lint   gofmt, go vet, staticcheck, a build for macOS, the Helm chart, and compare/etcd
 #   race   the race detector, in tests and in real servers; needs a C compiler
 #   all    those three, with the slow tests
 #   long   the tests' -full and -long forms; needs Linux, root and at least 16 cores
@@ -80,6 +80,7 @@ lint() {
 	step "go vet, production build" go vet -tags production ./cmd/theseus
 	step "staticcheck" go tool staticcheck ./...
 	step "build for macOS" env GOOS=darwin GOARCH=arm64 go build ./...
+	step "the chart" go -C deploy/helm test -count=1 .
 	step "compare/etcd builds" go -C compare/etcd build -o /dev/null .
 	step "compare/etcd vets" go -C compare/etcd vet ./...
 }
@@ -128,7 +129,13 @@ outside() (
 		cd "$copy" && run ./test/outside -long -typescript -seeds 2
 )
 
+release() (
+	out=$(mktemp -d) && trap 'rm -rf "$out"' EXIT && deploy/release.sh 1.2.3 "$out" && cd "$out" && sha256sum --quiet -c SHA256SUMS &&
+		tar -xzf "theseus-1.2.3-linux-$(go env GOARCH).tar.gz" theseus && ./theseus version | grep -x 'theseus version v1.2.3'
+)
+
 long_outside() {
+	step "a release" release
 	limit=60m step "outside, -long" outside
 	step "upgrade from $oldest" upgrade
 }

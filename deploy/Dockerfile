@@ -5,7 +5,9 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 # The tag leaves out the test rigs (bench, check, demo, dev) and fault injection.
-RUN CGO_ENABLED=0 go build -tags production -trimpath -o /theseus ./cmd/theseus
+ARG VERSION
+RUN CGO_ENABLED=0 go build -tags production -trimpath -o /theseus \
+    -ldflags "-X github.com/theseus-mem/theseus/internal/server.version=$VERSION" ./cmd/theseus
 
 # Not scratch: the chart's preStop hook needs a shell.
 FROM alpine:3.22

@@ -119,6 +119,14 @@ groups:
           summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its room ({{ $labels.resource }}), and at 100% refuses growth."
           runbook: docs/runbook.md#a-full-disk
 
+      - alert: TheseusWatchesNearlyFull
+        expr: theseus_watches_fullness_ratio >= 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its room for watches, and at 100% refuses new ones."
+          runbook: docs/runbook.md#overload
+
       - alert: TheseusDiskSlow
         expr: rate(theseus_disk_sync_seconds_total[5m]) / rate(theseus_disk_syncs_total[5m]) > 0.05
         for: 10m

@@ -219,6 +219,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'theseus_watches_fullness_ratio{job="c",instance="s"}', values: 0.9x60}
+      - {series: 'theseus_watches_fullness_ratio{job="c",instance="t"}', values: 0.5x60}
+    alert_rule_test:
+      - alertname: TheseusWatchesNearlyFull
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: c, instance: s, severity: warning}
+            exp_annotations: {summary: "s has used 90% of its room for watches, and at 100% refuses new ones.", runbook: "docs/runbook.md#overload"}
+
+  - interval: 1m
+    input_series:
       - {series: 'theseus_fullness_ratio{job="c",instance="s",resource="names"}', values: 0.85x60}
       - {series: 'theseus_fullness_ratio{job="c",instance="s",resource="disk"}', values: 0.5x60}
     alert_rule_test:

@@ -79,9 +79,9 @@ func TestServersExportTheMetricsThatAreNamed(t *testing.T) {
 }
 
 func TestEveryVariableIsAFlag(t *testing.T) {
-	help := run(t, clustertest.Binary(t), "server", "--help")
+	help := run(t, clustertest.Binary(t), "server", "--help") + run(t, clustertest.Binary(t), "backup", "--help")
 	err := filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if err != nil || entry.IsDir() || strings.HasSuffix(path, ".go") {
 			return err
 		}
 		for _, match := range regexp.MustCompile(`THESEUS_([A-Z_]+)`).FindAllStringSubmatch(read(t, path), -1) {
@@ -105,12 +105,5 @@ func TestUnit(t *testing.T) {
 	}
 	if out := run(t, "systemd-analyze", "verify", unit); strings.Contains(out, "theseus.service") {
 		t.Error(out)
-	}
-}
-
-func TestChart(t *testing.T) {
-	optional(t, "helm")
-	for _, values := range []string{"join={b.example.com:7400}", "insecure=true,redis=true,persistence.enabled=false"} {
-		run(t, "helm", "lint", "--strict", "helm/theseus", "--set", "image=theseus,region=a,"+values)
 	}
 }

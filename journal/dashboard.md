@@ -28,3 +28,15 @@ only widened its margin. The page now also lists each server that holds fewer sh
 can't do that for it, as the one that is being replaced may be the one that it was asking.
 The line misses moves made while the tab is hidden, and if the page switches to a server whose news is older, it can name the wrong giver for those ten seconds.
 It also lets `TestPages` pass with no live flow, so `TestOverviewNamesAMoveUnderWay` now guards those.
+
+## History
+
+**The problem.** The page showed only the last five seconds, so an operator who came a minute after a death saw nothing of it.
+
+| option | verdict |
+| --- | --- |
+| Keep the history in the browser | Not built. It shows nothing from before the page was opened, which is the whole problem |
+| Every server sends its figures to all the others, all the time | Not built. It would keep a link open between every pair of servers, for a page that is seldom open |
+| Each server keeps its own, and sends it when a page asks | **Chosen.** A history is 180 steps of three numbers. The cost is that a server takes its figures with it when it goes |
+
+The sampler now always runs, which removed its on and off states. Histories hold ages instead of times, so a wrong clock can't shift one.

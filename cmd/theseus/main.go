@@ -31,6 +31,15 @@ Every flag can also be set in the environment: --data-dir is THESEUS_DATA_DIR.`,
 	PersistentPreRunE: flagsFromEnvironment,
 }
 
+func init() {
+	root.AddCommand(&cobra.Command{
+		Use:   "version",
+		Short: "Print this program's version; 'status' shows each server's",
+		Args:  cobra.NoArgs,
+		Run:   func(*cobra.Command, []string) { fmt.Println("theseus version", server.Release()) },
+	})
+}
+
 func main() {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nRun '%s --help' to see the flags", err, cmd.CommandPath())

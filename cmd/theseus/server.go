@@ -52,6 +52,7 @@ func (s *serverFlags) register(f *pflag.FlagSet) {
 	f.StringSliceVar(&cfg.Join, "join", nil, "HOST:PORT of any servers, or a DNS name for them")
 	f.StringSliceVar(&cfg.AllowOrigins, "allow-origin", nil, "other hosts whose web pages may connect, such as app.example.com or *.example.com")
 	f.StringVar(&cfg.Advertise, "advertise", "", "HOST:PORT at which others reach --listen")
+	f.StringVar(&cfg.PublicHost, "public-host", "", "the host at which clients reach this server's ports, if it isn't that of --advertise, as behind a load balancer")
 	f.StringVar(&cfg.Credentials.Dir, "credentials", "", "the folder named server that 'theseus credentials new' made; turns on TLS and tokens")
 	f.StringVar(&cfg.Credentials.HTTPCert, "http-cert", "", "a certificate that browsers trust, for --http (PEM)")
 	f.StringVar(&cfg.Credentials.HTTPKey, "http-key", "", "its private key (PEM)")

@@ -93,7 +93,7 @@ func byRegion(servers []client.ServerStatus) []client.ServerStatus {
 func serverTable(servers []client.ServerStatus) string {
 	var out strings.Builder
 	w := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "ID\tREGION\tADDRESS\tSTATE\tSHARDS\tDATA\tDISK\tNAMES")
+	fmt.Fprintln(w, "ID\tREGION\tADDRESS\tSTATE\tSHARDS\tDATA\tDISK\tNAMES\tVERSION")
 	for _, s := range byRegion(servers) {
 		state, data := string(s.State), byteSize(s.Bytes)
 		used := fmt.Sprintf("%d%%\t%d%%", s.DiskPercent, s.NamesPercent)
@@ -103,7 +103,7 @@ func serverTable(servers []client.ServerStatus) string {
 		if stopped(s) {
 			data, used = "-", "-\t-"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\t%s\n", s.ID, cmp.Or(s.Region, "?"), cmp.Or(s.Address, "-"), state, s.Shards, data, used)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\n", s.ID, cmp.Or(s.Region, "?"), cmp.Or(s.Address, "-"), state, s.Shards, data, used, cmp.Or(s.Release, "-"))
 	}
 	w.Flush()
 	return out.String()

@@ -141,10 +141,11 @@ type Report struct {
 // ServerStatus is one row of a Status.
 type ServerStatus struct {
 	Member
-	State  State   `json:"state"`
-	Shards int     `json:"shards"`
-	Bytes  int64   `json:"bytes"`
-	For    float64 `json:"state_seconds"` // since the answering server saw it enter that state
+	State   State   `json:"state"`
+	Shards  int     `json:"shards"`
+	Bytes   int64   `json:"bytes"`
+	For     float64 `json:"state_seconds"`     // since the answering server saw it enter that state
+	Release string  `json:"release,omitempty"` // of a server that is running
 	Capacity
 
 	Forgotten int `json:"forgotten,omitempty"` // those of its Shards in which damage to its disk has cost its vote

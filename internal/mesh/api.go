@@ -90,7 +90,7 @@ type Config struct {
 	Listener   net.Listener
 	Packets    net.PacketConn // UDP, on the listener's port
 	Advertise  string         // where peers reach the listener; by default, its own address
-	HTTP       string
+	Public     gossip.Public
 	Join       []string // HOST:PORT of any servers
 	Remembered []string // members' addresses, saved by an earlier run
 	State      State

@@ -11,7 +11,7 @@ import (
 
 func TestNewsSpreadsAndTheDeadGo(t *testing.T) {
 	t.Parallel()
-	a := start(t, func(c *Config) { c.State, c.HTTP = Waiting, "host:80" })
+	a := start(t, func(c *Config) { c.State, c.Public.HTTP = Waiting, "host:80" })
 	b, c := start(t, join(a)), start(t, join(a))
 	converge(t, a, b, c)
 	a.SetState(Leaving)

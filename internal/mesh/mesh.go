@@ -73,7 +73,7 @@ func New(cfg Config) (*Mesh, error) {
 		cfg.Packets = cfg.Keys.SecureGossip(cfg.Packets)
 	}
 	self := cfg.Self.member()
-	self.Address, self.HTTP, self.State = address, cfg.HTTP, cfg.State
+	self.Address, self.Public, self.State = address, cfg.Public, cfg.State
 	m.gossip, err = gossip.New(gossip.Config{
 		Self: self, Packets: cfg.Packets, Network: m.network, Join: cfg.Join, Remembered: cfg.Remembered,
 		Logger: m.log, Dial: m.dialGossip, Changed: m.membersChanged.raise,

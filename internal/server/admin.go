@@ -79,7 +79,7 @@ func (s *Server) survey() (st api.Status, h node.Health, err error) {
 		row := api.ServerStatus{Member: api.Member{ID: server.ID.String(), Region: server.Region}, State: publicStates[server.State], Shards: h.Load[server.ID], Forgotten: h.Forgotten[server.ID]}
 		row.For = max(server.For, 0).Round(time.Millisecond).Seconds()
 		if m, ok := running[server.ID]; ok {
-			row.Member, row.Bytes, row.Capacity = publicMember(m), m.Bytes, publicCapacity(m.Capacity)
+			row.Member, row.Release, row.Bytes, row.Capacity = publicMember(m), m.Release, m.Bytes, publicCapacity(m.Capacity)
 			row.ClockError = m.ClockError
 		} else if server.For >= placement.RestartHold {
 			row.State = api.Dead // even if it said that it would be back

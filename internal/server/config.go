@@ -37,6 +37,7 @@ type Config struct {
 	DataDir, Region    string
 	Listen, RESP, HTTP string // the last two may be empty
 	Advertise          string
+	PublicHost         string // where clients reach the first and the HTTP port, if not where servers do
 	Join               []string
 	AllowOrigins       []string // hosts whose web pages may use this server
 	Credentials        auth.Files
@@ -122,6 +123,9 @@ func (c Config) validate() error {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return fmt.Errorf("--join: %w", err)
 		}
+	}
+	if strings.ContainsAny(c.PublicHost, ":/ ") && net.ParseIP(c.PublicHost) == nil {
+		return errors.New("--public-host is a name or an IP address, without a port")
 	}
 	if c.Advertise == "" {
 		return nil

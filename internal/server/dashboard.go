@@ -8,14 +8,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/frontend/dashboard"
 	"github.com/theseus-mem/theseus/internal/mesh"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
 )
 
-// Nothing here runs unless somebody has the dashboard open. Its server then asks
-// all the others for their traffic, and shows their answers to the previous request,
+// Each server keeps its own history. While somebody has the dashboard open, its server
+// asks all the others for their traffic, and shows their answers to the previous request,
 // so that a frozen server can't hold the page up.
 const (
 	overviewEvery = 400 * time.Millisecond // however many are looking
@@ -38,6 +39,8 @@ type trafficCollector struct {
 
 	mu      sync.Mutex
 	reports map[quorum.ServerID]report
+	history dashboard.History
+	marks   []dashboard.Mark // since the history's latest step
 }
 
 type report struct {
@@ -144,7 +147,27 @@ func (s *Server) traffic() dashboard.Traffic {
 	var sample dashboard.Sample
 	var floor time.Duration
 	s.event(func() { sample, floor = s.sampler.Take(s.now), s.floor() })
-	return sample.Traffic(floor)
+	t := sample.Traffic(floor)
+	s.trafficCollector.mu.Lock()
+	defer s.trafficCollector.mu.Unlock()
+	t.History = s.trafficCollector.history
+	return t
+}
+
+func (s *Server) keepHistory() {
+	var copied uint64
+	for l := s.trafficCollector; s.pulse(dashboard.StepLength); {
+		t, total := s.traffic(), s.metrics.copiedInRegion.Load()+s.metrics.copiedAcrossRegions.Load()
+		l.mu.Lock()
+		l.history, l.marks, copied = l.history.Then(t, total-copied, l.marks), nil, total
+		l.mu.Unlock()
+	}
+}
+
+func (l *trafficCollector) mark(server api.ServerStatus, died bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.marks = append(l.marks, dashboard.Mark{Server: server.ID, Region: server.Region, Died: died})
 }
 
 // floor is the round trip to the nearest majority of a typical shard's copies that are up.

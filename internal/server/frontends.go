@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net"
@@ -22,16 +23,17 @@ import (
 )
 
 type frontends struct {
-	native *native.Frontend
-	resp   *resp.Frontend
-	http   *web.Server
-	once   sync.Once
+	native  *native.Frontend
+	resp    *resp.Frontend
+	http    *web.Server
+	watches *watch.Hub
+	once    sync.Once
 }
 
 func openFrontends(s *Server, socks *sockets) *frontends {
 	advertised, _, _ := net.SplitHostPort(socks.address)
 	hostname, _ := os.Hostname()
-	origins := frontend.Origins{Allowed: s.cfg.AllowOrigins, OwnHosts: []string{advertised, hostname}, TLS: s.keys != nil}
+	origins := frontend.Origins{Allowed: s.cfg.AllowOrigins, OwnHosts: []string{advertised, cmp.Or(s.cfg.PublicHost, hostname), hostname}, TLS: s.keys != nil}
 	measureConnections(s.metrics.registry, socks.limiter)
 	hub := watch.NewHub(s)
 	site := web.New(s, hub, s.gate, origins, s.log)
@@ -46,7 +48,7 @@ func openFrontends(s *Server, socks *sockets) *frontends {
 	site.Handle("GET /v1/overview", http.HandlerFunc(s.serveOverview))
 	dashboard.ServePage(func(pattern string, page http.Handler) { site.HandleFor(auth.Anyone, pattern, page) })
 	s.serveFaults(site.Handle)
-	d := &frontends{native: native.New(s, hub, s.gate, s.log), resp: resp.New(s, hub, s.gate, s.log), http: web.NewServer(site)}
+	d := &frontends{native: native.New(s, hub, s.gate, s.log), resp: resp.New(s, hub, s.gate, s.log), http: web.NewServer(site), watches: hub}
 	promauto.With(s.metrics.registry).NewCounterFunc(
 		prometheus.CounterOpts{Name: "theseus_client_hellos_total", Help: "Connections that native and WebSocket clients have opened."},
 		func() float64 { return float64(d.native.Hellos()) })

@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,17 +17,19 @@ import (
 type metrics struct {
 	registry *prometheus.Registry
 	steps    *prometheus.CounterVec
-	copied   *prometheus.CounterVec
+
+	copiedInRegion, copiedAcrossRegions atomic.Uint64
 
 	// By operation and status, looked up once, as they are on the hot path.
 	latency [api.Expire + 1][register.Unknown + 1]prometheus.Observer
 }
 
-func scope(sameRegion bool) string {
+func (m *metrics) copied(sameRegion bool, bytes int) {
 	if sameRegion {
-		return "in_region"
+		m.copiedInRegion.Add(uint64(bytes))
+	} else {
+		m.copiedAcrossRegions.Add(uint64(bytes))
 	}
-	return "across_regions"
 }
 
 func newMetrics(s *Server) *metrics {
@@ -36,7 +39,6 @@ func newMetrics(s *Server) *metrics {
 	with := promauto.With(m.registry)
 
 	m.steps = with.NewCounterVec(prometheus.CounterOpts{Name: "theseus_handover_steps_total", Help: "Steps of handovers that this server has passed."}, []string{"step"})
-	m.copied = with.NewCounterVec(prometheus.CounterOpts{Name: "theseus_copied_bytes_total", Help: "Bytes received by handovers and anti-entropy."}, []string{"scope"})
 	latency := with.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "theseus_request_duration_seconds", Help: "Time from a request's arrival to its answer.", Buckets: prometheus.ExponentialBuckets(0.001, 1.414, 26),
 	}, []string{"op", "outcome"})
@@ -46,14 +48,14 @@ func newMetrics(s *Server) *metrics {
 		}
 	}
 
-	sent := func(sameRegion bool, bytes func() uint64) {
-		m.copied.WithLabelValues(scope(sameRegion))
-		with.NewCounterFunc(prometheus.CounterOpts{
-			Name: "theseus_peer_sent_bytes_total", Help: "Bytes sent to other servers.", ConstLabels: prometheus.Labels{"scope": scope(sameRegion)},
-		}, func() float64 { return float64(bytes()) })
+	byScope := func(name, help string, inRegion, acrossRegions func() uint64) {
+		for scope, bytes := range map[string]func() uint64{"in_region": inRegion, "across_regions": acrossRegions} {
+			with.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"scope": scope}}, func() float64 { return float64(bytes()) })
+		}
 	}
-	sent(true, func() uint64 { return s.mesh.Stats().SentInRegion })
-	sent(false, func() uint64 { return s.mesh.Stats().SentAcrossRegions })
+	byScope("theseus_copied_bytes_total", "Bytes received by handovers and anti-entropy.", m.copiedInRegion.Load, m.copiedAcrossRegions.Load)
+	byScope("theseus_peer_sent_bytes_total", "Bytes sent to other servers.",
+		func() uint64 { return s.mesh.Stats().SentInRegion }, func() uint64 { return s.mesh.Stats().SentAcrossRegions })
 
 	counter := func(name, help string, underLock func() uint64) {
 		with.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() (n float64) {

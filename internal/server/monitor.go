@@ -86,6 +86,9 @@ func (s *Server) logPeers(before, now []api.ServerStatus) {
 	for _, row := range now {
 		old := was[row.ID]
 		delete(was, row.ID)
+		if row.State != old.State && (row.State == api.Leaving || row.State == api.Dead && old.State == api.Live) {
+			s.trafficCollector.mark(row, row.State == api.Dead)
+		}
 		switch {
 		case row.ID == s.self.ID || row.State == old.State || row.State == api.Waiting:
 		case row.State == api.Dead:
@@ -95,6 +98,9 @@ func (s *Server) logPeers(before, now []api.ServerStatus) {
 		}
 	}
 	for _, row := range was {
+		if row.State == api.Live { // stand-ins took its seats before gossip gave it up
+			s.trafficCollector.mark(row, true)
+		}
 		s.log.Info("peer is gone, and no shard names it", "peer", row.ID, "region", row.Region)
 	}
 }

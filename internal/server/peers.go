@@ -102,7 +102,7 @@ func (p peers) Receive(from *mesh.Hello, progress uint64, frames [][]byte) {
 			if len(m.Objects) == 0 {
 				break
 			}
-			p.metrics.copied.WithLabelValues(scope(from.Region == p.cfg.Region)).Add(float64(len(frame)))
+			p.metrics.copied(from.Region == p.cfg.Region, len(frame))
 			// The node gets the values once they are on disk, so storing them costs it only their tags.
 			if p.store.Pack(e.Shard, versions(m.Objects), func(release func()) {
 				p.post(event{run: func() { p.deliver(from, progress, e); release() }})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -57,7 +58,7 @@ func (p *published) publishMembers(running []mesh.Member) {
 }
 
 func publicMember(m mesh.Member) api.Member {
-	return api.Member{ID: m.ID.String(), Region: m.Region, Address: m.Address, HTTP: m.HTTP}
+	return api.Member{ID: m.ID.String(), Region: m.Region, Address: cmp.Or(m.Native, m.Address), HTTP: m.HTTP}
 }
 
 // Clock implements api.Membership.

@@ -71,6 +71,11 @@ func (r readings) ofSelf(out scrape) {
 	out.gauge("theseus_names_bytes", "Estimated memory for the names held here, tombstones included.", float64(r.store.Space().NameBytes))
 	out.gauge("theseus_clock_error_seconds", "How far this machine's clock is ahead of the cluster clock.", r.mesh.ClockError().Seconds())
 	out.gauge("theseus_requests_in_flight", "Clients' requests under way.", float64(calls))
+	watches := r.frontends.watches.Stats()
+	const watchedHelp = "Objects and places that this server's clients watch."
+	out.gauge("theseus_watched", watchedHelp, float64(watches.Objects), "kind", "object")
+	out.gauge("theseus_watched", watchedHelp, float64(watches.Places), "kind", "place")
+	out.gauge("theseus_watches_fullness_ratio", "How close this server is to refusing watches, which it does at 1.", watches.Fullness)
 	const help = "Clients connected. Native includes WebSocket."
 	out.gauge("theseus_connections", help, float64(r.frontends.native.Connections()), "door", "native")
 	out.gauge("theseus_connections", help, float64(r.frontends.resp.Connections()), "door", "resp")

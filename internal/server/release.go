@@ -1,14 +1,18 @@
 package server
 
 import (
+	"cmp"
 	"runtime/debug"
 	"sync"
 )
 
-// Release names this build: its tag, or else its commit.
+// version is set by the linker, in deploy/release.sh and the Dockerfile.
+var version string
+
+// Release names this build: its version, or else its commit.
 var Release = sync.OnceValue(func() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" && info.Main.Version != "" {
 		return info.Main.Version
 	}
-	return "(devel)"
+	return cmp.Or(version, "(devel)")
 })

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/mesh"
+	"github.com/theseus-mem/theseus/internal/mesh/gossip"
 	"github.com/theseus-mem/theseus/internal/socket"
 	"github.com/theseus-mem/theseus/internal/store"
 	"github.com/theseus-mem/theseus/internal/store/votefile"
@@ -84,7 +86,7 @@ func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Se
 	}
 	id := s.store.ID()
 	s.log = cfg.Logger.With("server", id.String())
-	s.self = api.Member{ID: id.String(), Region: cfg.Region, Address: socks.address, HTTP: socks.httpAddress}
+	s.self = api.Member{ID: id.String(), Region: cfg.Region, Address: cmp.Or(socks.publicAddress, socks.address), HTTP: socks.httpAddress}
 	s.metrics = newMetrics(s)
 
 	if s.setAside.disks, err = store.SetAsideDisks(cfg.storeOptions()); err != nil {
@@ -107,7 +109,7 @@ func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Se
 	s.published.init(saved.ClusterConfig.Cluster())
 	s.mesh, err = mesh.New(mesh.Config{
 		Self:     mesh.Hello{ID: id, Cluster: saved.ClusterConfig.Cluster(), Region: cfg.Region, Lineage: s.store.Lineage()},
-		Listener: socks.peers, Packets: socks.packets, Advertise: socks.address, HTTP: socks.httpAddress,
+		Listener: socks.peers, Packets: socks.packets, Advertise: socks.address, Public: gossip.Public{Native: socks.publicAddress, HTTP: socks.httpAddress, Release: Release()},
 		Join: cfg.Join, Remembered: s.addresses.seeds, State: mesh.Waiting, Emulate: cfg.Emulate, ClockError: cfg.ClockError,
 		NotBefore: saved.Clock,
 		Clients:   func(c net.Conn) { s.frontends.native.ServeConn(c) },
@@ -138,6 +140,7 @@ func (s *Server) start(socks *sockets) {
 	s.background.Go(s.runPublisher)
 	s.background.Go(s.followCredentials)
 	s.background.Go(s.runMonitor)
+	s.background.Go(s.keepHistory)
 	s.background.Go(s.runCopyRate)
 	s.background.Go(s.answerTrafficCollectors)
 	for range bulkLoaders {

@@ -24,6 +24,7 @@ type sockets struct {
 	keys    *auth.Keyring      // nil without credentials
 
 	address, httpAddress string
+	publicAddress        string // of the first port, if clients reach it under another host than servers do
 }
 
 func listen(cfg Config) (_ *sockets, err error) {
@@ -70,6 +71,9 @@ func listen(cfg Config) (_ *sockets, err error) {
 		host, _, _ := net.SplitHostPort(s.address)
 		s.httpAddress = reachableAt(s.http, host)
 	}
+	if cfg.PublicHost != "" {
+		s.publicAddress, s.httpAddress = underHost(s.address, cfg.PublicHost), underHost(s.httpAddress, cfg.PublicHost)
+	}
 	s.secureFrontends()
 	return s, nil
 }
@@ -91,6 +95,14 @@ func reachableAt(l net.Listener, host string) string {
 		return net.JoinHostPort(host, fmt.Sprint(addr.Port))
 	}
 	return addr.String()
+}
+
+// underHost keeps an address's port. An empty address stays empty.
+func underHost(address, host string) string {
+	if _, port, err := net.SplitHostPort(address); err == nil {
+		return net.JoinHostPort(host, port)
+	}
+	return ""
 }
 
 func (s *sockets) close() {

@@ -17,6 +17,23 @@ join: []
 credentialsSecret: theseus-server
 insecure: false # no TLS and no tokens
 
+# The way in for headsets. With a domain, the release NAME gets a load balancer at NAME.DOMAIN, where
+# clients begin, and one at NAME-0.DOMAIN, NAME-1.DOMAIN ... for each server, to which they are advised
+# to move. external-dns makes those names; without it, make them yourself. Servers end TLS themselves.
+public:
+  domain: ""
+  # For browsers: a kubernetes.io/tls Secret for *.DOMAIN, as cert-manager makes. Other clients use ca.pem.
+  certificateSecret: ""
+  annotations: {} # for your provider's load balancers, which must pass TCP through
+  sourceRanges: []
+
+backup:
+  schedule: "" # as for cron; set it in one region only
+  url: "" # s3://BUCKET/PATH; each backup goes in a path below it, and none is ever deleted
+  storageSecret: theseus-storage # its keys become variables: AWS_REGION, AWS_ACCESS_KEY_ID and so on
+  loginSecret: theseus-backup # with the keys ca.pem and token; the token must be able to read everything
+  serviceAccount: default
+
 # How long a pod has to drain. Keep it within the notice that nodes are given.
 gracePeriodSeconds: 120
 

@@ -18,7 +18,6 @@ func TestSamplerFindsTheHotObjectAndThePercentiles(t *testing.T) {
 	const rate = 5000
 	var s Sampler
 	now := time.Minute
-	s.Take(now)
 	for i := range 7 * rate {
 		r := Request{Name: fmt.Sprint("cold/", i), Took: 40 * time.Millisecond}
 		switch i % 20 {
@@ -38,18 +37,8 @@ func TestSamplerFindsTheHotObjectAndThePercentiles(t *testing.T) {
 	if got.Reads.MedianMS != 40 || got.Reads.P99MS != 1000 || got.Writes.MedianMS != 80 || !near(got.Reads.Rate, 0.9*rate) || !near(got.Failures, rate/20) {
 		t.Errorf("traffic: %+v", got)
 	}
-	if later := s.Take(now + sampleSeconds*time.Second).Traffic(0); later.Reads.Rate+later.Writes.Rate != 0 {
+	if later := s.Take(now + (sampleSeconds+1)*time.Second).Traffic(0); later.Reads.Rate+later.Writes.Rate != 0 {
 		t.Errorf("old requests are still counted: %+v", later)
-	}
-}
-
-func TestSamplerKeepsNothingWhileNobodyLooks(t *testing.T) {
-	var s Sampler
-	s.Take(time.Second)
-	before := s
-	s.Note(time.Second+sampleFor, Request{Name: "x"})
-	if !reflect.DeepEqual(s, before) {
-		t.Error("a request was kept")
 	}
 }
 
@@ -65,6 +54,24 @@ func TestOverviewAddsUp(t *testing.T) {
 	}
 }
 
+func TestHistoriesAreBoundedAndMergedByRegion(t *testing.T) {
+	death := Mark{Server: "dead", Died: true}
+	old, young := History{}.Then(Traffic{}, 0, []Mark{{Server: "long gone"}}), History{}
+	for range 2 * maxSteps {
+		old = old.Then(Traffic{Reads: Latency{P99MS: 50}}, 0, nil)
+	}
+	old = old.Then(Traffic{Writes: Latency{P99MS: 900}, Failures: 2}, 0, []Mark{death}).Then(Traffic{Failures: 1}, 500, nil)
+	young = young.Then(Traffic{Reads: Latency{P99MS: 60}, Failures: 3}, 500, []Mark{death})
+	status := api.Status{Servers: []api.ServerStatus{{Member: api.Member{ID: quorum.ServerID(1).String(), Region: "a"}}, {Member: api.Member{ID: quorum.ServerID(2).String(), Region: "a"}}}}
+	o := NewOverview("", status, nil, map[quorum.ServerID]Traffic{1: {History: old}, 2: {History: young}})
+	if got, want := o.History["a"], []Step{{60, 4, 200}, {900, 2, 0}, {50, 0, 0}}; len(got) != maxSteps || !reflect.DeepEqual(got[:3], want) {
+		t.Errorf("%d steps, which begin with %v", len(got), got[:3])
+	}
+	if death.Ago = StepLength.Seconds(); !reflect.DeepEqual(o.Marks, []Mark{death}) {
+		t.Errorf("marks: %v", o.Marks)
+	}
+}
+
 func TestPageIsServed(t *testing.T) {
 	mux := http.NewServeMux()
 	ServePage(mux.Handle)
@@ -74,16 +81,5 @@ func TestPageIsServed(t *testing.T) {
 		if w.Code != want {
 			t.Errorf("%s: %d", path, w.Code)
 		}
-	}
-}
-
-func BenchmarkNote(b *testing.B) {
-	for name, until := range map[string]time.Duration{"unwatched": 0, "watched": math.MaxInt64} {
-		b.Run(name, func(b *testing.B) {
-			s := &Sampler{until: until}
-			for now := time.Second; b.Loop(); now += time.Second / 5000 {
-				s.Note(now, Request{Name: "x"})
-			}
-		})
 	}
 }

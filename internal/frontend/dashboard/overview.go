@@ -20,6 +20,8 @@ type Overview struct {
 	Flows   []Flow             `json:"flows"`   // largest first
 	Traffic map[string]Traffic `json:"traffic"` // by id, of the servers that have answered lately
 	Hot     []Hot              `json:"hot"`
+	History map[string][]Step  `json:"history"` // by region, from the same servers
+	Marks   []Mark             `json:"marks"`
 	// Suspects are the servers whose answers to this one are overdue. Gossip takes
 	// seconds longer to declare a server dead, and until then Status calls it live.
 	Suspects []string `json:"suspects,omitempty"`
@@ -42,6 +44,7 @@ type Traffic struct {
 	Writes   Latency `json:"writes"`
 	Failures float64 `json:"failures"`
 	Hot      []Hot   `json:"hot,omitempty"`
+	History  History `json:"history,omitzero"`
 }
 
 // Latency is measured from a request's arrival at a frontend to its answer.
@@ -62,7 +65,7 @@ var reasons = map[placement.Reason]string{placement.Rereplicate: "repair", place
 
 // NewOverview puts together one server's view of the shards and all servers' traffic.
 func NewOverview(self string, status api.Status, moves []placement.Move, traffic map[quorum.ServerID]Traffic) Overview {
-	o := Overview{Self: self, Status: status, Moving: []quorum.Shard{}, Flows: flows(moves), Traffic: map[string]Traffic{}}
+	o := Overview{Self: self, Status: status, Moving: []quorum.Shard{}, Flows: flows(moves), Traffic: map[string]Traffic{}, History: map[string][]Step{}}
 	for _, m := range moves {
 		o.Moving = append(o.Moving, m.Shard)
 	}
@@ -72,10 +75,14 @@ func NewOverview(self string, status api.Status, moves []placement.Move, traffic
 			sum := objects[hot.Name]
 			objects[hot.Name] = Hot{hot.Name, sum.Reads + hot.Reads, sum.Writes + hot.Writes}
 		}
-		t.Hot = nil
+		if i := slices.IndexFunc(status.Servers, func(s api.ServerStatus) bool { return s.ID == id.String() }); i >= 0 {
+			region := status.Servers[i].Region
+			o.History[region], o.Marks = merge(o.History[region], t.History.Steps), append(o.Marks, t.History.Marks...)
+		}
+		t.Hot, t.History = nil, History{}
 		o.Traffic[id.String()] = t
 	}
-	o.Hot = hottest(objects, hotInAll)
+	o.Hot, o.Marks = hottest(objects, hotInAll), firstMarks(o.Marks)
 	return o
 }
 

@@ -9,11 +9,9 @@ import (
 )
 
 const (
-	// A sample covers the last few seconds, with an equal part from each.
+	// A sample covers the last few whole seconds, with an equal part from each.
 	sampleSeconds = 5
 	perSecond     = 512
-	// sampleFor is how long sampling goes on after anyone last asked.
-	sampleFor = 10 * time.Second
 
 	hotPerServer = 10
 	// minSightings keeps luck from making an object look hot in a thinned sample.
@@ -28,11 +26,9 @@ type Request struct {
 }
 
 // Sampler keeps a uniform sample of recent requests, which gives both their
-// latency and the hot objects. While nobody is looking, a request costs it one
-// comparison. It is not safe for concurrent use.
+// latency and the hot objects. It is not safe for concurrent use.
 type Sampler struct {
-	since, until time.Duration
-	seconds      [sampleSeconds]second
+	seconds [sampleSeconds + 1]second // and the one under way
 }
 
 type second struct {
@@ -43,14 +39,8 @@ type second struct {
 
 // Note counts a request that ended at now.
 func (s *Sampler) Note(now time.Duration, r Request) {
-	if now < s.until {
-		s.note(now, r)
-	}
-}
-
-func (s *Sampler) note(now time.Duration, r Request) {
 	number := int64(now / time.Second)
-	sec := &s.seconds[number%sampleSeconds]
+	sec := &s.seconds[number%(sampleSeconds+1)]
 	if sec.number != number {
 		*sec = second{number: number, kept: sec.kept[:0]}
 	}
@@ -66,23 +56,14 @@ func (s *Sampler) note(now time.Duration, r Request) {
 }
 
 // Sample is a copy of what a Sampler holds, to be summed up outside its lock.
-type Sample struct {
-	window  time.Duration
-	seconds []second
-}
+type Sample []second
 
-// Take returns the sample so far, and keeps the sampler going for a while.
-func (s *Sampler) Take(now time.Duration) Sample {
-	if now >= s.until {
-		*s = Sampler{since: now}
-	}
-	s.until = now + sampleFor
-	first := int64(now/time.Second) - sampleSeconds + 1
-	sample := Sample{window: now - max(s.since, time.Duration(first)*time.Second)}
+// Take returns the latest sample.
+func (s *Sampler) Take(now time.Duration) (sample Sample) {
 	for _, sec := range s.seconds {
-		if sec.number >= first && sec.seen > 0 {
+		if age := int64(now/time.Second) - sec.number; age >= 1 && age <= sampleSeconds && sec.seen > 0 {
 			sec.kept = slices.Clone(sec.kept)
-			sample.seconds = append(sample.seconds, sec)
+			sample = append(sample, sec)
 		}
 	}
 	return sample
@@ -97,13 +78,12 @@ type weighted struct {
 // Traffic sums the sample up.
 func (s Sample) Traffic(floor time.Duration) Traffic {
 	t := Traffic{FloorMS: milliseconds(floor)}
-	window := max(s.window.Seconds(), 0.5)
 	var reads, writes []weighted
 	objects, sightings, thinned := map[string]Hot{}, map[string]int{}, false
-	for _, sec := range s.seconds {
-		t.Failures += float64(sec.failed) / window
+	for _, sec := range s {
+		t.Failures += float64(sec.failed) / sampleSeconds
 		thinned = thinned || sec.seen > len(sec.kept)
-		rate := float64(sec.seen) / float64(len(sec.kept)) / window
+		rate := float64(sec.seen) / float64(len(sec.kept)) / sampleSeconds
 		for _, r := range sec.kept {
 			hot := objects[r.Name]
 			if r.Write {

@@ -63,6 +63,20 @@ func NewHub(source Source) *Hub {
 	return &Hub{source: source, watched: make(map[string]*object), places: make(map[string]*place)}
 }
 
+// Stats says how much a hub holds.
+type Stats struct {
+	Objects, Places int     // that are watched
+	Fullness        float64 // how close the hub is to refusing watches, which it does at 1
+}
+
+// Stats is for metrics.
+func (h *Hub) Stats() Stats {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	objects, places := len(h.watched), len(h.places)
+	return Stats{objects, places, max(float64(objects)/maxObjects, float64(places)/maxPlaces, float64(h.bytes.Load())/maxBytes)}
+}
+
 // Watch sends sink the object's value, from a read that begins after this call,
 // and then newer ones, at most rate a second. It does so until stop is called,
 // which must be even after an error. The watch and its memory are charged to pass. Its

@@ -68,8 +68,8 @@ func New(cfg Config) (*Gossip, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(cfg.Self.Region) > maxRegion || len(cfg.Self.HTTP) > maxHTTP {
-		return nil, fmt.Errorf("a region's name may have %d bytes, and an HTTP address %d", maxRegion, maxHTTP)
+	if len(cfg.Self.Region) > maxRegion || max(len(cfg.Self.Native), len(cfg.Self.HTTP), len(cfg.Self.Release)) > maxPublic {
+		return nil, fmt.Errorf("a region's name may have %d bytes, and an address or a version %d", maxRegion, maxPublic)
 	}
 	for _, seed := range cfg.Join {
 		if _, _, err := net.SplitHostPort(seed); err != nil {

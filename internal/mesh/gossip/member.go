@@ -39,15 +39,24 @@ func (s State) String() string {
 
 // Member is a running server as it describes itself.
 type Member struct {
-	ID                    quorum.ServerID
-	Boot, Cluster         uint64
-	Region, Address, HTTP string
-	State                 State
-	Bytes                 int64
-	Number                uint64 // of this boot in its disk's lineage
-	ClockError            int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
+	ID              quorum.ServerID
+	Boot, Cluster   uint64
+	Region, Address string
+	Public
+	State      State
+	Bytes      int64
+	Number     uint64 // of this boot in its disk's lineage
+	ClockError int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
 	Capacity
 }
+
+// Public is what clients and operators are told of a server.
+type Public struct {
+	Native, HTTP string // HOST:PORT; an empty Native means the member's Address
+	Release      string
+}
+
+func (p *Public) fields() []*string { return []*string{&p.Native, &p.HTTP, &p.Release} }
 
 // Capacity is how full a server is.
 type Capacity struct {
@@ -66,10 +75,10 @@ func Foreign(a, b uint64) bool { return a != 0 && b != 0 && a != b }
 
 const (
 	maxRegion = 64
-	maxHTTP   = 255
+	maxPublic = 150 // for each field, so that the metadata fits memberlist's 512 bytes
 
 	format       = 1 // first byte of metadata and of packets
-	metaSize     = 1 + 1 + 3*8 + 1
+	metaSize     = 1 + 1 + 3*8 + 3
 	envelopeSize = 1 + 3*8 + 4
 )
 
@@ -98,25 +107,32 @@ func (m Member) meta() []byte {
 	b = binary.BigEndian.AppendUint64(b, m.Cluster)
 	b = binary.BigEndian.AppendUint64(b, m.Number)
 	b = binary.BigEndian.AppendUint64(b, uint64(m.Bytes))
-	b = append(append(b, byte(len(m.HTTP))), m.HTTP...)
-	return binary.AppendVarint(append(b, m.Fullness, m.DiskPercent, m.NamesPercent), m.ClockError)
+	b = append(b, m.Fullness, m.DiskPercent, m.NamesPercent)
+	for _, field := range m.Public.fields() {
+		b = append(append(b, byte(len(*field))), *field...)
+	}
+	return binary.AppendVarint(b, m.ClockError)
 }
 
 // parseNode ignores bytes after those it knows, which leaves room for more.
 func parseNode(n *memberlist.Node) (Member, error) {
 	m, err := parseName(n.Name)
 	b := n.Meta
-	if err != nil || len(b) < metaSize || b[0] != format || len(b) < metaSize+int(b[metaSize-1])+3 {
+	if err != nil || len(b) < metaSize || b[0] != format {
 		return Member{}, errMalformed
 	}
 	m.State = State(b[1])
 	m.Cluster = binary.BigEndian.Uint64(b[2:])
 	m.Number = binary.BigEndian.Uint64(b[10:])
 	m.Bytes = int64(binary.BigEndian.Uint64(b[18:]))
-	m.HTTP = string(b[metaSize:][:b[metaSize-1]])
-	capacity := b[metaSize+len(m.HTTP):]
-	m.Capacity = Capacity{capacity[0], capacity[1], capacity[2]}
-	m.ClockError, _ = binary.Varint(capacity[3:])
+	m.Capacity, b = Capacity{b[26], b[27], b[28]}, b[metaSize:]
+	for _, field := range m.Public.fields() {
+		if len(b) == 0 || len(b) <= int(b[0]) {
+			return Member{}, errMalformed
+		}
+		*field, b = string(b[1:][:b[0]]), b[1:][b[0]:]
+	}
+	m.ClockError, _ = binary.Varint(b)
 	m.Address = n.Address()
 	return m, nil
 }

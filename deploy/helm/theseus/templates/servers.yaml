@@ -47,6 +47,15 @@ spec:
             - {name: THESEUS_JOIN, value: {{ prepend .Values.join (include "theseus.peers" .) | join "," | quote }}}
             - {name: THESEUS_NOTICE, value: "{{ sub (int .Values.gracePeriodSeconds) 5 }}s"}
             - {name: THESEUS_CACHE_MB, value: {{ int .Values.cacheMB | quote }}}
+            {{- with .Values.public.domain }}
+            - name: POD_NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - {name: THESEUS_PUBLIC_HOST, value: "$(POD_NAME).{{ . }}"}
+            {{- end }}
+            {{- if .Values.public.certificateSecret }}
+            - {name: THESEUS_HTTP_CERT, value: /etc/theseus/http/tls.crt}
+            - {name: THESEUS_HTTP_KEY, value: /etc/theseus/http/tls.key}
+            {{- end }}
             {{- if .Values.redis }}
             - {name: THESEUS_RESP, value: "0.0.0.0:6380"}
             {{- end }}
@@ -88,7 +97,14 @@ spec:
             {{- if not .Values.insecure }}
             - {name: credentials, mountPath: /etc/theseus/server, readOnly: true}
             {{- end }}
+            {{- if .Values.public.certificateSecret }}
+            - {name: http, mountPath: /etc/theseus/http, readOnly: true}
+            {{- end }}
       volumes:
+        {{- with .Values.public.certificateSecret }}
+        - name: http
+          secret: {secretName: {{ . | quote }}, defaultMode: 288}
+        {{- end }}
         - name: pod
           downwardAPI:
             items:

@@ -13,7 +13,7 @@ spec:
     - {name: native, port: 7400, protocol: TCP}
     - {name: gossip, port: 7400, protocol: UDP}
 ---
-# Where clients begin. Theseus's own then go straight to the pods.
+# Where clients inside Kubernetes begin. Theseus's own then go straight to a server, at its public address if it has one.
 apiVersion: v1
 kind: Service
 metadata:

@@ -1,4 +1,5 @@
 import { $, h, setText } from "./dom.js";
+import { showHistory } from "./history.js";
 import { showHot, showLatency, showShards } from "./panels.js";
 import { showServers } from "./servers.js";
 import { short, verdict } from "./words.js";
@@ -33,6 +34,7 @@ async function refresh() {
   showLatency(overview);
   showShards(overview);
   showHot(overview);
+  showHistory(overview);
 }
 
 function announce(mood, headline, detail) {
@@ -80,7 +82,7 @@ function button(label, path) {
 }
 
 for (;;) {
-  // A forgotten tab shouldn't keep every server sampling.
+  // A forgotten tab shouldn't keep every server reporting.
   if (!document.hidden) {
     await refresh().catch((error) => {
       const old = lastHeard ? ` What is below is from ${lastHeard.toLocaleTimeString()}.` : "";
