@@ -649,7 +649,7 @@ A build was running beside it. Six plain attempts to reproduce it passed, but a 
 **Cause.** A put that is held for another member's turn becomes overdue, and its relay may hedge it through that very member. The sequencer held the copy too, as it should.
 But when the wait ran out, it took the copy for that member's own put, and so let the member keep its turn. It then held both copies again, and so on.
 
-**Fix.** A copy of a held put keeps no member's turn (`holdsPutOf` in `register/turns.go`; `TestAHedgedPutDoesNotRenewTheTurnThatHoldsIt`).
+**Fix.** A copy of a held put keeps no member's turn (`holdsPutOf` in `update/turns.go`; `TestAHedgedPutDoesNotRenewTheTurnThatHoldsIt`).
 
 ## A replaced table hid later versions from `recover`
 

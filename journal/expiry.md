@@ -18,7 +18,7 @@ Unbounded, those updates had stopped the servers for 21 s, so each server ran 12
 ## Why a sweep needs no second phase
 
 Paxos needs its second phase because a later ballot might adopt a proposal that the first phase didn't see, or might propose something else.
-`internal/core/register/sweep.go` rules out both. An idle sequencer *closes* its ballot, so a sweep can tell that no proposal is left to adopt.
+`internal/core/expiry/sweep.go` rules out both. An idle sequencer *closes* its ballot, so a sweep can tell that no proposal is left to adopt.
 And every later ballot is bound to make the same delete under the same tag. The clocks choose only the time up to which that binds.
 
 Closing costs a write with a time to live one more small record on each member. It comes 250 ms after the last update, so that a busy object keeps its sequencer.

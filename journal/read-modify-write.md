@@ -4,7 +4,7 @@
 counter that 50 players added to reached 36 of 1,000. A read-modify-write needs consensus. Plain reads and writes must not
 pay for it, there may be no leader or lease, and a retry must take effect once. One object must take 2,000 adds a second.
 
-The code calls a read-modify-write an *update*. `internal/core/register/update.go` describes what was built.
+The code calls a read-modify-write an *update*. `internal/core/update/doc.go` describes what was built.
 
 ## What was taken from others
 
@@ -160,7 +160,7 @@ from c could arrive. When all 50 grabbed at once, the region whose message reach
 | **A member that has lost three times running gets a turn** | 5.3% / 5.0% / 3.5% | 151 / 150 / 133 | 50 / 25 / 25 |
 
 Those are single runs on a busy machine. A turn only delays rivals' puts, so it needs no
-argument about safety (`register/turns.go`). It costs a tenth of the wins on a saturated object, and nothing without contention.
+argument about safety (`update/turns.go`). It costs a tenth of the wins on a saturated object, and nothing without contention.
 A lottery among the puts that arrive within a window was not built: it would delay every contended put, and not one in four.
 
 ### The first turns were fair only by luck

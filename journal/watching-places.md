@@ -16,7 +16,7 @@ As [for one object](watching.md), every value that a watcher gets is the result 
 | Wait until a digest of the nearest copy's entries changes, then send them all | Each change costs a scan of the shard's index and the whole listing, up to 200 times a second |
 | **Follow the nearest copy's change log, and check against a quorum's index** | A change costs one entry and one read. A quiet place costs no reads |
 
-- **Follow** (`register/changes.go`) is quick and promises nothing. A copy keeps a log of its last 4,096 synced versions, but only while someone follows it.
+- **Follow** (`feed/feed.go`) is quick and promises nothing. A copy keeps a log of its last 4,096 synced versions, but only while someone follows it.
 - **Index** (`node/index.go`) is the query phase of a read for all the names at once. It merges the answers of a quorum that were all given in one view.
   It runs every 1.5 s, for each new watcher, and when Follow has had to change copies. A member whose entries match the last index's digest sends none.
 

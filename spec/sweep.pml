@@ -1,5 +1,5 @@
 /*
- * A sweep of an expired object (internal/core/register/sweep.go), racing updates that
+ * A sweep of an expired object (internal/core/expiry/sweep.go), racing updates that
  * would renew it, and the replacement of a member by a stand-in.
  *
  * A version is its RMW, and is either live or a tombstone. Version 1 has an expiry. Sequencer 1

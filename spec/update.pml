@@ -1,5 +1,5 @@
 /*
- * Read-modify-writes on one object (internal/core/register/update.go), racing a plain
+ * Read-modify-writes on one object (internal/core/update/doc.go), racing a plain
  * write and the replacement of a member by a stand-in.
  *
  * The plain register is modelled elsewhere, so here it is one atomic variable that only

@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 	"github.com/theseus-mem/theseus/internal/frontend/dashboard"
 )
 
@@ -102,7 +103,7 @@ func result(op api.Op, r node.Reply, now uint64) api.Result {
 	case register.Unknown:
 		return api.Result{Err: errUnknown, Earliest: r.Earliest}
 	default:
-		return api.Result{Err: errNoQuorum, Earliest: r.Earliest, Void: r.Status == register.Void}
+		return api.Result{Err: errNoQuorum, Earliest: r.Earliest, Void: r.Status == update.Void}
 	}
 	v := r.Version
 	res := api.Result{Value: v.Value.Data, Sum: v.Value.Sum, Unchanged: r.Unchanged, Borrowed: r.Borrowed}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/feed"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -26,7 +27,7 @@ func (s *Server) Index(prefix string, known []api.Hint, timeout time.Duration, d
 
 // Follow implements api.Places.
 func (s *Server) Follow(prefix string, cursor api.Cursor, timeout time.Duration, done func(api.Hints)) {
-	req := node.Request{Op: node.Follow, Name: prefix, Cursor: register.Cursor(cursor), Timeout: timeout}
+	req := node.Request{Op: node.Follow, Name: prefix, Cursor: feed.Cursor(cursor), Timeout: timeout}
 	s.askPlace(prefix, done, func(shard quorum.Shard, reply func(node.Reply)) { s.node.Follow(shard, req, reply) })
 }
 

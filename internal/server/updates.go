@@ -6,35 +6,36 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 var (
 	errNotANumber = fmt.Errorf("%w: the value is not a decimal 64-bit integer", api.ErrNotANumber)
 	errOverflow   = fmt.Errorf("%w: the total would not fit in 64 bits", api.ErrOverflow)
 
-	actions = [...]register.Action{api.Put: register.Put, api.Delete: register.Delete, api.Add: register.Add, api.Expire: register.SetExpiry}
+	actions = [...]update.Action{api.Put: update.Put, api.Delete: update.Delete, api.Add: update.Add, api.Expire: update.SetExpiry}
 
-	conditions = [...]register.Condition{
-		api.Always: register.Always, api.IfVersion: register.IfVersion, api.IfAbsent: register.IfAbsent, api.IfPresent: register.IfPresent,
+	conditions = [...]update.Condition{
+		api.Always: update.Always, api.IfVersion: update.IfVersion, api.IfAbsent: update.IfAbsent, api.IfPresent: update.IfPresent,
 	}
 )
 
 // updateOf translates a valid request. The router gives the update an id if it has none.
-func updateOf(req api.Request, value register.Value) *register.Update {
+func updateOf(req api.Request, value register.Value) *update.Update {
 	match, _ := register.ParseTag(req.Match) // what isn't a version matches none
-	return &register.Update{
+	return &update.Update{
 		Action: actions[req.Op], Condition: conditions[req.If], Version: match,
 		Value: value, Delta: req.Delta, TTL: req.TTL, KeepExpiry: req.KeepTTL,
 	}
 }
 
-func verdictError(v register.Verdict) error {
+func verdictError(v update.Verdict) error {
 	switch v {
-	case register.Applied:
+	case update.Applied:
 		return nil
-	case register.NotANumber:
+	case update.NotANumber:
 		return errNotANumber
-	case register.Overflow:
+	case update.Overflow:
 		return errOverflow
 	}
 	return api.ErrConditionFailed

@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/feed"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
 )
 
@@ -16,7 +18,7 @@ func (c *Encoder) encodeRegister(e node.Envelope, m *register.Message) message {
 		Kind: uint32(m.Kind), Flags: uint32(m.Flags), Name: c.name(m.Name), Round: m.Round,
 		Tag: c.tag(m.Tag), HoldsTag: m.Held == m.Tag, ConfigRangeFrom: m.ConfigRange.From, ConfigRangeTo: m.ConfigRange.To,
 		Sum: m.Value.Sum, Deleted: m.Value.Deleted, Base: m.Base, Origin: uint64(m.Origin), Writer: uint64(m.Writer),
-		Expires: m.Value.Expires, Consensus: encodeConsensus(m.Consensus), Next: uint64(m.Next),
+		Expires: m.Value.Expires, Consensus: encodeConsensus(m.Payload), Next: uint64(m.Next),
 	}
 	for _, v := range m.Via {
 		c.register.Via = append(c.register.Via, &peerpb.Vote{By: uint64(v.By), ConfigRangeFrom: v.ConfigRange.From, ConfigRangeTo: v.ConfigRange.To})
@@ -40,7 +42,7 @@ func (d *decoder) register(b []byte) node.Envelope {
 	for _, v := range p.Via {
 		m.Via = append(m.Via, quorum.Vote{By: quorum.ServerID(v.By), ConfigRange: quorum.ConfigRange{From: v.ConfigRangeFrom, To: v.ConfigRangeTo}})
 	}
-	m.Consensus = d.consensus(p.Consensus, m.Value)
+	m.Payload = d.consensus(p.Consensus, m.Value)
 	d.retry(&p, m)
 	if p.HoldsTag {
 		m.Held = m.Tag
@@ -70,7 +72,7 @@ func (d *decoder) request(b []byte) node.Envelope {
 	return d.envelope(p.Shard, p.Epoch, p.View, &node.Request{
 		ID: p.Id, Op: node.Op(p.Op), Name: d.name(p.Name), Known: d.tag(p.Known), Attempt: d.attempt(p.Attempt),
 		Timeout: min(time.Duration(p.TimeoutUs)*time.Microsecond, api.MaxTimeout), After: d.name(p.After), Limit: int(p.Limit),
-		Cursor: register.Cursor{Log: p.CursorLog, Next: p.CursorNext}, Sum: p.EntriesSum,
+		Cursor: feed.Cursor{Log: p.CursorLog, Next: p.CursorNext}, Sum: p.EntriesSum,
 		Value: value, Update: d.update(p.Update, value),
 	})
 }
@@ -96,13 +98,13 @@ func (c *Encoder) encodeReply(e node.Envelope, m *node.Reply) message {
 func (d *decoder) reply(b []byte) node.Envelope {
 	var p peerpb.Reply
 	d.check(p.UnmarshalVTUnsafe(b))
-	d.require(p.Status <= uint32(register.Void), "unknown status")
-	m := &node.Reply{ID: p.Id, More: p.More, Full: p.Full, Size: int(p.Size), Cost: int(p.Cost), Result: register.Result{
-		Status: register.Status(p.Status), Unchanged: p.Unchanged, Chosen: p.Chosen, Earliest: p.Earliest, Verdict: register.Verdict(p.Verdict),
+	d.require(p.Status <= uint32(update.Void), "unknown status")
+	m := &node.Reply{ID: p.Id, More: p.More, Full: p.Full, Size: int(p.Size), Cost: int(p.Cost), Verdict: update.Verdict(p.Verdict), Result: register.Result{
+		Status: register.Status(p.Status), Unchanged: p.Unchanged, Chosen: p.Chosen, Earliest: p.Earliest,
 		Version: register.Version{Tag: d.tag(p.Tag), Value: d.value(p.Value, p.Sum, p.Deleted, p.Expires)},
 	}}
 	m.Queueing = reportedWait(p.QueueingMs)
-	m.Cursor, m.Reset, m.Epoch = register.Cursor{Log: p.CursorLog, Next: p.CursorNext}, p.Restarted, quorum.Epoch(p.ListedIn)
+	m.Cursor, m.Reset, m.Epoch = feed.Cursor{Log: p.CursorLog, Next: p.CursorNext}, p.Restarted, quorum.Epoch(p.ListedIn)
 	for _, e := range p.Entries {
 		m.Entries = append(m.Entries, register.Entry{Name: d.name(e.Name), Tag: d.tag(e.Tag), Size: int(e.Size)})
 	}
@@ -118,7 +120,7 @@ func reportedWait(ms uint32) time.Duration {
 
 // name copies, because a name outlives the frame that it came in.
 func (d *decoder) name(b []byte) string {
-	d.require(len(b) <= api.MaxName+register.InternalNameOverhead, "name too long")
+	d.require(len(b) <= api.MaxName+update.NameOverhead, "name too long")
 	return string(b)
 }
 
@@ -129,7 +131,7 @@ func (d *decoder) tag(b []byte) register.Tag {
 }
 
 func (d *decoder) value(data []byte, sum uint32, deleted bool, expires uint64) register.Value {
-	d.require(len(data) <= api.MaxValue+register.InternalValueOverhead && (!deleted || len(data) == 0), "bad value")
+	d.require(len(data) <= api.MaxValue+update.ValueOverhead && (!deleted || len(data) == 0), "bad value")
 	d.require(api.Checksum(data) == sum, "value does not match its checksum")
 	return register.Value{Data: data, Sum: sum, Deleted: deleted, Expires: expires}
 }

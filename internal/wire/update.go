@@ -6,32 +6,36 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
 )
 
-func encodeConsensus(c *register.Consensus) *peerpb.Consensus {
-	if c == nil {
+func encodeConsensus(payload register.Payload) *peerpb.Consensus {
+	c, ok := payload.(*update.Message)
+	if !ok {
 		return nil
 	}
 	return &peerpb.Consensus{
+		Kind: uint32(c.Kind), Round: c.Round,
 		Update: encodeUpdate(c.Update), TimeoutUs: uint32(max(c.Timeout, 0).Microseconds()), Status: uint32(c.Status), Verdict: uint32(c.Verdict),
 		ReachUs: uint32(c.Reach.Microseconds()), Epoch: uint64(c.Epoch), Ballot: optionalTag(c.Ballot), Collected: c.Collected, Expired: c.Expired,
 	}
 }
 
-func (d *decoder) consensus(p *peerpb.Consensus, value register.Value) *register.Consensus {
+func (d *decoder) consensus(p *peerpb.Consensus, value register.Value) register.Payload {
 	if p == nil {
 		return nil
 	}
-	d.require(p.Status <= uint32(register.Void) && p.Verdict <= uint32(register.Overflow), "unknown outcome")
-	return &register.Consensus{
+	d.require(p.Status <= uint32(update.Void) && p.Verdict <= uint32(update.Overflow), "unknown outcome")
+	return &update.Message{
+		Kind: update.Kind(p.Kind), Round: p.Round,
 		Update: d.update(p.Update, value), Timeout: min(time.Duration(p.TimeoutUs)*time.Microsecond, api.MaxTimeout),
-		Status: register.Status(p.Status), Verdict: register.Verdict(p.Verdict),
+		Status: register.Status(p.Status), Verdict: update.Verdict(p.Verdict),
 		Reach: time.Duration(p.ReachUs) * time.Microsecond, Epoch: quorum.Epoch(p.Epoch), Ballot: d.tag(p.Ballot), Collected: p.Collected, Expired: p.Expired,
 	}
 }
 
-func encodeUpdate(u *register.Update) *peerpb.Update {
+func encodeUpdate(u *update.Update) *peerpb.Update {
 	if u == nil {
 		return nil
 	}
@@ -41,12 +45,12 @@ func encodeUpdate(u *register.Update) *peerpb.Update {
 	}
 }
 
-func (d *decoder) update(p *peerpb.Update, value register.Value) *register.Update {
+func (d *decoder) update(p *peerpb.Update, value register.Value) *update.Update {
 	if p == nil {
 		return nil
 	}
-	u := &register.Update{
-		ID: d.tag(p.Id), Action: register.Action(p.Action), Condition: register.Condition(p.Condition), Version: d.tag(p.Version),
+	u := &update.Update{
+		ID: d.tag(p.Id), Action: update.Action(p.Action), Condition: update.Condition(p.Condition), Version: d.tag(p.Version),
 		Value: value, Delta: p.Delta, TTL: time.Duration(p.TtlUs) * time.Microsecond, KeepExpiry: p.KeepExpiry,
 	}
 	d.require(u.Valid(), "bad update")

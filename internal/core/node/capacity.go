@@ -4,6 +4,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // Fullness is a set of flags that say what a server is short of. Each server judges
@@ -58,7 +59,7 @@ func (m *membership) lacksRoom(s *shard, req *Request) bool {
 	f, held := m.fullness(s.View().Members()), s.Copy().Entry(req.Name)
 	newName, value := held.Tag.IsZero(), req.Value
 	if req.Op == Update {
-		value = register.Value{Data: req.Update.Value.Data, Deleted: req.Update.Action == register.Delete}
+		value = register.Value{Data: req.Update.Value.Data, Deleted: req.Update.Action == update.Delete}
 	}
 	if value.Deleted {
 		return newName && f.Has(DiskExhausted|NamesExhausted)

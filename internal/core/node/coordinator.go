@@ -3,9 +3,11 @@ package node
 import (
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/feed"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // MaxScan is the most names that one Scan returns.
@@ -53,7 +55,7 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, reply fun
 	replica, deadline := s.Copy(), began+req.Timeout
 	waited := false // for a sweep
 	done := func(res register.Result) {
-		if reads && replica.Overdue(res.Version.Value) {
+		if reads && res.Version.Value.Overdue(c.host.Time()) {
 			c.settle(s, name, res.Version.Value, waited, deadline, func(res register.Result) { reply(&Reply{ID: id, Result: res}) })
 			return
 		}
@@ -72,13 +74,13 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, reply fun
 	}
 	switch req.Op {
 	case Read:
-		if waited = replica.ReadAfterSweep(req.Name, req.Known, deadline, done); waited {
+		if waited = replica.Expiry.ReadAfterSweep(req.Name, req.Known, deadline, done); waited {
 			c.expirer.runSoon()
 		} else {
 			replica.Read(req.Name, req.Known, deadline, done)
 		}
 	case Await:
-		s.Copy().Await(req.Name, req.Known, deadline, done)
+		c.await(s, name, req.Known, deadline, done)
 	case Write:
 		if c.timeBound.covers(req.Attempt.Until) {
 			s.Copy().Write(req.Name, req.Value, req.Attempt, deadline, done)
@@ -86,7 +88,9 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, reply fun
 			done(register.Result{Status: register.Unavailable})
 		}
 	case Update:
-		s.Copy().Update(req.Name, req.Update, deadline, done)
+		s.Copy().Updates.Update(req.Name, req.Update, deadline, func(res update.Result) {
+			reply(&Reply{ID: id, Result: res.Result, Verdict: res.Verdict})
+		})
 	case Scan:
 		s.Scan(req.Name, req.After, min(max(req.Limit, 1), MaxScan), func(page reconfig.Scanned, ok bool) {
 			if !ok {
@@ -96,7 +100,7 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, reply fun
 			reply(&Reply{ID: id, Names: page.Names, More: page.More, Cost: page.Cost})
 		})
 	case Follow:
-		s.Copy().Follow(req.Name, req.Cursor, deadline, func(c register.Changes) {
+		s.Copy().Feed.Follow(req.Name, req.Cursor, deadline, func(c feed.Changes) {
 			reply(&Reply{ID: id, Entries: c.Entries, Cursor: c.Cursor, Reset: c.Reset})
 		})
 	case Index:
@@ -110,6 +114,20 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, reply fun
 	}
 }
 
+// await is a read that is put off until the copy holds a version other than known.
+func (c *coordinator) await(s *shard, name string, known register.Tag, deadline time.Duration, done func(register.Result)) {
+	replica := s.Copy()
+	if known != replica.Held(name) {
+		replica.Read(name, known, deadline, done)
+		return
+	}
+	replica.Feed.Await(name, replica.Expiry.Patience(name, min(feed.AwaitFor, (deadline-c.Now())/2)), func() {
+		if !s.Serves() || !replica.Expiry.ReadAfterSweep(name, known, deadline, done) {
+			replica.Read(name, known, deadline, done)
+		}
+	})
+}
+
 // settle finishes a read that has found a value whose time to live is over. It returns
 // the object's tombstone, or else a version that an update has made meanwhile.
 // A read waits for a sweep once, and after that runs an update.
@@ -121,16 +139,16 @@ func (c *coordinator) settle(s *shard, name string, overdue register.Value, wait
 		}
 		replica := s.Copy()
 		then := func(res register.Result) {
-			if replica.Overdue(res.Version.Value) {
+			if res.Version.Value.Overdue(c.host.Time()) {
 				c.settle(s, name, res.Version.Value, true, deadline, done)
 			} else {
 				done(res)
 			}
 		}
-		if !waited && replica.ReadAfterSweep(name, register.Tag{}, deadline, then) {
+		if !waited && replica.Expiry.ReadAfterSweep(name, register.Tag{}, deadline, then) {
 			c.expirer.runSoon()
 		} else {
-			replica.Settle(name, overdue, deadline, then)
+			replica.Expiry.Settle(name, overdue, deadline, then)
 		}
 	})
 }

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/expiry"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
 // expiryLookahead is longer than the slowest tick, in microseconds. With an expiry
@@ -78,7 +78,7 @@ func (x *expirer) run(ifYielding int) (soon bool) {
 		x.noteBacklog(false)
 		return w.soon
 	}
-	room, updateRoom := sweepWindow(due[0].Copy().QuorumRoundTrip())-w.sweeping, maxExpiring-w.updating
+	room, updateRoom := sweepWindow(due[0].Copy().Updates.QuorumRoundTrip())-w.sweeping, maxExpiring-w.updating
 	started, backlog := sweep(w.urgent, min(room, maxSweptAtOnce))
 	room = min(room-urgentRoom, maxSweptAtOnce) - started
 	yielding := x.mustYield()
@@ -88,10 +88,10 @@ func (x *expirer) run(ifYielding int) (soon bool) {
 	_, more := sweep(w.others, room)
 	x.noteBacklog(more)
 	for _, s := range due {
-		updateRoom -= s.Copy().Expire(min(updateRoom, maxExpiring/2))
+		updateRoom -= s.Copy().Expiry.Expire(min(updateRoom, maxExpiring/2))
 	}
 	for i := 0; i < len(due) && !backlog && !more; i++ { // no client waits for these
-		updateRoom -= due[i].Copy().ExpireRecords(min(updateRoom-maxExpiring/2, maxExpiring/4))
+		updateRoom -= due[i].Copy().Expiry.ExpireRecords(min(updateRoom-maxExpiring/2, maxExpiring/4))
 	}
 	if backlog || more && !yielding || updateRoom <= maxExpiring/2 {
 		x.runSoon()
@@ -131,18 +131,18 @@ func (x *expirer) survey() (w expiryWork) {
 		if c == nil {
 			continue
 		}
-		w.sweeping, w.updating = w.sweeping+s.Sweeping(), w.updating+c.Expiring()
-		switch next := c.NextExpiry(); {
+		w.sweeping, w.updating = w.sweeping+s.Sweeping(), w.updating+c.Expiry.Expiring()
+		switch next := c.Expiry.Next(); {
 		case !s.Serves():
 		case next > now:
 			w.soon = w.soon || next < now+expiryLookahead
-		case c.Followed():
+		case c.Feed.Followed():
 			watched = append(watched, s)
-		case c.Urgency() == register.ForRead:
+		case c.Expiry.Urgency() == expiry.ForRead:
 			read = append(read, s)
-		case c.Urgency() == register.ForListing:
+		case c.Expiry.Urgency() == expiry.ForListing:
 			listed = append(listed, s)
-		case c.Turn(s.turnKey()) == 0:
+		case c.Expiry.Turn(s.turnKey()) == 0:
 			own = append(own, s)
 		default:
 			rest = append(rest, s)

@@ -3,9 +3,11 @@ package node
 import (
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/feed"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // Envelope is one message between servers. Body is a *register.Message,
@@ -54,12 +56,12 @@ type Request struct {
 	Value   register.Value
 	Attempt register.Attempt // Write: the router's attempt; before that the client's, if the client retries
 	Known   register.Tag
-	Update  *register.Update // its Value is the request's
+	Update  *update.Update // its Value is the request's
 	Timeout time.Duration
-	After   string          // Scan, Index
-	Limit   int             // Scan
-	Cursor  register.Cursor // Follow
-	Sum     uint64          // Index: answer Unchanged if the entries have this digest
+	After   string      // Scan, Index
+	Limit   int         // Scan
+	Cursor  feed.Cursor // Follow
+	Sum     uint64      // Index: answer Unchanged if the entries have this digest
 
 	Borrow bool // Read: the caller takes a Borrowed reply. Not sent to other servers
 }
@@ -68,11 +70,12 @@ type Request struct {
 type Reply struct {
 	ID uint64
 	register.Result
-	Names []string // Scan
-	More  bool     // Scan, Index
-	Cost  int      // Scan: see reconfig.Scanned
-	Size  int      // Peek
-	Full  bool     // with Unavailable: refused because a member of the shard has no room
+	Verdict update.Verdict // Update
+	Names   []string       // Scan
+	More    bool           // Scan, Index
+	Cost    int            // Scan: see reconfig.Scanned
+	Size    int            // Peek
+	Full    bool           // with Unavailable: refused because a member of the shard has no room
 
 	Queueing time.Duration // at the coordinator; see queueing.go
 
@@ -81,7 +84,7 @@ type Reply struct {
 	Borrowed bool
 
 	Entries []register.Entry // Follow, Index
-	Cursor  register.Cursor  // Follow
+	Cursor  feed.Cursor      // Follow
 	Reset   bool             // Follow
 	Epoch   quorum.Epoch     // Index: of the view in which the entries were listed
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/admission"
+	"github.com/theseus-mem/theseus/internal/core/feed"
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -120,9 +121,9 @@ func (r *router) route(c *call) {
 		wait := r.members.peer(to).Timeout + r.members.peer(last).Timeout
 		switch c.req.Op {
 		case Await:
-			wait += register.AwaitFor
+			wait += feed.AwaitFor
 		case Follow:
-			wait += register.FollowFor
+			wait += feed.FollowFor
 		case Update:
 			wait *= updateRounds
 		}

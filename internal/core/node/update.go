@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // An update is hedged as a read is, because its object records each update's outcome
@@ -46,7 +47,7 @@ func (r *router) updateAnswered(c *call, reply *Reply) {
 	switch {
 	case reply.Status == register.OK:
 		r.end(c, *reply)
-	case reply.Status == register.Void && c.ownsID:
+	case reply.Status == update.Void && c.ownsID:
 		// The answers to the old id mean nothing once a new one may be applied.
 		for _, a := range c.pending {
 			delete(r.calls, a.id)
@@ -55,7 +56,7 @@ func (r *router) updateAnswered(c *call, reply *Reply) {
 		u.ID.Boot, u.ID.Seq = r.unique()
 		c.req.Update, c.pending, c.tried, c.inDoubt, c.tooOld = &u, nil, nil, false, nil
 		r.routeSoon(c)
-	case reply.Status == register.Void:
+	case reply.Status == update.Void:
 		r.end(c, *reply)
 	case len(c.pending) > 0: // another attempt may yet succeed
 	case c.tooOld != nil && c.ownsID && !c.inDoubt:

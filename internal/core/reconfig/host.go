@@ -5,11 +5,13 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // Host is the world as one shard sees it. Changes to the disk apply in order.
 type Host interface {
 	register.Host
+	update.Host
 
 	// Tell is Send for this package's messages.
 	Tell(to quorum.ServerID, m *Message)

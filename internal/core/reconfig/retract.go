@@ -30,7 +30,7 @@ const (
 
 // retraction lasts for as long as the copy withholds any object.
 type retraction struct {
-	copy     *register.Replica
+	copy     *Copy
 	deadline time.Duration
 	// earliest is a configuration that no message from before a restart covers, or zero until
 	// one is known. The server may have sent those in a view that it never synced. But once a

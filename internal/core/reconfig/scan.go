@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/expiry"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -81,7 +82,7 @@ func (s *Shard) fillPage(page *scanPage, prefix, after string) (tombstones []str
 	page.expired = s.host.Time()
 	entries, more := s.copy.EntriesUnder(prefix, after, page.limit, func(e register.Entry) bool {
 		visible := !register.Internal(e.Name)
-		e.Deleted = e.Deleted || s.copy.ExpiresBy(e.Name, page.expired)
+		e.Deleted = e.Deleted || s.copy.Expiry.ExpiresBy(e.Name, page.expired)
 		if visible && e.Deleted {
 			tombstones = append(tombstones, e.Name)
 		}
@@ -111,9 +112,9 @@ func (s *Shard) confirmDeletes(page *scanPage, deleted []string) {
 		return
 	}
 	window := deleted[:min(len(deleted), s.host.Limits().ScanWindow)]
-	if slices.ContainsFunc(window, func(name string) bool { return s.copy.ExpiresBy(name, page.expired) }) {
+	if slices.ContainsFunc(window, func(name string) bool { return s.copy.Expiry.ExpiresBy(name, page.expired) }) {
 		for _, name := range window {
-			s.copy.Hasten(name, register.ForListing)
+			s.copy.Expiry.Hasten(name, expiry.ForListing)
 		}
 		s.awaitSweep(page, deleted)
 		return

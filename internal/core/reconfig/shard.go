@@ -15,9 +15,9 @@ type Shard struct {
 	self        quorum.ServerID
 	host        Host
 	record      Record
-	copy        *register.Replica // nil unless the server holds the shard or is warming
-	muted       bool              // since a restart, peers have not yet checked the disk for a rollback
-	departed    bool              // muted for good
+	copy        *Copy // nil unless the server holds the shard or is warming
+	muted       bool  // since a restart, peers have not yet checked the disk for a rollback
+	departed    bool  // muted for good
 	tombstoneGC *tombstoneGC
 	retraction  *retraction
 	rangeEnd    uint64 // the last configuration in which the copy's answers count
@@ -74,7 +74,7 @@ func NewShard(self quorum.ServerID, host Host, record Record) *Shard {
 // without a vote, if a crash cut a warm-up short.
 func (s *Shard) openCopy() {
 	invariant.Check(s.copy == nil, "a server has at most one copy of a shard")
-	s.copy = register.NewReplica(s.self, s.host, s)
+	s.copy = newCopy(s.self, s.host, s)
 	s.copy.SetHorizon(s.copyHorizon())
 }
 
@@ -99,7 +99,7 @@ func (s *Shard) Muted() bool { return s.muted }
 func (s *Shard) View() quorum.View { return s.record.View }
 
 // Copy is nil unless this server holds the shard, or is warming.
-func (s *Shard) Copy() *register.Replica { return s.copy }
+func (s *Shard) Copy() *Copy { return s.copy }
 
 // Serves reports whether this server can coordinate operations.
 func (s *Shard) Serves() bool { return s.votes() && s.record.View.Has(s.self) }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/expiry"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -11,7 +12,7 @@ import (
 // sweepResendGap is how long a sweep waits for answers before it asks again.
 const sweepResendGap = 500 * time.Millisecond
 
-// sweep deletes a batch of expired objects. register/sweep.go says why that is safe.
+// sweep deletes a batch of expired objects. expiry/sweep.go says why that is safe.
 //
 //  1. This member lists the versions that are due (Sweep).
 //  2. Each member raises its Horizon.Expired, syncs it, and names the versions that
@@ -19,7 +20,7 @@ const sweepResendGap = 500 * time.Millisecond
 //  3. Once a quorum of one view has answered, all members delete the rest (Swept).
 type sweep struct {
 	id uint64
-	register.Batch
+	expiry.Batch
 	objected map[string]bool
 	deadline time.Duration
 	answered quorum.Set // in the current view
@@ -28,9 +29,9 @@ type sweep struct {
 // Sweep starts to delete up to limit objects that are due. It returns how many, and whether it left any.
 // key picks the order in which the members take their turns. The shard must be one that this server Serves.
 func (s *Shard) Sweep(key uint64, limit int) (started int, more bool) {
-	batch, more := s.copy.Due(key, min(limit, s.host.Limits().Sweep))
+	batch, more := s.copy.Expiry.Due(key, min(limit, s.host.Limits().Sweep))
 	if len(batch.Entries) > 0 {
-		w := &sweep{id: s.newID(), Batch: batch, objected: map[string]bool{}, deadline: s.host.Now() + register.ExpiryTimeout}
+		w := &sweep{id: s.newID(), Batch: batch, objected: map[string]bool{}, deadline: s.host.Now() + expiry.Timeout}
 		s.sweeps = append(s.sweeps, w)
 		s.askToSweep(w)
 	}
@@ -86,7 +87,7 @@ func (s *Shard) considerSweep(from quorum.ServerID, m *Message) {
 	s.raiseHorizon(register.Horizon{Expired: m.Horizon.Expired})
 	answer := &Message{Kind: Objections, ID: m.ID}
 	for i, e := range m.Entries {
-		if s.copy.ObjectsToSweep(e, m.Ballots[i]) {
+		if s.copy.Expiry.ObjectsToSweep(e, m.Ballots[i]) {
 			answer.Entries = append(answer.Entries, e)
 		}
 	}
@@ -102,7 +103,7 @@ func (s *Shard) countObjections(from quorum.ServerID, m *Message) {
 	w, view := s.sweeps[i], s.record.View
 	for _, e := range m.Entries {
 		w.objected[e.Name] = true
-		s.copy.Contend(e)
+		s.copy.Expiry.Contend(e)
 	}
 	if w.answered.Add(from); view.Quorum(w.answered.Has) {
 		s.sweeps = slices.Delete(s.sweeps, i, i+1)
@@ -116,7 +117,7 @@ func (s *Shard) countObjections(from quorum.ServerID, m *Message) {
 func (s *Shard) swept(m *Message) {
 	if s.Serves() {
 		for _, e := range m.Entries {
-			s.copy.Swept(e)
+			s.copy.Expiry.Swept(e)
 		}
 	}
 }

@@ -47,7 +47,7 @@ func (s *Shard) CollectTombstones(least int, age time.Duration) {
 	}
 	now := s.host.Time()
 	old := func(e register.Entry) bool { return age == 0 || e.Tag.Time+uint64(age.Microseconds()) < now }
-	entries, _ := s.copy.Entries("", s.host.Limits().GCBatch, func(e register.Entry) bool { return e.Deleted && old(e) && !s.copy.Undecided(e.Name) })
+	entries, _ := s.copy.Entries("", s.host.Limits().GCBatch, func(e register.Entry) bool { return e.Deleted && old(e) && !s.copy.Updates.Undecided(e.Name) })
 	if len(entries) == 0 {
 		return
 	}
@@ -72,7 +72,7 @@ func (s *Shard) hold(from quorum.ServerID, m *Message) {
 	if s.retraction != nil {
 		return // the copy might go back to a value that one of the tombstones has deleted
 	}
-	if slices.ContainsFunc(m.Entries, func(e register.Entry) bool { return s.copy.Undecided(e.Name) }) {
+	if slices.ContainsFunc(m.Entries, func(e register.Entry) bool { return s.copy.Updates.Undecided(e.Name) }) {
 		return
 	}
 	for _, e := range m.Entries {

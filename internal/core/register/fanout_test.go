@@ -43,7 +43,7 @@ func TestAValueCrossesToEachRegionOnce(t *testing.T) {
 			n := &network{regions: regions}
 			for id := range quorum.ServerID(5) {
 				s := &site{id: id + 1, net: n}
-				s.Replica = NewReplica(s.id, s, s)
+				s.Replica = NewReplica(s.id, s, s, s)
 				s.SetView(quorum.View{Current: config(1, 1, 2, 3, 4, 5)}, always)
 				n.sites = append(n.sites, s)
 			}

@@ -2,7 +2,6 @@ package register
 
 import (
 	"testing"
-	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
@@ -22,9 +21,21 @@ func (c *cast) collect() {
 	}
 }
 
+// Adder is a member's part in updates.
+type Adder interface {
+	Add(name string, done func(Result))
+	Receive(from quorum.ServerID, m *Message)
+}
+
+// NewAdder is set in adder_test.go.
+var NewAdder func(quorum.ServerID, Host, *Replica) Adder
+
 func (c *cast) add(at quorum.ServerID) *ending {
 	out := &ending{}
-	c.copies[at].Update("k", &Update{Action: Add, Delta: 1}, time.Hour, func(r Result) { out.Result = &r })
+	for _, a := range c.copies[1:] {
+		a.adder = NewAdder(a.id, a, a.Replica)
+	}
+	c.copies[at].adder.Add("k", func(r Result) { out.Result = &r })
 	return out
 }
 

@@ -33,8 +33,6 @@ type Host interface {
 	Now() time.Duration
 	// Time is in microseconds, and with luck about the same on every server.
 	Time() uint64
-	// SinceClockJump is how long Time has run without a jump forward, and at most since the server started.
-	SinceClockJump() time.Duration
 	After(d time.Duration, f func())
 
 	// Unique returns a pair that no server has used or will use again.
@@ -75,9 +73,6 @@ func ByDistance(buf, ids []quorum.ServerID, peer func(quorum.ServerID) Peer) []q
 }
 
 const (
-	// AwaitFor is how long a read may wait for a change before it looks anyway.
-	AwaitFor = 1500 * time.Millisecond
-
 	// linger is how long an idle object keeps its value and what it knows of
 	// its peers in memory.
 	linger = 300 * time.Millisecond

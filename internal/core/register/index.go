@@ -30,7 +30,7 @@ func fingerprint(nameHash uint64, t Tag) uint64 {
 // index makes e the latest version of its name. With the zero Tag there is none.
 func (r *Replica) index(e Entry) {
 	var old summary
-	now := summary{e.Tag, int32(e.Size), e.Deleted, e.Damaged}
+	now := summary{e.Tag, e.Expires, int32(e.Size), e.Deleted, e.Damaged}
 	if e.Tag.IsZero() {
 		old = r.known.Delete(e.Name)
 	} else {
@@ -42,7 +42,7 @@ func (r *Replica) index(e Entry) {
 	if o := r.objects[e.Name]; o != nil {
 		o.summary = now
 	}
-	r.expiries.set(e.Name, e.Expires)
+	r.observer.Indexed(e)
 	h := quorum.HashName(e.Name)
 	r.digest[bucketOf(h)] ^= fingerprint(h, old.latest) ^ fingerprint(h, e.Tag)
 	r.bytes += int64(e.Size) - int64(old.size)
@@ -77,7 +77,7 @@ func (r *Replica) keepSorted(name string, came bool) {
 }
 
 func (s summary) entry(name string) Entry {
-	return Entry{Name: name, Tag: s.latest, Size: int(s.size), Deleted: s.deleted, Damaged: s.damaged}
+	return Entry{Name: name, Tag: s.latest, Size: int(s.size), Deleted: s.deleted, Damaged: s.damaged, Expires: s.expires}
 }
 
 // inUse reports whether the named object has an activity.
@@ -179,4 +179,45 @@ func (r *Replica) Differences(theirs Digest, after string, limit int) (entries [
 		entries = append(entries, r.Entry(name))
 	}
 	return entries, false
+}
+
+// entryOverhead is the bytes of a message that an entry takes beside its name.
+const entryOverhead = 64
+
+// Under lists the objects and tombstones whose names start with prefix, by name.
+func (r *Replica) Under(prefix string) (entries []Entry) {
+	if r.known.Len() > r.limits.UnsortedNames {
+		for name := range r.sorted.Under(prefix, "") {
+			if s := r.known.Get(name); !Internal(name) {
+				entries = append(entries, Entry{Name: name, Tag: s.latest, Size: int(s.size)})
+			}
+		}
+		return entries
+	}
+	for name, s := range r.known.All() {
+		if len(name) >= len(prefix) && string(name[:len(prefix)]) == prefix && !Internal(string(name)) {
+			entries = append(entries, Entry{Name: string(name), Tag: s.latest, Size: int(s.size)})
+		}
+	}
+	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+	return entries
+}
+
+// Page returns as many of the entries as fit in a message, and at least one.
+func (r *Replica) Page(entries []Entry) []Entry {
+	bytes := 0
+	for i, e := range entries {
+		if bytes += len(e.Name) + entryOverhead; bytes > r.limits.EntryPageBytes && i > 0 {
+			return entries[:i]
+		}
+	}
+	return entries
+}
+
+// SumEntries is a digest of names and tags. It is zero if there are none.
+func SumEntries(entries []Entry) (sum uint64) {
+	for _, e := range entries {
+		sum ^= fingerprint(quorum.HashName(e.Name), e.Tag)
+	}
+	return sum
 }

@@ -2,7 +2,6 @@ package register
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
@@ -28,39 +27,9 @@ const (
 	Accept
 	// Refuse says that the offer was stored nowhere. It is also an Answer.
 	Refuse
+	// Carrier has a Payload, to which its Tag and Value belong.
+	Carrier
 )
-
-// These kinds run updates (update.go), and have a Consensus.
-const (
-	// Submit gives an Update to the sequencer whose ballot is Tag. It is also an Answer in the sequencer's read.
-	Submit Kind = iota + 20
-	// Outcome ends a Submit, with the version in Tag and Value.
-	Outcome
-	// Prepare asks for a Promise of the ballot in Tag.
-	Prepare
-	// Promise has the sender's latest proposal in Tag and Value.
-	Promise
-	// Propose has a proposal that its sender has accepted, in Tag and Value.
-	Propose
-	// Accepted is a vote for the proposal with that Tag. It goes to every member.
-	Accepted
-	// Outbid has a higher ballot in Tag.
-	Outbid
-)
-
-// Consensus is the part of a Message that only updates need.
-type Consensus struct {
-	Update  *Update       // Submit; its Value travels as the message's
-	Timeout time.Duration // Submit
-	Status  Status        // Outcome
-	Verdict Verdict       // Outcome
-
-	Reach     time.Duration // Prepare, Propose: see Replica.reach
-	Epoch     quorum.Epoch  // Promise, Propose, Accepted: the view in which the vote was cast
-	Ballot    Tag           // Promise
-	Collected uint64        // Promise: the sender's Horizon.Collected
-	Expired   uint64        // Promise: the sender's Horizon.Expired
-}
 
 // Flags qualify a Message.
 type Flags uint8
@@ -101,16 +70,16 @@ type Message struct {
 	Next   quorum.ServerID // Offer: the member to pass it on to, if it needs another vote. It is a hint
 	Writer quorum.ServerID // Accept, to those members: the offer's origin
 
-	Consensus   *Consensus
 	TagProposal *TagProposal // Offer, Query: vote for this
 	Inquiry     *Attempt     // Query: cut off this retry's earlier attempts, and send a Report
 	Report      *Report      // Answer to such a Query
 	Cutoff      uint64       // Answer, Refuse: no vote was cast, because of this Horizon.Cutoff
 	Confirmed   []Tag        // versions that the sender has logged as stored, since its last message (confirm.go)
+
+	Payload Payload // Carrier
 }
 
-var kindNames = [...]string{"?", "query", "answer", "store", "probe", "holds", "offer", "accept", "refuse",
-	Submit: "submit", "outcome", "prepare", "promise", "propose", "accepted", "outbid"}
+var kindNames = [...]string{"?", "query", "answer", "store", "probe", "holds", "offer", "accept", "refuse", "carrier"}
 
 func (k Kind) String() string {
 	if int(k) >= len(kindNames) {
@@ -121,6 +90,9 @@ func (k Kind) String() string {
 
 func (m *Message) String() string {
 	s := fmt.Sprintf("%v %q round=%x tag=%v held=%v flags=%b", m.Kind, m.Name, m.Round, m.Tag, m.Held, m.Flags)
+	if m.Payload != nil {
+		s = fmt.Sprint(m.Payload, " ", s)
+	}
 	if p := m.TagProposal; p != nil && (p.Valid || m.Kind != Offer) {
 		s += fmt.Sprintf(" proposal=%v valid=%v", p.Tag, p.Valid)
 	}
@@ -147,9 +119,7 @@ const (
 	Moved              // not applied: ask another member
 	Unavailable        // not applied, and never will be
 	Unknown            // may have been applied, or may be later
-	OutOfWindow        // this attempt at an update did nothing, because of its ID's Time; the Result's tag has one that would do
 	Expired            // this attempt at a write stored nothing: make another, with a later Until
-	Void               // no attempt with this update's ID is ever applied, and its maker may go on with a new one
 )
 
 // Result ends an operation. A read of an object of which there is no record
@@ -159,7 +129,6 @@ type Result struct {
 	Status    Status
 	Version   Version // without its value after a write, or if Unchanged
 	Unchanged bool
-	Verdict   Verdict // of an update
 
 	// Chosen says that every retry of this write is bound to adopt Version, so that the
 	// result is true even if a retry has begun. Any other result is void once one has.

@@ -10,6 +10,7 @@ import (
 // summary is all that a copy remembers of a name at rest, when its value is synced.
 type summary struct {
 	latest  Tag // the newest version taken in, synced or not
+	expires uint64
 	size    int32
 	deleted bool
 	damaged bool // the disk can't read the latest value (damage.go)
@@ -41,23 +42,20 @@ type activity struct {
 	loading     bool
 	copied      Tag // came in a bulk copy, whose whole message its value would keep alive
 
-	peers   []*peer
-	silent  quorum.Set   // see noteSilence
-	open    []*operation // oldest first
-	waiting []*waiter
+	peers  []*peer
+	silent quorum.Set   // see noteSilence
+	open   []*operation // oldest first
 
 	reads, writes batch
 	passed        []Version    // offers that went on to another member
 	accepting     []acceptance // offers accepted here, to be answered once synced
-
-	consensus *consensus // nil until the object meets an update
 
 	used  bool // since the last look at whether it can rest
 	index int  // in Replica.busy
 }
 
 func (a *activity) coordinating() bool {
-	return len(a.open)+len(a.waiting) > 0 || a.reads.next != nil || a.writes.next != nil || a.consensus != nil && a.consensus.busy()
+	return len(a.open) > 0 || a.reads.next != nil || a.writes.next != nil
 }
 
 // activate returns the named object, with an activity.
@@ -87,7 +85,7 @@ func (r *Replica) rest(o *object) {
 	if r.closed {
 		return
 	}
-	if o.used || o.loading || o.held != o.latest || o.coordinating() {
+	if o.used || o.loading || o.held != o.latest || o.coordinating() || !r.observer.Release(o.name) {
 		o.used = false
 		r.host.After(linger, func() { r.rest(o) })
 		return
@@ -131,10 +129,9 @@ func (r *Replica) synced(o *object, tag Tag) {
 		return
 	}
 	o.held = tag
-	r.logChange(o)
 	r.sendAccepts(o)
 	r.serve(o)
-	r.wake(o)
+	r.observer.Synced(Entry{Name: o.name, Tag: tag, Size: int(o.size)})
 	r.advance(o)
 }
 

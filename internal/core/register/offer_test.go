@@ -30,7 +30,7 @@ func newSurveyor(fourth Peer) *surveyor {
 		2: {Region: "a", RTT: 40 * time.Millisecond}, 3: {Region: "c", RTT: 41 * time.Millisecond},
 		4: fourth, 5: {Region: "c", RTT: 43 * time.Millisecond},
 	}}
-	s.Replica = NewReplica(1, s, s)
+	s.Replica = NewReplica(1, s, s, s)
 	s.SetView(quorum.View{Current: config(1, 1, 2, 3, 4, 5)}, always)
 	return s
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // Read finds the named object's value. If its tag is known, the result is
-// Unchanged and has only its expiry. The value may be Overdue. done must not call back into the copy.
+// Unchanged and has only its expiry. The value may be overdue. done must not call back into the copy.
 func (r *Replica) Read(name string, known Tag, deadline time.Duration, done func(Result)) {
 	o := r.activate(name)
 	o.noteRead()
@@ -40,7 +40,7 @@ func (r *Replica) advanceRead(op *operation, settled Tag) {
 		if !unchanged || o.damaged { // a tag that came alone has no expiry to report
 			return false
 		}
-		expires, ok := r.expiryOf(o, c.known) // without it, the caller has to be given the value
+		expires, ok := o.expiryOf(c.known) // without it, the caller has to be given the value
 		if ok {
 			c.done(Result{Version: Version{c.known, Value{Expires: expires}}, Unchanged: true})
 		}
@@ -68,51 +68,16 @@ func (r *Replica) advanceRead(op *operation, settled Tag) {
 	}
 }
 
-// waiter is a read that has not begun, because its caller has the latest value, or that value is about to be swept.
-type waiter struct {
-	caller
-	deadline time.Duration
-}
-
-// Await is Read, put off until this copy holds a version other than known. It
-// doesn't wait long, because a copy can miss a write that a query would find.
-func (r *Replica) Await(name string, known Tag, deadline time.Duration, done func(Result)) {
-	o := r.activate(name)
-	if known != o.held {
-		r.Read(name, known, deadline, done)
-		return
+// expiryOf reports false if this copy can't tell when the version with this tag expires.
+func (o *object) expiryOf(tag Tag) (expires uint64, ok bool) {
+	if tag.RMW == 0 { // a plain write has no expiry
+		return 0, true
 	}
-	wait := min(AwaitFor, (deadline-r.host.Now())/2)
-	if expires, now := r.expiries.of(name), r.host.Time(); expires != 0 && expires < now+uint64(wait.Microseconds()) {
-		// If the sweep is late, the read hastens it, and so watched objects go first.
-		wait = min(wait, time.Duration(expires-min(expires, now))*time.Microsecond+expiryStagger)
+	if tag == o.latest {
+		return o.expires, true
 	}
-	r.putOff(o, &waiter{caller{known, done}, deadline}, wait, func(name string, known Tag, deadline time.Duration, done func(Result)) {
-		if !r.ReadAfterSweep(name, known, deadline, done) {
-			r.Read(name, known, deadline, done)
-		}
-	})
-}
-
-// putOff has a read begin when the object changes. If it hasn't changed within wait, the read is left to otherwise.
-func (r *Replica) putOff(o *object, w *waiter, wait time.Duration, otherwise func(string, Tag, time.Duration, func(Result))) {
-	o.waiting = append(o.waiting, w)
-	r.host.After(wait, func() {
-		if o.activity == nil {
-			return
-		}
-		if i := slices.Index(o.waiting, w); i >= 0 {
-			o.waiting = slices.Delete(o.waiting, i, i+1)
-			otherwise(o.name, w.known, w.deadline, w.done)
-		}
-	})
-}
-
-// wake begins the reads that were waiting for the object to change.
-func (r *Replica) wake(o *object) {
-	waiting := o.waiting
-	o.waiting = nil
-	for _, w := range waiting {
-		r.Read(o.name, w.known, w.deadline, w.done)
+	if i := o.after(tag) - 1; i >= 0 && o.recent[i].Tag == tag {
+		return o.recent[i].Value.Expires, true
 	}
+	return 0, false
 }

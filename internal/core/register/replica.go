@@ -25,6 +25,7 @@ type Replica struct {
 	configRange quorum.ConfigRange
 	horizon     Horizon
 	owner       Owner
+	observer    Observer
 	log         voteLog
 	closed      bool
 
@@ -35,8 +36,6 @@ type Replica struct {
 	tombstones int
 	damaged    int
 	withheld   []withheld
-	expiries   schedule
-	changes    *changeLog // nil unless a prefix is being followed
 
 	sorted *names.Sorted // the names of known; never nil while there are more than Limits.UnsortedNames
 
@@ -55,8 +54,8 @@ type Owner interface {
 }
 
 // NewReplica returns an empty copy that has no vote until SetView gives it one.
-func NewReplica(self quorum.ServerID, host Host, owner Owner) *Replica {
-	return &Replica{self: self, host: host, owner: owner, cache: host.Cache(), hedges: host.HedgeBudget(), limits: host.Limits(), objects: map[string]*object{}, rounds: map[uint64]*operation{}}
+func NewReplica(self quorum.ServerID, host Host, owner Owner, observer Observer) *Replica {
+	return &Replica{self: self, host: host, owner: owner, observer: observer, cache: host.Cache(), hedges: host.HedgeBudget(), limits: host.Limits(), objects: map[string]*object{}, rounds: map[uint64]*operation{}}
 }
 
 // SetView moves the copy, and the operations under way, to a later view.
@@ -70,12 +69,6 @@ func (r *Replica) SetView(view quorum.View, configRange quorum.ConfigRange) {
 	for _, o := range slices.Clone(r.busy) {
 		for _, op := range slices.Clone(o.open) {
 			r.followView(op, consecutive)
-		}
-		if o.consensus != nil {
-			r.consensusFollowsView(o)
-		}
-		if !view.Has(r.self) {
-			r.wake(o)
 		}
 		r.advance(o)
 	}
@@ -115,8 +108,6 @@ func (r *Replica) Receive(from quorum.ServerID, m *Message) bool {
 		r.accepted(o, p, m)
 	case Refuse:
 		r.refused(o, p, m)
-	case Submit, Outcome, Prepare, Promise, Propose, Accepted, Outbid:
-		r.receiveConsensus(o, from, m)
 	}
 	r.noteSeen(o, from, m.Held)
 	for _, tag := range m.Confirmed {
@@ -165,7 +156,7 @@ func (r *Replica) Close() {
 	for _, o := range r.objects {
 		r.cache.take(o)
 		if o.activity != nil { // the cache's queue may keep o for a long time yet
-			o.recent, o.recentBytes, o.passed, o.consensus = nil, 0, nil, nil
+			o.recent, o.recentBytes, o.passed = nil, 0, nil
 			o.peers, o.silent, o.accepting = nil, nil, nil
 		}
 	}

@@ -30,7 +30,8 @@ type actor struct {
 	// near is the peer that it prefers.
 	near quorum.ServerID
 	// far is a peer that it suspects.
-	far quorum.ServerID
+	far   quorum.ServerID
+	adder Adder
 }
 
 func (a *actor) Send(to quorum.ServerID, m *Message) bool {
@@ -61,7 +62,7 @@ func newCast(t *testing.T, members ...quorum.ServerID) *cast {
 	c := &cast{t: t, copies: []*actor{nil}}
 	for _, id := range members {
 		a := &actor{id: id, cast: c}
-		a.Replica = NewReplica(id, a, a)
+		a.Replica = NewReplica(id, a, a, a)
 		a.SetView(quorum.View{Current: config(1, members...)}, always)
 		c.copies = append(c.copies, a)
 	}
@@ -80,7 +81,9 @@ func (c *cast) deliver(match func(letter) bool) {
 		}
 		l := c.mail[i]
 		c.mail = slices.Delete(c.mail, i, i+1)
-		c.copies[l.to].Receive(l.from, l.Message)
+		if to := c.copies[l.to]; to.Receive(l.from, l.Message) && l.Kind == Carrier {
+			to.adder.Receive(l.from, l.Message)
+		}
 	}
 }
 
@@ -417,7 +420,7 @@ func TestARetryCountsTheQuorumThatItsWriteBeganWith(t *testing.T) {
 // restart gives a server a new copy, with what the old one had on its disk and had told its host.
 func (c *cast) restart(id quorum.ServerID) {
 	old, a := c.copies[id], &actor{id: id, cast: c}
-	a.Replica, a.seq, c.copies[id] = NewReplica(id, a, a), old.seq, a
+	a.Replica, a.seq, c.copies[id] = NewReplica(id, a, a, a), old.seq, a
 	a.SetView(old.view, always)
 	a.SetHorizon(old.horizon)
 	a.RestoreLog(old.kept, 0)

@@ -39,7 +39,9 @@ func (s *stage) Limits() *limits.Limits                  { return &limits.Defaul
 func (s *stage) Cache() *Cache                           { return &s.cache }
 func (s *stage) Now() time.Duration                      { return time.Second }
 func (s *stage) Time() uint64                            { return 100 }
-func (s *stage) SinceClockJump() time.Duration           { return time.Hour }
+func (s *stage) Indexed(Entry)                           {}
+func (s *stage) Synced(Entry)                            {}
+func (s *stage) Release(string) bool                     { return true }
 func (s *stage) After(time.Duration, func())             {}
 func (s *stage) Unique() (boot, seq uint64)              { s.seq++; return 1, s.seq }
 
@@ -59,7 +61,7 @@ var always = quorum.ConfigRange{From: 1, To: 9}
 
 func newStage(view quorum.View) *stage {
 	s := &stage{}
-	s.Replica = NewReplica(1, s, s)
+	s.Replica = NewReplica(1, s, s, s)
 	s.SetView(view, always)
 	return s
 }

@@ -8,7 +8,7 @@ import (
 
 // Tag orders the writes to one object. The zero Tag is "never written".
 //
-// Updates also use this type for their ids (Update.ID) and their Paxos ballots (ballotOf).
+// Updates also use this type for their ids and their Paxos ballots.
 type Tag struct {
 	Time uint64 // microseconds; a hint that keeps races rare, never trusted
 	Bump uint32 // steps just above another tag without moving Time
@@ -38,6 +38,9 @@ func (t Tag) Compare(u Tag) int {
 
 // Less reports whether t is older than u.
 func (t Tag) Less(u Tag) bool { return t.Compare(u) < 0 }
+
+// Max is the newer of t and u.
+func (t Tag) Max(u Tag) Tag { return higher(t, u) }
 
 // IsZero reports whether t stands for no write at all.
 func (t Tag) IsZero() bool { return t == Tag{} }
@@ -87,6 +90,9 @@ type Value struct {
 	Expires uint64
 }
 
+// Overdue reports whether v has expired by the given time. A client must not be shown such a value.
+func (v Value) Overdue(time uint64) bool { return v.Expires != 0 && v.Expires <= time }
+
 // Version is a value with the tag that it was written under.
 type Version struct {
 	Tag   Tag
@@ -100,5 +106,5 @@ type Entry struct {
 	Size    int
 	Deleted bool
 	Damaged bool   // this copy can't read the value; never sent to a peer
-	Expires uint64 // only in an Entry that is given to Restore
+	Expires uint64 // never sent to a peer
 }

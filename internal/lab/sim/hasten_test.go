@@ -10,6 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // mortal gives a new counter a time to live.
@@ -101,7 +102,7 @@ func TestAMassExpiryYieldsToReads(t *testing.T) {
 			return n
 		}
 		for i := range objects {
-			do(node.Request{Op: node.Update, Name: name(i), Update: &register.Update{Action: register.Add, TTL: due - s.now}}, func(node.Reply) {})
+			do(node.Request{Op: node.Update, Name: name(i), Update: &update.Update{Action: update.Add, TTL: due - s.now}}, func(node.Reply) {})
 			if i%200 == 199 {
 				s.runFor(20 * ms)
 			}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/feed"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -18,7 +19,7 @@ const indexSeeds = 4
 type indexer struct {
 	shard  quorum.Shard
 	prefix string
-	cursor register.Cursor
+	cursor feed.Cursor
 	known  []register.Entry
 }
 

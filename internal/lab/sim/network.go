@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // route is one direction between two machines.
@@ -116,6 +117,9 @@ func (w *world) selectiveFault(k *packet) (loses bool, delay time.Duration) {
 	switch m := k.Body.(type) {
 	case *register.Message:
 		kind, odds = uint64(m.Kind), w.mix.Selective
+		if u, ok := m.Payload.(*update.Message); ok {
+			kind = 16 + uint64(u.Kind)
+		}
 	case *reconfig.Message:
 		kind = 32 + uint64(m.Kind)
 	}

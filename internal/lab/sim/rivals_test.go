@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // contest is a scene in three regions, with two rivals at each member for one counter.
@@ -72,7 +73,7 @@ func (c *contest) send(at int, op counterOp, version register.Tag, then func(nod
 			c.checkCounterReply(call, r)
 			c.require(r.Status == register.OK, "a call has failed")
 			if op == putIfVersion || op == putIfAbsent {
-				if c.slowest = max(c.slowest, c.now-began); r.Verdict == register.Applied {
+				if c.slowest = max(c.slowest, c.now-began); r.Verdict == update.Applied {
 					c.winners = append(c.winners, at%3)
 				}
 			}

@@ -15,7 +15,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-var update = flag.Bool("update", false, "rewrite the traces in testdata")
+var rewrite = flag.Bool("update", false, "rewrite the traces in testdata")
 
 // scene is a cluster without faults: three copies of one shard with one object,
 // on servers 1 to 3. A message takes 5 ms and a sync 1 ms.
@@ -138,7 +138,7 @@ func TestScenarios(t *testing.T) {
 			var got string
 			play(t, func(s scene) { got = script(s) })
 			path := filepath.Join("testdata", name+".trace")
-			if *update {
+			if *rewrite {
 				if err := os.WriteFile(path, []byte(got), 0o644); err != nil {
 					t.Fatal(err)
 				}

@@ -9,13 +9,14 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // Tracing must never roll the dice, or a traced seed would take another course.
 // The helpers for frequent events check for a trace before they box anything.
 
 var (
-	statusNames = [...]string{register.OK: "ok", register.Moved: "moved", register.Unavailable: "unavailable", register.Unknown: "unknown", register.OutOfWindow: "out of window", register.Void: "void", register.Expired: "expired"}
+	statusNames = [...]string{register.OK: "ok", register.Moved: "moved", register.Unavailable: "unavailable", register.Unknown: "unknown", update.OutOfWindow: "out of window", update.Void: "void", register.Expired: "expired"}
 	stateNames  = [...]string{"waiting", "live", "leaving", "restarting", "absent"}
 	opNames     = [...]string{node.Read: "read", node.Await: "await", node.Write: "write", node.Scan: "scan", node.Peek: "peek", node.Update: "update", node.Follow: "follow", node.Index: "index"}
 )

@@ -10,6 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // One seed in updateSeeds also has counters: objects that get conditional writes, adds
@@ -113,7 +114,7 @@ func (w *world) newCounterCall(o *counter, op counterOp) *counterCall {
 	w.updates = append(w.updates, c)
 	data := strconv.AppendInt(nil, c.amount(), 10)
 	value := register.Value{Data: data, Sum: crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))}
-	u := &register.Update{ID: register.Tag{Boot: 1, Seq: uint64(c.number)}, Action: register.Put, Value: value}
+	u := &update.Update{ID: register.Tag{Boot: 1, Seq: uint64(c.number)}, Action: update.Put, Value: value}
 	c.req = node.Request{Op: node.Update, Name: o.name, Update: u, Value: value}
 	switch op {
 	case readCounter:
@@ -123,13 +124,13 @@ func (w *world) newCounterCall(o *counter, op counterOp) *counterCall {
 	case deleteCounter:
 		c.req = node.Request{Op: node.Write, Name: o.name, Value: register.Value{Deleted: true}}
 	case addTo:
-		u.Action, u.Delta = register.Add, c.amount()
+		u.Action, u.Delta = update.Add, c.amount()
 	case putIfVersion:
-		u.Condition, u.Version = register.IfVersion, o.told
+		u.Condition, u.Version = update.IfVersion, o.told
 	case putIfAbsent:
-		u.Condition = register.IfAbsent
+		u.Condition = update.IfAbsent
 	case deleteIfVersion:
-		u.Action, u.Condition, u.Version = register.Delete, register.IfVersion, o.told
+		u.Action, u.Condition, u.Version = update.Delete, update.IfVersion, o.told
 	case putWithTTL:
 		u.TTL = ms + w.spell(2*time.Second)
 	}

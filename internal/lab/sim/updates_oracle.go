@@ -10,6 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // counter is an object that gets updates. The oracle collects its versions from disks
@@ -67,9 +68,9 @@ func (w *world) attribute(c *counterCall, tag register.Tag, s *counterVersion) {
 func (w *world) checkCounterReply(c *counterCall, r node.Reply) {
 	o, v := c.counter, r.Version
 	if c.succeeded = r.Status == register.OK; !c.succeeded {
-		w.markIf(r.Status == register.OutOfWindow, "update out of its window")
+		w.markIf(r.Status == update.OutOfWindow, "update out of its window")
 		c.timeHint = v.Tag.Time
-		if u := c.req.Update; r.Status == register.Void || u != nil && u.ID.IsZero() && r.Status != register.Unknown {
+		if u := c.req.Update; r.Status == update.Void || u != nil && u.ID.IsZero() && r.Status != register.Unknown {
 			c.refused = true // no other attempt can be applied
 			if !c.tag.IsZero() {
 				w.failf("%v is reported as not applied, and made %v", c, c.tag)
@@ -94,17 +95,17 @@ func (w *world) checkCounterReply(c *counterCall, r node.Reply) {
 	case c.req.Op == node.Write:
 		v.Value = c.req.Value
 	case u == nil:
-	case r.Verdict != register.Applied:
-		holds := u.Condition == register.Always || u.Condition == register.IfAbsent && v.Value.Deleted ||
-			u.Condition == register.IfVersion && u.Version == v.Tag && !v.Value.Deleted
+	case r.Verdict != update.Applied:
+		holds := u.Condition == update.Always || u.Condition == update.IfAbsent && v.Value.Deleted ||
+			u.Condition == update.IfVersion && u.Version == v.Tag && !v.Value.Deleted
 		if holds || !c.tag.IsZero() {
 			w.failf("%v fails its condition at %v, having been applied at %v", c, v.Tag, c.tag)
 		}
 		w.mark("condition failed")
 		c.refused = true
 	default:
-		if u.Action != register.Add {
-			v.Value = register.Value{Data: u.Value.Data, Deleted: u.Action == register.Delete}
+		if u.Action != update.Add {
+			v.Value = register.Value{Data: u.Value.Data, Deleted: u.Action == update.Delete}
 			if v.Value.Deleted {
 				v.Value.Data = nil
 			}
@@ -196,8 +197,8 @@ func (w *world) checkStep(o *counter, baseTag register.Tag, base *counterVersion
 	switch u := c.req.Update; {
 	case baseTag.Less(c.told):
 		w.failf("%v is applied to %v, though it began after a client was told of %v", c, baseTag, c.told)
-	case u.Condition == register.IfVersion && (u.Version != baseTag || base != nil && base.deleted),
-		u.Condition == register.IfAbsent && base != nil && !base.deleted:
+	case u.Condition == update.IfVersion && (u.Version != baseTag || base != nil && base.deleted),
+		u.Condition == update.IfAbsent && base != nil && !base.deleted:
 		w.failf("%v is applied to %v, which fails its condition", c, baseTag)
 	}
 }

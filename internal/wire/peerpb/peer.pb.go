@@ -554,6 +554,7 @@ func (x *Register) GetValue() []byte {
 	return nil
 }
 
+// The payload of a carrier.
 type Consensus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Update        *Update                `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
@@ -565,6 +566,8 @@ type Consensus struct {
 	Ballot        []byte                 `protobuf:"bytes,7,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Collected     uint64                 `protobuf:"varint,8,opt,name=collected,proto3" json:"collected,omitempty"`
 	Expired       uint64                 `protobuf:"varint,9,opt,name=expired,proto3" json:"expired,omitempty"`
+	Kind          uint32                 `protobuf:"varint,10,opt,name=kind,proto3" json:"kind,omitempty"`
+	Round         uint64                 `protobuf:"fixed64,11,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +661,20 @@ func (x *Consensus) GetCollected() uint64 {
 func (x *Consensus) GetExpired() uint64 {
 	if x != nil {
 		return x.Expired
+	}
+	return 0
+}
+
+func (x *Consensus) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Consensus) GetRound() uint64 {
+	if x != nil {
+		return x.Round
 	}
 	return 0
 }
@@ -2770,7 +2787,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04next\x18\x19 \x01(\x06R\x04next\x12\x18\n" +
 	"\aexpires\x18\x1d \x01(\x04R\aexpires\x125\n" +
 	"\tconsensus\x18\x1e \x01(\v2\x17.theseus.peer.ConsensusR\tconsensus\x12\x14\n" +
-	"\x05value\x18\x1f \x01(\fR\x05value\"\x8b\x02\n" +
+	"\x05value\x18\x1f \x01(\fR\x05value\"\xb5\x02\n" +
 	"\tConsensus\x12,\n" +
 	"\x06update\x18\x01 \x01(\v2\x14.theseus.peer.UpdateR\x06update\x12\x1d\n" +
 	"\n" +
@@ -2781,7 +2798,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06ballot\x18\a \x01(\fR\x06ballot\x12\x1c\n" +
 	"\tcollected\x18\b \x01(\x04R\tcollected\x12\x18\n" +
-	"\aexpired\x18\t \x01(\x04R\aexpired\"\xb6\x01\n" +
+	"\aexpired\x18\t \x01(\x04R\aexpired\x12\x12\n" +
+	"\x04kind\x18\n" +
+	" \x01(\rR\x04kind\x12\x14\n" +
+	"\x05round\x18\v \x01(\x06R\x05round\"\xb6\x01\n" +
 	"\x06Update\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\rR\x06action\x12\x1c\n" +

@@ -7,16 +7,16 @@ import (
 
 // sweepBugs must be caught by the simulator's tests of sweeps.
 var sweepBugs = []bug{
-	{"a sequencer ignores what has been swept", "register/sequencer.go",
-		" || v.Expires != 0 && v.Expires <= s.expired", ""},
-	{"a sweep begins under an open ballot", "register/sweep.go",
+	{"a sequencer ignores what has been swept", "update/sequencer.go",
+		"max(s.host.Time(), s.promises.expired)", "s.host.Time()"},
+	{"a sweep begins under an open ballot", "update/records.go",
 		"!ballot.IsZero() && ballot != closed(ballot)", "false"},
-	{"a sweep ignores later ballots", "register/sweep.go",
-		" || ballot.Less(r.lastBallot(e.Name))", ""},
+	{"a sweep ignores later ballots", "expiry/sweep.go",
+		" || ballot.Less(last)", " || false && ballot.Less(last)"},
 	{"a sweep asks no other member", "reconfig/sweep.go",
 		"view.Quorum(w.answered.Has)", "true"},
-	{"a sequencer goes on under a closed ballot", "register/sweep.go",
-		"		o.consensus.sequencer = nil\n", ""},
+	{"a sequencer goes on under a closed ballot", "update/sequencer.go",
+		"			s.sequencer = nil\n			s.reg.Publish(", "			s.reg.Publish("},
 	{"a read returns an overdue value", "node/coordinator.go",
 		"if reads && ", "if false && reads && "},
 }

@@ -1,10 +1,11 @@
-package register
+package update
 
 import (
 	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
 // Conditional puts are applied in the order in which they arrive. On a contended object
@@ -61,7 +62,7 @@ func (ls losers) next(c Condition) quorum.ServerID {
 // noteOutcome counts a win or a loss.
 func (s *sequencer) noteOutcome(req request, res Result) {
 	ls, u := &s.outcomes.losers, req.update
-	if !u.contends() || res.Status != OK {
+	if !u.contends() || res.Status != register.OK {
 		return
 	}
 	same := func(l loser) bool { return l.origin == req.origin && l.condition == u.Condition }
@@ -86,29 +87,29 @@ func (s *sequencer) endTurn() {
 }
 
 // takeTurn applies an update and counts its outcome, unless it has to wait for another member's turn.
-func (r *Replica) takeTurn(o *object, s *sequencer, req request, now uint64) (res Result, decided bool) {
+func (s *sequencer) takeTurn(req request, now uint64) (res Result, decided bool) {
 	_, repeated := s.outcomes.byID[req.update.ID]
 	if repeated || !req.update.contends() {
-		return r.decide(s, req.update, now), true
+		return s.decide(req.update, now), true
 	}
-	if r.outOfTurn(s, req) {
+	if s.outOfTurn(req) {
 		if s.turn.held = append(s.turn.held, req); len(s.turn.held) == 1 {
 			// That is time for the furthest member's put to lose with the last version, and to come again with this one.
-			r.awaitTurn(o, s, r.host.Now()+min(2*(r.reach()+r.QuorumRoundTrip()), maxTurn))
+			s.awaitTurn(s.host.Now() + min(2*(s.reach()+s.QuorumRoundTrip()), maxTurn))
 		}
 		return res, false
 	}
-	res = r.decide(s, req.update, now)
+	res = s.decide(req.update, now)
 	s.noteOutcome(req, res)
 	return res, true
 }
 
 // outOfTurn reports whether a put would win while another member is due to.
-func (r *Replica) outOfTurn(s *sequencer, req request) bool {
+func (s *sequencer) outOfTurn(req request) bool {
 	ls, u := &s.outcomes.losers, req.update
-	*ls = slices.DeleteFunc(*ls, func(l loser) bool { return !r.view.Has(l.origin) || r.suspect(l.origin) })
+	*ls = slices.DeleteFunc(*ls, func(l loser) bool { return !s.inView(l.origin) || s.host.Peer(l.origin).Suspect })
 	next := ls.next(u.Condition)
-	if next == 0 || !u.holdsFor(r.base(s)) {
+	if next == 0 || !u.holdsFor(s.base()) {
 		return false
 	}
 	return next != req.origin || req.repeats(s.turn.held)
@@ -123,17 +124,17 @@ func (req request) repeats(held []request) bool {
 
 // awaitTurn ends the wait at time until. Meanwhile the sequencer repeats its state. If it fell
 // silent, the members whose puts it holds would take over one after another, and each wait anew.
-func (r *Replica) awaitTurn(o *object, s *sequencer, until time.Duration) {
+func (s *sequencer) awaitTurn(until time.Duration) {
 	number := s.turn.number
-	r.later(min(r.quorumTimeout(), until-r.host.Now()), o, func(o *object) {
+	s.after(min(s.quorumTimeout(), until-s.host.Now()), func() {
 		switch {
-		case o.updates().sequencer != s || s.turn.number != number:
-		case r.host.Now() >= until:
+		case s.turn.number != number:
+		case s.host.Now() >= until:
 			s.forfeit(s.turn.held[0].update.Condition)
-			r.proposeSoon(o, s)
+			s.proposeSoon()
 		default:
-			if r.awaitTurn(o, s, until); s.last == s.chosen {
-				r.propose(o, s, 0)
+			if s.awaitTurn(until); s.last == s.chosen {
+				s.propose(0)
 			}
 		}
 	})

@@ -1,6 +1,10 @@
-package register
+package expiry
 
-import "time"
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
 
 // A read that finds an overdue value must have it deleted first. An update would do that, at ten
 // times the cost of the read, and in a mass expiry those updates would overload the servers. So a read
@@ -19,13 +23,16 @@ const (
 )
 
 // Urgency is that of this copy's most urgent object.
-func (r *Replica) Urgency() Urgency { return min(Urgency(r.expiries.toSweep.next()), Unhurried) }
+func (s *Schedule) Urgency() Urgency { return min(Urgency(s.toSweep.next()), Unhurried) }
 
 // Hasten has an overdue object swept soon, whichever member's turn it is. It reports false
 // if the object isn't overdue here, or if only an update can delete it.
-func (r *Replica) Hasten(name string, u Urgency) bool {
-	e := r.expiries.byName[name]
-	if e == nil || e.queue != &r.expiries.toSweep || e.expires > r.host.Time() || isOpen(r.lastBallot(name)) {
+func (s *Schedule) Hasten(name string, u Urgency) bool {
+	e := s.byName[name]
+	if e == nil || e.queue != &s.toSweep || e.expires > s.host.Time() {
+		return false
+	}
+	if _, open := s.updates.LastBallot(name); open {
 		return false
 	}
 	if e.at <= e.expires { // or else its sweep is under way
@@ -36,25 +43,32 @@ func (r *Replica) Hasten(name string, u Urgency) bool {
 
 // ReadAfterSweep is Read, put off until a sweep has deleted the object or has had to leave it.
 // It reports false, and does nothing, if no sweep is about to.
-func (r *Replica) ReadAfterSweep(name string, known Tag, deadline time.Duration, done func(Result)) bool {
-	if !r.Hasten(name, ForRead) && !r.syncingSwept(name) {
+func (s *Schedule) ReadAfterSweep(name string, known register.Tag, deadline time.Duration, done func(register.Result)) bool {
+	if !s.Hasten(name, ForRead) && !s.syncingSwept(name) {
 		return false
 	}
-	r.putOff(r.activate(name), &waiter{caller{known, done}, deadline}, min(ExpiryTimeout, (deadline-r.host.Now())/2), r.Read)
+	s.feed.Await(name, min(Timeout, (deadline-s.host.Now())/2), func() { s.reg.Read(name, known, deadline, done) })
 	return true
 }
 
 // syncingSwept reports whether the object's tombstone may be a sweep's, and isn't on disk
 // yet. Until it is, this copy's vote in a read is for the overdue version.
-func (r *Replica) syncingSwept(name string) bool {
-	o := r.objects[name]
-	return o != nil && o.activity != nil && o.deleted && o.latest.RMW != 0 && o.held != o.latest && o.consensus == nil
+func (s *Schedule) syncingSwept(name string) bool {
+	e := s.reg.Entry(name)
+	return e.Deleted && e.Tag.RMW != 0 && s.reg.Held(name) != e.Tag && !s.updates.Active(name)
 }
 
 // contend leaves an object to Expire, and lets the reads go on that were waiting for its sweep.
-func (r *Replica) contend(e *expiry) {
-	e.moveTo(&r.expiries.contended, e.expires)
-	if o := r.objects[e.name]; o != nil && o.activity != nil {
-		r.wake(o)
+func (s *Schedule) contend(e *expiry) {
+	e.moveTo(&s.contended, e.expires)
+	s.feed.Wake(e.name)
+}
+
+// Patience shortens the time for which a watcher would wait for an object to change, if the
+// object is about to expire. If its sweep is late, the watcher's read then hastens it.
+func (s *Schedule) Patience(name string, wait time.Duration) time.Duration {
+	if e, now := s.byName[name], s.host.Time(); e != nil && e.expires < now+uint64(wait.Microseconds()) {
+		return min(wait, time.Duration(e.expires-min(e.expires, now))*time.Microsecond+Stagger)
 	}
+	return wait
 }

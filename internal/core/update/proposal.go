@@ -1,22 +1,17 @@
-package register
+package update
 
 import (
 	"encoding/binary"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// This file encodes what a sequencer proposes for updates (sequencer.go). A proposal's
+// This file encodes what a sequencer proposes. A proposal's
 // value is the object's new version, if it has one, then its outcomes, and then any losers.
 // The encoding is part of the disk and wire formats. Numbers are varints, unless they are random.
 
-// An internal object's name and value may exceed a client's limits by this much.
-const (
-	InternalNameOverhead  = len(pagePrefix) + 8
-	InternalValueOverhead = 512 << 10
-)
-
-func encodeProposal(v Version, t *outcomes) Value {
+func encodeProposal(v register.Version, t *outcomes) register.Value {
 	b := appendTag(make([]byte, 0, len(v.Value.Data)+18*len(t.pages)+32*len(t.recent)+96), v.Tag)
 	if v.Value.Deleted || v.Tag.IsZero() {
 		b = append(b, 0)
@@ -42,7 +37,7 @@ const sameBase = 1 << 7
 // appendOutcomes leaves out the part of a tag that it shares with the one before.
 func appendOutcomes(b []byte, outs []outcome) []byte {
 	b = binary.AppendUvarint(b, uint64(len(outs)))
-	var base Tag
+	var base register.Tag
 	for _, out := range outs {
 		switch b = appendTag(b, out.id); {
 		case out.verdict != Applied:
@@ -58,15 +53,15 @@ func appendOutcomes(b []byte, outs []outcome) []byte {
 	return b
 }
 
-func appendTag(b []byte, t Tag) []byte {
+func appendTag(b []byte, t register.Tag) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, t.Time), uint64(t.Bump))
 	return binary.AppendUvarint(binary.AppendUvarint(binary.BigEndian.AppendUint64(b, t.Boot), t.Seq), t.RMW)
 }
 
 // proposedVersion is the first half of decodeProposal.
-func proposedVersion(proposal Value) (Version, bool) {
+func proposedVersion(proposal register.Value) (register.Version, bool) {
 	if proposal.Deleted {
-		return Version{}, true
+		return register.Version{}, true
 	}
 	d := decoder{b: proposal.Data}
 	v := d.version()
@@ -74,7 +69,7 @@ func proposedVersion(proposal Value) (Version, bool) {
 }
 
 // decodeProposal returns the zero state for a proposal that is absent or retired.
-func decodeProposal(proposal Value) (v Version, t outcomes, ok bool) {
+func decodeProposal(proposal register.Value) (v register.Version, t outcomes, ok bool) {
 	if proposal.Deleted || proposal.Data == nil {
 		return v, t, true
 	}
@@ -118,14 +113,14 @@ func (d *decoder) uvarint() uint64 {
 	return x
 }
 
-func (d *decoder) tag() Tag {
-	return Tag{Time: d.uvarint(), Bump: uint32(d.uvarint()), Boot: d.fixed(), Seq: d.uvarint(), RMW: d.uvarint()}
+func (d *decoder) tag() register.Tag {
+	return register.Tag{Time: d.uvarint(), Bump: uint32(d.uvarint()), Boot: d.fixed(), Seq: d.uvarint(), RMW: d.uvarint()}
 }
 
-func (d *decoder) version() Version {
-	v := Version{Tag: d.tag()}
+func (d *decoder) version() register.Version {
+	v := register.Version{Tag: d.tag()}
 	if size := d.uvarint(); size > 0 {
-		v.Value = Value{Sum: uint32(d.uvarint()), Expires: d.uvarint(), Data: d.bytes(size - 1)}
+		v.Value = register.Value{Sum: uint32(d.uvarint()), Expires: d.uvarint(), Data: d.bytes(size - 1)}
 	} else {
 		v.Value.Deleted = !v.Tag.IsZero()
 	}
@@ -133,7 +128,7 @@ func (d *decoder) version() Version {
 }
 
 func (d *decoder) outcomes() (outs []outcome) {
-	var base Tag
+	var base register.Tag
 	for n := d.uvarint(); n > 0 && !d.failed; n-- {
 		out := outcome{id: d.tag()}
 		switch kind := d.bytes(1)[0]; kind {

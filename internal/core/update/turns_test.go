@@ -1,10 +1,11 @@
-package register
+package update
 
 import (
 	"slices"
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
 var (
@@ -33,7 +34,7 @@ func TestAMemberThatKeepsLosingIsDueATurn(t *testing.T) {
 	if next := s.outcomes.losers.next(IfVersion); next != far {
 		t.Fatalf("the turn is %v's", next)
 	}
-	if _, adopted, ok := decodeProposal(encodeProposal(Version{}, &s.outcomes)); !ok || !slices.Equal(adopted.losers, s.outcomes.losers) {
+	if _, adopted, ok := decodeProposal(encodeProposal(register.Version{}, &s.outcomes)); !ok || !slices.Equal(adopted.losers, s.outcomes.losers) {
 		t.Errorf("the next sequencer finds %+v", adopted.losers)
 	}
 	s.turn.held = []request{{update: &swap, origin: near}}

@@ -1,52 +1,24 @@
-package register
+package update
 
 import (
 	"hash/crc32"
 	"strconv"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// An Update is a read-modify-write: a conditional write, an add, or a change of
-// expiry. Updates need consensus, and plain reads and writes must not pay for it.
-// So the two kinds meet only in the order of tags, as in Gryff. An update's tag is
-// the tag of the version that it read, with RMW raised by one. No plain write's
-// tag can lie between the two, because a plain write's RMW is zero.
-//
-// That leaves updates to agree among themselves. Each object has its own instance
-// of CASPaxos, run by the shard's members, with no log and no lease:
-//
-//  1. Submit (submit.go). The member that is given an update forwards it to the
-//     object's sequencer, which is whichever member last prepared a ballot. If
-//     there is none, or it is silent, the member prepares a ballot itself.
-//  2. Read (sequencer.go). The sequencer reads the object as any reader would, so
-//     that the update follows every plain write that ended before it began.
-//  3. Propose (sequencer.go). The sequencer applies the waiting updates in order,
-//     and proposes the resulting state: the new version, and the outcomes of recent
-//     updates. It doesn't wait for one proposal before it makes the next.
-//  4. Accept (acceptor.go). A member that sees a quorum accept a proposal stores
-//     its version like any other.
-//  5. Reply. The sequencer answers once a quorum holds that version, so that plain
-//     reads find it without knowing of any of this.
-//
-// Invariants:
-//   - Only a chosen version is ever stored under the object's name.
-//   - The chosen states of an object form one sequence, even across plain writes.
-//     Each state records the outcomes of the updates before it (outcomes.go). An
-//     update that is sent again is therefore answered, and not applied again.
-//   - An update is read for before it is proposed. A proposal that a later
-//     sequencer has to adopt is therefore never based on a stale version.
-//
-// spec/update.pml models this, and journal/read-modify-write.md has the reasons.
+// An Update is a read-modify-write.
 type Update struct {
 	// ID names the update in all its attempts, and its Time is when it was first
 	// made. An update with the zero ID isn't recorded, so it must be idempotent.
-	ID Tag
+	ID register.Tag
 
 	Action    Action
 	Condition Condition
-	Version   Tag   // for IfVersion
-	Value     Value // for Put
-	Delta     int64 // for Add
+	Version   register.Tag   // for IfVersion
+	Value     register.Value // for Put
+	Delta     int64          // for Add
 
 	// TTL, if positive, makes the result expire after that long. Otherwise Add and
 	// a Put with KeepExpiry leave the expiry as it was, and the rest remove it.
@@ -92,6 +64,22 @@ const (
 	Overflow
 )
 
+// An update may also end with one of these statuses.
+const (
+	// OutOfWindow says that this attempt did nothing, because of its ID's Time. The Result's tag has a time that would do.
+	OutOfWindow = register.Expired + 1 + iota
+	// Void says that no attempt with this ID is ever applied. The update's maker may go on with a new one.
+	Void
+)
+
+// Result ends an update. If it was applied, Version has the new tag, and after an Add the value too.
+type Result struct {
+	register.Result
+	Verdict Verdict
+}
+
+func ended(status register.Status) Result { return Result{Result: register.Result{Status: status}} }
+
 // Valid reports whether a client may ask for u.
 func (u *Update) Valid() bool {
 	return u.Action >= Put && u.Action <= SetExpiry && u.Condition <= IfExpiresAt && u.TTL >= 0
@@ -99,7 +87,7 @@ func (u *Update) Valid() bool {
 
 // apply returns the successor of base at time now, or else base and the reason.
 // The successor's RMW is above leastRMW.
-func (u *Update) apply(base Version, now, leastRMW uint64) (next Version, total int64, verdict Verdict) {
+func (u *Update) apply(base register.Version, now, leastRMW uint64) (next register.Version, total int64, verdict Verdict) {
 	if !u.holdsFor(base) {
 		return base, 0, ConditionFailed
 	}
@@ -107,9 +95,9 @@ func (u *Update) apply(base Version, now, leastRMW uint64) (next Version, total 
 	next.Tag.RMW = max(base.Tag.RMW, leastRMW) + 1
 	switch u.Action {
 	case Put:
-		next.Value = Value{Data: u.Value.Data, Sum: u.Value.Sum}
+		next.Value = register.Value{Data: u.Value.Data, Sum: u.Value.Sum}
 	case Delete:
-		return Version{next.Tag, Value{Deleted: true}}, 0, Applied
+		return tombstone(next.Tag), 0, Applied
 	case Add:
 		if total, verdict = sum(base.Value, u.Delta); verdict != Applied {
 			return base, 0, verdict
@@ -118,7 +106,7 @@ func (u *Update) apply(base Version, now, leastRMW uint64) (next Version, total 
 	}
 	switch {
 	case u.TTL > 0:
-		next.Value.Expires = now + uint64(u.TTL.Microseconds())
+		next.Value.Expires = now + micros(u.TTL)
 	case u.Action == Add || u.KeepExpiry:
 		next.Value.Expires = base.Value.Expires
 	default:
@@ -127,7 +115,7 @@ func (u *Update) apply(base Version, now, leastRMW uint64) (next Version, total 
 	return next, total, Applied
 }
 
-func (u *Update) holdsFor(v Version) bool {
+func (u *Update) holdsFor(v register.Version) bool {
 	if v.Value.Deleted {
 		// A tombstone's version matches nothing, since the tombstone may be collected at any time.
 		return u.Action != SetExpiry && (u.Condition == Always || u.Condition == IfAbsent)
@@ -142,7 +130,7 @@ func (u *Update) holdsFor(v Version) bool {
 }
 
 // sum follows Redis: a number has no sign but a minus, no spaces and no leading zeros.
-func sum(v Value, delta int64) (total int64, verdict Verdict) {
+func sum(v register.Value, delta int64) (total int64, verdict Verdict) {
 	if v.Deleted {
 		return delta, Applied
 	}
@@ -159,8 +147,10 @@ func sum(v Value, delta int64) (total int64, verdict Verdict) {
 	return total, Applied
 }
 
-func counter(total int64) Value { return valueOf(strconv.AppendInt(nil, total, 10)) }
+func counter(total int64) register.Value { return valueOf(strconv.AppendInt(nil, total, 10)) }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func valueOf(data []byte) Value { return Value{Data: data, Sum: crc32.Checksum(data, castagnoli)} }
+func valueOf(data []byte) register.Value {
+	return register.Value{Data: data, Sum: crc32.Checksum(data, castagnoli)}
+}

@@ -1,4 +1,4 @@
-package register
+package expiry
 
 import (
 	"container/heap"
@@ -6,19 +6,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/register"
 )
-
-// schedule has one entry for each object whose latest version has an expiry. An entry
-// is in one of three queues, so that a backlog of slow work never delays quick work.
-type schedule struct {
-	byName map[string]*expiry
-
-	toSweep   expiryQueue // clients' objects
-	contended expiryQueue // clients' objects that a sweep could not delete, and that need an update each
-	records   expiryQueue // internal objects
-
-	underWay []*object // those for which this copy has started an update
-}
 
 type expiry struct {
 	name    string
@@ -59,8 +49,8 @@ func (q expiryQueue) next() uint64 {
 	return q[0].at
 }
 
-// set schedules an object, or takes it off the schedule if expires is zero.
-func (s *schedule) set(name string, expires uint64) {
+// Set schedules an object, or takes it off the schedule if expires is zero.
+func (s *Schedule) Set(name string, expires uint64) {
 	e := s.byName[name]
 	switch {
 	case e == nil && expires == 0, e != nil && e.expires == expires:
@@ -70,26 +60,15 @@ func (s *schedule) set(name string, expires uint64) {
 		heap.Remove(e.queue, e.index)
 		return
 	case e == nil:
-		if s.byName == nil {
-			s.byName = map[string]*expiry{}
-		}
 		e = &expiry{name: strings.Clone(name)}
 		s.byName[e.name] = e
 	}
 	e.expires, e.waiting = expires, false
-	if Internal(name) {
+	if register.Internal(name) {
 		e.moveTo(&s.records, expires)
 	} else {
 		e.moveTo(&s.toSweep, expires)
 	}
-}
-
-// of is the named object's expiry, or zero.
-func (s *schedule) of(name string) uint64 {
-	if e := s.byName[name]; e != nil {
-		return e.expires
-	}
-	return 0
 }
 
 func (e *expiry) moveTo(q *expiryQueue, at uint64) {

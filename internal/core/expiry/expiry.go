@@ -1,0 +1,148 @@
+// Package expiry deletes the objects of one shard whose time to live is over.
+//
+// An object expires by a delete, which is ordered like any update. No server ever hides a
+// version because of its own clock. A clock therefore decides only when an object goes, and
+// never the order of what clients see. Whichever of these comes first makes the delete:
+//
+//   - A sweep deletes all of a shard's due objects in one round (sweep.go).
+//   - An update that finds its base overdue deletes that first (package update).
+//   - A read of an overdue version hastens its sweep (hasten.go), or else waits for an update that deletes it (Settle).
+//   - A member runs such an update for each object that a sweep had to leave (Expire).
+//
+// Every member keeps its own Schedule. The members act in turn, Stagger apart, so
+// that usually only the first has anything to do.
+package expiry
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/feed"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
+)
+
+const (
+	// Stagger is how long a member leaves a due object to each member before it.
+	Stagger = 300 * time.Millisecond
+	// Timeout is how long a member waits for a sweep or an expiry before it tries again.
+	Timeout = 2 * time.Second
+)
+
+// Register is what expiry needs of this member's copy. register.Replica explains each method.
+type Register interface {
+	View() quorum.View
+	Entry(name string) register.Entry
+	Held(name string) register.Tag
+	Withholds(name string) bool
+	Read(name string, known register.Tag, deadline time.Duration, done func(register.Result))
+	Keep(name string, v register.Version)
+}
+
+// Schedule has one entry for each object whose latest version has an expiry. An entry
+// is in one of three queues, so that a backlog of slow work never delays quick work.
+type Schedule struct {
+	self    quorum.ServerID
+	host    update.Host
+	reg     Register
+	updates *update.Member
+	feed    *feed.Feed
+
+	byName    map[string]*expiry
+	toSweep   expiryQueue // clients' objects
+	contended expiryQueue // clients' objects that a sweep could not delete, and that need an update each
+	records   expiryQueue // internal objects
+
+	underWay []string // the objects for which this member has started an update
+}
+
+// NewSchedule returns an empty schedule. Its owner must call Set whenever an object's latest version changes.
+func NewSchedule(self quorum.ServerID, host update.Host, reg Register, updates *update.Member, changes *feed.Feed) *Schedule {
+	return &Schedule{self: self, host: host, reg: reg, updates: updates, feed: changes, byName: map[string]*expiry{}}
+}
+
+// ExpiresBy reports whether the named object's latest version here expires at time or before.
+func (s *Schedule) ExpiresBy(name string, time uint64) bool {
+	e := s.byName[name]
+	return e != nil && e.expires <= time
+}
+
+// Settle finishes a read that has found an overdue value. It deletes the object unless its expiry
+// has changed, and returns the version that is current then. done must not call back into the copy.
+func (s *Schedule) Settle(name string, overdue register.Value, deadline time.Duration, done func(register.Result)) {
+	s.updates.Update(name, deleteIfExpiresAt(overdue.Expires), deadline, func(res update.Result) {
+		switch {
+		case res.Status == register.Unknown && !s.reg.View().Has(s.self): // the caller has asked for no change, so nothing is in doubt
+			res.Result = register.Result{Status: register.Moved}
+		case res.Status == register.Unknown:
+			res.Result = register.Result{Status: register.Unavailable}
+		case res.Status == register.OK && res.Verdict == update.Applied:
+			res.Version.Value = register.Value{Deleted: true}
+		}
+		done(res.Result)
+	})
+}
+
+func deleteIfExpiresAt(expires uint64) *update.Update {
+	return &update.Update{Action: update.Delete, Condition: update.IfExpiresAt, Version: register.Tag{Time: expires}}
+}
+
+// Next is the Host.Time at which this copy next has something to expire.
+func (s *Schedule) Next() uint64 {
+	return min(s.toSweep.next(), s.contended.next(), s.records.next())
+}
+
+// Expiring counts the updates that Expire and ExpireRecords have started, and that have not finished.
+func (s *Schedule) Expiring() int {
+	s.underWay = slices.DeleteFunc(s.underWay, func(name string) bool { return !s.updates.Busy(name) })
+	return len(s.underWay)
+}
+
+// Expire starts an update for up to limit objects that a sweep had to leave. The copy must be a voting member.
+func (s *Schedule) Expire(limit int) (started int) {
+	if len(s.contended) == 0 { // as in most shards, and the clock is not free to read
+		return 0
+	}
+	for now := s.host.Time(); started < limit && s.contended.next() <= now; started++ {
+		e := s.contended[0]
+		e.postpone(now, Timeout)
+		if s.reg.Withholds(e.name) {
+			continue
+		}
+		s.underWay = append(s.underWay, e.name)
+		s.updates.Update(e.name, deleteIfExpiresAt(e.expires), s.host.Now()+Timeout, func(update.Result) {})
+	}
+	return started
+}
+
+// ExpireRecords starts to delete up to limit proposals and pages of outcomes that are no
+// longer needed. The copy must be a voting member.
+func (s *Schedule) ExpireRecords(limit int) (started int) {
+	for now := s.host.Time(); started < limit && s.records.next() <= now && s.updates.MayForget(); {
+		e := s.records[0]
+		// The wait counts from now. In a backlog, each member thus starts with its own share.
+		if wait := s.Turn(quorum.HashName(e.name)); wait > 0 && !e.waiting {
+			e.waiting = true
+			e.postpone(now, wait)
+			continue
+		}
+		started++
+		e.postpone(now, Timeout)
+		if name, busy := s.updates.Retire(e.name, Timeout); busy {
+			s.underWay = append(s.underWay, name)
+		}
+	}
+	return started
+}
+
+// Turn is how long this member leaves a task to those that are up and come before it. key picks their order.
+func (s *Schedule) Turn(key uint64) (wait time.Duration) {
+	rank := func(id quorum.ServerID) uint64 { return quorum.Mix(key ^ uint64(id)) }
+	for _, id := range s.reg.View().Current.Members {
+		if rank(id) < rank(s.self) && !s.host.Peer(id).Suspect {
+			wait += Stagger
+		}
+	}
+	return wait
+}

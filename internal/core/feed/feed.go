@@ -1,0 +1,192 @@
+// Package feed tells watchers which of one copy's objects are worth reading. What one copy
+// reports is only a hint: it may lag, and may name a version that no read ever returns.
+package feed
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/limits"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+const (
+	// AwaitFor is how long a watcher of one object waits for a change before it reads
+	// anyway. That isn't long, because a copy can miss a write that a read would find.
+	AwaitFor = 1500 * time.Millisecond
+	// FollowFor is how long Follow waits for a change.
+	FollowFor = 500 * time.Millisecond
+
+	changeLogLinger = 5 * time.Second // after the last Follow
+)
+
+// Index is what a feed needs of its copy. register.Replica explains each method.
+type Index interface {
+	Under(prefix string) []register.Entry
+	Page(entries []register.Entry) []register.Entry
+}
+
+// Host is the part of register.Host that a feed uses.
+type Host interface {
+	Limits() *limits.Limits
+	Now() time.Duration
+	After(d time.Duration, f func())
+	Unique() (boot, seq uint64)
+}
+
+// Feed is the changes of one copy. Its owner must call Synced for each.
+type Feed struct {
+	host    Host
+	index   Index
+	log     *changeLog // nil unless a prefix is being followed
+	waiting map[string][]*waiter
+}
+
+type waiter struct{ changed func() }
+
+// New returns a feed that nobody follows yet.
+func New(host Host, index Index) *Feed {
+	return &Feed{host: host, index: index, waiting: map[string][]*waiter{}}
+}
+
+// Await calls then once the copy holds a new version of the named object, or else after wait.
+func (f *Feed) Await(name string, wait time.Duration, then func()) {
+	w := &waiter{then}
+	f.waiting[name] = append(f.waiting[name], w)
+	f.host.After(wait, func() {
+		if i := slices.Index(f.waiting[name], w); i >= 0 {
+			if f.waiting[name] = slices.Delete(f.waiting[name], i, i+1); len(f.waiting[name]) == 0 {
+				delete(f.waiting, name)
+			}
+			then()
+		}
+	})
+}
+
+// Awaited reports whether an Await of the named object is waiting.
+func (f *Feed) Awaited(name string) bool { return len(f.waiting[name]) > 0 }
+
+// Wake ends every Await of the named object.
+func (f *Feed) Wake(name string) {
+	waiting := f.waiting[name]
+	delete(f.waiting, name)
+	for _, w := range waiting {
+		w.changed()
+	}
+}
+
+// WakeAll ends every Await.
+func (f *Feed) WakeAll() {
+	for _, name := range slices.Sorted(maps.Keys(f.waiting)) {
+		f.Wake(name)
+	}
+}
+
+// Cursor is a position in one copy's change log. The zero Cursor is in no log.
+type Cursor struct{ Log, Next uint64 }
+
+// Changes answers Follow.
+type Changes struct {
+	Entries []register.Entry
+	Cursor  Cursor
+	// Reset says that the caller's cursor was not in this copy's log, so changes may have
+	// been missed. Entries is then the first page of all that this copy has under the prefix.
+	Reset bool
+}
+
+// changeLog has the versions that were synced lately. A copy keeps one only while it is followed.
+type changeLog struct {
+	id        uint64
+	first     uint64 // the position of entries[0]
+	entries   []register.Entry
+	followers []*follower
+	usedAt    time.Duration
+}
+
+type follower struct {
+	prefix string
+	cursor Cursor
+	done   func(Changes) // nil once it has been answered
+}
+
+// Follow reports the versions under prefix that this copy has synced since cursor. If there
+// are none, it waits for one, for FollowFor at most. done must not call back into the copy.
+func (f *Feed) Follow(prefix string, cursor Cursor, deadline time.Duration, done func(Changes)) {
+	if f.log == nil {
+		boot, seq := f.host.Unique()
+		f.log = &changeLog{id: boot + seq}
+		f.host.After(changeLogLinger, f.dropIdleChangeLog)
+	}
+	log := f.log
+	log.usedAt = f.host.Now()
+	changes := f.changesSince(prefix, cursor)
+	if changes.Reset || len(changes.Entries) > 0 {
+		done(changes)
+		return
+	}
+	w := &follower{prefix, changes.Cursor, done}
+	if len(log.followers) < f.host.Limits().Followers {
+		log.followers = append(log.followers, w)
+	}
+	f.host.After(min(FollowFor, (deadline-f.host.Now())/2), func() {
+		if w.done != nil {
+			log.followers = slices.DeleteFunc(log.followers, func(other *follower) bool { return other == w })
+			w.done(f.changesSince(prefix, w.cursor))
+		}
+	})
+}
+
+// Followed reports whether a prefix has lately been followed at this copy.
+func (f *Feed) Followed() bool { return f.log != nil }
+
+func (f *Feed) changesSince(prefix string, cursor Cursor) Changes {
+	log := f.log
+	if log == nil {
+		return Changes{Reset: true}
+	}
+	end := Cursor{log.id, log.first + uint64(len(log.entries))}
+	if cursor.Log == log.id && log.first <= cursor.Next && cursor.Next <= end.Next {
+		var entries []register.Entry
+		for _, e := range log.entries[cursor.Next-log.first:] {
+			if strings.HasPrefix(e.Name, prefix) {
+				entries = append(entries, e)
+			}
+		}
+		if len(f.index.Page(entries)) == len(entries) {
+			return Changes{Entries: entries, Cursor: end}
+		}
+	}
+	return Changes{Entries: f.index.Page(f.index.Under(prefix)), Cursor: end, Reset: true}
+}
+
+// Synced notes that the copy holds a new version, and answers those who were waiting for that.
+func (f *Feed) Synced(e register.Entry) {
+	f.Wake(e.Name)
+	log := f.log
+	if log == nil || register.Internal(e.Name) {
+		return
+	}
+	if half := (f.host.Limits().LoggedChanges + 1) / 2; len(log.entries) == f.host.Limits().LoggedChanges {
+		log.entries = slices.Delete(log.entries, 0, half)
+		log.first += uint64(half)
+	}
+	log.entries = append(log.entries, e)
+	log.followers = slices.DeleteFunc(log.followers, func(w *follower) bool {
+		if !strings.HasPrefix(e.Name, w.prefix) {
+			return false
+		}
+		w.done(f.changesSince(w.prefix, w.cursor))
+		w.done = nil
+		return true
+	})
+}
+
+func (f *Feed) dropIdleChangeLog() {
+	if f.host.Now()-f.log.usedAt >= changeLogLinger {
+		f.log = nil
+		return
+	}
+	f.host.After(changeLogLinger, f.dropIdleChangeLog)
+}

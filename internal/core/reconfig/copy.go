@@ -1,0 +1,68 @@
+package reconfig
+
+import (
+	"github.com/theseus-mem/theseus/internal/core/expiry"
+	"github.com/theseus-mem/theseus/internal/core/feed"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
+)
+
+// Copy is one server's copy of a shard: its register, and the parts that are built on that.
+// Each part calls only those above it in this list. Copy passes the register's events the other way.
+type Copy struct {
+	*register.Replica
+	Feed    *feed.Feed
+	Updates *update.Member
+	Expiry  *expiry.Schedule
+
+	self quorum.ServerID
+}
+
+func newCopy(self quorum.ServerID, host Host, owner register.Owner) *Copy {
+	c := &Copy{self: self}
+	c.Replica = register.NewReplica(self, host, owner, c)
+	c.Feed = feed.New(host, c.Replica)
+	c.Updates = update.NewMember(self, host, c.Replica)
+	c.Expiry = expiry.NewSchedule(self, host, c.Replica, c.Updates, c.Feed)
+	return c
+}
+
+// Indexed, Synced and Release make c the register's Observer.
+func (c *Copy) Indexed(e register.Entry) { c.Expiry.Set(e.Name, e.Expires) }
+func (c *Copy) Synced(e register.Entry)  { c.Feed.Synced(e) }
+
+func (c *Copy) Release(name string) bool {
+	if c.Updates.Busy(name) || c.Feed.Awaited(name) {
+		return false
+	}
+	c.Updates.Release(name)
+	return true
+}
+
+// Receive reports false if the register has ignored the message.
+func (c *Copy) Receive(from quorum.ServerID, m *register.Message) bool {
+	heard := c.Replica.Receive(from, m)
+	if heard && m.Kind == register.Carrier {
+		c.Updates.Receive(from, m)
+	}
+	return heard
+}
+
+// SetView moves every part to a later view. The watchers of a copy that has left are sent elsewhere.
+func (c *Copy) SetView(view quorum.View, configRange quorum.ConfigRange) {
+	c.Replica.SetView(view, configRange)
+	c.Updates.ViewChanged()
+	if !view.Has(c.self) {
+		c.Feed.WakeAll()
+	}
+}
+
+// Idle reports whether the copy is coordinating nothing.
+func (c *Copy) Idle() bool { return c.Replica.Idle() && c.Updates.Idle() }
+
+// Close ends an Idle copy.
+func (c *Copy) Close() {
+	c.Updates.Close()
+	c.Replica.Close()
+}

@@ -1,0 +1,39 @@
+// Package update runs read-modify-writes on the objects of one shard: conditional writes,
+// adds, and changes of expiry. It is built on package register, through the interface Register.
+//
+// # Technique
+//
+// Updates need consensus, and plain reads and writes must not pay for it. So the two kinds
+// meet only in the order of tags, as in Gryff. An update's tag is the tag of the version that it
+// read, with RMW raised by one. No plain write's tag can lie between the two, because a plain
+// write's RMW is zero.
+//
+// That leaves updates to agree among themselves. Each object has its own instance of CASPaxos,
+// run by the shard's members, with no log and no lease. Its proposer is called the sequencer.
+//
+// # A compare-and-swap, step by step
+//
+//  1. Member.Update (submit.go). The member that is given the update forwards it to the
+//     object's sequencer, which is whichever member last prepared a ballot. If there is none,
+//     or it is silent, the member prepares a ballot itself.
+//  2. sequencer.read (sequencer.go). The sequencer reads the object as any reader would, so
+//     that the update follows every plain write that ended before it began.
+//  3. sequencer.propose. The sequencer compares and swaps (Update.apply), for all the waiting
+//     updates in order. It proposes the resulting state: the new version, and the outcomes of
+//     recent updates. It doesn't wait for one proposal before it makes the next.
+//  4. object.accept (acceptor.go). Each member syncs the proposal, and tells the others. A member
+//     that sees a quorum accept it stores the new version in its register.
+//  5. sequencer.reply. The sequencer answers once a quorum holds that version, so that plain
+//     reads find it without knowing of any of this.
+//
+// # Invariants
+//
+//   - Only a chosen version is ever stored under the object's name.
+//   - The chosen states of an object form one sequence, even across plain writes. Each state
+//     records the outcomes of the updates before it (outcomes.go). An update that is sent again
+//     is therefore answered, and not applied again.
+//   - An update is read for before it is proposed. A proposal that a later sequencer has to
+//     adopt is therefore never based on a stale version.
+//
+// spec/update.pml models this, and journal/read-modify-write.md has the reasons.
+package update

@@ -1,0 +1,173 @@
+package update
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/limits"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// Register is what updates need of this member's copy. register.Replica explains each method.
+type Register interface {
+	View() quorum.View
+	Horizon() register.Horizon
+	NearestQuorum() []quorum.ServerID
+	Entry(name string) register.Entry
+	Held(name string) register.Tag
+	Load(name string, done func(register.Version))
+
+	Read(name string, known register.Tag, deadline time.Duration, done func(register.Result))
+	ReadNow(name string, head register.HeadStart, deadline time.Duration, done func(register.Result))
+	Propagate(name string, tag register.Tag, deadline time.Duration, done func(register.Result))
+
+	Keep(name string, v register.Version)
+	KeepChosen(name string, v register.Version, reportTo quorum.ServerID)
+	Publish(name string, v register.Version)
+
+	Use(name string)
+	Carry(name string, to quorum.ServerID, v register.Version, payload register.Payload)
+}
+
+// Host is the part of register.Host that updates use, and one method more.
+type Host interface {
+	Peer(id quorum.ServerID) register.Peer
+	AfterSync(f func())
+	Limits() *limits.Limits
+	Now() time.Duration
+	Time() uint64
+	After(d time.Duration, f func())
+	Unique() (boot, seq uint64)
+
+	// SinceClockJump is how long Time has run without a jump forward, and at most since the server started.
+	SinceClockJump() time.Duration
+}
+
+// Member is one member's part in the updates of one shard.
+type Member struct {
+	self    quorum.ServerID
+	host    Host
+	reg     Register
+	limits  *limits.Limits
+	objects map[string]*object
+	closed  bool
+}
+
+// object is a member's state for an object that has lately been updated. None of it is durable.
+//
+// Invariant: it exists only while the register has the object in use. So the copy can't
+// collect a tombstone, or retract a version, behind a sequencer's back.
+type object struct {
+	*Member
+	name string
+
+	following following
+	submitted []*submission // the updates that this member was given
+	learner   learner
+
+	sequencer  *sequencer // nil unless this member is one
+	replaced   *sequencer // its proposals may yet be chosen, and it then answers them
+	tookOverAt time.Duration
+}
+
+// NewMember returns the updates of a copy. Its owner must pass on the copy's payloads and changes of view.
+func NewMember(self quorum.ServerID, host Host, reg Register) *Member {
+	return &Member{self: self, host: host, reg: reg, limits: host.Limits(), objects: map[string]*object{}}
+}
+
+func (m *Member) open(name string) *object {
+	m.reg.Use(name)
+	if m.objects[name] == nil {
+		m.objects[name] = &object{Member: m, name: name}
+	}
+	return m.objects[name]
+}
+
+// Active reports whether this member has lately had a part in an update of the named object.
+func (m *Member) Active(name string) bool { return m.objects[name] != nil }
+
+// Busy reports whether an update of the named object is waiting for this member.
+func (m *Member) Busy(name string) bool {
+	o := m.objects[name]
+	return o != nil && (len(o.submitted) > 0 || o.sequencer != nil && o.sequencer.busy())
+}
+
+// Idle reports whether no object is Busy.
+func (m *Member) Idle() bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Keys(m.objects)), m.Busy)
+}
+
+// Release drops the state of an object that is not Busy, as the register is about to.
+func (m *Member) Release(name string) {
+	if o := m.objects[name]; o != nil {
+		o.sequencer = nil
+		delete(m.objects, name)
+	}
+}
+
+// Close ends an Idle member. Whatever it still has scheduled does nothing.
+func (m *Member) Close() {
+	m.closed = true
+	clear(m.objects)
+}
+
+// ViewChanged starts the counting of votes afresh. A ballot stays valid, since its
+// promises are carried into every later view.
+func (m *Member) ViewChanged() {
+	for _, name := range slices.Sorted(maps.Keys(m.objects)) {
+		o := m.objects[name]
+		o.learner.viewChanged()
+		if s := o.sequencer; s != nil && m.inView(m.self) {
+			s.promises.from = nil
+			s.after(0, s.repeatPhase)
+		} else {
+			o.sequencer = nil
+		}
+		o.later(0, o.reroute)
+	}
+}
+
+func (m *Member) inView(id quorum.ServerID) bool { return m.reg.View().Has(id) }
+func (m *Member) epoch() quorum.Epoch            { return m.reg.View().Epoch() }
+
+// later runs f after d, unless the object's state has been dropped by then.
+func (o *object) later(d time.Duration, f func()) {
+	o.host.After(d, func() {
+		if o.objects[o.name] == o {
+			o.reg.Use(o.name)
+			f()
+		}
+	})
+}
+
+// reach is the round trip to the furthest member that is up. The member with the least
+// reach makes the best sequencer, because every region's updates have to travel to it.
+func (m *Member) reach() (longest time.Duration) {
+	for _, id := range m.reg.View().Members() {
+		if p := m.host.Peer(id); !p.Suspect {
+			longest = max(longest, p.RTT)
+		}
+	}
+	return longest
+}
+
+// QuorumRoundTrip is how long the nearest quorum takes to answer, if nothing is queued.
+func (m *Member) QuorumRoundTrip() (longest time.Duration) {
+	for _, id := range m.reg.NearestQuorum() {
+		longest = max(longest, m.host.Peer(id).RTT)
+	}
+	return longest
+}
+
+// quorumTimeout is when an answer from the nearest quorum is overdue.
+func (m *Member) quorumTimeout() time.Duration {
+	timeout := minQuorumTimeout
+	for _, id := range m.reg.NearestQuorum() {
+		timeout = max(timeout, m.host.Peer(id).Timeout)
+	}
+	return timeout
+}
+
+const minQuorumTimeout = 10 * time.Millisecond

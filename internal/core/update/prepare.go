@@ -1,0 +1,98 @@
+package update
+
+import (
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// promises is what a sequencer learns in the first phase of Paxos, which serves all its proposals.
+type promises struct {
+	// What this member knew when the sequencer began, and so before any of its reads.
+	seen          register.Tag // the latest proposal
+	seenCollected uint64
+
+	from      quorum.Set       // in the current view
+	adopted   register.Version // the highest proposal
+	held      register.Tag     // the highest version of the object
+	collected uint64           // the highest Horizon.Collected
+	expired   uint64           // the highest Horizon.Expired
+}
+
+func (o *object) startSequencer() {
+	boot, seq := o.host.Unique()
+	ballot := register.Tag{Time: max(o.host.Time(), o.promised().Max(o.following.ballot).Time+1), Boot: uint64(o.self), Seq: boot + seq}
+	o.follow(ballot, o.reach())
+	known := promises{seen: o.reg.Entry(proposalPrefix + o.name).Tag, seenCollected: o.reg.Horizon().Collected}
+	o.sequencer = &sequencer{object: o, ballot: ballot, promises: known, current: tombstone(register.Tag{})}
+	o.sequencer.prepare()
+}
+
+func (s *sequencer) prepare() {
+	for _, id := range s.reg.View().Members() {
+		if !s.promises.from.Has(id) {
+			s.send(id, register.Version{Tag: s.ballot}, Message{Kind: Prepare, Reach: s.reach()})
+		}
+	}
+}
+
+func (s *sequencer) countPromise(m received) {
+	if s.state != preparing || m.Ballot != s.ballot {
+		return
+	}
+	if s.ballot.Less(m.Tag) {
+		s.follow(ballotOf(m.Tag), 0)
+		return
+	}
+	p := &s.promises
+	if p.adopted.Tag.Less(m.Tag) {
+		p.adopted = m.Version
+	}
+	p.held, p.collected, p.expired = p.held.Max(m.held), max(p.collected, m.Collected), max(p.expired, m.Expired)
+	if p.from.Add(m.sender.By); s.reg.View().Quorum(p.from.Has) {
+		s.adopt()
+	}
+}
+
+// adopt takes over the state of the highest proposal that a quorum has reported.
+func (s *sequencer) adopt() {
+	p := &s.promises
+	version, outcomes, ok := decodeProposal(p.adopted.Value)
+	if !ok {
+		s.sequencer = nil
+		return
+	}
+	if s.current.Tag.Less(version.Tag) {
+		s.current, s.produced = version, true
+	}
+	if p.adopted.Tag.IsZero() || p.adopted.Value.Deleted {
+		// A state is retired by a ballot that is a window later than its last update.
+		// Once that tombstone has been collected, Collected is later still.
+		retiredAt := max(p.adopted.Tag.Time, p.collected)
+		outcomes.forgotten = retiredAt - min(retiredAt, s.window())
+	}
+	// A state leaves out a version that a quorum holds already. A read finds that
+	// version only if it began after the state was proposed.
+	reread := version.Tag.IsZero() && (p.seen.Less(p.adopted.Tag) || p.seenCollected < p.collected)
+	s.state, s.outcomes, s.progress, p.adopted = recovering, outcomes, true, register.Version{}
+	s.recover(reread)
+}
+
+// recover is a new sequencer's step between its promises and its first proposal. It reads every
+// page of outcomes, so that it recognises any repeated update, and the object too if reread is set.
+func (s *sequencer) recover(reread bool) {
+	left := len(s.outcomes.pages) + 1
+	done := func() {
+		if left--; left == 0 {
+			s.state = leading
+			s.proposeSoon()
+		}
+	}
+	if reread {
+		left++
+		s.reg.ReadNow(s.name, register.HeadStart{}, s.deadline, s.whenRead(done))
+	}
+	for i := range s.outcomes.pages {
+		s.readPage(&s.outcomes.pages[i], done)
+	}
+	done()
+}

@@ -1,0 +1,328 @@
+package update
+
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/invariant"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+const (
+	// proposeGap is the least time between two proposals for one object. Large proposals
+	// are further apart, to stay within proposeRate bytes a second.
+	proposeGap  = 2500 * time.Microsecond
+	proposeRate = 16 << 20
+	// closeAfter is how long a sequencer is idle before it closes its ballot.
+	closeAfter = 250 * time.Millisecond
+)
+
+type sequencerState uint8
+
+const (
+	preparing  sequencerState = iota // waiting for a quorum of promises (prepare.go)
+	recovering                       // reading what the adopted state leaves out
+	leading
+)
+
+// sequencer is the proposer of one ballot. It is soft state: any member may replace
+// it at any time, and the members that submitted its updates then send them again.
+type sequencer struct {
+	*object
+	state    sequencerState
+	ballot   register.Tag
+	promises promises
+	deadline time.Duration // the latest of its updates'
+	watching bool
+	progress bool // since watch last looked
+
+	// The object after all the updates proposed so far. Invariant: current is either
+	// produced by an update, or was returned by a read and so is held by a quorum.
+	current  register.Version
+	produced bool
+	hasRead  bool
+	outcomes outcomes
+
+	reading      int       // reads under way
+	ready        []request // read for, and not yet proposed
+	unchosen     []answer  // proposed, in order
+	last, chosen uint64    // the RMW of the latest proposal, and of the latest chosen
+	due          bool      // a proposal is scheduled
+	freeAt       time.Duration
+	turn         turn
+}
+
+// request is an update at the sequencer.
+type request struct {
+	update *Update
+	origin quorum.ServerID
+	round  uint64
+}
+
+// answer is a result that may be sent once its proposal is chosen and stored.
+type answer struct {
+	request
+	proposal uint64
+	result   Result
+}
+
+func (s *sequencer) waiting() int { return s.reading + len(s.ready) + len(s.turn.held) }
+func (s *sequencer) busy() bool   { return s.waiting()+len(s.unchosen) > 0 }
+
+// after runs f after d, unless the sequencer has been replaced by then.
+func (s *sequencer) after(d time.Duration, f func()) {
+	s.later(d, func() {
+		if s.sequencer == s {
+			f()
+		}
+	})
+}
+
+// sequence has this member's sequencer take an update. submit is the message that brought it, if any.
+func (o *object) sequence(req request, deadline time.Duration, submit *received) {
+	if o.sequencer == nil {
+		o.startSequencer()
+	}
+	s := o.sequencer
+	if s.state != recovering { // whose reads end at the deadline, and are not repeated
+		s.deadline = max(s.deadline, deadline)
+	}
+	if s.waiting() < s.limits.QueuedUpdates {
+		s.read(req, deadline, submit)
+		s.watch()
+	}
+}
+
+// read reads the object for an update, and then queues the update for a proposal.
+func (s *sequencer) read(req request, deadline time.Duration, submit *received) {
+	done := s.whenRead(func() { s.ready = append(s.ready, req) })
+	switch {
+	case submit != nil && s.hasRead && submit.Epoch >= quorum.View{Current: s.reg.View().Current}.Epoch():
+		// A submitted vote may be older than this sequencer, so the first read can't use one.
+		s.reg.ReadNow(s.name, register.HeadStart{Vote: submit.sender, Held: submit.held}, deadline, done)
+	case !s.hasRead && s.reading == 1:
+		// A new sequencer that waited for a batch could be replaced before it had proposed, and so could its rival.
+		s.reg.ReadNow(s.name, register.HeadStart{}, deadline, done)
+	default:
+		s.reg.Read(s.name, register.Tag{}, deadline, done)
+	}
+}
+
+// whenRead counts a read that is about to begin, and returns its callback. That
+// moves the sequencer on to the version that a quorum holds, such as a later plain write.
+func (s *sequencer) whenRead(then func()) func(register.Result) {
+	s.reading++
+	return func(res register.Result) {
+		if s.reading--; res.Status != register.OK {
+			return
+		}
+		if v := res.Version; !v.Tag.IsZero() && !v.Tag.Less(s.current.Tag) {
+			s.current, s.produced = v, false
+		}
+		s.hasRead = true
+		then()
+		s.proposeSoon()
+	}
+}
+
+func (s *sequencer) proposeSoon() {
+	if s.due || s.state != leading || len(s.ready) == 0 {
+		return
+	}
+	s.due = true
+	s.after(s.freeAt-s.host.Now(), func() {
+		s.due = false
+		if len(s.ready) > 0 && s.last-s.chosen < uint64(s.limits.Unchosen) && s.propose(min(len(s.ready), s.limits.UpdateBatch)) {
+			s.proposeSoon()
+		}
+	})
+}
+
+// propose applies the first n updates that are ready, and proposes the result. It reports false if
+// the sequencer must read the object again first, or has been replaced.
+func (s *sequencer) propose(n int) bool {
+	invariant.Check(s.state == leading, "a sequencer proposes only after a quorum has promised")
+	if promised := s.promised(); s.ballot.Less(promised) {
+		s.follow(promised, 0)
+		return false
+	}
+	if newer := s.newerBase(); !newer.IsZero() {
+		if s.reading == 0 {
+			s.reg.ReadNow(s.name, register.HeadStart{Held: newer}, s.deadline, s.whenRead(func() {}))
+		}
+		return false
+	}
+	tag, now := s.ballot, s.host.Time()
+	tag.RMW = s.last + 1
+	retiring := n == 1 && s.ready[0].update.Action == retire && s.waiting()+len(s.unchosen) == 1 &&
+		!s.produced && s.outcomes.newest()+s.window() < s.ballot.Time
+	batch, before := s.ready[:n:n], len(s.unchosen)
+	s.ready = s.ready[n:]
+	for _, req := range batch {
+		if result, decided := s.takeTurn(req, now); decided {
+			s.unchosen = append(s.unchosen, answer{req, tag.RMW, result})
+		}
+	}
+	if clear(batch); n > 0 && len(s.unchosen) == before {
+		return true // they were all held back
+	}
+	s.last++
+	var version register.Version
+	if s.produced {
+		version = s.current
+	}
+	s.tidyOutcomes()
+	state := encodeProposal(version, &s.outcomes)
+	state.Expires = max(now, s.outcomes.newest()) + s.window() + 1
+	if retiring {
+		state, s.outcomes = register.Value{Deleted: true}, outcomes{forgotten: s.ballot.Time - s.window()}
+	}
+	s.freeAt = s.host.Now() + max(proposeGap, time.Duration(len(state.Data))*time.Second/proposeRate)
+	s.voteFor(register.Version{Tag: tag, Value: state}, version, Propose)
+	return true
+}
+
+// newerBase returns a tag that the sequencer must catch up with before it proposes, or zero.
+//
+// A version that a promise revealed may be a tombstone which other members have
+// already collected, and the object's next version must be above it. And a version
+// under the floor may have been deleted by a tombstone that is about to be collected.
+func (s *sequencer) newerBase() register.Tag {
+	switch latest := s.reg.Entry(s.name).Tag; {
+	case s.current.Tag.IsZero() && !s.promises.held.IsZero():
+		return s.promises.held
+	case s.current.Tag.Less(latest) && s.current.Tag.Time < s.reg.Horizon().Floor:
+		return latest
+	}
+	return register.Tag{}
+}
+
+// decide applies an update, unless its outcome is on record or may have been forgotten.
+// This is what makes an update take effect once: the outcome and the new version go
+// into one proposal, so either both are chosen or neither is.
+func (s *sequencer) decide(u *Update, now uint64) Result {
+	if u.Action == retire {
+		return Result{}
+	}
+	base := s.base()
+	if base.Tag != s.current.Tag {
+		s.current, s.produced = base, true
+	}
+	if base.Tag.IsZero() {
+		// There is no record of the object. This tag is above every collected tombstone,
+		// and below every plain write that may yet be stored: see Horizon.Collected.
+		base.Tag.Time = s.promises.collected
+	}
+	next, total, verdict := u.apply(base, max(now, s.promises.expired), s.leastRMW())
+	out, repeated := s.outcomes.byID[u.ID]
+	switch {
+	case repeated && out.verdict != Applied && verdict == Applied:
+		// The update failed before, and a failure is answered with the version that caused it.
+		// That version is gone. Void lets the sender start again with a new id.
+		return ended(Void)
+	case repeated && out.verdict == Applied:
+		return out.result(u)
+	case repeated:
+	case !u.ID.IsZero() && u.ID.Time < s.outcomes.forgotten:
+		res := ended(OutOfWindow)
+		res.Version.Tag.Time = max(now, s.outcomes.forgotten+s.window())
+		return res
+	case verdict == Applied:
+		out = outcome{id: u.ID, tag: next.Tag, total: total}
+		s.outcomes.record(out)
+		s.current, s.produced = next, true
+		return out.result(u)
+	default:
+		s.outcomes.record(outcome{id: u.ID, verdict: verdict})
+	}
+	return Result{register.Result{Version: s.current}, verdict}
+}
+
+// base is the version that the next update applies to: the current one, or its tombstone if its time is over.
+func (s *sequencer) base() register.Version {
+	if s.current.Value.Overdue(max(s.host.Time(), s.promises.expired)) {
+		return s.TombstoneAfter(s.current.Tag)
+	}
+	return s.current
+}
+
+// TombstoneAfter is the version that follows an expired one. Sweeps and sequencers must agree on it.
+func (m *Member) TombstoneAfter(expired register.Tag) register.Version {
+	expired.RMW = max(expired.RMW, m.leastRMW()) + 1
+	return tombstone(expired)
+}
+
+// leastRMW is below the RMW of every new version. A recovery may lose versions that clients have seen, and
+// their tags must not be used again. It also makes the configuration's number leap, so RMW leaps with that number.
+func (m *Member) leastRMW() uint64 { return m.reg.View().Current.Number / quorum.RecoveryLeap << 32 }
+
+// reply answers the updates up to a chosen proposal, once a quorum holds its version.
+func (s *sequencer) reply(p acceptedProposal) {
+	n := 0
+	for n < len(s.unchosen) && s.unchosen[n].proposal <= p.tag.RMW {
+		n++
+	}
+	answers := s.unchosen[:n:n]
+	s.unchosen, s.chosen, s.progress = s.unchosen[n:], max(s.chosen, p.tag.RMW), true
+	s.proposeSoon()
+	if n == 0 && s.current.Value.Expires == 0 {
+		return
+	}
+	send := func(stored register.Result) {
+		if stored.Status != register.OK {
+			return
+		}
+		for _, a := range answers {
+			s.send(a.origin, a.result.Version, Message{Kind: Outcome, Round: a.round, Status: a.result.Status, Verdict: a.result.Verdict})
+		}
+		if p.tag.RMW == s.last && s.current.Value.Expires != 0 { // or else no sweep will ask
+			s.closeWhenIdle()
+		}
+	}
+	if p.version.Tag.IsZero() {
+		send(register.Result{})
+	} else {
+		s.reg.Propagate(s.name, p.version.Tag, s.deadline, send)
+	}
+}
+
+// closeWhenIdle is called when all of a sequencer's proposals so far are chosen and stored.
+func (s *sequencer) closeWhenIdle() {
+	last := s.last
+	s.after(closeAfter, func() {
+		if s.last == last && !s.busy() {
+			s.sequencer = nil
+			s.reg.Publish(promisePrefix+s.name, tombstone(closed(s.ballot)))
+		}
+	})
+}
+
+// watch repeats a phase that has stalled, and gives up when no update is left to wait for it.
+func (s *sequencer) watch() {
+	if s.watching {
+		return
+	}
+	s.watching, s.progress = true, false
+	s.after(2*s.quorumTimeout(), func() {
+		switch s.watching = false; {
+		case s.state == leading && !s.busy():
+		case s.host.Now() >= s.deadline:
+			s.sequencer = nil
+		default:
+			if !s.progress {
+				s.repeatPhase()
+				s.proposeSoon()
+			}
+			s.watch()
+		}
+	})
+}
+
+// repeatPhase sends the message of the sequencer's current phase to every member.
+func (s *sequencer) repeatPhase() {
+	if s.state == preparing {
+		s.prepare()
+	} else if len(s.unchosen) > 0 {
+		s.propose(0)
+	}
+}

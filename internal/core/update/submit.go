@@ -1,0 +1,181 @@
+package update
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+const (
+	// takeOverGap is the least time between two takeovers from a healthy sequencer.
+	takeOverGap = time.Second
+	// recallFor is how long after a proposal its sequencer is taken to be at work.
+	recallFor = time.Second
+	// maxResubmitGap caps the back-off, so that updates resume soon after a cut heals.
+	maxResubmitGap = time.Second
+)
+
+// following is the sequencer that a member last heard from.
+type following struct {
+	ballot  register.Tag
+	reach   time.Duration // see Member.reach; zero if it isn't known
+	heardAt time.Duration // zero once it is taken to be silent
+}
+
+// submission is an update that this member was given, and resends until it is answered. The update
+// may be sent to any number of sequencers, since only the first applies it.
+type submission struct {
+	update   *Update
+	round    uint64
+	deadline time.Duration
+	done     func(Result) // nil once it has ended
+
+	ballot   register.Tag // of the sequencer that it last went to
+	sent     int
+	timeout  time.Duration
+	lastSent time.Duration
+}
+
+// Update runs a read-modify-write. done must not call back into the copy.
+func (m *Member) Update(name string, u *Update, deadline time.Duration, done func(Result)) {
+	o := m.open(name)
+	boot, seq := m.host.Unique()
+	sub := &submission{update: u, round: boot + seq, deadline: deadline, done: done}
+	o.submitted = append(o.submitted, sub)
+	o.recallSequencer()
+	// Take over from a sequencer that is much further from the other members than this one is.
+	nearer := m.reach() < o.following.reach*4/5 && m.reg.View().Newest().Has(m.self)
+	if now := m.host.Now(); o.sequencer == nil && nearer && now-o.tookOverAt > takeOverGap {
+		o.tookOverAt = now
+		o.startSequencer()
+	}
+	o.submit(sub)
+	o.watchSubmission(sub)
+}
+
+// otherSequencer is the member that is thought to be the sequencer, or zero.
+func (o *object) otherSequencer() quorum.ServerID {
+	owner := ownerOf(o.following.ballot)
+	if o.sequencer != nil || o.following.heardAt == 0 || owner == o.self || !o.inView(owner) || o.host.Peer(owner).Suspect {
+		return 0
+	}
+	if newest := o.reg.View().Newest(); !newest.Has(owner) && newest.Has(o.self) && o.reach() <= o.following.reach*5/4 {
+		return 0 // it is leaving, and this member is as well placed, so the others leave it to this one
+	}
+	return owner
+}
+
+// recallSequencer lets a member that has heard no proposal itself, such as a newcomer,
+// find the sequencer from a fresh one that it has copied.
+func (o *object) recallSequencer() {
+	if o.following.ballot.IsZero() && o.reg.Entry(proposalPrefix+o.name).Expires+micros(recallFor) > o.host.Time()+o.window() {
+		o.following = following{ballot: o.promised(), heardAt: o.host.Now()}
+	}
+}
+
+// submit sends an update to the sequencer, which may be this member.
+//
+// The message says what this copy holds, and was sent after the update began. It is
+// therefore a vote in the sequencer's read, which then often needs no other.
+func (o *object) submit(sub *submission) {
+	if !o.inView(o.self) {
+		o.endSubmission(sub, ended(register.Moved)) // the router tries another member
+		return
+	}
+	sub.sent, sub.lastSent = sub.sent+1, o.host.Now()
+	if to := o.otherSequencer(); to == 0 {
+		o.sequence(request{update: sub.update, origin: o.self, round: sub.round}, sub.deadline, nil)
+	} else {
+		o.send(to, register.Version{Tag: o.following.ballot, Value: sub.update.Value},
+			Message{Kind: Submit, Round: sub.round, Update: sub.update, Timeout: sub.deadline - o.host.Now()})
+	}
+	sub.ballot = o.following.ballot
+}
+
+// receiveSubmission sequences an update, unless another member is the sequencer. That may be the
+// sender itself, if it has taken over since it sent the message. A new ballot for each such message
+// would make every member submit all its updates again, and so cause more such messages.
+func (o *object) receiveSubmission(m received) {
+	from, owner := m.sender.By, o.otherSequencer()
+	if owner != 0 && (owner != from || m.Tag.Less(o.following.ballot)) && o.inView(from) {
+		o.send(from, register.Version{Tag: o.following.ballot}, Message{Kind: Outbid})
+	} else if m.Update != nil && m.Update.Valid() {
+		o.sequence(request{update: m.Update, origin: from, round: m.Round}, o.host.Now()+m.Timeout, &m)
+	}
+}
+
+// follow notes that a sequencer with this ballot is at work. A rival with a lower
+// ballot gives way and forwards its updates, so that the two don't duel.
+func (o *object) follow(ballot register.Tag, reach time.Duration) {
+	f := &o.following
+	if ballot.Less(f.ballot) {
+		return
+	}
+	if f.ballot != ballot {
+		if s := o.sequencer; s != nil && len(s.unchosen) > 0 {
+			o.replaced = s
+		}
+		*f, o.sequencer = following{ballot: ballot}, nil
+		o.later(0, o.reroute)
+	}
+	f.heardAt, f.reach = o.host.Now(), cmp.Or(reach, f.reach)
+}
+
+// reroute submits again the updates whose sequencer has been replaced or has left.
+func (o *object) reroute() {
+	for _, sub := range slices.Clone(o.submitted) {
+		if sub.ballot != o.following.ballot || o.sequencer == nil && o.otherSequencer() == 0 {
+			o.submit(sub)
+		}
+	}
+}
+
+// watchSubmission repeats an update that is overdue, and takes over from a sequencer
+// that has been silent for as long.
+func (o *object) watchSubmission(sub *submission) {
+	if sub.done == nil {
+		return
+	}
+	if sub.timeout == 0 { // the way to the sequencer, its read, and its proposal
+		sub.timeout = o.host.Peer(ownerOf(o.following.ballot)).Timeout + 2*o.quorumTimeout()
+	}
+	o.later(min(sub.lastSent+sub.timeout, sub.deadline)-o.host.Now(), func() {
+		switch now := o.host.Now(); {
+		case sub.done == nil:
+		case now >= sub.deadline:
+			o.endSubmission(sub, ended(register.Unavailable))
+		case now >= sub.lastSent+sub.timeout:
+			if now-o.following.heardAt >= sub.timeout {
+				o.following.heardAt = 0
+			}
+			sub.timeout = max(sub.timeout, min(2*sub.timeout, maxResubmitGap))
+			o.submit(sub)
+		}
+		o.watchSubmission(sub)
+	})
+}
+
+func (o *object) receiveOutcome(m received) {
+	i := slices.IndexFunc(o.submitted, func(sub *submission) bool { return sub.round == m.Round })
+	if i < 0 {
+		return
+	}
+	if m.Status == OutOfWindow {
+		o.submitted[i].sent-- // that attempt has ended, and did nothing
+	}
+	o.endSubmission(o.submitted[i], Result{register.Result{Status: m.Status, Version: m.Version}, m.Verdict})
+}
+
+// endSubmission ends an update. A failure is certain only if no attempt may yet be applied.
+func (o *object) endSubmission(sub *submission, res Result) {
+	if res.Status != register.OK && res.Status != Void && sub.sent > 0 {
+		res.Status = register.Unknown
+	}
+	done := sub.done
+	o.submitted = slices.DeleteFunc(o.submitted, func(s *submission) bool { return s == sub })
+	sub.done, sub.update = nil, nil
+	done(res)
+}
