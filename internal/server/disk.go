@@ -80,6 +80,7 @@ func (s *Server) readRecords() (cfg node.Config, addresses addressBook, err erro
 			return cfg, addresses, fmt.Errorf("data folder %s: %w (record %q: %v)", s.cfg.DataDir, store.ErrVersion, key, err)
 		}
 	}
+	cfg.VoteLogs = s.openVotes()
 	return cfg, addresses, nil
 }
 

@@ -44,30 +44,27 @@ func configOnFreePorts(t *testing.T, region string) Config {
 	}
 }
 
-// Servers end by draining and by being stopped, with a client at every frontend.
-func TestRunLeavesNoGoroutine(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	eventually := func(what string, try func() error) {
-		t.Helper()
-		for err := try(); err != nil; err = try() {
-			if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {
-				t.Fatalf("%s: %v", what, err)
-			}
+func eventually(ctx context.Context, t *testing.T, what string, try func() error) {
+	t.Helper()
+	for err := try(); err != nil; err = try() {
+		if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {
+			t.Fatalf("%s: %v", what, err)
 		}
 	}
-	var servers []*inProcess
+}
+
+// found starts a cluster with a server in each of the regions.
+func found(ctx context.Context, t *testing.T, regions ...string) (servers []*inProcess, db *client.Client) {
 	var seeds []string
-	for _, region := range []string{"a", "b", "c", "a"} {
+	for _, region := range regions {
 		cfg := configOnFreePorts(t, region)
 		seeds = append(seeds, cfg.Listen)
 		cfg.Join = seeds
 		servers = append(servers, runInProcess(ctx, cfg))
 	}
-	var db *client.Client
-	eventually("dial", func() (err error) { db, err = client.Dial(ctx, seeds[0]); return err })
-	defer db.Close()
-	eventually("meeting", func() error {
+	eventually(ctx, t, "dial", func() (err error) { db, err = client.Dial(ctx, seeds[0]); return err })
+	t.Cleanup(func() { db.Close() })
+	eventually(ctx, t, "meeting", func() error {
 		status, err := db.Status(ctx)
 		if err == nil && len(status.Servers) < len(servers) {
 			err = fmt.Errorf("%d servers have met", len(status.Servers))
@@ -77,7 +74,15 @@ func TestRunLeavesNoGoroutine(t *testing.T) {
 	if err := db.Init(ctx, client.InitOptions{Shards: 16}); err != nil {
 		t.Fatal(err)
 	}
-	eventually("put", func() error { _, err := db.Put(ctx, "ship", []byte("plank")); return err })
+	return servers, db
+}
+
+// Servers end by draining and by being stopped, with a client at every frontend.
+func TestRunLeavesNoGoroutine(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	servers, db := found(ctx, t, "a", "b", "c", "a")
+	eventually(ctx, t, "put", func() error { _, err := db.Put(ctx, "ship", []byte("plank")); return err })
 	for _, s := range servers {
 		leaveOpen(t, s.cfg.RESP, "GET ship\r\n")
 		leaveOpen(t, s.cfg.HTTP, "GET /v1/objects/ship HTTP/1.1\r\nHost: localhost\r\n\r\n")
@@ -100,7 +105,7 @@ func TestRunLeavesNoGoroutine(t *testing.T) {
 	}
 	db.Close()
 	// Gossip's last probes wait out their timeouts, so give the stragglers time.
-	eventually("the last goroutine", func() error { return goleak.Find() })
+	eventually(ctx, t, "the last goroutine", func() error { return goleak.Find() })
 }
 
 // leaveOpen has one request answered, and then keeps the connection until the test ends.

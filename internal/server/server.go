@@ -97,7 +97,6 @@ func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Se
 		return nil, err
 	}
 	s.addresses, saved.SetAside = remembered, s.surveySetAside()
-	saved.VoteLogs = s.openVotes()
 	s.node = node.New(saved, host{s})
 	if shards := s.node.Amnesia(); shards > 0 {
 		s.log.Error("this disk may have forgotten something of some shards; withdrawing from those, and serving the rest", "shards", shards)

@@ -40,7 +40,6 @@ func TestChurn(t *testing.T) {
 	record := history.NewRecorder()
 	load, stop := context.WithCancel(t.Context())
 	var players []*player
-	var burst atomic.Bool
 	var playing, watching sync.WaitGroup
 	defer playing.Wait()
 	defer stop()
@@ -50,7 +49,7 @@ func TestChurn(t *testing.T) {
 		}
 		l.prepare(t)
 		d := l.start(t).connect(l.target("http", c.Servers()...), "region="+c.Servers()[i].Region)
-		players = append(players, &player{driver: d, record: record, burst: &burst, id: uint32(2 * i)})
+		players = append(players, &player{driver: d, record: record, id: uint32(2 * i)})
 	}
 	for _, p := range players {
 		p.watches = []*call{p.watch(&watching, "watch", nameOf(0), p.id, 1), p.watch(&watching, "watch_place", prefix, p.id+1, objects)}
@@ -59,11 +58,7 @@ func TestChurn(t *testing.T) {
 		}
 	}
 
-	for round := range *rounds {
-		if round > 0 {
-			time.Sleep(forgetful)
-			burst.Store(false)
-		}
+	for range *rounds {
 		for _, p := range players {
 			s := p.server(c)
 			check(t, s.Unplug())
@@ -85,9 +80,7 @@ func TestChurn(t *testing.T) {
 		}
 		leaving.Wait()
 
-		// These restarts come within a second of each other, so several members of a shard have
-		// forgotten their votes at once. The system does now and then leave a write unknown here.
-		burst.Store(true)
+		// These restarts come within a second of each other. Each server must keep its votes across its own.
 		check(t, c.WaitSettled(t.Context()))
 		for _, p := range players {
 			s := p.server(c)
@@ -110,22 +103,19 @@ func TestChurn(t *testing.T) {
 		for _, w := range p.watches {
 			p.do("cancel", "id="+w.id)
 		}
-		t.Logf("%s: %d calls, %d unknown; the slowest took %v", p.language.name, p.made.Load(), p.unknown.Load(), time.Duration(p.slowest.Load()))
+		t.Logf("%s: %d calls; the slowest took %v", p.language.name, p.made.Load(), time.Duration(p.slowest.Load()))
 	}
 	watching.Wait()
 	check(t, history.Check(record.History(), history.Options{}).Err())
 
-	var adds, doubtful int64
+	var adds int64
 	for _, p := range players {
-		adds, doubtful = adds+p.adds.Load(), doubtful+p.unknownAdds.Load()
+		adds += p.adds.Load()
 	}
-	if total := int64(number(players[0].do("get", "name="+nameOf(counter)).Get("value"))); total < adds || total > adds+doubtful {
-		t.Errorf("the counter is %d after %d adds, and %d that ended unknown", total, adds, doubtful)
+	if total := int64(number(players[0].do("get", "name="+nameOf(counter)).Get("value"))); total != adds {
+		t.Errorf("the counter is %d after %d adds", total, adds)
 	}
 }
-
-// forgetful is longer than a restarted server counts as missing.
-const forgetful = 5 * time.Second
 
 // watchLag is how long watches get to deliver the last state.
 const watchLag = 2 * time.Second
@@ -133,12 +123,10 @@ const watchLag = 2 * time.Second
 // player is one client's part in the churn test.
 type player struct {
 	*driver
-	record               *history.Recorder
-	burst                *atomic.Bool // several servers are down or have just restarted
-	id                   uint32       // of its calls and its object's watch; its place's watch has the next
-	watches              []*call
-	made, adds, slowest  atomic.Int64
-	unknown, unknownAdds atomic.Int64
+	record              *history.Recorder
+	id                  uint32 // of its calls and its object's watch; its place's watch has the next
+	watches             []*call
+	made, adds, slowest atomic.Int64
 }
 
 // server returns the running server that the player uses.
@@ -164,8 +152,6 @@ func (p *player) play(ctx context.Context) {
 		case 2, 3:
 			if p.call(history.Op{Kind: history.Add, Object: counter, Base: 1}, "add", "delta=1").status == "ok" {
 				p.adds.Add(1)
-			} else {
-				p.unknownAdds.Add(1)
 			}
 		case 4:
 			p.readPlace()
@@ -181,23 +167,16 @@ func (p *player) play(ctx context.Context) {
 	}
 }
 
-// timed makes a call, which may not fail. The one exception is that of promise 5: a write
-// may end unknown if two of its object's members were missing at once.
+// timed makes a call, which may not fail.
 func (p *player) timed(op *history.Op, verb string, args ...string) answer {
 	op.Client, op.Start = p.id, p.record.Now()
-	beganInBurst := p.burst.Load()
 	a := p.send(verb, args...).next()
 	op.End = p.record.At(a.at)
 	p.made.Add(1)
 	if took := op.End - op.Start; took > p.slowest.Load() {
 		p.slowest.Store(took)
 	}
-	switch {
-	case a.status == "ok" || a.status == "condition_failed":
-	case a.status == "unknown" && op.Kind != history.Get && beganInBurst:
-		p.unknown.Add(1)
-		op.Outcome = history.Unknown
-	default:
+	if a.status != "ok" && a.status != "condition_failed" {
 		p.t.Errorf("%s: %s %v: %v", p.language.name, verb, args, a)
 		op.Outcome = history.Unknown
 	}

@@ -55,10 +55,11 @@ func (c *call) deleteKey(key string) any {
 		req.If = api.IfPresent
 	}
 	err := c.do(req).Err
-	if req.If != api.Always && errors.Is(err, api.ErrFull) {
-		// A delete must work even where conditions don't. Rivals may then both count 1.
+	// A full member refuses a delete only if its own copy lacks the name. Either the key
+	// is absent, or a read brings the key to that member.
+	for tries := 0; tries < 3 && req.If != api.Always && errors.Is(err, api.ErrFull); tries++ {
 		if err = c.get(key).Err; err == nil {
-			err = c.do(api.Request{Op: api.Delete, Name: key}).Err
+			err = c.do(req).Err
 		}
 	}
 	if err != nil && !errors.Is(err, api.ErrConditionFailed) && !errors.Is(err, api.ErrNotFound) {

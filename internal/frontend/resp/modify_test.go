@@ -3,6 +3,7 @@ package resp
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -43,21 +44,31 @@ func TestARivalsWriteIsNotOverwritten(t *testing.T) {
 	}
 }
 
-func TestDelWorksWhereConditionsDoNot(t *testing.T) {
-	for _, refusal := range []error{api.ErrFull} {
-		f := start(t)
-		f.server.Intercept(func(req api.Request, done func(api.Result)) {
-			if req.IsUpdate() {
-				done(api.Result{Err: refusal})
-			} else {
-				f.Store.Do(req, done)
-			}
-		})
-		ctx, c := t.Context(), f.goRedis(t, 2)
-		c.Set(ctx, "x", "v", 0)
-		if n, err := c.Del(ctx, "x", "y").Result(); n != 1 || c.Exists(ctx, "x").Val() != 0 {
-			t.Errorf("%v: DEL gave %d, %v", refusal, n, err)
+// The fake is a full member whose copy lags: it learns of a key only by a read.
+func TestOneOfRivalDelsCountsInAFullCluster(t *testing.T) {
+	f := start(t)
+	ctx, c := t.Context(), f.goRedis(t, 2)
+	c.Set(ctx, "x", "v", 0)
+	c.Set(ctx, "contested", "v", 0)
+	var read sync.Map
+	f.server.Intercept(func(req api.Request, done func(api.Result)) {
+		if _, known := read.Load(req.Name); req.Op == api.Delete && !known {
+			done(api.Result{Err: api.ErrFull})
+			return
 		}
+		f.Store.Do(req, func(res api.Result) {
+			if req.Op == api.Get && res.Err == nil {
+				read.Store(req.Name, true)
+			}
+			if req.Op == api.Get && req.Name == "contested" { // a rival deletes it just after the read
+				go f.Store.Do(api.Request{Op: api.Delete, Name: req.Name}, func(api.Result) { done(res) })
+				return
+			}
+			done(res)
+		})
+	})
+	if n, err := c.Del(ctx, "x", "absent", "contested").Result(); n != 1 || c.Exists(ctx, "x").Val() != 0 {
+		t.Errorf("DEL gave %d, %v", n, err)
 	}
 }
 
