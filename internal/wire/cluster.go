@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
 )
@@ -90,11 +91,11 @@ func encodeClusterConfig(c node.ClusterConfig) *peerpb.ClusterConfig {
 
 func (d *decoder) clusterConfig(p *peerpb.ClusterConfig) node.ClusterConfig {
 	if p.Id == 0 && !p.Started && p.Promised != nil {
-		return node.ClusterConfig{Promised: decodeBallot(p.Promised)}
+		return node.ClusterConfig{Acceptor: paxos.Acceptor{Promised: decodeBallot(p.Promised)}}
 	}
 	c := node.ClusterConfig{
 		ID: p.Id, Replicas: int(p.Replicas), Regions: int(p.Regions), Founders: convert[quorum.ServerID](p.Founders), Absent: convert[quorum.ServerID](p.Absent),
-		Started: p.Started, Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted), Replication: d.replication(p.Replication),
+		Started: p.Started, Acceptor: paxos.Acceptor{Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted)}, Replication: d.replication(p.Replication),
 	}
 	d.require(c.ID != 0 && c.Replicas > 0 && len(p.Layout) > 0 && len(p.Layout)%c.Replicas == 0 && len(p.Layout)/c.Replicas <= node.MaxShards, "bad cluster config")
 	d.require(!slices.ContainsFunc(p.Layout, func(i uint32) bool { return int(i) >= len(p.Founders) }), "bad layout")

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -93,15 +94,15 @@ func (d *decoder) members(ids []uint64) []quorum.ServerID {
 	return convert[quorum.ServerID](ids)
 }
 
-func encodeBallot(b reconfig.Ballot) *peerpb.Ballot {
-	if b == (reconfig.Ballot{}) {
+func encodeBallot(b paxos.Ballot) *peerpb.Ballot {
+	if b == (paxos.Ballot{}) {
 		return nil
 	}
 	return &peerpb.Ballot{Round: b.Round, Boot: b.Boot}
 }
 
-func decodeBallot(p *peerpb.Ballot) reconfig.Ballot {
-	return reconfig.Ballot{Round: p.GetRound(), Boot: p.GetBoot()}
+func decodeBallot(p *peerpb.Ballot) paxos.Ballot {
+	return paxos.Ballot{Round: p.GetRound(), Boot: p.GetBoot()}
 }
 
 // convert keeps an empty slice nil, which the records rely on.

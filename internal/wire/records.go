@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -27,7 +28,7 @@ func DecodeRecord(b []byte) (reconfig.Record, error) {
 	r := reconfig.Record{
 		View: d.view(p.View), Since: p.Since, Orphan: p.Orphan, Amnesia: p.Amnesia, Consent: d.members(p.Consent),
 		Horizon:  register.Horizon{Cutoff: p.Cutoff, Expired: p.Expired, Floor: p.Floor, Fence: p.Fence, Collected: p.Collected},
-		Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted), Proposal: d.members(p.Proposal),
+		Acceptor: paxos.Acceptor{Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted)}, Proposal: d.members(p.Proposal),
 		StandsInFor: quorum.ServerID(p.StandsInFor), LastMember: p.LastMember, ProposalStandIns: d.standIns(p.ProposalStandIns, p.Proposal),
 	}
 	return r, d.err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -20,10 +21,10 @@ var (
 	tag           = register.Tag{Time: 1, Bump: 2, Boot: 3, Seq: 4}
 	value         = register.Value{Data: []byte("value"), Sum: api.Checksum([]byte("value"))}
 	version       = register.Version{Tag: tag, Value: value}
-	ballot        = reconfig.Ballot{Round: 1, Boot: 2}
+	ballot        = paxos.Ballot{Round: 1, Boot: 2}
 	clusterConfig = node.ClusterConfig{ID: 7, Replicas: 3, Regions: 2, Founders: members, Layout: [][]quorum.ServerID{{3, 1, 2}, members}, Started: true,
-		Absent: members[:1], Promised: ballot, Accepted: ballot}
-	record  = reconfig.Record{View: view, Since: 2, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Consent: members, Promised: ballot, Accepted: ballot, Proposal: members}
+		Absent: members[:1], Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}}
+	record  = reconfig.Record{View: view, Since: 2, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Consent: members, Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}, Proposal: members}
 	attempt = register.Attempt{ID: register.WriteID{Boot: 1, Seq: 2}, Born: 3, From: 4, Until: 5, Prior: tag}
 	views   = []node.ShardView{{Shard: 1, View: view}}
 )
@@ -49,7 +50,7 @@ func samples() []node.Envelope {
 			Entries: []register.Entry{{Name: "n", Tag: tag, Size: 2, Deleted: true}}, More: true, Paced: true, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Seen: 6, Objects: []reconfig.Object{{Name: "n", Version: version}}}),
 		{Body: &node.Gossip{Sum: 1, Epochs: []quorum.Epoch{2}, Views: views}},
 		{Body: &node.Bootstrap{Ask: true, ClusterConfig: &clusterConfig, Views: views, Ballot: ballot}},
-		{Body: &node.Bootstrap{ClusterConfig: &node.ClusterConfig{Promised: ballot}}},
+		{Body: &node.Bootstrap{ClusterConfig: &node.ClusterConfig{Acceptor: paxos.Acceptor{Promised: ballot}}}},
 	}
 }
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/reconfig"
 )
 
 // Errors of Init. After either, it has started nothing.
@@ -38,24 +38,11 @@ type bootstrap struct {
 
 // proposal is the proposer's state.
 type proposal struct {
-	voters quorum.Set
-	config ClusterConfig // its own draft, unless a voter has accepted another
-	ballot reconfig.Ballot
-	outbid reconfig.Ballot
-
-	phase    phase
-	answered quorum.Set // in this phase
-	deadline time.Duration
-	done     func(error)
+	paxos.Proposer[ClusterConfig] // once its Value has Started, the voters are being told of it
+	voters, told                  quorum.Set
+	deadline                      time.Duration
+	done                          func(error)
 }
-
-type phase uint8
-
-const (
-	promising phase = iota
-	accepting
-	starting // the config is chosen, and the voters are being told
-)
 
 // Init creates a cluster on the servers that are waiting. If one of them has
 // accepted the config of an earlier Init, it starts that cluster instead.
@@ -70,12 +57,12 @@ func (b *bootstrap) propose(replicas, shards int, timeout time.Duration, done fu
 		done(err)
 		return
 	}
-	p := &proposal{voters: quorum.Set{b.id}, config: config, deadline: b.Now() + timeout, done: done}
+	p := &proposal{voters: quorum.Set{b.id}, deadline: b.Now() + timeout, done: done}
 	for _, m := range b.members.running {
 		p.voters.Add(m.ID)
 	}
 	b.proposal = p
-	b.prepare(p, b.config.Promised)
+	b.prepare(p, config)
 	b.retryLater(p)
 }
 
@@ -107,21 +94,16 @@ func (b *bootstrap) draft(replicas, shards int) (ClusterConfig, error) {
 	return c, nil
 }
 
-func (b *bootstrap) prepare(p *proposal, above reconfig.Ballot) {
-	p.ballot = reconfig.Ballot{Round: above.Round + 1, Boot: b.boot}
-	b.enter(p, promising)
-}
-
-func (b *bootstrap) enter(p *proposal, next phase) {
-	p.phase, p.answered = next, nil
+func (b *bootstrap) prepare(p *proposal, c ClusterConfig) {
+	p.Proposer = p.Next(b.boot, b.config.Promised, c)
 	b.askSilent(p)
 }
 
 // askSilent sends the current phase's message to the voters that haven't answered it.
 func (b *bootstrap) askSilent(p *proposal) {
-	m := &Bootstrap{Ballot: p.ballot}
-	if p.phase != promising {
-		m.ClusterConfig = new(p.config)
+	m := &Bootstrap{Ballot: p.Ballot}
+	if p.Prepared {
+		m.ClusterConfig = new(p.Value)
 	}
 	for _, id := range p.silent() {
 		b.send(id, m)
@@ -129,7 +111,13 @@ func (b *bootstrap) askSilent(p *proposal) {
 }
 
 func (p *proposal) silent() quorum.Set {
-	return slices.DeleteFunc(slices.Clone(p.voters), p.answered.Has)
+	answered := p.Promises
+	if p.Value.Started {
+		answered = p.told
+	} else if p.Prepared {
+		answered = p.Acceptances
+	}
+	return slices.DeleteFunc(slices.Clone(p.voters), answered.Has)
 }
 
 func (b *bootstrap) send(to quorum.ServerID, m *Bootstrap) {
@@ -146,14 +134,14 @@ func (b *bootstrap) retryLater(p *proposal) {
 		switch late := b.Now() >= p.deadline; {
 		case b.proposal != p:
 			return
-		case late && p.phase == starting:
+		case late && p.Value.Started:
 			b.end(fmt.Errorf("the cluster has started, but servers %v have not said that they know", p.silent()))
 			return
 		case late:
 			b.end(fmt.Errorf("servers %v did not agree in time; run init again", p.silent()))
 			return
-		case p.phase != starting && p.ballot.Less(p.outbid):
-			b.prepare(p, p.outbid)
+		case !p.Value.Started && p.Outbid(p.Ballot):
+			b.prepare(p, p.Value)
 		default:
 			b.askSilent(p)
 		}
@@ -163,13 +151,13 @@ func (b *bootstrap) retryLater(p *proposal) {
 
 // vote is the acceptor. It promises to ignore ballots below this one, and accepts the
 // proposed config if there is one. Its answer is its whole state, once that is durable.
-func (b *bootstrap) vote(proposer quorum.ServerID, ballot reconfig.Ballot, proposed *ClusterConfig) {
-	if !b.config.Started && !ballot.Less(b.config.Promised) {
-		if proposed != nil && !proposed.Started {
+func (b *bootstrap) vote(proposer quorum.ServerID, ballot paxos.Ballot, proposed *ClusterConfig) {
+	accept := proposed != nil && !proposed.Started
+	if acceptor := b.config.Acceptor; !b.config.Started && acceptor.Vote(ballot, accept) {
+		if accept {
 			*b.config = *proposed
-			b.config.Accepted = ballot
 		}
-		b.config.Promised = ballot
+		b.config.Acceptor = acceptor
 		b.wrote(b.host.SaveClusterConfig(*b.config))
 	}
 	held := *b.config
@@ -182,44 +170,37 @@ func (b *bootstrap) count(from quorum.ServerID, held ClusterConfig) {
 	if p == nil || !p.voters.Has(from) {
 		return
 	}
-	if p.outbid.Less(held.Promised) {
-		p.outbid = held.Promised
-	}
+	p.Outbid(held.Promised)
 	switch {
-	case p.phase == promising && held.Promised == p.ballot:
-		if held.ID != 0 && !held.Accepted.Less(p.config.Accepted) {
-			p.config = held
-		}
-		if p.answered.Add(from); len(p.answered) == len(p.voters) {
-			b.askToAccept(p)
-		}
-	case p.phase == accepting && held.Accepted == p.ballot:
-		if p.answered.Add(from); len(p.answered) == len(p.voters) {
-			p.config.Started = true
-			b.enter(p, starting)
-		}
-	case p.phase == starting && held.Started && held.ID == p.config.ID:
+	case p.Value.Started && held.Started && held.ID == p.Value.ID:
 		// Once a majority of every shard knows that the cluster has started, that
 		// knowledge survives any losses that the shards themselves survive.
-		if p.answered.Add(from); p.answered.Has(b.id) && p.config.carriedBy(p.answered) {
+		if p.told.Add(from); p.told.Has(b.id) && p.Value.carriedBy(p.told) {
 			b.end(nil)
 		}
+	case p.Value.Started:
+	case p.Promise(from, held.Promised, held.Accepted, held) && len(p.silent()) == 0:
+		b.askToAccept(p)
+	case p.Prepared && p.Accept(from, held.Accepted) && len(p.silent()) == 0:
+		p.Value.Started = true
+		b.askSilent(p)
 	}
 }
 
 func (b *bootstrap) askToAccept(p *proposal) {
-	p.config.Absent = slices.DeleteFunc(slices.Clone(p.config.Founders), p.voters.Has)
-	if !p.config.carriedBy(p.voters) {
+	p.Value.Absent = slices.DeleteFunc(slices.Clone(p.Value.Founders), p.voters.Has)
+	if !p.Value.carriedBy(p.voters) {
 		b.end(fmt.Errorf("%w: an earlier init counted on servers %v, and too many are away; bring them back, or wipe the others",
-			ErrCannotBootstrap, p.config.Absent))
+			ErrCannotBootstrap, p.Value.Absent))
 		return
 	}
-	b.enter(p, accepting)
+	p.Prepared = true
+	b.askSilent(p)
 }
 
 // clusterStarted ends an Init that another one has overtaken.
 func (b *bootstrap) clusterStarted(id uint64) {
-	if p := b.proposal; p != nil && (p.phase != starting || p.config.ID != id) {
+	if p := b.proposal; p != nil && (!p.Value.Started || p.Value.ID != id) {
 		b.end(ErrInitialised)
 	}
 }

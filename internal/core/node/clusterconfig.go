@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 )
@@ -27,7 +28,7 @@ type ClusterConfig struct {
 	Layout   [][]quorum.ServerID // each shard's first members
 	Started  bool                // every founder but the Absent has accepted it
 
-	Promised, Accepted reconfig.Ballot
+	paxos.Acceptor
 
 	Replication Replication // overrides Replicas, which stays the width of Layout
 }
@@ -60,7 +61,7 @@ func (n *Node) receiveBootstrap(from quorum.ServerID, m *Bootstrap) {
 		if n.shards.started() {
 			n.bootstrap.send(from, &Bootstrap{ClusterConfig: new(n.shards.config), Views: n.directory.viewsBeyond(nil)})
 		}
-	case m.Ballot != reconfig.Ballot{}:
+	case m.Ballot != paxos.Ballot{}:
 		n.bootstrap.vote(from, m.Ballot, m.ClusterConfig)
 	case m.ClusterConfig != nil:
 		n.bootstrap.count(from, *m.ClusterConfig)
@@ -87,7 +88,7 @@ func (n *Node) startCluster(c ClusterConfig, views []ShardView) {
 		records[quorum.Shard(i)] = r
 		n.host.SaveRecord(quorum.Shard(i), r)
 	}
-	c.Promised, c.Accepted = reconfig.Ballot{}, reconfig.Ballot{}
+	c.Acceptor = paxos.Acceptor{}
 	n.shards.config = c
 	n.env.wrote(n.host.SaveClusterConfig(c)) // last, so that a config on the disk implies its records
 	n.openShards(records, nil)

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/feed"
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
@@ -118,8 +118,8 @@ type ShardView struct {
 // Bootstrap is a request if it has Ask or a Ballot. Otherwise it is an answer, with the
 // cluster config on its sender's disk. A server that receives a Started config joins that cluster.
 type Bootstrap struct {
-	Ask           bool            // tell me of your cluster, if it has started
-	Ballot        reconfig.Ballot // promise this, and accept the ClusterConfig if there is one
+	Ask           bool         // tell me of your cluster, if it has started
+	Ballot        paxos.Ballot // promise this, and accept the ClusterConfig if there is one
 	ClusterConfig *ClusterConfig
 	Views         []ShardView // in answer to Ask
 }

@@ -1,8 +1,10 @@
 package reconfig
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -12,13 +14,7 @@ const maxDefeatRounds = 6
 // proposal is one ballot of the Paxos instance that picks the current
 // configuration's successor. Its acceptors are that configuration's members.
 type proposal struct {
-	ballot      Ballot
-	next        quorum.Config
-	adopted     Ballot // the highest earlier acceptance reported; next then comes from it
-	promised    quorum.Set
-	prepared    bool
-	accepted    quorum.Set
-	outbidBy    Ballot
+	paxos.Proposer[quorum.Config]
 	waited      int          // rounds since it was outbid
 	tombstoneGC *tombstoneGC // set if the proposal is step 2 of a tombstone GC
 }
@@ -26,32 +22,35 @@ type proposal struct {
 // propose starts phase 1 of Paxos with a ballot above any that it has seen. It
 // will propose next, unless an acceptor reports an earlier proposal.
 func (s *Shard) propose(next quorum.Config) {
-	round := s.record.Promised.Round
-	if p := s.proposal; p != nil {
-		round = max(round, p.ballot.Round, p.outbidBy.Round)
-	}
 	boot, _ := s.host.Unique()
-	s.proposal = &proposal{ballot: Ballot{round + 1, boot}, next: next}
-	s.tellAll(s.record.View.Current.Members, &Message{Kind: Prepare, Ballot: s.proposal.ballot, Members: next.Members})
+	s.proposal = &proposal{Proposer: cmp.Or(s.proposal, &proposal{}).Next(boot, s.record.Promised, next)}
+	s.askAcceptors()
+}
+
+// askAcceptors sends the message of the proposal's current phase.
+func (s *Shard) askAcceptors() {
+	p := s.proposal
+	m := &Message{Kind: Prepare, Ballot: p.Ballot, Members: p.Value.Members}
+	if p.Prepared {
+		m.Kind, m.StandIns = Accept, p.Value.StandIns
+	}
+	s.tellAll(s.record.View.Current.Members, m)
 }
 
 // insist is propose for a step that is repeated. A ballot that is only slow is kept,
 // and its messages are sent again: with slow disks, a new ballot in each round would
 // never finish. A proposer that was outbid leaves its rival more time after each defeat.
 func (s *Shard) insist(next quorum.Config) {
-	p, members := s.proposal, s.record.View.Current.Members
-	switch {
+	switch p := s.proposal; {
 	case p == nil:
 		s.propose(next)
-	case p.ballot.Less(p.outbidBy) || p.ballot.Less(s.record.Promised):
+	case p.Outbid(s.record.Promised):
 		if p.waited++; p.waited > min(s.defeats, maxDefeatRounds) {
 			s.defeats++
 			s.propose(next)
 		}
-	case p.prepared:
-		s.tellAll(members, &Message{Kind: Accept, Ballot: p.ballot, Members: p.next.Members, StandIns: p.next.StandIns})
 	default:
-		s.tellAll(members, &Message{Kind: Prepare, Ballot: p.ballot, Members: p.next.Members})
+		s.askAcceptors()
 	}
 }
 
@@ -62,17 +61,16 @@ func (s *Shard) considerBallot(from quorum.ServerID, m *Message) {
 	if rec.View.Joint() || !s.Serves() {
 		return
 	}
-	if m.Ballot.Less(rec.Promised) {
+	if rec.Promised.Less(m.Ballot) {
+		s.proposerUntil = s.host.Now() + proposerHold
+	}
+	if !rec.Vote(m.Ballot, m.Kind == Accept) {
 		s.tell(from, &Message{Kind: Outbid, Ballot: rec.Promised})
 		return
 	}
-	if rec.Promised != m.Ballot {
-		s.proposerUntil = s.host.Now() + proposerHold
-	}
-	rec.Promised = m.Ballot
 	reply := &Message{Kind: Promise, Ballot: m.Ballot, Accepted: rec.Accepted, Members: rec.Proposal, StandIns: rec.ProposalStandIns}
 	if m.Kind == Accept {
-		rec.Accepted, rec.Proposal, rec.ProposalStandIns = m.Ballot, m.Members, m.StandIns
+		rec.Proposal, rec.ProposalStandIns = m.Members, m.StandIns
 		reply = &Message{Kind: Accepted, Ballot: m.Ballot}
 		s.advanceLater(finishAfter)
 	}
@@ -84,32 +82,21 @@ func (s *Shard) considerBallot(from quorum.ServerID, m *Message) {
 // majority of acceptances decides the successor.
 func (s *Shard) countBallot(from quorum.ServerID, m *Message) {
 	p, current := s.proposal, s.record.View.Current
+	earlier := quorum.Config{Number: current.Number + 1, Members: m.Members, StandIns: m.StandIns}
 	switch {
 	case p == nil:
 	case m.Kind == Outbid:
-		if p.outbidBy.Less(m.Ballot) {
-			p.outbidBy = m.Ballot
+		p.Outbid(m.Ballot)
+	case m.Kind == Promise && p.Promise(from, m.Ballot, m.Accepted, earlier) && current.Majority(p.Promises.Has) && p.viable(current):
+		if p.Prepared = true; p.tombstoneGC != nil {
+			p.tombstoneGC.ordered = !p.Adopted()
 		}
-	case m.Ballot != p.ballot:
-	case m.Kind == Promise && !p.prepared:
-		if p.adopted.Less(m.Accepted) {
-			p.adopted, p.next.Members, p.next.StandIns = m.Accepted, m.Members, m.StandIns
-		}
-		p.promised.Add(from)
-		if p.prepared = current.Majority(p.promised.Has) && p.viable(current); p.prepared {
-			if p.tombstoneGC != nil {
-				p.tombstoneGC.ordered = p.adopted == Ballot{}
-			}
-			s.notePromised()
-			s.host.Reached(Prepared)
-			s.tellAll(current.Members, &Message{Kind: Accept, Ballot: p.ballot, Members: p.next.Members, StandIns: p.next.StandIns})
-		}
-	case m.Kind == Accepted:
-		p.accepted.Add(from)
-		if current.Majority(p.accepted.Has) {
-			s.host.Reached(Decided)
-			s.Learn(quorum.View{Current: current, Next: p.next})
-		}
+		s.notePromised()
+		s.host.Reached(Prepared)
+		s.askAcceptors()
+	case m.Kind == Accepted && p.Accept(from, m.Ballot) && current.Majority(p.Acceptances.Has):
+		s.host.Reached(Decided)
+		s.Learn(quorum.View{Current: current, Next: p.Value})
 	}
 }
 
@@ -117,8 +104,8 @@ func (s *Shard) countBallot(from quorum.ServerID, m *Message) {
 // can't, so removing a live member while two others have just died would stop the
 // shard. A removal therefore also needs promises from a majority of those who stay.
 func (p *proposal) viable(current quorum.Config) bool {
-	isRemoval := len(p.next.Members) < len(current.Members)
-	return !isRemoval || p.adopted != Ballot{} || p.next.Majority(p.promised.Has)
+	isRemoval := len(p.Value.Members) < len(current.Members)
+	return !isRemoval || p.Adopted() || p.Value.Majority(p.Promises.Has)
 }
 
 // RemoveMember proposes the current members without out, which may be this server. It
@@ -132,11 +119,11 @@ func (s *Shard) RemoveMember(out quorum.ServerID) {
 	if !s.Serves() || view.Joint() || s.advanceDue || !view.Has(out) || len(view.Current.StandIns) > 0 {
 		return
 	}
-	next := s.successor(slices.DeleteFunc(slices.Clone(view.Current.Members), func(id quorum.ServerID) bool { return id == out }))
-	if p := s.proposal; p != nil && !p.prepared && p.ballot == s.record.Promised && !p.ballot.Less(p.outbidBy) && slices.Equal(p.next.Members, next.Members) {
+	next := s.successor(without(view.Current, out))
+	if p := s.proposal; p != nil && !p.Prepared && p.Ballot == s.record.Promised && !p.Outbid(p.Ballot) && slices.Equal(p.Value.Members, next.Members) {
 		// The removal may not be viable until a dead member has been replaced. A new ballot
 		// for each attempt would keep outbidding that member's replacement.
-		p.promised = nil
+		p.Promises = nil
 		s.insist(next)
 	} else {
 		s.propose(next)

@@ -1,8 +1,6 @@
 package reconfig
 
 import (
-	"slices"
-
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -33,7 +31,7 @@ func (s *Shard) HasAmnesia() bool { return s.record.Amnesia }
 // withdraw is advance for a server with amnesia. A joint view is left to the other members.
 func (s *Shard) withdraw() {
 	view := s.record.View
-	others := slices.DeleteFunc(slices.Clone(view.Current.Members), func(id quorum.ServerID) bool { return id == s.self })
+	others := without(view.Current, s.self)
 	if s.muted || view.Joint() || len(others) == 0 {
 		return
 	}

@@ -1,9 +1,9 @@
 package reconfig
 
 import (
-	"cmp"
 	"fmt"
 
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -88,8 +88,8 @@ func (k Kind) String() string {
 type Message struct {
 	Kind Kind
 
-	Ballot   Ballot
-	Accepted Ballot
+	Ballot   paxos.Ballot
+	Accepted paxos.Ballot
 	Members  []quorum.ServerID
 	StandIns []quorum.StandIn // among Members
 	Out      quorum.ServerID
@@ -122,15 +122,6 @@ type Object struct {
 	Version register.Version
 }
 
-// Ballot orders proposals. Boot, rather than the server's id, breaks ties, so
-// that a restarted proposer can't use a ballot twice.
-type Ballot struct{ Round, Boot uint64 }
-
-// Less reports whether c outbids b.
-func (b Ballot) Less(c Ballot) bool {
-	return cmp.Or(cmp.Compare(b.Round, c.Round), cmp.Compare(b.Boot, c.Boot)) < 0
-}
-
 // Record is what a server keeps on disk for a shard, beside its objects. For a
 // shard that the server doesn't hold, the record has only the view, which says
 // where to send requests.
@@ -153,9 +144,8 @@ type Record struct {
 	LastMember uint64
 
 	// The rest is about the successor of a stable View, and ends with that view.
-	Consent          []quorum.ServerID // a newcomer's proposal
-	Promised         Ballot
-	Accepted         Ballot
+	Consent []quorum.ServerID // a newcomer's proposal
+	paxos.Acceptor
 	Proposal         []quorum.ServerID // what was Accepted
 	ProposalStandIns []quorum.StandIn
 }

@@ -113,7 +113,11 @@ func (s *Shard) successor(members []quorum.ServerID) quorum.Config {
 
 // replaced lists c's members with in instead of out, or as well if out is zero.
 func replaced(c quorum.Config, out, in quorum.ServerID) []quorum.ServerID {
-	return append(slices.DeleteFunc(slices.Clone(c.Members), func(id quorum.ServerID) bool { return id == out }), in)
+	return append(without(c, out), in)
+}
+
+func without(c quorum.Config, out quorum.ServerID) []quorum.ServerID {
+	return slices.DeleteFunc(slices.Clone(c.Members), func(id quorum.ServerID) bool { return id == out })
 }
 
 // leavesFillToOthers reports whether a stand-in should sit out this round of a fill.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -67,7 +68,7 @@ func TestANewcomerYieldsToASwap(t *testing.T) {
 
 func TestADeadNewcomersProposalIsFinishedAtOnce(t *testing.T) {
 	s := newAiling(1, Record{View: stable(1, 1, 2, 3), Since: 1})
-	s.hear(4, Message{Kind: Accept, Ballot: Ballot{1, 4}, Members: []quorum.ServerID{1, 2, 4}})
+	s.hear(4, Message{Kind: Accept, Ballot: paxos.Ballot{1, 4}, Members: []quorum.ServerID{1, 2, 4}})
 	if s.FinishProposalOf(2); s.last(Prepare) != nil {
 		t.Fatal("it outbid a live proposer")
 	}

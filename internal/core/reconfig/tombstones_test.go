@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -101,7 +102,7 @@ func newStage(self quorum.ServerID, view quorum.View, v register.Version) *stage
 
 // collect plays the other two members' parts in a tombstone GC by server 1. Server 2 may
 // have accepted the same members already, under an earlier ballot.
-func (s *stage) collect(earlier Ballot) {
+func (s *stage) collect(earlier paxos.Ballot) {
 	c := s.View().Current
 	s.CollectTombstones(1, 0)
 	s.othersHold()
@@ -137,7 +138,7 @@ func (s *stage) haunt(victim *stage) (deliver func()) {
 // it. It still has its copy when it hears of the GC's configuration.
 func TestRemovedCopyCannotPassTheFence(t *testing.T) {
 	member, removed := newStage(1, stable(2, 1, 2, 4), tombstone), newStage(3, stable(1, 1, 2, 3), ghost)
-	member.collect(Ballot{})
+	member.collect(paxos.Ballot{})
 	if member.Copy().Tombstones() != 0 {
 		t.Fatal("the tombstone was not dropped")
 	}
@@ -155,7 +156,7 @@ func TestTombstoneGCNeedsASuccessorChosenAfterIt(t *testing.T) {
 	member, crashed := newStage(1, view, tombstone), newStage(3, view, ghost)
 	crashed.Learn(quorum.View{Current: view.Current, Next: stable(2, 1, 2, 3).Current})
 	deliver := crashed.haunt(member)
-	member.collect(Ballot{Round: 1})
+	member.collect(paxos.Ballot{Round: 1})
 	if member.View().Current.Number != 2 {
 		t.Fatal("no successor was chosen")
 	}
@@ -168,7 +169,7 @@ func TestTombstoneGCNeedsASuccessorChosenAfterIt(t *testing.T) {
 func TestAFencedSenderIsToldOfTheView(t *testing.T) {
 	view := stable(1, 1, 2, 3)
 	member, asleep := newStage(1, view, tombstone), newStage(3, view, ghost)
-	member.collect(Ballot{})
+	member.collect(paxos.Ballot{})
 	member.told = nil
 	asleep.haunt(member)()
 	if member.last(Notice) == nil {
@@ -182,7 +183,7 @@ func TestAFloodOfDeletesIsCollectedWithoutWaitingForAntiEntropy(t *testing.T) {
 		member.Copy().Keep(strconv.Itoa(i), tombstone)
 	}
 	member.runFor(0)
-	member.collect(Ballot{})
+	member.collect(paxos.Ballot{})
 	if member.tombstoneGC == nil || member.tombstoneGC.config.Number != 2 {
 		t.Fatalf("%d tombstones are left, and no second GC has begun", member.Copy().Tombstones())
 	}

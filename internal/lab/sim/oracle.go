@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -38,7 +39,7 @@ type truth struct {
 
 type acceptance struct {
 	number uint64
-	ballot reconfig.Ballot
+	ballot paxos.Ballot
 }
 
 // place is where in the sequence, from 1, the configuration with that number stands.
@@ -245,7 +246,7 @@ func (p *process) noteClaim(k *packet) {
 }
 
 func backedBy(r reconfig.Record, epoch quorum.Epoch, m *reconfig.Message) (synced, votes bool) {
-	atLeast := func(b reconfig.Ballot) bool {
+	atLeast := func(b paxos.Ballot) bool {
 		return r.View.Epoch() > epoch || r.View.Epoch() == epoch &&
 			(b.Round > m.Ballot.Round || b.Round == m.Ballot.Round && b.Boot >= m.Ballot.Boot)
 	}
