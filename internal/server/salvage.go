@@ -7,10 +7,10 @@ import (
 	"sync"
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
-	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/store"
 	"github.com/theseus-mem/theseus/internal/wire"
 )
@@ -30,8 +30,8 @@ type salvageDisk struct {
 
 // surveySetAside lists the copies on the set-aside disks, for the node. A disk that
 // can't be read must not keep the new server from starting.
-func (s *Server) surveySetAside() map[quorum.Shard][]node.SetAsideCopy {
-	copies := map[quorum.Shard][]node.SetAsideCopy{}
+func (s *Server) surveySetAside() map[quorum.Shard][]rescue.SetAsideCopy {
+	copies := map[quorum.Shard][]rescue.SetAsideCopy{}
 	for _, disk := range s.setAside.list() {
 		d := &salvageDisk{SetAsideDisk: disk, opts: s.cfg.storeOptions()}
 		d.opts.Dir = disk.Dir
@@ -43,7 +43,7 @@ func (s *Server) surveySetAside() map[quorum.Shard][]node.SetAsideCopy {
 		}
 		config, _ := wire.DecodeClusterConfig(d.remains.Records()[clusterConfigKey]) // if it is damaged, the cluster is unknown
 		for shard := range d.names {
-			copies[shard] = append(copies[shard], node.SetAsideCopy{
+			copies[shard] = append(copies[shard], rescue.SetAsideCopy{
 				Disk: uint64(len(s.salvageDisks)), Former: disk.ID, Cluster: config.Cluster(), AsOf: d.record(shard).AsOf(disk.ID),
 			})
 		}
@@ -82,7 +82,7 @@ func (d *salvageDisk) record(shard quorum.Shard) reconfig.Record {
 }
 
 // page reads the objects beyond after, leaving out the damaged ones.
-func (d *salvageDisk) page(shard quorum.Shard, after string) (page reconfig.SalvagePage, err error) {
+func (d *salvageDisk) page(shard quorum.Shard, after string) (page rescue.Page, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.discarded {
@@ -123,9 +123,9 @@ func (d *salvageDisk) release() {
 
 // LoadSetAside doesn't answer if the system refuses the read. An empty page would pass
 // for the end of the copy, whereas silence makes the reader ask again.
-func (h host) LoadSetAside(disk uint64, shard quorum.Shard, after string, done func(reconfig.SalvagePage)) {
+func (h host) LoadSetAside(disk uint64, shard quorum.Shard, after string, done func(rescue.Page)) {
 	h.queueLoad(h.bulkLoads, func() {
-		var page reconfig.SalvagePage
+		var page rescue.Page
 		var err error
 		if disk <= uint64(len(h.salvageDisks)) {
 			page, err = h.salvageDisks[disk-1].page(shard, after)

@@ -50,7 +50,7 @@ func (d *decoder) reconfig(b []byte) node.Envelope {
 		Purpose: reconfig.Purpose(p.Purpose), Source: reconfig.Source{Server: quorum.ServerID(p.SourceServer), Disk: p.SourceDisk}, AsOf: p.AsOf,
 	}
 	d.require(m.Kind != reconfig.Accept || len(m.Members) > 0, "empty proposal")
-	d.require(p.Purpose <= uint32(reconfig.Recovery), "unknown purpose")
+	d.require(p.Purpose <= uint32(reconfig.ForRecovery), "unknown purpose")
 	copy(m.Digest[:], p.Digest)
 	for _, o := range p.Entries {
 		m.Entries = append(m.Entries, register.Entry{Name: d.name(o.Name), Tag: d.tag(o.Tag), Size: int(o.Size), Deleted: o.Deleted})

@@ -3,8 +3,6 @@ package node
 import (
 	"slices"
 	"time"
-
-	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
 // announceAmnesiaEvery repeats the news for servers that have missed it, or have restarted.
@@ -13,8 +11,6 @@ const announceAmnesiaEvery = time.Second
 // amnesia tells the other servers of the seats in which this server can't vote, because its disk
 // may have forgotten something (reconfig/amnesia.go). Gossip says that the server is up, so without
 // this they would count it in status, drains, restarts and recoveries. No quorum depends on it.
-//
-// Invariant: amnesia ends only with a change of view, so a report is true for as long as its view lasts.
 type amnesia struct {
 	*env
 	members    *membership
@@ -39,19 +35,6 @@ func (a *amnesia) announce() (busy bool) {
 	return !a.over
 }
 
-// receive takes in another server's report.
-func (a *amnesia) receive(from quorum.ServerID, views []ShardView) {
-	for _, v := range views {
-		if int(v.Shard) >= len(a.shards.all) {
-			continue
-		}
-		s := a.shards.all[v.Shard]
-		if s.Learn(v.View); s.View().Epoch() == v.View.Epoch() {
-			s.amnesiacs.Add(from)
-		}
-	}
-}
-
 // amnesia lists the shards in which this server has amnesia.
 func (t *shardTable) amnesia() (views []ShardView) {
 	for _, s := range t.all {
@@ -64,8 +47,3 @@ func (t *shardTable) amnesia() (views []ShardView) {
 
 // Amnesia counts the shards from which the node has yet to withdraw.
 func (n *Node) Amnesia() int { return len(n.shards.amnesia()) }
-
-// forgottenBy reports whether a server is known to have amnesia in the shard.
-func (s *shard) forgottenBy(id quorum.ServerID) bool {
-	return s.amnesiacs.Has(id) || id == s.node.env.id && s.HasAmnesia()
-}

@@ -95,6 +95,7 @@ func (a *antiEntropy) startComparisons() {
 		s := a.queue[0]
 		a.queue, s.lag.queued = a.queue[1:], false
 		a.comparing++
+		s.rescue.RepairDamaged()
 		s.AntiEntropy(func(ok bool) { // after a failure the rotation will try again
 			if ok {
 				s.lag.behind = s.lag.behind && s.lag.queued

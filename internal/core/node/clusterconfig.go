@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
 )
 
 // What a cluster may be created with.
@@ -112,7 +113,10 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 			// A server that stopped before it had saved a bound has only the clock to go by.
 			s.Copy().ForgotUntil(cmp.Or(n.timeBound.atStart, n.host.Time()))
 		}
-		n.shards.all[i] = s
+		s.rescue = rescue.NewShard(s.id, n.env.id, s, s.Shard)
+		s.rescue.SetAside(n.setAside[s.id], n.Cluster())
+		n.shards.all[i], n.shards.rescue = s, append(n.shards.rescue, s.rescue)
 	}
+	n.handoff = &rescue.Handoff{Self: n.env.id, Region: n.env.region, Fleet: n.members, Shards: n.shards.rescue}
 	n.mover.replanSoon()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
 )
 
 const (
@@ -28,7 +29,6 @@ type directory struct {
 	*env
 	members *membership
 	shards  *shardTable
-	census  interface{ strays() []StrayCopy }
 
 	rumours    []quorum.Shard // whose views have changed since the last tick
 	sum        uint64         // see checksum; zero if it must be worked out again
@@ -132,7 +132,7 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 		caughtUp = !behind
 	}
 	if behind || g.Sum != 0 && len(g.Epochs) > 0 {
-		reply.Epochs, reply.Strays, reply.Amnesia = d.epochs(), d.census.strays(), d.shards.amnesia()
+		reply.Epochs, reply.Strays, reply.Amnesia = d.epochs(), rescue.Strays(d.shards.rescue), d.shards.amnesia()
 	}
 	if len(reply.Epochs)+len(reply.Views) > 0 {
 		d.send(from, reply)
@@ -142,7 +142,7 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 
 // askForViews asks a peer for its newer views, and for its epochs as proof that there are no more.
 func (d *directory) askForViews(peer quorum.ServerID) {
-	d.send(peer, &Gossip{Sum: d.checksum(), Epochs: d.epochs(), Strays: d.census.strays(), Amnesia: d.shards.amnesia()})
+	d.send(peer, &Gossip{Sum: d.checksum(), Epochs: d.epochs(), Strays: rescue.Strays(d.shards.rescue), Amnesia: d.shards.amnesia()})
 }
 
 // askForCluster is for a server that has no directory yet. It asks a server that

@@ -162,7 +162,7 @@ func (c *diskCheck) silent(id quorum.ServerID) bool {
 
 // mayObject reports whether a member has yet to answer, and is worth waiting for.
 func (c *diskCheck) mayObject(id quorum.ServerID) bool {
-	unreachable := c.members.gone(id) && c.peer(id).searched
+	unreachable := c.members.Gone(id) && c.peer(id).searched
 	return c.silent(id) && !unreachable && c.Now()-c.firstAt < slowPeerFor
 }
 
@@ -191,7 +191,7 @@ func (c *diskCheck) contact(id quorum.ServerID) {
 	// A search that fails means something only once the network is known to work.
 	// The delay also lets the first peer's views and member list arrive, which
 	// mostly show that there is no need for one.
-	if c.members.gone(id) && !p.searching && c.firstAt != 0 && c.Now()-c.firstAt >= checkFor/2 {
+	if c.members.Gone(id) && !p.searching && c.firstAt != 0 && c.Now()-c.firstAt >= checkFor/2 {
 		p.searching = true
 		c.host.Search(id, func() { p.searched = true })
 	}

@@ -3,7 +3,7 @@
 // out through Host. The package does no I/O and has no clock or goroutine, so the
 // same code runs on real sockets and disks (package server) and in the simulator.
 //
-// The quorum protocols of one shard are in packages register and reconfig. This
+// The quorum protocols of one shard are in packages register, reconfig and rescue. This
 // package decides where and when to run them. Node only wires these parts
 // together, and each part owns its state:
 //
@@ -32,8 +32,6 @@
 //	failover     invites stand-ins to take those members' seats
 //	backfill     copies the shards in which this server stands in, or takes its seats back
 //	antiEntropy  brings lagging copies up to date
-//	handoff      passes on the last copies of a shard that has lost its majority
-//	recovery     restarts such a shard from every surviving copy, for an operator
 //	expirer      deletes the objects whose time to live is over
 //	copyLoad     measures what package copyrate needs, and applies its rate
 //

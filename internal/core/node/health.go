@@ -42,6 +42,7 @@ func (n *Node) Health() Health {
 			c.Servers[i].For = max(s.For, unsettledFor) // count the moves that are only being held back
 		}
 	}
+	sameRegion := func(a, b quorum.ServerID) bool { return n.members.Region(a) == n.members.Region(b) }
 	due := map[quorum.Shard]bool{}
 	h.Moves = placement.Plan(c)
 	h.Moves = slices.DeleteFunc(h.Moves, func(m placement.Move) bool {
@@ -51,11 +52,11 @@ func (n *Node) Health() Health {
 		due[m.Shard] = !m.Narrowing
 	}
 	for _, s := range n.shards.all {
-		up := func(id quorum.ServerID) bool { return n.members.servers[id].State().Up() && !s.forgottenBy(id) }
+		up := func(id quorum.ServerID) bool { return n.members.servers[id].State().Up() && !s.rescue.ForgottenBy(id) }
 		voting := func(id quorum.ServerID) bool { return up(id) && !n.members.servers[id].silent }
 		view, moving, copies := s.View(), due[s.id] || s.View().Joint(), 0
 		for _, id := range view.Members() {
-			if h.Load[id]++; s.forgottenBy(id) {
+			if h.Load[id]++; s.rescue.ForgottenBy(id) {
 				h.Forgotten[id]++
 			}
 			moving = moving || n.members.servers[id].State() == placement.Leaving
@@ -81,7 +82,7 @@ func (n *Node) Health() Health {
 		if !survivesAnyLoss(view, voting, func(a, b quorum.ServerID) bool { return a == b }) {
 			h.Exposed = append(h.Exposed, s.id)
 		}
-		if max(c.Regions, len(regions)) >= 3 && !survivesAnyLoss(view, voting, n.members.sameRegion) {
+		if max(c.Regions, len(regions)) >= 3 && !survivesAnyLoss(view, voting, sameRegion) {
 			h.RegionExposed = append(h.RegionExposed, s.id)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
 )
 
@@ -68,7 +69,7 @@ type Disk interface {
 	LoadMany(shard quorum.Shard, names []string, done func([]register.Version))
 	// LoadSetAside reads the objects beyond after from a set-aside disk, as many as fit
 	// in a fetch. It leaves out what is damaged, and a disk that is gone reads as empty.
-	LoadSetAside(disk uint64, shard quorum.Shard, after string, done func(reconfig.SalvagePage))
+	LoadSetAside(disk uint64, shard quorum.Shard, after string, done func(rescue.Page))
 }
 
 // Config is who a node is, and what it found on its disk.
@@ -91,7 +92,7 @@ type Config struct {
 	ClusterConfig ClusterConfig
 	Records       map[quorum.Shard]reconfig.Record // the server has amnesia in a shard that has none
 	Ledger        rollback.Ledger
-	SetAside      map[quorum.Shard][]SetAsideCopy
+	SetAside      map[quorum.Shard][]rescue.SetAsideCopy
 	VoteLogs      *VoteLogs // nil unless they are of the start just before this one
 	TimeBound     uint64
 	// Clock is what Host.Time read when TimeBound was saved, and the host must start Time no earlier.

@@ -44,7 +44,6 @@ type server struct {
 	silent   bool // it shares a shard with this server, and its heartbeats have stopped
 	fullness Fullness
 
-	caughtUp bool // this server has learnt that one's views since BeginRecovery
 	outlier  outlierState
 	queueing queueing // from its replies
 	syncLag  queueing // from its heartbeats
@@ -103,21 +102,37 @@ func (m *membership) server(id quorum.ServerID) *server {
 // extendGrace keeps any server from being planned away as absent for d.
 func (m *membership) extendGrace(d time.Duration) { m.graceUntil = max(m.graceUntil, m.Now()+d) }
 
-// gone reports whether gossip has given a server up.
-func (m *membership) gone(id quorum.ServerID) bool {
+// Gone reports whether gossip has given a server up.
+func (m *membership) Gone(id quorum.ServerID) bool {
 	s := m.servers[id]
 	return id != m.id && (s == nil || !s.running)
 }
 
 // hasQuorum reports whether gossip takes a quorum of the shard to be up, and able to vote.
-func (m *membership) hasQuorum(s *shard) bool {
-	return s.View().Quorum(func(id quorum.ServerID) bool {
-		return m.servers[id] != nil && m.servers[id].State().Up() && !s.forgottenBy(id)
-	})
+func (m *membership) hasQuorum(s *shard) bool { return s.rescue.HasQuorum(m.Up) }
+
+// Up implements rescue.Fleet, as do the next three.
+func (m *membership) Up(id quorum.ServerID) bool {
+	return m.servers[id] != nil && m.servers[id].State().Up()
 }
 
-func (m *membership) sameRegion(a, b quorum.ServerID) bool {
-	return m.server(a).region == m.server(b).region
+func (m *membership) Region(id quorum.ServerID) string { return m.server(id).region }
+
+func (m *membership) Live() (ids []quorum.ServerID) {
+	for _, member := range m.running {
+		if member.State == placement.Live {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+func (m *membership) TwinIsRunning(former quorum.ServerID) bool {
+	if former == 0 || m.Gone(former) {
+		return false
+	}
+	m.host.Connect(former)
+	return slices.Contains(m.host.Linked(), former) && !m.peer(former).Suspect
 }
 
 // notLiveFor is how long a server has been leaving, absent or otherwise not live.

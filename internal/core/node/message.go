@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
@@ -94,19 +95,12 @@ type Gossip struct {
 	Sum    uint64         // of the sender's directory: answer with Epochs if yours differs
 	Epochs []quorum.Epoch // by shard: answer with the Views that are newer; beside a Sum, with yours too
 	Views  []ShardView
-	Strays []StrayCopy // beside Epochs, for a recovery's census
+	Strays []rescue.StrayCopy // beside Epochs, for a recovery's census
 
 	Amnesia []ShardView // in these views the sender has amnesia; beside Epochs, the list is complete
 
 	Replication Replication // the sender's, on every Gossip
 	Ask, Answer uint64      // a round of a change to it: answer once yours is synced
-}
-
-// StrayCopy is a copy that a server has of a shard whose view doesn't name that server, or in which it has amnesia.
-type StrayCopy struct {
-	Shard quorum.Shard
-	Disk  uint64 // see reconfig.Source
-	AsOf  uint64 // see reconfig.Shard.AsOf
 }
 
 // ShardView is one entry of the directory.

@@ -10,6 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
 )
 
 // Node passes each event to the parts that it concerns. It is not safe for concurrent use.
@@ -41,15 +42,16 @@ type Node struct {
 	admitter    *admitter
 	coordinator *coordinator
 	router      *router
-	handoff     *handoff
-	recovery    *recovery
+	handoff     *rescue.Handoff
+	recovery    *rescue.Recovery // nil unless an operator has begun one
+	setAside    map[quorum.Shard][]rescue.SetAsideCopy
 }
 
 // New resumes a node from its disk. The host then passes every object on the
 // disk to Restore, and calls Start.
 func New(cfg Config, host Host) *Node {
 	e := newEnv(cfg, host)
-	n := &Node{host: host, env: e, cache: register.Cache{Budget: cfg.CacheBytes}}
+	n := &Node{host: host, setAside: cfg.SetAside, env: e, cache: register.Cache{Budget: cfg.CacheBytes}}
 	n.ticker = &ticker{scheduler: e.scheduler, work: n}
 	n.shards = &shardTable{config: cfg.ClusterConfig}
 	n.members = &membership{env: e, servers: map[quorum.ServerID]*server{}}
@@ -74,9 +76,6 @@ func New(cfg Config, host Host) *Node {
 	n.router = &router{env: e, members: n.members, coordinator: n.coordinator, admitter: n.admitter, calls: map[uint64]*call{}}
 	n.coordinator.router = n.router
 	n.router.outliers = outliers{members: n.members, probes: n.router}
-	n.handoff = &handoff{env: e, members: n.members, shards: n.shards, setAside: cfg.SetAside}
-	n.recovery = &recovery{env: e, members: n.members, shards: n.shards, handoff: n.handoff}
-	n.directory.census = n.recovery
 	if cfg.ClusterConfig.Started {
 		n.openShards(cfg.Records, cfg.VoteLogs)
 	}
@@ -124,7 +123,7 @@ func (n *Node) onTick(stalled bool) (soon bool) {
 			n.mover.plan(n.backfill.votedOut > 0)
 		}
 		n.antiEntropy.rotate()
-		soon = n.handoff.tick(n.leaving) || soon
+		soon = n.handoff.Tick(n.leaving) || soon
 		soon = n.amnesia.announce() || soon
 		soon = n.expirer.tick() || soon
 	} else {
@@ -178,10 +177,16 @@ func (n *Node) Receive(from quorum.ServerID, e Envelope) {
 	switch m := e.Body.(type) {
 	case *Gossip:
 		n.replication.receive(from, m)
-		n.amnesia.receive(from, m.Amnesia)
+		for _, v := range m.Amnesia {
+			if int(v.Shard) < n.Shards() {
+				n.shards.rescue[v.Shard].NoteAmnesia(from, v.View)
+			}
+		}
 		if n.directory.receive(from, m) {
 			n.diskCheck.caughtUpWith(from)
-			n.recovery.caughtUpWith(from, m.Strays)
+			if n.recovery != nil {
+				n.recovery.Count(from, m.Strays)
+			}
 		}
 	case *detector.Heartbeat:
 		if m.ReadsQueue {

@@ -10,13 +10,15 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
 )
 
 // shardTable has an entry for every shard of the cluster. Most entries hold only
 // the shard's view. A few also hold this server's copy.
 type shardTable struct {
 	config ClusterConfig
-	all    []*shard // by number; nil until the cluster has started
+	all    []*shard        // by number; nil until the cluster has started
+	rescue []*rescue.Shard // likewise
 }
 
 func (t *shardTable) started() bool { return t.all != nil }
@@ -48,14 +50,13 @@ func (t *shardTable) members() (members quorum.Set) {
 // messages and disk changes, and passes the shard's events to the node's parts.
 type shard struct {
 	*reconfig.Shard
-	node *Node
-	id   quorum.Shard
+	rescue *rescue.Shard
+	node   *Node
+	id     quorum.Shard
 
 	upToDate quorum.Set // peers known to have the current view, who needn't be sent it
 	cleared  bool       // objects that belong to no copy were dropped from the disk at this start
 	lag      lagState
-
-	amnesiacs quorum.Set // other servers that have reported amnesia in this view
 
 	invitation invitation
 	votedOut   bool          // as of the latest change of view
@@ -71,7 +72,9 @@ func (s *shard) receive(from quorum.ServerID, e Envelope) {
 	case *register.Message:
 		s.ReceiveRegister(from, e.Epoch, m)
 	case *reconfig.Message:
-		s.Receive(from, e.Epoch, m)
+		if e.Epoch != s.View().Epoch() || !s.rescue.Receive(from, m) {
+			s.Receive(from, e.Epoch, m)
+		}
 	}
 }
 
@@ -118,7 +121,7 @@ func (s *shard) LoadMany(names []string, done func([]register.Version)) {
 	s.node.host.LoadMany(s.id, names, done)
 }
 
-func (s *shard) LoadSetAside(disk uint64, after string, done func(reconfig.SalvagePage)) {
+func (s *shard) LoadSetAside(disk uint64, after string, done func(rescue.Page)) {
 	s.node.host.LoadSetAside(disk, s.id, after, done)
 }
 
@@ -147,6 +150,12 @@ func (s *shard) After(d time.Duration, f func())      { s.node.env.After(d, f) }
 func (s *shard) Jitter(d time.Duration) time.Duration { return s.node.env.jitter(d) }
 func (s *shard) Unique() (boot, seq uint64)           { return s.node.env.unique() }
 
+func (s *shard) Unrepaired(name string, unshared bool) { s.rescue.Unrepaired(name, unshared) }
+
+func (s *shard) ForFill(name string, v register.Version) register.Version {
+	return s.rescue.ForFill(name, v)
+}
+
 // LostAndFound appends the first number that makes the name hash to this shard. A name
 // that is too long for that is replaced by its hash.
 func (s *shard) LostAndFound(name string) string {
@@ -162,7 +171,7 @@ func (s *shard) LostAndFound(name string) string {
 }
 
 func (s *shard) Entered() {
-	s.upToDate, s.amnesiacs, s.invitation = nil, nil, invitation{}
+	s.upToDate, s.invitation = nil, invitation{}
 	if s.HasAmnesia() {
 		s.node.amnesia.announceAt = 0
 	}

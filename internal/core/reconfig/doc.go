@@ -37,9 +37,9 @@
 // Tombstone GC (tombstones.go) and the sweep of expired objects (sweep.go) are here too,
 // because they work on a whole shard.
 //
-// A shard that has lost its majority cannot do any of this. Its surviving copies are
-// passed on as orphans (orphan.go, salvage.go) until an operator forces a new
-// configuration (force.go), which sets the invariants below aside.
+// A shard that has lost its majority cannot do any of this. Package rescue keeps its
+// surviving copies as orphans (orphan.go) until an operator forces a new configuration,
+// which sets the invariants below aside.
 //
 // # Invariants
 //

@@ -19,7 +19,8 @@ type gather struct {
 	done         func(ok bool)                 // not ok if the view changed, or it gave up
 	giveUp       bool                          // fail after one try at each member, instead of retrying for ever
 	listed       func(entries int, first bool) // as for a pull
-	fallbacks    *fallbacks                    // if set, it copies nothing else (retract.go)
+	only         []register.Entry              // see Survey
+	take         func(Object) bool
 	unreadable   unreadableVersions
 	ahead        []string // objects of which a reclaiming copy has a newer version than its source
 	pulled       quorum.Set
@@ -138,7 +139,12 @@ func (s *Shard) AntiEntropy(done func(ok bool)) {
 		done(false)
 		return
 	}
-	s.repairDamaged()
 	s.gather(&gather{paced: true, giveUp: true, done: done,
 		enough: func(pulled quorum.Set) bool { return len(pulled) == len(view.Current.Members) }})
+}
+
+// Survey asks the other members for their versions of some objects, however old, until enough have
+// answered. In a joint view each has sealed first. A version is kept unless take reports that it has taken it.
+func (s *Shard) Survey(entries []register.Entry, enough func(quorum.Set) bool, take func(Object) bool, done func(ok bool)) {
+	s.gather(&gather{giveUp: true, only: entries, take: take, enough: enough, done: done})
 }

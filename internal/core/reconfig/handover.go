@@ -33,12 +33,20 @@ func (s *Shard) advance() {
 	case s.hasStaleMark():
 		// Propose the same members without the stand-in's mark, once the finished backfill is on disk.
 		s.afterSync(func() { s.insist(s.successor(rec.View.Current.Members)) })
-	case s.retractionNeedsSuccessor():
+	case s.renewing:
 		s.insist(s.successor(rec.View.Current.Members))
 	default:
 		return
 	}
 	s.advanceLater(retryEvery)
+}
+
+// Renew has the shard handed over to the same members. It does nothing while another step is being repeated.
+func (s *Shard) Renew() {
+	if !s.advanceDue {
+		s.renewing = true
+		s.advance()
+	}
 }
 
 // advanceLater runs advance after at least the given time, and long enough for a
@@ -109,7 +117,7 @@ func (s *Shard) announceInstalled(before quorum.View) {
 
 func (s *Shard) confirmInstalled(to []quorum.ServerID) {
 	if s.Serves() {
-		m := s.installedMessage(0)
+		m := s.InstalledMessage(0)
 		s.afterSync(func() { s.tellAll(to, m) })
 	}
 }
@@ -120,7 +128,7 @@ func (s *Shard) confirmInstalled(to []quorum.ServerID) {
 // of the copy's values is counted only once it has that value.
 func (s *Shard) countInstalled(from quorum.ServerID, m *Message) {
 	rec := s.record
-	if rec.Since == 0 || rec.Consent != nil || rec.View.Has(s.self) || s.retiring || s.supply(from, m) || s.VotedOut() {
+	if rec.Since == 0 || rec.Consent != nil || rec.View.Has(s.self) || s.retiring || s.Supply(from, m) || s.VotedOut() {
 		return
 	}
 	s.installed.Add(from)

@@ -22,8 +22,10 @@ type Host interface {
 	DropObjects()
 	// LoadMany is Load for a bulk copy, and keeps out of Load's way.
 	LoadMany(names []string, done func([]register.Version))
-	// LoadSetAside reads the page beyond after from one of this server's set-aside disks.
-	LoadSetAside(disk uint64, after string, done func(SalvagePage))
+	// Unrepaired says that no member has supplied a damaged value. It is unshared if a majority has only older versions.
+	Unrepaired(name string, unshared bool)
+	// ForFill may replace a damaged version from the disk by one that a fill can be given instead.
+	ForFill(name string, v register.Version) register.Version
 	// Pace is the rate limiter for background copying. It calls f when that
 	// many bytes may be sent or asked for.
 	// If f reports false, nothing was copied.
@@ -35,8 +37,6 @@ type Host interface {
 	// Failing reports whether a peer has just fallen silent, so that its seats may be about to be swapped.
 	Failing(quorum.ServerID) bool
 
-	// Leaving reports whether this server is draining.
-	Leaving() bool
 	// Jitter returns a random duration from d to 2d.
 	Jitter(d time.Duration) time.Duration
 	// Entered reports a new view, before anything is sent in it.

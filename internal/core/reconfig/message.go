@@ -116,6 +116,22 @@ func (m *Message) String() string {
 	return fmt.Sprintf("%v ballot=%v members=%v entries=%d objects=%d", m.Kind, m.Ballot, m.Members, len(m.Entries), len(m.Objects))
 }
 
+// Source names a copy of a shard.
+type Source struct {
+	Server quorum.ServerID
+	Disk   uint64 // zero for the copy that the server runs on, or else one of its set-aside disks
+}
+
+// Purpose says why a copy is salvaged. The numbers are part of the wire format.
+type Purpose uint8
+
+const (
+	// ForHandoff is for a source whose server is draining. The target must be an orphan.
+	ForHandoff Purpose = iota
+	// ForRecovery is for an operator who has accepted a loss. The target may be a member.
+	ForRecovery
+)
+
 // Object is one object in a bulk copy.
 type Object struct {
 	Name    string

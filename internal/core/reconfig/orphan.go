@@ -1,17 +1,16 @@
 package reconfig
 
 import (
-	"time"
-
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
 // An orphan is a copy that belongs to no configuration.
 //
 // A shard that has lost its majority cannot reconfigure, so a survivor that is
 // drained has no successor to hand over to. Its copy is salvaged into an orphan on
-// another server instead (salvage.go), and moves on in the same way each time that
+// another server instead (package rescue), and moves on in the same way each time that
 // its server is replaced. It waits there for an operator's recovery.
 //
 // Invariants:
@@ -21,16 +20,6 @@ import (
 //   - An orphan is dropped only on proof that the shard works without it: a quorum has
 //     answered since the orphan last received data. Gossip only decides when to ask.
 
-// probeEvery is the gap between an orphan's attempts at that proof.
-const probeEvery = time.Second
-
-// quorumProbe is one round of asking the members whether they are serving.
-type quorumProbe struct {
-	id       uint64
-	at       time.Duration
-	answered quorum.Set
-}
-
 // Orphaned reports whether this server's copy is an orphan.
 func (s *Shard) Orphaned() bool { return s.record.Orphan != 0 }
 
@@ -38,48 +27,59 @@ func (s *Shard) Orphaned() bool { return s.record.Orphan != 0 }
 // members that it came from may be gone.
 func (s *Shard) Orphan() {
 	invariant.Check(s.warming, "only a warm-up is turned into an orphan")
-	s.record = Record{View: s.record.View, Orphan: s.AsOf(), Horizon: withoutFence(s.record.Horizon)} // see mergePage
-	s.viewState = &viewState{}
+	s.record = Record{View: s.record.View, Orphan: s.AsOf(), Horizon: s.record.Horizon}
+	s.record.Horizon.Fence = 0 // only a whole copy may have one (rescue/merge.go)
+	s.viewState = s.viewState.next()
 	s.host.SaveRecord(s.record)
 	s.host.Reached(Orphaned)
 }
 
-// openOrphan makes an empty orphan.
-func (s *Shard) openOrphan() {
-	s.record = Record{View: s.record.View, Orphan: 1}
-	s.openCopy()
-	s.host.SaveRecord(s.record)
-	s.host.Reached(Orphaned)
+// OpenForSalvage makes sure that there is a copy to merge another into, and reports false if there
+// can be none. A new copy is an orphan, and a warm-up becomes one.
+func (s *Shard) OpenForSalvage() bool {
+	switch {
+	case s.retiring || s.record.Amnesia || s.copy == nil && s.record.View.Has(s.self):
+		return false
+	case s.copy == nil:
+		s.record = Record{View: s.record.View, Orphan: 1}
+		s.openCopy()
+		s.host.SaveRecord(s.record)
+		s.host.Reached(Orphaned)
+	case s.warming:
+		s.Orphan()
+	}
+	return true
 }
 
-// ProbeQuorum asks the members whether the orphan is still needed, if that is due.
-func (s *Shard) ProbeQuorum() {
-	if !s.Orphaned() || s.record.Amnesia || s.probe != nil && s.host.Now()-s.probe.at < probeEvery {
-		return
+// EndSalvage gives the copy what the source of a salvage knew beside its objects.
+func (s *Shard) EndSalvage(asOf uint64, h register.Horizon) {
+	if s.Orphaned() {
+		s.record.Orphan = max(s.record.Orphan, asOf)
+		s.host.SaveRecord(s.record)
+	} else {
+		h.Fence = 0 // a member's fence also decides which messages it ignores
 	}
-	s.probe = &quorumProbe{id: s.newID(), at: s.host.Now()}
-	s.tellAll(s.record.View.Members(), &Message{Kind: CheckView, ID: s.probe.id})
+	s.raiseHorizon(h)
 }
 
-// answerProbe counts this member towards the quorum that lets an orphan go. That
-// orphan may be this member's own copy, so the member must hand its copy on afresh
-// if the shard loses its majority again.
-func (s *Shard) answerProbe(to quorum.ServerID, id uint64) {
-	if s.Serves() {
-		s.CancelSalvage(Handoff)
-		m := s.installedMessage(id)
-		s.afterSync(func() { s.tell(to, m) })
+// AsOf ranks copies by age. It is one past the newest configuration whose data this
+// server's copy was taking in, like the end of a quorum.ConfigRange.
+func (s *Shard) AsOf() uint64 {
+	if s.warming {
+		return s.record.View.Current.Number + 1
 	}
+	return max(s.record.AsOf(s.self), s.rangeEnd)
 }
 
-func (s *Shard) countProbe(from quorum.ServerID, id uint64) {
-	if s.probe == nil || id != s.probe.id {
-		return
+// AsOf is Shard.AsOf for a record that was found on the disk of server id.
+func (r Record) AsOf(id quorum.ServerID) uint64 {
+	switch {
+	case r.Since != 0 && r.View.Next.Has(id):
+		return r.View.Next.Number + 1
+	case r.Since != 0 && r.View.Current.Has(id):
+		return r.View.Current.Number + 1
 	}
-	s.probe.answered.Add(from)
-	if s.record.View.Quorum(s.probe.answered.Has) {
-		s.Abandon()
-	}
+	return max(r.Since, r.Orphan, r.Horizon.Fence+1)
 }
 
 // settleOrphan is for an orphan whose server is about to enter view. A view can name
@@ -97,3 +97,25 @@ func (s *Shard) settleOrphan(view quorum.View) {
 // Depart ends this server's part in the shard for the life of the process. It is for a
 // server that is about to exit, whose orphan must not become a member's copy meanwhile.
 func (s *Shard) Depart() { s.muted, s.departed = true, true }
+
+// Departed reports whether Depart has been called.
+func (s *Shard) Departed() bool { return s.departed }
+
+// Force starts the sequence of configurations anew with members, without agreement. It breaks the
+// promises for whatever only the lost members knew, so only an operator may ask
+// for it. With no members, this server starts the shard again, empty.
+func (s *Shard) Force(members []quorum.ServerID) {
+	if len(members) == 0 {
+		members = []quorum.ServerID{s.self}
+		s.OpenForSalvage() // an empty orphan, which Learn makes the member's copy
+	}
+	// Rival recoveries must not give one epoch to two views, or neither would
+	// ever give way. The same recovery made twice is the same view.
+	var spread uint64
+	for _, id := range members {
+		spread = quorum.Mix(spread + uint64(id))
+	}
+	next := quorum.Config{Number: s.record.View.Newest().Number + quorum.RecoveryLeap*(1+spread%quorum.RecoveryLeap), Members: members}
+	s.muted = s.departed
+	s.Learn(quorum.View{Current: next})
+}

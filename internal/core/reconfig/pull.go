@@ -1,7 +1,6 @@
 package reconfig
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -42,14 +41,7 @@ type pull struct {
 	ended    bool
 }
 
-// fallbacks is set if the pull is for a retraction. It then fetches just the withheld
-// objects, though the source has older versions. Its List serves only as the seal.
-func (p *pull) fallbacks() *fallbacks {
-	if p.gather == nil {
-		return nil
-	}
-	return p.gather.fallbacks
-}
+func (p *pull) surveys() bool { return p.gather != nil && p.gather.take != nil }
 
 func (s *Shard) pull(p *pull) {
 	p.id, p.more = s.newID(), true
@@ -86,7 +78,7 @@ func (s *Shard) nextChunk(p *pull) (chunk []register.Entry, bytes int) {
 	for len(p.wanted) > 0 && len(chunk) < most.FetchNames && bytes < most.FetchBytes {
 		e := p.wanted[0]
 		p.wanted = p.wanted[1:]
-		if s.lacks(e) || p.fallbacks() != nil {
+		if s.lacks(e) || p.surveys() {
 			chunk, bytes = append(chunk, e), bytes+e.Size
 		}
 	}
@@ -117,11 +109,7 @@ func (s *Shard) chunkDone(p *pull) {
 	s.advancePull(p)
 }
 
-func (s *Shard) pace(paced bool, bytes int, f func()) {
-	s.paceWithin(math.MaxInt64, paced, bytes, f)
-}
-
-// paceWithin is pace for work that is of no use once it has waited for limit.
+// paceWithin paces work that is of no use once it has waited for limit.
 func (s *Shard) paceWithin(limit time.Duration, paced bool, bytes int, f func()) {
 	if !paced {
 		f()
@@ -166,8 +154,8 @@ func (s *Shard) pulled(from quorum.ServerID, m *Message) {
 		s.fetched(p, m)
 		return
 	}
-	if f := p.fallbacks(); f != nil {
-		p.wanted, p.more = slices.Clone(f.entries), false
+	if p.surveys() { // the List served only as the seal
+		p.wanted, p.more = slices.Clone(p.gather.only), false
 		s.advancePull(p)
 		return
 	}
@@ -192,7 +180,7 @@ func (s *Shard) pulled(from quorum.ServerID, m *Message) {
 // fetched takes in the answer to a Fetch.
 func (s *Shard) fetched(p *pull, m *Message) {
 	for _, o := range m.Objects {
-		if f := p.fallbacks(); f == nil || !f.note(o) {
+		if !p.surveys() || !p.gather.take(o) {
 			s.copy.Keep(o.Name, o.Version)
 		}
 	}
@@ -276,15 +264,11 @@ func (s *Shard) sendValues(to quorum.ServerID, m *Message, count, polls int) {
 	for i := range names {
 		names[i] = m.Entries[i].Name
 	}
-	began := s.viewState
-	s.host.LoadMany(names, func(versions []register.Version) {
-		if s.viewState != began {
-			return
-		}
+	s.LoadInEra(names, func(versions []register.Version) {
 		reply := &Message{Kind: Values, ID: m.ID, Entries: slices.Clone(m.Entries[count:]), Horizon: s.record.Horizon, Seen: s.copy.Seen()}
 		var unreadable []register.Entry
 		for i, v := range versions {
-			switch v = s.forFill(names[i], v); {
+			switch v = s.host.ForFill(names[i], v); {
 			case v.Value.Damaged:
 				s.ValueDamaged(names[i], v.Tag)
 				unreadable = append(unreadable, register.Entry{Name: names[i], Tag: v.Tag})

@@ -79,11 +79,7 @@ func (s *Shard) checkUnshared(names []string, then func()) {
 		then()
 		return
 	}
-	began := s.viewState
-	s.host.LoadMany(names, func(versions []register.Version) {
-		if s.viewState != began {
-			return
-		}
+	s.LoadInEra(names, func(versions []register.Version) {
 		for i, v := range versions {
 			if v.Value.Damaged {
 				s.ValueDamaged(names[i], v.Tag)

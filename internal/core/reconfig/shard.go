@@ -19,15 +19,15 @@ type Shard struct {
 	muted       bool  // since a restart, peers have not yet checked the disk for a rollback
 	departed    bool  // muted for good
 	tombstoneGC *tombstoneGC
-	retraction  *retraction
 	rangeEnd    uint64 // the last configuration in which the copy's answers count
 	lastConsent uint64 // with amnesia: the last configuration in which the server can have consented, once that is known
 	*viewState
 }
 
 // viewState is the volatile state of one view. Entering a view replaces it, which
-// cancels every callback that the old view had scheduled (see inView).
+// cancels every callback that the old view had scheduled (see InEra).
 type viewState struct {
+	era           uint64
 	warming       bool
 	warmingUntil  time.Duration // until then, a newcomer is probably copying the shard
 	proposal      *proposal
@@ -42,10 +42,7 @@ type viewState struct {
 	installed     quorum.Set
 	advanceDue    bool
 	advances      int  // scheduled so far
-	repairing     bool // damaged values are being fetched
-	repairRetries int  // scheduled so far
-	repairDue     bool
-	fallbacks     *fallbacks // of the retraction
+	renewing      bool // see Renew
 	retiring      bool
 
 	invited         quorum.ServerID // the latest candidate, unless it has refused
@@ -54,11 +51,9 @@ type viewState struct {
 	seatWantedUntil time.Duration // until then, a newcomer is probably warming to replace this server
 	reclaiming      bool          // this voted-out server is trying to take its seat back
 	tooOld          bool          // and has found that its copy may not rejoin
-
-	salvages []*salvage   // that this server has requested
-	merges   []*merge     // into this server's copy
-	probe    *quorumProbe // by an orphan
 }
+
+func (v *viewState) next() *viewState { return &viewState{era: v.era + 1} }
 
 // NewShard resumes a shard from its record. It is muted until Wake.
 func NewShard(self quorum.ServerID, host Host, record Record) *Shard {
@@ -97,6 +92,12 @@ func (s *Shard) Muted() bool { return s.muted }
 
 // View is the newest view that this server has heard of.
 func (s *Shard) View() quorum.View { return s.record.View }
+
+// Record is what this server keeps on disk for the shard.
+func (s *Shard) Record() Record { return s.record }
+
+// Era changes with the view, and when the copy is dropped or orphaned. Whatever was under way then ends.
+func (s *Shard) Era() uint64 { return s.era }
 
 // Copy is nil unless this server holds the shard, or is warming.
 func (s *Shard) Copy() *Copy { return s.copy }
@@ -140,7 +141,7 @@ func (s *Shard) Learn(view quorum.View) {
 		s.settleOrphan(view)
 	}
 	interrupted, sweeps, lastMember := s.gathers, s.sweeps, s.lastMember()
-	s.record, s.viewState = Record{View: view, Since: s.record.Since, Orphan: s.record.Orphan, Horizon: s.record.Horizon, StandsInFor: s.record.StandsInFor}, &viewState{}
+	s.record, s.viewState = Record{View: view, Since: s.record.Since, Orphan: s.record.Orphan, Horizon: s.record.Horizon, StandsInFor: s.record.StandsInFor}, s.viewState.next()
 	s.record.LastMember, s.record.Amnesia = lastMember, amnesia
 	s.host.SaveRecord(s.record)
 	s.host.Entered()
@@ -201,7 +202,7 @@ func (s *Shard) Receive(from quorum.ServerID, epoch quorum.Epoch, m *Message) {
 	if m.Kind == Invite {
 		s.standIn(from, m)
 	}
-	if s.receiveSalvage(from, m) || s.muted || s.copy == nil {
+	if s.muted || s.copy == nil {
 		return
 	}
 	switch m.Kind {
@@ -247,8 +248,8 @@ func (s *Shard) newID() uint64 {
 	return boot + seq
 }
 
-// inView wraps f so that it does nothing once the view has changed.
-func (s *Shard) inView(f func()) func() {
+// InEra wraps f so that it does nothing once the era has ended.
+func (s *Shard) InEra(f func()) func() {
 	p := s.viewState
 	return func() {
 		if s.viewState == p {
@@ -257,8 +258,18 @@ func (s *Shard) inView(f func()) func() {
 	}
 }
 
-func (s *Shard) after(d time.Duration, f func()) { s.host.After(d, s.inView(f)) }
-func (s *Shard) afterSync(f func())              { s.host.AfterSync(s.inView(f)) }
+func (s *Shard) after(d time.Duration, f func()) { s.host.After(d, s.InEra(f)) }
+func (s *Shard) afterSync(f func())              { s.host.AfterSync(s.InEra(f)) }
+
+// LoadInEra reads objects in bulk. It calls done unless the era has ended meanwhile.
+func (s *Shard) LoadInEra(names []string, done func([]register.Version)) {
+	began := s.era
+	s.host.LoadMany(names, func(versions []register.Version) {
+		if s.era == began {
+			done(versions)
+		}
+	})
+}
 
 func (s *Shard) tellAll(ids []quorum.ServerID, m *Message) {
 	for _, id := range ids {
@@ -279,7 +290,7 @@ func (s *Shard) tell(id quorum.ServerID, m *Message) {
 // vote without its objects.
 func (s *Shard) drop() {
 	invariant.Check(!s.record.View.Has(s.self), "a member keeps its copy")
-	s.record, s.viewState = Record{View: s.record.View}, &viewState{}
+	s.record, s.viewState = Record{View: s.record.View}, s.viewState.next()
 	s.host.SaveRecord(s.record)
 	s.host.DropObjects()
 	s.copy.Close()

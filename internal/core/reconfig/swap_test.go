@@ -68,7 +68,7 @@ func TestANewcomerYieldsToASwap(t *testing.T) {
 
 func TestADeadNewcomersProposalIsFinishedAtOnce(t *testing.T) {
 	s := newAiling(1, Record{View: stable(1, 1, 2, 3), Since: 1})
-	s.hear(4, Message{Kind: Accept, Ballot: paxos.Ballot{1, 4}, Members: []quorum.ServerID{1, 2, 4}})
+	s.hear(4, Message{Kind: Accept, Ballot: paxos.Ballot{Round: 1, Boot: 4}, Members: []quorum.ServerID{1, 2, 4}})
 	if s.FinishProposalOf(2); s.last(Prepare) != nil {
 		t.Fatal("it outbid a live proposer")
 	}

@@ -69,7 +69,7 @@ func (s *Shard) hold(from quorum.ServerID, m *Message) {
 	if !s.Serves() || !s.Complete() || s.host.Now() < s.warmingUntil {
 		return
 	}
-	if s.retraction != nil {
+	if withheld, _ := s.copy.Withheld(); len(withheld) > 0 {
 		return // the copy might go back to a value that one of the tombstones has deleted
 	}
 	if slices.ContainsFunc(m.Entries, func(e register.Entry) bool { return s.copy.Updates.Undecided(e.Name) }) {

@@ -23,6 +23,23 @@ import (
 // overwrites the older version, and so rules out the retraction of a write that never finished.
 const waitForValue = 30 * time.Second
 
+// A Fetch for nothing but damaged values looks again this often, while they are repaired.
+const (
+	repairPoll  = 100 * time.Millisecond
+	repairPolls = 8
+)
+
+// ValueDamaged says that the disk can't read a version's value. The copy keeps its
+// vote, and fetches the value from another member (register/damage.go).
+func (s *Shard) ValueDamaged(name string, tag register.Tag) {
+	if s.copy != nil && s.copy.MarkDamaged(name, tag) && s.votes() {
+		s.copy.Repair(name)
+	}
+}
+
+// RepairFailed is the other half of register.Owner.
+func (s *Shard) RepairFailed(name string, unshared bool) { s.host.Unrepaired(name, unshared) }
+
 // unreadableVersions has the versions that one gather asked for, and that members could not read.
 type unreadableVersions struct {
 	reports map[register.Entry]unreadableReport
@@ -38,7 +55,7 @@ type unreadableReport struct {
 // should stop waiting for those values. If a majority has the same tag without its value, there
 // is nothing to wait for. So only the first handover after the damage is delayed.
 func (s *Shard) takesTagsAlone(g *gather, from quorum.ServerID, entries []register.Entry) bool {
-	if len(entries) == 0 || g.fallbacks != nil {
+	if len(entries) == 0 || g.take != nil {
 		return false
 	}
 	u, now, onMajority := &g.unreadable, s.host.Now(), true
@@ -64,11 +81,7 @@ func (s *Shard) keepTags(p *pull, entries []register.Entry) {
 	for i, e := range entries {
 		names[i] = e.Name
 	}
-	began := s.viewState
-	s.host.LoadMany(names, func(displaced []register.Version) {
-		if s.viewState != began {
-			return
-		}
+	s.LoadInEra(names, func(displaced []register.Version) {
 		for i, e := range entries {
 			switch v := displaced[i]; {
 			case !s.lacks(e):
@@ -80,15 +93,15 @@ func (s *Shard) keepTags(p *pull, entries []register.Entry) {
 				}
 				s.copy.KeepTag(e.Name, e.Tag)
 				s.host.Reached(KeptTagAlone)
+				s.host.Unrepaired(e.Name, false)
 			}
 		}
-		s.repairLater()
 		s.afterSync(func() { s.chunkDone(p) })
 	})
 }
 
-// installedMessage is an IsInstalled, to be sent after a sync. It names the values that this member needs.
-func (s *Shard) installedMessage(id uint64) *Message {
+// InstalledMessage is an IsInstalled, to be sent after a sync. It names the values that this member needs.
+func (s *Shard) InstalledMessage(id uint64) *Message {
 	m := &Message{Kind: IsInstalled, ID: id}
 	if s.copy.Damaged() > 0 {
 		m.Entries, m.More = s.copy.Entries("", s.host.Limits().Needed, func(e register.Entry) bool { return e.Damaged })
@@ -96,9 +109,9 @@ func (s *Shard) installedMessage(id uint64) *Message {
 	return m
 }
 
-// supply answers an IsInstalled with some of the values that it names. It reports whether
+// Supply answers an IsInstalled with some of the values that it names. It reports whether
 // the sender may need any of this copy's, in which case the message must not be counted.
-func (s *Shard) supply(to quorum.ServerID, m *Message) (needed bool) {
+func (s *Shard) Supply(to quorum.ServerID, m *Message) (needed bool) {
 	var names []string
 	most, bytes := s.host.Limits(), 0
 	for _, e := range m.Entries {
@@ -109,11 +122,7 @@ func (s *Shard) supply(to quorum.ServerID, m *Message) (needed bool) {
 	if len(names) == 0 {
 		return m.More
 	}
-	began := s.viewState
-	s.host.LoadMany(names, func(versions []register.Version) {
-		if s.viewState != began {
-			return
-		}
+	s.LoadInEra(names, func(versions []register.Version) {
 		reply := &Message{Kind: Repairs}
 		for i, v := range versions {
 			if v.Value.Damaged {

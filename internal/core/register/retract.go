@@ -17,7 +17,7 @@ import "slices"
 //     members, two others are enough to meet every majority.
 //
 // For that one object, this is what happens when a member leaves and joins again with a new
-// copy. Package reconfig gets the new configurations, and the version (reconfig/retract.go).
+// copy. Package reconfig gets the new configurations, and the version (rescue/retract.go).
 // None of it is durable: a copy that stops withholding has lost nothing but time.
 
 // withheld is an object whose damaged version this copy hopes to retract.

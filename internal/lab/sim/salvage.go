@@ -1,9 +1,9 @@
 package sim
 
 import (
-	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
 )
 
 // setAsideDisk is the disk of a former server, in the data folder of a new one.
@@ -12,23 +12,23 @@ type setAsideDisk struct {
 	*disk
 }
 
-func (m *machine) setAsideCopies() map[quorum.Shard][]node.SetAsideCopy {
+func (m *machine) setAsideCopies() map[quorum.Shard][]rescue.SetAsideCopy {
 	if m.setAside == nil {
 		return nil
 	}
-	copies := map[quorum.Shard][]node.SetAsideCopy{}
+	copies := map[quorum.Shard][]rescue.SetAsideCopy{}
 	for s, r := range m.setAside.records {
 		if r.Since != 0 || r.Orphan != 0 {
-			copies[quorum.Shard(s)] = []node.SetAsideCopy{{Disk: 1, Former: m.setAside.former, AsOf: r.AsOf(m.setAside.former)}}
+			copies[quorum.Shard(s)] = []rescue.SetAsideCopy{{Disk: 1, Former: m.setAside.former, AsOf: r.AsOf(m.setAside.former)}}
 		}
 	}
 	return copies
 }
 
 // LoadSetAside reads one object a page.
-func (p *process) LoadSetAside(_ uint64, s quorum.Shard, after string, done func(reconfig.SalvagePage)) {
+func (p *process) LoadSetAside(_ uint64, s quorum.Shard, after string, done func(rescue.Page)) {
 	r := p.setAside.records[s]
-	page := reconfig.SalvagePage{AsOf: r.AsOf(p.setAside.former), Horizon: r.Horizon}
+	page := rescue.Page{AsOf: r.AsOf(p.setAside.former), Horizon: r.Horizon}
 	for _, o := range p.w.objects {
 		v := p.setAside.objects[o.index]
 		if o.shard != s || o.name <= after || v.Tag.IsZero() {

@@ -13,12 +13,12 @@ var amnesiaBugs = []bug{
 		"s.lastConsent != 0 && view.Current.Number > s.lastConsent && ", ""},
 	{"amnesia is forgotten at a change of view", "reconfig/shard.go",
 		"lastMember, amnesia", "lastMember, amnesia && view.Has(s.self)"},
-	{"a copy with amnesia is dropped like any orphan", "reconfig/orphan.go",
-		" || s.record.Amnesia || s.probe", " || s.record.View.Has(s.self) || s.probe"},
-	{"a recovery counts a member with amnesia", "node/recovery.go",
-		"return s.forgottenBy(id) || lost.Has", "return lost.Has"},
-	{"a recovery ignores a copy with amnesia", "node/recovery.go",
-		" || s.HasAmnesia()", ""},
+	{"a copy with amnesia is dropped like any orphan", "rescue/probe.go",
+		" || s.shard.Record().Amnesia || ", " || s.shard.View().Has(s.self) || "},
+	{"a recovery counts a member with amnesia", "rescue/recovery.go",
+		"return s.ForgottenBy(id) || lost.Has", "return lost.Has"},
+	{"a recovery ignores a copy with amnesia", "rescue/recovery.go",
+		" || s.shard.HasAmnesia()", ""},
 }
 
 func TestAmnesiaBugsAreCaught(t *testing.T) {

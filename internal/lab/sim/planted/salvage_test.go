@@ -8,21 +8,21 @@ import (
 // salvageBugs show only after a shard has lost its majority, which no ordinary seed
 // allows. The simulator's tests of recovery must catch them instead.
 var salvageBugs = []bug{
-	{"a recovery uses only the members' copies", "node/recovery.go",
+	{"a recovery uses only the members' copies", "rescue/recovery.go",
 		"r.census[c.Shard] = list", "_ = list"},
-	{"a recovery ignores set-aside disks", "node/recovery.go",
-		"range r.handoff.setAsideCopies(s)", "range r.handoff.setAsideCopies(s)[:0]"},
-	{"a survivor leaves before its copy has arrived", "node/handoff.go",
-		"state == reconfig.Salvaged &&", "state != reconfig.NotBegun &&"},
-	{"a drain leaves a set-aside disk behind", "node/handoff.go",
-		"for _, c := range h.setAsideCopies(s) {", "for _, c := range h.setAsideCopies(s)[:0] {"},
-	{"a salvage stops after its first page", "reconfig/merge.go",
+	{"a recovery ignores set-aside disks", "rescue/recovery.go",
+		"range s.setAside", "range s.setAside[:0]"},
+	{"a survivor leaves before its copy has arrived", "rescue/handoff.go",
+		"state == salvaged &&", "state != notBegun &&"},
+	{"a drain leaves a set-aside disk behind", "rescue/handoff.go",
+		"for _, c := range s.setAside {", "for _, c := range s.setAside[:0] {"},
+	{"a salvage stops after its first page", "rescue/merge.go",
 		"m.After, 0, !m.More", "m.After, 0, true"},
 	{"an orphan is forgotten at a restart", "reconfig/shard.go",
 		"record.Since != 0 || record.Orphan != 0", "record.Since != 0"},
-	{"an orphan goes on the word of one member", "reconfig/orphan.go",
-		"s.record.View.Quorum(s.probe.answered.Has)", "true"},
-	{"an old disk brings deleted objects back", "reconfig/merge.go",
+	{"an orphan goes on the word of one member", "rescue/probe.go",
+		"s.shard.View().Quorum(s.era().probe.answered.Has)", "true"},
+	{"an old disk brings deleted objects back", "rescue/merge.go",
 		"if !collected {", "if !collected || true {"},
 }
 

@@ -1,10 +1,11 @@
-package reconfig
+package rescue
 
 import (
 	"testing"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
@@ -28,7 +29,8 @@ func (s diskStage) LoadMany(names []string, done func([]register.Version)) {
 
 func newDiskStage(view quorum.View, damaged bool) diskStage {
 	s := diskStage{&stage{}}
-	s.Shard = NewShard(1, s, Record{View: view, Since: 1})
+	s.Shard = reconfig.NewShard(1, s, reconfig.Record{View: view, Since: 1})
+	s.rescue = NewShard(0, 1, s, s.Shard)
 	s.Copy().Restore(register.Entry{Name: "k", Tag: version(9).Tag, Damaged: damaged})
 	s.Wake()
 	return s
@@ -45,9 +47,9 @@ func newRetracting() diskStage {
 func (s diskStage) report(times ...uint64) {
 	s.runFor(retractionPoll)
 	for i, time := range times {
-		from, id := quorum.ServerID(2+i), s.last(List).ID
-		s.hear(from, Message{Kind: Listing, ID: id})
-		s.hear(from, Message{Kind: Values, ID: id, Objects: []Object{{"k", version(time)}}})
+		from, id := quorum.ServerID(2+i), s.last(reconfig.List).ID
+		s.hear(from, reconfig.Message{Kind: reconfig.Listing, ID: id})
+		s.hear(from, reconfig.Message{Kind: reconfig.Values, ID: id, Objects: []reconfig.Object{{Name: "k", Version: version(time)}}})
 	}
 	s.runFor(retractionPoll)
 }
@@ -91,39 +93,26 @@ func TestARetractionNeedsAMajorityOfTheOthers(t *testing.T) {
 
 func TestARetractionHoldsUpTombstoneGC(t *testing.T) {
 	s := newRetracting()
-	if s.hear(2, Message{Kind: Hold, Entries: []register.Entry{{Name: "k", Tag: version(7).Tag, Deleted: true}}}); s.last(Holding) != nil {
+	if s.hear(2, reconfig.Message{Kind: reconfig.Hold, Entries: []register.Entry{{Name: "k", Tag: version(7).Tag, Deleted: true}}}); s.last(reconfig.Holding) != nil {
 		t.Fatal("it holds a tombstone on the strength of the version that it is retracting")
 	}
 }
 
 func TestOnlyAFillGetsTheFallbackAndOnlyOnceItIsComplete(t *testing.T) {
-	fetch := Message{Kind: Fetch, Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}}
+	fetch := reconfig.Message{Kind: reconfig.Fetch, Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}}
 	s := newRetracting()
 	s.report(3, 5)
 	s.hear(2, fetch)
 	s.Learn(quorum.View{Current: s.View().Current, Next: stable(2, 2, 3, 4).Current})
 	s.report(3)
-	if s.hear(4, fetch); s.last(Values) != nil {
-		t.Fatalf("it has sent %v", s.last(Values).Objects)
+	if s.hear(4, fetch); s.last(reconfig.Values) != nil {
+		t.Fatalf("it has sent %v", s.last(reconfig.Values).Objects)
 	}
-	id := s.last(List).ID
-	s.hear(3, Message{Kind: Listing, ID: id})
-	s.hear(3, Message{Kind: Values, ID: id, Objects: []Object{{"k", version(6)}}})
-	if s.runFor(repairPoll); s.last(Values) == nil || s.last(Values).Objects[0].Version.Tag.Time != 6 {
-		t.Fatalf("it has sent %v", s.last(Values))
-	}
-}
-
-func TestAFormerMemberKeepsAValueThatAMemberNeeds(t *testing.T) {
-	s := newDiskStage(stable(1, 1, 2, 3), false)
-	s.Learn(quorum.View{Current: stable(2, 2, 3, 4).Current, Next: stable(3, 2, 3, 5).Current})
-	s.hear(2, Message{Kind: IsInstalled})
-	s.hear(3, Message{Kind: IsInstalled, Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}})
-	if s.retiring || s.last(Repairs) == nil {
-		t.Fatalf("retiring is %v, and it has sent %v", s.retiring, s.last(Repairs))
-	}
-	if s.hear(3, Message{Kind: IsInstalled}); !s.retiring {
-		t.Fatal("it keeps a copy that nobody needs")
+	id := s.last(reconfig.List).ID
+	s.hear(3, reconfig.Message{Kind: reconfig.Listing, ID: id})
+	s.hear(3, reconfig.Message{Kind: reconfig.Values, ID: id, Objects: []reconfig.Object{{Name: "k", Version: version(6)}}})
+	if s.runFor(100 * time.Millisecond); s.last(reconfig.Values) == nil || s.last(reconfig.Values).Objects[0].Version.Tag.Time != 6 {
+		t.Fatalf("it has sent %v", s.last(reconfig.Values))
 	}
 }
 

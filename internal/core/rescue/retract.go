@@ -1,4 +1,4 @@
-package reconfig
+package rescue
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
@@ -30,7 +31,7 @@ const (
 
 // retraction lasts for as long as the copy withholds any object.
 type retraction struct {
-	copy     *Copy
+	copy     *reconfig.Copy
 	deadline time.Duration
 	// earliest is a configuration that no message from before a restart covers, or zero until
 	// one is known. The server may have sent those in a view that it never synced. But once a
@@ -47,13 +48,13 @@ type fallbacks struct {
 
 // retract adds a damaged object to the retraction, which it starts if there is none.
 func (s *Shard) retract(name string) {
-	if entries, _ := s.copy.Withheld(); len(entries) >= s.host.Limits().Withheld || s.copy.Withholds(name) {
+	if entries, _ := s.shard.Copy().Withheld(); len(entries) >= s.host.Limits().Withheld || s.shard.Copy().Withholds(name) {
 		return
 	}
-	s.copy.Withhold(name)
-	s.fallbacks = nil
-	if s.retraction == nil || s.retraction.copy != s.copy {
-		s.retraction = &retraction{copy: s.copy, deadline: s.host.Now() + retractionTimeout}
+	s.shard.Copy().Withhold(name)
+	s.era().fallbacks = nil
+	if s.retraction == nil || s.retraction.copy != s.shard.Copy() {
+		s.retraction = &retraction{copy: s.shard.Copy(), deadline: s.host.Now() + retractionTimeout}
 		s.pollRetraction(s.retraction)
 	}
 }
@@ -64,9 +65,9 @@ func (s *Shard) pollRetraction(r *retraction) {
 			return
 		}
 		entries, _ := r.copy.Withheld()
-		if len(entries) == 0 || r.copy != s.copy || !s.Serves() || s.host.Now() > r.deadline {
+		if len(entries) == 0 || r.copy != s.shard.Copy() || !s.shard.Serves() || s.host.Now() > r.deadline {
 			r.copy.StopWithholding()
-			s.retraction, s.fallbacks = nil, nil
+			s.retraction, s.era().fallbacks = nil, nil
 			s.repairLater()
 			return
 		}
@@ -76,60 +77,48 @@ func (s *Shard) pollRetraction(r *retraction) {
 }
 
 func (s *Shard) advanceRetraction(entries []register.Entry) {
-	f := s.fallbacks
+	f := s.era().fallbacks
 	if f == nil {
 		s.gatherFallbacks(entries)
 		return
 	}
-	if !f.complete || s.record.View.Joint() {
+	if !f.complete || s.shard.View().Joint() {
 		return
 	}
-	r, number := s.retraction, s.record.View.Current.Number
+	r, number := s.retraction, s.shard.View().Current.Number
 	r.earliest = cmp.Or(r.earliest, number+3)
 	for _, e := range f.entries {
-		if number >= r.earliest && s.copy.Retract(e, f.highest[e.Name]) {
-			s.host.Reached(Retracted)
+		if number >= r.earliest && s.shard.Copy().Retract(e, f.highest[e.Name]) {
+			s.host.Reached(reconfig.Retracted)
 		}
 	}
-	if !s.advanceDue && s.retractionNeedsSuccessor() {
-		s.advance()
+	if entries, atRest := s.shard.Copy().Withheld(); len(entries) > 0 && atRest { // only a change of configuration is missing
+		s.shard.Renew()
 	}
-}
-
-// retractionNeedsSuccessor reports whether only a change of configuration is missing.
-func (s *Shard) retractionNeedsSuccessor() bool {
-	if s.fallbacks == nil || !s.fallbacks.complete || s.retraction.earliest == 0 {
-		return false
-	}
-	entries, atRest := s.copy.Withheld()
-	return len(entries) > 0 && atRest
 }
 
 func (s *Shard) gatherFallbacks(entries []register.Entry) {
-	f, current := &fallbacks{entries: entries, highest: map[string]register.Version{}}, s.record.View.Current
-	s.fallbacks = f
-	s.gather(&gather{
-		giveUp: true, fallbacks: f,
-		enough: func(pulled quorum.Set) bool {
-			return current.MeetsEveryMajority(func(id quorum.ServerID) bool { return id != s.self && pulled.Has(id) })
-		},
-		done: func(ok bool) {
-			switch r := s.retraction; {
-			case s.fallbacks != f:
-			case !ok:
-				s.fallbacks = nil
-			default:
-				if f.complete = true; r.earliest == 0 || current.Number <= r.earliest {
-					r.deadline = s.host.Now() + retractionTimeout
-				}
+	f, current := &fallbacks{entries: entries, highest: map[string]register.Version{}}, s.shard.View().Current
+	s.era().fallbacks = f
+	enough := func(pulled quorum.Set) bool {
+		return current.MeetsEveryMajority(func(id quorum.ServerID) bool { return id != s.self && pulled.Has(id) })
+	}
+	s.shard.Survey(entries, enough, f.note, func(ok bool) {
+		switch r := s.retraction; {
+		case s.era().fallbacks != f:
+		case !ok:
+			s.era().fallbacks = nil
+		default:
+			if f.complete = true; r.earliest == 0 || current.Number <= r.earliest {
+				r.deadline = s.host.Now() + retractionTimeout
 			}
-		},
+		}
 	})
 }
 
 // note takes in another member's version of a withheld object. It reports false if that
 // version is no fallback, because it repairs or overwrites the damaged one.
-func (f *fallbacks) note(o Object) bool {
+func (f *fallbacks) note(o reconfig.Object) bool {
 	if !slices.ContainsFunc(f.entries, func(e register.Entry) bool { return e.Name == o.Name && o.Version.Tag.Less(e.Tag) }) {
 		return false
 	}
@@ -139,13 +128,13 @@ func (f *fallbacks) note(o Object) bool {
 	return true
 }
 
-// forFill returns what a fill may be given for a version from the disk: the fallback
+// ForFill returns what a fill may be given for a version from the disk: the fallback
 // if the version is damaged and has one, and otherwise the version itself.
-func (s *Shard) forFill(name string, v register.Version) register.Version {
-	f := s.fallbacks
+func (s *Shard) ForFill(name string, v register.Version) register.Version {
+	f := s.era().fallbacks
 	same := func(e register.Entry) bool { return e.Name == name && e.Tag == v.Tag }
-	if v.Value.Damaged && s.record.View.Joint() && f != nil && f.complete && slices.ContainsFunc(f.entries, same) && s.copy.Withholds(name) {
-		if now := s.copy.Entry(name); now.Damaged && now.Tag == v.Tag {
+	if v.Value.Damaged && s.shard.View().Joint() && f != nil && f.complete && slices.ContainsFunc(f.entries, same) && s.shard.Copy().Withholds(name) {
+		if now := s.shard.Copy().Entry(name); now.Damaged && now.Tag == v.Tag {
 			return f.highest[name]
 		}
 	}

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
+)
+
+// This file connects package rescue to the node.
+
+// BeginRecovery starts a census. Salvage and Recover refuse until every running server has answered it.
+func (n *Node) BeginRecovery() { n.recovery = rescue.NewRecovery(n.env.id, n.members, n.shards.rescue) }
+
+// AskUnheard asks the servers that have not answered the census, and lists them. A server that
+// has no cluster yet is waited for too. It is about to join, and may have a set-aside disk.
+func (n *Node) AskUnheard() (unheard []quorum.ServerID) {
+	for _, m := range n.members.running {
+		if n.recovery != nil && (m.Cluster == n.Cluster() || m.Cluster == 0) && !n.recovery.Heard(m.ID) {
+			n.directory.askForViews(m.ID)
+			unheard = append(unheard, m.ID)
+		}
+	}
+	return unheard
+}
+
+// Salvage is the second step of a recovery. It must be repeated until no shard is pending.
+func (n *Node) Salvage(lost quorum.Set) (pending int, err error) {
+	defer n.env.finishEvent()
+	if err := n.checkLoss(lost); err != nil {
+		return 0, err
+	}
+	return n.recovery.Salvage(lost)
+}
+
+// ErrSalvaging is how Recover refuses until Salvage has finished.
+var ErrSalvaging = errors.New("the surviving copies are still being merged")
+
+// Recover forces a new start on every shard that has no quorum without the lost servers.
+func (n *Node) Recover(lost quorum.Set) (recovered []quorum.Shard, err error) {
+	defer n.env.finishEvent()
+	if pending, err := n.Salvage(lost); err != nil {
+		return nil, err
+	} else if pending > 0 {
+		return nil, fmt.Errorf("%w, for %d shards", ErrSalvaging, pending)
+	}
+	recovered, n.recovery = n.recovery.Restart(lost), nil
+	return recovered, nil
+}
+
+// checkLoss refuses a recovery that could throw away data which the operator has not given up.
+func (n *Node) checkLoss(lost quorum.Set) error {
+	if n.recovery == nil {
+		return errors.New("another recovery has just finished: look at the status, and try again if need be")
+	}
+	if silent := n.AskUnheard(); len(silent) > 0 {
+		return fmt.Errorf("server %v has not said what it knows: try again, or stop it", silent[0])
+	}
+	h := n.Health()
+	for _, id := range lost {
+		if h.Load[id] == 0 {
+			return fmt.Errorf("server %v holds no shard", id)
+		}
+		if n.members.servers[id].running && h.Forgotten[id] == 0 {
+			return fmt.Errorf("server %v is running", id)
+		}
+	}
+	// A server that is down may be alone in knowing of a move, and in having its data.
+	for _, s := range h.Servers {
+		if h.Load[s.ID] > 0 && !n.members.servers[s.ID].running && !lost.Has(s.ID) {
+			return fmt.Errorf("server %v is down too, and may have newer data: start it, or name it as lost", s.ID)
+		}
+	}
+	return nil
+}
+
+// TwinIsRunning reports whether another server is using the id of a set-aside disk.
+func (n *Node) TwinIsRunning(former quorum.ServerID) bool { return n.members.TwinIsRunning(former) }
+
+// Outstanding is rescue.Handoff.Outstanding.
+func (n *Node) Outstanding() (shards, handedOn int) {
+	if !n.shards.started() {
+		return len(n.setAside), 0
+	}
+	return n.handoff.Outstanding()
+}
+
+// Depart ends a drain that has nothing Outstanding. No recovery can make the node an heir after that.
+func (n *Node) Depart() {
+	for _, s := range n.shards.all {
+		s.Depart()
+	}
+}
+
+// ValueDamaged says that the disk's scrub can't read a version's value. The node
+// fetches it from a peer. A load reports the same with Value.Damaged.
+func (n *Node) ValueDamaged(shard quorum.Shard, name string, tag register.Tag) {
+	defer n.env.finishEvent()
+	if int(shard) < len(n.shards.all) {
+		n.shards.all[shard].ValueDamaged(name, tag)
+	}
+}
+
+// DamagedValues counts the values that are known to be damaged, and not yet replaced.
+func (n *Node) DamagedValues() (count int) {
+	for _, s := range n.shards.all {
+		if c := s.Copy(); c != nil {
+			count += c.Damaged()
+		}
+	}
+	return count
+}

@@ -1,0 +1,47 @@
+package reconfig
+
+import (
+	"testing"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+func version(time uint64) register.Version {
+	return register.Version{Tag: register.Tag{Time: time}, Value: register.Value{Data: []byte{byte(time)}}}
+}
+
+// diskStage is a stage whose disk has the copy's latest tags, with their values unless those are damaged.
+type diskStage struct{ *stage }
+
+func (s diskStage) Load(string, func(register.Version)) {}
+
+func (s diskStage) LoadMany(names []string, done func([]register.Version)) {
+	e := s.Copy().Entry(names[0])
+	v := version(e.Tag.Time)
+	if e.Damaged {
+		v.Value = register.Value{Damaged: true}
+	}
+	s.After(0, func() { done([]register.Version{v}) })
+}
+
+func newDiskStage(view quorum.View, damaged bool) diskStage {
+	s := diskStage{&stage{}}
+	s.Shard = NewShard(1, s, Record{View: view, Since: 1})
+	s.Copy().Restore(register.Entry{Name: "k", Tag: version(9).Tag, Damaged: damaged})
+	s.Wake()
+	return s
+}
+
+func TestAFormerMemberKeepsAValueThatAMemberNeeds(t *testing.T) {
+	s := newDiskStage(stable(1, 1, 2, 3), false)
+	s.Learn(quorum.View{Current: stable(2, 2, 3, 4).Current, Next: stable(3, 2, 3, 5).Current})
+	s.hear(2, Message{Kind: IsInstalled})
+	s.hear(3, Message{Kind: IsInstalled, Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}})
+	if s.retiring || s.last(Repairs) == nil {
+		t.Fatalf("retiring is %v, and it has sent %v", s.retiring, s.last(Repairs))
+	}
+	if s.hear(3, Message{Kind: IsInstalled}); !s.retiring {
+		t.Fatal("it keeps a copy that nobody needs")
+	}
+}

@@ -1,0 +1,146 @@
+package rescue
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+)
+
+// maxSalvages bounds the shards that one server has salvaged at once.
+const maxSalvages = 32
+
+// SetAsideCopy is a shard's copy on a disk that this server's data folder has set aside.
+type SetAsideCopy struct {
+	Disk    uint64          // not zero; Disk.LoadSetAside is given it back
+	Former  quorum.ServerID // whose disk it was, or zero if that is unknown
+	Cluster uint64          // or zero if that is unknown
+	AsOf    uint64          // see reconfig.Record.AsOf
+}
+
+// Handoff keeps the last copies of a shard that has lost its majority from being
+// thrown away when their servers are replaced.
+//
+// Such a shard cannot reconfigure, so no newcomer can take a draining server's seat.
+// The draining server has its copy salvaged into an orphan on a live server instead
+// (reconfig/orphan.go). The orphan moves on in the same way until an operator recovers
+// the shard, or its majority comes back.
+//
+// A vote cannot be handed on. The majority may only be cut off, and no timeout can show
+// otherwise. So a server that has a vote goes on voting after its copy is safe, until
+// it is killed or the shard works again. An orphan or a set-aside disk has no vote.
+//
+// Invariant: a drain ends only when the server has no vote in any shard, and each of its
+// other copies is either not needed or synced in full on another server.
+type Handoff struct {
+	Self   quorum.ServerID
+	Region string
+	Fleet  Fleet
+	Shards []*Shard
+}
+
+// Fleet is what gossip says of the servers.
+type Fleet interface {
+	// Live lists the servers that may be given a shard, by id.
+	Live() []quorum.ServerID
+	Region(quorum.ServerID) string
+	// Up reports whether a server votes, and Gone whether gossip has given it up.
+	Up(quorum.ServerID) bool
+	Gone(quorum.ServerID) bool
+	// TwinIsRunning reports whether another server is using a set-aside disk's id. The disk
+	// was then the losing copy of two, and the shards that name that id are on the winner.
+	TwinIsRunning(former quorum.ServerID) bool
+}
+
+// SetAside tells the shard of its copies on this server's set-aside disks.
+func (s *Shard) SetAside(copies []SetAsideCopy, cluster uint64) {
+	s.setAside = slices.DeleteFunc(slices.Clone(copies), func(c SetAsideCopy) bool { return c.Cluster != 0 && c.Cluster != cluster })
+}
+
+// Tick lets go of orphans that are no longer needed, and hands copies on if the
+// server is leaving. It reports whether it has anything under way.
+func (h *Handoff) Tick(leaving bool) (busy bool) {
+	active := 0
+	for _, s := range h.Shards {
+		switch {
+		case !leaving && !s.shard.Orphaned():
+		case s.HasQuorum(h.Fleet.Up):
+			s.cancelSalvage(reconfig.ForHandoff)
+			s.probeQuorum()
+		case leaving && active < maxSalvages:
+			if source, ok := h.nextSource(s); ok {
+				h.handOn(s, source)
+				active++
+			}
+		}
+	}
+	return active > 0
+}
+
+// nextSource is the first of this server's copies of s that has yet to be handed on.
+func (h *Handoff) nextSource(s *Shard) (reconfig.Source, bool) {
+	if own := (reconfig.Source{Server: h.Self}); s.shard.Copy() != nil && !h.handedOn(s, own) {
+		return own, true
+	}
+	for _, c := range s.setAside {
+		if source := (reconfig.Source{Server: h.Self, Disk: c.Disk}); !h.handedOn(s, source) {
+			return source, true
+		}
+	}
+	return reconfig.Source{}, false
+}
+
+func (h *Handoff) handedOn(s *Shard, source reconfig.Source) bool {
+	target, state := s.salvageOf(reconfig.ForHandoff, source)
+	return state == salvaged && !h.Fleet.Gone(target)
+}
+
+// handOn stays with its target while that answers, and otherwise tries the next.
+func (h *Handoff) handOn(s *Shard, source reconfig.Source) {
+	target, state := s.salvageOf(reconfig.ForHandoff, source)
+	if state != underWay {
+		s.forgetSalvage(reconfig.ForHandoff, source)
+		targets := h.targets(s)
+		if len(targets) == 0 {
+			return
+		}
+		target = targets[(slices.Index(targets, target)+1)%len(targets)]
+	}
+	s.salvage(reconfig.ForHandoff, source, target)
+}
+
+// targets lists the servers that could keep an orphan of s, those in this region first.
+func (h *Handoff) targets(s *Shard) (ids []quorum.ServerID) {
+	ids = slices.DeleteFunc(h.Fleet.Live(), func(id quorum.ServerID) bool { return id == h.Self || s.shard.View().Has(id) })
+	rank := func(id quorum.ServerID) uint64 {
+		r := quorum.Mix(uint64(id)+quorum.Mix(uint64(h.Self)+uint64(s.id))) >> 1
+		if h.Fleet.Region(id) != h.Region {
+			r |= 1 << 63
+		}
+		return r
+	}
+	slices.SortFunc(ids, func(a, b quorum.ServerID) int { return cmp.Compare(rank(a), rank(b)) })
+	return ids
+}
+
+// Outstanding counts the shards that depend on this server's data folder, through its own
+// disk or one that was set aside. A draining server can be wiped once there are none.
+// handedOn counts those of them that need only its vote, as their data is safe elsewhere.
+func (h *Handoff) Outstanding() (shards, handedOn int) {
+	for _, s := range h.Shards {
+		view, copies := s.shard.View(), s.setAside
+		named := slices.ContainsFunc(copies, func(c SetAsideCopy) bool { return view.Has(c.Former) && !h.Fleet.TwinIsRunning(c.Former) })
+		if s.shard.Copy() == nil && !named && (len(copies) == 0 || s.HasQuorum(h.Fleet.Up)) {
+			continue
+		}
+		switch _, unsent := h.nextSource(s); {
+		case unsent:
+			shards++
+		case s.shard.Copy() != nil && !s.shard.Orphaned():
+			shards++
+			handedOn++
+		}
+	}
+	return shards, handedOn
+}

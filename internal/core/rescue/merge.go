@@ -1,0 +1,145 @@
+package rescue
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// merge is the target's side of a salvage.
+type merge struct {
+	requester quorum.ServerID
+	source    reconfig.Source
+	id        uint64
+
+	after   string // the pages up to this name have been taken in
+	pageID  uint64 // of the request for the next page; zero while the last is being synced
+	retryAt time.Duration
+	done    bool
+}
+
+// merge begins a salvage into this server's copy, or reports on it.
+func (s *Shard) merge(from quorum.ServerID, m *reconfig.Message) {
+	refuses := m.Purpose == reconfig.ForHandoff && (s.host.Leaving() || s.shard.Copy() != nil && !s.shard.Orphaned())
+	if refuses || !s.shard.OpenForSalvage() {
+		return
+	}
+	same := func(j *merge) bool { return j.requester == from && j.source == m.Source }
+	i := slices.IndexFunc(s.era().merges, func(j *merge) bool { return same(j) && j.id == m.ID })
+	if i < 0 {
+		s.era().probe = nil // answers from before now say nothing about the data that is coming
+		j := &merge{requester: from, source: m.Source, id: m.ID, pageID: s.newID(), done: m.Source == reconfig.Source{Server: s.self}}
+		s.era().merges = append(slices.DeleteFunc(s.era().merges, same), j)
+		i = len(s.era().merges) - 1
+	}
+	j := s.era().merges[i]
+	if !j.done && j.pageID != 0 && s.host.Now() >= j.retryAt {
+		s.requestPage(j)
+	}
+	s.reportMerge(j)
+}
+
+func (s *Shard) reportMerge(j *merge) {
+	if j.done {
+		s.afterSync(func() { s.tell(j.requester, &reconfig.Message{Kind: reconfig.Merged, ID: j.id, Source: j.source}) })
+	} else {
+		s.tell(j.requester, &reconfig.Message{Kind: reconfig.Merging, ID: j.id, Source: j.source})
+	}
+}
+
+func (s *Shard) requestPage(j *merge) {
+	j.retryAt = s.host.Now() + salvageTimeout + 2*s.host.Peer(j.source.Server).Timeout
+	s.tell(j.source.Server, &reconfig.Message{Kind: reconfig.ReadPage, ID: j.pageID, Source: j.source, After: j.after})
+}
+
+// Page is some of a copy's objects, in order of name.
+type Page struct {
+	Objects []reconfig.Object
+	Last    string // the last name that the page covers
+	More    bool
+	AsOf    uint64 // of the copy
+	Horizon register.Horizon
+}
+
+// readPage is the source's side. A server that no longer has the copy sends an empty page.
+func (s *Shard) readPage(to quorum.ServerID, m *reconfig.Message) {
+	send := func(p Page) {
+		s.tell(to, &reconfig.Message{Kind: reconfig.Page, ID: m.ID, Objects: p.Objects, After: p.Last, More: p.More, AsOf: p.AsOf, Horizon: p.Horizon})
+	}
+	switch {
+	case m.Source.Disk != 0:
+		s.host.LoadSetAside(m.Source.Disk, m.After, func(p Page) {
+			p.Horizon.Fence = 0 // a damaged disk may be partial
+			send(p)
+		})
+	case s.shard.Copy() == nil:
+		send(Page{})
+	default:
+		s.afterSync(func() { s.loadPage(m.After, send) })
+	}
+}
+
+func (s *Shard) loadPage(after string, done func(Page)) {
+	most := s.host.Limits()
+	entries, more := s.shard.Copy().Entries(after, most.FetchNames, func(register.Entry) bool { return true })
+	page := Page{AsOf: s.shard.AsOf(), Horizon: s.shard.Record().Horizon}
+	if !s.whole() {
+		page.Horizon.Fence = 0
+	}
+	var names []string
+	for bytes := 0; len(names) < len(entries) && bytes < most.FetchBytes; {
+		e := entries[len(names)]
+		names, bytes, page.Last = append(names, e.Name), bytes+e.Size, e.Name
+	}
+	page.More = more || len(names) < len(entries)
+	s.shard.LoadInEra(names, func(versions []register.Version) {
+		for i, v := range versions {
+			if v.Value.Damaged {
+				s.shard.ValueDamaged(names[i], v.Tag) // a salvage passes on what survives, and is no part of a quorum
+			} else if !v.Tag.IsZero() {
+				page.Objects = append(page.Objects, reconfig.Object{Name: names[i], Version: v})
+			}
+		}
+		done(page)
+	})
+}
+
+// whole reports whether the copy's fence can be taken at its word (see mergePage).
+// An orphan gets a fence only from a source that was whole.
+func (s *Shard) whole() bool { return s.shard.Complete() && !s.shard.Warming() }
+
+// mergePage takes a page in, and asks for the next once that is synced.
+//
+// A source from before this copy's fence may hold values whose tombstones have been
+// collected since. Such a value has a tag below the floor, and this copy has no record
+// of its name. It is left out, or a deleted object would come back.
+//
+// That inference is sound only for a copy that had the whole shard. A partial copy has
+// no record of most names. So a partial copy keeps no fence, and reports none.
+func (s *Shard) mergePage(from quorum.ServerID, m *reconfig.Message) {
+	i := slices.IndexFunc(s.era().merges, func(j *merge) bool { return j.pageID == m.ID && j.source.Server == from })
+	if i < 0 || m.ID == 0 {
+		return
+	}
+	j, horizon := s.era().merges[i], s.shard.Record().Horizon
+	outdated := s.whole() && m.AsOf <= horizon.Fence
+	for _, o := range m.Objects {
+		collected := outdated && o.Version.Tag.Time < horizon.Floor && s.shard.Copy().Entry(o.Name).Tag.IsZero()
+		if !collected {
+			s.shard.Copy().Keep(o.Name, o.Version)
+		}
+	}
+	j.after, j.pageID, j.done = m.After, 0, !m.More
+	if j.done {
+		s.shard.EndSalvage(m.AsOf, m.Horizon)
+		s.reportMerge(j)
+		return
+	}
+	s.afterSync(func() {
+		j.pageID = s.newID()
+		s.requestPage(j)
+	})
+}

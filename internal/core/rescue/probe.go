@@ -1,0 +1,50 @@
+package rescue
+
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+)
+
+// probeEvery is the gap between an orphan's attempts to prove that the shard works without it.
+const probeEvery = time.Second
+
+// quorumProbe is one round of asking the members whether they are serving.
+type quorumProbe struct {
+	id       uint64
+	at       time.Duration
+	answered quorum.Set
+}
+
+// probeQuorum asks the members whether the orphan is still needed, if that is due.
+func (s *Shard) probeQuorum() {
+	if !s.shard.Orphaned() || s.shard.Record().Amnesia || s.era().probe != nil && s.host.Now()-s.era().probe.at < probeEvery {
+		return
+	}
+	s.era().probe = &quorumProbe{id: s.newID(), at: s.host.Now()}
+	for _, id := range s.shard.View().Members() {
+		s.tell(id, &reconfig.Message{Kind: reconfig.CheckView, ID: s.era().probe.id})
+	}
+}
+
+// answerProbe counts this member towards the quorum that lets an orphan go. That
+// orphan may be this member's own copy, so the member must hand its copy on afresh
+// if the shard loses its majority again.
+func (s *Shard) answerProbe(to quorum.ServerID, id uint64) {
+	if s.shard.Serves() {
+		s.cancelSalvage(reconfig.ForHandoff)
+		m := s.shard.InstalledMessage(id)
+		s.afterSync(func() { s.tell(to, m) })
+	}
+}
+
+func (s *Shard) countProbe(from quorum.ServerID, id uint64) {
+	if s.era().probe == nil || id != s.era().probe.id {
+		return
+	}
+	s.era().probe.answered.Add(from)
+	if s.shard.View().Quorum(s.era().probe.answered.Has) {
+		s.shard.Abandon()
+	}
+}

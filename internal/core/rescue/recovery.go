@@ -1,0 +1,184 @@
+package rescue
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+)
+
+// Recovery restarts the shards that have lost their majority, for an operator who
+// accepts that the lost servers' data is gone. It has three steps:
+//
+//  1. It takes a census. Every running server reports its
+//     views, and the copies that it has of shards that don't name it.
+//  2. Salvage merges those copies into one server's copy of each lost shard.
+//  3. Restart forces a new configuration on each lost shard, without agreement.
+//
+// Invariant: a recovered object is at the newest version that any running server had,
+// whether as a member, a newcomer, a leaver, an orphan or on a set-aside disk. The order
+// of the steps keeps it. A forced view overrules all others, and whoever it leaves out
+// drops its copy, so nothing may be forced while a copy is unknown or unmerged.
+type Recovery struct {
+	fleet  Fleet
+	shards []*Shard
+	heard  quorum.Set                   // have answered the census
+	census map[quorum.Shard][]strayCopy // each list is ordered newest first
+}
+
+// StrayCopy is a copy that a server has of a shard whose view doesn't name that server, or in which it has amnesia.
+type StrayCopy struct {
+	Shard quorum.Shard
+	Disk  uint64 // see reconfig.Source
+	AsOf  uint64 // see reconfig.Shard.AsOf
+}
+
+// NewRecovery starts a census, with this server's own copies.
+func NewRecovery(self quorum.ServerID, fleet Fleet, shards []*Shard) *Recovery {
+	for _, s := range shards {
+		s.cancelSalvage(reconfig.ForRecovery)
+	}
+	r := &Recovery{fleet: fleet, shards: shards, census: map[quorum.Shard][]strayCopy{}}
+	r.Count(self, Strays(shards))
+	return r
+}
+
+// strayCopy is a StrayCopy, as the recovering server has noted it.
+type strayCopy struct {
+	reconfig.Source
+	asOf uint64
+}
+
+// Strays lists this server's copies of shards that don't name it, or in which it has amnesia.
+func Strays(shards []*Shard) (copies []StrayCopy) {
+	for _, s := range shards {
+		if s.shard.Copy() != nil && (!s.shard.View().Has(s.self) || s.shard.HasAmnesia()) {
+			copies = append(copies, StrayCopy{Shard: s.id, AsOf: s.shard.AsOf()})
+		}
+		for _, c := range s.setAside {
+			copies = append(copies, StrayCopy{Shard: s.id, Disk: c.Disk, AsOf: c.AsOf})
+		}
+	}
+	return copies
+}
+
+// Heard reports whether a server has answered the census.
+func (r *Recovery) Heard(server quorum.ServerID) bool { return r.heard.Has(server) }
+
+// Count enters a server's copies in the census, once this server has all of its views. Only the
+// first report counts, so that targets don't change.
+func (r *Recovery) Count(server quorum.ServerID, copies []StrayCopy) {
+	if r.Heard(server) {
+		return
+	}
+	r.heard.Add(server)
+	for _, c := range copies {
+		list := append(r.census[c.Shard], strayCopy{reconfig.Source{Server: server, Disk: c.Disk}, c.AsOf})
+		slices.SortFunc(list, func(a, b strayCopy) int {
+			return cmp.Or(cmp.Compare(b.asOf, a.asOf), cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Server, b.Server))
+		})
+		r.census[c.Shard] = list
+	}
+}
+
+// lostTo returns a test of whether a server is lost to one shard. A server with amnesia in
+// that shard is, since it will never vote. A running server is not lost to its other shards.
+func (r *Recovery) lostTo(s *Shard, lost quorum.Set) func(quorum.ServerID) bool {
+	return func(id quorum.ServerID) bool { return s.ForgottenBy(id) || lost.Has(id) && r.fleet.Gone(id) }
+}
+
+// lostShards lists the shards that have no quorum without the lost servers.
+func (r *Recovery) lostShards(lost quorum.Set) []*Shard {
+	return slices.DeleteFunc(slices.Clone(r.shards), func(s *Shard) bool {
+		return s.shard.View().Quorum(func(id quorum.ServerID) bool { return !r.lostTo(s, lost)(id) })
+	})
+}
+
+// heirs is the configuration that a lost shard restarts with. The first heir takes in
+// the stray copies. There is none if no copy at all has survived.
+//
+// Any surviving member may be alone in having a write, so the only majority of the
+// heirs is all those members. Beyond two, lost servers make up the numbers for that,
+// and re-replication soon replaces them.
+func (r *Recovery) heirs(s *Shard, lost quorum.Set) []quorum.ServerID {
+	view, isLost := s.shard.View(), r.lostTo(s, lost)
+	members := slices.DeleteFunc(slices.Clone(view.Members()), isLost)
+	survivors := len(members)
+	if i := slices.IndexFunc(members, func(id quorum.ServerID) bool { return !view.Newest().IsStandIn(id) && view.Current.Has(id) }); i > 0 {
+		members[0], members[i] = members[i], members[0] // only a whole copy can tell which old values were deleted
+	}
+	if strays := r.census[s.id]; survivors == 0 && len(strays) > 0 {
+		return r.soleHeir(s, strays)
+	}
+	for _, id := range view.Members() {
+		if survivors > 2 && len(members) < 2*survivors-1 && isLost(id) {
+			members = append(members, id)
+		}
+	}
+	return members
+}
+
+// soleHeir is for a shard with no surviving member. It prefers the server with the newest copy.
+// A server with amnesia won't do, because it could not tell the forced view from one of its past.
+func (r *Recovery) soleHeir(s *Shard, strays []strayCopy) []quorum.ServerID {
+	for _, c := range strays {
+		if !s.ForgottenBy(c.Server) {
+			return []quorum.ServerID{c.Server}
+		}
+	}
+	for _, id := range r.fleet.Live() {
+		if !s.ForgottenBy(id) {
+			return []quorum.ServerID{id}
+		}
+	}
+	return nil
+}
+
+// salvage merges a shard's stray copies into its first heir, one at a time and newest first.
+func (r *Recovery) salvage(s *Shard, lost quorum.Set) (done bool, err error) {
+	for _, c := range r.census[s.id] {
+		heirs := r.heirs(s, lost)
+		if len(heirs) == 0 {
+			return false, fmt.Errorf("every running server has lost its record of shard %d: add a new server to take it over", s.id)
+		}
+		heir := heirs[0]
+		switch state := s.salvage(reconfig.ForRecovery, c.Source, heir); {
+		case r.fleet.Gone(heir):
+			return false, fmt.Errorf("server %v, which has a copy of shard %d, has stopped: start it, or try again without it", heir, s.id)
+		case state == salvaged:
+		case r.fleet.Gone(c.Server):
+			return false, fmt.Errorf("server %v, which has a copy of shard %d, has stopped: start it, or try again without it", c.Server, s.id)
+		default:
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// Salvage merges the stray copies of the shards that Restart would restart. It must be
+// called again and again until no shard is pending.
+func (r *Recovery) Salvage(lost quorum.Set) (pending int, err error) {
+	for _, s := range r.lostShards(lost) {
+		done := len(r.census[s.id]) == 0
+		if pending < maxSalvages {
+			if done, err = r.salvage(s, lost); err != nil {
+				return 0, err
+			}
+		}
+		if !done {
+			pending++
+		}
+	}
+	return pending, nil
+}
+
+// Restart forces a new start on every shard that has no quorum without the lost servers.
+func (r *Recovery) Restart(lost quorum.Set) (restarted []quorum.Shard) {
+	for _, s := range r.lostShards(lost) {
+		s.shard.Force(r.heirs(s, lost))
+		restarted = append(restarted, s.id)
+	}
+	return restarted
+}

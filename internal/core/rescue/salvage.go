@@ -1,0 +1,109 @@
+package rescue
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// Salvage merges one copy of a shard into another, without a quorum. For each object
+// the target keeps the version with the higher tag.
+//
+// Three servers take part, and any may be the same: the requester, the source and the
+// target. The requester repeats Merge until it hears Merged. The target reads the
+// source page by page. Only the requester keeps time: each Merge also makes the target
+// repeat a request that is overdue, so a salvage stops when its requester does.
+//
+// Invariant: Merged means that the target has synced every version that the source had
+// when the requester began, or a newer one. The exceptions are values that the source
+// can't read, and values that the target knows to have been deleted (mergePage).
+
+// salvageState is how far a salvage has got, as its requester sees it.
+type salvageState uint8
+
+const (
+	notBegun salvageState = iota
+	underWay
+	unanswered // the target is down, or refuses
+	salvaged
+)
+
+const (
+	repeatMergeEvery = 250 * time.Millisecond
+	salvageTimeout   = 2 * time.Second // beyond the round trip
+	// recoveryID lets an operator's second attempt take up where the first stopped.
+	recoveryID = 1
+)
+
+// salvage is the requester's side.
+type salvage struct {
+	purpose reconfig.Purpose
+	source  reconfig.Source
+	target  quorum.ServerID
+	id      uint64
+	digest  register.Digest // of this server's copy when it began
+
+	repeatAt, heardAt time.Duration
+	done              bool
+}
+
+// salvage begins or continues to merge source into target's copy. It must be called
+// again and again until it returns salvaged.
+func (s *Shard) salvage(purpose reconfig.Purpose, source reconfig.Source, target quorum.ServerID) salvageState {
+	now, v := s.host.Now(), s.findSalvage(purpose, source)
+	if v == nil || v.target != target {
+		s.forgetSalvage(purpose, source)
+		v = &salvage{purpose: purpose, source: source, target: target, id: recoveryID, heardAt: now}
+		if purpose == reconfig.ForHandoff {
+			v.id = s.newID()
+		}
+		if s.shard.Copy() != nil {
+			v.digest = s.shard.Copy().Digest()
+		}
+		s.era().salvages = append(s.era().salvages, v)
+	}
+	if !v.done && now >= v.repeatAt {
+		v.repeatAt = now + repeatMergeEvery
+		s.tell(target, &reconfig.Message{Kind: reconfig.Merge, ID: v.id, Purpose: purpose, Source: source})
+	}
+	_, state := s.salvageOf(purpose, source)
+	return state
+}
+
+// salvageOf reports the target and state of a salvage that this server has requested.
+func (s *Shard) salvageOf(purpose reconfig.Purpose, source reconfig.Source) (quorum.ServerID, salvageState) {
+	switch v := s.findSalvage(purpose, source); {
+	case v == nil:
+		return 0, notBegun
+	case v.done:
+		return v.target, salvaged
+	case s.host.Now()-v.heardAt > salvageTimeout+2*s.host.Peer(v.target).Timeout:
+		return v.target, unanswered
+	default:
+		return v.target, underWay
+	}
+}
+
+// findSalvage ignores a handoff of this server's copy if the copy has changed since.
+func (s *Shard) findSalvage(purpose reconfig.Purpose, source reconfig.Source) *salvage {
+	for _, v := range s.era().salvages {
+		changed := purpose == reconfig.ForHandoff && source.Disk == 0 && s.shard.Copy() != nil && v.digest != s.shard.Copy().Digest()
+		if v.purpose == purpose && v.source == source && !changed {
+			return v
+		}
+	}
+	return nil
+}
+
+// forgetSalvage makes the next Salvage of source begin afresh.
+func (s *Shard) forgetSalvage(purpose reconfig.Purpose, source reconfig.Source) {
+	s.era().salvages = slices.DeleteFunc(s.era().salvages, func(v *salvage) bool { return v.purpose == purpose && v.source == source })
+}
+
+// cancelSalvage forgets this server's requests for a purpose, finished or not.
+func (s *Shard) cancelSalvage(purpose reconfig.Purpose) {
+	s.era().salvages = slices.DeleteFunc(s.era().salvages, func(v *salvage) bool { return v.purpose == purpose })
+}

@@ -1,0 +1,134 @@
+// Package rescue holds what runs only after a disk is damaged or a shard has lost its majority.
+// A healthy cluster never enters it. It drives package reconfig, which knows nothing of it.
+//
+// After damage to a value, a copy keeps its vote. It fetches the value again (repair.go), or
+// gives the version up if it can show that the write never finished (retract.go).
+//
+// A shard without a majority can't be handed over. A server that drains therefore has its copy
+// merged into an orphan on another server (handoff.go, salvage.go, merge.go). The orphan is dropped
+// if the majority returns (probe.go). Otherwise an operator restarts the shard from all
+// that is left (recovery.go), which is the one step that may lose acknowledged writes.
+//
+// Whatever changes a shard's record is in reconfig: orphan.go and amnesia.go.
+package rescue
+
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+)
+
+// Host is the world as one shard sees it.
+type Host interface {
+	reconfig.Host
+	// LoadSetAside reads the page beyond after from one of this server's set-aside disks.
+	LoadSetAside(disk uint64, after string, done func(Page))
+	// Leaving reports whether this server is draining.
+	Leaving() bool
+}
+
+// Shard is one server's part in the rescue of one shard.
+type Shard struct {
+	id         quorum.Shard
+	self       quorum.ServerID
+	host       Host
+	shard      *reconfig.Shard
+	setAside   []SetAsideCopy
+	retraction *retraction
+	state      *eraState
+
+	amnesiacs  quorum.Set // other servers that have reported amnesia
+	reportedIn quorum.Epoch
+}
+
+// eraState lasts for one reconfig.Shard.Era.
+type eraState struct {
+	era                  uint64
+	repairing, repairDue bool
+	repairRetries        int        // scheduled so far
+	fallbacks            *fallbacks // of the retraction
+
+	salvages []*salvage   // that this server has requested
+	merges   []*merge     // into this server's copy
+	probe    *quorumProbe // by an orphan
+}
+
+// NewShard returns a Shard with nothing under way.
+func NewShard(id quorum.Shard, self quorum.ServerID, host Host, shard *reconfig.Shard) *Shard {
+	return &Shard{id: id, self: self, host: host, shard: shard}
+}
+
+func (s *Shard) era() *eraState {
+	if s.state == nil || s.state.era != s.shard.Era() {
+		s.state = &eraState{era: s.shard.Era()}
+	}
+	return s.state
+}
+
+// NoteAmnesia takes in another server's report that it has amnesia in view. Amnesia ends
+// only with a change of view, so the report is true for as long as that view lasts.
+func (s *Shard) NoteAmnesia(from quorum.ServerID, view quorum.View) {
+	if s.shard.Learn(view); s.shard.View().Epoch() == view.Epoch() {
+		if s.reportedIn != view.Epoch() {
+			s.amnesiacs, s.reportedIn = nil, view.Epoch()
+		}
+		s.amnesiacs.Add(from)
+	}
+}
+
+// ForgottenBy reports whether a server is known to have amnesia in the shard.
+func (s *Shard) ForgottenBy(id quorum.ServerID) bool {
+	return s.amnesiacs.Has(id) && s.reportedIn == s.shard.View().Epoch() || id == s.self && s.shard.HasAmnesia()
+}
+
+// HasQuorum reports whether a quorum is up, and able to vote.
+func (s *Shard) HasQuorum(up func(quorum.ServerID) bool) bool {
+	return s.shard.View().Quorum(func(id quorum.ServerID) bool { return up(id) && !s.ForgottenBy(id) })
+}
+
+// Receive handles a message of the current epoch, and reports whether it was about a salvage
+// or an orphan. Those need no vote, so a muted server takes part too.
+func (s *Shard) Receive(from quorum.ServerID, m *reconfig.Message) bool {
+	switch {
+	case s.shard.Departed():
+	case m.Kind == reconfig.Merge:
+		s.merge(from, m)
+	case m.Kind == reconfig.Merging || m.Kind == reconfig.Merged:
+		for _, v := range s.era().salvages {
+			if v.id == m.ID && v.target == from && v.source == m.Source {
+				v.heardAt, v.done = s.host.Now(), v.done || m.Kind == reconfig.Merged
+			}
+		}
+	case m.Kind == reconfig.ReadPage:
+		s.readPage(from, m)
+	case m.Kind == reconfig.Page:
+		s.mergePage(from, m)
+	case m.Kind == reconfig.CheckView && m.ID != 0:
+		s.answerProbe(from, m.ID)
+	case m.Kind == reconfig.IsInstalled && s.shard.Orphaned():
+		if !s.shard.Supply(from, m) {
+			s.countProbe(from, m.ID)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *Shard) after(d time.Duration, f func()) { s.host.After(d, s.shard.InEra(f)) }
+func (s *Shard) afterSync(f func())              { s.host.AfterSync(s.shard.InEra(f)) }
+
+// tell sends m, to this server like any other.
+func (s *Shard) tell(id quorum.ServerID, m *reconfig.Message) {
+	if id == s.self {
+		s.after(0, func() { s.Receive(id, m) })
+	} else {
+		s.host.Tell(id, m)
+	}
+}
+
+func (s *Shard) newID() uint64 {
+	boot, seq := s.host.Unique()
+	return boot + seq
+}
