@@ -23,7 +23,7 @@ func (s *faultFlags) register(f *pflag.FlagSet, cfg *server.Config) {
 	f.Float64Var(&s.jitterMS, "emulate-jitter", 0, "for tests: random extra on each round trip, in ms")
 	f.DurationVar(&cfg.ClockError, "emulate-clock-error", 0, "for tests: how far ahead this server's wall clock is, such as 5s or -5s")
 	f.BoolVar(&cfg.EagerGC, "eager-tombstone-gc", false, "for tests: drop tombstones without waiting out the retry window")
-	f.BoolVar(&cfg.AllowFaults, "allow-faults", false, "for tests: accept POST /debug/faults and /debug/die-at")
+	f.BoolVar(&cfg.AllowFaults, "allow-faults", false, "for tests: accept POST /debug/faults, /debug/die-at and /debug/slow-disk")
 }
 
 func (s *faultFlags) apply(cfg *server.Config) (err error) {

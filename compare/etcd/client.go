@@ -62,7 +62,10 @@ func (c *conn) Get(ctx context.Context, name string) (value, version []byte, err
 	return reply.Kvs[0].Value, versionOf(reply.Kvs[0].ModRevision), nil
 }
 
-func (c *conn) Put(ctx context.Context, name string, value []byte) error {
+func (c *conn) Put(ctx context.Context, name string, value []byte, ttl time.Duration) error {
+	if ttl > 0 {
+		return errors.ErrUnsupported
+	}
 	_, err := c.client.Put(ctx, name, string(value))
 	return writeError(err)
 }

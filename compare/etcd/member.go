@@ -180,6 +180,8 @@ func (m *member) Slow(_ context.Context, delay time.Duration) error {
 	return nil
 }
 
+func (m *member) SlowDisk(context.Context, time.Duration) error { return errors.ErrUnsupported }
+
 func (m *member) Isolate(_ context.Context, withItsRegion bool) error {
 	faults := netem.Faults{Isolated: true}
 	for _, other := range m.etcdCluster.where(func(other *member) bool { return withItsRegion && other.region == m.region }) {

@@ -32,7 +32,10 @@ func (c Config) storeOptions() store.Options {
 // openStore turns the store's callbacks into events for the node.
 func (s *Server) openStore() (*store.Store, error) {
 	opts := s.cfg.storeOptions()
-	opts.Synced = func(seq uint64) { s.post(event{run: func() { s.node.Synced(seq); s.checkCapacity() }}) }
+	opts.Synced = func(seq uint64) {
+		s.faults.synced()
+		s.post(event{run: func() { s.node.Synced(seq); s.checkCapacity() }})
+	}
 	opts.Failed = s.stop
 	opts.BadValue = func(shard quorum.Shard, name string, tag register.Tag) {
 		// The scrub begins with the store, perhaps before there is a node. It will come round again.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -16,13 +17,17 @@ import (
 // faultHooks holds the faults that a test has asked for. It is used only within a
 // turn of the engine. Every fault hook belongs in a file with this one's build
 // constraint, so that a production build links none (test/imports checks that).
-type faultHooks struct{ fatal fatalStep }
+type faultHooks struct {
+	fatal     fatalStep
+	syncDelay atomic.Int64 // the store's writer reads it, outside any turn
+}
 
 // serveFaults adds the endpoints that inject faults, if the configuration allows them.
 func (s *Server) serveFaults(handle func(pattern string, h http.Handler)) {
 	if s.cfg.AllowFaults {
 		handle("POST /debug/faults", http.HandlerFunc(s.setFaults))
 		handle("POST /debug/die-at", http.HandlerFunc(s.setFatalStep))
+		handle("POST /debug/slow-disk", http.HandlerFunc(s.setSyncDelay))
 	}
 }
 
@@ -30,6 +35,17 @@ func (s *Server) serveFaults(handle func(pattern string, h http.Handler)) {
 func (f *faultHooks) reached(shard quorum.Shard, step reconfig.Step) {
 	if f.fatal == (fatalStep{shard, step}) {
 		die()
+	}
+}
+
+// synced holds up the store's writer after a sync, as a slow disk would.
+func (f *faultHooks) synced() { time.Sleep(time.Duration(f.syncDelay.Load())) }
+
+func (s *Server) setSyncDelay(w http.ResponseWriter, r *http.Request) {
+	if delay, err := time.ParseDuration(r.URL.Query().Get("sync")); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	} else {
+		s.faults.syncDelay.Store(int64(delay))
 	}
 }
 

@@ -14,4 +14,6 @@ type faultHooks struct{}
 
 func (faultHooks) reached(quorum.Shard, reconfig.Step) {}
 
+func (faultHooks) synced() {}
+
 func (*Server) serveFaults(func(string, http.Handler)) {}

@@ -22,6 +22,7 @@ var testOnly = []string{
 	").SetFaults",
 	"/debug/faults",
 	"/debug/die-at",
+	"/debug/slow-disk",
 	"allow-faults",
 	"emulate-rtt",
 	"emulate-jitter",

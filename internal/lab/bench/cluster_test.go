@@ -45,7 +45,7 @@ func mustPass(t *testing.T, run *record.Run) *report.Report {
 		t.Error("the run failed, or measured nothing")
 	}
 	for _, e := range r.Events {
-		if e.Skipped || e.Do == workload.Sleep && e.Waking.Clients != 6 {
+		if e.Skipped || (e.Do == workload.Sleep || e.Do == workload.Connect) && e.Waking.Clients != 6 {
 			t.Errorf("%s at %v s was not carried out", e.Label, e.At)
 		}
 	}

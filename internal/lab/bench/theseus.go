@@ -110,8 +110,12 @@ func (c *conn) Swap(ctx context.Context, name string, version, value []byte) ([]
 	return nil, err
 }
 
-func (c *conn) Put(ctx context.Context, name string, value []byte) error {
-	_, err := c.Client.Put(ctx, name, value)
+func (c *conn) Put(ctx context.Context, name string, value []byte, ttl time.Duration) error {
+	var opts []client.WriteOption
+	if ttl > 0 {
+		opts = append(opts, client.TTL(ttl))
+	}
+	_, err := c.Client.Put(ctx, name, value, opts...)
 	return err
 }
 

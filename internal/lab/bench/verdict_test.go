@@ -94,7 +94,7 @@ func (m *memory) get(name string) ([]byte, error) {
 	return value, nil
 }
 
-func (m *memory) Put(_ context.Context, name string, value []byte) error {
+func (m *memory) Put(_ context.Context, name string, value []byte, _ time.Duration) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.writes[name]++; m.writes[name] == 1 {
@@ -169,5 +169,24 @@ func TestTheVerdictCanFail(t *testing.T) {
 				t.Error("a run with a part missing passed")
 			}
 		})
+	}
+}
+
+func TestAnObjectMayBeMissingOnlyAfterItsTimeToLive(t *testing.T) {
+	for ttl, ok := range map[string]bool{"1": true, "60000": false} {
+		w, err := workload.Read("handover", workload.Changes{Calm: true, Duration: 300 * time.Millisecond, Set: []string{
+			"warmup_s=0", "clients=9", "objects=3", "ops_per_s=1000", "read_share=0", "hot=[]", "ttl_ms=" + ttl,
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		system := &memory{flaw: "forgets an object", latest: map[string][]byte{}, earlier: map[string][]byte{}, writes: map[string]int{}}
+		run, err := Run(t.Context(), w, system, Options{Progress: io.Discard})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if v := report.New(run).Verdict; v.OK != ok {
+			t.Errorf("with a ttl_ms of %s: %v %v", ttl, v, v.Problems)
+		}
 	}
 }

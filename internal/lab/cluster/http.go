@@ -30,6 +30,12 @@ func (s *Server) SetFaults(ctx context.Context, faults Faults) error {
 	return err
 }
 
+// SlowDisk makes each sync of the server's store take this much longer.
+func (s *Server) SlowDisk(ctx context.Context, delay time.Duration) error {
+	_, err := s.call(ctx, http.MethodPost, fmt.Sprintf("/debug/slow-disk?sync=%dns", delay), nil)
+	return err
+}
+
 // DieAt makes the server kill itself on reaching a step of a shard's handover.
 func (s *Server) DieAt(ctx context.Context, shard int, step string) error {
 	s.ExpectExit()

@@ -3,7 +3,7 @@ package fanout
 import (
 	"context"
 	"encoding/binary"
-	"encoding/json"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +20,7 @@ import (
 // The watchers have a process of their own. They take in hundreds of megabytes a second,
 // and writers that shared their scheduler and garbage collector would be timing those.
 //
-// The two processes talk in JSON. The crowd reads its orders, connects, and answers with the time
+// The two processes talk in gob. The crowd reads its orders, connects, and answers with the time
 // from which both measure. When its input is closed, it answers with what it saw.
 
 type crowdOrders struct {
@@ -32,7 +32,7 @@ type crowdOrders struct {
 type crowd struct {
 	cmd     *exec.Cmd
 	orders  io.WriteCloser
-	answers *json.Decoder
+	answers *gob.Decoder
 	from    time.Time
 }
 
@@ -47,8 +47,8 @@ func startCrowd(ctx context.Context, command []string, orders crowdOrders) (*cro
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	c := &crowd{cmd: cmd, orders: in, answers: json.NewDecoder(out)}
-	if err := errors.Join(json.NewEncoder(in).Encode(orders), c.answers.Decode(&c.from)); err != nil {
+	c := &crowd{cmd: cmd, orders: in, answers: gob.NewDecoder(out)}
+	if err := errors.Join(gob.NewEncoder(in).Encode(orders), c.answers.Decode(&c.from)); err != nil {
 		in.Close()
 		return nil, fmt.Errorf("the watchers did not start: %w", errors.Join(err, cmd.Wait()))
 	}
@@ -64,7 +64,7 @@ func (c *crowd) dismiss() (seen Result, err error) {
 // PlayCrowd is the watchers' half of Run.
 func PlayCrowd(ctx context.Context, in io.Reader, out io.Writer) error {
 	var orders crowdOrders
-	if err := json.NewDecoder(in).Decode(&orders); err != nil {
+	if err := gob.NewDecoder(in).Decode(&orders); err != nil {
 		return err
 	}
 	// Each collection scans three stacks a watcher, and stalls the clients being timed.
@@ -75,7 +75,7 @@ func PlayCrowd(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	from, answers := time.Now().Add(warmUp), json.NewEncoder(out)
+	from, answers := time.Now().Add(warmUp), gob.NewEncoder(out)
 	if err := answers.Encode(from); err != nil {
 		return err
 	}

@@ -36,6 +36,7 @@ type Server interface {
 	Pause()
 	Resume()
 	Slow(ctx context.Context, delay time.Duration) error
+	SlowDisk(ctx context.Context, delay time.Duration) error // added to each sync; zero heals
 	Isolate(ctx context.Context, withItsRegion bool) error
 	Heal(ctx context.Context) error
 	Crash() error // not nil if it has failed by itself

@@ -4,11 +4,15 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 )
+
+// A throttled server runs in every other time slice, as on a host that is oversold.
+const timeSlice = 5 * time.Millisecond
 
 // perform waits for a step's time, and does this fleet's share of it.
 func (f *Fleet) perform(ctx context.Context, step workload.Step) {
@@ -219,6 +223,19 @@ func (f *Fleet) disturb(ctx context.Context, step workload.Step, m *member) (err
 		f.hold(ctx, step)
 		m.Resume()
 		return nil
+	case workload.Throttle:
+		for end := min(f.timeline.Now()+step.For, f.Workload.Duration); f.timeline.Now() < end && ctx.Err() == nil; time.Sleep(timeSlice) {
+			m.Pause()
+			time.Sleep(timeSlice)
+			m.Resume()
+		}
+		return nil
+	case workload.SlowDisk:
+		if err := m.SlowDisk(ctx, workload.Seconds(step.Delay/1000)); err != nil {
+			return err
+		}
+		f.hold(ctx, step)
+		return m.SlowDisk(ctx, 0)
 	case workload.Slow:
 		err = m.Slow(ctx, workload.Seconds(step.Delay/1000))
 	case workload.Isolate:

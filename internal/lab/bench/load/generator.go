@@ -39,8 +39,8 @@ type Conn interface {
 	// Get fails with api.ErrNotFound if the object is absent.
 	Get(ctx context.Context, name string) (value, version []byte, err error)
 	// Put fails with api.ErrUnavailable if the write was certainly not applied.
-	// Any other error leaves its outcome unknown.
-	Put(ctx context.Context, name string, value []byte) error
+	// Any other error leaves its outcome unknown. With a ttl of zero the object stays.
+	Put(ctx context.Context, name string, value []byte, ttl time.Duration) error
 	// Add and Swap fail as Put does. Add returns the counter's new total.
 	Add(ctx context.Context, name string, delta int64) (int64, error)
 	// Swap writes value if the object still has the version. Otherwise it fails
@@ -69,6 +69,8 @@ type Generator struct {
 	part      workload.Part
 	histories Histories
 	clients   []*client
+	connect   Connect
+	reachable atomic.Pointer[map[string]bool] // the only servers that can be dialled, or nil
 	hot       []workload.Hot
 	lastID    atomic.Uint64
 	tally     *tally
@@ -83,7 +85,7 @@ type client struct {
 // Open connects the part's clients.
 func Open(ctx context.Context, w *workload.Workload, part workload.Part, connect Connect, histories Histories) (*Generator, error) {
 	first, last := w.Slice(part, w.Clients)
-	g := &Generator{w: w, part: part, histories: histories, hot: w.HotObjects(), clients: make([]*client, max(last-first, 1))}
+	g := &Generator{w: w, part: part, histories: histories, connect: connect, hot: w.HotObjects(), clients: make([]*client, max(last-first, 1))}
 	g.lastID.Store(firstID(slices.Index(w.RegionNames(), part.Region), rand.Uint32()))
 	g.tally = newTally(w, part, len(g.clients))
 	for i := range g.clients {
@@ -100,7 +102,7 @@ func Open(ctx context.Context, w *workload.Workload, part workload.Part, connect
 		group.Go(func() (err error) {
 			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 			defer cancel()
-			c.Conn, err = connect(ctx, part.Region, c.dial)
+			c.Conn, err = connect(ctx, part.Region, g.dialer(c))
 			return err
 		})
 	}
@@ -141,6 +143,8 @@ func (g *Generator) get(ctx context.Context, c *client, object int) outcome {
 func (g *Generator) found(out outcome, value []byte, err error) outcome {
 	object := int(out.op.Object)
 	switch out.err = err; {
+	case errors.Is(err, api.ErrNotFound) && g.w.TTLOf(object) > 0:
+		out.op.Outcome, out.err = history.NotFound, nil // the checker knows whether it can have expired
 	case errors.Is(err, api.ErrNotFound):
 		out.op.Outcome, out.failure, out.err = history.NotFound, record.Missing, fmt.Errorf("%s: %w", g.w.ObjectName(object), err)
 	case err != nil:
@@ -157,8 +161,8 @@ func (g *Generator) found(out outcome, value []byte, err error) outcome {
 
 func (g *Generator) put(ctx context.Context, c *client, object, size int) outcome {
 	id, value := g.newValue(object, size)
-	out := outcome{op: history.Op{Kind: history.Put, Object: uint64(object), Value: id, Client: c.number, Start: g.histories.Timed.Now()}}
-	out.err = c.Put(ctx, g.w.ObjectName(object), value)
+	out := outcome{op: history.Op{Kind: history.Put, Object: uint64(object), Value: id, TTL: g.w.TTLOf(object), Client: c.number, Start: g.histories.Timed.Now()}}
+	out.err = c.Put(ctx, g.w.ObjectName(object), value, out.op.TTL)
 	return g.wrote(out)
 }
 

@@ -7,23 +7,29 @@ import (
 	"sync"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 )
 
+// shareOf is how many of the clients that a step concerns are this part's.
+func (g *Generator) shareOf(step workload.Step, count int) int {
+	switch step.Region() {
+	case "":
+		first, last := g.w.Slice(g.part, count)
+		return last - first
+	case g.part.Region:
+		return count*(g.part.Index+1)/g.part.Of - count*g.part.Index/g.part.Of
+	}
+	return 0
+}
+
 // sleepers are this part's share of the clients that a step puts to sleep.
 func (g *Generator) sleepers(step workload.Step) []*client {
-	if step.Do != workload.Sleep || step.Region() != "" && step.Region() != g.part.Region {
+	if step.Do != workload.Sleep {
 		return nil
-	}
-	count := step.Count.Of(g.w.Clients)
-	first, last := g.w.Slice(g.part, count)
-	if step.Region() != "" {
-		first, last = count*g.part.Index/g.part.Of, count*(g.part.Index+1)/g.part.Of
 	}
 	order := rand.New(rand.NewPCG(g.w.Seed, uint64(step.Number))).Perm(len(g.clients))
 	var chosen []*client
-	for _, i := range order[:min(last-first, len(order))] {
+	for _, i := range order[:min(g.shareOf(step, step.Count.Of(g.w.Clients)), len(order))] {
 		chosen = append(chosen, g.clients[i])
 	}
 	return chosen
@@ -49,12 +55,7 @@ func (g *Generator) sleep(ctx context.Context, timeline workload.Timeline, step 
 	})
 	timeline.Wait(ctx, wakeAt)
 	c.sleepState.wake()
-	err := g.persist(ctx, object, func(ctx context.Context, _ *client, object int) error {
-		out := g.get(ctx, c, object)
-		g.keepUntimed(out)
-		return out.err
-	})
-	g.tally.countSleep(record.Sleep{Step: step.Number, CatchUp: timeline.Now() - wakeAt, Stuck: err != nil, Attempts: c.sleepState.mostAttempts()})
+	g.catchUp(ctx, timeline, step.Number, wakeAt, c, object)
 }
 
 // sleepState freezes everything that a client does with the network. The client's

@@ -13,6 +13,7 @@ import (
 // tally builds a part's record.
 type tally struct {
 	regions []string
+	faulty  map[int]bool // the seconds in which a fault lasts
 
 	mu     sync.Mutex
 	load   record.Load
@@ -25,12 +26,17 @@ type timing struct {
 }
 
 func newTally(w *workload.Workload, part workload.Part, clients int) *tally {
-	t := &tally{regions: w.RegionNames(), load: record.Load{
+	t := &tally{regions: w.RegionNames(), faulty: map[int]bool{}, load: record.Load{
 		Part: part, Clients: clients, Seconds: make([]record.Second, int(math.Ceil(w.Duration))),
 		HotFrom: map[string]int64{}, Wrong: map[record.Failure]int64{}, Examples: map[record.Failure]string{},
 	}}
 	for i := range t.load.Seconds {
 		t.load.Seconds[i].ByServer = map[string]record.Tally{}
+	}
+	for _, step := range w.Occurrences() {
+		for at := int(step.At); step.For > 0 && float64(at) < min(step.At+step.For, w.Duration); at++ {
+			t.faulty[at] = true
+		}
 	}
 	return t
 }
@@ -39,11 +45,14 @@ func (t *tally) count(o op, timing timing, out outcome) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.noteWrong(out)
-	if out.failure == "" {
-		t.recent.Add(timing.latency)
-	} else {
-		t.recent.Failed++
+	add := func(h *record.Histogram) {
+		if out.failure == "" {
+			h.Add(timing.latency)
+		} else {
+			h.Failed++
+		}
 	}
+	add(&t.recent)
 	if o.due < 0 {
 		return
 	}
@@ -51,8 +60,11 @@ func (t *tally) count(o op, timing timing, out outcome) {
 	second := &t.load.Seconds[int(o.due)]
 	server := second.ByServer[timing.server]
 	server.Ops++
+	add(&second.Latency[o.class])
+	if t.faulty[int(o.due)] {
+		add(&server.Latency)
+	}
 	if out.failure == "" {
-		second.Latency[o.class].Add(timing.latency)
 		if out.op.Outcome == history.OK {
 			second.Written += int64(o.size)
 			if o.class == record.Swap {
@@ -64,7 +76,6 @@ func (t *tally) count(o op, timing timing, out outcome) {
 			t.load.HotFrom[t.regions[from]]++
 		}
 	} else {
-		second.Latency[o.class].Failed++
 		server.Fail(out.failure, 1)
 		t.noteExample(out)
 	}

@@ -1,84 +1,75 @@
 package record
 
 import (
+	"encoding/binary"
+	"io"
 	"math"
-	"math/bits"
 	"time"
+
+	hdr "github.com/HdrHistogram/hdrhistogram-go"
 )
 
-// Each doubling of microseconds has 2^precision buckets, so the middle of a
-// bucket is within 0.4% of anything in it.
-const precision = 7
+// A run keeps a histogram for every second, so the range is narrow. It takes 15 KB.
+const finest, longest = 32 * time.Microsecond, time.Minute
 
-// Histogram counts latencies. Histograms add up exactly, across seconds and machines.
+// Histogram counts latencies, to within 0.8% or 32 µs. The zero value is empty.
 type Histogram struct {
-	First  int // the bucket that Counts begins at
-	Counts []uint32
-	Failed int64 // these count as infinitely slow
+	micros *hdr.Histogram // nil until there is a success
+	Failed int64          // these count as infinitely slow
 }
 
-func bucketOf(d time.Duration) int {
-	micros := uint64(max(d.Microseconds(), 0))
-	shift := max(bits.Len64(micros)-precision-1, 0)
-	return shift<<precision + int(micros>>shift)
-}
-
-func middleMillis(bucket int) float64 {
-	shift := max(bucket>>precision-1, 0)
-	return (float64(bucket-shift<<precision) + 0.5) * float64(int64(1)<<shift) / 1000
+func (h *Histogram) successes() *hdr.Histogram {
+	if h.micros == nil {
+		h.micros = hdr.New(finest.Microseconds(), longest.Microseconds(), 2)
+	}
+	return h.micros
 }
 
 // Add counts a success.
 func (h *Histogram) Add(d time.Duration) {
-	bucket := bucketOf(d)
-	h.cover(bucket, bucket+1)
-	h.Counts[bucket-h.First]++
-}
-
-func (h *Histogram) cover(from, to int) {
-	if len(h.Counts) == 0 {
-		h.First = from
-	}
-	if from < h.First {
-		h.Counts = append(make([]uint32, h.First-from, h.First-from+len(h.Counts)), h.Counts...)
-		h.First = from
-	}
-	if short := to - h.First - len(h.Counts); short > 0 {
-		h.Counts = append(h.Counts, make([]uint32, short)...)
-	}
+	_ = h.successes().RecordValue(min(max(d, 0), longest).Microseconds()) // it is in range
 }
 
 // Merge adds another histogram's counts.
 func (h *Histogram) Merge(other Histogram) {
-	h.Failed += other.Failed
-	if len(other.Counts) == 0 {
-		return
-	}
-	h.cover(other.First, other.First+len(other.Counts))
-	for i, n := range other.Counts {
-		h.Counts[other.First-h.First+i] += n
+	if h.Failed += other.Failed; other.micros != nil {
+		h.successes().Merge(other.micros)
 	}
 }
 
 // Total counts the failures too.
 func (h Histogram) Total() int64 {
-	total := h.Failed
-	for _, n := range h.Counts {
-		total += int64(n)
+	if h.micros == nil {
+		return h.Failed
 	}
-	return total
+	return h.Failed + h.micros.TotalCount()
 }
 
 // Quantile is in milliseconds: infinite if it falls on a failure, and zero if nothing was counted.
 func (h Histogram) Quantile(q float64) float64 {
-	rank := int64(math.Ceil(q * float64(h.Total())))
-	if rank == 0 {
+	switch rank, succeeded := math.Ceil(q*float64(h.Total())), float64(h.Total()-h.Failed); {
+	case rank == 0:
 		return 0
+	case rank > succeeded:
+		return math.Inf(1)
+	default:
+		return float64(h.micros.ValueAtPercentile(100*rank/succeeded)) / 1000
 	}
-	for i, n := range h.Counts {
-		if rank -= int64(n); rank <= 0 {
-			return middleMillis(h.First + i)
-		}
+}
+
+func (h Histogram) GobEncode() (counts []byte, err error) {
+	if h.micros != nil {
+		counts, err = h.micros.Encode(hdr.V2CompressedEncodingCookieBase)
 	}
-	return math.Inf(1)
+	return append(binary.AppendVarint(nil, h.Failed), counts...), err
+}
+
+func (h *Histogram) GobDecode(data []byte) (err error) {
+	var n int
+	if h.Failed, n = binary.Varint(data); n <= 0 {
+		return io.ErrUnexpectedEOF
+	} else if n < len(data) {
+		h.micros, err = hdr.Decode(data[n:])
+	}
+	return err
 }

@@ -1,6 +1,9 @@
 package record
 
 import (
+	"bytes"
+	"encoding/gob"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -22,8 +25,14 @@ func TestMergedQuantilesAreCloseAndFailuresInfinite(t *testing.T) {
 	for _, part := range parts {
 		all.Merge(part)
 	}
+	var saved bytes.Buffer
+	var decoded Histogram
+	if err := errors.Join(gob.NewEncoder(&saved).Encode(all), gob.NewDecoder(&saved).Decode(&decoded)); err != nil {
+		t.Fatal(err)
+	}
+	all = decoded
 	for _, q := range []float64{0.01, 0.5, 0.9, 0.99} {
-		if got, want := all.Quantile(q), exact[int(q*10000)-1]; math.Abs(got/want-1) > 0.005 {
+		if got, want := all.Quantile(q), exact[int(q*10000)-1]; math.Abs(got/want-1) > 0.008+0.032/want {
 			t.Errorf("quantile %v is %v, not %v", q, got, want)
 		}
 	}

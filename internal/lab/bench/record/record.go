@@ -79,11 +79,13 @@ type Tally struct {
 	Ops      int64
 	Failures map[Failure]int64
 	Worst    time.Duration // of those that succeeded
+	Latency  Histogram     // only while a fault with a for_s lasts, to save memory
 }
 
 // Merge adds another tally.
 func (t *Tally) Merge(other Tally) {
 	t.Ops += other.Ops
+	t.Latency.Merge(other.Latency)
 	t.Worst = max(t.Worst, other.Worst)
 	for kind, n := range other.Failures {
 		t.Fail(kind, n)
@@ -98,7 +100,7 @@ func (t *Tally) Fail(kind Failure, n int64) {
 	t.Failures[kind] += n
 }
 
-// Sleep is one client's sleep.
+// Sleep is one client's sleep, or its absence before a connect event.
 type Sleep struct {
 	Step     int
 	CatchUp  float64 // seconds from waking to its first successful read

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -34,6 +35,14 @@ type Event struct {
 	Restored *float64 `json:"copies_restored_after_s,omitempty"`
 	Settled  *float64 `json:"settled_after_s,omitempty"`
 
+	// For an event that lasts: the operations of that time that succeeded, and the seconds from its end
+	// to a window in which nothing failed, and to one in which every region was calm. Absent if none came.
+	Lasted      bool     `json:"lasted,omitempty"`
+	Served      float64  `json:"served_per_s,omitempty"`
+	ServedShare float64  `json:"served_share,omitempty"`
+	AllServed   *float64 `json:"all_served_after_s,omitempty"`
+	Calm        *float64 `json:"calm_after_s,omitempty"`
+
 	OnVictims Impact `json:"clients_of_its_servers"`
 	OnOthers  Impact `json:"other_clients"`
 	Waking    Waking `json:"waking,omitzero"`
@@ -53,9 +62,10 @@ type Impact struct {
 	Failed   int64                    `json:"failed"`
 	Failures map[record.Failure]int64 `json:"failures,omitempty"`
 	Worst    Millis                   `json:"slowest_success_ms"`
+	P99      Millis                   `json:"p99_ms,omitempty"` // while the event lasted
 }
 
-// Waking is how the clients that slept came back.
+// Waking is how the clients that slept came back, or how new ones arrived.
 type Waking struct {
 	Clients  int    `json:"clients"`
 	Slowest  Millis `json:"slowest_first_read_ms"`
@@ -70,15 +80,44 @@ func (r *Report) addEvents(run *record.Run) {
 		}
 	}
 	seen := observations(run)
-	for _, step := range run.Workload.Occurrences() {
+	regions := map[string][]record.Histogram{}
+	for _, region := range append(run.Workload.RegionNames(), all) {
+		regions[region] = bySecond(run, region)
+	}
+	for _, step := range r.steps() {
 		e := Event{Label: step.String(), Do: step.Do, At: step.At, Until: min(step.At+step.For, run.Workload.Duration)}
-		e.Skipped = len(actions[step.Number]) == 0 && step.Do != workload.Sleep
+		e.Skipped = len(actions[step.Number]) == 0 && !step.OfClients() && step.Do != burst
 		e.addActions(step, actions[step.Number], seen)
 		e.addWaking(run, step)
 		if !e.Skipped {
-			e.addImpact(run, actions[step.Number])
+			e.addImpact(run, step, actions[step.Number])
+		}
+		if e.Lasted = !e.Skipped && step.For > 0; e.Lasted {
+			r.addRecovery(&e, step, regions)
 		}
 		r.Events = append(r.Events, e)
+	}
+}
+
+// calmWithin is how many times its p99 before the first event a region's may be, and count as calm.
+const calmWithin = 1.5
+
+func (r *Report) addRecovery(e *Event, step workload.Step, regions map[string][]record.Histogram) {
+	seconds := regions[all]
+	from, to := int(step.At), min(int(math.Ceil(step.At+step.For)), len(seconds))
+	during := sum(seconds[from:to])
+	succeeded := float64(during.Total() - during.Failed)
+	e.Served, e.ServedShare = succeeded/float64(to-from), ratio(succeeded, float64(during.Total()))
+	for at := to; at+window <= len(seconds) && e.Calm == nil; at++ {
+		if sum(seconds[at:at+window]).Failed > 0 {
+			continue
+		}
+		e.AllServed = cmp.Or(e.AllServed, new(float64(at-to)))
+		if !slices.ContainsFunc(r.Latencies, func(l Latency) bool {
+			return l.Class == all && Millis(sum(regions[l.Region][at:at+window]).Quantile(0.99)) > calmWithin*l.Calm
+		}) {
+			e.Calm = new(float64(at - to))
+		}
 	}
 }
 
@@ -142,7 +181,7 @@ func firstAfter(seen []record.Observation, after, since float64, good func(recor
 	return nil
 }
 
-func (e *Event) addImpact(run *record.Run, actions []record.Action) {
+func (e *Event) addImpact(run *record.Run, step workload.Step, actions []record.Action) {
 	until := e.Until
 	if e.Restored != nil {
 		until = max(until, e.At+*e.Restored)
@@ -151,6 +190,9 @@ func (e *Event) addImpact(run *record.Run, actions []record.Action) {
 	for _, load := range run.Loads {
 		for at := max(int(e.At-chargedBefore), 0); at < min(int(math.Ceil(until+chargedAfter)), len(load.Seconds)); at++ {
 			for address, tally := range load.Seconds[at].ByServer {
+				if at < int(step.At) || float64(at) >= step.At+step.For || step.For == 0 {
+					tally.Latency = record.Histogram{} // another event's
+				}
 				if address != "" && slices.ContainsFunc(actions, func(a record.Action) bool { return a.Address == address }) {
 					onVictims.Merge(tally)
 				} else {
@@ -163,7 +205,7 @@ func (e *Event) addImpact(run *record.Run, actions []record.Action) {
 }
 
 func impact(t record.Tally) Impact {
-	i := Impact{Ops: t.Ops, Failures: t.Failures, Worst: millis(t.Worst)}
+	i := Impact{Ops: t.Ops, Failures: t.Failures, Worst: millis(t.Worst), P99: Millis(t.Latency.Quantile(0.99))}
 	for _, n := range t.Failures {
 		i.Failed += n
 	}

@@ -1,17 +1,19 @@
 package report
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
+	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 )
 
 // window is the seconds in the stretch whose p99 the worst window gives. It slides by one.
 const window = 5
 
-const all = "all"
+const all, burst = "all", "burst"
 
 // Latency describes one kind of operation from one region. Either may be "all".
 type Latency struct {
@@ -54,17 +56,24 @@ func sum(histograms []record.Histogram) (total record.Histogram) {
 	return total
 }
 
-// calmSeconds counts the seconds before the first event, less one whose operations may have met it.
-func (r *Report) calmSeconds() int {
+// steps are the occurrences of the workload's events, and its bursts, in order.
+func (r *Report) steps() []workload.Step {
 	steps := r.Workload.Occurrences()
-	if len(steps) == 0 {
-		return 0
+	for _, b := range r.Workload.Bursts {
+		if b.At < r.Workload.Duration {
+			steps = append(steps, workload.Step{Number: -1, Event: workload.Event{Do: burst, At: b.At, For: b.For}})
+		}
 	}
-	first := steps[0].At
-	for _, step := range steps {
-		first = min(first, step.At)
+	slices.SortStableFunc(steps, func(a, b workload.Step) int { return cmp.Compare(a.At, b.At) })
+	return steps
+}
+
+// calmSeconds counts the seconds before the first step, less one whose operations may have met it.
+func (r *Report) calmSeconds() int {
+	if steps := r.steps(); len(steps) > 0 {
+		return int(steps[0].At) - 1
 	}
-	return int(first) - 1
+	return 0
 }
 
 func (r *Report) summarise(region, class string, floor float64, seconds []record.Histogram) Latency {

@@ -21,6 +21,9 @@ func (r *Report) Print(out io.Writer) {
 		r.eventTable().print(out)
 	}
 	r.facts().print(out)
+	for _, warning := range r.Warnings {
+		fmt.Fprintf(out, "WARNING: %s\n", warning)
+	}
 	for _, problem := range r.Verdict.Problems {
 		fmt.Fprintf(out, "PROBLEM: %s\n\n", problem)
 	}

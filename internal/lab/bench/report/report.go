@@ -18,6 +18,7 @@ type Report struct {
 	Start    time.Time          `json:"start"`
 	Workload *workload.Workload `json:"workload"`
 	Verdict  Verdict            `json:"verdict"`
+	Warnings []string           `json:"warnings"`
 
 	Overall      Latency                   `json:"overall"`
 	Latencies    []Latency                 `json:"latencies"`
@@ -69,6 +70,7 @@ func New(run *record.Run) *Report {
 	r.addUpdates(run)
 	r.addServers(run)
 	r.addEvents(run)
+	r.addWarnings()
 	r.Generators = generators(run)
 	return r
 }

@@ -1,7 +1,9 @@
 package report
 
 import (
+	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,5 +65,57 @@ func TestTheWorstWindowIsComparedWithTheCalmBeforeTheFirstEvent(t *testing.T) {
 	r := Report{Workload: &workload.Workload{Duration: 30, Events: []workload.Event{{Do: workload.Replace, At: 20}}}}
 	if l := r.summarise("a", all, 40, seconds); math.Abs(float64(l.WorstWindow/l.Calm)-4) > 0.05 {
 		t.Errorf("the worst window is %v ms, and calm is %v", l.WorstWindow, l.Calm)
+	}
+}
+
+// played is the report of a minute in which each second has one operation, which fails if it takes no time.
+func played(w workload.Workload, took func(at int) time.Duration, host record.Host) *Report {
+	w.Duration, w.Regions, w.Replicas = 60, map[string]float64{"a": 1}, 3
+	load := record.Load{Part: workload.Part{Region: "a", Of: 1}, Seconds: make([]record.Second, 60)}
+	for at := range load.Seconds {
+		if h := &load.Seconds[at].Latency[record.Read]; took(at) == 0 {
+			h.Failed++
+		} else {
+			h.Add(took(at))
+		}
+	}
+	return New(&record.Run{Workload: &w, Loads: []record.Load{load}, Hosts: []record.Host{host}})
+}
+
+func TestWarnings(t *testing.T) {
+	level := func(int) time.Duration { return 50 * time.Millisecond }
+	leak := record.Series{}
+	for at := range 60 {
+		leak.Samples = append(leak.Samples, record.Sample{At: float64(at), Memory: 1e8 + 2e6*float64(at)})
+	}
+	for want, c := range map[string]struct {
+		took func(at int) time.Duration
+		host record.Host
+	}{
+		"[]":                   {took: func(at int) time.Duration { return level(at) << (max(0, 8-max(at-30, 30-at))) }}, // a spike
+		"1 of 60 calls failed": {took: func(at int) time.Duration { return min(level(at), time.Duration(at)*time.Second) }},
+		"latency (p99) rose":   {took: func(at int) time.Duration { return level(at) + time.Duration(at)*time.Millisecond }},
+		"memory (highest":      {level, record.Host{Servers: []record.Series{leak}}},
+		"1 of 1 drains missed": {level, record.Host{Actions: []record.Action{{Killed: true}}}},
+	} {
+		r := played(workload.Workload{Events: []workload.Event{{Do: workload.Replace, At: 10, Notice: 5}}}, c.took, c.host)
+		if got := fmt.Sprint(r.Warnings); !strings.Contains(got, want) {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
+func TestRecoveryFromABurst(t *testing.T) {
+	e := played(workload.Workload{Bursts: []workload.Burst{{At: 10, For: 10, Factor: 2}}}, func(at int) time.Duration {
+		switch {
+		case at >= 15 && at < 22:
+			return 0
+		case at >= 10 && at < 27:
+			return time.Second
+		}
+		return 50 * time.Millisecond
+	}, record.Host{}).Events[0]
+	if e.ServedShare != 0.5 || *e.AllServed != 2 || *e.Calm != 7 {
+		t.Error(e.outcome())
 	}
 }

@@ -51,10 +51,10 @@ func (e Event) outcome() string {
 	if e.Skipped {
 		parts = append(parts, "skipped: no server was free")
 	}
-	if kept, slowest := drains(e); len(e.Drains) > 0 && kept == len(e.Drains) {
+	if kept, total, slowest := drains(e); total > 0 && kept == total {
 		parts = append(parts, fmt.Sprintf("drained in %.1f s", slowest))
-	} else if len(e.Drains) > 0 {
-		parts = append(parts, fmt.Sprintf("%d of %d MISSED THE NOTICE", len(e.Drains)-kept, len(e.Drains)))
+	} else if total > 0 {
+		parts = append(parts, fmt.Sprintf("%d of %d MISSED THE NOTICE", total-kept, total))
 	}
 	if e.Death {
 		if e.Votes != nil {
@@ -62,26 +62,34 @@ func (e Event) outcome() string {
 		}
 		parts = append(parts, "copies restored "+after(e.Restored), "settled "+after(e.Settled))
 	}
+	if e.Lasted {
+		parts = append(parts, fmt.Sprintf("%.0f a second served (%.1f%%)", e.Served, 100*e.ServedShare))
+		if e.OnOthers.P99 > 0 {
+			parts = append(parts, fmt.Sprintf("others' p99 %v ms", e.OnOthers.P99))
+		}
+		parts = append(parts, "then all served "+after(e.AllServed), "calm "+after(e.Calm))
+	}
 	if w := e.Waking; w.Clients > 0 {
-		parts = append(parts, fmt.Sprintf("%d clients read again within %v ms, trying no address more than %d times", w.Clients, w.Slowest, w.Attempts))
+		parts = append(parts, fmt.Sprintf("%d clients were served within %v ms, trying no address more than %d times", w.Clients, w.Slowest, w.Attempts))
 	}
 	return strings.Join(parts, ", ")
 }
 
-func drains(events ...Event) (kept int, slowest float64) {
+func drains(events ...Event) (kept, total int, slowest float64) {
 	for _, e := range events {
 		for _, d := range e.Drains {
+			total++
 			if slowest = max(slowest, d.Took); d.KeptNotice {
 				kept++
 			}
 		}
 	}
-	return kept, slowest
+	return kept, total, slowest
 }
 
 func after(seconds *float64) string {
 	if seconds == nil {
-		return "never"
+		return "not seen"
 	}
 	return fmt.Sprintf("in %.1f s", *seconds)
 }
@@ -141,11 +149,7 @@ func (r *Report) serverFacts(t *table) {
 	t.row("copied\t%s within regions, %s across", size(c.CopiedInRegion), size(c.CopiedAcross))
 	t.row("false alarms\t%.0f running servers voted out", c.FalseAlarms)
 	t.row("churn\t%d of the %d original servers wiped; the hot shard reconfigured %d times", r.Originals-r.Survivors, r.Originals, r.Reconfigurations)
-	var total int
-	for _, e := range r.Events {
-		total += len(e.Drains)
-	}
-	if kept, slowest := drains(r.Events...); total > 0 {
+	if kept, total, slowest := drains(r.Events...); total > 0 {
 		t.row("drains\t%d of %d kept their notice; the slowest took %.1f s", kept, total, slowest)
 	}
 	if r.WorstBalance > 0 {

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
@@ -20,8 +21,11 @@ type Verdict struct {
 	Problems       []string `json:"problems"`
 }
 
+// expirySlack allows for the difference between servers' clocks.
+const expirySlack = 50 * time.Millisecond
+
 func judge(run *record.Run) Verdict {
-	result := history.Check(run.History(), history.Options{UnknownStart: true})
+	result := history.Check(run.History(), history.Options{UnknownStart: true, ExpirySlack: expirySlack})
 	v := Verdict{Violations: len(result.Violations), CheckedOps: result.Ops, CheckedObjects: result.Objects, Sample: run.Sample}
 	if err := result.Err(); err != nil {
 		v.problem("%v", err)
@@ -33,7 +37,7 @@ func judge(run *record.Run) Verdict {
 			v.problem("%d reads in part %v found the %s, such as %s", n, load.Part, kind, load.Examples[kind])
 		}
 		if slices.ContainsFunc(load.Sleeps, func(s record.Sleep) bool { return s.Stuck }) {
-			v.problem("a client in part %v never read anything after waking", load.Part)
+			v.problem("a client in part %v never read anything after waking or connecting", load.Part)
 		}
 	}
 	for _, back := range run.ReadBacks {

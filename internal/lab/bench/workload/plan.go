@@ -110,7 +110,7 @@ type planner struct {
 
 func (p *planner) choose(step *Step) {
 	switch {
-	case step.Do == Sleep:
+	case step.OfClients():
 	case step.Target == HotReplica:
 		// Regions take turns, which gives each the longest time to recover.
 		regions := p.w.RegionNames()

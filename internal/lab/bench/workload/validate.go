@@ -45,6 +45,7 @@ func (w *Workload) validate() error {
 	c.unless(MinValue <= sizes.Min && sizes.Min <= sizes.Max && sizes.Max <= api.MaxValue, "value_bytes needs %d <= min <= max <= %d", MinValue, api.MaxValue)
 	c.unless(sizes.Distribution == "uniform" || sizes.Distribution == "log-uniform", `value_bytes: distribution must be "uniform" or "log-uniform"`)
 	c.unless(min(w.Rate, w.Zipf, w.ShiftEvery, w.Jitter) >= 0, "ops_per_s, zipf, shift_every_s and jitter_ms can't be negative")
+	c.unless(w.TTL == 0 || w.TTL >= 1, "ttl_ms must be at least 1")
 	c.unless(w.ReadShare >= 0 && w.ReadShare <= 1, "read_share must be from 0 to 1")
 	if p := w.Places; p != nil {
 		c.unless(p.Count > 0, "places: count must be positive")
@@ -71,16 +72,17 @@ func (w *Workload) validate() error {
 
 func (w *Workload) faultsOf(e Event) (c complaints) {
 	is := func(kinds ...string) bool { return slices.Contains(kinds, e.Do) }
-	if !is(Replace, Restart, Pause, Slow, Isolate, Add, Remove, Sleep) {
-		return complaints{errors.New("do must be replace, restart, pause, slow, isolate, add, remove or sleep")}
+	if !is(Replace, Restart, Pause, Slow, Isolate, Add, Remove, Sleep, Connect, Throttle, SlowDisk) {
+		return complaints{errors.New("do must be replace, restart, pause, slow, isolate, add, remove, sleep, connect, throttle or slow-disk")}
 	}
 	c.unless(min(e.At, e.Every, e.Notice, e.Boot, e.For, e.Delay) >= 0, "no time can be negative")
 	c.unless(e.Every == 0 || e.Every >= 0.1, "every_s must be at least 0.1")
 	c.unless(!e.Random || e.Every > 0, "random needs every_s")
 	c.unless(!e.Silent || is(Replace) && e.Notice == 0, "silent goes with a replace that gives no notice")
-	c.unless(e.For > 0 || !is(Pause, Slow, Isolate, Sleep), "for_s is needed")
+	c.unless(e.For > 0 || is(Replace, Add, Remove, Restart), "for_s is needed")
 	c.unless(e.For == 0 || !is(Replace, Add, Remove), "for_s doesn't apply")
-	c.unless((e.Delay > 0) == is(Slow), "delay_ms goes with slow, which needs it")
+	c.unless((e.Delay > 0) == is(Slow, SlowDisk), "delay_ms goes with slow and slow-disk, which need it")
+	c.unless(!e.WithClients || is(Isolate) && e.Count == All, `with_clients goes with an isolate of "all"`)
 	c.unless(e.Notice == 0 || is(Replace, Remove), "notice_s doesn't apply")
 	c.unless(e.Boot == 0 || is(Replace), "boot_s doesn't apply")
 	c.unless(e.Disk == "" || is(Restart) && slices.Contains([]string{DiskKept, DiskEmpty, DiskOld}, e.Disk), "disk goes with restart, and is kept, empty or old")
@@ -88,10 +90,10 @@ func (w *Workload) faultsOf(e Event) (c complaints) {
 	switch e.Target {
 	case "", "any":
 	case HotReplica:
-		c.unless(len(w.Hot) > 0 && !is(Add, Sleep), "hot-replica needs a hot object, and an event that strikes a server")
+		c.unless(len(w.Hot) > 0 && !is(Add, Sleep, Connect), "hot-replica needs a hot object, and an event that strikes a server")
 	default:
 		c.unless(inRegion, `target must be "any", "hot-replica" or "region:" and one of the regions, not %q`, e.Target)
 	}
-	c.unless(e.Count != All || inRegion && !is(Add), `"all" needs a region as its target, and doesn't go with add`)
+	c.unless(e.Count != All || inRegion && !is(Add, Connect), `"all" needs a region as its target, and doesn't go with add or connect`)
 	return c
 }

@@ -34,6 +34,7 @@ type Workload struct {
 	ReadShare  float64            `json:"read_share"`
 	Zipf       float64            `json:"zipf"`
 	ShiftEvery float64            `json:"shift_every_s,omitempty"`
+	TTL        float64            `json:"ttl_ms,omitempty"` // of background writes
 	Places     *Places            `json:"places,omitempty"`
 	Hot        []Hot              `json:"hot,omitempty"`
 	Bursts     []Burst            `json:"bursts,omitempty"`
@@ -86,14 +87,17 @@ type Burst struct {
 
 // What an Event can do, and to whom.
 const (
-	Replace = "replace"
-	Restart = "restart"
-	Pause   = "pause"
-	Slow    = "slow"
-	Isolate = "isolate"
-	Add     = "add"
-	Remove  = "remove"
-	Sleep   = "sleep"
+	Replace  = "replace"
+	Restart  = "restart"
+	Pause    = "pause"
+	Slow     = "slow"
+	Isolate  = "isolate"
+	Add      = "add"
+	Remove   = "remove"
+	Sleep    = "sleep"
+	Connect  = "connect"
+	Throttle = "throttle"
+	SlowDisk = "slow-disk"
 
 	HotReplica = "hot-replica"
 
@@ -102,20 +106,21 @@ const (
 	DiskOld   = "old"
 )
 
-// Event is something that happens to servers, or to clients that sleep.
+// Event is something that happens to servers, or to clients.
 type Event struct {
-	Do     string  `json:"do"`
-	At     float64 `json:"at_s"`
-	Every  float64 `json:"every_s,omitempty"`
-	Random bool    `json:"random,omitempty"` // the gaps are exponential, with a mean of Every
-	Silent bool    `json:"silent,omitempty"` // the victim stops answering, and resets no connection
-	Target string  `json:"target,omitempty"`
-	Count  Count   `json:"count,omitempty"`
-	Notice float64 `json:"notice_s,omitempty"`
-	Boot   float64 `json:"boot_s,omitempty"`
-	For    float64 `json:"for_s,omitempty"`
-	Disk   string  `json:"disk,omitempty"`
-	Delay  float64 `json:"delay_ms,omitempty"`
+	Do          string  `json:"do"`
+	At          float64 `json:"at_s"`
+	Every       float64 `json:"every_s,omitempty"`
+	Random      bool    `json:"random,omitempty"`       // the gaps are exponential, with a mean of Every
+	Silent      bool    `json:"silent,omitempty"`       // the victim stops answering, and resets no connection
+	WithClients bool    `json:"with_clients,omitempty"` // a region's clients are cut off with it
+	Target      string  `json:"target,omitempty"`
+	Count       Count   `json:"count,omitempty"`
+	Notice      float64 `json:"notice_s,omitempty"`
+	Boot        float64 `json:"boot_s,omitempty"`
+	For         float64 `json:"for_s,omitempty"`
+	Disk        string  `json:"disk,omitempty"`
+	Delay       float64 `json:"delay_ms,omitempty"`
 }
 
 // ShortestNotice is the least warning that any event gives, or zero if none gives any.
@@ -128,6 +133,9 @@ func (w *Workload) ShortestNotice() time.Duration {
 	}
 	return Seconds(least)
 }
+
+// OfClients reports whether the event leaves the servers alone.
+func (e Event) OfClients() bool { return e.Do == Sleep || e.Do == Connect }
 
 // Region is the region that the event is confined to, if any.
 func (e Event) Region() string {
@@ -142,8 +150,8 @@ func (e Event) String() string {
 	switch {
 	case e.Do == Restart:
 		return fmt.Sprintf("restart (%s disk)", cmp.Or(e.Disk, DiskKept))
-	case e.Do == Slow:
-		return fmt.Sprintf("slow (%g ms)", e.Delay)
+	case e.Delay > 0:
+		return fmt.Sprintf("%s (%g ms)", e.Do, e.Delay)
 	case e.Silent:
 		return e.Do + " (silent death)"
 	case (e.Do == Replace || e.Do == Remove) && e.Notice == 0:
@@ -246,6 +254,14 @@ func (w *Workload) ObjectName(object int) string {
 		return "bench/{" + strconv.Itoa(object%w.PlaceCount()) + "}/" + strconv.Itoa(object)
 	}
 	return "bench/object/" + strconv.Itoa(object)
+}
+
+// TTLOf is the time to live of an object's writes, or zero.
+func (w *Workload) TTLOf(object int) time.Duration {
+	if object >= w.Objects {
+		return 0
+	}
+	return Seconds(w.TTL / 1000)
 }
 
 // FirstHot names the object that hot-replica events follow. It is empty if there is none.
