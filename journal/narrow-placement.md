@@ -4,7 +4,7 @@
 vote in under two seconds, what remains is servers that die within those seconds, and only fewer sets make that rarer. Five copies would have lost a
 majority every 330 days at a death every two minutes, against a target of three years.
 
-**The model.** `go run ./internal/lab/placementstudy -designs` is a Monte Carlo model with importance sampling: it follows one replica set from a death
+**The model.** `go run ./internal/lab/placementstudy -designs` (since removed: it last changed in 5bf5d97, and runs at 417efe0) is a Monte Carlo model with importance sampling: it follows one replica set from a death
 until the set is whole again. It agrees with the arithmetic in [sizing](../docs/sizing.md), and with an independent model that the plan for this work came from.
 Deaths are independent, a swap takes 0.75 s, and copying runs at 60 MB/s.
 

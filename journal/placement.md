@@ -7,7 +7,7 @@ shard. Scattering 2,048 shards over 60 servers makes every pair in different reg
 rare, but leave a repair few servers to copy from and to.
 
 **Built.** Scattered placement ranked servers by a hash of the shard (last in e0da137). Grouped placement moves runs of
-neighbouring shards as one (38772c2, which removed the other). Both went through `go run ./internal/lab/placementstudy`:
+neighbouring shards as one (38772c2, which removed the other). Both went through `go run ./internal/lab/placementstudy` (since removed; it runs at 417efe0):
 the real planner, 400 to 3,000 replacements, one in four a death, moves finishing in any order. Copying is the busiest
 source or destination's share of 1.55 GB at 50 MB/s. Exposure is the chance for two deaths, times the repair time
 with 4 s added for noticing.
