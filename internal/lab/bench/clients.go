@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/theseus-mem/theseus/internal/ballast"
 	"github.com/theseus-mem/theseus/internal/lab/bench/load"
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/report"
@@ -23,6 +22,7 @@ import (
 const (
 	progressEvery = 5 * time.Second
 	maxBallast    = 2 << 30
+	ballastPiece  = 8 << 20
 )
 
 // clients are the generators of one process.
@@ -46,7 +46,10 @@ func openClients(ctx context.Context, w *workload.Workload, parts []workload.Par
 		first, last := w.Slice(part, w.AllObjects())
 		c.generators, c.objects = append(c.generators, g), c.objects+last-first
 	}
-	c.ballast = ballast.New(c.ballastBytes()) // now, as it may take a moment, and a run's clock doesn't wait
+	// In pieces, because Go clears an allocation that begins in a used page, and so makes all of it resident.
+	for range c.ballastBytes() / ballastPiece {
+		c.ballast = append(c.ballast, make([]byte, ballastPiece))
+	}
 	return c, nil
 }
 
