@@ -732,3 +732,29 @@ We also considered never taking a tag alone. One unreadable object would then le
 **Cause.** The ranking preferred c, but the inviter took the first candidate that had answered its probe, and it probed three from all regions.
 
 **Fix.** The inviter waits for the best region. It turns to the next only when every candidate there has declined or left a probe unanswered for 0.8 s, or after four invitations have failed (`TestStandInsComeFromTheMembersRegion`).
+
+## One late increment locked a hot counter
+
+**Found** from outside. After one `INCR` had been held up for four seconds, nobody's add succeeded for more than half of every minute.
+
+**Cause.** The sequencer told the late update to take a date one window after the latest outcome that it had forgotten. A busy object forgets young outcomes, so that date was in the future. When that outcome was forgotten in its turn, every id was too old.
+
+**Fix.** The date is the sequencer's own time (`TestALateUpdateIsNotDatedInTheFuture`).
+
+## A burst of adds ended as unknown, with no fault
+
+**Found** from outside. Of 6,000 adds at once, 216 to 587 ended as unknown.
+
+**Cause.** While a page of outcomes was being written, the sequencer went on proposing, and forgot the outcomes that didn't fit in a proposal. A hedged copy of such an update could then be neither answered nor applied.
+
+**Fix.** The updates wait for the page (`TestABurstOfUpdatesForgetsNoOutcome`).
+
+## A damaged proposal ended an object's updates for good
+
+**Found** from outside, with one copy of the proposal damaged, one lost, and one never made. Even a delete and a put didn't help.
+
+**Cause.** An acceptor that couldn't read its proposal gave no promise, and nothing else ever replaces a proposal.
+
+**Fix.** A proposal's number is now also a time, later than its version and than every id in it. The number is in the tag, which survives damage. The acceptor promises with the tag alone. A sequencer counts that promise once it has read a plain write
+after that time, and treats the proposal's outcomes as forgotten (`TestALostProposalBlocksUpdatesOnlyUntilAPlainWrite`). Until such a write, updates still fail, because the lost version may have been chosen.
+A damaged page of outcomes is skipped once it is a window old. One record for the promise and the proposal would not have helped: it can be damaged too.

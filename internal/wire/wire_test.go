@@ -13,6 +13,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 var (
@@ -35,6 +36,9 @@ func samples() []node.Envelope {
 		about(&register.Message{Kind: register.Store, Flags: register.WantHolds, Name: "\xffn", Round: 8, Tag: tag, Value: value,
 			Held: register.Tag{Bump: 1, RMW: 5}, ConfigRange: quorum.ConfigRange{From: 1, To: 2},
 			Origin: 4, Base: 5, Writer: 6, Next: 3, Via: quorum.Votes{{By: 7, ConfigRange: quorum.ConfigRange{From: 8, To: 9}}}}),
+		about(&register.Message{Kind: register.Carrier, Name: "n", Tag: tag, Value: value, Payload: &update.Message{
+			Kind: update.Promise, Round: 1, Epoch: 2, Timeout: time.Second, Status: update.Void, Verdict: update.Overflow,
+			Reach: time.Millisecond, Ballot: tag, Damaged: true, Collected: 3, Expired: 4, Update: &update.Update{ID: tag, Action: update.Put, Value: value}}}),
 		{Body: &register.Message{Kind: register.Answer, Name: "n", Tag: tag, Held: tag}},
 		about(&register.Message{Kind: register.Offer, Name: "n", Tag: tag, TagProposal: &register.TagProposal{Tag: tag, Until: 5, Valid: true}}),
 		about(&register.Message{Kind: register.Query, Name: "n", TagProposal: &register.TagProposal{Tag: tag, Until: 5}, Inquiry: &attempt, Cutoff: 6, Confirmed: []register.Tag{tag},

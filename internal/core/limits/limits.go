@@ -16,14 +16,14 @@ type Limits struct {
 	OverwrittenBytes int // of old values, kept for one object's open reads
 	Deferred         int // events that wait for the time bound to be synced
 
-	// Updates. The last two shorten the window of an object with over about 3,000 updates a second.
+	// Updates. OutcomePages shortens the window of an object with over about 3,000 updates a second.
 	OutcomeWindow  time.Duration // for which an update may be sent again
 	UpdateBatch    int           // updates in one proposal
 	QueuedUpdates  int           // of one object, that wait for a proposal
 	Unchosen       int           // proposals of one object that wait for votes
 	OutcomePage    int           // the fewest outcomes that are worth a page
 	OutcomePages   int           // of one object
-	RecentOutcomes int           // of one object, that are in no page
+	RecentOutcomes int           // of one object, that are in no page; further updates wait for one
 
 	// Listing and following a prefix.
 	LoggedChanges  int // in one copy's log of changes

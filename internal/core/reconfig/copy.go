@@ -29,8 +29,14 @@ func newCopy(self quorum.ServerID, host Host, owner register.Owner) *Copy {
 }
 
 // Indexed, Synced and Release make c the register's Observer.
-func (c *Copy) Indexed(e register.Entry) { c.Expiry.Set(e.Name, e.Expires) }
-func (c *Copy) Synced(e register.Entry)  { c.Feed.Synced(e) }
+func (c *Copy) Indexed(e register.Entry) {
+	if e.Damaged && e.Expires == 0 && register.Internal(e.Name) {
+		e.Expires = 1 // its tag came alone, long after it was written, and it may be retired at any time
+	}
+	c.Expiry.Set(e.Name, e.Expires)
+}
+
+func (c *Copy) Synced(e register.Entry) { c.Feed.Synced(e) }
 
 func (c *Copy) Release(name string) bool {
 	if c.Updates.Busy(name) || c.Feed.Awaited(name) {

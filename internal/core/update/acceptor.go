@@ -33,8 +33,12 @@ func (o *object) promise(m received) {
 	o.reg.Keep(promisePrefix+o.name, tombstone(m.Tag))
 	record, epoch := proposalPrefix+o.name, o.epoch()
 	o.reg.Load(record, func(proposal register.Version) {
-		if h := o.reg.Horizon(); o.epoch() == epoch && o.reg.Entry(record).Tag == proposal.Tag && !proposal.Value.Damaged {
-			o.open(o.name).send(m.sender.By, proposal, Message{Kind: Promise, Ballot: m.Tag, Collected: h.Collected, Expired: h.Expired})
+		if h := o.reg.Horizon(); o.epoch() == epoch && o.reg.Entry(record).Tag == proposal.Tag {
+			promise := Message{Kind: Promise, Ballot: m.Tag, Damaged: proposal.Value.Damaged, Collected: h.Collected, Expired: h.Expired}
+			if promise.Damaged {
+				proposal.Value = register.Value{}
+			}
+			o.open(o.name).send(m.sender.By, proposal, promise)
 		}
 	})
 }

@@ -45,6 +45,7 @@ type Message struct {
 
 	Reach     time.Duration // Prepare, Propose: see Member.reach
 	Ballot    register.Tag  // Promise
+	Damaged   bool          // Promise: the sender can read only the tag of its proposal
 	Collected uint64        // Promise: the sender's Horizon.Collected
 	Expired   uint64        // Promise: the sender's Horizon.Expired
 }

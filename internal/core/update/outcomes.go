@@ -21,7 +21,7 @@ type outcomes struct {
 	forgotten uint64
 	pages     []page    // oldest first
 	recent    []outcome // in no page yet; oldest first
-	paging    bool      // the first pageSize of recent are being written to a page
+	paging    bool      // the first of recent are being written to a page
 	byID      map[register.Tag]outcome
 	losers    losers // who is due to win next (turns.go)
 }
@@ -87,21 +87,27 @@ func (t *outcomes) forget(ids ...register.Tag) {
 	}
 }
 
-// tidyOutcomes forgets the outcomes that are older than the window, and starts a page if one is full.
-func (s *sequencer) tidyOutcomes() {
-	t, now := &s.outcomes, s.host.Time()
-	old := func(time uint64) bool { return time+s.window() < now && s.MayForget() }
-	for len(t.pages) > s.limits.OutcomePages || len(t.pages) > 0 && old(t.pages[0].newest) {
+// old reports whether an update that was made at this time can no longer be sent again.
+func (m *Member) old(time uint64) bool { return time+m.window() < m.host.Time() && m.MayForget() }
+
+// forgetOld forgets the outcomes that are older than the window, and the oldest pages if there are too many.
+func (s *sequencer) forgetOld() {
+	t := &s.outcomes
+	for len(t.pages) > s.limits.OutcomePages || len(t.pages) > 0 && s.old(t.pages[0].newest) {
 		t.forget(t.pages[0].ids...)
 		t.pages = slices.Delete(t.pages, 0, 1)
 	}
-	for len(t.recent) > s.limits.RecentOutcomes || !t.paging && len(t.recent) > 0 && old(t.recent[0].id.Time) {
+	for !t.paging && len(t.recent) > 0 && s.old(t.recent[0].id.Time) {
 		t.forget(t.recent[0].id)
 		t.recent = t.recent[1:]
 	}
-	size := s.limits.OutcomePage
+}
+
+// startPage writes the oldest recent outcomes to a page, if there are enough.
+func (s *sequencer) startPage() {
+	t, size := &s.outcomes, min(s.limits.OutcomePage, s.limits.RecentOutcomes)
 	// Rivals that replace each other before a proposal is chosen would each write the same outcomes again.
-	if t.paging || len(t.recent) < size || s.chosen == 0 {
+	if t.paging || len(t.recent) < size || !s.won {
 		return
 	}
 	// A page takes all that have piled up, so that one page a round trip always keeps up.
@@ -111,7 +117,7 @@ func (s *sequencer) tidyOutcomes() {
 	for _, out := range full {
 		p.newest, p.ids = max(p.newest, out.id.Time), append(p.ids, out.id)
 	}
-	tag, value := register.Tag{Time: max(now, s.reg.Horizon().Floor), Boot: boot, Seq: seq}, valueOf(appendOutcomes(nil, full))
+	tag, value := register.Tag{Time: max(s.host.Time(), s.reg.Horizon().Floor), Boot: boot, Seq: seq}, valueOf(appendOutcomes(nil, full))
 	value.Expires, t.paging = p.newest+2*s.window(), true
 	s.reg.Publish(pageName(s.name, p.number), register.Version{Tag: tag, Value: value})
 	s.awaitPage(p, tag)
@@ -128,8 +134,9 @@ func (s *sequencer) awaitPage(p page, tag register.Tag) {
 					s.awaitPage(p, tag)
 				}
 			})
-		} else if t.paging = false; stored.Status == register.OK && len(t.recent) >= len(p.ids) && t.recent[0].id == p.ids[0] {
+		} else if t.paging = false; stored.Status == register.OK {
 			t.pages, t.recent = append(t.pages, p), t.recent[len(p.ids):]
+			s.proposeSoon()
 		}
 	})
 }
@@ -151,6 +158,10 @@ func (s *sequencer) readPage(p *page, done func()) {
 			p.ids = append(p.ids, out.id)
 		}
 		done()
+	}
+	if s.old(p.newest) { // so a page that no member can read holds updates up for one window at most
+		read(register.Result{})
+		return
 	}
 	s.reg.Load(name, func(v register.Version) {
 		if len(v.Value.Data) > 0 {

@@ -43,6 +43,14 @@ func (s *sequencer) countPromise(m received) {
 		s.follow(ballotOf(m.Tag), 0)
 		return
 	}
+	if m.Damaged {
+		// The proposal may have been chosen, and its version may yet turn up. Only a later
+		// plain write makes that harmless. Its outcomes then count as forgotten.
+		if s.current.Tag.Time < m.Tag.RMW {
+			return
+		}
+		m.Value = encodeProposal(register.Version{}, &outcomes{forgotten: m.Tag.RMW})
+	}
 	p := &s.promises
 	if p.adopted.Tag.Less(m.Tag) {
 		p.adopted = m.Version

@@ -11,7 +11,9 @@ import (
 
 // An acceptor's durable state is kept in two internal objects beside the object
 // itself. The promise is a tombstone whose tag is the ballot. The proposal's tag is
-// its ballot, with RMW counting the proposals of that ballot.
+// its ballot, with the proposal's number in RMW. That number rises within a ballot, and is
+// also a time, later than the proposal's version and than every id that it has on record. So
+// a member whose disk has lost all but the tag can still say what the proposal may have held.
 //
 // Both only ever grow, like any object's tag. They therefore travel through warm-up,
 // seal, fill and anti-entropy with no further code. It is safe to be given another

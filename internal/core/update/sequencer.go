@@ -43,13 +43,14 @@ type sequencer struct {
 	hasRead  bool
 	outcomes outcomes
 
-	reading      int       // reads under way
-	ready        []request // read for, and not yet proposed
-	unchosen     []answer  // proposed, in order
-	last, chosen uint64    // the RMW of the latest proposal, and of the latest chosen
-	due          bool      // a proposal is scheduled
-	freeAt       time.Duration
-	turn         turn
+	reading  int       // reads under way
+	ready    []request // read for, and not yet proposed
+	unchosen []batch   // proposed, in order
+	last     uint64    // the number of the latest proposal
+	won      bool      // one of its proposals has been chosen
+	due      bool      // a proposal is scheduled
+	freeAt   time.Duration
+	turn     turn
 }
 
 // request is an update at the sequencer.
@@ -59,11 +60,15 @@ type request struct {
 	round  uint64
 }
 
-// answer is a result that may be sent once its proposal is chosen and stored.
+// batch is the results that may be sent once a proposal is chosen and stored.
+type batch struct {
+	proposal uint64
+	answers  []answer
+}
+
 type answer struct {
 	request
-	proposal uint64
-	result   Result
+	result Result
 }
 
 func (s *sequencer) waiting() int { return s.reading + len(s.ready) + len(s.turn.held) }
@@ -132,7 +137,11 @@ func (s *sequencer) proposeSoon() {
 	s.due = true
 	s.after(s.freeAt-s.host.Now(), func() {
 		s.due = false
-		if len(s.ready) > 0 && s.last-s.chosen < uint64(s.limits.Unchosen) && s.propose(min(len(s.ready), s.limits.UpdateBatch)) {
+		switch room := s.limits.RecentOutcomes - len(s.outcomes.recent); {
+		case len(s.ready) == 0 || len(s.unchosen) >= s.limits.Unchosen:
+		case room <= 0 && s.last > 0:
+			s.startPage() // the updates wait, since to forget an outcome could leave its update unknown
+		case s.propose(min(len(s.ready), s.limits.UpdateBatch, max(room, 0))):
 			s.proposeSoon()
 		}
 	})
@@ -152,31 +161,33 @@ func (s *sequencer) propose(n int) bool {
 		}
 		return false
 	}
-	tag, now := s.ballot, s.host.Time()
-	tag.RMW = s.last + 1
 	retiring := n == 1 && s.ready[0].update.Action == retire && s.waiting()+len(s.unchosen) == 1 &&
 		!s.produced && s.outcomes.newest()+s.window() < s.ballot.Time
-	batch, before := s.ready[:n:n], len(s.unchosen)
+	requests, now := s.ready[:n:n], s.host.Time()
 	s.ready = s.ready[n:]
-	for _, req := range batch {
+	var answers []answer
+	for _, req := range requests {
 		if result, decided := s.takeTurn(req, now); decided {
-			s.unchosen = append(s.unchosen, answer{req, tag.RMW, result})
+			answers = append(answers, answer{req, result})
 		}
 	}
-	if clear(batch); n > 0 && len(s.unchosen) == before {
+	if clear(requests); n > 0 && len(answers) == 0 {
 		return true // they were all held back
 	}
-	s.last++
 	var version register.Version
 	if s.produced {
 		version = s.current
 	}
-	s.tidyOutcomes()
+	s.forgetOld()
+	s.startPage()
 	state := encodeProposal(version, &s.outcomes)
 	state.Expires = max(now, s.outcomes.newest()) + s.window() + 1
 	if retiring {
 		state, s.outcomes = register.Value{Deleted: true}, outcomes{forgotten: s.ballot.Time - s.window()}
 	}
+	tag := s.ballot
+	tag.RMW = max(s.last, s.current.Tag.Time, s.outcomes.newest()) + 1 // see records.go
+	s.last, s.unchosen = tag.RMW, append(s.unchosen, batch{tag.RMW, answers})
 	s.freeAt = s.host.Now() + max(proposeGap, time.Duration(len(state.Data))*time.Second/proposeRate)
 	s.voteFor(register.Version{Tag: tag, Value: state}, version, Propose)
 	return true
@@ -225,7 +236,7 @@ func (s *sequencer) decide(u *Update, now uint64) Result {
 	case repeated:
 	case !u.ID.IsZero() && u.ID.Time < s.outcomes.forgotten:
 		res := ended(OutOfWindow)
-		res.Version.Tag.Time = max(now, s.outcomes.forgotten+s.window())
+		res.Version.Tag.Time = max(now, s.outcomes.forgotten)
 		return res
 	case verdict == Applied:
 		out = outcome{id: u.ID, tag: next.Tag, total: total}
@@ -258,14 +269,13 @@ func (m *Member) leastRMW() uint64 { return m.reg.View().Current.Number / quorum
 
 // reply answers the updates up to a chosen proposal, once a quorum holds its version.
 func (s *sequencer) reply(p acceptedProposal) {
-	n := 0
-	for n < len(s.unchosen) && s.unchosen[n].proposal <= p.tag.RMW {
-		n++
+	var answers []answer
+	for ; len(s.unchosen) > 0 && s.unchosen[0].proposal <= p.tag.RMW; s.unchosen = s.unchosen[1:] {
+		answers = append(answers, s.unchosen[0].answers...)
 	}
-	answers := s.unchosen[:n:n]
-	s.unchosen, s.chosen, s.progress = s.unchosen[n:], max(s.chosen, p.tag.RMW), true
+	s.won, s.progress = true, true
 	s.proposeSoon()
-	if n == 0 && s.current.Value.Expires == 0 {
+	if len(answers) == 0 && s.current.Value.Expires == 0 {
 		return
 	}
 	send := func(stored register.Result) {

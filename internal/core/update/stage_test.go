@@ -21,6 +21,7 @@ type stage struct {
 	now    time.Duration
 	timers []timer
 	seq    uint64
+	time   uint64
 	hedges register.HedgeBudget
 	cache  register.Cache
 }
@@ -37,7 +38,7 @@ var (
 )
 
 func newStage() *stage {
-	s := &stage{now: time.Second, disk: map[string]register.Version{}}
+	s := &stage{now: time.Second, time: 100, disk: map[string]register.Version{}}
 	s.copy = register.NewReplica(1, s, s, s)
 	s.Member = NewMember(1, s, s.copy)
 	s.copy.SetView(three, always)
@@ -69,9 +70,10 @@ func (s *stage) HedgeBudget() *register.HedgeBudget { return &s.hedges }
 func (s *stage) Cache() *register.Cache             { return &s.cache }
 func (s *stage) Limits() *limits.Limits             { return &limits.Default }
 func (s *stage) Now() time.Duration                 { return s.now }
-func (s *stage) Time() uint64                       { return 100 }
+func (s *stage) Time() uint64                       { return s.time }
 func (s *stage) SinceClockJump() time.Duration      { return time.Hour }
 func (s *stage) Unique() (boot, seq uint64)         { s.seq++; return 1, s.seq }
+func (s *stage) RepairFailed(string, bool)          {}
 func (s *stage) Indexed(register.Entry)             {}
 func (s *stage) Synced(register.Entry)              {}
 func (s *stage) Release(string) bool                { return false }
@@ -98,14 +100,14 @@ func (s *stage) hear(from quorum.ServerID, v register.Version, m Message) {
 	s.run()
 }
 
-// answerQuery has server 2 say that it has no record of the object.
+// answerQuery has server 2 say that it holds what server 1 does.
 func (s *stage) answerQuery() {
-	s.copy.Receive(2, &register.Message{Kind: register.Answer, Name: "k", Round: s.lastQuery().Round, ConfigRange: always})
+	s.copy.Receive(2, &register.Message{Kind: register.Answer, Name: "k", Round: s.lastQuery().Round, Held: s.copy.Held("k"), ConfigRange: always})
 	s.run()
 }
 
 func (s *stage) lastQuery() *register.Message {
-	return s.lastWhere(func(m *register.Message) bool { return m.Kind == register.Query })
+	return s.lastWhere(func(m *register.Message) bool { return m.Kind == register.Query && m.Name == "k" })
 }
 
 func (s *stage) last(kind Kind) *register.Message {

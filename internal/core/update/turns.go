@@ -133,7 +133,7 @@ func (s *sequencer) awaitTurn(until time.Duration) {
 			s.forfeit(s.turn.held[0].update.Condition)
 			s.proposeSoon()
 		default:
-			if s.awaitTurn(until); s.last == s.chosen {
+			if s.awaitTurn(until); len(s.unchosen) == 0 {
 				s.propose(0)
 			}
 		}

@@ -252,6 +252,12 @@ var rareBugs = []bug{
 	{"a proposer counts replies to an old ballot", "reconfig/agree.go",
 		"	earlier := quorum", "	if p != nil && m.Kind != Outbid {\n m = &Message{Kind: m.Kind, Ballot: p.Ballot, Accepted: m.Accepted, Members: m.Members, StandIns: m.StandIns}\n}\n	earlier := quorum"},
 
+	{"a lost proposal's version is overlooked", "update/prepare.go",
+		"if s.current.Tag.Time < m.Tag.RMW {", "if false {"},
+	{"a lost proposal's updates may be applied again", "update/prepare.go",
+		"&outcomes{forgotten: m.Tag.RMW}", "&outcomes{}"},
+	{"a proposal's number doesn't cover its version", "update/sequencer.go",
+		"max(s.last, s.current.Tag.Time, ", "max(s.last, "},
 	{"a new sequencer trusts a read from before its promises", "update/prepare.go",
 		"s.recover(reread)", "s.recover(reread && false)"},
 	{"a write below the floor is left on one member", "reconfig/tombstones.go",
