@@ -12,6 +12,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 	"github.com/theseus-mem/theseus/internal/store"
 	"github.com/theseus-mem/theseus/internal/wire"
 )
@@ -56,7 +57,7 @@ func (s *Server) readRecords() (cfg node.Config, addresses addressBook, err erro
 	cfg = node.Config{ID: s.store.ID(), Region: s.cfg.Region, Boot: running.Boot, Restarted: running.Number > 1, Records: map[quorum.Shard]reconfig.Record{}}
 	cfg.CacheBytes, cfg.GCThreshold = int(s.cfg.CacheBytes-s.cfg.storeCache()), gcThreshold
 	if !s.cfg.EagerGC {
-		cfg.GCAge = register.RetryWindow + 2*time.Second // for the last retry to finish
+		cfg.GCAge = votelog.RetryWindow + 2*time.Second // for the last retry to finish
 	}
 	cfg.Notice, cfg.SilenceTimeout = s.cfg.Notice, detector.DefaultTimeout
 	for key, b := range records {

@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
 	"github.com/theseus-mem/theseus/internal/frontend/dashboard"
 )
@@ -76,7 +77,7 @@ func translate(req api.Request) (node.Request, error) {
 		if req.Await {
 			call.Op = node.Await
 		}
-		call.Known, _ = register.ParseTag(req.Known) // what isn't a version matches none
+		call.Known, _ = tags.Parse(req.Known) // what isn't a version matches none
 	case api.Put:
 		if api.Checksum(req.Value) != req.Sum {
 			return call, errChecksum
@@ -86,7 +87,7 @@ func translate(req api.Request) (node.Request, error) {
 		call.Value.Deleted = true
 	}
 	if r := req.Retry; r.Until != 0 && call.Op == node.Write {
-		call.Attempt = register.Attempt{ID: register.NewWriteID(req.WriteID()), Born: r.Born, From: r.From, Until: r.Until}
+		call.Attempt = register.Attempt{ID: tags.NewWriteID(req.WriteID()), Born: r.Born, From: r.From, Until: r.Until}
 	}
 	if req.IsUpdate() {
 		call.Op, call.Update = node.Update, updateOf(req, call.Value)
@@ -108,7 +109,7 @@ func result(op api.Op, r node.Reply, now uint64) api.Result {
 	v := r.Version
 	res := api.Result{Value: v.Value.Data, Sum: v.Value.Sum, Unchanged: r.Unchanged, Borrowed: r.Borrowed}
 	if !v.Tag.IsZero() {
-		res.Version = v.Tag.Append(make([]byte, 0, register.MaxTagSize))
+		res.Version = v.Tag.Append(make([]byte, 0, tags.MaxSize))
 	}
 	if res.Err = verdictError(r.Verdict); !r.Unchanged {
 		res.TTL = timeLeft(v.Value.Expires, now)

@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 )
 
 var errNoPlace = fmt.Errorf("%w: the prefix has no whole {tag}", api.ErrInvalid)
@@ -17,7 +18,7 @@ var errNoPlace = fmt.Errorf("%w: the prefix has no whole {tag}", api.ErrInvalid)
 func (s *Server) Index(prefix string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
 	entries := make([]register.Entry, len(known))
 	for i, h := range known {
-		tag, _ := register.ParseTag(h.Version)
+		tag, _ := tags.Parse(h.Version)
 		entries[i] = register.Entry{Name: h.Name, Tag: tag, Size: h.Size}
 	}
 	s.askPlace(prefix, done, func(shard quorum.Shard, reply func(node.Reply)) {
@@ -61,7 +62,7 @@ func hintsOf(r node.Reply, err error) api.Hints {
 	}
 	hints := make([]api.Hint, len(r.Entries))
 	for i, e := range r.Entries {
-		hints[i] = api.Hint{Name: e.Name, Version: e.Tag.Append(make([]byte, 0, register.MaxTagSize)), Size: e.Size}
+		hints[i] = api.Hint{Name: e.Name, Version: e.Tag.Append(make([]byte, 0, tags.MaxSize)), Size: e.Size}
 	}
 	return api.Hints{Hints: hints, Cursor: api.Cursor(r.Cursor), Reset: r.Reset}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 	"github.com/theseus-mem/theseus/internal/store"
 )
 
@@ -19,7 +21,7 @@ func TestARestartKeepsWhatARetryNeeds(t *testing.T) {
 	var tag register.Tag
 	eventually(ctx, t, "put", func() error {
 		version, err := db.Put(ctx, "ship", []byte("plank"))
-		tag, _ = register.ParseTag([]byte(version))
+		tag, _ = tags.Parse([]byte(version))
 		return err
 	})
 	for _, s := range servers {
@@ -40,7 +42,7 @@ func TestARestartKeepsWhatARetryNeeds(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer s.votes.Close(true)
-		if saved.GCAge <= register.RetryWindow {
+		if saved.GCAge <= votelog.RetryWindow {
 			t.Errorf("tombstones may go after %v, within the retry window", saved.GCAge)
 		}
 		if saved.TimeBound >= tag.Time {
@@ -50,7 +52,7 @@ func TestARestartKeepsWhatARetryNeeds(t *testing.T) {
 			continue
 		}
 		for _, records := range saved.VoteLogs.Records {
-			if slices.ContainsFunc(records, func(r register.LogRecord) bool { return r.TagProposal.Tag == tag }) {
+			if slices.ContainsFunc(records, func(r votelog.Record) bool { return r.Proposal.Tag == tag }) {
 				votes++
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
@@ -22,7 +23,7 @@ var (
 
 // updateOf translates a valid request. The router gives the update an id if it has none.
 func updateOf(req api.Request, value register.Value) *update.Update {
-	match, _ := register.ParseTag(req.Match) // what isn't a version matches none
+	match, _ := tags.Parse(req.Match) // what isn't a version matches none
 	return &update.Update{
 		Action: actions[req.Op], Condition: conditions[req.If], Version: match,
 		Value: value, Delta: req.Delta, TTL: req.TTL, KeepExpiry: req.KeepTTL,

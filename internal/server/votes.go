@@ -6,7 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 	"github.com/theseus-mem/theseus/internal/store/votefile"
 )
 
@@ -25,4 +25,4 @@ func (s *Server) openVotes() *node.VoteLogs {
 	return kept
 }
 
-func (h host) KeepLogRecord(shard quorum.Shard, r register.LogRecord) { h.votes.Append(shard, r) }
+func (h host) KeepLogRecord(shard quorum.Shard, r votelog.Record) { h.votes.Append(shard, r) }

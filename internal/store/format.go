@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 )
 
 // diskFormat is the version of all that this file describes, and of the records kept
@@ -68,7 +69,7 @@ const (
 	withRMW    = 1 << 7
 	withExpiry = 1 << 6
 
-	kindAt     = register.PlainTagSize + 4 + 4
+	kindAt     = tags.PlainSize + 4 + 4
 	headSize   = kindAt + 1 + 4
 	placeSize  = 4 + 4
 	rmwSize    = 8
@@ -153,7 +154,7 @@ func parseHead(key, b []byte) (h head, rest []byte, err error) {
 	if len(b) < size || kind > lostHead || be.Uint32(b[size-4:]) != headSum(key, b[:size-4]) {
 		return head{}, nil, because(ErrDamaged, "the tag of %q fails its checksum", key)
 	}
-	h.tag, _ = register.ParseTag(b[:register.PlainTagSize])
+	h.tag, _ = tags.Parse(b[:tags.PlainSize])
 	if hasRMW {
 		if h.tag.RMW = be.Uint64(b[rmwAt:]); h.tag.RMW == 0 {
 			return head{}, nil, because(ErrDamaged, "the tag of %q is malformed", key)

@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
 )
@@ -125,7 +126,7 @@ func (d *decoder) name(b []byte) string {
 }
 
 func (d *decoder) tag(b []byte) register.Tag {
-	t, ok := register.ParseTag(b)
+	t, ok := tags.Parse(b)
 	d.require(ok || len(b) == 0, "bad tag")
 	return t
 }

@@ -3,6 +3,8 @@ package wire
 import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
 )
 
@@ -52,29 +54,29 @@ func (d *decoder) retry(p *peerpb.Register, m *register.Message) {
 		m.Inquiry = new(d.attempt(p.Inquiry))
 	}
 	if r := p.Report; r != nil {
-		m.Report = &register.Report{Complete: r.Complete, Voted: d.proposal(r.Voted), Stored: d.tag(r.Stored)}
+		m.Report = &votelog.Report{Complete: r.Complete, Voted: d.proposal(r.Voted), Stored: d.tag(r.Stored)}
 		for _, d := range r.Departed {
-			m.Report.Departed = append(m.Report.Departed, register.Departure{ID: quorum.ServerID(d.Id), Config: d.Config, HandedOn: d.HandedOn})
+			m.Report.Departed = append(m.Report.Departed, votelog.Departure{ID: quorum.ServerID(d.Id), Config: d.Config, HandedOn: d.HandedOn})
 		}
 	}
 }
 
-func (d *decoder) proposal(p *peerpb.Proposal) register.TagProposal {
-	return register.TagProposal{Tag: d.tag(p.GetTag()), Until: p.GetUntil(), Valid: p.GetValid()}
+func (d *decoder) proposal(p *peerpb.Proposal) votelog.Proposal {
+	return votelog.Proposal{Tag: d.tag(p.GetTag()), Until: p.GetUntil(), Valid: p.GetValid()}
 }
 
 func (d *decoder) attempt(p *peerpb.Attempt) register.Attempt {
 	return register.Attempt{
-		ID:   register.WriteID{Boot: p.GetBoot(), Seq: p.GetSeq()},
+		ID:   tags.WriteID{Boot: p.GetBoot(), Seq: p.GetSeq()},
 		Born: p.GetBorn(), From: p.GetFrom(), Until: p.GetUntil(), Prior: d.tag(p.GetPrior()),
 	}
 }
 
-func encodeProposal(p register.TagProposal) *peerpb.Proposal {
+func encodeProposal(p votelog.Proposal) *peerpb.Proposal {
 	return &peerpb.Proposal{Tag: p.Tag.Append(nil), Until: p.Until, Valid: p.Valid}
 }
 
-func encodeFinalLog(l *register.FinalLog) *peerpb.FinalLog {
+func encodeFinalLog(l *votelog.Final) *peerpb.FinalLog {
 	if l == nil {
 		return nil
 	}
@@ -83,22 +85,22 @@ func encodeFinalLog(l *register.FinalLog) *peerpb.FinalLog {
 		if e.Stored {
 			p.Stored = append(p.Stored, e.Tag.Append(nil))
 		} else {
-			p.Votes = append(p.Votes, encodeProposal(e.TagProposal))
+			p.Votes = append(p.Votes, encodeProposal(e.Proposal))
 		}
 	}
 	return p
 }
 
-func (d *decoder) finalLog(p *peerpb.FinalLog) *register.FinalLog {
+func (d *decoder) finalLog(p *peerpb.FinalLog) *votelog.Final {
 	if p == nil {
 		return nil
 	}
-	l := &register.FinalLog{Config: p.Config, Forgotten: p.Forgotten}
+	l := &votelog.Final{Config: p.Config, Forgotten: p.Forgotten}
 	for _, vote := range p.Votes {
-		l.Entries = append(l.Entries, register.LogEntry{TagProposal: d.proposal(vote)})
+		l.Entries = append(l.Entries, votelog.Entry{Proposal: d.proposal(vote)})
 	}
 	for _, tag := range p.Stored {
-		l.Entries = append(l.Entries, register.LogEntry{TagProposal: register.TagProposal{Tag: d.tag(tag)}, Stored: true})
+		l.Entries = append(l.Entries, votelog.Entry{Proposal: votelog.Proposal{Tag: d.tag(tag)}, Stored: true})
 	}
 	return l
 }

@@ -13,7 +13,9 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 var (
@@ -26,7 +28,7 @@ var (
 	clusterConfig = node.ClusterConfig{ID: 7, Replicas: 3, Regions: 2, Founders: members, Layout: [][]quorum.ServerID{{3, 1, 2}, members}, Started: true,
 		Absent: members[:1], Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}}
 	record  = reconfig.Record{View: view, Since: 2, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Consent: members, Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}, Proposal: members}
-	attempt = register.Attempt{ID: register.WriteID{Boot: 1, Seq: 2}, Born: 3, From: 4, Until: 5, Prior: tag}
+	attempt = register.Attempt{ID: tags.WriteID{Boot: 1, Seq: 2}, Born: 3, From: 4, Until: 5, Prior: tag}
 	views   = []node.ShardView{{Shard: 1, View: view}}
 )
 
@@ -40,11 +42,11 @@ func samples() []node.Envelope {
 			Kind: update.Promise, Round: 1, Epoch: 2, Timeout: time.Second, Status: update.Void, Verdict: update.Overflow,
 			Reach: time.Millisecond, Ballot: tag, Damaged: true, Collected: 3, Expired: 4, Update: &update.Update{ID: tag, Action: update.Put, Value: value}}}),
 		{Body: &register.Message{Kind: register.Answer, Name: "n", Tag: tag, Held: tag}},
-		about(&register.Message{Kind: register.Offer, Name: "n", Tag: tag, TagProposal: &register.TagProposal{Tag: tag, Until: 5, Valid: true}}),
-		about(&register.Message{Kind: register.Query, Name: "n", TagProposal: &register.TagProposal{Tag: tag, Until: 5}, Inquiry: &attempt, Cutoff: 6, Confirmed: []register.Tag{tag},
-			Report: &register.Report{Complete: true, Voted: register.TagProposal{Tag: tag, Until: 7}, Stored: tag, Departed: []register.Departure{{ID: 1, Config: 2, HandedOn: true}}}}),
-		about(&reconfig.Message{Kind: reconfig.HandOnLog, Log: &register.FinalLog{Config: 1, Forgotten: 2,
-			Entries: []register.LogEntry{{TagProposal: register.TagProposal{Tag: tag, Until: 3, Valid: true}}, {TagProposal: register.TagProposal{Tag: tag}, Stored: true}}}}),
+		about(&register.Message{Kind: register.Offer, Name: "n", Tag: tag, TagProposal: &votelog.Proposal{Tag: tag, Until: 5, Valid: true}}),
+		about(&register.Message{Kind: register.Query, Name: "n", TagProposal: &votelog.Proposal{Tag: tag, Until: 5}, Inquiry: &attempt, Cutoff: 6, Confirmed: []register.Tag{tag},
+			Report: &votelog.Report{Complete: true, Voted: votelog.Proposal{Tag: tag, Until: 7}, Stored: tag, Departed: []votelog.Departure{{ID: 1, Config: 2, HandedOn: true}}}}),
+		about(&reconfig.Message{Kind: reconfig.HandOnLog, Log: &votelog.Final{Config: 1, Forgotten: 2,
+			Entries: []votelog.Entry{{Proposal: votelog.Proposal{Tag: tag, Until: 3, Valid: true}}, {Proposal: votelog.Proposal{Tag: tag}, Stored: true}}}}),
 		about(&reconfig.Message{Kind: reconfig.Sweep, Entries: []register.Entry{{Name: "m", Tag: tag}, {Name: "n", Tag: tag}}, Ballots: []register.Tag{{}, tag}}),
 		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Attempt: attempt}),
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Expired, Chosen: true, Earliest: 5}}),

@@ -108,10 +108,10 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 		}
 		s.Shard = reconfig.NewShard(n.env.id, s, record)
 		if s.Copy() != nil && logs != nil {
-			s.Copy().RestoreLog(logs.Records[s.id], logs.Forgotten)
+			s.Copy().Log.Restore(logs.Records[s.id], logs.Forgotten)
 		} else if s.Copy() != nil && n.diskCheck.restarted {
 			// A server that stopped before it had saved a bound has only the clock to go by.
-			s.Copy().ForgotUntil(cmp.Or(n.timeBound.atStart, n.host.Time()))
+			s.Copy().Log.ForgotUntil(cmp.Or(n.timeBound.atStart, n.host.Time()))
 		}
 		s.rescue = rescue.NewShard(s.id, n.env.id, s, s.Shard)
 		s.rescue.SetAside(n.setAside[s.id], n.Cluster())

@@ -11,6 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // Host is the world outside a node. No method blocks or calls back into the node.
@@ -29,7 +30,7 @@ type Host interface {
 	Yield(f func())
 	// KeepLogRecord keeps a change to a vote log in memory that outlives the process, if
 	// there is any. It takes effect at once, and the next process finds it in Config.VoteLogs.
-	KeepLogRecord(quorum.Shard, register.LogRecord)
+	KeepLogRecord(quorum.Shard, votelog.Record)
 	// Reached reports a step in the handover of a shard that this server has a
 	// copy of. After reconfig.Forgot the host must stop the node and retire its disk.
 	Reached(quorum.Shard, reconfig.Step)
@@ -102,8 +103,8 @@ type Config struct {
 
 // VoteLogs is the latest records that a process gave to KeepLogRecord, once it had restored every object.
 type VoteLogs struct {
-	Records   map[quorum.Shard][]register.LogRecord // oldest first
-	Forgotten uint64                                // the latest Time in any earlier record
+	Records   map[quorum.Shard][]votelog.Record // oldest first
+	Forgotten uint64                            // the latest Time in any earlier record
 }
 
 // Member is a running server, as gossip describes it.

@@ -7,6 +7,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 const (
@@ -87,7 +89,7 @@ func (r *router) beginAttempt(s *shard, req Request, done func(Reply)) {
 	a, now := req.Attempt, r.host.Time()
 	early := max(a.Born, a.From, now) - now
 	// An update's object knows whether it still has the record, which it does after a jump of the clock.
-	stale := req.Op != Update && a.IsRetry() && a.Born < now-micros(register.RetryWindow)
+	stale := req.Op != Update && a.IsRetry() && a.Born < now-micros(votelog.RetryWindow)
 	switch {
 	case a.Until < now-micros(maxRange), stale, early >= micros(req.Timeout):
 		done(failure(a.IsRetry(), 0))
@@ -102,7 +104,7 @@ func (r *router) beginAttempt(s *shard, req Request, done func(Reply)) {
 
 func (r *router) newRetrier(given register.Attempt) *retrier {
 	if given.Until == 0 {
-		given = register.Attempt{ID: register.NewWriteID(r.unique()), Born: r.host.Time()}
+		given = register.Attempt{ID: tags.NewWriteID(r.unique()), Born: r.host.Time()}
 	}
 	return &retrier{given: given}
 }
@@ -112,7 +114,7 @@ func (r *router) newRetrier(given register.Attempt) *retrier {
 // has forgotten any of those tags could not give a retry a complete report on a write born earlier.
 func (r *router) beginAgain(w *retrier, born uint64) {
 	if w.given.Until == 0 && !w.inDoubt() && born > w.given.Born {
-		w.given = register.Attempt{ID: register.NewWriteID(r.unique()), Born: born}
+		w.given = register.Attempt{ID: tags.NewWriteID(r.unique()), Born: born}
 	}
 }
 

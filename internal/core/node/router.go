@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 const (
@@ -309,7 +310,7 @@ func (r *router) mayHedge(c *call) bool {
 func (r *router) hopeful(c *call) bool {
 	began, useful := c.deadline-c.req.Timeout, c.req.Timeout
 	if c.req.Op.mutates() {
-		useful = min(useful, register.RetryWindow)
+		useful = min(useful, votelog.RetryWindow)
 	}
 	return r.Now() <= began+useful/2 && slices.ContainsFunc(c.pending, func(a attempt) bool { return !r.members.peer(a.to).Suspect })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // shardTable has an entry for every shard of the cluster. Most entries hold only
@@ -130,7 +131,7 @@ func (s *shard) Remove(name string)           { s.node.env.wrote(s.node.host.Rem
 func (s *shard) DropObjects()                 { s.node.env.wrote(s.node.host.DropObjects(s.id)) }
 func (s *shard) AfterSync(f func())           { s.node.env.AfterSync(f) }
 
-func (s *shard) KeepLogRecord(r register.LogRecord) { s.node.host.KeepLogRecord(s.id, r) }
+func (s *shard) KeepLogRecord(r votelog.Record) { s.node.host.KeepLogRecord(s.id, r) }
 
 func (s *shard) Cache() *register.Cache                { return &s.node.cache }
 func (s *shard) HedgeBudget() *register.HedgeBudget    { return &s.node.hedges }

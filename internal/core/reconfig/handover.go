@@ -167,7 +167,7 @@ func (s *Shard) handOnLog(lastConfig uint64) {
 		if s.copy != replica {
 			return
 		}
-		m := &Message{Kind: HandOnLog, Log: replica.FinalLog(lastConfig), Seen: replica.Seen()}
+		m := &Message{Kind: HandOnLog, Log: replica.Log.Final(lastConfig), Seen: replica.Log.Seen()}
 		for _, id := range s.record.View.Members() {
 			if id != s.self {
 				s.host.Tell(id, m)

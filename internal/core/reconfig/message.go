@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // Kind says what a Message is for. The numbers are part of the wire format.
@@ -105,7 +106,7 @@ type Message struct {
 	Objects []Object
 	Horizon register.Horizon
 	Seen    uint64 // Listing, Values: the sender's register.Replica.Seen
-	Log     *register.FinalLog
+	Log     *votelog.Final
 
 	Purpose Purpose
 	Source  Source

@@ -147,7 +147,7 @@ func (s *Shard) pulled(from quorum.ServerID, m *Message) {
 		return
 	}
 	s.raiseHorizon(m.Horizon) // it replaces the tombstones that the source has dropped
-	s.copy.NoteSeen(m.Seen)
+	s.copy.Log.NoteSeen(m.Seen)
 	p.waiting--
 	p.heardAt = s.host.Now()
 	if m.Kind != Listing {
@@ -234,7 +234,7 @@ func (s *Shard) list(to quorum.ServerID, m *Message) {
 	partial := !s.Complete() // read before the sync, so that a complete copy is so on disk
 	s.afterSync(func() {
 		entries, more := s.copy.Differences(m.Digest, m.After, s.host.Limits().ListingPage)
-		s.host.Tell(to, &Message{Kind: Listing, ID: m.ID, Digest: s.copy.Digest(), Entries: entries, More: more, Horizon: s.record.Horizon, Seen: s.copy.Seen(), Partial: partial})
+		s.host.Tell(to, &Message{Kind: Listing, ID: m.ID, Digest: s.copy.Digest(), Entries: entries, More: more, Horizon: s.record.Horizon, Seen: s.copy.Log.Seen(), Partial: partial})
 	})
 }
 
@@ -265,7 +265,7 @@ func (s *Shard) sendValues(to quorum.ServerID, m *Message, count, polls int) {
 		names[i] = m.Entries[i].Name
 	}
 	s.LoadInEra(names, func(versions []register.Version) {
-		reply := &Message{Kind: Values, ID: m.ID, Entries: slices.Clone(m.Entries[count:]), Horizon: s.record.Horizon, Seen: s.copy.Seen()}
+		reply := &Message{Kind: Values, ID: m.ID, Entries: slices.Clone(m.Entries[count:]), Horizon: s.record.Horizon, Seen: s.copy.Log.Seen()}
 		var unreadable []register.Entry
 		for i, v := range versions {
 			switch v = s.host.ForFill(names[i], v); {

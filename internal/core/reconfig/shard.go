@@ -193,7 +193,7 @@ func (s *Shard) Receive(from quorum.ServerID, epoch quorum.Epoch, m *Message) {
 		s.copy.Declined(m.ID) // true in any epoch
 	}
 	if m.Kind == HandOnLog && m.Log != nil && s.votes() {
-		s.copy.InheritLog(from, m.Log) // likewise
+		s.copy.Log.Inherit(from, m.Log) // likewise
 	}
 	if epoch != s.record.View.Epoch() {
 		s.host.Tell(from, &Message{Kind: Notice})

@@ -10,6 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // These are ways for a deleted value to come back that the simulator's seeds
@@ -46,7 +47,7 @@ func (s *stage) Jitter(d time.Duration) time.Duration        { return d }
 func (s *stage) Unique() (boot, seq uint64)                  { s.seq++; return 1, s.seq }
 func (s *stage) SinceClockJump() time.Duration               { return time.Hour }
 func (s *stage) HedgeBudget() *register.HedgeBudget          { return new(register.HedgeBudget) }
-func (s *stage) KeepLogRecord(register.LogRecord)            {}
+func (s *stage) KeepLogRecord(votelog.Record)                {}
 func (s *stage) Limits() *limits.Limits                      { return &limits.Default }
 func (s *stage) Cache() *register.Cache                      { return &s.cache }
 func (s *stage) SaveRecord(Record)                           {}
@@ -213,7 +214,7 @@ func TestATombstoneStaysWhileItsObjectHasAProposal(t *testing.T) {
 
 // A GC raises the floor above its tombstones, and a retry can't finish a write whose tag is under the floor.
 func TestTombstonesOutliveTheRetryWindow(t *testing.T) {
-	for age, collects := range map[time.Duration]bool{50 * time.Microsecond: true, register.RetryWindow: false} {
+	for age, collects := range map[time.Duration]bool{50 * time.Microsecond: true, votelog.RetryWindow: false} {
 		s := newStage(1, quorum.View{Current: quorum.Config{Number: 1, Members: []quorum.ServerID{1, 2, 3}}}, tombstone)
 		if s.CollectTombstones(1, age); (s.tombstoneGC != nil) != collects {
 			t.Errorf("with an age of %v, the GC is %+v", age, s.tombstoneGC)

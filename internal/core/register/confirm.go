@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 )
 
 // A version is confirmed once a majority of the members have seen it: this copy, and others
@@ -50,7 +51,7 @@ func majorityOf(v quorum.View) int {
 
 // bar keeps a read from returning one write under any tag below the given one (see reportOn).
 type bar struct {
-	write WriteID
+	write tags.WriteID
 	below Tag
 }
 
@@ -69,7 +70,7 @@ func (r *Replica) confirmed(op *operation, s *sighting) bool {
 	switch {
 	case s.Tag.IsZero() || s.Tag.RMW != 0 || Internal(op.object.name):
 		return true
-	case slices.ContainsFunc(op.barred, func(b bar) bool { return b.write == s.Tag.writeID() && s.Tag.Less(b.below) }):
+	case slices.ContainsFunc(op.barred, func(b bar) bool { return b.write == s.Tag.WriteID() && s.Tag.Less(b.below) }):
 		return false
 	}
 	for _, p := range op.object.peers { // the value may have been loaded after the peer spoke

@@ -30,7 +30,7 @@
 // A value that is stored under two tags could appear, be overwritten and appear again.
 // So the attempts at one write (attempt.go) must agree on its tag, and they do so much as
 // the ballots of single-decree Paxos agree on a value. A tag is stored only after a quorum
-// has voted for it, and each member logs its votes (votelog.go). A retry first has the
+// has voted for it, and each member logs its votes (package votelog). A retry first has the
 // members cut the earlier attempts off, and learns their latest tag (inquiry.go).
 //
 // # How an add is applied once
@@ -50,7 +50,7 @@
 //	ballot       Attempt.Until             a Tag (ballotOf)
 //	phase 1      inquiry, in a retry only  Prepare, Promise
 //	phase 2      Offer, Accept or Refuse   Propose, Accepted
-//	votes are    in memory (votelog.go)    on disk (acceptor.go)
+//	votes are    in memory (package votelog)    on disk (acceptor.go)
 //
 // # Invariants
 //

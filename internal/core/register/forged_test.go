@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 )
 
 // A client chooses its attempts' ids and times, and the order in which it sends them. The test
@@ -18,7 +19,7 @@ func TestForgedAttemptsReachNoAssertion(t *testing.T) {
 		for range 8 {
 			times := []uint64{1 + dice.Uint64N(200), 1 + dice.Uint64N(200), 1 + dice.Uint64N(200)}
 			slices.Sort(times)
-			a := Attempt{ID: NewWriteID(1, dice.Uint64N(2)), Born: times[0], From: (times[1] + 1) * dice.Uint64N(2), Until: times[2] + 2}
+			a := Attempt{ID: tags.NewWriteID(1, dice.Uint64N(2)), Born: times[0], From: (times[1] + 1) * dice.Uint64N(2), Until: times[2] + 2}
 			at := members[dice.IntN(len(members))]
 			c.copies[at].activate("k").writes.freeAt = 0
 			c.write(at, "v", a)

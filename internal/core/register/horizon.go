@@ -1,5 +1,7 @@
 package register
 
+import "github.com/theseus-mem/theseus/internal/core/tags"
+
 // Horizon keeps a copy from acting on what is too old. It is durable, and a new member
 // inherits it. Floor and Fence stand for the tombstones that the copy has dropped.
 // Package reconfig decides when that is safe (reconfig/tombstones.go).
@@ -50,13 +52,13 @@ func (r *Replica) missedByGC(o *object, tag Tag) bool {
 	if o.latest.Less(tag) {
 		return r.underFloor(tag) && (o.latest.IsZero() || o.deleted)
 	}
-	return o.latest.createdAbove(tag)
+	return createdAbove(o.latest, tag)
 }
 
 // createdAbove reports whether t is above a plain write's tag, and descends from an update
 // that found no record. Such a version doesn't overwrite the write: it would have had to see it.
-func (t Tag) createdAbove(write Tag) bool {
-	return t.RMW != 0 && t.writeID() == WriteID{} && write.Less(t)
+func createdAbove(t, write Tag) bool {
+	return t.RMW != 0 && t.WriteID() == tags.WriteID{} && write.Less(t)
 }
 
 // Tombstones counts the deleted objects that are still on record.

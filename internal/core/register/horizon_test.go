@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // In these scripts a put takes its tag, and is then held up for as long as a tombstone GC takes.
@@ -67,7 +68,7 @@ func TestAPutThatOutlivesATombstoneGCIsNotLostUnderACreate(t *testing.T) {
 
 func TestARetryAdoptsNoTagUnderACreate(t *testing.T) {
 	c := newCast(t, 1, 2, 3)
-	c.copies[1].castVote(TagProposal{Tag: Tag{Time: 100, Boot: first.ID.Boot, Seq: first.ID.Seq}, Until: first.Until, Valid: true})
+	c.copies[1].castVote(votelog.Proposal{Tag: Tag{Time: 100, Boot: first.ID.Boot, Seq: first.ID.Seq}, Until: first.Until, Valid: true})
 	c.collect()
 	add := c.add(3)
 	c.among(1, 2, 3)

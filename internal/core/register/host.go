@@ -4,13 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // Host is the world as one copy sees it. No method blocks, and each callback is
 // run as an event. Times and distances only ever decide how fast things go.
 type Host interface {
+	votelog.Host // the clocks, timers and limits
+
 	// Send delivers m at most once, perhaps late and out of order. It reports
 	// false if m was certainly not sent.
 	Send(to quorum.ServerID, m *Message) bool
@@ -24,16 +26,8 @@ type Host interface {
 	AfterSync(f func())
 	// Load reads an object's last synced version, or a later one. Its value may be Damaged.
 	Load(name string, done func(Version))
-	// KeepLogRecord keeps a change to the vote log for this server's next process, if it can.
-	KeepLogRecord(LogRecord)
 	Cache() *Cache
 	HedgeBudget() *HedgeBudget
-	Limits() *limits.Limits
-
-	Now() time.Duration
-	// Time is in microseconds, and with luck about the same on every server.
-	Time() uint64
-	After(d time.Duration, f func())
 
 	// Unique returns a pair that no server has used or will use again.
 	Unique() (boot, seq uint64)

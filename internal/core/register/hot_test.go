@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // BenchmarkHotObject plays five copies of one busy object in simulated time, so its figures are
@@ -62,7 +64,7 @@ type timedCopy struct {
 	syncedAt time.Duration
 }
 
-func (m *timedCopy) KeepLogRecord(LogRecord)         {}
+func (m *timedCopy) KeepLogRecord(votelog.Record)    {}
 func (m *timedCopy) Now() time.Duration              { return m.now }
 func (m *timedCopy) Time() uint64                    { return uint64(m.now.Microseconds()) }
 func (m *timedCopy) After(d time.Duration, f func()) { m.at(m.now+max(d, 0), f) }
@@ -112,7 +114,7 @@ func playHotObject(layout string, writes, reads int) (excess []time.Duration, me
 		}
 		floor := m.roundTrip(m.nearestQuorum(nil, nil, m.view, quorum.Set{}.Has))
 		poisson(writes, func() {
-			m.Write("k", Value{Data: []byte("v")}, Attempt{ID: NewWriteID(m.Unique()), Born: m.Time(), Until: m.Time() + 500_000}, n.now+time.Minute, func(Result) {})
+			m.Write("k", Value{Data: []byte("v")}, Attempt{ID: tags.NewWriteID(m.Unique()), Born: m.Time(), Until: m.Time() + 500_000}, n.now+time.Minute, func(Result) {})
 		})
 		poisson(reads, func() {
 			began := n.now

@@ -89,8 +89,8 @@ func (r *Replica) inUse(name string) bool {
 // Restore adds an object that was found on disk.
 func (r *Replica) Restore(e Entry) {
 	r.index(e)
-	if !Internal(e.Name) && !r.log.restored {
-		r.ForgotUntil(e.Tag.Time)
+	if !Internal(e.Name) {
+		r.Log.FoundOnDisk(e.Tag)
 	}
 }
 

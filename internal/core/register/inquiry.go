@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // inquiry is the first step of a retry. It finds out what became of the write's earlier
@@ -24,12 +25,7 @@ import (
 //     but a minority, hold something higher and have not seen the guess stored, nobody
 //     has read it and nobody will. The write takes a new tag.
 type inquiry struct {
-	voted      TagProposal // the latest in any report
-	stored     Tag         // the highest in any report
-	departures []Departure
-	answered   quorum.Set // with any report
-	// complete has the members whose reports were Complete, with what they held then.
-	complete []holding
+	votelog.Reports
 	// askedAgain has the members that were asked for a second report.
 	askedAgain quorum.Set
 	resends    int
@@ -37,20 +33,6 @@ type inquiry struct {
 
 // maxInquiryResends is how long an inquiry waits for missing members once it has a quorum.
 const maxInquiryResends = 3
-
-// holding is the highest tag that a member held when it reported.
-type holding struct {
-	id   quorum.ServerID
-	held Tag
-}
-
-// Report is a member's answer to an inquiry.
-type Report struct {
-	Complete bool        // the member remembers all that it did for the write
-	Voted    TagProposal // the latest that it voted for, if any
-	Stored   Tag         // the write's highest tag that it knows to be stored somewhere, if any
-	Departed []Departure // former members that may have had a part in the write
-}
 
 // inquire starts the inquiry, or starts it again in a new view.
 func (r *Replica) inquire(op *operation) {
@@ -71,7 +53,7 @@ func (r *Replica) inquire(op *operation) {
 		// The promise may be durable already, and the operation is in the middle of an event.
 		r.host.After(0, func() {
 			if !op.ended && w.inquiry == inq {
-				inq.add(r.self, op.object.held, r.reportOn(op.object, w.attempt))
+				inq.Add(r.self, op.object.held, r.reportOn(op.object, w.attempt))
 				r.advance(op.object)
 			}
 		})
@@ -92,7 +74,7 @@ func (r *Replica) answerInquiry(from quorum.ServerID, m *Message) {
 // reportOn makes this copy's report. A tag that the report calls unseen, and that is below
 // what the copy holds, must stay unread here. A later read returns nothing that low anyway,
 // but a read that is under way could still be sent the tag.
-func (r *Replica) reportOn(o *object, a Attempt) *Report {
+func (r *Replica) reportOn(o *object, a Attempt) *votelog.Report {
 	for _, op := range o.open {
 		if op.write == nil {
 			op.barred = append(op.barred, bar{a.ID, o.held})
@@ -100,54 +82,13 @@ func (r *Replica) reportOn(o *object, a Attempt) *Report {
 			w.retried = true
 		}
 	}
-	return r.log.recall(a)
-}
-
-func (inq *inquiry) add(id quorum.ServerID, held Tag, report *Report) {
-	if inq.answered.Add(id); report == nil {
-		return
-	}
-	if report.Voted.supersedes(inq.voted) {
-		inq.voted = report.Voted
-	}
-	inq.stored = higher(inq.stored, report.Stored)
-	for _, d := range report.Departed {
-		inq.addDeparture(d)
-	}
-	if !report.Complete {
-		return
-	}
-	if i := inq.index(id); i >= 0 {
-		inq.complete[i].held = higher(inq.complete[i].held, held)
-	} else {
-		inq.complete = append(inq.complete, holding{id, held})
-	}
-}
-
-func (inq *inquiry) index(id quorum.ServerID) int {
-	return slices.IndexFunc(inq.complete, func(h holding) bool { return h.id == id })
-}
-
-// missing counts the servers that may have had a part in the write, and have not
-// made a complete report while they held at least the given tag.
-func (inq *inquiry) missing(view quorum.View, holding Tag) int {
-	lost := inq.lost()
-	count := len(lost)
-	for _, id := range view.Members() {
-		if i := inq.index(id); !lost.Has(id) && (i < 0 || inq.complete[i].held.Less(holding)) {
-			count++
-		}
-	}
-	return count
+	return r.Log.Report(a.ID, a.Born)
 }
 
 // passed reports whether too few servers are left to confirm a guess, and a quorum holds a higher
 // tag. With three or five members the first implies the second, but not with four.
 func (inq *inquiry) passed(view quorum.View, guess Tag, majority int) bool {
-	return inq.missing(view, guess) < majority && view.Quorum(func(id quorum.ServerID) bool {
-		i := inq.index(id)
-		return i >= 0 && !inq.complete[i].held.Less(guess)
-	})
+	return inq.Missing(view, guess) < majority && view.Quorum(func(id quorum.ServerID) bool { return inq.Reached(id, guess) })
 }
 
 // advanceInquiry decides the retry's tag as soon as the reports allow.
@@ -155,9 +96,9 @@ func (r *Replica) advanceInquiry(op *operation, settled Tag) {
 	o, w := op.object, op.write
 	inq := w.inquiry
 	majority := majorityOf(r.view)
-	voted, informed := inq.voted, inq.missing(r.view, Tag{}) < majority
+	voted, informed := inq.Voted, inq.Missing(r.view, Tag{}) < majority
 	if prior := w.attempt.Prior; !informed && voted.Tag != prior {
-		voted = TagProposal{Tag: prior}
+		voted = votelog.Proposal{Tag: prior}
 	}
 	// informed means that only a minority is missing, so the reports show every tag that a
 	// quorum has voted for. The cases follow the list in the comment on inquiry.
@@ -177,7 +118,7 @@ func (r *Replica) advanceInquiry(op *operation, settled Tag) {
 		// The earlier tag may have been deleted, and the tombstone dropped since. To
 		// store the value now could bring it back, and to leave it could lose it.
 		r.endIfOverwritten(op, settled)
-	case voted.Valid || inq.stored == earlier || !earlier.Less(op.highest):
+	case voted.Valid || inq.Stored == earlier || !earlier.Less(op.highest):
 		if r.missedByGC(o, earlier) {
 			r.endIfOverwritten(op, settled)
 		} else {
@@ -201,17 +142,16 @@ func (r *Replica) advanceInquiry(op *operation, settled Tag) {
 func (r *Replica) overtake(op *operation, guess Tag) {
 	o, inq := op.object, op.write.inquiry
 	r.propagate(op, op.highest)
-	for _, h := range inq.complete {
+	for _, id := range inq.Answered {
 		switch {
-		case !h.held.Less(guess):
-		case h.id == r.self && guess.Less(o.held):
-			inq.add(r.self, o.held, r.reportOn(o, op.write.attempt))
-			if !inq.complete[inq.index(r.self)].held.Less(guess) {
+		case !inq.Behind(id, guess):
+		case id == r.self && guess.Less(o.held):
+			if inq.Add(id, o.held, r.reportOn(o, op.write.attempt)); inq.Reached(id, guess) {
 				r.advanceInquiry(op, r.settled(o))
 				return
 			}
-		case h.id != r.self && guess.Less(o.peer(h.id).holds) && inq.askedAgain.Add(h.id):
-			r.ask(op, h.id, 0)
+		case id != r.self && guess.Less(o.peer(id).holds) && inq.askedAgain.Add(id):
+			r.ask(op, id, 0)
 		}
 	}
 }
@@ -223,8 +163,8 @@ func (r *Replica) overtake(op *operation, guess Tag) {
 // Nobody can say which, so the result has no version.
 func (r *Replica) endIfOverwritten(op *operation, settled Tag) {
 	inq := op.write.inquiry
-	awaited := func(id quorum.ServerID) bool { return id != nobody && !inq.answered.Has(id) && !r.suspect(id) }
-	if inq.resends == 0 || inq.resends < maxInquiryResends && slices.ContainsFunc(append(inq.lost(), r.view.Members()...), awaited) {
+	alive := func(id quorum.ServerID) bool { return !r.suspect(id) }
+	if inq.resends == 0 || inq.resends < maxInquiryResends && slices.ContainsFunc(inq.Awaited(r.view), alive) {
 		return // a report, or the log of a member that has left, may yet come
 	}
 	settled.RMW = 0 // a read-modify-write would have had to see this write's value
@@ -232,5 +172,32 @@ func (r *Replica) endIfOverwritten(op *operation, settled Tag) {
 	// Neither is the base at the floor that an update makes up when it finds no record.
 	if op.highest.Less(settled) && settled.Time >= op.write.attempt.From && settled.Time > r.horizon.Floor {
 		r.end(op, Result{})
+	}
+}
+
+// castVote logs a vote. It reports false, and casts none, if the proposal's attempt is cut off.
+func (r *Replica) castVote(p votelog.Proposal) bool {
+	if r.cutOff(p.Until) {
+		return false
+	}
+	r.Log.Add(votelog.Entry{Proposal: p})
+	return true
+}
+
+// cutOff reports whether this copy has promised not to vote for attempts with this Until.
+func (r *Replica) cutOff(until uint64) bool { return until <= r.horizon.Cutoff }
+
+// logStored logs a version that the copy has taken in. An old one is only noted as forgotten,
+// unless this copy is accepting it: nobody else may be able to tell a retry that it is valid.
+func (r *Replica) logStored(o *object, tag Tag) {
+	accepting := func(a acceptance) bool { return a.tag == tag }
+	switch {
+	case Internal(o.name):
+	case tag.RMW != 0:
+		r.Log.NoteSeen(tag.Time) // its base was read, and so is in a majority's logs already
+	case r.Log.Stale(tag) && !slices.ContainsFunc(o.accepting, accepting):
+		r.Log.ForgotUntil(tag.Time) // most likely one of many in a bulk copy
+	default:
+		r.Log.Add(votelog.Entry{Proposal: votelog.Proposal{Tag: tag}, Stored: true})
 	}
 }

@@ -129,7 +129,7 @@ func (r *Replica) KeepChosen(name string, v Version, reportTo quorum.ServerID) {
 	for _, id := range r.view.Members() {
 		if id != r.self {
 			p := o.peer(id)
-			p.has, p.willReport = higher(p.has, v.Tag), higher(p.willReport, v.Tag)
+			p.has, p.willReport = p.has.Max(v.Tag), p.willReport.Max(v.Tag)
 		}
 	}
 	if r.keep(o, v); reportTo != r.self {
@@ -145,7 +145,7 @@ func (r *Replica) Publish(name string, v Version) {
 		if id != r.self {
 			r.send(r.objects[name], id, Message{Kind: Store, Tag: v.Tag, Value: v.Value})
 			p := r.objects[name].peer(id)
-			p.has, p.sentAt = higher(p.has, v.Tag), r.host.Now()
+			p.has, p.sentAt = p.has.Max(v.Tag), r.host.Now()
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // Kind says what a Message is for. The numbers are part of the wire format.
@@ -70,11 +71,11 @@ type Message struct {
 	Next   quorum.ServerID // Offer: the member to pass it on to, if it needs another vote. It is a hint
 	Writer quorum.ServerID // Accept, to those members: the offer's origin
 
-	TagProposal *TagProposal // Offer, Query: vote for this
-	Inquiry     *Attempt     // Query: cut off this retry's earlier attempts, and send a Report
-	Report      *Report      // Answer to such a Query
-	Cutoff      uint64       // Answer, Refuse: no vote was cast, because of this Horizon.Cutoff
-	Confirmed   []Tag        // versions that the sender has logged as stored, since its last message (confirm.go)
+	TagProposal *votelog.Proposal // Offer, Query: vote for this
+	Inquiry     *Attempt          // Query: cut off this retry's earlier attempts, and send a Report
+	Report      *votelog.Report   // Answer to such a Query
+	Cutoff      uint64            // Answer, Refuse: no vote was cast, because of this Horizon.Cutoff
+	Confirmed   []Tag             // versions that the sender has logged as stored, since its last message (confirm.go)
 
 	Payload Payload // Carrier
 }

@@ -203,10 +203,3 @@ func (a *activity) peer(id quorum.ServerID) *peer {
 	a.peers = append(a.peers, p)
 	return p
 }
-
-func higher(a, b Tag) Tag {
-	if a.Less(b) {
-		return b
-	}
-	return a
-}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // offer is a proposal that travels with its value, so that a write needs one round trip.
@@ -59,7 +60,7 @@ func (r *Replica) guess(op *operation) {
 	}
 	tag, _ = r.tagAbove(w.attempt, op.object.latest, r.arrivalAt(path))
 	w.state = guessing
-	w.tagProposal = TagProposal{Tag: tag, Until: w.attempt.Until}
+	w.tagProposal = votelog.Proposal{Tag: tag, Until: w.attempt.Until}
 	r.castVote(w.tagProposal)
 	r.sendOffer(op, path)
 }
@@ -155,7 +156,7 @@ func (r *Replica) giveUpIfStranded(op *operation) {
 	}
 	// The offer or its verdict may be lost, too. If the members' logs can't help the retry, it
 	// needs this attempt's tag (Attempt.Prior), which it can adopt while nothing is higher.
-	awaited := w.retried && !w.tagProposal.Tag.Less(higher(op.highest, op.object.latest))
+	awaited := w.retried && !w.tagProposal.Tag.Less(op.highest.Max(op.object.latest))
 	if awaited || (op.queried || w.cutoff != 0) && (slices.ContainsFunc(w.offer.path, silent) || slices.ContainsFunc(w.offer.detours, r.suspect)) {
 		r.giveUp(op, max(op.highest.Time, w.cutoff))
 	}
@@ -171,7 +172,7 @@ func (r *Replica) consider(o *object, writer *peer, m *Message) {
 		return
 	}
 	if o.held != o.latest {
-		writer.wants = higher(writer.wants, o.latest)
+		writer.wants = writer.wants.Max(o.latest)
 	}
 	r.send(o, writer.id, refusal)
 }
@@ -229,10 +230,10 @@ func (r *Replica) spanFrom(base uint64) (span quorum.View, known bool) {
 
 // accept stores an offer that has a quorum's votes, and takes on sending it to the other members.
 func (r *Replica) accept(o *object, writer *peer, m *Message) {
-	writer.has = higher(writer.has, m.Tag)
+	writer.has = writer.has.Max(m.Tag)
 	for _, v := range m.Via {
 		p := o.peer(v.By)
-		p.has = higher(p.has, m.Tag)
+		p.has = p.has.Max(m.Tag)
 	}
 	o.accepting = append(o.accepting, acceptance{m.Tag, m.Round, writer.id, m.Via})
 	r.spread(o, m.Tag)
@@ -281,7 +282,7 @@ func (r *Replica) accepted(o *object, acceptor *peer, m *Message) {
 	for _, v := range m.Via {
 		op.asked.Add(v.By)
 		p := o.peer(v.By)
-		p.has, p.willReport = higher(p.has, m.Tag), higher(p.willReport, m.Tag)
+		p.has, p.willReport = p.has.Max(m.Tag), p.willReport.Max(m.Tag)
 	}
 	r.store(op)
 	r.askNearest(op)

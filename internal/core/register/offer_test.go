@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // surveyor is server 1 of five, with given measurements of its peers. It notes where its offer goes.
@@ -48,7 +49,7 @@ func TestAnOffersSecondHopIsHealthyAndIfPossibleNearTheFirst(t *testing.T) {
 
 		// Now server 5 coordinates, and names server 4. Server 1 may overrule that.
 		s = newSurveyor(tc.fourth)
-		s.hear(5, Message{Kind: Offer, Round: 7, Tag: Tag{Time: 5}, TagProposal: &TagProposal{Tag: Tag{Time: 5}, Until: 6}, Base: 1, Next: 4, ConfigRange: always})
+		s.hear(5, Message{Kind: Offer, Round: 7, Tag: Tag{Time: 5}, TagProposal: &votelog.Proposal{Tag: Tag{Time: 5}, Until: 6}, Base: 1, Next: 4, ConfigRange: always})
 		if overruled := s.to != 4; s.to == 0 || overruled != (tc.want != 4) {
 			t.Errorf("server 4 is %+v, and the offer is passed on to %d", tc.fourth, s.to)
 		}

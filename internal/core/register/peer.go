@@ -34,11 +34,11 @@ func (p *peer) heard(m *Message) {
 	// older range was overtaken on the way, and adds nothing.
 	switch {
 	case m.ConfigRange == p.configRange:
-		p.holds = higher(p.holds, m.Held)
+		p.holds = p.holds.Max(m.Held)
 	case m.ConfigRange.From >= p.configRange.From && m.ConfigRange.To >= p.configRange.To:
 		p.holds, p.configRange = m.Held, m.ConfigRange
 	}
-	p.has = higher(p.has, m.Held)
+	p.has = p.has.Max(m.Held)
 }
 
 // answerAtRest answers a query about an object on which both copies agree,
@@ -76,11 +76,11 @@ func (r *Replica) probed(o *object, p *peer, m *Message) {
 
 // answer completes reply and sends it, after the value that the query asks for.
 func (r *Replica) answer(o *object, p *peer, m *Message, reply Message) {
-	p.wants = higher(p.wants, higher(m.Held, o.latest))
+	p.wants = p.wants.Max(m.Held.Max(o.latest))
 	if m.Flags&Again != 0 && r.overdue(p) {
 		p.has = m.Tag
 	}
-	p.has = higher(p.has, m.Tag)
+	p.has = p.has.Max(m.Tag)
 	if m.Flags&WantValue != 0 && p.has.Less(o.held) {
 		r.push(o, p, 0)
 	}
@@ -92,8 +92,8 @@ func (r *Replica) answer(o *object, p *peer, m *Message, reply Message) {
 }
 
 func (r *Replica) stored(o *object, p *peer, m *Message) {
-	p.has = higher(p.has, m.Tag)
-	p.willReport = higher(p.willReport, m.Tag)
+	p.has = p.has.Max(m.Tag)
+	p.willReport = p.willReport.Max(m.Tag)
 	if m.Flags&Spread != 0 {
 		r.spread(o, m.Tag)
 	}
@@ -137,7 +137,7 @@ func (r *Replica) leftToSpread(o *object, tag Tag, c quorum.Config) {
 // report tells p, now or later, that this copy holds tag.
 func (r *Replica) report(o *object, p *peer, tag Tag) {
 	if o.held.Less(tag) {
-		p.wants = higher(p.wants, tag)
+		p.wants = p.wants.Max(tag)
 		return
 	}
 	r.send(o, p.id, Message{Kind: Holds})
@@ -145,9 +145,9 @@ func (r *Replica) report(o *object, p *peer, tag Tag) {
 
 // push sends p the latest value.
 func (r *Replica) push(o *object, p *peer, flags Flags) {
-	p.has, p.sentAt = higher(p.has, o.latest), r.host.Now()
+	p.has, p.sentAt = p.has.Max(o.latest), r.host.Now()
 	if flags&WantHolds != 0 {
-		p.willReport = higher(p.willReport, o.latest)
+		p.willReport = p.willReport.Max(o.latest)
 	}
 	v, ok := o.latestVersion()
 	if !ok {
@@ -156,7 +156,7 @@ func (r *Replica) push(o *object, p *peer, flags Flags) {
 		return
 	}
 	if o.held != v.Tag {
-		p.wants = higher(p.wants, v.Tag)
+		p.wants = p.wants.Max(v.Tag)
 	}
 	r.send(o, p.id, Message{Kind: Store, Flags: flags | p.flags, Tag: v.Tag, Value: v.Value})
 	p.owed, p.flags = false, 0

@@ -88,19 +88,19 @@ func (r *Replica) ask(op *operation, id quorum.ServerID, flags Flags) {
 		m.TagProposal = new(w.tagProposal)
 	}
 	p := o.peer(id)
-	p.willReport = higher(p.willReport, o.held)
+	p.willReport = p.willReport.Max(o.held)
 	r.send(o, id, m)
 }
 
 func (r *Replica) answered(o *object, p *peer, m *Message) {
-	p.has = higher(p.has, m.Tag)
-	p.willReport = higher(p.willReport, m.Tag)
+	p.has = p.has.Max(m.Tag)
+	p.willReport = p.willReport.Max(m.Tag)
 	op := r.rounds[m.Round]
 	if op == nil || op.object != o || op.round != m.Round {
 		return
 	}
-	if inq := op.inquiry(); inq != nil {
-		inq.add(p.id, m.Held, m.Report)
+	if inq := op.inquiry(); inq != nil && m.Report != nil {
+		inq.Add(p.id, m.Held, m.Report)
 	}
 	if m.Cutoff != 0 && op.write != nil {
 		op.write.cutoff = max(op.write.cutoff, m.Cutoff)
@@ -111,7 +111,7 @@ func (r *Replica) answered(o *object, p *peer, m *Message) {
 
 func (r *Replica) vote(op *operation, v quorum.Vote, held Tag) {
 	op.votes = append(op.votes, v)
-	op.highest = higher(op.highest, held)
+	op.highest = op.highest.Max(held)
 	op.queried = op.votes.Carry(op.span)
 }
 
@@ -124,7 +124,7 @@ func (r *Replica) followView(op *operation, consecutive bool) {
 	if !op.queried {
 		// The answers from here on may come from copies that have dropped a
 		// tombstone, which this one was given after it cast its own vote.
-		op.highest = higher(op.highest, op.object.held)
+		op.highest = op.highest.Max(op.object.held)
 	}
 	newest := r.view.Newest()
 	switch {

@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/names"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // Replica is one copy of one shard. It answers the other copies, and
@@ -15,6 +16,8 @@ import (
 // message from a later one. That is all that ties operations to handovers: once a
 // member has synced a joint view, each of its messages tells of the next configuration.
 type Replica struct {
+	Log *votelog.Log
+
 	self        quorum.ServerID
 	host        Host
 	cache       *Cache
@@ -26,7 +29,6 @@ type Replica struct {
 	horizon     Horizon
 	owner       Owner
 	observer    Observer
-	log         voteLog
 	closed      bool
 
 	known      names.Table[summary] // every object
@@ -55,7 +57,7 @@ type Owner interface {
 
 // NewReplica returns an empty copy that has no vote until SetView gives it one.
 func NewReplica(self quorum.ServerID, host Host, owner Owner, observer Observer) *Replica {
-	return &Replica{self: self, host: host, owner: owner, observer: observer, cache: host.Cache(), hedges: host.HedgeBudget(), limits: host.Limits(), objects: map[string]*object{}, rounds: map[uint64]*operation{}}
+	return &Replica{Log: votelog.New(host), self: self, host: host, owner: owner, observer: observer, cache: host.Cache(), hedges: host.HedgeBudget(), limits: host.Limits(), objects: map[string]*object{}, rounds: map[uint64]*operation{}}
 }
 
 // SetView moves the copy, and the operations under way, to a later view.
@@ -64,7 +66,7 @@ func (r *Replica) SetView(view quorum.View, configRange quorum.ConfigRange) {
 	if view.Current.Number == r.view.Next.Number {
 		r.retired = r.view.Current
 	}
-	r.logViewChange(r.view, view)
+	r.Log.ViewChanged(r.self, r.view, view)
 	r.view, r.configRange = view, configRange
 	for _, o := range slices.Clone(r.busy) {
 		for _, op := range slices.Clone(o.open) {
@@ -161,5 +163,5 @@ func (r *Replica) Close() {
 		}
 	}
 	clear(r.objects)
-	r.log.entries = nil
+	r.Log.Close()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 )
 
 // These scripts play the races of a retry between real copies. The disk is instant,
@@ -112,7 +113,7 @@ func (c *cast) read(at quorum.ServerID) *ending {
 
 var (
 	retry = Attempt{ID: first.ID, Born: first.Born, From: first.Until, Until: 5000}
-	rival = Attempt{ID: NewWriteID(2, 1), Born: 500, Until: 4000}
+	rival = Attempt{ID: tags.NewWriteID(2, 1), Born: 500, Until: 4000}
 )
 
 // requireOneVersion fails if a read saw v under another version than its retry returned.
@@ -194,8 +195,8 @@ func TestAnExpiredRangeStarvesNoBatch(t *testing.T) {
 	c.among(1, 2, 3)
 	o := c.copies[1].objects["k"]
 	o.writes.freeAt = time.Hour
-	honest := c.write(1, "v", Attempt{ID: NewWriteID(3, 1), Born: 90, Until: 4000})
-	c.write(1, "x", Attempt{ID: NewWriteID(4, 1), Born: 1, Until: 2})
+	honest := c.write(1, "v", Attempt{ID: tags.NewWriteID(3, 1), Born: 90, Until: 4000})
+	c.write(1, "x", Attempt{ID: tags.NewWriteID(4, 1), Born: 1, Until: 2})
 	c.copies[1].launch(&o.writes)
 	if c.among(1, 2, 3); honest.Result == nil || honest.Status != OK {
 		t.Fatalf("the honest write has ended as %+v", honest.Result)
@@ -213,11 +214,11 @@ func TestARetryOutlivesADeathAndAHandoverTogether(t *testing.T) {
 	c.write(3, "v", first)
 	c.oneWay(3, 2)
 	for _, id := range []quorum.ServerID{1, 3, 4} {
-		c.copies[id].NoteSeen(c.copies[3].Seen()) // as a fill does
+		c.copies[id].Log.NoteSeen(c.copies[3].Log.Seen()) // as a fill does
 		c.copies[id].SetView(quorum.View{Current: next}, always)
 	}
 	c.copies[1].near = 4
-	c.copies[4].InheritLog(3, c.copies[3].FinalLog(old.Number))
+	c.copies[4].Log.Inherit(3, c.copies[3].Log.Final(old.Number))
 	retried := c.write(1, "v", retry)
 	c.among(1, 4)
 	if accepted := c.copies[2].Entry("k").Tag; retried.Result == nil || retried.Version.Tag != accepted {
@@ -229,7 +230,7 @@ func TestARetryOutlivesADeathAndAHandoverTogether(t *testing.T) {
 // other two have restarted. Neither has a record of the object, and a tombstone GC has passed floor.
 func (c *cast) forgetfulRetry(floor uint64) *ending {
 	for _, a := range c.copies[1:] {
-		a.ForgotUntil(first.Until)
+		a.Log.ForgotUntil(first.Until)
 		a.SetHorizon(Horizon{Floor: floor, Collected: floor})
 	}
 	retried := c.write(1, "v", retry)
@@ -262,7 +263,7 @@ func TestOnlyAVersionAboveTheFloorOverwritesARetry(t *testing.T) {
 // Server 2 has seen a tag from a clock that is an hour ahead, and has forgotten other writes as old as v.
 func TestAnAcceptorReportsAnOldTagAsStored(t *testing.T) {
 	c := newCast(t, 1, 2, 3)
-	c.copies[2].ForgotUntil(uint64(time.Hour.Microseconds()))
+	c.copies[2].Log.ForgotUntil(uint64(time.Hour.Microseconds()))
 	c.write(1, "v", first)
 	c.oneWay(1, 2)
 	accepted := c.copies[2].Entry("k").Tag
@@ -361,7 +362,7 @@ func TestARetryTakesNoNewTagWhileAMajorityCouldSeeTheGuess(t *testing.T) {
 // changeCopies takes the copies from one configuration to the next, as a handover does.
 func (c *cast) changeCopies(old, next quorum.Config) {
 	for _, a := range c.copies[1:] {
-		a.NoteSeen(first.Until)
+		a.Log.NoteSeen(first.Until)
 		a.SetView(quorum.View{Current: old, Next: next}, always)
 		a.SetView(quorum.View{Current: next}, always)
 	}
@@ -388,7 +389,7 @@ func TestARetryOutlivesADeathAndAChangeOfCopiesTogether(t *testing.T) {
 		c.changeCopies(old, next)
 		c.mail = nil
 		for _, id := range []quorum.ServerID{4, 5} {
-			c.copies[3].InheritLog(id, c.copies[id].FinalLog(old.Number))
+			c.copies[3].Log.Inherit(id, c.copies[id].Log.Final(old.Number))
 		}
 		for _, a := range c.copies[1:] {
 			a.far = 2
@@ -423,7 +424,7 @@ func (c *cast) restart(id quorum.ServerID) {
 	a.Replica, a.seq, c.copies[id] = NewReplica(id, a, a, a), old.seq, a
 	a.SetView(old.view, always)
 	a.SetHorizon(old.horizon)
-	a.RestoreLog(old.kept, 0)
+	a.Log.Restore(old.kept, 0)
 	if e := old.Entry("k"); !e.Tag.IsZero() {
 		a.Restore(e)
 	}
@@ -451,10 +452,10 @@ func TestARetryOutlivesRestartsOfEveryMember(t *testing.T) {
 func TestARestartedMemberRemembersWhoHasLeft(t *testing.T) {
 	c := newCast(t, 1, 2, 3, 4)
 	c.copies[1].view = quorum.View{Current: config(1, 1, 2, 3)}
-	c.copies[1].NoteSeen(first.Until)
+	c.copies[1].Log.NoteSeen(first.Until)
 	c.copies[1].SetView(quorum.View{Current: config(2, 1, 2, 4)}, always)
 	c.restart(1)
-	if report := c.copies[1].log.recall(retry); !report.Complete || len(report.Departed) != 1 || c.copies[1].Seen() != first.Until {
+	if report := c.copies[1].Log.Report(retry.ID, retry.Born); !report.Complete || len(report.Departed) != 1 || c.copies[1].Log.Seen() != first.Until {
 		t.Fatalf("the report is %+v", report)
 	}
 }
@@ -494,7 +495,7 @@ func TestARetryTakesANewTagOnlyOnceAQuorumHasPassedTheGuess(t *testing.T) {
 // Only server 1 knows that the guess was valid. This is seed 50362641 at 64e18f3.
 func TestARetryAdoptsAGuessThatGotItsVotesTooLate(t *testing.T) {
 	c := newCast(t, 1, 2, 3, 4, 5)
-	c.copies[3].ForgotUntil(first.Until)
+	c.copies[3].Log.ForgotUntil(first.Until)
 	write := c.write(1, "v", first)
 	c.mail = nil // the offer is lost, so no verdict comes
 	c.copies[1].resend(c.copies[1].objects["k"].open[0])

@@ -7,6 +7,8 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // These are races across handovers that the simulator's seeds reach too seldom
@@ -20,10 +22,10 @@ type stage struct {
 	syncs []func()
 	seq   uint64
 	cache Cache
-	kept  []LogRecord
+	kept  []votelog.Record
 }
 
-func (s *stage) KeepLogRecord(r LogRecord) { s.kept = append(s.kept, r) }
+func (s *stage) KeepLogRecord(r votelog.Record) { s.kept = append(s.kept, r) }
 
 func (s *stage) Send(_ quorum.ServerID, m *Message) bool { s.sent = append(s.sent, m); return true }
 func (s *stage) Peer(id quorum.ServerID) Peer {
@@ -51,7 +53,7 @@ func (s *stage) RaiseCutoff(cutoff uint64, synced func()) {
 }
 
 // first is a write's first attempt.
-var first = Attempt{ID: NewWriteID(1, 1), Born: 90, Until: 1000}
+var first = Attempt{ID: tags.NewWriteID(1, 1), Born: 90, Until: 1000}
 
 func config(number uint64, members ...quorum.ServerID) quorum.Config {
 	return quorum.Config{Number: number, Members: members}
@@ -105,7 +107,7 @@ func TestOfferFromRetiredConfigurationNeedsItsMajority(t *testing.T) {
 	for _, base := range []uint64{1, 2} {
 		s := newStage(quorum.View{Current: old, Next: next})
 		s.SetView(quorum.View{Current: next}, always)
-		s.hear(2, Message{Kind: Offer, Round: 7, Tag: Tag{Time: 5}, TagProposal: &TagProposal{Tag: Tag{Time: 5}, Until: 6}, Base: base, ConfigRange: always})
+		s.hear(2, Message{Kind: Offer, Round: 7, Tag: Tag{Time: 5}, TagProposal: &votelog.Proposal{Tag: Tag{Time: 5}, Until: 6}, Base: base, ConfigRange: always})
 		if accepted := s.said(Accept); accepted != (base == 2) {
 			t.Errorf("an offer from configuration %d: accepted=%v", base, accepted)
 		}
@@ -160,7 +162,7 @@ func TestQueryThatOutlivesTombstoneGCStillFindsTheDelete(t *testing.T) {
 // in the new one may be known to servers 4 and 5 alone.
 func TestOfferInAJointViewNeedsBothMajorities(t *testing.T) {
 	s := newStage(quorum.View{Current: config(1, 1, 2, 3), Next: config(2, 1, 4, 5)})
-	s.hear(2, Message{Kind: Offer, Round: 7, Tag: Tag{Time: 5}, TagProposal: &TagProposal{Tag: Tag{Time: 5}, Until: 6}, Base: 1, ConfigRange: always})
+	s.hear(2, Message{Kind: Offer, Round: 7, Tag: Tag{Time: 5}, TagProposal: &votelog.Proposal{Tag: Tag{Time: 5}, Until: 6}, Base: 1, ConfigRange: always})
 	if s.said(Accept) || !s.said(Offer) {
 		t.Fatal("the offer was not passed on to a member of the new configuration")
 	}

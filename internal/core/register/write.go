@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // writeState is how far one attempt at a write has got.
@@ -42,10 +43,10 @@ type write struct {
 	attempt     Attempt
 	value       Value
 	state       writeState
-	tagProposal TagProposal // from guessing on
-	offer       offer       // of that proposal
-	inquiry     *inquiry    // while inquiring
-	cutoff      uint64      // the highest Horizon.Cutoff because of which a member has refused its vote
+	tagProposal votelog.Proposal // from guessing on
+	offer       offer            // of that proposal
+	inquiry     *inquiry         // while inquiring
+	cutoff      uint64           // the highest Horizon.Cutoff because of which a member has refused its vote
 	// inTime says that this copy stored the tag before any retry could have asked about it.
 	inTime bool
 	// retried says that the write's retrier has abandoned this attempt, and made another.
@@ -88,7 +89,7 @@ func (r *Replica) advanceWrite(op *operation, settled Tag) {
 	if w.state == guessing && !op.ended {
 		r.advanceGuess(op)
 	}
-	if settled.createdAbove(w.tagProposal.Tag) {
+	if createdAbove(settled, w.tagProposal.Tag) {
 		settled = Tag{}
 	}
 	if w.state == confirming && !op.ended {
@@ -162,7 +163,7 @@ func (r *Replica) proposeAbove(op *operation, highest Tag) {
 		r.proposeValid(op, tag)
 		return
 	}
-	w.state, w.tagProposal, w.inquiry = lapsed, TagProposal{Tag: tag}, nil
+	w.state, w.tagProposal, w.inquiry = lapsed, votelog.Proposal{Tag: tag}, nil
 	r.host.After(lapseWait, func() {
 		if !op.ended {
 			r.endExpired(op, tag.Time)
@@ -176,7 +177,7 @@ func (r *Replica) proposeAbove(op *operation, highest Tag) {
 func (r *Replica) proposeValid(op *operation, tag Tag) {
 	o, w := op.object, op.write
 	invariant.Check(!w.offer.open, "a write takes no second tag while its offer may be accepted")
-	w.tagProposal, w.inquiry = TagProposal{Tag: tag, Until: w.attempt.Until, Valid: true}, nil
+	w.tagProposal, w.inquiry = votelog.Proposal{Tag: tag, Until: w.attempt.Until, Valid: true}, nil
 	if !o.latest.Less(tag) {
 		// This copy has the tag or a later one. Propagating that is enough.
 		w.state, op.asked = storing, nil
@@ -205,7 +206,7 @@ func (r *Replica) commit(op *operation) {
 		// query has shown that the tag is valid, and with that on record a retry can adopt it.
 		valid := w.tagProposal
 		valid.Valid = true
-		r.appendToLog(LogEntry{TagProposal: valid})
+		r.Log.Add(votelog.Entry{Proposal: valid})
 		r.giveUp(op, r.horizon.Cutoff)
 		return
 	}
@@ -227,7 +228,7 @@ func (r *Replica) commit(op *operation) {
 	for _, id := range r.view.Members() {
 		if id != r.self {
 			p := o.peer(id)
-			p.has, p.sentAt = higher(p.has, w.tagProposal.Tag), w.offer.at
+			p.has, p.sentAt = p.has.Max(w.tagProposal.Tag), w.offer.at
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // stage is one server. Its disk is instant, and its timers run when told to.
@@ -42,7 +43,7 @@ func (s *stage) Jitter(d time.Duration) time.Duration        { return d }
 func (s *stage) Unique() (boot, seq uint64)                  { s.seq++; return 1, s.seq }
 func (s *stage) SinceClockJump() time.Duration               { return time.Hour }
 func (s *stage) HedgeBudget() *register.HedgeBudget          { return new(register.HedgeBudget) }
-func (s *stage) KeepLogRecord(register.LogRecord)            {}
+func (s *stage) KeepLogRecord(votelog.Record)                {}
 func (s *stage) Limits() *limits.Limits                      { return &limits.Default }
 func (s *stage) Cache() *register.Cache                      { return &s.cache }
 func (s *stage) SaveRecord(reconfig.Record)                  {}

@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // stage is server 1, with a real register. Its disk is instant, and the script plays its peers.
@@ -65,7 +66,7 @@ func (s *stage) Load(name string, done func(register.Version)) {
 
 func (s *stage) AfterSync(f func())                 { s.After(0, f) }
 func (s *stage) After(d time.Duration, f func())    { s.timers = append(s.timers, timer{s.now + d, f}) }
-func (s *stage) KeepLogRecord(register.LogRecord)   {}
+func (s *stage) KeepLogRecord(votelog.Record)       {}
 func (s *stage) HedgeBudget() *register.HedgeBudget { return &s.hedges }
 func (s *stage) Cache() *register.Cache             { return &s.cache }
 func (s *stage) Limits() *limits.Limits             { return &limits.Default }

@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/lab/history"
 )
 
@@ -41,7 +42,7 @@ type clients struct {
 	open     []*call
 	calls    []*call // by the number that is also a write's value
 	history  []history.Op
-	inquired map[register.WriteID]bool     // writes that some server has retried
+	inquired map[tags.WriteID]bool         // writes that some server has retried
 	versions map[register.Tag]register.Tag // that clients were given, by their write id and RMW alone
 	instant  int64                         // counts beginnings and ends, which is stricter than the time
 }

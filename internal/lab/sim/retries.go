@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/replay"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 )
 
 // retrying is the state of a client that finishes its write through other servers,
@@ -36,7 +37,7 @@ func (w *world) sendAttempt(c *call, p *process) {
 	r.count++
 	a, count := &r.attempt, r.count
 	if !a.IsRetry() {
-		a.ID = register.NewWriteID(w.Uint64N(256)<<36|1, uint64(c.number<<8|count))
+		a.ID = tags.NewWriteID(w.Uint64N(256)<<36|1, uint64(c.number<<8|count))
 		a.Born = now - uint64(w.spell(w.mix.Latency).Microseconds())
 	}
 	a.Until = max(now, a.From, r.earliest) + uint64(w.mix.TagRange.Microseconds())
@@ -177,7 +178,7 @@ func (w *world) checkSuperseded(c *call, lower, higher register.Tag) {
 	}
 	o := c.object
 	overwritten := w.chains[o.shard].installed.Majority(func(id quorum.ServerID) bool { return lower.Less(o.tagOn(w.disks[id])) })
-	if !w.inquired[register.WriteID{Boot: higher.Boot, Seq: higher.Seq}] || !overwritten || !c.revealed.IsZero() && c.revealed != higher {
+	if !w.inquired[tags.WriteID{Boot: higher.Boot, Seq: higher.Seq}] || !overwritten || !c.revealed.IsZero() && c.revealed != higher {
 		w.failf("%v is stored under two tags, %v and %v", c, lower, higher)
 	}
 	w.mark("unread tag superseded by a retry")

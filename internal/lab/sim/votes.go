@@ -3,7 +3,7 @@ package sim
 import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // voteFile is the machine's memory of its latest process's vote logs, as package votefile keeps it.
@@ -15,10 +15,10 @@ type voteFile struct {
 
 type shardRecord struct {
 	shard quorum.Shard
-	register.LogRecord
+	votelog.Record
 }
 
-func (p *process) KeepLogRecord(s quorum.Shard, r register.LogRecord) {
+func (p *process) KeepLogRecord(s quorum.Shard, r votelog.Record) {
 	if p.dead || p.w.mix.KeptVotes == 0 {
 		return
 	}
@@ -36,9 +36,9 @@ func (w *world) takeVotes(m *machine) *node.VoteLogs {
 		return nil
 	}
 	w.markIf(len(f.records) > 0, "votes outlive their process")
-	kept := &node.VoteLogs{Forgotten: f.forgotten, Records: map[quorum.Shard][]register.LogRecord{}}
+	kept := &node.VoteLogs{Forgotten: f.forgotten, Records: map[quorum.Shard][]votelog.Record{}}
 	for _, r := range f.records {
-		kept.Records[r.shard] = append(kept.Records[r.shard], r.LogRecord)
+		kept.Records[r.shard] = append(kept.Records[r.shard], r.Record)
 	}
 	return kept
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 )
 
 const (
@@ -46,7 +47,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	return &world{
 		dice: dice{rand.New(rand.NewPCG(seed, quorum.Mix(seed)))},
 		seed: seed, trace: trace, marks: Marks{}, disks: []*disk{nil}, grain: 1,
-		clients: clients{inquired: map[register.WriteID]bool{}, versions: map[register.Tag]register.Tag{}},
+		clients: clients{inquired: map[tags.WriteID]bool{}, versions: map[register.Tag]register.Tag{}},
 		oracle:  oracle{seats: map[seatKey]*seat{}},
 	}
 }

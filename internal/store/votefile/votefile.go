@@ -1,4 +1,4 @@
-// Package votefile keeps a server's vote logs across a restart of its process (see register.LogRecord).
+// Package votefile keeps a server's vote logs across a restart of its process (see votelog.Record).
 //
 // The file is a ring buffer that is mapped into memory, so a record costs a few stores and no system
 // call. What a process has stored in a shared mapping is the kernel's, and survives even SIGKILL.
@@ -15,6 +15,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 const (
@@ -42,7 +43,7 @@ type slot struct {
 	time, until uint64
 	high, low   uint64 // a write's id, or a departure's server and configuration
 	shard, bump uint32
-	kind        register.LogKind
+	kind        votelog.Kind
 	valid       bool // or handed on
 }
 
@@ -56,7 +57,7 @@ type File struct {
 func (r *ring) take(kernel [40]byte, boot uint64) (kept *node.VoteLogs) {
 	first, next := r.first.Load(), r.next.Load()
 	if r.format == format && r.kernel == kernel && boot != 0 && r.boot.Load() == boot && next-first <= capacity {
-		kept = &node.VoteLogs{Forgotten: r.forgotten.Load(), Records: map[quorum.Shard][]register.LogRecord{}}
+		kept = &node.VoteLogs{Forgotten: r.forgotten.Load(), Records: map[quorum.Shard][]votelog.Record{}}
 		for i := first; i < next; i++ {
 			s := &r.slots[i%capacity]
 			kept.Records[quorum.Shard(s.shard)] = append(kept.Records[quorum.Shard(s.shard)], s.record())
@@ -70,14 +71,14 @@ func (r *ring) take(kernel [40]byte, boot uint64) (kept *node.VoteLogs) {
 	return kept
 }
 
-func (s *slot) record() register.LogRecord {
-	rec := register.LogRecord{Kind: s.kind, Time: s.time}
+func (s *slot) record() votelog.Record {
+	rec := votelog.Record{Kind: s.kind, Time: s.time}
 	switch s.kind {
-	case register.LoggedVote, register.LoggedStore:
+	case votelog.Voted, votelog.Stored:
 		tag := register.Tag{Time: s.time, Bump: s.bump, Boot: s.high, Seq: s.low}
-		rec.TagProposal = register.TagProposal{Tag: tag, Until: s.until, Valid: s.valid}
-	case register.LoggedDeparture:
-		rec.Departure = register.Departure{ID: quorum.ServerID(s.high), Config: s.low, HandedOn: s.valid}
+		rec.Proposal = votelog.Proposal{Tag: tag, Until: s.until, Valid: s.valid}
+	case votelog.Departed:
+		rec.Departure = votelog.Departure{ID: quorum.ServerID(s.high), Config: s.low, HandedOn: s.valid}
 	}
 	return rec
 }
@@ -90,7 +91,7 @@ func (f *File) Claim(boot uint64) {
 }
 
 // Append adds a record, in place of the oldest if the ring is full.
-func (f *File) Append(shard quorum.Shard, rec register.LogRecord) {
+func (f *File) Append(shard quorum.Shard, rec votelog.Record) {
 	if f == nil {
 		return
 	}
@@ -101,9 +102,9 @@ func (f *File) Append(shard quorum.Shard, rec register.LogRecord) {
 		r.forgotten.Store(max(r.forgotten.Load(), s.time))
 		r.first.Store(next + 1 - capacity)
 	}
-	p := rec.TagProposal
+	p := rec.Proposal
 	*s = slot{time: rec.Time, until: p.Until, high: p.Tag.Boot, low: p.Tag.Seq, shard: uint32(shard), bump: p.Tag.Bump, kind: rec.Kind, valid: p.Valid}
-	if d := rec.Departure; rec.Kind == register.LoggedDeparture {
+	if d := rec.Departure; rec.Kind == votelog.Departed {
 		s.high, s.low, s.valid = uint64(d.ID), d.Config, d.HandedOn
 	}
 	r.next.Store(next + 1)

@@ -10,6 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 func open(t *testing.T, dir string, id quorum.ServerID, previousBoot uint64) (*File, *node.VoteLogs) {
@@ -26,11 +27,11 @@ func TestTheNextStartFindsTheLatestRecords(t *testing.T) {
 	f, _ := open(t, dir, 1, 0)
 	f.Claim(7)
 	for i := range uint64(capacity) {
-		f.Append(0, register.LogRecord{Kind: register.LoggedSeen, Time: 1_000_000 - i})
+		f.Append(0, votelog.Record{Kind: votelog.Seen, Time: 1_000_000 - i})
 	}
-	want := []register.LogRecord{
-		{Kind: register.LoggedVote, Time: 1, TagProposal: register.TagProposal{Tag: register.Tag{Time: 1, Bump: 2, Boot: 3, Seq: 4}, Until: 5, Valid: true}},
-		{Kind: register.LoggedDeparture, Time: 6, Departure: register.Departure{ID: 7, Config: 8, HandedOn: true}},
+	want := []votelog.Record{
+		{Kind: votelog.Voted, Time: 1, Proposal: votelog.Proposal{Tag: register.Tag{Time: 1, Bump: 2, Boot: 3, Seq: 4}, Until: 5, Valid: true}},
+		{Kind: votelog.Departed, Time: 6, Departure: votelog.Departure{ID: 7, Config: 8, HandedOn: true}},
 	}
 	for _, rec := range want {
 		f.Append(9, rec)

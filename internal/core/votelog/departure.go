@@ -1,4 +1,4 @@
-package register
+package votelog
 
 import (
 	"slices"
@@ -28,11 +28,11 @@ type departure struct {
 	at        time.Duration
 }
 
-// FinalLog is the vote log of a copy that has left its shard.
-type FinalLog struct {
+// Final is the vote log of a copy that has left its shard.
+type Final struct {
 	Config    uint64 // the last that the copy was in
 	Forgotten uint64
-	Entries   []LogEntry
+	Entries   []Entry
 }
 
 // nobody is the id in a Departure that stands for a rise from three copies to five. Two members
@@ -40,36 +40,36 @@ type FinalLog struct {
 // one member, where five copies allow two. This departure is never handed on, so it uses up the other.
 const nobody quorum.ServerID = 0
 
-// logViewChange notes who has left between two views.
-func (r *Replica) logViewChange(before, after quorum.View) {
+// ViewChanged notes who has left between two views.
+func (l *Log) ViewChanged(self quorum.ServerID, before, after quorum.View) {
 	was, is := len(before.Current.Members)/2+1, len(after.Current.Members)/2+1
 	switch {
 	case before.Current.Number == 0:
 		return
 	case after.Current.Number > before.Current.Number+1, is > was && (was != 2 || is != 3):
 		// This copy can't say who took part in the writes so far, or how many made a quorum.
-		r.ForgotUntil(r.log.seen)
+		l.ForgotUntil(l.seen)
 		return
 	case is > was:
-		r.logDeparture(Departure{ID: nobody, Config: before.Current.Number}, r.log.seen)
+		l.addDeparture(Departure{ID: nobody, Config: before.Current.Number}, l.seen)
 	}
 	for _, id := range before.Members() {
-		if !after.Has(id) && id != r.self {
-			r.logDeparture(Departure{ID: id, Config: before.Current.Number}, r.log.seen)
+		if !after.Has(id) && id != self {
+			l.addDeparture(Departure{ID: id, Config: before.Current.Number}, l.seen)
 		}
 	}
 }
 
-func (r *Replica) logDeparture(d Departure, seen uint64) {
-	r.host.KeepLogRecord(LogRecord{Kind: LoggedDeparture, Time: seen, Departure: d})
-	r.log.departures = append(r.log.departures, departure{Departure: d, seen: seen, at: r.host.Now()})
-	r.trimLogLater()
+func (l *Log) addDeparture(d Departure, seen uint64) {
+	l.host.KeepLogRecord(Record{Kind: Departed, Time: seen, Departure: d})
+	l.departures = append(l.departures, departure{Departure: d, seen: seen, at: l.host.Now()})
+	l.trimLater()
 }
 
-// FinalLog is for a copy that knows durably that config was its last.
-func (r *Replica) FinalLog(config uint64) *FinalLog {
-	final := &FinalLog{Config: config, Forgotten: r.log.forgotten}
-	for _, d := range r.log.departures { // this copy may be the only one to know of them
+// Final is for a copy that knows durably that config was its last.
+func (l *Log) Final(config uint64) *Final {
+	final := &Final{Config: config, Forgotten: l.forgotten}
+	for _, d := range l.departures { // this copy may be the only one to know of them
 		switch {
 		case d.Config == config: // whoever knows that this copy has left knows of these too
 		case d.HandedOn:
@@ -79,53 +79,53 @@ func (r *Replica) FinalLog(config uint64) *FinalLog {
 		}
 	}
 	// An inherited entry begins a new life in its heir's log, so age is judged here by the tag.
-	oldest := r.host.Time() - min(r.host.Time(), uint64(RetryWindow.Microseconds()))
-	for i, e := range r.log.entries {
-		if i < len(r.log.entries)-r.limits.HandedOn || e.Tag.Time < oldest {
+	oldest := l.host.Time() - min(l.host.Time(), uint64(RetryWindow.Microseconds()))
+	for i, e := range l.entries {
+		if i < len(l.entries)-l.host.Limits().HandedOn || e.Tag.Time < oldest {
 			final.Forgotten = max(final.Forgotten, e.Tag.Time)
 		} else {
-			final.Entries = append(final.Entries, e.LogEntry)
+			final.Entries = append(final.Entries, e.Entry)
 		}
 	}
 	return final
 }
 
-// InheritLog adds the log of a member that has left to this copy's own.
-func (r *Replica) InheritLog(from quorum.ServerID, final *FinalLog) {
-	if r.log.awaited(from, final.Config) < 0 {
+// Inherit adds the log of a member that has left to this copy's own.
+func (l *Log) Inherit(from quorum.ServerID, final *Final) {
+	if l.awaited(from, final.Config) < 0 {
 		return
 	}
 	// The members' logs overlap, and would multiply with each handover if they were simply joined.
-	lacks := make(map[LogEntry]bool, len(final.Entries))
+	lacks := make(map[Entry]bool, len(final.Entries))
 	for _, e := range final.Entries {
 		lacks[e] = true
 	}
-	for _, e := range r.log.entries {
-		delete(lacks, e.LogEntry)
+	for _, e := range l.entries {
+		delete(lacks, e.Entry)
 	}
 	for _, e := range final.Entries {
 		if lacks[e] {
-			r.appendToLog(e)
+			l.Add(e)
 		}
 	}
-	r.noteHandedOn(from, final.Config, final.Forgotten) // last, in case the process is killed
+	l.noteHandedOn(from, final.Config, final.Forgotten) // last, in case the process is killed
 }
 
 // awaited returns the index of a departure whose log has not been handed on, or -1.
-func (l *voteLog) awaited(id quorum.ServerID, config uint64) int {
+func (l *Log) awaited(id quorum.ServerID, config uint64) int {
 	return slices.IndexFunc(l.departures, func(d departure) bool { return d.Departure == Departure{ID: id, Config: config} })
 }
 
-func (r *Replica) noteHandedOn(id quorum.ServerID, config, forgotten uint64) {
-	if i := r.log.awaited(id, config); i >= 0 {
-		d := &r.log.departures[i]
+func (l *Log) noteHandedOn(id quorum.ServerID, config, forgotten uint64) {
+	if i := l.awaited(id, config); i >= 0 {
+		d := &l.departures[i]
 		d.HandedOn, d.forgotten = true, forgotten
-		r.host.KeepLogRecord(LogRecord{Kind: LoggedDeparture, Time: forgotten, Departure: d.Departure})
+		l.host.KeepLogRecord(Record{Kind: Departed, Time: forgotten, Departure: d.Departure})
 	}
 }
 
 // departedSince lists those who may have had a part in a write that was born at that time.
-func (l *voteLog) departedSince(born uint64) (departed []Departure) {
+func (l *Log) departedSince(born uint64) (departed []Departure) {
 	for _, d := range l.departures {
 		if d.seen >= born {
 			d.HandedOn = d.HandedOn && max(d.forgotten, l.forgotten) < born
@@ -133,24 +133,4 @@ func (l *voteLog) departedSince(born uint64) (departed []Departure) {
 		}
 	}
 	return departed
-}
-
-// addDeparture merges one member's word on a departure with the other members'.
-func (inq *inquiry) addDeparture(d Departure) {
-	i := slices.IndexFunc(inq.departures, func(e Departure) bool { return e.ID == d.ID && e.Config == d.Config })
-	if i < 0 {
-		inq.departures = append(inq.departures, d)
-	} else if d.HandedOn {
-		inq.departures[i] = d
-	}
-}
-
-// lost lists the servers that have left, and whose logs no report has covered.
-func (inq *inquiry) lost() (ids quorum.Set) {
-	for _, d := range inq.departures {
-		if !d.HandedOn {
-			ids.Add(d.ID)
-		}
-	}
-	return ids
 }

@@ -1,4 +1,5 @@
-package register
+// Package tags has the timestamps that order the versions of an object.
+package tags
 
 import (
 	"cmp"
@@ -22,10 +23,10 @@ type Tag struct {
 	RMW uint64
 }
 
-// An encoded tag has PlainTagSize bytes if its RMW is zero, and otherwise MaxTagSize.
+// An encoded tag has PlainSize bytes if its RMW is zero, and otherwise MaxSize.
 const (
-	PlainTagSize = 28
-	MaxTagSize   = PlainTagSize + 8
+	PlainSize = 28
+	MaxSize   = PlainSize + 8
 )
 
 // Compare returns -1, 0 or +1 as t is older than, equal to or newer than u.
@@ -40,7 +41,12 @@ func (t Tag) Compare(u Tag) int {
 func (t Tag) Less(u Tag) bool { return t.Compare(u) < 0 }
 
 // Max is the newer of t and u.
-func (t Tag) Max(u Tag) Tag { return higher(t, u) }
+func (t Tag) Max(u Tag) Tag {
+	if t.Less(u) {
+		return u
+	}
+	return t
+}
 
 // IsZero reports whether t stands for no write at all.
 func (t Tag) IsZero() bool { return t == Tag{} }
@@ -57,15 +63,15 @@ func (t Tag) Append(b []byte) []byte {
 	return b
 }
 
-// ParseTag is the inverse of Append. It reports false for bytes that Append can't produce.
-func ParseTag(b []byte) (Tag, bool) {
-	if len(b) != PlainTagSize && len(b) != MaxTagSize {
+// Parse is the inverse of Append. It reports false for bytes that Append can't produce.
+func Parse(b []byte) (Tag, bool) {
+	if len(b) != PlainSize && len(b) != MaxSize {
 		return Tag{}, false
 	}
 	be := binary.BigEndian
 	t := Tag{Time: be.Uint64(b), Bump: be.Uint32(b[8:]), Boot: be.Uint64(b[12:]), Seq: be.Uint64(b[20:])}
-	if len(b) == MaxTagSize {
-		if t.RMW = be.Uint64(b[PlainTagSize:]); t.RMW == 0 {
+	if len(b) == MaxSize {
+		if t.RMW = be.Uint64(b[PlainSize:]); t.RMW == 0 {
 			return Tag{}, false
 		}
 	}
@@ -80,31 +86,19 @@ func (t Tag) String() string {
 	return s
 }
 
-// Value is what a write stores. Data is shared between queues and never changed.
-type Value struct {
-	Data    []byte
-	Sum     uint32 // CRC-32C of Data, made by the writer and checked at every stop
-	Deleted bool   // a tombstone: deletes are writes
-	Damaged bool   // the disk has the tag, but not the bytes; never sent to a peer
-	// Expires is the Host.Time at which servers delete this version, or zero. Only an update sets it.
-	Expires uint64
+// WriteID names one write across all its attempts. It is the Boot and Seq of every
+// tag that the write is given, so a tag shows which write it belongs to.
+//
+// Whoever makes an id must use it for one value of one object only.
+type WriteID struct{ Boot, Seq uint64 }
+
+// batchBits is how many of an id's lowest bits are kept free; each write of a batch is told a version of its own.
+const batchBits = 20
+
+// NewWriteID makes an id from a pair that is never used twice.
+func NewWriteID(boot, seq uint64) WriteID {
+	return WriteID{boot, seq<<batchBits | (1<<batchBits - 1)}
 }
 
-// Overdue reports whether v has expired by the given time. A client must not be shown such a value.
-func (v Value) Overdue(time uint64) bool { return v.Expires != 0 && v.Expires <= time }
-
-// Version is a value with the tag that it was written under.
-type Version struct {
-	Tag   Tag
-	Value Value
-}
-
-// Entry describes an object without its bytes.
-type Entry struct {
-	Name    string
-	Tag     Tag
-	Size    int
-	Deleted bool
-	Damaged bool   // this copy can't read the value; never sent to a peer
-	Expires uint64 // never sent to a peer
-}
+// WriteID is the id of the write that t belongs to, or that it descends from.
+func (t Tag) WriteID() WriteID { return WriteID{t.Boot, t.Seq} }
