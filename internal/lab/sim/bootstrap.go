@@ -41,11 +41,7 @@ func (w *world) initUntilStarted() {
 	})
 }
 
-func (w *world) init() {
-	if procs := w.running(); len(procs) > 0 {
-		w.initAt(oneOf(w.dice, procs...))
-	}
-}
+func (w *world) init() { w.atOneOf(w.running(), w.initAt) }
 
 func (w *world) initAt(p *process) {
 	w.logf(p.machine, "init")

@@ -119,7 +119,7 @@ func (w *world) noteDoubleDamage(p *process, o *object) {
 
 // overwriteLost writes each object that is promised to be readable only after a write.
 func (w *world) overwriteLost() {
-	procs := slices.DeleteFunc(w.running(), func(p *process) bool { return p.draining || !p.node.Ready() })
+	procs := w.readyServers()
 	for _, o := range w.objects {
 		if !o.mayBeLost || len(procs) == 0 {
 			continue

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	heartbeats "github.com/theseus-mem/theseus/internal/core/detector"
-	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -17,7 +16,6 @@ import (
 func (s scene) mortal(ttl time.Duration) *counter {
 	s.seed = updateSeeds
 	s.createCounters()
-	s.mix.Limits = limits.Default
 	s.weights[putWithTTL]++ // so that the oracle allows for expiry
 	s.renew(s.counters[0], 1, ttl)
 	return s.counters[0]

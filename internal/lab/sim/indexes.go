@@ -83,7 +83,7 @@ func (w *world) index(p *process, x *indexer, timeout time.Duration, done func(r
 	}
 	p.run(func() {
 		p.node.Index(x.shard, x.prefix, x.known, timeout, func(r node.Reply) {
-			if done(r.Status); p.dead || r.Status != register.OK {
+			if done(r.Status); p.dead || r.Status != register.OK || r.More && w.mix.Limits.IndexEntries < len(w.objects)+len(w.counters) {
 				return
 			}
 			x.known = r.Entries
@@ -112,7 +112,7 @@ func (w *world) checkEntries(x *indexer, entries []register.Entry) {
 
 // indexEverywhere requires progress once the majorities are healthy.
 func (w *world) indexEverywhere() {
-	procs := slices.DeleteFunc(w.running(), func(p *process) bool { return p.draining || !p.node.Ready() })
+	procs := w.readyServers()
 	if len(procs) == 0 {
 		return
 	}

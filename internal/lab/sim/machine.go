@@ -44,7 +44,7 @@ func (w *world) start(m *machine) {
 	d := m.disk
 	boot := (w.Uint64N(256)<<12 | w.boots) << 24 // short in a trace, in no order, and far apart
 	cfg := node.Config{ID: m.id, Region: m.region, Boot: boot, Restarted: d.lineage != nil,
-		ClusterConfig: d.clusterConfig, Records: map[quorum.Shard]reconfig.Record{}, Ledger: d.ledger, TimeBound: d.timeBound, Limits: new(w.mix.Limits), SilenceTimeout: w.mix.Silence,
+		ClusterConfig: d.clusterConfig, Records: map[quorum.Shard]reconfig.Record{}, Ledger: d.ledger, TimeBound: d.timeBound, Limits: &w.mix.Limits, SilenceTimeout: w.mix.Silence,
 		CacheBytes: int(boot>>24) % 3 * 200} // none, one value or a few
 	rate := float64(w.mix.CopyRate)
 	cfg.CopyLimits = copyrate.Limits{Least: rate * 3 / 4, First: rate, Most: rate * 5 / 4}
@@ -136,4 +136,19 @@ func (w *world) running() []*process {
 		}
 	}
 	return procs
+}
+
+func (w *world) readyServers() []*process {
+	return slices.DeleteFunc(w.running(), func(p *process) bool { return p.draining || !p.node.Ready() })
+}
+
+// atAnyServer does f at some server that can take a call, if there is one.
+func (w *world) atAnyServer(f func(*process)) {
+	w.atOneOf(slices.DeleteFunc(w.running(), (*process).paused), f)
+}
+
+func (w *world) atOneOf(procs []*process, f func(*process)) {
+	if len(procs) > 0 {
+		f(oneOf(w.dice, procs...))
+	}
 }

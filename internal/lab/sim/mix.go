@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"reflect"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
@@ -124,7 +125,18 @@ func drawMix(d dice) mix {
 	m.Retrying, m.TagRange = oneOf[perMille](d, 0, 0, 300, 1000), oneOf(d, m.Latency, 4*m.Latency, 600*ms)
 	m.LoneDamage = oneOf[perMille](d, 0, 0, 0, 0, 0, 0, 30, 200)
 	m.KeptVotes = oneOf(d, 0, 0, 12, 10_000)
+	m.Limits.OutcomeWindow, m.Limits.OutcomePage = oneOf(d, 200*ms, 1000*ms, 5000*ms), oneOf(d, 2, 6, 128)
+	m.shrinkLimits(d, oneOf[perMille](d, 0, 0, 0, 0, 0, 0, 300, 1000))
 	return m
+}
+
+// shrinkLimits makes a share of the limits tiny. Reflection lets it find a limit that hasn't been written yet.
+func (m *mix) shrinkLimits(d dice, share perMille) {
+	for _, limit := range reflect.ValueOf(&m.Limits).Elem().Fields() {
+		if limit.Kind() == reflect.Int && d.chance(share) {
+			limit.SetInt(oneOf[int64](d, 1, 2, 3, 6))
+		}
+	}
 }
 
 // weighted picks an index by its weight, or returns -1 if all are zero.

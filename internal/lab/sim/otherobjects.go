@@ -28,8 +28,11 @@ func (d *disk) otherItems() (items int) {
 func isPlain(name string) bool { return name[0] == 'k' }
 
 func (w *world) counter(name string) *counter {
-	if name[0] == 'u' {
+	switch name[0] {
+	case 'u':
 		return w.counters[name[1]-'0']
+	case 'f':
+		return w.forged
 	}
 	return nil
 }

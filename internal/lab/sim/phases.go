@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -32,6 +33,7 @@ func (w *world) storm() {
 		w.after(w.upTo(200*ms), w.updater)
 	}
 	w.startIndexers()
+	w.startForger()
 	w.repeat(w.mix.FaultGap, w.strike)
 	w.repeat(w.mix.HandoverGap/time.Duration(w.mix.Replicas), func(p *process) { w.provokeHandover(p, oneOf(w.dice, w.objects...).shard) })
 	w.runFor(w.mix.Storm)
@@ -44,9 +46,7 @@ func (w *world) repeat(gap time.Duration, f func(*process)) {
 		if !w.stormy {
 			return
 		}
-		if procs := w.running(); len(procs) > 0 {
-			f(oneOf(w.dice, procs...))
-		}
+		w.atOneOf(w.running(), f)
 		w.repeat(gap, f)
 	})
 }
@@ -54,6 +54,9 @@ func (w *world) repeat(gap time.Duration, f func(*process)) {
 // healMajorities takes down as many servers as promise 4 allows, and heals the rest.
 func (w *world) healMajorities() {
 	w.logf(nil, "ONLY THE MAJORITIES ARE HEALED")
+	// A write may be refused or left in doubt at these limits, and from here on every write must succeed.
+	l, usual := &w.mix.Limits, limits.Default
+	l.Deferred, l.VoteLog, l.HandedOn = usual.Deferred, usual.VoteLog, usual.HandedOn
 	w.finishBootstrap()
 	var keptDown []quorum.ServerID
 	machines := slices.Clone(w.machines)
@@ -77,6 +80,7 @@ func (w *world) healMajorities() {
 	w.overwriteLost()
 	w.callEverywhere(opWrite, opRead, opScan)
 	w.updateEverywhere()
+	w.useForgedObject()
 	w.indexEverywhere()
 }
 
@@ -113,7 +117,7 @@ func (w *world) unfinishedHandover() string {
 // callEverywhere requires one operation of each kind on each object to succeed.
 func (w *world) callEverywhere(kinds ...opKind) {
 	var calls []*call
-	procs := slices.DeleteFunc(w.running(), func(p *process) bool { return p.draining || !p.node.Ready() })
+	procs := w.readyServers()
 	for _, o := range w.objects {
 		for _, kind := range kinds {
 			if len(procs) > 0 && (kind != opWrite || w.chance(500)) { // leave some objects as the storm left them

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
@@ -121,8 +120,8 @@ func (w *world) attemptEnded(c *call, reply node.Reply) {
 		wait = w.upTo(max(r.deadline-w.now, 0))
 	}
 	w.after(wait, func() {
-		if procs := slices.DeleteFunc(w.running(), (*process).paused); !c.ended && len(procs) > 0 {
-			w.sendAttempt(c, oneOf(w.dice, procs...))
+		if !c.ended {
+			w.atAnyServer(func(p *process) { w.sendAttempt(c, p) })
 		}
 	})
 }
@@ -131,14 +130,9 @@ func (w *world) attemptEnded(c *call, reply node.Reply) {
 // client makes its next attempt only once the tombstone has been dropped, even if it has given up by then.
 func (w *world) retryAfterDelete(c *call) {
 	o := c.object
-	anyServer := func(f func(*process)) {
-		if procs := slices.DeleteFunc(w.running(), (*process).paused); len(procs) > 0 {
-			f(oneOf(w.dice, procs...))
-		}
-	}
-	w.after(0, func() { anyServer(func(p *process) { w.call(p, opDelete, o, w.mix.Timeout, nil) }) })
+	w.after(0, func() { w.atAnyServer(func(p *process) { w.call(p, opDelete, o, w.mix.Timeout, nil) }) })
 	o.quietUntil = w.now + w.mix.Storm
-	o.lateAttempts = append(o.lateAttempts, func() { anyServer(func(p *process) { w.sendAttempt(c, p) }) })
+	o.lateAttempts = append(o.lateAttempts, func() { w.atAnyServer(func(p *process) { w.sendAttempt(c, p) }) })
 }
 
 // releaseLateAttempts delivers the attempts that were kept back until o's tombstone was dropped.

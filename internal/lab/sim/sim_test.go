@@ -30,7 +30,7 @@ func wantedMarks() []string {
 		"false alarm", "a second stand-in", "a drain resigns", "a stand-in is filled in a joint view",
 		"condition failed", "an update is answered from its record", "update out of its window", "expired", "created after its tombstone was collected",
 		"late duplicate of a write", "write finished by its client's retry", "unread tag superseded by a retry", "write overwritten, version unknown",
-		"replay of a write that has ended", "votes outlive their process",
+		"a forged retry succeeds", "replay of a write that has ended", "votes outlive their process",
 		"followed a change", "indexed in a joint view",
 		"changed to 3 copies", "changed to 5 copies", "a change of copies is overruled",
 		"restarted out of turn", "never came back from a restart",

@@ -2,11 +2,11 @@ package sim
 
 import (
 	"fmt"
-	"hash/crc32"
 	"slices"
 	"strconv"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -75,8 +75,7 @@ func (w *world) createCounters() {
 		return
 	}
 	for i := range oneOf(w.dice, 1, 1, 2) {
-		name := "u" + strconv.Itoa(i)
-		w.counters = append(w.counters, &counter{name: name, shard: quorum.ShardOf(name, w.mix.Shards), versions: map[register.Tag]*counterVersion{}})
+		w.counters = append(w.counters, w.newCounter("u"+strconv.Itoa(i)))
 	}
 	for op := range w.weights {
 		w.weights[op] = oneOf(w.dice, 0, 0, 1, 3)
@@ -84,8 +83,16 @@ func (w *world) createCounters() {
 	w.weights[oneOf(w.dice, addTo, addTo, putIfAbsent, putIfVersion)] += 4
 	w.weights[readCounter]++
 	w.weights[deleteCounter] += oneOf(w.dice, 0, 3)
-	w.mix.Limits.OutcomeWindow, w.mix.Limits.OutcomePage = oneOf(w.dice, 200*ms, 1000*ms, 5000*ms), oneOf(w.dice, 2, 6, 128)
 	w.resend, w.pause = oneOf[perMille](w.dice, 0, 200, 700), oneOf[perMille](w.dice, 0, 300, 800)
+}
+
+func (w *world) newCounter(name string) *counter {
+	return &counter{name: name, shard: quorum.ShardOf(name, w.mix.Shards), versions: map[register.Tag]*counterVersion{}}
+}
+
+func counterValue(total int64) register.Value {
+	data := strconv.AppendInt(nil, total, 10)
+	return register.Value{Data: data, Sum: api.Checksum(data)}
 }
 
 // updater does one operation after another while the storm lasts.
@@ -112,8 +119,7 @@ func (w *world) updater() {
 func (w *world) newCounterCall(o *counter, op counterOp) *counterCall {
 	c := &counterCall{number: len(w.updates), op: op, counter: o, told: o.told}
 	w.updates = append(w.updates, c)
-	data := strconv.AppendInt(nil, c.amount(), 10)
-	value := register.Value{Data: data, Sum: crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))}
+	value := counterValue(c.amount())
 	u := &update.Update{ID: register.Tag{Boot: 1, Seq: uint64(c.number)}, Action: update.Put, Value: value}
 	c.req = node.Request{Op: node.Update, Name: o.name, Update: u, Value: value}
 	switch op {
@@ -140,10 +146,7 @@ func (w *world) newCounterCall(o *counter, op counterOp) *counterCall {
 // attempt gives the call to some server. The first attempt takes the ID's time from that server's clock.
 func (w *world) attempt(c *counterCall, timeout time.Duration) {
 	procs := slices.DeleteFunc(w.running(), func(p *process) bool { return p.paused() || !w.stormy && (p.draining || !p.node.Ready()) })
-	if len(procs) == 0 {
-		return
-	}
-	w.attemptAt(oneOf(w.dice, procs...), c, timeout)
+	w.atOneOf(procs, func(p *process) { w.attemptAt(p, c, timeout) })
 }
 
 func (w *world) attemptAt(p *process, c *counterCall, timeout time.Duration) {
@@ -194,8 +197,4 @@ func (w *world) requireSuccess(o *counter, op counterOp, time uint64, tries int)
 	default:
 		w.failf("no progress: %v fails with a majority healthy", c)
 	}
-}
-
-func (w *world) readyServers() []*process {
-	return slices.DeleteFunc(w.running(), func(p *process) bool { return p.draining || !p.node.Ready() })
 }

@@ -39,14 +39,14 @@ type world struct {
 	oracle
 	clients
 	updaters
+	forger
 	indexers       []*indexer
 	replicaChanges replicaChanges
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	return &world{
-		dice: dice{rand.New(rand.NewPCG(seed, quorum.Mix(seed)))},
-		seed: seed, trace: trace, marks: Marks{}, disks: []*disk{nil}, grain: 1,
+		dice: newDice(seed), seed: seed, trace: trace, marks: Marks{}, disks: []*disk{nil}, grain: 1,
 		clients: clients{inquired: map[tags.WriteID]bool{}, versions: map[register.Tag]register.Tag{}},
 		oracle:  oracle{seats: map[seatKey]*seat{}},
 	}
@@ -124,6 +124,8 @@ func (q *queue) pop() event {
 
 // dice is the only source of chance.
 type dice struct{ *rand.Rand }
+
+func newDice(seed uint64) dice { return dice{rand.New(rand.NewPCG(seed, quorum.Mix(seed)))} }
 
 // perMille is a probability. Floating point could round differently on another
 // processor, and a seed must replay everywhere.
