@@ -103,6 +103,7 @@ func TestBootstrapUnderFaults(t *testing.T) {
 // server in common, and no shard loses a majority for good.
 func (w *world) troubledBootstrap() {
 	w.mix = drawMix(w.dice)
+	w.mix.liftLimits()
 	w.mix.TargetedFault, w.mix.SplitInstall, w.mix.MissedWrite = 0, 0, 0
 	w.createObjects()
 	w.startFounders()

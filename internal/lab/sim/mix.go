@@ -139,6 +139,11 @@ func (m *mix) shrinkLimits(d dice, share perMille) {
 	}
 }
 
+// liftLimits restores the limits at which a write may be refused or left in doubt, for when every write must succeed.
+func (m *mix) liftLimits() {
+	m.Limits.Deferred, m.Limits.VoteLog, m.Limits.HandedOn = limits.Default.Deferred, limits.Default.VoteLog, limits.Default.HandedOn
+}
+
 // weighted picks an index by its weight, or returns -1 if all are zero.
 func (d dice) weighted(weights []int) int {
 	total := 0

@@ -209,6 +209,9 @@ func (w *world) checkSend(p *process, to quorum.ServerID, e node.Envelope) {
 		if m.Kind == reconfig.Listing {
 			w.noteListing(p, to, e.Shard, e.Epoch)
 		}
+		if m.Kind == reconfig.Hold {
+			w.gcAt = w.now
+		}
 		if m.Kind == reconfig.Accept {
 			w.chains[e.Shard].putsForward(e.Epoch, m.Members)
 		}

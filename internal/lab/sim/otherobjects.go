@@ -15,16 +15,6 @@ type otherObject struct {
 	shard quorum.Shard
 }
 
-// otherItems is what an idle node may hold for these objects: for each, its entries in the
-// index and the schedule of expiries, its cached value, and its name. The index also keeps
-// the names of removed objects until they take up as much room as the rest.
-func (d *disk) otherItems() (items int) {
-	for name, o := range d.others {
-		items += 5 + len(o.Value.Data) + 2*len(name)
-	}
-	return items
-}
-
 func isPlain(name string) bool { return name[0] == 'k' }
 
 func (w *world) counter(name string) *counter {

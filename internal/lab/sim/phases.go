@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -54,9 +53,7 @@ func (w *world) repeat(gap time.Duration, f func(*process)) {
 // healMajorities takes down as many servers as promise 4 allows, and heals the rest.
 func (w *world) healMajorities() {
 	w.logf(nil, "ONLY THE MAJORITIES ARE HEALED")
-	// A write may be refused or left in doubt at these limits, and from here on every write must succeed.
-	l, usual := &w.mix.Limits, limits.Default
-	l.Deferred, l.VoteLog, l.HandedOn = usual.Deferred, usual.VoteLog, usual.HandedOn
+	w.mix.liftLimits()
 	w.finishBootstrap()
 	var keptDown []quorum.ServerID
 	machines := slices.Clone(w.machines)
@@ -155,5 +152,5 @@ func (w *world) healAll() {
 	w.callEverywhere(opRead)
 	w.await(handoverLimit, w.overdueExpiry)
 	w.grain = 500 * ms
-	w.await(handoverLimit, w.notQuiescent())
+	w.awaitQuiet()
 }

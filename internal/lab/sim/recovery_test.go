@@ -48,11 +48,16 @@ func (w *world) loseAndRecover() {
 	}
 	w.bootstrap()
 	weather()
+	race := w.mix.Race
+	w.mix.Race = 0                          // a racing write would be newer than the best that survived
+	w.runFor(5*w.mix.Latency + calmLatency) // those that have been set up begin
+	w.stepUntil(func() bool { return len(w.open) == 0 })
 	lost := w.destroyMajority()
 	if w.chance(500) { // which gives the survivors time to catch up with each other
 		w.requireRefusals(lost)
 	}
 	w.recover(w.anyReady(), lost)
+	w.mix.Race = race
 	weather()
 }
 

@@ -3,8 +3,12 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"path"
 	"reflect"
+	"slices"
+	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -41,65 +45,130 @@ func (w *world) unsettled() string {
 	return w.unfinishedHandover()
 }
 
-// notQuiescent returns a test of whether the servers have gone quiet: no message
-// about a shard since the last look, and nothing left over in their memory.
-func (w *world) notQuiescent() func() string {
-	shardMessages := -1
-	return func() string {
-		if before := shardMessages; before != w.shardMessages {
-			shardMessages = w.shardMessages
-			return "idle shards still send messages"
+// gcLingers is how long a round of tombstone GC keeps a timer.
+const gcLingers = 11 * time.Second
+
+// awaitQuiet requires the servers to go quiet: no message about a shard since the last look, and
+// nothing left over in their memory. Tombstone GC begins at a time of its own, so a round that
+// falls at the deadline may finish. Another may follow only if that one has dropped a tombstone,
+// and there may be no more of them than there were tombstones.
+func (w *world) awaitQuiet() {
+	end, messages, dropped, rounds := w.now+handoverLimit, -1, -1, 0
+	for ; ; w.runFor(w.grain) {
+		what := "idle shards still send messages"
+		if messages == w.shardMessages {
+			what = w.leftOver()
 		}
-		// A node remembers a little of each server and of each shard's members.
-		limit := 20 + 5*len(w.disks) + w.mix.Shards*(10+5*len(w.disks)) + 2*w.mix.Objects
-		for _, p := range w.running() {
-			f := footprint{visited: map[uintptr]bool{}}
-			if f.add(reflect.ValueOf(p.node)); f.callbacks > 1 || f.items > limit+p.disk.otherItems() {
-				return fmt.Sprintf("idle %v holds %d callbacks, beside its ticker, and %d items", p, f.callbacks-1, f.items)
+		switch messages = w.shardMessages; {
+		case what == "":
+			return
+		case w.now < end:
+		case w.now < w.gcAt+gcLingers && dropped < w.tombstonesDropped && (dropped < 0 || rounds > 0):
+			if rounds--; dropped < 0 {
+				rounds = w.tombstones()
+			}
+			end, dropped = w.now+gcLingers, w.tombstonesDropped
+		default:
+			w.failf("no progress: after %v, %s", handoverLimit, what)
+		}
+	}
+}
+
+func (w *world) tombstones() (count int) {
+	for _, m := range w.machines {
+		versions := slices.Clone(m.disk.objects[:])
+		for _, o := range m.disk.others {
+			versions = append(versions, o.Version)
+		}
+		count += len(slices.DeleteFunc(versions, func(v register.Version) bool { return !v.Value.Deleted }))
+	}
+	return count
+}
+
+// leftOver names an idle server that holds more than it has reason to. It remembers a little of
+// each server and of each shard's members, and a little of each object on its disk.
+func (w *world) leftOver() string {
+	limit := 14 + 5*len(w.disks) + w.mix.Shards*(10+5*len(w.disks))
+	for _, p := range w.running() {
+		f := footprintOf(p.node)
+		objects, rest := 0, 0
+		for table, items := range f.items {
+			if slices.Contains([]string{"names", "register", "update", "expiry", "feed"}, path.Base(table.in.PkgPath())) {
+				objects += items
+			} else {
+				rest += items
 			}
 		}
-		return ""
+		if f.callbacks > 1 || rest > limit || objects > w.objectItems(p.disk) {
+			return fmt.Sprintf("idle %v holds %d callbacks beside its ticker, %d items for objects and %d others: %v", p, f.callbacks-1, objects, rest, f.items)
+		}
 	}
+	return ""
+}
+
+// objectItems is what an idle node may hold for the objects on its disk: for each, its entries in
+// the index and the schedule of expiries, its cached value, and its name. The index also keeps
+// the names of removed objects until they take up as much room as the rest, and may have a sorted copy.
+func (w *world) objectItems(d *disk) (items int) {
+	items = 6 + 2*len(w.objects) // the cache's queue has a few that have gone
+	for _, o := range w.objects {
+		if v := d.objects[o.index]; !v.Tag.IsZero() {
+			items += 3 + len(bytes.TrimLeft(v.Value.Data, padding)) + 3*len(o.name)
+		}
+	}
+	for name, o := range d.others {
+		items += 5 + len(o.Value.Data) + 3*len(name)
+	}
+	return items
 }
 
 // footprint counts what a node holds on to. Reflection lets it find a leak in a
 // table that hasn't been written yet.
 type footprint struct {
-	visited          map[uintptr]bool
-	callbacks, items int
+	visited   map[uintptr]bool
+	callbacks int
+	items     map[table]int
+}
+
+// table is a field of a struct, in all the values of that type.
+type table struct {
+	in    reflect.Type
+	field int
+}
+
+func (t table) String() string { return t.in.String() + "." + t.in.Field(t.field).Name }
+
+func footprintOf(n *node.Node) *footprint {
+	f := &footprint{visited: map[uintptr]bool{}, items: map[table]int{}}
+	f.add(table{}, reflect.ValueOf(n))
+	return f
 }
 
 var serverIDType = reflect.TypeFor[quorum.ServerID]()
 
-func (f *footprint) add(v reflect.Value) {
-	switch v.Kind() {
-	case reflect.Func:
-		if !v.IsNil() {
-			f.callbacks++
-		}
-	case reflect.Pointer:
-		if !v.IsNil() && !f.visited[v.Pointer()] {
-			f.visited[v.Pointer()] = true
-			f.add(v.Elem())
-		}
-	case reflect.Struct:
+func (f *footprint) add(t table, v reflect.Value) {
+	switch kind := v.Kind(); {
+	case kind == reflect.Func && !v.IsNil():
+		f.callbacks++
+	case kind == reflect.Pointer && !v.IsNil() && !f.visited[v.Pointer()]:
+		f.visited[v.Pointer()] = true
+		f.add(t, v.Elem())
+	case kind == reflect.Struct:
 		for i := range v.NumField() {
-			f.add(v.Field(i))
+			f.add(table{v.Type(), i}, v.Field(i))
 		}
-	case reflect.Slice:
-		switch v.Type().Elem().Kind() {
-		case reflect.Uint8:
-			f.items += len(bytes.TrimLeft(v.Bytes(), padding))
-		default:
-			f.items += v.Len()
-		}
-		for i := 0; i < v.Len() && v.Type().Elem() != serverIDType; i++ {
-			f.add(v.Index(i))
-		}
-	case reflect.Map:
-		f.items += v.Len()
+	case kind != reflect.Slice && kind != reflect.Map || v.Len() == 0:
+	case kind == reflect.Map:
+		f.items[t] += v.Len()
 		for it := v.MapRange(); it.Next(); {
-			f.add(it.Value())
+			f.add(t, it.Value())
+		}
+	case v.Type().Elem().Kind() == reflect.Uint8:
+		f.items[t] += len(bytes.TrimLeft(v.Bytes(), padding))
+	default:
+		f.items[t] += v.Len()
+		for i := 0; i < v.Len() && v.Type().Elem() != serverIDType; i++ {
+			f.add(t, v.Index(i))
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 )
 
 func (p *process) Remove(_ quorum.Shard, name string) uint64 {
+	p.w.tombstonesDropped++
 	if !isPlain(name) {
 		return p.removeOther(name)
 	}

@@ -36,6 +36,9 @@ type world struct {
 	grain         time.Duration // timers run only at multiples of this, which makes long waits cheap
 	shardMessages int           // messages about shards so far
 
+	gcAt              time.Duration // when a round of tombstone GC last asked for anything
+	tombstonesDropped int
+
 	oracle
 	clients
 	updaters
