@@ -40,6 +40,8 @@ type Limits struct {
 	PullWindow  int // fetches that one pull has under way
 	Comparisons int // shards that one server compares with their other copies at once
 
+	Deaths int // of other servers, that a server remembers for its estimate of the risk
+
 	// Deleting.
 	Sweep   int // expired objects in one sweep
 	GCBatch int // tombstones in one round of GC
@@ -77,6 +79,8 @@ var Default = Limits{
 	FetchBytes:  256 << 10,
 	PullWindow:  3,
 	Comparisons: 16,
+
+	Deaths: 256,
 
 	Sweep:   512,
 	GCBatch: 2048,

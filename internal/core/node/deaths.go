@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// deathWindow is how far back deaths are counted, and maxDeaths how many are kept.
+	// deathWindow is how far back deaths are counted.
 	deathWindow = 24 * time.Hour
-	maxDeaths   = 256
 	// leastDeaths are needed to tell a rate from an accident.
 	leastDeaths = 3
 )
@@ -28,12 +27,12 @@ type death struct {
 }
 
 // note takes in a server's change of state.
-func (l *deathLog) note(id quorum.ServerID, from, to placement.State, now time.Duration) {
+func (l *deathLog) note(id quorum.ServerID, from, to placement.State, now time.Duration, most int) {
 	l.deaths = slices.DeleteFunc(l.deaths, func(d death) bool { return d.id == id || now-d.at > deathWindow })
 	if from != placement.Live || to != placement.Absent {
 		return
 	}
-	if l.deaths = append(l.deaths, death{id, now}); len(l.deaths) > maxDeaths {
+	if l.deaths = append(l.deaths, death{id, now}); len(l.deaths) > most {
 		l.since, l.deaths = l.deaths[0].at, l.deaths[1:]
 	}
 }

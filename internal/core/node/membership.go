@@ -60,7 +60,7 @@ func (m *membership) update(running []Member) (cameUp []quorum.ServerID, changed
 		s := m.servers[id]
 		if before := s.State(); s.Observe(state, m.Now()) {
 			changed = true
-			m.deaths.note(id, before, state, m.Now())
+			m.deaths.note(id, before, state, m.Now(), m.limits.Deaths)
 		}
 	}
 	for _, member := range running {
