@@ -1,77 +1,132 @@
 package sim
 
 import (
-	"flag"
 	"fmt"
-	"os"
-	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/limits"
-	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/cockroachdb/datadriven"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/lab/history"
 )
 
-var rewrite = flag.Bool("update", false, "rewrite the traces in testdata")
-
-// scene is a cluster without faults: three copies of one shard with one object,
-// on servers 1 to 3. A message takes 5 ms and a sync 1 ms.
-type scene struct{ *world }
-
-var plain = mix{Replicas: 3, Servers: 3, Regions: 1, Shards: 1, Objects: 1, CopyRate: 1 << 20, Limits: limits.Default}
-
-func play(t *testing.T, script func(scene)) {
-	t.Helper()
-	playWith(t, plain, script)
-}
-
-func playWith(t *testing.T, m mix, script func(scene)) {
-	t.Helper()
-	w := newWorld(1, nil)
-	w.mix = m
-	err := w.try(func() {
-		w.bootstrap()
-		w.runFor(5 * time.Second)
-		script(scene{w})
-		w.checkHistory()
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// do runs an operation at a server, and what follows from it.
-func (s scene) do(at quorum.ServerID, kind opKind) { s.doTo(s.objects[0], at, kind) }
-
-func (s scene) doTo(o *object, at quorum.ServerID, kind opKind) {
-	c := s.call(s.listener(at), kind, o, 5*time.Second, nil)
-	for !c.ended {
-		s.runFor(ms)
-	}
-	if c.status != register.OK {
-		s.failf("%v ends as %s", c, statusNames[c.status])
-	}
-	s.runFor(50 * ms)
-}
-
-// swapOut replaces a server by a new one, and waits until it has been wiped.
-func (s scene) swapOut(m *machine) {
-	s.swap(m.proc)
-	s.await(handoverLimit, func() string {
-		if !m.gone {
-			return m.String() + " has not drained"
+// TestScenarios plays the files in testdata, which show the protocol by example. After a deliberate
+// change, run it with -rewrite and read the difference. A file begins with a cluster, and goes on with:
+//
+//	write|read|delete at=SERVER   a client's call on the one object
+//	add at=SERVER                 an add to a counter
+//	wait for=DURATION
+//	cut from=(SERVERS) to=(SERVERS) for=DURATION
+//	join                          starts a new server
+//	replace|kill|stop|start|damage server=SERVER
+//	disks                         shows the members, and the value that each has
+//
+// With the argument trace, a command shows each message and sync, and its time in milliseconds.
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
+		s := scene{newWorld(1, nil)}
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) (out string) {
+			if err := s.try(func() {
+				if !d.HasArg("trace") {
+					out = s.command(t, d)
+					return
+				}
+				out = s.traced(func() { s.command(t, d) })
+			}); err != nil {
+				d.Fatalf(t, "%v", err)
+			}
+			var hidden string
+			if d.MaybeScanArgs(t, "hide", &hidden) {
+				out = regexp.MustCompile(".*"+hidden+".*\n").ReplaceAllString(out, "")
+			}
+			return out
+		})
+		if err := s.try(s.checkHistory); err != nil {
+			t.Error(err)
 		}
-		return ""
 	})
+}
+
+func (s scene) command(t *testing.T, d *datadriven.TestData) string {
+	servers := func(key string) (found []*machine) {
+		var ids []int
+		d.ScanArgs(t, key, &ids)
+		return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !slices.Contains(ids, int(m.id)) })
+	}
+	var span time.Duration
+	d.MaybeScanArgs(t, "for", &span)
+	switch d.Cmd {
+	case "cluster":
+		s.mix = plain
+		d.ScanArgs(t, "servers", &s.mix.Servers)
+		d.MaybeScanArgs(t, "silence", &s.mix.Silence)
+		s.counters = []*counter{s.newCounter("u0")}
+		s.bootstrap()
+		s.runFor(5 * time.Second)
+	case "write", "read", "delete":
+		c := s.call(servers("at")[0].proc, map[string]opKind{"write": opWrite, "read": opRead, "delete": opDelete}[d.Cmd], s.objects[0], 5*time.Second, nil)
+		s.stepUntil(func() bool { return c.ended })
+		s.runFor(50 * ms)
+		if op := s.history[max(len(s.history)-1, 0)]; c.status == register.OK && d.Cmd != "delete" && op.Outcome != history.NotFound {
+			return fmt.Sprint("ok, value ", op.Value)
+		}
+		return statusNames[c.status]
+	case "add":
+		c := s.newCounterCall(s.counters[0], addTo)
+		s.attemptAt(servers("at")[0].proc, c, 5*time.Second)
+		s.stepUntil(func() bool { return c.open == 0 })
+		s.require(c.succeeded, "the add has failed")
+	case "wait":
+		s.runFor(span)
+	case "cut":
+		for _, from := range servers("from") {
+			for _, to := range servers("to") {
+				s.cut(from, to, span, false)
+			}
+		}
+	case "join":
+		s.addServer("a")
+	case "replace":
+		s.swapOut(servers("server")[0])
+	case "kill":
+		s.remove(servers("server")[0], "dies")
+	case "stop":
+		s.stop(servers("server")[0])
+	case "start":
+		s.start(servers("server")[0])
+	case "damage":
+		s.spoil(servers("server")[0])
+	case "disks":
+		return s.describeDisks()
+	default:
+		d.Fatalf(t, "unknown command %q", d.Cmd)
+	}
+	return ""
+}
+
+func (s scene) describeDisks() (out string) {
+	for _, id := range s.installed().Members {
+		disk, value := s.disks[id], "nothing"
+		switch v := disk.read(s.objects[0]); {
+		case disk.lost:
+			value = "gone"
+		case v.Value.Damaged:
+			value = "damaged"
+		case v.Value.Data != nil:
+			value = "value " + string(v.Value.Data)
+		}
+		out += fmt.Sprintf("s%d: %s\n", id, value)
+	}
+	return out
 }
 
 var (
 	background = regexp.MustCompile(`gossip|hears of|bootstrap|synced ledger|synced time bound$`)
 	tagText    = regexp.MustCompile(`\d+\.\d+/\w+\.\d+`)
-	clutter    = regexp.MustCompile(`shard 0:? | "k0"| (round|id|flags)=\w+| range=\{.*\}|/\w+| ledger| value=\B| deleted=false|, knowing.*`)
+	clutter    = regexp.MustCompile(`shard 0:? | "[ku]0"| carrier| (round|id|flags)=\w+| range=\{.*\}|/\w+| ledger| value=\B| deleted=false|, knowing.*`)
 )
 
 // traced returns what happens during f, in milliseconds from its first step and
@@ -101,51 +156,4 @@ func (s scene) traced(f func()) string {
 		fmt.Fprintf(&out, "%4d %s\n", (at - first).Milliseconds(), clutter.ReplaceAllString(tagText.ReplaceAllStringFunc(text, name), ""))
 	}
 	return out.String()
-}
-
-// TestScenarios compares the messages of the common cases with testdata, where
-// they can be read. After a deliberate change, run it with -update.
-func TestScenarios(t *testing.T) {
-	scenarios := map[string]func(s scene) string{
-		"write": func(s scene) string { return s.traced(func() { s.do(1, opWrite) }) },
-		"read": func(s scene) string {
-			s.do(1, opWrite)
-			s.runFor(time.Second)
-			return s.traced(func() { s.do(2, opRead) })
-		},
-		"read-at-a-copy-that-missed-a-write": func(s scene) string {
-			for _, m := range s.machines[:2] {
-				s.cut(m, s.machines[2], 90*ms, false)
-			}
-			s.do(1, opWrite)
-			s.runFor(40 * ms)
-			return s.traced(func() { s.do(3, opRead) })
-		},
-		"relayed-write": func(s scene) string {
-			s.addServer("a") // which is given no shard
-			s.runFor(time.Second)
-			return s.traced(func() { s.do(4, opWrite) })
-		},
-		"handover": func(s scene) string {
-			s.do(1, opWrite)
-			trace := s.traced(func() { s.swapOut(s.machines[2]) })
-			// What follows the installation is repair, in an order of its own.
-			return regexp.MustCompile(`.* e4 list.*\n`).ReplaceAllString(trace, "")
-		},
-	}
-	for name, script := range scenarios {
-		t.Run(name, func(t *testing.T) {
-			var got string
-			play(t, func(s scene) { got = script(s) })
-			path := filepath.Join("testdata", name+".trace")
-			if *rewrite {
-				if err := os.WriteFile(path, []byte(got), 0o644); err != nil {
-					t.Fatal(err)
-				}
-			}
-			if want, err := os.ReadFile(path); err != nil || got != string(want) {
-				t.Errorf("got\n%s\nwant (%v)\n%s", got, err, want)
-			}
-		})
-	}
 }

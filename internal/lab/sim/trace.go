@@ -16,6 +16,8 @@ import (
 // The helpers for frequent events check for a trace before they box anything.
 
 var (
+	internalNames = strings.NewReplacer(register.InternalPrefix+"p", "promise:", register.InternalPrefix+"a", "proposal:", register.InternalPrefix+"o", "page:")
+
 	statusNames = [...]string{register.OK: "ok", register.Moved: "moved", register.Unavailable: "unavailable", register.Unknown: "unknown", update.OutOfWindow: "out of window", update.Void: "void", register.Expired: "expired"}
 	stateNames  = [...]string{"waiting", "live", "leaving", "restarting", "absent"}
 	opNames     = [...]string{node.Read: "read", node.Await: "await", node.Write: "write", node.Scan: "scan", node.Peek: "peek", node.Update: "update", node.Follow: "follow", node.Index: "index"}
@@ -29,7 +31,7 @@ func (w *world) logf(m *machine, format string, args ...any) {
 	if m != nil {
 		who = m.String() + " "
 	}
-	fmt.Fprintf(w.trace, "%10.6f %s%s\n", w.now.Seconds(), who, fmt.Sprintf(format, args...))
+	fmt.Fprintf(w.trace, "%10.6f %s%s\n", w.now.Seconds(), who, internalNames.Replace(fmt.Sprintf(format, args...)))
 }
 
 // String is in hex, as servers are within a view.
