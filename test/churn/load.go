@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log"
 	"math"
 	"math/rand/v2"
@@ -79,6 +80,21 @@ func (l *load) offer(ctx context.Context) {
 			kind = history.Put
 		}
 		all.Go(func() { l.do(kind, rand.Uint64N(uint64(*objects))) })
+	}
+}
+
+// passThrough makes names that soon go, and that must leave nothing behind.
+func (l *load) passThrough(ctx context.Context) {
+	for i := 0; *passing > 0 && sleep(ctx, time.Second/time.Duration(*passing)); i++ {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, opTimeout)
+			defer cancel()
+			db, name := l.clients[i%len(l.clients)], fmt.Sprint("passing/", i)
+			db.Put(ctx, name, []byte("x"), client.TTL(time.Second))
+			if i%2 == 0 {
+				db.Delete(ctx, name)
+			}
+		}()
 	}
 }
 

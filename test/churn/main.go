@@ -1,5 +1,5 @@
 // Command churn runs a local cluster for a long time, or at a large size, while
-// its servers are replaced, and records what each of them uses.
+// its servers are replaced. It records what each of them uses, and fails if that keeps growing.
 //
 // Unlike theseus bench it spares some servers, so that a slow leak has time to
 // show, sends deletes, and asks so little of the servers that their background
@@ -37,6 +37,7 @@ var (
 	objects   = flag.Int("objects", 20000, "objects, of 1 to 64 KB")
 	clients   = flag.Int("clients", 30, "connections")
 	rate      = flag.Int("rate", 300, "operations a second: 70% gets, 27% puts, 3% deletes")
+	passing   = flag.Int("passing", 30, "new names a second, each of which expires or is deleted at once")
 	calm      = flag.Duration("calm", 0, "time under load before the first replacement")
 	duration  = flag.Duration("for", time.Hour, "time of churn")
 	every     = flag.Duration("every", 12*time.Second, "gap between replacements, unless one takes longer")
@@ -85,15 +86,17 @@ func run(ctx context.Context) (err error) {
 	s := newSampler(cluster, out)
 
 	stopLoad := background(ctx, l.offer)
+	stopPassing := background(ctx, l.passThrough)
 	stopSampling := background(ctx, s.run)
 	sleep(ctx, *calm)
 	err = churn(ctx, cluster)
 	stopLoad()
+	stopPassing()
 	stopSampling()
 	if err != nil {
 		return fmt.Errorf("replacing a server: %w", err)
 	}
-	return l.check()
+	return errors.Join(l.check(), checkLevel(s.lasting))
 }
 
 // assist samples servers that belong to another machine's run.

@@ -16,17 +16,23 @@ import (
 // recordsEvery is how often a lasting server is frozen for a moment, to count its records.
 const recordsEvery = time.Minute
 
-var columns = []struct{ name, metric string }{
-	{"cpu_s", "process_cpu_seconds_total"},
-	{"memory", "process_resident_memory_bytes"},
-	{"heap", "go_memstats_next_gc_bytes"},
-	{"goroutines", "go_goroutines"},
-	{"files", "process_open_fds"},
-	{"links", "theseus_peer_links"},
-	{"sent", "theseus_peer_sent_bytes_total"},
-	{"copied", "theseus_copied_bytes_total"},
-	{"disk", "theseus_disk_bytes"},
-	{"live", "theseus_live_bytes"},
+type column struct {
+	name, metric string
+	counter      bool // it only ever rises
+}
+
+var columns = []column{
+	{"cpu_s", "process_cpu_seconds_total", true},
+	{"memory", "process_resident_memory_bytes", false},
+	{"heap", "go_memstats_next_gc_bytes", false},
+	{"goroutines", "go_goroutines", false},
+	{"files", "process_open_fds", false},
+	{"links", "theseus_peer_links", false},
+	{"sent", "theseus_peer_sent_bytes_total", true},
+	{"copied", "theseus_copied_bytes_total", true},
+	{"names", "theseus_names_bytes", false},
+	{"disk", "theseus_disk_bytes", false},
+	{"live", "theseus_live_bytes", false},
 }
 
 // sampler writes a row of CSV for each server, now and then.
@@ -35,6 +41,7 @@ type sampler struct {
 	out     io.Writer
 	began   time.Time
 	counted time.Time
+	lasting []*series // of the elders, since the first replacement
 }
 
 func newSampler(c *cluster.Cluster, out io.Writer) *sampler {
@@ -43,7 +50,15 @@ func newSampler(c *cluster.Cluster, out io.Writer) *sampler {
 		fmt.Fprint(out, ",", c.name)
 	}
 	fmt.Fprintln(out, ",records,record_bytes")
-	return &sampler{cluster: c, out: out, began: time.Now(), counted: time.Now()}
+	s := &sampler{cluster: c, out: out, began: time.Now(), counted: time.Now()}
+	for _, server := range c.Servers()[:max(*elders, 1)] {
+		for _, column := range columns {
+			if column.name != "copied" { // an elder copies only now and then
+				s.lasting = append(s.lasting, &series{server: server.Name, column: column})
+			}
+		}
+	}
+	return s
 }
 
 func (s *sampler) run(ctx context.Context) {
@@ -67,6 +82,11 @@ func (s *sampler) sample(ctx context.Context) {
 		row := fmt.Sprintf("%.2f,%s,%s,%d", time.Since(s.began).Seconds(), server.Name, server.Region, held[server.Address])
 		for _, c := range columns {
 			row += fmt.Sprintf(",%.12g", metrics.Sum(c.metric))
+		}
+		for _, kept := range s.lasting {
+			if kept.server == server.Name && time.Since(s.began) > *calm {
+				kept.values = append(kept.values, metrics.Sum(kept.column.metric))
+			}
 		}
 		records := ","
 		if server == first && time.Since(s.counted) > recordsEvery {
