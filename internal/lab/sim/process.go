@@ -93,7 +93,11 @@ func (p *process) Now() time.Duration {
 }
 
 // Time is the cluster clock, which may be wrong by any amount and go back.
-func (p *process) Time() uint64 { return uint64((24*time.Hour + p.w.now + p.skew).Microseconds()) }
+func (p *process) Time() uint64 {
+	now := uint64((24*time.Hour + p.w.now + p.skew).Microseconds())
+	p.w.latestTime = max(p.w.latestTime, now)
+	return now
+}
 
 func (p *process) Busy(bool) bool {
 	return p.w.now < p.busyUntil || p.w.stormy && p.w.chance(p.w.mix.Loss/8)

@@ -69,7 +69,9 @@ func (w *world) checkCounterReply(c *counterCall, r node.Reply) {
 	o, v := c.counter, r.Version
 	if c.succeeded = r.Status == register.OK; !c.succeeded {
 		w.markIf(r.Status == update.OutOfWindow, "update out of its window")
-		c.timeHint = v.Tag.Time
+		if c.timeHint = v.Tag.Time; c.req.Update != nil && c.timeHint > w.latestTime+100_000 { // a client may be 50 ms early
+			w.failf("%v is told to date itself %d, in the future, which would lock out every update that is dated now", c, c.timeHint)
+		}
 		if u := c.req.Update; r.Status == update.Void || u != nil && u.ID.IsZero() && r.Status != register.Unknown {
 			c.refused = true // no other attempt can be applied
 			if !c.tag.IsZero() {

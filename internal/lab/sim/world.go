@@ -25,6 +25,7 @@ type world struct {
 	marks Marks
 
 	now    time.Duration // true time, which no server sees
+	latestTime uint64 // that any server has read from the cluster clock
 	queue  queue
 	events int
 
