@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -35,7 +36,28 @@ func (w *world) damageValues(p *process) {
 			w.markIf(!margin, "value damaged with no margin")
 			p.disk.damaged[o.index] = v.Tag
 			w.noteDoubleDamage(p, o)
-			w.scrubLater(p.machine, o, v.Tag, w.spell(scrubEvery))
+			w.scrubLater(p.machine, o.shard, o.name, v.Tag, w.spell(scrubEvery))
+		}
+	}
+}
+
+// damageRecord makes a proposal or a page of outcomes unreadable, on p's disk and often on every disk that has it.
+// Its object may then refuse updates until it is written again, but no update may take effect twice.
+func (w *world) damageRecord(p *process) {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(p.disk.others)), func(name string) bool {
+		return !register.Internal(name) || p.disk.others[name].Value.Deleted
+	})
+	if len(names) == 0 || p.disk.lost || !w.canLose(p.id) {
+		return
+	}
+	name, everywhere := oneOf(w.dice, names...), w.chance(500)
+	w.markIf(everywhere, "record damaged on every disk")
+	for _, m := range w.machines {
+		if o := m.disk.others[name]; o.Tag == p.disk.others[name].Tag && (everywhere || m == p.machine) {
+			w.logf(m, "can't read %q at %v", name, o.Tag)
+			o.damaged, w.recordDamaged = true, true
+			m.disk.others[name] = o
+			w.scrubLater(m, o.shard, name, o.Tag, w.spell(scrubEvery))
 		}
 	}
 }
@@ -90,7 +112,7 @@ func (w *world) damageLoneWrite(p *process, synced []change) {
 		w.mark("lone write damaged")
 		p.disk.damaged[o.index], o.damagedAlone = tag, true
 		w.noteDoubleDamage(p, o)
-		w.scrubLater(p.machine, o, tag, w.spell(2*time.Second))
+		w.scrubLater(p.machine, o.shard, o.name, tag, w.spell(2*time.Second))
 		if w.chance(700) {
 			o.quietUntil = w.now + w.upTo(2*longest)
 		}
@@ -135,15 +157,15 @@ func (w *world) overwriteLost() {
 	}
 }
 
-func (w *world) scrubLater(m *machine, o *object, tag register.Tag, after time.Duration) {
+func (w *world) scrubLater(m *machine, s quorum.Shard, name string, tag register.Tag, after time.Duration) {
 	w.after(after, func() {
-		if m.gone || !m.disk.unreadable(o.index) || m.disk.damaged[o.index] != tag {
+		if m.gone || w.syncedTag(m.disk, name) != tag || !m.disk.others[name].damaged && !(isPlain(name) && m.disk.unreadable(w.object(name).index)) {
 			return
 		}
 		if p := m.proc; p != nil {
-			p.run(func() { p.node.ValueDamaged(o.shard, o.name, tag) })
+			p.run(func() { p.node.ValueDamaged(s, name, tag) })
 		}
-		w.scrubLater(m, o, tag, scrubEvery)
+		w.scrubLater(m, s, name, tag, scrubEvery)
 	})
 }
 
@@ -154,6 +176,11 @@ func (d *disk) unreadable(index int) bool {
 func (d *disk) hasDamage() bool {
 	if len(d.forgotten) > 0 {
 		return true
+	}
+	for _, o := range d.others {
+		if o.damaged {
+			return true
+		}
 	}
 	for index := range d.damaged {
 		if d.unreadable(index) {

@@ -16,7 +16,7 @@ func (s scene) spoil(m *machine) {
 	tag := m.disk.objects[0].Tag
 	m.disk.damaged[0] = tag
 	s.start(m)
-	s.scrubLater(m, s.objects[0], tag, 0)
+	s.scrubLater(m, 0, "k0", tag, 0)
 }
 
 // writeToOne leaves a write on the disk of one member, which it returns after a restart.
@@ -222,7 +222,7 @@ func TestADamagedCopyLeavesItsSeatToTheStandIn(t *testing.T) {
 				standIn := s.listener(s.installed().StandInFor(damaged.id))
 				s.start(damaged)
 				if known {
-					s.scrubLater(damaged, s.objects[0], damaged.disk.damaged[0], 0)
+					s.scrubLater(damaged, 0, "k0", damaged.disk.damaged[0], 0)
 				}
 				for range 3000 {
 					s.runFor(ms)

@@ -41,6 +41,7 @@ func init() {
 		{"backup or rollback", 3, (*world).rollBack},
 		{"backup or twin", 2, (*world).twin},
 		{"damaged values", 3, (*world).damageValues},
+		{"damaged record", 3, (*world).damageRecord},
 	}
 }
 

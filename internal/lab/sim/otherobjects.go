@@ -12,7 +12,8 @@ import (
 // step. The counters, and the internal objects that updates need, are kept by name.
 type otherObject struct {
 	register.Version
-	shard quorum.Shard
+	shard   quorum.Shard
+	damaged bool // its value can't be read
 }
 
 func isPlain(name string) bool { return name[0] == 'k' }
@@ -35,7 +36,7 @@ func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint
 			p.w.failf("%v stores %s at %v after dropping its tombstone at %v", p, name, v.Tag, tombstone)
 		}
 	}
-	return p.write(change{what: name, name: name, version: v, apply: func() { p.disk.others[name] = otherObject{v, s} }})
+	return p.write(change{what: name, name: name, version: v, apply: func() { p.disk.others[name] = otherObject{v, s, v.Value.Damaged} }})
 }
 
 func (p *process) removeOther(name string) uint64 {
@@ -54,6 +55,9 @@ func (p *process) removeOther(name string) uint64 {
 
 func (p *process) readOther(name string, visible []change) register.Version {
 	v := p.disk.others[name].Version
+	if p.disk.others[name].damaged {
+		v.Value = register.Value{Damaged: true}
+	}
 	for _, c := range visible {
 		if c.name == name {
 			v = c.version
@@ -65,7 +69,7 @@ func (p *process) readOther(name string, visible []change) register.Version {
 func (p *process) restoreOthers() {
 	for _, name := range slices.Sorted(maps.Keys(p.disk.others)) {
 		o := p.disk.others[name]
-		p.node.Restore(o.shard, register.Entry{Name: name, Tag: o.Tag, Size: len(o.Value.Data), Deleted: o.Value.Deleted, Expires: o.Value.Expires})
+		p.node.Restore(o.shard, register.Entry{Name: name, Tag: o.Tag, Size: len(o.Value.Data), Deleted: o.Value.Deleted, Damaged: o.Value.Damaged, Expires: o.Value.Expires})
 	}
 }
 

@@ -94,7 +94,7 @@ func (p *process) Now() time.Duration {
 
 // Time is the cluster clock, which may be wrong by any amount and go back.
 func (p *process) Time() uint64 {
-	now := uint64((24*time.Hour + p.w.now + p.skew).Microseconds())
+	now := uint64((p.w.epoch + p.w.now + p.skew).Microseconds())
 	p.w.latestTime = max(p.w.latestTime, now)
 	return now
 }

@@ -18,7 +18,7 @@ func TestMain(m *testing.M) {
 func wantedMarks() []string {
 	marks := []string{
 		"value damaged", "value damaged with no margin", "damaged value repaired",
-		"lone write damaged", "retracted", "a write from behind a dropped tombstone",
+		"lone write damaged", "record damaged on every disk", "retracted", "a write from behind a dropped tombstone",
 		"rival proposals", "outbid", "promise reveals a proposal", "chosen while the newcomer is down",
 		"rejoined a shard", "jumped two configurations", "message three configurations late",
 		"message from an earlier start", "finished in a joint view", "crash loses writes",

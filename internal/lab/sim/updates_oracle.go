@@ -211,7 +211,7 @@ func (w *world) overdueExpiry() string {
 	for _, p := range w.running() {
 		for _, name := range slices.Sorted(maps.Keys(p.disk.others)) {
 			v := p.disk.others[name].Value
-			if register.Internal(name) && !v.Deleted && v.Expires == 0 {
+			if register.Internal(name) && !v.Deleted && !v.Damaged && v.Expires == 0 {
 				w.failf("%v would keep %q for ever", p, name)
 			}
 			if v.Expires != 0 && v.Expires+uint64((2*w.mix.Skew).Microseconds()) < p.Time() {

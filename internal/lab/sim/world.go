@@ -24,10 +24,11 @@ type world struct {
 	trace io.Writer
 	marks Marks
 
-	now    time.Duration // true time, which no server sees
-	latestTime uint64 // that any server has read from the cluster clock
-	queue  queue
-	events int
+	now        time.Duration // true time, which no server sees
+	epoch      time.Duration // what a right cluster clock read when the run began
+	latestTime uint64        // that any server has read from the cluster clock
+	queue      queue
+	events     int
 
 	machines      []*machine // those that still have their disk
 	disks         []*disk    // by server id, including the lost
@@ -50,7 +51,7 @@ type world struct {
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	return &world{
-		dice: newDice(seed), seed: seed, trace: trace, marks: Marks{}, disks: []*disk{nil}, grain: 1,
+		dice: newDice(seed), seed: seed, trace: trace, marks: Marks{}, disks: []*disk{nil}, grain: 1, epoch: 24 * time.Hour,
 		clients: clients{inquired: map[tags.WriteID]bool{}, versions: map[register.Tag]register.Tag{}},
 		oracle:  oracle{seats: map[seatKey]*seat{}},
 	}
