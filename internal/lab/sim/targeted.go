@@ -37,7 +37,7 @@ func (w *world) targetedFault(p *process, s quorum.Shard, step reconfig.Step) {
 	}
 	switch {
 	case !w.chance(w.mix.TargetedFault):
-	case w.chance(300):
+	case w.chance(300), step == reconfig.Backfilled, step == reconfig.Reclaiming: // few seeds come to those two
 		w.mark("killed when " + string(step))
 		w.crash(p.machine, w.spell(longest/2))
 	default:
