@@ -126,7 +126,7 @@ func (s scene) describeDisks() (out string) {
 var (
 	background = regexp.MustCompile(`gossip|hears of|bootstrap|synced ledger|synced time bound$`)
 	tagText    = regexp.MustCompile(`\d+\.\d+/\w+\.\d+`)
-	clutter    = regexp.MustCompile(`shard 0:? | "[ku]0"| carrier| (round|id|flags)=\w+| range=\{.*\}|/\w+| ledger| value=\B| deleted=false|, knowing.*`)
+	clutter    = regexp.MustCompile(`shard 0:? |\+\d{6,}| "[ku]0"| carrier| (round|id|flags)=\w+| range=\{.*\}|/\w+| ledger| value=\B| deleted=false|, knowing.*`)
 )
 
 // traced returns what happens during f, in milliseconds from its first step and
