@@ -55,7 +55,7 @@ func (s *Server) readRecords() (cfg node.Config, addresses addressBook, err erro
 	}
 	running := s.store.Lineage().Running()
 	cfg = node.Config{ID: s.store.ID(), Region: s.cfg.Region, Boot: running.Boot, Restarted: running.Number > 1, Records: map[quorum.Shard]reconfig.Record{}}
-	cfg.CacheBytes, cfg.GCThreshold = int(s.cfg.CacheBytes-s.cfg.storeCache()), gcThreshold
+	cfg.GCThreshold = gcThreshold
 	if !s.cfg.EagerGC {
 		cfg.GCAge = votelog.RetryWindow + 2*time.Second // for the last retry to finish
 	}

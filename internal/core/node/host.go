@@ -80,7 +80,6 @@ type Config struct {
 	Boot      uint64 // random, and never used before; also seeds the node's choices
 	Restarted bool   // the disk has been used before, so peers must check it
 
-	CacheBytes  int             // for values
 	GCThreshold int             // tombstones in a shard that are worth a reconfiguration; at least 1
 	GCAge       time.Duration   // that a tombstone must have before it is dropped
 	Limits      *limits.Limits  // or nil for the default

@@ -19,7 +19,6 @@ type Node struct {
 	env  *env
 
 	leaving, restarting bool
-	cache               register.Cache       // shared by all the copies
 	hedges              register.HedgeBudget // likewise
 
 	ticker      *ticker
@@ -51,7 +50,7 @@ type Node struct {
 // disk to Restore, and calls Start.
 func New(cfg Config, host Host) *Node {
 	e := newEnv(cfg, host)
-	n := &Node{host: host, setAside: cfg.SetAside, env: e, cache: register.Cache{Budget: cfg.CacheBytes}}
+	n := &Node{host: host, setAside: cfg.SetAside, env: e}
 	n.ticker = &ticker{scheduler: e.scheduler, work: n}
 	n.shards = &shardTable{config: cfg.ClusterConfig}
 	n.members = &membership{env: e, servers: map[quorum.ServerID]*server{}}

@@ -133,7 +133,6 @@ func (s *shard) AfterSync(f func())           { s.node.env.AfterSync(f) }
 
 func (s *shard) KeepLogRecord(r votelog.Record) { s.node.host.KeepLogRecord(s.id, r) }
 
-func (s *shard) Cache() *register.Cache                { return &s.node.cache }
 func (s *shard) HedgeBudget() *register.HedgeBudget    { return &s.node.hedges }
 func (s *shard) Peer(id quorum.ServerID) register.Peer { return s.node.members.peer(id) }
 func (s *shard) Linked() quorum.Set                    { return s.node.host.Linked() }

@@ -25,7 +25,6 @@ type stage struct {
 	now    time.Duration
 	timers []timer
 	seq    uint64
-	cache  register.Cache
 }
 
 type timer struct {
@@ -49,7 +48,6 @@ func (s *stage) SinceClockJump() time.Duration               { return time.Hour 
 func (s *stage) HedgeBudget() *register.HedgeBudget          { return new(register.HedgeBudget) }
 func (s *stage) KeepLogRecord(votelog.Record)                {}
 func (s *stage) Limits() *limits.Limits                      { return &limits.Default }
-func (s *stage) Cache() *register.Cache                      { return &s.cache }
 func (s *stage) SaveRecord(Record)                           {}
 func (s *stage) Remove(string)                               {}
 func (s *stage) Failing(quorum.ServerID) bool                { return false }

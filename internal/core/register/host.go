@@ -26,7 +26,6 @@ type Host interface {
 	AfterSync(f func())
 	// Load reads an object's last synced version, or a later one. Its value may be Damaged.
 	Load(name string, done func(Version))
-	Cache() *Cache
 	HedgeBudget() *HedgeBudget
 
 	// Unique returns a pair that no server has used or will use again.

@@ -106,7 +106,6 @@ func playHotObject(layout string, writes, reads int) (excess []time.Duration, me
 	}
 	for id := quorum.ServerID(1); id <= 5; id++ {
 		m := &timedCopy{timeline: n, id: id}
-		m.cache.Budget = 1 << 20
 		m.Replica, n.members[id] = NewReplica(id, m, m, m), m
 		m.SetView(quorum.View{Current: config(1, 1, 2, 3, 4, 5)}, always)
 		if layout[id-1] == '.' || id > 1 && layout[id-1] == layout[id-2] {

@@ -80,11 +80,7 @@ func (s summary) entry(name string) Entry {
 	return Entry{Name: name, Tag: s.latest, Size: int(s.size), Deleted: s.deleted, Damaged: s.damaged, Expires: s.expires}
 }
 
-// inUse reports whether the named object has an activity.
-func (r *Replica) inUse(name string) bool {
-	o := r.objects[name]
-	return o != nil && o.activity != nil
-}
+func (r *Replica) inUse(name string) bool { return r.objects[name] != nil }
 
 // Restore adds an object that was found on disk.
 func (r *Replica) Restore(e Entry) {
@@ -97,7 +93,6 @@ func (r *Replica) Restore(e Entry) {
 // Keep takes in a version that was copied from another member.
 func (r *Replica) Keep(name string, v Version) {
 	o := r.activate(name)
-	o.copied = v.Tag
 	r.keep(o, v)
 	r.advance(o)
 }

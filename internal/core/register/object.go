@@ -2,6 +2,7 @@ package register
 
 import (
 	"slices"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -16,22 +17,11 @@ type summary struct {
 	damaged bool // the disk can't read the latest value (damage.go)
 }
 
-// object is a name that is in use, or in the Cache.
+// object is a name that is in use. It can be dropped whenever nothing is open or
+// unsynced, at no cost but that of learning it again.
 type object struct {
 	name string
 	summary
-
-	recentReads uint8              // for the Cache
-	queue       *cacheQueue        // nil unless it is in the Cache
-	cached      Value              // the latest, while it rests, if there is room
-	home        map[string]*object // its Replica's objects
-
-	*activity
-}
-
-// activity is an object's state while it is in use. It can be dropped whenever
-// nothing is open or unsynced, at no cost but that of learning it again.
-type activity struct {
 	held Tag // the newest version synced
 
 	// recent has values in tag order: the latest, unless it is only on disk,
@@ -40,7 +30,6 @@ type activity struct {
 	recent      []sighting
 	recentBytes int
 	loading     bool
-	copied      Tag // came in a bulk copy, whose whole message its value would keep alive
 
 	peers  []*peer
 	silent quorum.Set   // see noteSilence
@@ -50,60 +39,41 @@ type activity struct {
 	passed        []Version    // offers that went on to another member
 	accepting     []acceptance // offers accepted here, to be answered once synced
 
-	used  bool // since the last look at whether it can rest
-	index int  // in Replica.busy
+	idle time.Duration // since its last use, as far as rest has counted
 }
 
-func (a *activity) coordinating() bool {
-	return len(a.open) > 0 || a.reads.next != nil || a.writes.next != nil
+func (o *object) coordinating() bool {
+	return len(o.open) > 0 || o.reads.next != nil || o.writes.next != nil
 }
 
-// activate returns the named object, with an activity.
+// activate returns the named object, which is then in use.
 func (r *Replica) activate(name string) *object {
-	o := r.objects[name]
-	if o == nil {
-		o = &object{name: name, summary: r.known.Get(name), home: r.objects}
-		r.objects[name] = o
-	}
-	if o.activity != nil {
-		o.used = true
+	if o := r.objects[name]; o != nil {
+		o.idle = 0
 		return o
 	}
-	o.activity = &activity{held: o.latest, index: len(r.busy)}
-	r.busy = append(r.busy, o)
-	if o.deleted || o.latest.IsZero() {
+	o := &object{name: name, summary: r.known.Get(name)}
+	if o.held = o.latest; o.deleted || o.latest.IsZero() {
 		o.remember(Version{Tag: o.latest, Value: Value{Deleted: o.deleted}})
-	} else if o.cached.Data != nil {
-		o.remember(Version{o.latest, r.cache.take(o)})
 	}
-	r.host.After(linger, func() { r.rest(o) })
+	if r.objects[name], r.busy = o, append(r.busy, o); len(r.busy) == 1 {
+		r.host.After(linger/2, r.rest)
+	}
 	return o
 }
 
-// rest drops an activity that is no longer needed.
-func (r *Replica) rest(o *object) {
-	if r.closed {
-		return
-	}
-	if o.used || o.loading || o.held != o.latest || o.coordinating() || !r.observer.Release(o.name) {
-		o.used = false
-		r.host.After(linger, func() { r.rest(o) })
-		return
-	}
-	last := r.busy[len(r.busy)-1]
-	r.busy[o.index], last.index = last, o.index
-	r.busy = r.busy[:len(r.busy)-1]
-	if v, ok := o.latestVersion(); ok && v.Value.Data != nil && v.Tag != o.copied {
-		r.cache.add(o, v.Value)
-	}
-	r.noteRest(o.name)
-	o.activity = nil
-	o.leaveIfUnused()
-}
-
-func (o *object) leaveIfUnused() {
-	if o.activity == nil && o.queue == nil {
-		delete(o.home, o.name)
+// rest drops the objects that have been idle for linger. It repeats while any is in use.
+func (r *Replica) rest() {
+	r.busy = slices.DeleteFunc(r.busy, func(o *object) bool {
+		if o.idle += linger / 2; o.idle <= linger || o.loading || o.held != o.latest || o.coordinating() || !r.observer.Release(o.name) {
+			return false
+		}
+		r.noteRest(o.name)
+		delete(r.objects, o.name)
+		return true
+	})
+	if len(r.busy) > 0 {
+		r.host.After(linger/2, r.rest)
 	}
 }
 
@@ -164,42 +134,42 @@ func (o *object) latestVersion() (Version, bool) {
 }
 
 // after returns the index in recent of the first version above tag.
-func (a *activity) after(tag Tag) int {
-	i, found := slices.BinarySearchFunc(a.recent, tag, func(v sighting, t Tag) int { return v.Tag.Compare(t) })
+func (o *object) after(tag Tag) int {
+	i, found := slices.BinarySearchFunc(o.recent, tag, func(v sighting, t Tag) int { return v.Tag.Compare(t) })
 	if found {
 		i++
 	}
 	return i
 }
 
-func (a *activity) remember(v Version) {
-	if i := a.after(v.Tag); i == 0 || a.recent[i-1].Tag != v.Tag {
-		a.recent = slices.Insert(a.recent, i, sighting{Version: v})
-		a.recentBytes += len(v.Value.Data)
+func (o *object) remember(v Version) {
+	if i := o.after(v.Tag); i == 0 || o.recent[i-1].Tag != v.Tag {
+		o.recent = slices.Insert(o.recent, i, sighting{Version: v})
+		o.recentBytes += len(v.Value.Data)
 	}
 }
 
 // forget drops the values that no read can need: a read returns nothing older
 // than what this copy held when it began.
-func (a *activity) forget(maxBytes int) {
-	oldest := a.held
-	if len(a.open) > 0 {
-		oldest = a.open[0].heldAtStart
+func (o *object) forget(maxBytes int) {
+	oldest := o.held
+	if len(o.open) > 0 {
+		oldest = o.open[0].heldAtStart
 	}
-	for len(a.recent) > 1 && (a.recent[0].Tag.Less(oldest) || a.recentBytes > maxBytes) {
-		a.recentBytes -= len(a.recent[0].Value.Data)
-		a.recent[0] = sighting{}
-		a.recent = a.recent[1:]
+	for len(o.recent) > 1 && (o.recent[0].Tag.Less(oldest) || o.recentBytes > maxBytes) {
+		o.recentBytes -= len(o.recent[0].Value.Data)
+		o.recent[0] = sighting{}
+		o.recent = o.recent[1:]
 	}
 }
 
-func (a *activity) peer(id quorum.ServerID) *peer {
-	for _, p := range a.peers {
+func (o *object) peer(id quorum.ServerID) *peer {
+	for _, p := range o.peers {
 		if p.id == id {
 			return p
 		}
 	}
 	p := &peer{id: id}
-	a.peers = append(a.peers, p)
+	o.peers = append(o.peers, p)
 	return p
 }

@@ -9,7 +9,6 @@ import (
 // Unchanged and has only its expiry. The value may be overdue. done must not call back into the copy.
 func (r *Replica) Read(name string, known Tag, deadline time.Duration, done func(Result)) {
 	o := r.activate(name)
-	o.noteRead()
 	if known != o.latest {
 		r.load(o) // while the query is on its way
 	}

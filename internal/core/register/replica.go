@@ -20,7 +20,6 @@ type Replica struct {
 
 	self        quorum.ServerID
 	host        Host
-	cache       *Cache
 	hedges      *HedgeBudget
 	limits      *limits.Limits
 	view        quorum.View
@@ -32,7 +31,7 @@ type Replica struct {
 	closed      bool
 
 	known      names.Table[summary] // every object
-	objects    map[string]*object   // those that are in use, or have a value in the cache
+	objects    map[string]*object   // those that are in use
 	digest     Digest
 	bytes      int64
 	tombstones int
@@ -41,7 +40,7 @@ type Replica struct {
 
 	sorted *names.Sorted // the names of known; never nil while there are more than Limits.UnsortedNames
 
-	busy   []*object             // those with an activity
+	busy   []*object             // the same, in the order in which they came into use
 	rounds map[uint64]*operation // by Message.Round, the request id of their query and of their offer
 }
 
@@ -57,7 +56,7 @@ type Owner interface {
 
 // NewReplica returns an empty copy that has no vote until SetView gives it one.
 func NewReplica(self quorum.ServerID, host Host, owner Owner, observer Observer) *Replica {
-	return &Replica{Log: votelog.New(host), self: self, host: host, owner: owner, observer: observer, cache: host.Cache(), hedges: host.HedgeBudget(), limits: host.Limits(), objects: map[string]*object{}, rounds: map[uint64]*operation{}}
+	return &Replica{Log: votelog.New(host), self: self, host: host, owner: owner, observer: observer, hedges: host.HedgeBudget(), limits: host.Limits(), objects: map[string]*object{}, rounds: map[uint64]*operation{}}
 }
 
 // SetView moves the copy, and the operations under way, to a later view.
@@ -155,13 +154,7 @@ func (r *Replica) send(o *object, to quorum.ServerID, m Message) bool {
 // Close ends an Idle copy. Whatever it still has scheduled does nothing.
 func (r *Replica) Close() {
 	r.closed = true
-	for _, o := range r.objects {
-		r.cache.take(o)
-		if o.activity != nil { // the cache's queue may keep o for a long time yet
-			o.recent, o.recentBytes, o.passed = nil, 0, nil
-			o.peers, o.silent, o.accepting = nil, nil, nil
-		}
-	}
+	r.busy = nil
 	clear(r.objects)
 	r.Log.Close()
 }

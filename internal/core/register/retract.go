@@ -75,9 +75,6 @@ func (r *Replica) Retract(e Entry, v Version) bool {
 	}
 	r.withheld = slices.Delete(r.withheld, i, i+1)
 	r.index(Entry{Name: e.Name, Tag: v.Tag, Size: len(v.Value.Data), Deleted: v.Value.Deleted, Expires: v.Value.Expires})
-	if o := r.objects[e.Name]; o != nil {
-		r.cache.take(o)
-	}
 	// The copy may say at once that it holds v, since its disk has a higher tag until the
 	// sync. But the value must stay in memory until then, where no load can replace it.
 	o := r.activate(e.Name)

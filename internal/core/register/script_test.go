@@ -21,7 +21,6 @@ type stage struct {
 	sent  []*Message
 	syncs []func()
 	seq   uint64
-	cache Cache
 	kept  []votelog.Record
 }
 
@@ -38,7 +37,6 @@ func (s *stage) Load(string, func(Version))              {}
 func (s *stage) AfterSync(f func())                      { f() }
 func (s *stage) HedgeBudget() *HedgeBudget               { return &s.hedges }
 func (s *stage) Limits() *limits.Limits                  { return &limits.Default }
-func (s *stage) Cache() *Cache                           { return &s.cache }
 func (s *stage) Now() time.Duration                      { return time.Second }
 func (s *stage) Time() uint64                            { return 100 }
 func (s *stage) Indexed(Entry)                           {}

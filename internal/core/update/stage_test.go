@@ -24,7 +24,6 @@ type stage struct {
 	seq    uint64
 	time   uint64
 	hedges register.HedgeBudget
-	cache  register.Cache
 }
 
 type timer struct {
@@ -68,7 +67,6 @@ func (s *stage) AfterSync(f func())                 { s.After(0, f) }
 func (s *stage) After(d time.Duration, f func())    { s.timers = append(s.timers, timer{s.now + d, f}) }
 func (s *stage) KeepLogRecord(votelog.Record)       {}
 func (s *stage) HedgeBudget() *register.HedgeBudget { return &s.hedges }
-func (s *stage) Cache() *register.Cache             { return &s.cache }
 func (s *stage) Limits() *limits.Limits             { return &limits.Default }
 func (s *stage) Now() time.Duration                 { return s.now }
 func (s *stage) Time() uint64                       { return s.time }
