@@ -29,6 +29,7 @@ func TestRules(t *testing.T) {
 			"a write in doubt is retried under its id":     retriesUnderItsID,
 			"an older server gets no retry":                noRetryWithoutClock,
 			"a refusal doesn't clear the doubt":            doubtOutlivesRefusal,
+			"not being ready doesn't clear the doubt":      notReadyKeepsTheDoubt,
 			"a void answer clears the doubt":               voidClearsDoubt,
 			"a server that isn't ready is waited for":      waitsForReadiness,
 			"a goodbye leaves no doubt":                    goodbyeLeavesNoDoubt,
@@ -93,6 +94,14 @@ func doubtOutlivesRefusal(s scene) {
 	s.second.next(pb.Op_OP_UPDATE).reply(&pb.Response{Code: pb.Code_CODE_UNAVAILABLE})
 	s.second.next(pb.Op_OP_UPDATE).reply(&pb.Response{Code: pb.Code_CODE_INVALID, Full: true})
 	c.want("unknown")
+}
+
+func notReadyKeepsTheDoubt(s scene) {
+	_, lost := s.loseAdd()
+	s.second.next(pb.Op_OP_UPDATE).reply(&pb.Response{Code: pb.Code_CODE_UNAVAILABLE, NotReady: true})
+	if again := s.second.next(pb.Op_OP_UPDATE); !bytes.Equal(again.Retry.Id, lost.Retry.Id) || again.Retry.From != lost.Retry.Until {
+		s.t.Errorf("after %v was in doubt came %v", lost.Retry, again.Retry)
+	}
 }
 
 func voidClearsDoubt(s scene) {
