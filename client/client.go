@@ -8,9 +8,9 @@
 // itself as servers come and go. If it keeps to names with one {tag}, it moves to the
 // server that holds them. WithRouting connects it to every server of its region instead.
 //
-// When its server fails, it finishes the calls under way
-// through another, and each write takes effect once. A call whose
-// context has no deadline gives up after five seconds.
+// Its calls on one object take effect in the order in which they were made, even if they
+// overlap: see Go. When its server fails, it finishes the calls under way through another, and each
+// write takes effect once. A call whose context has no deadline gives up after five seconds.
 package client
 
 import (
@@ -39,6 +39,7 @@ type Client struct {
 	news    chan struct{} // wakes steer
 
 	cache                   *cache
+	turns                   order
 	seen                    sightings
 	pace                    pace
 	router                  router
@@ -89,6 +90,7 @@ func Dial(ctx context.Context, target string, opts ...Option) (*Client, error) {
 		return nil, err
 	}
 	c.router.client = c
+	c.turns.queues = make(map[string]*queue)
 	c.cache = newCache(c.opts.cache)
 	c.dir = directory{region: c.opts.region, strikes: make(map[string]strike)}
 	c.life, c.end = context.WithCancel(context.Background())

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // A WriteOption gives a write a condition, or a time to live. The servers must agree on
@@ -71,13 +70,6 @@ func (e *ConditionError) Error() string {
 }
 
 func (e *ConditionError) Unwrap() error { return ErrConditionFailed }
-
-func conditionError(res *pb.Response) error {
-	if !res.Found {
-		return &ConditionError{}
-	}
-	return &ConditionError{Found: true, Current: objectOf(res)}
-}
 
 // isVerdict reports whether the servers have agreed that an update changes nothing.
 // Such an answer covers all the update's attempts, even those that went unanswered.

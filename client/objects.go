@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -28,22 +29,24 @@ func (c *Client) Get(ctx context.Context, name string) (Object, error) {
 // that is still current, changed is false and the object comes without its value
 // or its expiry, since neither can change without the version.
 func (c *Client) GetIfChanged(ctx context.Context, name string, known Version) (object Object, changed bool, err error) {
-	res, err := c.object(ctx, api.Request{Op: api.Get, Name: name, Known: known})
-	if err != nil {
+	s, err := c.object(ctx, api.Request{Op: api.Get, Name: name, Known: known})
+	switch {
+	case err != nil:
 		return Object{}, false, err
+	case s.absent:
+		return Object{}, false, ErrNotFound
+	case len(known) > 0 && bytes.Equal(s.Version, known):
+		return Object{Version: s.Version}, false, nil
 	}
-	return objectOf(res), res.Code != pb.Code_CODE_UNCHANGED, nil
+	return s.Object, true, nil
 }
 
 // Put sets an object's value, which is at most MaxValue bytes. When it returns nil,
 // the value is on the disks of a majority. The caller may then reuse the slice,
 // as it may after any error. Put removes any time to live, unless an option says otherwise.
 func (c *Client) Put(ctx context.Context, name string, value []byte, opts ...WriteOption) (Version, error) {
-	res, err := c.object(ctx, api.Request{Op: api.Put, Name: name, Value: value, Sum: api.Checksum(value)}, opts...)
-	if err != nil {
-		return nil, err
-	}
-	return res.Version, nil
+	s, err := c.object(ctx, api.Request{Op: api.Put, Name: name, Value: value, Sum: api.Checksum(value)}, opts...)
+	return s.Version, err
 }
 
 // Delete removes an object. It is no error if there is none, unless a condition requires one.
@@ -54,11 +57,32 @@ func (c *Client) Delete(ctx context.Context, name string, opts ...WriteOption) e
 
 var wireOps = [...]pb.Op{api.Get: pb.Op_OP_GET, api.Put: pb.Op_OP_PUT, api.Delete: pb.Op_OP_DELETE}
 
-func (c *Client) object(ctx context.Context, req api.Request, opts ...WriteOption) (*pb.Response, error) {
+// state is what a call found, or left behind.
+type state struct {
+	Object
+	absent  bool
+	partial bool // no more than the version is known
+}
+
+func (s state) clone() state { return state{s.Object.clone(), s.absent, s.partial} }
+
+func (c *Client) object(ctx context.Context, req api.Request, opts ...WriteOption) (state, error) {
 	req, err := withOptions(req, opts)
 	if err != nil {
-		return nil, err
+		return state{}, err
 	}
+	s, err := c.inOrder(ctx, req)
+	if err == nil || errors.Is(err, ErrConditionFailed) {
+		c.seen.note(req.Name, s.Version)
+	}
+	if err != nil {
+		return state{}, err
+	}
+	return s, nil
+}
+
+// send runs one request on an object to its end. A failed condition comes with the state that it found.
+func (c *Client) send(ctx context.Context, req api.Request) (state, error) {
 	wire := &pb.Request{Op: pb.Op_OP_UPDATE, Name: []byte(req.Name), Value: req.Value, Sum: req.Sum, Known: req.Known}
 	if req.IsUpdate() {
 		wire.Update = frame.EncodeUpdate(req)
@@ -66,20 +90,36 @@ func (c *Client) object(ctx context.Context, req api.Request, opts ...WriteOptio
 		wire.Op = wireOps[req.Op]
 	}
 	res, err := c.do(ctx, wire, req.Op != api.Get)
-	if errors.Is(err, ErrConditionFailed) {
-		c.seen.note(req.Name, res.Version)
-		return nil, conditionError(res)
+	found := Object{res.GetValue(), res.GetVersion(), expiry(time.Duration(res.GetTtlMs()) * time.Millisecond)}
+	switch {
+	case errors.Is(err, ErrConditionFailed) && res.Found:
+		return state{Object: found}, &ConditionError{Found: true, Current: found}
+	case errors.Is(err, ErrConditionFailed):
+		return state{Object: found, absent: true}, &ConditionError{}
+	case errors.Is(err, ErrNotFound):
+		return state{Object: found, absent: true}, nil
+	case err != nil:
+		return state{partial: true}, err
+	case req.Op == api.Get:
+		return state{Object: found, partial: res.Code == pb.Code_CODE_UNCHANGED}, nil
 	}
-	if ignoreAbsence(err) == nil {
-		c.seen.note(req.Name, res.Version)
-	}
-	return res, err
+	return leftBy(req, found), nil
 }
 
-func objectOf(res *pb.Response) Object {
-	object := Object{Value: res.Value, Version: res.Version}
-	if res.TtlMs > 0 {
-		object.Expires = time.Now().Add(time.Duration(res.TtlMs) * time.Millisecond)
+// leftBy is the state after a write, given the write's answer.
+func leftBy(req api.Request, answer Object) state {
+	if req.Op == api.Put {
+		answer.Value = req.Value
 	}
-	return object
+	if !req.KeepTTL && req.Op != api.Add {
+		answer.Expires = expiry(req.TTL)
+	}
+	return state{answer, req.Op == api.Delete, req.Op == api.Expire || len(answer.Version) == 0}
+}
+
+func expiry(ttl time.Duration) time.Time {
+	if ttl == 0 {
+		return time.Time{}
+	}
+	return time.Now().Add(ttl)
 }

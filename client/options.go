@@ -9,12 +9,13 @@ import (
 type Option func(*options)
 
 type options struct {
-	region  string
-	prefer  string
-	pinned  bool
-	routing bool
-	cache   int
-	warn    func(message string)
+	region    string
+	prefer    string
+	pinned    bool
+	routing   bool
+	unordered bool
+	cache     int
+	warn      func(message string)
 	credentials
 	dial func(ctx context.Context, address string) (net.Conn, error)
 }

@@ -40,7 +40,7 @@ func (c *Client) Persist(ctx context.Context, name string, opts ...WriteOption) 
 
 func (c *Client) setExpiry(ctx context.Context, name string, opts []WriteOption) (Version, error) {
 	res, err := c.object(ctx, api.Request{Op: api.Expire, Name: name}, opts...)
-	return res.GetVersion(), err
+	return res.Version, err
 }
 
 // maxUpdatePause bounds Update's backoff. A swap takes a tenth of a second or more between

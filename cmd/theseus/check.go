@@ -45,6 +45,7 @@ The exit status is 0 if all is well, 1 for a violation, and 2 for bad input.`,
 		},
 	}
 	cmd.Flags().BoolVar(&opts.UnknownStart, "unknown-start", false, "let each object begin with a value left by an earlier run")
+	cmd.Flags().BoolVar(&opts.CallOrder, "call-order", false, "require each client's calls on an object to take effect in the order of their starts")
 	cmd.Flags().DurationVar(&opts.WatchLag, "watch-lag", time.Second, "how far behind a healthy watch may be when it ends")
 	root.AddCommand(cmd)
 }

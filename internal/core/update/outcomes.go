@@ -31,6 +31,7 @@ type outcome struct {
 	verdict Verdict
 	tag     register.Tag // of the version that it made
 	total   int64        // after an Add
+	expires uint64       // of that version
 }
 
 type page struct {
@@ -51,6 +52,7 @@ func (out outcome) result(u *Update) Result {
 	if u.Action == Add {
 		v.Value = counter(out.total)
 	}
+	v.Value.Expires = out.expires
 	return Result{Result: register.Result{Version: v}}
 }
 

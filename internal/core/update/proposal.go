@@ -48,7 +48,7 @@ func appendOutcomes(b []byte, outs []outcome) []byte {
 		default:
 			b, base = appendTag(append(b, byte(Applied)), out.tag), ballotOf(out.tag)
 		}
-		b = binary.AppendVarint(b, out.total)
+		b = binary.AppendUvarint(binary.AppendVarint(b, out.total), out.expires)
 	}
 	return b
 }
@@ -143,7 +143,7 @@ func (d *decoder) outcomes() (outs []outcome) {
 			continue
 		}
 		zigzag := d.uvarint()
-		out.total = int64(zigzag>>1) ^ -int64(zigzag&1)
+		out.total, out.expires = int64(zigzag>>1)^-int64(zigzag&1), d.uvarint()
 		outs = append(outs, out)
 	}
 	if d.failed {

@@ -239,7 +239,7 @@ func (s *sequencer) decide(u *Update, now uint64) Result {
 		res.Version.Tag.Time = max(now, s.outcomes.forgotten)
 		return res
 	case verdict == Applied:
-		out = outcome{id: u.ID, tag: next.Tag, total: total}
+		out = outcome{id: u.ID, tag: next.Tag, total: total, expires: next.Value.Expires}
 		s.outcomes.record(out)
 		s.current, s.produced = next, true
 		return out.result(u)

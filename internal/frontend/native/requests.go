@@ -89,7 +89,7 @@ func (s *session) startObject(wire *pb.Request, cost int) error {
 		return err
 	}
 	s.noteName(req.Name)
-	id, op, known := wire.Id, req.Op, req.Known
+	id, op, known, keepsTTL := wire.Id, req.Op, req.Known, req.KeepTTL
 	s.objects.Do(req, func(res api.Result) {
 		size := 0
 		switch {
@@ -97,6 +97,8 @@ func (s *session) startObject(wire *pb.Request, cost int) error {
 			res.Value, res.Version = nil, known
 		case op == api.Get || errors.Is(res.Err, api.ErrConditionFailed):
 			size = len(res.Value)
+		case keepsTTL && res.Err == nil:
+			res.Value = nil
 		case op != api.Add || res.Err != nil:
 			res.Value, res.TTL, res.Found = nil, 0, false
 		}

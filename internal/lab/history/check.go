@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Options adjusts a check. The zero value is the strictest.
+// Options adjusts a check. The zero value requires atomicity, and excuses nothing.
 type Options struct {
 	// UnknownStart lets each object begin with one value that an earlier run
 	// left behind. Otherwise objects begin absent.
@@ -19,6 +19,9 @@ type Options struct {
 	WatchLag time.Duration
 	// ExpirySlack is how much too early a value may expire, since servers' clocks differ.
 	ExpirySlack time.Duration
+	// CallOrder requires each client's calls on an object to take effect in the order of their
+	// starts, even if they overlap. A write of unknown outcome is exempt.
+	CallOrder bool
 }
 
 // Below this many operations, goroutines cost more than they save.

@@ -26,6 +26,7 @@ func parse(t *testing.T, text string) History {
 
 func TestVerdicts(t *testing.T) {
 	const twoPuts = "w put a 10 20; w put b 30 40; "
+	inOrder := Options{CallOrder: true}
 	for _, c := range []struct {
 		name, ops string
 		opts      Options
@@ -46,6 +47,18 @@ func TestVerdicts(t *testing.T) {
 		{name: "lost", ops: twoPuts + "r get - 50 60 not_found", want: LostValue},
 		{name: "one delete can't serve twice", want: LostValue,
 			ops: "d delete - 1 99; " + twoPuts + "r get - 22 24 not_found; r get - 50 60 not_found"},
+
+		{name: "overlapping calls may swap", ops: "w put a 1 9; w put b 2 8; r get a 20 21"},
+		{name: "but not one client's", ops: "w put a 1 9; w put b 2 8; r get a 20 21", opts: inOrder, want: NoOrder},
+		{name: "in order", ops: "w put a 1 9; w get a 2 9; w put b 3 8; w get b 4 9; r get b 20 21", opts: inOrder},
+		{name: "a ghost", ops: "w put a 1 9; w delete - 2 8; r get a 20 21", opts: inOrder, want: NoOrder},
+		{name: "misses its own write", ops: "w put a 1 2; w put b 3 9; w get a 4 8", opts: inOrder, want: NoOrder},
+		{name: "misses its own first write", ops: "w put a 3 9; w get - 4 8 not_found", opts: inOrder, want: NoOrder},
+		{name: "sees its own later write", ops: "w get a 1 9; w put a 2 8", opts: inOrder, want: Overtaken},
+		{name: "its reads go back", ops: "w put a 1 2; w put b 3 99; r get b 4 9; r get a 5 8", opts: inOrder, want: NoOrder},
+		{name: "a watcher sees a stream go back", opts: inOrder, want: NoOrder,
+			ops: "w put a 1 9; w put b 2 9; w put c 3 20; r watch - 0 99 unknown; r update b 5 5; r update a 6 6; r update c 30 30"},
+		{name: "an unknown write keeps no order", ops: "w put a 1 2 unknown; w put b 3 4; r get a 5 6", opts: inOrder},
 
 		{name: "a watch lags and catches up", ops: twoPuts + "r watch - 21 99; r update a 50 50; r update b 60 60"},
 		{name: "a watch skips", ops: twoPuts + "r watch - 1 99; r update - 2 2 not_found; r update b 60 60"},

@@ -64,7 +64,7 @@ func (o *object) check(ops []Op, indexes []int32) *Violation {
 	if v := o.formClusters(); v != nil {
 		return v
 	}
-	if !o.manyClocks && len(o.watching) == 0 {
+	if !o.manyClocks && len(o.watching) == 0 && !o.opts.CallOrder {
 		return o.checkZones()
 	}
 	order := newOrder(len(o.clusters))
@@ -75,11 +75,14 @@ func (o *object) check(ops []Op, indexes []int32) *Violation {
 		return v
 	}
 	o.orderByClocks(order)
+	if v := o.orderCalls(order); v != nil {
+		return v
+	}
 	return order.check()
 }
 
 func (o *object) partial() bool {
-	return o.inexact || o.sweeps && (len(o.watching) > 0 || o.manyClocks)
+	return o.inexact || o.sweeps && (len(o.watching) > 0 || o.manyClocks || o.opts.CallOrder)
 }
 
 // load sorts an object's operations into events, and drops those that say nothing.

@@ -27,6 +27,30 @@ func (g *order) add(from, to int32, before, after *Op) {
 	g.edges = append(g.edges, edge{from, to, before, after})
 }
 
+// orderCalls puts each call after the one that its client had made before. It skips an absence
+// that any of several deletes may have caused.
+func (o *object) orderCalls(g *order) *Violation {
+	var calls []*event
+	for e := range o.events {
+		if o.opts.CallOrder && e.cluster != noCluster && e.op.answered() && e.op.Kind != Update && e.op.Kind != finalValue {
+			calls = append(calls, e)
+		}
+	}
+	slices.SortFunc(calls, func(a, b *event) int {
+		return cmp.Or(cmp.Compare(clientOf(a.op), clientOf(b.op)), cmp.Compare(a.op.Start, b.op.Start), cmp.Compare(a.position, b.position))
+	})
+	for i := 1; i < len(calls); i++ {
+		switch a, b := calls[i-1], calls[i]; {
+		case clientOf(a.op) != clientOf(b.op) || a.op.Start == b.op.Start:
+		case a.cluster != b.cluster:
+			g.add(a.cluster, b.cluster, a.op, b.op)
+		case a.position > b.position:
+			return explain(Overtaken, a.op, b.op)
+		}
+	}
+	return nil
+}
+
 // A sighting is a cluster's earliest end and latest start on one timeline.
 type sighting struct {
 	index int32

@@ -19,6 +19,7 @@ const (
 	StaleValue    Problem = "a value was returned after it had been replaced"
 	LostValue     Problem = "an object was absent after a write, and no delete can account for it"
 	NoOrder       Problem = "no order of the writes fits what these clients saw"
+	Overtaken     Problem = "a client's call took effect before one that it had made earlier"
 	TwoWinners    Problem = "two updates replaced the same value"
 	FalseConflict Problem = "a condition failed on the value that it expected"
 	NotAbsent     Problem = "an object was created while it existed"

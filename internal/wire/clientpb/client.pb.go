@@ -774,7 +774,7 @@ type Response struct {
 	// With CODE_INVALID: a server has no room for the write. It may succeed once an
 	// operator has made room, or objects have been deleted.
 	Full bool `protobuf:"varint,12,opt,name=full,proto3" json:"full,omitempty"`
-	// GET, and CODE_CONDITION_FAILED: the time until the object expires, rounded up, or 0 if it won't.
+	// GET, CODE_CONDITION_FAILED, an add, and a put with `keep_ttl`: the time until the object expires, rounded up, or 0 if it won't.
 	TtlMs uint64 `protobuf:"varint,30,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// With CODE_CONDITION_FAILED: the object exists.
 	Found bool `protobuf:"varint,31,opt,name=found,proto3" json:"found,omitempty"`

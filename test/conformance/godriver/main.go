@@ -30,8 +30,12 @@ func main() {
 	for lines.Buffer(nil, 4*client.MaxValue); lines.Scan(); {
 		words := strings.Split(lines.Text(), " ")
 		args, _ := url.ParseQuery(strings.Join(words[2:], "&"))
-		go func() {
-			fields, err := call(words[0], words[1], args)
+		start := client.Go
+		if !slices.Contains([]string{"get", "put", "delete", "add", "expire"}, words[1]) {
+			start = func(ctx context.Context, f func(context.Context)) { go f(ctx) }
+		}
+		start(context.Background(), func(ctx context.Context) {
+			fields, err := call(ctx, words[0], words[1], args)
 			if failed, ok := errors.AsType[*client.ConditionError](err); ok {
 				fields = object(failed.Current, failed.Found)
 			}
@@ -39,17 +43,17 @@ func main() {
 				fields += field("message", err.Error())
 			}
 			fmt.Println(words[0], status(err)+fields)
-		}()
+		})
 	}
 }
 
-func call(id, verb string, args url.Values) (fields string, err error) {
+func call(ctx context.Context, id, verb string, args url.Values) (fields string, err error) {
 	if verb == "connect" {
 		return "", connect(args)
 	}
 	name, opts := args.Get("name"), options(args)
 	value, _ := hex.DecodeString(args.Get("value"))
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	switch verb {
 	case "server":

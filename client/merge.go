@@ -1,0 +1,87 @@
+package client
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+
+	"github.com/theseus-mem/theseus/internal/api"
+)
+
+// A group is a run of waiting writes that one request can stand for, with the reads between
+// them. Of puts and deletes only the last is sent, and adds are sent as their sum. The whole
+// group takes effect at one instant, so nobody else sees the states in between.
+
+var errNoState = fmt.Errorf("%w: the state between two merged writes isn't known", ErrUnavailable)
+
+// mergeable returns the length of the group at the front of a queue. It is 1 for a read.
+func mergeable(waiting []*waiter) (n int) {
+	first, sum, fits := waiting[0].req, int64(0), true
+	for i, w := range waiting {
+		r := w.req
+		if r.Op == api.Get && i > 0 {
+			continue
+		}
+		if sum, fits = checkedAdd(sum, r.Delta); !fits || w.alone || r.If != api.Always || r.Op == api.Get || r.Op == api.Expire ||
+			(r.Op == api.Add) != (first.Op == api.Add) || r.KeepTTL != first.KeepTTL || r.Op == api.Add && r.TTL != first.TTL {
+			break
+		}
+		n = i + 1
+	}
+	return max(n, 1)
+}
+
+func mergedRequest(group []*waiter) api.Request {
+	req := group[len(group)-1].req
+	for _, w := range group[:len(group)-1] {
+		req.Delta += w.req.Delta
+	}
+	return req
+}
+
+// shareOut answers each call of a group, given the state that its request left.
+func shareOut(group []*waiter, final state) {
+	sent := mergedRequest(group)
+	total, err := strconv.ParseInt(string(final.Value[:min(len(final.Value), 21)]), 10, 64)
+	total, fits := checkedAdd(total, -sent.Delta)
+	var s state
+	for i, w := range group[:len(group)-1] {
+		if w.req.Op != api.Get {
+			s = leftBy(w.req, Object{Version: versionBefore(final.Version, i), Expires: final.Expires})
+		}
+		if w.req.Op == api.Add && fits {
+			total, fits = checkedAdd(total, w.req.Delta)
+			s.Value = strconv.AppendInt(nil, total, 10)
+		}
+		switch noTotal := sent.Op == api.Add && (err != nil || !fits); {
+		case w.phase == gone:
+		case w.req.Op == api.Get && (s.partial || noTotal):
+			w.err = errNoState
+		case w.req.Op == api.Get:
+			w.answer = s.clone()
+		case noTotal:
+			w.err = fmt.Errorf("%w: the total between two merged adds isn't known", ErrUnknown)
+		default:
+			w.answer = s
+		}
+	}
+	group[len(group)-1].answer = final
+}
+
+// versionBefore makes a version for a group's i'th call. It sorts just below the version that
+// the group left. No server gives one of its length, so it matches no condition.
+func versionBefore(final Version, i int) Version {
+	if len(final) == 0 {
+		return nil
+	}
+	v := bytes.Clone(final)
+	for at := len(v) - 1; at >= 0; at-- {
+		if v[at]--; v[at] != 0xff {
+			break
+		}
+	}
+	return binary.BigEndian.AppendUint32(v, uint32(i+1))
+}
+
+func checkedAdd(a, b int64) (sum int64, fits bool) { return a + b, (a+b > a) == (b > 0) }

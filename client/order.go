@@ -1,0 +1,260 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/theseus-mem/theseus/internal/api"
+)
+
+// A Client's calls on one object take effect in the order in which they were made. See
+// "Order" in docs/protocol.md.
+//
+// One call on each name has the turn, and the later ones wait in a queue. A write is sent only
+// in its turn. A read is sent at once, and its answer is checked in its turn. Waiting writes
+// are merged (merge.go), so a queue empties in a round trip or two however fast it fills.
+
+// Unordered gives up the order of calls that overlap. It suits a Client that independent
+// callers share, as in an application server: then no call waits for another.
+func Unordered() Option { return func(o *options) { o.unordered = true } }
+
+type joinedKey struct{}
+
+// Go runs f on a new goroutine, and returns once f has made its first call on an object with
+// the context that it is given. So calls that are started by Go take effect in that order:
+//
+//	client.Go(ctx, func(ctx context.Context) { c.Put(ctx, "ada", position) })
+func Go(ctx context.Context, f func(context.Context)) {
+	ready := make(chan struct{})
+	joined := sync.OnceFunc(func() { close(ready) })
+	go func() {
+		defer joined()
+		f(context.WithValue(ctx, joinedKey{}, joined))
+	}()
+	<-ready
+}
+
+func announceJoined(ctx context.Context) {
+	if joined, ok := ctx.Value(joinedKey{}).(func()); ok {
+		joined()
+	}
+}
+
+// order has an entry for each name whose turn some call has. The queue is nil until another call comes.
+type order struct {
+	mu     sync.Mutex
+	queues map[string]*queue
+}
+
+type queue struct {
+	waiting []*waiter
+	made    int // calls that have joined
+
+	// last is what the latest call found or left. Its request was sent after the first
+	// lastCovers calls had been made, so it is a valid answer to any read among those.
+	last       *state
+	lastCovers int
+}
+
+// waiter is a call in a queue. The order's mutex guards it, until it has the turn or an answer.
+type waiter struct {
+	req    api.Request
+	number int
+	alone  bool // it must not be merged
+	phase  phase
+	wake   chan struct{}
+
+	covers int       // with the turn: the calls that had been made when it got it
+	before *state    // with the turn: the queue's last
+	fresh  bool      // with the turn: before is a valid answer to this call
+	group  []*waiter // with the turn: the calls that it stands for, itself last
+	answer state     // once answered
+	err    error
+}
+
+type phase int
+
+const (
+	queued  phase = iota
+	merged        // a later write is being sent in its place
+	hasTurn       // it must pass the turn on
+	answered
+	gone
+)
+
+// inOrder runs a call on an object, after the earlier ones.
+func (c *Client) inOrder(ctx context.Context, req api.Request) (state, error) {
+	if c.opts.unordered {
+		announceJoined(ctx)
+		return c.send(ctx, req)
+	}
+	w := c.turns.join(req)
+	announceJoined(ctx)
+	if w == nil {
+		s, err := c.send(ctx, req)
+		c.turns.pass(req.Name, s, err, 0)
+		return s, err
+	}
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	if req.Op == api.Get {
+		return c.readInOrder(ctx, w)
+	}
+	for c.turns.await(ctx, w) {
+		s, err := c.send(ctx, mergedRequest(w.group))
+		c.turns.settle(w, s, err)
+	}
+	return w.answer, w.err
+}
+
+func (c *Client) readInOrder(ctx context.Context, w *waiter) (state, error) {
+	s, err := c.send(ctx, w.req)
+	if err != nil {
+		if c.turns.leave(w, err) {
+			c.turns.pass(w.req.Name, s, err, 0)
+		}
+		return s, err
+	}
+	if !c.turns.await(ctx, w) {
+		return w.answer, w.err
+	}
+	covers, last := 0, w.before
+	comparable := last != nil && (len(s.Version) == 0) == (len(last.Version) == 0)
+	switch {
+	case last == nil, comparable && bytes.Compare(s.Version, last.Version) >= 0:
+	case !last.partial && (w.fresh || comparable):
+		// If the read found an older version, then last became current after the read began.
+		s = last.clone()
+	default:
+		s, err = c.send(ctx, api.Request{Op: api.Get, Name: w.req.Name})
+		covers = w.covers
+	}
+	c.turns.pass(w.req.Name, s, err, covers)
+	return s, err
+}
+
+// join returns nil if the call has the turn at once.
+func (o *order) join(req api.Request) *waiter {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	q, taken := o.queues[req.Name]
+	if !taken {
+		o.queues[req.Name] = nil
+		return nil
+	}
+	if q == nil {
+		q = new(queue)
+		o.queues[req.Name] = q
+	}
+	q.made++
+	req.Value = bytes.Clone(req.Value) // a merged read may need it after its caller has given up
+	w := &waiter{req: req, number: q.made, wake: make(chan struct{}, 1)}
+	q.waiting = append(q.waiting, w)
+	return w
+}
+
+// await reports whether w has the turn. If not, w has its answer.
+func (o *order) await(ctx context.Context, w *waiter) bool {
+	select {
+	case <-w.wake:
+		return w.phase == hasTurn
+	case <-ctx.Done():
+		return o.leave(w, ctx.Err())
+	}
+}
+
+// leave fails a call that is still waiting. It reports whether the call has the turn instead.
+func (o *order) leave(w *waiter, why error) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	select {
+	case <-w.wake:
+		return w.phase == hasTurn
+	default:
+	}
+	w.err = fmt.Errorf("%w: an earlier call on the object was still under way: %w", ErrUnavailable, why)
+	if w.phase == merged && w.req.Op != api.Get {
+		w.err = fmt.Errorf("%w: the write that this one was merged into hadn't been answered: %w", ErrUnknown, why)
+	}
+	q := o.queues[w.req.Name]
+	q.waiting = slices.DeleteFunc(q.waiting, func(other *waiter) bool { return other == w })
+	w.phase = gone
+	return false
+}
+
+// pass ends the turn of a call that stood for no other.
+func (o *order) pass(name string, s state, err error, covers int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.next(name, s, err, covers)
+}
+
+// settle ends the turn of a write, and of the calls that were merged into it.
+func (o *order) settle(sender *waiter, s state, err error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if err == nil {
+		shareOut(sender.group, s)
+	}
+	// A refusal, such as an overflow, may not hold for each of the writes by itself.
+	split := len(sender.group) > 1 && err != nil && !errors.Is(err, ErrUnknown) && !errors.Is(err, ErrUnavailable)
+	var again []*waiter
+	for _, w := range sender.group {
+		switch {
+		case w.phase == gone:
+		case err == nil:
+			w.enter(answered)
+		case errors.Is(err, ErrUnknown) && w.req.Op == api.Get: // its own answer may show a later write
+			w.err = errNoState
+			w.enter(answered)
+		case errors.Is(err, ErrUnknown), w == sender && !split:
+			w.answer, w.err = s, err
+			w.enter(answered)
+		default:
+			w.phase, w.alone = queued, w.alone || split
+			again = append(again, w)
+		}
+	}
+	q := o.queues[sender.req.Name]
+	q.waiting = slices.Insert(q.waiting, 0, again...)
+	if split {
+		err = ErrUnavailable
+	}
+	o.next(sender.req.Name, s, err, sender.covers)
+}
+
+// next notes how a turn has ended, and gives the turn to the next call.
+func (o *order) next(name string, s state, err error, covers int) {
+	q := o.queues[name]
+	if q == nil || len(q.waiting) == 0 {
+		delete(o.queues, name)
+		return
+	}
+	if err == nil || isVerdict(err) {
+		if s.partial && len(s.Version) == 0 {
+			s.Version = Version{0xff} // above every version, so that the next read is made again
+		}
+		if q.last == nil || q.last.partial || s.partial || !bytes.Equal(s.Version, q.last.Version) {
+			q.last, q.lastCovers = new(s.clone()), 0
+		}
+		q.lastCovers = max(q.lastCovers, covers)
+	}
+	n := mergeable(q.waiting)
+	group := q.waiting[:n:n]
+	q.waiting = q.waiting[n:]
+	for _, w := range group {
+		w.phase = merged
+	}
+	w := group[n-1]
+	w.group, w.covers, w.before, w.fresh = group, q.made, q.last, q.lastCovers >= w.number
+	w.enter(hasTurn)
+}
+
+func (w *waiter) enter(p phase) {
+	w.phase = p
+	w.wake <- struct{}{}
+}
