@@ -9,21 +9,6 @@ import (
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
-const (
-	// minRange and maxRange bound how long one attempt at a write has to itself. Within its
-	// tag range the server can get round a dead peer. The client's next attempt waits the tag range out.
-	minRange = 500 * time.Millisecond
-	maxRange = 2 * time.Second
-	// rangePerByte allows for sending the value at 2 MB a second.
-	rangePerByte = 500 * time.Nanosecond
-	// freeLapses is how many attempts may outlast their tag ranges at no cost to the retry budget.
-	freeLapses = 2
-	// retryWindow is how long servers remember a write's attempts.
-	retryWindow = 10 * time.Second
-	// clockMemory is how long a reading of the cluster clock is preferred to slower ones.
-	clockMemory = 10 * time.Second
-)
-
 // attempts is one write's state between its attempts. It follows the rules for
 // retrying in docs/protocol.md, so that the write takes effect at most once.
 type attempts struct {

@@ -15,6 +15,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -22,8 +23,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/theseus-mem/theseus/internal/api"
 )
 
 var errClosed = fmt.Errorf("%w: the client is closed", ErrUnavailable)
@@ -40,7 +39,7 @@ type Client struct {
 
 	cache                   *cache
 	turns                   order
-	seen                    sightings
+	watches                 watches
 	pace                    pace
 	router                  router
 	retries                 retryBudget
@@ -82,7 +81,7 @@ func Dial(ctx context.Context, target string, opts ...Option) (*Client, error) {
 	c.opts.dial = func(ctx context.Context, address string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
-	c.opts.warn = logWarning
+	c.opts.warn, c.opts.sessions = logWarning, tls.NewLRUClientSessionCache(1)
 	for _, opt := range opts {
 		opt(&c.opts)
 	}
@@ -90,6 +89,7 @@ func Dial(ctx context.Context, target string, opts ...Option) (*Client, error) {
 		return nil, err
 	}
 	c.router.client = c
+	c.watches.byName = make(map[string][]*watch)
 	c.turns.queues = make(map[string]*queue)
 	c.cache = newCache(c.opts.cache)
 	c.dir = directory{region: c.opts.region, strikes: make(map[string]strike)}
@@ -135,6 +135,14 @@ func (c *Client) Stats() Stats {
 	return s
 }
 
+// Connected reports whether the client has a server. One that has gone silent is noticed only
+// while a call or a watch is under way. A server that has no quorum still counts.
+func (c *Client) Connected() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.current != nil && c.life.Err() == nil
+}
+
 // connection waits for a connection that takes requests.
 func (c *Client) connection(ctx context.Context) (*conn, error) {
 	for {
@@ -173,5 +181,5 @@ func bounded(ctx context.Context) (context.Context, context.CancelFunc) {
 	if _, ok := ctx.Deadline(); ok {
 		return ctx, func() {}
 	}
-	return context.WithTimeout(ctx, api.DefaultTimeout)
+	return context.WithTimeout(ctx, defaultTimeout)
 }

@@ -15,12 +15,10 @@ import (
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
-// minRenewal keeps a client whose source has no newer token from asking in a tight loop.
-const minRenewal = 100 * time.Millisecond
-
 type credentials struct {
-	ca    func() ([]byte, error)
-	token func(context.Context) (string, error)
+	ca       func() ([]byte, error)
+	token    func(context.Context) (string, error)
+	sessions tls.ClientSessionCache // every server has the same name and ticket key, so one session serves for all
 }
 
 // WithCA turns on TLS, and trusts only servers of the cluster whose ca.pem is given.
@@ -98,6 +96,7 @@ func (o *options) connect(ctx context.Context, address string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
+	config.SessionTicketsDisabled, config.ClientSessionCache = false, o.sessions
 	secured, err := tlsconn.Client(ctx, socket, config)
 	if err != nil {
 		return nil, fmt.Errorf("%s: no TLS with a server of this CA: %w", address, err)

@@ -10,13 +10,9 @@ import (
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
-const (
-	// stagger is how long an attempt to connect has to itself before the next starts.
-	stagger = 200 * time.Millisecond
-	// readBuffer is small because a process may hold thousands of Clients.
-	// Larger frames are read straight into their own memory.
-	readBuffer = 4 << 10
-)
+// readBuffer is small because a process may hold thousands of Clients.
+// Larger frames are read straight into their own memory.
+const readBuffer = 4 << 10
 
 var (
 	errSlow      = errors.New("another server answered sooner")
@@ -44,7 +40,8 @@ func (c *Client) race(ctx context.Context, addresses []string, timeout time.Dura
 			pending[next] = true
 			go c.attempt(ctx, next, addresses[next], timeout, results)
 			next++
-			startNext = time.After(stagger)
+			stagger := backoff(minStagger, len(pending)-1, maxStagger)
+			startNext = time.After(stagger + jitter(stagger/2))
 		}
 		select {
 		case <-ctx.Done():

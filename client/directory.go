@@ -9,15 +9,6 @@ import (
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
-const (
-	// avoidFor is how long an address is avoided after trouble. It lets gossip
-	// catch up, so that a dead server is no longer being recommended.
-	avoidFor = 8 * time.Second
-	// maxStrikes is how often a recommended server is tried in vain before it is
-	// taken for retired.
-	maxStrikes = 2
-)
-
 type strike struct {
 	count int
 	until time.Time

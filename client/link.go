@@ -9,15 +9,6 @@ import (
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
-const (
-	// Every routing client hears of a new server at the same moment. Each waits for
-	// a random part of this time before it connects.
-	linkSpread = 250 * time.Millisecond
-	// A link that fails is tried again with a back-off between these.
-	minRelink, maxRelink = 250 * time.Millisecond, 8 * time.Second
-	linkTimeout          = 4 * time.Second
-)
-
 // link is a routing client's way to one server. It reconnects until it is dropped.
 type link struct {
 	router *router

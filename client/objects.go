@@ -73,7 +73,7 @@ func (c *Client) object(ctx context.Context, req api.Request, opts ...WriteOptio
 	}
 	s, err := c.inOrder(ctx, req)
 	if err == nil || errors.Is(err, ErrConditionFailed) {
-		c.seen.note(req.Name, s.Version)
+		c.watches.note(req.Name, s.Version)
 	}
 	if err != nil {
 		return state{}, err

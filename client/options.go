@@ -15,6 +15,7 @@ type options struct {
 	routing   bool
 	unordered bool
 	cache     int
+	changed   func(connected bool)
 	warn      func(message string)
 	credentials
 	dial func(ctx context.Context, address string) (net.Conn, error)
@@ -36,6 +37,12 @@ func Pinned() Option { return func(o *options) { o.pinned = true } }
 // still asks the cluster and is just as atomic, but a value that hasn't changed
 // isn't sent again.
 func WithCache(bytes int) Option { return func(o *options) { o.cache = bytes } }
+
+// WithConnectionChanges sets the function that is told whenever Connected changes after Dial.
+// A move from one live server to another is no change. The function must return quickly, and must not call Close.
+func WithConnectionChanges(changed func(connected bool)) Option {
+	return func(o *options) { o.changed = changed }
+}
 
 // WithDialer replaces the function that opens TCP connections.
 func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {

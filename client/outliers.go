@@ -8,18 +8,6 @@ import (
 // Outlier detection for a routing client. A link whose answers keep being slow is
 // ejected, and its requests go through other servers for a while. Those relay them to
 // the same holder if it is still the best member, so a wrong verdict costs a hop.
-const (
-	// An answer is slow if it takes twice the median, and this much more.
-	slowMargin = 20 * time.Millisecond
-	// A slow answer adds one to a link's score, and a timely one takes one off.
-	ejectAtScore = 8
-	// An ejection lasts this many times as long as the answer that caused it. Testing
-	// the link again then puts only a small share of its requests at risk.
-	ejectFactor        = 20
-	minEject, maxEject = time.Second, 20 * time.Second
-	// At most one link in this many is ejected. If more are slow, the fault lies elsewhere.
-	ejectOneIn = 3
-)
 
 type outliers struct {
 	mu sync.Mutex // also guards every link's slowness

@@ -12,16 +12,36 @@ type pace struct {
 	roundTrip       time.Duration // of the latest hello or ping
 	alarms          int
 	lastAlarm       time.Time
+	hops            int // servers left for failing calls, since a call last succeeded
+	lastHop         time.Time
 }
 
 func (p *pace) answered(took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.mean == 0 {
+	if p.hops = 0; p.mean == 0 {
 		p.mean, p.deviation = took, took/4
 	}
 	p.deviation += ((took - p.mean).Abs() - p.deviation) / 4
 	p.mean += (took - p.mean) / 8
+}
+
+// served notes a watch's event.
+func (p *pace) served() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.hops = 0
+}
+
+// mayHop reports whether to leave a server that answers but serves nothing, and if so counts that.
+func (p *pace) mayHop() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.hops >= freeHops && time.Since(p.lastHop) < hopEvery {
+		return false
+	}
+	p.hops, p.lastHop = p.hops+1, time.Now()
+	return true
 }
 
 func (p *pace) echoed(took time.Duration) {

@@ -3,14 +3,11 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"iter"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -28,7 +25,7 @@ type Change struct {
 func (c *Client) GetPlace(ctx context.Context, prefix string) (map[string]Object, error) {
 	ctx, cancel := bounded(ctx)
 	defer cancel()
-	w := &placeWatch{client: c, prefix: prefix}
+	w := c.newPlaceWatch(prefix)
 	defer w.unsubscribe()
 	changes, err := w.next(ctx)
 	if err != nil && ctx.Err() != nil {
@@ -53,53 +50,33 @@ func (c *Client) GetPlace(ctx context.Context, prefix string) (map[string]Object
 // tell. Like Watch, it rides out every fault, ends in the same ways, and counts as one watch.
 func (c *Client) WatchPlace(ctx context.Context, prefix string) iter.Seq2[[]Change, error] {
 	return func(yield func([]Change, error) bool) {
-		ctx, cancel := context.WithCancel(ctx) // see Watch
-		defer cancel()
-		w := &placeWatch{client: c, prefix: prefix}
-		defer w.unsubscribe()
-		for {
-			changes, err := w.next(ctx)
-			if !yield(changes, err) || err != nil {
-				return
-			}
-		}
+		w := c.newPlaceWatch(prefix)
+		yieldAll(ctx, &w.feed, w.next, yield)
 	}
 }
 
-// placeWatch is a series of subscriptions. Each starts with a state that is at least as new
-// as all that the earlier ones delivered, so versions never need to be ordered.
+// placeWatch never needs to order versions. Each subscription starts with a state that is at
+// least as new as all that the earlier ones delivered.
 type placeWatch struct {
-	client *Client
-	prefix string
+	feed
+	state map[string]*pb.Entry // of this subscription, while it is arriving
+	shown map[string]string    // the version of each object that the caller knows as present
+}
 
-	stream   *stream              // nil between subscriptions
-	state    map[string]*pb.Entry // of this subscription, while it is arriving
-	shown    map[string]string    // the version of each object that the caller knows as present
-	failures int
-	refusal  error // the latest
+func (c *Client) newPlaceWatch(prefix string) *placeWatch {
+	w := &placeWatch{feed: feed{client: c, op: pb.Op_OP_WATCH_PLACE, name: prefix}}
+	w.begin = func() { w.state = map[string]*pb.Entry{} }
+	return w
 }
 
 func (w *placeWatch) next(ctx context.Context) ([]Change, error) {
-	if err := api.ValidatePlace(w.prefix); err != nil {
+	if err := api.ValidatePlace(w.name); err != nil {
 		return nil, err
 	}
 	for {
 		res, err := w.receive(ctx)
-		switch {
-		case ctx.Err() != nil:
-			return nil, ctx.Err()
-		case w.client.life.Err() != nil:
-			return nil, errClosed
-		case errors.Is(err, ErrInvalid):
+		if err != nil {
 			return nil, err
-		case err != nil:
-			if w.unsubscribe(); errors.Is(err, ErrUnavailable) {
-				w.refusal = err
-			}
-			if w.failures++; w.failures > 1 {
-				sleep(ctx, jitter(backoff(25*time.Millisecond, w.failures, 2*time.Second)))
-			}
-			continue
 		}
 		entries, first := res.Entries, w.shown == nil
 		if w.state != nil {
@@ -107,7 +84,6 @@ func (w *placeWatch) next(ctx context.Context) ([]Change, error) {
 				continue
 			}
 		}
-		w.failures = 0
 		if changes := w.show(entries); first || len(changes) > 0 {
 			return changes, nil
 		}
@@ -149,43 +125,10 @@ func (w *placeWatch) show(entries []*pb.Entry) []Change {
 		default:
 			w.shown[name] = string(e.Version)
 		}
-		w.client.seen.note(name, e.Version)
+		w.client.watches.note(name, e.Version)
 		changes = append(changes, Change{name, Event{Object{Value: e.Value, Version: e.Version}, e.Deleted}})
 	}
 	return changes
-}
-
-func (w *placeWatch) receive(ctx context.Context) (*pb.Response, error) {
-	if w.stream != nil && w.client.router.bypasses(w.prefix, w.stream.cn) {
-		w.unsubscribe()
-	}
-	if w.stream == nil {
-		req := &pb.Request{Op: pb.Op_OP_WATCH_PLACE, Name: []byte(w.prefix)}
-		cn, err := w.client.connectionFor(ctx, req, nil)
-		if err != nil {
-			return nil, err
-		}
-		w.stream, w.state = cn.subscribe(req), map[string]*pb.Entry{}
-	}
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case res, open := <-w.stream.latest:
-		if !open {
-			return nil, errRetired
-		}
-		if slices.ContainsFunc(res.Entries, func(e *pb.Entry) bool { return !e.Deleted && api.Checksum(e.Value) != e.Sum }) {
-			return nil, errDamaged
-		}
-		return res, frame.Error(res)
-	}
-}
-
-func (w *placeWatch) unsubscribe() {
-	if w.stream != nil {
-		w.stream.cancel()
-		w.stream = nil
-	}
 }
 
 // mergeEntries returns the later entries, after those earlier ones that they don't replace.

@@ -80,7 +80,7 @@ func (c *Client) repeat(ctx context.Context, req *pb.Request, write bool, tries 
 		if !tries.inDoubt() && !tries.lapsed() && !out.res.NotReady && !c.retries.spend() {
 			return nil, refusal
 		}
-		sleep(ctx, jitter(backoff(20*time.Millisecond, refusals, time.Second)))
+		sleep(ctx, jitter(backoff(minRetryPause, refusals, maxRetryPause)))
 		refusals++
 	}
 }
@@ -117,28 +117,25 @@ func unknown(ctx context.Context, server string, cause error) error {
 func serverTimeout(ctx context.Context, write bool) uint32 {
 	deadline, _ := ctx.Deadline()
 	left := time.Until(deadline)
-	left -= min(left/10, 250*time.Millisecond)
-	limit := api.DefaultTimeout // a read can start again, perhaps somewhere better
+	left -= min(left/10, refusalMargin)
+	limit := defaultTimeout // a read can start again, perhaps somewhere better
 	if write {
-		limit = api.MaxTimeout
+		limit = maxTimeout
 	}
 	return uint32(max(1, min(left, limit).Milliseconds()))
 }
 
-// retryBudget keeps refused requests from multiplying an overload: beyond a
-// small reserve, a client retries once a second plus once for ten successes.
+// retryBudget keeps refused requests from multiplying an overload.
 type retryBudget struct {
 	mu    sync.Mutex
 	spent float64
 	at    time.Time
 }
 
-const retryReserve = 10
-
 func (b *retryBudget) earn() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.spent = max(0, b.spent-0.1)
+	b.spent = max(0, b.spent-1.0/successesPerRetry)
 }
 
 func (b *retryBudget) spend() bool {

@@ -20,33 +20,20 @@ const (
 	reconnect            // there is none
 )
 
-// A search goes in rounds. The first tries a few of the servers that were last
-// recommended. Later ones start again from the stable name, so a client that
-// slept through any number of replacements needs two.
-const (
-	firstRoundWidth = 3
-	laterRoundWidth = 16
-	// From this round on the stable name is evidently no help, and the servers
-	// given up for retired are all that is left to try.
-	lastResortRound = 5
-)
-
-// fleeEvery is the least time between two attempts to leave an impaired server. If many
-// servers were impaired at once, more handshakes would only make it worse.
-const fleeEvery = 10 * time.Second
-
 // delay is random, so that clients which have the same reason at the same moment don't
 // all move at once.
 func (u moveReason) delay(round int) time.Duration {
 	switch {
 	case u == rebalance:
-		return jitter(3 * time.Second)
+		return jitter(rebalanceSpread)
+	case round > 0 && u == reconnect:
+		return jitter(backoff(minRoundPause, round, maxRoundPause))
 	case round > 0:
-		return jitter(backoff(250*time.Millisecond, round, 2*time.Second))
+		return jitter(backoff(minRoundPause, round, maxConnectedPause))
 	case u == leave:
-		return jitter(time.Second)
+		return jitter(leaveSpread)
 	case u == goHome:
-		return jitter(250 * time.Millisecond)
+		return jitter(homeSpread)
 	}
 	return 0
 }
@@ -66,7 +53,7 @@ func (c *Client) connectFirst(ctx context.Context) error {
 		if c.rejected != nil { // nothing else runs yet
 			return c.rejected
 		}
-		sleep(ctx, jitter(backoff(50*time.Millisecond, round, time.Second)))
+		sleep(ctx, jitter(backoff(minRoundPause, round, maxRoundPause)))
 		if ctx.Err() != nil {
 			return c.unreachable(ctx)
 		}
@@ -86,8 +73,16 @@ func (c *Client) steer() {
 	var waitingFor moveReason
 	var alarm <-chan time.Time
 	var fledAt time.Time
-	round := 0
+	round, told := 0, true
+	tell := func() {
+		if connected := c.Connected(); connected != told && c.opts.changed != nil {
+			told = connected
+			c.opts.changed(connected)
+		}
+	}
+	defer tell()
 	for {
+		tell()
 		c.warnIfAway()
 		u, later := c.moveReason()
 		if u != waitingFor {
@@ -196,7 +191,7 @@ func (c *Client) fromName(ctx context.Context, round int) []string {
 
 // tryAddresses switches to the first of them that is an improvement.
 func (c *Client) tryAddresses(ctx context.Context, addresses []string, round int) bool {
-	cn := c.race(ctx, addresses, backoff(time.Second, round, 4*time.Second))
+	cn := c.race(ctx, addresses, backoff(minDialTimeout, round, maxDialTimeout))
 	if cn == nil {
 		c.noteRejection()
 		return false
@@ -267,7 +262,7 @@ func (c *Client) distrust(cn *conn) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if cn == c.current && !cn.advice.Move {
+	if cn == c.current && !cn.advice.Move && c.pace.mayHop() {
 		cn.advice = &pb.Advice{Move: true}
 		c.avoid(cn)
 		c.wake()

@@ -121,7 +121,7 @@ func TestReplacementWithNoticeFailsNothing(t *testing.T) {
 	var acknowledged atomic.Int64
 	var wg sync.WaitGroup
 	for range 20 {
-		c := dial(t, s.Address)
+		c := dial(t, s.Address, client.Unordered()) // so that no write is merged, and each can be counted
 		for range 3 {
 			wg.Go(func() {
 				for ctx := withDeadline(t); !stop.Load(); acknowledged.Add(1) {

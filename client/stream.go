@@ -3,13 +3,8 @@ package client
 import (
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/api"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
-
-// maxUntaken bounds the entries of a place that wait for the application. Only deletions of ever
-// new names can reach it. The subscription is then dropped, and the next one's state shows what has gone.
-const maxUntaken = 2 * api.MaxPlaceObjects
 
 // stream is a watch's subscription on one connection.
 type stream struct {

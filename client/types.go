@@ -37,12 +37,6 @@ var (
 	ErrOverflow = api.ErrOverflow
 )
 
-// The largest name and value, in bytes.
-const (
-	MaxName  = api.MaxName
-	MaxValue = api.MaxValue
-)
-
 // Version identifies one write of an object. It is opaque.
 type Version = api.Version
 

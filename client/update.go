@@ -43,10 +43,6 @@ func (c *Client) setExpiry(ctx context.Context, name string, opts []WriteOption)
 	return res.Version, err
 }
 
-// maxUpdatePause bounds Update's backoff. A swap takes a tenth of a second or more between
-// regions, so dozens of rivals must spread themselves over seconds.
-const maxUpdatePause = 4 * time.Second
-
 // Update changes an object atomically, and returns the value that it wrote with its version.
 // It reads the object, calls change, and writes the result on condition that the object is
 // still as it was. If another write came first, Update backs off and calls change again,

@@ -3,9 +3,9 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"iter"
-	"time"
+	"slices"
+	"sync"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
@@ -39,120 +39,98 @@ func (c *Client) Watch(ctx context.Context, name string, opts ...WatchOption) it
 			yield(Event{}, err)
 			return
 		}
-		// Thousands of watches that select on one context's channel queue for its lock.
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		seen, release := c.seen.track(name)
-		defer release()
-		w := &watch{client: c, name: name, seen: seen}
-		defer w.unsubscribe()
+		w := &watch{feed: feed{client: c, op: pb.Op_OP_WATCH, name: name}}
+		w.begin = func() { c.watches.forget(w) }
 		for _, opt := range opts {
 			opt(w)
 		}
-		for {
-			event, err := w.next(ctx)
-			if !yield(event, err) || err != nil {
-				return
-			}
-		}
+		defer c.watches.add(w)()
+		yieldAll(ctx, &w.feed, w.next, yield)
 	}
 }
 
-// watch runs on its caller's goroutine, so it checks each event against what has
-// been seen at the last possible moment.
+// watch runs on its caller's goroutine, so it checks each event at the last possible moment.
+//
+// A subscription starts with a fresh read and then only goes forward. So all that can overtake its
+// events is what the client has learnt by other calls since it began. If an event may have been
+// overtaken, the watch subscribes afresh. Waiting for the next event couldn't settle every doubt,
+// since an object has no version both before its first write and long after a delete.
 type watch struct {
-	client *Client
-	name   string
-	rate   uint32
-	seen   *seen
+	feed
+	last *Event // without its value
 
-	stream   *stream // nil between subscriptions
-	failures int
-	started  bool
-	absent   bool    // of the last event
-	version  Version // of the last event
+	// What other calls have shown since the subscription began. The mutex of watches guards them.
+	newest      Version
+	unversioned bool
 }
 
 func (w *watch) next(ctx context.Context) (Event, error) {
 	for {
 		res, err := w.receive(ctx)
-		if err == nil && len(res.Version) > 0 && bytes.Compare(res.Version, w.version) <= 0 {
-			w.failures = 0
-			continue // overtaken by a fresh read, or repeated by a new subscription
-		}
-		if err == nil && !w.seen.admitPushed(res.Version) {
-			res, err = w.confirm(ctx)
-		}
-		switch {
-		case ctx.Err() != nil:
-			return Event{}, ctx.Err()
-		case w.client.life.Err() != nil:
-			return Event{}, errClosed
-		case errors.Is(err, ErrInvalid):
-			return Event{}, err
-		case err != nil:
-			// The next subscription starts with a fresh read, so nothing is missed.
-			w.unsubscribe()
-			if w.failures++; w.failures > 1 {
-				sleep(ctx, jitter(backoff(25*time.Millisecond, w.failures, 2*time.Second)))
-			}
-			continue
-		}
-		w.failures = 0
-		absent := res.Code == pb.Code_CODE_NOT_FOUND
-		if w.started && absent == w.absent && (absent || bytes.Equal(res.Version, w.version)) {
-			continue
-		}
-		w.started, w.absent, w.version = true, absent, append(w.version[:0], res.Version...)
-		return Event{Object{Value: res.Value, Version: res.Version}, absent}, nil
-	}
-}
-
-// receive returns the next value or absence that the server pushes.
-func (w *watch) receive(ctx context.Context) (*pb.Response, error) {
-	if w.stream != nil && w.client.router.bypasses(w.name, w.stream.cn) {
-		w.unsubscribe()
-	}
-	if w.stream == nil {
-		req := &pb.Request{Op: pb.Op_OP_WATCH, Name: []byte(w.name), Limit: w.rate}
-		cn, err := w.client.connectionFor(ctx, req, nil)
 		if err != nil {
-			return nil, err
+			return Event{}, err
 		}
-		w.stream = cn.subscribe(req)
-	}
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case res, open := <-w.stream.latest:
-		if !open {
-			return nil, errRetired
-		}
-		return res, ignoreAbsence(check(pb.Op_OP_GET, res))
-	}
-}
-
-// confirm reads afresh, in place of an event that may be older than what was seen.
-func (w *watch) confirm(ctx context.Context) (*pb.Response, error) {
-	for {
-		began := w.seen.moment()
-		res, err := w.client.do(ctx, &pb.Request{Op: pb.Op_OP_GET, Name: []byte(w.name)}, false)
-		if err = ignoreAbsence(err); err != nil || w.seen.admitRead(res.Version, began) {
-			return res, err
+		absent := res.Code == pb.Code_CODE_NOT_FOUND
+		switch {
+		case w.last != nil && absent == w.last.Absent && (absent || bytes.Equal(res.Version, w.last.Version)):
+		case w.client.watches.admit(w, res.Version):
+			w.last = &Event{Object{Version: bytes.Clone(res.Version)}, absent}
+			return Event{Object{Value: res.Value, Version: res.Version}, absent}, nil
+		default:
+			w.unsubscribe()
 		}
 	}
 }
 
-func (w *watch) unsubscribe() {
-	if w.stream != nil {
-		w.stream.cancel()
-		w.stream = nil
+// watches are a client's watches of single objects.
+type watches struct {
+	mu     sync.Mutex
+	byName map[string][]*watch
+}
+
+func (ws *watches) add(w *watch) (remove func()) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.byName[w.name] = append(ws.byName[w.name], w)
+	return func() {
+		ws.mu.Lock()
+		defer ws.mu.Unlock()
+		if ws.byName[w.name] = slices.DeleteFunc(ws.byName[w.name], func(other *watch) bool { return other == w }); len(ws.byName[w.name]) == 0 {
+			delete(ws.byName, w.name)
+		}
 	}
 }
 
-func ignoreAbsence(err error) error {
-	if errors.Is(err, ErrNotFound) {
-		return nil
+func (ws *watches) forget(w *watch) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	w.newest, w.unversioned = w.newest[:0], false
+}
+
+// note records what a call is about to show the application.
+func (ws *watches) note(name string, version Version) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.tellOthers(name, version, nil)
+}
+
+// admit reports whether an event is certainly no older than anything shown, and if so notes it.
+func (ws *watches) admit(w *watch, version Version) bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if bytes.Compare(version, w.newest) < 0 || w.unversioned && len(version) > 0 {
+		return false
 	}
-	return err
+	ws.tellOthers(w.name, version, w)
+	return true
+}
+
+func (ws *watches) tellOthers(name string, version Version, source *watch) {
+	for _, w := range ws.byName[name] {
+		if w != source && len(version) == 0 {
+			w.unversioned = true
+		} else if w != source && bytes.Compare(version, w.newest) > 0 {
+			w.newest = append(w.newest[:0], version...)
+		}
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/api"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -13,31 +12,6 @@ import (
 // answers are overdue the client pings, and when the ping is overdue too it
 // moves. A false alarm costs only a connection and a retry of the
 // calls under way, which is why these times can be short.
-const (
-	minOverdue  = 100 * time.Millisecond
-	maxOverdue  = time.Second
-	minPingWait = 200 * time.Millisecond
-	maxPingWait = 5 * time.Second
-	// watchQuiet is how long a connection that only watches may be silent before it is pinged.
-	// With the wait for that ping, it leaves a watcher stale for about a second when its server dies.
-	watchQuiet = 700 * time.Millisecond
-	// Each alarm within this time of the last doubles the wait for a ping, so
-	// that a cluster that is slow everywhere isn't also swamped by moves.
-	alarmMemory = 15 * time.Second
-	// silentTimeout is how long writes wait on a server that has gone silent.
-	silentTimeout = 2 * api.DefaultTimeout
-
-	// quietAfter is how long a connection may be silent and still be trusted with a write.
-	quietAfter = 2 * time.Second
-
-	// A server that is cut off from its peers answers pings, but holds requests
-	// until they time out. It is left when nothing has succeeded for minStall
-	// while something waited, or sooner if callers' deadlines are short.
-	minStall        = 1500 * time.Millisecond
-	maxStall        = 30 * time.Second
-	slowFailure     = 500 * time.Millisecond
-	maxSlowFailures = 3
-)
 
 var (
 	errSilent   = errors.New("the server stopped answering")
@@ -49,7 +23,7 @@ var (
 // can be retried needs only a recent reading of the cluster clock.
 func (cn *conn) alive(ctx context.Context) bool {
 	quiet := time.Since(time.Unix(0, cn.heardAt.Load()))
-	if quiet < quietAfter || quiet < time.Minute && cn.clock.now() != 0 {
+	if quiet < quietAfter || quiet < staleClockAfter && cn.clock.now() != 0 {
 		return true
 	}
 	return cn.roundTrip(ctx, &pb.Request{Op: pb.Op_OP_PING}, false).res != nil
@@ -155,7 +129,7 @@ func (cn *conn) stalled() bool {
 	}
 	for _, k := range cn.calls {
 		if k.timed && k.started.Before(cutoff) {
-			return true
+			return cn.client.pace.mayHop()
 		}
 	}
 	return false

@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/cipher"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -31,6 +32,7 @@ type Keys struct {
 	authorities *x509.CertPool
 	signers     []ed25519.PublicKey
 	gossip      []cipher.AEAD
+	ticketKey   [32]byte // seals TLS sessions; the same at every server with this revision
 }
 
 // Revision grows with each change of the keys. It is the certificate's, so any client can see it.
@@ -50,7 +52,7 @@ func RevisionOf(server *x509.Certificate) int64 {
 func (k *Keys) Expires() time.Time { return k.certificate.Leaf.NotAfter }
 
 func parseKeys(text []byte) (_ *Keys, err error) {
-	k := &Keys{authorities: x509.NewCertPool()}
+	k := &Keys{authorities: x509.NewCertPool(), ticketKey: sha256.Sum256(append([]byte("theseus session tickets"), text...))}
 	if k.certificate, err = tls.X509KeyPair(text, text); err != nil {
 		return nil, err
 	}

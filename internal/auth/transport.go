@@ -30,6 +30,15 @@ func (k *Keys) config() *tls.Config {
 	return config
 }
 
+// allowResumption lets a client resume, at any server, a session that it began at another. That is only
+// for TLS 1.3, which exchanges new keys as it resumes. In 1.2 the ticket key would open recorded traffic.
+func (k *Keys) allowResumption(config *tls.Config, hello *tls.ClientHelloInfo) {
+	if slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
+		config.SessionTicketsDisabled = false
+		config.SetSessionTicketKeys([][32]byte{k.ticketKey})
+	}
+}
+
 // DialPeer secures a connection to another server. On failure it closes conn.
 func (r *Keyring) DialPeer(ctx context.Context, conn net.Conn) (net.Conn, error) {
 	keys := r.Current()
@@ -51,6 +60,7 @@ func (r *Keyring) Accept(ctx context.Context, conn net.Conn) (secured net.Conn, 
 			config.ClientAuth, config.ClientCAs, config.NextProtos = tls.RequireAndVerifyClientCert, keys.authorities, []string{peerProtocol}
 		} else {
 			config.MinVersion, config.CipherSuites = tls.VersionTLS12, clientSuites
+			keys.allowResumption(config, hello)
 		}
 		return config, nil
 	}})
@@ -90,7 +100,11 @@ func (r *Keyring) SecureHTTP(l net.Listener) net.Listener {
 func (r *Keyring) frontendConfig(choose func(*tls.ClientHelloInfo) (*tls.Certificate, error)) *tls.Config {
 	config := tlsconn.Base()
 	config.MinVersion, config.GetCertificate = tls.VersionTLS12, choose
-	return config
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config := config.Clone()
+		r.Current().allowResumption(config, hello)
+		return config, nil
+	}}
 }
 
 type corkedListener struct {

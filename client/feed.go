@@ -1,0 +1,103 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+)
+
+// feed is a series of subscriptions, each on one connection. Each starts with a fresh
+// read, so nothing is missed between them.
+type feed struct {
+	client *Client
+	op     pb.Op
+	name   string
+	rate   uint32
+	begin  func() // is called before each subscription
+
+	stream   *stream // nil between subscriptions
+	failures int
+	refusal  error // the latest
+}
+
+// yieldAll yields what next returns, until that or the loop ends.
+func yieldAll[T any](ctx context.Context, f *feed, next func(context.Context) (T, error), yield func(T, error) bool) {
+	// Thousands of watches that select on one context's channel queue for its lock.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer f.unsubscribe()
+	for {
+		if item, err := next(ctx); !yield(item, err) || err != nil {
+			return
+		}
+	}
+}
+
+// receive returns the next response that a server pushes. It fails only if trying again can't help.
+func (f *feed) receive(ctx context.Context) (*pb.Response, error) {
+	for {
+		res, err := f.try(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case f.client.life.Err() != nil:
+			return nil, errClosed
+		case err == nil:
+			f.failures = 0
+			f.client.pace.served()
+			return res, nil
+		case errors.Is(err, ErrInvalid):
+			return nil, err
+		case errors.Is(err, ErrUnavailable):
+			f.refusal = err
+		}
+		f.unsubscribe()
+		if f.failures++; f.failures > 1 {
+			sleep(ctx, jitter(backoff(minWatchPause, f.failures, maxWatchPause)))
+		}
+	}
+}
+
+func (f *feed) try(ctx context.Context) (*pb.Response, error) {
+	if f.stream != nil && f.client.router.bypasses(f.name, f.stream.cn) {
+		f.unsubscribe()
+	}
+	if f.stream == nil {
+		req := &pb.Request{Op: f.op, Name: []byte(f.name), Limit: f.rate}
+		cn, err := f.client.connectionFor(ctx, req, nil)
+		if err != nil {
+			return nil, err
+		}
+		f.begin()
+		f.stream = cn.subscribe(req)
+	}
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case res, open := <-f.stream.latest:
+		if !open {
+			return nil, errRetired
+		}
+		if slices.ContainsFunc(res.Entries, func(e *pb.Entry) bool { return !e.Deleted && api.Checksum(e.Value) != e.Sum }) {
+			return nil, errDamaged
+		}
+		return res, ignoreAbsence(check(pb.Op_OP_GET, res))
+	}
+}
+
+func (f *feed) unsubscribe() {
+	if f.stream != nil {
+		f.stream.cancel()
+		f.stream = nil
+	}
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,197 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// OwnerSuffix makes the name of an object's lock, whose value says who owns the object.
+const OwnerSuffix = "/owner"
+
+// ErrNotOwner means that a write was not applied, because its Ownership has ended. It matches ErrConditionFailed too.
+var ErrNotOwner = fmt.Errorf("%w: the ownership has ended", ErrConditionFailed)
+
+// Ownership is the sole right to write an object, among those who use Own.
+//
+// A lock with a time to live chooses the owner, and compare-and-swap fences the former ones.
+// The invariant is that an owner swaps only a version which it wrote itself, or saw before it last
+// took or renewed the lock. A new owner changes the version before Own returns, so those all fail.
+type Ownership struct {
+	// Value is what the object held when it was taken.
+	Value []byte
+
+	client *Client
+	name   string
+	ttl    time.Duration
+	held   context.Context
+	end    context.CancelFunc
+	ended  chan struct{} // closed when keep has returned
+	wake   chan struct{}
+
+	// Only keep uses these, once Own has returned.
+	lock, version Version
+	renewed       time.Time // when the latest successful request for the lock was made
+	unlocked      error
+
+	mu   sync.Mutex
+	next *ownerWrite // the latest Put that hasn't been sent
+}
+
+type ownerWrite struct {
+	value []byte
+	done  chan struct{}
+	err   error
+}
+
+// Own takes an object, and keeps it until Release, or until it can't renew its lock within ttl. An
+// absent object is created empty. If another has it, the error is a *ConditionError with that
+// owner's label. The object outlasts its owners. Nobody may delete it while it has one.
+func (c *Client) Own(ctx context.Context, name, label string, ttl time.Duration) (*Ownership, error) {
+	o := &Ownership{client: c, name: name, ttl: ttl, ended: make(chan struct{}), wake: make(chan struct{}, 1)}
+	o.held, o.end = context.WithCancel(c.life)
+	if err := o.take(ctx, label); err != nil {
+		o.end()
+		return nil, err
+	}
+	go o.keep()
+	return o, nil
+}
+
+func (o *Ownership) take(ctx context.Context, label string) error {
+	c, name, ttl := o.client, o.name, o.ttl
+	current, err := c.Get(ctx, name)
+	if ignoreAbsence(err) != nil {
+		return err
+	}
+	o.version, o.renewed = current.Version, time.Now()
+	if o.lock, err = c.Put(ctx, name+OwnerSuffix, []byte(label), IfAbsent(), TTL(ttl)); err != nil {
+		return err
+	}
+	if o.Value, err = o.swap(ctx, current.Value, true); err != nil {
+		_ = c.Delete(ctx, name+OwnerSuffix, IfVersion(o.lock)) // or else it expires
+		return fmt.Errorf("%w: the object could not be taken: %v", ErrUnavailable, err)
+	}
+	return nil
+}
+
+// Lost is closed when the ownership ends, for whatever reason.
+func (o *Ownership) Lost() <-chan struct{} { return o.held.Done() }
+
+// Put writes the object. Of the puts that wait while one is under way, only the last is sent.
+// Once another's Own has returned, no Put of this owner is applied, whenever it was made.
+func (o *Ownership) Put(ctx context.Context, value []byte) error {
+	if len(value) > MaxValue {
+		return fmt.Errorf("%w: a value is at most %d bytes, not %d", ErrInvalid, MaxValue, len(value))
+	}
+	o.mu.Lock()
+	if o.held.Err() != nil {
+		o.mu.Unlock()
+		return ErrNotOwner
+	}
+	if o.next == nil {
+		o.next = &ownerWrite{done: make(chan struct{})}
+		o.wake <- struct{}{} // which has room, since keep takes from it before it takes next
+	}
+	w := o.next
+	w.value = bytes.Clone(value)
+	o.mu.Unlock()
+	announceJoined(ctx)
+	select {
+	case <-w.done:
+		return w.err
+	case <-ctx.Done():
+		return unknown(ctx, "the server", nil)
+	}
+}
+
+// Release ends the ownership, after the puts that have been made, and lets another take the object at once.
+func (o *Ownership) Release() error {
+	o.end()
+	<-o.ended
+	return o.unlocked
+}
+
+// keep makes the owner's requests, one at a time.
+func (o *Ownership) keep() {
+	defer close(o.ended)
+	for o.held.Err() == nil {
+		ctx, cancel := context.WithDeadline(o.client.life, o.renewed.Add(o.ttl))
+		if due := time.Until(o.renewed.Add(o.ttl / renewalsPerTTL)); due > 0 {
+			select {
+			case <-o.wake:
+				o.write(ctx)
+			case <-o.held.Done():
+			case <-time.After(due):
+			}
+		} else if err := o.renew(ctx); err != nil {
+			sleep(o.held, jitter(o.ttl/renewalsPerTTL/4))
+		}
+		cancel()
+	}
+	ctx, cancel := context.WithDeadline(o.client.life, o.renewed.Add(o.ttl))
+	defer cancel()
+	o.write(ctx)
+	if len(o.lock) > 0 {
+		if err := o.client.Delete(ctx, o.name+OwnerSuffix, IfVersion(o.lock)); !errors.Is(err, ErrConditionFailed) {
+			o.unlocked = err
+		}
+	}
+}
+
+func (o *Ownership) write(ctx context.Context) {
+	o.mu.Lock()
+	w := o.next
+	o.next = nil
+	o.mu.Unlock()
+	if w == nil {
+		return
+	}
+	if w.err = ErrNotOwner; len(o.lock) > 0 {
+		_, w.err = o.swap(ctx, w.value, false)
+	}
+	close(w.done)
+}
+
+// swap writes value, or with keepValue whatever the object holds, and returns what it wrote. A swap can
+// fail on a former owner's last write, or on an unknown one of this owner's, so the lock decides.
+func (o *Ownership) swap(ctx context.Context, value []byte, keepValue bool) ([]byte, error) {
+	for {
+		condition := IfVersion(o.version)
+		if len(o.version) == 0 {
+			condition = IfAbsent()
+		}
+		version, err := o.client.Put(ctx, o.name, value, condition, KeepTTL())
+		lost, failed := errors.AsType[*ConditionError](err)
+		if err == nil {
+			o.version = version
+		}
+		if !failed {
+			return value, err
+		}
+		if err := o.renew(ctx); len(o.lock) == 0 {
+			return nil, ErrNotOwner
+		} else if err != nil {
+			return nil, fmt.Errorf("%w: the lock could not be renewed: %v", ErrUnavailable, err)
+		}
+		if o.version = lost.Current.Version; keepValue {
+			value = lost.Current.Value
+		}
+	}
+}
+
+// renew ends the ownership if the lock has gone, or may have.
+func (o *Ownership) renew(ctx context.Context) error {
+	began := time.Now()
+	lock, err := o.client.Expire(ctx, o.name+OwnerSuffix, o.ttl, IfVersion(o.lock))
+	if err == nil {
+		o.lock, o.renewed = lock, began
+	} else if errors.Is(err, ErrConditionFailed) || ctx.Err() != nil {
+		o.lock = nil
+		o.end()
+	}
+	return err
+}

@@ -1,0 +1,118 @@
+package client
+
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
+)
+
+// These are the numbers in the rules of docs/protocol.md. The TypeScript and C# clients'
+// are generated from this file: go test ./test/conformance -run Constants -update
+
+// Limits.
+const (
+	// MaxName is the longest name, in bytes.
+	MaxName = api.MaxName
+	// MaxValue is the largest value, in bytes.
+	MaxValue = api.MaxValue
+	// The time that a call has if its caller gives it none, and the most that a server gives it.
+	defaultTimeout, maxTimeout = api.DefaultTimeout, api.MaxTimeout
+	// The longest time to live.
+	maxTTL = api.MaxTTL
+	// Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
+	maxUntaken = 2 * api.MaxPlaceObjects
+)
+
+// Retrying.
+const (
+	// How long one attempt at a write has to itself. Within its tag range the server can get
+	// round a dead peer. The client's next attempt waits the range out.
+	minRange, maxRange = 500 * time.Millisecond, 2 * time.Second
+	// A range also allows for sending the value at 2 MB a second.
+	rangePerByte = 500 * time.Nanosecond
+	// Attempts that may outlast their ranges at no cost to the retry budget.
+	freeLapses = 2
+	// How long servers remember a write's attempts.
+	retryWindow = 10 * time.Second
+	// How long a reading of the cluster clock is preferred to slower ones.
+	clockMemory = 10 * time.Second
+	// Beyond this reserve, a client retries refusals once a second, plus once for so many successes.
+	retryReserve, successesPerRetry = 10, 10
+	// The backoff after a refusal.
+	minRetryPause, maxRetryPause = 20 * time.Millisecond, time.Second
+	// A server's time for a request ends up to this much before the caller's, so that a refusal can arrive.
+	refusalMargin = 250 * time.Millisecond
+	// The backoff after a subscription has failed.
+	minWatchPause, maxWatchPause = 25 * time.Millisecond, 2 * time.Second
+	// A swap takes a tenth of a second or more between regions, so dozens of rivals must back off over seconds.
+	maxUpdatePause = 4 * time.Second
+	// An owner renews its lock this often in each time to live.
+	renewalsPerTTL = 3
+	// Keeps a client whose source has no newer token from asking in a tight loop.
+	minRenewal = 100 * time.Millisecond
+)
+
+// Choosing a server. A search goes in rounds. The first tries a few of the servers that were last
+// recommended. Later ones start again from the stable name, so a client that slept needs two.
+const (
+	firstRoundWidth, laterRoundWidth = 3, 16
+	// From this round on the stable name is evidently no help, so servers given up for retired are tried too.
+	lastResortRound = 5
+	// The backoff between rounds. It grows further for a client that still has a server.
+	minRoundPause, maxRoundPause, maxConnectedPause = 250 * time.Millisecond, 2 * time.Second, 8 * time.Second
+	// The time for one attempt to connect, which doubles with each round.
+	minDialTimeout, maxDialTimeout = time.Second, 4 * time.Second
+	// How long an attempt to connect has to itself. That doubles with each that is still under
+	// way, so a crowd that makes handshakes slow doesn't also multiply them.
+	minStagger, maxStagger = 200 * time.Millisecond, time.Second
+	// Clients with the same reason to move wait for a random part of these times.
+	rebalanceSpread, leaveSpread, homeSpread = 3 * time.Second, time.Second, 250 * time.Millisecond
+	// How long an address is avoided after trouble. It lets gossip stop recommending a dead server.
+	avoidFor = 8 * time.Second
+	// How often a recommended server is tried in vain before it is taken for retired.
+	maxStrikes = 2
+	// The least time between two attempts to leave an impaired server.
+	fleeEvery = 10 * time.Second
+	// After leaving so many servers in a row that answered but served nothing, a client takes the fault
+	// to be its region's or its objects'. Until a call succeeds, it then leaves only one in each hopEvery.
+	freeHops = 2
+	hopEvery = 30 * time.Second
+)
+
+// Noticing a failed server.
+const (
+	// The bounds on how long answers may be missing before the server is pinged.
+	minOverdue, maxOverdue = 100 * time.Millisecond, time.Second
+	// The bounds on how long that ping may take.
+	minPingWait, maxPingWait = 200 * time.Millisecond, 5 * time.Second
+	// How long a connection that only watches may be silent before it is pinged.
+	watchQuiet = 700 * time.Millisecond
+	// Each alarm within this time of the last doubles the waits, so that a slow cluster isn't also swamped by moves.
+	alarmMemory = 15 * time.Second
+	// How long a connection may be silent before a write waits for a ping: without a reading of the cluster clock, and with one.
+	quietAfter, staleClockAfter = 2 * time.Second, time.Minute
+	// How long a write that can't be retried waits on a server that has gone silent.
+	silentTimeout = 2 * api.DefaultTimeout
+	// A server that is cut off from its peers answers pings, but holds requests. It is left when nothing has succeeded for this long,
+	minStall, maxStall = 1500 * time.Millisecond, 30 * time.Second
+	// or when so many calls in a row have each taken this long to fail.
+	maxSlowFailures = 3
+	slowFailure     = 500 * time.Millisecond
+)
+
+// Routing.
+const (
+	// Every routing client hears of a new server at the same moment, and waits for a random part of this.
+	linkSpread = 250 * time.Millisecond
+	// The backoff after a link has failed, and the time for an attempt to make one.
+	minRelink, maxRelink, linkTimeout = 250 * time.Millisecond, 8 * time.Second, 4 * time.Second
+	// An answer is slow if it takes twice the median, and this much more.
+	slowMargin = 20 * time.Millisecond
+	// A slow answer adds one to a link's score, and a timely one takes one off.
+	ejectAtScore = 8
+	// An ejection lasts this many times as long as the answer that caused it, within these bounds.
+	ejectFactor        = 20
+	minEject, maxEject = time.Second, 20 * time.Second
+	// At most one link in this many is ejected. If more are slow, the fault lies elsewhere.
+	ejectOneIn = 3
+)
