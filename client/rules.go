@@ -15,6 +15,8 @@ const (
 	MaxName = api.MaxName
 	// MaxValue is the largest value, in bytes.
 	MaxValue = api.MaxValue
+	// The largest frame, in bytes.
+	maxFrame = api.MaxValue + 64<<10
 	// The time that a call has if its caller gives it none, and the most that a server gives it.
 	defaultTimeout, maxTimeout = api.DefaultTimeout, api.MaxTimeout
 	// The longest time to live.

@@ -16,7 +16,7 @@ import (
 	"testing"
 )
 
-var update = flag.Bool("update", false, "make TestConstants write the TypeScript and C# clients' constants")
+var regenerate = flag.Bool("update", false, "make TestConstants write the TypeScript and C# clients' constants")
 
 const generated = "// Code generated from client/rules.go by \"go test ./test/conformance -run Constants -update\". DO NOT EDIT.\n"
 
@@ -54,7 +54,7 @@ func TestConstants(t *testing.T) {
 		"../../sdk/typescript/src/rules.ts":          generated + ts.String(),
 		"../../sdk/csharp/Runtime/Internal/Rules.cs": generated + "namespace Theseus.Internal\n{\n    static class Rules\n    {\n" + cs.String() + "    }\n}\n",
 	} {
-		if *update {
+		if *regenerate {
 			check(t, os.WriteFile(path, []byte(want), 0o644))
 		} else if got, _ := os.ReadFile(path); string(got) != want {
 			t.Errorf("%s is stale: run this test with -update", path)

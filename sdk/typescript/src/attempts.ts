@@ -1,20 +1,9 @@
 // The rules for retrying a write, from docs/protocol.md. A write that follows
 // them takes effect at most once, however many servers it is sent to.
+import { CLOCK_MEMORY_MS, FREE_LAPSES, MAX_RANGE_MS, MIN_RANGE_MS, RANGE_PER_BYTE_MS, RETRY_WINDOW_MS } from "./rules.js";
 import { backoff } from "./time.js";
 import type { Pace } from "./watchdog.js";
 import { Code, isWrite, type Request, type Response, type Retry } from "./wire.js";
-
-/** How long one attempt has to itself. Within its tag range the server can get round a dead peer. The next attempt waits the tag range out. */
-const MIN_RANGE_MS = 500;
-const MAX_RANGE_MS = 2000;
-/** The tag range also allows for sending the value. */
-const BYTES_PER_MS = 2000;
-/** How long servers remember a write's attempts. */
-const RETRY_WINDOW_MS = 10_000;
-/** How many attempts may outlast their tag ranges at no cost to the retry budget. */
-const FREE_LAPSES = 2;
-/** How long a reading of the cluster clock is preferred to slower ones. */
-const CLOCK_MEMORY_MS = 10_000;
 
 /** One write's state between its attempts. */
 export class Attempts {
@@ -54,7 +43,7 @@ export class Attempts {
     const { id, born } = this.inDoubt ? this.retry! : { id: crypto.getRandomValues(new Uint8Array(16)), born: now };
     if (!this.inDoubt) this.began = performance.now();
     const usual = Math.max(MIN_RANGE_MS, 2 * pace.overdue());
-    const tagRange = backoff(usual, this.count++, MAX_RANGE_MS) + pace.roundTrip + (request.value?.length ?? 0) / BYTES_PER_MS;
+    const tagRange = backoff(usual, this.count++, MAX_RANGE_MS) + pace.roundTrip + (request.value?.length ?? 0) * RANGE_PER_BYTE_MS;
     return (this.retry = { id, born, connection, from: this.from, until: Math.max(now, this.from, this.earliest) + Math.round(tagRange * 1000) });
   }
 

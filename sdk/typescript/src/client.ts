@@ -1,23 +1,24 @@
 import { Cache } from "./cache.js";
 import { checksum } from "./checksum.js";
-import { Entry, entryOf } from "./entry.js";
+import { Entry } from "./entry.js";
 import { ConditionFailedError, InvalidError, UnavailableError } from "./errors.js";
-import { DEFAULT_TIMEOUT_MS, MAX_VALUE } from "./limits.js";
 import { encodeName } from "./name.js";
 import type { CallOptions, ConditionOptions, ConnectOptions, ListOptions, PutOptions, Stats, Target, TtlOptions, Value, Version, WatchOptions } from "./options.js";
+import { Order } from "./order.js";
+import { Ownership } from "./own.js";
 import { type Changes, PlaceWatch } from "./place.js";
 import { Retrier } from "./retry.js";
+import { DEFAULT_TIMEOUT_MS, MAX_UPDATE_PAUSE_MS } from "./rules.js";
+import { type State, stateOf } from "./state.js";
 import { Steering } from "./steering.js";
 import { backoff, Deadline, jitter, onAbort, sleep } from "./time.js";
-import { requireApplied, toDelta, writeRequest } from "./update.js";
+import { encodeValue, toDelta, writeRequest } from "./update.js";
 import { Watch } from "./watch.js";
-import { Action, Code, Op, type Request, type Response } from "./wire.js";
+import { Action, Op, type Request } from "./wire.js";
 
 /** How many of getMany's reads are under way at once; and how many once the server has refused some, as it does when they are large. */
 const WIDE = 128;
 const NARROW = 8;
-/** Bounds `update`'s backoff. A swap takes a tenth of a second or more between regions, so dozens of rivals must spread over seconds. */
-const MAX_UPDATE_PAUSE_MS = 4000;
 
 /** Connects to a cluster, and keeps trying until the time is up. */
 export function connect(target: Target, options: ConnectOptions = {}): Promise<Client> {
@@ -26,12 +27,14 @@ export function connect(target: Target, options: ConnectOptions = {}): Promise<C
 
 /**
  * A link to a cluster. It holds one connection, to a server of its own region,
- * and moves by itself as servers come and go. It retries whatever is safe to
- * retry, and never a write that may have been applied.
+ * and moves by itself as servers come and go. It finishes the calls under way
+ * through the next server, and each write takes effect once. Its calls on one object
+ * take effect in the order in which they were made, whether or not they are awaited.
  */
 export class Client {
   private readonly steering: Steering;
   private readonly retrier: Retrier;
+  private readonly order = new Order(async (request, deadline) => stateOf(request, await this.retrier.run(request, deadline)));
   private readonly cache: Cache;
   private readonly timeoutMs: number;
   private readonly watches = new Map<string, Set<Watch>>();
@@ -54,8 +57,8 @@ export class Client {
   /** Returns the value of the last write to be acknowledged before the call, or a newer one; null if there is no such object. */
   async get(name: string, options: CallOptions = {}): Promise<Entry | null> {
     const kept = this.cache.get(name);
-    const response = await this.call(name, { op: Op.Get, known: kept?.version }, options);
-    const entry = kept && response.code === Code.Unchanged ? new Entry(kept.value.slice(), kept.version, kept.expiresAt) : toEntry(response);
+    const found = await this.call(name, { op: Op.Get, known: kept?.version }, options);
+    const entry = kept && found.partial ? new Entry(kept.value.slice(), kept.version, kept.expiresAt) : found.entry;
     this.cache.set(name, entry);
     return entry;
   }
@@ -63,8 +66,8 @@ export class Client {
   /** Is `get`, except that no value travels if `known` is still the current version. */
   async getIfChanged(name: string, known: Version, options: CallOptions = {}): Promise<Entry | null | "unchanged"> {
     if (!/^([0-9a-f]{2}){0,128}$/.test(known)) throw new InvalidError("that is not a version given by a read or write");
-    const response = await this.call(name, { op: Op.Get, known }, options);
-    return response.code === Code.Unchanged ? "unchanged" : toEntry(response);
+    const { partial, entry } = await this.call(name, { op: Op.Get, known }, options);
+    return partial || entry?.version === known ? "unchanged" : entry;
   }
 
   /** Returns an answer for each name, in order. Each read is atomic by itself; together they are no snapshot. */
@@ -89,8 +92,8 @@ export class Client {
    */
   async put(name: string, value: Value, options: PutOptions = {}): Promise<Version> {
     const bytes = encodeValue(value);
-    const { version } = await this.call(name, { ...writeRequest(Action.Put, options), value: bytes, sum: checksum(bytes) }, options);
-    this.cache.set(name, options.ttlMs || options.keepTtl ? null : new Entry(bytes, version)); // only a read tells the expiry
+    const { version, entry } = await this.call(name, { ...writeRequest(Action.Put, options), value: bytes, sum: checksum(bytes) }, options);
+    this.cache.set(name, options.ttlMs || options.keepTtl ? null : entry); // a read tells the expiry exactly
     return version;
   }
 
@@ -108,8 +111,8 @@ export class Client {
   add(name: string, delta: number, options?: ConditionOptions & TtlOptions): Promise<number>;
   add(name: string, delta: bigint, options?: ConditionOptions & TtlOptions): Promise<bigint>;
   async add(name: string, delta: number | bigint, options: ConditionOptions & TtlOptions = {}): Promise<number | bigint> {
-    const { value } = await this.call(name, writeRequest(Action.Add, options, toDelta(delta)), options);
-    return (typeof delta === "bigint" ? BigInt : Number)(new TextDecoder().decode(value));
+    const { entry } = await this.call(name, writeRequest(Action.Add, options, toDelta(delta)), options);
+    return (typeof delta === "bigint" ? BigInt : Number)(entry!.text());
   }
 
   /**
@@ -145,6 +148,15 @@ export class Client {
       await sleep(jitter(backoff(performance.now() - began, losses, MAX_UPDATE_PAUSE_MS)), options.signal ?? new AbortController().signal);
       current = await this.get(name, options);
     }
+  }
+
+  /**
+   * Takes an object, and keeps it until `release`, or until it can't renew its lock within `ttlMs`. An absent object is
+   * created empty. If another has it, this throws ConditionFailedError, whose `current` has that owner's label.
+   * The object outlasts its owners. Nobody may delete it while it has one.
+   */
+  own(name: string, label: Value, ttlMs: number, options: CallOptions = {}): Promise<Ownership> {
+    return Ownership.take(this, this.steering.signal, name, label, Number(ttlMs), options);
   }
 
   /**
@@ -220,6 +232,14 @@ export class Client {
     yield* this.changes(this.placeWatch(prefix, signal), signal);
   }
 
+  /**
+   * Whether the client has a server. One that has gone silent is noticed only while a call
+   * or a watch is under way. A server that has no quorum still counts. See also `onConnectionChange`.
+   */
+  get connected(): boolean {
+    return this.steering.connected;
+  }
+
   stats(): Stats {
     return { ...this.steering.stats, routes: this.steering.router.connected };
   }
@@ -256,13 +276,13 @@ export class Client {
     return new Deadline(timeoutMs, signal);
   }
 
-  private async call(name: string, request: Request, options: CallOptions): Promise<Response> {
+  private async call(name: string, request: Request, options: CallOptions): Promise<State> {
     request.name = encodeName(name);
     const deadline = this.deadline(options);
-    const response = await this.retrier.run(request, deadline).finally(deadline.release);
-    this.saw(name, response.code === Code.Unchanged ? (request.known ?? "") : response.version);
-    requireApplied(response);
-    return response;
+    const state = await this.order.run(name, request, deadline).finally(deadline.release);
+    if (!state.verdict || !state.partial) this.saw(name, state.version);
+    if (state.verdict) throw state.verdict;
+    return state;
   }
 
   private saw(name: string, version: Version, through?: Watch): void {
@@ -270,20 +290,6 @@ export class Client {
       if (watch !== through) watch.saw(version);
     }
   }
-}
-
-function toEntry(response: Response): Entry | null {
-  return response.code === Code.NotFound ? null : entryOf(response);
-}
-
-function encodeValue(value: Value): Uint8Array {
-  let bytes: Uint8Array;
-  if (typeof value === "string") bytes = new TextEncoder().encode(value);
-  else if (ArrayBuffer.isView(value)) bytes = new Uint8Array(value.buffer, value.byteOffset, value.byteLength).slice();
-  else if (value instanceof ArrayBuffer) bytes = new Uint8Array(value.slice(0));
-  else throw new InvalidError("a value is a string or bytes; for anything else, use JSON.stringify");
-  if (bytes.length > MAX_VALUE) throw new InvalidError(`a value is at most ${MAX_VALUE} bytes, not ${bytes.length}`);
-  return bytes;
 }
 
 function limit(option: string, n: number | undefined): number | undefined {

@@ -2,21 +2,12 @@ import { dropSocket, openSocket } from "#socket";
 import { ClusterClock } from "./attempts.js";
 import { describe } from "./errors.js";
 import { failure } from "./failure.js";
-import { DEFAULT_TIMEOUT_MS } from "./limits.js";
 import type { Server, Stats } from "./options.js";
+import { MAX_SLOW_FAILURES, QUIET_AFTER_MS, SILENT_TIMEOUT_MS, SLOW_FAILURE_MS, STALE_CLOCK_AFTER_MS } from "./rules.js";
 import { onAbort } from "./time.js";
 import { type Pace, Watchdog } from "./watchdog.js";
 import { type Advice, Code, concat, Decoder, encode, type Hello, isWrite, Op, type Request, type Response, type ShardMap } from "./wire.js";
 
-/** How long writes wait on a server that has gone silent. */
-const SILENCE_LIMIT_MS = 2 * DEFAULT_TIMEOUT_MS;
-/** A server that is cut off from its peers answers pings, but times requests out. */
-const SLOW_FAILURE_MS = 500;
-const MAX_SLOW_FAILURES = 3;
-/** After this much quiet the device may have slept, and the socket be dead without knowing. */
-const STALE_MS = 5000;
-/** A write that can be retried needs only a recent reading of the cluster clock. */
-const STALE_CLOCK_MS = 60_000;
 const MESSAGE_BYTES = 64 << 10;
 const OPEN = 1;
 
@@ -85,7 +76,7 @@ export class Connection {
     readonly url: string,
     private readonly owner: Owner,
   ) {
-    this.socket = openSocket(url);
+    this.socket = openSocket(url, owner.pace);
     this.socket.binaryType = "arraybuffer";
     this.socket.onopen = () => this.flush();
     this.socket.onmessage = (event) => this.receive(event.data);
@@ -115,8 +106,9 @@ export class Connection {
     return tokenLifeMs;
   }
 
+  /** Whether the device may have slept, and the socket be dead without knowing. */
   get stale(): boolean {
-    return Date.now() - this.heardAt > (this.clock.now() ? STALE_CLOCK_MS : STALE_MS);
+    return Date.now() - this.heardAt > (this.clock.now() ? STALE_CLOCK_AFTER_MS : QUIET_AFTER_MS);
   }
 
   /** Makes one attempt at a request. */
@@ -169,7 +161,7 @@ export class Connection {
 
   /** Frees every call that can safely go elsewhere. A write that was sent to a server which offers no retries can't, so it waits for its answer. */
   giveUp(why: string): void {
-    this.silenceTimer ??= setTimeout(() => this.close(why), SILENCE_LIMIT_MS);
+    this.silenceTimer ??= setTimeout(() => this.close(why), SILENT_TIMEOUT_MS);
     this.retire(why);
     for (const [id, call] of this.calls) {
       if (!call.sent || !isWrite(call.request) || call.request.retry) this.abandon(id, why);

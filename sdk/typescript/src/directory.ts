@@ -1,11 +1,7 @@
 import { InvalidError } from "./errors.js";
 import type { ConnectOptions, Server, Target } from "./options.js";
+import { AVOID_FOR_MS, MAX_STRIKES } from "./rules.js";
 import type { Advice } from "./wire.js";
-
-/** How long an address is avoided after trouble. It lets gossip stop recommending a dead server. */
-export const SHUN_MS = 8000;
-/** How often a recommended server is tried in vain before it is taken for retired. */
-const MAX_STRIKES = 2;
 
 export interface Candidate extends Server {
   url: string;
@@ -53,7 +49,7 @@ export class Directory {
     }
     // What a live server recommends this long after the trouble isn't retired.
     for (const [url, { until }] of this.strikes) {
-      if (Date.now() - until > SHUN_MS) this.strikes.delete(url);
+      if (Date.now() - until > AVOID_FOR_MS) this.strikes.delete(url);
     }
   }
 
@@ -69,7 +65,7 @@ export class Directory {
 
   /** Avoids an address for a while, after `failures` more failed attempts. */
   shun(url: string, failures = 0): void {
-    this.strikes.set(url, { count: this.count(url) + failures, until: Date.now() + SHUN_MS });
+    this.strikes.set(url, { count: this.count(url) + failures, until: Date.now() + AVOID_FOR_MS });
   }
 
   forgive(url: string): void {

@@ -1,5 +1,4 @@
 import type { Version } from "./options.js";
-import type { Response } from "./wire.js";
 
 /** An object as it was read. */
 export class Entry {
@@ -24,8 +23,4 @@ export class Entry {
   json<T = unknown>(): T {
     return JSON.parse(this.text()) as T;
   }
-}
-
-export function entryOf({ value, version, ttlMs }: Response): Entry {
-  return new Entry(value, version, ttlMs ? Date.now() + ttlMs : null);
 }

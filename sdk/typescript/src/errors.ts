@@ -46,11 +46,21 @@ export class FullError extends TheseusError {
 
 /** Not applied: the write's condition did not hold. `current` is what a read would have returned instead. */
 export class ConditionFailedError extends TheseusError {
-  override readonly name = "ConditionFailedError";
+  override readonly name: string = "ConditionFailedError";
   readonly code = "condition_failed";
 
   constructor(readonly current: Entry | null) {
     super(current ? `condition failed: the object has version ${current.version}` : "condition failed: there is no such object");
+  }
+}
+
+/** Not applied: the `Ownership` that it was made through has ended. */
+export class NotOwnerError extends ConditionFailedError {
+  override readonly name = "NotOwnerError";
+  override readonly message = "condition failed: the ownership has ended";
+
+  constructor() {
+    super(null);
   }
 }
 

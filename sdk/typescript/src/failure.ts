@@ -9,7 +9,8 @@ export function failure(request: Request, response: Response): TheseusError | un
       if (request.op === Op.Update && response.value.length > 0 && checksum(response.value) !== response.sum) {
         return new UnknownOutcomeError("the total was damaged on its way here");
       }
-      const damaged = (request.op === Op.Get || request.op === Op.Watch) && checksum(response.value) !== response.sum;
+      const values = request.op === Op.Get || request.op === Op.Watch ? [response] : (response.entries?.filter((e) => !e.deleted) ?? []);
+      const damaged = values.some(({ value, sum }) => checksum(value) !== sum);
       return damaged ? new UnavailableError("the value was damaged on its way here") : undefined;
     }
     case Code.ConditionFailed:

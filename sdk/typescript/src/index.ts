@@ -1,9 +1,10 @@
 export { Client, connect } from "./client.js";
 export { Entry } from "./entry.js";
 export {
-  ConditionFailedError, DeniedError, FullError, InvalidError, NotANumberError, OverflowError,
+  ConditionFailedError, DeniedError, FullError, InvalidError, NotANumberError, NotOwnerError, OverflowError,
   TheseusError, UnauthenticatedError, UnavailableError, UnknownOutcomeError,
 } from "./errors.js";
-export { MAX_NAME, MAX_VALUE } from "./limits.js";
+export { MAX_NAME, MAX_VALUE } from "./rules.js";
+export { OWNER_SUFFIX, type Ownership } from "./own.js";
 export type * from "./options.js";
 export type { Changes } from "./place.js";

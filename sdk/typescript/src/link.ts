@@ -1,14 +1,9 @@
 import type { Connection, Owner } from "./connection.js";
 import type { Server } from "./options.js";
 import type { Outliers } from "./outliers.js";
+import { LINK_SPREAD_MS, MAX_RELINK_MS, MIN_RELINK_MS } from "./rules.js";
 import { backoff, Bell, jitter, sleep } from "./time.js";
 import type { Advice } from "./wire.js";
-
-/** Every routing client hears of a new server at the same moment. Each waits for a random part of this time before it connects. */
-const SPREAD_MS = 250;
-/** A link that fails is tried again with a back-off between these. */
-const MIN_RELINK_MS = 250;
-const MAX_RELINK_MS = 8000;
 
 /** What a link needs of its client. */
 export interface LinkHost extends Pick<Owner, "pace" | "stats" | "closed"> {
@@ -77,7 +72,7 @@ export class Link implements Owner {
 
   private async keep(spread: boolean): Promise<void> {
     const { signal } = this.life;
-    if (spread) await sleep(jitter(SPREAD_MS), signal);
+    if (spread) await sleep(jitter(LINK_SPREAD_MS), signal);
     for (let failures = 0; !signal.aborted; failures++) {
       const connection = await this.host.openLink(this.server, this, signal);
       if (connection && !signal.aborted && !connection.retired && !connection.advice.move && !connection.advice.impaired && connection.server.id === this.server.id) {

@@ -2,7 +2,7 @@
 // make a listing invent names. So, much as in Python's "surrogateescape", each of its bytes from 0x80
 // up becomes the lone surrogate U+DC00 + byte. No well-formed string has those, and calls take them back.
 import { InvalidError } from "./errors.js";
-import { MAX_NAME } from "./limits.js";
+import { MAX_NAME } from "./rules.js";
 
 export function decodeName(bytes: Uint8Array): string {
   try {

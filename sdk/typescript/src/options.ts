@@ -64,6 +64,8 @@ export interface ConnectOptions extends CallOptions {
   routing?: boolean;
   /** Is told when the client has to use another region's server. The default is `console.warn`. */
   onWarning?: (message: string) => void;
+  /** Is told whenever `connected` changes after `connect`. A move from one live server to another is no change. */
+  onConnectionChange?: (connected: boolean) => void;
 }
 
 export interface WatchOptions {

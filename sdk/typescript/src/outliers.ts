@@ -2,17 +2,7 @@
 // ejected, and its requests go through other servers for a while. Those relay them to
 // the same holder if it is still the best member, so a wrong verdict costs a hop.
 import type { Link } from "./link.js";
-
-/** An answer is slow if it takes twice the median, and this much more. */
-const SLOW_MARGIN_MS = 20;
-/** A slow answer adds one to a link's score, and a timely one takes one off. */
-const EJECT_AT_SCORE = 8;
-/** An ejection lasts this many times as long as the answer that caused it. */
-const EJECT_FACTOR = 20;
-const MIN_EJECT_MS = 1000;
-const MAX_EJECT_MS = 20_000;
-/** At most one link in this many is ejected. If more are slow, the fault lies elsewhere. */
-const EJECT_ONE_IN = 3;
+import { EJECT_AT_SCORE, EJECT_FACTOR, EJECT_ONE_IN, MAX_EJECT_MS, MIN_EJECT_MS, SLOW_MARGIN_MS } from "./rules.js";
 
 export class Outliers {
   /** Moves a small step towards each sample. Unlike a mean, it isn't drawn up by the slow server. */

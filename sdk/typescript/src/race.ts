@@ -1,8 +1,6 @@
 import type { Connection } from "./connection.js";
-import { onAbort } from "./time.js";
-
-/** How long an attempt to connect has to itself before the next starts. */
-const STAGGER_MS = 200;
+import { MAX_STAGGER_MS, MIN_STAGGER_MS } from "./rules.js";
+import { backoff, jitter, onAbort } from "./time.js";
 
 export interface Dialer {
   /** Connects and exchanges hellos. */
@@ -35,7 +33,8 @@ export function race(urls: string[], dialer: Dialer, signal: AbortSignal): Promi
     function advance() {
       clearTimeout(staggerTimer);
       if (next < urls.length) {
-        staggerTimer = setTimeout(advance, STAGGER_MS);
+        const stagger = backoff(MIN_STAGGER_MS, pending.size, MAX_STAGGER_MS);
+        staggerTimer = setTimeout(advance, stagger + jitter(stagger / 2));
         void attempt(next++);
       } else if (pending.size === 0) {
         end(fallback);

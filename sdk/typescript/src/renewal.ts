@@ -1,9 +1,8 @@
 import type { Connection } from "./connection.js";
+import { MIN_RENEWAL_MS } from "./rules.js";
 import { jitter, sleep } from "./time.js";
 import { Code, type Hello, Op } from "./wire.js";
 
-/** Keeps a client whose source has no newer token from asking in a tight loop. */
-const MIN_WAIT_MS = 100;
 const MAX_WAIT_MS = 24 * 3600_000;
 
 /**
@@ -13,7 +12,7 @@ const MAX_WAIT_MS = 24 * 3600_000;
  */
 export async function renewToken(connection: Connection, hello: Hello, life: number, source: (signal: AbortSignal) => Promise<string | undefined>): Promise<void> {
   for (let ends = Date.now() + life, left = life; left > 0; left = ends - Date.now()) {
-    await sleep(Math.min(Math.max(left / 2 + jitter(left / 8), MIN_WAIT_MS), MAX_WAIT_MS), connection.signal);
+    await sleep(Math.min(Math.max(left / 2 + jitter(left / 8), MIN_RENEWAL_MS), MAX_WAIT_MS), connection.signal);
     if (connection.retired) return;
     const token = await source(connection.signal);
     if (token === undefined) continue;

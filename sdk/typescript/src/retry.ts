@@ -2,12 +2,10 @@ import { Attempts } from "./attempts.js";
 import type { Connection } from "./connection.js";
 import { describe, UnavailableError, UnknownOutcomeError } from "./errors.js";
 import { failure } from "./failure.js";
-import { DEFAULT_TIMEOUT_MS, MAX_SERVER_TIMEOUT_MS } from "./limits.js";
+import { DEFAULT_TIMEOUT_MS, MAX_RETRY_PAUSE_MS, MAX_TIMEOUT_MS, MIN_RETRY_PAUSE_MS, REFUSAL_MARGIN_MS, RETRY_RESERVE, SUCCESSES_PER_RETRY } from "./rules.js";
 import type { Steering } from "./steering.js";
 import { backoff, type Deadline, jitter, sleep } from "./time.js";
 import { isWrite, Op, type Request, type Response } from "./wire.js";
-
-const RETRY_RESERVE = 10;
 
 /** Runs requests to their end. */
 export class Retrier {
@@ -49,7 +47,7 @@ export class Retrier {
       }
       const error = failure(request, outcome.response);
       if (!error) {
-        this.spent = Math.max(0, this.spent - 0.1);
+        this.spent = Math.max(0, this.spent - 1 / SUCCESSES_PER_RETRY);
         return outcome.response;
       }
       attempts.earliest = outcome.response.earliest ?? 0;
@@ -58,7 +56,7 @@ export class Retrier {
       // A write in doubt is worth finishing at any cost, and a server that isn't ready isn't overloaded.
       if (!repeatable || (!attempts.inDoubt && !attempts.lapsed && !outcome.response.notReady && !this.mayRetry())) throw error;
       refusal = `${error.message}; `;
-      await sleep(jitter(backoff(20, refusals++, 1000)), signal);
+      await sleep(jitter(backoff(MIN_RETRY_PAUSE_MS, refusals++, MAX_RETRY_PAUSE_MS)), signal);
     }
     throw new UnavailableError(refusal + describe(signal.reason), { cause: signal.reason });
   }
@@ -79,6 +77,6 @@ export class Retrier {
 
 /** Ends a little before the deadline, so that a server which knows that it applied nothing has time to say so. */
 function serverTimeout({ left }: Deadline, write: boolean): number {
-  const limit = write ? MAX_SERVER_TIMEOUT_MS : DEFAULT_TIMEOUT_MS; // a read can start again, perhaps somewhere better
-  return Math.max(1, Math.floor(Math.min(left - Math.min(left / 10, 250), limit)));
+  const limit = write ? MAX_TIMEOUT_MS : DEFAULT_TIMEOUT_MS; // a read can start again, perhaps somewhere better
+  return Math.max(1, Math.floor(Math.min(left - Math.min(left / 10, REFUSAL_MARGIN_MS), limit)));
 }

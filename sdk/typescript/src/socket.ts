@@ -1,4 +1,5 @@
-export function openSocket(url: string): WebSocket {
+/** A browser resumes TLS sessions by itself, with each host. */
+export function openSocket(url: string, _client: object): WebSocket {
   return new WebSocket(url);
 }
 

@@ -2,29 +2,21 @@
 // recommended. Later ones start again from the stable name, so a client that
 // slept through any number of replacements needs two.
 import { Connection, type Owner } from "./connection.js";
-import { Directory, SHUN_MS } from "./directory.js";
+import { Directory } from "./directory.js";
 import { describe, isFinal, type TheseusError, UnavailableError } from "./errors.js";
 import type { LinkHost } from "./link.js";
 import type { ConnectOptions, Server, Stats, Target } from "./options.js";
 import { race } from "./race.js";
 import { renewToken } from "./renewal.js";
 import { Router } from "./router.js";
+import {
+  AVOID_FOR_MS, DEFAULT_TIMEOUT_MS, FIRST_ROUND_WIDTH, FLEE_EVERY_MS, HOME_SPREAD_MS, LAST_RESORT_ROUND, LATER_ROUND_WIDTH, LEAVE_SPREAD_MS,
+  LINK_TIMEOUT_MS, MAX_CONNECTED_PAUSE_MS, MAX_DIAL_TIMEOUT_MS, MAX_ROUND_PAUSE_MS, MIN_DIAL_TIMEOUT_MS, MIN_ROUND_PAUSE_MS, QUIET_AFTER_MS,
+  REBALANCE_SPREAD_MS,
+} from "./rules.js";
 import { backoff, Bell, Deadline, jitter, sleep, within } from "./time.js";
 import { Pace } from "./watchdog.js";
 import { type Advice, Op, type Request } from "./wire.js";
-
-const FIRST_ROUND_WIDTH = 3;
-const LATER_ROUND_WIDTH = 16;
-/** From this round on the stable name is evidently no help, so servers given up for retired are tried too. */
-const DESPERATE_ROUND = 5;
-/** For the application's functions that find servers and tokens. */
-const CALLBACK_TIMEOUT_MS = 5000;
-const LINK_TIMEOUT_MS = 4000;
-/** How often a routing client pings its main connection. That may carry only the map, so that no request would notice its death. */
-const PROBE_EVERY_MS = 2000;
-
-/** If many servers were impaired at once, more handshakes would only make it worse. */
-const FLEE_EVERY_MS = 10_000;
 
 /** A client's reason to look for another server. */
 enum Urge {
@@ -46,10 +38,10 @@ enum Urge {
 
 /** Spreads out clients that have the same urge at the same moment. */
 function delay(urge: Urge, round: number): number {
-  if (urge === Urge.Reconsider) return SHUN_MS / 4;
-  if (urge === Urge.Rebalance) return jitter(3000);
-  if (round > 0) return jitter(backoff(250, round, 2000));
-  return urge === Urge.Leave ? jitter(1000) : urge === Urge.GoHome ? jitter(250) : 0;
+  if (urge === Urge.Reconsider) return AVOID_FOR_MS / 4;
+  if (urge === Urge.Rebalance) return jitter(REBALANCE_SPREAD_MS);
+  if (round > 0) return jitter(backoff(MIN_ROUND_PAUSE_MS, round, urge === Urge.Reconnect ? MAX_ROUND_PAUSE_MS : MAX_CONNECTED_PAUSE_MS));
+  return urge === Urge.Leave ? jitter(LEAVE_SPREAD_MS) : urge === Urge.GoHome ? jitter(HOME_SPREAD_MS) : 0;
 }
 
 /** Keeps a client connected to a good server. */
@@ -62,6 +54,8 @@ export class Steering implements Owner, LinkHost {
   /** Decides which servers are recommended to this client. */
   private readonly key = Math.floor(Math.random() * 2 ** 32);
   private readonly life = new AbortController();
+  /** Aborts when the client is closed. */
+  readonly signal = this.life.signal;
   private readonly changed = new Bell();
   private readonly connections = new Set<Connection>();
   private current?: Connection;
@@ -69,6 +63,8 @@ export class Steering implements Owner, LinkHost {
   private probedAt = 0;
   /** The application has been told that the client is in another region. */
   private away = false;
+  /** What the application has last been told of `connected`; unset until `start` has succeeded. */
+  private told?: boolean;
   /** A refusal that trying again won't change: in the round under way, and in the last if that found no server. */
   private roundRefusal?: TheseusError;
   private refusal?: TheseusError;
@@ -90,13 +86,13 @@ export class Steering implements Owner, LinkHost {
   async start(signal: AbortSignal): Promise<void> {
     for (let round = 1; !(await this.search(Urge.Reconnect, round, signal)); round++) {
       if (this.refusal) throw this.refusal;
-      await sleep(jitter(backoff(25, round, 1000)), signal);
+      await sleep(jitter(backoff(MIN_ROUND_PAUSE_MS, round - 1, MAX_ROUND_PAUSE_MS)), signal);
       if (signal.aborted) throw this.unreachable(signal);
     }
     const urge = this.urge();
     if (urge === Urge.Rebalance || urge === Urge.GoHome) await this.search(urge, 0, signal);
     this.stats.moves = 0;
-    this.searching = false;
+    [this.searching, this.told] = [false, true];
     this.steer();
   }
 
@@ -106,6 +102,10 @@ export class Steering implements Owner, LinkHost {
     this.router.stop();
     for (const connection of this.connections) connection.close("the client is closed");
     this.changed.ring();
+  }
+
+  get connected(): boolean {
+    return this.current !== undefined;
   }
 
   get stopped(): boolean {
@@ -127,7 +127,8 @@ export class Steering implements Owner, LinkHost {
   async connectionFor({ op, name }: Request, previous: Connection | undefined, signal: AbortSignal): Promise<Connection> {
     const routed = name && op !== Op.List && this.router.pick(name, previous);
     if (!routed) return this.connection(signal);
-    if (performance.now() - this.probedAt > PROBE_EVERY_MS) {
+    // The main connection may carry only the map, and then no request would notice its death.
+    if (performance.now() - this.probedAt > QUIET_AFTER_MS) {
       this.probedAt = performance.now();
       void this.current?.roundTrip({ op: Op.Ping });
     }
@@ -159,6 +160,7 @@ export class Steering implements Owner, LinkHost {
   }
 
   distrusted(connection: Connection): void {
+    if (connection.advice.move || !this.pace.mayHop()) return;
     connection.advice = { cluster: "", servers: [], move: true };
     this.advised(connection, connection.advice);
   }
@@ -198,6 +200,7 @@ export class Steering implements Owner, LinkHost {
 
   /** Schedules the next round, if there is a reason for one. It is called after every change. */
   private steer(): void {
+    this.tellConnected();
     if (this.searching || this.stopped) return;
     const urge = this.urge();
     if (urge !== this.plan?.urge) {
@@ -215,6 +218,13 @@ export class Steering implements Owner, LinkHost {
       plan.timer = undefined;
       this.steer();
     }, urge === Urge.Flee ? Math.max(0, this.fledAt + FLEE_EVERY_MS - performance.now()) : delay(urge, plan.round));
+  }
+
+  private tellConnected(): void {
+    const { connected } = this;
+    if (this.told !== !connected) return;
+    this.told = connected;
+    queueMicrotask(() => this.options.onConnectionChange?.(connected));
   }
 
   /** Says so, once for each stay, when the client has settled in another region. */
@@ -243,7 +253,7 @@ export class Steering implements Owner, LinkHost {
     const found = await race(
       urls,
       {
-        open: (url, attempt) => this.open(url, token, new Deadline(backoff(1000, round, 4000), attempt)),
+        open: (url, attempt) => this.open(url, token, new Deadline(backoff(MIN_DIAL_TIMEOUT_MS, round, MAX_DIAL_TIMEOUT_MS), attempt)),
         failed: (url, error) => (this.note(url, error), this.directory.shun(url, 1)),
       },
       signal,
@@ -257,7 +267,7 @@ export class Steering implements Owner, LinkHost {
       const better = this.current && directory.better(this.current.server);
       return typeof better === "object" ? [better.url] : [];
     }
-    const known = directory.known(round >= DESPERATE_ROUND);
+    const known = directory.known(round >= LAST_RESORT_ROUND);
     if (round === 0 && known.length > 0) return known.slice(0, FIRST_ROUND_WIDTH);
     this.stats.lookups++;
     const named = await this.ask("looking up the target", signal, () => directory.lookUp());
@@ -271,7 +281,7 @@ export class Steering implements Owner, LinkHost {
 
   /** Runs the application's code, which may throw or hang. */
   private async ask<T>(what: string, signal: AbortSignal, work: () => T | Promise<T>): Promise<T | undefined> {
-    const deadline = new Deadline(CALLBACK_TIMEOUT_MS, signal);
+    const deadline = new Deadline(DEFAULT_TIMEOUT_MS, signal);
     try {
       return await within(deadline.signal, work());
     } catch (error) {

@@ -1,10 +1,8 @@
-// Conditions, adds and expiry: how they are asked for, and what their answers mean.
-import { entryOf } from "./entry.js";
-import { ConditionFailedError, InvalidError, NotANumberError, OverflowError } from "./errors.js";
-import type { PutOptions } from "./options.js";
-import { Action, Code, Condition, Op, type Request, type Response } from "./wire.js";
-
-const MAX_TTL_MS = 100 * 365 * 24 * 3600 * 1000;
+// Checks the arguments of writes, and turns them into requests.
+import { InvalidError } from "./errors.js";
+import type { PutOptions, Value } from "./options.js";
+import { MAX_TTL_MS, MAX_VALUE } from "./rules.js";
+import { Action, Condition, Op, type Request } from "./wire.js";
 
 /** Makes a plain put or delete if it can, since that needs no agreement among the servers. */
 export function writeRequest(action: Action, options: PutOptions, delta?: bigint): Request {
@@ -21,6 +19,7 @@ export function writeRequest(action: Action, options: PutOptions, delta?: bigint
     throw new InvalidError("ifVersion is not a version given by a read or write");
   }
   if (ttlMs !== undefined && !(ttlMs >= 1 && ttlMs <= MAX_TTL_MS)) throw new InvalidError(`a time to live is from a millisecond to 100 years, not ${ttlMs} ms`);
+  if (ttlMs && keepTtl) throw new InvalidError("a put can't both set a time to live and keep the old one");
   if (action <= Action.Delete && !condition && !ttlMs && !keepTtl) return { op: action === Action.Put ? Op.Put : Op.Delete };
   return { op: Op.Update, update: { action, condition, match, delta, ttlMs: ttlMs && Math.ceil(ttlMs), keepTtl } };
 }
@@ -30,14 +29,12 @@ export function toDelta(delta: number | bigint): bigint {
   throw new InvalidError(`a delta is a whole number that fits in 64 bits, not ${delta}`);
 }
 
-/** Throws if the servers decided that an update changes nothing. */
-export function requireApplied(response: Response): void {
-  switch (response.code) {
-    case Code.ConditionFailed:
-      throw new ConditionFailedError(response.found ? entryOf(response) : null);
-    case Code.NotANumber:
-      throw new NotANumberError(response.error);
-    case Code.Overflow:
-      throw new OverflowError(response.error);
-  }
+export function encodeValue(value: Value): Uint8Array {
+  let bytes: Uint8Array;
+  if (typeof value === "string") bytes = new TextEncoder().encode(value);
+  else if (ArrayBuffer.isView(value)) bytes = new Uint8Array(value.buffer, value.byteOffset, value.byteLength).slice();
+  else if (value instanceof ArrayBuffer) bytes = new Uint8Array(value.slice(0));
+  else throw new InvalidError("a value is a string or bytes; for anything else, use JSON.stringify");
+  if (bytes.length > MAX_VALUE) throw new InvalidError(`a value is at most ${MAX_VALUE} bytes, not ${bytes.length}`);
+  return bytes;
 }

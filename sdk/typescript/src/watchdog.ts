@@ -2,19 +2,12 @@
 // answers are overdue the client pings, and when the ping is overdue too it
 // moves. A false alarm costs only a connection and a retry of the calls under way,
 // which is why these times can be short.
+import {
+  ALARM_MEMORY_MS, FREE_HOPS, HOP_EVERY_MS, MAX_OVERDUE_MS, MAX_PING_WAIT_MS, MAX_STALL_MS, MIN_OVERDUE_MS, MIN_PING_WAIT_MS, MIN_STALL_MS,
+  WATCH_QUIET_MS,
+} from "./rules.js";
 import { backoff } from "./time.js";
 
-const MIN_OVERDUE_MS = 100;
-const MAX_OVERDUE_MS = 1000;
-const MIN_PING_WAIT_MS = 200;
-const MAX_PING_WAIT_MS = 5000;
-/** How long a connection that only watches may be quiet before it is pinged. With the wait for that ping, a dead server is left in about a second. */
-const WATCH_QUIET_MS = 700;
-/** Each alarm within this time of the last doubles the wait for a ping, so that a slow cluster isn't swamped by moves. */
-const ALARM_MEMORY_MS = 15_000;
-/** A server that is cut off from its peers answers pings, but holds requests. It is left when nothing has succeeded for this long. */
-const MIN_STALL_MS = 1500;
-const MAX_STALL_MS = 30_000;
 /** Lets what arrived while this process stood still be read before judging. */
 const LAST_LOOK_MS = 50;
 
@@ -26,12 +19,28 @@ export class Pace {
   private deviation = 0;
   private alarms = 0;
   private lastAlarm = -Infinity;
+  /** Servers left for failing calls, since a call last succeeded. */
+  private hops = 0;
+  private lastHop = 0;
 
   /** Smooths the time of a read or write as TCP does. */
   answered(took: number): void {
+    this.served();
     if (this.mean === 0) [this.mean, this.deviation] = [took, took / 4];
     this.deviation += (Math.abs(took - this.mean) - this.deviation) / 4;
     this.mean += (took - this.mean) / 8;
+  }
+
+  /** Notes an answer or a watch's event. */
+  served(): void {
+    this.hops = 0;
+  }
+
+  /** Returns whether to leave a server that answers but serves nothing, and if so counts that. */
+  mayHop(): boolean {
+    if (this.hops >= FREE_HOPS && performance.now() - this.lastHop < HOP_EVERY_MS) return false;
+    [this.hops, this.lastHop] = [this.hops + 1, performance.now()];
+    return true;
   }
 
   alarm(): void {
@@ -97,7 +106,7 @@ export class Watchdog {
 
   private checkStall(): void {
     this.stallCheck = undefined;
-    if (!this.connection.stalled(this.pace.stall())) return;
+    if (!this.connection.stalled(this.pace.stall()) || !this.pace.mayHop()) return;
     this.pace.alarm();
     this.connection.silent();
   }

@@ -2,9 +2,9 @@
 // generated code needs a runtime several times the size of this whole client.
 import { BinaryReader, BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import { checksum } from "./checksum.js";
-import { MAX_FRAME } from "./limits.js";
 import { decodeName } from "./name.js";
 import type { Server, Version } from "./options.js";
+import { MAX_FRAME } from "./rules.js";
 
 const PROTOCOL_VERSION = 1;
 /** A plain header is the length. A checksummed one is its complement, the length, and the body's CRC-32C. */

@@ -72,7 +72,7 @@ scripted("on a frozen server, reads move and writes wait for their answer", asyn
   const put = db.put("x", "v");
   const stuck = await fake.next();
   stuck.socket.frozen = true;
-  const [, read] = await exchange(db.get("x"), fake, { code: Code.NotFound });
+  const [, read] = await exchange(db.get("y"), fake, { code: Code.NotFound });
   assert.equal(read.op, Op.Get);
   assert.notEqual(read.socket, stuck.socket);
   stuck.answer({ version: 2 });

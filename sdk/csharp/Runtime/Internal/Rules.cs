@@ -1,0 +1,115 @@
+// Code generated from client/rules.go by "go test ./test/conformance -run Constants -update". DO NOT EDIT.
+namespace Theseus.Internal
+{
+    static class Rules
+    {
+        // MaxName is the longest name, in bytes.
+        public const int MaxName = 1024;
+        // MaxValue is the largest value, in bytes.
+        public const int MaxValue = 1048576;
+        // The largest frame, in bytes.
+        public const int MaxFrame = 1114112;
+        // The time that a call has if its caller gives it none, and the most that a server gives it.
+        public const double DefaultTimeoutMs = 5000;
+        public const double MaxTimeoutMs = 60000;
+        // The longest time to live.
+        public const double MaxTtlMs = 3153600000000;
+        // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
+        public const int MaxUntaken = 20000;
+        // How long one attempt at a write has to itself. Within its tag range the server can get
+        // round a dead peer. The client's next attempt waits the range out.
+        public const double MinRangeMs = 500;
+        public const double MaxRangeMs = 2000;
+        // A range also allows for sending the value at 2 MB a second.
+        public const double RangePerByteMs = 0.0005;
+        // Attempts that may outlast their ranges at no cost to the retry budget.
+        public const int FreeLapses = 2;
+        // How long servers remember a write's attempts.
+        public const double RetryWindowMs = 10000;
+        // How long a reading of the cluster clock is preferred to slower ones.
+        public const double ClockMemoryMs = 10000;
+        // Beyond this reserve, a client retries refusals once a second, plus once for so many successes.
+        public const int RetryReserve = 10;
+        public const int SuccessesPerRetry = 10;
+        // The backoff after a refusal.
+        public const double MinRetryPauseMs = 20;
+        public const double MaxRetryPauseMs = 1000;
+        // A server's time for a request ends up to this much before the caller's, so that a refusal can arrive.
+        public const double RefusalMarginMs = 250;
+        // The backoff after a subscription has failed.
+        public const double MinWatchPauseMs = 25;
+        public const double MaxWatchPauseMs = 2000;
+        // A swap takes a tenth of a second or more between regions, so dozens of rivals must back off over seconds.
+        public const double MaxUpdatePauseMs = 4000;
+        // An owner renews its lock this often in each time to live.
+        public const int RenewalsPerTtl = 3;
+        // Keeps a client whose source has no newer token from asking in a tight loop.
+        public const double MinRenewalMs = 100;
+        public const int FirstRoundWidth = 3;
+        public const int LaterRoundWidth = 16;
+        // From this round on the stable name is evidently no help, so servers given up for retired are tried too.
+        public const int LastResortRound = 5;
+        // The backoff between rounds. It grows further for a client that still has a server.
+        public const double MinRoundPauseMs = 250;
+        public const double MaxRoundPauseMs = 2000;
+        public const double MaxConnectedPauseMs = 8000;
+        // The time for one attempt to connect, which doubles with each round.
+        public const double MinDialTimeoutMs = 1000;
+        public const double MaxDialTimeoutMs = 4000;
+        // How long an attempt to connect has to itself. That doubles with each that is still under
+        // way, so a crowd that makes handshakes slow doesn't also multiply them.
+        public const double MinStaggerMs = 200;
+        public const double MaxStaggerMs = 1000;
+        // Clients with the same reason to move wait for a random part of these times.
+        public const double RebalanceSpreadMs = 3000;
+        public const double LeaveSpreadMs = 1000;
+        public const double HomeSpreadMs = 250;
+        // How long an address is avoided after trouble. It lets gossip stop recommending a dead server.
+        public const double AvoidForMs = 8000;
+        // How often a recommended server is tried in vain before it is taken for retired.
+        public const int MaxStrikes = 2;
+        // The least time between two attempts to leave an impaired server.
+        public const double FleeEveryMs = 10000;
+        // After leaving so many servers in a row that answered but served nothing, a client takes the fault
+        // to be its region's or its objects'. Until a call succeeds, it then leaves only one in each hopEvery.
+        public const int FreeHops = 2;
+        public const double HopEveryMs = 30000;
+        // The bounds on how long answers may be missing before the server is pinged.
+        public const double MinOverdueMs = 100;
+        public const double MaxOverdueMs = 1000;
+        // The bounds on how long that ping may take.
+        public const double MinPingWaitMs = 200;
+        public const double MaxPingWaitMs = 5000;
+        // How long a connection that only watches may be silent before it is pinged.
+        public const double WatchQuietMs = 700;
+        // Each alarm within this time of the last doubles the waits, so that a slow cluster isn't also swamped by moves.
+        public const double AlarmMemoryMs = 15000;
+        // How long a connection may be silent before a write waits for a ping: without a reading of the cluster clock, and with one.
+        public const double QuietAfterMs = 2000;
+        public const double StaleClockAfterMs = 60000;
+        // How long a write that can't be retried waits on a server that has gone silent.
+        public const double SilentTimeoutMs = 10000;
+        // A server that is cut off from its peers answers pings, but holds requests. It is left when nothing has succeeded for this long,
+        public const double MinStallMs = 1500;
+        public const double MaxStallMs = 30000;
+        // or when so many calls in a row have each taken this long to fail.
+        public const int MaxSlowFailures = 3;
+        public const double SlowFailureMs = 500;
+        // Every routing client hears of a new server at the same moment, and waits for a random part of this.
+        public const double LinkSpreadMs = 250;
+        // The backoff after a link has failed, and the time for an attempt to make one.
+        public const double MinRelinkMs = 250;
+        public const double MaxRelinkMs = 8000;
+        public const double LinkTimeoutMs = 4000;
+        // An answer is slow if it takes twice the median, and this much more.
+        public const double SlowMarginMs = 20;
+        // A slow answer adds one to a link's score, and a timely one takes one off.
+        public const int EjectAtScore = 8;
+        // An ejection lasts this many times as long as the answer that caused it, within these bounds.
+        public const int EjectFactor = 20;
+        public const double MinEjectMs = 1000;
+        public const double MaxEjectMs = 20000;
+        // At most one link in this many is ejected. If more are slow, the fault lies elsewhere.
+        public const int EjectOneIn = 3;
+    }
+}

@@ -1,0 +1,63 @@
+import type { Connection } from "./connection.js";
+import { isFinal } from "./errors.js";
+import { failure } from "./failure.js";
+import { MAX_WATCH_PAUSE_MS, MIN_WATCH_PAUSE_MS } from "./rules.js";
+import type { Steering } from "./steering.js";
+import { backoff, Bell, jitter, sleep } from "./time.js";
+import type { Request, Response } from "./wire.js";
+
+/** A series of subscriptions, each on one connection. Each starts with a fresh read, so nothing is missed between them. */
+export abstract class Feed {
+  /** The server's latest refusal, unless something has been received since. */
+  refusal?: Error;
+
+  private readonly news = new Bell();
+  /** Ends the subscription; undefined while there is none. */
+  private unsubscribe?: () => void;
+  private connection?: Connection;
+  private refusals = 0;
+
+  constructor(
+    private readonly steering: Steering,
+    private readonly request: Request,
+    private readonly signal: AbortSignal,
+  ) {}
+
+  /** Is called before each subscription. */
+  protected abstract begin(): void;
+  protected abstract receive(event: Response): void;
+
+  get over(): boolean {
+    return this.signal.aborted || this.steering.stopped;
+  }
+
+  /** Waits until there may be something new to take. */
+  async wait(): Promise<void> {
+    if (this.unsubscribe && this.steering.router.bypasses(this.request.name, this.connection)) this.cancel();
+    if (this.unsubscribe) return this.news.wait(this.signal);
+    if (isFinal(this.refusal)) throw this.refusal;
+    if (this.refusals > 0) await sleep(jitter(backoff(MIN_WATCH_PAUSE_MS, this.refusals, MAX_WATCH_PAUSE_MS)), this.signal);
+    const connection = await this.steering.connectionFor(this.request, undefined, this.signal).catch((error) => {
+      if (!this.over) throw error;
+    });
+    if (!connection || connection.retired || this.over) return;
+    this.connection = connection;
+    this.begin();
+    this.unsubscribe = connection.watch(this.request, { event: (event) => this.check(event), dropped: () => this.cancel() });
+  }
+
+  cancel(): void {
+    this.unsubscribe?.();
+    this.unsubscribe = undefined;
+    this.news.ring();
+  }
+
+  private check(event: Response): void {
+    this.refusal = failure(this.request, event);
+    this.refusals = this.refusal ? this.refusals + 1 : 0;
+    if (this.refusal) return this.cancel();
+    this.steering.pace.served();
+    this.receive(event);
+    this.news.ring();
+  }
+}

@@ -1,0 +1,58 @@
+// A group is a run of waiting writes that one request can stand for, with the reads between them. Of puts and
+// deletes only the last is sent, and adds are sent as their sum. The whole group takes effect at one instant,
+// so nobody else sees the states in between.
+import { UnavailableError, UnknownOutcomeError } from "./errors.js";
+import type { Version } from "./options.js";
+import type { Waiter } from "./order.js";
+import { copy, leftBy, type State } from "./state.js";
+import { Action, Op, type Request } from "./wire.js";
+
+const fits = (n: bigint) => BigInt.asIntN(64, n) === n;
+const isAdd = (request: Request) => request.update?.action === Action.Add;
+const sum = (group: Waiter[]) => group.reduce((total, w) => total + (w.request.update?.delta ?? 0n), 0n);
+
+export const noState = () => new UnavailableError("the state between two merged writes isn't known");
+
+/** Writes can be merged if this is the same for both, and not empty. */
+function kind({ request: { op, update }, alone }: Waiter): string {
+  if (alone || op === Op.Get || update?.condition || update?.action === Action.Expire) return "";
+  return update?.action === Action.Add ? `add ${update.ttlMs}` : update?.keepTtl ? "keep" : "overwrite";
+}
+
+/** Returns the length of the group at the front of a queue. It is 1 for a read. */
+export function mergeable(waiting: Waiter[]): number {
+  const first = kind(waiting[0]);
+  let [n, total] = [1, 0n];
+  for (let i = 0; first && i < waiting.length; i++) {
+    const { op, update } = waiting[i].request;
+    if (op === Op.Get) continue;
+    if (kind(waiting[i]) !== first || !fits((total += update?.delta ?? 0n))) break;
+    n = i + 1;
+  }
+  return n;
+}
+
+export function mergedRequest(group: Waiter[]): Request {
+  const { request } = group[group.length - 1];
+  return isAdd(request) ? { ...request, update: { ...request.update!, delta: sum(group) } } : request;
+}
+
+/** Returns the answer to each call of a group, given the state that its request left. */
+export function shareOut(group: Waiter[], final: State): (State | Error)[] {
+  if (group.length === 1) return [final];
+  const adds = isAdd(group[0].request);
+  let total = adds ? BigInt(final.entry!.text()) - sum(group) : 0n;
+  let [state, known] = [final, true];
+  return group.map(({ request }, i) => {
+    if (i === group.length - 1) return final;
+    if (request.op === Op.Get) return state.partial || !known ? noState() : copy(state);
+    known &&= fits((total += request.update?.delta ?? 0n));
+    state = leftBy(request, versionBefore(final.version, i), new TextEncoder().encode(String(total)), final.entry?.expiresAt ?? null);
+    return known ? state : new UnknownOutcomeError("the total between two merged adds isn't known");
+  });
+}
+
+/** Makes a version for a group's i'th call. It sorts just below the version that the group left. No server gives one of its length, so it matches no condition. */
+function versionBefore(final: Version, i: number): Version {
+  return final && (BigInt(`0x${final}`) - 1n).toString(16).padStart(final.length, "0") + (i + 1).toString(16).padStart(8, "0");
+}

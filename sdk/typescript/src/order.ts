@@ -1,0 +1,144 @@
+// A client's calls on one object take effect in the order in which they were made. See "Order" in docs/protocol.md.
+//
+// One call on each name has the turn, and the later ones wait in a queue. A write is sent only in its turn.
+// A read is sent at once, and its answer is checked in its turn. Waiting writes are merged (merge.ts),
+// so a queue empties in a round trip or two however fast it fills.
+import { UnavailableError, UnknownOutcomeError } from "./errors.js";
+import { mergeable, mergedRequest, noState, shareOut } from "./merge.js";
+import { copy, type State } from "./state.js";
+import { type Deadline, onAbort } from "./time.js";
+import { Op, type Request } from "./wire.js";
+
+export interface Waiter {
+  readonly request: Request;
+  readonly number: number;
+  /** It must not be merged. */
+  alone?: boolean;
+  /** In "merged", a later write is being sent in its place. */
+  phase: "queued" | "merged" | "turn" | "over";
+  /** With the turn: the calls that it stands for, itself last. */
+  group: Waiter[];
+  answer?: State | Error;
+  wake?: () => void;
+}
+
+type Send = (request: Request, deadline: Deadline) => Promise<State>;
+
+export class Order {
+  private readonly queues = new Map<string, Queue>();
+
+  constructor(private readonly send: Send) {}
+
+  run(name: string, request: Request, deadline: Deadline): Promise<State> {
+    const queue = this.queues.get(name) ?? new Queue(this.send, () => this.queues.delete(name));
+    this.queues.set(name, queue);
+    return queue.run(request, deadline);
+  }
+}
+
+class Queue {
+  private readonly waiting: Waiter[] = [];
+  private made = 0;
+  /** What the latest call found or left. Its request was sent after the first `covers` calls had been made, so it is a valid answer to any read among those. */
+  private last?: State;
+  private covers = 0;
+
+  constructor(
+    private readonly send: Send,
+    private readonly emptied: () => void,
+  ) {}
+
+  async run(request: Request, deadline: Deadline): Promise<State> {
+    const w: Waiter = { request, number: ++this.made, phase: "queued", group: [] };
+    this.waiting.push(w);
+    if (this.made === 1) this.next();
+    if (request.op === Op.Get) await this.read(w, deadline);
+    while (request.op !== Op.Get && (w.phase === "turn" || (await this.turn(w, deadline.signal)))) {
+      const covers = this.made;
+      this.settle(w, await this.try(mergedRequest(w.group), deadline), covers);
+    }
+    if (w.answer instanceof Error) throw w.answer;
+    return w.answer!;
+  }
+
+  private try(request: Request, deadline: Deadline): Promise<State | Error> {
+    return this.send(request, deadline).catch((error) => (error instanceof Error ? error : new UnavailableError(String(error))));
+  }
+
+  private async read(w: Waiter, deadline: Deadline): Promise<void> {
+    let found = await this.try(w.request, deadline);
+    if (found instanceof Error && w.phase !== "turn") return this.leave(w, found);
+    if (!(await this.turn(w, deadline.signal))) return;
+    let covers = 0;
+    const { last } = this;
+    if (last && !(found instanceof Error)) {
+      const comparable = !found.version === !last.version;
+      if (comparable && found.version >= last.version) {
+        // The read's own answer is in order.
+      } else if (!last.partial && (comparable || this.covers >= w.number)) {
+        found = copy(last); // if the read found an older version, then this one became current after the read began
+      } else {
+        covers = this.made;
+        found = await this.try({ op: Op.Get, name: w.request.name }, deadline);
+      }
+    }
+    this.settle(w, found, covers);
+  }
+
+  /** Waits, and returns whether `w` has the turn. If not, it has its answer. */
+  private async turn(w: Waiter, signal: AbortSignal): Promise<boolean> {
+    if (w.phase === "queued" || w.phase === "merged") {
+      const woken = new Promise<void>((resolve) => (w.wake = resolve));
+      const ignore = onAbort(signal, () => {
+        if (w.phase === "merged" && w.request.op !== Op.Get) {
+          this.leave(w, new UnknownOutcomeError("the write that this one was merged into had not been answered", { cause: signal.reason }));
+        } else if (w.phase !== "turn") {
+          this.leave(w, new UnavailableError("an earlier call on the object was still under way", { cause: signal.reason }));
+        }
+      });
+      await woken.finally(ignore);
+    }
+    return w.phase === "turn";
+  }
+
+  private leave(w: Waiter, answer: State | Error): void {
+    if (w.phase === "over") return;
+    if (w.phase === "queued") this.waiting.splice(this.waiting.indexOf(w), 1);
+    [w.phase, w.answer] = ["over", answer];
+    w.wake?.();
+  }
+
+  /** Ends a call's turn, and that of the calls that were merged into it. */
+  private settle(sender: Waiter, result: State | Error, covers: number): void {
+    const { group } = sender;
+    const error = result instanceof Error ? result : result.verdict;
+    const unknown = error instanceof UnknownOutcomeError;
+    // A refusal, such as an overflow, may not hold for each of the writes by itself.
+    const split = group.length > 1 && !!error && !unknown && !(error instanceof UnavailableError);
+    const answers = error ? [] : shareOut(group, result as State);
+    const again: Waiter[] = [];
+    for (const [i, w] of group.entries()) {
+      if (!error) this.leave(w, answers[i]);
+      else if (unknown && w.request.op === Op.Get) this.leave(w, noState()); // its own answer may show a later write
+      else if (unknown || (w === sender && !split)) this.leave(w, result);
+      else if (w.phase !== "over") again.push(Object.assign(w, { phase: "queued", alone: w.alone || split }));
+    }
+    this.waiting.unshift(...again);
+    if (!(result instanceof Error) && !split && this.waiting.length > 0) {
+      // A state without a version is put above every other, so that the next read is made again.
+      const state = result.partial && !result.version ? { ...result, version: "ff" } : result;
+      if (!this.last || this.last.partial || state.partial || state.version !== this.last.version) [this.last, this.covers] = [copy(state), 0];
+      this.covers = Math.max(this.covers, covers);
+    }
+    this.next();
+  }
+
+  private next(): void {
+    if (this.waiting.length === 0) return this.emptied();
+    const group = this.waiting.splice(0, mergeable(this.waiting));
+    for (const w of group) w.phase = "merged";
+    const sender = group[group.length - 1];
+    [sender.phase, sender.group] = ["turn", group];
+    sender.wake?.();
+  }
+}

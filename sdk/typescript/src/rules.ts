@@ -1,0 +1,109 @@
+// Code generated from client/rules.go by "go test ./test/conformance -run Constants -update". DO NOT EDIT.
+// MaxName is the longest name, in bytes.
+export const MAX_NAME = 1024;
+// MaxValue is the largest value, in bytes.
+export const MAX_VALUE = 1048576;
+// The largest frame, in bytes.
+export const MAX_FRAME = 1114112;
+// The time that a call has if its caller gives it none, and the most that a server gives it.
+export const DEFAULT_TIMEOUT_MS = 5000;
+export const MAX_TIMEOUT_MS = 60000;
+// The longest time to live.
+export const MAX_TTL_MS = 3153600000000;
+// Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
+export const MAX_UNTAKEN = 20000;
+// How long one attempt at a write has to itself. Within its tag range the server can get
+// round a dead peer. The client's next attempt waits the range out.
+export const MIN_RANGE_MS = 500;
+export const MAX_RANGE_MS = 2000;
+// A range also allows for sending the value at 2 MB a second.
+export const RANGE_PER_BYTE_MS = 0.0005;
+// Attempts that may outlast their ranges at no cost to the retry budget.
+export const FREE_LAPSES = 2;
+// How long servers remember a write's attempts.
+export const RETRY_WINDOW_MS = 10000;
+// How long a reading of the cluster clock is preferred to slower ones.
+export const CLOCK_MEMORY_MS = 10000;
+// Beyond this reserve, a client retries refusals once a second, plus once for so many successes.
+export const RETRY_RESERVE = 10;
+export const SUCCESSES_PER_RETRY = 10;
+// The backoff after a refusal.
+export const MIN_RETRY_PAUSE_MS = 20;
+export const MAX_RETRY_PAUSE_MS = 1000;
+// A server's time for a request ends up to this much before the caller's, so that a refusal can arrive.
+export const REFUSAL_MARGIN_MS = 250;
+// The backoff after a subscription has failed.
+export const MIN_WATCH_PAUSE_MS = 25;
+export const MAX_WATCH_PAUSE_MS = 2000;
+// A swap takes a tenth of a second or more between regions, so dozens of rivals must back off over seconds.
+export const MAX_UPDATE_PAUSE_MS = 4000;
+// An owner renews its lock this often in each time to live.
+export const RENEWALS_PER_TTL = 3;
+// Keeps a client whose source has no newer token from asking in a tight loop.
+export const MIN_RENEWAL_MS = 100;
+export const FIRST_ROUND_WIDTH = 3;
+export const LATER_ROUND_WIDTH = 16;
+// From this round on the stable name is evidently no help, so servers given up for retired are tried too.
+export const LAST_RESORT_ROUND = 5;
+// The backoff between rounds. It grows further for a client that still has a server.
+export const MIN_ROUND_PAUSE_MS = 250;
+export const MAX_ROUND_PAUSE_MS = 2000;
+export const MAX_CONNECTED_PAUSE_MS = 8000;
+// The time for one attempt to connect, which doubles with each round.
+export const MIN_DIAL_TIMEOUT_MS = 1000;
+export const MAX_DIAL_TIMEOUT_MS = 4000;
+// How long an attempt to connect has to itself. That doubles with each that is still under
+// way, so a crowd that makes handshakes slow doesn't also multiply them.
+export const MIN_STAGGER_MS = 200;
+export const MAX_STAGGER_MS = 1000;
+// Clients with the same reason to move wait for a random part of these times.
+export const REBALANCE_SPREAD_MS = 3000;
+export const LEAVE_SPREAD_MS = 1000;
+export const HOME_SPREAD_MS = 250;
+// How long an address is avoided after trouble. It lets gossip stop recommending a dead server.
+export const AVOID_FOR_MS = 8000;
+// How often a recommended server is tried in vain before it is taken for retired.
+export const MAX_STRIKES = 2;
+// The least time between two attempts to leave an impaired server.
+export const FLEE_EVERY_MS = 10000;
+// After leaving so many servers in a row that answered but served nothing, a client takes the fault
+// to be its region's or its objects'. Until a call succeeds, it then leaves only one in each hopEvery.
+export const FREE_HOPS = 2;
+export const HOP_EVERY_MS = 30000;
+// The bounds on how long answers may be missing before the server is pinged.
+export const MIN_OVERDUE_MS = 100;
+export const MAX_OVERDUE_MS = 1000;
+// The bounds on how long that ping may take.
+export const MIN_PING_WAIT_MS = 200;
+export const MAX_PING_WAIT_MS = 5000;
+// How long a connection that only watches may be silent before it is pinged.
+export const WATCH_QUIET_MS = 700;
+// Each alarm within this time of the last doubles the waits, so that a slow cluster isn't also swamped by moves.
+export const ALARM_MEMORY_MS = 15000;
+// How long a connection may be silent before a write waits for a ping: without a reading of the cluster clock, and with one.
+export const QUIET_AFTER_MS = 2000;
+export const STALE_CLOCK_AFTER_MS = 60000;
+// How long a write that can't be retried waits on a server that has gone silent.
+export const SILENT_TIMEOUT_MS = 10000;
+// A server that is cut off from its peers answers pings, but holds requests. It is left when nothing has succeeded for this long,
+export const MIN_STALL_MS = 1500;
+export const MAX_STALL_MS = 30000;
+// or when so many calls in a row have each taken this long to fail.
+export const MAX_SLOW_FAILURES = 3;
+export const SLOW_FAILURE_MS = 500;
+// Every routing client hears of a new server at the same moment, and waits for a random part of this.
+export const LINK_SPREAD_MS = 250;
+// The backoff after a link has failed, and the time for an attempt to make one.
+export const MIN_RELINK_MS = 250;
+export const MAX_RELINK_MS = 8000;
+export const LINK_TIMEOUT_MS = 4000;
+// An answer is slow if it takes twice the median, and this much more.
+export const SLOW_MARGIN_MS = 20;
+// A slow answer adds one to a link's score, and a timely one takes one off.
+export const EJECT_AT_SCORE = 8;
+// An ejection lasts this many times as long as the answer that caused it, within these bounds.
+export const EJECT_FACTOR = 20;
+export const MIN_EJECT_MS = 1000;
+export const MAX_EJECT_MS = 20000;
+// At most one link in this many is ejected. If more are slow, the fault lies elsewhere.
+export const EJECT_ONE_IN = 3;

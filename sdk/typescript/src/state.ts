@@ -1,0 +1,44 @@
+import { Entry } from "./entry.js";
+import { ConditionFailedError, NotANumberError, OverflowError, type TheseusError } from "./errors.js";
+import type { Version } from "./options.js";
+import { Action, Code, Op, type Request, type Response } from "./wire.js";
+
+/** What a call found, or left behind. */
+export interface State {
+  version: Version;
+  entry: Entry | null;
+  /** No more than the version is known. */
+  partial?: boolean;
+  /** The servers decided that the update changes nothing. */
+  verdict?: TheseusError;
+}
+
+const expiry = (ttlMs?: number) => (ttlMs ? Date.now() + ttlMs : null);
+
+export function stateOf(request: Request, { code, version, value, ttlMs, found, error }: Response): State {
+  const entry = new Entry(value, version, expiry(ttlMs));
+  switch (code) {
+    case Code.NotFound:
+      return { version, entry: null };
+    case Code.Unchanged:
+      return { version: request.known ?? "", entry: null, partial: true };
+    case Code.ConditionFailed:
+      return { version, entry: found ? entry : null, verdict: new ConditionFailedError(found ? entry : null) };
+    case Code.NotANumber:
+    case Code.Overflow:
+      return { version: "", entry: null, partial: true, verdict: new (code === Code.Overflow ? OverflowError : NotANumberError)(error) };
+  }
+  return request.op === Op.Get ? { version, entry } : leftBy(request, version, value, entry.expiresAt);
+}
+
+/** The state after a write. `total` counts only for an add, and `keptExpiry` only for a write that keeps the expiry. */
+export function leftBy({ op, value, update }: Request, version: Version, total: Uint8Array, keptExpiry: number | null): State {
+  const isAdd = update?.action === Action.Add;
+  const entry = new Entry(isAdd ? total : (value ?? new Uint8Array()), version, isAdd || update?.keepTtl ? keptExpiry : expiry(update?.ttlMs));
+  return { version, entry: op === Op.Delete || update?.action === Action.Delete ? null : entry, partial: !version || update?.action === Action.Expire };
+}
+
+/** The application may change the bytes that it is given. */
+export function copy({ version, entry, partial }: State): State {
+  return { version, partial, entry: entry && new Entry(entry.value.slice(), version, entry.expiresAt) };
+}
