@@ -120,12 +120,18 @@ func TestReplacementWithNoticeFailsNothing(t *testing.T) {
 	var stop atomic.Bool
 	var acknowledged atomic.Int64
 	var wg sync.WaitGroup
-	for range 20 {
-		c := dial(t, s.Address, client.Unordered()) // so that no write is merged, and each can be counted
-		for range 3 {
+	for i := range 20 {
+		// No write is merged, so each can be counted: a client is unordered, or its callers have a name each.
+		var opts []client.Option
+		if i%2 == 0 {
+			opts = append(opts, client.Unordered())
+		}
+		c := dial(t, s.Address, opts...)
+		for j := range 3 {
+			name := fmt.Sprint("x", i%2*j)
 			wg.Go(func() {
 				for ctx := withDeadline(t); !stop.Load(); acknowledged.Add(1) {
-					if _, err := c.Put(ctx, "x", []byte("v")); err != nil {
+					if _, err := c.Put(ctx, name, []byte("v")); err != nil {
 						t.Error(err)
 						return
 					}

@@ -21,10 +21,11 @@ const waitLimit = 40 * time.Second
 
 // driver is a running driver, and so one client.
 type driver struct {
-	t        *testing.T
-	language *language
-	input    io.Writer
-	warnings *call
+	t                    *testing.T
+	language             *language
+	input                io.Writer
+	process              *os.Process
+	warnings, connection *call
 
 	writing sync.Mutex
 	mu      sync.Mutex
@@ -53,7 +54,9 @@ func (l *language) start(t *testing.T, env ...string) *driver {
 	input, output := must(cmd.StdinPipe())(t), must(cmd.StdoutPipe())(t)
 	check(t, cmd.Start())
 	warnings := &call{t: t, line: "a warning", lines: make(chan answer, 1000)}
-	d := &driver{t: t, language: l, input: input, warnings: warnings, calls: map[string]*call{"0": warnings}}
+	connection := &call{t: t, line: "a change of the connection", lines: make(chan answer, 1000)}
+	d := &driver{t: t, language: l, input: input, process: cmd.Process, warnings: warnings, connection: connection}
+	d.calls = map[string]*call{"0": warnings, "1": connection}
 	go d.read(output)
 	t.Cleanup(func() {
 		cmd.Process.Kill()
@@ -83,7 +86,7 @@ func (d *driver) read(output io.Reader) {
 // send starts a call. Each argument is KEY=VALUE, not yet escaped.
 func (d *driver) send(verb string, args ...string) *call {
 	c := &call{t: d.t, line: verb, lines: make(chan answer, 1)}
-	if strings.HasPrefix(verb, "watch") {
+	if strings.HasPrefix(verb, "watch") || verb == "own" {
 		c.lines = make(chan answer, 10000)
 	}
 	for _, arg := range args {

@@ -28,6 +28,7 @@ type fake struct {
 	ranking  atomic.Pointer[[]*pb.Server] // what a hello is advised
 	silent   atomic.Bool                  // it answers nothing
 	old      atomic.Bool                  // it gives no clock, and so offers no retries
+	foreign  atomic.Bool                  // it is of another cluster
 	ignored  atomic.Pointer[time.Time]    // when the first request came while it was silent
 	hellos   chan request
 	requests chan request
@@ -117,7 +118,7 @@ func (f *fake) serve(conn net.Conn) {
 		case f.silent.Load():
 			f.ignored.CompareAndSwap(nil, new(time.Now()))
 		case r.Op == pb.Op_OP_HELLO:
-			r.reply(&pb.Response{Advice: f.advice(), FrameChecksums: true, TokenLifeMs: tokenLife(r.Hello)})
+			r.reply(&pb.Response{Advice: f.advice(), FrameChecksums: true, TokenLifeMs: tokenLife(r.Hello), Connection: []byte(f.self.Id)})
 			f.hellos <- r
 		case r.Op == pb.Op_OP_PING:
 			r.reply(&pb.Response{})
@@ -135,7 +136,13 @@ func tokenLife(hello *pb.Hello) uint64 {
 	return 0
 }
 
+// now is the cluster clock, which is a day ahead of this machine's.
+func (f *fake) now() uint64 { return uint64(time.Now().Add(24 * time.Hour).UnixMicro()) }
+
 func (f *fake) advice() *pb.Advice {
+	if f.foreign.Load() {
+		return &pb.Advice{Cluster: "strangers", Server: f.self}
+	}
 	return &pb.Advice{Cluster: "fakes", Server: f.self, Servers: *f.ranking.Load()}
 }
 
@@ -167,7 +174,7 @@ func (r request) push(res *pb.Response) { r.conn.Write(r.encode(res)) }
 
 func (r request) encode(res *pb.Response) []byte {
 	if !r.server.old.Load() {
-		res.Clock = uint64(time.Now().UnixMicro())
+		res.Clock = r.server.now()
 	}
 	body, _ := proto.Marshal(res)
 	return checksummed(append(body, 0xf8, 0x7f, 1)) // and a field that no client knows

@@ -42,16 +42,52 @@ func TestRules(t *testing.T) {
 			"advice is followed, with its cookie":          followsAdvice,
 			"an overtaken event is not delivered":          overtakenEvent,
 			"a new state of a place shows only what's new": placeResumes,
+			"an absence without a version orders no event": unversionedAbsence,
+
+			"an attempt has its clock, connection and sum": attemptIsComplete,
+			"a retry waits out the range in doubt":         retryWaitsOutTheRange,
+			"a refused write starts afresh":                refusedWriteStartsAfresh,
+			"retries have a budget":                        retriesHaveABudget,
+			"a lapsed range needs no budget":               outsideTheBudget(&pb.Response{Code: pb.Code_CODE_UNAVAILABLE, Earliest: 1}),
+			"a write in doubt needs no budget":             outsideTheBudget(&pb.Response{Code: pb.Code_CODE_UNKNOWN}, unavailable()),
+			"retries end when servers forget":              doubtEndsWithTheWindow,
+			"an update's damaged answer is not believed":   damagedUpdates,
+
+			"a server that is leaving is left":      leavingServer,
+			"a server that keeps failing is left":   failingServer,
+			"a busy server is not left":             busyServer,
+			"another cluster is not used":           otherCluster,
+			"the connection's changes are reported": connectionIsReported,
+
+			"waiting puts are merged":                  putsAreMerged,
+			"waiting adds are merged":                  addsAreMerged,
+			"conditions are not merged":                conditionsAreNotMerged,
+			"a refused group is split":                 refusedGroupIsSplit,
+			"a group is unknown as a whole":            unknownGroup,
+			"a read follows an earlier write":          readFollowsWrite,
+			"a write follows an earlier read":          writeWaitsForRead,
+			"overlapping reads don't go back":          readsDoNotGoBack,
+			"a read that can't be ordered is repeated": unorderedReadIsRepeated,
+			"an owner swaps only under its lock":       ownerIsFenced,
+			"an owner that can't renew hears of it":    unrenewedOwner,
 		} {
 			t.Run(name, func(t *testing.T) {
+				t.Parallel()
 				fakes := newFakes(t, nil, "a", "a")
 				rule(scene{l.start(t).connect(fakes[0].target(l)), fakes[0], fakes[1], fakes[0].hello()})
 			})
 		}
-		t.Run("a fallback to another region is reported", func(t *testing.T) { fallback(t, l) })
-		t.Run("a watcher leaves a dead server in about a second", func(t *testing.T) { watcherOfDeadServer(t, l) })
-		t.Run("an application that stops reading holds bounded memory", func(t *testing.T) { busyApplication(t, l) })
-		t.Run("a token is renewed on its connection", func(t *testing.T) { renewal(t, l) })
+		for name, rule := range map[string]func(*testing.T, *language){
+			"a fallback to another region is reported":               fallback,
+			"a watcher leaves a dead server in about a second":       watcherOfDeadServer,
+			"an application that stops reading holds bounded memory": busyApplication,
+			"a token is renewed on its connection":                   renewal,
+			"a client of a region that is cut off settles down":      cutOffRegion,
+			"slow handshakes are not multiplied":                     slowHandshakes,
+			"a TLS session is resumed at the next server":            resumption,
+		} {
+			t.Run(name, func(t *testing.T) { t.Parallel(); rule(t, l) })
+		}
 	})
 }
 

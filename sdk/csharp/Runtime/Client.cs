@@ -1,6 +1,5 @@
 using System;
 using System.Collections.Generic;
-using System.Globalization;
 using System.Text;
 using System.Threading;
 using System.Threading.Tasks;
@@ -11,22 +10,22 @@ namespace Theseus
     /// <summary>
     /// A link to a cluster. It holds one connection, to a server of its own region, and moves by itself as
     /// servers come and go. It finishes the calls under way through the next server, and each write takes
-    /// effect once. Any thread may use it.
+    /// effect once. Its calls on one object take effect in the order in which they were made, whether or not
+    /// they are awaited. Any thread may use it.
     ///
     /// A call fails with TheseusException. If it is cancelled it throws OperationCanceledException, and has
     /// changed nothing; but a cancelled write that had been sent fails with Error.Unknown.
     /// </summary>
     public sealed class Client : IDisposable
     {
-        public const int MaxName = 1024;
-        public const int MaxValue = 1 << 20;
-
-        // A swap takes a tenth of a second or more between regions, so dozens of rivals must spread over seconds.
-        const double MaxUpdatePauseMs = 4000;
+        public const int MaxName = Rules.MaxName;
+        public const int MaxValue = Rules.MaxValue;
 
         readonly Loop loop;
         readonly Steering steering;
-        readonly Retrier retrier;
+        readonly Order order;
+        readonly Action<object> join;
+        readonly double timeoutMs;
         readonly Sightings sightings = new Sightings();
 
         Client(string target, Options options)
@@ -35,7 +34,9 @@ namespace Theseus
                 throw Requests.Invalid("Timeout must be above zero and under 24 days, not " + options.Timeout);
             loop = new Loop(options);
             steering = new Steering(target, options, loop);
-            retrier = new Retrier(steering, options.Timeout);
+            order = new Order(loop, sightings);
+            join = call => order.Join((Call)call);
+            timeoutMs = options.Timeout.TotalMilliseconds;
         }
 
         /// <summary>Connects to a cluster, and keeps trying until the time is up.</summary>
@@ -59,56 +60,50 @@ namespace Theseus
         /// <summary>The server in use; null between connections.</summary>
         public Server Server => steering.Server;
 
+        /// <summary>
+        /// Whether the client has a server. One that has gone silent is noticed only while a call or a watch is
+        /// under way. A server that has no quorum still counts. See also Options.OnConnectionChange.
+        /// </summary>
+        public bool Connected => steering.Connected;
+
         /// <summary>Returns the value of the last write to be acknowledged before the call, or a newer one; null if there is no such object.</summary>
-        public async Task<Entry> GetAsync(string name, CancellationToken cancel = default(CancellationToken))
-        {
-            var response = await Call(name, new Request(Op.Get, Requests.EncodeName(name)), cancel).ConfigureAwait(false);
-            return response.ToEntry();
-        }
+        public Task<Entry> GetAsync(string name, CancellationToken cancel = default(CancellationToken)) =>
+            Call(name, default(Update), null, null, state => state.ToEntry(), cancel);
 
         /// <summary>
         /// Sets an object's value, and returns its version once it is on the disks of a majority. The bytes are
         /// copied at once. The servers delete the object within a second after ttl. A put without ttl removes
         /// the object's expiry, unless keepTtl is set.
         /// </summary>
-        public async Task<string> PutAsync(string name, byte[] value, Condition condition = null, TimeSpan? ttl = null, bool keepTtl = false, CancellationToken cancel = default(CancellationToken))
-        {
-            var request = Requests.Write(Verb.Put, name, condition, ttl, keepTtl);
-            request.Value = Requests.CopyValue(value);
-            return (await Call(name, request, cancel).ConfigureAwait(false)).Version;
-        }
+        public Task<string> PutAsync(string name, byte[] value, Condition condition = null, TimeSpan? ttl = null, bool keepTtl = false, CancellationToken cancel = default(CancellationToken)) =>
+            Call(name, new Update { Verb = Verb.Put, Condition = condition, KeepTtl = keepTtl }, ttl, value, state => state.Version, cancel);
 
         /// <summary>Stores a string as UTF-8.</summary>
         public Task<string> PutAsync(string name, string value, Condition condition = null, TimeSpan? ttl = null, bool keepTtl = false, CancellationToken cancel = default(CancellationToken)) =>
             PutAsync(name, value == null ? null : Encoding.UTF8.GetBytes(value), condition, ttl, keepTtl, cancel);
 
         /// <summary>Removes an object. It is no error if there is none, unless a condition requires one.</summary>
-        public async Task DeleteAsync(string name, Condition condition = null, CancellationToken cancel = default(CancellationToken))
-        {
-            await Call(name, Requests.Write(Verb.Delete, name, condition), cancel).ConfigureAwait(false);
-        }
+        public Task DeleteAsync(string name, Condition condition = null, CancellationToken cancel = default(CancellationToken)) =>
+            Call(name, new Update { Verb = Verb.Delete, Condition = condition }, null, null, state => true, cancel);
 
         /// <summary>
         /// Adds to a counter atomically, and returns the new total. A counter holds a decimal 64-bit
         /// integer, and an absent one counts as 0. It keeps its expiry, unless ttl is given.
         /// </summary>
-        public async Task<long> AddAsync(string name, long delta, Condition condition = null, TimeSpan? ttl = null, CancellationToken cancel = default(CancellationToken))
-        {
-            var request = Requests.Write(Verb.Add, name, condition, ttl);
-            request.Update.Delta = delta;
-            var response = await Call(name, request, cancel).ConfigureAwait(false);
-            long total;
-            if (!long.TryParse(Encoding.UTF8.GetString(response.Value), NumberStyles.AllowLeadingSign, CultureInfo.InvariantCulture, out total))
-                throw new TheseusException(Error.Unknown, "the server answered an add without a total");
-            return total;
-        }
+        public Task<long> AddAsync(string name, long delta, Condition condition = null, TimeSpan? ttl = null, CancellationToken cancel = default(CancellationToken)) =>
+            Call(name, new Update { Verb = Verb.Add, Condition = condition, Delta = delta }, ttl, null, state =>
+            {
+                long total;
+                if (!Merge.TryTotal(state, out total)) throw new TheseusException(Error.Unknown, "the server answered an add without a total");
+                return total;
+            }, cancel);
 
         /// <summary>
         /// Gives an object a new time to live, or with null removes it, and returns its new version. With IfVersion,
         /// it renews a lock only for its holder. It throws ConditionFailedException if there is no such object.
         /// </summary>
-        public async Task<string> ExpireAsync(string name, TimeSpan? ttl, Condition condition = null, CancellationToken cancel = default(CancellationToken)) =>
-            (await Call(name, Requests.Write(Verb.Expire, name, condition, ttl), cancel).ConfigureAwait(false)).Version;
+        public Task<string> ExpireAsync(string name, TimeSpan? ttl, Condition condition = null, CancellationToken cancel = default(CancellationToken)) =>
+            Call(name, new Update { Verb = Verb.Expire, Condition = condition }, ttl, null, state => state.Version, cancel);
 
         /// <summary>
         /// Changes an object atomically, and returns what it wrote. It reads the object, calls change, and writes the
@@ -134,10 +129,18 @@ namespace Theseus
                     current = lost.Current;
                 }
                 if (losses == 0) continue; // one rival is no crowd, and the answer had the new value
-                await Time.Sleep(Time.Jitter(Time.Backoff(Time.Now - began, losses, MaxUpdatePauseMs)), cancel);
+                await Time.Sleep(Time.Jitter(Time.Backoff(Time.Now - began, losses, Rules.MaxUpdatePauseMs)), cancel);
                 current = await GetAsync(name, cancel);
             }
         }
+
+        /// <summary>
+        /// Takes an object, and keeps it until ReleaseAsync, or until it can't renew its lock within ttl. An absent object is
+        /// created empty. If another has it, this throws ConditionFailedException, whose Current has that owner's label.
+        /// The object outlasts its owners. Nobody may delete it while it has one.
+        /// </summary>
+        public Task<Ownership> OwnAsync(string name, string label, TimeSpan ttl, CancellationToken cancel = default(CancellationToken)) =>
+            loop.Run(() => new Ownership(this, loop, name, ttl).Take(label, steering.Life, cancel));
 
         /// <summary>
         /// Calls back with the object's current value and then with newer ones, with null while it doesn't exist. It may
@@ -148,17 +151,7 @@ namespace Theseus
         {
             if (maxRate < 1 || maxRate > 1000) throw Requests.Invalid("maxRate is from 1 to 1000, not " + maxRate);
             var request = new Request(Op.Watch, Requests.EncodeName(name)) { Limit = (uint)maxRate };
-            return Start(name, changed, async stop =>
-            {
-                try
-                {
-                    await new ObjectWatch(steering, retrier, loop, request, sightings.Track(name), changed).Run(stop);
-                }
-                finally
-                {
-                    sightings.Release(name);
-                }
-            });
+            return Start(name, changed, stop => ObjectWatch.Run(new Feed(steering, request), loop, sightings, name, changed, stop));
         }
 
         /// <summary>
@@ -172,7 +165,7 @@ namespace Theseus
             return await loop.Run(async () =>
             {
                 using (place)
-                using (var deadline = new Deadline(retrier.TimeoutMs, cancel))
+                using (var deadline = new Deadline(timeoutMs, cancel))
                 {
                     var state = await place.Next(deadline.Token);
                     if (state == null) throw deadline.GaveUp(place.Trouble);
@@ -205,15 +198,21 @@ namespace Theseus
         /// <summary>Ends every call and watch. A write that had been sent fails with Error.Unknown.</summary>
         public void Dispose() => steering.Stop();
 
-        Task<Response> Call(string name, Request request, CancellationToken cancel) => loop.Run(async () =>
+        /// <summary>An update without a verb is a get.</summary>
+        Task<T> Call<T>(string name, Update update, TimeSpan? ttl, byte[] value, Func<State, T> result, CancellationToken cancel)
         {
-            var response = await retrier.Run(request, cancel);
-            if (response.Code == Code.NotANumber) throw new TheseusException(Error.NotANumber, response.Error);
-            if (response.Code == Code.Overflow) throw new TheseusException(Error.Overflow, response.Error);
-            sightings.Note(name, response.Version);
-            if (response.Code == Code.ConditionFailed) throw new ConditionFailedException(response.Found ? response.ToEntry() : null);
-            return response;
-        });
+            var call = new Call<T> { Order = order, Steering = steering, Name = name, Result = result, Cancel = cancel, Deadline = Time.Now + timeoutMs };
+            try
+            {
+                call.Asked = Requests.OnObject(name, update, ttl, value);
+                loop.Post(join, call);
+            }
+            catch (TheseusException e)
+            {
+                call.Done.SetException(e);
+            }
+            return call.Done.Task;
+        }
 
         Watch Start(string name, object callback, Func<CancellationToken, Task> watch)
         {

@@ -1,4 +1,4 @@
-using System.Text.RegularExpressions;
+using Theseus.Internal;
 
 namespace Theseus
 {
@@ -9,9 +9,9 @@ namespace Theseus
     public sealed class Condition
     {
         internal readonly uint Kind; // as in client.proto
-        internal readonly string Match;
+        internal readonly byte[] Match;
 
-        Condition(uint kind, string match = "")
+        Condition(uint kind, byte[] match = null)
         {
             Kind = kind;
             Match = match;
@@ -20,9 +20,9 @@ namespace Theseus
         /// <summary>The object must exist, and still have the version that a read or write returned.</summary>
         public static Condition IfVersion(string version)
         {
-            if (version == null || !Regex.IsMatch(version, @"\A([0-9a-f]{2}){1,128}\z"))
+            if (string.IsNullOrEmpty(version) || version.Length > 256 || !Hex.IsValid(version))
                 throw new TheseusException(Error.Invalid, "IfVersion needs a version that a read or write returned");
-            return new Condition(1, version);
+            return new Condition(1, Hex.Parse(version));
         }
 
         public static readonly Condition IfAbsent = new Condition(2);

@@ -6,11 +6,11 @@ namespace Theseus
     /// <summary>An object as it was read.</summary>
     public sealed class Entry
     {
-        internal Entry(byte[] value, string version, ulong ttlMs = 0)
+        internal Entry(byte[] value, string version, double expires = 0)
         {
             Value = value;
             Version = version;
-            if (ttlMs > 0) Expires = DateTime.UtcNow.AddMilliseconds(ttlMs);
+            if (expires > 0) Expires = new DateTime((long)(expires * TimeSpan.TicksPerMillisecond), DateTimeKind.Utc);
         }
 
         public byte[] Value { get; }

@@ -38,15 +38,21 @@ namespace Theseus
         internal bool IsFinal => Error != Error.Unavailable && Error != Error.Unknown;
     }
 
-    public sealed class ConditionFailedException : TheseusException
+    public class ConditionFailedException : TheseusException
     {
-        internal ConditionFailedException(Entry current) : base(Error.ConditionFailed,
-            "condition failed: " + (current == null ? "there is no such object" : "the object has version " + current.Version))
+        internal ConditionFailedException(Entry current, string why = null) : base(Error.ConditionFailed,
+            "condition failed: " + (why ?? (current == null ? "there is no such object" : "the object has version " + current.Version)))
         {
             Current = current;
         }
 
         /// <summary>What a read would have returned instead: null if there is no such object.</summary>
         public Entry Current { get; }
+    }
+
+    /// <summary>A write was not applied, because the Ownership that it was made through has ended.</summary>
+    public sealed class NotOwnerException : ConditionFailedException
+    {
+        internal NotOwnerException() : base(null, "the ownership has ended") { }
     }
 }

@@ -28,8 +28,11 @@ namespace Theseus
         /// </summary>
         public SynchronizationContext Callbacks { get; set; }
 
-        /// <summary>Is told when the client has to use another region's server. The default writes to standard error.</summary>
+        /// <summary>Is told when the client has to use another region's server, and when a callback throws. The default writes to standard error.</summary>
         public Action<string> OnWarning { get; set; }
+
+        /// <summary>Is told whenever Client.Connected changes after ConnectAsync. A move from one live server to another is no change.</summary>
+        public Action<bool> OnConnectionChange { get; set; }
 
         internal Options Copy() => (Options)MemberwiseClone();
     }

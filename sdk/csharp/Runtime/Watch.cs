@@ -15,8 +15,8 @@ namespace Theseus
         }
 
         /// <summary>
-        /// Completes once the watch or its client has been disposed of. It fails if the servers refuse
-        /// the watch, or if the callback throws. Such a failure also goes to Options.OnWarning.
+        /// Completes once the watch or its client has been disposed of. It fails if the servers refuse the watch,
+        /// which also goes to Options.OnWarning. So does an exception of the callback, but the watch goes on.
         /// </summary>
         public Task Ended { get; }
 

@@ -22,6 +22,7 @@ var (
 	db      *client.Client
 	timeout time.Duration
 	watches sync.Map   // the function that ends each
+	owners  sync.Map   // each *client.Ownership
 	paused  sync.Mutex // held while the application takes no changes of places
 )
 
@@ -31,7 +32,7 @@ func main() {
 		words := strings.Split(lines.Text(), " ")
 		args, _ := url.ParseQuery(strings.Join(words[2:], "&"))
 		start := client.Go
-		if !slices.Contains([]string{"get", "put", "delete", "add", "expire"}, words[1]) {
+		if !slices.Contains([]string{"get", "put", "delete", "add", "expire", "owner_put"}, words[1]) {
 			start = func(ctx context.Context, f func(context.Context)) { go f(ctx) }
 		}
 		start(context.Background(), func(ctx context.Context) {
@@ -57,7 +58,7 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 	defer cancel()
 	switch verb {
 	case "server":
-		return field("id", db.Stats().Server.ID), nil
+		return field("id", db.Stats().Server.ID) + fmt.Sprint(" connected=", db.Connected()), nil
 	case "get":
 		got, err := db.Get(ctx, name)
 		if errors.Is(err, client.ErrNotFound) {
@@ -85,6 +86,20 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 		if err = watch(id, verb, name); errors.Is(err, context.Canceled) {
 			return "", nil
 		}
+	case "own":
+		o, err := db.Own(ctx, name, args.Get("label"), time.Duration(number(args, "ttl"))*time.Millisecond)
+		if err != nil {
+			return "", err
+		}
+		owners.Store(id, o)
+		fmt.Println(id, "event"+field("value", hex.EncodeToString(o.Value)))
+		<-o.Lost()
+	case "owner_put", "release":
+		o, _ := owners.Load(args.Get("id"))
+		if verb == "release" {
+			return "", o.(*client.Ownership).Release()
+		}
+		return "", o.(*client.Ownership).Put(ctx, value)
 	case "pause":
 		paused.Lock()
 	case "resume":
@@ -98,7 +113,8 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 
 func connect(args url.Values) (err error) {
 	warn := func(message string) { fmt.Println("0 warning" + field("message", message)) }
-	opts := []client.Option{client.WithRegion(args.Get("region")), client.WithWarnings(warn)}
+	changed := func(connected bool) { fmt.Printf("1 changed connected=%t\n", connected) }
+	opts := []client.Option{client.WithRegion(args.Get("region")), client.WithWarnings(warn), client.WithConnectionChanges(changed)}
 	if args.Has("ca_file") {
 		opts = append(opts, client.WithCAFile(args.Get("ca_file")))
 	}

@@ -13,6 +13,7 @@ static class Driver
 {
     static readonly CallbackQueue callbacks = new CallbackQueue();
     static readonly ConcurrentDictionary<string, Watch> watches = new ConcurrentDictionary<string, Watch>();
+    static readonly ConcurrentDictionary<string, Ownership> owners = new ConcurrentDictionary<string, Ownership>();
     static volatile bool paused;
     static Thread game;
     static Client client;
@@ -58,11 +59,12 @@ static class Driver
             case "connect":
                 var options = new Options { Region = arg("region"), Timeout = TimeSpan.FromMilliseconds(double.Parse(arg("timeout"))), Callbacks = callbacks };
                 options.OnWarning = message => CalledBack("0", "warning", Field("message", message));
+                options.OnConnectionChange = connected => CalledBack("1", "changed", Connected(connected));
                 if (arg("ca_file") != null) options.CaPem = File.ReadAllText(arg("ca_file"));
                 if (arg("token_file") != null) options.Token = () => Task.FromResult(File.ReadAllText(arg("token_file")));
                 client = await Client.ConnectAsync(arg("target"), options);
                 return "";
-            case "server": return Field("id", client.Server?.Id ?? "");
+            case "server": return Field("id", client.Server?.Id ?? "") + Connected(client.Connected);
             case "get": return Object(await client.GetAsync(name));
             case "put": return Field("version", await client.PutAsync(name, value, condition, ttl, arg("keep_ttl") != null));
             case "delete": await client.DeleteAsync(name, condition); return "";
@@ -70,8 +72,19 @@ static class Driver
             case "expire": return Field("version", await client.ExpireAsync(name, ttl, condition));
             case "append": await client.UpdateAsync(name, old => old == null ? value : old.Value.Concat(value).ToArray()); return "";
             case "get_place": return Place(await client.GetPlaceAsync(name));
-            case "watch": await (watches[id] = client.Watch(name, entry => CalledBack(id, "event", Object(entry)))).Ended; return "";
-            case "watch_place": await (watches[id] = client.WatchPlace(name, changes => CalledBack(id, "event", Place(changes)))).Ended; return "";
+            case "watch": await (watches[id] = client.Watch(name, entry => CalledBack(id, "event", Object(entry), arg("throw")))).Ended; return "";
+            case "watch_place": await (watches[id] = client.WatchPlace(name, changes => CalledBack(id, "event", Place(changes), arg("throw")))).Ended; return "";
+            case "own":
+                var owner = owners[id] = await client.OwnAsync(name, arg("label"), ttl.Value);
+                Say(id, "event", Field("value", Hex(owner.Taken.Value)));
+                await owner.Lost;
+                return "";
+            case "owner_put": await owners[arg("id")].PutAsync(value); return "";
+            case "release": await owners[arg("id")].ReleaseAsync(); return "";
+            case "garbage":
+                var position = new byte[32];
+                return Garbage("put", 1, () => client.PutAsync(name, position)) + Garbage("get", 1, () => client.GetAsync(name))
+                    + Garbage("stream", 5, () => client.PutAsync(name, position, ttl: TimeSpan.FromMinutes(1)));
             case "pause": paused = true; return "";
             case "resume": paused = false; return "";
             case "cancel": watches[arg("id")].Dispose(); return "";
@@ -79,9 +92,43 @@ static class Driver
         }
     }
 
-    static void Say(string id, string status, string fields) => Console.WriteLine(id + " " + status + fields);
+    static void Say(string id, string status, string fields) =>
+        Console.WriteLine(id + " " + (Thread.CurrentThread.Name == "Theseus loop" ? "on_the_loop" : status) + fields);
 
-    static void CalledBack(string id, string status, string fields) => Say(id, Thread.CurrentThread == game ? status : "wrong_thread", fields);
+    static void CalledBack(string id, string status, string fields, string throws = null)
+    {
+        Say(id, Thread.CurrentThread == game ? status : "wrong_thread", fields);
+        if (throws != null) throw new InvalidOperationException("the game's own bug");
+    }
+
+    // The bytes that all threads allocate for each call, less its value of 32. So many calls are made at once.
+    static string Garbage(string key, int together, Func<Task> call)
+    {
+        const int Rounds = 300;
+        Action<int> run = rounds =>
+        {
+            for (Task last = null; rounds-- > 0; last.Wait())
+            {
+                for (var i = 0; i < together; i++) last = call();
+                while (!last.IsCompleted) Thread.Sleep(1);
+            }
+        };
+        run(20);
+        return Field(key, ((RoomAfter(() => { }) - RoomAfter(() => run(Rounds))) / (Rounds * together) - 32).ToString());
+    }
+
+    // Mono has no count of allocations, so this finds how much of the nursery is left by filling it.
+    static long RoomAfter(Action work)
+    {
+        GC.Collect();
+        var collections = GC.CollectionCount(0);
+        work();
+        long room = 0;
+        for (; GC.CollectionCount(0) == collections; room += 64) GC.KeepAlive(new byte[32]); // and a header of 32
+        return room;
+    }
+
+    static string Connected(bool connected) => Field("connected", connected ? "true" : "false");
 
     static string Field(string key, string text) => " " + Uri.EscapeDataString(key) + "=" + Uri.EscapeDataString(text);
 

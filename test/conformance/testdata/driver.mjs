@@ -1,10 +1,12 @@
 // The TypeScript client's driver: see ../README.md. It is copied beside a build of the client.
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { createInterface } from "node:readline";
 import { connect } from "./dist/index.js";
 
 let client;
 const watches = new Map();
+const owners = new Map();
 let paused; // a promise, while the application takes no changes of places
 let resume;
 
@@ -31,9 +33,10 @@ async function call(id, verb, args) {
         timeoutMs: Number(args.timeout),
         token: args.token_file && (() => readFile(args.token_file, "utf8")),
         onWarning: (message) => say(0, "warning", { message }),
+        onConnectionChange: (connected) => say(1, "changed", { connected }),
       });
       return {};
-    case "server": return { id: client.stats().server?.id };
+    case "server": return { id: client.stats().server?.id, connected: client.connected };
     case "get": return object(await client.get(name));
     case "put": return { version: await client.put(name, value, options) };
     case "delete": return client.delete(name, options);
@@ -50,6 +53,14 @@ async function call(id, verb, args) {
         say(id, "event", place(changes));
       }
       return {};
+    case "own": {
+      const owner = await client.own(name, args.label, ttlMs);
+      owners.set(id, owner);
+      say(id, "event", { value: hex(owner.taken.value) });
+      return void (await once(owner.lost, "abort"));
+    }
+    case "owner_put": return owners.get(args.id).put(value);
+    case "release": return owners.get(args.id).release();
     case "pause": return void (paused = new Promise((resolve) => (resume = resolve)));
     case "resume": return resume();
     case "cancel": return watches.get(args.id).abort();

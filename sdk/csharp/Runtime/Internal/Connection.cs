@@ -7,43 +7,49 @@ using System.Threading.Tasks;
 
 namespace Theseus.Internal
 {
-    /// <summary>How one attempt at a request ended: with a response, or with the reason why none came.</summary>
-    sealed class Outcome
+    /// <summary>One attempt at a request, which ends with a response or with the reason why none came.</summary>
+    abstract class Pending
     {
-        public Response Response;
-        public string Why;
-        public bool MaybeApplied;
+        public Request Request;
+        public ulong Id;
+        public double Started;
+
+        public bool Timed => Request.IsWrite || Request.Op == Op.Get;
+
+        public abstract void Answered(Response response);
+        public abstract void Unanswered(string why, bool maybeApplied);
     }
 
-    /// <summary>One socket, and the requests and watches that are under way on it.</summary>
+    /// <summary>
+    /// One socket, and the requests and watches that are under way on it. A thread reads the socket, and another
+    /// writes it, because the asynchronous calls on a stream make garbage. All else runs on the loop.
+    /// </summary>
     sealed class Connection
     {
-        const int BatchBytes = 64 << 10;
-        // How long a write that can't be retried waits on a server that has gone silent.
-        const double SilenceLimitMs = 10000;
         const string Moved = "the client has moved to another server";
 
-        sealed class Call
+        sealed class Awaited : Pending
         {
-            public ulong Id;
-            public Request Request;
-            public double Started = Time.Now;
-            public bool Sent;
-            public TaskCompletionSource<Outcome> Done; // null if no answer is awaited
-            public bool Timed => Request.IsWrite || Request.Op == Op.Get;
+            public readonly TaskCompletionSource<Response> Done = Time.Promise<Response>();
+
+            public override void Answered(Response response) => Done.SetResult(response);
+            public override void Unanswered(string why, bool maybeApplied) => Done.SetResult(null);
         }
 
         readonly Steering owner;
+        readonly Loop loop;
         readonly Stream stream;
         readonly Frames frames;
         readonly Watchdog watchdog;
         readonly CancellationTokenSource life = new CancellationTokenSource();
-        readonly Dictionary<ulong, Call> calls = new Dictionary<ulong, Call>();
+        readonly Dictionary<ulong, Pending> calls = new Dictionary<ulong, Pending>();
         readonly Dictionary<ulong, Subscription> subscriptions = new Dictionary<ulong, Subscription>();
-        readonly Queue<Call> unsent = new Queue<Call>();
+        // Bounds the frames that have been read and not dispatched.
+        readonly SemaphoreSlim room = new SemaphoreSlim(64);
+        readonly object writing = new object(); // guards unsent
+        ProtoWriter unsent = new ProtoWriter();
         ulong lastId = 1; // the hello's
-        bool flushing;
-        double heardAtWall;
+        double heardAtWall = Time.Wall;
 
         public readonly string Address;
         public readonly ClusterClock Clock = new ClusterClock();
@@ -61,30 +67,35 @@ namespace Theseus.Internal
         public bool AwaitsEvents => subscriptions.Count > 0;
 
         /// <summary>After this much quiet the device may have slept, and the socket be dead without knowing.</summary>
-        public bool Stale => Time.Wall - heardAtWall > (Clock.Now == 0 ? 2000 : 60000);
+        public bool Stale => Time.Wall - heardAtWall > (Clock.Now == 0 ? Rules.QuietAfterMs : Rules.StaleClockAfterMs);
 
-        public Connection(Steering owner, string address, Stream stream)
+        public Connection(Steering owner, Loop loop, string address, Stream stream)
         {
             this.owner = owner;
+            this.loop = loop;
             this.stream = stream;
             Address = address;
             watchdog = new Watchdog(this, owner.Pace);
-            frames = new Frames(stream, () =>
+            Action<object> heard = _ =>
             {
                 heardAtWall = Time.Wall;
                 watchdog.Heard();
-            });
+            };
+            frames = new Frames(stream, () => loop.Post(heard, null));
         }
 
         /// <summary>Exchanges hellos. Nothing more is read until Start.</summary>
         public async Task Greet(Hello hello)
         {
             var began = Time.Now;
-            var batch = new MemoryStream();
-            batch.WriteByte((byte)'C');
-            frames.Append(batch, new Request(Op.Hello) { Hello = hello }.Encode(lastId));
-            await stream.WriteAsync(batch.GetBuffer(), 0, (int)batch.Length);
-            var response = await frames.Read();
+            var batch = new ProtoWriter();
+            batch.Buffer[batch.Skip(1)] = (byte)'C';
+            frames.Append(batch, new Request(Op.Hello) { Hello = hello }, lastId);
+            var response = await Task.Factory.StartNew(() =>
+            {
+                stream.Write(batch.Buffer, 0, batch.Length);
+                return frames.Read();
+            }, CancellationToken.None, TaskCreationOptions.LongRunning, TaskScheduler.Default);
             if (response.FrameChecksums && !frames.Checksummed) throw Frames.Damaged(); // the server didn't see the whole hello
             if (response.Code == Code.Unauthenticated) throw response.Failure(Op.Hello);
             if (response.Advice?.Server == null) throw new IOException("refused: " + response.Error);
@@ -99,26 +110,33 @@ namespace Theseus.Internal
 
         public void Start()
         {
-            Read().Detach();
-            watchdog.Run().Detach();
+            Loop.StartThread("reader", Read);
+            Loop.StartThread("writer", Write);
+            loop.Every(watchdog.Tick);
         }
 
-        /// <summary>Makes one attempt at a request.</summary>
-        public async Task<Outcome> RoundTrip(Request request, CancellationToken stop)
+        /// <summary>Makes one attempt, on a connection that isn't retired.</summary>
+        public void Send(Pending call)
         {
-            if (Retired || stop.IsCancellationRequested) return new Outcome { Why = Moved };
-            var call = new Call { Id = ++lastId, Request = request, Done = Time.Promise<Outcome>() };
-            calls.Add(call.Id, call);
-            Enqueue(call);
+            call.Started = Time.Now;
+            calls.Add(call.Id = ++lastId, call);
+            Enqueue(call.Request, call.Id);
             watchdog.Expect();
-            if (!await Time.Within(call.Done.Task, stop)) Abandon(call, "no answer came in time");
+        }
+
+        /// <summary>Is Send for rare requests. It returns null if no answer comes.</summary>
+        public async Task<Response> RoundTrip(Request request)
+        {
+            if (Retired) return null;
+            var call = new Awaited { Request = request };
+            Send(call);
             return await call.Done.Task;
         }
 
         /// <summary>Pings even if the connection is retired, and doesn't wait.</summary>
         public ulong Ping()
         {
-            Enqueue(new Call { Id = ++lastId, Request = new Request(Op.Ping) });
+            Enqueue(new Request(Op.Ping), ++lastId);
             return lastId;
         }
 
@@ -127,7 +145,7 @@ namespace Theseus.Internal
             var id = ++lastId;
             var subscription = new Subscription(request.Op, () =>
             {
-                if (subscriptions.Remove(id)) Enqueue(new Call { Id = id, Request = new Request(Op.Unwatch) });
+                if (subscriptions.Remove(id)) Enqueue(new Request(Op.Unwatch), id);
             });
             if (Retired)
             {
@@ -135,13 +153,18 @@ namespace Theseus.Internal
                 return subscription;
             }
             subscriptions.Add(id, subscription);
-            Enqueue(new Call { Id = id, Request = request });
+            Enqueue(request, id);
             watchdog.Expect();
             return subscription;
         }
 
         /// <summary>Whether a read or write has been waiting since before that time.</summary>
-        public bool HasWaitedSince(double time) => calls.Values.Any(call => call.Timed && call.Started < time);
+        public bool HasWaitedSince(double time)
+        {
+            foreach (var call in calls.Values)
+                if (call.Timed && call.Started < time) return true;
+            return false;
+        }
 
         /// <summary>Sends the watches elsewhere, lets the calls under way finish, and then closes.</summary>
         public void Retire(string why = Moved)
@@ -154,93 +177,108 @@ namespace Theseus.Internal
         }
 
         /// <summary>Frees every call that can safely go elsewhere. A write that was sent to a server which offers no retries can't, so it waits for its answer.</summary>
-        public void GiveUp(string why, double waitMs = SilenceLimitMs)
+        public void GiveUp(string why, double waitMs = Rules.SilentTimeoutMs)
         {
             Retire(why);
             foreach (var call in calls.Values.ToList())
-                if (!call.Sent || !call.Request.IsWrite || call.Request.Retry != null) Abandon(call, why);
-            CloseAfter(waitMs, why).Detach();
+                if (!call.Request.IsWrite || call.Request.Retry.Id != null) Abandon(call, why);
+            loop.Run(async () =>
+            {
+                await Time.Sleep(waitMs, Life);
+                Close(why);
+                return true;
+            });
         }
 
         public void Close(string why)
         {
             if (life.IsCancellationRequested) return;
             life.Cancel();
+            lock (writing) Monitor.Pulse(writing);
             Retire(why);
             foreach (var call in calls.Values.ToList()) Abandon(call, why);
             Dialer.Close(stream);
             owner.Closed(this);
         }
 
-        async Task CloseAfter(double ms, string why)
+        public void Abandon(Pending call, string why, bool maybeApplied = true)
         {
-            await Time.Sleep(ms, Life);
-            Close(why);
+            if (Forget(call)) call.Unanswered(why, maybeApplied);
         }
 
-        void Abandon(Call call, string why) => Finish(call, new Outcome { Why = why, MaybeApplied = call.Sent });
-
-        void Finish(Call call, Outcome outcome)
+        bool Forget(Pending call)
         {
-            if (!calls.Remove(call.Id)) return;
-            call.Done.SetResult(outcome);
+            Pending known;
+            if (!calls.TryGetValue(call.Id, out known) || known != call) return false;
+            calls.Remove(call.Id);
             if (Retired && calls.Count == 0) Close(Moved);
+            return true;
         }
 
-        void Enqueue(Call call)
+        void Enqueue(Request request, ulong id)
         {
-            unsent.Enqueue(call);
-            if (!flushing) Flush().Detach();
+            lock (writing)
+            {
+                frames.Append(unsent, request, id);
+                Monitor.Pulse(writing);
+            }
         }
 
-        async Task Flush()
+        void Write()
         {
-            flushing = true;
             try
             {
-                await Task.Yield(); // so that requests made together travel together
-                while (unsent.Count > 0)
+                for (var spare = new ProtoWriter(); ; spare.Clear())
                 {
-                    var batch = new MemoryStream();
-                    while (unsent.Count > 0 && batch.Length < BatchBytes)
+                    lock (writing)
                     {
-                        var call = unsent.Dequeue();
-                        if (call.Done != null && call.Done.Task.IsCompleted) continue; // its caller was told that it wasn't sent
-                        call.Sent = true;
-                        frames.Append(batch, call.Request.Encode(call.Id));
+                        while (unsent.Length == 0 && !life.IsCancellationRequested) Monitor.Wait(writing);
+                        if (life.IsCancellationRequested) return;
+                        spare = Interlocked.Exchange(ref unsent, spare);
                     }
-                    if (batch.Length > 0) await stream.WriteAsync(batch.GetBuffer(), 0, (int)batch.Length);
+                    stream.Write(spare.Buffer, 0, spare.Length);
                 }
-                flushing = false;
             }
             catch (Exception e)
             {
-                GiveUp(e.Message, 1000); // answers or a goodbye may still be waiting to be read
+                loop.Post(_ => GiveUp(e.Message, 1000), null); // answers or a goodbye may still be waiting to be read
             }
         }
 
-        async Task Read()
+        void Read()
         {
+            Action<object> dispatch = response =>
+            {
+                room.Release();
+                try
+                {
+                    if (!life.IsCancellationRequested) Dispatch((Response)response);
+                }
+                catch (Exception e)
+                {
+                    Close(e.Message);
+                }
+            };
             try
             {
-                while (!life.IsCancellationRequested) Dispatch(await frames.Read());
+                for (; ; room.Wait()) loop.Post(dispatch, frames.Read());
             }
             catch (Exception e)
             {
-                Close(e.Message);
+                loop.Post(_ => Close(e.Message), null);
             }
         }
 
         void Dispatch(Response response)
         {
             Clock.Note(response);
-            Call call;
+            Pending call;
             Subscription subscription;
             if (response.Goodbye)
             {
                 // On the server's word, nothing that is unanswered was applied.
-                foreach (var unanswered in calls.Values.ToList()) Finish(unanswered, new Outcome { Why = response.Error });
-                Close(response.Error);
+                Retire(response.Error);
+                foreach (var unanswered in calls.Values.ToList()) Abandon(unanswered, response.Error, false);
             }
             else if (response.Advice != null)
             {
@@ -250,11 +288,13 @@ namespace Theseus.Internal
             else if (calls.TryGetValue(response.Id, out call))
             {
                 if (call.Timed && watchdog.KeepsFailing(response.Code, Time.Now - call.Started)) Distrust();
-                Finish(call, new Outcome { Response = response });
+                Forget(call);
+                call.Answered(response);
             }
             else if (subscriptions.TryGetValue(response.Id, out subscription))
             {
-                if (response.Code == Code.Unavailable && Time.Now - subscription.Started > Watchdog.SlowFailureMs) Distrust();
+                if (response.Code != Code.Unavailable) owner.Pace.Served();
+                else if (Time.Now - subscription.Started > Rules.SlowFailureMs) Distrust();
                 subscription.Offer(response);
             }
             watchdog.Answered(response.Id);
@@ -262,6 +302,7 @@ namespace Theseus.Internal
 
         void Distrust()
         {
+            if (Distrusted || !owner.Pace.MayHop()) return;
             Distrusted = true;
             owner.Advised(this);
         }

@@ -11,19 +11,13 @@ namespace Theseus.Internal
     /// <summary>Opens connections, and keeps their tokens fresh.</summary>
     sealed class Dialer
     {
-        // How long an attempt to connect has to itself before the next starts.
-        const double StaggerMs = 200;
-        const double TokenTimeoutMs = 5000;
-        // Keeps a client whose source has no newer token from asking in a tight loop.
-        const double MinRenewalMs = 100;
-
         readonly Steering steering;
         readonly Directory directory;
         readonly Loop loop;
         readonly Tls tls; // null without a CA
         readonly Func<Task<string>> tokenSource;
         // Decides which servers are recommended to this client.
-        readonly uint key = BitConverter.ToUInt32(Attempts.RandomBytes(4), 0);
+        readonly uint key = BitConverter.ToUInt32(Time.RandomBytes(4), 0);
 
         public Dialer(Steering steering, Directory directory, Options options, Loop loop)
         {
@@ -58,7 +52,8 @@ namespace Theseus.Internal
                 for (var next = 0; !stop.IsCancellationRequested && (next < addresses.Count || pending.Count > 0);)
                 {
                     if (next < addresses.Count) pending.Add(Open(addresses[next], token, timeoutMs, race.Token), next++);
-                    var stagger = Time.Sleep(next < addresses.Count ? StaggerMs : timeoutMs, race.Token);
+                    var staggerMs = Time.Backoff(Rules.MinStaggerMs, pending.Count - 1, Rules.MaxStaggerMs);
+                    var stagger = Time.Sleep(next < addresses.Count ? staggerMs + Time.Jitter(staggerMs / 2) : timeoutMs, race.Token);
                     var ended = await Task.WhenAny(pending.Keys.Concat(new[] { stagger })) as Task<Connection>;
                     if (ended == null || !pending.ContainsKey(ended)) continue;
                     var index = pending[ended];
@@ -91,12 +86,12 @@ namespace Theseus.Internal
             for (var ends = Time.Now + connection.TokenLifeMs; tokenSource != null && Time.Now < ends;)
             {
                 var left = Math.Min(ends - Time.Now, int.MaxValue);
-                await Time.Sleep(Math.Max(MinRenewalMs, left / 2 + Time.Jitter(left / 8)), connection.Life);
+                await Time.Sleep(Math.Max(Rules.MinRenewalMs, left / 2 + Time.Jitter(left / 8)), connection.Life);
                 if (connection.Retired) return;
                 try
                 {
                     var request = new Request(Op.Auth) { Hello = new Hello { Token = await Token(connection.Life) } };
-                    var response = (await connection.RoundTrip(request, connection.Life)).Response;
+                    var response = await connection.RoundTrip(request);
                     if (response != null && response.Code == Code.Ok) ends = Time.Now + response.TokenLifeMs;
                 }
                 catch (Exception e)
@@ -115,11 +110,11 @@ namespace Theseus.Internal
         async Task<string> Token(CancellationToken stop)
         {
             if (tokenSource == null) return "";
-            using (var deadline = new Deadline(TokenTimeoutMs, stop))
+            using (var deadline = new Deadline(Rules.DefaultTimeoutMs, stop))
             {
                 Task<string> token = null;
                 await loop.CallBack(() => token = tokenSource(), deadline.Token);
-                if (token == null || !await Time.Within(token, deadline.Token)) throw new TimeoutException("none came in time");
+                if (token == null || !await Time.Within(token, deadline.Token)) throw new TimeoutException("none came");
                 return (await token ?? "").Trim();
             }
         }
@@ -148,7 +143,7 @@ namespace Theseus.Internal
         {
             Stream stream = new NetworkStream(await Connect(address, sockets, stop), true);
             if (tls != null) stream = await tls.Secure(stream);
-            var connection = new Connection(steering, address, stream);
+            var connection = new Connection(steering, loop, address, stream);
             await connection.Greet(new Hello { Cluster = directory.Cluster, Region = directory.Region, Key = key, Token = token, Cookie = directory.Cookie });
             return connection;
         }

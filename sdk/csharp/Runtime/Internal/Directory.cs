@@ -6,11 +6,6 @@ namespace Theseus.Internal
     /// <summary>What a client knows of its cluster.</summary>
     sealed class Directory
     {
-        /// <summary>How long an address is avoided after trouble. It lets gossip stop recommending a dead server.</summary>
-        public const double AvoidMs = 8000;
-        // How often a recommended server is tried in vain before it is taken for retired.
-        const int MaxStrikes = 2;
-
         struct Strike
         {
             public int Count;
@@ -37,12 +32,12 @@ namespace Theseus.Internal
             Cookie = advice.Cookie ?? Cookie;
             if (advice.Servers.Count > 0) Servers = advice.Servers;
             // What a live server recommends this long after the trouble isn't retired.
-            foreach (var old in strikes.Where(s => Time.Wall - s.Value.Until > AvoidMs).ToList()) strikes.Remove(old.Key);
+            foreach (var old in strikes.Where(s => Time.Wall - s.Value.Until > Rules.AvoidForMs).ToList()) strikes.Remove(old.Key);
         }
 
         /// <summary>Avoids an address for a while, after so many more failed attempts.</summary>
         public void Avoid(string address, int failures = 0) =>
-            strikes[address] = new Strike { Count = Of(address).Count + failures, Until = Time.Wall + AvoidMs };
+            strikes[address] = new Strike { Count = Of(address).Count + failures, Until = Time.Wall + Rules.AvoidForMs };
 
         public void Forgive(string address) => strikes.Remove(address);
 
@@ -53,14 +48,14 @@ namespace Theseus.Internal
         public Server Better(Server current) => Above(current).FirstOrDefault(s => Usable(s.Address));
 
         /// <summary>Whether a better server may become usable without further advice.</summary>
-        public bool BetterLater(Server current) => Above(current).Any(s => Of(s.Address).Count < MaxStrikes);
+        public bool BetterLater(Server current) => Above(current).Any(s => Of(s.Address).Count < Rules.MaxStrikes);
 
         /// <summary>Drops repeats, and puts those that have failed least first.</summary>
         public IEnumerable<string> Rank(IEnumerable<string> addresses) => addresses.Distinct().OrderBy(a => Of(a).Count + (Usable(a) ? 0 : 1));
 
         IEnumerable<Server> Above(Server current) => Servers.TakeWhile(s => s.Id != current.Id && (current.Region != Region || s.Region == Region));
 
-        bool Usable(string address) => Of(address).Count < MaxStrikes && Time.Wall > Of(address).Until;
+        bool Usable(string address) => Of(address).Count < Rules.MaxStrikes && Time.Wall > Of(address).Until;
 
         Strike Of(string address)
         {

@@ -1,17 +1,17 @@
 using System;
 using System.IO;
-using System.Threading.Tasks;
 
 namespace Theseus.Internal
 {
     /// <summary>Reads and writes the frames of one connection. See "Frames" in docs/protocol.md.</summary>
     sealed class Frames
     {
-        const int MaxFrame = (1 << 20) + (64 << 10);
+        const int BufferBytes = 80 << 10; // holds a frame with a value of 64 KB
 
         readonly Stream stream;
         readonly Action heard;
-        readonly byte[] buffer = new byte[16 << 10];
+        readonly byte[] usual = new byte[BufferBytes];
+        byte[] buffer;
         int at, end;
 
         /// <param name="heard">Is called whenever bytes arrive, even in the middle of a frame.</param>
@@ -19,64 +19,72 @@ namespace Theseus.Internal
         {
             this.stream = stream;
             this.heard = heard;
+            buffer = usual;
         }
 
         /// <summary>Once the server has sent a checksummed frame, both sides send only those.</summary>
         public bool Checksummed { get; private set; }
 
-        public void Append(Stream batch, byte[] body)
+        public void Append(ProtoWriter batch, Request request, ulong id)
         {
-            var length = (uint)body.Length;
-            if (Checksummed) AppendWord(batch, ~length);
-            AppendWord(batch, length);
-            if (Checksummed) AppendWord(batch, Crc32c.Of(body));
-            batch.Write(body, 0, body.Length);
+            var header = batch.Skip(Checksummed ? 12 : 4);
+            var body = batch.Length;
+            request.Encode(batch, id);
+            var length = (uint)(batch.Length - body);
+            SetWord(batch.Buffer, header, Checksummed ? ~length : length);
+            if (!Checksummed) return;
+            SetWord(batch.Buffer, header + 4, length);
+            SetWord(batch.Buffer, header + 8, Crc32c.Of(batch.Buffer, body, (int)length));
         }
 
-        public async Task<Response> Read()
+        /// <summary>Blocks until a whole frame has come.</summary>
+        public Response Read()
         {
-            uint length = Word(await Take(4), 0), sum = 0;
+            uint length = ReadWord(), sum = 0;
             Checksummed |= length >> 24 == 0xff;
             if (Checksummed)
             {
-                var rest = await Take(8);
                 length = ~length;
-                if (Word(rest, 0) != length) throw Damaged();
-                sum = Word(rest, 4);
+                if (ReadWord() != length) throw Damaged();
+                sum = ReadWord();
             }
-            if (length > MaxFrame) throw new IOException("this is not a Theseus server's --listen port, or it needs TLS");
-            var body = await Take((int)length);
-            if (Checksummed && Crc32c.Of(body) != sum) throw Damaged();
-            return new Response(new ProtoReader(body, 0, body.Length));
+            if (length > Rules.MaxFrame) throw new IOException("this is not a Theseus server's --listen port, or it needs TLS");
+            var body = Take((int)length);
+            if (Checksummed && Crc32c.Of(buffer, body, (int)length) != sum) throw Damaged();
+            return new Response(new ProtoReader(buffer, body, at));
         }
 
         public static Exception Damaged() => new IOException("a frame was damaged on its way");
 
-        async Task<byte[]> Take(int count)
+        /// <summary>Returns where in the buffer the next so many bytes are.</summary>
+        int Take(int count)
         {
-            var bytes = new byte[count];
-            for (var have = 0; have < count;)
+            if (end - at < count)
             {
-                if (at == end)
-                {
-                    end = await stream.ReadAsync(buffer, 0, buffer.Length);
-                    at = 0;
-                    if (end == 0) throw new IOException("the connection was closed");
-                    heard();
-                }
-                var n = Math.Min(count - have, end - at);
-                Buffer.BlockCopy(buffer, at, bytes, have, n);
-                at += n;
-                have += n;
+                var next = count > BufferBytes ? new byte[count] : usual;
+                Buffer.BlockCopy(buffer, at, next, 0, end -= at);
+                buffer = next;
+                at = 0;
             }
-            return bytes;
+            while (end - at < count)
+            {
+                var n = stream.Read(buffer, end, buffer.Length - end);
+                if (n == 0) throw new IOException("the connection was closed");
+                end += n;
+                heard();
+            }
+            return (at += count) - count;
         }
 
-        static uint Word(byte[] b, int i) => (uint)b[i] << 24 | (uint)b[i + 1] << 16 | (uint)b[i + 2] << 8 | b[i + 3];
-
-        static void AppendWord(Stream batch, uint word)
+        uint ReadWord()
         {
-            for (var shift = 24; shift >= 0; shift -= 8) batch.WriteByte((byte)(word >> shift & 0xff));
+            var i = Take(4);
+            return (uint)buffer[i] << 24 | (uint)buffer[i + 1] << 16 | (uint)buffer[i + 2] << 8 | buffer[i + 3];
+        }
+
+        static void SetWord(byte[] bytes, int at, uint word)
+        {
+            for (var i = 0; i < 4; i++) bytes[at + i] = (byte)(word >> 24 - 8 * i & 0xff);
         }
     }
 
@@ -85,10 +93,12 @@ namespace Theseus.Internal
     {
         static readonly uint[] table = MakeTable();
 
-        public static uint Of(byte[] bytes)
+        public static uint Of(byte[] bytes) => Of(bytes, 0, bytes.Length);
+
+        public static uint Of(byte[] bytes, int at, int count)
         {
             var crc = uint.MaxValue;
-            foreach (var b in bytes) crc = table[(crc ^ b) & 0xff] ^ crc >> 8;
+            for (var i = at; i < at + count; i++) crc = table[(crc ^ bytes[i]) & 0xff] ^ crc >> 8;
             return ~crc;
         }
 

@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Generic;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -8,21 +9,52 @@ namespace Theseus.Internal
     /// A client's event loop. The classes in this folder run on it, one step at a time, so they need no locks.
     /// Their awaits must therefore come back to the loop: none may use ConfigureAwait(false). The
     /// application's code never runs on the loop, so it can't hold a connection up.
+    ///
+    /// Tasks and timers make garbage, so a get or a put uses neither. It is posted, and its waits are polled.
     /// </summary>
-    sealed class Loop
+    sealed class Loop : TaskScheduler
     {
-        readonly TaskScheduler scheduler = new ConcurrentExclusiveSchedulerPair().ExclusiveScheduler;
+        const int TickMs = 10;
+
+        struct Step
+        {
+            public Action<object> Run;
+            public object Argument;
+        }
+
+        readonly Queue<Step> steps = new Queue<Step>(); // its lock also guards running
+        readonly List<Func<bool>> tickers = new List<Func<bool>>();
+        readonly Action<object> execute;
         readonly SynchronizationContext callbacks;
         readonly Action<string> warn;
+        bool running;
 
         public Loop(Options options)
         {
+            execute = task => TryExecuteTask((Task)task);
             callbacks = options.Callbacks ?? new SynchronizationContext(); // which posts to the thread pool
             warn = options.OnWarning ?? (message => Console.Error.WriteLine("theseus: " + message));
         }
 
+        public static void StartThread(string name, ThreadStart work) => new Thread(work) { Name = "Theseus " + name, IsBackground = true }.Start();
+
+        /// <summary>Any thread may call this. The loop has a thread only while it has steps or tickers.</summary>
+        public void Post(Action<object> run, object argument)
+        {
+            lock (steps)
+            {
+                steps.Enqueue(new Step { Run = run, Argument = argument });
+                if (running) Monitor.Pulse(steps);
+                else StartThread("loop", Turn);
+                running = true;
+            }
+        }
+
+        /// <summary>Calls tick every few milliseconds, until it returns false.</summary>
+        public void Every(Func<bool> tick) => tickers.Add(tick);
+
         public Task<T> Run<T>(Func<Task<T>> work) =>
-            Task.Factory.StartNew(work, CancellationToken.None, TaskCreationOptions.DenyChildAttach, scheduler).Unwrap();
+            Task.Factory.StartNew(work, CancellationToken.None, TaskCreationOptions.DenyChildAttach, this).Unwrap();
 
         /// <summary>Runs the application's code where it asked for callbacks, and waits for it. It does neither once stop is set.</summary>
         public async Task CallBack(Action callback, CancellationToken stop)
@@ -33,16 +65,55 @@ namespace Theseus.Internal
                 try
                 {
                     if (!stop.IsCancellationRequested) callback();
-                    done.SetResult(true);
                 }
                 catch (Exception e)
                 {
-                    done.SetException(e);
+                    Warn("a callback threw " + e);
                 }
+                done.SetResult(true);
             }, null);
-            if (await Time.Within(done.Task, stop)) await done.Task;
+            await Time.Within(done.Task, stop);
         }
 
-        public void Warn(string message) => CallBack(() => warn(message), CancellationToken.None).Detach();
+        public void Warn(string message) => callbacks.Post(_ =>
+        {
+            try
+            {
+                warn(message);
+            }
+            catch (Exception)
+            {
+                // There is nobody left to tell.
+            }
+        }, null);
+
+        protected override void QueueTask(Task task) => Post(execute, task);
+
+        protected override bool TryExecuteTaskInline(Task task, bool wasQueued) => false;
+
+        protected override IEnumerable<Task> GetScheduledTasks() => null;
+
+        void Turn()
+        {
+            for (var due = Time.Now + TickMs; ;)
+            {
+                var step = default(Step);
+                lock (steps)
+                {
+                    if (steps.Count == 0 && tickers.Count == 0)
+                    {
+                        running = false;
+                        return;
+                    }
+                    if (steps.Count == 0) Monitor.Wait(steps, (int)Math.Max(Math.Ceiling(due - Time.Now), 0));
+                    if (steps.Count > 0) step = steps.Dequeue();
+                }
+                step.Run?.Invoke(step.Argument);
+                if (Time.Now < due) continue;
+                for (var i = tickers.Count - 1; i >= 0; i--)
+                    if (!tickers[i]()) tickers.RemoveAt(i);
+                due = Time.Now + TickMs;
+            }
+        }
     }
 }

@@ -6,12 +6,50 @@ namespace Theseus.Internal
 {
     // The protobuf wire format, by hand. The usual library relies on reflection, which IL2CPP's stripping can break.
 
-    /// <summary>Writes one message. Fields with their default value are left out.</summary>
+    /// <summary>Writes messages into a buffer that is used again. Fields with their default value are left out.</summary>
     sealed class ProtoWriter
     {
-        readonly MemoryStream bytes = new MemoryStream();
+        const int FirstBytes = 1 << 10, KeptBytes = 256 << 10;
 
-        public byte[] ToArray() => bytes.ToArray();
+        public byte[] Buffer { get; private set; } = new byte[FirstBytes];
+        public int Length { get; private set; }
+
+        public void Clear()
+        {
+            if (Buffer.Length > KeptBytes) Buffer = new byte[FirstBytes];
+            Length = 0;
+        }
+
+        /// <summary>Makes room for so many bytes, and returns where they go.</summary>
+        public int Skip(int count)
+        {
+            if (Length + count > Buffer.Length)
+            {
+                var larger = new byte[Math.Max(2 * Buffer.Length, Length + count)];
+                Array.Copy(Buffer, larger, Length);
+                Buffer = larger;
+            }
+            return (Length += count) - count;
+        }
+
+        /// <summary>Starts a nested message, and returns the argument for End.</summary>
+        public int Begin(uint field)
+        {
+            Varint(field << 3 | 2);
+            return Length;
+        }
+
+        /// <summary>Puts the nested message's length before it.</summary>
+        public void End(int start)
+        {
+            var size = Length - start;
+            Varint((ulong)size);
+            var prefix = Length - start - size;
+            Array.Copy(Buffer, start, Buffer, start + prefix, size);
+            Length = start;
+            Varint((ulong)size);
+            Length += size;
+        }
 
         public ProtoWriter Number(uint field, ulong value)
         {
@@ -36,7 +74,8 @@ namespace Theseus.Internal
             if (value == null || value.Length == 0) return this;
             Varint(field << 3 | 2);
             Varint((ulong)value.Length);
-            bytes.Write(value, 0, value.Length);
+            var at = Skip(value.Length);
+            Array.Copy(value, 0, Buffer, at, value.Length);
             return this;
         }
 
@@ -44,27 +83,31 @@ namespace Theseus.Internal
         {
             if (value == 0) return this;
             Varint(key);
-            for (var i = 0; i < size; i++) bytes.WriteByte((byte)(value >> 8 * i & 0xff));
+            for (var i = 0; i < size; i++) Byte((byte)(value >> 8 * i & 0xff));
             return this;
         }
 
         void Varint(ulong value)
         {
-            for (; value >= 0x80; value >>= 7) bytes.WriteByte((byte)(value & 0x7f | 0x80));
-            bytes.WriteByte((byte)value);
+            for (; value >= 0x80; value >>= 7) Byte((byte)(value & 0x7f | 0x80));
+            Byte((byte)value);
+        }
+
+        void Byte(byte value)
+        {
+            var at = Skip(1);
+            Buffer[at] = value;
         }
     }
 
     /// <summary>Reads one message, a field at a time. Fields that the caller ignores are skipped.</summary>
-    sealed class ProtoReader
+    struct ProtoReader
     {
-        const string Digits = "0123456789abcdef";
-
         readonly byte[] bytes;
         readonly int end;
         int at, start, length; // start and length are of the current field's bytes
 
-        public ProtoReader(byte[] bytes, int at, int end)
+        public ProtoReader(byte[] bytes, int at, int end) : this()
         {
             this.bytes = bytes;
             this.at = at;
@@ -99,21 +142,13 @@ namespace Theseus.Internal
 
         public byte[] Bytes()
         {
+            if (length == 0) return Array.Empty<byte>();
             var copy = new byte[length];
             Buffer.BlockCopy(bytes, start, copy, 0, length);
             return copy;
         }
 
-        public string Hex()
-        {
-            var hex = new char[2 * length];
-            for (var i = 0; i < length; i++)
-            {
-                hex[2 * i] = Digits[bytes[start + i] >> 4];
-                hex[2 * i + 1] = Digits[bytes[start + i] & 15];
-            }
-            return new string(hex);
-        }
+        public string Version() => Hex.Of(bytes, start, length);
 
         void Take(ulong count)
         {
@@ -143,5 +178,36 @@ namespace Theseus.Internal
         }
 
         static Exception Malformed() => new IOException("a malformed frame");
+    }
+
+    /// <summary>Versions are shown to the application in hex.</summary>
+    static class Hex
+    {
+        public const string Digits = "0123456789abcdef";
+
+        [ThreadStatic] static char[] scratch;
+
+        public static char[] Scratch(int length) => scratch?.Length >= length ? scratch : scratch = new char[length];
+
+        public static string Of(byte[] bytes, int start, int length)
+        {
+            var hex = Scratch(2 * length);
+            for (var i = 0; i < 2 * length; i++) hex[i] = Digits[bytes[start + i / 2] >> 4 - i % 2 * 4 & 15];
+            return new string(hex, 0, 2 * length);
+        }
+
+        public static bool IsValid(string hex)
+        {
+            foreach (var digit in hex)
+                if (Digits.IndexOf(digit) < 0) return false;
+            return hex.Length % 2 == 0;
+        }
+
+        public static byte[] Parse(string hex)
+        {
+            var bytes = new byte[hex.Length / 2];
+            for (var i = 0; i < bytes.Length; i++) bytes[i] = (byte)(Digits.IndexOf(hex[2 * i]) << 4 | Digits.IndexOf(hex[2 * i + 1]));
+            return bytes;
+        }
     }
 }

@@ -1,5 +1,3 @@
-using System;
-
 namespace Theseus.Internal
 {
     // What a client sends. The names and numbers are those of proto/client.proto.
@@ -16,8 +14,8 @@ namespace Theseus.Internal
         public byte[] Value;
         public uint TimeoutMs, Limit;
         public Hello Hello;
-        public Update Update;
-        public Retry Retry;
+        public Update Update; // sent only with Op.Update
+        public Retry Retry; // sent only if it has an id
 
         public Request(Op op, byte[] name = null)
         {
@@ -26,12 +24,16 @@ namespace Theseus.Internal
         }
 
         public bool IsWrite => Op == Op.Put || Op == Op.Delete || Op == Op.Update;
+        public bool IsAdd => Update.Verb == Verb.Add;
 
-        public byte[] Encode(ulong id) => new ProtoWriter()
-            .Number(1, id).Number(2, (ulong)Op).Bytes(3, Name).Number(4, TimeoutMs)
-            .Fixed32(5, Value == null ? 0 : Crc32c.Of(Value))
-            .Bytes(7, Hello?.Encode()).Number(9, Limit).Bytes(12, Retry?.Encode()).Bytes(30, Update?.Encode())
-            .Bytes(15, Value).ToArray();
+        public void Encode(ProtoWriter w, ulong id)
+        {
+            w.Number(1, id).Number(2, (ulong)Op).Bytes(3, Name).Number(4, TimeoutMs).Fixed32(5, Value == null ? 0 : Crc32c.Of(Value)).Number(9, Limit);
+            Hello?.Encode(w, w.Begin(7));
+            if (Retry.Id != null) Retry.Encode(w, w.Begin(12));
+            if (Op == Op.Update) Update.Encode(w, w.Begin(30));
+            w.Bytes(15, Value);
+        }
     }
 
     sealed class Hello
@@ -40,37 +42,31 @@ namespace Theseus.Internal
         public uint Key;
         public byte[] Cookie;
 
-        public byte[] Encode() => new ProtoWriter()
+        public void Encode(ProtoWriter w, int start) => w
             .Number(1, 1).Text(2, Cluster).Text(3, Region).Number(4, Key).Text(5, Token)
             .Flag(6, true) // frame_checksums
             .Flag(20, true) // follow_places
-            .Bytes(21, Cookie).ToArray();
+            .Bytes(21, Cookie).End(start);
     }
 
-    sealed class Update
+    struct Update
     {
-        public Verb Verb;
         public Condition Condition;
         public long Delta;
         public ulong TtlMs;
+        public Verb Verb;
         public bool KeepTtl;
 
-        public byte[] Encode()
-        {
-            var hex = Condition?.Match ?? "";
-            var match = new byte[hex.Length / 2];
-            for (var i = 0; i < match.Length; i++) match[i] = Convert.ToByte(hex.Substring(2 * i, 2), 16);
-            return new ProtoWriter()
-                .Number(1, (ulong)Verb).Number(2, Condition == null ? 0 : Condition.Kind).Bytes(3, match)
-                .Signed(4, Delta).Number(5, TtlMs).Flag(6, KeepTtl).ToArray();
-        }
+        public void Encode(ProtoWriter w, int start) => w
+            .Number(1, (ulong)Verb).Number(2, Condition == null ? 0 : Condition.Kind).Bytes(3, Condition?.Match)
+            .Signed(4, Delta).Number(5, TtlMs).Flag(6, KeepTtl).End(start);
     }
 
-    sealed class Retry
+    struct Retry
     {
         public byte[] Id, Connection;
         public ulong Born, From, Until;
 
-        public byte[] Encode() => new ProtoWriter().Bytes(1, Id).Fixed64(2, Born).Fixed64(3, From).Fixed64(4, Until).Bytes(5, Connection).ToArray();
+        public void Encode(ProtoWriter w, int start) => w.Bytes(1, Id).Fixed64(2, Born).Fixed64(3, From).Fixed64(4, Until).Bytes(5, Connection).End(start);
     }
 }

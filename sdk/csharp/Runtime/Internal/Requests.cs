@@ -8,20 +8,19 @@ namespace Theseus.Internal
     static class Requests
     {
         static readonly Encoding strictUtf8 = new UTF8Encoding(false, true);
-        static readonly TimeSpan maxTtl = TimeSpan.FromDays(100 * 365);
 
         public static TheseusException Invalid(string why) => new TheseusException(Error.Invalid, why);
 
         /// <summary>Makes a plain put or delete if it can, since that needs no agreement among the servers.</summary>
-        public static Request Write(Verb verb, string name, Condition condition, TimeSpan? ttl = null, bool keepTtl = false)
+        public static Request OnObject(string name, Update update, TimeSpan? ttl, byte[] value)
         {
-            if (ttl.HasValue && (ttl.Value.TotalMilliseconds < 1 || ttl.Value > maxTtl))
+            if (ttl.HasValue && (ttl.Value.TotalMilliseconds < 1 || ttl.Value.TotalMilliseconds > Rules.MaxTtlMs))
                 throw Invalid("a time to live is from a millisecond to 100 years, not " + ttl);
-            if (ttl.HasValue && keepTtl) throw Invalid("a put can't both set a time to live and keep the old one");
-            if (verb <= Verb.Delete && condition == null && !ttl.HasValue && !keepTtl)
-                return new Request(verb == Verb.Put ? Op.Put : Op.Delete, EncodeName(name));
-            var ttlMs = ttl.HasValue ? (ulong)Math.Ceiling(ttl.Value.TotalMilliseconds) : 0;
-            return new Request(Op.Update, EncodeName(name)) { Update = new Update { Verb = verb, Condition = condition, TtlMs = ttlMs, KeepTtl = keepTtl } };
+            if (ttl.HasValue && update.KeepTtl) throw Invalid("a put can't both set a time to live and keep the old one");
+            update.TtlMs = ttl.HasValue ? (ulong)Math.Ceiling(ttl.Value.TotalMilliseconds) : 0;
+            var plain = update.Verb <= Verb.Delete && update.Condition == null && !ttl.HasValue && !update.KeepTtl;
+            var op = !plain ? Op.Update : update.Verb == Verb.Put ? Op.Put : update.Verb == Verb.Delete ? Op.Delete : Op.Get;
+            return new Request(op, EncodeName(name)) { Update = update, Value = update.Verb == Verb.Put ? CopyValue(value) : null };
         }
 
         public static Request WatchPlace(string prefix)

@@ -1,3 +1,4 @@
+using System;
 using System.Collections.Generic;
 
 namespace Theseus.Internal
@@ -15,10 +16,10 @@ namespace Theseus.Internal
         public readonly ulong Id, TokenLifeMs, TtlMs, Clock, Earliest, Sum;
         public readonly Code Code;
         public readonly string Error = "", Version = "";
-        public readonly byte[] Value = new byte[0], Connection = new byte[0];
+        public readonly byte[] Value = Array.Empty<byte>(), Connection;
         public readonly bool Goodbye, FrameChecksums, Full, Found, Void, NotReady, More;
         public readonly Advice Advice;
-        public readonly List<PlaceEntry> Entries = new List<PlaceEntry>();
+        public List<PlaceEntry> Entries; // null if there are none
 
         public Response(ProtoReader r)
         {
@@ -29,7 +30,7 @@ namespace Theseus.Internal
                     case 1: Id = r.Number; break;
                     case 2: Code = (Code)r.Number; break;
                     case 3: Error = r.Text(); break;
-                    case 4: Version = r.Hex(); break;
+                    case 4: Version = r.Version(); break;
                     case 5: Sum = r.Number; break;
                     case 6: Advice = new Advice(r.Message()); break;
                     case 7: Goodbye = r.Flag; break;
@@ -44,13 +45,11 @@ namespace Theseus.Internal
                     case 31: Found = r.Flag; break;
                     case 32: Void = r.Flag; break;
                     case 33: NotReady = r.Flag; break;
-                    case 40: Entries.Add(new PlaceEntry(r.Message())); break;
+                    case 40: (Entries = Entries ?? new List<PlaceEntry>()).Add(new PlaceEntry(r.Message())); break;
                     case 41: More = r.Flag; break;
                 }
             }
         }
-
-        public Entry ToEntry() => Code == Code.NotFound ? null : new Entry(Value, Version, TtlMs);
 
         /// <summary>Returns null if this is an answer, even one that says that an update changed nothing.</summary>
         public TheseusException Failure(Op op)
@@ -75,7 +74,7 @@ namespace Theseus.Internal
         TheseusException Damage(Op op)
         {
             var isRead = op == Op.Get || op == Op.Watch || Found;
-            if (isRead && Crc32c.Of(Value) != Sum || Entries.Exists(e => !e.Deleted && Crc32c.Of(e.Value) != e.Sum))
+            if (isRead && Crc32c.Of(Value) != Sum || Entries != null && Entries.Exists(e => !e.Deleted && Crc32c.Of(e.Value) != e.Sum))
                 return new TheseusException(Theseus.Error.Unavailable, "the value was damaged on its way here");
             if (!isRead && op == Op.Update && Value.Length > 0 && Crc32c.Of(Value) != Sum)
                 return new TheseusException(Theseus.Error.Unknown, "the total was damaged on its way here");
@@ -97,7 +96,7 @@ namespace Theseus.Internal
                 switch (r.Field)
                 {
                     case 1: Name = Requests.DecodeName(r.Bytes()); break;
-                    case 2: Version = r.Hex(); break;
+                    case 2: Version = r.Version(); break;
                     case 3: Sum = r.Number; break;
                     case 4: Deleted = r.Flag; break;
                     case 5: Value = r.Bytes(); break;

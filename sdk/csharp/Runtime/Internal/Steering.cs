@@ -13,11 +13,6 @@ namespace Theseus.Internal
     /// </summary>
     sealed class Steering
     {
-        const int FirstRoundWidth = 3, LaterRoundWidth = 16;
-        // From this round on the stable name is evidently no help, so servers given up for retired are tried too.
-        const int LastResortRound = 5;
-        // If many servers were impaired at once, more handshakes would only make it worse.
-        const double FleeEveryMs = 10000;
         const string IsClosed = "the client is closed";
 
         /// <summary>Why a client looks for another server.</summary>
@@ -33,6 +28,7 @@ namespace Theseus.Internal
         }
 
         readonly Loop loop;
+        readonly Action<bool> onConnectionChange;
         readonly StableName name;
         readonly Directory directory;
         readonly Dialer dialer;
@@ -42,25 +38,37 @@ namespace Theseus.Internal
         volatile Connection current;
         string trouble = "";
         bool warned;
+        bool told = true; // what the application has last been told of Connected
+        Task telling = Task.CompletedTask;
         Advice fled; // the last that the client has tried to flee from
-        double fledAt = -FleeEveryMs;
+        double fledAt = -Rules.FleeEveryMs;
         // A refusal that trying again won't change: in the round under way, and in the last if that found no server.
         TheseusException roundRefusal, refusal;
 
         public readonly Pace Pace = new Pace();
+        public readonly RetryBudget Budget = new RetryBudget();
 
         public Steering(string target, Options options, Loop loop)
         {
             this.loop = loop;
+            onConnectionChange = options.OnConnectionChange;
             name = new StableName(target);
             directory = new Directory(options.Region);
             dialer = new Dialer(this, directory, options, loop);
         }
 
-        // Any thread may use these three.
+        // Any thread may use these four.
+        public bool Connected => current != null && !life.IsCancellationRequested;
         public Server Server => current?.Server;
         public CancellationToken Life => life.Token;
         public void Stop() => life.Cancel();
+
+        /// <summary>Takes new requests; null while there is none.</summary>
+        public Connection Connection => current;
+
+        /// <summary>Why waiting for a connection is no use, or null.</summary>
+        public TheseusException Refusal => life.IsCancellationRequested ? new TheseusException(Error.Unavailable, IsClosed)
+            : current == null && refusal != null ? new TheseusException(refusal.Error, refusal.Message) : null;
 
         public string Unreachable => "no server of " + name + " answered" + (trouble == "" ? "" : " (" + trouble + ")");
 
@@ -70,7 +78,7 @@ namespace Theseus.Internal
             for (var round = 1; !await Search(Reason.Reconnect, round, deadline.Token); round++)
             {
                 if (refusal != null) throw refusal;
-                await Time.Sleep(Time.Jitter(Time.Backoff(25, round, 1000)), deadline.Token);
+                await Time.Sleep(Time.Jitter(Time.Backoff(Rules.MinRoundPauseMs, round - 1, Rules.MaxRoundPauseMs)), deadline.Token);
                 if (deadline.Over) throw deadline.GaveUp(Unreachable);
             }
             var reason = WhyMove();
@@ -83,10 +91,8 @@ namespace Theseus.Internal
         {
             for (; ; await changed.Wait(stop))
             {
-                if (life.IsCancellationRequested) throw new TheseusException(Error.Unavailable, IsClosed);
-                if (current != null) return current;
-                if (refusal != null) throw new TheseusException(refusal.Error, refusal.Message);
-                if (stop.IsCancellationRequested) return null;
+                if (Refusal != null) throw Refusal;
+                if (current != null || stop.IsCancellationRequested) return current;
             }
         }
 
@@ -126,6 +132,7 @@ namespace Theseus.Internal
             double due = 0;
             while (!life.IsCancellationRequested)
             {
+                TellConnected();
                 var reason = WhyMove();
                 if (reason != planned)
                 {
@@ -136,7 +143,7 @@ namespace Theseus.Internal
                 if (reason == Reason.None)
                 {
                     WarnIfAway();
-                    await (directory.BetterLater(current.Server) ? changed.Wait(Directory.AvoidMs / 4, Life) : changed.Wait(Life));
+                    await (directory.BetterLater(current.Server) ? changed.Wait(Rules.AvoidForMs / 4, Life) : changed.Wait(Life));
                 }
                 else if (Time.Now < due) await changed.Wait(due - Time.Now, Life);
                 else
@@ -153,6 +160,19 @@ namespace Theseus.Internal
             }
             foreach (var connection in connections.ToList()) connection.Close(IsClosed);
             changed.Ring();
+            TellConnected();
+        }
+
+        void TellConnected()
+        {
+            if (told != Connected && onConnectionChange != null) telling = Tell(telling, told = !told);
+        }
+
+        /// <summary>Waits for the callback before, since the thread pool could otherwise swap the two.</summary>
+        async Task Tell(Task before, bool connected)
+        {
+            await before;
+            await loop.CallBack(() => onConnectionChange(connected), CancellationToken.None);
         }
 
         Reason WhyMove()
@@ -169,10 +189,10 @@ namespace Theseus.Internal
         /// <summary>Spreads out clients that have the same reason at the same moment.</summary>
         double Delay(Reason reason, int round)
         {
-            if (reason == Reason.Flee) return fledAt + FleeEveryMs - Time.Now;
-            if (reason == Reason.Rebalance) return Time.Jitter(3000);
-            if (round > 0) return Time.Jitter(Time.Backoff(250, round, 2000));
-            return Time.Jitter(reason == Reason.Leave ? 1000 : reason == Reason.GoHome ? 250 : 0);
+            if (reason == Reason.Flee) return fledAt + Rules.FleeEveryMs - Time.Now;
+            if (reason == Reason.Rebalance) return Time.Jitter(Rules.RebalanceSpreadMs);
+            if (round > 0) return Time.Jitter(Time.Backoff(Rules.MinRoundPauseMs, round, reason == Reason.Reconnect ? Rules.MaxRoundPauseMs : Rules.MaxConnectedPauseMs));
+            return Time.Jitter(reason == Reason.Leave ? Rules.LeaveSpreadMs : reason == Reason.GoHome ? Rules.HomeSpreadMs : 0);
         }
 
         /// <summary>Says so, once for each stay, when the client has settled in another region.</summary>
@@ -192,7 +212,7 @@ namespace Theseus.Internal
         async Task<bool> Search(Reason reason, int round, CancellationToken stop)
         {
             roundRefusal = null;
-            var found = await dialer.Race(await Candidates(reason, round, stop), Time.Backoff(1000, round, 4000), stop);
+            var found = await dialer.Race(await Candidates(reason, round, stop), Time.Backoff(Rules.MinDialTimeoutMs, round, Rules.MaxDialTimeoutMs), stop);
             var moved = found != null && Adopt(found);
             refusal = current == null ? roundRefusal : null;
             changed.Ring();
@@ -202,8 +222,8 @@ namespace Theseus.Internal
         async Task<List<string>> Candidates(Reason reason, int round, CancellationToken stop)
         {
             if (reason < Reason.Leave) return new List<string> { directory.Better(current.Server)?.Address ?? current.Address };
-            var known = directory.Known(round >= LastResortRound).ToList();
-            if (round == 0 && known.Count > 0) return known.Take(FirstRoundWidth).ToList();
+            var known = directory.Known(round >= Rules.LastResortRound).ToList();
+            if (round == 0 && known.Count > 0) return known.Take(Rules.FirstRoundWidth).ToList();
             try
             {
                 known.InsertRange(0, await name.LookUp(stop));
@@ -212,7 +232,7 @@ namespace Theseus.Internal
             {
                 trouble = "looking it up: " + e.Message;
             }
-            return directory.Rank(known).Take(LaterRoundWidth).ToList();
+            return directory.Rank(known).Take(Rules.LaterRoundWidth).ToList();
         }
 
         /// <summary>Switches to a connection, if it is an improvement.</summary>

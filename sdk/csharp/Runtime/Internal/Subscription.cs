@@ -11,10 +11,6 @@ namespace Theseus.Internal
     /// </summary>
     sealed class Subscription
     {
-        // Twice the objects that a place may have. Only deletions of ever new names can reach it. The
-        // subscription then ends, and the next one's state shows what has gone.
-        const int MaxUntaken = 20000;
-
         readonly Op op;
         readonly Bell arrived = new Bell();
         Response latest;
@@ -33,9 +29,9 @@ namespace Theseus.Internal
         public void Offer(Response response)
         {
             failure = failure ?? response.Failure(op);
-            foreach (var entry in response.Entries) entries[entry.Name] = entry;
+            response.Entries?.ForEach(entry => entries[entry.Name] = entry);
             latest = response;
-            if (entries.Count > MaxUntaken)
+            if (entries.Count > Rules.MaxUntaken)
             {
                 failure = failure ?? new TheseusException(Error.Unavailable, "the application has fallen too far behind");
                 entries.Clear();
@@ -58,8 +54,7 @@ namespace Theseus.Internal
             if (failure != null) throw failure;
             var response = latest;
             latest = null;
-            response.Entries.Clear();
-            response.Entries.AddRange(entries.Values);
+            if (op == Op.WatchPlace) response.Entries = new List<PlaceEntry>(entries.Values);
             entries.Clear();
             return response;
         }
@@ -79,6 +74,9 @@ namespace Theseus.Internal
         /// <summary>Why the last subscription ended.</summary>
         public string Trouble { get; private set; }
 
+        /// <summary>Is called before each subscription.</summary>
+        public Action Begin;
+
         public Feed(Steering steering, Request request)
         {
             this.steering = steering;
@@ -94,6 +92,7 @@ namespace Theseus.Internal
                 try
                 {
                     Fresh = subscription == null;
+                    if (Fresh) Begin?.Invoke();
                     subscription = subscription ?? (await steering.Current(stop))?.Subscribe(request);
                     var response = subscription == null ? null : await subscription.Next(stop);
                     failures = 0;
@@ -108,13 +107,13 @@ namespace Theseus.Internal
             return null;
         }
 
-        public async Task Restart(TheseusException failure, CancellationToken stop)
+        async Task Restart(TheseusException failure, CancellationToken stop)
         {
             Dispose();
             if (stop.IsCancellationRequested) return;
             if (failure.IsFinal || steering.Life.IsCancellationRequested) throw failure;
             Trouble = failure.Message;
-            if (++failures > 1) await Time.Sleep(Time.Jitter(Time.Backoff(25, failures, 2000)), stop);
+            if (++failures > 1) await Time.Sleep(Time.Jitter(Time.Backoff(Rules.MinWatchPauseMs, failures, Rules.MaxWatchPauseMs)), stop);
         }
 
         public void Dispose()

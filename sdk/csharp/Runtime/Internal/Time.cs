@@ -1,5 +1,6 @@
 using System;
 using System.Diagnostics;
+using System.Security.Cryptography;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -10,6 +11,7 @@ namespace Theseus.Internal
     {
         static readonly Stopwatch monotonic = Stopwatch.StartNew();
         static readonly Random random = new Random(Guid.NewGuid().GetHashCode());
+        static readonly RandomNumberGenerator secure = RandomNumberGenerator.Create();
 
         public static double Now => monotonic.Elapsed.TotalMilliseconds;
 
@@ -23,6 +25,20 @@ namespace Theseus.Internal
         public static double Jitter(double most)
         {
             lock (random) return random.NextDouble() * most;
+        }
+
+        public static byte[] RandomBytes(int count)
+        {
+            var bytes = new byte[count];
+            lock (secure) secure.GetBytes(bytes);
+            return bytes;
+        }
+
+        /// <summary>The error of a call that has changed nothing.</summary>
+        public static Exception GaveUp(CancellationToken cancel, string trouble)
+        {
+            if (cancel.IsCancellationRequested) return new OperationCanceledException(cancel);
+            return new TheseusException(Error.Unavailable, string.IsNullOrEmpty(trouble) ? "no answer came in time" : trouble);
         }
 
         /// <summary>Ends early, without an error, when stop is set.</summary>
@@ -70,27 +86,19 @@ namespace Theseus.Internal
     {
         readonly CancellationTokenSource source;
         readonly CancellationToken cancel;
-        readonly double at;
 
         public Deadline(double ms, CancellationToken cancel)
         {
             this.cancel = cancel;
-            at = Time.Now + ms;
             source = CancellationTokenSource.CreateLinkedTokenSource(cancel);
             Token = source.Token;
-            source.CancelAfter((int)Math.Ceiling(Math.Max(ms, 0)));
+            source.CancelAfter((int)Math.Ceiling(Math.Min(Math.Max(ms, 0), int.MaxValue)));
         }
 
         public CancellationToken Token { get; }
         public bool Over => Token.IsCancellationRequested;
-        public double Left => at - Time.Now;
 
-        /// <summary>The error of a call that has changed nothing.</summary>
-        public Exception GaveUp(string trouble)
-        {
-            if (cancel.IsCancellationRequested) return new OperationCanceledException(cancel);
-            return new TheseusException(Error.Unavailable, string.IsNullOrEmpty(trouble) ? "no answer came in time" : trouble);
-        }
+        public Exception GaveUp(string trouble) => Time.GaveUp(cancel, trouble);
 
         public void Dispose() => source.Dispose();
     }

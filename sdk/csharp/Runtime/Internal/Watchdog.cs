@@ -1,5 +1,4 @@
 using System;
-using System.Threading.Tasks;
 
 namespace Theseus.Internal
 {
@@ -10,23 +9,17 @@ namespace Theseus.Internal
     /// </summary>
     sealed class Watchdog
     {
-        public const double SlowFailureMs = 500;
-        const int MaxSlowFailures = 3;
-        const double TickMs = 25;
-        // How long a connection that only watches may be quiet before it is pinged. With the wait for that ping, a dead server is left in about a second.
-        const double WatchQuietMs = 700;
         // A tick that is this late means that it was this process that stood still.
         const double StoodStillMs = 100;
 
         readonly Connection connection;
         readonly Pace pace;
-        readonly Bell expected = new Bell();
         // Something has been asked since the last bytes came. Only bytes clear this: callers who give
         // up sooner than the watchdog does mustn't keep a client on a frozen server.
         bool asked;
         bool pinged;
         ulong pingId;
-        double quietSince, pingedAt, succeededAt;
+        double quietSince, pingedAt, succeededAt, tickedAt = Time.Now, judgeFrom;
         int slowFailures;
 
         public Watchdog(Connection connection, Pace pace)
@@ -40,7 +33,6 @@ namespace Theseus.Internal
             if (asked) return;
             asked = true;
             quietSince = Time.Now;
-            expected.Ring();
         }
 
         public void Heard()
@@ -58,33 +50,23 @@ namespace Theseus.Internal
         public bool KeepsFailing(Code code, double took)
         {
             // If another call succeeded meanwhile, the server is only busy, and a move would add to its load.
-            if (code == Code.Unavailable || code == Code.Unknown) return took > SlowFailureMs && Time.Now - succeededAt > took && ++slowFailures >= MaxSlowFailures;
+            if (code == Code.Unavailable || code == Code.Unknown) return took > Rules.SlowFailureMs && Time.Now - succeededAt > took && ++slowFailures >= Rules.MaxSlowFailures;
             slowFailures = 0;
             succeededAt = Time.Now;
             pace.Answered(took);
             return false;
         }
 
-        public async Task Run()
+        /// <summary>Returns false once there is nothing more to watch over.</summary>
+        public bool Tick()
         {
-            var life = connection.Life;
-            while (!life.IsCancellationRequested)
-            {
-                if (asked || connection.AwaitsAnswers)
-                {
-                    var before = Time.Now;
-                    await Time.Sleep(TickMs, life);
-                    // What arrived while this process stood still must be read before judging.
-                    if (Time.Now - before > StoodStillMs) await Time.Sleep(StoodStillMs, life);
-                }
-                else if (connection.AwaitsEvents) await expected.Wait(quietSince + WatchQuietMs - Time.Now, life);
-                else await expected.Wait(life);
-
-                if (life.IsCancellationRequested || !IsSilent()) continue;
-                pace.Alarm();
-                connection.GiveUp("the server stopped answering");
-                return;
-            }
+            if (connection.Life.IsCancellationRequested) return false;
+            // What arrived while this process stood still must be read before judging.
+            if (Time.Now - tickedAt > StoodStillMs) judgeFrom = Time.Now + StoodStillMs;
+            if ((tickedAt = Time.Now) < judgeFrom || !IsSilent()) return true;
+            pace.Alarm();
+            connection.GiveUp("the server stopped answering");
+            return false;
         }
 
         bool IsSilent()
@@ -93,9 +75,9 @@ namespace Theseus.Internal
             if (pinged) return now - pingedAt > pace.PingWait;
             // A server that is cut off from its peers answers pings, but holds requests until they time out.
             var cutoff = now - pace.Stall;
-            if (!connection.Retired && succeededAt < cutoff && connection.HasWaitedSince(cutoff)) return true;
+            if (!connection.Retired && succeededAt < cutoff && connection.HasWaitedSince(cutoff) && pace.MayHop()) return true;
             var urgent = asked || connection.AwaitsAnswers;
-            if (urgent ? now - quietSince > pace.Overdue : connection.AwaitsEvents && now - quietSince >= WatchQuietMs)
+            if (urgent ? now - quietSince > pace.Overdue : connection.AwaitsEvents && now - quietSince >= Rules.WatchQuietMs)
             {
                 asked = pinged = true;
                 pingedAt = now;
@@ -108,24 +90,23 @@ namespace Theseus.Internal
     /// <summary>What a client has measured of its servers' speed, and the waits that follow from it.</summary>
     sealed class Pace
     {
-        // Each alarm within this time of the last doubles the waits, so that a slow cluster isn't also swamped by moves.
-        const double AlarmMemoryMs = 15000;
-
-        double mean, deviation, lastAlarm;
+        double mean, deviation, lastAlarm, lastHop;
         int alarms;
+        int hops; // servers left for failing calls, since a call last succeeded
 
         /// <summary>Of the latest hello or ping.</summary>
         public double RoundTrip;
 
-        public double Overdue => Math.Min(Math.Max(Math.Max(mean + 4 * deviation, mean * 1.5), 100), 1000);
-        public double PingWait => Time.Backoff(200 + 3 * RoundTrip, RecentAlarms, 5000);
-        public double Stall => Time.Backoff(Math.Max(1500, 4 * mean), RecentAlarms, 30000);
+        public double Overdue => Math.Min(Math.Max(Math.Max(mean + 4 * deviation, mean * 1.5), Rules.MinOverdueMs), Rules.MaxOverdueMs);
+        public double PingWait => Time.Backoff(Rules.MinPingWaitMs + 3 * RoundTrip, RecentAlarms, Rules.MaxPingWaitMs);
+        public double Stall => Time.Backoff(Math.Max(Rules.MinStallMs, 4 * mean), RecentAlarms, Rules.MaxStallMs);
 
-        int RecentAlarms => Time.Now - lastAlarm > AlarmMemoryMs ? 0 : alarms;
+        int RecentAlarms => Time.Now - lastAlarm > Rules.AlarmMemoryMs ? 0 : alarms;
 
         /// <summary>Smooths the time of a read or write as TCP does.</summary>
         public void Answered(double took)
         {
+            Served();
             if (mean == 0)
             {
                 mean = took;
@@ -133,6 +114,18 @@ namespace Theseus.Internal
             }
             deviation += (Math.Abs(took - mean) - deviation) / 4;
             mean += (took - mean) / 8;
+        }
+
+        /// <summary>Notes an answer or a watch's event.</summary>
+        public void Served() => hops = 0;
+
+        /// <summary>Returns whether to leave a server that answers but serves nothing, and if so counts that.</summary>
+        public bool MayHop()
+        {
+            if (hops >= Rules.FreeHops && Time.Now - lastHop < Rules.HopEveryMs) return false;
+            hops++;
+            lastHop = Time.Now;
+            return true;
         }
 
         public void Alarm()

@@ -1,0 +1,114 @@
+using System;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Theseus.Internal
+{
+    /// <summary>What a call found, or left behind.</summary>
+    struct State
+    {
+        public string Version; // null if there is no state
+        public byte[] Value; // null if the object is absent
+        public double Expires; // by Time.Wall, or 0
+        public bool Partial; // no more than the version is known
+
+        public static double Expiry(ulong ttlMs) => ttlMs == 0 ? 0 : Time.Wall + ttlMs;
+
+        /// <summary>The state after a write. The total counts only for an add, and keptExpiry only for a write that keeps the expiry.</summary>
+        public static State LeftBy(Request write, string version, byte[] total, double keptExpiry) => new State
+        {
+            Version = version,
+            Value = write.IsAdd ? total : write.Value,
+            Expires = write.IsAdd || write.Update.KeepTtl ? keptExpiry : Expiry(write.Update.TtlMs),
+            Partial = version == "" || write.Update.Verb == Verb.Expire,
+        };
+
+        /// <summary>The application may change the bytes that it is given.</summary>
+        public State Copy()
+        {
+            var copy = this;
+            copy.Value = (byte[])Value?.Clone();
+            return copy;
+        }
+
+        public Entry ToEntry() => Value == null ? null : new Entry(Value, Version, Expires);
+    }
+
+    /// <summary>In Merged, a later write is being sent in the call's place.</summary>
+    enum Phase : byte { Queued, Merged, HasTurn, Over }
+
+    /// <summary>One of the application's calls on an object. Order decides when it is sent, and what its answer is.</summary>
+    abstract class Call : Exchange
+    {
+        public Order Order;
+        public string Name;
+        public Request Asked;
+        public Line Line; // null while it has been the only call on its name
+        public int Number;
+        public Phase Phase;
+        public bool Alone; // it must not be merged
+        public bool ReadAgain; // it was sent in its turn
+        public State Found; // by a read that is waiting for its turn
+
+        public abstract void Complete(State state, Exception error);
+
+        public void Send(Request request) => Run(request);
+
+        public void Withdraw() => Stop();
+
+        public void Tick()
+        {
+            if (Running) Poll();
+            else if (!Over) return;
+            else if (Phase == Phase.Merged && Asked.IsWrite) Order.Leave(this, new TheseusException(Error.Unknown, "the write that this one was merged into had not been answered"));
+            else Order.Leave(this, GaveUp("an earlier call on the object was still under way"));
+        }
+
+        protected override void Ended(Response r, Exception error)
+        {
+            var state = default(State);
+            if (r != null)
+            {
+                state = new State { Version = r.Version, Value = r.Code == Code.Ok || r.Found ? r.Value : null, Expires = State.Expiry(r.TtlMs) };
+                if (r.Code == Code.ConditionFailed) error = new ConditionFailedException(state.ToEntry());
+                else if (r.Code == Code.NotANumber || r.Code == Code.Overflow)
+                {
+                    error = new TheseusException(r.Code == Code.Overflow ? Error.Overflow : Error.NotANumber, r.Error);
+                    state = new State { Version = "", Partial = true };
+                }
+                else if (Asked.IsWrite) state = State.LeftBy(Asked, r.Version, r.Value, state.Expires);
+            }
+            Order.Ended(this, state, error);
+        }
+    }
+
+    sealed class Call<T> : Call
+    {
+        public readonly TaskCompletionSource<T> Done = new TaskCompletionSource<T>();
+        public Func<State, T> Result;
+
+        public override void Complete(State state, Exception error)
+        {
+            // What awaits a task is not run inline on a thread that has a context of its own. That keeps the
+            // application's code off the loop, as RunContinuationsAsynchronously would for 144 bytes more.
+            var context = SynchronizationContext.Current;
+            SynchronizationContext.SetSynchronizationContext(NoInlining.Context);
+            try
+            {
+                if (error == null) Done.SetResult(Result(state));
+                else if (error is OperationCanceledException) Done.TrySetCanceled(Cancel);
+                else Done.SetException(error);
+            }
+            catch (TheseusException e)
+            {
+                Done.SetException(e);
+            }
+            SynchronizationContext.SetSynchronizationContext(context);
+        }
+    }
+
+    sealed class NoInlining : SynchronizationContext
+    {
+        public static readonly NoInlining Context = new NoInlining();
+    }
+}

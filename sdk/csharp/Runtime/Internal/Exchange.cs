@@ -1,0 +1,184 @@
+using System;
+using System.Threading;
+
+namespace Theseus.Internal
+{
+    /// <summary>
+    /// Runs one request to its end, by "Retrying" in docs/protocol.md. The rule that safety rests on is here:
+    /// a write that may have been applied goes out again only as a retry, so it takes effect at most once.
+    /// </summary>
+    abstract class Exchange : Pending
+    {
+        static readonly Request ping = new Request(Op.Ping);
+
+        public Steering Steering;
+        public CancellationToken Cancel;
+        public double Deadline;
+
+        Request request; // null unless it is running
+        Connection connection; // of the attempt under way
+        double notBefore, began;
+        ulong from; // the Until of the latest attempt that may have been applied
+        ulong earliest; // the server's hint for the start of the next tag range
+        int attempts, refusals;
+        string trouble;
+
+        public bool Over => Cancel.IsCancellationRequested || Time.Now >= Deadline;
+        protected bool Running => request != null;
+        bool InDoubt => from != 0;
+
+        /// <summary>Is given either an answer or an error.</summary>
+        protected abstract void Ended(Response response, Exception error);
+
+        protected void Run(Request wanted)
+        {
+            request = wanted;
+            from = earliest = 0;
+            attempts = refusals = 0;
+            notBefore = 0;
+            Poll();
+        }
+
+        /// <summary>The error of a call that has changed nothing.</summary>
+        protected Exception GaveUp(string why) => Time.GaveUp(Cancel, why);
+
+        /// <summary>Makes the next attempt if it is due, or gives up if the time is over.</summary>
+        protected void Poll()
+        {
+            if (connection != null)
+            {
+                if (Over) connection.Abandon(this, "no answer came in time");
+            }
+            else if (Steering.Refusal != null) End(null, Steering.Refusal);
+            else if (Over) End(null, GaveUp(Steering.Connection == null ? Steering.Unreachable : trouble));
+            else if (Steering.Connection != null && Time.Now >= notBefore) Attempt(Steering.Connection);
+        }
+
+        void Attempt(Connection at)
+        {
+            // A write sent into a socket that died in its sleep could end as unknown, for nothing.
+            Request = request.IsWrite && at.Stale ? ping : request;
+            if (Request.IsWrite && !PrepareRetry(at)) return;
+            // The server's time ends a little early, so that one which knows that it applied nothing has time to say so.
+            var left = Deadline - Time.Now;
+            var limit = request.IsWrite ? Rules.MaxTimeoutMs : Rules.DefaultTimeoutMs; // a read can start again, perhaps somewhere better
+            request.TimeoutMs = (uint)Math.Max(1, Math.Min(left - Math.Min(left / 10, Rules.RefusalMarginMs), limit));
+            (connection = at).Send(this);
+        }
+
+        /// <summary>Returns whether the write may go to this server now.</summary>
+        bool PrepareRetry(Connection at)
+        {
+            var now = at.Clock.Now;
+            var pace = Steering.Pace;
+            if (InDoubt && (now == 0 || Time.Now - began > Rules.RetryWindowMs))
+            {
+                End(null, GaveUp("it could not be retried again, after: " + trouble));
+                return false;
+            }
+            // A server refuses the next attempt until the tag range in doubt is over.
+            if (from > now && (from - now) / 1000.0 > pace.RoundTrip) return false;
+            if (!InDoubt) // nothing has been applied, so this is as good as a new write
+            {
+                request.Retry = new Retry { Id = now == 0 ? null : Time.RandomBytes(16), Born = now };
+                began = Time.Now;
+            }
+            if (now == 0) return true;
+            var rangeMs = Time.Backoff(Math.Max(Rules.MinRangeMs, 2 * pace.Overdue), attempts++, Rules.MaxRangeMs) + pace.RoundTrip
+                + (request.Value?.Length ?? 0) * Rules.RangePerByteMs;
+            request.Retry.Connection = at.Nonce;
+            request.Retry.From = from;
+            request.Retry.Until = Math.Max(now, Math.Max(from, earliest)) + (ulong)(rangeMs * 1000);
+            return true;
+        }
+
+        /// <summary>Notes that the latest attempt may have been applied. Returns whether there may be another.</summary>
+        bool Lost() => (from = request.Retry.Until) != 0;
+
+        public override void Unanswered(string why, bool maybeApplied)
+        {
+            connection = null;
+            if (!Over) trouble = why;
+            if (Request.IsWrite && maybeApplied && !Lost()) End(null, new TheseusException(Error.Unknown, "a server had not answered the write: " + why));
+        }
+
+        public override void Answered(Response response)
+        {
+            connection = null;
+            if (Request == ping) return;
+            var failure = response.Failure(request.Op);
+            if (failure == null)
+            {
+                Steering.Budget.Earn();
+                End(response, null);
+                return;
+            }
+            earliest = response.Earliest;
+            if (response.Void) from = 0;
+            trouble = failure.Message;
+            notBefore = Time.Now + Time.Jitter(Time.Backoff(Rules.MinRetryPauseMs, refusals++, Rules.MaxRetryPauseMs));
+            // A stall makes many writes outlast their tag ranges at once. They weren't refused, so their first retries need no budget.
+            var lapsed = request.Retry.Id != null && earliest != 0 && attempts <= Rules.FreeLapses;
+            if (failure.IsFinal || failure.Error == Error.Unknown && request.IsWrite && !Lost()) End(null, failure);
+            // A write in doubt is worth finishing at any cost, and a server that isn't ready isn't overloaded.
+            else if (!InDoubt && !lapsed && !response.NotReady && !Steering.Budget.Spend()) End(null, GaveUp(trouble));
+        }
+
+        /// <summary>Ends a read whose answer is no longer wanted.</summary>
+        protected void Stop()
+        {
+            connection?.Abandon(this, "");
+            request = null;
+        }
+
+        void End(Response response, Exception error)
+        {
+            request = null;
+            // Whatever stopped the last attempt, an earlier one may have been applied.
+            if (error != null && InDoubt) error = new TheseusException(Error.Unknown, "a server had not answered the write: " + error.Message);
+            Ended(response, error);
+        }
+    }
+
+    /// <summary>Keeps refused requests from multiplying an overload.</summary>
+    sealed class RetryBudget
+    {
+        double spent, spentAt;
+
+        public void Earn() => spent = Math.Max(0, spent - 1.0 / Rules.SuccessesPerRetry);
+
+        public bool Spend()
+        {
+            spent = Math.Max(0, spent - (Time.Now - spentAt) / 1000);
+            spentAt = Time.Now;
+            if (spent + 1 > Rules.RetryReserve) return false;
+            spent++;
+            return true;
+        }
+    }
+
+    /// <summary>
+    /// Estimates the cluster clock from the readings in one server's responses. An error in the
+    /// estimate can delay a write or leave it unknown, but never apply it twice.
+    /// </summary>
+    sealed class ClusterClock
+    {
+        ulong reading;
+        double at, atWall;
+
+        /// <summary>In microseconds, or 0 if the server offers no retries.</summary>
+        public ulong Now => reading == 0 ? 0 : reading + (ulong)(AgeMs * 1000);
+
+        // This goes by the wall clock too, because the other stops while a device sleeps.
+        double AgeMs => Math.Max(Time.Now - at, Time.Wall - atWall - 1);
+
+        /// <summary>Prefers the reading that was quickest to arrive, unless the server has just refused a request, perhaps because of the estimate.</summary>
+        public void Note(Response response)
+        {
+            if (response.Clock != 0 && response.Code != Code.Unavailable && AgeMs <= Rules.ClockMemoryMs && response.Clock <= Now) return;
+            reading = response.Clock;
+            at = Time.Now;
+            atWall = Time.Wall;
+        }
+    }
+}

@@ -1,0 +1,177 @@
+using System;
+using System.Collections.Generic;
+
+namespace Theseus.Internal
+{
+    /// <summary>The calls on one name, once there has been more than one at a time.</summary>
+    sealed class Line
+    {
+        public readonly List<Call> Waiting = new List<Call>();
+        /// <summary>The calls that have the turn. The last is sent, and stands for the others.</summary>
+        public readonly List<Call> Group = new List<Call>();
+        /// <summary>Counts the calls so far, and those that had been made when the group got the turn.</summary>
+        public int Made, MadeAtTurn;
+        /// <summary>What the latest call found or left. Its request was sent after the first Covers calls had been made, so it is a valid answer to any read among those.</summary>
+        public State Last;
+        public int Covers;
+        public bool Advancing;
+    }
+
+    /// <summary>
+    /// A client's calls on one object take effect in the order in which they were made: see "Order" in docs/protocol.md.
+    ///
+    /// One call on each name has the turn, and the later ones wait in a line. A write is sent only in its turn. A read
+    /// is sent at once, and its answer is checked in its turn. Waiting writes are merged, so a line empties in a round
+    /// trip or two however fast it fills.
+    /// </summary>
+    sealed class Order
+    {
+        readonly Loop loop;
+        readonly Sightings sightings;
+        readonly Dictionary<string, Call> turns = new Dictionary<string, Call>();
+        readonly List<Call> calls = new List<Call>(); // all that aren't over, and some that have just ended
+        readonly Func<bool> tick;
+
+        public Order(Loop loop, Sightings sightings)
+        {
+            this.loop = loop;
+            this.sightings = sightings;
+            tick = Tick;
+        }
+
+        public void Join(Call call)
+        {
+            if (calls.Count == 0) loop.Every(tick);
+            calls.Add(call);
+            Call ahead;
+            if (!turns.TryGetValue(call.Name, out ahead))
+            {
+                turns.Add(call.Name, call);
+                call.Phase = Phase.HasTurn;
+                call.Send(call.Asked);
+                return;
+            }
+            if (ahead.Line == null) (ahead.Line = new Line()).Group.Add(ahead);
+            call.Line = ahead.Line;
+            call.Number = ++call.Line.Made;
+            call.Line.Waiting.Add(call);
+            if (!call.Asked.IsWrite) call.Send(call.Asked);
+        }
+
+        /// <summary>Fails a call that doesn't have the turn.</summary>
+        public void Leave(Call call, Exception error)
+        {
+            if (call.Phase == Phase.Queued) call.Line.Waiting.Remove(call);
+            Answer(call, default(State), error);
+        }
+
+        /// <summary>Takes the end of a call's request. A verdict that nothing changes is an error with a state.</summary>
+        public void Ended(Call call, State state, Exception error)
+        {
+            var line = call.Line;
+            if (line == null)
+            {
+                turns.Remove(call.Name);
+                Answer(call, state, error);
+            }
+            else if (call.Phase != Phase.HasTurn && error != null) Leave(call, error);
+            else if (call.Phase != Phase.HasTurn) call.Found = state;
+            else if (call.Asked.IsWrite || call.ReadAgain || error != null) Settle(call, state, error, line.MadeAtTurn);
+            else Check(call, state);
+        }
+
+        /// <summary>Decides, in a read's turn, whether the answer that it got is in order.</summary>
+        void Check(Call read, State found)
+        {
+            var line = read.Line;
+            var last = line.Last;
+            var comparable = (found.Version == "") == (last.Version == "");
+            if (last.Version == null || comparable && string.CompareOrdinal(found.Version, last.Version) >= 0) Settle(read, found, null, 0);
+            // If the read found an older version, then the last became current after the read began.
+            else if (!last.Partial && (comparable || line.Covers >= read.Number)) Settle(read, last.Copy(), null, 0);
+            else
+            {
+                read.ReadAgain = true;
+                read.Send(read.Asked);
+            }
+        }
+
+        /// <summary>Ends a call's turn, and that of the calls that were merged into it.</summary>
+        void Settle(Call sender, State state, Exception error, int covers)
+        {
+            var line = sender.Line;
+            var group = line.Group;
+            var kind = (error as TheseusException)?.Error ?? Error.Unavailable;
+            // A refusal, such as an overflow, may not hold for each of the writes by itself.
+            var split = group.Count > 1 && kind != Error.Unavailable && kind != Error.Unknown;
+            if (state.Version != null && !split && line.Waiting.Count > 0) Remember(line, state, covers);
+            if (error == null) Merge.ShareOut(group, state, this);
+            for (int i = 0, again = 0; error != null && i < group.Count; i++)
+            {
+                var call = group[i];
+                if (kind == Error.Unknown && !call.Asked.IsWrite) Answer(call, default(State), Merge.NoState()); // its own answer may show a later write
+                else if (kind == Error.Unknown || call == sender && !split) Answer(call, state, error);
+                else if (call.Phase != Phase.Over)
+                {
+                    call.Phase = Phase.Queued;
+                    call.Alone |= split;
+                    line.Waiting.Insert(again++, call);
+                }
+            }
+            group.Clear();
+            Advance(line, sender.Name);
+        }
+
+        static void Remember(Line line, State state, int covers)
+        {
+            if (state.Partial && state.Version == "") state.Version = "ff"; // above every version, so that the next read is made again
+            if (line.Last.Partial || state.Partial || state.Version != line.Last.Version)
+            {
+                line.Last = state.Copy();
+                line.Covers = 0;
+            }
+            line.Covers = Math.Max(line.Covers, covers);
+        }
+
+        /// <summary>Gives the turn to the next group. Many turns can end at once, so this loops instead of recursing.</summary>
+        void Advance(Line line, string name)
+        {
+            if (line.Advancing) return;
+            line.Advancing = true;
+            while (line.Group.Count == 0 && line.Waiting.Count > 0)
+            {
+                var count = Merge.Mergeable(line.Waiting);
+                for (var i = 0; i < count; i++)
+                {
+                    line.Group.Add(line.Waiting[i]);
+                    line.Waiting[i].Phase = Phase.Merged;
+                }
+                line.Waiting.RemoveRange(0, count);
+                line.MadeAtTurn = line.Made;
+                var sender = turns[name] = line.Group[count - 1];
+                sender.Phase = Phase.HasTurn;
+                if (sender.Asked.IsWrite) sender.Send(Merge.RequestFor(line.Group));
+                else if (sender.Found.Version != null) Check(sender, sender.Found);
+            }
+            line.Advancing = false;
+            if (line.Group.Count == 0) turns.Remove(name);
+        }
+
+        public void Answer(Call call, State state, Exception error)
+        {
+            if (call.Phase == Phase.Over) return;
+            call.Phase = Phase.Over;
+            call.Withdraw();
+            if (error == null || error is ConditionFailedException) sightings.Note(call.Name, state.Version);
+            call.Complete(state, error);
+        }
+
+        bool Tick()
+        {
+            foreach (var call in calls)
+                if (call.Phase != Phase.Over) call.Tick();
+            calls.RemoveAll(call => call.Phase == Phase.Over);
+            return calls.Count > 0;
+        }
+    }
+}
