@@ -46,6 +46,14 @@ groups:
           summary: "{{ $value }} shards would not survive the loss of a region."
           runbook: docs/runbook.md#a-dead-server
 
+      - alert: TheseusBackgroundWorkStarved
+        expr: theseus_background_wait_seconds > 5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no room for its {{ $labels.class }} background work."
+          runbook: docs/runbook.md#repair-or-a-drain-is-stuck
+
       - alert: TheseusDrainStuck
         expr: >-
           theseus_state{state="leaving"} == 1

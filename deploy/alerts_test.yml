@@ -65,6 +65,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'theseus_background_wait_seconds{job="c",instance="s",class="routine"}', values: 0x5 9x2 0x10 9x20}
+    alert_rule_test:
+      - {alertname: TheseusBackgroundWorkStarved, eval_time: 8m}
+      - alertname: TheseusBackgroundWorkStarved
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {job: c, instance: s, class: routine, severity: warning}
+            exp_annotations: {summary: "s has no room for its routine background work.", runbook: "docs/runbook.md#repair-or-a-drain-is-stuck"}
+
+  - interval: 1m
+    input_series:
       - {series: 'theseus_shards_degraded{job="c",instance="s"}', values: 96x60}
     alert_rule_test:
       - alertname: TheseusShortOfCopies

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/server"
 )
 
@@ -59,7 +60,7 @@ func (s *serverFlags) register(f *pflag.FlagSet) {
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without --credentials: anyone who reaches it may do anything")
 	f.Uint32Var(&s.cacheMB, "cache-mb", server.DefaultCacheMB, "memory for cached values and recent writes; the process needs about twice this")
 	f.Uint32Var(&s.namesMB, "names-mb", server.DefaultNamesMB, "memory for names, at 192 bytes and twice its length for each; beyond it new names are refused")
-	f.DurationVar(&cfg.Notice, "notice", server.DefaultNotice, "time that servers get between SIGTERM and SIGKILL; a drain hurries only as much as this demands")
+	f.DurationVar(&cfg.Notice, "notice", node.DefaultNotice, "time that servers get between SIGTERM and SIGKILL; a drain hurries only as much as this demands")
 	f.StringVar(&s.level, "log-level", "info", "debug, info, warn or error")
 	f.StringVar(&s.format, "log-format", "text", "text or json")
 	s.faults.register(f, cfg)

@@ -44,7 +44,7 @@ type Config struct {
 	Insecure           bool
 	CacheBytes         int64
 	NamesBytes         int64         // memory for names, beyond which new ones are refused; zero means DefaultNamesMB
-	Notice             time.Duration // from SIGTERM to SIGKILL; zero means DefaultNotice
+	Notice             time.Duration // from SIGTERM to SIGKILL; zero means node.DefaultNotice
 
 	// Restart asks for what Server.Restart does.
 	Restart <-chan os.Signal

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
@@ -31,7 +32,7 @@ func (s *Server) drain() error {
 		s.node.Drain()
 		s.announce(s.node.State())
 	})
-	notice := cmp.Or(s.cfg.Notice, DefaultNotice)
+	notice := cmp.Or(s.cfg.Notice, node.DefaultNotice)
 	clientsTold, timeout := false, min(neighbourWait, notice/3)
 	stranded := false
 	for reported := began; ; {

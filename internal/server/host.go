@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
@@ -25,6 +26,10 @@ func (h host) Time() uint64 {
 
 func (h host) Busy(write bool) bool {
 	return len(h.loads) > loadQueue/2 || write && h.store.Backlog() > maxDiskQueue
+}
+
+func (h host) Pressure() background.Pressure {
+	return background.Pressure{DiskQueue: int64(h.store.Backlog())}
 }
 
 func (h host) Yield(f func()) { h.yielded <- f }

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
@@ -56,7 +57,8 @@ var allStates = []api.State{api.Waiting, api.Live, api.Leaving, api.Restarting, 
 func (r readings) ofSelf(out scrape) {
 	var self api.Report
 	var calls int64
-	if !r.event(func() { self, calls = r.report(), r.calls }) {
+	var work [background.Classes]background.Stats
+	if !r.event(func() { self, calls, work = r.report(), r.calls, r.node.BackgroundStats() }) {
 		return
 	}
 	out.gauge("theseus_info", "Who this server is.", 1, "id", self.ID, "region", self.Region, "cluster_id", r.ClusterID(), "release", self.Release)
@@ -70,6 +72,13 @@ func (r readings) ofSelf(out scrape) {
 	out.gauge("theseus_fullness_ratio", fullHelp, float64(self.NamesPercent)/100, "resource", "names")
 	out.gauge("theseus_names_bytes", "Estimated memory for the names held here, tombstones included.", float64(r.store.Space().NameBytes))
 	out.gauge("theseus_clock_error_seconds", "How far this machine's clock is ahead of the cluster clock.", r.mesh.ClockError().Seconds())
+	for i, w := range work {
+		class := []string{"class", background.Class(i).String()}
+		out.add(prometheus.CounterValue, "theseus_background_work_bytes_total", "Background work done, as the bytes that would cost as much to copy.", float64(w.Done), class)
+		out.gauge("theseus_background_rate_bytes", "Background work that may be done in a second.", w.Rate, class...)
+		out.gauge("theseus_background_waiting", "Slices of background work that are waiting for their turn.", float64(w.Waiting), class...)
+		out.gauge("theseus_background_wait_seconds", "How long the oldest of those slices has waited.", w.Waited.Seconds(), class...)
+	}
 	out.gauge("theseus_requests_in_flight", "Clients' requests under way.", float64(calls))
 	watches := r.frontends.watches.Stats()
 	const watchedHelp = "Objects and places that this server's clients watch."

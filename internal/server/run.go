@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/mesh"
 	"github.com/theseus-mem/theseus/internal/store"
 )
@@ -127,7 +128,7 @@ func runOnce(ctx context.Context, cfg Config, asked *orders, drain <-chan struct
 	}
 	select {
 	case <-drain: // a signal, after which the platform kills the process; `theseus drain` has no deadline
-		s.event(func() { s.node.ExpectKill(cmp.Or(cfg.Notice, DefaultNotice)) })
+		s.event(func() { s.node.ExpectKill(cmp.Or(cfg.Notice, node.DefaultNotice)) })
 	default:
 	}
 	return s.drain()

@@ -140,7 +140,6 @@ func (s *Server) start(socks *sockets) {
 	s.background.Go(s.followCredentials)
 	s.background.Go(s.runMonitor)
 	s.background.Go(s.keepHistory)
-	s.background.Go(s.runCopyRate)
 	s.background.Go(s.answerTrafficCollectors)
 	for range bulkLoaders {
 		s.background.Go(func() { s.runLoads(s.bulkLoads) })

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -13,6 +14,8 @@ const (
 	// It runs eagerRotations times as fast while a server is short of memory for names, since
 	// tombstones are collected in the rotation, and a delete frees nothing until then.
 	eagerRotations = 6
+	// comparisonCost is an exchange of digests with each member, as so many objects copied.
+	comparisonCost = 4
 )
 
 // antiEntropy brings this server's copies up to date with the other members'.
@@ -21,7 +24,7 @@ const (
 // A copy is compared at once when there is reason to think that it lags. All the
 // copies are also compared in a slow rotation, to find background messages that were lost.
 type antiEntropy struct {
-	*scheduler
+	*env
 	ticker       *ticker
 	shards       *shardTable
 	members      *membership
@@ -95,16 +98,23 @@ func (a *antiEntropy) startComparisons() {
 		s := a.queue[0]
 		a.queue, s.lag.queued = a.queue[1:], false
 		a.comparing++
-		s.rescue.RepairDamaged()
-		s.AntiEntropy(func(ok bool) { // after a failure the rotation will try again
-			if ok {
-				s.lag.behind = s.lag.behind && s.lag.queued
-				s.CollectTombstones(a.threshold(s), a.gcAge) // it needs every member, and each has just answered
-			}
-			a.comparing--
-			a.After(0, a.startComparisons)
+		a.background.Submit(background.Routine, func() background.Work {
+			a.compare(s)
+			return background.Work{Objects: comparisonCost}
 		})
 	}
+}
+
+func (a *antiEntropy) compare(s *shard) {
+	s.rescue.RepairDamaged()
+	s.AntiEntropy(func(ok bool) { // after a failure the rotation will try again
+		if ok {
+			s.lag.behind = s.lag.behind && s.lag.queued
+			s.CollectTombstones(a.threshold(s), a.gcAge) // it needs every member, and each has just answered
+		}
+		a.comparing--
+		a.After(0, a.startComparisons)
+	})
 }
 
 func shortOfNames(m Member) bool { return m.Fullness.Has(NamesNearlyFull) }

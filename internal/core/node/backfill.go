@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
@@ -17,8 +18,6 @@ const (
 	// A shard with four complete copies waits longer: for a replacement to join, and then for a planned move.
 	backfillOfFiveAfter = 2500 * time.Millisecond
 	backfillOfFiveBy    = time.Minute
-	// reclaimSlots bounds the seats being taken back at once. Each copies very little.
-	reclaimSlots = 256
 
 	// spareAfter is how long a server that is given no shards counts as new.
 	spareAfter = 30 * time.Second
@@ -154,7 +153,7 @@ func (s *shard) hasSuspect() bool {
 func (b *backfill) start() {
 	for ; len(b.queue) > 0; b.queue = b.queue[1:] {
 		switch s := b.queue[0]; {
-		case s.NeedsBackfill() && b.filling >= warmSlots*b.mover.widening(), s.CanReclaim() && b.reclaims >= reclaimSlots:
+		case s.NeedsBackfill() && b.filling >= b.mover.deadlines.window(background.Urgent), s.CanReclaim() && b.reclaims >= mostCopies:
 			return
 		case s.NeedsBackfill():
 			s.Backfill(b.leaver(s), b.occupy(&b.filling))

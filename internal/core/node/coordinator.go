@@ -19,7 +19,6 @@ type coordinator struct {
 	*env
 	admitter  *admitter // for other servers' requests; the router has admitted its own
 	members   *membership
-	copyLoad  *copyLoad
 	timeBound *timeBound
 	expirer   *expirer
 	router    *router
@@ -60,7 +59,7 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, reply fun
 			return
 		}
 		if timed && !waited && res.Status == register.OK {
-			c.copyLoad.noteLatency(c.Now() - began)
+			c.background.NoteLatency(c.Now() - began)
 		}
 		reply(&Reply{ID: id, Result: res})
 	}

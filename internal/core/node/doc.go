@@ -33,7 +33,7 @@
 //	backfill     copies the shards in which this server stands in, or takes its seats back
 //	antiEntropy  brings lagging copies up to date
 //	expirer      deletes the objects whose time to live is over
-//	copyLoad     measures what package copyrate needs, and applies its rate
+//	deadlines    tells the scheduler of background work how urgent the copying is
 //
 // A client's operation goes from Node.Do through admitter, router and coordinator to
 // package register. A dead server is noticed by heartbeats, replaced by failover and

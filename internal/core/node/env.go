@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
@@ -20,13 +21,17 @@ type env struct {
 	seq    uint64 // see unique
 	rand   *rand.Rand
 	limits *limits.Limits
+
+	background *background.Scheduler
 }
 
 func newEnv(cfg Config, host Host) *env {
-	return &env{
+	e := &env{
 		scheduler: &scheduler{clock: host}, host: host, id: cfg.ID, region: cfg.Region, boot: cfg.Boot,
 		rand: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))), limits: cmp.Or(cfg.Limits, &limits.Default),
 	}
+	e.background = background.New(e.scheduler, cfg.Background)
+	return e
 }
 
 // unique returns a pair that no server has used or will use again.

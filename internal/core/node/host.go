@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/copyrate"
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -25,6 +25,8 @@ type Host interface {
 	Time() uint64
 	// Busy reports whether there is no room for a new operation.
 	Busy(write bool) bool
+	// Pressure says how much room there is for background work.
+	Pressure() background.Pressure
 	// Yield runs f through Node.Run, once the work that is waiting for this server's
 	// processors has had a turn. The node doesn't call it again until then.
 	Yield(f func())
@@ -80,11 +82,11 @@ type Config struct {
 	Boot      uint64 // random, and never used before; also seeds the node's choices
 	Restarted bool   // the disk has been used before, so peers must check it
 
-	GCThreshold int             // tombstones in a shard that are worth a reconfiguration; at least 1
-	GCAge       time.Duration   // that a tombstone must have before it is dropped
-	Limits      *limits.Limits  // or nil for the default
-	Notice      time.Duration   // that a drain must fit in, or zero for the default
-	CopyLimits  copyrate.Limits // or zero for the default
+	GCThreshold int               // tombstones in a shard that are worth a reconfiguration; at least 1
+	GCAge       time.Duration     // that a tombstone must have before it is dropped
+	Limits      *limits.Limits    // or nil for the default
+	Notice      time.Duration     // that a drain must fit in, or zero for the default
+	Background  background.Limits // or zero for the default
 	// SilenceTimeout is how long a member may send nothing before a stand-in takes
 	// its seat. With zero there are no heartbeats, and this server invites no stand-ins.
 	SilenceTimeout time.Duration

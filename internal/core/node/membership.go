@@ -32,6 +32,7 @@ type membership struct {
 	servers    map[quorum.ServerID]*server
 	graceUntil time.Duration
 	deaths     deathLog
+	neighbours int             // live servers in this region
 	anyFull    bool            // some running server has a Fullness flag
 	ledger     rollback.Ledger // diskCheck's; a forgotten server is deleted from it too
 }
@@ -52,7 +53,7 @@ type server struct {
 // update replaces the list of running servers, which must be sorted by id. It
 // returns those that have come up, and whether any server's state has changed.
 func (m *membership) update(running []Member) (cameUp []quorum.ServerID, changed bool) {
-	m.running, m.anyFull = running, false
+	m.running, m.anyFull, m.neighbours = running, false, 0
 	for _, s := range m.servers {
 		s.running = false
 	}
@@ -67,6 +68,9 @@ func (m *membership) update(running []Member) (cameUp []quorum.ServerID, changed
 		s := m.server(member.ID)
 		if member.State.Up() && !s.State().Up() {
 			cameUp = append(cameUp, member.ID)
+		}
+		if member.Region == m.region && member.State == placement.Live {
+			m.neighbours++
 		}
 		s.region, s.address, s.running = member.Region, member.Address, true
 		setState(member.ID, member.State)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -21,18 +22,6 @@ const (
 	// partitionFor is longer than gossip takes to give up a whole region.
 	partitionFor = time.Minute
 
-	// warmSlots bounds the shards being copied in. A copy from the same region
-	// takes several slots, as it is limited by bandwidth rather than by distance.
-	warmSlots     = 64
-	nearWarmSlots = 2
-	maxWidening   = 4
-	smallShard    = 256 << 10
-
-	// Shards that are copied side by side all finish together, and each must then fetch,
-	// unpaced, what was written meanwhile. So unless a copy has been lost, no more are
-	// begun than the copy rate can finish in warmWithin, though always leastWarming.
-	warmWithin   = 4 * time.Second
-	leastWarming = 8
 	// maxRemovals bounds the shards for which this server is proposing one member fewer.
 	maxRemovals = 16
 )
@@ -44,10 +33,11 @@ const (
 // failover has found no stand-in, and how shards are drained and balanced.
 type mover struct {
 	*env
-	ticker  *ticker
-	members *membership
-	shards  *shardTable
-	regions interface{ seemsCutOff(region string) bool }
+	ticker    *ticker
+	deadlines *deadlines
+	members   *membership
+	shards    *shardTable
+	regions   interface{ seemsCutOff(region string) bool }
 
 	outdated  bool // views or servers have changed since the last plan
 	plannedAt time.Duration
@@ -58,10 +48,7 @@ type mover struct {
 	warming []intent
 	// replanned holds the shards in which this server is a stand-in, and for which the plan has a move.
 	replanned map[quorum.Shard]bool
-	small     int // shards warmed in a row that had under smallShard bytes
-
-	rate       int64 // of copying, in bytes a second
-	shardBytes int64 // smoothed over the shards warmed; zero before the first
+	starting  bool // the next move is waiting for its turn
 }
 
 // intent is a move that is valid only while its shard's view doesn't change.
@@ -187,55 +174,30 @@ func (m *mover) abandon(s *shard) {
 	}
 }
 
-// startMoves begins queued moves while there are free slots.
+// startMoves begins the queued moves one at a time. Each waits for its turn behind the copying
+// that is under way, so no more shards are begun than it takes to use up the rate.
 func (m *mover) startMoves() {
 	m.warming = slices.DeleteFunc(m.warming, func(w intent) bool { return !m.shards.all[w.Shard].Warming() })
-	used := 0
-	for _, w := range m.warming {
-		used += slots(w.Reason)
+	if len(m.queue) == 0 || m.starting {
+		return
 	}
-	for len(m.queue) > 0 && used < warmSlots*m.widening() {
+	class := m.deadlines.class(m.shards.all[m.queue[0].Shard])
+	if m.starting = len(m.warming) < m.deadlines.window(class); m.starting {
+		m.background.Submit(class, m.startNext)
+	}
+}
+
+func (m *mover) startNext() (begun background.Work) {
+	for ; begun.Handovers == 0 && len(m.queue) > 0; m.queue = m.queue[1:] {
 		next := m.queue[0]
-		if (next.Reason != placement.Rereplicate || next.Relief) && !next.Doomed && len(m.warming) >= m.affordable() {
-			break
-		}
-		m.queue = m.queue[1:]
-		if s := m.shards.all[next.Shard]; s.View().Epoch() == next.epoch && s.Join(next.Out) {
-			m.warming = append(m.warming, next)
-			used += slots(next.Reason)
-		} else {
+		s := m.shards.all[next.Shard]
+		if s.View().Epoch() == next.epoch && s.Join(next.Out) {
+			m.warming, begun.Handovers = append(m.warming, next), 1
+		} else if !s.Warming() {
 			m.replanSoon()
 		}
 	}
-}
-
-// affordable is how many shards the copy rate can warm within warmWithin.
-func (m *mover) affordable() int {
-	return max(leastWarming, int(m.rate*int64(warmWithin/time.Second)/cmp.Or(m.shardBytes, unknownShardBytes)))
-}
-
-// setRate tells the mover the copy rate, which may allow more moves.
-func (m *mover) setRate(rate int) {
-	before := m.affordable()
-	if m.rate = int64(rate); len(m.queue) > 0 && m.affordable() > before+before/4 {
-		m.replanSoon()
-	}
-}
-
-func (m *mover) noteWarmed(bytes int64) {
-	m.shardBytes = max(1, (cmp.Or(m.shardBytes, bytes)+bytes)/2)
-	if m.small++; bytes >= smallShard {
-		m.small = 0
-	}
-}
-
-// widening multiplies the slots while the shards prove small. A small shard costs
-// round trips and fsyncs rather than bandwidth, and any number can share those.
-func (m *mover) widening() int { return min(1+m.small/4, maxWidening) }
-
-func slots(why placement.Reason) int {
-	if why == placement.Rereplicate {
-		return 1
-	}
-	return nearWarmSlots
+	m.starting = false
+	m.startMoves()
+	return begun
 }

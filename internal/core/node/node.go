@@ -36,7 +36,7 @@ type Node struct {
 	heartbeats  *heartbeats
 	failover    *failover
 	backfill    *backfill
-	copyLoad    *copyLoad
+	deadlines   *deadlines
 	expirer     *expirer
 	admitter    *admitter
 	coordinator *coordinator
@@ -55,23 +55,23 @@ func New(cfg Config, host Host) *Node {
 	n.shards = &shardTable{config: cfg.ClusterConfig}
 	n.members = &membership{env: e, servers: map[quorum.ServerID]*server{}}
 	n.directory = &directory{env: e, members: n.members, shards: n.shards}
-	n.antiEntropy = &antiEntropy{scheduler: e.scheduler, members: n.members, ticker: n.ticker, shards: n.shards, maxComparing: e.limits.Comparisons, gcThreshold: max(cfg.GCThreshold, 1), gcAge: cfg.GCAge}
+	n.antiEntropy = &antiEntropy{env: e, members: n.members, ticker: n.ticker, shards: n.shards, maxComparing: e.limits.Comparisons, gcThreshold: max(cfg.GCThreshold, 1), gcAge: cfg.GCAge}
 	n.diskCheck = newDiskCheck(e, cfg, n.shards, n.directory, n.antiEntropy)
 	n.members.ledger = n.diskCheck.ledger
 	n.amnesia = &amnesia{env: e, members: n.members, shards: n.shards}
 	n.timeBound = &timeBound{env: e, atStart: cfg.TimeBound, written: cfg.TimeBound, synced: cfg.TimeBound}
 	n.clock = &jumpDetector{env: e}
 	n.bootstrap = &bootstrap{env: e, members: n.members, config: &n.shards.config, self: n}
-	n.mover = &mover{env: e, ticker: n.ticker, members: n.members, shards: n.shards}
+	n.deadlines = &deadlines{env: e, members: n.members, shards: n.shards, notice: cmp.Or(cfg.Notice, DefaultNotice), shardBytes: unknownShardBytes}
+	n.mover = &mover{env: e, deadlines: n.deadlines, ticker: n.ticker, members: n.members, shards: n.shards}
 	n.replication = &replication{env: e, members: n.members, shards: n.shards, mover: n.mover}
 	n.backfill = &backfill{env: e, members: n.members, shards: n.shards, mover: n.mover, pending: true}
 	n.admitter = &admitter{env: e}
 	n.heartbeats = &heartbeats{env: e, admitter: n.admitter, Detector: detector.New(cfg.SilenceTimeout), members: n.members, shards: n.shards, backfill: n.backfill, outdated: true}
 	n.mover.regions = n.heartbeats
 	n.failover = &failover{env: e, heartbeats: n.heartbeats, members: n.members, shards: n.shards}
-	n.copyLoad = newCopyLoad(cfg, n.members, n.shards, n.mover)
 	n.expirer = &expirer{env: e, ticker: n.ticker, shards: n.shards, admitter: n.admitter}
-	n.coordinator = &coordinator{env: e, members: n.members, admitter: n.admitter, copyLoad: n.copyLoad, timeBound: n.timeBound, expirer: n.expirer}
+	n.coordinator = &coordinator{env: e, members: n.members, admitter: n.admitter, timeBound: n.timeBound, expirer: n.expirer}
 	n.router = &router{env: e, members: n.members, coordinator: n.coordinator, admitter: n.admitter, calls: map[uint64]*call{}}
 	n.coordinator.router = n.router
 	n.router.outliers = outliers{members: n.members, probes: n.router}
@@ -121,6 +121,8 @@ func (n *Node) onTick(stalled bool) (soon bool) {
 		if n.State() == placement.Live {
 			n.mover.plan(n.backfill.votedOut > 0)
 		}
+		n.deadlines.adjust(n.mover.warming, n.mover.queue)
+		n.mover.startMoves() // the rate may allow more
 		n.antiEntropy.rotate()
 		soon = n.handoff.Tick(n.leaving) || soon
 		soon = n.amnesia.announce() || soon

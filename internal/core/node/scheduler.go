@@ -35,7 +35,6 @@ type slot struct {
 const (
 	maxGrainBits = 24
 	maxSpare     = 8
-	leastStall   = 250 * time.Millisecond
 )
 
 type syncWait struct {
@@ -70,11 +69,6 @@ func (s *scheduler) wrote(seq uint64) {
 		s.syncingSince = s.Now()
 	}
 	s.written = seq
-}
-
-// diskStalled reports whether the fsync that is awaited has taken far longer than usual.
-func (s *scheduler) diskStalled() bool {
-	return s.synced < s.written && s.Now()-s.syncingSince > max(leastStall, 3*s.usualSync)
 }
 
 // AfterSync calls f once every change so far is durable, perhaps at once.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -137,7 +138,6 @@ func (s *shard) HedgeBudget() *register.HedgeBudget    { return &s.node.hedges }
 func (s *shard) Peer(id quorum.ServerID) register.Peer { return s.node.members.peer(id) }
 func (s *shard) Linked() quorum.Set                    { return s.node.host.Linked() }
 func (s *shard) Leaving() bool                         { return s.node.leaving }
-func (s *shard) Pace(bytes int, f func() bool)         { s.node.copyLoad.pacer.Pace(bytes, f) }
 func (s *shard) Limits() *limits.Limits                { return s.node.env.limits }
 func (s *shard) Failing(id quorum.ServerID) bool       { return s.node.heartbeats.failing(id) }
 func (s *shard) MayStandIn() bool {
@@ -149,6 +149,10 @@ func (s *shard) SinceClockJump() time.Duration        { return s.node.clock.sinc
 func (s *shard) After(d time.Duration, f func())      { s.node.env.After(d, f) }
 func (s *shard) Jitter(d time.Duration) time.Duration { return s.node.env.jitter(d) }
 func (s *shard) Unique() (boot, seq uint64)           { return s.node.env.unique() }
+
+func (s *shard) Pace(f func() background.Work) {
+	s.node.env.background.Submit(s.node.deadlines.class(s), f)
+}
 
 func (s *shard) Unrepaired(name string, unshared bool) { s.rescue.Unrepaired(name, unshared) }
 
@@ -184,16 +188,9 @@ func (s *shard) Entered() {
 func (s *shard) Reached(step reconfig.Step) {
 	n := s.node
 	switch step {
-	case reconfig.Consented:
-		if s.Complete() {
-			n.mover.noteWarmed(s.Copy().Bytes())
-		}
-		s.After(0, n.mover.startMoves)
 	case reconfig.StandingIn:
 		n.mover.serversChanged(true) // the backfill needs a fresh plan
-	case reconfig.Backfilled:
-		n.mover.noteWarmed(s.Copy().Bytes())
-	case reconfig.Abandoned, reconfig.Dropped, reconfig.Orphaned:
+	case reconfig.Consented, reconfig.Abandoned, reconfig.Dropped, reconfig.Orphaned:
 		s.After(0, n.mover.startMoves)
 	case reconfig.Installed:
 		n.antiEntropy.markLagging(s)

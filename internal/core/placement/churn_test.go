@@ -144,7 +144,7 @@ func (c *churn) copyShards(moves []Move) {
 		perShare := urgentShare
 		if m.Reason == Balance {
 			perShare = politeShare
-			if !m.Narrowing { // as in copyrate's Filling, from six polite sources at most
+			if !m.Narrowing { // as in node's balanceWithin, from six polite sources at most
 				perShare = min(max(time.Duration(float64(10*time.Second)*c.share()/float64(waiting[m.In])), politeShare/6), politeShare)
 			}
 		}

@@ -3,6 +3,7 @@ package reconfig
 import (
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
@@ -26,10 +27,8 @@ type Host interface {
 	Unrepaired(name string, unshared bool)
 	// ForFill may replace a damaged version from the disk by one that a fill can be given instead.
 	ForFill(name string, v register.Version) register.Version
-	// Pace is the rate limiter for background copying. It calls f when that
-	// many bytes may be sent or asked for.
-	// If f reports false, nothing was copied.
-	Pace(bytes int, f func() bool)
+	// Pace runs a slice of the shard's background work in its turn.
+	Pace(f func() background.Work)
 	// LostAndFound is the name in this shard under which to save a displaced version of the named object.
 	LostAndFound(name string) string
 	// MayStandIn reports whether this server may take a seat before it has the data.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -52,13 +53,13 @@ func (s *Shard) pull(p *pull) {
 
 func (s *Shard) advancePull(p *pull) {
 	for !p.ended && p.fetching < s.host.Limits().PullWindow {
-		chunk, bytes := s.nextChunk(p)
+		chunk := s.nextChunk(p)
 		if len(chunk) == 0 {
 			break
 		}
 		p.fetching++
 		if p.paced {
-			s.fetchInTurn(p, chunk, bytes)
+			s.fetchInTurn(p, chunk)
 		} else {
 			s.request(p, &Message{Kind: Fetch, Entries: chunk})
 		}
@@ -73,8 +74,8 @@ func (s *Shard) advancePull(p *pull) {
 }
 
 // nextChunk takes from wanted what the copy still lacks, up to a chunk.
-func (s *Shard) nextChunk(p *pull) (chunk []register.Entry, bytes int) {
-	most := s.host.Limits()
+func (s *Shard) nextChunk(p *pull) (chunk []register.Entry) {
+	most, bytes := s.host.Limits(), 0
 	for len(p.wanted) > 0 && len(chunk) < most.FetchNames && bytes < most.FetchBytes {
 		e := p.wanted[0]
 		p.wanted = p.wanted[1:]
@@ -82,47 +83,30 @@ func (s *Shard) nextChunk(p *pull) (chunk []register.Entry, bytes int) {
 			chunk, bytes = append(chunk, e), bytes+e.Size
 		}
 	}
-	return chunk, bytes
+	return chunk
 }
 
 func (s *Shard) lacks(e register.Entry) bool { return s.copy.Entry(e.Name).Tag.Less(e.Tag) }
 
 // fetchInTurn asks for a chunk when the pacer allows. Writes or another pull may have brought
 // its values by then. They are not fetched again, and a chunk with none left costs nothing.
-func (s *Shard) fetchInTurn(p *pull, chunk []register.Entry, bytes int) {
-	began := s.viewState
-	s.host.Pace(bytes, func() bool {
-		if s.viewState != began || p.ended {
-			return false
+func (s *Shard) fetchInTurn(p *pull, chunk []register.Entry) {
+	s.PaceInEra(func() (work background.Work) {
+		if chunk = slices.DeleteFunc(chunk, func(e register.Entry) bool { return p.ended || !s.lacks(e) }); len(chunk) == 0 {
+			s.afterSync(func() { s.chunkDone(p) }) // whatever brought the values may not be on disk yet
+			return work
 		}
-		if chunk = slices.DeleteFunc(chunk, func(e register.Entry) bool { return !s.lacks(e) }); len(chunk) > 0 {
-			s.request(p, &Message{Kind: Fetch, Entries: chunk, Paced: true})
-			return true
+		for _, e := range chunk {
+			work.Objects, work.Bytes = work.Objects+1, work.Bytes+e.Size
 		}
-		s.afterSync(func() { s.chunkDone(p) }) // whatever brought the values may not be on disk yet
-		return false
+		s.request(p, &Message{Kind: Fetch, Entries: chunk, Paced: true})
+		return work
 	})
 }
 
 func (s *Shard) chunkDone(p *pull) {
 	p.fetching--
 	s.advancePull(p)
-}
-
-// paceWithin paces work that is of no use once it has waited for limit.
-func (s *Shard) paceWithin(limit time.Duration, paced bool, bytes int, f func()) {
-	if !paced {
-		f()
-		return
-	}
-	began, queuedAt := s.viewState, s.host.Now()
-	s.host.Pace(bytes, func() bool {
-		wanted := s.viewState == began && s.host.Now()-queuedAt <= limit
-		if wanted {
-			f()
-		}
-		return wanted
-	})
 }
 
 func (s *Shard) request(p *pull, m *Message) {
@@ -249,9 +233,20 @@ func (s *Shard) fetch(to quorum.ServerID, m *Message) {
 	for ; count < len(m.Entries) && bytes < 2*s.host.Limits().FetchBytes; count++ {
 		bytes += s.copy.Entry(m.Entries[count].Name).Size
 	}
+	if !m.Paced {
+		s.sendValues(to, m, count, repairPolls)
+		return
+	}
 	// A puller that has given up asks again. Answering its old requests too would keep
 	// the queue so long that no answer was ever in time.
-	s.paceWithin(pacedPullTimeout, m.Paced, bytes, func() { s.sendValues(to, m, count, repairPolls) })
+	queuedAt := s.host.Now()
+	s.PaceInEra(func() background.Work {
+		if s.host.Now()-queuedAt > pacedPullTimeout {
+			return background.Work{}
+		}
+		s.sendValues(to, m, count, repairPolls)
+		return background.Work{Objects: count, Bytes: bytes}
+	})
 }
 
 // sendValues answers a Fetch with the first count of the values that it asks for.

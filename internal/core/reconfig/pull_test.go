@@ -3,10 +3,11 @@ package reconfig
 import (
 	"testing"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-func (s *stage) Pace(_ int, f func() bool) { f() }
+func (s *stage) Pace(f func() background.Work) { f() }
 
 // Two small objects are listed and fetched together, but the first has grown and fills the answer.
 func TestAPullAsksAgainForWhatDidNotFit(t *testing.T) {
@@ -29,10 +30,10 @@ func TestAPullAsksAgainForWhatDidNotFit(t *testing.T) {
 // slowStage is a stage whose pacer lets nothing through by itself.
 type slowStage struct {
 	*stage
-	queue []func() bool
+	queue []func() background.Work
 }
 
-func (s *slowStage) Pace(_ int, f func() bool) { s.queue = append(s.queue, f) }
+func (s *slowStage) Pace(f func() background.Work) { s.queue = append(s.queue, f) }
 
 // A value arrives by another way while its chunk waits for the pacer.
 func TestAPullDoesNotPayForWhatHasArrivedMeanwhile(t *testing.T) {
@@ -45,7 +46,7 @@ func TestAPullDoesNotPayForWhatHasArrivedMeanwhile(t *testing.T) {
 	s.runFor(s.Peer(2).Timeout)
 
 	s.Copy().Keep("a", register.Version{Tag: tag})
-	charged := pacer.queue[0]()
+	charged := pacer.queue[0]() != background.Work{}
 	if s.runFor(0); charged || s.last(Fetch) != nil || !done {
 		t.Fatalf("charged=%v done=%v, and it has asked for %v", charged, done, s.last(Fetch))
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -260,6 +261,17 @@ func (s *Shard) InEra(f func()) func() {
 
 func (s *Shard) after(d time.Duration, f func()) { s.host.After(d, s.InEra(f)) }
 func (s *Shard) afterSync(f func())              { s.host.AfterSync(s.InEra(f)) }
+
+// PaceInEra runs a slice of background work in its turn, unless the era has ended meanwhile.
+func (s *Shard) PaceInEra(f func() background.Work) {
+	began := s.era
+	s.host.Pace(func() background.Work {
+		if s.era != began {
+			return background.Work{}
+		}
+		return f()
+	})
+}
 
 // LoadInEra reads objects in bulk. It calls done unless the era has ended meanwhile.
 func (s *Shard) LoadInEra(names []string, done func([]register.Version)) {

@@ -3,6 +3,7 @@ package rescue
 import (
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
@@ -45,13 +46,10 @@ func (s *Shard) RepairDamaged() {
 
 func (s *Shard) repairNext(entries []register.Entry) {
 	if s.era().repairing = len(entries) > 0; s.era().repairing {
-		era := s.shard.Era()
-		s.host.Pace(entries[0].Size, func() bool {
-			if s.shard.Era() == era {
-				s.shard.Copy().Repair(entries[0].Name)
-				s.after(0, func() { s.repairNext(entries[1:]) })
-			}
-			return s.shard.Era() == era
+		s.shard.PaceInEra(func() background.Work {
+			s.shard.Copy().Repair(entries[0].Name)
+			s.after(0, func() { s.repairNext(entries[1:]) })
+			return background.Work{Objects: 1, Bytes: entries[0].Size}
 		})
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/copyrate"
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
@@ -26,7 +26,6 @@ type process struct {
 
 	clock
 	tickAt   time.Duration // true time of the next Tick
-	adjustAt time.Duration // by its own clock, when the copy-rate controller next runs
 	onTick   func()
 	readings int // of the clock, in this event
 
@@ -103,6 +102,13 @@ func (p *process) Busy(bool) bool {
 	return p.w.now < p.busyUntil || p.w.stormy && p.w.chance(p.w.mix.Loss/8)
 }
 
+func (p *process) Pressure() background.Pressure {
+	if p.w.now < p.busyUntil {
+		return background.Pressure{Busy: 1}
+	}
+	return background.Pressure{DiskQueue: int64(len(p.unsynced)) << 20}
+}
+
 func (p *process) Yield(f func()) {
 	p.w.after(time.Millisecond, func() { p.run(func() { p.node.Run(f) }) })
 }
@@ -148,10 +154,6 @@ func (p *process) tick() {
 		if p.stale != nil && p.mayVoteUnchallenged() {
 			p.w.remove(p.machine, "is detected at the last moment")
 			return
-		}
-		if now := p.Now(); now >= p.adjustAt {
-			p.adjustAt = now + copyrate.Interval
-			p.node.AdjustCopyRate(int64(len(p.unsynced)) << 20)
 		}
 		p.node.Tick()
 	})

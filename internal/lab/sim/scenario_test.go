@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/lab/history"
 )
@@ -124,9 +125,9 @@ func (s scene) describeDisks() (out string) {
 }
 
 var (
-	background = regexp.MustCompile(`gossip|hears of|bootstrap|synced ledger|synced time bound$`)
-	tagText    = regexp.MustCompile(`\d+\.\d+/\w+\.\d+`)
-	clutter    = regexp.MustCompile(`shard 0:? |\+\d{6,}| "[ku]0"| carrier| (round|id|flags)=\w+| range=\{.*\}|/\w+| ledger| value=\B| deleted=false|, knowing.*`)
+	chatter = regexp.MustCompile(`gossip|hears of|bootstrap|synced ledger|synced time bound$`)
+	tagText = regexp.MustCompile(`\d+\.\d+/\w+\.\d+`)
+	clutter = regexp.MustCompile(`shard 0:? |\+\d{6,}| "[ku]0"| carrier| (round|id|flags)=\w+| range=\{.*\}|/\w+| ledger| value=\B| deleted=false|, knowing.*`)
 )
 
 // traced returns what happens during f, in milliseconds from its first step and
@@ -147,7 +148,7 @@ func (s scene) traced(f func()) string {
 	for line := range strings.Lines(raw.String()) {
 		seconds, text, _ := strings.Cut(strings.TrimSpace(line), " ")
 		at, _ := time.ParseDuration(seconds + "s")
-		if background.MatchString(text) {
+		if chatter.MatchString(text) {
 			continue
 		}
 		if out.Len() == 0 {

@@ -1,0 +1,187 @@
+// Package background schedules the work that no client is waiting for, so that clients come first.
+//
+// Such work is cut into small slices, and each slice asks the Scheduler for its turn. A copy asks at
+// both ends. Heartbeats, agreement, the seal and the fill are small, and never ask.
+//
+// The Scheduler finds the server's spare rate as a congestion controller would. It raises that rate
+// while nothing else holds the work back, and lowers it when the processor, the disk or clients'
+// latency shows a queue. CockroachDB's elastic admission control works in the same way. Work with a
+// deadline goes first, and exceeds the spare rate by as much as the deadline needs.
+//
+// Invariant: each class always has a rate above zero, so nothing starves. No promise depends on any
+// rate. journal/background.md has the measurements.
+package background
+
+import (
+	"cmp"
+	"time"
+)
+
+// Class is a kind of work. Each has a queue of its own.
+type Class uint8
+
+const (
+	Urgent  Class = iota // copying for a drain, or for a shard that is short of a copy
+	Routine              // everything else
+	Classes
+)
+
+func (c Class) String() string { return [...]string{"urgent", "routine"}[c] }
+
+// Work is the size of a slice.
+type Work struct{ Bytes, Objects, Handovers int }
+
+// Limits are costs, and costs a second. The unit is what it takes to copy one byte.
+type Limits struct {
+	Least, First, Most     float64 // the spare rate. No deadline gets more than Most either
+	PerObject, PerHandover int     // the CPU and the syncs, beside the bytes
+}
+
+// DefaultLimits suit real disks and networks. A megabyte takes a few milliseconds of CPU at each end.
+var DefaultLimits = Limits{Least: 8 << 20, First: 32 << 20, Most: 400 << 20, PerObject: 2 << 10, PerHandover: 64 << 10}
+
+// Pressure is how hard the server is working, as its host has lately measured.
+type Pressure struct {
+	Busy      float64       // the share of the time in which the node was running
+	Wait      time.Duration // of an event for its turn
+	DiskQueue int64         // bytes waiting to be written
+}
+
+const (
+	// Interval is the least gap between two adjustments. It lets the last one take effect.
+	Interval = 200 * time.Millisecond
+
+	// Beyond any of these, clients queue behind background work.
+	mostBusy      = 0.6
+	mostWait      = 2 * time.Millisecond
+	mostDiskQueue = 2 << 20
+	// Queues in the network or at a peer show only in latency, as so much more than usual.
+	mostSlowdown = 1.1
+
+	// burst is the unused time that a class carries over, so that a late timer doesn't lower its rate.
+	burst = 10 * time.Millisecond
+)
+
+// Clock is the time and the timers of the Scheduler's server.
+type Clock interface {
+	Now() time.Duration
+	After(d time.Duration, f func())
+}
+
+// Scheduler runs each class's slices in order, each when the earlier ones have been paid for.
+// Its callers bound the queues: each job has only a few slices waiting.
+type Scheduler struct {
+	clock  Clock
+	limits Limits
+	spare  float64
+	queues [Classes]queue
+
+	// Since the last adjustment.
+	spent   int
+	ops     int
+	latency time.Duration // their sum
+
+	usualLatency time.Duration // the mean, while there is little background work
+}
+
+type queue struct {
+	slices []slice
+	needed float64 // rate
+	freeAt time.Duration
+	done   int64
+}
+
+type slice struct {
+	at  time.Duration
+	run func() Work
+}
+
+// New uses DefaultLimits if limits is zero.
+func New(clock Clock, limits Limits) *Scheduler {
+	limits = cmp.Or(limits, DefaultLimits)
+	return &Scheduler{clock: clock, limits: limits, spare: limits.First}
+}
+
+// Cost converts work to the unit of the rates.
+func (s *Scheduler) Cost(w Work) int {
+	return w.Bytes + w.Objects*s.limits.PerObject + w.Handovers*s.limits.PerHandover
+}
+
+// Submit calls run in the slice's turn, and never at once. run returns what it has done or begun.
+func (s *Scheduler) Submit(c Class, run func() Work) {
+	q, now := &s.queues[c], s.clock.Now()
+	if q.slices = append(q.slices, slice{now, run}); len(q.slices) == 1 {
+		s.clock.After(q.freeAt-now, func() { s.release(c) })
+	}
+}
+
+func (s *Scheduler) release(c Class) {
+	q, now := &s.queues[c], s.clock.Now()
+	cost := s.Cost(q.slices[0].run()) // it is still queued, so a slice that it submits starts no second timer
+	q.freeAt = max(q.freeAt, now-burst) + time.Duration(float64(cost)/s.Rate(c)*float64(time.Second))
+	q.done, s.spent = q.done+int64(cost), s.spent+cost
+	q.slices[0] = slice{}
+	if q.slices = q.slices[1:]; len(q.slices) > 0 {
+		s.clock.After(q.freeAt-now, func() { s.release(c) })
+	}
+}
+
+// Rate is the cost that a class may spend in a second.
+func (s *Scheduler) Rate(c Class) float64 {
+	if c == Routine && len(s.queues[Urgent].slices) > 0 {
+		return s.limits.Least / 2
+	}
+	return max(s.spare, min(s.queues[c].needed, s.limits.Most))
+}
+
+// Active reports whether any work is waiting, or has run since the last adjustment.
+func (s *Scheduler) Active() bool { return s.spent > 0 || s.waiting() }
+
+func (s *Scheduler) waiting() bool {
+	return len(s.queues[Urgent].slices)+len(s.queues[Routine].slices) > 0
+}
+
+// NoteLatency counts a client's operation.
+func (s *Scheduler) NoteLatency(took time.Duration) { s.ops, s.latency = s.ops+1, s.latency+took }
+
+// Adjust sets the rates. needed is the rate at which each class would meet its deadlines.
+func (s *Scheduler) Adjust(p Pressure, needed [Classes]float64) {
+	mean := s.latency / time.Duration(max(s.ops, 1))
+	slow := s.usualLatency > 0 && float64(mean-mostWait) > mostSlowdown*float64(s.usualLatency)
+	idle := !s.waiting() && float64(s.spent) < s.limits.Least*Interval.Seconds()/2
+	switch {
+	case slow && !idle, p.Busy > mostBusy, p.Wait > mostWait, p.DiskQueue > mostDiskQueue:
+		s.spare = max(s.spare*0.7, s.limits.Least)
+	case s.waiting():
+		s.spare = min(s.spare*1.15, s.limits.Most)
+	case idle:
+		s.spare += (s.limits.First - s.spare) / 16
+	}
+	if idle && s.ops > 0 {
+		s.usualLatency = cmp.Or(s.usualLatency, mean)
+		s.usualLatency += (mean - s.usualLatency) / 32
+	}
+	for c := range s.queues {
+		s.queues[c].needed = needed[c]
+	}
+	s.spent, s.ops, s.latency = 0, 0, 0
+}
+
+// Stats describes a class, for the metrics.
+type Stats struct {
+	Done    int64         // the cost of all that has run
+	Waiting int           // slices
+	Waited  time.Duration // by the first of them
+	Rate    float64
+}
+
+// Stats describes each class.
+func (s *Scheduler) Stats() (all [Classes]Stats) {
+	for c, q := range s.queues {
+		all[c] = Stats{Done: q.done, Waiting: len(q.slices), Rate: s.Rate(Class(c))}
+		if len(q.slices) > 0 {
+			all[c].Waited = s.clock.Now() - q.slices[0].at
+		}
+	}
+	return all
+}

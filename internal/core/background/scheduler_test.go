@@ -1,0 +1,99 @@
+package background
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const mb = 1 << 20
+
+// server has a Scheduler, and a clock whose timers run when told to.
+type server struct {
+	*Scheduler
+	now    time.Duration
+	timers []timer
+}
+
+type timer struct {
+	at  time.Duration
+	run func()
+}
+
+func (s *server) Now() time.Duration              { return s.now }
+func (s *server) After(d time.Duration, f func()) { s.timers = append(s.timers, timer{s.now + d, f}) }
+
+// newServer has endless work of the given classes.
+func newServer(classes ...Class) *server {
+	s := &server{}
+	s.Scheduler = New(s, Limits{})
+	for _, c := range classes {
+		s.keepBusy(c)
+	}
+	return s
+}
+
+func (s *server) keepBusy(c Class) {
+	s.Submit(c, func() Work { s.keepBusy(c); return Work{Bytes: mb / 4} })
+}
+
+// rates runs for 10 s, and returns each class's megabytes a second in the second half.
+func (s *server) rates(needed float64, feel func() Pressure) (rates [Classes]int64) {
+	var before [Classes]Stats
+	for began := s.now; s.now < began+10*time.Second; s.now += time.Millisecond {
+		if s.now%Interval == 0 {
+			s.Adjust(feel(), [Classes]float64{Urgent: needed})
+		}
+		if s.now == began+5*time.Second {
+			before = s.Stats()
+		}
+		for due := func(t timer) bool { return t.at <= s.now }; slices.ContainsFunc(s.timers, due); {
+			i := slices.IndexFunc(s.timers, due)
+			run := s.timers[i].run
+			s.timers = slices.Delete(s.timers, i, i+1)
+			run()
+		}
+	}
+	for c, after := range s.Stats() {
+		rates[c] = (after.Done - before[c].Done + 5*mb/2) / 5 / mb
+	}
+	return rates
+}
+
+func always(p Pressure) func() Pressure { return func() Pressure { return p } }
+
+func TestRates(t *testing.T) {
+	for name, c := range map[string]struct {
+		classes  []Class
+		pressure Pressure
+		needed   float64
+		want     [Classes]int64
+	}{
+		"an idle server gives all it may":    {[]Class{Routine}, Pressure{}, 0, [Classes]int64{0, 400}},
+		"a busy processor gives the least":   {[]Class{Routine}, Pressure{Busy: 0.9}, 0, [Classes]int64{0, 8}},
+		"so do events that wait":             {[]Class{Urgent}, Pressure{Wait: 5 * time.Millisecond}, 0, [Classes]int64{8, 0}},
+		"so does a queue for the disk":       {[]Class{Urgent}, Pressure{DiskQueue: 4 * mb}, 0, [Classes]int64{8, 0}},
+		"a deadline gets just what it needs": {[]Class{Urgent}, Pressure{Busy: 0.9}, 100 * mb, [Classes]int64{100, 0}},
+		"routine work yields, and goes on":   {[]Class{Urgent, Routine}, Pressure{}, 100 * mb, [Classes]int64{400, 4}},
+	} {
+		if got := newServer(c.classes...).rates(c.needed, always(c.pressure)); got != c.want {
+			t.Errorf("%s: %v MB a second, want %v", name, got, c.want)
+		}
+	}
+}
+
+// The network carries 60 MB a second beside the clients' traffic. The server itself is idle.
+func TestTheRateFindsWhatClientsTolerate(t *testing.T) {
+	s := newServer()
+	feel := func() Pressure {
+		if s.NoteLatency(50 * time.Millisecond); s.Rate(Urgent) > 60*mb {
+			s.NoteLatency(80 * time.Millisecond)
+		}
+		return Pressure{}
+	}
+	s.rates(0, feel)
+	s.keepBusy(Urgent)
+	if got := s.rates(0, feel)[Urgent]; got < 45 || got > 60 {
+		t.Errorf("%d MB a second", got)
+	}
+}

@@ -1,0 +1,166 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
+
+const (
+	// DefaultNotice is what Kubernetes and the shortest-lived cloud machines give.
+	DefaultNotice = 30 * time.Second
+	// A drain plans to copy for half of its notice. The rest is for the last handovers, and for bad luck.
+	// Half of a long notice is more than those need, so there the deadline recedes until ampleSlack is left.
+	ampleSlack = 30 * time.Second
+	// In a small region a leaver has so many of the shards that a death anywhere
+	// leaves some depending on it. It plans for a fifth of its notice.
+	smallRegion = 3
+	// rereplicateWithin is the deadline for a lost copy, from when the death is noticed.
+	rereplicateWithin = 6 * time.Second
+	// balanceWithin is the time constant with which a server that is short of its share takes that in.
+	// Such a server has capacity to spare, in proportion. Its sources still keep to their own rates.
+	balanceWithin = 10 * time.Second
+	// overdueWithin is the time given to work that has missed its deadline.
+	overdueWithin = time.Second
+
+	// Shards that are copied side by side all finish together, and each must then fetch, unpaced, what was
+	// written meanwhile. So no more are begun than the rate can finish in copyWithin, within these bounds.
+	copyWithin              = 4 * time.Second
+	leastCopies, mostCopies = 8, 256
+	// unknownShardBytes is the size that an empty server expects of a shard. It errs
+	// high: the sender limits the rate too, and lost time is hard to make up.
+	unknownShardBytes = 16 << 20
+)
+
+// deadlines tells package background how urgent this server's copying is. Both ends of a copy
+// work that out from the views and the gossip, and each assumes that the other's notice is its own.
+type deadlines struct {
+	*env
+	members *membership
+	shards  *shardTable
+	notice  time.Duration
+
+	adjustedAt time.Duration
+	shardBytes int // the mean of the complete copies here. Shards are hash ranges, so others are alike
+}
+
+// class is that of copying a shard, to or from this server.
+func (d *deadlines) class(s *shard) background.Class {
+	config := s.View().Current
+	notLive := func(id quorum.ServerID) bool { return d.members.notLiveFor(id) > 0 }
+	if s.shortSince != 0 || len(config.Members) < d.shards.config.Copies() || slices.ContainsFunc(config.Members, notLive) {
+		return background.Urgent
+	}
+	return background.Routine
+}
+
+// window is how many shards this server may copy in at once.
+func (d *deadlines) window(c background.Class) int {
+	return min(max(int(d.background.Rate(c)*copyWithin.Seconds())/max(d.shardBytes, 1), leastCopies), mostCopies)
+}
+
+// adjust gives the scheduler the rates that this server's copies and planned moves need, if that is due.
+func (d *deadlines) adjust(moves ...[]intent) {
+	if d.Now()-d.adjustedAt < background.Interval {
+		return
+	}
+	d.adjustedAt = d.Now()
+	var needed [background.Classes]float64
+	need := func(c background.Class, bytes int, left time.Duration) {
+		needed[c] += float64(d.background.Cost(background.Work{Bytes: bytes, Handovers: 1})) / max(left, overdueWithin).Seconds()
+	}
+	if d.background.Active() {
+		d.measureShards()
+		for _, s := range d.shards.all {
+			if left, ok := d.timeLeft(s); ok && s.Complete() {
+				need(background.Urgent, int(s.Copy().Bytes()), left)
+			} else if ok {
+				need(background.Urgent, max(d.shardBytes-int(s.Copy().Bytes()), d.shardBytes/8), left)
+			}
+		}
+		for _, m := range slices.Concat(moves...) {
+			switch s := d.shards.all[m.Shard]; {
+			case m.Relief && s.shortSince != 0:
+				need(background.Urgent, d.shardBytes, d.backfillTimeLeft(s))
+			case m.Reason == placement.Drain:
+				need(background.Urgent, d.shardBytes, d.drainTimeLeft(d.members.notLiveFor(m.Out)))
+			case m.Reason == placement.Rereplicate:
+				need(background.Urgent, d.shardBytes, rereplicateWithin-d.members.notLiveFor(m.Out))
+			case m.Out != 0 && !m.Narrowing:
+				need(background.Routine, d.shardBytes, balanceWithin)
+			}
+		}
+	}
+	d.background.Adjust(d.host.Pressure(), needed)
+}
+
+func (d *deadlines) measureShards() {
+	held, bytes := 0, 0
+	for _, s := range d.shards.all {
+		if s.Serves() && s.Complete() {
+			held, bytes = held+1, bytes+int(s.Copy().Bytes())
+		}
+	}
+	if d.shardBytes = unknownShardBytes; held > 0 {
+		d.shardBytes = bytes / held
+	}
+}
+
+// timeLeft is how soon a copy that is here must be sent, or completed. It reports false if there is no deadline.
+func (d *deadlines) timeLeft(s *shard) (left time.Duration, ok bool) {
+	if !s.Serves() && !s.VotedOut() {
+		return 0, false
+	}
+	within := func(t time.Duration) {
+		if !ok || t < left {
+			left, ok = t, true
+		}
+	}
+	if s.Leaving() {
+		within(d.drainTimeLeft(d.members.notLiveFor(d.id)))
+	}
+	if s.shortSince != 0 {
+		within(d.backfillTimeLeft(s))
+	}
+	for _, id := range s.View().Current.Members {
+		if d.members.server(id).State() == placement.Absent {
+			within(rereplicateWithin - d.members.notLiveFor(id))
+		}
+	}
+	return left, ok
+}
+
+// backfillTimeLeft is for a shard that has a stand-in.
+func (d *deadlines) backfillTimeLeft(s *shard) time.Duration {
+	switch age := d.Now() - s.shortSince; {
+	case s.finishesDrain():
+		return d.drainTimeLeft(d.members.notLiveFor(s.StandsInFor()))
+	case s.hasFourCopies(): // which leave no hurry
+		return d.drainTimeLeft(age)
+	case s.hasSuspect(): // the next swap is waiting for this copy
+		return 0
+	default:
+		return rereplicateWithin - age
+	}
+}
+
+func (d *deadlines) drainTimeLeft(age time.Duration) time.Duration {
+	if d.members.neighbours <= smallRegion {
+		return d.notice/5 - age
+	}
+	return max(d.notice/2, (age+d.notice-ampleSlack)/2) - age
+}
+
+// Background runs f when a slice of routine work that the host does by itself has its turn.
+func (n *Node) Background(bytes int, f func()) {
+	defer n.env.finishEvent()
+	n.env.background.Submit(background.Routine, func() background.Work { f(); return background.Work{Bytes: bytes} })
+}
+
+// BackgroundStats describes each class of background work.
+func (n *Node) BackgroundStats() [background.Classes]background.Stats {
+	return n.env.background.Stats()
+}
