@@ -27,7 +27,8 @@ Run logs are in [results](../results/README.md). Older entries may use names tha
 | [structure](structure.md) | folders for layers, a node made of parts, and a first reader's stumbles |
 | [storage](storage.md) | Pebble, and disks that fail |
 | [damage](damage.md) | a bad value costs one value; a refusal costs nothing |
-| [packs](packs.md) | copied values go round Pebble |
+| [packs](packs.md) | copied values went round Pebble |
+| [log](log.md) | one log for all values, in place of Pebble and packs |
 | [mesh](mesh.md) | links, gossip and time |
 | [clocks](clocks.md) | why the cluster clock is a median |
 | [fleet](fleet.md) | the storm of gossip that kept 600 servers from bootstrapping |

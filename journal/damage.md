@@ -72,6 +72,8 @@ spread because another member had a damaged value of another object. `spec/unrea
 
 ## Damage to Pebble's own files
 
+*[One log](log.md#damage) has since replaced Pebble, and with it the rebuild, the sums and the scavenger. Amnesia is as described here.*
+
 Values under 1 KB lie in Pebble's tables, where a corrupt block stops compactions for good. So the server stops, copies what it can read to a new database,
 and starts again under its own id. It may keep its votes only if it has forgotten nothing, and the digest in the last commit proves that: the heads and records
 that were found must add up to it. A lost block of heads is made up from the heads in front of the values, and a lost block of values becomes damaged values.

@@ -1,5 +1,7 @@
 # Copied values go round Pebble
 
+*[One log](log.md) has since replaced Pebble and the packs.*
+
 **The problem.** With six two-core servers at Driftline's load, making a dead server's 1.5 GB again took 25 to 40 s, and
 `bad-day.json` takes a second disk after 40. One run lost 960 objects. The newcomer's log said "memtable count limit reached"
 ten times in 14 s, and each time its clients' writes waited. Its profile had a third of its two cores in Pebble's write path:

@@ -1,5 +1,7 @@
 # Storage
 
+*[One log](log.md) has since replaced Pebble and the packs.*
+
 **The problem.** One server's share of Driftline is 100,000 objects, 1.5 GB, 2,300 synced writes and 4,300
 reads a second on two cores, while whole shards come and go. A disk that is full, stuck or damaged must never
 cause a wrong answer. An earlier comparison chose Pebble with values kept apart from keys: 0.46 cores, against 1.3

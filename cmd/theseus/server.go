@@ -59,7 +59,7 @@ func (s *serverFlags) register(f *pflag.FlagSet) {
 	f.StringVar(&cfg.Credentials.HTTPKey, "http-key", "", "its private key (PEM)")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without --credentials: anyone who reaches it may do anything")
 	f.Uint32Var(&s.cacheMB, "cache-mb", server.DefaultCacheMB, "memory for cached values and recent writes; the process needs about twice this")
-	f.Uint32Var(&s.namesMB, "names-mb", server.DefaultNamesMB, "memory for names, at 192 bytes and twice its length for each; beyond it new names are refused")
+	f.Uint32Var(&s.namesMB, "names-mb", server.DefaultNamesMB, "memory for names, at 256 bytes and twice its length for each; beyond it new names are refused")
 	f.DurationVar(&cfg.Notice, "notice", node.DefaultNotice, "time that servers get between SIGTERM and SIGKILL; a drain hurries only as much as this demands")
 	f.StringVar(&s.level, "log-level", "info", "debug, info, warn or error")
 	f.StringVar(&s.format, "log-format", "text", "text or json")

@@ -29,7 +29,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/mesh"
-	"github.com/theseus-mem/theseus/internal/store"
 )
 
 // Config is how a server is run.
@@ -99,10 +98,6 @@ const (
 
 // DefaultCacheMB keeps a server within 2 GB of memory, even when it is overloaded.
 const DefaultCacheMB = 600
-
-// storeCache is the store's part of the cache, which is mostly for recent writes.
-// The rest holds whole values in the node, where a read costs far less.
-func (c Config) storeCache() int64 { return min(c.CacheBytes*2/5, store.DefaultCacheBytes) }
 
 func (c Config) namesBytes() int64 { return cmp.Or(c.NamesBytes, DefaultNamesMB<<20) }
 

@@ -27,7 +27,7 @@ const (
 )
 
 func (c Config) storeOptions() store.Options {
-	return store.Options{Dir: c.DataDir, Region: c.Region, CacheBytes: c.storeCache(), Logger: c.Logger, FS: c.FS}
+	return store.Options{Dir: c.DataDir, Region: c.Region, Logger: c.Logger, FS: c.FS}
 }
 
 // openStore turns the store's callbacks into events for the node.
@@ -44,15 +44,19 @@ func (s *Server) openStore() (*store.Store, error) {
 			s.post(event{run: func() { s.node.ValueDamaged(shard, name, tag) }})
 		}
 	}
+	opts.Pace = func(bytes int) {
+		if turn := make(chan struct{}); s.started.Load() && s.event(func() { s.node.Background(bytes, func() { close(turn) }) }) {
+			select {
+			case <-turn:
+			case <-s.life.Done():
+			}
+		}
+	}
 	return store.Open(opts)
 }
 
 // readRecords decodes what the node saved before this start.
 func (s *Server) readRecords() (cfg node.Config, addresses addressBook, err error) {
-	records, err := s.store.Records()
-	if err != nil {
-		return cfg, addresses, err
-	}
 	running := s.store.Lineage().Running()
 	cfg = node.Config{ID: s.store.ID(), Region: s.cfg.Region, Boot: running.Boot, Restarted: running.Number > 1, Records: map[quorum.Shard]reconfig.Record{}}
 	cfg.GCThreshold = gcThreshold
@@ -60,7 +64,7 @@ func (s *Server) readRecords() (cfg node.Config, addresses addressBook, err erro
 		cfg.GCAge = votelog.RetryWindow + 2*time.Second // for the last retry to finish
 	}
 	cfg.Notice, cfg.SilenceTimeout = s.cfg.Notice, detector.DefaultTimeout
-	for key, b := range records {
+	for key, b := range s.store.Records() {
 		switch key {
 		case clusterConfigKey:
 			cfg.ClusterConfig, err = wire.DecodeClusterConfig(b)

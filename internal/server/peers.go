@@ -3,14 +3,12 @@ package server
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
-	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/mesh"
 	"github.com/theseus-mem/theseus/internal/wire"
 )
@@ -103,12 +101,6 @@ func (p peers) Receive(from *mesh.Hello, progress uint64, frames [][]byte) {
 				break
 			}
 			p.metrics.copied(from.Region == p.cfg.Region, len(frame))
-			// The node gets the values once they are on disk, so storing them costs it only their tags.
-			if p.store.Pack(e.Shard, versions(m.Objects), func(release func()) {
-				p.post(event{run: func() { p.deliver(from, progress, e); release() }})
-			}) {
-				continue
-			}
 		default:
 			if len(frame) > smallFrame && p.store.Backlog() > dropDiskQueue {
 				continue
@@ -138,16 +130,6 @@ func (p peers) deliver(from *mesh.Hello, progress uint64, batch ...node.Envelope
 		_, bootstrap := e.Body.(*node.Bootstrap)
 		if mine := p.cluster.Load(); bootstrap || mine == 0 || from.Cluster == mine {
 			p.node.Receive(from.ID, e)
-		}
-	}
-}
-
-func versions(objects []reconfig.Object) iter.Seq2[string, register.Version] {
-	return func(yield func(string, register.Version) bool) {
-		for _, o := range objects {
-			if !yield(o.Name, o.Version) {
-				return
-			}
 		}
 	}
 }

@@ -122,7 +122,6 @@ func (r readings) ofDisk(out scrape) {
 	out.counter("theseus_disk_syncs_total", "Commits synced.", float64(disk.Commits))
 	out.counter("theseus_disk_sync_seconds_total", "Time spent on those commits.", disk.SyncTime.Seconds())
 	out.counter("theseus_disk_written_bytes_total", "Bytes in those commits.", float64(disk.BytesWritten))
-	out.counter("theseus_disk_stalls_total", "Commits that waited for the store's background work.", float64(disk.WriteStalls))
 	out.gauge("theseus_disk_backlog_bytes", "Bytes waiting to be synced.", float64(r.store.Backlog()))
 	if free, err := r.store.FreeBytes(); err == nil {
 		out.gauge("theseus_disk_free_bytes", "Room left where the data folder is.", float64(free))

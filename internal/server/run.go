@@ -4,19 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/mesh"
 	"github.com/theseus-mem/theseus/internal/store"
-)
-
-// A disk that needs more than maxRebuilds, none of them lasting rebuildMemory, is failing.
-const (
-	maxRebuilds   = 3
-	rebuildMemory = time.Hour
 )
 
 // orders is what an operator has asked of the process. It outlives each Server,
@@ -40,9 +32,7 @@ func newOrders() *orders {
 // Trouble with the disk costs as little as is safe:
 //
 //   - A damaged value is fetched from a peer, and the server keeps running.
-//   - If the store's own structure is damaged, the server stops, rebuilds the store
-//     from what can be read, and starts again with its identity and its votes.
-//   - If the rebuild can't prove some shards complete, the server gives up its votes
+//   - If the store can't prove some shards complete, the server gives up its votes
 //     in those, and keeps the rest (reconfig/amnesia.go).
 //   - If any shard may have lost something, or a peer has seen the disk further on, the
 //     server can keep no promise. The disk is set aside, and the process carries on
@@ -55,50 +45,18 @@ func Run(ctx context.Context, cfg Config, drain <-chan struct{}) error {
 	}
 	asked := newOrders()
 	defer asked.askDrain()
-	for rebuilds := 0; ; {
-		began := time.Now()
+	for {
 		err := runOnce(ctx, cfg, asked, drain)
-		if time.Since(began) > rebuildMemory {
-			rebuilds = 0
-		}
-		switch {
-		case errors.Is(err, mesh.ErrForgotten):
-			err = setAside(cfg, err)
-		case !errors.Is(err, store.ErrDamaged):
+		if !errors.Is(err, mesh.ErrForgotten) && !errors.Is(err, store.ErrDamaged) {
 			return err
-		case rebuilds == maxRebuilds:
-			return fmt.Errorf("%w, again after %d rebuilds; replace this server", err, rebuilds)
-		default:
-			rebuilds++
-			err = rebuild(ctx, cfg, err)
 		}
-		if err != nil {
+		if err := setAside(cfg, err); err != nil {
 			return err
 		}
 		if asked.restarting.Load() {
 			return ErrRestart
 		}
 	}
-}
-
-// rebuild leaves the data folder ready for another start, as the same server if possible.
-func rebuild(ctx context.Context, cfg Config, damage error) error {
-	cfg.Logger.Error("the store is damaged; rebuilding it from what can be read", "reason", damage)
-	began := time.Now()
-	unreadable, err := store.Rebuild(ctx, cfg.storeOptions())
-	outcome := "nothing was forgotten"
-	if errors.Is(err, store.ErrDamaged) {
-		cfg.Logger.Error("something is missing from the store; finding out from which shards", "reason", err)
-		unreadable, err = store.RebuildPartly(ctx, cfg.storeOptions())
-		outcome = "only the shards that are complete keep their votes"
-	}
-	if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrFull) {
-		return setAside(cfg, err)
-	}
-	if err == nil {
-		cfg.Logger.Info("rebuilt the store; "+outcome, "values_to_fetch", unreadable, "took", time.Since(began).Round(time.Millisecond))
-	}
-	return err
 }
 
 func runOnce(ctx context.Context, cfg Config, asked *orders, drain <-chan struct{}) error {

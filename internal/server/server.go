@@ -101,9 +101,7 @@ func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Se
 	if shards := s.node.Amnesia(); shards > 0 {
 		s.log.Error("this disk may have forgotten something of some shards; withdrawing from those, and serving the rest", "shards", shards)
 	}
-	if err := s.store.Entries(s.node.Restore); err != nil {
-		return nil, err
-	}
+	s.store.Entries(s.node.Restore)
 	s.votes.Claim(saved.Boot)
 	s.published.init(saved.ClusterConfig.Cluster())
 	s.mesh, err = mesh.New(mesh.Config{

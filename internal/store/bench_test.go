@@ -14,20 +14,24 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
 // One server's share of workloads/driftline.json.
 const (
-	shareObjects = 100_000
-	shareShards  = 200
-	shareWrites  = 2300
-	shareReads   = 4300
-	shareZipf    = 0.9
+	shareShards = 200
+	shareWrites = 2300
+	shareReads  = 4300
+	shareZipf   = 0.9
 )
 
-var shareTime = flag.Duration("share.time", time.Minute, "how long BenchmarkShare offers its load")
+var (
+	shareTime    = flag.Duration("share.time", time.Minute, "how long BenchmarkShare offers its load")
+	shareObjects = flag.Int("share.objects", 100_000, "its objects, of 15 KB on average")
+	shareRate    = flag.Float64("share.rate", 1, "multiplies its rates")
+)
 
 // BenchmarkShare offers that load to a real disk, alone and beside a copy that
 // replaces whole shards. Give it two cores:
@@ -37,7 +41,7 @@ func BenchmarkShare(b *testing.B) {
 	for _, bulkMB := range []int{0, 75} {
 		b.Run(fmt.Sprintf("copy=%dMBps", bulkMB), func(b *testing.B) {
 			l := newLoad(b)
-			for l.copied < shareObjects {
+			for l.copied < *shareObjects {
 				l.copyNext()
 				for l.store.Flush(); l.store.Backlog() > 8<<20; {
 					time.Sleep(time.Millisecond)
@@ -69,7 +73,7 @@ type pendingWrite struct {
 
 func newLoad(b *testing.B) *load {
 	l := &load{rng: rand.New(rand.NewPCG(1, 2))}
-	for i := range shareObjects {
+	for i := range *shareObjects {
 		l.names = append(l.names, fmt.Sprintf("world/%d/object", i))
 	}
 	noise := version(1, 1<<20).Value.Data
@@ -93,7 +97,7 @@ func (l *load) synced(seq uint64) {
 
 func (l *load) popular() int {
 	const e = 1 - shareZipf
-	return int(math.Pow(1+l.rng.Float64()*(math.Pow(shareObjects, e)-1), 1/e)) - 1
+	return int(math.Pow(1+l.rng.Float64()*(math.Pow(float64(*shareObjects), e)-1), 1/e)) - 1
 }
 
 func (l *load) put(i int) (seq uint64, size int) {
@@ -103,7 +107,7 @@ func (l *load) put(i int) (seq uint64, size int) {
 
 // copyNext writes the next object of the shard being copied, having dropped the old copy.
 func (l *load) copyNext() int {
-	const perShard = shareObjects / shareShards
+	perShard := *shareObjects / shareShards
 	shard, nth := l.copied/perShard*73%shareShards, l.copied%perShard
 	if l.copied++; nth == 0 {
 		l.store.DropShard(quorum.Shard(shard))
@@ -115,7 +119,8 @@ func (l *load) copyNext() int {
 func (l *load) reader(wanted <-chan int) {
 	for i := range wanted {
 		began := time.Now()
-		_, _ = l.store.Get(quorum.Shard(i%shareShards), l.names[i]) // Failed reports errors
+		v, _ := l.store.Get(quorum.Shard(i%shareShards), l.names[i]) // Failed reports errors
+		bufpool.Put(v.Value.Data)
 		took := time.Since(began)
 		l.mu.Lock()
 		l.reads = append(l.reads, took)
@@ -126,17 +131,17 @@ func (l *load) reader(wanted <-chan int) {
 func (l *load) run(b *testing.B, bulkRate float64) {
 	var readers sync.WaitGroup
 	wanted := make(chan int, 4096)
-	for range 4 {
+	for range 16 {
 		readers.Go(func() { l.reader(wanted) })
 	}
 	before, stats, began := usage(), l.store.Stats(), time.Now()
 	var writes, reads, bulk, worstDisk float64
 	for ; time.Since(began) < *shareTime; time.Sleep(200 * time.Microsecond) {
-		elapsed := time.Since(began).Seconds()
+		elapsed := time.Since(began).Seconds() * *shareRate
 		l.mu.Lock()
 		for ; writes < elapsed*shareWrites; writes++ {
 			seq, _ := l.put(l.popular())
-			l.waiting = append(l.waiting, pendingWrite{seq, began.Add(time.Duration(writes / shareWrites * 1e9))})
+			l.waiting = append(l.waiting, pendingWrite{seq, began.Add(time.Duration(writes / shareWrites / *shareRate * 1e9))})
 		}
 		l.mu.Unlock()
 		for bulk < elapsed*bulkRate && l.store.Backlog() < 1<<20 {
@@ -164,7 +169,6 @@ func (l *load) run(b *testing.B, bulkRate float64) {
 	b.ReportMetric(float64(end.Commits-stats.Commits)/seconds, "commits/s")
 	b.ReportMetric(float64(after.Oublock-before.Oublock)*512/float64(end.BytesWritten-stats.BytesWritten), "written/byte")
 	b.ReportMetric(worstDisk, "disk/live")
-	b.ReportMetric(float64(end.WriteStalls-stats.WriteStalls), "stalls")
 	b.ReportMetric(float64(after.Maxrss>>10), "rss-MB")
 }
 
@@ -174,7 +178,7 @@ func (l *load) reopen(b *testing.B) {
 	must(b, err)
 	b.ReportMetric(time.Since(began).Seconds()*1000, "open-ms")
 	began = time.Now()
-	must(b, s.Entries(func(quorum.Shard, register.Entry) {}))
+	s.Entries(func(quorum.Shard, register.Entry) {})
 	b.ReportMetric(time.Since(began).Seconds()*1000, "entries-ms")
 	must(b, s.Close())
 }

@@ -1,9 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,22 +15,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
 // before calls hook ahead of each operation on fs, which fails if hook does.
 func before(fs vfs.FS, hook func(errorfs.Op) error) vfs.FS {
-	return errorfs.Wrap(reuseInTwoSteps{fs}, errorfs.InjectorFunc(hook))
-}
-
-// reuseInTwoSteps avoids MemFS.ReuseForWrite, which takes a read lock twice and
-// so deadlocks with a power cut on another goroutine.
-type reuseInTwoSteps struct{ vfs.FS }
-
-func (fs reuseInTwoSteps) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := fs.Rename(old, name); err != nil {
-		return nil, err
-	}
-	return fs.OpenReadWrite(name, c)
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(hook))
 }
 
 func isWrite(op errorfs.Op) bool { return op.Kind.ReadOrWrite() == errorfs.OpIsWrite }
@@ -55,10 +51,39 @@ func (h history) extend(r *rig, rng *rand.Rand, n int) error {
 	return nil
 }
 
+const smallSegment = 32 << 10
+
+// small is a store that goes through segments quickly, and cleans only when told to.
+func small(fs vfs.FS) Options {
+	return Options{Dir: testDir, FS: fs, tick: time.Hour, leastSegment: smallSegment}
+}
+
+// unchanged says that the commits after from, up to to, change no contents.
+func (h history) unchanged(from, to uint64) {
+	for at := from + 1; h[from].objects != nil && at <= to; at++ {
+		h[at] = h[from]
+	}
+}
+
+// live is extend with cleaning after every five batches.
+func (h history) live(r *rig, rng *rand.Rand, n int) error {
+	for ; n > 0; n -= 5 {
+		if err := h.extend(r, rng, 5); err != nil {
+			return err
+		}
+		at := r.Progress()
+		err := r.clean(n%4 > 0)
+		if h.unchanged(at, r.Progress()+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // check opens a disk, which must hold exactly what it did at some Progress from least on.
-func (h history) check(t *testing.T, fs vfs.FS, least uint64) {
+func (h history) check(t *testing.T, fs vfs.FS, least uint64) contents {
 	t.Helper()
-	r := mustOpen(t, Options{FS: fs})
+	r := mustOpen(t, small(fs))
 	defer r.Close()
 	got, err := readAll(t, r.Store)
 	must(t, err)
@@ -70,48 +95,102 @@ func (h history) check(t *testing.T, fs vfs.FS, least uint64) {
 	if at < least || !got.equal(want) {
 		t.Fatalf("came back at %d with %d objects; %d was acknowledged, and %d had %d", at, len(got.objects), least, at, len(want.objects))
 	}
+	return got
 }
 
-// The power is cut at random points of a life that spans creation, several
-// logs, flushes, compactions and the deletion of spare logs.
+// The power is cut before every change to the disk, in a life that spans creation,
+// restarts, cleaning, checkpoints, and the reuse and deletion of segments.
 func TestPowerCut(t *testing.T) {
 	type cut struct {
 		fs    *vfs.MemFS
 		acked uint64
 	}
 	var store atomic.Pointer[Store]
-	var ops atomic.Uint64
-	mem, cuts := vfs.NewCrashableMem(), make(chan cut, 1000)
+	var ops, reused, removed atomic.Uint64
+	mem, cuts := vfs.NewCrashableMem(), make(chan cut, 10_000)
 	fs := before(mem, func(op errorfs.Op) error {
-		s, n := store.Load(), ops.Add(1)
-		routine := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSyncData
-		if !isWrite(op) || s != nil && routine && n%13 != 0 {
+		if !isWrite(op) || op.Kind == errorfs.OpFileClose {
 			return nil
 		}
+		if isSegment := strings.HasSuffix(op.Path, segmentSuffix); isSegment && op.Kind == errorfs.OpRename {
+			reused.Add(1)
+		} else if isSegment && op.Kind == errorfs.OpRemove {
+			removed.Add(1)
+		}
 		var c cut
-		if s != nil {
+		if s := store.Load(); s != nil {
 			c.acked = s.Progress()
 		}
-		c.fs = powerCut(mem, n)
-		select {
-		case cuts <- c:
-		default:
-		}
+		c.fs = powerCut(mem, ops.Add(1))
+		cuts <- c
 		return nil
 	})
-	r, h := mustOpen(t, Options{FS: fs}), history{}
-	store.Store(r.Store)
-	must(t, h.extend(r, rand.New(rand.NewPCG(2, 2)), 250))
-	must(t, r.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	for range 2 {
-		must(t, r.dropLogs(r.measure().logs))
-		must(t, h.extend(r, rand.New(rand.NewPCG(6, r.Progress())), 10))
+	h, rng := history{}, rand.New(rand.NewPCG(2, 2))
+	for _, batches := range []int{250, 10, 10} {
+		r := mustOpen(t, small(fs))
+		store.Store(r.Store)
+		must(t, h.live(r, rng, batches))
+		must(t, r.Close())
 	}
-	must(t, r.Close())
 	close(cuts)
-	t.Logf("%d cuts", len(cuts))
+	if t.Logf("%d cuts", len(cuts)); reused.Load() == 0 || removed.Load() == 0 {
+		t.Fatal("no segment was reused, or none removed")
+	}
 	for c := range cuts {
 		h.check(t, c.fs, c.acked)
+	}
+}
+
+// Here commits go on during cleaning and checkpoints, and reads beside them. Each batch says which it is.
+func TestPowerCutBesideBackgroundWork(t *testing.T) {
+	const batches, filler = 1500, 3 * scanSlice
+	mem, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(7, 7))
+	opts := small(mem)
+	r := mustOpen(t, opts)
+	for n := range filler { // so that a checkpoint lets the writer in half-way through a shard
+		r.Put(quorum.Shard(n%2), fmt.Sprint("filler-", n), register.Version{Tag: register.Tag{Time: 1}, Value: register.Value{Deleted: true}})
+	}
+	var background sync.WaitGroup
+	var done atomic.Bool
+	background.Go(func() {
+		for !done.Load() {
+			if err := cmp.Or(r.clean(true), r.checkpoint()); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	background.Go(func() {
+		for n := 0; !done.Load(); n++ {
+			if _, err := r.Get(quorum.Shard(n%4), fmt.Sprint("object-", n%13)); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	type cut struct {
+		fs    *vfs.MemFS
+		acked int
+	}
+	var cuts []cut
+	states := []contents{newContents()}
+	for n := 1; n <= batches; n++ {
+		next := states[n-1].clone()
+		next.mutate(r.Store, rng)
+		next.records["batch"], states = []byte(fmt.Sprint(n)), append(states, next)
+		seq := r.SetRecord("batch", next.records["batch"])
+		if r.Flush(); n%10 == 0 {
+			cuts = append(cuts, cut{powerCut(mem, uint64(n)), n - 1})
+		}
+		must(t, r.sync(seq))
+	}
+	done.Store(true)
+	background.Wait()
+	for _, c := range cuts {
+		r := mustOpen(t, small(c.fs))
+		got, err := readAll(t, r.Store)
+		n, _ := strconv.Atoi(string(got.records["batch"]))
+		if must(t, errors.Join(err, r.Close())); n < c.acked || !got.equal(states[n]) {
+			t.Fatalf("came back at batch %d, or with other contents; %d was acknowledged", n, c.acked)
+		}
 	}
 }
 
@@ -139,22 +218,22 @@ func TestFlushedChangesCommitTogether(t *testing.T) {
 // One write in turn fails, from the first of Open on. The disk then works
 // again, which must not tempt the store to carry on.
 func TestFailedWriteIsNeverAcknowledged(t *testing.T) {
-	for nth := int64(1); nth < 260; nth += 1 + nth/70*2 {
+	for nth := int64(1); nth < 260; nth++ {
 		cause, want := syscall.EIO, ErrFailing
 		if nth%2 == 0 {
 			cause, want = syscall.ENOSPC, ErrFull
 		}
 		var writes atomic.Int64
 		mem, h := vfs.NewCrashableMem(), history{}
-		r, err := tryOpen(Options{FS: before(mem, func(op errorfs.Op) error {
+		r, err := tryOpen(small(before(mem, func(op errorfs.Op) error {
 			if isWrite(op) && op.Kind != errorfs.OpLock && op.Kind != errorfs.OpFileClose && writes.Add(1) == nth {
 				return cause
 			}
 			return nil
-		})})
+		})))
 		var acked uint64
 		if err == nil {
-			err = h.extend(r, rand.New(rand.NewPCG(3, 3)), 300)
+			err = h.live(r, rand.New(rand.NewPCG(3, 3)), 300)
 			synced := r.synced.Load()
 			r.SetRecord("late", []byte{1})
 			if closed := r.Close(); !errors.Is(closed, want) || r.synced.Load() != synced {
@@ -166,7 +245,11 @@ func TestFailedWriteIsNeverAcknowledged(t *testing.T) {
 			t.Fatalf("write %d failed with %v, and the store said %v", nth, cause, err)
 		}
 		h.check(t, powerCut(mem, 0), acked)
-		h.check(t, mem, acked)
+		// What a restart has found must last, though it may not have been synced before.
+		found := h.check(t, mem, acked)
+		if got, err := readAll(t, mustOpen(t, small(powerCut(mem, 0))).Store); err != nil || !got.equal(found) {
+			t.Fatalf("write %d: a power cut undid what a restart had found, or gave %v", nth, err)
+		}
 	}
 }
 
@@ -185,6 +268,40 @@ func TestStallIsReportedWhileStuck(t *testing.T) {
 	r.Close()
 	if !errors.Is(err, ErrFailing) || r.synced.Load() != 0 {
 		t.Fatalf("got %v, with %d acknowledged", err, r.synced.Load())
+	}
+}
+
+// No step of this checkpoint is near the limit, but together they take longer.
+func TestASlowCheckpointIsNoFailingDisk(t *testing.T) {
+	const tick = 50 * time.Millisecond
+	var slow atomic.Bool
+	r := mustOpen(t, Options{tick: tick, FS: before(vfs.NewMem(), func(op errorfs.Op) error {
+		if slow.Load() && isWrite(op) && strings.HasSuffix(op.Path, ".new") && op.Kind != errorfs.OpFileClose {
+			time.Sleep(3 * tick)
+		}
+		return nil
+	})})
+	slow.Store(true)
+	path := r.path(storeDir, checkpointFiles[1])
+	must(t, r.fs.Remove(path))
+	eventually(t, "the copy is written again", func() bool { _, err := r.fs.Stat(path); return err == nil })
+	must(t, r.Close())
+}
+
+func TestACheckpointThatHangsOnTheDiskFailsIt(t *testing.T) {
+	var hang atomic.Bool
+	hung := make(chan struct{})
+	r := mustOpen(t, Options{tick: 20 * time.Millisecond, FS: before(vfs.NewMem(), func(op errorfs.Op) error {
+		if hang.Load() && strings.HasSuffix(op.Path, ".new") {
+			<-hung
+		}
+		return nil
+	})})
+	defer close(hung)
+	hang.Store(true)
+	must(t, r.fs.Remove(r.path(storeDir, checkpointFiles[1])))
+	if err := r.sync(1); err == nil || !strings.Contains(err.Error(), "a write has taken") {
+		t.Fatalf("got %v", err)
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -59,37 +58,42 @@ func (all files) with(t testing.TB, changed string, instead []byte) vfs.FS {
 	return fs
 }
 
-// livedIn returns the disk of a server that crashed with data in the deepest
-// level, in level 0 and in two logs.
-func livedIn(t *testing.T) (files, history, uint64) {
-	var holdFlush atomic.Bool
-	mem, release := vfs.NewCrashableMem(), make(chan struct{})
-	r := mustOpen(t, Options{FS: before(mem, func(op errorfs.Op) error {
-		if holdFlush.Load() && op.Kind == errorfs.OpCreate && !strings.HasSuffix(op.Path, ".log") {
-			<-release
-		}
-		return nil
-	})})
-	defer close(release)
-	h, rng := history{}, rand.New(rand.NewPCG(4, 4))
-	must(t, h.extend(r, rng, 10))
-	must(t, r.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	must(t, h.extend(r, rng, 3))
-	must(t, r.db.Flush())
-	must(t, h.extend(r, rng, 3))
-	holdFlush.Store(true)
-	_, err := r.db.AsyncFlush()
-	must(t, err)
-	must(t, h.extend(r, rng, 3))
-	return readFiles(t, powerCut(mem, 0), testDir), h, r.Progress()
+// synced makes a disk on which all the files would survive a power cut.
+func (all files) synced(t *testing.T) *vfs.MemFS {
+	mem := vfs.NewCrashableMem()
+	for path, data := range all {
+		dir := folder{mem, mem.PathDir(path)}
+		must(t, dir.make())
+		f, err := mem.Create(path, vfs.WriteCategoryUnspecified)
+		must(t, err)
+		_, err = f.Write(append([]byte{}, data...))
+		must(t, errors.Join(err, f.Sync(), f.Close(), dir.sync()))
+	}
+	return mem
 }
+
+// livedIn returns the disk of a server that crashed with data in segments before its checkpoint
+// and in several of the tail, some of which had been used before. It also returns the path of the tail's first.
+func livedIn(t *testing.T) (disk files, h history, last uint64, tail string) {
+	mem := vfs.NewCrashableMem()
+	r, h, rng := mustOpen(t, small(mem)), history{}, rand.New(rand.NewPCG(4, 4))
+	must(t, h.live(r, rng, 35))
+	must(t, r.checkpoint())
+	must(t, h.extend(r, rng, 9))
+	if from := r.last.from.segment; r.index.end.segment <= from || len(r.index.segments) <= int(r.index.end.segment-from)+1 {
+		t.Fatal("the disk lacks a kind of segment")
+	}
+	return readFiles(t, powerCut(mem, 0), testDir), h, r.Progress(), r.segmentPath(r.last.from.segment)
+}
+
+func inTail(path, tail string) bool { return strings.HasSuffix(path, segmentSuffix) && path >= tail }
 
 // harms lists damaged forms of a file: missing, cut short, and with a bit flipped.
 func harms(data []byte, rng *rand.Rand) map[string][]byte {
 	all := map[string][]byte{"missing": nil, "empty": {}}
 	for i := 0; i < 40 && len(data) > 0; i++ {
 		at := rng.IntN(len(data))
-		if i%2 == 0 { // footers, indexes and the newest records are at the end
+		if i%2 == 0 { // the newest commits are at the end
 			at = len(data) - 1 - rng.IntN(min(len(data), 200))
 		}
 		if i%4 < 1 || i%8 == 1 {
@@ -105,18 +109,19 @@ func harms(data []byte, rng *rand.Rand) map[string][]byte {
 
 // Damage to any file is refused, or does no harm, or leaves exactly an earlier
 // state under that state's own Progress, or costs values that can be put back.
+// Outside the identity and the tail of the log, it costs nothing but values.
 func TestDamagedFiles(t *testing.T) {
-	disk, h, last := livedIn(t)
+	disk, h, last, tail := livedIn(t)
 	h.check(t, disk.with(t, "", nil), last)
-	for _, kind := range []string{".log", ".sst", ".blob", "MANIFEST", identityFile} {
-		if !strings.Contains(fmt.Sprint(reflect.ValueOf(disk).MapKeys()), kind) {
-			t.Fatalf("the disk has no %s file to damage", kind)
-		}
-	}
+	seen := map[string]bool{}
 	for path, data := range disk {
 		outcomes := map[string]int{}
 		for harm, instead := range harms(data, rand.New(rand.NewPCG(5, uint64(len(data))))) {
 			outcome, err := openDamaged(t, disk.with(t, path, instead), h, last)
+			mild := outcome == "harmless" || outcome == "found by reading" && strings.HasSuffix(path, segmentSuffix)
+			if seen[outcome] = true; err == nil && !mild && !inTail(path, tail) && !strings.HasSuffix(path, identityFile) {
+				err = errors.New(outcome)
+			}
 			if err != nil {
 				t.Errorf("%s, %s: %v", path, harm, err)
 			}
@@ -124,11 +129,14 @@ func TestDamagedFiles(t *testing.T) {
 		}
 		t.Log(path, outcomes)
 	}
+	if len(seen) < 4 {
+		t.Fatalf("the only outcomes are %v", seen)
+	}
 }
 
 func openDamaged(t *testing.T, fs vfs.FS, h history, last uint64) (outcome string, err error) {
 	was := readFiles(t, fs, testDir)
-	r, err := tryOpen(Options{FS: fs})
+	r, err := tryOpen(small(fs))
 	if errors.Is(err, ErrDamaged) {
 		for path, now := range readFiles(t, fs, testDir) {
 			if string(now) != string(was[path]) {
@@ -148,10 +156,10 @@ func openDamaged(t *testing.T, fs vfs.FS, h history, last uint64) (outcome strin
 	got, err := readAll(t, r.Store)
 	at := r.Lineage().Running().Progress
 	switch {
+	case errors.Is(err, ErrBadValue) && at < last:
+		return "earlier state", repairAll(t, r, h[at])
 	case errors.Is(err, ErrBadValue):
 		return "found by reading", repairAll(t, r, h[at])
-	case errors.Is(err, ErrDamaged) && errors.Is(<-r.failure, ErrDamaged):
-		return "found by reading", nil
 	case err != nil:
 		return "", err
 	case !got.equal(h[at]):
@@ -183,6 +191,36 @@ func repairAll(t *testing.T, r *rig, want contents) error {
 	return nil
 }
 
+// A flip in any byte of the tail but a value's or the last commit's is noticed. It never passes for the end of the log.
+func TestAGapInTheLogIsNoEndOfIt(t *testing.T) {
+	disk, _, last, tail := livedIn(t)
+	m, err := parseSummary(firstFrame(disk).body)
+	must(t, err)
+	for path, data := range disk {
+		for f := range frames(data, m.logMarker) {
+			if !inTail(path, tail) || f.progress <= m.from.progress || f.progress == last {
+				continue
+			}
+			for _, at := range []int{0, 9, 15, 21, 25, 29, 33, f.size() - 1} {
+				if _, err := tryOpen(small(disk.with(t, path, flipped(data, f.offset+at)))); !errors.Is(err, ErrDamaged) {
+					t.Fatalf("byte %d of commit %d of %d: %v", at, f.progress, last, err)
+				}
+			}
+		}
+	}
+}
+
+func firstFrame(disk files) frame {
+	f, _ := parseFrame(disk[checkpointPaths[0]])
+	return f
+}
+
+func flipped(data []byte, at int) []byte {
+	data = append([]byte{}, data...)
+	data[at] ^= 1
+	return data
+}
+
 func TestScrubFindsWhatNobodyReads(t *testing.T) {
 	mem := vfs.NewMem()
 	r := mustOpen(t, Options{FS: mem})
@@ -190,11 +228,11 @@ func TestScrubFindsWhatNobodyReads(t *testing.T) {
 		r.Put(0, fmt.Sprint(100+n), version(n+1, 50<<10))
 	}
 	must(t, r.sync(60))
-	must(t, r.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	must(t, r.sync(r.SetRecord("later", []byte{1}))) // the last commit could pass for a torn one
 	must(t, r.Close())
 	disk := readFiles(t, mem, testDir)
 	for path, data := range disk {
-		if strings.HasSuffix(path, ".blob") {
+		if strings.HasSuffix(path, segmentSuffix) {
 			data[len(data)*9/10] ^= 1
 		}
 	}

@@ -17,22 +17,20 @@ const (
 	lockFile        = "theseus.lock"
 	identityFile    = "theseus.id"
 	newIdentityFile = "theseus.id.new" // the server never ran, so it can be made again
-	engineDir       = "theseus.db"
-	newEngineDir    = "theseus.db.new" // Rebuild is writing it
-	oldEngineDir    = "theseus.db.old" // Rebuild has replaced it
+	storeDir        = "theseus.db"     // the log and the checkpoint
 	setAsideDir     = "set-aside"
 	newSetAsideDir  = "set-aside.new" // the server is being moved in here
 )
 
 // serverFiles are the names that make up one server.
-var serverFiles = []string{identityFile, newIdentityFile, engineDir}
+var serverFiles = []string{identityFile, newIdentityFile, storeDir}
 
 type folder struct {
 	fs  vfs.FS
 	dir string
 }
 
-func (s *Store) folder() folder { return folder{s.opts.FS, s.opts.Dir} }
+func (f folder) sub(name string) folder { return folder{f.fs, f.path(name)} }
 
 // inOrder runs steps until one fails. A step that follows an fsync relies on it,
 // and must not run if the fsync failed.
@@ -47,10 +45,6 @@ func inOrder(steps ...func() error) error {
 
 func (f folder) renamer(from, to string) func() error {
 	return func() error { return f.fs.Rename(f.path(from), f.path(to)) }
-}
-
-func (f folder) remover(name string) func() error {
-	return func() error { return f.fs.RemoveAll(f.path(name)) }
 }
 
 func (f folder) path(names ...string) string {
@@ -126,17 +120,12 @@ func (f folder) identity() (who identity, found bool, err error) {
 		return who, false, diskError(err)
 	}
 	if !slices.Contains(names, identityFile) {
-		if slices.Contains(names, engineDir) && !slices.Contains(names, newIdentityFile) {
+		if slices.Contains(names, storeDir) && !slices.Contains(names, newIdentityFile) {
 			return who, false, because(ErrDamaged, "%s is missing", identityFile)
 		}
 		return who, false, nil
 	}
-	file, err := f.fs.Open(f.path(identityFile))
-	if err != nil {
-		return who, false, diskError(err)
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, 64<<10))
+	text, err := f.read(identityFile)
 	if err != nil {
 		return who, false, diskError(err)
 	}
@@ -144,15 +133,20 @@ func (f folder) identity() (who identity, found bool, err error) {
 	return who, true, err
 }
 
+// read returns the whole of a file.
+func (f folder) read(name string) ([]byte, error) {
+	file, err := f.fs.Open(f.path(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
 // beginServer clears away any half-made server and starts on another.
 func (f folder) beginServer(who identity) error {
-	if err := f.fs.RemoveAll(f.path(engineDir)); err != nil {
-		return err
-	}
-	if err := f.sync(); err != nil {
-		return err
-	}
-	return f.draftIdentity(who)
+	removeStore := func() error { return f.fs.RemoveAll(f.path(storeDir)) }
+	return inOrder(removeStore, f.sync, func() error { return f.draftIdentity(who) }, f.sub(storeDir).make)
 }
 
 func (f folder) draftIdentity(who identity) error {

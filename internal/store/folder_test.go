@@ -6,9 +6,13 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
 func TestRefusedFolderIsUnchanged(t *testing.T) {
@@ -35,7 +39,7 @@ func TestRefusedFolderIsUnchanged(t *testing.T) {
 		}},
 		"data gone": {ErrDamaged, func(dir string) {
 			used(dir, "a")
-			must(t, os.RemoveAll(filepath.Join(dir, engineDir)))
+			must(t, os.RemoveAll(filepath.Join(dir, storeDir)))
 		}},
 	} {
 		dir := t.TempDir()
@@ -75,18 +79,17 @@ func TestSetAside(t *testing.T) {
 }
 
 func TestStartingAfreshAfterDamage(t *testing.T) {
-	opts := Options{Dir: t.TempDir()}
+	opts := Options{Dir: t.TempDir(), tick: time.Hour}
 	r := mustOpen(t, opts)
 	must(t, r.sync(r.Put(0, "x", version(1, 10<<10))))
-	must(t, r.db.Flush())
-	must(t, r.Close())
-	r = mustOpen(t, opts) // with nothing cached
-	tables, _ := filepath.Glob(filepath.Join(opts.Dir, engineDir, "*.sst"))
-	for _, table := range tables {
-		must(t, os.Truncate(table, 100))
+	for _, name := range checkpointFiles {
+		must(t, os.Truncate(filepath.Join(opts.Dir, storeDir, name), 100))
+	}
+	if err := r.clean(false); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("with half of each checkpoint: %v", err)
 	}
 	if _, err := r.Get(0, "x"); !errors.Is(err, ErrDamaged) || !errors.Is(r.Close(), ErrDamaged) {
-		t.Fatalf("reading from half a file: %v", err)
+		t.Fatalf("reading afterwards: %v", err)
 	}
 	must(t, SetAside(opts))
 	if mustOpen(t, opts).ID() == r.ID() {
@@ -114,5 +117,29 @@ func TestInterruptedSetAside(t *testing.T) {
 		if aside := mustOpen(t, Options{Dir: filepath.Join(dir, setAsideDir)}); aside.ID() != old.ID() {
 			t.Fatalf("stopped at step %d: %v is in place and %v set aside, and %v is lost", stopAt, now.ID(), aside.ID(), old.ID())
 		}
+	}
+}
+
+// The first disk to be set aside may hold the last copy of a shard.
+func TestEverySetAsideDiskIsKeptAndCanBeRead(t *testing.T) {
+	opts, want := Options{Dir: t.TempDir()}, map[quorum.ServerID]register.Version{}
+	for n := range uint64(3) {
+		r := mustOpen(t, opts)
+		want[r.ID()] = version(n+1, 2000)
+		must(t, r.sync(r.Put(7, "x", want[r.ID()])))
+		must(t, r.Close())
+		must(t, SetAside(opts))
+	}
+	disks, err := SetAsideDisks(opts)
+	if must(t, err); len(disks) != len(want) {
+		t.Fatalf("%v are kept, of %d", disks, len(want))
+	}
+	for _, disk := range disks {
+		remains, err := OpenRemains(Options{Dir: disk.Dir})
+		must(t, err)
+		if got, err := remains.Get(7, "x"); err != nil || remains.ID() != disk.ID || !reflect.DeepEqual(got, want[disk.ID]) {
+			t.Errorf("%s has tag %v and error %v", filepath.Base(disk.Dir), got.Tag, err)
+		}
+		remains.Close()
 	}
 }

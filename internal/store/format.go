@@ -1,9 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
+	"iter"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -13,185 +14,202 @@ import (
 
 // diskFormat is the version of all that this file describes, and of the records kept
 // in it. A disk of any other format is refused.
-const diskFormat = 4
-
-// A key's first byte says what it holds. An object has two keys, and its head (the
-// tag, size and checksum) is under both. So a start can list every object without
-// reading a value, a read needs only one key, and either head can stand in for the other.
-const (
-	sumsSpace    = 'd' // the digest by shard (sums.go), rewritten by every commit
-	headSpace    = 'h' // shard, name: head
-	lineageSpace = 'l' // the Lineage
-	recordSpace  = 'r' // name: opaque bytes
-	stateSpace   = 's' // state, rewritten by every commit
-	valueSpace   = 'v' // shard, name: head, then the value's bytes unless they are in a pack
-	spareSpace   = 'w' // a key of the lineage, a record or the state: the same again (spare.go)
-)
+const diskFormat = 5
 
 var (
-	lineageKey = []byte{lineageSpace}
-	sumsKey    = []byte{sumsSpace}
-	stateKey   = []byte{stateSpace}
 	be         = binary.BigEndian
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-func appendObjectKey(b []byte, space byte, shard quorum.Shard, name string) []byte {
-	return append(be.AppendUint32(append(b, space), uint32(shard)), name...)
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+// frame is the unit of both the log and the checkpoint. In the log it is one commit.
+//
+//	marker, owner, progress, body's length, changes' length, body's CRC, CRC | body | changes
+//
+// The last CRC covers the header and the changes, but not the body. So a damaged value costs no tag.
+type frame struct {
+	// marker is random. It is new for each start's log and for each checkpoint, and no client
+	// can learn it. So the bytes of a value, or of an earlier life of the file, can't pass for a frame.
+	marker   uint64
+	owner    uint32 // in the log, the segment's number; in a checkpoint, the shard
+	progress uint64
+
+	body, changes []byte
+	bodySum       uint32
+	offset        int // in the bytes that it was found in
 }
 
-func parseObjectKey(key []byte) (quorum.Shard, string, error) {
-	if len(key) < 5 {
-		return 0, "", because(ErrDamaged, "key %q is too short", key)
+const frameHeaderSize = 8 + 4 + 8 + 4 + 4 + 4 + 4
+
+// beginFrame leaves room for a header. The body comes next, then the changes, and then seal.
+func beginFrame(b []byte) []byte { return append(b, make([]byte, frameHeaderSize)...) }
+
+// seal fills in the header of b, which is one whole frame.
+func (f frame) seal(b []byte, bodySize int) {
+	body, changes := b[frameHeaderSize:][:bodySize], b[frameHeaderSize+bodySize:]
+	h := be.AppendUint64(be.AppendUint32(be.AppendUint64(b[:0], f.marker), f.owner), f.progress)
+	h = be.AppendUint32(be.AppendUint32(be.AppendUint32(h, uint32(len(body))), uint32(len(changes))), checksum(body))
+	be.PutUint32(b[len(h):], crc32.Update(checksum(h), castagnoli, changes))
+}
+
+func (f frame) size() int         { return frameHeaderSize + len(f.body) + len(f.changes) }
+func (f frame) bodyIsWhole() bool { return checksum(f.body) == f.bodySum }
+
+// parseFrame reads the frame at the start of b, if there is a sound one.
+func parseFrame(b []byte) (frame, bool) {
+	r := reader{rest: b}
+	f := frame{marker: r.uint64(), owner: r.uint32(), progress: r.uint64()}
+	bodySize, changesSize := r.uint32(), r.uint32()
+	f.bodySum = r.uint32()
+	sum := r.uint32()
+	f.body, f.changes = r.bytes(bodySize), r.bytes(changesSize)
+	return f, !r.failed && sum == crc32.Update(checksum(b[:frameHeaderSize-4]), castagnoli, f.changes)
+}
+
+// frames yields the sound frames that have the marker, and skips whatever lies between them.
+func frames(data []byte, marker uint64) iter.Seq[frame] {
+	return func(yield func(frame) bool) {
+		pattern := be.AppendUint64(nil, marker)
+		for offset := 0; ; {
+			skip := bytes.Index(data[offset:], pattern)
+			if skip < 0 {
+				return
+			}
+			f, ok := parseFrame(data[offset+skip:])
+			if f.offset = offset + skip; !ok {
+				offset = f.offset + 1
+			} else if offset = f.offset + f.size(); !yield(f) {
+				return
+			}
+		}
 	}
-	return quorum.Shard(be.Uint32(key[1:])), string(key[5:]), nil
 }
 
-// head is a version's metadata: everything but the bytes of its value.
+type object struct {
+	shard quorum.Shard
+	name  string
+}
+
+// head is all that is known of a version but the bytes of its value.
 type head struct {
 	tag       register.Tag
-	size, sum uint32
-	deleted   bool
-	lost      bool // the value was damaged, and its bytes have been dropped
 	expires   uint64
+	size, sum uint32
 	at        place
+	deleted   bool
+	lost      bool // the value was damaged, and its bytes have been given up
 }
 
-// A head is a tag without its RMW, a size, a sum, one of these kinds, a place if
-// it is packed, the tag's RMW if the kind has the bit withRMW, the expiry if it has
-// the bit withExpiry, and a checksum.
-const (
-	plainHead = iota
-	deletedHead
-	packedHead
-	lostHead
-
-	withRMW    = 1 << 7
-	withExpiry = 1 << 6
-
-	kindAt     = tags.PlainSize + 4 + 4
-	headSize   = kindAt + 1 + 4
-	placeSize  = 4 + 4
-	rmwSize    = 8
-	expirySize = 8
-)
-
-func headOf(v register.Version, at place) head {
-	return head{tag: v.Tag, size: uint32(len(v.Value.Data)), sum: v.Value.Sum, deleted: v.Value.Deleted, lost: v.Value.Damaged, expires: v.Value.Expires, at: at}
-}
-
-func (h head) packed() bool { return h.at != place{} }
+// place is where a value lies in the log. An empty or lost value has the zero place.
+type place struct{ segment, offset uint32 }
 
 func (h head) entry(name string) register.Entry {
 	return register.Entry{Name: name, Tag: h.tag, Size: int(h.size), Deleted: h.deleted, Damaged: h.lost, Expires: h.expires}
 }
 
-func (h head) damagedVersion() register.Version {
-	return register.Version{Tag: h.tag, Value: register.Value{Damaged: true}}
+func (h head) version(data []byte) register.Version {
+	return register.Version{Tag: h.tag, Value: register.Value{Data: data, Sum: h.sum, Deleted: h.deleted, Expires: h.expires}}
 }
 
-// version checks data against the head.
-func (h head) version(data []byte) (register.Version, error) {
-	if h.lost {
-		return register.Version{}, because(ErrBadValue, "its bytes could not be read, and were dropped")
-	}
-	if len(data) != int(h.size) || crc32.Checksum(data, castagnoli) != h.sum {
-		return register.Version{}, because(ErrBadValue, "it fails its checksum")
-	}
-	if len(data) == 0 {
-		data = nil
-	}
-	return register.Version{Tag: h.tag, Value: register.Value{Data: data, Sum: h.sum, Deleted: h.deleted, Expires: h.expires}}, nil
+func (h head) withoutValue() head {
+	h.lost, h.at = true, place{}
+	return h
 }
 
-// append ends with a checksum that covers the object's shard and name too, so
-// that one object's bytes can't pass for another's.
-func (h head) append(b, key []byte) []byte {
-	start, plain := len(b), h.tag
-	plain.RMW = 0
-	b = be.AppendUint32(be.AppendUint32(plain.Append(b), h.size), h.sum)
-	switch {
-	case h.packed():
-		b = be.AppendUint32(be.AppendUint32(append(b, packedHead), h.at.pack), h.at.offset)
-	case h.lost:
-		b = append(b, lostHead)
-	case h.deleted:
-		b = append(b, deletedHead)
-	default:
-		b = append(b, plainHead)
-	}
-	if h.tag.RMW != 0 {
-		b[start+kindAt] |= withRMW
-		b = be.AppendUint64(b, h.tag.RMW)
-	}
-	if h.expires != 0 {
-		b[start+kindAt] |= withExpiry
-		b = be.AppendUint64(b, h.expires)
-	}
-	return be.AppendUint32(b, headSum(key, b[start:]))
+type changeKind uint8
+
+const (
+	putObject changeKind = iota + 1
+	removeObject
+	dropShard
+	setRecord
+	deleteRecord
+)
+
+// change is one step from one state of the disk to the next. It never depends on the
+// state before it, so changes can be replayed over a state that has some of them already.
+type change struct {
+	kind changeKind
+	object
+	head head
+	data []byte // a record, or a value that has no place yet
 }
 
-func headSum(key, fields []byte) uint32 {
-	return crc32.Update(crc32.Checksum(key[1:], castagnoli), castagnoli, fields)
+const (
+	deletedFlag = 1 << iota
+	lostFlag
+
+	// putOverhead is the most that a put takes in a frame, besides its name and its value.
+	putOverhead = 1 + 4 + 4 + 4 + tags.MaxSize + 8 + 4*4 + 1
+)
+
+func (c *change) append(b []byte) []byte {
+	b = append(be.AppendUint32(be.AppendUint32(append(b, byte(c.kind)), uint32(c.shard)), uint32(len(c.name))), c.name...)
+	switch h := &c.head; c.kind {
+	case setRecord:
+		b = appendSized(b, c.data)
+	case putObject:
+		var tag [tags.MaxSize]byte
+		b = be.AppendUint64(appendSized(b, h.tag.Append(tag[:0])), h.expires)
+		b = be.AppendUint32(be.AppendUint32(be.AppendUint32(be.AppendUint32(b, h.size), h.sum), h.at.segment), h.at.offset)
+		var flags byte
+		if h.deleted {
+			flags |= deletedFlag
+		}
+		if h.lost {
+			flags |= lostFlag
+		}
+		b = append(b, flags)
+	}
+	return b
 }
 
-// parseHead checks the head at the start of b, and returns what follows it.
-func parseHead(key, b []byte) (h head, rest []byte, err error) {
-	size, kind, hasRMW, hasExpiry := headSize, byte(plainHead), false, false
-	if len(b) > kindAt {
-		kind, hasRMW, hasExpiry = b[kindAt]&^(withRMW|withExpiry), b[kindAt]&withRMW != 0, b[kindAt]&withExpiry != 0
-	}
-	if kind == packedHead {
-		size += placeSize
-	}
-	rmwAt := size - 4
-	if hasRMW {
-		size += rmwSize
-	}
-	if hasExpiry {
-		size += expirySize
-	}
-	if len(b) < size || kind > lostHead || be.Uint32(b[size-4:]) != headSum(key, b[:size-4]) {
-		return head{}, nil, because(ErrDamaged, "the tag of %q fails its checksum", key)
-	}
-	h.tag, _ = tags.Parse(b[:tags.PlainSize])
-	if hasRMW {
-		if h.tag.RMW = be.Uint64(b[rmwAt:]); h.tag.RMW == 0 {
-			return head{}, nil, because(ErrDamaged, "the tag of %q is malformed", key)
+func appendSized(b, data []byte) []byte {
+	return append(be.AppendUint32(b, uint32(len(data))), data...)
+}
+
+// parseChanges visits a frame's changes in order. They share no memory with b.
+func parseChanges(b []byte, visit func(*change)) error {
+	var c change
+	for r := (reader{rest: b}); len(r.rest) > 0; visit(&c) {
+		c = change{kind: changeKind(r.byte()), object: object{quorum.Shard(r.uint32()), string(r.sized())}}
+		ok := putObject <= c.kind && c.kind <= deleteRecord
+		switch h := &c.head; c.kind {
+		case setRecord:
+			c.data = append([]byte{}, r.sized()...)
+		case putObject:
+			h.tag, ok = tags.Parse(r.sized())
+			h.expires, h.size, h.sum, h.at = r.uint64(), r.uint32(), r.uint32(), place{r.uint32(), r.uint32()}
+			flags := r.byte()
+			h.deleted, h.lost, ok = flags&deletedFlag != 0, flags&lostFlag != 0, ok && flags <= deletedFlag|lostFlag
+		}
+		if !ok || r.failed {
+			return because(ErrDamaged, "a change makes no sense")
 		}
 	}
-	if hasExpiry {
-		if h.expires = be.Uint64(b[size-4-expirySize:]); h.expires == 0 {
-			return head{}, nil, because(ErrDamaged, "the expiry of %q is malformed", key)
-		}
-	}
-	h.size, h.sum, h.deleted = be.Uint32(b[kindAt-8:]), be.Uint32(b[kindAt-4:]), kind == deletedHead
-	h.lost = kind == lostHead
-	if kind == packedHead {
-		h.at = place{be.Uint32(b[kindAt+1:]), be.Uint32(b[kindAt+5:])}
-		if h.at.pack == 0 {
-			return head{}, nil, because(ErrDamaged, "the value of %q is in no pack", key)
-		}
-	}
-	return h, b[size:], nil
+	return nil
 }
 
-// state says whose commit this is, which one, and what the disk holds after it.
-type state struct {
-	id               quorum.ServerID
-	progress, digest uint64
+// reader takes fields from the front of some bytes. Past their end it gives zeros, and has failed.
+type reader struct {
+	rest   []byte
+	failed bool
 }
 
-func (s state) append(b []byte) []byte {
-	return be.AppendUint64(be.AppendUint64(be.AppendUint64(b, uint64(s.id)), s.progress), s.digest)
-}
-
-func parseState(b []byte) (state, error) {
-	if len(b) != 24 {
-		return state{}, because(ErrDamaged, "the last commit's summary has %d bytes", len(b))
+func (r *reader) bytes(n uint32) (b []byte) {
+	if uint64(n) > uint64(len(r.rest)) {
+		r.rest, r.failed = nil, true
+		return make([]byte, 8)
 	}
-	return state{quorum.ServerID(be.Uint64(b)), be.Uint64(b[8:]), be.Uint64(b[16:])}, nil
+	b, r.rest = r.rest[:n], r.rest[n:]
+	return b
 }
+
+func (r *reader) byte() byte     { return r.bytes(1)[0] }
+func (r *reader) uint32() uint32 { return be.Uint32(r.bytes(4)) }
+func (r *reader) uint64() uint64 { return be.Uint64(r.bytes(8)) }
+func (r *reader) sized() []byte  { return r.bytes(r.uint32()) }
 
 func appendLineage(b []byte, l rollback.Lineage) []byte {
 	for _, m := range l {
@@ -208,43 +226,4 @@ func parseLineage(b []byte) (l rollback.Lineage, err error) {
 		l = append(l, rollback.Mark{Number: be.Uint64(b), Boot: be.Uint64(b[8:]), Progress: be.Uint64(b[16:])})
 	}
 	return l, nil
-}
-
-// identity is the one file that can be read without Pebble, and by people.
-// Every format keeps its first line and its last, so that another format can
-// be told from a damaged file.
-type identity struct {
-	format int
-	id     quorum.ServerID
-	region string
-}
-
-const (
-	identityFirst = "theseus disk format %d\n"
-	identityBody  = identityFirst + "server %x\nregion %q\n"
-	identityLast  = "checksum %08x\n"
-)
-
-func (i identity) encode() []byte {
-	return sealIdentity(fmt.Appendf(nil, identityBody, i.format, uint64(i.id), i.region))
-}
-
-func sealIdentity(body []byte) []byte {
-	return fmt.Appendf(body[:len(body):len(body)], identityLast, crc32.Checksum(body, castagnoli))
-}
-
-func parseIdentity(b []byte) (identity, error) {
-	body := b[:max(0, len(b)-len(sealIdentity(nil)))]
-	if string(sealIdentity(body)) != string(b) {
-		return identity{}, because(ErrDamaged, "%s fails its checksum", identityFile)
-	}
-	var i identity
-	_, err := fmt.Sscanf(string(body), identityBody, &i.format, (*uint64)(&i.id), &i.region)
-	if i.format > 0 && i.format != diskFormat {
-		return identity{}, because(ErrVersion, "it has format %d, and this build reads only %d", i.format, diskFormat)
-	}
-	if err != nil || i.format < 1 || i.id == 0 || string(i.encode()) != string(b) {
-		return identity{}, because(ErrDamaged, "%s makes no sense", identityFile)
-	}
-	return i, nil
 }

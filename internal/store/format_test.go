@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
 )
 
@@ -22,45 +22,45 @@ func fuzzDecoder[T any](f *testing.F, seed T, encode func(T) []byte, decode func
 	})
 }
 
-var someKey = appendObjectKey(nil, valueSpace, 7, "name")
-
-func FuzzObjectKey(f *testing.F) {
-	fuzzDecoder(f, object{7, "name"},
-		func(o object) []byte { return appendObjectKey(nil, headSpace, o.shard, o.name)[1:] },
-		func(b []byte) (o object, err error) {
-			o.shard, o.name, err = parseObjectKey(append([]byte{headSpace}, b...))
-			return o, err
-		})
-}
-
-func FuzzHead(f *testing.F) {
-	fuzzDecoder(f, headOf(version(1, 20), place{3, 4}),
-		func(h head) []byte { return h.append(nil, someKey) },
-		func(b []byte) (head, error) {
-			h, rest, err := parseHead(someKey, b)
-			if len(rest) > 0 {
-				return h, ErrDamaged // that is a value
+func FuzzChanges(f *testing.F) {
+	v := version(1, 20)
+	seed := []change{
+		{kind: putObject, object: object{7, "name"}, head: head{tag: v.Tag, size: 20, sum: v.Value.Sum, expires: 9, at: place{3, 4}}},
+		{kind: setRecord, object: object{name: "record"}, data: v.Value.Data}, {kind: dropShard, object: object{shard: 7}},
+	}
+	fuzzDecoder(f, seed,
+		func(all []change) (b []byte) {
+			for _, c := range all {
+				b = c.append(b)
 			}
-			return h, err
-		})
-}
-
-func FuzzValue(f *testing.F) {
-	fuzzDecoder(f, version(1, 20),
-		func(v register.Version) []byte {
-			return append(headOf(v, place{}).append(nil, someKey), v.Value.Data...)
+			return b
 		},
-		func(b []byte) (register.Version, error) {
-			h, data, err := parseHead(someKey, b)
-			if err != nil || h.packed() {
-				return register.Version{}, ErrDamaged
-			}
-			return h.version(data)
+		func(b []byte) (all []change, err error) {
+			err = parseChanges(b, func(c *change) { all = append(all, *c) })
+			return all, err
 		})
 }
 
-func FuzzState(f *testing.F) {
-	fuzzDecoder(f, state{1, 2, 3}, func(s state) []byte { return s.append(nil) }, parseState)
+func FuzzFrame(f *testing.F) {
+	fuzzDecoder(f, frame{marker: 1, owner: 2, progress: 3, body: []byte("body"), changes: []byte("changes")},
+		func(f frame) []byte {
+			b := append(append(beginFrame(nil), f.body...), f.changes...)
+			f.seal(b, len(f.body))
+			return b
+		},
+		func(b []byte) (frame, error) {
+			for f := range frames(b, 1) {
+				if f.size() == len(b) && f.bodyIsWhole() {
+					return f, nil
+				}
+			}
+			return frame{}, ErrDamaged
+		})
+}
+
+func FuzzSummary(f *testing.F) {
+	fuzzDecoder(f, summary{1, rollback.Lineage{}.Restart(1, 0), 2, position{place{3, 4}, 5}, []quorum.Shard{6, 7}},
+		func(m summary) []byte { return m.append(nil) }, parseSummary)
 }
 
 func FuzzLineage(f *testing.F) {

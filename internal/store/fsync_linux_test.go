@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,9 +12,9 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/lab/testutil"
 )
 
@@ -24,28 +23,23 @@ import (
 // store that acknowledges a write to that file never made the call, or ignored its result.
 func TestTheShippedStoreCallsFsync(t *testing.T) {
 	for name, write := range map[string]func(*testing.T, *rig) error{
-		"new log": func(t *testing.T, r *rig) error {
-			failFsync(t, logSuffix)
+		"new segment": func(t *testing.T, r *rig) error {
+			failFsync(t, r.segmentPath(1))
 			return r.sync(r.Put(0, "x", version(1, 100)))
 		},
-		"reused log": func(t *testing.T, r *rig) error {
-			for n := range uint64(3) {
-				must(t, r.sync(r.Put(0, "x", version(n+1, 100))))
-				must(t, r.db.Flush())
+		"reused segment": func(t *testing.T, r *rig) error {
+			for n := range uint64(2) {
+				must(t, r.sync(r.Put(0, "x", version(n+1, leastSegment))))
 			}
-			failFsync(t, logSuffix)
+			if must(t, r.clean(true)); len(r.supply.spares) != 1 {
+				t.Fatal("the first segment is not a spare")
+			}
+			failFsync(t, r.segmentPath(3))
 			return r.sync(r.Put(0, "x", version(9, 100)))
 		},
-		"pack": func(t *testing.T, r *rig) error {
-			pack := func() {
-				ready := make(chan func())
-				r.Pack(0, maps.All(map[string]register.Version{"x": version(1, leastPacked)}), func(release func()) { ready <- release })
-				(<-ready)()
-			}
-			pack()
-			failFsync(t, packSuffix)
-			pack()
-			return r.sync(r.Put(0, "x", version(1, 100)))
+		"checkpoint": func(t *testing.T, r *rig) error {
+			r.fs = failingCheckpoint{r.fs, t}
+			return r.checkpoint()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -68,12 +62,25 @@ func TestTheShippedStoreCallsFsync(t *testing.T) {
 	}
 }
 
+type failingCheckpoint struct {
+	vfs.FS
+	t *testing.T
+}
+
+func (fs failingCheckpoint) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, c)
+	if strings.Contains(name, checkpointFiles[1]) {
+		failFsync(fs.t, name)
+	}
+	return f, err
+}
+
 // failFsync makes both calls return EIO for the one open file with that suffix.
 func failFsync(t *testing.T, suffix string) {
 	links, _ := filepath.Glob("/proc/self/fd/*")
 	var open []int
 	for _, link := range links {
-		if target, _ := os.Readlink(link); strings.Contains(target, engineDir) && strings.HasSuffix(target, suffix) {
+		if target, _ := os.Readlink(link); strings.Contains(target, storeDir) && strings.HasSuffix(target, suffix) {
 			fd, _ := strconv.Atoi(filepath.Base(link))
 			open = append(open, fd)
 		}

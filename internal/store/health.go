@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"sync"
 	"syscall"
 	"time"
@@ -36,29 +38,7 @@ func diskError(err error) error {
 	return because(ErrFailing, "%v", err)
 }
 
-// readError names an error from reading what we wrote. The guard has already
-// recorded any refusal by the system (refusal.go), so what is left is damage.
-func readError(err error) error {
-	var errno syscall.Errno
-	switch {
-	case errors.Is(err, ErrDamaged):
-		return err
-	case errors.As(err, &errno) && errno != syscall.ENOENT:
-		return diskError(err)
-	}
-	return because(ErrDamaged, "%v", err)
-}
-
-// survive runs f, which calls Pebble, and turns a panic into an error: Pebble
-// panics on some input that it can't parse.
-func survive(f func() error) (err error) {
-	defer func() {
-		if r := recover(); r != nil {
-			err = fmt.Errorf("pebble panicked: %v", r)
-		}
-	}()
-	return f()
-}
+func isBadValue(err error) bool { return errors.Is(err, ErrBadValue) }
 
 // health remembers a disk's first failure.
 type health struct {
@@ -71,8 +51,11 @@ type health struct {
 	underWay map[int]int // the number of file operations, by the tick in which they began
 }
 
-// timed runs a file operation where advance can see it.
-func (h *health) timed(op func() error) error {
+// change runs a step that changes the disk, where advance can see it. After a failure it runs nothing, which leaves the disk as a power cut would.
+func (h *health) change(op func() error) error {
+	if err := h.err(); err != nil {
+		return err
+	}
 	h.mu.Lock()
 	began := h.now
 	h.underWay[began]++
@@ -84,7 +67,19 @@ func (h *health) timed(op func() error) error {
 			delete(h.underWay, began)
 		}
 	}()
-	return op()
+	if err := op(); err != nil {
+		return h.fail(diskError(err))
+	}
+	return nil
+}
+
+// refused fails the disk if err is a refusal by the system: no descriptors, no memory, an I/O
+// error. That a file is absent, or ends here, is no refusal, and gives nil. The caller will find it damaged.
+func (h *health) refused(err error) error {
+	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return h.fail(diskError(err))
 }
 
 // advance counts a tick, and returns the age of the oldest file operation under way.
@@ -116,17 +111,11 @@ func (h *health) err() error {
 	}
 }
 
-// watch notices a stuck commit and reports any failure. It never touches the
-// disk, and holds none of Pebble's locks when it calls Failed.
-//
-// A commit may also wait for a flush that is merely short of CPU. That is backpressure,
-// and exiting would add a repair to the overload. So the disk is blamed only if one
-// file operation has been stuck as well.
+// watch notices a stuck file operation, and reports any failure. It never touches the disk.
 func (s *Store) watch() {
 	ticker := time.NewTicker(s.opts.tick)
 	defer ticker.Stop()
-	var watched uint64
-	for stuck := 0; ; {
+	for {
 		select {
 		case <-s.stopped:
 			return
@@ -138,11 +127,8 @@ func (s *Store) watch() {
 			return
 		case <-ticker.C:
 		}
-		oldest := s.health.advance()
-		if now := s.committing.Load(); now == 0 || now != watched {
-			watched, stuck = now, 0
-		} else if stuck++; stuck >= stallTicks && oldest > stallTicks || stuck >= hungTicks {
-			s.health.fail(because(ErrFailing, "stalled: a write has taken over %v", time.Duration(stuck)*s.opts.tick))
+		if oldest := s.health.advance(); oldest > stallTicks {
+			s.health.fail(because(ErrFailing, "stalled: a write has taken over %v", stallTicks*s.opts.tick))
 		}
 	}
 }

@@ -2,40 +2,18 @@ package store
 
 import "time"
 
-// DefaultCacheBytes suits a server with 2 GB of memory. It is a ceiling: a
-// store takes memory only as it is written to and read from.
-const DefaultCacheBytes = 256 << 20
-
 const (
-	minMemTable = 4 << 20
-	maxMemTable = 64 << 20
-
-	// maxKeptBatch is the largest commit buffer that is kept for reuse.
-	maxKeptBatch = 16 << 20
-
 	// A store that has more to commit as soon as it has finished begins its commits this far apart.
 	// Each costs a sync and several wake-ups, and a fast disk would allow thousands a second.
 	busyCommitGap = 3 * time.Millisecond
 
-	mostLogWrite = 2 << 20
+	// closeTimeout is how long Close waits for a disk that has failed, and may be stuck.
+	closeTimeout = 3 * time.Second
+)
 
-	// The writes to a file of values are between these sizes, and large enough to keep up blobRate.
-	leastBlobWrite = 256 << 10
-	mostBlobWrite  = 8 << 20
-	blobRate       = 128 << 20 // bytes a second
-
-	// Fewer bytes than leastPacked aren't worth an fsync of their own, nor is a value
-	// under leastPackedValue worth a second read.
-	leastPacked      = 64 << 10
-	leastPackedValue = 1 << 10
-	packBytes        = 32 << 20
-	packSyncBytes    = 2 << 20 // the most that a client's fsync should find ahead of it
-	packQueue        = 256
-	manyPacks        = 256
-	// A pack with less than sparsePack of it still current is emptied, at this pace.
-	sparsePack         = 0.4
-	unpackBytesPerTick = 4 << 20
-	unpackCommitBytes  = 256 << 10
+const (
+	pageSize      = 4 << 10
+	maxKeptBuffer = 16 << 20
 
 	// changeOverhead is what a queued change counts for besides its name and value.
 	changeOverhead = 128
@@ -43,39 +21,38 @@ const (
 	// Free space is looked at after this many bytes of commits.
 	spaceCheckBytes = 4 << 20
 
-	// closeTimeout is how long Close waits for a disk that has failed, and may be stuck.
-	closeTimeout = 3 * time.Second
-	// A damaged disk isn't stuck, and its folder must be released before it can
-	// be rebuilt. Pebble may take many seconds to describe a large corrupt block.
-	damagedCloseTimeout = 2 * time.Minute
+	// Each segment keeps a file open, so segments grow with the data. There are a few hundred for 16 GB.
+	leastSegment, mostSegment = 8 << 20, 256 << 20
+	maxSpares                 = 8
 
-	// reclaimSlack is the least dead data that is worth a compaction.
-	reclaimSlack = 4 << 20
+	// A checkpoint is due when the tail is this many times its size, or longer than leastTailSegments.
+	// Its two copies then add a sixteenth to what is written. It is due sooner if that frees enough segments.
+	tailPerCheckpoint   = 32
+	freedPerCheckpoint  = 8
+	leastTailSegments   = 8
+	checkpointSyncBytes = 1 << 20
 
-	scrubBytesPerTick       = 512 << 10 // 1.5 GB in under an hour
-	urgentScrubBytesPerTick = 16 << 20
+	// A commit carries this much for the cleaner, or as much as it does for clients if that is more.
+	cleanSliceBytes = 256 << 10
+	// One scan of the index finds the values of so many segments. That is over a second of writes for any disk.
+	maxVictims = 64
+	// A scan of the index lets the writer in after so many objects.
+	scanSlice = 512
 
-	rebuildCommitBytes = 4 << 20
+	scrubBytesPerTick = 512 << 10 // 1.5 GB in under an hour
 )
 
 // Background timing is counted in ticks rather than read from a clock, so a
 // process that was frozen for a minute doesn't wake up and blame its disk.
 const (
-	defaultTick    = time.Second
-	stallTicks     = 10  // a file operation that holds a commit up for this long fails the disk
-	hungTicks      = 300 // and so does a commit that takes this long, for whatever reason
-	reclaimTicks   = 5   // between looks at the space in use
-	repairTicks    = 10  // for peers to replace the bad values that an urgent scrub found
-	scrubRestTicks = 600 // between passes of the scrub
+	defaultTick     = time.Second
+	stallTicks      = 10  // a file operation that takes this long fails the disk
+	spareTicks      = 5   // spare segments are deleted if none has been wanted for this long
+	checkpointTicks = 600 // nothing reads a checkpoint until the next start, so it is renewed before damage can gather
+	scrubRestTicks  = 600 // between passes of the scrub
 )
 
-// memTableBytes is how much Pebble gathers in memory before writing a file.
-func memTableBytes(cacheBytes int64) int64 {
-	return min(max(cacheBytes/4, minMemTable), maxMemTable)
-}
-
-// reserveBytes is the free space that the store needs for itself: enough
-// to write out what is in memory and to start again.
-func reserveBytes(cacheBytes int64) uint64 {
-	return uint64(2*memTableBytes(cacheBytes) + 8*spaceCheckBytes)
+// segmentBytes is the size at which a segment is full.
+func (s *Store) segmentBytes() int64 {
+	return min(max(s.liveBytes.Load()/64, s.opts.leastSegment), mostSegment)
 }

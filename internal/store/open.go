@@ -4,35 +4,28 @@ import (
 	"cmp"
 	"crypto/rand"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
-func (s *Store) open() error {
-	f := s.folder()
-	lock, err := f.claim()
-	if err != nil {
+func (s *Store) open() (err error) {
+	if s.lock, err = s.claim(); err != nil {
 		return err
 	}
-	if err := s.start(f); err != nil {
-		if s.db != nil {
-			_ = survive(s.db.Close)
-		}
-		_ = s.packs.close()
-		_ = lock.Close()
+	if err := s.start(); err != nil {
+		_, _ = s.closeSegments(), s.lock.Close()
 		return err
 	}
-	s.unlock = lock.Close
 	return nil
 }
 
 // start loads the server in a claimed folder, or creates one, and records this start.
-func (s *Store) start(f folder) error {
-	if err := inOrder(f.finishRebuild, f.finishSetAside); err != nil {
+func (s *Store) start() error {
+	if err := s.finishSetAside(); err != nil {
 		return diskError(err)
 	}
-	who, found, err := f.identity()
+	who, found, err := s.identity()
 	if err != nil {
 		return err
 	}
@@ -42,104 +35,148 @@ func (s *Store) start(f folder) error {
 	if err := s.checkSpace(); err != nil {
 		return err
 	}
-	s.index = newIndex()
-	if found {
-		s.id = who.id
-		return s.resume(f)
+	if s.id = who.id; found {
+		return inOrder(s.recover, s.recordStart)
 	}
+	// The identity file is renamed into place last, so a crash before that leaves no server.
 	s.id = quorum.ServerID(randomID())
-	return s.create(f)
-}
-
-// create makes a new server. Its identity file is renamed into place last, so a folder
-// that has one also has a database, and a crash before that leaves no server.
-func (s *Store) create(f folder) error {
-	if err := f.beginServer(identity{diskFormat, s.id, s.opts.Region}); err != nil {
+	if err := s.beginServer(identity{diskFormat, s.id, s.opts.Region}); err != nil {
 		return diskError(err)
 	}
-	if err := s.recordStart(f); err != nil {
+	return inOrder(s.recordStart, func() error { return s.health.change(s.commitIdentity) })
+}
+
+// recover builds the index from the checkpoint and the tail of the log. If it returns ErrDamaged, it has written nothing.
+func (s *Store) recover() error {
+	segments, err := s.openSegments()
+	if err != nil {
+		return cmp.Or(s.health.refused(err), because(ErrDamaged, "%v", err))
+	}
+	l, err := s.loadCheckpoint()
+	if err != nil {
 		return err
 	}
-	if err := f.commitIdentity(); err != nil {
-		return diskError(err)
+	if l.id != s.id {
+		return because(ErrDamaged, "%s doesn't hold the data of server %v", storeDir, s.id)
 	}
-	return nil
+	s.marker, s.lineage = l.logMarker, l.lineage
+	last, err := s.replay(segments, l)
+	if err != nil {
+		return err
+	}
+	if err := s.scavenge(segments, l.missing); err != nil {
+		return err
+	}
+	for shard := range l.missing {
+		delete(s.index.records, ShardRecord(shard))
+	}
+	if lost := s.giveUpMissingValues(); l.flawed || lost > 0 {
+		s.opts.Logger.Error("files were damaged; rebuilt the store from the rest", "values_to_fetch", lost, "shards_incomplete", len(l.missing))
+	}
+	return s.syncAgain(last)
 }
 
-// resume checks the disk before it lets Pebble write to it, because Pebble
-// tidies up as it opens, and would delete the files that a damaged manifest forgot.
-func (s *Store) resume(f folder) error {
-	if _, err := f.fs.Stat(f.path(engineDir)); err != nil {
-		return readError(err)
+// written is some bytes of the log.
+type written struct {
+	at    place
+	bytes []byte
+}
+
+// replay applies the commits that follow the checkpoint, and returns the last one.
+//
+// A commit is written only once the one before it is synced. So only the last can be torn, and any
+// frame beyond a gap shows damage. A last commit that is not whole was either never
+// acknowledged, or damaged since. Only peers can tell which, from the disk's Progress.
+func (s *Store) replay(segments []*segment, l loaded) (last written, err error) {
+	x := s.index
+	if seg := x.segments[l.from.segment]; seg == nil || seg.size < int64(l.from.offset) {
+		return last, because(ErrDamaged, "%s is missing or cut short", s.segmentPath(l.from.segment))
 	}
-	opts := s.engineOptions()
-	opts.ReadOnly, opts.DisableTableStats = true, true
-	err := s.opening(func() error {
-		db, err := pebble.Open(f.path(engineDir), opts)
+	var pending frame // found, and applied once it is known not to be torn
+	x.end, pending.progress = l.from, l.from.progress
+	for _, seg := range segments {
+		if seg.number < l.from.segment {
+			continue
+		}
+		data, err := s.readSegment(seg)
+		if err != nil {
+			return last, err
+		}
+		for f := range frames(data, l.logMarker) {
+			if f.owner != seg.number || f.progress <= l.from.progress {
+				continue
+			}
+			if f.progress != pending.progress+1 {
+				return last, because(ErrDamaged, "commit %d is missing from the log", pending.progress+1)
+			}
+			if err := parseChanges(pending.changes, x.apply); err != nil {
+				return last, err
+			}
+			x.end.progress, pending = pending.progress, f
+			last = written{place{seg.number, uint32(f.offset)}, data[f.offset:][:f.size()]}
+		}
+	}
+	// The checkpoint shows only synced commits, so one that it has seen can't be torn.
+	if pending.bodyIsWhole() || pending.progress <= l.newest {
+		x.end.progress, err = pending.progress, parseChanges(pending.changes, x.apply)
+	}
+	if x.end.progress < l.newest {
+		err = because(ErrDamaged, "the log ends before commit %d", l.newest)
+	}
+	return last, err
+}
+
+func (s *Store) readSegment(seg *segment) ([]byte, error) {
+	data := make([]byte, seg.size)
+	n, err := seg.file.ReadAt(data, 0)
+	return data[:n], s.health.refused(err)
+}
+
+// giveUpMissingValues marks the values whose segment is missing or cut short, so that Entries lists them as damaged.
+func (s *Store) giveUpMissingValues() int {
+	missing := s.index.find(func(h head) bool {
+		seg := s.index.segments[h.at.segment]
+		return h.at != place{} && (seg == nil || seg.size < int64(h.at.offset)+int64(h.size))
+	})
+	for _, c := range missing {
+		c.head = c.head.withoutValue()
+		s.index.apply(&c)
+	}
+	return len(missing)
+}
+
+// syncAgain makes the last commit durable. If the process died before its sync, it is only
+// in the page cache. If its sync failed, the kernel no longer knows that, so it is written again too.
+func (s *Store) syncAgain(last written) error {
+	if last.bytes == nil {
+		return nil
+	}
+	return s.health.change(func() error {
+		file, err := s.fs.OpenReadWrite(s.segmentPath(last.at.segment), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
-		return cmp.Or(s.load(s.guarded(), db), db.Close())
+		_, err = file.WriteAt(last.bytes, int64(last.at.offset))
+		return cmp.Or(err, file.SyncData(), file.Close())
 	})
+}
+
+// recordStart counts as a commit. It begins a new segment under a new marker, and makes a checkpoint
+// that points there. So no later start looks at a torn commit again, and both copies are sound.
+func (s *Store) recordStart() error {
+	seg, err := s.nextSegment()
 	if err != nil {
 		return err
 	}
-	return s.recordStart(f)
-}
-
-// load reads the last commit's state, and checks that the disk holds what it says.
-func (s *Store) load(f folder, db *pebble.DB) error {
-	var last state
-	reach := map[uint32]int64{}
-	err := cmp.Or(
-		lookUp(db, stateKey, func(b []byte) (err error) { last, err = parseState(b); return err }),
-		lookUp(db, lineageKey, func(b []byte) (err error) { s.lineage, err = parseLineage(b); return err }),
-		scanHeads(db, func(shard quorum.Shard, name string, h head, fingerprint uint64) {
-			s.index.put(shard, name, indexed{fingerprint, h.size, h.at.pack})
-			if h.packed() {
-				reach[h.at.pack] = max(reach[h.at.pack], int64(h.at.offset)+int64(h.size))
-			}
-		}),
-		scan(db, spareSpace, func(_, _ []byte) error { return nil }), // so that damage there is met before anything is written
-		scan(db, recordSpace, func(key, value []byte) error {
-			s.index.putRecord(string(key[1:]), fingerprint(key, value))
-			return nil
-		}),
-	)
-	switch {
-	case err != nil:
-		return err
-	case last.id != s.id || s.lineage == nil:
-		return because(ErrDamaged, "%s doesn't hold the data of server %v", engineDir, s.id)
-	case last.digest != s.index.digest:
-		return because(ErrDamaged, "some of what was written before commit %d is missing", last.progress)
-	}
-	s.progress.Store(last.progress)
-	return s.packs.open(f, reach)
-}
-
-// recordStart makes the first commit of a start.
-func (s *Store) recordStart(f folder) error {
-	err := s.opening(func() (err error) {
-		s.db, err = pebble.Open(f.path(engineDir), s.engineOptions())
-		return err
-	})
-	if err != nil {
+	x := s.index
+	s.marker, s.lineage = randomID(), s.lineage.Restart(randomID(), x.end.progress)
+	x.end = position{place{segment: seg.number}, x.end.progress + 1}
+	if err := s.checkpoint(); err != nil {
 		return err
 	}
-	s.lineage = s.lineage.Restart(randomID(), s.Progress())
-	batch := s.db.NewBatch()
-	s.setLineage(batch, appendLineage(nil, s.lineage))
-	defer s.measure()
-	return s.commit(batch)
-}
-
-// opening runs a step of Open, and returns the first thing that went wrong in it.
-func (s *Store) opening(step func() error) error {
-	if err := survive(step); err != nil {
-		s.health.fail(readError(err))
-	}
-	return s.health.err()
+	s.publish()
+	s.measure()
+	return nil
 }
 
 func randomID() uint64 {

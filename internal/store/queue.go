@@ -4,16 +4,16 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// Put replaces an object, whatever its tag. It keeps v.Value.Data, which must
-// not change. Like every change it never blocks, and returns its place in the
-// order, to compare with what Synced reports.
+// Put replaces an object, whatever its tag. It copies the value. Like every change it
+// never blocks, and returns its place in the order, to compare with what Synced reports.
 func (s *Store) Put(shard quorum.Shard, name string, v register.Version) uint64 {
-	o := object{shard, name}
-	return s.queue.add(change{kind: putObject, object: o, version: v, at: s.packs.claim(o, v.Tag)})
+	h := head{tag: v.Tag, expires: v.Value.Expires, size: uint32(len(v.Value.Data)), sum: v.Value.Sum, deleted: v.Value.Deleted, lost: v.Value.Damaged}
+	return s.queue.add(change{kind: putObject, object: object{shard, name}, head: h, data: bufpool.Clone(v.Value.Data)})
 }
 
 // Remove forgets an object or its tombstone.
@@ -28,9 +28,10 @@ func (s *Store) DropShard(shard quorum.Shard) uint64 {
 
 // SetRecord stores a small opaque value, which must not change; nil deletes it.
 func (s *Store) SetRecord(key string, value []byte) uint64 {
-	c := change{kind: setRecord, object: object{name: key}}
-	c.version.Value.Data = value
-	return s.queue.add(c)
+	if value == nil {
+		return s.queue.add(change{kind: deleteRecord, object: object{name: key}})
+	}
+	return s.queue.add(change{kind: setRecord, object: object{name: key}, data: value})
 }
 
 // Flush hands the changes so far to the writer. Until then they only queue,
@@ -41,34 +42,7 @@ func (s *Store) Flush() { s.queue.flush() }
 // it: the caller does, by refusing work.
 func (s *Store) Backlog() int { return int(s.queue.bytes.Load()) }
 
-type changeKind uint8
-
-const (
-	putObject changeKind = iota
-	removeObject
-	dropShard
-	setRecord
-	superseded // a put that a later one in its commit makes pointless
-)
-
-type object struct {
-	shard quorum.Shard
-	name  string
-}
-
-type change struct {
-	kind changeKind
-	object
-	version register.Version
-	at      place // pinned until the change is committed
-}
-
-func (c *change) bytes() int64 {
-	if c.at != (place{}) {
-		return int64(changeOverhead + len(c.name))
-	}
-	return int64(changeOverhead + len(c.name) + len(c.version.Value.Data))
-}
+func (c *change) bytes() int64 { return int64(changeOverhead + len(c.name) + len(c.data)) }
 
 // queue carries changes to the writer.
 type queue struct {

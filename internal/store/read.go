@@ -1,190 +1,129 @@
 package store
 
 import (
-	"cmp"
-	"errors"
+	"maps"
+	"slices"
+	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// Get reads an object and checks its checksum; an absent one is the zero Version.
-// It sees all that has been reported Synced, and may see a commit whose fsync is
-// still under way. Once the disk has failed, it returns that failure.
+// Get reads an object as of the last synced commit, and checks its checksum. An absent one is
+// the zero Version. The value is the caller's, who may give it to bufpool.Put. Once the
+// disk has failed, Get returns that failure.
 //
 // If only the value is unreadable, Get returns ErrBadValue together with the
 // version's tag and a Value marked Damaged, and the store carries on.
-func (s *Store) Get(shard quorum.Shard, name string) (v register.Version, err error) {
-	var bad error
-	err = s.read(func() (err error) {
-		if _, v, err = s.readLatest(appendObjectKey(make([]byte, 0, 5+len(name)), valueSpace, shard, name)); errors.Is(err, ErrBadValue) {
-			bad, err = err, nil
-		}
-		return err
-	})
-	if err != nil {
+func (s *Store) Get(shard quorum.Shard, name string) (register.Version, error) {
+	o := object{shard, name}
+	h, data, err := s.read(o)
+	switch {
+	case err == nil:
+		return h.version(data), nil
+	case !isBadValue(err):
 		return register.Version{}, err
 	}
-	if bad != nil {
-		s.noteBadValue(shard, name, bad)
-	}
-	return v, bad
+	s.noteBadValue(o, err)
+	return register.Version{Tag: h.tag, Value: register.Value{Damaged: true}}, err
 }
 
-// readLatest is Get for a value key.
-func (s *Store) readLatest(key []byte) (h head, v register.Version, err error) {
-	for before := (head{}); ; before = h {
-		if h, v, err = s.readValue(s.db, key); errors.Is(err, ErrBadValue) {
-			h, v, err = s.readBadValue(key)
-		}
-		// A pack that goes during the read has been replaced by something newer.
-		if !errors.Is(err, errPackGone) || h == before {
-			return h, v, err
-		}
+// TryGet is Get for a caller that must not wait. It reports false, and leaves the
+// read to Get, unless the value is sound and all of it is in the page cache.
+func (s *Store) TryGet(shard quorum.Shard, name string) (register.Version, bool) {
+	if s.health.err() != nil || !s.index.TryRLock() {
+		return register.Version{}, false
 	}
+	h := s.index.get(object{shard, name})
+	seg := s.index.pin(h)
+	s.index.RUnlock()
+	if seg == nil {
+		return register.Version{}, false
+	}
+	defer seg.readers.Done()
+	data := bufpool.Get(int(h.size))
+	if readCached(seg.file, data, int64(h.at.offset)) < len(data) || checksum(data) != h.sum {
+		bufpool.Put(data)
+		return register.Version{}, false
+	}
+	return h.version(data), true
 }
 
-// readBadValue finds out which version a bad value belongs to, from the other copy
-// of its head. It reads both in one snapshot, so as not to blame a newer version.
-func (s *Store) readBadValue(key []byte) (h head, v register.Version, bad error) {
-	snapshot := s.db.NewSnapshot()
-	defer snapshot.Close()
-	if h, v, bad = s.readValue(snapshot, key); !errors.Is(bad, ErrBadValue) {
-		return h, v, bad
+// pin returns the segment that has a head's value, or nil. The caller holds
+// the lock. The file is neither closed nor overwritten until readers.Done.
+func (x *index) pin(h head) *segment {
+	seg := x.segments[h.at.segment]
+	if seg != nil {
+		seg.readers.Add(1)
 	}
-	headKey := append([]byte{headSpace}, key[1:]...)
-	err := lookUp(snapshot, headKey, func(stored []byte) (err error) {
-		h, _, err = parseHead(headKey, stored)
-		return err
-	})
-	if err != nil || h.tag.IsZero() {
-		return head{}, register.Version{}, because(ErrDamaged, "neither head of %q can be read: %v", key, err)
-	}
-	return h, h.damagedVersion(), bad
+	return seg
 }
 
-// readValue returns zeros for an object that is absent.
-func (s *Store) readValue(db pebble.Reader, key []byte) (head, register.Version, error) {
-	var stored []byte
-	if err := lookUp(db, key, func(b []byte) error { stored = append([]byte{}, b...); return nil }); err != nil || stored == nil {
-		return head{}, register.Version{}, err
+// read returns an object's head even if its value is bad.
+func (s *Store) read(o object) (h head, data []byte, err error) {
+	s.index.RLock()
+	h = s.index.get(o)
+	seg, closed := s.index.pin(h), s.index.segments == nil
+	s.index.RUnlock()
+	if seg != nil {
+		defer seg.readers.Done()
 	}
-	return s.decodeValue(key, stored)
+	switch err := s.health.err(); {
+	case err != nil:
+		return h, nil, err
+	case closed:
+		return h, nil, ErrClosed
+	case h.lost || h.size > 0 && seg == nil:
+		return h, nil, because(ErrBadValue, "its bytes are lost")
+	case h.size == 0:
+		return h, nil, nil
+	}
+	data = bufpool.Get(int(h.size))
+	n, err := seg.file.ReadAt(data, int64(h.at.offset))
+	if err = s.health.refused(err); err == nil && (n < len(data) || checksum(data) != h.sum) {
+		err = because(ErrBadValue, "at offset %d of %s, it is cut short or fails its checksum", h.at.offset, s.segmentPath(seg.number))
+	}
+	if err != nil {
+		bufpool.Put(data)
+		return h, nil, err
+	}
+	return h, data, nil
 }
 
-// decodeValue checks what is stored under a value key, and follows it into its pack.
-func (s *Store) decodeValue(key, stored []byte) (h head, v register.Version, err error) {
-	h, data, err := parseHead(key, stored)
-	if err == nil && h.packed() {
-		data, err = s.packs.read(h.at, h.size)
-	}
-	if err == nil {
-		v, err = h.version(data)
-	}
-	return h, v, err
-}
-
-func (s *Store) noteBadValue(shard quorum.Shard, name string, why error) {
+func (s *Store) noteBadValue(o object, why error) {
 	// A lost file has thousands of values, so the log thins out.
 	if n := s.badValues.Add(1); n <= 16 || n&(n-1) == 0 {
-		s.opts.Logger.Warn("a value on this disk is damaged; fetching it from another copy", "shard", shard, "name", name, "reason", why, "count", n)
+		s.opts.Logger.Warn("a value on this disk is damaged; fetching it from another copy", "shard", o.shard, "name", o.name, "reason", why, "count", n)
 	}
 }
 
-// reportBadValue is for background work, which has no caller to return ErrBadValue to.
-func (s *Store) reportBadValue(key []byte, h head, why error) {
-	if shard, name, err := parseObjectKey(key); err == nil && s.health.err() == nil {
-		s.noteBadValue(shard, name, why)
-		s.opts.BadValue(shard, name, h.tag)
+// readInBackground is read for work that has no caller to return ErrBadValue to. It reports a bad value, and returns no bytes.
+func (s *Store) readInBackground(o object) (h head, data []byte, err error) {
+	if h, data, err = s.read(o); isBadValue(err) {
+		s.noteBadValue(o, err)
+		s.opts.BadValue(o.shard, o.name, h.tag)
+		return h, nil, nil
 	}
+	return h, data, err
 }
 
-// Entries lists every object, by shard and name, without reading any value.
-func (s *Store) Entries(visit func(quorum.Shard, register.Entry)) error {
-	return s.read(func() error {
-		return scanHeads(s.db, func(shard quorum.Shard, name string, h head, _ uint64) {
-			visit(shard, h.entry(name))
-		})
-	})
-}
-
-// Records returns all that SetRecord has stored.
-func (s *Store) Records() (map[string][]byte, error) {
-	records := map[string][]byte{}
-	err := s.read(func() error {
-		return scan(s.db, recordSpace, func(key, value []byte) error {
-			records[string(key[1:])] = append([]byte{}, value...)
-			return nil
-		})
-	})
-	if err != nil {
-		return nil, err
-	}
-	return records, nil
-}
-
-// read runs f on an open, healthy disk. An error from f fails the disk.
-func (s *Store) read(f func() error) error {
-	if err := s.health.err(); err != nil {
-		return err
-	}
-	s.dbOpen.RLock()
-	defer s.dbOpen.RUnlock()
-	if s.closed {
-		return ErrClosed
-	}
-	if err := survive(f); err != nil {
-		s.health.fail(readError(err))
-	}
-	return s.health.err()
-}
-
-// lookUp lends key's value to use, if there is one.
-func lookUp(db pebble.Reader, key []byte, use func([]byte) error) error {
-	value, closer, err := db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	// If Pebble fails to fetch a value from a blob file, it returns an empty one,
-	// and gives the reason only in Close. So that error comes first.
-	err = use(value)
-	return cmp.Or(closer.Close(), err)
-}
-
-// scan lends every key and value of one space to visit.
-func scan(db pebble.Reader, space byte, visit func(key, value []byte) error) error {
-	return scanBetween(db, []byte{space}, []byte{space + 1}, visit)
-}
-
-func scanBetween(db pebble.Reader, lower, upper []byte, visit func(key, value []byte) error) error {
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
-	for it.First(); it.Valid() && err == nil; it.Next() {
-		var value []byte
-		if value, err = it.ValueAndErr(); err == nil {
-			err = visit(it.Key(), value)
+// Entries lists every object, by shard and name, without reading the disk.
+func (s *Store) Entries(visit func(quorum.Shard, register.Entry)) {
+	var entries []register.Entry
+	for _, shard := range s.index.listShards() {
+		entries = entries[:0]
+		s.index.scan(shard, func(name []byte, h head) { entries = append(entries, h.entry(string(name))) })
+		slices.SortFunc(entries, func(a, b register.Entry) int { return strings.Compare(a.Name, b.Name) })
+		for _, e := range entries {
+			visit(shard, e)
 		}
 	}
-	return cmp.Or(err, it.Close())
 }
 
-func scanHeads(db pebble.Reader, visit func(shard quorum.Shard, name string, h head, fingerprint uint64)) error {
-	return scan(db, headSpace, func(key, value []byte) error {
-		shard, name, err := parseObjectKey(key)
-		if err != nil {
-			return err
-		}
-		h, _, err := parseHead(key, value)
-		if err == nil {
-			visit(shard, name, h, fingerprint(key, value))
-		}
-		return err
-	})
+// Records returns all that SetRecord has stored. Don't change the values.
+func (s *Store) Records() map[string][]byte {
+	s.index.RLock()
+	defer s.index.RUnlock()
+	return maps.Clone(s.index.records)
 }

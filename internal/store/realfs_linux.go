@@ -1,18 +1,19 @@
 package store
 
 import (
+	"io"
 	"os"
 	"syscall"
-	_ "unsafe" // for linkname
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
-// realFS is the machine's file system, with an fdatasync that doesn't hold up other work.
+// realFS is the machine's file system, with reads, writes and syncs that don't hold up other work.
 //
-// Go takes a system call to be short, and keeps its processor for it until a
-// monitor thread notices otherwise. A busy server is in fdatasync more than half of
-// the time, and lost a tenth of its two cores that way (journal/collector.md).
+// Go takes a system call to be short, and keeps its processor for it until a monitor thread notices
+// otherwise. That thread then polls for a while, which costs more than the call (journal/collector.md).
 var realFS vfs.FS = yieldingFS{vfs.Default}
 
 type yieldingFS struct{ vfs.FS }
@@ -21,36 +22,86 @@ func (fs yieldingFS) Create(name string, c vfs.DiskWriteCategory) (vfs.File, err
 	return yielded(fs.FS.Create(name, c))
 }
 
-func (fs yieldingFS) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return yielded(fs.FS.ReuseForWrite(old, name, c))
+func (fs yieldingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	return yielded(fs.FS.Open(name, opts...))
+}
+
+func (fs yieldingFS) OpenReadWrite(name string, c vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return yielded(fs.FS.OpenReadWrite(name, c, opts...))
 }
 
 func yielded(f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
-		return f, err
+		return nil, err
 	}
-	return yieldingFile{f}, nil
+	// Recording the time of a read could wait for the file system's journal. Only a file's owner may turn that off.
+	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_NOATIME)
+	return &yieldingFile{f, f.Fd()}, nil
 }
 
-type yieldingFile struct{ vfs.File }
+type yieldingFile struct {
+	vfs.File
+	fd uintptr
+}
 
-func (f yieldingFile) SyncData() error {
-	if errno := fdatasync(f.Fd()); errno != 0 {
+// readCached reads as much as the page cache has, and never waits for the disk. Some file systems give nothing.
+func readCached(f vfs.File, b []byte, offset int64) int {
+	real, ok := f.(*yieldingFile)
+	if !ok || len(b) == 0 {
+		return 0
+	}
+	part := unix.Iovec{Base: &b[0]}
+	part.SetLen(len(b))
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, real.fd, uintptr(unsafe.Pointer(&part)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+func (f *yieldingFile) ReadAt(b []byte, offset int64) (int, error) {
+	return f.transfer("pread", unix.SYS_PREADV2, b, readCached(f, b, offset), offset, io.EOF)
+}
+
+func (f *yieldingFile) WriteAt(b []byte, offset int64) (int, error) {
+	return f.transfer("pwrite", unix.SYS_PWRITEV2, b, 0, offset, io.ErrShortWrite)
+}
+
+// transfer reads or writes what follows the first done bytes of b.
+func (f *yieldingFile) transfer(name string, call uintptr, b []byte, done int, offset int64, short error) (int, error) {
+	for done < len(b) {
+		part := unix.Iovec{Base: &b[done]}
+		part.SetLen(len(b) - done)
+		switch n, errno := blocking(call, f.fd, &part, uintptr(offset)+uintptr(done)); {
+		case errno == unix.EINTR:
+		case errno != 0:
+			return done, os.NewSyscallError(name, errno)
+		case n == 0:
+			return done, short
+		default:
+			done += int(n)
+		}
+	}
+	return done, nil
+}
+
+func (f *yieldingFile) SyncData() error {
+	if _, errno := blocking(unix.SYS_FDATASYNC, f.fd, nil, 0); errno != 0 {
 		return os.NewSyscallError("fdatasync", errno)
 	}
 	return nil
 }
 
-// fdatasync hands its processor back to Go's scheduler before it enters the kernel.
+// blocking hands its processor back to Go's scheduler before it enters the kernel.
 // A goroutine without a processor must not grow its stack, hence nosplit.
 //
 //go:nosplit
 //go:norace
-func fdatasync(fd uintptr) syscall.Errno {
+func blocking(call, fd uintptr, part *unix.Iovec, offset uintptr) (uintptr, syscall.Errno) {
 	entersyscallblock()
-	_, _, errno := syscall.RawSyscall(syscall.SYS_FDATASYNC, fd, 0, 0)
+	n, _, errno := syscall.RawSyscall6(call, fd, uintptr(unsafe.Pointer(part)), 1, offset, 0, 0)
 	exitsyscall()
-	return errno
+	return n, errno
 }
 
 // The runtime promises to keep these two: see go.dev/issue/67401.

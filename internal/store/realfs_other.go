@@ -5,3 +5,6 @@ package store
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 var realFS = vfs.Default
+
+// readCached reads nothing, since only Linux can read without the risk of waiting.
+func readCached(vfs.File, []byte, int64) int { return 0 }

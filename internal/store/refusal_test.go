@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -27,17 +26,15 @@ func refuseNth(disk vfs.FS, nth int64) (vfs.FS, *atomic.Pointer[errorfs.Op]) {
 	}), &refused
 }
 
-// Each file operation in turn is refused, during a start, reads, a scrub and a
-// compaction. That may stop the store, but must not be called damage or lose anything.
+// Each file operation in turn is refused, during a start, reads, a scrub and
+// cleaning. That may stop the store, but must not be called damage or lose anything.
 func TestARefusalIsNeverTakenForDamage(t *testing.T) {
-	logged, logHistory, logLast := livedIn(t)
-	var packer *Store
-	packed, packHistory := vfs.NewMem(), history{}
-	must(t, packHistory.churn(t, Options{FS: packed}, 2, func(s *Store) { packer = s }))
+	logged, h, last, _ := livedIn(t)
+	withOneCopy := readFiles(t, logged.with(t, checkpointPaths[0], nil), testDir)
 	for _, c := range []struct {
 		disk files
 		want contents
-	}{{logged, logHistory[logLast]}, {readFiles(t, packed, testDir), packHistory[packer.Progress()]}} {
+	}{{logged, h[last]}, {withOneCopy, h[last]}} {
 		kinds := map[errorfs.OpKind]int{}
 		for nth := int64(1); ; nth++ {
 			disk := c.disk.with(t, "", nil)
@@ -63,7 +60,7 @@ func TestARefusalIsNeverTakenForDamage(t *testing.T) {
 }
 
 func useEverything(t *testing.T, disk vfs.FS, want contents) (err error) {
-	r, err := tryOpen(Options{FS: disk, tick: time.Hour})
+	r, err := tryOpen(small(disk))
 	if err != nil {
 		return err
 	}
@@ -79,5 +76,6 @@ func useEverything(t *testing.T, disk vfs.FS, want contents) (err error) {
 	if err != nil {
 		return err
 	}
-	return r.read(func() error { return errors.Join(new(scrubber).step(t.Context(), r.Store), r.compactAll(t.Context())) })
+	r.ReclaimEagerly(10)
+	return errors.Join(new(scrubber).step(r.Store), r.clean(true))
 }

@@ -2,9 +2,9 @@ package store
 
 import (
 	"errors"
-	"maps"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,9 +13,9 @@ import (
 )
 
 // A retraction puts a lower tag over a higher one, or removes the object, and a pull may put a
-// tag with no value. Each must last through compaction, a restart and a rebuild.
+// tag with no value. Each must last through a replay, cleaning and a checkpoint.
 func TestALowerTagOrATagAloneReplacesAnObject(t *testing.T) {
-	opts := Options{Dir: testDir, FS: vfs.NewMem()}
+	opts := Options{Dir: testDir, FS: vfs.NewMem(), tick: time.Hour}
 	r, high := mustOpen(t, opts), map[string]register.Version{}
 	want := map[string]register.Version{
 		"lower": version(1, 8<<10), "removed": {}, "untouched": version(9, 32<<10),
@@ -24,15 +24,9 @@ func TestALowerTagOrATagAloneReplacesAnObject(t *testing.T) {
 	for name := range want {
 		high[name] = version(9, 32<<10)
 	}
-	ready := make(chan func(), 1)
-	if !r.Pack(0, maps.All(high), func(release func()) { ready <- release }) {
-		t.Fatal("it wasn't packed")
-	}
-	release := <-ready
 	for name, v := range high {
 		must(t, r.sync(r.Put(0, name, v)))
 	}
-	release()
 	r.Put(0, "lower", want["lower"])
 	r.Put(0, "tag alone", want["tag alone"])
 	must(t, r.sync(r.Remove(0, "removed")))
@@ -40,7 +34,7 @@ func TestALowerTagOrATagAloneReplacesAnObject(t *testing.T) {
 	check := func() {
 		t.Helper()
 		listed := map[string]register.Entry{}
-		must(t, r.Entries(func(_ quorum.Shard, e register.Entry) { listed[e.Name] = e }))
+		r.Entries(func(_ quorum.Shard, e register.Entry) { listed[e.Name] = e })
 		for name, v := range want {
 			got, err := r.Get(0, name)
 			if e := listed[name]; !reflect.DeepEqual(got, v) || errors.Is(err, ErrBadValue) != v.Value.Damaged || e.Tag != v.Tag || e.Damaged != v.Value.Damaged {
@@ -51,11 +45,11 @@ func TestALowerTagOrATagAloneReplacesAnObject(t *testing.T) {
 	}
 	check()
 	r = mustOpen(t, opts)
-	must(t, r.compactAll(t.Context()))
-	check()
-	if unreadable, err := Rebuild(t.Context(), opts); err != nil || unreadable != 1 {
-		t.Fatalf("the rebuild found %d unreadable values, and gave %v", unreadable, err)
+	r.ReclaimEagerly(1)
+	if must(t, r.clean(false)); r.index.segments[1] != nil {
+		t.Fatal("the first segment was not cleaned")
 	}
+	check()
 	r = mustOpen(t, opts)
 	check()
 }

@@ -1,92 +1,53 @@
 package store
 
-import (
-	"bytes"
-	"cmp"
-	"context"
-	"errors"
+import "github.com/theseus-mem/theseus/internal/bufpool"
 
-	"github.com/cockroachdb/pebble/v2"
-)
-
-// scrubber reads every object in turn, so that damage is found while the other
-// copies are still good.
-//
-// It also clears the way when a corrupt block has paused the rewriting of blob files
-// (blobrewrite.go). It makes one fast pass, and waits for peers to replace the bad
-// values that it found. A compaction then drops the references to their blocks.
+// scrubber reads every value in turn, so that damage is found while the other copies are
+// still good. A pass begins with the values that are lost, and then takes one segment after another.
 type scrubber struct {
-	next []byte // the head key to go on from; nil begins a pass
-	rest int    // ticks until the next pass
-
-	urgent bool     // rewrites of blob files are waiting for this pass
-	bad    [][]byte // the keys of the bad values that an urgent pass has found
+	next, last uint32   // the segments that this pass has yet to begin; zero stands for lost values
+	left       []change // of the segment that it has begun
+	rest       int      // ticks until the next pass
 }
 
-func (c *scrubber) step(ctx context.Context, s *Store) error {
-	if s.rewrites.paused.Load() && !c.urgent {
-		*c = scrubber{urgent: true}
-	}
+func (c *scrubber) step(s *Store) error {
 	if c.rest == 0 {
-		return c.checkSome(s)
+		s.opts.Pace(scrubBytesPerTick)
 	}
-	if c.rest--; c.rest > 0 || !c.urgent {
-		return nil
-	}
-	for _, key := range c.bad {
-		if h, _, err := s.readLatest(key); err != nil && !h.lost && !h.packed() {
-			return err // no peer has replaced it, so only Rebuild can get rid of its block
+	for budget := scrubBytesPerTick; budget > 0; {
+		if len(c.left) > 0 {
+			h, data, err := s.readInBackground(c.left[0].object)
+			if err != nil {
+				return err
+			}
+			bufpool.Put(data)
+			c.left, budget = c.left[1:], budget-max(int(h.size), pageSize)
+		} else if c.rest > 0 {
+			c.rest--
+			return nil
+		} else if c.begin(s.index); len(c.left) == 0 {
+			budget -= scrubBytesPerTick / 2 // for the scan
 		}
 	}
-	*c = scrubber{rest: scrubRestTicks}
-	if err := s.compactAll(ctx); err != nil || ctx.Err() != nil {
-		return err
-	}
-	s.rewrites.resume()
 	return nil
 }
 
-func (c *scrubber) checkSome(s *Store) error {
-	budget, rest := scrubBytesPerTick, scrubRestTicks
-	if c.urgent {
-		budget, rest = urgentScrubBytesPerTick, repairTicks
+// begin lists the next segment's values, or ends the pass.
+func (c *scrubber) begin(x *index) {
+	number := c.next
+	x.RLock()
+	if number == 0 {
+		c.last = x.end.segment
 	}
-	snapshot := s.db.NewSnapshot()
-	defer snapshot.Close()
-	heads, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: []byte{headSpace}, UpperBound: []byte{headSpace + 1}})
-	if err != nil {
-		return err
-	}
-	for heads.SeekGE(c.next); budget > 0 && heads.Valid() && err == nil; heads.Next() {
-		var size int
-		size, err = c.checkObject(s, snapshot, heads.Key(), heads.Value())
-		budget -= max(size, 4<<10) // a small object still costs a block
-	}
-	if heads.Valid() {
-		c.next = bytes.Clone(heads.Key())
-	} else {
-		c.next, c.rest = nil, rest
-	}
-	return cmp.Or(heads.Close(), err)
-}
-
-// checkObject verifies that the value which a head promises is there and whole.
-func (c *scrubber) checkObject(s *Store, db pebble.Reader, headKey, storedHead []byte) (size int, err error) {
-	promised, _, err := parseHead(headKey, storedHead)
-	if err != nil {
-		return 0, err
-	}
-	key := append([]byte{valueSpace}, headKey[1:]...)
-	switch found, _, err := s.readValue(db, key); {
-	case errors.Is(err, ErrBadValue):
-		if c.urgent {
-			c.bad = append(c.bad, key)
+	c.next = c.last + 1
+	for n := range x.live {
+		if n > number {
+			c.next = min(c.next, n)
 		}
-		s.reportBadValue(key, promised, err)
-	case err != nil && !errors.Is(err, errPackGone): // the snapshot has outlived the object
-		return 0, err
-	case found != promised:
-		return 0, because(ErrDamaged, "the value of %q is missing or out of date", key)
 	}
-	return int(promised.size), nil
+	x.RUnlock()
+	c.left = x.find(func(h head) bool { return h.at.segment == number && (number != 0 || h.lost) })
+	if c.next > c.last {
+		c.next, c.rest = 0, scrubRestTicks
+	}
 }

@@ -14,7 +14,7 @@ import (
 // aside earlier moves to set-aside.1, .2 and so on: it may hold the last copy of
 // a shard. After a crash, either the server is still there, or Open finishes the move.
 func SetAside(opts Options) error {
-	if err := newStore(opts).folder().setAside(); err != nil {
+	if err := newStore(opts).setAside(); err != nil {
 		return fmt.Errorf("setting aside data folder %s: %w", opts.Dir, err)
 	}
 	return nil
@@ -28,7 +28,7 @@ type SetAsideDisk struct {
 
 // SetAsideDisks lists the former servers in a data folder. The store may be open.
 func SetAsideDisks(opts Options) (disks []SetAsideDisk, err error) {
-	f := newStore(opts).folder()
+	f := newStore(opts).folder
 	names, err := f.fs.List(f.dir)
 	if err != nil {
 		return nil, diskError(err)
@@ -38,7 +38,7 @@ func SetAsideDisks(opts Options) (disks []SetAsideDisk, err error) {
 		if !isSetAside(name) {
 			continue
 		}
-		who, _, err := folder{f.fs, f.path(name)}.identity()
+		who, _, err := f.sub(name).identity()
 		if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrVersion) {
 			return nil, err
 		}
@@ -49,7 +49,7 @@ func SetAsideDisks(opts Options) (disks []SetAsideDisk, err error) {
 
 // Discard deletes a disk that SetAsideDisks listed. The store may be open.
 func Discard(opts Options, disk SetAsideDisk) error {
-	return newStore(opts).opts.FS.RemoveAll(disk.Dir)
+	return newStore(opts).fs.RemoveAll(disk.Dir)
 }
 
 func isSetAside(name string) bool {
@@ -62,16 +62,13 @@ func (f folder) setAside() error {
 		return err
 	}
 	defer lock.Close()
-	if err := f.finishRebuild(); err != nil {
-		return err
-	}
 	names, err := f.fs.List(f.dir)
 	if err != nil {
 		return err
 	}
 	if holdsServer(names) {
 		// Making this folder is the commit point: from then on, finishSetAside goes forward.
-		if err := (folder{f.fs, f.path(newSetAsideDir)}).make(); err != nil {
+		if err := f.sub(newSetAsideDir).make(); err != nil {
 			return err
 		}
 	}
@@ -90,7 +87,7 @@ func (f folder) finishSetAside() error {
 			steps = append(steps, f.renamer(name, f.fs.PathJoin(newSetAsideDir, name)))
 		}
 	}
-	steps = append(steps, folder{f.fs, f.path(newSetAsideDir)}.sync)
+	steps = append(steps, f.sub(newSetAsideDir).sync)
 	for n := 1; slices.Contains(names, setAsideDir); n++ {
 		if free := fmt.Sprint(setAsideDir, ".", n); !slices.Contains(names, free) {
 			steps = append(steps, f.renamer(setAsideDir, free))

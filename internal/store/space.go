@@ -9,17 +9,15 @@ const (
 
 	// nameOverhead is the memory that a name costs besides its text. The server keeps two
 	// tables of names, the store's and the node's, so the text counts twice.
-	nameOverhead = 192
+	nameOverhead = 256
 )
-
-func nameCost(name string) int64 { return int64(nameOverhead + 2*len(name)) }
 
 // Space is how much room a store has.
 type Space struct {
 	// Free is what the disk will have left once the queued changes are written.
 	Free int64
-	// Reserve is the part of Free that the store needs for itself: to write out what
-	// is in memory, to compact, and to start again.
+	// Reserve is the part of Free that the store needs for itself: to clean a segment,
+	// to write a checkpoint, and to start again.
 	Reserve int64
 	// Used is the store's files, and Total the size of the file system, or zero if unknown.
 	Used, Total int64
@@ -31,7 +29,7 @@ type Space struct {
 // store's own writes at most, and by whatever else has happened since RefreshSpace.
 func (s *Store) Space() Space {
 	return Space{
-		Free: s.freeBytes.Load() - int64(s.Backlog()), Reserve: int64(reserveBytes(s.opts.CacheBytes)),
+		Free: s.freeBytes.Load() - int64(s.Backlog()), Reserve: 8*spaceCheckBytes + s.segmentBytes() + 2*s.checkpointBytes.Load(),
 		Used: s.diskBytes.Load(), Total: s.totalBytes.Load(), NameBytes: s.nameBytes.Load(),
 	}
 }
@@ -43,7 +41,7 @@ func (s *Store) RefreshSpace() {
 	}
 }
 
-// ReclaimEagerly makes the store compact until no more than the given percentage of its
+// ReclaimEagerly makes the store clean until no more than the given percentage of its
 // files is garbage, however much rewriting that takes. Zero restores the usual policy.
 func (s *Store) ReclaimEagerly(garbagePercent int) { s.eagerPercent.Store(int64(garbagePercent)) }
 
@@ -51,14 +49,9 @@ func (s *Store) ReclaimEagerly(garbagePercent int) { s.eagerPercent.Store(int64(
 // asks for it. A server that is leaving would rewrite data that it is about to drop.
 func (s *Store) KeepGarbage(on bool) { s.keepGarbage.Store(on) }
 
-func (s *Store) keepsGarbage() bool { return s.keepGarbage.Load() && s.eagerRatio() == 0 }
-
-// eagerRatio is the share of garbage that ReclaimEagerly allows, or zero.
-func (s *Store) eagerRatio() float64 { return float64(s.eagerPercent.Load()) / 100 }
-
 // checkSpace notes the free space, and returns ErrFull while there is still room to stop cleanly.
 func (s *Store) checkSpace() error {
-	usage, err := s.opts.FS.GetDiskUsage(s.opts.Dir)
+	usage, err := s.fs.GetDiskUsage(s.dir)
 	if err != nil {
 		// Some file systems can't say. A write that fails is still caught.
 		s.freeBytes.CompareAndSwap(0, math.MaxInt64/256)

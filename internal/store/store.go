@@ -1,46 +1,47 @@
-// Package store keeps one server's objects, views and identity on disk, in Pebble.
+// Package store keeps one server's objects, records and identity on disk.
 //
-// # Group commit
+// It is a log with an index in memory, as in Bitcask. Changes are queued (queue.go), and one goroutine
+// appends them to the log in groups, with one write and one fsync for each (writer.go). The changes between
+// two calls of Flush always share a commit, and a commit is atomic. The index (index.go) has each object's
+// head: its tag, its checksum and the place of its value. So a read is one system call (read.go).
 //
-// Changes are queued, and one goroutine commits them in groups, with one fsync for
-// each group. The changes between two calls of Flush always share a commit, and a
-// commit is atomic. Values that are copied in bulk bypass the queue: they go into
-// files of their own (pack.go), and only their tags are committed.
+// The log is cut into segments (segment.go). In the background, the index is written out as a checkpoint
+// (checkpoint.go), and the cleaner empties old segments for reuse (clean.go). A start loads the
+// checkpoint and replays the tail of the log, which is the part that follows it (open.go).
 //
 // # Invariants
 //
 //   - After a crash the disk holds a prefix of what was queued, which includes
 //     everything that was reported Synced.
 //   - After the first failed write or fsync nothing more is written or acknowledged
-//     (guard.go). The kernel may have dropped the dirty pages, so a retry proves nothing.
-//   - Nothing is forgotten silently. Each commit carries a digest of all the tags and
-//     records that the disk should hold (index.go), and each start checks it. A disk
+//     (health.go). The kernel may have dropped the dirty pages, so a retry proves nothing.
+//   - A segment is reused only when no synced head points into it, and it is in no checkpoint's tail.
+//   - Nothing is forgotten silently. Commits are numbered, and a checkpoint lists its parts. A disk
 //     that has lost only its latest commits opens with a lower Progress, which peers notice.
 //   - A value is returned only if it passes its checksum. A scrub reads the values
 //     that nobody else does (scrub.go).
 //
-// # Three kinds of trouble
+// # What trouble costs
 //
-//   - ErrFailing and ErrFull: the system refused an operation. That says nothing
-//     against the data (refusal.go). The store stops, and the disk stays as it is.
-//   - ErrBadValue: one value can't be read, though its tag can. The store carries
-//     on, and its owner fetches the value from a peer.
-//   - ErrDamaged: Pebble's own structure is corrupt. The store stops. Rebuild copies
-//     what can be read, if the digest proves that no tag or record is missing.
-//     Otherwise RebuildPartly may pin the loss on some shards. If it can't, the disk
-//     is for SetAside, and OpenRemains can still read it.
+//   - The system refuses an operation (ErrFailing, ErrFull). That says nothing
+//     against the data. The store stops, and the disk stays as it is.
+//   - A value is damaged, or a segment before the tail is lost (ErrBadValue). The
+//     store has the tags and carries on, and its owner fetches the values from a peer.
+//   - One copy of the checkpoint is damaged or lost. That costs nothing.
+//   - A shard's part is damaged in both copies. The store opens without that shard's ShardRecord.
+//   - The summary is damaged in both copies, or the tail has a gap (ErrDamaged). Any shard may
+//     have forgotten something. The disk is for SetAside, and OpenRemains can still read it.
 package store
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -51,7 +52,6 @@ import (
 // Options says where a store lives and whom it reports to.
 type Options struct {
 	Dir, Region string
-	CacheBytes  int64  // memory for cached values and recent writes; zero is DefaultCacheBytes
 	FS          vfs.FS // nil is the real file system
 	Logger      *slog.Logger
 
@@ -67,45 +67,45 @@ type Options struct {
 	// version, which should be fetched from a peer and Put again. Close waits for it to return.
 	BadValue func(shard quorum.Shard, name string, tag register.Tag)
 
-	tick time.Duration // the unit of all background timing; tests shorten it
+	// Pace waits until background work may read or write so many bytes. Close waits for it to return. It may be nil.
+	Pace func(bytes int)
+
+	// Tests make these smaller.
+	tick         time.Duration // the unit of all background timing
+	leastSegment int64
 }
 
 // Store is an open data folder. Its methods may be called concurrently.
 type Store struct {
+	folder
 	opts    Options
 	id      quorum.ServerID
 	lineage rollback.Lineage
-	unlock  func() error
+	marker  uint64 // of this start's commits
+	lock    io.Closer
 
-	db     *pebble.DB
-	dbOpen sync.RWMutex // readers hold it so that Close can't pull db from under them
-	closed bool         // guarded by dbOpen
+	queue  queue
+	moves  chan moves
+	index  *index
+	supply supply
+	last   checkpointer
+	health health
+	acking sync.Mutex // orders Synced before Failed
 
-	packs     packs
-	shipments chan *shipment // for the packer
-	errands   chan func(*writer)
-
-	queue    queue
-	index    *index // belongs to the writer
-	health   health
-	rewrites blobRewrites
-	acking   sync.Mutex // orders Synced before Failed
-
-	progress     atomic.Uint64
-	committing   atomic.Uint64 // the Progress of the commit under way, or zero
-	commits      atomic.Uint64
-	bytesWritten atomic.Uint64
-	writeStalls  atomic.Uint64
-	badValues    atomic.Uint64
-	syncTime     atomic.Int64
-	diskBytes    atomic.Int64
-	liveBytes    atomic.Int64
-	packedBytes  atomic.Int64
-	nameBytes    atomic.Int64
-	freeBytes    atomic.Int64
-	totalBytes   atomic.Int64
-	eagerPercent atomic.Int64 // see ReclaimEagerly
-	keepGarbage  atomic.Bool  // see KeepGarbage
+	progress        atomic.Uint64
+	commits         atomic.Uint64
+	bytesWritten    atomic.Uint64
+	badValues       atomic.Uint64
+	lastQueuedBytes atomic.Int64 // in the last commit that had any
+	syncTime        atomic.Int64
+	diskBytes       atomic.Int64
+	liveBytes       atomic.Int64
+	checkpointBytes atomic.Int64
+	nameBytes       atomic.Int64
+	freeBytes       atomic.Int64
+	totalBytes      atomic.Int64
+	eagerPercent    atomic.Int64 // see ReclaimEagerly
+	keepGarbage     atomic.Bool  // see KeepGarbage
 
 	stop     chan struct{} // closed when Close begins
 	stopped  chan struct{} // closed when the folder has been released
@@ -115,11 +115,10 @@ type Store struct {
 
 // Stats is a store's figures since Open.
 type Stats struct {
-	DiskBytes    int64 // all files, a few seconds ago
+	DiskBytes    int64 // all files
 	LiveBytes    int64 // the values that are current
 	Commits      uint64
-	BytesWritten uint64        // committed; Pebble writes each of them two or three times
-	WriteStalls  uint64        // times that Pebble made a commit wait for its background work
+	BytesWritten uint64        // to the log, the cleaner's included
 	BadValues    uint64        // reads, the scrub's included, that met a damaged value
 	SyncTime     time.Duration // of all commits
 }
@@ -136,12 +135,14 @@ func Open(opts Options) (*Store, error) {
 }
 
 func newStore(opts Options) *Store {
-	opts.CacheBytes = cmp.Or(opts.CacheBytes, DefaultCacheBytes)
+	opts.leastSegment = cmp.Or(opts.leastSegment, leastSegment)
 	opts.tick = cmp.Or(opts.tick, defaultTick)
-	opts.FS = cmp.Or(opts.FS, realFS)
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
 	if opts.Synced == nil {
 		opts.Synced = func(uint64) {}
+	}
+	if opts.Pace == nil {
+		opts.Pace = func(int) {}
 	}
 	if opts.Failed == nil {
 		opts.Failed = func(error) {}
@@ -150,14 +151,14 @@ func newStore(opts Options) *Store {
 		opts.BadValue = func(quorum.Shard, string, register.Tag) {}
 	}
 	return &Store{
-		opts:      opts,
-		queue:     queue{wake: make(chan struct{}, 1)},
-		packs:     packs{all: map[uint32]*pack{}, ready: map[object]*packed{}},
-		shipments: make(chan *shipment, packQueue),
-		errands:   make(chan func(*writer)),
-		health:    health{failed: make(chan struct{}), underWay: map[int]int{}},
-		stop:      make(chan struct{}),
-		stopped:   make(chan struct{}),
+		opts:    opts,
+		queue:   queue{wake: make(chan struct{}, 1)},
+		folder:  folder{cmp.Or(opts.FS, realFS), opts.Dir},
+		index:   newIndex(),
+		moves:   make(chan moves),
+		health:  health{failed: make(chan struct{}), underWay: map[int]int{}},
+		stop:    make(chan struct{}),
+		stopped: make(chan struct{}),
 	}
 }
 
@@ -167,14 +168,9 @@ func (s *Store) run() {
 	var workers sync.WaitGroup
 	workers.Go(s.write)
 	workers.Go(s.tend)
-	workers.Go(s.runPacker)
 	workers.Wait()
 	<-s.stop
-
-	s.dbOpen.Lock()
-	defer s.dbOpen.Unlock()
-	s.closed = true
-	s.closeErr = cmp.Or(survive(s.db.Close), s.packs.close(), s.unlock())
+	s.closeErr = cmp.Or(s.closeSegments(), s.lock.Close())
 	close(s.stopped)
 }
 
@@ -191,13 +187,9 @@ func (s *Store) Close() error {
 		return cmp.Or(s.health.err(), s.closeErr)
 	case <-s.health.failed:
 	}
-	timeout := closeTimeout
-	if errors.Is(s.health.err(), ErrDamaged) {
-		timeout = damagedCloseTimeout
-	}
 	select {
 	case <-s.stopped:
-	case <-time.After(timeout):
+	case <-time.After(closeTimeout):
 	}
 	return s.health.err()
 }
@@ -213,7 +205,7 @@ func (s *Store) Progress() uint64 { return s.progress.Load() }
 
 // FreeBytes asks the file system how much room is left.
 func (s *Store) FreeBytes() (uint64, error) {
-	usage, err := s.opts.FS.GetDiskUsage(s.opts.Dir)
+	usage, err := s.fs.GetDiskUsage(s.dir)
 	return usage.AvailBytes, err
 }
 
@@ -224,7 +216,6 @@ func (s *Store) Stats() Stats {
 		LiveBytes:    s.liveBytes.Load(),
 		Commits:      s.commits.Load(),
 		BytesWritten: s.bytesWritten.Load(),
-		WriteStalls:  s.writeStalls.Load(),
 		BadValues:    s.badValues.Load(),
 		SyncTime:     time.Duration(s.syncTime.Load()),
 	}

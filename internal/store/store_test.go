@@ -140,13 +140,9 @@ func (c contents) mutate(s *Store, rng *rand.Rand) (seq uint64) {
 func readAll(t testing.TB, s *Store) (c contents, err error) {
 	t.Helper()
 	c = newContents()
-	if c.records, err = s.Records(); err != nil {
-		return c, err
-	}
+	c.records = s.Records()
 	listed := map[object]register.Entry{}
-	if err := s.Entries(func(shard quorum.Shard, e register.Entry) { listed[object{shard, e.Name}] = e }); err != nil {
-		return c, err
-	}
+	s.Entries(func(shard quorum.Shard, e register.Entry) { listed[object{shard, e.Name}] = e })
 	for i := range 4 * 12 {
 		o := object{quorum.Shard(i / 12), fmt.Sprint("object-", i%12)}
 		v, err := s.Get(o.shard, o.name)
@@ -206,5 +202,22 @@ func TestHotObjectIsWrittenOnceACommit(t *testing.T) {
 	must(t, err)
 	if stats := r.Stats(); got.Tag.Time != 100 || stats.BytesWritten > 65<<10 || stats.LiveBytes != 64<<10 {
 		t.Fatalf("read tag %v after %+v", got.Tag, stats)
+	}
+}
+
+func TestAValueInThePageCacheIsReadAtOnce(t *testing.T) {
+	r, v := mustOpen(t, Options{Dir: t.TempDir()}), version(1, 20<<10)
+	must(t, r.sync(r.Put(0, "x", v)))
+	got, ok := r.TryGet(0, "x")
+	if !ok {
+		t.Skip("this file system can't read without waiting")
+	}
+	if !reflect.DeepEqual(got, v) {
+		t.Fatalf("it has tag %v and %d bytes", got.Tag, len(got.Value.Data))
+	}
+	v.Value.Data[7] ^= 1
+	must(t, r.sync(r.Put(0, "x", v)))
+	if _, ok := r.TryGet(0, "x"); ok {
+		t.Fatal("a value that fails its checksum was returned")
 	}
 }

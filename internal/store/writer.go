@@ -4,81 +4,72 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/bufpool"
 )
 
-// writer turns queued changes into commits. Its Pebble batches aren't indexed,
-// so adding to them can't fail.
+// writer turns queued changes into commits, at the end of the log.
 type writer struct {
 	*Store
-	changes   []change
-	later     map[object]struct{} // scratch for skipSuperseded
-	key, head []byte              // scratch
-	unchecked int                 // bytes committed since free space was looked at
+	segment   *segment
+	unchecked int // bytes committed since free space was looked at
+
+	// These are kept only to be used again.
+	queued []change
+	batch  []*change
+	later  map[object]struct{}
+	buffer []byte
+}
+
+// moves is some values that the cleaner has read, to be written again. Each has the head that it was read with.
+type moves struct {
+	changes []change
+	done    chan struct{}
 }
 
 // write is the writer goroutine. It ends at Close or at the first failure.
 func (s *Store) write() {
-	w := writer{Store: s, later: map[object]struct{}{}}
+	s.index.RLock()
+	w := writer{Store: s, segment: s.index.segments[s.index.end.segment], later: map[object]struct{}{}}
+	s.index.RUnlock()
 	for stopping := false; !stopping; {
+		var m moves
 		select {
 		case <-s.queue.wake:
-		case errand := <-s.errands:
-			errand(&w)
+		case m = <-s.moves:
 		case <-s.stop:
 			stopping = true
 		case <-s.health.failed:
 			return
 		}
 		began := time.Now()
-		w.commitQueued()
+		if w.commitQueued(m.changes); m.done != nil {
+			close(m.done)
+		}
 		if len(s.queue.wake) > 0 {
 			time.Sleep(busyCommitGap - time.Since(began))
 		}
 	}
 }
 
-// between runs f on the writer goroutine, between two commits, when the index
-// matches the disk exactly. It reports false if the store stopped first.
-func (s *Store) between(f func(*writer)) bool {
-	done := make(chan struct{})
-	select {
-	case s.errands <- func(w *writer) { f(w); close(done) }:
-		<-done
-		return s.health.err() == nil
-	case <-s.stop:
-	case <-s.health.failed:
-	}
-	return false
-}
-
-// commitQueued is the group commit. It writes every queued change in one synced batch, and
+// commitQueued is the group commit. It writes every queued change in one synced frame, and
 // only then calls Options.Synced, which is what lets the node acknowledge those changes.
-func (w *writer) commitQueued() {
+func (w *writer) commitQueued(moved []change) {
 	var seq uint64
-	if w.changes, seq = w.queue.take(w.changes); len(w.changes) == 0 {
+	w.queued, seq = w.queue.take(w.queued)
+	w.gather(moved)
+	if len(w.batch) == 0 || w.commit() != nil || len(w.queued) == 0 {
 		return
 	}
-	defer clear(w.changes) // let go of the values
-	w.skipSuperseded()
-	batch := w.db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxKeptBatch))
 	var bytes int64
-	for i := range w.changes {
-		w.add(batch, &w.changes[i])
-		bytes += w.changes[i].bytes()
-	}
-	w.watchSpace(batch.Len())
-	if w.commit(batch) != nil {
-		return
-	}
-	w.queue.bytes.Add(-bytes)
-	for i := range w.changes {
-		if at := w.changes[i].at; at != (place{}) {
-			w.packs.unpin(at.pack)
+	for i := range w.queued {
+		c := &w.queued[i]
+		if bytes += c.bytes(); c.kind == putObject {
+			bufpool.Put(c.data)
 		}
 	}
+	clear(w.queued)
+	w.queue.bytes.Add(-bytes)
+	w.lastQueuedBytes.Store(bytes)
 
 	w.acking.Lock()
 	defer w.acking.Unlock()
@@ -87,127 +78,103 @@ func (w *writer) commitQueued() {
 	}
 }
 
-// skipSuperseded leaves only the last put of each object, so a hot object
-// costs one write a commit however often it changes.
-func (w *writer) skipSuperseded() {
-	for i := range slices.Backward(w.changes) {
-		if c := &w.changes[i]; c.kind == putObject {
+// gather chooses the changes of the next commit. It takes only the last put of each object, so a hot object costs one
+// write a commit. It takes a move only if the object is as the cleaner read it, and puts it first, so that it undoes nothing.
+func (w *writer) gather(moved []change) {
+	w.batch = w.batch[:0]
+	for i := range slices.Backward(w.queued) {
+		c := &w.queued[i]
+		if c.kind == putObject {
 			if _, again := w.later[c.object]; again {
-				c.kind = superseded
+				continue
 			}
 			w.later[c.object] = struct{}{}
 		}
+		w.batch = append(w.batch, c)
 	}
 	clear(w.later)
-}
-
-func (w *writer) add(batch *pebble.Batch, c *change) {
-	switch c.kind {
-	case putObject:
-		w.put(batch, c)
-	case removeObject:
-		w.remove(batch, c.shard, c.name)
-	case dropShard:
-		// Not a range deletion, which would slow every read while it is in memory.
-		for _, name := range w.index.list(c.shard) {
-			w.remove(batch, c.shard, name)
+	for i := range slices.Backward(moved) {
+		if c := &moved[i]; w.index.get(c.object) == c.head {
+			if c.data == nil {
+				c.head = c.head.withoutValue()
+			}
+			w.batch = append(w.batch, c)
 		}
-	case setRecord:
-		w.setRecord(batch, c.name, c.version.Value.Data)
 	}
+	slices.Reverse(w.batch)
 }
 
-func (w *writer) put(batch *pebble.Batch, c *change) {
-	h, data := headOf(c.version, c.at), c.version.Value.Data
-	if h.packed() {
-		data = nil
+// commit appends the batch to the log, syncs it, and then applies it to the index.
+func (w *writer) commit() (err error) {
+	end, began := w.index.end, time.Now()
+	if int64(end.offset) >= w.segmentBytes() {
+		if w.segment, err = w.nextSegment(); err != nil {
+			return err
+		}
+		end.place = place{segment: w.segment.number}
 	}
-	w.putHead(batch, c.object, h, data)
-}
-
-// putLost keeps an object's tag, and drops the damaged bytes of its value.
-func (w *writer) putLost(batch *pebble.Batch, o object, h head) {
-	h.lost, h.at = true, place{}
-	w.putHead(batch, o, h, nil)
-}
-
-// putHead writes both of an object's keys.
-func (w *writer) putHead(batch *pebble.Batch, o object, h head, data []byte) {
-	w.key = appendObjectKey(w.key[:0], headSpace, o.shard, o.name)
-	w.head = h.append(w.head[:0], w.key)
-	w.index.put(o.shard, o.name, indexed{fingerprint(w.key, w.head), h.size, h.at.pack})
-	_ = batch.Set(w.key, w.head, nil)
-
-	w.key[0] = valueSpace
-	op := batch.SetDeferred(len(w.key), len(w.head)+len(data))
-	copy(op.Key, w.key)
-	copy(op.Value, w.head)
-	copy(op.Value[len(w.head):], data)
-	_ = op.Finish()
-}
-
-func (w *writer) remove(batch *pebble.Batch, shard quorum.Shard, name string) {
-	w.index.remove(shard, name)
-	w.key = appendObjectKey(w.key[:0], headSpace, shard, name)
-	_ = batch.Delete(w.key, nil)
-	w.key[0] = valueSpace
-	_ = batch.Delete(w.key, nil)
-}
-
-func (w *writer) setRecord(batch *pebble.Batch, name string, value []byte) {
-	w.key = append(append(w.key[:0], recordSpace), name...)
-	if value == nil {
-		w.index.removeRecord(name)
-		deleteTwice(batch, w.key)
-		return
+	end.progress++
+	b := w.encode(end)
+	size := len(b)
+	// Writing only a part of a page would make the kernel read the rest from the disk first.
+	b = append(b, make([]byte, -(int(end.offset)+size)&(pageSize-1))...)
+	if w.buffer = b[:0]; cap(b) > maxKeptBuffer {
+		w.buffer = nil
 	}
-	w.index.putRecord(name, fingerprint(w.key, value))
-	setTwice(batch, w.key, value)
-}
-
-func (s *Store) setLineage(batch *pebble.Batch, lineage []byte) {
-	s.index.sums.lineage = fingerprint(lineageKey, lineage)
-	setTwice(batch, lineageKey, lineage)
-}
-
-func (w *writer) watchSpace(adding int) {
-	if w.unchecked += adding; w.unchecked < spaceCheckBytes {
-		return
+	if w.unchecked += size; w.unchecked >= spaceCheckBytes {
+		w.unchecked = 0
+		w.RefreshSpace()
 	}
-	w.unchecked = 0
-	if err := w.checkSpace(); err != nil {
-		w.health.fail(err)
-	}
-}
-
-// commit writes batch to Pebble's log and waits for its fsync. The batch also gets
-// the disk's next Progress and the digest and sums of what the disk holds after it.
-func (s *Store) commit(batch *pebble.Batch) error {
-	next := state{s.id, s.progress.Load() + 1, s.index.digest}
-	var buf [24]byte
-	setTwice(batch, stateKey, next.append(buf[:0]))
-	op := batch.SetDeferred(len(sumsKey), sumsSize)
-	copy(op.Key, sumsKey)
-	s.index.sums.append(op.Value[:0], next.progress)
-	_ = op.Finish()
-	size, began := batch.Len(), time.Now()
-
-	s.committing.Store(next.progress)
-	err := survive(func() error { return batch.Commit(pebble.Sync) })
-	s.committing.Store(0)
+	err = w.health.change(func() error {
+		if _, err := w.segment.file.WriteAt(b, int64(end.offset)); err != nil {
+			return err
+		}
+		return w.segment.file.SyncData()
+	})
 	if err != nil {
-		s.health.fail(diskError(err))
-	}
-	if err := s.health.err(); err != nil {
-		return err // the guard may have only pretended to write
+		return err
 	}
 
-	s.progress.Store(next.progress)
-	s.syncTime.Add(int64(time.Since(began)))
-	s.commits.Add(1)
-	s.bytesWritten.Add(uint64(size))
-	s.liveBytes.Store(s.index.liveBytes)
-	s.nameBytes.Store(s.index.nameBytes)
-	s.packedBytes.Store(s.index.packedBytes)
-	return batch.Close()
+	w.index.Lock()
+	for _, c := range w.batch {
+		w.index.apply(c)
+	}
+	grown := max(0, int64(end.offset)+int64(len(b))-w.segment.size)
+	w.segment.size += grown
+	end.offset += uint32(size)
+	w.index.end = end
+	w.index.Unlock()
+
+	w.publish()
+	w.diskBytes.Add(grown)
+	w.syncTime.Add(int64(time.Since(began)))
+	w.commits.Add(1)
+	w.bytesWritten.Add(uint64(size))
+	return nil
+}
+
+// encode makes the batch into a frame that is to be written at the given position, and gives each value its place.
+func (w *writer) encode(at position) []byte {
+	b := beginFrame(w.buffer)
+	for _, c := range w.batch {
+		if c.kind == putObject && len(c.data) > 0 {
+			c.head.at = place{at.segment, at.offset + uint32(len(b))}
+			b = append(b, c.data...)
+		}
+	}
+	bodySize := len(b) - frameHeaderSize
+	for _, c := range w.batch {
+		b = c.append(b)
+	}
+	frame{marker: w.marker, owner: at.segment, progress: at.progress}.seal(b, bodySize)
+	return b
+}
+
+// publish copies the index's figures to where they can be read without its lock.
+func (s *Store) publish() {
+	x := s.index
+	s.liveBytes.Store(x.valueBytes)
+	s.nameBytes.Store(x.objects*nameOverhead + 2*x.nameBytes)
+	s.checkpointBytes.Store(x.checkpointBytes())
+	s.progress.Store(x.end.progress)
 }

@@ -110,10 +110,10 @@ func countRecords(server *cluster.Server, dir string) (string, error) {
 		return ",", err
 	}
 	defer disk.Close()
-	records, err := disk.Records()
+	records := disk.Records()
 	bytes := 0
 	for key, record := range records {
 		bytes += len(key) + len(record)
 	}
-	return fmt.Sprintf("%d,%d", len(records), bytes), err
+	return fmt.Sprintf("%d,%d", len(records), bytes), nil
 }

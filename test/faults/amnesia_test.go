@@ -2,51 +2,27 @@ package faults
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/history"
+	"github.com/theseus-mem/theseus/internal/store"
 )
 
-type quietPebble struct{ pebble.Logger }
-
-func (quietPebble) Infof(string, ...any) {}
-
-// breakTableOf costs a stopped server one table, which has both keys of some objects and nothing else.
-// Which keys share a table is otherwise up to Pebble's timing, so it first moves them into one.
-func breakTableOf(t *testing.T, s *cluster.Server, shard quorum.Shard, names ...string) {
+// forget costs a stopped server every trace of some objects' tags: in both copies of its checkpoint, and in
+// its log. It first starts the store alone, so that those commits are no longer in the log's tail.
+func forget(t *testing.T, s *cluster.Server, names ...string) {
 	t.Helper()
-	dir := filepath.Join(s.DataDir, "theseus.db")
-	db, err := pebble.Open(dir, &pebble.Options{DisableAutomaticCompactions: true, Logger: quietPebble{pebble.DefaultLogger}})
+	disk, err := store.Open(store.Options{Dir: s.DataDir, Region: s.Region})
 	must(t, err)
-	moved := db.NewBatch()
-	for _, name := range names {
-		for _, space := range []byte("hv") {
-			key := append(binary.BigEndian.AppendUint32([]byte{space}, uint32(shard)), name...)
-			value, closer, err := db.Get(key)
-			must(t, err)
-			must(t, moved.Set(key, value, nil))
-			must(t, closer.Close())
-			must(t, db.Delete(key, pebble.NoSync))
-		}
-	}
-	must(t, db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	must(t, moved.Commit(pebble.Sync))
-	must(t, db.Flush())
-	must(t, db.Close())
-	tables, err := filepath.Glob(filepath.Join(dir, "*.sst"))
-	must(t, err)
-	must(t, os.Truncate(slices.Max(tables), 100))
+	must(t, disk.Close())
+	must(t, damage(flipNames(names...), checkpoints, segments)(s))
 }
 
 // split sorts objects by whether they are in the shard of the first.
@@ -64,7 +40,7 @@ func (r *record) split(objects []uint64, shards int) (shard quorum.Shard, inside
 
 // The suspect and the observer alone have the latest values, and the suspect loses those of one shard.
 // With the laggard it must go on serving the other shards, and must not serve that one.
-func TestABrokenTableCostsOneShardsVote(t *testing.T) {
+func TestLostTagsCostOneShardsVote(t *testing.T) {
 	t.Parallel()
 	const shards = 8
 	tr := newTrio(start(t, cluster.Options{Shards: shards, RTT: farObserver}))
@@ -74,7 +50,7 @@ func TestABrokenTableCostsOneShardsVote(t *testing.T) {
 	tr.cutOffLaggard()
 	tr.insist(db, history.Put, tr.own...)
 	tr.suspect.Kill()
-	breakTableOf(t, tr.suspect, shard, tr.names(forgotten)...)
+	forget(t, tr.suspect, tr.names(forgotten)...)
 	tr.observer.Kill()
 	tr.rejoinLaggard()
 	tr.boot(tr.suspect)
@@ -117,7 +93,7 @@ func awaitForgotten(t *testing.T, at *cluster.Server, id string, shard quorum.Sh
 	})
 }
 
-// A death and a broken table take one shard's majority. A recovery finds all else that the damaged server had of it.
+// A death and a lost tag take one shard's majority. A recovery finds all else that the damaged server had of it.
 func TestRecoveryUsesAShardThatLostItsVote(t *testing.T) {
 	t.Parallel()
 	d := newDisaster(t, cluster.Options{Shards: 4})
@@ -129,7 +105,7 @@ func TestRecoveryUsesAShardThatLostItsVote(t *testing.T) {
 	spoilt.Kill()
 	d.strike(dead)
 	shard := quorum.ShardOf(victim, d.shards)
-	breakTableOf(t, spoilt, shard, victim)
+	forget(t, spoilt, victim)
 	d.boot(laggard, spoilt)
 	awaitForgotten(t, laggard, id, shard)
 	eventually(t, "recover to explain the loss", func() error {
@@ -150,8 +126,8 @@ func TestRecoveryUsesAShardThatLostItsVote(t *testing.T) {
 	d.check()
 }
 
-// Without its manifest, Pebble can't open a disk at all. Its tables, blob files and log still have the only copy of every write.
-func TestRecoveryUsesADiskWithNoManifest(t *testing.T) {
+// Without its checkpoint, a disk can't be opened at all. Its log still has the only copy of every write.
+func TestRecoveryUsesADiskWithNoCheckpoint(t *testing.T) {
 	t.Parallel()
 	d := newDisaster(t, cluster.Options{Shards: 4})
 	spoilt, dead, laggard := d.Servers()[0], d.Servers()[1], d.Servers()[2]
@@ -160,11 +136,11 @@ func TestRecoveryUsesADiskWithNoManifest(t *testing.T) {
 	d.insist(d.pinned(spoilt), history.Put, d.objects...)
 	bulk.write(t, d.pinned(spoilt))
 	spoilt.Kill()
-	d.boot(spoilt) // opening writes the log out
+	d.boot(spoilt) // a start makes a checkpoint
 	d.insist(d.pinned(spoilt), history.Put, d.objects[:40]...)
 	d.insist(d.pinned(spoilt), history.Delete, d.objects[:10]...)
 	d.strike(spoilt, dead)
-	must(t, damage(func([]byte) []byte { return nil }, "MANIFEST-*")(spoilt))
+	must(t, damage(func([]byte) []byte { return nil }, checkpoints)(spoilt))
 	d.boot(laggard, spoilt)
 	d.awaitNamed(laggard, d.objects)
 	eventually(t, "the new server to join", func() error { return spoilt.Joined(t.Context()) })
@@ -174,21 +150,23 @@ func TestRecoveryUsesADiskWithNoManifest(t *testing.T) {
 	d.check()
 }
 
-// A small store has all its keys in a table or two, so this once cost the disk.
-func TestTablesWithNoFooterCostNoVote(t *testing.T) {
+// The first segment has every value, and the checkpoint every tag.
+func TestAFileThatIsCutOrLostCostsNoVote(t *testing.T) {
 	t.Parallel()
-	h := hoard{200, 2 << 10}
-	c, s := stock(t, h, func(s *cluster.Server) {
-		must(t, damage(func(b []byte) []byte {
-			if len(b) > 0 { // the kill may have interrupted a compaction
-				b[len(b)-1] ^= 1
+	for name, spoil := range map[string]func(*cluster.Server) error{
+		"a checkpoint's end flipped": damage(func(b []byte) []byte { b[len(b)-1] ^= 1; return b }, "a.index"),
+		"a checkpoint cut":           damage(truncate, "b.index"),
+		"a segment emptied":          damage(func([]byte) []byte { return nil }, "00000001.log"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := hoard{200, 2 << 10}
+			c, s := stock(t, h, func(s *cluster.Server) { must(t, spoil(s)) })
+			if log, _ := os.ReadFile(s.Log); !bytes.Contains(log, []byte("rebuilt the store")) || bytes.Contains(log, []byte("withdrawing")) {
+				t.Fatalf("the damage was never met, or cost a vote\n%s", s.LogTail())
 			}
-			return b
-		}, "*.sst")(s))
-	})
-	if log, _ := os.ReadFile(s.Log); !bytes.Contains(log, []byte("rebuilt the store")) || bytes.Contains(log, []byte("withdrawing")) {
-		t.Fatalf("the damage was never met, or cost a vote\n%s", s.LogTail())
+			c.in("b")[0].Kill()
+			h.check(t, c.pinned(s))
+		})
 	}
-	c.in("b")[0].Kill()
-	h.check(t, c.pinned(s))
 }

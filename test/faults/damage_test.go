@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -48,8 +49,8 @@ func (h hoard) check(t *testing.T, db *client.Client) {
 	})
 }
 
-// stock starts three servers that all have the hoard. The first has it in its tables
-// and blob files, and none of it in memory. It is spoilt while it is stopped.
+// stock starts three servers that all have the hoard. The first has it in segments
+// before its checkpoint, and none of it in memory. It is spoilt while it is stopped.
 func stock(t *testing.T, h hoard, spoil func(*cluster.Server)) (testCluster, *cluster.Server) {
 	c := start(t, cluster.Options{Shards: 32, RTT: nearRegions})
 	s := c.Servers()[0]
@@ -64,7 +65,7 @@ func stock(t *testing.T, h hoard, spoil func(*cluster.Server)) (testCluster, *cl
 		})
 	}
 	s.Kill()
-	c.boot(s) // opening writes the log out
+	c.boot(s) // a start makes a checkpoint
 	s.Kill()
 	spoil(s)
 	c.boot(s)
@@ -74,16 +75,22 @@ func stock(t *testing.T, h hoard, spoil func(*cluster.Server)) (testCluster, *cl
 	return c, s
 }
 
-// flipBitIn damages one value near the end of each large file, which the scrub takes
-// seconds to reach. One file wouldn't do: it might be left over from an interrupted flush.
-func flipBitIn(t *testing.T, pattern string) func(*cluster.Server) {
+// flipValues damages one of the hoard's values near the end of each large segment, which the scrub takes seconds to reach.
+func flipValues(t *testing.T) func(*cluster.Server) {
 	return func(s *cluster.Server) {
+		flipped := 0
 		must(t, damage(func(b []byte) []byte {
-			if len(b) >= 256<<10 {
-				b[len(b)*9/10] ^= 1
+			if end := b[len(b)*9/10:]; len(b) >= 256<<10 {
+				if found := regexp.MustCompile(`(\d{7},){4}`).FindIndex(end); found != nil {
+					end[found[0]] ^= 1
+					flipped++
+				}
 			}
 			return b
-		}, pattern)(s))
+		}, segments)(s))
+		if flipped == 0 {
+			t.Fatal("no value was damaged")
+		}
 	}
 }
 
@@ -102,19 +109,16 @@ func requireNothingNames(t *testing.T, asked *cluster.Server, id string) {
 func TestADeathAndAFlippedBitLoseNothing(t *testing.T) {
 	t.Parallel()
 	for _, tc := range []struct {
-		name, file string
+		name string
 		hoard
 	}{
-		{"usual values", "*.blob", hoard{1600, 8 << 10}},
-		{"large values", "*.blob", hoard{64, 256 << 10}},
-		{"small values", "*.sst", hoard{6000, 512}},
+		{"usual values", hoard{1600, 8 << 10}},
+		{"large values", hoard{64, 256 << 10}},
+		{"small values", hoard{6000, 512}},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
-			if tc.name == "small values" && !*full {
-				t.Skip("needs -full; the case \"tables flipped\" has a rebuild too")
-			}
 			t.Parallel()
-			c, damaged := stock(t, tc.hoard, flipBitIn(t, tc.file))
+			c, damaged := stock(t, tc.hoard, flipValues(t))
 			id, sound := damaged.ID(), c.in("b")[0]
 			must(t, c.in("c")[0].Remove())
 			newcomer := c.add("c")
@@ -144,7 +148,7 @@ func TestADeathAndAFlippedBitLoseNothing(t *testing.T) {
 func TestADrainHandsOverDespiteAFlippedBit(t *testing.T) {
 	t.Parallel()
 	h := hoard{1600, 8 << 10}
-	c, leaver := stock(t, h, flipBitIn(t, "*.blob"))
+	c, leaver := stock(t, h, flipValues(t))
 	id, stayer := leaver.ID(), c.in("b")[0]
 	c.in("c")[0].Kill()
 	leaver.Signal(syscall.SIGTERM)
@@ -172,7 +176,7 @@ func TestADrainOutlivesTheDiskThatItSetsAside(t *testing.T) {
 			} else {
 				must(t, c.pinned(stayer).Drain(bounded(t), id))
 			}
-			must(t, damage(func([]byte) []byte { return nil }, "*.sst", "*.blob")(leaver))
+			must(t, damage(func([]byte) []byte { return nil }, checkpoints, segments)(leaver))
 			eventually(t, "the disk to be set aside", func() error {
 				_, err := os.Stat(filepath.Join(leaver.DataDir, "set-aside"))
 				return err

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -61,7 +62,7 @@ func TestADiskNeverVotesWithWhatItHasForgotten(t *testing.T) {
 	for _, tc := range []struct {
 		name         string
 		spoil        func(*cluster.Server) error // nil leaves the disk intact
-		inTables     bool                        // the latest values are no longer in the log
+		checkpointed bool                        // the latest values are no longer in the log's tail
 		repairable   bool                        // the tags may have survived, so that it need only fetch values
 		observerDown bool                        // only the laggard can object
 	}{
@@ -69,11 +70,12 @@ func TestADiskNeverVotesWithWhatItHasForgotten(t *testing.T) {
 		{name: "empty", spoil: (*cluster.Server).Wipe, observerDown: true},
 		{name: "rolled back", spoil: (*cluster.Server).Rollback},
 		{name: "rolled back, observer down", spoil: (*cluster.Server).Rollback, observerDown: true},
-		{name: "log truncated", spoil: damage(truncate, "*.log")},
-		{name: "log flipped", spoil: damage(flipBits, "*.log")},
-		{name: "tables truncated", spoil: damage(truncate, "*.sst", "*.blob"), inTables: true},
-		{name: "tables flipped", spoil: damage(flipBits, "*.sst", "*.blob"), inTables: true, repairable: true},
-		{name: "manifest truncated", spoil: damage(truncate, "MANIFEST-*"), inTables: true},
+		{name: "log truncated", spoil: damage(truncate, segments)},
+		{name: "log flipped", spoil: damage(flipFrames, segments)},
+		{name: "log's values flipped", spoil: damage(flipBits, segments), repairable: true},
+		{name: "all files truncated", spoil: damage(truncate, checkpoints, segments), checkpointed: true, repairable: true},
+		{name: "all files flipped", spoil: damage(flipBits, checkpoints, segments), checkpointed: true, repairable: true},
+		{name: "checkpoints truncated", spoil: damage(func(b []byte) []byte { return b[:100] }, checkpoints), checkpointed: true},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			t.Parallel()
@@ -86,8 +88,8 @@ func TestADiskNeverVotesWithWhatItHasForgotten(t *testing.T) {
 			}
 			tr.cutOffLaggard()
 			tr.insist(db, history.Put, tr.own...)
-			if tr.suspect.Kill(); tc.inTables {
-				tr.boot(tr.suspect) // opening writes the log out
+			if tr.suspect.Kill(); tc.checkpointed {
+				tr.boot(tr.suspect) // a start makes a checkpoint
 				tr.insist(db, history.Get, tr.own[0])
 				tr.suspect.Kill()
 			}
@@ -174,6 +176,9 @@ func (tr trio) letLaggardSeeProgress() {
 	must(t, cluster.Heal(t.Context(), tr.observer))
 }
 
+// The store's files: the two copies of its checkpoint, and its log.
+const checkpoints, segments = "*.index", "*.log"
+
 func damage(how func([]byte) []byte, patterns ...string) func(*cluster.Server) error {
 	return func(s *cluster.Server) error {
 		var files []string
@@ -204,6 +209,23 @@ func flipBits(b []byte) []byte {
 		b[i] ^= 4
 	}
 	return b
+}
+
+// flipFrames is flipBits, but it is sure to hit a commit's header, which begins as the file does.
+func flipFrames(b []byte) []byte {
+	b[bytes.LastIndex(b[:len(b)/2], b[:8])] ^= 4
+	return flipBits(b)
+}
+
+// flipNames damages each place where a file has one of the names, which the store puts after its length.
+func flipNames(names ...string) func([]byte) []byte {
+	return func(b []byte) []byte {
+		for _, name := range names {
+			stored := append([]byte{0, byte(len(name))}, name...)
+			b = bytes.ReplaceAll(b, stored, append([]byte{0, byte(len(name)), name[0] ^ 1}, name[1:]...))
+		}
+		return b
+	}
 }
 
 func TestTwinsNeverBothVote(t *testing.T) {

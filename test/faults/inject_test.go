@@ -25,10 +25,10 @@ import (
 
 var fileOperations = map[string]errorfs.OpKind{
 	"create": errorfs.OpCreate, "open": errorfs.OpOpen, "opendir": errorfs.OpOpenDir, "mkdir": errorfs.OpMkdirAll,
-	"remove": errorfs.OpRemove, "rename": errorfs.OpRename, "reuse": errorfs.OpReuseForWrite, "lock": errorfs.OpLock,
+	"remove": errorfs.OpRemove, "rename": errorfs.OpRename, "lock": errorfs.OpLock,
 	"list": errorfs.OpList, "stat": errorfs.OpStat, "statfs": errorfs.OpGetDiskUsage, "fstat": errorfs.OpFileStat,
-	"read": errorfs.OpFileRead, "pread": errorfs.OpFileReadAt, "write": errorfs.OpFileWrite, "close": errorfs.OpFileClose,
-	"fsync": errorfs.OpFileSync, "fdatasync": errorfs.OpFileSyncData, "sync_file_range": errorfs.OpFileSyncTo,
+	"read": errorfs.OpFileRead, "pread": errorfs.OpFileReadAt, "write": errorfs.OpFileWrite, "pwrite": errorfs.OpFileWriteAt, "close": errorfs.OpFileClose,
+	"fsync": errorfs.OpFileSync, "fdatasync": errorfs.OpFileSyncData,
 }
 
 // victim is a real server on real files, run inside the test so that the system can
@@ -196,7 +196,7 @@ func TestEveryFileOperationOfAStartCanBeRefused(t *testing.T) {
 // copies or restarts, under load. It may stop, but must come back as itself with all its data.
 func TestARefusedFileOperationLosesNothing(t *testing.T) {
 	t.Parallel()
-	h := hoard{200, 32 << 10} // more than a memtable, so that files come and go
+	h := hoard{200, 32 << 10} // with the load, more than a segment
 	for _, tc := range []struct {
 		name, usual string // without -full, only that kind is refused
 		run         func(c testCluster, p *victim, id string, arm func(*victim))

@@ -20,7 +20,7 @@ func incompressible() []byte {
 	return value
 }
 
-// spoilValues restarts a stopped server so that its log is written out, stops it
+// spoilValues restarts a stopped server so that it makes a checkpoint, stops it
 // again, and flips a bit in each of the values.
 func (c testCluster) spoilValues(s *cluster.Server, values ...[]byte) {
 	c.t.Helper()
@@ -35,9 +35,9 @@ func (c testCluster) spoilValues(s *cluster.Server, values ...[]byte) {
 			}
 		}
 		return b
-	}, "*.blob")(s))
+	}, segments)(s))
 	if flipped < len(values) {
-		c.t.Fatalf("%s has %d of the %d values in its blob files", s.Name, flipped, len(values))
+		c.t.Fatalf("%s has %d of the %d values in its log", s.Name, flipped, len(values))
 	}
 }
 

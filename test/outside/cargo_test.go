@@ -8,7 +8,7 @@ import (
 )
 
 // Cargo is what makes a copy of a shard large: values of 1 to 64 KB. A server
-// keeps such copies in packs, and empties a pack once most of it is overwritten.
+// cleans a segment of its log once most of it is overwritten.
 // So most cargo is written again and again, and the rest only once.
 const (
 	stevedores  = 8

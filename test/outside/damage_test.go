@@ -1,10 +1,10 @@
 package outside
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -25,7 +25,7 @@ func TestDamagedValuesCostNoShard(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		members := c.membersOf(l, l.cargo(0), r)
 		damaged, id := members[0], members[0].id()
-		storm.restart(damaged, r) // which empties its log into files, and its cache
+		storm.restart(damaged, r) // which makes a checkpoint
 		storm.awaitReady()
 		c.await("the cluster to settle", c.settled)
 		c.await("a value to damage", func() bool { return damaged.damageValues(r, 40) > 0 })
@@ -52,24 +52,23 @@ func TestDamagedValuesCostNoShard(t *testing.T) {
 
 // damageValues flips a bit in up to n stored values in each file, and returns how many it flipped.
 func (s *server) damageValues(r *rand.Rand, n int) (flipped int) {
-	for _, pattern := range []string{"*.pack", "*.blob"} {
-		paths, _ := filepath.Glob(filepath.Join(s.disk(), "*", pattern)) // the pattern is sound
-		for _, path := range paths {
-			data, _ := os.ReadFile(path) // the server may have just deleted it
-			file, err := os.OpenFile(path, os.O_WRONLY, 0)
-			if err != nil {
-				continue
-			}
-			for range n {
-				from := r.IntN(len(data) + 1)
-				if i := bytes.Index(data[from:], []byte("/cargo/")); i >= 0 {
-					_, err := file.WriteAt([]byte{data[from+i] ^ 1}, int64(from+i))
-					s.check(err)
-					flipped++
-				}
-			}
-			file.Close()
+	inValue := regexp.MustCompile(`/cargo/\d+[^\d\x00]`)             // beside a tag, a name is followed by a zero
+	paths, _ := filepath.Glob(filepath.Join(s.disk(), "*", "*.log")) // the pattern is sound
+	for _, path := range paths {
+		data, _ := os.ReadFile(path) // the server may have just deleted it
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			continue
 		}
+		for range n {
+			from := r.IntN(len(data) + 1)
+			if found := inValue.FindIndex(data[from:]); found != nil {
+				_, err := file.WriteAt([]byte{data[from+found[0]] ^ 1}, int64(from+found[0]))
+				s.check(err)
+				flipped++
+			}
+		}
+		file.Close()
 	}
 	return flipped
 }

@@ -10,14 +10,14 @@ import (
 	"time"
 )
 
-// watchPacks shows that the run has reached what cargo is for. Its result stops it, and counts.
-func (c *cluster) watchPacks() func() int {
+// watchSegments shows that the run has reached what cargo is for. Its result stops it, and counts.
+func (c *cluster) watchSegments() func() int {
 	ctx, stop := context.WithCancel(c.t.Context())
 	count := make(chan int, 1)
 	go func() {
 		seen := map[string]bool{}
 		for rest(ctx, 200*time.Millisecond) {
-			paths, _ := filepath.Glob(filepath.Join(c.dir, "*/*/*.pack")) // the pattern is sound
+			paths, _ := filepath.Glob(filepath.Join(c.dir, "*/*/*.log")) // the pattern is sound
 			for _, path := range paths {
 				seen[path] = true
 			}

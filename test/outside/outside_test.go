@@ -119,9 +119,9 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 		if sh.seed != 0 {
 			mix = weighted(r)
 		}
-		packs := c.watchPacks()
+		segments := c.watchSegments()
 		storm.run(r, mix, *duration)
-		storm.counts["packs seen"] = packs()
+		storm.counts["segments seen"] = segments()
 		storm.finish(l)
 	})
 }

@@ -92,7 +92,8 @@ func (t *Table[V]) compact() {
 	t.text, t.dead = text, 0
 }
 
-// All lends each name, in no order. The table must not change meanwhile.
+// All lends each name, in no order. Like a map, the table may change between two names. A name that
+// stays is then still given once, with its value of that moment.
 func (t *Table[V]) All() iter.Seq2[[]byte, V] {
 	return func(yield func([]byte, V) bool) {
 		for _, r := range t.rows {

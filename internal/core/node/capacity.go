@@ -16,7 +16,7 @@ type Fullness uint8
 const (
 	DiskNearlyFull Fullness = 1 << iota // the server is given no shards for balance
 	DiskFull                            // its shards take no put that adds bytes
-	DiskExhausted                       // they take no put at all, since even an overwrite needs room until compaction
+	DiskExhausted                       // they take no put at all, since even an overwrite needs room until the log is cleaned
 
 	NamesNearlyFull // the server is given no shards for balance, and tombstones are collected eagerly
 	NamesFull       // its shards take no put of a new name

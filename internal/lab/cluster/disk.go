@@ -30,8 +30,7 @@ func (s *Server) Rollback() error {
 func (s *Server) oldDir() string { return s.DataDir + ".old" }
 
 // CopyDisk replaces dir with the disk as a crash would now leave it. A running
-// server is frozen meanwhile. To keep that short, the files that are never
-// rewritten are shared by hard link, so damage done to them shows in both copies.
+// server is frozen meanwhile.
 func (s *Server) CopyDisk(dir string) error {
 	if err := os.RemoveAll(dir); err != nil {
 		return err
@@ -48,9 +47,6 @@ func (s *Server) CopyDisk(dir string) error {
 		from, to := filepath.Join(s.DataDir, name), filepath.Join(dir, name)
 		if entry.IsDir() {
 			return os.MkdirAll(to, 0o755)
-		}
-		if ext := filepath.Ext(name); ext == ".sst" || ext == ".blob" || ext == ".pack" {
-			return os.Link(from, to)
 		}
 		return copyFile(from, to)
 	})

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// The shards share every file, so the space comes back only if files are rewritten.
+func TestDroppedShardsGiveTheirSpaceBack(t *testing.T) {
+	const shards, each, size = 8, 300, 32 << 10
+	dir := t.TempDir()
+	r, v := mustOpen(t, Options{Dir: dir, tick: 50 * time.Millisecond}), version(1, size)
+	for n := range each {
+		var seq uint64
+		for shard := range quorum.Shard(shards) {
+			seq = r.Put(shard, fmt.Sprint(n), v)
+		}
+		must(t, r.sync(seq))
+	}
+	for shard := range quorum.Shard(shards - 1) {
+		must(t, r.sync(r.DropShard(shard)))
+	}
+	eventually(t, "files shrink to three times the live data", func() bool { return folderBytes(dir) < 3*each*size })
+	if got, err := r.Get(shards-1, "7"); err != nil || got.Tag != v.Tag {
+		t.Fatalf("the shard that was kept: %v, %v", got.Tag, err)
+	}
+}
+
+func folderBytes(dir string) (total int64) {
+	entries, _ := os.ReadDir(filepath.Join(dir, storeDir))
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			total += info.Size()
+		}
+	}
+	return total
+}
+
+func TestGarbageIsKeptOnRequestUnlessTheDiskIsFilling(t *testing.T) {
+	const shards, each, size, tick = 8, 100, 32 << 10, 50 * time.Millisecond
+	dir := t.TempDir()
+	r, v := mustOpen(t, Options{Dir: dir, tick: tick}), version(1, size)
+	r.KeepGarbage(true)
+	for n := range each {
+		var seq uint64
+		for shard := range quorum.Shard(shards) {
+			seq = r.Put(shard, fmt.Sprint(n), v)
+		}
+		must(t, r.sync(seq))
+	}
+	for shard := range quorum.Shard(shards - 1) {
+		must(t, r.sync(r.DropShard(shard)))
+	}
+	time.Sleep(4 * spareTicks * tick)
+	if kept := folderBytes(dir); kept < shards*each*size {
+		t.Errorf("the files have shrunk to %d bytes", kept)
+	}
+	r.ReclaimEagerly(10)
+	eventually(t, "files shrink to half", func() bool { return folderBytes(dir) < shards*each*size/2 })
+}
+
+// The next tests play by hand the races between the cleaner and everything else.
+
+// sparse returns a store that cleans only when told to. Its first segment is
+// full, and holds kept and nothing else of use. The next read of a value first calls *during.
+func sparse(t *testing.T) (r *rig, kept register.Version, during *atomic.Pointer[func()]) {
+	kept, during = version(1, 8<<10), new(atomic.Pointer[func()])
+	r = mustOpen(t, small(before(vfs.NewMem(), func(op errorfs.Op) error {
+		if f := during.Load(); op.Kind == errorfs.OpFileReadAt && f != nil && during.CompareAndSwap(f, nil) {
+			(*f)()
+		}
+		return nil
+	})))
+	r.Put(0, "kept", kept)
+	must(t, r.sync(r.Put(0, "unwanted", version(2, 4*smallSegment))))
+	must(t, r.sync(r.Remove(0, "unwanted")))
+	return r, kept, during
+}
+
+func (r *rig) mustHold(t *testing.T, want register.Version) {
+	t.Helper()
+	if got, err := r.Get(0, "kept"); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("it holds %v, not %v: %v", got.Tag, want.Tag, err)
+	}
+}
+
+func TestCleaningUndoesNoChange(t *testing.T) {
+	for _, committed := range []bool{true, false} { // before the move, or together with it
+		for _, change := range []func(*rig) (register.Version, uint64){
+			func(r *rig) (register.Version, uint64) { return version(3, 100), r.Put(0, "kept", version(3, 100)) },
+			func(r *rig) (register.Version, uint64) { return register.Version{}, r.Remove(0, "kept") },
+			func(r *rig) (register.Version, uint64) { return register.Version{}, r.DropShard(0) },
+		} {
+			r, _, during := sparse(t)
+			var want register.Version
+			during.Store(new(func() {
+				var seq uint64
+				if want, seq = change(r); committed {
+					must(t, r.sync(seq))
+				}
+				r.queue.mu.Lock()
+				defer r.queue.mu.Unlock()
+				r.queue.flushed = len(r.queue.changes) // without waking the writer
+			}))
+			if must(t, r.clean(true)); during.Load() != nil {
+				t.Fatal("nothing was moved")
+			}
+			r.mustHold(t, want)
+		}
+	}
+}
+
+func TestASegmentIsNotReusedUnderARead(t *testing.T) {
+	r, kept, during := sparse(t)
+	reused := make(chan error, 1)
+	during.Store(new(func() {
+		go func() {
+			err := r.clean(true)
+			for n := uint64(0); n < 3 && err == nil; n++ {
+				err = r.sync(r.Put(0, "other", version(n+3, smallSegment)))
+			}
+			reused <- err
+		}()
+		time.Sleep(100 * time.Millisecond) // if that is too short, the test just passes
+	}))
+	r.mustHold(t, kept)
+	must(t, <-reused)
+	if r.mustHold(t, kept); r.index.segments[1] != nil {
+		t.Fatal("the segment is still there")
+	}
+}
+
+func TestABadValueDoesNotStopCleaning(t *testing.T) {
+	var reported []register.Tag
+	r, kept, _ := sparse(t)
+	r.opts.BadValue = func(_ quorum.Shard, _ string, tag register.Tag) { reported = append(reported, tag) }
+	_, err := r.index.segments[1].file.WriteAt([]byte("damage"), 1000)
+	must(t, err)
+	if must(t, r.clean(true)); r.index.segments[1] != nil || len(reported) != 1 || reported[0] != kept.Tag {
+		t.Fatalf("the segment is still there, or %v were reported", reported)
+	}
+	if got, err := r.Get(0, "kept"); !isBadValue(err) || got.Tag != kept.Tag {
+		t.Fatalf("it is read with tag %v and error %v", got.Tag, err)
+	}
+	must(t, r.sync(r.Put(0, "kept", kept)))
+	r.mustHold(t, kept)
+}
+
+// Each start leaves a small segment, and a value can be smaller than its head. Cleaning must gather the former, and come to an end.
+func TestCleaningComesToAnEnd(t *testing.T) {
+	opts := small(vfs.NewMem())
+	for start := range 50 {
+		r := mustOpen(t, opts)
+		for n := range 10 {
+			r.Put(0, fmt.Sprint(start, "/", n), version(1, 1))
+		}
+		must(t, r.Close())
+	}
+	r := mustOpen(t, opts)
+	if must(t, r.clean(false)); len(r.index.segments) > 20 {
+		t.Errorf("%d segments are left", len(r.index.segments))
+	}
+	r.ReclaimEagerly(1)
+	for round, before := 0, uint64(0); r.Progress() != before; round++ {
+		before = r.Progress()
+		if must(t, r.clean(false)); round == 20 {
+			t.Fatal("it goes on moving values")
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"fmt"
+	"hash/crc32"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
+
+// identity says which server a folder holds, in text that people can read.
+// Every format keeps its first line and its last, so that another format can
+// be told from a damaged file.
+type identity struct {
+	format int
+	id     quorum.ServerID
+	region string
+}
+
+const (
+	identityFirst = "theseus disk format %d\n"
+	identityBody  = identityFirst + "server %x\nregion %q\n"
+	identityLast  = "checksum %08x\n"
+)
+
+func (i identity) encode() []byte {
+	return sealIdentity(fmt.Appendf(nil, identityBody, i.format, uint64(i.id), i.region))
+}
+
+func sealIdentity(body []byte) []byte {
+	return fmt.Appendf(body[:len(body):len(body)], identityLast, crc32.Checksum(body, castagnoli))
+}
+
+func parseIdentity(b []byte) (identity, error) {
+	body := b[:max(0, len(b)-len(sealIdentity(nil)))]
+	if string(sealIdentity(body)) != string(b) {
+		return identity{}, because(ErrDamaged, "%s fails its checksum", identityFile)
+	}
+	var i identity
+	_, err := fmt.Sscanf(string(body), identityBody, &i.format, (*uint64)(&i.id), &i.region)
+	if i.format > 0 && i.format != diskFormat {
+		return identity{}, because(ErrVersion, "it has format %d, and this build reads only %d", i.format, diskFormat)
+	}
+	if err != nil || i.format < 1 || i.id == 0 || string(i.encode()) != string(b) {
+		return identity{}, because(ErrDamaged, "%s makes no sense", identityFile)
+	}
+	return i, nil
+}
