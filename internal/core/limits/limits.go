@@ -44,7 +44,7 @@ type Limits struct {
 
 	// Deleting.
 	Sweep   int // expired objects in one sweep
-	GCBatch int // tombstones in one round of GC
+	GCBatch int // names that a tombstone GC handles at once
 
 	// After damage.
 	Withheld int // objects of one shard that are being retracted; the rest wait for their next repair

@@ -11,11 +11,18 @@ import (
 )
 
 // Table maps names to values, which should hold no pointers. The zero Table is empty.
+//
+// It is divided by the names' hashes, so that no change has to copy more than a small part of it.
 type Table[V any] struct {
-	rows  map[uint64]row[V] // by the hash of the name
-	text  []byte            // the names, end to end
-	dead  int               // bytes of text that no row uses
-	spill map[string]V      // names whose hash another had taken
+	parts [32]part[V]
+	spill map[string]V // names whose hash another had taken
+	count int
+}
+
+type part[V any] struct {
+	rows map[uint64]row[V] // by the hash of the name
+	text []byte            // the names, end to end
+	dead int               // bytes of text that no row uses
 }
 
 type row[V any] struct {
@@ -30,14 +37,20 @@ var hash = func() func(string) uint64 {
 	return func(name string) uint64 { return maphash.String(seed, name) }
 }()
 
-func (t *Table[V]) name(r row[V]) []byte { return t.text[r.from:r.to] }
+func (t *Table[V]) find(name string) (p *part[V], h uint64) {
+	h = hash(name)
+	return &t.parts[h%uint64(len(t.parts))], h
+}
+
+func (p *part[V]) name(r row[V]) []byte { return p.text[r.from:r.to] }
 
 // Len counts the names.
-func (t *Table[V]) Len() int { return len(t.rows) + len(t.spill) }
+func (t *Table[V]) Len() int { return t.count + len(t.spill) }
 
 // Get returns the zero value for a name that is absent.
 func (t *Table[V]) Get(name string) V {
-	if r, ok := t.rows[hash(name)]; ok && string(t.name(r)) == name {
+	p, h := t.find(name)
+	if r, ok := p.rows[h]; ok && string(p.name(r)) == name {
 		return r.value
 	}
 	return t.spill[name]
@@ -45,60 +58,64 @@ func (t *Table[V]) Get(name string) V {
 
 // Swap sets a name's value, and returns what Get would have.
 func (t *Table[V]) Swap(name string, value V) (old V) {
-	h := hash(name)
-	r, taken := t.rows[h]
-	if _, spilt := t.spill[name]; spilt || taken && string(t.name(r)) != name {
+	p, h := t.find(name)
+	r, taken := p.rows[h]
+	if _, spilt := t.spill[name]; spilt || taken && string(p.name(r)) != name {
 		if t.spill == nil {
 			t.spill = map[string]V{}
 		}
 		old, t.spill[name] = t.spill[name], value
 		return old
 	}
-	if t.rows == nil {
-		t.rows = map[uint64]row[V]{}
+	if p.rows == nil {
+		p.rows = map[uint64]row[V]{}
 	}
 	if !taken {
-		r.from, t.text = len(t.text), append(t.text, name...)
-		r.to = len(t.text)
+		r.from, p.text = len(p.text), append(p.text, name...)
+		r.to = len(p.text)
+		t.count++
 	}
 	old, r.value = r.value, value
-	t.rows[h] = r
+	p.rows[h] = r
 	return old
 }
 
 // Delete removes a name, and returns what Get would have.
 func (t *Table[V]) Delete(name string) (old V) {
-	h := hash(name)
-	r, ok := t.rows[h]
-	if !ok || string(t.name(r)) != name {
+	p, h := t.find(name)
+	r, ok := p.rows[h]
+	if !ok || string(p.name(r)) != name {
 		old = t.spill[name]
 		delete(t.spill, name)
 		return old
 	}
-	delete(t.rows, h)
-	if t.dead += len(name); t.dead > len(t.text)/2 {
-		t.compact()
+	delete(p.rows, h)
+	t.count--
+	if p.dead += len(name); p.dead > len(p.text)/2 {
+		p.compact()
 	}
 	return r.value
 }
 
-func (t *Table[V]) compact() {
-	text := make([]byte, 0, len(t.text)-t.dead)
-	for h, r := range t.rows {
+func (p *part[V]) compact() {
+	text := make([]byte, 0, len(p.text)-p.dead)
+	for h, r := range p.rows {
 		from := len(text)
-		text = append(text, t.name(r)...)
-		t.rows[h] = row[V]{from, len(text), r.value}
+		text = append(text, p.name(r)...)
+		p.rows[h] = row[V]{from, len(text), r.value}
 	}
-	t.text, t.dead = text, 0
+	p.text, p.dead = text, 0
 }
 
 // All lends each name, in no order. Like a map, the table may change between two names. A name that
 // stays is then still given once, with its value of that moment.
 func (t *Table[V]) All() iter.Seq2[[]byte, V] {
 	return func(yield func([]byte, V) bool) {
-		for _, r := range t.rows {
-			if !yield(t.name(r), r.value) {
-				return
+		for i := range t.parts {
+			for _, r := range t.parts[i].rows {
+				if !yield(t.parts[i].name(r), r.value) {
+					return
+				}
 			}
 		}
 		for name, value := range t.spill {

@@ -28,7 +28,7 @@ func TestTableIsAMap(t *testing.T) {
 			for name, value := range table.All() {
 				all[string(name)] = value
 			}
-			if got != before || old != before || table.Len() != len(want) || !maps.Equal(all, want) || len(table.text) > 300 {
+			if got != before || old != before || table.Len() != len(want) || !maps.Equal(all, want) || len(table.parts[0].text) > 300 {
 				t.Fatalf("step %d: %q was %d, not %d and %d; the table has %v, not %v", step, name, before, got, old, all, want)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
 const (
@@ -36,6 +37,7 @@ type antiEntropy struct {
 	comparing            int
 	rotatedAt, rotateGap time.Duration // of the rotation's last step, and until its next
 	rotateNext           int
+	floodsAt             time.Duration // when collectFloods next looks
 }
 
 // lagState is what antiEntropy keeps for each shard.
@@ -91,6 +93,18 @@ func (a *antiEntropy) rotate() {
 		a.rotatedAt, a.rotateGap = now, rotateEvery*time.Duration(max(run, 1))/time.Duration(held+1)
 	}
 	a.startComparisons()
+	a.collectFloods()
+}
+
+// collectFloods doesn't leave a shard that has a whole page of tombstones to the rotation.
+// Rounds that came more often than this would change the view for few tombstones.
+func (a *antiEntropy) collectFloods() {
+	if now := a.Now(); now >= a.floodsAt {
+		a.floodsAt = now + register.RetryWindow/2
+		for _, s := range a.shards.all {
+			s.CollectTombstones(max(a.gcThreshold, s.Limits().GCBatch), a.gcAge)
+		}
+	}
 }
 
 func (a *antiEntropy) startComparisons() {

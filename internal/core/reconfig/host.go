@@ -88,7 +88,10 @@ const (
 	// giveUpWritesAfter is how long it lets its writes run. That is the longest tag range of an attempt.
 	giveUpWritesAfter = 2 * time.Second
 
+	// gcTimeout is how long a step of a tombstone GC may take.
 	gcTimeout = 10 * time.Second
+	// gcPause follows each page of a tombstone GC, and leaves most of the time to clients.
+	gcPause = 20 * time.Millisecond
 	// warmingFor is how long tombstone GC is put off after each IsWarming.
 	warmingFor = 8 * time.Second
 

@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// tombstoneGC drops a batch of tombstones. One can go only when no older version of
+// tombstoneGC drops all of a shard's old tombstones. One can go only when no older version of
 // its object is left anywhere that could bring it back: on a member's disk, or
 // in the network.
 //
@@ -22,10 +23,15 @@ import (
 //     the tombstones.
 //
 // Any step may fail or be cut short. That only leaves tombstones for next time.
+//
+// Catching up takes time in proportion to the shard's size, so a round takes every tombstone
+// that is old enough, however many there are. It handles them a page in each event.
 type tombstoneGC struct {
-	id      uint64
-	entries []register.Entry
-	age     time.Duration
+	id      uint64 // of the latest step
+	pages   [][]register.Entry
+	after   string        // the search for tombstones has got to this name
+	more    bool          // and goes on
+	before  uint64        // it takes those whose tags are earlier
 	config  quorum.Config // in which it began
 	holding quorum.Set
 	floored bool // every member has raised its floor, and is now catching up
@@ -45,21 +51,52 @@ func (s *Shard) CollectTombstones(least int, age time.Duration) {
 	if len(view.Current.StandIns) > 0 {
 		return // a stand-in would refuse step 1
 	}
-	now := s.host.Time()
-	old := func(e register.Entry) bool { return age == 0 || e.Tag.Time+uint64(age.Microseconds()) < now }
-	entries, _ := s.copy.Entries("", s.host.Limits().GCBatch, func(e register.Entry) bool { return e.Deleted && old(e) && !s.copy.Updates.Undecided(e.Name) })
-	if len(entries) == 0 {
-		return
+	s.tombstoneGC = &tombstoneGC{more: true, before: math.MaxUint64, config: view.Current}
+	if age != 0 {
+		now := s.host.Time()
+		s.tombstoneGC.before = now - min(now, uint64(age.Microseconds()))
 	}
-	b := &tombstoneGC{id: s.newID(), entries: entries, age: age, config: view.Current}
-	s.tombstoneGC = b
-	s.tellAll(view.Current.Members, &Message{Kind: Hold, ID: b.id, Entries: entries})
-	s.host.After(gcTimeout, func() {
-		if s.tombstoneGC == b {
-			s.tombstoneGC = nil
+	s.holdNextPage(s.tombstoneGC, nil)
+}
+
+// holdNextPage goes on with step 1. It adds to page until that is worth sending.
+func (s *Shard) holdNextPage(b *tombstoneGC, page []register.Entry) {
+	var entries []register.Entry
+	size, members := s.host.Limits().GCBatch, b.config.Members
+	if b.more {
+		entries, b.more = s.copy.EntriesUnder("", b.after, size, func(register.Entry) bool { return true })
+	}
+	for _, e := range entries {
+		if b.after = e.Name; e.Deleted && e.Tag.Time < b.before && !s.copy.Updates.Undecided(e.Name) {
+			page = append(page, e)
 		}
-		if p := s.proposal; p != nil && p.tombstoneGC == b {
-			p.tombstoneGC = nil // the proposal itself stays, so that its ballot is not used again
+	}
+	switch {
+	case b.more && len(page) <= size/2:
+		s.after(gcPause, func() { s.holdNextPage(b, page) })
+	case len(page) > 0:
+		b.pages = append(b.pages, page)
+		s.beginGCStep(b, gcTimeout)
+		s.tellAll(members, &Message{Kind: Hold, ID: b.id, Entries: page})
+	case len(b.pages) > 0:
+		b.floored = true
+		s.beginGCStep(b, gcTimeout+pullTimeout*time.Duration(s.copy.Names()/s.host.Limits().ListingPage))
+		s.tellAll(members, &Message{Kind: Hold, ID: b.id, More: true})
+	default:
+		s.tombstoneGC = nil
+	}
+}
+
+// beginGCStep gives the round up unless the step ends within timeout.
+func (s *Shard) beginGCStep(b *tombstoneGC, timeout time.Duration) {
+	id := s.newID()
+	b.id, b.holding = id, nil
+	s.host.After(timeout, func() {
+		if b := s.tombstoneGC; b != nil && b.id == id {
+			s.tombstoneGC = nil
+			if s.proposal != nil {
+				s.proposal.tombstoneGC = nil // the proposal itself stays, so that its ballot is not used again
+			}
 		}
 	})
 }
@@ -101,35 +138,38 @@ func timeAbove(tombstones []register.Entry) (t uint64) {
 	return t
 }
 
-// countHolding starts the second half of step 1, or else step 2, when every member has answered.
+// countHolding goes on when every member has answered.
 func (s *Shard) countHolding(from quorum.ServerID, m *Message) {
 	if b := s.tombstoneGC; b != nil && b.id == m.ID && b.holding.Add(from) && len(b.holding) == len(b.config.Members) {
-		if !b.floored {
-			b.id, b.floored, b.holding = s.newID(), true, nil
-			s.tellAll(b.config.Members, &Message{Kind: Hold, ID: b.id, More: true})
+		if b.id = 0; !b.floored {
+			s.holdNextPage(b, nil)
 			return
 		}
+		s.beginGCStep(b, gcTimeout)
 		s.propose(s.successor(b.config.Members))
 		s.proposal.tombstoneGC = b
 	}
 }
 
-// finishTombstoneGC takes step 3 if the view is the successor that was asked for.
+// finishTombstoneGC takes step 3 if the view is the successor that was asked for. Any other view ends the round.
 func (s *Shard) finishTombstoneGC() {
 	b, view := s.tombstoneGC, s.record.View
-	if b == nil || !b.ordered || view.Joint() || view.Current.Number != b.config.Number+1 || !slices.Equal(view.Current.Members, b.config.Members) {
+	if b == nil || !b.ordered || view.Current.Number != b.config.Number+1 || !slices.Equal(view.Current.Members, b.config.Members) {
+		s.tombstoneGC = nil
 		return
 	}
-	// The wait lets operations in flight pass before the fence goes up.
-	s.after(retireAfter, func() {
-		s.tellAll(view.Current.Members, &Message{Kind: Forget, Entries: b.entries})
-		s.after(retireAfter, func() {
-			s.tombstoneGC = nil
-			if len(b.entries) == s.host.Limits().GCBatch {
-				s.CollectTombstones(s.host.Limits().GCBatch, b.age) // anti-entropy, the usual trigger, is too rare for a flood of deletes
-			}
-		})
-	})
+	s.after(retireAfter, func() { s.forgetNextPage(b) }) // so that operations in flight pass before the fence goes up
+}
+
+func (s *Shard) forgetNextPage(b *tombstoneGC) {
+	if len(b.pages) == 0 {
+		s.tombstoneGC = nil
+		return
+	}
+	s.beginGCStep(b, gcTimeout)
+	s.tellAll(b.config.Members, &Message{Kind: Forget, Entries: b.pages[0]})
+	b.pages = b.pages[1:]
+	s.after(gcPause, func() { s.forgetNextPage(b) })
 }
 
 // forget is a member's part in step 3. The fence is written before the removals.

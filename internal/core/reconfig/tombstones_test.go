@@ -104,7 +104,9 @@ func newStage(self quorum.ServerID, view quorum.View, v register.Version) *stage
 func (s *stage) collect(earlier paxos.Ballot) {
 	c := s.View().Current
 	s.CollectTombstones(1, 0)
-	s.othersHold()
+	for !s.tombstoneGC.floored {
+		s.othersHold()
+	}
 	s.othersHold()
 	for _, id := range c.Members[1:] {
 		s.hear(id, Message{Kind: Listing, ID: s.last(List).ID})
@@ -176,15 +178,15 @@ func TestAFencedSenderIsToldOfTheView(t *testing.T) {
 	}
 }
 
-func TestAFloodOfDeletesIsCollectedWithoutWaitingForAntiEntropy(t *testing.T) {
+func TestOneRoundCollectsAFloodOfDeletes(t *testing.T) {
 	member := newStage(1, stable(1, 1, 2, 3), tombstone)
 	for i := range 2 * limits.Default.GCBatch {
 		member.Copy().Keep(strconv.Itoa(i), tombstone)
 	}
 	member.runFor(0)
 	member.collect(paxos.Ballot{})
-	if member.tombstoneGC == nil || member.tombstoneGC.config.Number != 2 {
-		t.Fatalf("%d tombstones are left, and no second GC has begun", member.Copy().Tombstones())
+	if member.Copy().Tombstones() > 0 {
+		t.Fatalf("%d tombstones are left", member.Copy().Tombstones())
 	}
 }
 

@@ -261,7 +261,7 @@ var rareBugs = []bug{
 	{"a new sequencer trusts a read from before its promises", "update/prepare.go",
 		"s.recover(reread)", "s.recover(reread && false)"},
 	{"a write below the floor is left on one member", "reconfig/tombstones.go",
-		"if !b.floored {", "if false {"},
+		"More: true})", "More: false})"},
 	{"a tombstone goes while its object has a proposal", "reconfig/tombstones.go",
 		"return s.copy.Updates.Undecided(e.Name) }) {", "return false }) {"},
 	{"a report doesn't stop the reads under way", "register/inquiry.go",
