@@ -8,6 +8,10 @@
  * renew version 1 unless a promise binds them. The sweep's clock is ahead.
  * The register and the views are as in update.pml.
  *
+ * With -DPLAIN, version 1 is a plain write's, and there is no sequencer 1. The write may have reached only
+ * one member. Its retry moves it to a new tag if a majority has a later write, and never saw version 1.
+ * Version 1 must then have no successor: a reader who saw its tombstone would see the value arrive afterwards.
+ *
  * The whole model is too large to search. -DNO_HANDOVER leaves out the handover. -DONE_RIVAL leaves out
  * sequencer 3, and -DNO_RIVAL sequencer 2 too. With -DCLOSED, sequencer 1 has closed its ballot already.
  *
@@ -18,6 +22,8 @@
  *   EARLY_CLOSE     a ballot is closed before its last version is stored
  *   NO_TRAVEL       Horizon.Expired is not copied by a fill
  *   MIXED_VIEWS     answers that were given in different views make a quorum
+ *   UNSEEN          a member agrees to sweep a version that it doesn't have
+ *   TWO_EXPIRIES    each attempt at the plain write dates the expiry by its own clock, and not by the tag
  */
 #define OLD 0
 #define JOINT 1
@@ -40,6 +46,11 @@ byte view[4];
 byte promised[4]; /* twice the ballot, plus one if it is closed */
 byte accepted[4], value[4]; /* the ballot of the latest proposal, and its successor if it has one */
 bool expired[4];
+
+bool seen[4]; /* the member has stored version 1 */
+bool passed[4]; /* it has stored a later plain write */
+bool moved; /* the retry has taken a new tag */
+#define mostOf(a) (a[0] + a[1] + a[2] >= 2)
 
 inline pick() {
 	if
@@ -65,6 +76,7 @@ inline count() {
 
 inline decide(what) {
 	assert(successor == 0 || successor == what); /* a tag has one value */
+	assert(!moved);
 	successor = what
 }
 
@@ -117,6 +129,9 @@ proctype First() {
 proctype Sequencer(byte ballot) {
 	byte m, v, votes, adopted, mine;
 	bool bound;
+#ifdef PLAIN
+end:	mostOf(seen); /* it reads first, and a read returns only what a majority has seen */
+#endif
 	do
 	:: atomic {
 		!isQuorum(votes, v) ->
@@ -140,6 +155,9 @@ proctype Sequencer(byte ballot) {
 		isQuorum(votes, v) ->
 		if
 		:: mine == 0 -> mine = (bound -> DELETED : RENEWED)
+#ifdef TWO_EXPIRIES
+		:: mine == 0 -> mine = RENEWED /* the copy that it read expires after Horizon.Expired */
+#endif
 		:: else
 		fi;
 		votes = 0; adopted = 0; bound = false;
@@ -159,13 +177,40 @@ proctype Sequencer(byte ballot) {
 #define objects(m) (last(m) > known)
 #endif
 
+#ifdef UNSEEN
+#define lacks(m) passed[m]
+#else
+#define lacks(m) (!seen[m] || passed[m])
+#endif
+
+#ifdef PLAIN
+#define unseen(m) (passed[m] && !seen[m])
+#define unseenIn(m, v) (unseen(m) && view[m] == v)
+
+proctype Writes() {
+	byte m;
+end:
+	do
+	:: atomic { pick(); seen[m] = seen[m] || !passed[m]; m = 0 }
+	:: atomic { pick(); passed[m] = true; m = 0 }
+	:: atomic {
+		/* An inquiry that hears of the handover counts the newcomer and the leaver too. */
+		unseenIn(0, OLD) + unseenIn(1, OLD) + unseenIn(2, OLD) >= 2 || unseen(0) + unseen(1) + unseen(2) + unseen(3) >= 3 ->
+		assert(successor == 0);
+		moved = true;
+		break
+	}
+	od
+}
+#endif
+
 proctype Sweep() {
 	byte m, v, votes, known;
 	/* Any member may begin, unless the last ballot that it knows of is open. */
 	atomic {
 		pick();
 		if
-		:: open(m) || holds[m] -> goto objected
+		:: open(m) || holds[m] || !seen[m] -> goto objected
 		:: else -> known = last(m); m = 0
 		fi
 	}
@@ -177,7 +222,7 @@ proctype Sweep() {
 		:: member(m) ->
 			expired[m] = true;
 			if
-			:: objects(m) || holds[m] -> goto objected
+			:: objects(m) || holds[m] || lacks(m) /* an objection is only a missing vote */
 			:: else -> count()
 			fi
 		:: else
@@ -193,6 +238,8 @@ objected:
 inline copy(from) {
 	raise(promised[m], promised[from]);
 	holds[m] = holds[m] || holds[from];
+	seen[m] = seen[m] || seen[from] && !passed[from] && !passed[m];
+	passed[m] = passed[m] || passed[from];
 #ifndef NO_TRAVEL
 	expired[m] = expired[m] || expired[from];
 #endif
@@ -231,6 +278,14 @@ proctype Handover() {
 
 init {
 	atomic {
+#ifdef PLAIN
+		if
+		:: seen[0] = true
+		:: seen[2] = true
+		fi;
+		run Writes();
+#else
+		seen[0] = true; seen[1] = true; seen[2] = true; seen[3] = true;
 		/* Any majority may have accepted version 1. */
 		if
 		:: promised[0] = 2; promised[1] = 2; accepted[0] = 1; accepted[1] = 1
@@ -240,6 +295,7 @@ init {
 		promised[0] = 3;
 #else
 		run First();
+#endif
 #endif
 		run Sweep();
 #ifndef NO_RIVAL
