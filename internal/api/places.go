@@ -19,21 +19,23 @@ var ErrPlaceTooLarge = fmt.Errorf("%w: a watched place holds at most %d objects 
 // Places tells a watch which objects under a prefix are worth reading. The prefix must
 // pass ValidatePlace. Both methods treat done as Objects.Do does.
 type Places interface {
-	// Index lists the objects and tombstones that a quorum has. If an operation ended
-	// before the call, the listing has that operation's version or a newer one, unless the
-	// object is deleted and no longer on record. Passing an earlier listing as known saves traffic.
-	Index(prefix string, known []Hint, timeout time.Duration, done func(Hints))
+	// Index lists a page of the objects and tombstones that a quorum has, by name, from beyond after. If an
+	// operation ended before the call, the listing has that operation's version or a newer one, unless the
+	// object is deleted and no longer on record. Passing an earlier listing of the page as known saves traffic.
+	Index(prefix, after string, known []Hint, timeout time.Duration, done func(Hints))
 
 	// Follow reports what the nearest copy has stored since cursor, and waits a little
 	// if that is nothing. It promises nothing, since a copy can miss a write.
 	Follow(prefix string, cursor Cursor, timeout time.Duration, done func(Hints))
 }
 
-// Hint names a version that some copy has. No read may ever return it.
+// Hint names a version that some copy has. No read may ever return it, unless it is Agreed.
 type Hint struct {
 	Name    string
 	Version Version
 	Size    int
+	Deleted bool
+	Agreed  bool // an index has found this very version on a quorum, as a read would have
 }
 
 // Cursor is a position in one copy's changes. Start with the zero Cursor.
@@ -43,6 +45,7 @@ type Cursor struct{ Log, Next uint64 }
 type Hints struct {
 	Err    error
 	Hints  []Hint
+	More   bool   // the index goes on beyond the last hint
 	Cursor Cursor // for the next Follow
 	Reset  bool   // Follow has started over, and may have missed changes
 }

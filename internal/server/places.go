@@ -15,14 +15,14 @@ import (
 var errNoPlace = fmt.Errorf("%w: the prefix has no whole {tag}", api.ErrInvalid)
 
 // Index implements api.Places.
-func (s *Server) Index(prefix string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
+func (s *Server) Index(prefix, after string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
 	entries := make([]register.Entry, len(known))
 	for i, h := range known {
 		tag, _ := tags.Parse(h.Version)
-		entries[i] = register.Entry{Name: h.Name, Tag: tag, Size: h.Size}
+		entries[i] = register.Entry{Name: h.Name, Tag: tag, Size: h.Size, Deleted: h.Deleted}
 	}
 	s.askPlace(prefix, done, func(shard quorum.Shard, reply func(node.Reply)) {
-		s.node.Index(shard, prefix, entries, timeout, reply)
+		s.node.Index(shard, prefix, after, entries, timeout, reply)
 	})
 }
 
@@ -57,12 +57,11 @@ func hintsOf(r node.Reply, err error) api.Hints {
 		return api.Hints{Err: err}
 	case r.Status != register.OK:
 		return api.Hints{Err: errNoQuorum}
-	case r.More:
-		return api.Hints{Err: api.ErrPlaceTooLarge}
 	}
 	hints := make([]api.Hint, len(r.Entries))
 	for i, e := range r.Entries {
 		hints[i] = api.Hint{Name: e.Name, Version: e.Tag.Append(make([]byte, 0, tags.MaxSize)), Size: e.Size}
+		hints[i].Deleted, hints[i].Agreed = e.Deleted, r.Agreed != nil && r.Agreed[i]
 	}
-	return api.Hints{Hints: hints, Cursor: api.Cursor(r.Cursor), Reset: r.Reset}
+	return api.Hints{Hints: hints, More: r.More, Cursor: api.Cursor(r.Cursor), Reset: r.Reset}
 }

@@ -88,7 +88,7 @@ func (c *Encoder) encodeReply(e node.Envelope, m *node.Reply) message {
 		CursorLog: m.Cursor.Log, CursorNext: m.Cursor.Next, Restarted: m.Reset, ListedIn: uint64(m.Epoch), Cost: uint32(m.Cost),
 	}
 	for _, e := range m.Entries {
-		c.reply.Entries = append(c.reply.Entries, &peerpb.Object{Name: []byte(e.Name), Tag: e.Tag.Append(nil), Size: uint32(e.Size)})
+		c.reply.Entries = append(c.reply.Entries, &peerpb.Object{Name: []byte(e.Name), Tag: e.Tag.Append(nil), Size: uint32(e.Size), Deleted: e.Deleted, Expires: e.Expires})
 	}
 	for _, name := range m.Names {
 		c.reply.Names = append(c.reply.Names, []byte(name))
@@ -107,7 +107,7 @@ func (d *decoder) reply(b []byte) node.Envelope {
 	m.Queueing = reportedWait(p.QueueingMs)
 	m.Cursor, m.Reset, m.Epoch = feed.Cursor{Log: p.CursorLog, Next: p.CursorNext}, p.Restarted, quorum.Epoch(p.ListedIn)
 	for _, e := range p.Entries {
-		m.Entries = append(m.Entries, register.Entry{Name: d.name(e.Name), Tag: d.tag(e.Tag), Size: int(e.Size)})
+		m.Entries = append(m.Entries, register.Entry{Name: d.name(e.Name), Tag: d.tag(e.Tag), Size: int(e.Size), Deleted: e.Deleted, Expires: e.Expires})
 	}
 	for _, name := range p.Names {
 		m.Names = append(m.Names, d.name(name))

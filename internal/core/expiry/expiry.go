@@ -62,12 +62,6 @@ func NewSchedule(self quorum.ServerID, host update.Host, reg Register, updates *
 	return &Schedule{self: self, host: host, reg: reg, updates: updates, feed: changes, byName: map[string]*expiry{}}
 }
 
-// ExpiresBy reports whether the named object's latest version here expires at time or before.
-func (s *Schedule) ExpiresBy(name string, time uint64) bool {
-	e := s.byName[name]
-	return e != nil && e.expires <= time
-}
-
 // Settle finishes a read that has found an overdue value. It deletes the object unless its expiry
 // has changed, and returns the version that is current then. done must not call back into the copy.
 func (s *Schedule) Settle(name string, overdue register.Value, deadline time.Duration, done func(register.Result)) {

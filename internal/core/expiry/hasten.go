@@ -12,31 +12,18 @@ import (
 //
 // Invariant: this changes only when a read begins and when a sweep does, and so needs no argument about safety.
 
-// Urgency is why an overdue object should be swept before others. The urgencies take
-// the place of the object's time in the schedule, and are earlier than any real time.
-type Urgency uint64
+// Awaited reports whether a read is waiting for this copy's next sweep.
+func (s *Schedule) Awaited() bool { return s.toSweep.next() == 0 }
 
-const (
-	ForRead Urgency = iota
-	ForListing
-	Unhurried
-)
-
-// Urgency is that of this copy's most urgent object.
-func (s *Schedule) Urgency() Urgency { return min(Urgency(s.toSweep.next()), Unhurried) }
-
-// Hasten has an overdue object swept soon, whichever member's turn it is. It reports false
+// hasten has an overdue object swept soon, whichever member's turn it is. It reports false
 // if the object isn't overdue here, or if only an update can delete it.
-func (s *Schedule) Hasten(name string, u Urgency) bool {
+func (s *Schedule) hasten(name string) bool {
 	e := s.byName[name]
 	if e == nil || e.queue != &s.toSweep || e.expires > s.host.Time() {
 		return false
 	}
-	if _, open := s.updates.LastBallot(name); open {
-		return false
-	}
 	if e.at <= e.expires { // or else its sweep is under way
-		e.moveTo(e.queue, min(e.at, uint64(u)))
+		e.moveTo(e.queue, 0)
 	}
 	return true
 }
@@ -44,7 +31,7 @@ func (s *Schedule) Hasten(name string, u Urgency) bool {
 // ReadAfterSweep is Read, put off until a sweep has deleted the object or has had to leave it.
 // It reports false, and does nothing, if no sweep is about to.
 func (s *Schedule) ReadAfterSweep(name string, known register.Tag, deadline time.Duration, done func(register.Result)) bool {
-	if !s.Hasten(name, ForRead) && !s.syncingSwept(name) {
+	if !s.hasten(name) && !s.syncingSwept(name) {
 		return false
 	}
 	s.feed.Await(name, min(Timeout, (deadline-s.host.Now())/2), func() { s.reg.Read(name, known, deadline, done) })

@@ -4,6 +4,7 @@ package feed
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -24,8 +25,7 @@ const (
 
 // Index is what a feed needs of its copy. register.Replica explains each method.
 type Index interface {
-	Under(prefix string) []register.Entry
-	Page(entries []register.Entry) []register.Entry
+	Page(prefix, after string, limit int) (entries []register.Entry, more bool)
 }
 
 // Host is the part of register.Host that a feed uses.
@@ -149,16 +149,19 @@ func (f *Feed) changesSince(prefix string, cursor Cursor) Changes {
 	end := Cursor{log.id, log.first + uint64(len(log.entries))}
 	if cursor.Log == log.id && log.first <= cursor.Next && cursor.Next <= end.Next {
 		var entries []register.Entry
+		room := f.host.Limits().EntryPageBytes
 		for _, e := range log.entries[cursor.Next-log.first:] {
-			if strings.HasPrefix(e.Name, prefix) {
-				entries = append(entries, e)
+			if room <= 0 {
+				break
+			}
+			if cursor.Next++; strings.HasPrefix(e.Name, prefix) {
+				entries, room = append(entries, e), room-e.MessageBytes()
 			}
 		}
-		if len(f.index.Page(entries)) == len(entries) {
-			return Changes{Entries: entries, Cursor: end}
-		}
+		return Changes{Entries: entries, Cursor: cursor}
 	}
-	return Changes{Entries: f.index.Page(f.index.Under(prefix)), Cursor: end, Reset: true}
+	entries, _ := f.index.Page(prefix, "", math.MaxInt)
+	return Changes{Entries: entries, Cursor: end, Reset: true}
 }
 
 // Synced notes that the copy holds a new version, and answers those who were waiting for that.

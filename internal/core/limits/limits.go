@@ -28,10 +28,8 @@ type Limits struct {
 	// Listing and following a prefix.
 	LoggedChanges  int // in one copy's log of changes
 	Followers      int // that a change wakes; any more wait out their time
-	UnsortedNames  int // a copy with more names keeps them sorted, so that a listing needn't look at all
 	EntryPageBytes int // of names and tags in one message
-	IndexEntries   int // that an index takes from one member, tombstones included
-	ScanWindow     int // tombstones that one scan reads at once
+	ScanWindow     int // doubtful names that one scan reads at once
 
 	// Copying a shard.
 	ListingPage int // entries in one listing
@@ -69,10 +67,8 @@ var Default = Limits{
 
 	LoggedChanges:  4096,
 	Followers:      1024,
-	UnsortedNames:  2048,
-	EntryPageBytes: 512 << 10,
-	IndexEntries:   100_000,
-	ScanWindow:     2048,
+	EntryPageBytes: 256 << 10,
+	ScanWindow:     256,
 
 	ListingPage: 2048,
 	FetchNames:  256,

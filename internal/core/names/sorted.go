@@ -20,15 +20,6 @@ type block struct {
 	ends []int32 // of each name in text
 }
 
-// Sorted returns an index of the names that t has now.
-func (t *Table[V]) Sorted() *Sorted {
-	s := new(Sorted)
-	for name := range t.All() {
-		s.Add(string(name))
-	}
-	return s
-}
-
 func (b *block) start(i int) int32 {
 	if i == 0 {
 		return 0

@@ -5,13 +5,9 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/feed"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
-
-// MaxScan is the most names that one Scan returns.
-const MaxScan = 1000
 
 // coordinator runs requests on this server's copies. They come from this server's
 // own router, or from the router of another server that is relaying for a client.
@@ -91,19 +87,15 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, reply fun
 			reply(&Reply{ID: id, Result: res.Result, Verdict: res.Verdict})
 		})
 	case Scan:
-		s.Scan(req.Name, req.After, min(max(req.Limit, 1), MaxScan), func(page reconfig.Scanned, ok bool) {
-			if !ok {
-				done(register.Result{Status: register.Moved})
-				return
-			}
-			reply(&Reply{ID: id, Names: page.Names, More: page.More, Cost: page.Cost})
-		})
+		listing := &scan{coordinator: c, shard: s, req: *req, deadline: deadline, reply: reply}
+		listing.req.Limit = min(max(req.Limit, 1), MaxScan)
+		listing.takePage()
 	case Follow:
 		s.Copy().Feed.Follow(req.Name, req.Cursor, deadline, func(c feed.Changes) {
 			reply(&Reply{ID: id, Entries: c.Entries, Cursor: c.Cursor, Reset: c.Reset})
 		})
 	case Index:
-		reply(answerIndex(s, req))
+		c.answerIndex(s, req, reply)
 	case Peek:
 		e := s.Copy().Entry(req.Name)
 		v := register.Version{Tag: e.Tag, Value: register.Value{Deleted: e.Deleted}}

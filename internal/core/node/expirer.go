@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/expiry"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -121,10 +120,10 @@ type expiryWork struct {
 	soon               bool // more is about to fall due
 }
 
-// survey takes the shards as urgent that watchers or reads are waiting for. Then come those
-// that a listing is waiting for, those in which it is this server's turn, and the rest.
+// survey takes the shards as urgent that watchers or reads are waiting for. Then come
+// those in which it is this server's turn, and the rest.
 func (x *expirer) survey() (w expiryWork) {
-	var watched, read, listed, own, rest []*shard
+	var watched, read, own, rest []*shard
 	now := x.host.Time()
 	for _, s := range x.shards.all {
 		c := s.Copy()
@@ -138,10 +137,8 @@ func (x *expirer) survey() (w expiryWork) {
 			w.soon = w.soon || next < now+expiryLookahead
 		case c.Feed.Followed():
 			watched = append(watched, s)
-		case c.Expiry.Urgency() == expiry.ForRead:
+		case c.Expiry.Awaited():
 			read = append(read, s)
-		case c.Expiry.Urgency() == expiry.ForListing:
-			listed = append(listed, s)
 		case c.Expiry.Turn(s.turnKey()) == 0:
 			own = append(own, s)
 		default:
@@ -151,7 +148,7 @@ func (x *expirer) survey() (w expiryWork) {
 	for _, shards := range [][]*shard{watched, read, own, rest} { // so that a backlog in one doesn't hold up the rest
 		x.rand.Shuffle(len(shards), func(i, j int) { shards[i], shards[j] = shards[j], shards[i] })
 	}
-	w.urgent, w.others = slices.Concat(watched, read), slices.Concat(listed, own, rest)
+	w.urgent, w.others = slices.Concat(watched, read), slices.Concat(own, rest)
 	return w
 }
 

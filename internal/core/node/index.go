@@ -1,31 +1,30 @@
 package node
 
 import (
-	"maps"
+	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// indexing is the query phase of a read, for every name under a prefix at once. It
+// indexing is the query phase of a read, for a page of the names under a prefix at once. It
 // asks all the members for their names and tags, and merges the answers of a quorum.
 //
-// Invariant: if an operation on an object ended before the indexing began, the result
-// has that operation's tag or a higher one, unless the object's tombstone has been dropped.
+// Invariant: if an operation on an object in the page's range ended before the indexing began, the
+// page has that operation's tag or a higher one, unless the object's tombstone has been dropped.
 // That holds because all the answers that are merged were given in one view. A quorum of
 // that view has what earlier views stored, and no later view can have stored anything
 // while a quorum is still in this one.
 //
-// Nothing is written back. So a tag in the result says only what a read must be as new as.
+// Nothing is written back. So a tag says only what a read must be as new as, unless it is
+// agreed: every member of the quorum has synced that very version. A read could return that one.
 type indexing struct {
 	router   *router
 	shard    *shard
-	prefix   string
-	known    []register.Entry // a member that has exactly these needn't send them
-	sum      uint64           // of known
+	req      Request
+	known    []register.Entry // a member whose page has exactly these needn't send them
 	deadline time.Duration
 	attempt  *indexAttempt // the latest
 	done     func(Reply)   // nil once it has ended
@@ -35,23 +34,18 @@ type indexing struct {
 type indexAttempt struct {
 	view     quorum.View
 	answered quorum.Set
-	merged   map[string]register.Entry
+	merged   Reply
 }
 
-// Index lists, by name, the objects and tombstones that a quorum has under prefix. The
-// reply has More set, and no entries, if there are too many. known is an earlier result, or nil.
-func (n *Node) Index(shard quorum.Shard, prefix string, known []register.Entry, timeout time.Duration, done func(Reply)) {
+// Index lists, by name, the first page of the objects and tombstones that a quorum has under prefix and beyond
+// after. If the reply has More set, the next page is beyond its last entry. known is an earlier result, or nil.
+func (n *Node) Index(shard quorum.Shard, prefix, after string, known []register.Entry, timeout time.Duration, done func(Reply)) {
 	defer n.env.finishEvent()
 	if int(shard) >= n.Shards() {
 		done(status(register.Unavailable))
 		return
 	}
-	x := &indexing{
-		router: n.router, shard: n.shards.all[shard], prefix: prefix, known: known, sum: register.SumEntries(known),
-		deadline: n.env.Now() + timeout, done: done,
-	}
-	n.env.After(timeout, func() { x.end(status(register.Unavailable)) })
-	x.try()
+	n.router.index(n.shards.all[shard], Request{Name: prefix, After: after, Limit: math.MaxInt32, Timeout: timeout}, known, done)
 }
 
 // Follow is Do for a Follow of one shard.
@@ -59,81 +53,93 @@ func (n *Node) Follow(shard quorum.Shard, req Request, done func(Reply)) {
 	n.begin(shard, 0, req, done)
 }
 
+func (r *router) index(s *shard, req Request, known []register.Entry, done func(Reply)) {
+	req.Op, req.Sum = Index, register.SumEntries(known)
+	x := &indexing{router: r, shard: s, req: req, known: known, deadline: r.Now() + req.Timeout, done: done}
+	x.try()
+}
+
 // try asks every member, and does so again if that is overdue. Earlier attempts stay open.
 func (x *indexing) try() {
-	a := &indexAttempt{view: x.shard.View(), merged: map[string]register.Entry{}}
-	x.attempt = a
+	a := &indexAttempt{view: x.shard.View()}
+	x.attempt, x.req.Timeout = a, x.deadline-x.router.Now()
 	overdue := callCheckGap
 	for _, id := range a.view.Members() {
 		if p := x.router.members.peer(id); !p.Suspect {
 			overdue = max(overdue, 2*p.Timeout)
 		}
-		x.ask(a, id, nil)
+		x.router.start(&call{req: x.req, shard: x.shard, only: id, deadline: x.deadline, done: func(r Reply) { x.answered(a, id, r) }})
 	}
-	x.router.After(overdue, func() { x.retry(a) })
+	x.router.After(min(overdue, x.req.Timeout), func() { x.retry(a) })
 }
 
 func (x *indexing) retry(a *indexAttempt) {
-	if x.done != nil && x.attempt == a {
+	switch {
+	case x.done == nil || x.attempt != a:
+	case x.router.Now() >= x.deadline:
+		x.end(status(register.Unavailable))
+	default:
 		x.try()
 	}
 }
 
-// ask requests the page that follows the entries which a member has sent so far.
-func (x *indexing) ask(a *indexAttempt, id quorum.ServerID, entries []register.Entry) {
-	if x.done == nil {
-		return
-	}
-	req := Request{Op: Index, Name: x.prefix, Sum: x.sum, Timeout: x.deadline - x.router.Now()}
-	if len(entries) > 0 {
-		req.After = entries[len(entries)-1].Name
-	}
-	x.router.start(&call{req: req, shard: x.shard, only: id, deadline: x.deadline, done: func(r Reply) {
-		switch {
-		case x.done == nil || r.Status != register.OK:
-		case r.Epoch != a.view.Epoch():
-			if x.shard.View().Epoch() != a.view.Epoch() {
-				x.router.After(0, func() { x.retry(a) })
-			}
-		case r.Unchanged:
-			x.merge(a, id, x.known)
-		case len(entries)+len(r.Entries) > x.router.limits.IndexEntries:
-			x.end(Reply{More: true})
-		case r.More && len(r.Entries) > 0:
-			x.router.After(0, func() { x.ask(a, id, append(entries, r.Entries...)) })
-		default:
-			x.merge(a, id, append(entries, r.Entries...))
+func (x *indexing) answered(a *indexAttempt, from quorum.ServerID, r Reply) {
+	switch {
+	case x.done == nil || r.Status != register.OK:
+	case r.Epoch != a.view.Epoch():
+		if x.shard.View().Epoch() != a.view.Epoch() {
+			x.router.After(0, func() { x.retry(a) })
 		}
-	}})
+	default:
+		if r.Cost = len(r.Entries); r.Unchanged {
+			r.Entries = x.known
+		}
+		if len(a.answered) == 0 {
+			a.merged = Reply{Entries: r.Entries, Agreed: slices.Repeat([]bool{true}, len(r.Entries)), More: r.More, Cost: r.Cost}
+		} else {
+			a.merged = mergePages(a.merged, r)
+		}
+		if a.answered.Add(from); a.view.Quorum(a.answered.Has) {
+			x.end(a.merged)
+		}
+	}
 }
 
-func (x *indexing) merge(a *indexAttempt, from quorum.ServerID, entries []register.Entry) {
-	for _, e := range entries {
-		if a.merged[e.Name].Tag.Less(e.Tag) {
-			a.merged[e.Name] = e
+// mergePages adds one member's page to those of others. The result ends where the first of them does.
+func mergePages(merged, page Reply) Reply {
+	a, agreed, b := merged.Entries, merged.Agreed, page.Entries
+	out := Reply{Entries: make([]register.Entry, 0, max(len(a), len(b))), Cost: merged.Cost + page.Cost}
+	for len(a)+len(b) > 0 && (len(a) > 0 || !merged.More) && (len(b) > 0 || !page.More) {
+		inA, inB := len(b) == 0 || len(a) > 0 && a[0].Name <= b[0].Name, len(a) == 0 || len(b) > 0 && b[0].Name <= a[0].Name
+		out.Agreed = append(out.Agreed, inA && inB && agreed[0] && a[0].Tag == b[0].Tag)
+		if !inB || inA && !a[0].Tag.Less(b[0].Tag) {
+			out.Entries = append(out.Entries, a[0])
+		} else {
+			out.Entries = append(out.Entries, b[0])
+		}
+		if inA {
+			a, agreed = a[1:], agreed[1:]
+		}
+		if inB {
+			b = b[1:]
 		}
 	}
-	if a.answered.Add(from); a.view.Quorum(a.answered.Has) {
-		byName := func(a, b register.Entry) int { return strings.Compare(a.Name, b.Name) }
-		x.end(Reply{Entries: slices.SortedFunc(maps.Values(a.merged), byName)})
-	}
+	out.More = merged.More || page.More
+	return out
 }
 
 func (x *indexing) end(r Reply) {
-	if done := x.done; done != nil {
-		x.done, x.known, x.attempt = nil, nil, nil
-		done(r)
-	}
+	done := x.done
+	x.done, x.known, x.attempt = nil, nil, nil
+	done(r)
 }
 
 // answerIndex is one member's part in an indexing.
-func answerIndex(s *shard, req *Request) *Reply {
-	reply, entries := &Reply{ID: req.ID, Epoch: s.View().Epoch()}, s.Copy().Under(req.Name)
-	if reply.Unchanged = req.After == "" && register.SumEntries(entries) == req.Sum; reply.Unchanged {
-		return reply
+func (c *coordinator) answerIndex(s *shard, req *Request, reply func(*Reply)) {
+	r := &Reply{ID: req.ID, Epoch: s.View().Epoch()}
+	r.Entries, r.More = s.Copy().Page(req.Name, req.After, req.Limit)
+	if r.Unchanged = register.SumEntries(r.Entries) == req.Sum; r.Unchanged {
+		r.Entries = nil
 	}
-	entries = slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Name <= req.After })
-	reply.Entries = s.Copy().Page(entries)
-	reply.More = len(reply.Entries) < len(entries)
-	return reply
+	c.AfterSync(func() { reply(r) })
 }

@@ -74,7 +74,7 @@ type Reply struct {
 	Verdict update.Verdict // Update
 	Names   []string       // Scan
 	More    bool           // Scan, Index
-	Cost    int            // Scan: see reconfig.Scanned
+	Cost    int            // Scan: what the members spent, as so many reads. Index: how many entries they sent
 	Size    int            // Peek
 	Full    bool           // with Unavailable: refused because a member of the shard has no room
 
@@ -85,6 +85,7 @@ type Reply struct {
 	Borrowed bool
 
 	Entries []register.Entry // Follow, Index
+	Agreed  []bool           // for each entry of a quorum's index. Not sent to other servers
 	Cursor  feed.Cursor      // Follow
 	Reset   bool             // Follow
 	Epoch   quorum.Epoch     // Index: of the view in which the entries were listed

@@ -16,10 +16,9 @@ type gather struct {
 	fromComplete bool            // a stand-in won't do as a source
 	first        quorum.ServerID // if set, a server to try before the members
 	enough       func(pulled quorum.Set) bool
-	done         func(ok bool)                 // not ok if the view changed, or it gave up
-	giveUp       bool                          // fail after one try at each member, instead of retrying for ever
-	listed       func(entries int, first bool) // as for a pull
-	only         []register.Entry              // see Survey
+	done         func(ok bool)    // not ok if the view changed, or it gave up
+	giveUp       bool             // fail after one try at each member, instead of retrying for ever
+	only         []register.Entry // see Survey
 	take         func(Object) bool
 	unreadable   unreadableVersions
 	ahead        []string // objects of which a reclaiming copy has a newer version than its source
@@ -81,7 +80,7 @@ func (s *Shard) gatherNext(g *gather) {
 // late, the fill turns to another, and keeps the first pull going: a source that is only
 // overloaded will still answer, and one that has just died must not hold anything up.
 func (s *Shard) pullFor(g *gather, id quorum.ServerID, hasOthers bool) {
-	p := &pull{from: id, gather: g, paced: g.paced, fromComplete: g.fromComplete, listed: g.listed, slack: time.Duration(min(g.retries, 10)) * pullTimeout}
+	p := &pull{from: id, gather: g, paced: g.paced, fromComplete: g.fromComplete, slack: time.Duration(min(g.retries, 10)) * pullTimeout}
 	p.done = func(ok bool) {
 		if ok {
 			g.pulled.Add(id)

@@ -10,7 +10,7 @@ import (
 )
 
 // pull makes this server's copy at least as new as another's was when the pull
-// began. Warming, filling, anti-entropy and scans are all made of pulls.
+// began. Warming, filling and anti-entropy are all made of pulls.
 //
 // The puller sends a digest of its tags (List). The source answers with a page of
 // the names and tags in the buckets that differ (Listing), and the puller asks for
@@ -21,10 +21,9 @@ import (
 type pull struct {
 	from         quorum.ServerID
 	paced        bool
-	fromComplete bool                          // fail if the source is a stand-in
-	slack        time.Duration                 // added to the timeout
-	listed       func(entries int, first bool) // if set, it is told of each page of differences
-	gather       *gather                       // that it is part of, if any
+	fromComplete bool          // fail if the source is a stand-in
+	slack        time.Duration // added to the timeout
+	gather       *gather       // that it is part of, if any
 	done         func(ok bool)
 
 	// If hedge is set, it is called instead of done when the source is late. The pull is then overtaken, but goes on.
@@ -142,9 +141,6 @@ func (s *Shard) pulled(from quorum.ServerID, m *Message) {
 		p.wanted, p.more = slices.Clone(p.gather.only), false
 		s.advancePull(p)
 		return
-	}
-	if p.listed != nil && len(m.Entries) > 0 {
-		p.listed(len(m.Entries), p.after == "")
 	}
 	if s.reclaiming && p.gather != nil {
 		p.gather.ahead = append(p.gather.ahead, s.newerThan(m, p.after)...)

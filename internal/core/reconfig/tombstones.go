@@ -27,15 +27,16 @@ import (
 // Catching up takes time in proportion to the shard's size, so a round takes every tombstone
 // that is old enough, however many there are. It handles them a page in each event.
 type tombstoneGC struct {
-	id      uint64 // of the latest step
-	pages   [][]register.Entry
-	after   string        // the search for tombstones has got to this name
-	more    bool          // and goes on
-	before  uint64        // it takes those whose tags are earlier
-	config  quorum.Config // in which it began
-	holding quorum.Set
-	floored bool // every member has raised its floor, and is now catching up
-	ordered bool // no successor had been chosen when step 1 ended
+	id       uint64        // of the latest step
+	deadline time.Duration // of that step
+	pages    [][]register.Entry
+	after    string        // the search for tombstones has got to this name
+	more     bool          // and goes on
+	before   uint64        // it takes those whose tags are earlier
+	config   quorum.Config // in which it began
+	holding  quorum.Set
+	floored  bool // every member has raised its floor, and is now catching up
+	ordered  bool // no successor had been chosen when step 1 ended
 }
 
 // CollectTombstones starts a tombstone GC if the copy has at least that many
@@ -56,6 +57,8 @@ func (s *Shard) CollectTombstones(least int, age time.Duration) {
 		now := s.host.Time()
 		s.tombstoneGC.before = now - min(now, uint64(age.Microseconds()))
 	}
+	s.beginGCStep(s.tombstoneGC)
+	s.watchGC(s.tombstoneGC)
 	s.holdNextPage(s.tombstoneGC, nil)
 }
 
@@ -64,37 +67,41 @@ func (s *Shard) holdNextPage(b *tombstoneGC, page []register.Entry) {
 	var entries []register.Entry
 	size, members := s.host.Limits().GCBatch, b.config.Members
 	if b.more {
-		entries, b.more = s.copy.EntriesUnder("", b.after, size, func(register.Entry) bool { return true })
+		entries, b.more = s.copy.Entries(b.after, size, func(register.Entry) bool { return true })
 	}
 	for _, e := range entries {
 		if b.after = e.Name; e.Deleted && e.Tag.Time < b.before && !s.copy.Updates.Undecided(e.Name) {
 			page = append(page, e)
 		}
 	}
-	switch {
+	switch s.beginGCStep(b); {
 	case b.more && len(page) <= size/2:
 		s.after(gcPause, func() { s.holdNextPage(b, page) })
 	case len(page) > 0:
 		b.pages = append(b.pages, page)
-		s.beginGCStep(b, gcTimeout)
 		s.tellAll(members, &Message{Kind: Hold, ID: b.id, Entries: page})
 	case len(b.pages) > 0:
 		b.floored = true
-		s.beginGCStep(b, gcTimeout+pullTimeout*time.Duration(s.copy.Names()/s.host.Limits().ListingPage))
+		b.deadline += pullTimeout * time.Duration(s.copy.Names()/s.host.Limits().ListingPage)
 		s.tellAll(members, &Message{Kind: Hold, ID: b.id, More: true})
 	default:
 		s.tombstoneGC = nil
 	}
 }
 
-// beginGCStep gives the round up unless the step ends within timeout.
-func (s *Shard) beginGCStep(b *tombstoneGC, timeout time.Duration) {
-	id := s.newID()
-	b.id, b.holding = id, nil
-	s.host.After(timeout, func() {
-		if b := s.tombstoneGC; b != nil && b.id == id {
-			s.tombstoneGC = nil
-			if s.proposal != nil {
+func (s *Shard) beginGCStep(b *tombstoneGC) {
+	b.id, b.holding, b.deadline = s.newID(), nil, s.host.Now()+gcTimeout
+}
+
+// watchGC gives the round up when a step is overdue.
+func (s *Shard) watchGC(b *tombstoneGC) {
+	s.host.After(retryEvery, func() {
+		switch {
+		case s.tombstoneGC != b:
+		case s.host.Now() < b.deadline:
+			s.watchGC(b)
+		default:
+			if s.tombstoneGC = nil; s.proposal != nil {
 				s.proposal.tombstoneGC = nil // the proposal itself stays, so that its ballot is not used again
 			}
 		}
@@ -141,11 +148,11 @@ func timeAbove(tombstones []register.Entry) (t uint64) {
 // countHolding goes on when every member has answered.
 func (s *Shard) countHolding(from quorum.ServerID, m *Message) {
 	if b := s.tombstoneGC; b != nil && b.id == m.ID && b.holding.Add(from) && len(b.holding) == len(b.config.Members) {
-		if b.id = 0; !b.floored {
+		if !b.floored {
 			s.holdNextPage(b, nil)
 			return
 		}
-		s.beginGCStep(b, gcTimeout)
+		s.beginGCStep(b)
 		s.propose(s.successor(b.config.Members))
 		s.proposal.tombstoneGC = b
 	}
@@ -166,7 +173,7 @@ func (s *Shard) forgetNextPage(b *tombstoneGC) {
 		s.tombstoneGC = nil
 		return
 	}
-	s.beginGCStep(b, gcTimeout)
+	s.beginGCStep(b)
 	s.tellAll(b.config.Members, &Message{Kind: Forget, Entries: b.pages[0]})
 	b.pages = b.pages[1:]
 	s.after(gcPause, func() { s.forgetNextPage(b) })

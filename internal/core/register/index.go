@@ -1,9 +1,6 @@
 package register
 
 import (
-	"slices"
-	"strings"
-
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -33,11 +30,9 @@ func (r *Replica) index(e Entry) {
 	now := summary{e.Tag, e.Expires, int32(e.Size), e.Deleted, e.Damaged}
 	if e.Tag.IsZero() {
 		old = r.known.Delete(e.Name)
-	} else {
-		old = r.known.Swap(e.Name, now)
-	}
-	if old.latest.IsZero() != e.Tag.IsZero() {
-		r.keepSorted(e.Name, !e.Tag.IsZero())
+		r.sorted.Remove(e.Name)
+	} else if old = r.known.Swap(e.Name, now); old.latest.IsZero() {
+		r.sorted.Add(e.Name)
 	}
 	if o := r.objects[e.Name]; o != nil {
 		o.summary = now
@@ -57,22 +52,6 @@ func (r *Replica) index(e Entry) {
 	}
 	if e.Damaged {
 		r.damaged++
-	}
-}
-
-// keepSorted follows a name that has come or gone. The sorted index is begun while the shard is still
-// small, and then changed a name at a time, so no event ever has to sort a large shard.
-func (r *Replica) keepSorted(name string, came bool) {
-	switch {
-	case r.sorted == nil && r.known.Len() > r.limits.UnsortedNames:
-		r.sorted = r.known.Sorted()
-	case r.sorted == nil:
-	case r.known.Len() < r.limits.UnsortedNames/2:
-		r.sorted = nil
-	case came:
-		r.sorted.Add(name)
-	default:
-		r.sorted.Remove(name)
 	}
 }
 
@@ -109,38 +88,9 @@ func (r *Replica) Names() int { return r.known.Len() }
 // Bytes is the size of the latest versions.
 func (r *Replica) Bytes() int64 { return r.bytes }
 
-// Entries lists, by name, up to limit objects that are beyond after and match. match is
-// called for every name up to the last that is listed, and for all if there are no more.
+// Entries lists, by name, up to limit objects that are beyond after and match.
 func (r *Replica) Entries(after string, limit int, match func(Entry) bool) (entries []Entry, more bool) {
-	// Trimming on the way spares a large shard from being sorted whole for each page.
-	var cutoff string // with more, no name from this one on can be listed
-	trim := func() {
-		slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
-		if len(entries) > limit {
-			entries, cutoff, more = entries[:limit], entries[limit].Name, true
-		}
-	}
-	for name, s := range r.known.All() {
-		if string(name) <= after || more && string(name) >= cutoff {
-			continue
-		}
-		if e := s.entry(string(name)); match(e) {
-			if entries = append(entries, e); len(entries)/2 > limit {
-				trim()
-			}
-		}
-	}
-	trim()
-	return entries, more
-}
-
-// EntriesUnder is Entries for the names that start with prefix. In a large shard it
-// looks only at the page's own range, so a client's listing costs what it is charged.
-func (r *Replica) EntriesUnder(prefix, after string, limit int, match func(Entry) bool) (entries []Entry, more bool) {
-	if r.known.Len() <= r.limits.UnsortedNames {
-		return r.Entries(after, limit, func(e Entry) bool { return strings.HasPrefix(e.Name, prefix) && match(e) })
-	}
-	for name := range r.sorted.Under(prefix, after) {
+	for name := range r.sorted.Under("", after) {
 		if e := r.Entry(name); match(e) {
 			if len(entries) == limit {
 				return entries, true
@@ -151,62 +101,46 @@ func (r *Replica) EntriesUnder(prefix, after string, limit int, match func(Entry
 	return entries, false
 }
 
-// Differences is Entries for the buckets in which this copy differs from theirs. In a large
-// shard a page ends its search where it ends, so all the pages together look at each name once.
+// Differences is Entries for the buckets in which this copy differs from theirs. Its
+// search is bounded: a page may end early, with an entry from any bucket.
 func (r *Replica) Differences(theirs Digest, after string, limit int) (entries []Entry, more bool) {
 	if theirs == r.digest {
 		return nil, false
 	}
-	differs := func(name string) bool {
-		b := bucketOf(quorum.HashName(name))
-		return theirs[b] != r.digest[b]
-	}
-	if r.known.Len() <= r.limits.UnsortedNames {
-		return r.Entries(after, limit, func(e Entry) bool { return differs(e.Name) })
-	}
+	search := limit * len(theirs) / 2
 	for name := range r.sorted.Under("", after) {
-		if !differs(name) {
-			continue
-		}
-		if len(entries) == limit {
+		if len(entries) == limit || search == 0 {
 			return entries, true
 		}
-		entries = append(entries, r.Entry(name))
+		search--
+		if b := bucketOf(quorum.HashName(name)); theirs[b] != r.digest[b] || search == 0 {
+			entries = append(entries, r.Entry(name))
+		}
 	}
 	return entries, false
 }
 
-// entryOverhead is the bytes of a message that an entry takes beside its name.
-const entryOverhead = 64
+// MessageBytes is about how much of a message the entry takes.
+func (e Entry) MessageBytes() int { return len(e.Name) + 64 }
 
-// Under lists the objects and tombstones whose names start with prefix, by name.
-func (r *Replica) Under(prefix string) (entries []Entry) {
-	if r.known.Len() > r.limits.UnsortedNames {
-		for name := range r.sorted.Under(prefix, "") {
-			if s := r.known.Get(name); !Internal(name) {
-				entries = append(entries, Entry{Name: name, Tag: s.latest, Size: int(s.size)})
-			}
+// Page lists, by name, clients' objects and tombstones that start with prefix and are beyond after.
+// It ends once it has filled a message, or has limit objects that exist.
+func (r *Replica) Page(prefix, after string, limit int) (entries []Entry, more bool) {
+	room := r.limits.EntryPageBytes
+	for name := range r.sorted.Under(prefix, after) {
+		switch {
+		case len(entries) > 0 && (room <= 0 || limit <= 0 || Internal(name)):
+			return entries, true
+		case Internal(name): // there may be any number of those, so they are skipped at once
+			return r.Page(prefix, InternalPrefix+"\xff", limit)
 		}
-		return entries
-	}
-	for name, s := range r.known.All() {
-		if len(name) >= len(prefix) && string(name[:len(prefix)]) == prefix && !Internal(string(name)) {
-			entries = append(entries, Entry{Name: string(name), Tag: s.latest, Size: int(s.size)})
+		e := r.Entry(name)
+		if e.Damaged, room = false, room-e.MessageBytes(); !e.Deleted {
+			limit--
 		}
+		entries = append(entries, e)
 	}
-	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
-	return entries
-}
-
-// Page returns as many of the entries as fit in a message, and at least one.
-func (r *Replica) Page(entries []Entry) []Entry {
-	bytes := 0
-	for i, e := range entries {
-		if bytes += len(e.Name) + entryOverhead; bytes > r.limits.EntryPageBytes && i > 0 {
-			return entries[:i]
-		}
-	}
-	return entries
+	return entries, false
 }
 
 // SumEntries is a digest of names and tags. It is zero if there are none.

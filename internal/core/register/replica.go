@@ -38,7 +38,7 @@ type Replica struct {
 	damaged    int
 	withheld   []withheld
 
-	sorted *names.Sorted // the names of known; never nil while there are more than Limits.UnsortedNames
+	sorted names.Sorted // the names of known
 
 	busy   []*object             // the same, in the order in which they came into use
 	rounds map[uint64]*operation // by Message.Round, the request id of their query and of their offer

@@ -9,7 +9,7 @@ import (
 )
 
 // Index implements api.Places.
-func (s *Store) Index(prefix string, _ []api.Hint, _ time.Duration, done func(api.Hints)) {
+func (s *Store) Index(prefix, _ string, _ []api.Hint, _ time.Duration, done func(api.Hints)) {
 	hints, _ := s.since(prefix, 0)
 	done(hints)
 }
@@ -43,8 +43,8 @@ func (s *Store) since(prefix string, writes uint64) (api.Hints, <-chan struct{})
 }
 
 // Index implements api.Places.
-func (s *Server) Index(prefix string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
-	s.cluster.Store.Index(prefix, known, timeout, done)
+func (s *Server) Index(prefix, after string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
+	s.cluster.Store.Index(prefix, after, known, timeout, done)
 }
 
 // Follow implements api.Places.

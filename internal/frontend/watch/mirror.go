@@ -29,10 +29,11 @@ func (c *logicalClock) tick() moment { return moment(c.now.Add(1)) }
 
 // mirror has the latest result of reading each object of a place. Hints decide only what is read.
 type mirror struct {
-	place *place
-	items map[string]*item
-	bytes int // of names and values
-	live  int // items that were last read as present
+	place  *place
+	items  map[string]*item
+	bytes  int // of names and values
+	buried int // of those bytes, the names of deleted objects
+	live   int // items that were last read as present
 
 	queue    []*item // to be read
 	failed   []*item // to be queued at retryAt
@@ -84,7 +85,9 @@ func (it *item) awaitsSweep(listed api.Version) bool {
 
 func (m *mirror) cost() int { return m.bytes + itemOverhead*len(m.items) }
 
-func (m *mirror) tooLarge() bool { return m.live > api.MaxPlaceObjects || m.bytes > api.MaxPlaceBytes }
+func (m *mirror) tooLarge() bool {
+	return m.live > api.MaxPlaceObjects || m.bytes-m.buried > api.MaxPlaceBytes
+}
 
 func (m *mirror) resize(it *item, size int) {
 	m.bytes += size - it.size
@@ -112,13 +115,24 @@ func (m *mirror) follow(h api.Hint) {
 	}
 }
 
+// noteTombstone takes an index's tombstone for the result of a read, if it is agreed.
+func (m *mirror) noteTombstone(h api.Hint) {
+	if it, news := m.note(h); news && h.Agreed {
+		m.replace(it, &Entry{Name: it.name, Version: h.Version, Deleted: true})
+		it.expires = time.Time{}
+		m.place.noteRead(it)
+	}
+}
+
 // compare returns the items that are behind an index, and has them read. It also forgets
 // the deleted objects of which there is no longer a record.
-func (m *mirror) compare(index []api.Hint, began moment) map[*item]api.Version {
-	listed := make(map[*item]api.Version, len(index))
-	for _, h := range index {
-		it, _ := m.note(h)
-		listed[it] = h.Version
+func (m *mirror) compare(index pages, began moment) map[*item]api.Version {
+	listed := make(map[*item]api.Version, len(m.items))
+	for _, page := range index {
+		for _, h := range page {
+			it, _ := m.note(h)
+			listed[it] = h.Version
+		}
 	}
 	behind := map[*item]api.Version{}
 	for name, it := range m.items {
@@ -130,6 +144,7 @@ func (m *mirror) compare(index []api.Hint, began moment) map[*item]api.Version {
 			}
 		case version == nil && !it.present() && it.lastRead < began && it.underWay == 0 && !it.queued && !it.changed && !m.awaited(it):
 			m.bytes -= len(name) + it.size
+			m.count(it, -1)
 			delete(m.items, name)
 		}
 	}
@@ -215,13 +230,19 @@ func (m *mirror) finish(it *item, began moment, basis *Entry, res api.Result) {
 	m.place.noteRead(it)
 }
 
-func (m *mirror) replace(it *item, e *Entry) {
+// count adds an item to the totals, or takes it away.
+func (m *mirror) count(it *item, sign int) {
 	if it.present() {
-		m.live--
+		m.live += sign
+	} else if it.latest != nil {
+		m.buried += sign * len(it.name)
 	}
-	if it.latest, it.arrived = e, m.place.crowd.clock.tick(); it.present() {
-		m.live++
-	}
+}
+
+func (m *mirror) replace(it *item, e *Entry) {
+	m.count(it, -1)
+	it.latest, it.arrived = e, m.place.crowd.clock.tick()
+	m.count(it, +1)
 	m.resize(it, len(e.Value))
 	if !it.changed {
 		it.changed, m.changed = true, append(m.changed, it)

@@ -19,8 +19,15 @@ const (
 	// and also for new watchers, who share it if they come within minCheckGap.
 	checkEvery   = 1500 * time.Millisecond
 	minCheckGap  = 20 * time.Millisecond
-	maxChecks    = 8 // under way
-	indexTimeout = 2 * time.Second
+	maxChecks    = 8               // under way
+	indexTimeout = 2 * time.Second // for each page
+	// An index lists tombstones until they are collected. Each puts the next check off by this
+	// much, so that checking takes a bounded share of the servers' time however many there are.
+	gapPerTombstone = 100 * time.Microsecond
+	// maxListed ends an index early. It leaves room for objects that are overdue, or just deleted.
+	maxListed = 10 * api.MaxPlaceObjects
+	// entriesPerRead is how many entries of an index cost as much as one read.
+	entriesPerRead = 32
 )
 
 // place is one watched prefix. Its loop keeps a mirror of the objects, from two sources of
@@ -38,8 +45,9 @@ type place struct {
 	followAt  time.Time // when the next Follow may start
 
 	checks       []*check
-	index        []api.Hint // the latest
-	checkedAt    time.Time  // when the latest check began
+	index        pages     // the latest
+	tombstones   int       // in that index
+	checkedAt    time.Time // when the latest check began
 	checkWanted  bool
 	begun        moment // of the latest check, if it may yet succeed
 	passed       moment // of the latest check that has succeeded
@@ -51,10 +59,15 @@ type place struct {
 // check proves that the mirror is as new as reads that began when the check did. It takes a
 // quorum's index, and then waits until no object of the mirror is behind that.
 type check struct {
-	began   moment
-	started time.Time
-	behind  map[*item]api.Version // with the version in the index; nil until the index has come
+	began              moment
+	started            time.Time // or when its latest page came
+	index              pages
+	listed, tombstones int                   // in those pages
+	behind             map[*item]api.Version // with the version in the index; nil until the index has come
 }
+
+// pages is an index, by the name that each page comes after.
+type pages map[string][]api.Hint
 
 // inbox passes work to a place's loop without ever blocking. What is under way bounds it.
 type inbox struct {
@@ -147,6 +160,11 @@ func (p *place) followed(h api.Hints) {
 		p.checkWanted = true
 	}
 	p.cursor = h.Cursor
+	// An index confirms tombstones in bulk, which is what a mass expiry needs.
+	objects := slices.DeleteFunc(slices.Clone(h.Hints), func(h api.Hint) bool { return h.Deleted })
+	if len(h.Hints)-len(objects) > entriesPerRead+len(p.mirror.items)/entriesPerRead {
+		p.checkWanted, h.Hints = true, objects
+	}
 	for _, hint := range h.Hints {
 		p.mirror.follow(hint)
 	}
@@ -158,7 +176,7 @@ func (p *place) keepChecking(now time.Time) time.Time {
 			p.checkFailed(c, errors.New("some of its objects did not answer"))
 		}
 	}
-	due := p.checkedAt.Add(checkEvery)
+	due := p.checkedAt.Add(checkEvery + time.Duration(p.tombstones)*gapPerTombstone)
 	if !p.failingSince.IsZero() {
 		due = p.checkedAt.Add(retryGap)
 	} else if p.checkWanted || p.crowd.newestWaiting() > p.begun {
@@ -170,21 +188,38 @@ func (p *place) keepChecking(now time.Time) time.Time {
 	if now.Before(due) {
 		return due
 	}
-	c := &check{began: p.crowd.clock.tick(), started: now}
+	c := &check{began: p.crowd.clock.tick(), started: now, index: pages{}}
 	p.checks, p.begun, p.checkedAt, p.checkWanted = append(p.checks, c), c.began, now, false
-	p.hub.source.Index(p.prefix, p.index, indexTimeout, func(h api.Hints) { p.inbox.post(func() { p.indexed(c, h) }) })
+	p.askForPage(c, "")
 	return now.Add(minCheckGap)
 }
 
-func (p *place) indexed(c *check, h api.Hints) {
-	switch {
-	case !slices.Contains(p.checks, c):
+func (p *place) askForPage(c *check, after string) {
+	p.hub.source.Index(p.prefix, after, p.index[after], indexTimeout, func(h api.Hints) { p.inbox.post(func() { p.indexed(c, after, h) }) })
+}
+
+func (p *place) indexed(c *check, after string, h api.Hints) {
+	if !slices.Contains(p.checks, c) {
+		return
+	}
+	for _, hint := range h.Hints {
+		if c.listed++; hint.Deleted {
+			c.tombstones++
+			p.mirror.noteTombstone(hint)
+		}
+	}
+	switch c.index[after] = h.Hints; {
 	case errors.Is(h.Err, api.ErrInvalid):
 		p.crowd.dismiss(h.Err)
 	case h.Err != nil:
 		p.checkFailed(c, h.Err)
+	case c.listed-c.tombstones > maxListed:
+		p.crowd.dismiss(api.ErrPlaceTooLarge)
+	case h.More:
+		c.started = time.Now()
+		p.askForPage(c, h.Hints[len(h.Hints)-1].Name)
 	default:
-		p.index, c.behind = h.Hints, p.mirror.compare(h.Hints, c.began)
+		p.index, p.tombstones, c.behind = c.index, c.tombstones, p.mirror.compare(c.index, c.began)
 		p.settle(c)
 	}
 }

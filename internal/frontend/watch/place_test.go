@@ -18,11 +18,11 @@ import (
 )
 
 // Index looks at once, and answers after the delay.
-func (d *distant) Index(prefix string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
+func (d *distant) Index(prefix, after string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
 	d.mu.Lock()
 	delay, down := d.delay(0), d.down
 	d.mu.Unlock()
-	d.Store.Index(prefix, known, timeout, func(h api.Hints) {
+	d.Store.Index(prefix, after, known, timeout, func(h api.Hints) {
 		if down {
 			h = api.Hints{Err: api.ErrUnavailable}
 		}
@@ -204,9 +204,9 @@ func TestAPlaceThatCannotBeReadOrIsTooLargeEndsItsWatches(t *testing.T) {
 // early is a store whose index has the next write's version, as a copy's has before it has synced that write.
 type early struct{ *distant }
 
-func (e early) Index(prefix string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
+func (e early) Index(prefix, after string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
 	next := binary.BigEndian.AppendUint64(nil, uint64(e.Writes()+1))
-	e.distant.Index(prefix, known, timeout, func(api.Hints) { done(api.Hints{Hints: []api.Hint{{Name: "{p}/a", Version: next}}}) })
+	e.distant.Index(prefix, after, known, timeout, func(api.Hints) { done(api.Hints{Hints: []api.Hint{{Name: "{p}/a", Version: next}}}) })
 }
 
 func TestAVersionThatWasListedTooEarlyIsStillReadAtOnce(t *testing.T) {

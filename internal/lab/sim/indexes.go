@@ -82,8 +82,8 @@ func (w *world) index(p *process, x *indexer, timeout time.Duration, done func(r
 		told = append(told, o.told)
 	}
 	p.run(func() {
-		p.node.Index(x.shard, x.prefix, x.known, timeout, func(r node.Reply) {
-			if done(r.Status); p.dead || r.Status != register.OK || r.More && w.mix.Limits.IndexEntries < len(w.objects)+len(w.counters) {
+		p.indexFrom(x, node.Reply{}, w.now+timeout, func(r node.Reply) {
+			if done(r.Status); p.dead || r.Status != register.OK {
 				return
 			}
 			x.known = r.Entries
@@ -99,6 +99,29 @@ func (w *world) index(p *process, x *indexer, timeout time.Duration, done func(r
 				}
 			}
 		})
+	})
+}
+
+// indexFrom adds the rest of an index to its first pages. An agreed version must be durable when it is reported.
+func (p *process) indexFrom(x *indexer, first node.Reply, deadline time.Duration, done func(node.Reply)) {
+	after := ""
+	if n := len(first.Entries); n > 0 {
+		after = first.Entries[n-1].Name
+	}
+	p.node.Index(x.shard, x.prefix, after, x.known, deadline-p.w.now, func(r node.Reply) {
+		for i, e := range r.Entries {
+			for _, o := range p.w.objects {
+				holds := func(id quorum.ServerID) bool { return !o.tagOn(p.w.disks[id]).Less(e.Tag) }
+				if !p.dead && o.name == e.Name && r.Agreed[i] && !p.w.chains[o.shard].installed.Majority(holds) {
+					p.w.failf("%v's index calls %s agreed at %v, which no majority has synced", p, o.name, e.Tag)
+				}
+			}
+		}
+		if r.Entries = slices.Concat(first.Entries, r.Entries); r.More && !p.dead {
+			p.w.after(0, func() { p.run(func() { p.indexFrom(x, r, deadline, done) }) })
+		} else {
+			done(r)
+		}
 	})
 }
 

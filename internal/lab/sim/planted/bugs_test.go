@@ -24,10 +24,12 @@ var bugs = []bug{
 		"a.view.Quorum(a.answered.Has)", "true"},
 	{"an index merges answers from different views", "node/index.go",
 		"case r.Epoch != a.view.Epoch():", "case false:"},
-	{"a scan trusts its own copy", "reconfig/scan.go",
-		"return view.Current.Majority(pulled.Has)", "return true"},
-	{"a scan trusts a tombstone that no quorum holds", "reconfig/scan.go",
-		"s.confirmDeletes(page, tombstones)", "s.confirmDeletes(page, tombstones[:0])"},
+	{"an index calls a version agreed that one member lacks", "node/index.go",
+		"inA && inB && agreed[0] && a[0].Tag == b[0].Tag", "true"},
+	{"a scan trusts its own copy", "node/scan.go",
+		"		var doubtful []string\n", "		var doubtful []string\n		page.Entries, page.Agreed = own, make([]bool, len(own))\n"},
+	{"a scan trusts a tombstone that no quorum holds", "node/scan.go",
+		"e.Deleted && !page.Agreed[i]", "e.Deleted && i < 0"},
 
 	{"a read joins a query that has been sent", "register/batch.go",
 		"	first := b.next == nil\n", `	if n := len(o.open); n > 0 && b == &o.reads && o.open[n-1].write == nil {

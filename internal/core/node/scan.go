@@ -1,0 +1,105 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+const (
+	// MaxScan is the most names that one Scan returns.
+	MaxScan = 1000
+
+	// A scan's work is counted in names looked at. So many take about as much CPU as one read.
+	namesPerRead = 500
+	// namesPerEntry is the work of sending an entry to another member.
+	namesPerEntry = 10
+)
+
+// scan lists, in order, a shard's names that start with a prefix. It returns at least one, if there is any.
+//
+// Invariant: a name that is left out was absent at some moment during the scan, and stays absent
+// until it is written again. Backups depend on that. Like a read, a scan therefore has two phases:
+//
+//  1. It takes a page of a quorum's index, which has every finished write.
+//  2. It reads each tombstone that is not agreed, which writes it back to a quorum. The delete may have
+//     failed after reaching only one copy. If that copy were then lost, the object would never have been absent.
+//
+// It also reads each object whose time to live is over, which has that object deleted.
+type scan struct {
+	*coordinator
+	shard    *shard
+	req      Request
+	deadline time.Duration
+	reply    func(*Reply)
+
+	names []string
+	more  bool
+	work  int // in names looked at
+}
+
+func (s *scan) takePage() {
+	if !s.shard.Serves() {
+		s.fail(register.Moved)
+		return
+	}
+	s.req.Timeout = s.deadline - s.Now()
+	own, _ := s.shard.Copy().Page(s.req.Name, s.req.After, s.req.Limit)
+	s.router.index(s.shard, s.req, own, func(page Reply) {
+		if page.Status != register.OK {
+			s.fail(page.Status)
+			return
+		}
+		var doubtful []string
+		now := s.host.Time()
+		for i, e := range page.Entries {
+			switch s.req.After = e.Name; {
+			case e.Deleted && !page.Agreed[i], register.Value{Expires: e.Expires}.Overdue(now):
+				doubtful = append(doubtful, e.Name)
+			case !e.Deleted:
+				s.names = append(s.names, e.Name)
+			}
+		}
+		s.more = page.More
+		s.work += len(page.Entries) + page.Cost*namesPerEntry + len(doubtful)*namesPerRead
+		s.After(0, func() { s.read(doubtful) })
+	})
+}
+
+// read is phase 2, for a window of names at a time.
+func (s *scan) read(names []string) {
+	window := names[:min(len(names), s.limits.ScanWindow)]
+	if len(window) == 0 {
+		s.endPage()
+	}
+	open, failure := len(window), register.OK
+	for _, name := range window {
+		s.run(s.shard, &Request{Op: Read, Name: name, Timeout: s.deadline - s.Now()}, s.Now(), func(r *Reply) {
+			if r.Status != register.OK {
+				failure = r.Status
+			} else if !r.Version.Tag.IsZero() && !r.Version.Value.Deleted {
+				s.names = append(s.names, name) // it has been written again
+			}
+			if open--; open == 0 && failure != register.OK {
+				s.fail(failure)
+			} else if open == 0 {
+				s.After(0, func() { s.read(names[len(window):]) }) // a read's callback must not call into the copy
+			}
+		})
+	}
+}
+
+func (s *scan) endPage() {
+	if len(s.names) == 0 && s.more {
+		s.takePage()
+		return
+	}
+	slices.Sort(s.names)
+	count := min(len(s.names), s.req.Limit)
+	s.reply(&Reply{ID: s.req.ID, Names: s.names[:count], More: s.more || count < len(s.names), Cost: s.work / namesPerRead})
+}
+
+func (s *scan) fail(why register.Status) {
+	s.reply(&Reply{ID: s.req.ID, Result: register.Result{Status: why}})
+}
