@@ -70,7 +70,7 @@ func (s *Shard) holdNextPage(b *tombstoneGC, page []register.Entry) {
 		entries, b.more = s.copy.Entries(b.after, size, func(register.Entry) bool { return true })
 	}
 	for _, e := range entries {
-		if b.after = e.Name; e.Deleted && e.Tag.Time < b.before && !s.copy.Updates.Undecided(e.Name) {
+		if b.after = e.Name; e.Deleted && e.Tag.Time < b.before && !s.undecided(e) {
 			page = append(page, e)
 		}
 	}
@@ -93,12 +93,25 @@ func (s *Shard) beginGCStep(b *tombstoneGC) {
 	b.id, b.holding, b.deadline = s.newID(), nil, s.host.Now()+gcTimeout
 }
 
-// watchGC gives the round up when a step is overdue.
+// holdAgain repeats the latest page, without the objects that have had an update since it was made.
+func (s *Shard) holdAgain(b *tombstoneGC) {
+	page := &b.pages[len(b.pages)-1]
+	*page = slices.DeleteFunc(slices.Clone(*page), s.undecided)
+	s.tellAll(b.config.Members, &Message{Kind: Hold, ID: b.id, Entries: *page})
+}
+
+func (s *Shard) undecided(e register.Entry) bool { return s.copy.Updates.Undecided(e.Name) }
+
+// watchGC repeats a page that has not been answered, and gives the round up when a step is overdue.
 func (s *Shard) watchGC(b *tombstoneGC) {
+	step := b.id
 	s.host.After(retryEvery, func() {
 		switch {
 		case s.tombstoneGC != b:
 		case s.host.Now() < b.deadline:
+			if b.id == step && !b.floored && len(b.pages) > 0 {
+				s.holdAgain(b)
+			}
 			s.watchGC(b)
 		default:
 			if s.tombstoneGC = nil; s.proposal != nil {
@@ -116,7 +129,7 @@ func (s *Shard) hold(from quorum.ServerID, m *Message) {
 	if withheld, _ := s.copy.Withheld(); len(withheld) > 0 {
 		return // the copy might go back to a value that one of the tombstones has deleted
 	}
-	if slices.ContainsFunc(m.Entries, func(e register.Entry) bool { return s.copy.Updates.Undecided(e.Name) }) {
+	if slices.ContainsFunc(m.Entries, s.undecided) {
 		return
 	}
 	for _, e := range m.Entries {

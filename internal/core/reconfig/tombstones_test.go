@@ -231,7 +231,7 @@ func TestAFailedGCKeepsNoListOfTombstones(t *testing.T) {
 	for _, id := range s.View().Current.Members[1:] {
 		s.hear(id, Message{Kind: Listing, ID: s.last(List).ID})
 	}
-	if s.runFor(gcTimeout); s.tombstoneGC != nil || s.proposal.tombstoneGC != nil {
+	if s.runFor(gcTimeout + retryEvery); s.tombstoneGC != nil || s.proposal.tombstoneGC != nil {
 		t.Fatal("the shard still holds the GC")
 	}
 }

@@ -265,7 +265,7 @@ var rareBugs = []bug{
 	{"a write below the floor is left on one member", "reconfig/tombstones.go",
 		"More: true})", "More: false})"},
 	{"a tombstone goes while its object has a proposal", "reconfig/tombstones.go",
-		"return s.copy.Updates.Undecided(e.Name) }) {", "return false }) {"},
+		"if slices.ContainsFunc(m.Entries, s.undecided) {", "if false {"},
 	{"a report doesn't stop the reads under way", "register/inquiry.go",
 		"op.barred = append(op.barred, bar{a.ID, o.held})", ""},
 	{"a guess is given up while a majority could see it", "register/inquiry.go",
