@@ -84,7 +84,7 @@ func (c *Client) object(ctx context.Context, req api.Request, opts ...WriteOptio
 // send runs one request on an object to its end. A failed condition comes with the state that it found.
 func (c *Client) send(ctx context.Context, req api.Request) (state, error) {
 	wire := &pb.Request{Op: pb.Op_OP_UPDATE, Name: []byte(req.Name), Value: req.Value, Sum: req.Sum, Known: req.Known}
-	if req.IsUpdate() {
+	if req.IsUpdate() || req.TTL != 0 { // only that message has a time to live
 		wire.Update = frame.EncodeUpdate(req)
 	} else {
 		wire.Op = wireOps[req.Op]

@@ -12,7 +12,7 @@ func TestSweep(t *testing.T) {
 		{defines: "-DPLAIN -DNO_HANDOVER -DONE_RIVAL"},
 		{defines: "-DPLAIN -DNO_HANDOVER -DNO_RIVAL -DUNSEEN", bug: true},
 		{defines: "-DPLAIN -DNO_HANDOVER -DONE_RIVAL -DTWO_EXPIRIES", bug: true},
-		{defines: "-DPLAIN -DONE_RIVAL", long: true},
+		{defines: "-DPLAIN -DNO_RIVAL", long: true},
 		{defines: "-DPLAIN -DNO_HANDOVER", long: true},
 		{defines: "-DCLOSED -DONE_RIVAL -DNO_TRAVEL", bug: true, long: true},
 		{defines: "-DCLOSED -DONE_RIVAL -DMIXED_VIEWS", bug: true, long: true},

@@ -36,14 +36,14 @@ var (
 // IsUpdate reports whether the request is a read-modify-write. An update needs the object's
 // servers to agree, and takes two round trips where a plain write takes one.
 func (r Request) IsUpdate() bool {
-	return r.Op == Add || r.Op == Expire || r.If != Always || r.TTL != 0 || r.KeepTTL
+	return r.Op == Add || r.Op == Expire || r.If != Always || r.KeepTTL
 }
 
 func (r Request) validateUpdate() error {
 	switch {
 	case strings.HasPrefix(r.Name, ReservedPrefix):
 		return fmt.Errorf("%w: names that start with %q are reserved", ErrInvalid, ReservedPrefix)
-	case r.Op == Get && r.IsUpdate():
+	case r.Op == Get && (r.IsUpdate() || r.TTL != 0):
 		return fmt.Errorf("%w: a get has no condition or time to live", ErrInvalid)
 	case r.If > IfPresent:
 		return fmt.Errorf("%w: unknown condition %d", ErrInvalid, r.If)

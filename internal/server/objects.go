@@ -91,6 +91,8 @@ func translate(req api.Request) (node.Request, error) {
 	}
 	if req.IsUpdate() {
 		call.Op, call.Update = node.Update, updateOf(req, call.Value)
+	} else {
+		call.Attempt.TTL = req.TTL
 	}
 	return call, nil
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
@@ -33,7 +35,7 @@ func (c *Encoder) encodeRetry(m *register.Message) {
 }
 
 func (c *Encoder) encodeAttempt(a register.Attempt) *peerpb.Attempt {
-	c.attempt = peerpb.Attempt{Boot: a.ID.Boot, Seq: a.ID.Seq, Born: a.Born, From: a.From, Until: a.Until, Prior: c.tag(a.Prior)}
+	c.attempt = peerpb.Attempt{Boot: a.ID.Boot, Seq: a.ID.Seq, Born: a.Born, From: a.From, Until: a.Until, Prior: c.tag(a.Prior), TtlUs: uint64(a.TTL.Microseconds())}
 	return &c.attempt
 }
 
@@ -68,7 +70,7 @@ func (d *decoder) proposal(p *peerpb.Proposal) votelog.Proposal {
 func (d *decoder) attempt(p *peerpb.Attempt) register.Attempt {
 	return register.Attempt{
 		ID:   tags.WriteID{Boot: p.GetBoot(), Seq: p.GetSeq()},
-		Born: p.GetBorn(), From: p.GetFrom(), Until: p.GetUntil(), Prior: d.tag(p.GetPrior()),
+		Born: p.GetBorn(), From: p.GetFrom(), Until: p.GetUntil(), Prior: d.tag(p.GetPrior()), TTL: time.Duration(p.GetTtlUs()) * time.Microsecond,
 	}
 }
 

@@ -17,7 +17,12 @@ import "github.com/theseus-mem/theseus/internal/core/register"
 //     then before it applies any update, and under the same tag.
 //
 // Once a quorum of one view has agreed, the tombstone is therefore the only possible
-// successor, and anyone may store it. Package reconfig sends the messages (reconfig/sweep.go).
+// successor, and anyone may store it.
+//
+// A member agrees only if it has the very version. A plain write that only a minority has seen may
+// yet be moved to another tag by its retry, and then must not have been seen to expire.
+//
+// Package reconfig sends the messages (reconfig/sweep.go).
 // spec/sweep.pml models this.
 
 // Batch is the versions that one sweep would delete.
@@ -52,8 +57,8 @@ func (s *Schedule) Due(key uint64, limit int) (b Batch, more bool) {
 	return b, q.next() <= until
 }
 
-// ObjectsToSweep reports whether this copy has an objection to a sweep of e. It has one if the
-// version in e may have a successor other than its tombstone, given the sweep's last ballot.
+// ObjectsToSweep reports whether this copy has an objection to a sweep of e. It has one if it lacks the
+// version in e, or if that may have a successor other than its tombstone, given the sweep's last ballot.
 // The caller must raise Horizon.Expired in the same event.
 func (s *Schedule) ObjectsToSweep(e register.Entry, ballot register.Tag) bool {
 	latest := s.reg.Entry(e.Name)
@@ -61,10 +66,10 @@ func (s *Schedule) ObjectsToSweep(e register.Entry, ballot register.Tag) bool {
 		return false
 	}
 	last, _ := s.updates.LastBallot(e.Name)
-	return e.Tag.Less(latest.Tag) || ballot.Less(last)
+	return latest.Tag != e.Tag || ballot.Less(last)
 }
 
-// Contend leaves a version to Expire, because a member has objected to its sweep.
+// Contend leaves a version to Expire, because too many members have objected to its sweep.
 func (s *Schedule) Contend(swept register.Entry) {
 	if e := s.byName[swept.Name]; e != nil && s.reg.Entry(e.name).Tag == swept.Tag {
 		s.contend(e)

@@ -104,7 +104,7 @@ func (r *router) beginAttempt(s *shard, req Request, done func(Reply)) {
 
 func (r *router) newRetrier(given register.Attempt) *retrier {
 	if given.Until == 0 {
-		given = register.Attempt{ID: tags.NewWriteID(r.unique()), Born: r.host.Time()}
+		given.ID, given.Born = tags.NewWriteID(r.unique()), r.host.Time()
 	}
 	return &retrier{given: given}
 }
@@ -114,7 +114,7 @@ func (r *router) newRetrier(given register.Attempt) *retrier {
 // has forgotten any of those tags could not give a retry a complete report on a write born earlier.
 func (r *router) beginAgain(w *retrier, born uint64) {
 	if w.given.Until == 0 && !w.inDoubt() && born > w.given.Born {
-		w.given = register.Attempt{ID: tags.NewWriteID(r.unique()), Born: born}
+		w.given.ID, w.given.Born = tags.NewWriteID(r.unique()), born
 	}
 }
 

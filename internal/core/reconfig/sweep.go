@@ -16,12 +16,12 @@ const sweepResendGap = 500 * time.Millisecond
 //
 //  1. This member lists the versions that are due (Sweep).
 //  2. Each member raises its Horizon.Expired, syncs it, and names the versions that
-//     an update may be working on (Objections).
-//  3. Once a quorum of one view has answered, all members delete the rest (Swept).
+//     it lacks, or that an update may be working on (Objections).
+//  3. All members delete the versions that a quorum of one view has agreed to (Swept).
 type sweep struct {
 	id uint64
 	expiry.Batch
-	objected map[string]bool
+	objected map[string]quorum.Set
 	deadline time.Duration
 	answered quorum.Set // in the current view
 }
@@ -31,7 +31,7 @@ type sweep struct {
 func (s *Shard) Sweep(key uint64, limit int) (started int, more bool) {
 	batch, more := s.copy.Expiry.Due(key, min(limit, s.host.Limits().Sweep))
 	if len(batch.Entries) > 0 {
-		w := &sweep{id: s.newID(), Batch: batch, objected: map[string]bool{}, deadline: s.host.Now() + expiry.Timeout}
+		w := &sweep{id: s.newID(), Batch: batch, objected: map[string]quorum.Set{}, deadline: s.host.Now() + expiry.Timeout}
 		s.sweeps = append(s.sweeps, w)
 		s.askToSweep(w)
 	}
@@ -94,7 +94,8 @@ func (s *Shard) considerSweep(from quorum.ServerID, m *Message) {
 	s.afterSync(func() { s.tell(from, answer) })
 }
 
-// countObjections takes step 3 once a quorum has answered.
+// countObjections takes step 3 once a quorum has answered. A version to which one of
+// them has objected waits for the others, for as long as those could make a quorum.
 func (s *Shard) countObjections(from quorum.ServerID, m *Message) {
 	i := s.findSweep(m.ID)
 	if i < 0 {
@@ -102,13 +103,28 @@ func (s *Shard) countObjections(from quorum.ServerID, m *Message) {
 	}
 	w, view := s.sweeps[i], s.record.View
 	for _, e := range m.Entries {
-		w.objected[e.Name] = true
-		s.copy.Expiry.Contend(e)
+		w.objected[e.Name] = append(w.objected[e.Name], from)
 	}
-	if w.answered.Add(from); view.Quorum(w.answered.Has) {
+	if w.answered.Add(from); !view.Quorum(w.answered.Has) {
+		return
+	}
+	var agreed []register.Entry
+	open := expiry.Batch{Expired: w.Expired} // a new one, because messages on their way still refer to the old
+	for j, e := range w.Entries {
+		objectors := w.objected[e.Name]
+		switch {
+		case view.Quorum(func(id quorum.ServerID) bool { return w.answered.Has(id) && !objectors.Has(id) }):
+			agreed = append(agreed, e)
+		case view.Quorum(func(id quorum.ServerID) bool { return !objectors.Has(id) && (w.answered.Has(id) || !s.host.Peer(id).Suspect) }):
+			open.Entries, open.Ballots = append(open.Entries, e), append(open.Ballots, w.Ballots[j])
+		default:
+			s.copy.Expiry.Contend(e)
+		}
+	}
+	if w.Batch = open; len(open.Entries) == 0 {
 		s.sweeps = slices.Delete(s.sweeps, i, i+1)
-		// The list is copied, because messages on their way still refer to it.
-		agreed := slices.DeleteFunc(slices.Clone(w.Entries), func(e register.Entry) bool { return w.objected[e.Name] })
+	}
+	if len(agreed) > 0 {
 		s.tellAll(view.Members(), &Message{Kind: Swept, Entries: agreed})
 	}
 }

@@ -1,6 +1,10 @@
 package register
 
-import "github.com/theseus-mem/theseus/internal/core/tags"
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/tags"
+)
 
 // Attempt is one try at a write. The party that retries, a relay or a client, gives
 // each attempt a range of tag times, and the attempt's coordinator chooses tags only
@@ -22,6 +26,9 @@ type Attempt struct {
 	// Prior is the tag that the attempt which ended at From had proposed, if its
 	// coordinator has said so. No other earlier tag can be read.
 	Prior Tag
+	// TTL, if positive, has the version expire that long after its tag's time. It is the same
+	// in every attempt, so copies that have the same tag agree on when it expires.
+	TTL time.Duration
 }
 
 // IsRetry reports whether an earlier attempt may have been applied.

@@ -108,7 +108,7 @@ func (r *Replica) arrivalAt(path []quorum.ServerID) uint64 {
 // sendOffer reports false if the offer was certainly not sent.
 func (r *Replica) sendOffer(op *operation, path []quorum.ServerID) bool {
 	w := op.write
-	m := Message{Kind: Offer, Round: op.round, Tag: w.tagProposal.Tag, TagProposal: new(w.tagProposal), Value: w.value, Base: op.span.Current.Number}
+	m := Message{Kind: Offer, Round: op.round, Tag: w.tagProposal.Tag, TagProposal: new(w.tagProposal), Value: w.version().Value, Base: op.span.Current.Number}
 	if len(path) > 1 {
 		m.Next = path[1]
 	}

@@ -69,9 +69,6 @@ func (r *Replica) advanceRead(op *operation, settled Tag) {
 
 // expiryOf reports false if this copy can't tell when the version with this tag expires.
 func (o *object) expiryOf(tag Tag) (expires uint64, ok bool) {
-	if tag.RMW == 0 { // a plain write has no expiry
-		return 0, true
-	}
 	if tag == o.latest {
 		return o.expires, true
 	}

@@ -11,7 +11,7 @@ type Value struct {
 	Sum     uint32 // CRC-32C of Data, made by the writer and checked at every stop
 	Deleted bool   // a tombstone: deletes are writes
 	Damaged bool   // the disk has the tag, but not the bytes; never sent to a peer
-	// Expires is the Host.Time at which servers delete this version, or zero. Only an update sets it.
+	// Expires is the Host.Time at which servers delete this version, or zero.
 	Expires uint64
 }
 

@@ -239,7 +239,16 @@ func (r *Replica) store(op *operation) {
 	invariant.Check(w.state == guessing || w.state == confirming, "a write is stored once, after it was proposed")
 	invariant.Check(w.attempt.covers(w.tagProposal.Tag), "a tag is within its attempt's range")
 	w.state, w.inTime, op.queried = storing, !r.cutOff(w.attempt.Until), true
-	r.keep(op.object, Version{w.tagProposal.Tag, w.value})
+	r.keep(op.object, w.version())
+}
+
+// version is the write's value under the tag that is proposed now.
+func (w *write) version() Version {
+	v := Version{w.tagProposal.Tag, w.value}
+	if w.attempt.TTL > 0 {
+		v.Value.Expires = v.Tag.Time + uint64(w.attempt.TTL.Microseconds())
+	}
+	return v
 }
 
 // mayBeStored reports whether this attempt's value is stored somewhere, or yet may be.

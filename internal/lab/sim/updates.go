@@ -128,6 +128,9 @@ func (w *world) newCounterCall(o *counter, op counterOp) *counterCall {
 		c.req = node.Request{Op: node.Read, Name: o.name}
 	case writeCounter:
 		c.req = node.Request{Op: node.Write, Name: o.name, Value: value}
+		if w.weights[putWithTTL] > 0 && w.chance(500) {
+			c.req.Attempt.TTL = ms + w.spell(2*time.Second)
+		}
 	case deleteCounter:
 		c.req = node.Request{Op: node.Write, Name: o.name, Value: register.Value{Deleted: true}}
 	case addTo:

@@ -848,6 +848,7 @@ type Attempt struct {
 	From          uint64                 `protobuf:"fixed64,4,opt,name=from,proto3" json:"from,omitempty"`
 	Until         uint64                 `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
 	Prior         []byte                 `protobuf:"bytes,6,opt,name=prior,proto3" json:"prior,omitempty"`
+	TtlUs         uint64                 `protobuf:"varint,7,opt,name=ttl_us,json=ttlUs,proto3" json:"ttl_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +923,13 @@ func (x *Attempt) GetPrior() []byte {
 		return x.Prior
 	}
 	return nil
+}
+
+func (x *Attempt) GetTtlUs() uint64 {
+	if x != nil {
+		return x.TtlUs
+	}
+	return 0
 }
 
 type Report struct {
@@ -2823,14 +2831,15 @@ const file_peer_proto_rawDesc = "" +
 	"\bProposal\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\fR\x03tag\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x14\n" +
-	"\x05valid\x18\x03 \x01(\bR\x05valid\"\x83\x01\n" +
+	"\x05valid\x18\x03 \x01(\bR\x05valid\"\x9a\x01\n" +
 	"\aAttempt\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x06R\x03seq\x12\x12\n" +
 	"\x04born\x18\x03 \x01(\x06R\x04born\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\x06R\x04from\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x06R\x05until\x12\x14\n" +
-	"\x05prior\x18\x06 \x01(\fR\x05prior\"\x9f\x01\n" +
+	"\x05prior\x18\x06 \x01(\fR\x05prior\x12\x15\n" +
+	"\x06ttl_us\x18\a \x01(\x04R\x05ttlUs\"\x9f\x01\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12,\n" +
 	"\x05voted\x18\x02 \x01(\v2\x16.theseus.peer.ProposalR\x05voted\x12\x16\n" +

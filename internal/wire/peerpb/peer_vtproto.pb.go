@@ -742,6 +742,11 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TtlUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TtlUs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Prior) > 0 {
 		i -= len(m.Prior)
 		copy(dAtA[i:], m.Prior)
@@ -2863,6 +2868,9 @@ func (m *Attempt) SizeVT() (n int) {
 	l = len(m.Prior)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TtlUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TtlUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5497,6 +5505,25 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				m.Prior = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TtlUs", wireType)
+			}
+			m.TtlUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TtlUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11939,6 +11966,25 @@ func (m *Attempt) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Prior = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TtlUs", wireType)
+			}
+			m.TtlUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TtlUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
