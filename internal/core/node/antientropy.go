@@ -6,7 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 const (
@@ -100,7 +100,7 @@ func (a *antiEntropy) rotate() {
 // Rounds that came more often than this would change the view for few tombstones.
 func (a *antiEntropy) collectFloods() {
 	if now := a.Now(); now >= a.floodsAt {
-		a.floodsAt = now + register.RetryWindow/2
+		a.floodsAt = now + votelog.RetryWindow/2
 		for _, s := range a.shards.all {
 			s.CollectTombstones(max(a.gcThreshold, s.Limits().GCBatch), a.gcAge)
 		}

@@ -115,7 +115,9 @@ func (s *Shard) countObjections(from quorum.ServerID, m *Message) {
 		switch {
 		case view.Quorum(func(id quorum.ServerID) bool { return w.answered.Has(id) && !objectors.Has(id) }):
 			agreed = append(agreed, e)
-		case view.Quorum(func(id quorum.ServerID) bool { return !objectors.Has(id) && (w.answered.Has(id) || !s.host.Peer(id).Suspect) }):
+		case view.Quorum(func(id quorum.ServerID) bool {
+			return !objectors.Has(id) && (w.answered.Has(id) || !s.host.Peer(id).Suspect)
+		}):
 			open.Entries, open.Ballots = append(open.Entries, e), append(open.Ballots, w.Ballots[j])
 		default:
 			s.copy.Expiry.Contend(e)

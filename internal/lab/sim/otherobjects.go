@@ -31,7 +31,10 @@ func (w *world) counter(name string) *counter {
 func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint64 {
 	if o := p.w.counter(name); o != nil && !p.dead {
 		seen := p.w.sight(o, v)
-		seen.stored, seen.expires = true, v.Value.Expires != 0
+		if seen.stored && seen.expires != v.Value.Expires && !v.Value.Damaged {
+			p.w.failf("%s has two expiries under %v", name, v.Tag)
+		}
+		seen.stored, seen.expires = true, v.Value.Expires
 		if tombstone := p.droppedOthers[name]; !v.Value.Deleted && v.Tag.Less(tombstone) {
 			p.w.failf("%v stores %s at %v after dropping its tombstone at %v", p, name, v.Tag, tombstone)
 		}

@@ -12,7 +12,12 @@ var sweepSeeds = flag.Uint64("sweep-seeds", 100, "how many seeds TestSweepsRaceU
 
 // TestSweepsRaceUpdates is a usual seed with one more client for each counter. That client gives
 // the counter a time to live, and adds to it just as it falls due. The usual clients seldom do.
-func TestSweepsRaceUpdates(t *testing.T) {
+func TestSweepsRaceUpdates(t *testing.T) { raceSweeps(t, (*world).raceExpiry) }
+
+// Here the time to live is a plain write's. It is often so short that the sweep races the write's own retry.
+func TestSweepsRacePlainWrites(t *testing.T) { raceSweeps(t, (*world).racePlainExpiry) }
+
+func raceSweeps(t *testing.T, race func(*world, *counter)) {
 	t.Parallel()
 	for i := range *sweepSeeds {
 		w := newWorld((i+1)*updateSeeds, nil)
@@ -23,7 +28,7 @@ func TestSweepsRaceUpdates(t *testing.T) {
 			w.weights[putWithTTL]++ // so that the oracle allows for expiry
 			w.bootstrap()
 			for _, o := range w.counters {
-				w.after(ms, func() { w.raceExpiry(o) })
+				w.after(ms, func() { race(w, o) })
 			}
 			w.storm()
 			w.healMajorities()
@@ -48,6 +53,39 @@ func (w *world) raceExpiry(o *counter) {
 		if w.stormy {
 			w.attempt(w.newCounterCall(o, oneOf(w.dice, addTo, addTo, putIfVersion, readCounter)), w.mix.Timeout)
 			w.after(w.upTo(500*ms), func() { w.raceExpiry(o) })
+		}
+	})
+}
+
+func (w *world) racePlainExpiry(o *counter) {
+	if !w.stormy {
+		return
+	}
+	put, ttl := w.newCounterCall(o, writeCounter), ms+w.spell(600*ms)
+	put.req.Attempt.TTL = ttl
+	w.attempt(put, w.mix.Timeout)
+	w.after(ttl+w.upTo(400*ms), func() {
+		if w.stormy {
+			w.attempt(w.newCounterCall(o, oneOf(w.dice, addTo, putIfVersion, readCounter, writeCounter)), w.mix.Timeout)
+			w.after(w.spell(300*ms), func() { w.racePlainExpiry(o) })
+		}
+	})
+}
+
+// A put with a time to live takes one round trip, and leaves one tombstone and nothing else.
+func TestSweepsOfAPlainWriteLeaveOneTombstone(t *testing.T) {
+	play(t, func(s scene) {
+		s.seed = updateSeeds
+		s.createCounters()
+		s.weights[putWithTTL]++ // so that the oracle allows for expiry
+		put := s.newCounterCall(s.counters[0], writeCounter)
+		put.req.Attempt.TTL = time.Second
+		s.attemptAt(s.listener(1), put, time.Second)
+		s.runFor(900 * ms)
+		s.require(put.succeeded && !s.disks[1].others["u0"].Value.Deleted, "the put has failed, or gone early")
+		s.runFor(500 * ms)
+		for _, m := range s.machines {
+			s.require(len(m.disk.others) == 1 && m.disk.others["u0"].Value.Deleted, "a member has more than the tombstone")
 		}
 	})
 }

@@ -29,7 +29,7 @@ type counter struct {
 type counterVersion struct {
 	deleted bool
 	total   int64
-	expires bool
+	expires uint64
 	stored  bool         // it has been on a disk, so expires is known
 	told    bool         // a client has seen it
 	by      *counterCall // the update that made it, if that is known
@@ -190,7 +190,7 @@ func (w *world) checkStep(o *counter, baseTag register.Tag, base *counterVersion
 	c := s.by
 	if c == nil {
 		asked := slices.ContainsFunc(w.updates, func(c *counterCall) bool { return c.op == deleteIfVersion && c.req.Update.Version == baseTag })
-		if s.deleted && !asked && base != nil && base.stored && !base.expires {
+		if s.deleted && !asked && base != nil && base.stored && base.expires == 0 {
 			w.failf("%s is deleted at %v, though nobody asked and it had no expiry", o.name, tag)
 		}
 		w.markIf(s.deleted && !asked, "expired")
