@@ -758,3 +758,9 @@ We also considered never taking a tag alone. One unreadable object would then le
 **Fix.** A proposal's number is now also a time, later than its version and than every id in it. The number is in the tag, which survives damage. The acceptor promises with the tag alone. A sequencer counts that promise once it has read a plain write
 after that time, and treats the proposal's outcomes as forgotten (`TestALostProposalBlocksUpdatesOnlyUntilAPlainWrite`). Until such a write, updates still fail, because the lost version may have been chosen.
 A damaged page of outcomes is skipped once it is a window old. One record for the promise and the proposal would not have helped: it can be damaged too.
+
+## Tombstones piled up until the server stalled
+
+**What.** At 250 expiring puts a second in one place, collection stopped for good at about 80,000 names, and then puts failed and the watch ended. A round
+dropped 2,048 tombstones but compared the whole shard, which in the end took longer than its timeout. Each page of an index walked the whole place.
+**Found** by a review from outside. **Fix.** One round takes every old tombstone, and an index walks only its page ([tombstones.md](tombstones.md#a-flood-of-deletes)).

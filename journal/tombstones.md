@@ -47,3 +47,22 @@ A tombstone GC that is already under way still costs one fresh start. While a ne
 Two smaller things were fixed with it. A tombstone GC takes 2,048 tombstones and used to follow only a repair, about once a minute, so a shard with more
 deletes than that fell behind for good; now a full batch is followed by the next, a second later. And a member whose message is fenced off is told of the view, where it used to wait for gossip.
 That keeps up with [about 700 deletes a second in one shard](../results/outside-check.md#reading-the-protocol).
+
+## A flood of deletes
+
+That rate held only in a small shard. Each round also compares the whole shard with every member, a page for each round trip. So a backlog made rounds slower, until none
+ended within its timeout. A round now takes **every** tombstone that is old enough, a page in each event, and pays for one comparison. Its timeout is for each step.
+A shard that has a page of tombstones starts a round within 5 s, and doesn't wait for anti-entropy. The protocol's three steps are unchanged.
+
+The index of a place had the same flaw: each page walked the whole place, and tombstones counted against its limit.
+
+| option | verdict |
+| --- | --- |
+| Leave out the tombstones that a copy knows to be on a quorum | Its cost would not depend on tombstones at all. But an object that came and went while a watch changed copies would cause no notification. Not built |
+| Send each member's changes since a cursor | Cheapest for a watch that goes on, but a new watcher and a listing still need the whole index, so there would be two kinds. Not built |
+| **One page for each call, and a tombstone that a whole quorum has synced needs no read** | Chosen. The watch's own goroutine joins the pages, and checks less often while there are many tombstones |
+
+A listing used to catch up with a majority over the whole shard, and then read every tombstone in its range. It is now a page of the same index, with reads only for
+what is in doubt. Every shard now keeps its names sorted, which removed the second way of listing for small ones.
+
+**What is left.** While a member is down and not replaced, nothing is collected. A new watcher or a listing of that place then takes a round trip for each 3,000 tombstones.
