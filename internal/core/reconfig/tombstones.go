@@ -198,11 +198,21 @@ func (s *Shard) forget(m *Message) {
 		return
 	}
 	s.raiseHorizon(register.Horizon{Fence: s.record.View.Current.Number, Collected: timeAbove(m.Entries)})
-	for _, e := range m.Entries {
+	// A tombstone that is in use gets a second try. If it stayed, anti-entropy would bring it back to the others.
+	if left := s.dropTombstones(m.Entries); len(left) > 0 {
+		s.after(2*retireAfter, func() { s.dropTombstones(left) })
+	}
+}
+
+func (s *Shard) dropTombstones(entries []register.Entry) (left []register.Entry) {
+	for _, e := range entries {
 		if s.copy.Forget(e) {
 			s.host.Remove(e.Name)
+		} else {
+			left = append(left, e)
 		}
 	}
+	return left
 }
 
 func (s *Shard) raiseHorizon(h register.Horizon) {
