@@ -80,6 +80,8 @@ func (s *serverFlags) run(cmd *cobra.Command, _ []string) (err error) {
 	cfg.CacheBytes, cfg.NamesBytes = int64(s.cacheMB)<<20, int64(s.namesMB)<<20
 	cfg.Restart = onRestartSignal()
 	defer runtime.KeepAlive(paceCollector(cfg.CacheBytes))
+	// The event loop keeps its processor while it rests, so the other goroutines get one more.
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 	ctx, drain := onSignals(cmd.Context())
 	return serverExit(cfg.Logger, s.format, server.Run(ctx, cfg, drain))
 }

@@ -68,11 +68,11 @@ type Version []byte
 type Request struct {
 	Op      Op
 	Name    string
-	Value   []byte        // Put; the backend keeps it, so it must never be reused
+	Value   []byte        // Put; lent until Do returns
 	Sum     uint32        // Put: Checksum(Value), made as near the writer as possible
 	Known   Version       // Get: answer Unchanged, with no bytes, if this is current
 	Await   bool          // Get: first wait, for a second or two at most, for Known to be replaced
-	Borrow  bool          // Get: the result may be Borrowed
+	Borrow  bool          // the result's Value and Version need last only until done returns
 	Retry   Retry         // Put, Delete
 	Timeout time.Duration // zero is DefaultTimeout
 
@@ -91,7 +91,6 @@ type Result struct {
 	Sum       uint32
 	Version   Version // of what was read or written; with ErrNotFound, of the delete if on record
 	Unchanged bool
-	Borrowed  bool   // Value is valid only until done returns
 	Earliest  uint64 // with the error of a write that has a Retry: the least Until worth trying
 	// Void, with ErrUnavailable, says that no attempt with this Retry's ID is ever applied. The
 	// client may go on with a new ID, even if an earlier attempt was in doubt.

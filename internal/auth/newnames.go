@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"hash/maphash"
@@ -54,6 +55,7 @@ func (p *Pass) noteName(name string, isNew bool) error {
 // A delete counts too, as it leaves a tombstone.
 func (g guarded) writeIfAllowed(req api.Request, done func(api.Result)) {
 	deadline := time.Now().Add(cmp.Or(req.Timeout, api.DefaultTimeout))
+	req.Value = bytes.Clone(req.Value)
 	g.all.Do(api.Request{Op: api.Get, Name: req.Name, Timeout: req.Timeout}, func(found api.Result) {
 		g.pass.chargeBytes(len(found.Value))
 		err := found.Err

@@ -106,6 +106,12 @@ func (a *Account) Give(n int) {
 	a.budget.used.Add(-int64(n))
 }
 
+// Patience is how long the client may now keep the server waiting for the memory that it ties up, for a
+// frontend that looks for itself. It reports false if there is no such limit.
+func (a *Account) Patience() (time.Duration, bool) {
+	return scarceTimeout, a.budget.Used() > scarceBytes && a.used.Load() > trivialBytes
+}
+
 // AwaitClient runs a read or write that only the client can bring to an end.
 // The budget may end it through setDeadline instead.
 func (a *Account) AwaitClient(setDeadline func(time.Time) error, io func() error) error {

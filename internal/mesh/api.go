@@ -8,8 +8,8 @@
 //     this: once an offer has been refused, no duplicate of it can be accepted.
 //   - No frame is delivered before both ends have admitted each other (Handler.Admit),
 //     so a disk that is known to have been rolled back is never heard.
-//   - Every frame is preceded by the sender's count of synced commits, read after the
-//     frame was queued. A peer that has seen an acknowledgement has therefore seen a
+//   - Every frame is preceded by the sender's count of synced commits, read as the
+//     frame is queued. A peer that has seen an acknowledgement has therefore seen a
 //     count that covers it, and can later detect that the disk has gone back.
 //
 // Frames on one lane arrive in order for as long as their connection lasts, unless
@@ -27,6 +27,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/loop"
 	"github.com/theseus-mem/theseus/internal/mesh/gossip"
 	"github.com/theseus-mem/theseus/internal/mesh/netem"
 )
@@ -64,8 +65,8 @@ var (
 	ErrWireVersion = errors.New("the servers have no wire version in common")
 )
 
-// Handler is the mesh's user. It is called from many goroutines, never with a
-// lock of the mesh held, and may call anything but Leave and Close.
+// Handler is the mesh's user. Only Receive is called on the loop, and must not block. But for
+// Progress, it is never called with a lock of the mesh held, and may call anything but Leave and Close.
 type Handler interface {
 	// Admit is called at both ends of every handshake. An error refuses the link.
 	Admit(peer Hello) error
@@ -77,8 +78,7 @@ type Handler interface {
 	// Progress is the disk's count of synced commits, which is stamped on all that is
 	// written. It must be cheap.
 	Progress() uint64
-	// Receive is given all that one read brought, which may be no frames. Each
-	// frame is the handler's to keep; the outer slice is reused.
+	// Receive is given all that one read brought, which may be no frames. The frames are lent.
 	Receive(from *Hello, progress uint64, frames [][]byte)
 	// Changed says that Members changed, or some peer's Suspect flag did.
 	Changed()
@@ -87,6 +87,7 @@ type Handler interface {
 // Config is what New needs. Once New succeeds, the mesh owns both sockets.
 type Config struct {
 	Self       Hello
+	Loop       *loop.Loop // serves the links, and must outlive the mesh
 	Listener   net.Listener
 	Packets    net.PacketConn // UDP, on the listener's port
 	Advertise  string         // where peers reach the listener; by default, its own address
@@ -101,9 +102,6 @@ type Config struct {
 	Keys       *auth.Keyring  // nil trusts everyone, and sends everything in the clear
 	Logger     *slog.Logger
 	Handler    Handler
-	// CopyFrame, if set, may copy an arriving frame into memory of its own choosing, which
-	// the Handler then receives. It returns nil to leave that to the mesh.
-	CopyFrame func(frame []byte) []byte
 }
 
 // PeerInfo is what is known of the way to a peer.

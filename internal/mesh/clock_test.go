@@ -1,8 +1,10 @@
 package mesh
 
 import (
-	"bytes"
+	"cmp"
+	"io"
 	"math/rand/v2"
+	"net"
 	"testing"
 	"time"
 
@@ -138,29 +140,36 @@ func TestClocksDoNotCreep(t *testing.T) {
 // handLink is one end of a link whose frames are carried by the test.
 type handLink struct {
 	*receiver
+	far      net.Conn
 	arriving map[time.Duration][]byte
 }
 
 func newHandLink(t *testing.T) *handLink {
 	p := &peer{m: prepare(t).Mesh}
 	p.region.Store(&region{})
-	return &handLink{newReceiver(&link{p: p, lane: LaneTag}, Hello{}), map[time.Duration][]byte{}}
+	near, far := net.Pipe()
+	l := &link{p: p, lane: LaneTag, conn: p.m.cfg.Loop.NewConn(near, true), cancel: func() {}}
+	h := &handLink{newReceiver(l, Hello{}), far, map[time.Duration][]byte{}}
+	l.conn.Start(h.receiver, nil)
+	return h
 }
 
 func (h *handLink) tick(now, arrival time.Duration, to *handLink) {
+	h.l.p.mu.Lock()
+	before := h.l.written
 	h.l.pingAndPong(now)
-	if q := &h.l.adding; q.Len() > 0 {
-		to.arriving[arrival] = bytes.Join(q.Encode(nil, 0, q.Len()), nil)
-		q.Reset()
-	}
+	to.arriving[arrival] = make([]byte, h.l.written-before)
+	h.l.p.mu.Unlock()
+	_, _ = io.ReadFull(h.far, to.arriving[arrival]) // a failure shows as a damaged frame
 }
 
 func (h *handLink) read(t *testing.T, now time.Duration) {
 	h.readAt, h.l.p.lanes[LaneTag].usedAt = now, now // in use, so that pongs are held for the next tick
-	in := frame.NewReader(bytes.NewReader(h.arriving[now]), 256)
-	for kind, payload, err := in.Next(); err == nil; kind, payload, err = in.Next() {
-		if err := h.control(kind, payload); err != nil {
+	for in := h.arriving[now]; len(in) > 0; {
+		kind, payload, size, err := frame.Parse(in)
+		if err := cmp.Or(err, h.control(kind, payload)); err != nil {
 			t.Fatal(err)
 		}
+		in = in[size:]
 	}
 }

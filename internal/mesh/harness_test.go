@@ -14,6 +14,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/loop"
 	"github.com/theseus-mem/theseus/internal/mesh/gossip"
 )
 
@@ -74,7 +75,7 @@ func (n *node) Receive(from *Hello, progress uint64, frames [][]byte) {
 			continue
 		}
 		n.mu.Lock()
-		n.frames = append(n.frames, received{*from, progress, frame})
+		n.frames = append(n.frames, received{*from, progress, slices.Clone(frame)})
 		n.mu.Unlock()
 	}
 }
@@ -124,6 +125,11 @@ func prepare(t testing.TB, options ...option) *node {
 	}
 	cfg.Listener, cfg.Packets = listen(t, cfg.Advertise)
 	var err error
+	if cfg.Loop, err = loop.New(); err != nil {
+		t.Fatal(err)
+	}
+	cfg.Loop.Start(nil)
+	t.Cleanup(cfg.Loop.Close)
 	if n.Mesh, err = New(cfg); err != nil {
 		t.Fatal(err)
 	}
@@ -230,7 +236,8 @@ func (m *Mesh) Backlog(to quorum.ServerID, lane Lane) int {
 	defer p.mu.Unlock()
 	ln := &p.lanes[lane]
 	if ln.link == nil {
-		return ln.waiting.Bytes(ln.waiting.Len())
+		return ln.waiting.bytes
 	}
-	return ln.link.backlog(m.now())
+	bytes, _ := ln.link.conn.Backlog()
+	return bytes
 }

@@ -10,17 +10,11 @@ import (
 const MaxFrame = frame.MaxPayload
 
 const (
-	// maxPumps is how many writes one caller makes to a link before it leaves the rest to the link's goroutine.
-	maxPumps = 3
-
 	// maxBacklog bounds the bytes waiting on one lane to one peer. Bytes in
 	// emulated flight are not waiting, and have a looser bound.
 	maxBacklog  = 32 << 20
 	maxInFlight = 8 * maxBacklog
 	maxGreeting = 16 << 10
-	// A read buffer holds a typical batch, so that one read brings it all.
-	tagReadBuffer   = 16 << 10
-	valueReadBuffer = 96 << 10
 
 	tickEvery = 25 * time.Millisecond // also the longest that a pong waits to be piggybacked
 	busyPing  = 100 * time.Millisecond

@@ -8,14 +8,13 @@ import (
 	"math"
 	"net"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/loop"
 	"github.com/theseus-mem/theseus/internal/mesh/frame"
 	"github.com/theseus-mem/theseus/internal/mesh/netem"
-	"github.com/theseus-mem/theseus/internal/socket"
 )
 
 // The kinds of frame on a link. Numbers in payloads are 64-bit and big-endian.
@@ -36,13 +35,14 @@ var (
 
 // link is one TCP connection to a peer, used in both directions.
 //
-// A link opens after a handshake (handshake.go). It then has a reader (reader.go) and
-// a writer (writer.go). It ends in one of two ways: retire closes it gracefully and
-// loses nothing, and close drops whatever is still queued.
+// A link opens after a handshake (handshake.go), and the loop then serves it (reader.go and
+// writer.go). It ends in one of two ways: retire closes it gracefully and loses nothing, and
+// close drops whatever is still queued.
 type link struct {
 	p         *peer
-	conn      net.Conn
-	id        uint64 // the same at both ends
+	conn      *loop.Conn
+	secured   net.Conn // what conn was made from, for its certificate
+	id        uint64   // the same at both ends
 	lane      Lane
 	boot      rollback.Mark
 	region    string
@@ -50,18 +50,17 @@ type link struct {
 	preferred bool // dialled by the lower ID, so it is kept if both ends dialled
 	openedAt  time.Duration
 
-	ctx       context.Context // ends when the link closes
-	cancel    context.CancelFunc
-	drained   chan struct{} // closed once all that the peer sent is delivered
-	wake      signal
-	wakeUp    func()        // wake.raise, allocated once
-	pumpLater func()        // pump, likewise
-	poster    socket.Poster // conn, if it is one
-	batch     batch
-	receiving atomic.Bool // the reader is busy, so silence is not the peer's fault
+	ctx     context.Context // ends when the link closes
+	cancel  context.CancelFunc
+	drained chan struct{} // closed once all that the peer sent is delivered
 
 	// Guarded by p.mu.
-	outbox
+	written      int64                  // bytes given to conn
+	stamped      uint64                 // the progress that was last written
+	header       [frame.HeaderSize]byte // these four keep frames' parts off the heap
+	stamp        [frame.HeaderSize + 8]byte
+	number       [8]byte
+	control      [32]byte
 	heardAt      time.Duration
 	pingedAt     time.Duration
 	unansweredAt time.Duration // when the first ping went since the last pong came
@@ -88,31 +87,29 @@ type ping struct {
 func (m *Mesh) openLink(conn net.Conn, theirs greeting, dialled bool, told uint64) {
 	hello := theirs.Hello
 	l := &link{
-		conn: conn, id: theirs.Link, lane: theirs.Lane, boot: hello.Lineage.Running(),
+		conn: m.cfg.Loop.NewConn(conn, true), secured: conn, id: theirs.Link, lane: theirs.Lane, boot: hello.Lineage.Running(),
 		region: hello.Region, path: m.network.Path(hello.Region), preferred: dialled == (m.cfg.Self.ID < hello.ID),
-		drained: make(chan struct{}), wake: newSignal(),
+		drained: make(chan struct{}),
 	}
-	l.wakeUp, l.pumpLater = l.wake.raise, l.pump
-	l.poster, _ = conn.(socket.Poster)
 	l.ctx, l.cancel = context.WithCancel(m.ctx)
-	context.AfterFunc(l.ctx, func() {
-		_ = conn.Close()
-		l.wakeUp()
-	})
 	if !m.install(l, theirs, told) {
 		l.cancel()
+		l.conn.Close()
 		return
 	}
-	m.spawn(func() { l.end(l.writeAll()) })
-	m.spawn(func() {
-		m.cfg.Handler.Admitted(hello)
-		l.end(newReceiver(l, hello).readAll())
-	})
+	r := newReceiver(l, hello)
+	r.aside(func() error { m.cfg.Handler.Admitted(hello); return nil })
+	if !l.conn.Start(r, nil) {
+		l.end(loop.ErrClosed)
+	}
 }
 
 func (m *Mesh) install(l *link, theirs greeting, told uint64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.ctx.Err() != nil {
+		return false
+	}
 	peers := maps.Clone(*m.peers.Load())
 	p := m.ensurePeer(peers, theirs.Hello.ID, theirs.Hello.Region)
 	m.peers.Store(&peers)
@@ -123,6 +120,7 @@ func (m *Mesh) install(l *link, theirs greeting, told uint64) bool {
 	if !p.adopt(l, theirs.Address, now) {
 		return false
 	}
+	l.conn.Stall(m.network.Cut(p.id))
 	if l.lane == LaneTag || !m.clock.isSet.Load() {
 		m.clock.observe(p.id, theirs.Clock, theirs.readAt, 0, theirs.readAt-theirs.askedAt)
 	}
@@ -130,23 +128,21 @@ func (m *Mesh) install(l *link, theirs greeting, told uint64) bool {
 		l.greetAgain()
 	}
 	if ln := &p.lanes[l.lane]; ln.link == l {
-		l.enqueueAll(&ln.waiting, now)
+		for _, payload := range ln.waiting.frames {
+			l.enqueue(kindData, payload, nil)
+		}
+		ln.waiting = waiting{}
 	}
 	l.pingAndPong(now)
 	return true
 }
 
-// end is called when the reader or the writer stops.
+// end closes a link whose connection has failed. That is no fault once both ends have said bye.
 func (l *link) end(err error) {
 	l.p.mu.Lock()
 	defer l.p.mu.Unlock()
 	if l.retiring && l.byeRead {
-		if err == nil && !l.flushed() {
-			return // the writer will come here too
-		}
 		err = nil
-	} else if err == nil {
-		return // the reader will come here too
 	}
 	l.close(err)
 }
@@ -160,6 +156,7 @@ func (l *link) close(err error) {
 	p := l.p
 	l.closed = true
 	l.cancel()
+	l.conn.Close()
 	p.links = slices.DeleteFunc(p.links, func(other *link) bool { return other == l })
 	l.stopSending()
 	if len(p.links) == 0 {
@@ -172,7 +169,8 @@ func (l *link) close(err error) {
 	}
 	if err != nil && p.m.ctx.Err() == nil {
 		p.m.log.Debug("link broke", "peer", p.id, "lane", l.lane, "error", err)
-		p.m.dropped.Add(uint64(l.unwritten()))
+		_, frames := l.conn.Queued()
+		p.m.dropped.Add(uint64(frames))
 		p.failed()
 	}
 }
@@ -204,9 +202,9 @@ func (l *link) retire(now time.Duration) {
 		return
 	}
 	if next := l.stopSending(); next != nil {
-		next.enqueue(kindFollow, binary.BigEndian.AppendUint64(nil, l.id), nil, now)
+		next.enqueue(kindFollow, binary.BigEndian.AppendUint64(nil, l.id), nil)
 	}
-	l.enqueue(kindBye, nil, nil, now)
+	l.enqueue(kindBye, nil, nil)
 	l.retiring = true
 	l.ask(now)
 }
@@ -223,9 +221,6 @@ func (l *link) tick(now time.Duration) {
 	p := l.p
 	if l.reviewTrust(now); l.closed {
 		return
-	}
-	if l.receiving.Load() {
-		l.heardAt, p.asking = now, false
 	}
 	switch {
 	case (l.asking() || l.retiring) && p.m.waited(max(l.askedAt, l.heardAt), now) > silentAfter:
@@ -250,14 +245,13 @@ func (l *link) redundant(now time.Duration) bool {
 // pingAndPong queues a ping or a pong if one is due. Send calls it, so that on a busy
 // link both are piggybacked on data and cost no write of their own.
 func (l *link) pingAndPong(now time.Duration) {
-	var buffer [32]byte
 	if l.owed.pending {
 		l.owed.pending = false
-		b := binary.BigEndian.AppendUint64(buffer[:0], l.owed.stamp)
+		b := binary.BigEndian.AppendUint64(l.control[:0], l.owed.stamp)
 		b = binary.BigEndian.AppendUint64(b, uint64(now-l.owed.arrivedAt))
 		reading := l.p.m.clock.read(now)
 		b = binary.BigEndian.AppendUint64(b, uint64(reading.Wall))
-		l.enqueue(kindPong, binary.BigEndian.AppendUint64(b, uint64(reading.Cluster)), nil, now)
+		l.enqueue(kindPong, binary.BigEndian.AppendUint64(b, uint64(reading.Cluster)), nil)
 	}
 	if l.retiring {
 		return
@@ -267,7 +261,7 @@ func (l *link) pingAndPong(now time.Duration) {
 		if l.unansweredAt == 0 {
 			l.unansweredAt = now
 		}
-		l.enqueue(kindPing, binary.BigEndian.AppendUint64(buffer[:0], uint64(now)), nil, now)
+		l.enqueue(kindPing, binary.BigEndian.AppendUint64(l.control[:0], uint64(now)), nil)
 		l.ask(now)
 		l.p.ask(now)
 	}

@@ -21,7 +21,7 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	a.progress.Store(41)
 	noise := make([]byte, MaxFrame)
 	rand.Read(noise)
-	sizes := []int{0, 1, 248, 249, 512, 513, 5000, 64 << 10, valueReadBuffer, 2 << 20, MaxFrame - 8, 3}
+	sizes := []int{0, 1, 248, 249, 512, 513, 5000, 64 << 10, 96 << 10, 2 << 20, MaxFrame - 8, 3}
 	for i, size := range sizes {
 		if !a.Send(b.id, LaneValue, numbered(i), noise[:size]) {
 			t.Fatalf("frame %d was not sent", i)

@@ -20,8 +20,6 @@ import (
 //
 // Locks are taken in the order Mesh.mu, peer.mu, Mesh.spawning.
 type Mesh struct {
-	queued queuedLinks
-
 	cfg     Config
 	log     *slog.Logger
 	address string
@@ -51,8 +49,8 @@ type Mesh struct {
 
 // New prepares a mesh. Nothing happens, and the handler is not called, until Start.
 func New(cfg Config) (*Mesh, error) {
-	if cfg.Self.ID == 0 || len(cfg.Self.Lineage) == 0 || cfg.Listener == nil || cfg.Packets == nil || cfg.Handler == nil {
-		return nil, errors.New("a mesh needs an ID, a lineage, both sockets and a handler")
+	if cfg.Self.ID == 0 || len(cfg.Self.Lineage) == 0 || cfg.Loop == nil || cfg.Listener == nil || cfg.Packets == nil || cfg.Handler == nil {
+		return nil, errors.New("a mesh needs an ID, a lineage, a loop, both sockets and a handler")
 	}
 	address, err := advertised(cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()))
 	if err != nil {
@@ -95,24 +93,11 @@ func (m *Mesh) Start() {
 	m.gossip.Start()
 }
 
-// Send queues one frame, head followed by body. It copies head and keeps body,
-// which must never change. False means that the frame will certainly not arrive.
+// Send queues one frame, head followed by body. It copies both.
+// False means that the frame will certainly not arrive.
 func (m *Mesh) Send(to quorum.ServerID, lane Lane, head, body []byte) bool {
 	p := m.peer(to)
-	return p != nil && len(head)+len(body) <= MaxFrame && p.send(lane, head, body, false)
-}
-
-// Queue is Send for a caller that will call Flush soon. That spares a wake-up.
-func (m *Mesh) Queue(to quorum.ServerID, lane Lane, head, body []byte) bool {
-	p := m.peer(to)
-	return p != nil && len(head)+len(body) <= MaxFrame && p.send(lane, head, body, true)
-}
-
-// Flush writes what Queue was given. It makes system calls, but never waits.
-func (m *Mesh) Flush() {
-	for l := m.queued.take(); l != nil; l = m.queued.take() {
-		l.pump()
-	}
+	return p != nil && len(head)+len(body) <= MaxFrame && p.send(lane, head, body)
 }
 
 // Connect opens the tag and value lanes, or keeps them from closing as idle.
@@ -216,6 +201,8 @@ func (m *Mesh) Close() {
 		_ = m.cfg.Listener.Close()
 		m.gossip.Close()
 		m.workers.Wait()
+		m.eachLink(func(l *link) { l.close(nil) })
+		m.cfg.Loop.Call(func() {}) // waits for a delivery that is under way
 		m.network.Close()
 	})
 }

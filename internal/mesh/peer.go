@@ -30,7 +30,6 @@ type peer struct {
 	lanes      [laneCount]lane
 	links      []*link // all that are open, whether or not a lane sends on them
 	samples    samples
-	queueing   bool // the send under way will be followed by a Flush
 
 	asking  bool          // a ping or a dial has gone out since the peer was last heard
 	askedAt time.Duration // when the first of those went out
@@ -40,10 +39,16 @@ type peer struct {
 }
 
 type lane struct {
-	link    *link       // where frames go, if anywhere
-	waiting frame.Queue // frames that wait for a dial
+	link    *link // where frames go, if anywhere
+	waiting waiting
 	dialing bool
 	usedAt  time.Duration // when a frame last went either way
+}
+
+// waiting is the frames that wait for a dial.
+type waiting struct {
+	frames [][]byte
+	bytes  int
 }
 
 func (p *peer) info() PeerInfo {
@@ -57,11 +62,9 @@ func (p *peer) info() PeerInfo {
 	}
 }
 
-func (p *peer) send(lane Lane, head, body []byte, queueing bool) bool {
+func (p *peer) send(lane Lane, head, body []byte) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.queueing = queueing
-	defer func() { p.queueing = false }()
 	now := p.m.now()
 	if lane&AnyOrder != 0 {
 		lane = p.spill(lane&^AnyOrder, now)
@@ -71,27 +74,31 @@ func (p *peer) send(lane Lane, head, body []byte, queueing bool) bool {
 	if ln.link == nil && !p.open(lane, now) {
 		return false
 	}
-	if p.full(lane, len(head)+len(body), now) {
+	if p.full(lane, len(head)+len(body)) {
 		p.m.dropped.Add(1)
 		return false
 	}
 	if ln.link == nil {
-		ln.waiting.Add(kindData, head, body, 0)
+		ln.waiting = waiting{append(ln.waiting.frames, slices.Concat(head, body)), ln.waiting.bytes + frame.HeaderSize + len(head) + len(body)}
 		return true
 	}
 	ln.link.busy = true
-	ln.link.enqueue(kindData, head, body, now)
+	ln.link.enqueue(kindData, head, body)
 	ln.link.pingAndPong(now)
 	return true
 }
 
-func (p *peer) full(lane Lane, size int, now time.Duration) bool {
+func (p *peer) full(lane Lane, size int) bool {
 	ln := &p.lanes[lane]
 	if ln.link == nil {
-		return ln.waiting.Bytes(ln.waiting.Len())+size > maxBacklog
+		return ln.waiting.bytes+size > maxBacklog
 	}
-	held := ln.link.held() + size
-	return held > maxBacklog && (held > maxInFlight || ln.link.backlog(now)+size > maxBacklog)
+	queued, _ := ln.link.conn.Queued()
+	if queued+size <= maxBacklog {
+		return false
+	}
+	backlog, _ := ln.link.conn.Backlog()
+	return queued+size > maxInFlight || backlog+size > maxBacklog
 }
 
 func (p *peer) connect() {
@@ -139,7 +146,7 @@ func (p *peer) dialed(lane Lane, address string, err error) {
 		return
 	}
 	if err == nil || address != p.address { // the link has gone already, or the peer has moved
-		if ln.waiting.Len() > 0 && p.open(lane, p.m.now()) {
+		if len(ln.waiting.frames) > 0 && p.open(lane, p.m.now()) {
 			return
 		}
 	} else {
@@ -147,8 +154,8 @@ func (p *peer) dialed(lane Lane, address string, err error) {
 		p.down = true
 		p.failed()
 	}
-	p.m.dropped.Add(uint64(ln.waiting.Len()))
-	ln.waiting = frame.Queue{}
+	p.m.dropped.Add(uint64(len(ln.waiting.frames)))
+	ln.waiting = waiting{}
 }
 
 // failed notes a broken link or dial. Lanes fail together, and count as one.

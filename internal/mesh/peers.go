@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -13,7 +14,7 @@ func (m *Mesh) peer(id quorum.ServerID) *peer { return (*m.peers.Load())[id] }
 func (m *Mesh) eachLink(visit func(*link)) {
 	for _, p := range *m.peers.Load() {
 		p.mu.Lock()
-		for _, l := range p.links {
+		for _, l := range slices.Clone(p.links) { // a link may remove itself
 			visit(l)
 		}
 		p.mu.Unlock()

@@ -4,13 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/mesh/frame"
 )
 
-// receiver is the reading half of a link.
+// receiver is a link as the loop sees it.
 type receiver struct {
 	l        *link
 	m        *Mesh
@@ -18,71 +17,72 @@ type receiver struct {
 	progress uint64
 	readAt   time.Duration
 	frames   [][]byte
+	paused   bool // the latest frame has ended this call of Receive
 }
 
 func newReceiver(l *link, from Hello) *receiver { return &receiver{l: l, m: l.p.m, from: &from} }
 
-// readAll returns nil once the peer has said bye.
-func (r *receiver) readAll() error {
-	buffer := valueReadBuffer
-	if r.l.lane == LaneTag {
-		buffer = tagReadBuffer
+// Receive takes every whole frame, up to one that must be handled off the loop.
+func (r *receiver) Receive(in []byte) (consumed int) {
+	if !r.hear() {
+		return len(in)
 	}
-	in := frame.NewReader(r, buffer)
-	if copyFrame := r.m.cfg.CopyFrame; copyFrame != nil {
-		in.Copy = func(kind frame.Kind, payload []byte) []byte {
-			if kind != kindData {
-				return nil
-			}
-			return copyFrame(payload)
-		}
-	}
-	for {
-		kind, payload, err := in.Next()
-		switch {
+	for r.paused = false; !r.paused; {
+		kind, payload, size, err := frame.Parse(in[consumed:])
+		switch consumed += size; {
 		case err != nil:
-			return err
+		case size == 0:
+			r.deliver()
+			return consumed
 		case kind == kindData:
 			r.frames = append(r.frames, payload)
-		case kind == kindBye:
-			r.bye()
-			return nil
 		default:
-			if err := r.control(kind, payload); err != nil {
-				return err
-			}
+			err = r.control(kind, payload)
 		}
-		if !in.Ready() {
+		if err != nil {
 			r.deliver()
+			r.l.end(err)
+			return len(in)
 		}
+	}
+	return consumed
+}
+
+// hear reports whether the link's input still counts. Any bytes count as hearing
+// from the peer, as a large frame may take a while.
+func (r *receiver) hear() bool {
+	l := r.l
+	l.p.mu.Lock()
+	defer l.p.mu.Unlock()
+	if r.readAt = r.m.now(); r.m.sleptSince(l.openedAt, r.readAt) {
+		l.close(errSlept) // the frames that piled up in the socket describe views that are long gone
+	}
+	if l.closed || l.byeRead {
+		return false
+	}
+	l.heardAt = r.readAt
+	l.p.heard()
+	return true
+}
+
+func (r *receiver) InputEnded(why error) {
+	if !r.l.byeRead { // which only the loop sets
+		r.l.end(why)
 	}
 }
 
-// Read reads from the socket. Any bytes count as hearing from the peer, as a
-// large frame may take a while.
-func (r *receiver) Read(b []byte) (int, error) {
-	l, p := r.l, r.l.p
-	l.receiving.Store(false)
-	n, err := l.conn.Read(b)
-	if cut := r.m.network.Reach(l.ctx, p.id); cut != nil {
-		return 0, cut
-	}
-	if n == 0 {
-		return 0, err
-	}
-	l.receiving.Store(true)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if l.closed {
-		return 0, io.ErrClosedPipe
-	}
-	r.readAt = r.m.now()
-	if r.m.sleptSince(l.openedAt, r.readAt) {
-		return 0, errSlept // the frames that piled up in the socket describe views that are long gone
-	}
-	l.heardAt = r.readAt
-	p.heard()
-	return n, err
+func (r *receiver) Closed(why error) { r.l.end(why) }
+
+// aside runs work that may block on a goroutine, and delivers nothing more until it is done. An error ends the link.
+func (r *receiver) aside(work func() error) {
+	r.paused = true
+	r.l.conn.Pause()
+	r.m.spawn(func() {
+		if err := work(); err != nil {
+			r.l.end(err)
+		}
+		r.l.conn.Resume()
+	})
 }
 
 func (r *receiver) deliver() {
@@ -100,11 +100,11 @@ func (r *receiver) bye() {
 	l := r.l
 	r.deliver()
 	close(l.drained)
-	l.receiving.Store(false)
 	l.p.mu.Lock()
 	defer l.p.mu.Unlock()
-	l.byeRead = true
+	l.byeRead, r.paused = true, true
 	l.retire(r.m.now())
+	l.conn.Wake()
 }
 
 func (r *receiver) control(kind frame.Kind, payload []byte) error {
@@ -118,9 +118,15 @@ func (r *receiver) control(kind frame.Kind, payload []byte) error {
 		r.pong(time.Duration(number(0)), time.Duration(number(1)), clockReading{time.Duration(number(2)), time.Duration(number(3))})
 	case kind == kindFollow && len(payload) == 8:
 		r.follow(number(0))
+	case kind == kindBye:
+		r.bye()
 	case kind == kindGreeting:
 		r.deliver() // under the Hello that they were sent with
-		return r.greeted(payload)
+		theirs, err := parseGreeting(payload)
+		if err != nil {
+			return err
+		}
+		r.aside(func() error { return r.greeted(theirs) })
 	default:
 		return fmt.Errorf("%w: kind %d with %d bytes", frame.ErrDamaged, kind, len(payload))
 	}
@@ -183,22 +189,20 @@ func (r *receiver) follow(id uint64) {
 	if previous == nil {
 		return
 	}
-	r.l.receiving.Store(false) // now we are waiting for the peer
-	select {
-	case <-previous.drained:
-	case <-previous.ctx.Done():
-	case <-r.l.ctx.Done():
-	}
-	r.l.receiving.Store(true)
+	r.deliver()
+	r.aside(func() error {
+		select {
+		case <-previous.drained:
+		case <-previous.ctx.Done():
+		case <-r.l.ctx.Done():
+		}
+		return nil
+	})
 }
 
 // greeted takes a step of a handshake on a link that is already open.
-func (r *receiver) greeted(payload []byte) error {
+func (r *receiver) greeted(theirs greeting) error {
 	l, m := r.l, r.m
-	theirs, err := parseGreeting(payload)
-	if err != nil {
-		return err
-	}
 	if theirs.Hello.ID != r.from.ID || theirs.Hello.Lineage.Running().Boot != l.boot.Boot {
 		return errors.New("the peer changed its identity")
 	}
@@ -206,7 +210,7 @@ func (r *receiver) greeted(payload []byte) error {
 	if theirs.Step != stepVerdict {
 		l.p.mu.Lock()
 		reply.Hello.Cluster = m.cluster.Load() // under the lock, so that it cannot undo a later greetAgain
-		l.enqueue(kindGreeting, reply.encode(), nil, m.now())
+		l.enqueue(kindGreeting, reply.encode(), nil)
 		l.p.mu.Unlock()
 	}
 	if err != nil {
@@ -225,7 +229,7 @@ func (r *receiver) refuse(why error, at step) error {
 	if at != stepVerdict {
 		l.p.mu.Lock()
 		l.retire(r.m.now())
-		wait := l.lastDue - r.m.now() + l.p.timeout()
+		wait := l.path.Draw() + r.m.network.Lateness() + l.p.timeout()
 		l.p.mu.Unlock()
 		_ = r.m.network.Sleep(l.ctx, wait)
 	}
@@ -235,5 +239,5 @@ func (r *receiver) refuse(why error, at step) error {
 // greetAgain starts a handshake on an open link. It needs p.mu.
 func (l *link) greetAgain() {
 	m := l.p.m
-	l.enqueue(kindGreeting, m.greeting(stepHello).encode(), nil, m.now())
+	l.enqueue(kindGreeting, m.greeting(stepHello).encode(), nil)
 }

@@ -15,6 +15,9 @@ func FuzzControlFrame(f *testing.F) {
 		f.Add(uint8(kind), make([]byte, size))
 	}
 	f.Fuzz(func(_ *testing.T, kind uint8, payload []byte) {
+		if frame.Kind(kind) == kindBye {
+			return // a link takes only one
+		}
 		_ = newReceiver(open, b.hello()).control(frame.Kind(kind), payload)
 	})
 }

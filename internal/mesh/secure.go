@@ -51,7 +51,7 @@ func (l *link) reviewTrust(now time.Duration) {
 		return
 	}
 	if keys := keyring.Current(); keys != l.trustedBy {
-		if l.trustedBy = keys; !keys.Trusts(l.conn) {
+		if l.trustedBy = keys; !keys.Trusts(l.secured) {
 			l.cutAt = now + distrustGrace
 			l.retire(now)
 		}

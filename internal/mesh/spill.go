@@ -25,22 +25,26 @@ func (p *peer) spill(lane Lane, now time.Duration) Lane {
 	if lane == LaneBulk {
 		first, count, timeout = firstSpare+valueSpares, bulkSpares, 0
 	}
-	behind := func(l *link) bool { return l.backlog(now) > spillAfter && now-l.oldestDue() >= timeout }
-	if !behind(own) {
+	keepingUp := func(backlog int, age time.Duration) bool { return backlog <= spillAfter || age < timeout }
+	least, age := own.conn.Backlog()
+	if keepingUp(least, age) {
 		return lane
 	}
-	best, least := lane, min(own.backlog(now), maxSpareBacklog)
+	best := lane
 	for spare := first; spare < first+count; spare++ {
-		switch l := p.lanes[spare].link; {
-		case l == nil:
+		l := p.lanes[spare].link
+		if l == nil {
 			if !p.down && !p.suspect.Load() {
 				p.dial(spare, now)
 			}
-		case l.backlog(now) >= maxSpareBacklog:
-		case !behind(l):
+			continue
+		}
+		switch backlog, age := l.conn.Backlog(); {
+		case backlog >= maxSpareBacklog:
+		case keepingUp(backlog, age):
 			return spare
-		case l.backlog(now) < least:
-			best, least = spare, l.backlog(now)
+		case backlog < least:
+			best, least = spare, backlog
 		}
 	}
 	return best

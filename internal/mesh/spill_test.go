@@ -11,12 +11,13 @@ func TestBackedUpLaneSpillsAndLosesNothing(t *testing.T) {
 	linkUp(t, a, b)
 	body, sent := make([]byte, 256<<10), uint64(0)
 	burst := func() {
-		for range 8 {
-			if a.Queue(b.id, LaneBulk|AnyOrder, binary.BigEndian.AppendUint64(nil, sent), body) {
-				sent++
+		a.cfg.Loop.Call(func() { // so that nothing is written meanwhile
+			for range 8 {
+				if a.Send(b.id, LaneBulk|AnyOrder, binary.BigEndian.AppendUint64(nil, sent), body) {
+					sent++
+				}
 			}
-		}
-		a.Flush()
+		})
 		eventually(t, "the burst arrives", func() bool { return uint64(len(b.got())) >= sent })
 	}
 	eventually(t, "the spares open", func() bool { burst(); return a.Stats().Links == 3+bulkSpares })

@@ -41,24 +41,29 @@ func (k *ticker) rest(now time.Duration) time.Duration {
 	return time.Duration(k.due.Swap(int64(now + wait)))
 }
 
+// tickAll ticks on the loop, after it has read the sockets. So a loop that was held up
+// counts as a pause of this process, and not as the silence of its peers.
 func (m *Mesh) tickAll() {
 	defer m.ticker.timer.Stop()
-	for m.ticker.rest(m.now()); ; {
-		now := m.now()
-		for _, p := range *m.peers.Load() {
-			p.tick(now)
-		}
+	for m.cfg.Loop.Call(m.tick) {
 		select {
 		case <-m.ticker.timer.C:
 		case <-m.ctx.Done():
 			return
 		}
-		if now = m.now(); m.overslept(now) {
-			m.wokeAt.Store(int64(now))
-		}
-		if now-m.ticker.rest(now) > pausedAfter {
-			m.resumedAt.Store(int64(now))
-		}
+	}
+}
+
+func (m *Mesh) tick() {
+	now := m.now()
+	if m.overslept(now) {
+		m.wokeAt.Store(int64(now))
+	}
+	if due := m.ticker.rest(now); due != 0 && now-due > pausedAfter {
+		m.resumedAt.Store(int64(now))
+	}
+	for _, p := range *m.peers.Load() {
+		p.tick(now)
 	}
 }
 

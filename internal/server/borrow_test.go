@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,18 +36,16 @@ func TestNobodyIsGivenAReleasedBuffer(t *testing.T) {
 	}
 
 	t.Run("a borrower's value lasts until it returns", func(t *testing.T) {
-		var borrowed atomic.Int32
+		var borrowed [][]byte
 		for i, want := range values {
 			do(api.Request{Op: api.Get, Name: fmt.Sprint(i), Borrow: true}, func(r api.Result) {
-				if r.Borrowed {
-					borrowed.Add(1)
-				}
-				if !bytes.Equal(r.Value, want) {
+				if borrowed = append(borrowed, r.Value); !bytes.Equal(r.Value, want) {
 					t.Errorf("object %d is wrong", i)
 				}
 			})
 		}
-		if borrowed.Load() == 0 {
+		relay.event(func() {})
+		if slices.EqualFunc(borrowed, values, bytes.Equal) {
 			t.Error("no value was borrowed, so this test shows nothing")
 		}
 	})

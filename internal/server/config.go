@@ -65,11 +65,6 @@ const (
 	maxDiskQueue  = 96 << 20
 	dropDiskQueue = 120 << 20 // peers' values are dropped, and anti-entropy fetches them later; a commit doubles what is queued
 
-	// maxEvents may wait for the node. Beyond that, sockets are left unread (backpressure).
-	// Clients must not be held back sooner than peers: an overload would then
-	// queue in their sockets, where the limiters can neither see nor refuse it.
-	maxEvents = 1024
-
 	// One bulk loader would wait for the disk, and then for a core, once for each value.
 	bulkLoaders = 4
 	loaders     = 16

@@ -48,7 +48,7 @@ func openFrontends(s *Server, socks *sockets) *frontends {
 	site.Handle("GET /v1/overview", http.HandlerFunc(s.serveOverview))
 	dashboard.ServePage(func(pattern string, page http.Handler) { site.HandleFor(auth.Anyone, pattern, page) })
 	s.serveFaults(site.Handle)
-	d := &frontends{native: native.New(s, hub, s.gate, s.log), resp: resp.New(s, hub, s.gate, s.log), http: web.NewServer(site), watches: hub}
+	d := &frontends{native: native.New(s, s.loop, hub, s.gate, s.log), resp: resp.New(s, hub, s.gate, s.log), http: web.NewServer(site), watches: hub}
 	promauto.With(s.metrics.registry).NewCounterFunc(
 		prometheus.CounterOpts{Name: "theseus_client_hellos_total", Help: "Connections that native and WebSocket clients have opened."},
 		func() float64 { return float64(d.native.Hellos()) })

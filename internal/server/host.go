@@ -12,7 +12,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
-// host is the server as the node sees it. Its methods run in a turn of the engine.
+// host is the server as the node sees it. Its methods run on the loop.
 type host struct{ *Server }
 
 func (h host) Now() time.Duration { return h.now }
@@ -29,10 +29,11 @@ func (h host) Busy(write bool) bool {
 }
 
 func (h host) Pressure() background.Pressure {
-	return background.Pressure{DiskQueue: int64(h.store.Backlog())}
+	busy, wait := h.loop.Utilization()
+	return background.Pressure{Busy: busy, Wait: wait, DiskQueue: int64(h.store.Backlog())}
 }
 
-func (h host) Yield(f func()) { h.yielded <- f }
+func (h host) Yield(f func()) { h.post(event{run: func() { h.node.Run(f) }}) }
 
 func (h host) Reached(shard quorum.Shard, step reconfig.Step) {
 	h.metrics.steps.WithLabelValues(string(step)).Inc()
@@ -61,7 +62,7 @@ func (h host) Send(to quorum.ServerID, e node.Envelope) bool {
 			lane = mesh.LaneBulk | mesh.AnyOrder
 		}
 	}
-	return h.mesh.Queue(to, lane, head, body)
+	return h.mesh.Send(to, lane, head, body)
 }
 
 func (h host) Connect(to quorum.ServerID) { h.mesh.Connect(to) }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"time"
@@ -25,44 +26,68 @@ var (
 // maxEarly is the longest that a client's attempt is held for the cluster clock to reach its times.
 const maxEarly = 50 * time.Millisecond
 
-// Do implements api.Objects.
-func (s *Server) Do(req api.Request, done func(api.Result)) {
-	call, err := translate(req)
-	if err != nil {
-		done(api.Result{Err: err})
-		return
-	}
-	op := req.Op
-	s.post(event{
-		run:     func() { s.begin(op, call, done) },
-		dropped: func() { done(api.Result{Err: errNotReady}) },
-	})
+// call is a client's request on its way to the node.
+type call struct {
+	op      api.Op
+	request node.Request
+	done    func(api.Result)
 }
 
-// begin runs in the engine. It hands the request to the node, unless the server must refuse it.
-func (s *Server) begin(op api.Op, call node.Request, done func(api.Result)) {
-	finish := func(r api.Result) { s.finished = append(s.finished, finished{done, r}) }
-	began, name, size, waits := s.now, call.Name, int64(len(call.Value.Data)), call.Op == node.Await
+// Do implements api.Objects. The call waits for the end of the loop's turn, so done may call Do.
+func (s *Server) Do(req api.Request, done func(api.Result)) {
+	request, err := translate(req)
+	if err == nil {
+		err = s.queueCall(call{req.Op, request, done})
+	}
+	if err != nil {
+		done(api.Result{Err: err})
+	}
+}
+
+func (s *Server) queueCall(c call) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	switch {
-	case !s.node.Ready():
-		finish(api.Result{Err: errNotReady})
+	case s.life.Err() != nil: // under the lock, so that the loop's last turn finds every call that is queued
+		return errNotReady
+	case len(s.arrived) >= maxCalls:
+		return errOverloaded
+	}
+	if s.arrived = append(s.arrived, c); len(s.arrived) == 1 {
+		s.loop.Wake()
+	}
+	return nil
+}
+
+// begin hands a call to the node, unless the server must refuse it.
+func (s *Server) begin(c *call) {
+	op, done, borrow, req := c.op, c.done, c.request.Borrow, &c.request
+	name, size, waits := req.Name, int64(len(req.Value.Data)), req.Op == node.Await
+	switch {
+	case !s.enter() || !s.node.Ready():
+		done(api.Result{Err: errNotReady})
 		return
-	case max(call.Attempt.Born, call.Attempt.From) > s.mesh.Now()+uint64(maxEarly.Microseconds()):
-		finish(api.Result{Err: errEarly})
+	case max(req.Attempt.Born, req.Attempt.From) > s.mesh.Now()+uint64(maxEarly.Microseconds()):
+		done(api.Result{Err: errEarly})
 		return
 	case s.calls >= maxCalls || size > 0 && s.callBytes >= maxCallBytes:
 		s.refused++
-		finish(api.Result{Err: errOverloaded})
+		done(api.Result{Err: errOverloaded})
 		return
 	}
+	began := s.now
 	s.calls, s.callBytes = s.calls+1, s.callBytes+size
-	s.node.Do(call, func(r node.Reply) {
+	s.node.Do(*req, func(r node.Reply) {
 		s.calls, s.callBytes = s.calls-1, s.callBytes-size
 		s.metrics.observe(op, r.Status, s.now-began)
 		if !waits {
 			s.sampler.Note(s.now, dashboard.Request{Name: name, Write: op != api.Get, Failed: r.Status != register.OK, Took: s.now - began})
 		}
-		s.finished = append(s.finished, finished{done, result(op, r, s.mesh.Now())})
+		res := result(op, r, s.mesh.Now(), s.version[:0])
+		if !borrow {
+			res.Value, res.Version = bytes.Clone(res.Value), bytes.Clone(res.Version)
+		}
+		done(res)
 	})
 }
 
@@ -70,10 +95,10 @@ func translate(req api.Request) (node.Request, error) {
 	if err := req.Validate(); err != nil {
 		return node.Request{}, err
 	}
-	call := node.Request{Op: node.Write, Name: req.Name, Timeout: min(cmp.Or(max(req.Timeout, 0), api.DefaultTimeout), api.MaxTimeout)}
+	call := node.Request{Op: node.Write, Name: req.Name, Borrow: req.Borrow, Timeout: min(cmp.Or(max(req.Timeout, 0), api.DefaultTimeout), api.MaxTimeout)}
 	switch req.Op {
 	case api.Get:
-		call.Op, call.Borrow = node.Read, req.Borrow
+		call.Op = node.Read
 		if req.Await {
 			call.Op = node.Await
 		}
@@ -82,7 +107,7 @@ func translate(req api.Request) (node.Request, error) {
 		if api.Checksum(req.Value) != req.Sum {
 			return call, errChecksum
 		}
-		call.Value = register.Value{Data: req.Value, Sum: req.Sum}
+		call.Value = register.Value{Data: keep(req.Value), Sum: req.Sum}
 	case api.Delete:
 		call.Value.Deleted = true
 	}
@@ -97,7 +122,7 @@ func translate(req api.Request) (node.Request, error) {
 	return call, nil
 }
 
-func result(op api.Op, r node.Reply, now uint64) api.Result {
+func result(op api.Op, r node.Reply, now uint64, version []byte) api.Result {
 	if r.Full && r.Status == register.Unavailable {
 		return api.Result{Err: errFull}
 	}
@@ -109,9 +134,9 @@ func result(op api.Op, r node.Reply, now uint64) api.Result {
 		return api.Result{Err: errNoQuorum, Earliest: r.Earliest, Void: r.Status == update.Void}
 	}
 	v := r.Version
-	res := api.Result{Value: v.Value.Data, Sum: v.Value.Sum, Unchanged: r.Unchanged, Borrowed: r.Borrowed}
+	res := api.Result{Value: v.Value.Data, Sum: v.Value.Sum, Unchanged: r.Unchanged}
 	if !v.Tag.IsZero() {
-		res.Version = v.Tag.Append(make([]byte, 0, tags.MaxSize))
+		res.Version = v.Tag.Append(version)
 	}
 	if res.Err = verdictError(r.Verdict); !r.Unchanged {
 		res.TTL = timeLeft(v.Value.Expires, now)

@@ -1,11 +1,11 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
@@ -60,28 +60,19 @@ func (p peers) Refused(by mesh.Hello, why error) {
 	}
 }
 
-// reusable reports whether a frame goes back to the pool after the turn that delivers it.
-func reusable(frame []byte) bool {
-	return wire.IsReply(frame) && len(frame) > 1<<10 && len(frame) < 96<<10
-}
-
-func (s *Server) copyFrame(frame []byte) []byte {
-	if !reusable(frame) {
-		return nil
-	}
-	return bufpool.Clone(frame)
-}
-
-// Receive decodes on the link's goroutine, then gives the node the whole batch at once.
+// Receive gives the node its messages. It runs on the loop.
 func (p peers) Receive(from *mesh.Hello, progress uint64, frames [][]byte) {
-	batch, relayed := make([]node.Envelope, 0, len(frames)), false
-	var lent [][]byte
+	// How far the sender's disk had got is recorded first, for rollback detection.
+	// Messages from an earlier start of the sender are dropped.
+	if !p.enter() || !p.node.NoteProgress(from.ID, from.Lineage.Running().Boot, progress) {
+		return
+	}
 	for _, frame := range frames {
 		if len(frame) > 0 && frame[0] == trafficFrame {
-			p.trafficCollector.receive(from.ID, frame[1:])
+			p.trafficCollector.receive(from.ID, bytes.Clone(frame[1:]))
 			continue
 		}
-		e, err := wire.Decode(frame)
+		e, err := wire.DecodeKeeping(frame, keep)
 		if err != nil {
 			p.log.Error("dropped a message", "peer", from.ID, "error", err)
 			continue
@@ -91,46 +82,28 @@ func (p peers) Receive(from *mesh.Hello, progress uint64, frames [][]byte) {
 		}
 		switch m := e.Body.(type) {
 		case *node.Request:
-			relayed = true
+			p.lastRequest.Store(int64(p.now))
 		case *node.Reply:
-			if m.Borrowed = reusable(frame); m.Borrowed {
-				lent = append(lent, frame)
-			}
+			m.Borrowed = true
 		case *reconfig.Message:
-			if len(m.Objects) == 0 {
-				break
+			if len(m.Objects) > 0 {
+				p.metrics.copied(from.Region == p.cfg.Region, len(frame))
 			}
-			p.metrics.copied(from.Region == p.cfg.Region, len(frame))
 		default:
 			if len(frame) > smallFrame && p.store.Backlog() > dropDiskQueue {
 				continue
 			}
 		}
-		batch = append(batch, e)
+		p.deliver(from, e)
 	}
-	p.post(event{run: func() {
-		if relayed {
-			p.lastRequest.Store(int64(p.now))
-		}
-		p.deliver(from, progress, batch...)
-		p.lent = append(p.lent, lent...)
-	}})
 }
 
-// deliver records how far the sender's disk had got, for rollback detection, and then
-// gives the node its messages. Messages from an earlier start of the sender are
-// dropped. It runs in a turn of the engine.
-func (p peers) deliver(from *mesh.Hello, progress uint64, batch ...node.Envelope) {
-	if !p.node.NoteProgress(from.ID, from.Lineage.Running().Boot, progress) {
-		return
-	}
-	for _, e := range batch {
-		// A peer without a cluster can only be bootstrapping one, or looking for one.
-		// A node without a cluster may hear anyone, as it only refuses requests.
-		_, bootstrap := e.Body.(*node.Bootstrap)
-		if mine := p.cluster.Load(); bootstrap || mine == 0 || from.Cluster == mine {
-			p.node.Receive(from.ID, e)
-		}
+func (p peers) deliver(from *mesh.Hello, e node.Envelope) {
+	// A peer without a cluster can only be bootstrapping one, or looking for one.
+	// A node without a cluster may hear anyone, as it only refuses requests.
+	_, bootstrap := e.Body.(*node.Bootstrap)
+	if mine := p.cluster.Load(); p.life.Err() == nil && (bootstrap || mine == 0 || from.Cluster == mine) {
+		p.node.Receive(from.ID, e)
 	}
 }
 

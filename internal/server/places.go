@@ -32,11 +32,9 @@ func (s *Server) Follow(prefix string, cursor api.Cursor, timeout time.Duration,
 	s.askPlace(prefix, done, func(shard quorum.Shard, reply func(node.Reply)) { s.node.Follow(shard, req, reply) })
 }
 
-// askPlace runs ask on the prefix's shard, and calls done after the engine's turn.
+// askPlace runs ask on the prefix's shard.
 func (s *Server) askPlace(prefix string, done func(api.Hints), ask func(quorum.Shard, func(node.Reply))) {
-	finish := func(r node.Reply, err error) {
-		s.finished = append(s.finished, finished{done: func(api.Result) { done(hintsOf(r, err)) }})
-	}
+	finish := func(r node.Reply, err error) { done(hintsOf(r, err)) }
 	s.post(event{
 		run: func() {
 			if !s.node.Ready() {

@@ -144,7 +144,7 @@ func (s *Server) checkClock(reported time.Duration) time.Duration {
 	return wrong
 }
 
-// publishState follows the node's timers, one of which follows any change of state.
+// publishState ends every turn.
 func (s *Server) publishState() {
 	s.ready.Store(s.node.Ready())
 	s.announce(s.node.State())

@@ -13,9 +13,9 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/loop"
 	"github.com/theseus-mem/theseus/internal/mesh"
 	"github.com/theseus-mem/theseus/internal/mesh/gossip"
-	"github.com/theseus-mem/theseus/internal/socket"
 	"github.com/theseus-mem/theseus/internal/store"
 	"github.com/theseus-mem/theseus/internal/store/votefile"
 	"github.com/theseus-mem/theseus/internal/tick"
@@ -44,7 +44,6 @@ type Server struct {
 	gate         *auth.Gate
 	engine
 	loads, bulkLoads chan func()
-	marker           *socket.Marker
 
 	published
 	shardMapper      shardMapper
@@ -66,7 +65,15 @@ func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Se
 		restartAsked: make(chan struct{}, 1),
 		loads:        make(chan func(), loadQueue), bulkLoads: make(chan func(), loadQueue),
 	}
-	s.engine.init()
+	if s.loop, err = loop.New(); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			s.loop.Start(nil)
+			s.loop.Close()
+		}
+	}()
 	s.life, s.stop = context.WithCancelCause(ctx)
 	s.store, err = s.openStore()
 	if err != nil {
@@ -77,13 +84,9 @@ func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Se
 		if err != nil {
 			s.stop(err)
 			s.store.Close()
-			s.marker.Close()
 			s.votes.Close(false)
 		}
 	}()
-	if s.marker, err = socket.NewMarker(); err != nil {
-		return nil, err
-	}
 	id := s.store.ID()
 	s.log = cfg.Logger.With("server", id.String())
 	s.self = api.Member{ID: id.String(), Region: cfg.Region, Address: cmp.Or(socks.publicAddress, socks.address), HTTP: socks.httpAddress}
@@ -110,7 +113,7 @@ func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Se
 		Join: cfg.Join, Remembered: s.addresses.seeds, State: mesh.Waiting, Emulate: cfg.Emulate, ClockError: cfg.ClockError,
 		NotBefore: saved.Clock,
 		Clients:   func(c net.Conn) { s.frontends.native.ServeConn(c) },
-		Keys:      s.keys, Logger: s.log, Handler: peers{s}, CopyFrame: s.copyFrame,
+		Keys:      s.keys, Logger: s.log, Handler: peers{s}, Loop: s.loop,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("joining: %w", err)
@@ -122,6 +125,7 @@ func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Se
 }
 
 func (s *Server) start(socks *sockets) {
+	s.loop.Start(s.turn)
 	s.frontends = openFrontends(s, socks)
 	s.event(s.checkCapacity)
 	s.event(func() {
@@ -130,10 +134,6 @@ func (s *Server) start(socks *sockets) {
 		}
 	})
 	s.started.Store(true)
-	s.background.Go(s.runTimers)
-	s.background.Go(s.runYielded)
-	s.background.Go(s.runLeftovers)
-	s.background.Go(s.runLeftovers)
 	s.background.Go(s.runPublisher)
 	s.background.Go(s.followCredentials)
 	s.background.Go(s.runMonitor)
@@ -156,8 +156,7 @@ func (s *Server) close() {
 	s.mesh.Close()
 	s.frontends.shut(s.life)
 	s.background.Wait()
-	s.marker.Close()
-	s.event(func() {}) // waits for the engine's last turn
+	s.loop.Close()
 	s.votes.Close(s.asked.drain.Err() != nil)
 	for _, d := range s.salvageDisks {
 		d.release()

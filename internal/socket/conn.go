@@ -1,40 +1,24 @@
-// Package socket is a TCP connection that can be written to without waiting.
-//
-// Most of a small request's cost is wake-ups, not bytes. Handing each message to
-// a goroutine that may block on the socket costs one, though the socket nearly
-// always has room. So whoever has a message posts it, and that goroutine is woken
-// only for what didn't fit.
+// Package socket makes a TCP connection cheaper for a goroutine that reads and writes it,
+// and lets an event loop take one over.
 package socket
 
 import (
 	"io"
 	"net"
-	"sync"
+	"slices"
 )
 
-// Poster is a connection whose writes needn't block.
-type Poster interface {
-	// Post sends what it can at once and keeps a copy of the rest. If it reports
-	// false, someone must call Flush, which also returns any error.
-	Post(pieces ...[]byte) bool
-	// Flush waits until all that was posted has been sent.
-	Flush() error
+// limited is a connection under connlimit. For a time it must see every read, to count the bytes.
+type limited interface {
+	Metered() bool
+	CloseDescriptor() error
 }
 
-// meter is a connection that for a time must see every read, to count its bytes.
-type meter interface{ Metered() bool }
-
-// Conn is a net.Conn and a Poster.
+// Conn is a net.Conn whose reads and writes don't involve Go's scheduler unless they must wait.
 type Conn struct {
 	net.Conn
-	direct *direct // nil where the system has no short cut
-	meter  meter   // the connection beneath, if it is one
-
-	flushing sync.Mutex
-	mu       sync.Mutex // never held while waiting
-	unsent   []byte
-	busy     bool // Flush is writing
-	broken   error
+	direct  *direct // nil where the system has no short cut
+	limited limited // the connection beneath, if it is one
 }
 
 // Wrap takes over conn.
@@ -43,7 +27,7 @@ func Wrap(conn net.Conn) *Conn {
 		return c
 	}
 	c := &Conn{Conn: conn, direct: newDirect(conn)}
-	c.meter, _ = conn.(meter)
+	c.limited, _ = conn.(limited)
 	return c
 }
 
@@ -51,72 +35,42 @@ func Wrap(conn net.Conn) *Conn {
 func (c *Conn) NetConn() net.Conn { return c.Conn }
 
 func (c *Conn) Read(b []byte) (int, error) {
-	if c.direct == nil || len(b) == 0 || c.meter != nil && c.meter.Metered() {
+	if c.direct == nil || len(b) == 0 || c.limited != nil && c.limited.Metered() {
 		return c.Conn.Read(b)
 	}
 	return c.direct.read(b)
 }
 
 func (c *Conn) Write(b []byte) (int, error) {
-	if err := Write(c, b); err != nil {
+	if err := c.WriteBuffers(b); err != nil {
 		return 0, err
 	}
 	return len(b), nil
 }
 
-// Write sends pieces together, in one system call if conn can.
-func Write(conn io.Writer, pieces ...[]byte) error {
-	p, ok := conn.(Poster)
-	if !ok {
-		buffers := net.Buffers(append([][]byte(nil), pieces...))
-		_, err := buffers.WriteTo(conn)
-		return err
+// WriteBuffers sends pieces together. It is for one goroutine at a time.
+func (c *Conn) WriteBuffers(pieces ...[]byte) error {
+	sent := 0
+	if c.direct != nil {
+		sent = c.direct.write(pieces) // after an error it sends nothing, and the next write meets the same
 	}
-	if p.Post(pieces...) {
+	for ; len(pieces) > 0 && sent >= len(pieces[0]); pieces = pieces[1:] {
+		sent -= len(pieces[0])
+	}
+	if len(pieces) == 0 {
 		return nil
 	}
-	return p.Flush()
+	rest := append(net.Buffers{pieces[0][sent:]}, pieces[1:]...)
+	_, err := rest.WriteTo(c.Conn)
+	return err
 }
 
-// Post implements Poster.
-func (c *Conn) Post(pieces ...[]byte) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.broken != nil {
-		return false
+// Write sends pieces together, in one system call if conn can.
+func Write(conn io.Writer, pieces ...[]byte) error {
+	if w, ok := conn.(interface{ WriteBuffers(...[]byte) error }); ok {
+		return w.WriteBuffers(pieces...)
 	}
-	sent := 0
-	if c.direct != nil && !c.busy && len(c.unsent) == 0 {
-		sent = c.direct.write(pieces) // after an error it sends nothing, and Flush meets the same
-	}
-	for _, piece := range pieces {
-		n := min(sent, len(piece))
-		c.unsent, sent = append(c.unsent, piece[n:]...), sent-n
-	}
-	return !c.busy && len(c.unsent) == 0
-}
-
-// Unsent is the bytes that wait for Flush.
-func (c *Conn) Unsent() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.unsent)
-}
-
-// Flush implements Poster. After a failure, a missed deadline included, the
-// stream has a hole in it, and nothing more can be sent.
-func (c *Conn) Flush() error {
-	c.flushing.Lock()
-	defer c.flushing.Unlock()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for len(c.unsent) > 0 && c.broken == nil {
-		b := c.unsent
-		c.unsent, c.busy = nil, true
-		c.mu.Unlock()
-		_, err := c.Conn.Write(b)
-		c.mu.Lock()
-		c.broken, c.busy = err, false
-	}
-	return c.broken
+	buffers := net.Buffers(slices.Clone(pieces))
+	_, err := buffers.WriteTo(conn)
+	return err
 }

@@ -27,33 +27,21 @@ func pair(t *testing.T) (a, b *Conn) {
 	return Wrap(dialled), Wrap(accepted)
 }
 
-func TestPostNeverWaitsAndKeepsOrder(t *testing.T) {
+func TestWhatTheSocketCannotTakeAtOnceFollowsInOrder(t *testing.T) {
 	a, b := pair(t)
 	want := make([]byte, 32<<20)
 	rand.Read(want)
-	all := true
-	for batch := range slices.Chunk(want, 1<<20) { // nobody is reading yet
-		all = a.Post(slices.Collect(slices.Chunk(batch, 700))...)
-	}
-	if all {
-		t.Fatal("the socket took everything, so the test shows nothing")
-	}
-	flushed := make(chan error)
+	written := make(chan error)
 	go func() {
-		err := a.Flush()
+		err := a.WriteBuffers(slices.Collect(slices.Chunk(want, 70_000))...)
 		a.Close()
-		flushed <- err
+		written <- err
 	}()
 	got, err := io.ReadAll(b)
-	if flushErr := <-flushed; err != nil || flushErr != nil || !bytes.Equal(got, want) {
-		t.Fatalf("got %d of %d bytes, or the wrong ones: %v, %v", len(got), len(want), err, flushErr)
+	if writeErr := <-written; err != nil || writeErr != nil || !bytes.Equal(got, want) {
+		t.Fatalf("got %d of %d bytes, or the wrong ones: %v, %v", len(got), len(want), err, writeErr)
 	}
-}
-
-func TestFlushReportsWhatPostMet(t *testing.T) {
-	a, _ := pair(t)
-	a.Close()
-	if a.Post([]byte("x")) || a.Flush() == nil {
+	if a.WriteBuffers([]byte("x")) == nil {
 		t.Fatal("a write to a closed socket succeeded")
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxPieces is the kernel's limit for one call.
@@ -85,4 +87,26 @@ func (d *direct) write(pieces [][]byte) int {
 	clear(d.vector)
 	d.vector = d.vector[:0]
 	return d.sent
+}
+
+// Detach takes a connection's socket out of Go's poller, and returns a descriptor for it that the caller must close.
+// conn can then only be closed. If Detach reports false, conn is as it was.
+func Detach(conn net.Conn) (fd int, ok bool) {
+	if c, wrapped := conn.(*Conn); wrapped {
+		conn = c.Conn
+	}
+	tcp, ok := conn.(syscall.Conn)
+	if !ok {
+		return 0, false
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil || raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
+		return 0, false
+	}
+	if c, ok := conn.(limited); ok {
+		_ = c.CloseDescriptor()
+	} else {
+		_ = conn.Close()
+	}
+	return fd, true
 }

@@ -4,7 +4,7 @@ package socket
 
 import "net"
 
-// direct is never made on this system, so every Post is left to Flush.
+// direct is never made on this system.
 type direct struct{}
 
 func newDirect(net.Conn) *direct         { return nil }

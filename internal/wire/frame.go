@@ -101,17 +101,15 @@ func (c *Encoder) tag(t register.Tag) []byte {
 	return c.scratch[start:]
 }
 
-// IsReply reports whether Decode would take frame for a node.Reply.
-func IsReply(frame []byte) bool {
-	return len(frame) > 0 && peerpb.FrameType(frame[0]) == peerpb.FrameType_FRAME_TYPE_REPLY
-}
-
 // Decode parses a frame. Values in the result are parts of frame.
-func Decode(frame []byte) (node.Envelope, error) {
+func Decode(frame []byte) (node.Envelope, error) { return DecodeKeeping(frame, nil) }
+
+// DecodeKeeping is Decode for a frame that is lent. Each value is replaced by what keep returns for it, except a Reply's.
+func DecodeKeeping(frame []byte, keep func([]byte) []byte) (node.Envelope, error) {
 	if len(frame) == 0 {
 		return node.Envelope{}, ErrMalformed
 	}
-	var d decoder
+	d := decoder{keep: keep}
 	var e node.Envelope
 	switch b := frame[1:]; peerpb.FrameType(frame[0]) {
 	case peerpb.FrameType_FRAME_TYPE_REGISTER:
@@ -119,6 +117,7 @@ func Decode(frame []byte) (node.Envelope, error) {
 	case peerpb.FrameType_FRAME_TYPE_REQUEST:
 		e = d.request(b)
 	case peerpb.FrameType_FRAME_TYPE_REPLY:
+		d.keep = nil
 		e = d.reply(b)
 	case peerpb.FrameType_FRAME_TYPE_CHAIN:
 		e = d.reconfig(b)
@@ -135,7 +134,10 @@ func Decode(frame []byte) (node.Envelope, error) {
 }
 
 // decoder keeps the first error, so that the conversions read straight through.
-type decoder struct{ err error }
+type decoder struct {
+	err  error
+	keep func([]byte) []byte // may be nil
+}
 
 func (d *decoder) check(err error) {
 	if err != nil && d.err == nil {

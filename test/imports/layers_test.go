@@ -16,7 +16,7 @@ var layers = []struct {
 	folders []string
 }{
 	{"the core", []string{"core"}},
-	{"a server's parts", []string{"api", "auth", "ballast", "bufpool", "frontend", "mesh", "socket", "store", "tick", "wire"}},
+	{"a server's parts", []string{"api", "auth", "ballast", "bufpool", "frontend", "loop", "mesh", "socket", "store", "tick", "wire"}},
 	{"the server and the client", []string{"server", "client"}},
 	{"an operator's tools", []string{"ops"}},
 	{"what runs and judges clusters", []string{"lab", "examples", "workloads"}},

@@ -1,4 +1,4 @@
-// Package tlsconn is TLS that sends a whole batch in one system call.
+// Package tlsconn is TLS that sends a whole batch in one system call, and that an event loop can run over buffers.
 //
 // crypto/tls makes a call for each record of 16 KB, and has no vectored write.
 // Calls, not ciphers, are most of what a small request costs.
@@ -11,7 +11,9 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"syscall"
 
+	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/socket"
 )
 
@@ -23,9 +25,10 @@ const (
 	ServerName = "server.theseus.internal"
 
 	recordBytes = 16 << 10
-	flushAt     = 256 << 10
-	// maxUnasked bounds what a peer that never reads can make our reader send it.
-	maxUnasked = 4 << 20
+	// recordOverhead is the most that any of our cipher suites adds to a record.
+	recordOverhead = 29
+	// maxUnasked bounds the answers that a peer can make our reader queue.
+	maxUnasked = 4 << 10
 )
 
 // Base is the configuration that every other starts from.
@@ -43,7 +46,7 @@ func Trusting(caPEM []byte) (*tls.Config, error) {
 	return config, nil
 }
 
-// Conn is a TLS connection, and a socket.Poster.
+// Conn is a TLS connection.
 type Conn struct {
 	*tls.Conn
 	socket  cork
@@ -74,43 +77,64 @@ func Server(conn net.Conn, config *tls.Config) *Conn {
 func (c *Conn) Close() error { return c.socket.Close() }
 
 func (c *Conn) Write(b []byte) (int, error) {
-	if err := socket.Write(c, b); err != nil {
+	if err := c.WriteBuffers(b); err != nil {
 		return 0, err
 	}
 	return len(b), nil
 }
 
-// Flush implements socket.Poster.
-func (c *Conn) Flush() error {
-	c.writing.Lock()
-	broken := c.broken
-	c.writing.Unlock()
-	if broken != nil {
-		return broken
-	}
-	return c.socket.Flush()
-}
-
-// scratch is pooled, so that an idle connection holds no write buffer.
-type scratch struct{ plain, sealed []byte }
-
-var scratches = sync.Pool{New: func() any { return &scratch{plain: make([]byte, 0, recordBytes)} }}
-
-// Post implements socket.Poster. It waits only if the handshake hasn't been made.
-func (c *Conn) Post(pieces ...[]byte) bool {
+// WriteBuffers sends pieces together. After a failure the stream has a hole in it, and nothing more can be sent.
+func (c *Conn) WriteBuffers(pieces ...[]byte) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	if c.broken == nil {
-		c.broken = c.Handshake() // which a cork would stall
+		c.broken = c.Handshake() // which the cork would stall
 	}
 	if c.broken != nil {
-		return false
+		return c.broken
 	}
-	s := scratches.Get().(*scratch)
-	defer scratches.Put(s)
-	c.socket.hold(s)
-	c.broken = c.seal(pieces, s.plain)
-	return c.socket.release() && c.broken == nil
+	size := 0
+	for _, piece := range pieces {
+		size += len(piece)
+	}
+	sealed, err := c.Seal(bufpool.Get(size + (1+size/recordBytes)*recordOverhead)[:0], pieces)
+	if c.broken = err; err == nil {
+		_, c.broken = c.socket.Conn.Write(sealed)
+	}
+	bufpool.Put(sealed)
+	return c.broken
+}
+
+// Socket returns the connection beneath TLS.
+func (c *Conn) Socket() net.Conn { return c.socket.Conn }
+
+// Detach leaves the socket to the caller, who from now on uses Open and Seal instead of Read and Write.
+// The handshake must be over.
+func (c *Conn) Detach() { c.socket.detached, c.socket.corked = true, true }
+
+// Open takes bytes from the socket, and appends all that can now be decrypted to plain, a pooled buffer.
+func (c *Conn) Open(plain, sealed []byte) ([]byte, error) {
+	c.socket.in = sealed
+	plain = bufpool.Grow(plain, len(sealed))
+	for {
+		plain = bufpool.Grow(plain, 1)
+		n, err := c.Conn.Read(plain[len(plain):cap(plain)])
+		if plain = plain[:len(plain)+n]; err != nil {
+			if c.socket.in = nil; err == errDrained {
+				err = nil
+			}
+			return plain, err
+		}
+	}
+}
+
+// Seal appends to sealed the bytes that the socket must be given for pieces. It is for one goroutine at a time.
+func (c *Conn) Seal(sealed []byte, pieces [][]byte) ([]byte, error) {
+	c.socket.gather(sealed)
+	record := bufpool.Get(recordBytes)[:0]
+	err := c.seal(pieces, record)
+	bufpool.Put(record)
+	return c.socket.take(), err
 }
 
 // seal packs pieces into full records, since each costs 22 bytes.
@@ -133,47 +157,57 @@ func (c *Conn) seal(pieces [][]byte, record []byte) (err error) {
 	return err
 }
 
-// cork is the socket as TLS sees it. A reader writes to it too, now and then.
+// errDrained is temporary, so crypto/tls keeps the part of a record that it has, and can be read again.
+var errDrained error = syscall.EAGAIN
+
+// cork is the socket as TLS sees it. After the handshake, records gather in out. A reader
+// adds one too, now and then, which leaves with the next batch.
 type cork struct {
 	*socket.Conn
-	mu     sync.Mutex
-	held   *scratch // nil while records go straight out
-	posted bool     // the handshake is over, and no write may wait any more
+	detached bool
+	in       []byte // what Open was given
+
+	mu      sync.Mutex
+	corked  bool
+	sealing bool
+	out     []byte
 }
 
-func (k *cork) hold(s *scratch) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.held, k.posted = s, true
-}
-
-func (k *cork) release() (sent bool) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	sent = k.postHeld()
-	k.held = nil
-	return sent
+func (k *cork) Read(b []byte) (int, error) {
+	if !k.detached {
+		return k.Conn.Read(b)
+	}
+	if len(k.in) == 0 {
+		return 0, errDrained
+	}
+	n := copy(b, k.in)
+	k.in = k.in[n:]
+	return n, nil
 }
 
 func (k *cork) Write(record []byte) (int, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	switch {
-	case k.held != nil:
-		if k.held.sealed = append(k.held.sealed, record...); len(k.held.sealed) >= flushAt {
-			k.postHeld()
-		}
-	case !k.posted:
+	case !k.corked:
 		return k.Conn.Write(record)
-	case !k.Post(record) && k.Unsent() > maxUnasked:
-		k.Close()
-		return 0, net.ErrClosed
+	case !k.sealing && len(k.out) > maxUnasked:
+		return 0, errors.New("too many TLS messages were asked for")
 	}
+	k.out = append(k.out, record...)
 	return len(record), nil
 }
 
-func (k *cork) postHeld() bool {
-	sent := k.Post(k.held.sealed)
-	k.held.sealed = k.held.sealed[:0]
-	return sent
+// gather has records appended to b until take.
+func (k *cork) gather(b []byte) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.out, k.corked, k.sealing = append(b, k.out...), true, true
+}
+
+func (k *cork) take() (b []byte) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	b, k.out, k.sealing = k.out, nil, false
+	return b
 }

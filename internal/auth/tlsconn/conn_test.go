@@ -57,8 +57,7 @@ func TestABatchIsOneWriteOfFullRecords(t *testing.T) {
 			pieces, sent, total = append(pieces, piece), append(sent, piece...), total+size
 		}
 		socket.writes, socket.bytes = 0, 0
-		conn.Post(pieces...)
-		err, records := conn.Flush(), (total+16383)/16384
+		err, records := conn.WriteBuffers(pieces...), (total+16383)/16384
 		if err != nil || socket.writes != 1 || socket.bytes != total+22*records {
 			t.Errorf("%v: made %d calls of %d bytes in all: %v", sizes, socket.writes, socket.bytes, err)
 		}

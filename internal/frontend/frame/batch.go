@@ -97,12 +97,6 @@ func (b *Batch) Send(conn io.Writer) error {
 	return socket.Write(conn, b.pieces()...)
 }
 
-// Post is Send without the waiting.
-func (b *Batch) Post(conn socket.Poster) bool {
-	defer b.release()
-	return conn.Post(b.pieces()...)
-}
-
 func (b *Batch) pieces() [][]byte {
 	if b.start < len(b.scratch) {
 		b.parts = append(b.parts, b.scratch[b.start:])

@@ -2,6 +2,7 @@ package frame
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"testing"
@@ -19,7 +20,10 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 		batch.Send(&sent)
 		for how, take := range map[string]func(*Reader) error{
 			"decoded": func(r *Reader) error { return r.Request(new(pb.Request)) },
-			"skipped": func(r *Reader) error { _, err := r.Skip(); return err },
+			"skipped": func(r *Reader) error {
+				body, _, err := r.body()
+				return cmp.Or(err, r.Skip(body[:len(body)/2], false), r.Skip(body[len(body)/2:], true))
+			},
 		} {
 			read := func(stream []byte) error {
 				r := NewReader(replay{from: bytes.NewReader(stream)}, 64, 0)

@@ -31,7 +31,7 @@ func FuzzResponse(f *testing.F) {
 				return
 			}
 			if i%4 == 3 {
-				r.Skip()
+				r.Request(new(pb.Request))
 			} else if res, err := r.Response(); err == nil {
 				Error(res)
 			}

@@ -140,6 +140,7 @@ func (s *Server) Intercept(hook Hook) { s.hook.Store(&hook) }
 // Do implements api.Objects.
 func (s *Server) Do(req api.Request, done func(api.Result)) {
 	s.Requests.Add(1)
+	req.Value = bytes.Clone(req.Value)
 	if hook := s.hook.Load(); hook != nil && *hook != nil {
 		(*hook)(req, done)
 		return

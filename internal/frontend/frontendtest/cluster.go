@@ -14,6 +14,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/frontend/native"
 	"github.com/theseus-mem/theseus/internal/frontend/watch"
+	"github.com/theseus-mem/theseus/internal/loop"
 )
 
 // Quiet is a logger for frontends under test.
@@ -66,7 +67,13 @@ func (c *Cluster) AddAt(region, address string) *Server {
 	}
 	s := &Server{cluster: c, listener: listener, leaving: make(chan struct{})}
 	s.Member = api.Member{ID: rand.Text(), Region: region, Address: listener.Addr().String()}
-	s.Frontend = native.New(s, watch.NewHub(s), nil, Quiet)
+	l, err := loop.New()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	l.Start(nil)
+	c.t.Cleanup(l.Close)
+	s.Frontend = native.New(s, l, watch.NewHub(s), nil, Quiet)
 	c.change(func() { c.members = append(c.members, s.Member) })
 	go func() {
 		for {

@@ -139,6 +139,7 @@ func (d *Frontend) steer() {
 			d.shardMap.Store(nil)
 			continue
 		}
+		d.cutOffStuck()
 		if m := d.backend.ShardMap(); d.shardMap.Swap(m) != m {
 			for _, s := range d.allSessions() {
 				s.remap(m)

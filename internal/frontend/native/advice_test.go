@@ -47,7 +47,7 @@ func TestALeaverSendsItsClientsAwayAFewAtATime(t *testing.T) {
 		sessions := make([]*session, count)
 		staying := &picture{serial: 1, self: &pb.Server{Id: "self"}}
 		for i := range sessions {
-			sessions[i] = &session{out: newOutbox(nil, nil, nil)}
+			sessions[i] = &session{out: &outbox{over: true}}
 			sessions[i].picture, sessions[i].advice = staying, staying.advice("a", 0)
 		}
 		rounds, pace := 1, 0

@@ -1,9 +1,8 @@
 // Package native is the frontend for Theseus's own clients. docs/protocol.md
 // describes what it speaks.
 //
-// Each connection is a session with two goroutines. The reader hands requests
-// to the backend, whose callbacks only append to the session's outbox; the
-// writer sends whatever has gathered there in one system call.
+// Each connection is a session. A goroutine takes its hello, and the server's event loop
+// then serves it: input.go hands requests to the backend, whose callbacks write to the outbox.
 package native
 
 import (
@@ -24,7 +23,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/frontend/watch"
-	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+	"github.com/theseus-mem/theseus/internal/loop"
 )
 
 // moveGrace is how long Shutdown lets clients move by themselves. They spread
@@ -34,6 +33,7 @@ const moveGrace = 2 * time.Second
 // Frontend serves native clients.
 type Frontend struct {
 	backend           api.Backend
+	loop              *loop.Loop
 	gate              *auth.Gate
 	log               *slog.Logger
 	budget            frontend.Budget
@@ -51,10 +51,11 @@ type Frontend struct {
 	empty    chan struct{} // closed when the last session has ended after that
 }
 
-// New returns a frontend, which must in the end be shut down.
-func New(backend api.Backend, hub *watch.Hub, gate *auth.Gate, log *slog.Logger) *Frontend {
+// New returns a frontend, which must in the end be shut down, before its loop is closed.
+func New(backend api.Backend, l *loop.Loop, hub *watch.Hub, gate *auth.Gate, log *slog.Logger) *Frontend {
 	d := &Frontend{
 		backend:    backend,
+		loop:       l,
 		gate:       gate,
 		log:        log,
 		hub:        hub,
@@ -69,8 +70,8 @@ func New(backend api.Backend, hub *watch.Hub, gate *auth.Gate, log *slog.Logger)
 	return d
 }
 
-// ServeConn serves a connection whose first byte is still unread, and returns
-// once it has closed it.
+// ServeConn serves a connection whose first byte is still unread. It returns once
+// the hello has been answered.
 func (d *Frontend) ServeConn(conn net.Conn) {
 	var first [1]byte
 	conn.SetReadDeadline(time.Now().Add(frontend.Timeout))
@@ -79,33 +80,45 @@ func (d *Frontend) ServeConn(conn net.Conn) {
 		return
 	}
 	if _, secured := conn.(*tlsconn.Conn); d.gate != nil && !secured {
-		refuseClear(conn)
+		turnAway(conn, fmt.Errorf("%w: this server needs TLS and a token", api.ErrUnauthenticated), false)
 		return
 	}
 	conn.SetReadDeadline(time.Time{})
 	d.serve(conn)
 }
 
-// refuseClear tells a client without TLS what it lacks, and looks at nothing it sent.
-func refuseClear(conn net.Conn) {
+// turnAway says goodbye to a client that has no session on the loop, and looks at nothing more that it sends.
+func turnAway(conn net.Conn, why error, checksummed bool) {
 	defer conn.Close()
-	goodbye, batch := &pb.Response{Goodbye: true}, frame.NewBatch(false)
-	frame.SetError(goodbye, fmt.Errorf("%w: this server needs TLS and a token", api.ErrUnauthenticated))
-	batch.Add(goodbye, nil)
+	batch := frame.NewBatch(false).Checksummed(checksummed)
+	batch.Add(goodbye(why), nil)
 	conn.SetDeadline(time.Now().Add(linger))
 	if batch.Send(conn) == nil {
 		io.Copy(io.Discard, conn)
 	}
 }
 
-func (d *Frontend) serve(conn net.Conn) {
-	defer conn.Close()
+// serve returns a channel that is closed when the session has ended.
+func (d *Frontend) serve(conn net.Conn) <-chan struct{} {
 	s := newSession(d, conn)
-	if !d.admit(s) {
-		return
+	if d.admit(s) {
+		s.open(conn)
+	} else {
+		conn.Close()
+		close(s.ended)
 	}
-	defer d.remove(s)
-	s.run()
+	return s.ended
+}
+
+// cutOffStuck looks at every session's progress.
+func (d *Frontend) cutOffStuck() {
+	sessions := d.allSessions()
+	d.loop.Call(func() {
+		now := d.loop.Now()
+		for _, s := range sessions {
+			s.cutOffIfStuck(now)
+		}
+	})
 }
 
 func (d *Frontend) admit(s *session) bool {

@@ -1,61 +1,56 @@
 package native
 
 import (
-	"bytes"
-	"net"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
-	"github.com/theseus-mem/theseus/internal/socket"
+	"github.com/theseus-mem/theseus/internal/loop"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
-// maxQueued is the number of unsent replies at which a session stops reading.
-// Refusals count too, or a client that never reads could pile them up.
-const maxQueued = 2*frontend.MaxRequests + frontend.MaxWatches
+const (
+	// maxQueued is the number of unsent replies at which a session stops reading.
+	// Refusals count too, or a client that never reads could pile them up.
+	maxQueued = 2*frontend.MaxRequests + frontend.MaxWatches
+	// A watch's event is encoded only while less than eventBytes is unsent. A slow client thus skips to the latest.
+	eventBytes = 64 << 10
+)
 
-// fewRequests is the most that a client may have under way and still get each
-// reply at once. With more, it pays to let the writer gather them.
-const fewRequests = 8
-
-// reply is a frame waiting to be sent.
-type reply struct {
-	posted bool // already, so all that is left is to flush it
-	id     uint64
-	result api.Result
-	whole  *pb.Response  // for the rarer frames; replaces id and result
-	watch  *subscription // for an event; replaces result
-	place  *subscription // for a batch of a place, if there is one by then
-	cost   int           // goes back to the account once the frame is sent
-}
-
-// outbox holds a session's replies and knows how many are still to come.
+// outbox writes a session's replies, and knows how many are still to come. It is safe for concurrent use.
 type outbox struct {
+	conn    *loop.Conn
 	account *frontend.Account
-	writer  writer
+	clock   func() uint64
 
-	mu       sync.Mutex
-	work     sync.Cond // the writer waits here
-	room     sync.Cond // the reader waits here
-	queue    []reply
-	underWay int
-	writing  bool  // someone is using the writer
-	ending   error // why no more requests are started
-	broken   bool  // nothing more can be sent
+	mu            sync.Mutex
+	summed        bool // frames carry checksums; set by the hello
+	scratch       pb.Response
+	written, sent int64
+	unsent        []unsentReply   // oldest first
+	due           []*subscription // have an event to send
+	underWay      int
+	paused        bool  // the session, by maxQueued
+	ending        error // why no more requests are started
+	over          bool  // the goodbye is written, or the connection has closed
 }
 
-func newOutbox(account *frontend.Account, conn net.Conn, clock func() uint64) *outbox {
-	o := &outbox{account: account, writer: writer{conn: conn, clock: clock}, writing: true}
-	o.writer.poster, _ = conn.(socket.Poster)
-	o.work.L, o.room.L = &o.mu, &o.mu
-	return o
+// unsentReply is a reply that the socket has yet to take.
+type unsentReply struct {
+	end  int64
+	cost int // goes back to the account once it is sent
 }
 
-// begin admits a request, which must be ended by answer.
+func (o *outbox) requireChecksums() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.summed = true
+}
+
+// begin admits a request, which must be ended by answer or answerWith.
 func (o *outbox) begin(cost int) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -69,183 +64,165 @@ func (o *outbox) begin(cost int) error {
 	return nil
 }
 
-// answer ends a request that begin admitted. Usually it sends the reply itself.
-func (o *outbox) answer(r reply) {
+// answer ends a request that begin admitted. It doesn't keep the result's bytes.
+func (o *outbox) answer(id uint64, result *api.Result, cost int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.writeResult(id, result, cost)
 	o.underWay--
-	if o.writing || len(o.queue) > 0 || o.broken || o.writer.poster == nil || o.underWay > fewRequests {
-		o.add(r)
+	o.sayGoodbyeIfDone()
+}
+
+// answerWith is answer for the rarer frames.
+func (o *outbox) answerWith(res *pb.Response, cost int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.write(res, nil, nil, cost)
+	o.underWay--
+	o.sayGoodbyeIfDone()
+}
+
+// send writes any other frame, with more of its fields already encoded if there are any.
+func (o *outbox) send(res *pb.Response, fields ...byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.write(res, nil, fields, 0)
+}
+
+// sendResult writes an event, or the answer to a request that has not begun.
+func (o *outbox) sendResult(id uint64, result *api.Result) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.writeResult(id, result, 0)
+}
+
+func (o *outbox) writeResult(id uint64, result *api.Result, cost int) {
+	res := &o.scratch
+	*res = pb.Response{Id: id, Version: result.Version, Sum: result.Sum, Earliest: result.Earliest, Void: result.Void}
+	res.Found, res.TtlMs = result.Found, frame.Milliseconds(result.TTL)
+	if result.Unchanged {
+		res.Code = pb.Code_CODE_UNCHANGED
+	}
+	frame.SetError(res, result.Err)
+	o.write(res, result.Value, nil, cost)
+}
+
+func (o *outbox) write(res *pb.Response, value, fields []byte, cost int) {
+	if o.over {
+		o.account.Give(cost)
 		return
 	}
-	o.writing = true
-	o.mu.Unlock()
-	sent := o.writer.post(&r)
-	o.mu.Lock()
-	o.writing = false
-	if sent {
-		o.account.Give(r.cost)
+	res.Clock = o.clock()
+	batch := frame.NewBatch(true).Checksummed(o.summed)
+	if fields != nil {
+		batch.AddEncoded(res, fields)
 	} else {
-		o.add(reply{posted: true, cost: r.cost})
+		batch.Add(res, value)
 	}
-	if len(o.queue) > 0 || o.ending != nil {
-		o.work.Signal()
+	o.written += int64(batch.Size())
+	o.unsent = append(o.unsent, unsentReply{o.written, cost})
+	_ = batch.Send(o.conn) // if the connection has closed, abandon follows
+	o.regulate()
+}
+
+// regulate pauses the session for as long as maxQueued replies wait.
+func (o *outbox) regulate() {
+	if full := len(o.unsent)+len(o.due) >= maxQueued; full != o.paused {
+		if o.paused = full; full {
+			o.conn.Pause()
+		} else {
+			o.conn.Resume()
+		}
 	}
 }
 
-// send queues any other frame.
-func (o *outbox) send(r reply) {
+// schedule has nextDue return sub, once there is room for its event.
+func (o *outbox) schedule(sub *subscription) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.add(r)
+	if !o.over {
+		o.due = append(o.due, sub)
+		o.regulate()
+		o.conn.Wake()
+	}
 }
 
-func (o *outbox) add(r reply) {
-	if o.broken {
-		o.account.Give(r.cost)
-		return
-	}
-	if r.result.Borrowed {
-		r.result.Value, r.result.Borrowed = bytes.Clone(r.result.Value), false
-	}
-	o.queue = append(o.queue, r)
-	o.work.Signal()
-}
-
-func (o *outbox) waitForRoom() {
+func (o *outbox) nextDue() (sub *subscription) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.queue) >= maxQueued {
-		o.room.Wait()
+	if len(o.due) > 0 && o.written-o.sent < eventBytes {
+		sub = o.due[0]
+		o.due = slices.Delete(o.due, 0, 1)
+		o.regulate()
 	}
+	return sub
 }
 
-// finish refuses further requests. The writer says goodbye after the last answer.
+// noteSent frees the memory of the replies that the socket has taken. It reports whether the goodbye is among them.
+func (o *outbox) noteSent(total int64) (done bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.release(total)
+	o.regulate()
+	return o.over && total == o.written
+}
+
+func (o *outbox) release(upTo int64) {
+	n, cost := 0, 0
+	for o.sent = upTo; n < len(o.unsent) && o.unsent[n].end <= upTo; n++ {
+		cost += o.unsent[n].cost
+	}
+	o.unsent = slices.Delete(o.unsent, 0, n)
+	o.account.Give(cost)
+}
+
+func (o *outbox) progress() (sent, written int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.sent, o.written
+}
+
+// finish refuses further requests. A goodbye follows the last answer.
 func (o *outbox) finish(why error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.ending == nil {
 		o.ending = why
 	}
-	o.work.Signal()
+	o.sayGoodbyeIfDone()
 }
 
-// take waits for replies and swaps them for spare. When there will never be
-// any more, it returns the reason instead.
-func (o *outbox) take(spare []reply) ([]reply, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for o.writing = false; o.writing || len(o.queue) == 0; o.work.Wait() {
-		if !o.writing && o.ending != nil && o.underWay == 0 {
-			o.writing = true
-			return nil, o.ending
-		}
+func (o *outbox) sayGoodbyeIfDone() {
+	if o.ending != nil && o.underWay == 0 && !o.over {
+		o.write(goodbye(o.ending), nil, nil, 0)
+		o.over, o.due = true, nil
 	}
-	o.writing = true
-	replies := o.queue
-	o.queue = spare[:0]
-	o.room.Signal()
-	return replies, nil
+}
+
+func goodbye(why error) *pb.Response {
+	res := &pb.Response{Goodbye: true}
+	frame.SetError(res, why)
+	return res
 }
 
 // abandon drops what is queued and all that comes later.
 func (o *outbox) abandon() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.broken = true
-	if o.ending == nil {
-		o.ending = frontend.ErrStopping
-	}
-	o.release(o.queue)
-	o.queue = nil
-	o.room.Signal()
+	o.over, o.due = true, nil
+	o.release(o.written)
 }
 
-func (o *outbox) release(replies []reply) {
-	cost := 0
-	for i := range replies {
-		cost += replies[i].cost
-	}
-	o.account.Give(cost)
-	clear(replies)
+// stopwatch times how long a count takes to reach a mark, by looking now and then.
+type stopwatch struct {
+	mark  int64
+	since time.Duration
 }
 
-// write sends replies until it has said goodbye or the connection fails.
-func (o *outbox) write() error {
-	defer o.abandon()
-	w := &o.writer
-	setDeadline := w.conn.SetWriteDeadline
-	var replies []reply
-	for {
-		var ending error
-		if replies, ending = o.take(replies); ending != nil {
-			goodbye := &pb.Response{Goodbye: true}
-			frame.SetError(goodbye, ending)
-			return w.write([]reply{{whole: goodbye}})
-		}
-		err := o.account.AwaitClient(setDeadline, func() error { return w.write(replies) })
-		o.release(replies)
-		if err != nil {
-			return err
-		}
+// look returns how long count has been short of the mark. Once it has got there, next becomes the mark.
+func (w *stopwatch) look(count, next int64, now time.Duration) time.Duration {
+	if count >= w.mark {
+		w.mark, w.since = next, now
 	}
-}
-
-type writer struct {
-	conn     net.Conn
-	poster   socket.Poster // conn, if it is one
-	summed   atomic.Bool   // frames carry checksums; set by the hello
-	clock    func() uint64
-	deadline time.Time
-	scratch  pb.Response
-}
-
-func (w *writer) write(replies []reply) error {
-	for len(replies) > 0 {
-		batch := frame.NewBatch(w.poster != nil).Checksummed(w.summed.Load())
-		for ; len(replies) > 0 && batch.Size() < frame.BatchBytes; replies = replies[1:] {
-			w.encode(batch, &replies[0])
-		}
-		// Moving a deadline costs a timer operation, so do it only now and then.
-		if time.Until(w.deadline) < frontend.Timeout {
-			w.deadline = time.Now().Add(frontend.Timeout + frontend.Timeout/4)
-			w.conn.SetWriteDeadline(w.deadline)
-		}
-		if err := batch.Send(w.conn); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (w *writer) post(r *reply) bool {
-	batch := frame.NewBatch(true).Checksummed(w.summed.Load())
-	w.encode(batch, r)
-	return batch.Post(w.poster)
-}
-
-func (w *writer) encode(batch *frame.Batch, r *reply) {
-	if r.posted {
-		return
-	}
-	if r.place != nil {
-		w.encodeBatch(batch, r.place)
-		return
-	}
-	if r.whole != nil {
-		r.whole.Clock = w.clock()
-		batch.Add(r.whole, nil)
-		return
-	}
-	result := &r.result
-	if r.watch != nil {
-		result = r.watch.unsent.Swap(nil)
-	}
-	w.scratch = pb.Response{Id: r.id, Version: result.Version, Sum: result.Sum, Clock: w.clock(), Earliest: result.Earliest, Void: result.Void}
-	w.scratch.Found, w.scratch.TtlMs = result.Found, frame.Milliseconds(result.TTL)
-	if result.Unchanged {
-		w.scratch.Code = pb.Code_CODE_UNCHANGED
-	}
-	frame.SetError(&w.scratch, result.Err)
-	batch.Add(&w.scratch, result.Value)
+	return now - w.since
 }

@@ -31,10 +31,10 @@ func timeout(req *pb.Request) time.Duration {
 
 // objectRequest translates and checks a get, put, delete or update.
 func objectRequest(wire *pb.Request) (api.Request, error) {
-	req := api.Request{Name: string(wire.Name), Timeout: timeout(wire)}
+	req := api.Request{Name: string(wire.Name), Timeout: timeout(wire), Borrow: true}
 	switch wire.Op {
 	case pb.Op_OP_GET:
-		req.Op, req.Known, req.Borrow = api.Get, bytes.Clone(wire.Known), true
+		req.Op, req.Known = api.Get, bytes.Clone(wire.Known)
 	case pb.Op_OP_PUT:
 		req.Op = api.Put
 	case pb.Op_OP_DELETE:
@@ -107,7 +107,7 @@ func (s *session) startObject(wire *pb.Request, cost int) error {
 		if size > 0 && !s.out.account.TakeForReply(size) {
 			res, size = api.Result{Err: frontend.ErrBusy}, 0
 		}
-		s.out.answer(reply{id: id, result: res, cost: cost + size})
+		s.out.answer(id, &res, cost+size)
 	})
 	return nil
 }
@@ -130,7 +130,7 @@ func (s *session) startSlow(slots chan struct{}, req *pb.Request, cost int, call
 		frame.SetError(res, call(ctx, res))
 		<-slots
 		// A small answer always goes: it may report something that has been done.
-		if size := res.SizeVT(); size > readBuffer {
+		if size := res.SizeVT(); size > smallFrame {
 			if s.out.account.Take(size) {
 				cost += size
 			} else {
@@ -138,7 +138,7 @@ func (s *session) startSlow(slots chan struct{}, req *pb.Request, cost int, call
 				frame.SetError(res, frontend.ErrBusy)
 			}
 		}
-		s.out.answer(reply{whole: res, cost: cost})
+		s.out.answerWith(res, cost)
 	}()
 	return nil
 }
@@ -159,7 +159,7 @@ func (s *session) startList(req *pb.Request, cost int) error {
 }
 
 func (s *session) startAdmin(req *pb.Request, cost int) error {
-	verb, argument := string(req.Name), req.Value
+	verb, argument := string(req.Name), bytes.Clone(req.Value)
 	right := auth.Admin
 	if verb == frame.AdminStatus {
 		right = auth.Monitor

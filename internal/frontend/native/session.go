@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"strings"
 	"sync"
@@ -16,12 +15,15 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/replay"
 	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
+	"github.com/theseus-mem/theseus/internal/loop"
 	"github.com/theseus-mem/theseus/internal/socket/connlimit"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 const (
-	readBuffer = 16 << 10
+	// A frame of over smallFrame is paid for while it arrives. A hello may be no larger.
+	smallFrame  = 16 << 10
+	helloBuffer = 1 << 10
 	// linger lets a client read its goodbye: closing a socket with unread bytes
 	// resets it, which can destroy what was sent last.
 	linger = time.Second
@@ -32,16 +34,17 @@ var errUnfinished = fmt.Errorf("%w: a request was left half sent", api.ErrUnavai
 // session is one client's connection.
 type session struct {
 	frontend *Frontend
-	conn     net.Conn
-	in       *frame.Reader
+	conn     *loop.Conn
+	from     net.Addr
 	out      *outbox
+	ended    chan struct{}
 
 	// The hello sets these.
 	pass    *auth.Pass
 	objects api.Objects
 
-	// Only the reader touches these.
-	req     pb.Request // the one being read
+	// Only the loop touches these.
+	input
 	watches map[uint64]*subscription
 	replays replay.Guard
 
@@ -59,66 +62,68 @@ type session struct {
 }
 
 func newSession(d *Frontend, conn net.Conn) *session {
-	return &session{
-		frontend: d,
-		conn:     conn,
-		in:       frame.NewReader(conn, readBuffer, frontend.Timeout),
-		out:      newOutbox(d.budget.Open(), conn, d.backend.Clock),
+	s := &session{frontend: d, conn: d.loop.NewConn(conn, false), from: conn.RemoteAddr(), ended: make(chan struct{})}
+	s.out = &outbox{conn: s.conn, account: d.budget.Open(), clock: d.backend.Clock}
+	return s
+}
+
+// open takes the hello, which costs a check of a signature, and only then gives the connection to the loop.
+func (s *session) open(conn net.Conn) {
+	in := frame.NewReader(conn, helloBuffer, 0)
+	silent := time.AfterFunc(frontend.Timeout, s.conn.Close)
+	err := s.greet(conn, in)
+	if silent.Stop(); err != nil {
+		turnAway(conn, s.explain(err), s.out.summed)
+	}
+	s.decoder = in.Decoder
+	if s.req.Reset(); err != nil || !s.conn.Start(s, in.ReadAhead()) {
+		if closed := func() { s.Closed(err) }; !s.frontend.loop.Post(closed) {
+			closed()
+		}
 	}
 }
 
-func (s *session) run() {
-	var writer sync.WaitGroup
-	hungUp := make(chan struct{})
-	writer.Go(func() {
-		if s.out.write() == nil {
-			select {
-			case <-hungUp:
-			case <-time.After(linger):
-			}
-		}
-		s.conn.Close()
-	})
-
-	err := s.read()
-	defer s.pass.Close()
-	s.mu.Lock()
-	s.leavePlace()
-	s.mu.Unlock()
-	s.dropWatches(func(*subscription) bool { return true })
+// explain returns what the goodbye should say of an error that has ended the client's input.
+func (s *session) explain(err error) error {
 	if errors.Is(err, api.ErrInvalid) {
-		s.frontend.log.Debug("refused a client", "from", s.conn.RemoteAddr(), "error", err)
+		s.frontend.log.Debug("refused a client", "from", s.from, "error", err)
 	} else if !errors.Is(err, api.ErrUnavailable) {
-		err = errUnfinished // or it has hung up, and won't hear
+		return errUnfinished // or it has hung up, and won't hear
 	}
-	s.out.finish(err)
-	io.Copy(io.Discard, s.conn)
-	close(hungUp)
-	writer.Wait()
+	return err
 }
 
-// read handles requests until the client hangs up or breaks the protocol.
-func (s *session) read() error {
-	if err := s.greet(); err != nil {
-		return err
-	}
-	for {
-		s.out.waitForRoom()
-		if err := s.readRequest(); err != nil {
-			return err
+// Sent writes the watches' events, and closes the connection after its goodbye.
+func (s *session) Sent(total int64) {
+	switch done := s.out.noteSent(total); {
+	case !done:
+		for sub := s.out.nextDue(); sub != nil; sub = s.out.nextDue() {
+			s.sendEvent(sub)
 		}
+	case s.hungUp:
+		s.conn.Close()
+	case !s.lingering:
+		s.lingering = true
+		time.AfterFunc(linger, s.conn.Close)
 	}
 }
 
-func (s *session) greet() error {
-	silent := time.AfterFunc(frontend.Timeout, func() { s.conn.Close() })
-	defer silent.Stop()
-	size, err := s.in.Next()
+// Closed frees all that the session holds.
+func (s *session) Closed(error) {
+	s.out.abandon()
+	s.stopReading(frontend.ErrStopping)
+	s.pass.Close()
+	s.frontend.remove(s)
+	close(s.ended)
+}
+
+func (s *session) greet(conn net.Conn, in *frame.Reader) error {
+	size, err := in.Next()
 	if err != nil {
 		return err
 	}
-	if size <= readBuffer {
-		if err := s.in.Request(&s.req); err != nil {
+	if size <= smallFrame {
+		if err := in.Request(&s.req); err != nil {
 			return err
 		}
 	}
@@ -132,13 +137,13 @@ func (s *session) greet() error {
 	// A server with credentials speaks only TLS, which already detects damage.
 	checksums := s.frontend.gate == nil
 	if checksums && hello.FrameChecksums {
-		s.in.RequireChecksums()
-		s.out.writer.summed.Store(true)
+		in.RequireChecksums()
+		s.out.requireChecksums()
 	}
 	if s.pass, err = s.frontend.gate.Connect(hello.Token, s.out.finish); err != nil {
 		return err
 	}
-	if err := connlimit.Of(s.conn).AdmitClient(); err != nil {
+	if err := connlimit.Of(conn).AdmitClient(); err != nil {
 		return err
 	}
 	s.objects = s.pass.Objects(s.frontend.backend)
@@ -166,19 +171,25 @@ func (s *session) greet() error {
 	}
 	s.advice = s.makeAdvice()
 	rand.Read(s.replays.Nonce[:])
-	s.out.send(reply{whole: &pb.Response{Id: s.req.Id, Advice: s.advice, TokenLifeMs: s.tokenLife(), FrameChecksums: checksums, Connection: s.replays.Nonce[:]}})
+	s.out.send(&pb.Response{Id: s.req.Id, Advice: s.advice, TokenLifeMs: s.tokenLife(), FrameChecksums: checksums, Connection: s.replays.Nonce[:]})
 	s.sendRoutes(nil)
 	return nil
 }
 
 func (s *session) tokenLife() uint64 { return uint64(s.pass.Life().Milliseconds()) }
 
-func (s *session) renewToken(req *pb.Request) error {
-	err := s.pass.Renew(req.Hello.GetToken())
-	if err == nil {
-		s.out.send(reply{whole: &pb.Response{Id: req.Id, TokenLifeMs: s.tokenLife()}})
-	}
-	return err
+// renewToken checks the signature off the loop. Later requests wait for it.
+func (s *session) renewToken(req *pb.Request) {
+	id, token := req.Id, strings.Clone(req.Hello.GetToken())
+	s.conn.Pause()
+	go func() {
+		defer s.conn.Resume()
+		if err := s.pass.Renew(token); err != nil {
+			s.refuse(id, err)
+		} else {
+			s.out.send(&pb.Response{Id: id, TokenLifeMs: s.tokenLife()})
+		}
+	}()
 }
 
 // advise tells the client about p, if that is news to it.
@@ -205,58 +216,18 @@ func (s *session) sendAdvice(hurry bool) {
 		return
 	}
 	s.advice, advice.Hurry = advice, hurry
-	s.out.send(reply{whole: &pb.Response{Advice: advice}})
-}
-
-func (s *session) readRequest() error {
-	size, err := s.in.Next()
-	if err != nil {
-		return err
-	}
-	// A frame that outgrows the read buffer is paid for while it arrives.
-	large := size > readBuffer
-	if large && !s.out.account.Take(size) {
-		id, err := s.in.Skip()
-		if err == nil && s.replays.Spend(id) {
-			s.refuse(id, frontend.ErrBusy)
-		} else if err == nil {
-			s.refuse(id, errReplayed)
-		}
-		return err
-	}
-	if large {
-		err = s.out.account.AwaitClient(s.conn.SetReadDeadline, func() error { return s.in.Request(&s.req) })
-		s.out.account.Give(size)
-	} else {
-		err = s.in.Request(&s.req)
-	}
-	if err != nil {
-		return err
-	}
-	if s.req.Id == 0 {
-		return fmt.Errorf("%w: a request needs an id", frame.ErrMalformed)
-	}
-	// A goodbye serves better than a refusal: the client comes back with a new
-	// token, and sends again all that was unanswered.
-	if err := s.pass.Valid(); err != nil {
-		return err
-	}
-	if err := s.start(&s.req, size+frontend.RequestCost); err != nil {
-		s.refuse(s.req.Id, err)
-	}
-	s.req.Reset() // don't keep a large frame alive while idle
-	return nil
+	s.out.send(&pb.Response{Advice: advice})
 }
 
 func (s *session) refuse(id uint64, err error) {
-	s.out.send(reply{id: id, result: api.Result{Err: err}})
+	s.out.sendResult(id, &api.Result{Err: err})
 }
 
 // start sets a request going, or returns why not.
 func (s *session) start(req *pb.Request, cost int) error {
 	switch req.Op {
 	case pb.Op_OP_PING:
-		s.out.send(reply{id: req.Id})
+		s.out.sendResult(req.Id, &api.Result{})
 		return nil
 	case pb.Op_OP_GET, pb.Op_OP_PUT, pb.Op_OP_DELETE, pb.Op_OP_UPDATE:
 		return s.startObject(req, cost)
@@ -268,7 +239,8 @@ func (s *session) start(req *pb.Request, cost int) error {
 		s.unwatch(req.Id)
 		return nil
 	case pb.Op_OP_AUTH:
-		return s.renewToken(req)
+		s.renewToken(req)
+		return nil
 	case pb.Op_OP_ADMIN:
 		return s.startAdmin(req, cost)
 	}

@@ -35,7 +35,7 @@ func (s *session) sendRoutes(old *api.ShardMap) {
 		return
 	}
 	if delta := mapDelta(old, s.shardMap); len(delta.Routes) > 0 {
-		s.out.send(reply{whole: &pb.Response{ShardMap: delta}})
+		s.out.send(&pb.Response{ShardMap: delta})
 	}
 }
 

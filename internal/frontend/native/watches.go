@@ -3,7 +3,6 @@ package native
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -17,8 +16,8 @@ var (
 	errWatchInUse     = fmt.Errorf("%w: a watch already has this id", api.ErrInvalid)
 )
 
-// subscription is one watch. It has at most one reply in the outbox, which takes
-// its event only as it is written. A slow client thus skips to the latest.
+// subscription is one watch. It is due in the outbox at most once, and its event is
+// taken only as it is written.
 type subscription struct {
 	id     uint64
 	name   string
@@ -26,11 +25,7 @@ type subscription struct {
 	ended  atomic.Bool
 	stop   func()
 	cost   int
-
-	// For a place.
-	session  *session
-	starting sync.Mutex
-	place    *watch.PlaceWatch
+	place  *watch.PlaceWatch // nil for an object
 }
 
 func (s *session) startWatch(req *pb.Request, cost int) error {
@@ -61,7 +56,10 @@ func (s *session) startWatch(req *pb.Request, cost int) error {
 
 func (s *session) subscribe(sub *subscription, req *pb.Request) (err error) {
 	if req.Op == pb.Op_OP_WATCH_PLACE {
-		return s.subscribeToPlace(sub)
+		if sub.place, err = s.frontend.hub.WatchPlace(sub.name, s.pass, func() { s.out.schedule(sub) }); err == nil {
+			sub.stop = sub.place.Stop
+		}
+		return err
 	}
 	sub.stop, err = s.frontend.hub.Watch(sub.name, int(req.Limit), s.pass, func(event *api.Result) { s.deliver(sub, event) })
 	return err
@@ -91,7 +89,15 @@ func (s *session) deliver(sub *subscription, event *api.Result) {
 		s.noteEnded(sub)
 	}
 	if sub.unsent.Swap(event) == nil {
-		s.out.send(reply{id: sub.id, watch: sub})
+		s.out.schedule(sub)
+	}
+}
+
+func (s *session) sendEvent(sub *subscription) {
+	if sub.place != nil {
+		s.sendBatch(sub)
+	} else {
+		s.out.sendResult(sub.id, sub.unsent.Swap(nil))
 	}
 }
 

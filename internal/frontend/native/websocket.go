@@ -18,7 +18,7 @@ func (d *Frontend) WebSocket(origins frontend.Origins) http.Handler {
 		if err != nil {
 			return // Accept has answered
 		}
-		d.serve(webSocketConn{websocket.NetConn(context.Background(), ws, websocket.MessageBinary), ws, frontend.ConnOf(r)})
+		<-d.serve(webSocketConn{websocket.NetConn(context.Background(), ws, websocket.MessageBinary), ws, frontend.ConnOf(r)})
 	})
 }
 

@@ -3,9 +3,7 @@ package frame
 import (
 	"bytes"
 	"errors"
-	"io"
 	"testing"
-	"testing/iotest"
 )
 
 func TestEveryFlippedBitIsCaught(t *testing.T) {
@@ -13,61 +11,37 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 	for bit := range 8 * len(good) {
 		bad := bytes.Clone(good)
 		bad[bit/8] ^= 1 << (bit % 8)
-		if _, _, err := NewReader(bytes.NewReader(bad), 64).Next(); !errors.Is(err, ErrDamaged) {
+		if _, _, _, err := Parse(bad); !errors.Is(err, ErrDamaged) {
 			t.Errorf("bit %d: %v", bit, err)
 		}
 	}
 }
 
-func TestQueueAllocatesNothingOnceWarm(t *testing.T) {
-	var q Queue
-	var out [][]byte
-	head, body := make([]byte, 40), make([]byte, 4096)
-	if n := testing.AllocsPerRun(100, func() {
-		q.Add(0, head, body, 0)
-		out = q.Encode(out[:0], 0, 1)
-		q.Reset()
-	}); n != 0 {
-		t.Errorf("%v allocations a frame", n)
-	}
-}
-
 // Whatever decodes must encode to the same bytes.
-func FuzzReader(f *testing.F) {
+func FuzzParse(f *testing.F) {
 	f.Add(Append(Append(nil, 0, nil), 1, make([]byte, 300)))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		r := NewReader(bytes.NewReader(b), 32)
-		var again []byte
-		for kind, payload, err := r.Next(); err == nil; kind, payload, err = r.Next() {
-			again = Append(again, kind, payload)
-			r.Ready()
-		}
-		if !bytes.HasPrefix(b, again) {
+		if kind, payload, size, _ := Parse(b); size > 0 && !bytes.Equal(b[:size], Append(nil, kind, payload)) {
 			t.Fatal("decoded what was not there")
 		}
 	})
 }
 
-func FuzzQueueToReader(f *testing.F) {
+func FuzzAFrameParsesOnceItIsWhole(f *testing.F) {
 	f.Add([]byte("head"), make([]byte, 600), uint8(1))
-	f.Add([]byte{}, []byte("small"), uint8(2))
-	f.Fuzz(func(t *testing.T, head, body []byte, cut uint8) {
-		const frames = 3
-		var q Queue
-		for i := range frames {
-			q.Add(Kind(i), head, body, 0)
-		}
-		split := int(cut) % (frames + 1)
-		wire := bytes.Join(q.Encode(q.Encode(nil, 0, split), split, frames), nil)
-		r := NewReader(iotest.HalfReader(bytes.NewReader(wire)), 64)
-		for i := range frames {
-			kind, payload, err := r.Next()
-			if err != nil || kind != Kind(i) || string(payload) != string(head)+string(body) {
-				t.Fatalf("frame %d: kind %d, %d bytes, %v", i, kind, len(payload), err)
+	f.Add([]byte{}, []byte{}, uint8(2))
+	f.Fuzz(func(t *testing.T, head, body []byte, k uint8) {
+		header := make([]byte, HeaderSize)
+		PutHeader(header, Kind(k), head, body)
+		wire := bytes.Join([][]byte{header, head, body}, nil)
+		for n := range wire {
+			if _, _, size, err := Parse(wire[:n]); size != 0 || err != nil {
+				t.Fatalf("%d of %d bytes gave %d, %v", n, len(wire), size, err)
 			}
 		}
-		if _, _, err := r.Next(); err != io.EOF || len(wire) != q.Bytes(frames) {
-			t.Fatalf("%d bytes for %d, then %v", len(wire), q.Bytes(frames), err)
+		kind, payload, size, err := Parse(append(wire, 0))
+		if err != nil || kind != Kind(k) || size != len(wire) || string(payload) != string(head)+string(body) {
+			t.Fatalf("kind %d, %d bytes, %v", kind, len(payload), err)
 		}
 	})
 }

@@ -136,6 +136,9 @@ func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.tcp.SyscallConn
 // CloseWrite is as for a TCP connection.
 func (c *Conn) CloseWrite() error { return c.tcp.CloseWrite() }
 
+// CloseDescriptor is for a caller that has duplicated it. The connection counts until Close.
+func (c *Conn) CloseDescriptor() error { return c.tcp.Close() }
+
 // Close may be called more than once.
 func (c *Conn) Close() error {
 	c.release(closed)

@@ -1,7 +1,6 @@
 package connlimit
 
 import (
-	"runtime"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -9,7 +8,6 @@ import (
 
 // dispatch gives slots to queued connections until the Limiter is closed.
 func (l *Limiter) dispatch() {
-	cores := runtime.GOMAXPROCS(0)
 	handshakes := rate.NewLimiter(rate.Limit(handshakesPerSecond*cores), 4*cores)
 	// Evictions are spread over the grace. Otherwise an attack that took every slot at
 	// once would free them only in bursts, and callers would wait out the gaps.

@@ -70,6 +70,9 @@ const (
 	maxPeerSources = 4096
 )
 
+// cores is what the process was given, before the server adds a processor for its event loop.
+var cores = runtime.GOMAXPROCS(0)
+
 // class orders connections by what is known of their source address. A lower class gets
 // slots first and is evicted last, so a flood from a few addresses delays only those.
 type class uint8
@@ -114,7 +117,7 @@ type Limiter struct {
 func New(secured bool) (_ *Limiter, err error) {
 	l := &Limiter{
 		secured: secured, wake: make(chan struct{}, 1),
-		accepts: rate.NewLimiter(rate.Limit(acceptsPerSecond*runtime.GOMAXPROCS(0)), 64),
+		accepts: rate.NewLimiter(rate.Limit(acceptsPerSecond*cores), 64),
 		sources: map[netip.Addr]int{}, peers: map[netip.Addr]bool{},
 	}
 	if secured {

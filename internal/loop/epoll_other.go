@@ -1,0 +1,5 @@
+//go:build !linux || noepoll
+
+package loop
+
+func newPoller(l *Loop) (poller, error) { return newIdler(l), nil }

@@ -1,0 +1,281 @@
+// Package loop is a server's event loop: one goroutine that serves many connections, and the node.
+//
+// Most of a small request's cost is wake-ups and system calls, not bytes. So the loop works in turns:
+//
+//  1. It finds the sockets that are ready, and reads each once.
+//  2. It gives what it read to the connections' handlers.
+//  3. It runs the functions that other goroutines have posted, and then its owner's work.
+//  4. It writes to each socket once, with all that the turn has queued for that socket.
+//
+// While it is busy it starts a turn at most every turnGap, so that each turn has more to do.
+// When turns take longer than that, other cores share steps 1 and 4, which include TLS.
+//
+// Handlers and posted functions run on the loop's goroutine, one at a time, and must not block.
+// journal/event-loop.md has the measurements.
+package loop
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// turnGap is the least time from the start of one turn to the next, while the loop is busy.
+	turnGap = 500 * time.Microsecond
+	// The loop is busy if it had busyEvents in the last busyWindow. With fewer, waiting would gather nothing.
+	busyWindow = 20 * turnGap
+	busyEvents = 60
+	// smoothing is the time over which Utilization is averaged.
+	smoothing = 100 * time.Millisecond
+
+	// A turn takes up to maxReady sockets from the poller, and they share framesPerTurn calls of Receive.
+	maxReady      = 256
+	framesPerTurn = 16 * maxReady
+)
+
+// Loop runs turns from Start until Close. Its methods are safe for concurrent use, except where they say.
+type Loop struct {
+	epoch  time.Time
+	poller poller
+	work   func() (wait time.Duration)
+	done   chan struct{}
+
+	mu      sync.Mutex
+	posted  []func()
+	dirty   []*Conn // have something to write, or a change of state
+	wakes   int     // calls of Wake since the last turn
+	asleep  bool    // the loop is waiting, and must be woken
+	closing bool
+
+	// The rest belongs to the loop's goroutine.
+	conns      map[*Conn]struct{}
+	peers      []*Conn // those of conns that are other servers'
+	ready      []*Conn // may have input
+	delayed    []*Conn // have output that is not yet due
+	spareConns []*Conn
+	sparePosts []func()
+	scratches  []*scratch // one for each goroutine that may read or write
+
+	began, ended time.Duration // the last turn
+	hurried      bool          // the last turn left work undone
+	windowEnd    time.Duration
+	events       int // in this window
+	busy         bool
+	share        float64
+	wait         time.Duration
+}
+
+// New returns a loop that queues what it is given until Start.
+func New() (*Loop, error) {
+	l := &Loop{epoch: time.Now().Add(-time.Second), done: make(chan struct{}), conns: map[*Conn]struct{}{}}
+	// One processor is left for the goroutines that are not the loop's.
+	for range max(1, min(runtime.GOMAXPROCS(0)-1, runtime.NumCPU())) {
+		l.scratches = append(l.scratches, new(scratch))
+	}
+	var err error
+	l.poller, err = newPoller(l)
+	return l, err
+}
+
+// Start runs the loop. work, which may be nil, is called in every turn, and says how soon it needs another.
+func (l *Loop) Start(work func() (wait time.Duration)) {
+	l.work = work
+	go l.run()
+}
+
+// Close runs what has been posted, closes every connection, and waits for the last turn. It needs Start.
+func (l *Loop) Close() {
+	l.mu.Lock()
+	l.closing = true
+	l.unlockAndWake()
+	<-l.done
+}
+
+// Now is monotonic, and above zero.
+func (l *Loop) Now() time.Duration { return time.Since(l.epoch) }
+
+// Post has f run on the loop, after every function posted before it. It reports false if the loop has
+// been closed. It never blocks, so each caller must bound how much it has posted.
+func (l *Loop) Post(f func()) bool {
+	l.mu.Lock()
+	open := !l.closing
+	if open {
+		l.posted = append(l.posted, f)
+	}
+	l.unlockAndWake()
+	return open
+}
+
+// Call posts f and waits for it. It must not be called from the loop.
+func (l *Loop) Call(f func()) bool {
+	ran := make(chan struct{})
+	if !l.Post(func() { f(); close(ran) }) {
+		return false
+	}
+	<-ran
+	return true
+}
+
+// Wake asks for a call of the owner's work.
+func (l *Loop) Wake() {
+	l.mu.Lock()
+	l.wakes++
+	l.unlockAndWake()
+}
+
+func (l *Loop) unlockAndWake() {
+	if l.asleep {
+		l.asleep = false
+		l.poller.wake() // under the lock, so that the poller can't have been closed
+	}
+	l.mu.Unlock()
+}
+
+// Utilization returns the share of recent time that went on turns, and how long an event
+// has had to wait for its turn on average. It may be called only from the loop.
+func (l *Loop) Utilization() (share float64, wait time.Duration) { return l.share, l.wait }
+
+func (l *Loop) run() {
+	defer close(l.done)
+	defer l.poller.close()
+	var next time.Duration
+	for closing := false; !closing; {
+		rested := l.await(next)
+		l.began = l.Now()
+		l.receive()
+		closing = l.runPosted()
+		next = l.began + time.Hour
+		if l.work != nil {
+			wait := l.work()
+			next = min(next, l.Now()+wait)
+		}
+		next = min(next, l.send())
+		l.measure(rested)
+	}
+	for c := range l.conns {
+		c.drop(ErrClosed)
+	}
+}
+
+// await returns when the next turn should begin, with the sockets that are ready in l.ready.
+// It reports how long it rested, during which events had to wait.
+func (l *Loop) await(deadline time.Duration) (rested time.Duration) {
+	hurried := l.hurried || len(l.ready) > 0
+	if l.busy && !hurried {
+		if rested = max(0, l.began+turnGap-l.ended); rested > 0 {
+			l.poller.rest(rested)
+		}
+	}
+	l.mu.Lock()
+	sleep := !l.busy && !hurried && !l.closing && len(l.posted)+len(l.dirty)+l.wakes == 0
+	l.asleep = sleep
+	l.mu.Unlock()
+	if !sleep {
+		deadline = 0
+	}
+	if l.hurried = l.poller.poll(deadline); l.hurried {
+		// More sockets are ready than a turn takes. Peers must not wait behind all the clients.
+		for _, c := range l.peers {
+			c.noteReadable()
+		}
+	}
+	if sleep {
+		l.mu.Lock()
+		l.asleep = false
+		l.mu.Unlock()
+	}
+	return rested
+}
+
+func (l *Loop) receive() {
+	conns := l.ready
+	l.ready, l.events = l.spareConns, l.events+len(conns)
+	l.transfer(conns, (*Conn).read)
+	for _, c := range conns {
+		c.deliver(max(1, framesPerTurn/len(conns)))
+	}
+	clear(conns)
+	l.spareConns = conns[:0]
+}
+
+func (l *Loop) runPosted() (closing bool) {
+	l.mu.Lock()
+	posted, closing := l.posted, l.closing
+	l.events += len(posted) + l.wakes
+	l.posted, l.wakes = l.sparePosts, 0
+	l.mu.Unlock()
+	for _, f := range posted {
+		f()
+	}
+	clear(posted)
+	l.sparePosts = posted[:0]
+	return closing
+}
+
+// send writes what is due, and returns when more will be.
+func (l *Loop) send() (next time.Duration) {
+	now := l.Now()
+	l.delayed = slices.DeleteFunc(l.delayed, func(c *Conn) bool {
+		if c.isDelayed = c.dueAt > now; !c.isDelayed {
+			l.events++
+			c.Wake()
+		}
+		return !c.isDelayed
+	})
+	l.mu.Lock()
+	conns := l.dirty
+	l.dirty = l.spareConns
+	l.mu.Unlock()
+	l.transfer(conns, (*Conn).flush)
+	for _, c := range conns {
+		c.flushed()
+	}
+	clear(conns)
+	l.spareConns = conns[:0]
+	next = now + time.Hour
+	for _, c := range l.delayed {
+		next = min(next, c.dueAt)
+	}
+	return next
+}
+
+// transfer reads or writes each of conns. That touches nothing but the connection, so
+// a loop that can't keep up has other goroutines take a part.
+func (l *Loop) transfer(conns []*Conn, io func(*Conn, *scratch)) {
+	workers := min(len(l.scratches), len(conns)/2)
+	if workers < 2 || l.wait < turnGap {
+		for _, c := range conns {
+			io(c, l.scratches[0])
+		}
+		return
+	}
+	var taken atomic.Int32
+	var left sync.WaitGroup
+	left.Add(len(conns))
+	work := func(s *scratch) {
+		for i := int(taken.Add(1)); i <= len(conns); i = int(taken.Add(1)) {
+			io(conns[i-1], s)
+			left.Done()
+		}
+	}
+	for _, s := range l.scratches[1:workers] {
+		go work(s)
+	}
+	work(l.scratches[0])
+	left.Wait() // for the connections, not for a goroutine that has yet to find a core
+}
+
+func (l *Loop) measure(rested time.Duration) {
+	now := l.Now()
+	elapsed, worked := float64(max(now-l.ended, 1)), float64(now-l.began)
+	weight, deaf := min(1, elapsed/float64(smoothing)), worked+float64(rested)
+	l.share += weight * (worked/elapsed - l.share)
+	l.wait += time.Duration(weight * (deaf*deaf/elapsed/2 - float64(l.wait)))
+	if l.ended = now; now >= l.windowEnd {
+		l.busy = l.events >= busyEvents && now < l.windowEnd+busyWindow
+		l.windowEnd, l.events = now+busyWindow, 0
+	}
+}

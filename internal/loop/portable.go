@@ -1,0 +1,144 @@
+package loop
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/bufpool"
+)
+
+// poller is how a loop waits. Only wake and adopt may be called from other goroutines.
+type poller interface {
+	// poll notes which connections are ready. If none is, it waits until the deadline or a wake.
+	// It reports whether it has left some for the next call.
+	poll(deadline time.Duration) (more bool)
+	// rest sleeps, whatever happens meanwhile.
+	rest(time.Duration)
+	wake()
+	// adopt takes over c's socket, or returns nil if it can't.
+	adopt(c *Conn) transport
+	close()
+}
+
+// idler is the poller of a system without epoll. It watches no socket, so every connection is a stream.
+type idler struct {
+	loop  *Loop
+	woken chan struct{}
+	timer *time.Timer
+}
+
+func newIdler(l *Loop) *idler { return &idler{l, make(chan struct{}, 1), time.NewTimer(0)} }
+
+func (p *idler) poll(deadline time.Duration) bool {
+	if wait := deadline - p.loop.Now(); wait > 0 {
+		p.timer.Reset(wait)
+		select {
+		case <-p.woken:
+		case <-p.timer.C:
+		}
+	}
+	return false
+}
+
+func (p *idler) wake() {
+	select {
+	case p.woken <- struct{}{}:
+	default:
+	}
+}
+
+func (*idler) rest(d time.Duration)  { time.Sleep(d) }
+func (*idler) adopt(*Conn) transport { return nil }
+func (p *idler) close()              { p.timer.Stop() }
+
+// streamRead is the most that TLS gives in one read.
+const streamRead = 16 << 10
+
+// stream is the transport for any net.Conn, such as a WebSocket. Goroutines do its waiting, and post to the loop.
+type stream struct {
+	c        *Conn
+	arrived  chan []byte // closed after readErr is set
+	readErr  error
+	notified atomic.Bool
+	closed   chan struct{}
+
+	// These belong to the loop.
+	reading, writing bool
+	writeErr         error
+}
+
+func newStream(c *Conn) *stream {
+	return &stream{c: c, arrived: make(chan []byte, c.share*readBytes/streamRead), closed: make(chan struct{})}
+}
+
+func (t *stream) watch(bool, bool) error {
+	if !t.reading {
+		t.reading = true
+		go t.readAll()
+	}
+	return nil
+}
+
+func (t *stream) readAll() {
+	readable := func() {
+		t.notified.Store(false)
+		t.c.moreIn = true // remembered, in case the connection is paused
+		t.c.noteReadable()
+	}
+	for buffer := make([]byte, streamRead); t.readErr == nil; {
+		var n int
+		n, t.readErr = t.c.conn.Read(buffer)
+		select {
+		case t.arrived <- bufpool.Clone(buffer[:n]):
+		case <-t.closed:
+			return
+		}
+		if t.readErr != nil {
+			close(t.arrived)
+		}
+		if !t.notified.Swap(true) {
+			t.c.loop.Post(readable)
+		}
+	}
+}
+
+func (t *stream) read(in []byte, _ *scratch) ([]byte, bool, error) {
+	for range readBytes / streamRead {
+		select {
+		case b, open := <-t.arrived:
+			if !open {
+				return in, false, t.readErr
+			}
+			in = append(bufpool.Grow(in, len(b)), b...)
+			bufpool.Put(b)
+		default:
+			return in, false, nil
+		}
+	}
+	return in, true, nil
+}
+
+func (t *stream) write(pieces [][]byte, _ *scratch) (bool, error) {
+	if len(pieces) == 0 {
+		return !t.writing && t.writeErr == nil, t.writeErr
+	}
+	var b []byte
+	for _, piece := range pieces {
+		b = append(bufpool.Grow(b, len(piece)), piece...)
+	}
+	t.writing = true
+	go func() {
+		_, err := t.c.conn.Write(b)
+		bufpool.Put(b)
+		t.c.loop.Post(func() {
+			t.writing, t.writeErr = false, err
+			t.c.noteWritable()
+		})
+	}()
+	return false, nil
+}
+
+func (t *stream) close() {
+	close(t.closed)
+	go t.c.conn.Close() // it may wait for the reader
+}
