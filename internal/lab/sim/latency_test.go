@@ -16,17 +16,17 @@ import (
 func BenchmarkLatency(b *testing.B) {
 	for _, op := range []counterOp{readCounter, writeCounter, addTo} {
 		for _, gap := range []time.Duration{5 * ms, 150 * ms} {
-			for _, event := range []string{"calm", "replaced", "dead", "stalled"} {
+			for _, event := range []string{"calm", "replaced", "dead", "stalled", "slow"} {
 				b.Run(fmt.Sprintf("%s/every=%v/%s", counterOpNames[op], gap, event), func(b *testing.B) {
 					var took []time.Duration
 					var sum time.Duration
-					messages := 0
+					messages, values := 0, 0
 					for run := range 30 {
 						w := newWorld(uint64(run), nil)
 						if err := w.try(func() { took = append(took, playLatency(w, op, gap, event, run%3)...) }); err != nil {
 							b.Fatal(err)
 						}
-						messages += w.shardMessages
+						messages, values = messages+w.shardMessages, values+w.valuesSent
 					}
 					slices.Sort(took)
 					for _, d := range took {
@@ -34,6 +34,8 @@ func BenchmarkLatency(b *testing.B) {
 					}
 					b.ReportMetric(sum.Seconds()*1000/float64(len(took)), "ms-mean")
 					b.ReportMetric(took[len(took)*99/100].Seconds()*1000, "ms-p99")
+					b.ReportMetric(took[len(took)*999/1000].Seconds()*1000, "ms-p99.9")
+					b.ReportMetric(float64(values)/float64(len(took)), "values/call")
 					b.ReportMetric(float64(messages)/float64(len(took)), "messages/call")
 				})
 			}
@@ -83,15 +85,19 @@ func playLatency(w *world, op counterOp, gap time.Duration, event string, region
 		w.after(w.upTo(gap), next)
 	}
 	w.runFor(time.Second)
-	switch w.shardMessages = 0; event {
+	switch w.shardMessages, w.valuesSent = 0, 0; event {
 	case "replaced":
 		w.drain(victim)
 	case "dead":
 		w.remove(victim, "dies")
 	case "stalled":
 		victim.proc.pause(250 * ms)
+	case "slow":
+		for _, id := range members.Members {
+			victim.route(id).calm += 250 * ms
+		}
 	}
 	w.runFor(4 * time.Second)
-	c.require(w.chains[0].installed.Has(victim.id) == (event == "calm" || event == "stalled"), "the event has not had its effect")
+	c.require(w.chains[0].installed.Has(victim.id) != (event == "replaced" || event == "dead"), "the event has not had its effect")
 	return took
 }

@@ -196,6 +196,7 @@ func (w *world) checkSend(p *process, to quorum.ServerID, e node.Envelope) {
 	switch m := e.Body.(type) {
 	case *register.Message:
 		w.shardMessages++
+		w.valuesSent += min(len(m.Value.Data), 1)
 		synced, votes = !w.syncedTag(p.disk, m.Name).Less(m.Held), true
 		if m.Inquiry != nil {
 			w.inquired[m.Inquiry.ID] = true

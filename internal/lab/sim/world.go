@@ -37,6 +37,7 @@ type world struct {
 	stormy        bool          // faults are being made
 	grain         time.Duration // timers run only at multiples of this, which makes long waits cheap
 	shardMessages int           // messages about shards so far
+	valuesSent    int
 
 	gcAt              time.Duration // when a round of tombstone GC last asked for anything
 	tombstonesDropped int
