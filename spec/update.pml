@@ -9,6 +9,12 @@
  *
  * Members 0, 1 and 2 are the old configuration. In the new one, 3 stands in for 2.
  *
+ * Sequencer 1 may be told of any proposal that its member can read only the tag.
+ *
+ * Here every outcome stays on record, and an update keeps its id. outcomes.pml has the window of
+ * outcomes, failed conditions, and the retry under a new id. Neither model has pages of outcomes,
+ * tombstone GC (create.pml), expiry (sweep.pml) or five copies. The turns among rivals only delay messages.
+ *
  * The whole model takes minutes. -DNO_HANDOVER leaves out the handover. -DONE_PROPOSAL leaves
  * out the plain write, and the first sequencer's second proposal.
  *
@@ -18,6 +24,7 @@
  *   NO_TRAVEL    promises and proposals are not copied by a fill
  *   MIXED_VIEWS  votes that were cast in different views make a quorum
  *   NO_REREAD    an adopted state that has no version is applied to an earlier read
+ *   LOST_VERSION a damaged proposal is passed over though no plain write has overwritten it
  *   EARLY_REPLY  the caller is answered before the version is stored
  */
 #define OLD 0
@@ -127,6 +134,16 @@ proctype Sequencer(byte ballot; byte u) {
 			promised[m] = ballot;
 			if
 			:: number[m] > adopted -> adopted = number[m]; produced = version[m]; out[0] = outcome0[m]; out[1] = outcome1[m]
+#ifdef LOST_VERSION
+			:: number[m] > adopted ->
+#else
+			:: number[m] > adopted && base / 4 > outcome0[m] / 4 -> /* its tag bounds its version */
+#endif
+				adopted = number[m]; produced = 0; out[0] = 0; out[1] = 0;
+				if
+				:: u == 0 -> goto refused /* and its ids */
+				:: else
+				fi
 			:: else
 			fi;
 			count()
@@ -173,8 +190,9 @@ proctype Sequencer(byte ballot; byte u) {
 	if
 	:: ballot == 1 -> atomic { produced = 0; mine++ }; propose()
 	:: else
-	fi
+	fi;
 #endif
+refused:
 }
 
 #ifndef ONE_PROPOSAL
