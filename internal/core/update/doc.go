@@ -35,5 +35,5 @@
 //   - An update is read for before it is proposed. A proposal that a later sequencer has to
 //     adopt is therefore never based on a stale version.
 //
-// spec/update.pml models this, and journal/read-modify-write.md has the reasons.
+// spec/update.pml and spec/outcomes.pml model this, and journal/read-modify-write.md has the reasons.
 package update

@@ -143,9 +143,8 @@ func (s *sequencer) awaitPage(p page, tag register.Tag) {
 	})
 }
 
-// readPage takes in a page's outcomes. It needs no quorum if this copy has the page, because a page never changes.
+// readPage takes in a page's outcomes.
 func (s *sequencer) readPage(p *page, done func()) {
-	name := pageName(s.name, p.number)
 	read := func(res register.Result) {
 		if res.Status != register.OK {
 			return
@@ -163,13 +162,7 @@ func (s *sequencer) readPage(p *page, done func()) {
 	}
 	if s.old(p.newest) { // so a page that no member can read holds updates up for one window at most
 		read(register.Result{})
-		return
+	} else {
+		s.reg.Read(pageName(s.name, p.number), register.Tag{}, s.deadline, read)
 	}
-	s.reg.Load(name, func(v register.Version) {
-		if len(v.Value.Data) > 0 {
-			read(register.Result{Version: v})
-		} else {
-			s.reg.Read(name, register.Tag{}, s.deadline, read)
-		}
-	})
 }
