@@ -143,6 +143,23 @@ groups:
           summary: "A sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#overload
 
+      - alert: TheseusExpiryLate
+        expr: max_over_time(theseus_expiry_overdue_seconds[2m]) > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has objects that should have expired {{ $value | humanizeDuration }} ago."
+          runbook: docs/runbook.md#deletes-are-piling-up
+
+      # Up to 64 stay in each copy for good.
+      - alert: TheseusTombstonesPilingUp
+        expr: theseus_tombstones > 100000 + 64 * theseus_copies and rate(theseus_tombstones_dropped_total[5m]) < deriv(theseus_tombstones[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} collects fewer than half of its new tombstones."
+          runbook: docs/runbook.md#deletes-are-piling-up
+
       - alert: TheseusClockWrong
         expr: abs(theseus_clock_error_seconds) > 2
         for: 5m

@@ -260,3 +260,29 @@ tests:
         exp_alerts:
           - exp_labels: {job: c, instance: s, severity: warning}
             exp_annotations: {summary: "The clock of s is 30s from the cluster's.", runbook: "docs/runbook.md#a-wrong-clock"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'theseus_expiry_overdue_seconds{job="c",instance="s"}', values: 40x60}
+      - {series: 'theseus_expiry_overdue_seconds{job="c",instance="t"}', values: 0.3x60}
+    alert_rule_test:
+      - alertname: TheseusExpiryLate
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: c, instance: s, severity: warning}
+            exp_annotations: {summary: "s has objects that should have expired 40s ago.", runbook: "docs/runbook.md#deletes-are-piling-up"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'theseus_copies{job="c",instance="s"}', values: 100x60}
+      - {series: 'theseus_tombstones{job="c",instance="s"}', values: 0+60000x60}
+      - {series: 'theseus_tombstones_dropped_total{job="c",instance="s"}', values: 0x60}
+      - {series: 'theseus_copies{job="c",instance="t"}', values: 100x60}
+      - {series: 'theseus_tombstones{job="c",instance="t"}', values: 200000x60}
+      - {series: 'theseus_tombstones_dropped_total{job="c",instance="t"}', values: 0+600000x60}
+    alert_rule_test:
+      - alertname: TheseusTombstonesPilingUp
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: c, instance: s, severity: warning}
+            exp_annotations: {summary: "s collects fewer than half of its new tombstones.", runbook: "docs/runbook.md#deletes-are-piling-up"}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
@@ -57,8 +58,11 @@ var allStates = []api.State{api.Waiting, api.Live, api.Leaving, api.Restarting, 
 func (r readings) ofSelf(out scrape) {
 	var self api.Report
 	var calls int64
+	var deletions node.Deletions
 	var work [background.Classes]background.Stats
-	if !r.event(func() { self, calls, work = r.report(), r.calls, r.node.BackgroundStats() }) {
+	if !r.event(func() {
+		self, calls, work, deletions = r.report(), r.calls, r.node.BackgroundStats(), r.node.Deletions()
+	}) {
 		return
 	}
 	out.gauge("theseus_info", "Who this server is.", 1, "id", self.ID, "region", self.Region, "cluster_id", r.ClusterID(), "release", self.Release)
@@ -71,6 +75,10 @@ func (r readings) ofSelf(out scrape) {
 	out.gauge("theseus_fullness_ratio", fullHelp, float64(self.DiskPercent)/100, "resource", "disk")
 	out.gauge("theseus_fullness_ratio", fullHelp, float64(self.NamesPercent)/100, "resource", "names")
 	out.gauge("theseus_names_bytes", "Estimated memory for the names held here, tombstones included.", float64(r.store.Space().NameBytes))
+	out.counter("theseus_expired_total", "Copies of objects that were deleted here after their time to live.", float64(deletions.Expired))
+	out.gauge("theseus_expiry_overdue_seconds", "How long ago the objects that are next to be deleted here fell due.", deletions.Overdue.Seconds())
+	out.gauge("theseus_tombstones", "Deleted objects that are still on record here.", float64(deletions.Tombstones))
+	out.counter("theseus_tombstones_dropped_total", "Tombstones that were collected here.", float64(deletions.Dropped))
 	out.gauge("theseus_clock_error_seconds", "How far this machine's clock is ahead of the cluster clock.", r.mesh.ClockError().Seconds())
 	for i, w := range work {
 		class := []string{"class", background.Class(i).String()}

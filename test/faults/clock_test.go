@@ -95,6 +95,11 @@ func TestUnreadObjectsExpireAfterEveryServerRestarted(t *testing.T) {
 	}
 	c.boot(servers...)
 	time.Sleep(time.Until(mortals[len(mortals)-1].latest.Add(expiryGrace)))
+	for _, s := range servers { // a listing or a read would itself have them deleted
+		if expired := c.metric(s, "theseus_expired_total"); int(expired) != len(mortals) {
+			t.Errorf("%v after their time, a server has deleted %.0f of %d objects", expiryGrace, expired, len(mortals))
+		}
+	}
 	for name, err := range db.List(bounded(t), "outage/") {
 		t.Fatalf("%s is listed %v after its time: %v", name, expiryGrace, err)
 	}

@@ -70,7 +70,9 @@ func awaitExpiry(t *testing.T, db *client.Client, mortals []mortal, upSince time
 						t.Errorf("the watcher of %s never saw it go: %v", m.name, err)
 					} else if event.Absent {
 						sawAbsence()
-						lags[i] = time.Since(m.latest)
+						if lags[i] = time.Since(m.latest); lags[i] > expiryGrace {
+							t.Errorf("the watcher of %s saw it go %v after its time", m.name, lags[i])
+						}
 						break
 					}
 				}

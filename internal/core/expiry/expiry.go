@@ -30,6 +30,13 @@ const (
 	Timeout = 2 * time.Second
 )
 
+// Host is the world as a schedule sees it.
+type Host interface {
+	update.Host
+	// Expired says that a client's object has been deleted after its time.
+	Expired()
+}
+
 // Register is what expiry needs of this member's copy. register.Replica explains each method.
 type Register interface {
 	View() quorum.View
@@ -44,7 +51,7 @@ type Register interface {
 // is in one of three queues, so that a backlog of slow work never delays quick work.
 type Schedule struct {
 	self    quorum.ServerID
-	host    update.Host
+	host    Host
 	reg     Register
 	updates *update.Member
 	feed    *feed.Feed
@@ -58,7 +65,7 @@ type Schedule struct {
 }
 
 // NewSchedule returns an empty schedule. Its owner must call Set whenever an object's latest version changes.
-func NewSchedule(self quorum.ServerID, host update.Host, reg Register, updates *update.Member, changes *feed.Feed) *Schedule {
+func NewSchedule(self quorum.ServerID, host Host, reg Register, updates *update.Member, changes *feed.Feed) *Schedule {
 	return &Schedule{self: self, host: host, reg: reg, updates: updates, feed: changes, byName: map[string]*expiry{}}
 }
 
@@ -85,6 +92,16 @@ func deleteIfExpiresAt(expires uint64) *update.Update {
 // Next is the Host.Time at which this copy next has something to expire.
 func (s *Schedule) Next() uint64 {
 	return min(s.toSweep.next(), s.contended.next(), s.records.next())
+}
+
+// Overdue is how long ago the next object that this copy will try to delete fell due, or zero.
+func (s *Schedule) Overdue() (late time.Duration) {
+	for _, q := range []expiryQueue{s.toSweep, s.contended} {
+		if now := s.host.Time(); len(q) > 0 && q[0].expires < now {
+			late = max(late, time.Duration(now-q[0].expires)*time.Microsecond)
+		}
+	}
+	return late
 }
 
 // Expiring counts the updates that Expire and ExpireRecords have started, and that have not finished.

@@ -56,6 +56,9 @@ func (s *Schedule) Set(name string, expires uint64) {
 	case e == nil && expires == 0, e != nil && e.expires == expires:
 		return
 	case expires == 0:
+		if e.queue != &s.records && e.expires <= s.host.Time() {
+			s.host.Expired()
+		}
 		delete(s.byName, name)
 		heap.Remove(e.queue, e.index)
 		return

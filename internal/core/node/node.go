@@ -29,6 +29,7 @@ type Node struct {
 	diskCheck   *diskCheck
 	amnesia     *amnesia
 	timeBound   *timeBound
+	deletions   Deletions // only its counters
 	clock       *jumpDetector
 	bootstrap   *bootstrap
 	replication *replication

@@ -128,9 +128,14 @@ func (s *shard) LoadSetAside(disk uint64, after string, done func(rescue.Page)) 
 }
 
 func (s *shard) SaveRecord(r reconfig.Record) { s.node.env.wrote(s.node.host.SaveRecord(s.id, r)) }
-func (s *shard) Remove(name string)           { s.node.env.wrote(s.node.host.Remove(s.id, name)) }
+func (s *shard) Expired()                     { s.node.deletions.Expired++ }
 func (s *shard) DropObjects()                 { s.node.env.wrote(s.node.host.DropObjects(s.id)) }
 func (s *shard) AfterSync(f func())           { s.node.env.AfterSync(f) }
+
+func (s *shard) Remove(name string) {
+	s.node.deletions.Dropped++
+	s.node.env.wrote(s.node.host.Remove(s.id, name))
+}
 
 func (s *shard) KeepLogRecord(r votelog.Record) { s.node.host.KeepLogRecord(s.id, r) }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -48,6 +49,24 @@ func (n *Node) Holding() (shards int, bytes int64) { return n.shards.holding() }
 
 // ViewsEntered counts the changes of view, over all shards. A jump counts once.
 func (n *Node) ViewsEntered() uint64 { return n.directory.entered }
+
+// Deletions is how a server is keeping up with expiry and with tombstone GC.
+type Deletions struct {
+	Expired, Dropped uint64 // objects and tombstones, since the start
+	Tombstones       int
+	Overdue          time.Duration // the most of any copy's
+}
+
+// Deletions looks at every copy.
+func (n *Node) Deletions() Deletions {
+	d := n.deletions
+	for _, s := range n.shards.all {
+		if s.Serves() {
+			d.Tombstones, d.Overdue = d.Tombstones+s.Copy().Tombstones(), max(d.Overdue, s.Copy().Expiry.Overdue())
+		}
+	}
+	return d
+}
 
 // Relayed counts the operations of this server's clients that it had to send to another.
 func (n *Node) Relayed() uint64 { return n.router.relayed }

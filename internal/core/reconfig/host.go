@@ -12,6 +12,7 @@ import (
 // Host is the world as one shard sees it. Changes to the disk apply in order.
 type Host interface {
 	register.Host
+	Expired() // see expiry.Host
 	update.Host
 
 	// Tell is Send for this package's messages.
