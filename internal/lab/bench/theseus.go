@@ -54,7 +54,7 @@ func ConnectTo(target, folder string, routing bool) load.Connect {
 			return nil, err
 		}
 		if routing {
-			opts = append(opts, client.WithRouting())
+			opts = append(opts, client.WithRouting(), client.Unordered()) // an application server, whose callers are independent
 		}
 		c.Client, err = client.Dial(ctx, target, append(opts, client.WithRegion(region), client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			defer func() { c.dialled.Store(new(time.Now())) }()
