@@ -65,6 +65,7 @@ Run logs are in [results](../results/README.md). Older entries may use names tha
 | [test-changes](test-changes.md) | every change to a fault test, and its review |
 | [checking-histories](checking-histories.md) | an exact check of a million operations |
 | [measuring](measuring.md) | the load generator |
+| [client-cost](client-cost.md) | two attempts to make the Go client cheaper, and why neither stayed |
 | [comparing-with-etcd](comparing-with-etcd.md) | giving etcd a fair deal |
 | [speed-targets](speed-targets.md) | each miss, and the attempts on it |
 | [scaling-up](scaling-up.md) | from one machine to sixty |

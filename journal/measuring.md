@@ -83,3 +83,10 @@ Tried again once drains were cheaper (c5cf9c6), on two pinned cores. All five ru
 It stayed at 128 for a while, since a laptop is often contended. But that was the same verdict on an easier task, so the demo is back at its first size: 2,048 shards
 and 600 operations a second. Three runs at `6fe5893`, on two pinned cores of a shared machine, all passed, with drains of 2.5 to 3.5 s and a p99 of 128 to 132 ms.
 It was not run again on contended cores.
+
+## Costs, slow servers and HdrHistogram
+
+- **System calls and context switches** come from the kernel, not from the server, so that any build can be measured. In one run the report gave 9.13 and 1.58 for an operation, and `perf stat` 9.11 and 1.58.
+- **Half a CPU** is SIGSTOP for 5 ms in every 10, and **a slow disk** is a sleep after each sync. Control groups would be truer, but need root. Nor would they confine a slow disk to one server where all share a file system's journal.
+- **HdrHistogram** replaced our own. Its counts are dense, so a histogram takes 15 KB, and an hour's run up to 650 MB of them. That is why a server's clients get one only while a fault lasts.
+- **`connect-storm.json` is too much for one machine.** In two runs of two the generator fell tens of seconds behind, and the clients that were already connected failed. Those runs don't say whose fault it was.
