@@ -42,8 +42,6 @@ type Heartbeat struct {
 	Probe     bool              // asks for a heartbeat in return
 	Available bool              // the sender would accept an invitation to stand in
 	SyncLag   time.Duration     // how long the sender's syncs are taking, if that is long
-	// ReadsQueue says that reads have lately had to wait at the sender, so work that nobody waits for should yield.
-	ReadsQueue bool
 }
 
 // Detector is what one server has heard from its peers. Every method that takes

@@ -16,8 +16,6 @@ type admitter struct {
 	polling  bool
 	refused  uint64
 	queuedAt time.Duration // when a request had last waited for leastQueueing; zero if never
-	// readQueuedAt is when a read last had to wait at all, or zero.
-	readQueuedAt time.Duration
 }
 
 // source is where a request came from.
@@ -113,9 +111,6 @@ func (a *admitter) advance() (queued int) {
 		if l.Waited(now) >= leastQueueing {
 			a.queuedAt = now
 		}
-		if i%2 == 0 && l.Queued() > 0 {
-			a.readQueuedAt = now
-		}
 		l.Expire(now)
 		busy[i] = l.Queued() == 0 || a.host.Busy(i%2 == 1)
 	}
@@ -137,6 +132,3 @@ func (a *admitter) advance() (queued int) {
 	}
 	return queued
 }
-
-// readsQueue reports whether reads have had to wait within the last yieldFor.
-func (a *admitter) readsQueue() bool { return a.readQueuedAt != 0 && a.Now()-a.readQueuedAt < yieldFor }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -28,25 +29,21 @@ func sweepWindow(roundTrip time.Duration) int {
 // backlogPollEvery is how soon more expiries are started, while more are waiting.
 const backlogPollEvery = 10 * time.Millisecond
 
-// Nobody can tell when an object goes that nobody watches or reads. So while reads queue at this
-// server or at a peer, which must store every tombstone too, such objects are swept slowly.
+// Nobody can tell when an object goes that nobody watches or reads, so sweeping those is background work.
 const (
-	yieldFor      = 300 * time.Millisecond // after a read has queued; longer than the gap between heartbeats
-	yieldingSweep = 128                    // objects for each tick
-	// maxYield bounds the backlog under a lasting load. Sweeps that have been behind
-	// for so long don't yield for as long again, and until they have caught up.
-	maxYield = 10 * time.Second
+	sweepSlice = 256 // objects
+	// mostOverdue bounds the backlog under a lasting load, in microseconds. A shard that is further behind is urgent.
+	mostOverdue = uint64(10 * time.Second / time.Microsecond)
 )
 
 // expirer has this server's voting copies delete the objects whose time to live is over.
 type expirer struct {
 	*env
-	ticker     *ticker
-	shards     *shardTable
-	admitter   *admitter
-	polling    bool
-	peerQueued time.Duration // when a peer last reported that its reads queue; zero if never
-	behindFrom time.Duration // since when sweeps have been left for later, or zero
+	ticker  *ticker
+	shards  *shardTable
+	polling bool
+	waiting bool // a slice is waiting for its turn
+	behind  bool // the last slice left some that are due
 }
 
 // scheduled notes the expiry of a version that has just been stored.
@@ -56,61 +53,58 @@ func (x *expirer) scheduled(at uint64) {
 	}
 }
 
-// tick reports whether another expiry is due soon.
-func (x *expirer) tick() (soon bool) { return x.run(yieldingSweep) }
-
 func (x *expirer) runSoon() {
 	if !x.polling {
 		x.polling = true
 		x.After(backlogPollEvery, func() {
 			x.polling = false
-			x.run(0)
+			x.run()
 		})
 	}
 }
 
-// run starts as much as there is room for. If it has to yield, it sweeps only so many objects that aren't urgent.
-func (x *expirer) run(ifYielding int) (soon bool) {
+// run starts what is urgent, and reports whether another expiry is due soon.
+func (x *expirer) run() (soon bool) {
 	w := x.survey()
 	due := slices.Concat(w.urgent, w.others)
 	if len(due) == 0 {
-		x.noteBacklog(false)
 		return w.soon
 	}
-	room, updateRoom := sweepWindow(due[0].Copy().Updates.QuorumRoundTrip())-w.sweeping, maxExpiring-w.updating
-	started, backlog := sweep(w.urgent, min(room, maxSweptAtOnce))
-	room = min(room-urgentRoom, maxSweptAtOnce) - started
-	yielding := x.mustYield()
-	if yielding {
-		room = min(room, ifYielding)
+	_, backlog := sweep(w.urgent, min(w.room(due[0]), maxSweptAtOnce))
+	if x.behind = x.behind && len(w.others) > 0; len(w.others) > 0 {
+		x.sweepInTurn()
 	}
-	_, more := sweep(w.others, room)
-	x.noteBacklog(more)
+	updateRoom := maxExpiring - w.updating
 	for _, s := range due {
 		updateRoom -= s.Copy().Expiry.Expire(min(updateRoom, maxExpiring/2))
 	}
-	for i := 0; i < len(due) && !backlog && !more; i++ { // no client waits for these
+	for i := 0; i < len(due) && !backlog && !x.behind; i++ { // no client waits for these
 		updateRoom -= due[i].Copy().Expiry.ExpireRecords(min(updateRoom-maxExpiring/2, maxExpiring/4))
 	}
-	if backlog || more && !yielding || updateRoom <= maxExpiring/2 {
+	if backlog || updateRoom <= maxExpiring/2 {
 		x.runSoon()
 	}
 	return true
 }
 
-func (x *expirer) mustYield() bool {
-	now := x.Now()
-	queued := x.admitter.readsQueue() || x.peerQueued != 0 && now-x.peerQueued < yieldFor
-	return queued && (x.behindFrom == 0 || now-x.behindFrom < maxYield)
-}
-
-func (x *expirer) noteBacklog(behind bool) {
-	switch since := x.Now() - x.behindFrom; {
-	case behind && x.behindFrom == 0:
-		x.behindFrom = x.Now()
-	case !behind && (since < maxYield || since > 2*maxYield):
-		x.behindFrom = 0
+// sweepInTurn sweeps a slice of the objects that aren't urgent, and goes on while there are more.
+func (x *expirer) sweepInTurn() {
+	if x.waiting {
+		return
 	}
+	x.waiting = true
+	x.background.Submit(background.Routine, func() background.Work {
+		w, started := x.survey(), 0
+		if x.waiting = false; len(w.others) > 0 {
+			started, x.behind = sweep(w.others, min(w.room(w.others[0])-urgentRoom, sweepSlice))
+		}
+		if x.behind && started > 0 {
+			x.sweepInTurn()
+		} else if x.behind {
+			x.runSoon()
+		}
+		return background.Work{Objects: started * x.shards.config.Copies()} // each member stores a tombstone
+	})
 }
 
 // expiryWork is what the copies have to expire, and have under way.
@@ -120,10 +114,14 @@ type expiryWork struct {
 	soon               bool // more is about to fall due
 }
 
-// survey takes the shards as urgent that watchers or reads are waiting for. Then come
-// those in which it is this server's turn, and the rest.
+func (w expiryWork) room(s *shard) int {
+	return sweepWindow(s.Copy().Updates.QuorumRoundTrip()) - w.sweeping
+}
+
+// survey takes the shards as urgent that watchers or reads are waiting for, or that are far behind.
+// Then come those in which it is this server's turn, and the rest.
 func (x *expirer) survey() (w expiryWork) {
-	var watched, read, own, rest []*shard
+	var watched, read, overdue, own, rest []*shard
 	now := x.host.Time()
 	for _, s := range x.shards.all {
 		c := s.Copy()
@@ -139,16 +137,18 @@ func (x *expirer) survey() (w expiryWork) {
 			watched = append(watched, s)
 		case c.Expiry.Awaited():
 			read = append(read, s)
+		case next+mostOverdue < now:
+			overdue = append(overdue, s)
 		case c.Expiry.Turn(s.turnKey()) == 0:
 			own = append(own, s)
 		default:
 			rest = append(rest, s)
 		}
 	}
-	for _, shards := range [][]*shard{watched, read, own, rest} { // so that a backlog in one doesn't hold up the rest
+	for _, shards := range [][]*shard{watched, read, overdue, own, rest} { // so that a backlog in one doesn't hold up the rest
 		x.rand.Shuffle(len(shards), func(i, j int) { shards[i], shards[j] = shards[j], shards[i] })
 	}
-	w.urgent, w.others = slices.Concat(watched, read), slices.Concat(own, rest)
+	w.urgent, w.others = slices.Concat(watched, read, overdue), slices.Concat(own, rest)
 	return w
 }
 

@@ -88,7 +88,7 @@ func (h *heartbeats) excused(id quorum.ServerID) bool {
 }
 
 func (h *heartbeats) send(to quorum.ServerID, probe bool) {
-	h.host.Send(to, Envelope{Body: &detector.Heartbeat{Silent: h.silent, Probe: probe, Available: h.backfill.available(), SyncLag: h.syncLag(), ReadsQueue: h.admitter.readsQueue()}})
+	h.host.Send(to, Envelope{Body: &detector.Heartbeat{Silent: h.silent, Probe: probe, Available: h.backfill.available(), SyncLag: h.syncLag()}})
 }
 
 // receive answers a probe, and reports whether the heartbeat accuses a peer anew.

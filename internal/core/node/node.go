@@ -71,7 +71,7 @@ func New(cfg Config, host Host) *Node {
 	n.heartbeats = &heartbeats{env: e, admitter: n.admitter, Detector: detector.New(cfg.SilenceTimeout), members: n.members, shards: n.shards, backfill: n.backfill, outdated: true}
 	n.mover.regions = n.heartbeats
 	n.failover = &failover{env: e, heartbeats: n.heartbeats, members: n.members, shards: n.shards}
-	n.expirer = &expirer{env: e, ticker: n.ticker, shards: n.shards, admitter: n.admitter}
+	n.expirer = &expirer{env: e, ticker: n.ticker, shards: n.shards}
 	n.coordinator = &coordinator{env: e, members: n.members, admitter: n.admitter, timeBound: n.timeBound, expirer: n.expirer}
 	n.router = &router{env: e, members: n.members, coordinator: n.coordinator, admitter: n.admitter, calls: map[uint64]*call{}}
 	n.coordinator.router = n.router
@@ -127,7 +127,7 @@ func (n *Node) onTick(stalled bool) (soon bool) {
 		n.antiEntropy.rotate()
 		soon = n.handoff.Tick(n.leaving) || soon
 		soon = n.amnesia.announce() || soon
-		soon = n.expirer.tick() || soon
+		soon = n.expirer.run() || soon
 	} else {
 		n.directory.askForCluster()
 	}
@@ -191,9 +191,6 @@ func (n *Node) Receive(from quorum.ServerID, e Envelope) {
 			}
 		}
 	case *detector.Heartbeat:
-		if m.ReadsQueue {
-			n.expirer.peerQueued = n.env.Now()
-		}
 		if n.heartbeats.receive(from, m) {
 			n.failover.review()
 		}

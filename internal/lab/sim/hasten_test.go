@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	heartbeats "github.com/theseus-mem/theseus/internal/core/detector"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -80,8 +79,8 @@ func TestSweepsThatMeetAnObjectionHoldUpNoRead(t *testing.T) {
 	})
 }
 
-// Server 2 keeps reporting that its reads queue. The objects are all in one shard, and nobody watches them.
-func TestAMassExpiryYieldsToReads(t *testing.T) {
+// The servers have little room for background work. The objects are all in one shard, and nobody watches them.
+func TestAMassExpiryIsPacedAndHoldsUpNoRead(t *testing.T) {
 	t.Parallel()
 	play(t, func(s scene) {
 		const objects = 3000
@@ -105,14 +104,6 @@ func TestAMassExpiryYieldsToReads(t *testing.T) {
 				s.runFor(20 * ms)
 			}
 		}
-		var report func()
-		report = func() {
-			for _, m := range s.machines {
-				m.proc.run(func() { m.proc.node.Receive(2, node.Envelope{Body: &heartbeats.Heartbeat{ReadsQueue: true}}) })
-			}
-			s.after(200*ms, report)
-		}
-		report()
 		s.runFor(due + 300*ms - s.now)
 		s.require(left() > objects/2, "the sweeps have not yielded")
 
@@ -128,5 +119,22 @@ func TestAMassExpiryYieldsToReads(t *testing.T) {
 		s.require(gone == objects/10, "reads have waited for the backlog")
 		s.runFor(3 * time.Second)
 		s.require(left() == 0, "the sweeps have stopped")
+	})
+}
+
+// Other background work takes every server's whole rate, for days.
+func TestSweepsYieldOnlyForAWhile(t *testing.T) {
+	play(t, func(s scene) {
+		p := s.listener(1)
+		p.run(func() {
+			p.node.Do(node.Request{Op: node.Update, Name: "mass/0", Update: &update.Update{Action: update.Add, TTL: time.Second}, Timeout: time.Second}, func(node.Reply) {})
+		})
+		for _, p := range s.running() {
+			p.run(func() { p.node.Background(1<<40, func() {}) })
+		}
+		s.runFor(9 * time.Second)
+		s.require(!p.disk.others["mass/0"].Value.Deleted, "the sweep has not yielded")
+		s.runFor(3 * time.Second)
+		s.require(p.disk.others["mass/0"].Value.Deleted, "the sweep has yielded for too long")
 	})
 }

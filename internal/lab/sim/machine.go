@@ -46,7 +46,7 @@ func (w *world) start(m *machine) {
 	cfg := node.Config{ID: m.id, Region: m.region, Boot: boot, Restarted: d.lineage != nil,
 		ClusterConfig: d.clusterConfig, Records: map[quorum.Shard]reconfig.Record{}, Ledger: d.ledger, TimeBound: d.timeBound, Limits: &w.mix.Limits, SilenceTimeout: w.mix.Silence}
 	rate := float64(w.mix.CopyRate)
-	cfg.Background = background.Limits{Least: rate * 3 / 4, First: rate, Most: rate * 5 / 4}
+	cfg.Background = background.Limits{Least: rate * 3 / 4, First: rate, Most: rate * 5 / 4, PerObject: int(rate) >> 12, PerHandover: int(rate) >> 9}
 	cfg.SetAside = m.setAsideCopies()
 	for s, r := range d.records {
 		cfg.Records[quorum.Shard(s)] = r

@@ -14,11 +14,12 @@
 package peerpb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -230,9 +231,7 @@ type Heartbeat struct {
 	Probe     bool                   `protobuf:"varint,2,opt,name=probe,proto3" json:"probe,omitempty"`
 	Available bool                   `protobuf:"varint,3,opt,name=available,proto3" json:"available,omitempty"`
 	// How long the sender's syncs are taking, if that is long.
-	SyncLagMs uint32 `protobuf:"varint,7,opt,name=sync_lag_ms,json=syncLagMs,proto3" json:"sync_lag_ms,omitempty"`
-	// Reads have lately had to wait at the sender, so work that nobody waits for should yield.
-	ReadsQueue    bool `protobuf:"varint,8,opt,name=reads_queue,json=readsQueue,proto3" json:"reads_queue,omitempty"`
+	SyncLagMs     uint32 `protobuf:"varint,7,opt,name=sync_lag_ms,json=syncLagMs,proto3" json:"sync_lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,13 +292,6 @@ func (x *Heartbeat) GetSyncLagMs() uint32 {
 		return x.SyncLagMs
 	}
 	return 0
-}
-
-func (x *Heartbeat) GetReadsQueue() bool {
-	if x != nil {
-		return x.ReadsQueue
-	}
-	return false
 }
 
 type Register struct {
@@ -2767,14 +2759,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x0enext_stand_ins\x18\x05 \x03(\v2\x15.theseus.peer.StandInR\fnextStandIns\"/\n" +
 	"\aStandIn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\x06R\x05owner\"\x98\x01\n" +
+	"\x05owner\x18\x02 \x01(\x06R\x05owner\"w\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06silent\x18\x01 \x03(\x06R\x06silent\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x1c\n" +
 	"\tavailable\x18\x03 \x01(\bR\tavailable\x12\x1e\n" +
-	"\vsync_lag_ms\x18\a \x01(\rR\tsyncLagMs\x12\x1f\n" +
-	"\vreads_queue\x18\b \x01(\bR\n" +
-	"readsQueue\"\xa3\x06\n" +
+	"\vsync_lag_ms\x18\a \x01(\rR\tsyncLagMs\"\xa3\x06\n" +
 	"\bRegister\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
