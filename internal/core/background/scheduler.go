@@ -57,9 +57,13 @@ const (
 	mostDiskQueue = 2 << 20
 	// Queues in the network or at a peer show only in latency, as so much more than usual.
 	mostSlowdown = 1.1
+	// usualOver is the intervals over which the usual latency is averaged. That is longer than a drain.
+	usualOver = 256
 
 	// burst is the unused time that a class carries over, so that a late timer doesn't lower its rate.
 	burst = 10 * time.Millisecond
+	// quantum is the cost of about a millisecond, which clients may have to wait behind.
+	quantum = 256 << 10
 )
 
 // Clock is the time and the timers of the Scheduler's server.
@@ -81,7 +85,7 @@ type Scheduler struct {
 	ops     int
 	latency time.Duration // their sum
 
-	usualLatency time.Duration // the mean, while there is little background work
+	usualLatency time.Duration
 }
 
 type queue struct {
@@ -115,14 +119,16 @@ func (s *Scheduler) Submit(c Class, run func() Work) {
 	}
 }
 
+// release runs the slices that have been paid for, up to a quantum. Any more wait for another event.
 func (s *Scheduler) release(c Class) {
 	q, now := &s.queues[c], s.clock.Now()
-	cost := s.Cost(q.slices[0].run()) // it is still queued, so a slice that it submits starts no second timer
-	q.freeAt = max(q.freeAt, now-burst) + time.Duration(float64(cost)/s.Rate(c)*float64(time.Second))
-	q.done, s.spent = q.done+int64(cost), s.spent+cost
-	q.slices[0] = slice{}
-	if q.slices = q.slices[1:]; len(q.slices) > 0 {
-		s.clock.After(q.freeAt-now, func() { s.release(c) })
+	for spent := 0; len(q.slices) > 0 && q.freeAt <= now && spent < quantum; q.slices = q.slices[1:] {
+		cost := s.Cost(q.slices[0].run()) // it is still queued, so a slice that it submits starts no second timer
+		q.freeAt = max(q.freeAt, now-burst) + time.Duration(float64(cost)/s.Rate(c)*float64(time.Second))
+		q.done, s.spent, spent, q.slices[0] = q.done+int64(cost), s.spent+cost, spent+cost+1, slice{}
+	}
+	if len(q.slices) > 0 {
+		s.clock.After(max(q.freeAt-now, time.Microsecond), func() { s.release(c) })
 	}
 }
 
@@ -148,18 +154,17 @@ func (s *Scheduler) NoteLatency(took time.Duration) { s.ops, s.latency = s.ops+1
 func (s *Scheduler) Adjust(p Pressure, needed [Classes]float64) {
 	mean := s.latency / time.Duration(max(s.ops, 1))
 	slow := s.usualLatency > 0 && float64(mean-mostWait) > mostSlowdown*float64(s.usualLatency)
-	idle := !s.waiting() && float64(s.spent) < s.limits.Least*Interval.Seconds()/2
 	switch {
-	case slow && !idle, p.Busy > mostBusy, p.Wait > mostWait, p.DiskQueue > mostDiskQueue:
+	case slow && s.waiting(), p.Busy > mostBusy, p.Wait > mostWait, p.DiskQueue > mostDiskQueue:
 		s.spare = max(s.spare*0.7, s.limits.Least)
 	case s.waiting():
 		s.spare = min(s.spare*1.15, s.limits.Most)
-	case idle:
+	default: // what was spare a while ago may not be so now
 		s.spare += (s.limits.First - s.spare) / 16
 	}
-	if idle && s.ops > 0 {
+	if s.ops > 0 {
 		s.usualLatency = cmp.Or(s.usualLatency, mean)
-		s.usualLatency += (mean - s.usualLatency) / 32
+		s.usualLatency += (mean - s.usualLatency) / usualOver
 	}
 	for c := range s.queues {
 		s.queues[c].needed = needed[c]

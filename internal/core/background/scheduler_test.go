@@ -40,7 +40,7 @@ func (s *server) keepBusy(c Class) {
 // rates runs for 10 s, and returns each class's megabytes a second in the second half.
 func (s *server) rates(needed float64, feel func() Pressure) (rates [Classes]int64) {
 	var before [Classes]Stats
-	for began := s.now; s.now < began+10*time.Second; s.now += time.Millisecond {
+	for began := s.now; s.now < began+10*time.Second; s.now += time.Millisecond / 2 {
 		if s.now%Interval == 0 {
 			s.Adjust(feel(), [Classes]float64{Urgent: needed})
 		}

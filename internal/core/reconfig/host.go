@@ -91,8 +91,8 @@ const (
 
 	// gcTimeout is how long a step of a tombstone GC may take.
 	gcTimeout = 10 * time.Second
-	// gcPause follows each page of a tombstone GC, and leaves most of the time to clients.
-	gcPause = 20 * time.Millisecond
+	// namesPerObject is how many names a tombstone GC handles for the cost of copying one object.
+	namesPerObject = 8
 	// warmingFor is how long tombstone GC is put off after each IsWarming.
 	warmingFor = 8 * time.Second
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -76,7 +77,7 @@ func (s *Shard) holdNextPage(b *tombstoneGC, page []register.Entry) {
 	}
 	switch s.beginGCStep(b); {
 	case b.more && len(page) <= size/2:
-		s.after(gcPause, func() { s.holdNextPage(b, page) })
+		s.inTurn(size, func() { s.holdNextPage(b, page) })
 	case len(page) > 0:
 		b.pages = append(b.pages, page)
 		s.tellAll(members, &Message{Kind: Hold, ID: b.id, Entries: page})
@@ -183,13 +184,21 @@ func (s *Shard) finishTombstoneGC() {
 
 func (s *Shard) forgetNextPage(b *tombstoneGC) {
 	if len(b.pages) == 0 {
-		s.tombstoneGC = nil
+		s.after(3*retireAfter, func() { s.tombstoneGC = nil }) // another round would cancel the members' second tries
 		return
 	}
 	s.beginGCStep(b)
 	s.tellAll(b.config.Members, &Message{Kind: Forget, Entries: b.pages[0]})
 	b.pages = b.pages[1:]
-	s.after(gcPause, func() { s.forgetNextPage(b) })
+	s.inTurn(s.host.Limits().GCBatch, func() { s.forgetNextPage(b) })
+}
+
+// inTurn goes through a page of names as background work.
+func (s *Shard) inTurn(names int, f func()) {
+	s.PaceInEra(func() background.Work {
+		f()
+		return background.Work{Objects: names / namesPerObject}
+	})
 }
 
 // forget is a member's part in step 3. The fence is written before the removals.
