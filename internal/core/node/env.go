@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
 // env is what every part of a node shares: the server's identity, the world
@@ -21,6 +22,12 @@ type env struct {
 	seq    uint64 // see unique
 	rand   *rand.Rand
 	limits *limits.Limits
+
+	outgoing struct { // see lend
+		message register.Message
+		request Request
+		reply   Reply
+	}
 
 	background *background.Scheduler
 }

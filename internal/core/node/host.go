@@ -40,8 +40,8 @@ type Host interface {
 
 // Network carries envelopes at most once, perhaps late and out of order.
 type Network interface {
-	// Send reports false if e was certainly not sent. The node doesn't change
-	// e afterwards, nor anything that it has received.
+	// Send reports false if e was certainly not sent. A Body that is a *register.Message,
+	// *Request or *Reply is lent for the call. The node changes nothing that it has received.
 	Send(to quorum.ServerID, e Envelope) bool
 	// Connect opens a link, so that the peer can check this server's disk.
 	Connect(to quorum.ServerID)

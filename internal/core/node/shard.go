@@ -105,8 +105,17 @@ func (s *shard) post(to quorum.ServerID, body any, withView bool) bool {
 	return s.node.host.Send(to, e)
 }
 
-func (s *shard) Send(to quorum.ServerID, m *register.Message) bool {
-	return s.post(to, m, !s.upToDate.Has(to))
+// lend is post for the bodies that are too frequent to allocate. The host is lent one in a slot that the node reuses.
+func lend[Body any](s *shard, to quorum.ServerID, slot *Body, body Body, withView bool) bool {
+	var empty Body
+	*slot = body
+	sent := s.post(to, slot, withView)
+	*slot = empty
+	return sent
+}
+
+func (s *shard) Send(to quorum.ServerID, m register.Message) bool {
+	return lend(s, to, &s.node.env.outgoing.message, m, !s.upToDate.Has(to))
 }
 
 func (s *shard) Tell(to quorum.ServerID, m *reconfig.Message) { s.post(to, m, !s.upToDate.Has(to)) }

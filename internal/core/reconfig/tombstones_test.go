@@ -32,8 +32,8 @@ type timer struct {
 	run func()
 }
 
-func (s *stage) Send(_ quorum.ServerID, m *register.Message) bool {
-	s.sent = append(s.sent, m)
+func (s *stage) Send(_ quorum.ServerID, m register.Message) bool {
+	s.sent = append(s.sent, &m)
 	return true
 }
 func (s *stage) Tell(_ quorum.ServerID, m *Message)          { s.told = append(s.told, m) }

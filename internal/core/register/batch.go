@@ -21,7 +21,7 @@ type batch struct {
 func (r *Replica) join(o *object, b *batch, c caller, w *write, deadline time.Duration) {
 	first := b.next == nil
 	if first {
-		b.next = &operation{object: o}
+		b.next = newOperation(o)
 	}
 	op := b.next
 	op.callers, op.deadline = append(op.callers, c), max(op.deadline, deadline)

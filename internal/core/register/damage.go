@@ -96,7 +96,7 @@ func (r *Replica) askForValue(o *object, ids []quorum.ServerID, failed func()) {
 	for _, id := range ids {
 		// The query claims to hold nothing, so that the peer sends what it has. Claiming
 		// too little is safe here, because a query's Held is evidence and never a vote.
-		r.host.Send(id, &Message{Kind: Query, Flags: WantValue | Again, Name: o.name, ConfigRange: r.configRange})
+		r.host.Send(id, Message{Kind: Query, Flags: WantValue | Again, Name: o.name, ConfigRange: r.configRange})
 		timeout = max(timeout, min(r.host.Peer(id).Timeout, maxResendGap))
 	}
 	r.host.After(timeout, func() {

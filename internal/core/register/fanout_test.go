@@ -28,12 +28,12 @@ func (s *site) Peer(id quorum.ServerID) Peer {
 
 func (s *site) Save(_ string, _ Version, synced func()) { s.net.queue = append(s.net.queue, synced) }
 
-func (s *site) Send(to quorum.ServerID, m *Message) bool {
-	n, sent := s.net, *m
+func (s *site) Send(to quorum.ServerID, m Message) bool {
+	n := s.net
 	if len(m.Value.Data) > 0 && n.regions[s.id-1] != n.regions[to-1] {
 		n.crossings++
 	}
-	n.queue = append(n.queue, func() { n.sites[to-1].Receive(s.id, &sent) })
+	n.queue = append(n.queue, func() { n.sites[to-1].Receive(s.id, &m) })
 	return true
 }
 

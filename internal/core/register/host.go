@@ -15,7 +15,7 @@ type Host interface {
 
 	// Send delivers m at most once, perhaps late and out of order. It reports
 	// false if m was certainly not sent.
-	Send(to quorum.ServerID, m *Message) bool
+	Send(to quorum.ServerID, m Message) bool
 	Peer(id quorum.ServerID) Peer
 
 	// Save writes an object, and calls synced once it is durable. A Damaged value stores the tag alone.

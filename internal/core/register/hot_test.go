@@ -84,11 +84,11 @@ func (m *timedCopy) Peer(id quorum.ServerID) Peer {
 	return Peer{RTT: rtt, Timeout: rtt + rtt/4 + 15*time.Millisecond, Region: m.layout[id-1 : id], Suspect: region == '.'}
 }
 
-func (m *timedCopy) Send(to quorum.ServerID, message *Message) bool {
+func (m *timedCopy) Send(to quorum.ServerID, message Message) bool {
 	if p := m.Peer(to); !p.Suspect {
 		m.messages++
 		m.busy[m.id][to] = max(m.busy[m.id][to], m.now+p.RTT/2+time.Duration(m.Int64N(int64(p.RTT/40))))
-		m.at(m.busy[m.id][to], func() { m.members[to].Receive(m.id, message) })
+		m.at(m.busy[m.id][to], func() { m.members[to].Receive(m.id, &message) })
 	}
 	return true
 }

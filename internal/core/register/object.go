@@ -2,7 +2,6 @@ package register
 
 import (
 	"slices"
-	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -39,7 +38,15 @@ type object struct {
 	passed        []Version    // offers that went on to another member
 	accepting     []acceptance // offers accepted here, to be answered once synced
 
-	idle time.Duration // since its last use, as far as rest has counted
+	used bool // since rest last looked, or would have
+
+	// room is where the slices begin, so that a calm read of the object needs no more memory.
+	room struct {
+		recent [1]sighting
+		open   [1]*operation
+		peers  [2]*peer
+		peer   peer
+	}
 }
 
 func (o *object) coordinating() bool {
@@ -49,15 +56,16 @@ func (o *object) coordinating() bool {
 // activate returns the named object, which is then in use.
 func (r *Replica) activate(name string) *object {
 	if o := r.objects[name]; o != nil {
-		o.idle = 0
+		o.used = true
 		return o
 	}
-	o := &object{name: name, summary: r.known.Get(name)}
+	o := &object{name: name, summary: r.known.Get(name), used: len(r.busy) > 0}
+	o.recent, o.open, o.peers = o.room.recent[:0], o.room.open[:0], o.room.peers[:0]
 	if o.held = o.latest; o.deleted || o.latest.IsZero() {
 		o.remember(Version{Tag: o.latest, Value: Value{Deleted: o.deleted}})
 	}
 	if r.objects[name], r.busy = o, append(r.busy, o); len(r.busy) == 1 {
-		r.host.After(linger/2, r.rest)
+		r.host.After(linger, r.rest)
 	}
 	return o
 }
@@ -65,7 +73,8 @@ func (r *Replica) activate(name string) *object {
 // rest drops the objects that have been idle for linger. It repeats while any is in use.
 func (r *Replica) rest() {
 	r.busy = slices.DeleteFunc(r.busy, func(o *object) bool {
-		if o.idle += linger / 2; o.idle <= linger || o.loading || o.held != o.latest || o.coordinating() || !r.observer.Release(o.name) {
+		if o.used || o.loading || o.held != o.latest || o.coordinating() || !r.observer.Release(o.name) {
+			o.used = false
 			return false
 		}
 		r.noteRest(o.name)
@@ -73,7 +82,7 @@ func (r *Replica) rest() {
 		return true
 	})
 	if len(r.busy) > 0 {
-		r.host.After(linger/2, r.rest)
+		r.host.After(linger, r.rest)
 	}
 }
 
@@ -169,7 +178,10 @@ func (o *object) peer(id quorum.ServerID) *peer {
 			return p
 		}
 	}
-	p := &peer{id: id}
-	o.peers = append(o.peers, p)
+	p := &o.room.peer
+	if len(o.peers) > 0 {
+		p = new(peer)
+	}
+	p.id, o.peers = id, append(o.peers, p)
 	return p
 }

@@ -196,7 +196,7 @@ func (r *Replica) acceptOrPassOn(o *object, writer *peer, m *Message) bool {
 	}
 	passed := *m
 	passed.Origin, passed.Next, passed.Via = writer.id, 0, append(slices.Clip(m.Via), mine)
-	if !r.host.Send(next[0], &passed) {
+	if !r.host.Send(next[0], passed) {
 		return false
 	}
 	o.passed = append(o.passed[max(0, len(o.passed)-r.limits.PassedOffers+1):], Version{m.Tag, m.Value})

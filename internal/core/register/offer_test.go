@@ -17,7 +17,7 @@ type surveyor struct {
 
 func (s *surveyor) Peer(id quorum.ServerID) Peer { return s.peers[id] }
 
-func (s *surveyor) Send(to quorum.ServerID, m *Message) bool {
+func (s *surveyor) Send(to quorum.ServerID, m Message) bool {
 	if m.Kind == Offer {
 		s.to, s.next = to, m.Next
 	}

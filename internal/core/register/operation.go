@@ -26,6 +26,19 @@ type operation struct {
 	// unconfirmed is set on a read that has only versions that it may not return.
 	unconfirmed bool
 	barred      []bar // versions that a read must not return, because a retry was told that they were unread
+
+	// room is where the slices begin, so that a calm operation is one allocation.
+	room struct {
+		callers [1]caller
+		votes   [2]quorum.Vote
+		asked   [2]quorum.ServerID
+	}
+}
+
+func newOperation(o *object) *operation {
+	op := &operation{object: o}
+	op.callers, op.votes, op.asked = op.room.callers[:0], op.room.votes[:0], op.room.asked[:0]
+	return op
 }
 
 // caller is one of the requests that were batched into an operation.
@@ -86,6 +99,7 @@ func (r *Replica) end(op *operation, res Result) {
 			c.done(res)
 		}
 	}
+	clear(callers)
 }
 
 // resendLater repeats the operation's messages with back-off, and ends it at its deadline.

@@ -48,7 +48,7 @@ func (r *Replica) answerAtRest(from quorum.ServerID, m *Message) bool {
 	if tag != m.Held || m.TagProposal != nil || m.Inquiry != nil || r.inUse(m.Name) {
 		return false
 	}
-	r.host.Send(from, &Message{Kind: Answer, Name: m.Name, Round: m.Round, Tag: tag, Held: tag, ConfigRange: r.configRange})
+	r.host.Send(from, Message{Kind: Answer, Name: m.Name, Round: m.Round, Tag: tag, Held: tag, ConfigRange: r.configRange})
 	return true
 }
 

@@ -30,8 +30,8 @@ func (r *Replica) startQuery(op *operation) {
 	if op.write == nil || op.round == 0 { // a write's offer may outlive the query that it was part of
 		op.began = r.view
 	}
-	op.query = query{round: boot + seq, span: r.view, highest: op.highest}
-	op.asked, op.unconfirmed = nil, false
+	op.query = query{round: boot + seq, span: r.view, votes: op.votes[:0], highest: op.highest}
+	op.asked, op.unconfirmed = op.asked[len(op.asked):], false // an offer may share the old set
 	r.rounds[op.round] = op
 	r.vote(op, quorum.Vote{By: r.self, ConfigRange: r.configRange}, op.object.held)
 }

@@ -133,7 +133,7 @@ func (r *Replica) includeNewcomer(from quorum.ServerID, m *Message) {
 		if !r.view.Current.Has(id) && id != from {
 			passed := *m
 			passed.Origin, passed.Flags = from, m.Flags&^(Spread|Forward)
-			r.host.Send(id, &passed)
+			r.host.Send(id, passed)
 		}
 	}
 }
@@ -148,7 +148,7 @@ func (r *Replica) Idle() bool {
 func (r *Replica) send(o *object, to quorum.ServerID, m Message) bool {
 	m.Name, m.Held, m.ConfigRange = o.name, o.held, r.configRange
 	r.addConfirmed(o, to, &m)
-	return r.host.Send(to, &m)
+	return r.host.Send(to, m)
 }
 
 // Close ends an Idle copy. Whatever it still has scheduled does nothing.

@@ -35,8 +35,8 @@ type actor struct {
 	adder Adder
 }
 
-func (a *actor) Send(to quorum.ServerID, m *Message) bool {
-	a.cast.mail = append(a.cast.mail, letter{a.id, to, m})
+func (a *actor) Send(to quorum.ServerID, m Message) bool {
+	a.cast.mail = append(a.cast.mail, letter{a.id, to, &m})
 	return true
 }
 

@@ -26,7 +26,7 @@ type stage struct {
 
 func (s *stage) KeepLogRecord(r votelog.Record) { s.kept = append(s.kept, r) }
 
-func (s *stage) Send(_ quorum.ServerID, m *Message) bool { s.sent = append(s.sent, m); return true }
+func (s *stage) Send(_ quorum.ServerID, m Message) bool { s.sent = append(s.sent, &m); return true }
 func (s *stage) Peer(id quorum.ServerID) Peer {
 	return Peer{RTT: time.Duration(id), Timeout: time.Second}
 }

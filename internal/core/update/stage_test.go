@@ -45,8 +45,8 @@ func newStage() *stage {
 	return s
 }
 
-func (s *stage) Send(_ quorum.ServerID, m *register.Message) bool {
-	s.sent = append(s.sent, m)
+func (s *stage) Send(_ quorum.ServerID, m register.Message) bool {
+	s.sent = append(s.sent, &m)
 	return true
 }
 

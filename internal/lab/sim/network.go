@@ -84,6 +84,14 @@ func (p *process) Send(to quorum.ServerID, e node.Envelope) bool {
 	if p.dead {
 		return false
 	}
+	switch m := e.Body.(type) { // these are only lent
+	case *register.Message:
+		e.Body = new(*m)
+	case *node.Request:
+		e.Body = new(*m)
+	case *node.Reply:
+		e.Body = new(*m)
+	}
 	w.checkSend(p, to, e)
 	r, k := p.route(to), &packet{p, to, p.progress, e}
 	cut := r.cutUntil > w.now

@@ -75,7 +75,7 @@ var bugs = []bug{
 	{"the old majority alone accepts an offer in a joint view", "register/offer.go",
 		"votes.Carry(span)", "votes.Carry(quorum.View{Current: span.Current})"},
 	{"a member stores an offer that it passes on", "register/offer.go",
-		"	if !r.host.Send(next[0], &passed) {", "	if r.keep(o, Version{m.Tag, m.Value}); !r.host.Send(next[0], &passed) {"},
+		"	if !r.host.Send(next[0], passed) {", "	if r.keep(o, Version{m.Tag, m.Value}); !r.host.Send(next[0], passed) {"},
 	{"merged writes are given the survivor's version", "register/write.go",
 		"	t.Seq -= uint64(places)\n", ""},
 	{"merged writes share a version", "register/write.go",
