@@ -2,6 +2,7 @@ package register
 
 import (
 	"slices"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -38,7 +39,7 @@ type object struct {
 	passed        []Version    // offers that went on to another member
 	accepting     []acceptance // offers accepted here, to be answered once synced
 
-	used bool // since rest last looked, or would have
+	usedAt time.Duration
 
 	// room is where the slices begin, so that a calm read of the object needs no more memory.
 	room struct {
@@ -56,10 +57,10 @@ func (o *object) coordinating() bool {
 // activate returns the named object, which is then in use.
 func (r *Replica) activate(name string) *object {
 	if o := r.objects[name]; o != nil {
-		o.used = true
+		o.usedAt = r.host.Now()
 		return o
 	}
-	o := &object{name: name, summary: r.known.Get(name), used: len(r.busy) > 0}
+	o := &object{name: name, summary: r.known.Get(name), usedAt: r.host.Now()}
 	o.recent, o.open, o.peers = o.room.recent[:0], o.room.open[:0], o.room.peers[:0]
 	if o.held = o.latest; o.deleted || o.latest.IsZero() {
 		o.remember(Version{Tag: o.latest, Value: Value{Deleted: o.deleted}})
@@ -72,9 +73,9 @@ func (r *Replica) activate(name string) *object {
 
 // rest drops the objects that have been idle for linger. It repeats while any is in use.
 func (r *Replica) rest() {
+	now := r.host.Now()
 	r.busy = slices.DeleteFunc(r.busy, func(o *object) bool {
-		if o.used || o.loading || o.held != o.latest || o.coordinating() || !r.observer.Release(o.name) {
-			o.used = false
+		if now-o.usedAt < linger || o.loading || o.held != o.latest || o.coordinating() || !r.observer.Release(o.name) {
 			return false
 		}
 		r.noteRest(o.name)
@@ -82,7 +83,7 @@ func (r *Replica) rest() {
 		return true
 	})
 	if len(r.busy) > 0 {
-		r.host.After(linger, r.rest)
+		r.host.After(linger/2, r.rest)
 	}
 }
 
