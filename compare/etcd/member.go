@@ -49,9 +49,7 @@ func (c *etcdCluster) newMember(number int, region string) (_ *member, err error
 		etcdCluster: c, number: quorum.ServerID(number), name: fmt.Sprint(region, number), region: region,
 		address: loopback(ports.Native), peer: loopback(ports.RESP), peerListen: loopback(ports.HTTP),
 	}
-	if m.network, err = netem.New(region, c.emulation); err != nil {
-		return nil, err
-	}
+	m.network = netem.New(region, c.emulation)
 	if m.admin, err = newClient(m.address); err != nil {
 		return nil, err
 	}
@@ -65,7 +63,6 @@ func (c *etcdCluster) newMember(number int, region string) (_ *member, err error
 	m.release = sync.OnceFunc(func() {
 		stopRelay()
 		relay.Wait()
-		m.network.Close()
 		m.admin.Close()
 		releasePorts()
 	})

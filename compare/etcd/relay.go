@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -102,9 +103,14 @@ func (l *link) collect(ctx context.Context, in net.Conn, queue chan<- chunk, inw
 }
 
 func (l *link) deliver(ctx context.Context, queue <-chan chunk, out net.Conn) {
-	pacer := l.owner.network
+	network := l.owner.network
 	for c := range queue {
-		if pacer.Sleep(ctx, c.due-pacer.Now()) != nil || !c.crosses(ctx) {
+		// Go's timers are up to a millisecond late in an idle process, so the kernel times the last of the wait.
+		err := network.Sleep(ctx, c.due-network.Now()-time.Millisecond)
+		if left := c.due - network.Now(); err == nil && left > 0 {
+			syscall.Select(0, nil, nil, nil, new(syscall.NsecToTimeval(int64(left))))
+		}
+		if err != nil || !c.crosses(ctx) {
 			return
 		}
 		if _, err := out.Write(c.data); err != nil {

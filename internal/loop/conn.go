@@ -15,7 +15,7 @@ const (
 	// A turn reads at most readBytes from a client, and writes at most writeBytes. A peer gets peerShare times as much.
 	readBytes  = 128 << 10
 	writeBytes = 256 << 10
-	peerShare  = 16
+	peerShare  = 32
 )
 
 // ErrClosed is why a connection ended that was closed from this side.

@@ -57,15 +57,12 @@ func New(cfg Config) (*Mesh, error) {
 		return nil, fmt.Errorf("advertised address: %w", err)
 	}
 	m := &Mesh{
-		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), address: address,
+		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), address: address, network: netem.New(cfg.Self.Region, cfg.Emulate),
 		regions: map[string]*region{}, membersChanged: newSignal(), changed: newSignal(),
 	}
 	m.ticker.timer = time.NewTimer(restTick)
 	m.peers.Store(&map[quorum.ServerID]*peer{})
 	m.cluster.Store(cfg.Self.Cluster)
-	if m.network, err = netem.New(cfg.Self.Region, cfg.Emulate); err != nil {
-		return nil, err
-	}
 	m.clock.init(m.wallOffset, time.Duration(cfg.NotBefore)*time.Microsecond-m.now())
 	if cfg.Keys != nil {
 		cfg.Packets = cfg.Keys.SecureGossip(cfg.Packets)
@@ -77,7 +74,6 @@ func New(cfg Config) (*Mesh, error) {
 		Logger: m.log, Dial: m.dialGossip, Changed: m.membersChanged.raise,
 	})
 	if err != nil {
-		m.network.Close()
 		return nil, err
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
@@ -203,7 +199,6 @@ func (m *Mesh) Close() {
 		m.workers.Wait()
 		m.eachLink(func(l *link) { l.close(nil) })
 		m.cfg.Loop.Call(func() {}) // waits for a delivery that is under way
-		m.network.Close()
 	})
 }
 

@@ -88,7 +88,9 @@ func (s *Server) turn() time.Duration {
 	}
 	s.node.Tick()
 	s.publishState()
-	if next := max(s.node.NextTick(), s.now+tickGap); next+tickGap < s.tickAt || s.tickAt <= s.now {
+	if next := s.node.NextTick(); next <= s.now {
+		s.tickAt = s.now
+	} else if next = max(next, s.now+tickGap); next+tickGap < s.tickAt || s.tickAt <= s.now {
 		s.tickAt = next
 	}
 	if s.wrote {

@@ -33,8 +33,6 @@ func (h host) Pressure() background.Pressure {
 	return background.Pressure{Busy: busy, Wait: wait, DiskQueue: int64(h.store.Backlog())}
 }
 
-func (h host) Yield(f func()) { h.post(event{run: func() { h.node.Run(f) }}) }
-
 func (h host) Reached(shard quorum.Shard, step reconfig.Step) {
 	h.metrics.steps.WithLabelValues(string(step)).Inc()
 	h.log.Debug("handover", "shard", shard, "step", step)

@@ -10,8 +10,6 @@
 // difference shows only later, so the excess waits in a queue. Queued work loads
 // no disk or link, and can still be refused.
 //
-// A Cycle (cycle.go) also keeps that excess away from the server's own processors.
-//
 // Invariants:
 //   - An operation is refused only before it has started, so a refusal always
 //     means "not applied".
@@ -61,6 +59,10 @@ const (
 	// admitted even when nothing completes, so that the limit can grow again.
 	opWeight       = 32 << 10
 	alwaysAdmitted = 512 * opWeight
+
+	// TickWeight is the most that a server starts in one turn of its event loop, about 10 ms of work.
+	// A wait of a second would be too long for the loop, which also has peers' messages and pings to answer.
+	TickWeight = 256 * opWeight
 )
 
 // Limiter is one adaptive concurrency limit. The zero Limiter is ready to use.
@@ -100,6 +102,14 @@ func (w waiter) bytes() int { return w.weight - opWeight + waiterBytes }
 // operation is exempt from the limit, and can't be queued.
 func NewPermit(l *Limiter, valueBytes int, now time.Duration) Permit {
 	return Permit{l, opWeight + valueBytes, now}
+}
+
+// Weight is zero for an operation that is exempt.
+func (p Permit) Weight() int {
+	if p.limiter == nil {
+		return 0
+	}
+	return p.weight
 }
 
 // TryAcquire reports whether the operation may start at once.

@@ -8,11 +8,11 @@ import (
 
 // admitter applies package admission to a server's requests. Each source has a limiter for
 // reads and one for writes, because a slow disk holds up only the writes. All four share
-// the server's cycles, in the order in which their requests came.
+// admission.TickWeight, in the order in which their requests came.
 type admitter struct {
 	*env
 	limiters [sources]struct{ reads, writes admission.Limiter }
-	cycle    admission.Cycle
+	started  int // weight, since the last tick
 	polling  bool
 	refused  uint64
 	queuedAt time.Duration // when a request had last waited for leastQueueing; zero if never
@@ -52,21 +52,20 @@ func (a *admitter) admit(from source, req *Request) (admission.Permit, bool) {
 	if req.Op == Peek {
 		return p, true // it costs no more to answer than to refuse
 	}
-	if a.host.Busy(req.Op.mutates()) || l != nil && !a.cycle.Open() || !p.TryAcquire() {
+	if a.host.Busy(req.Op.mutates()) || l != nil && a.spent() || !p.TryAcquire() {
 		return p, false
 	}
-	a.count(p)
+	a.started += p.Weight()
 	return p, true
 }
 
-// count charges the cycle for an operation that is starting.
-func (a *admitter) count(p admission.Permit) {
-	if a.cycle.Start(p) {
-		a.host.Yield(func() {
-			all := a.all()
-			a.cycle.Next(a.Now(), all[:]...)
-			a.advance()
-		})
+// spent reports whether no more may start until the next tick.
+func (a *admitter) spent() bool { return a.started >= admission.TickWeight }
+
+func (a *admitter) tick() {
+	spent := a.spent()
+	if a.started = 0; spent {
+		a.advance()
 	}
 }
 
@@ -74,7 +73,7 @@ func (a *admitter) count(p admission.Permit) {
 func (a *admitter) enqueue(p admission.Permit, req *Request, start, refuse func()) {
 	then := func(admitted bool) {
 		if admitted {
-			a.count(p)
+			a.started += p.Weight()
 			start()
 			return
 		}
@@ -114,7 +113,7 @@ func (a *admitter) advance() (queued int) {
 		l.Expire(now)
 		busy[i] = l.Queued() == 0 || a.host.Busy(i%2 == 1)
 	}
-	for a.cycle.Open() {
+	for !a.spent() {
 		var next *admission.Limiter
 		var oldest time.Duration
 		for i, l := range all {

@@ -27,9 +27,6 @@ type Host interface {
 	Busy(write bool) bool
 	// Pressure says how much room there is for background work.
 	Pressure() background.Pressure
-	// Yield runs f through Node.Run, once the work that is waiting for this server's
-	// processors has had a turn. The node doesn't call it again until then.
-	Yield(f func())
 	// KeepLogRecord keeps a change to a vote log in memory that outlives the process, if
 	// there is any. It takes effect at once, and the next process finds it in Config.VoteLogs.
 	KeepLogRecord(quorum.Shard, votelog.Record)

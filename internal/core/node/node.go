@@ -151,11 +151,21 @@ func (n *Node) Run(f func()) {
 	n.env.finishEvent()
 }
 
-// Tick runs the timers that are due.
-func (n *Node) Tick() { n.env.runTimers() }
+// Tick runs the timers that are due, and starts some more of the requests that wait. A host
+// calls it only after it has handled the messages that are ready.
+func (n *Node) Tick() {
+	n.admitter.tick()
+	n.env.finishEvent()
+	n.env.runTimers()
+}
 
 // NextTick is when Tick next has something to do. Any event may bring it forward.
-func (n *Node) NextTick() time.Duration { return n.env.nextTimer() }
+func (n *Node) NextTick() time.Duration {
+	if n.admitter.spent() {
+		return n.env.Now()
+	}
+	return n.env.nextTimer()
+}
 
 // Synced says that an fsync has made every change up to seq durable.
 func (n *Node) Synced(seq uint64) { n.env.runSynced(seq) }

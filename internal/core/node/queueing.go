@@ -61,7 +61,7 @@ func (s *scheduler) syncLag() time.Duration {
 // queueing is how long requests are waiting for this server's processors or its disk, or zero if not long.
 func (a *admitter) queueing() time.Duration {
 	wait := a.syncLag()
-	if a.cycle.Open() {
+	if !a.spent() {
 		return wait
 	}
 	for _, l := range a.all() {

@@ -109,10 +109,6 @@ func (p *process) Pressure() background.Pressure {
 	return background.Pressure{DiskQueue: int64(len(p.unsynced)) << 20}
 }
 
-func (p *process) Yield(f func()) {
-	p.w.after(time.Millisecond, func() { p.run(func() { p.node.Run(f) }) })
-}
-
 // run makes f an event of this process: now, after its pause, or never.
 func (p *process) run(f func()) {
 	switch {

@@ -36,11 +36,7 @@ func FuzzEnvelope(f *testing.F) {
 }
 
 func FuzzLosses(f *testing.F) {
-	network, err := netem.New("a", netem.Emulation{})
-	if err != nil {
-		f.Fatal(err)
-	}
-	defer network.Close()
+	network := netem.New("a", netem.Emulation{})
 	s := &session{g: &Gossip{cfg: Config{Network: network}, lost: map[string]loss{}}}
 	f.Add([]byte(`{"10.0.0.1:7":{"ID":1,"Age":5}}`))
 	f.Fuzz(func(t *testing.T, b []byte) {

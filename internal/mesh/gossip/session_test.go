@@ -16,11 +16,7 @@ func alone(t *testing.T, id quorum.ServerID) *Gossip {
 	if err != nil {
 		t.Fatal(err)
 	}
-	network, err := netem.New("a", netem.Emulation{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(network.Close)
+	network := netem.New("a", netem.Emulation{})
 	g, err := New(Config{
 		Self:    Member{ID: id, Region: "a", Address: packets.LocalAddr().String()},
 		Packets: packets, Network: network, Logger: slog.New(slog.DiscardHandler), Changed: func() {},

@@ -48,7 +48,7 @@ func (s *session) WriteToAddress(b []byte, address memberlist.Address) (time.Tim
 		return time.Time{}, err
 	}
 	now := g.now()
-	due := network.Due(now, network.Path(to.Region).Draw()+network.Lateness())
+	due := now + network.Path(to.Region).Draw() + network.Lateness()
 
 	g.mu.Lock()
 	muted := s != g.session || s.staleLocked()
@@ -62,7 +62,7 @@ func (s *session) WriteToAddress(b []byte, address memberlist.Address) (time.Tim
 	network.Count(to.Region, len(packet))
 	send := func() { _, _ = g.cfg.Packets.WriteTo(packet, net.UDPAddrFromAddrPort(target)) } // as good as lost
 	if due > now {
-		network.At(due, send)
+		time.AfterFunc(due-now, send)
 	} else {
 		send()
 	}

@@ -29,22 +29,3 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
-
-func TestPacerIsNeverEarly(t *testing.T) {
-	p, err := newPacer()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer p.Close()
-	p.At(time.Hour, func() {})
-	lateness := make(chan time.Duration, 100)
-	for i := range cap(lateness) {
-		due := p.Now() + time.Duration(i*37%20-2)*time.Millisecond
-		p.At(due, func() { lateness <- p.Now() - due })
-	}
-	for range cap(lateness) {
-		if late := <-lateness; late < 0 {
-			t.Errorf("%v early", -late)
-		}
-	}
-}

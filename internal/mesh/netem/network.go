@@ -19,7 +19,7 @@ type Faults struct {
 // Network is one server's view of the emulated network. It also counts what
 // the server sends.
 type Network struct {
-	*Pacer
+	start     time.Time
 	region    string
 	emulation Emulation
 	faults    atomic.Pointer[faultsInForce]
@@ -32,15 +32,27 @@ type faultsInForce struct {
 	replaced chan struct{}
 }
 
-// New returns the network as seen from region. Close it after use.
-func New(region string, e Emulation) (*Network, error) {
-	pacer, err := newPacer()
-	if err != nil {
-		return nil, err
-	}
-	n := &Network{Pacer: pacer, region: region, emulation: e}
+// New returns the network as seen from region.
+func New(region string, e Emulation) *Network {
+	n := &Network{start: time.Now(), region: region, emulation: e}
 	n.faults.Store(&faultsInForce{replaced: make(chan struct{})})
-	return n, nil
+	return n
+}
+
+// Now is the monotonic time since New.
+func (n *Network) Now() time.Duration { return time.Since(n.start) }
+
+// Sleep waits for d, or until ctx ends.
+func (n *Network) Sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 {
+		return nil
+	}
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // Path is the way to a region, and back.
