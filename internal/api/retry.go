@@ -35,7 +35,7 @@ func (r Request) WriteID() (high, low uint64) {
 	h.Write(binary.BigEndian.AppendUint32(head, uint32(len(r.Name))))
 	h.Write([]byte(r.Name))
 	if r.IsUpdate() || r.TTL != 0 {
-		fmt.Fprintf(h, "%d %x %d %d %t;", r.If, r.Match, r.Delta, r.TTL, r.KeepTTL)
+		h.Write(fmt.Appendf(nil, "%d %x %d %d %t;", r.If, r.Match, r.Delta, r.TTL, r.KeepTTL))
 	}
 	h.Write(r.Value)
 	sum := h.Sum(nil)

@@ -177,7 +177,7 @@ type guarded struct {
 }
 
 func (g guarded) Do(req api.Request, done func(api.Result)) {
-	right, pass := Write, g.pass
+	right, pass, name := Write, g.pass, req.Name
 	if req.Op == api.Get {
 		right = Read
 	}
@@ -198,7 +198,7 @@ func (g guarded) Do(req api.Request, done func(api.Result)) {
 		return
 	}
 	end := func(res api.Result) {
-		if right == Write && !pass.Grants(Read, req.Name) {
+		if right == Write && !pass.Grants(Read, name) {
 			res.Value, res.TTL = nil, 0
 		}
 		pass.end(len(res.Value))

@@ -28,7 +28,7 @@ type engine struct {
 	spare   []call
 	now     time.Duration // read before each batch of events
 	tickAt  time.Duration
-	encoder wire.Encoder
+	codec   wire.Codec
 	version [tags.MaxSize]byte // of the result that is being delivered
 	wrote   bool               // since the store was last flushed
 

@@ -51,12 +51,12 @@ func (h host) Send(to quorum.ServerID, e node.Envelope) bool {
 	if h.life.Err() != nil {
 		return false
 	}
-	head, body := h.encoder.Encode(e)
+	head, body := h.codec.Encode(e)
 	lane := mesh.LaneTag
 	if len(head)+len(body) > smallFrame {
 		lane = mesh.LaneValue | mesh.AnyOrder
 		// A handover's listings and last few values mustn't wait behind other shards' copies.
-		if _, ok := e.Body.(*reconfig.Message); ok && len(body) > bulkFrame {
+		if _, ok := e.Body.(*reconfig.Message); ok && len(head) > bulkFrame {
 			lane = mesh.LaneBulk | mesh.AnyOrder
 		}
 	}

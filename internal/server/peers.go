@@ -10,7 +10,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/mesh"
-	"github.com/theseus-mem/theseus/internal/wire"
 )
 
 // peers is the server as the mesh sees it.
@@ -72,7 +71,7 @@ func (p peers) Receive(from *mesh.Hello, progress uint64, frames [][]byte) {
 			p.trafficCollector.receive(from.ID, bytes.Clone(frame[1:]))
 			continue
 		}
-		e, err := wire.DecodeKeeping(frame, keep)
+		e, err := p.codec.Decode(frame)
 		if err != nil {
 			p.log.Error("dropped a message", "peer", from.ID, "error", err)
 			continue

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/theseus-mem/theseus/internal/core/detector"
@@ -23,8 +24,14 @@ var ErrMalformed = errors.New("malformed message")
 // valueField is the number of the value in every message that has one.
 const valueField = 31
 
-// Encoder encodes envelopes without allocating for the common ones.
-type Encoder struct {
+// Codec encodes and decodes envelopes, with few allocations for the common ones. It is for one goroutine.
+type Codec struct {
+	// Keep, if set, replaces each value that is decoded, except a Reply's. Otherwise values are parts of the frame.
+	Keep func([]byte) []byte
+
+	decoded register.Message
+	names   names
+
 	head    []byte
 	scratch []byte // names and tags, as the generated code wants them
 
@@ -35,14 +42,19 @@ type Encoder struct {
 	attempt  peerpb.Attempt
 }
 
+// names remembers the names in recent messages. Most messages are answers, or are about a
+// popular object, so decoding one seldom needs a new string.
+type names [1 << 12]string
+
+func (n *names) slot(hash uint64) *string { return &n[hash%uint64(len(n))] }
+
 type message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
-// Encode returns a frame in two parts. head is valid until the next call. body
-// is not a copy, and is valid for good.
-func (c *Encoder) Encode(e node.Envelope) (head, body []byte) {
+// Encode returns a frame in two parts. head is valid until the next call, and body is the value itself.
+func (c *Codec) Encode(e node.Envelope) (head, body []byte) {
 	c.scratch = c.scratch[:0]
 	switch m := e.Body.(type) {
 	case *register.Message:
@@ -52,30 +64,24 @@ func (c *Encoder) Encode(e node.Envelope) (head, body []byte) {
 	case *node.Reply:
 		return c.frame(peerpb.FrameType_FRAME_TYPE_REPLY, c.encodeReply(e, m), m.Version.Value.Data)
 	case *reconfig.Message:
-		return c.rare(peerpb.FrameType_FRAME_TYPE_CHAIN, encodeReconfig(e, m))
+		return c.frame(peerpb.FrameType_FRAME_TYPE_CHAIN, encodeReconfig(e, m), nil)
 	case *node.Gossip:
-		return c.rare(peerpb.FrameType_FRAME_TYPE_GOSSIP, encodeGossip(m))
+		return c.frame(peerpb.FrameType_FRAME_TYPE_GOSSIP, encodeGossip(m), nil)
 	case *detector.Heartbeat:
 		return c.frame(peerpb.FrameType_FRAME_TYPE_HEARTBEAT, encodeHeartbeat(m), nil)
 	case *node.Bootstrap:
-		return c.rare(peerpb.FrameType_FRAME_TYPE_FOUNDING, encodeBootstrap(m))
+		return c.frame(peerpb.FrameType_FRAME_TYPE_FOUNDING, encodeBootstrap(m), nil)
 	}
 	panic(fmt.Sprintf("wire: no encoding for %T", e.Body))
 }
 
-func (c *Encoder) frame(t peerpb.FrameType, m message, value []byte) (head, body []byte) {
+func (c *Codec) frame(t peerpb.FrameType, m message, value []byte) (head, body []byte) {
 	c.head = appendMessage(append(c.head[:0], byte(t)), m)
 	if len(value) > 0 {
 		c.head = protowire.AppendTag(c.head, valueField, protowire.BytesType)
 		c.head = protowire.AppendVarint(c.head, uint64(len(value)))
 	}
 	return c.head, value
-}
-
-// rare encodes a message that may be large into memory of its own.
-func (c *Encoder) rare(t peerpb.FrameType, m message) (head, body []byte) {
-	c.head = append(c.head[:0], byte(t))
-	return c.head, appendMessage(nil, m)
 }
 
 func appendMessage(b []byte, m message) []byte {
@@ -87,12 +93,13 @@ func appendMessage(b []byte, m message) []byte {
 	return b[:len(b)+size]
 }
 
-func (c *Encoder) name(s string) []byte {
+func (c *Codec) name(s string) []byte {
+	*c.names.slot(xxhash.Sum64String(s)) = s
 	c.scratch = append(c.scratch, s...)
 	return c.scratch[len(c.scratch)-len(s):]
 }
 
-func (c *Encoder) tag(t register.Tag) []byte {
+func (c *Codec) tag(t register.Tag) []byte {
 	if t.IsZero() {
 		return nil
 	}
@@ -101,19 +108,16 @@ func (c *Encoder) tag(t register.Tag) []byte {
 	return c.scratch[start:]
 }
 
-// Decode parses a frame. Values in the result are parts of frame.
-func Decode(frame []byte) (node.Envelope, error) { return DecodeKeeping(frame, nil) }
-
-// DecodeKeeping is Decode for a frame that is lent. Each value is replaced by what keep returns for it, except a Reply's.
-func DecodeKeeping(frame []byte, keep func([]byte) []byte) (node.Envelope, error) {
+// Decode parses a frame. A *register.Message in the result is valid until the next call.
+func (c *Codec) Decode(frame []byte) (node.Envelope, error) {
 	if len(frame) == 0 {
 		return node.Envelope{}, ErrMalformed
 	}
-	d := decoder{keep: keep}
+	d := decoder{keep: c.Keep, names: &c.names}
 	var e node.Envelope
 	switch b := frame[1:]; peerpb.FrameType(frame[0]) {
 	case peerpb.FrameType_FRAME_TYPE_REGISTER:
-		e = d.register(b)
+		e = d.register(b, &c.decoded)
 	case peerpb.FrameType_FRAME_TYPE_REQUEST:
 		e = d.request(b)
 	case peerpb.FrameType_FRAME_TYPE_REPLY:
@@ -135,8 +139,9 @@ func DecodeKeeping(frame []byte, keep func([]byte) []byte) (node.Envelope, error
 
 // decoder keeps the first error, so that the conversions read straight through.
 type decoder struct {
-	err  error
-	keep func([]byte) []byte // may be nil
+	err   error
+	keep  func([]byte) []byte // may be nil, as may names
+	names *names
 }
 
 func (d *decoder) check(err error) {

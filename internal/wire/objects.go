@@ -3,6 +3,8 @@ package wire
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/feed"
 	"github.com/theseus-mem/theseus/internal/core/node"
@@ -13,7 +15,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
 )
 
-func (c *Encoder) encodeRegister(e node.Envelope, m *register.Message) message {
+func (c *Codec) encodeRegister(e node.Envelope, m *register.Message) message {
 	c.register = peerpb.Register{
 		Shard: uint32(e.Shard), Epoch: uint64(e.Epoch), View: encodeView(e.View),
 		Kind: uint32(m.Kind), Flags: uint32(m.Flags), Name: c.name(m.Name), Round: m.Round,
@@ -31,10 +33,10 @@ func (c *Encoder) encodeRegister(e node.Envelope, m *register.Message) message {
 	return &c.register
 }
 
-func (d *decoder) register(b []byte) node.Envelope {
+func (d *decoder) register(b []byte, m *register.Message) node.Envelope {
 	var p peerpb.Register
 	d.check(p.UnmarshalVTUnsafe(b))
-	m := &register.Message{
+	*m = register.Message{
 		Kind: register.Kind(p.Kind), Flags: register.Flags(p.Flags), Name: d.name(p.Name), Round: p.Round,
 		Tag: d.tag(p.Tag), Held: d.tag(p.Held), ConfigRange: quorum.ConfigRange{From: p.ConfigRangeFrom, To: p.ConfigRangeTo},
 		Value: d.value(p.Value, p.Sum, p.Deleted, p.Expires), Base: p.Base, Origin: quorum.ServerID(p.Origin), Writer: quorum.ServerID(p.Writer),
@@ -51,7 +53,7 @@ func (d *decoder) register(b []byte) node.Envelope {
 	return d.envelope(p.Shard, p.Epoch, p.View, m)
 }
 
-func (c *Encoder) encodeRequest(e node.Envelope, m *node.Request) message {
+func (c *Codec) encodeRequest(e node.Envelope, m *node.Request) message {
 	c.request = peerpb.Request{
 		Shard: uint32(e.Shard), Epoch: uint64(e.Epoch), View: encodeView(e.View),
 		Id: m.ID, Op: uint32(m.Op), Name: c.name(m.Name), Known: c.tag(m.Known),
@@ -78,7 +80,7 @@ func (d *decoder) request(b []byte) node.Envelope {
 	})
 }
 
-func (c *Encoder) encodeReply(e node.Envelope, m *node.Reply) message {
+func (c *Codec) encodeReply(e node.Envelope, m *node.Reply) message {
 	c.reply = peerpb.Reply{
 		Shard: uint32(e.Shard), Epoch: uint64(e.Epoch), View: encodeView(e.View),
 		Id: m.ID, Status: uint32(m.Status), Tag: c.tag(m.Version.Tag), Unchanged: m.Unchanged,
@@ -122,7 +124,14 @@ func reportedWait(ms uint32) time.Duration {
 // name copies, because a name outlives the frame that it came in.
 func (d *decoder) name(b []byte) string {
 	d.require(len(b) <= api.MaxName+update.NameOverhead, "name too long")
-	return string(b)
+	if d.names == nil || len(b) == 0 || d.err != nil {
+		return string(b)
+	}
+	slot := d.names.slot(xxhash.Sum64(b))
+	if *slot != string(b) {
+		*slot = string(b)
+	}
+	return *slot
 }
 
 func (d *decoder) tag(b []byte) register.Tag {

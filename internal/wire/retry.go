@@ -11,7 +11,7 @@ import (
 )
 
 // encodeRetry adds to c.register the fields that let a write be retried.
-func (c *Encoder) encodeRetry(m *register.Message) {
+func (c *Codec) encodeRetry(m *register.Message) {
 	c.register.Cutoff = m.Cutoff
 	for _, tag := range m.Confirmed {
 		c.register.Confirmed = append(c.register.Confirmed, c.tag(tag))
@@ -34,7 +34,7 @@ func (c *Encoder) encodeRetry(m *register.Message) {
 	}
 }
 
-func (c *Encoder) encodeAttempt(a register.Attempt) *peerpb.Attempt {
+func (c *Codec) encodeAttempt(a register.Attempt) *peerpb.Attempt {
 	c.attempt = peerpb.Attempt{Boot: a.ID.Boot, Seq: a.ID.Seq, Born: a.Born, From: a.From, Until: a.Until, Prior: c.tag(a.Prior), TtlUs: uint64(a.TTL.Microseconds())}
 	return &c.attempt
 }

@@ -60,11 +60,11 @@ func samples() []node.Envelope {
 	}
 }
 
-func encode(e node.Envelope) []byte { return slices.Concat(new(Encoder).Encode(e)) }
+func encode(e node.Envelope) []byte { return slices.Concat(new(Codec).Encode(e)) }
 
 func TestEnvelopesSurviveTheWire(t *testing.T) {
 	for _, want := range samples() {
-		if got, err := Decode(encode(want)); err != nil || !reflect.DeepEqual(got, want) {
+		if got, err := new(Codec).Decode(encode(want)); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("sent %+v, got %+v, %v", want.Body, got.Body, err)
 		}
 	}
@@ -73,7 +73,7 @@ func TestEnvelopesSurviveTheWire(t *testing.T) {
 func TestDamagedValueIsRefused(t *testing.T) {
 	frame := encode(samples()[0])
 	frame[len(frame)-1] ^= 1
-	if _, err := Decode(frame); err == nil {
+	if _, err := new(Codec).Decode(frame); err == nil {
 		t.Error("a flipped bit in a value went unnoticed")
 	}
 }
@@ -104,8 +104,8 @@ func FuzzDecode(f *testing.F) {
 		_, _ = DecodeRecord(b)
 		_, _ = DecodeClusterConfig(b)
 		_, _ = DecodeLedger(b)
-		if e, err := Decode(b); err == nil {
-			if _, err := Decode(encode(e)); err != nil {
+		if e, err := new(Codec).Decode(b); err == nil {
+			if _, err := new(Codec).Decode(encode(e)); err != nil {
 				t.Errorf("what was accepted once is refused when passed on: %v", err)
 			}
 		}

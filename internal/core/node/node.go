@@ -170,7 +170,7 @@ func (n *Node) NextTick() time.Duration {
 // Synced says that an fsync has made every change up to seq durable.
 func (n *Node) Synced(seq uint64) { n.env.runSynced(seq) }
 
-// Receive handles an envelope from a server that has been admitted.
+// Receive handles an envelope from a server that has been admitted. It keeps no *register.Message.
 func (n *Node) Receive(from quorum.ServerID, e Envelope) {
 	defer n.env.finishEvent()
 	if m, ok := e.Body.(*Bootstrap); ok {

@@ -75,7 +75,11 @@ func (b *timeBound) admits(s *shard, from quorum.ServerID, e Envelope) bool {
 	}
 	// Messages may take only half of the room: one that is dropped is sent again, but a write would fail.
 	if deferrable && b.deferred < b.limits.Deferred/2 {
-		b.later(func() { s.receive(from, e) })
+		kept := e
+		if m, ok := e.Body.(*register.Message); ok {
+			kept.Body = new(*m)
+		}
+		b.later(func() { s.receive(from, kept) })
 	}
 	return false
 }

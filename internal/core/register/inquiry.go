@@ -61,7 +61,8 @@ func (r *Replica) inquire(op *operation) {
 }
 
 // answerInquiry answers once the promise is on disk.
-func (r *Replica) answerInquiry(from quorum.ServerID, m *Message) {
+func (r *Replica) answerInquiry(from quorum.ServerID, lent *Message) {
+	m := new(*lent)
 	r.owner.RaiseCutoff(m.Inquiry.From, func() {
 		if !r.closed {
 			o := r.activate(m.Name)

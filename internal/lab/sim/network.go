@@ -184,7 +184,13 @@ func (w *world) deliver(k *packet) {
 			w.markDelivery(p, k)
 			p.receiving = k
 			p.noteClaim(k)
-			p.node.Receive(k.from.id, k.Envelope)
+			e := k.Envelope
+			if m, ok := e.Body.(*register.Message); ok { // which is only lent to the node
+				lent := *m
+				e.Body = &lent
+				defer func() { lent = register.Message{} }()
+			}
+			p.node.Receive(k.from.id, e)
 		}
 	})
 }
