@@ -28,14 +28,12 @@ func (s *Schedule) hasten(name string) bool {
 	return true
 }
 
+// AboutToSweep hastens an overdue object for a read, and reports whether the read should wait for its tombstone.
+func (s *Schedule) AboutToSweep(name string) bool { return s.hasten(name) || s.syncingSwept(name) }
+
 // ReadAfterSweep is Read, put off until a sweep has deleted the object or has had to leave it.
-// It reports false, and does nothing, if no sweep is about to.
-func (s *Schedule) ReadAfterSweep(name string, known register.Tag, deadline time.Duration, done func(register.Result)) bool {
-	if !s.hasten(name) && !s.syncingSwept(name) {
-		return false
-	}
+func (s *Schedule) ReadAfterSweep(name string, known register.Tag, deadline time.Duration, done func(register.Result)) {
 	s.feed.Await(name, min(Timeout, (deadline-s.host.Now())/2), func() { s.reg.Read(name, known, deadline, done) })
-	return true
 }
 
 // syncingSwept reports whether the object's tombstone may be a sweep's, and isn't on disk

@@ -20,19 +20,26 @@ type coordinator struct {
 	router    *router
 }
 
+// requester is whoever waits for a request's reply: this server's router, or else a replyFunc.
+type requester interface{ receiveReply(Reply) }
+
+type replyFunc func(Reply)
+
+func (f replyFunc) receiveReply(r Reply) { f(r) }
+
 // receive handles a request that another server has relayed.
 func (c *coordinator) receive(from quorum.ServerID, s *shard, epoch quorum.Epoch, req *Request) {
 	permit, ok := c.admitter.admit(fromRelay, req)
-	reply := func(r *Reply) {
+	reply := func(r Reply) {
 		permit.Release(c.Now(), r.Status == register.OK)
 		r.Queueing = c.admitter.queueing()
-		s.post(from, r, epoch < s.View().Epoch())
+		lend(s, from, &c.outgoing.reply, r, epoch < s.View().Epoch())
 	}
 	if ok {
-		c.run(s, req, permit.Arrived, reply)
+		c.run(s, req, permit.Arrived, replyFunc(reply))
 		return
 	}
-	c.admitter.enqueue(permit, req, func() { c.run(s, req, permit.Arrived, reply) }, func() {
+	c.admitter.enqueue(permit, req, func() { c.run(s, req, permit.Arrived, replyFunc(reply)) }, func() {
 		s.post(from, &Reply{ID: req.ID, Result: register.Result{Status: register.Unavailable}, Queueing: c.admitter.queueing()}, epoch < s.View().Epoch())
 	})
 }
@@ -45,31 +52,32 @@ func (c *coordinator) redirect(from quorum.ServerID, e Envelope) {
 }
 
 // run starts a request on this server's copy. The request's timeout counts from began.
-func (c *coordinator) run(s *shard, req *Request, began time.Duration, reply func(*Reply)) {
+func (c *coordinator) run(s *shard, req *Request, began time.Duration, to requester) {
 	id, timed, name, reads := req.ID, req.Op.timed(), req.Name, req.Op == Read || req.Op == Await
 	replica, deadline := s.Copy(), began+req.Timeout
-	waited := false // for a sweep
+	waited := req.Op == Read && s.Serves() && replica.Expiry.AboutToSweep(name)
 	done := func(res register.Result) {
 		if reads && res.Version.Value.Overdue(c.host.Time()) {
-			c.settle(s, name, res.Version.Value, waited, deadline, func(res register.Result) { reply(&Reply{ID: id, Result: res}) })
+			c.settle(s, name, res.Version.Value, waited, deadline, func(res register.Result) { to.receiveReply(Reply{ID: id, Result: res}) })
 			return
 		}
 		if timed && !waited && res.Status == register.OK {
 			c.background.NoteLatency(c.Now() - began)
 		}
-		reply(&Reply{ID: id, Result: res})
+		to.receiveReply(Reply{ID: id, Result: res})
 	}
 	if !s.Serves() || s.Copy().Withholds(req.Name) {
 		done(register.Result{Status: register.Moved})
 		return
 	}
 	if c.members.lacksRoom(s, req) {
-		reply(&Reply{ID: id, Result: register.Result{Status: register.Unavailable}, Full: true})
+		to.receiveReply(Reply{ID: id, Result: register.Result{Status: register.Unavailable}, Full: true})
 		return
 	}
 	switch req.Op {
 	case Read:
-		if waited = replica.Expiry.ReadAfterSweep(req.Name, req.Known, deadline, done); waited {
+		if waited {
+			replica.Expiry.ReadAfterSweep(req.Name, req.Known, deadline, done)
 			c.expirer.runSoon()
 		} else {
 			replica.Read(req.Name, req.Known, deadline, done)
@@ -79,27 +87,27 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, reply fun
 	case Write:
 		if c.timeBound.covers(req.Attempt.Until) {
 			s.Copy().Write(req.Name, req.Value, req.Attempt, deadline, done)
-		} else if !c.timeBound.later(func() { c.run(s, req, began, reply) }) {
+		} else if kept := *req; !c.timeBound.later(func() { c.run(s, &kept, began, to) }) {
 			done(register.Result{Status: register.Unavailable})
 		}
 	case Update:
 		s.Copy().Updates.Update(req.Name, req.Update, deadline, func(res update.Result) {
-			reply(&Reply{ID: id, Result: res.Result, Verdict: res.Verdict})
+			to.receiveReply(Reply{ID: id, Result: res.Result, Verdict: res.Verdict})
 		})
 	case Scan:
-		listing := &scan{coordinator: c, shard: s, req: *req, deadline: deadline, reply: reply}
+		listing := &scan{coordinator: c, shard: s, req: *req, deadline: deadline, reply: to.receiveReply}
 		listing.req.Limit = min(max(req.Limit, 1), MaxScan)
 		listing.takePage()
 	case Follow:
 		s.Copy().Feed.Follow(req.Name, req.Cursor, deadline, func(c feed.Changes) {
-			reply(&Reply{ID: id, Entries: c.Entries, Cursor: c.Cursor, Reset: c.Reset})
+			to.receiveReply(Reply{ID: id, Entries: c.Entries, Cursor: c.Cursor, Reset: c.Reset})
 		})
 	case Index:
-		c.answerIndex(s, req, reply)
+		c.answerIndex(s, req, to.receiveReply)
 	case Peek:
 		e := s.Copy().Entry(req.Name)
 		v := register.Version{Tag: e.Tag, Value: register.Value{Deleted: e.Deleted}}
-		reply(&Reply{ID: id, Result: register.Result{Version: v}, Size: e.Size})
+		to.receiveReply(Reply{ID: id, Result: register.Result{Version: v}, Size: e.Size})
 	default:
 		done(register.Result{Status: register.Unavailable})
 	}
@@ -113,7 +121,9 @@ func (c *coordinator) await(s *shard, name string, known register.Tag, deadline 
 		return
 	}
 	replica.Feed.Await(name, replica.Expiry.Patience(name, min(feed.AwaitFor, (deadline-c.Now())/2)), func() {
-		if !s.Serves() || !replica.Expiry.ReadAfterSweep(name, known, deadline, done) {
+		if s.Serves() && replica.Expiry.AboutToSweep(name) {
+			replica.Expiry.ReadAfterSweep(name, known, deadline, done)
+		} else {
 			replica.Read(name, known, deadline, done)
 		}
 	})
@@ -136,7 +146,8 @@ func (c *coordinator) settle(s *shard, name string, overdue register.Value, wait
 				done(res)
 			}
 		}
-		if !waited && replica.Expiry.ReadAfterSweep(name, register.Tag{}, deadline, then) {
+		if !waited && replica.Expiry.AboutToSweep(name) {
+			replica.Expiry.ReadAfterSweep(name, register.Tag{}, deadline, then)
 			c.expirer.runSoon()
 		} else {
 			replica.Expiry.Settle(name, overdue, deadline, then)

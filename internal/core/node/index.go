@@ -135,11 +135,11 @@ func (x *indexing) end(r Reply) {
 }
 
 // answerIndex is one member's part in an indexing.
-func (c *coordinator) answerIndex(s *shard, req *Request, reply func(*Reply)) {
+func (c *coordinator) answerIndex(s *shard, req *Request, reply func(Reply)) {
 	r := &Reply{ID: req.ID, Epoch: s.View().Epoch()}
 	r.Entries, r.More = s.Copy().Page(req.Name, req.After, req.Limit)
 	if r.Unchanged = register.SumEntries(r.Entries) == req.Sum; r.Unchanged {
 		r.Entries = nil
 	}
-	c.AfterSync(func() { reply(r) })
+	c.AfterSync(func() { reply(*r) })
 }

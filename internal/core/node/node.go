@@ -210,7 +210,7 @@ func (n *Node) Receive(from quorum.ServerID, e Envelope) {
 		if sender := n.members.servers[from]; sender != nil {
 			sender.queueing = queueing{m.Queueing, n.env.Now()}
 		}
-		n.router.receiveReply(m)
+		n.router.receiveReply(*m)
 	case *register.Message, *reconfig.Message:
 		if n.timeBound.admits(s, from, e) {
 			s.receive(from, e)

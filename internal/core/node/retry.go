@@ -95,8 +95,9 @@ func (r *router) beginAttempt(s *shard, req Request, done func(Reply)) {
 		done(failure(a.IsRetry(), 0))
 	case early > 0:
 		wait := time.Duration(early) * time.Microsecond
-		req.Timeout -= wait
-		r.After(wait, func() { r.admit(s, 0, req, done) })
+		later := req
+		later.Timeout -= wait
+		r.After(wait, func() { r.admit(s, 0, later, done) })
 	default:
 		r.admit(s, 0, req, done)
 	}
@@ -183,7 +184,7 @@ func (r *router) writeAnswered(c *call, a attempt, reply *Reply) {
 		wait, c.tried = rerouteGap*time.Duration(min(max(w.expired-2, 0), 8)), without(c.tried, from)
 		r.beginAgain(w, reply.Earliest)
 	case register.Unknown:
-		w.abandon(reply)
+		w.abandon(new(*reply))
 		wait, c.tried = w.rangeEnd-r.Now(), without(c.tried, from)
 	default:
 		if !w.inDoubt() {
@@ -200,7 +201,7 @@ func (r *router) abandonedAnswered(c *call, reply *Reply) {
 	w := c.retry
 	i := slices.IndexFunc(w.abandoned, func(a abandoned) bool { return a.request == reply.ID })
 	if reply.Status == register.OK || reply.Status == register.Unknown {
-		w.abandoned[i].reply = reply
+		w.abandoned[i].reply = new(*reply)
 	} else {
 		w.abandoned = slices.Delete(w.abandoned, i, i+1)
 	}

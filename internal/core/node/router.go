@@ -65,6 +65,11 @@ type call struct {
 	expected time.Duration // how long the latest attempt should take
 	hedgeAt  time.Duration
 	rerouted int // how often every member has been tried
+
+	room struct { // where the slices begin, so that a calm call is one allocation
+		tried   [1]quorum.ServerID
+		pending [1]attempt
+	}
 }
 
 // attempt is one request that a call has sent to one member.
@@ -94,6 +99,7 @@ func (r *router) admit(s *shard, only quorum.ServerID, req Request, done func(Re
 }
 
 func (r *router) start(c *call) {
+	c.tried, c.pending = c.room.tried[:0], c.room.pending[:0]
 	r.hedgeTokens = min(r.hedgeTokens+1, hedgeBurst*hedgeCost)
 	switch c.req.Op {
 	case Write:
@@ -200,7 +206,7 @@ func (r *router) try(c *call, to quorum.ServerID) bool {
 	if c.retry != nil {
 		tagRange = r.beginRange(c, &req)
 	}
-	if to != r.id && !c.shard.post(to, &req, len(c.tried) > 1 || c.rerouted > 0 || c.shard.View().Joint() || req.Op == Index) {
+	if to != r.id && !lend(c.shard, to, &r.outgoing.request, req, len(c.tried) > 1 || c.rerouted > 0 || c.shard.View().Joint() || req.Op == Index) {
 		return false
 	}
 	if c.retry != nil {
@@ -209,12 +215,12 @@ func (r *router) try(c *call, to quorum.ServerID) bool {
 	r.calls[req.ID] = c
 	c.pending = append(c.pending, attempt{req.ID, to, r.Now()})
 	if to == r.id {
-		r.coordinator.run(c.shard, &req, r.Now(), r.receiveReply)
+		r.coordinator.run(c.shard, &req, r.Now(), r)
 	}
 	return true
 }
 
-func (r *router) receiveReply(reply *Reply) {
+func (r *router) receiveReply(reply Reply) {
 	c := r.calls[reply.ID]
 	if c == nil {
 		return
@@ -230,16 +236,16 @@ func (r *router) receiveReply(reply *Reply) {
 	c.pending = slices.Delete(c.pending, i, i+1)
 	switch {
 	case c.retry != nil:
-		r.writeAnswered(c, answered, reply)
+		r.writeAnswered(c, answered, &reply)
 	case c.req.Op == Update:
-		r.updateAnswered(c, reply)
+		r.updateAnswered(c, &reply)
 	case reply.Status == register.OK:
-		r.end(c, *reply)
+		r.end(c, reply)
 	case len(c.pending) > 0: // another attempt may yet succeed
 	case reply.Status == register.Moved:
 		r.routeSoon(c)
 	default:
-		r.end(c, *reply)
+		r.end(c, reply)
 	}
 }
 

@@ -32,7 +32,7 @@ type scan struct {
 	shard    *shard
 	req      Request
 	deadline time.Duration
-	reply    func(*Reply)
+	reply    func(Reply)
 
 	names []string
 	more  bool
@@ -75,7 +75,7 @@ func (s *scan) read(names []string) {
 	}
 	open, failure := len(window), register.OK
 	for _, name := range window {
-		s.run(s.shard, &Request{Op: Read, Name: name, Timeout: s.deadline - s.Now()}, s.Now(), func(r *Reply) {
+		s.run(s.shard, &Request{Op: Read, Name: name, Timeout: s.deadline - s.Now()}, s.Now(), replyFunc(func(r Reply) {
 			if r.Status != register.OK {
 				failure = r.Status
 			} else if !r.Version.Tag.IsZero() && !r.Version.Value.Deleted {
@@ -86,7 +86,7 @@ func (s *scan) read(names []string) {
 			} else if open == 0 {
 				s.After(0, func() { s.read(names[len(window):]) }) // a read's callback must not call into the copy
 			}
-		})
+		}))
 	}
 }
 
@@ -97,9 +97,9 @@ func (s *scan) endPage() {
 	}
 	slices.Sort(s.names)
 	count := min(len(s.names), s.req.Limit)
-	s.reply(&Reply{ID: s.req.ID, Names: s.names[:count], More: s.more || count < len(s.names), Cost: s.work / namesPerRead})
+	s.reply(Reply{ID: s.req.ID, Names: s.names[:count], More: s.more || count < len(s.names), Cost: s.work / namesPerRead})
 }
 
 func (s *scan) fail(why register.Status) {
-	s.reply(&Reply{ID: s.req.ID, Result: register.Result{Status: why}})
+	s.reply(Reply{ID: s.req.ID, Result: register.Result{Status: why}})
 }
