@@ -205,18 +205,3 @@ func TestACrowdSpillsToRelays(t *testing.T) {
 		t.Errorf("a crowd of %d made %d connections to the holder", len(crowd), dials-before)
 	}
 }
-
-func TestAnOutpacedHolderSendsItsResidentsToRelays(t *testing.T) {
-	r := newRegion(t, 8)
-	holder := r.servers[0]
-	clients := make([]*client.Client, 12)
-	for i := range clients {
-		clients[i] = dial(t, holder.Address)
-		r.await(clients[i], 0, holder, true)
-	}
-	holder.Behind.Store(true)
-	frontendtest.Eventually(t, "clients leave the holder", func() bool { return holder.Frontend.Connections() <= len(clients)-3 })
-	for _, c := range clients {
-		put(t, c, r.nameIn(0), "x")
-	}
-}

@@ -32,8 +32,6 @@ type Membership interface {
 	Clock() uint64
 	// Impaired reports whether the server alone is slow to reach its peers.
 	Impaired() bool
-	// Outpaced reports whether requests queue at this server, and not at its neighbours.
-	Outpaced() bool
 	// Ready reports whether the server can serve clients.
 	Ready() bool
 	// CutOff reports whether the server reaches a majority of no shard, and so can answer nothing.

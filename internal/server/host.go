@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
-	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
@@ -66,7 +66,7 @@ func (h host) Send(to quorum.ServerID, e node.Envelope) bool {
 func (h host) Connect(to quorum.ServerID) { h.mesh.Connect(to) }
 func (h host) Linked() []quorum.ServerID  { return h.mesh.Linked() }
 
-func (h host) Peer(id quorum.ServerID) register.Peer {
+func (h host) Peer(id quorum.ServerID) health.Peer {
 	p := h.mesh.Peer(id)
-	return register.Peer{RTT: p.RTT, Lag: p.Lag, Timeout: p.RTT + p.RTT/4 + 4*p.Spread + slack, Suspect: p.Suspect}
+	return health.Peer{RTT: p.RTT, Lag: max(p.Lag-p.RTT, 0), Timeout: p.RTT + p.RTT/4 + 4*p.Spread + slack, Suspect: p.Suspect}
 }

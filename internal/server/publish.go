@@ -69,7 +69,7 @@ func (s *Server) Clock() uint64 {
 	return s.mesh.Now()
 }
 
-// Self implements api.Membership, as do the next seven.
+// Self implements api.Membership, as do the next six.
 func (s *Server) Self() api.Member         { return s.self }
 func (s *Server) Ready() bool              { return s.ready.Load() && s.life.Err() == nil }
 func (s *Server) CutOff() bool             { return s.cutOff.Load() }
@@ -82,11 +82,6 @@ func (s *Server) Impaired() (impaired bool) {
 		s.event(func() { impaired = !s.node.Overloaded() })
 	}
 	return impaired
-}
-
-func (s *Server) Outpaced() (outpaced bool) {
-	s.event(func() { outpaced = s.node.Outpaced() })
-	return outpaced
 }
 
 func (s *Server) Members() ([]api.Member, <-chan struct{}) {

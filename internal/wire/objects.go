@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/feed"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -84,7 +85,7 @@ func (c *Codec) encodeReply(e node.Envelope, m *node.Reply) message {
 	c.reply = peerpb.Reply{
 		Shard: uint32(e.Shard), Epoch: uint64(e.Epoch), View: encodeView(e.View),
 		Id: m.ID, Status: uint32(m.Status), Tag: c.tag(m.Version.Tag), Unchanged: m.Unchanged,
-		Chosen: m.Chosen, Earliest: m.Earliest, QueueingMs: uint32(m.Queueing.Milliseconds()),
+		Chosen: m.Chosen, Earliest: m.Earliest, WaitMs: uint32(m.Load.Wait.Milliseconds()), SyncMs: uint32(m.Load.Sync.Milliseconds()),
 		More: m.More, Full: m.Full, Size: uint32(m.Size), Sum: m.Version.Value.Sum, Deleted: m.Version.Value.Deleted,
 		Expires: m.Version.Value.Expires, Verdict: uint32(m.Verdict),
 		CursorLog: m.Cursor.Log, CursorNext: m.Cursor.Next, Restarted: m.Reset, ListedIn: uint64(m.Epoch), Cost: uint32(m.Cost),
@@ -106,7 +107,7 @@ func (d *decoder) reply(b []byte) node.Envelope {
 		Status: register.Status(p.Status), Unchanged: p.Unchanged, Chosen: p.Chosen, Earliest: p.Earliest,
 		Version: register.Version{Tag: d.tag(p.Tag), Value: d.value(p.Value, p.Sum, p.Deleted, p.Expires)},
 	}}
-	m.Queueing = reportedWait(p.QueueingMs)
+	m.Load = decodeLoad(p.WaitMs, p.SyncMs)
 	m.Cursor, m.Reset, m.Epoch = feed.Cursor{Log: p.CursorLog, Next: p.CursorNext}, p.Restarted, quorum.Epoch(p.ListedIn)
 	for _, e := range p.Entries {
 		m.Entries = append(m.Entries, register.Entry{Name: d.name(e.Name), Tag: d.tag(e.Tag), Size: int(e.Size), Deleted: e.Deleted, Expires: e.Expires})
@@ -117,8 +118,8 @@ func (d *decoder) reply(b []byte) node.Envelope {
 	return d.envelope(p.Shard, p.Epoch, p.View, m)
 }
 
-func reportedWait(ms uint32) time.Duration {
-	return min(time.Duration(ms)*time.Millisecond, api.MaxTimeout)
+func decodeLoad(waitMs, syncMs uint32) health.Load {
+	return health.Load{Wait: time.Duration(waitMs) * time.Millisecond, Sync: time.Duration(syncMs) * time.Millisecond}
 }
 
 // name copies, because a name outlives the frame that it came in.

@@ -26,11 +26,11 @@ func (d *decoder) standIns(p []*peerpb.StandIn, members []uint64) (marks []quoru
 }
 
 func encodeHeartbeat(m *detector.Heartbeat) message {
-	return &peerpb.Heartbeat{Silent: convert[uint64](m.Silent), Probe: m.Probe, Available: m.Available, SyncLagMs: uint32(m.SyncLag.Milliseconds())}
+	return &peerpb.Heartbeat{Silent: convert[uint64](m.Silent), Probe: m.Probe, Available: m.Available, WaitMs: uint32(m.Load.Wait.Milliseconds()), SyncMs: uint32(m.Load.Sync.Milliseconds())}
 }
 
 func (d *decoder) heartbeat(b []byte) node.Envelope {
 	var p peerpb.Heartbeat
 	d.check(p.UnmarshalVTUnsafe(b))
-	return node.Envelope{Body: &detector.Heartbeat{Silent: convert[quorum.ServerID](p.Silent), Probe: p.Probe, Available: p.Available, SyncLag: reportedWait(p.SyncLagMs)}}
+	return node.Envelope{Body: &detector.Heartbeat{Silent: convert[quorum.ServerID](p.Silent), Probe: p.Probe, Available: p.Available, Load: decodeLoad(p.WaitMs, p.SyncMs)}}
 }

@@ -26,6 +26,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -41,7 +42,7 @@ type Heartbeat struct {
 	Silent    []quorum.ServerID // the sender's peers that it has not heard for the timeout
 	Probe     bool              // asks for a heartbeat in return
 	Available bool              // the sender would accept an invitation to stand in
-	SyncLag   time.Duration     // how long the sender's syncs are taking, if that is long
+	Load      health.Load
 }
 
 // Detector is what one server has heard from its peers. Every method that takes

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/admission"
+	"github.com/theseus-mem/theseus/internal/core/health"
 )
 
 // admitter applies package admission to a server's requests. Each source has a limiter for
@@ -15,8 +16,15 @@ type admitter struct {
 	started  int // weight, since the last tick
 	polling  bool
 	refused  uint64
-	queuedAt time.Duration // when a request had last waited for leastQueueing; zero if never
+	queuedAt time.Duration // when a request had last waited for overloadedWait; zero if never
 }
+
+const (
+	// A server is overloaded for overloadedFor after a request has waited for overloadedWait.
+	// Every server has shorter waits now and then.
+	overloadedWait = 100 * time.Millisecond
+	overloadedFor  = 2 * time.Second
+)
 
 // source is where a request came from.
 type source uint8
@@ -107,7 +115,7 @@ func (a *admitter) advance() (queued int) {
 	now, all := a.Now(), a.all()
 	var busy [len(all)]bool
 	for i, l := range all {
-		if l.Waited(now) >= leastQueueing {
+		if l.Waited(now) >= overloadedWait {
 			a.queuedAt = now
 		}
 		l.Expire(now)
@@ -130,4 +138,22 @@ func (a *admitter) advance() (queued int) {
 		queued += l.Queued()
 	}
 	return queued
+}
+
+// load is this server's report of itself. It leaves out requests that wait
+// for a limit, since a slow peer can cause that as well as this server can.
+func (a *admitter) load() health.Load {
+	load := health.Load{Sync: a.syncTime()}
+	for _, l := range a.all() {
+		if arrived, ok := l.Admissible(a.Now()); ok {
+			load.Wait = max(load.Wait, a.Now()-arrived)
+		}
+	}
+	return load
+}
+
+// Overloaded reports whether requests have lately had to queue at this server, for whatever reason.
+func (n *Node) Overloaded() bool {
+	at := n.admitter.queuedAt
+	return at != 0 && n.env.Now()-at < overloadedFor
 }

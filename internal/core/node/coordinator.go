@@ -32,7 +32,7 @@ func (c *coordinator) receive(from quorum.ServerID, s *shard, epoch quorum.Epoch
 	permit, ok := c.admitter.admit(fromRelay, req)
 	reply := func(r Reply) {
 		permit.Release(c.Now(), r.Status == register.OK)
-		r.Queueing = c.admitter.queueing()
+		r.Load = c.admitter.load()
 		lend(s, from, &c.outgoing.reply, r, epoch < s.View().Epoch())
 	}
 	if ok {
@@ -40,7 +40,7 @@ func (c *coordinator) receive(from quorum.ServerID, s *shard, epoch quorum.Epoch
 		return
 	}
 	c.admitter.enqueue(permit, req, func() { c.run(s, req, permit.Arrived, replyFunc(reply)) }, func() {
-		s.post(from, &Reply{ID: req.ID, Result: register.Result{Status: register.Unavailable}, Queueing: c.admitter.queueing()}, epoch < s.View().Epoch())
+		s.post(from, &Reply{ID: req.ID, Result: register.Result{Status: register.Unavailable}, Load: c.admitter.load()}, epoch < s.View().Epoch())
 	})
 }
 

@@ -5,15 +5,15 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
-	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
 type healthyPeers struct{ clockOnly }
 
-func (*healthyPeers) Peer(quorum.ServerID) register.Peer { return register.Peer{} }
+func (*healthyPeers) Peer(quorum.ServerID) health.Peer { return health.Peer{} }
 
 // Server 1 has stood in for server 9 for a second, and 9 has not been live for 21.
 func TestABackfillHasTheDeadlineOfItsCause(t *testing.T) {

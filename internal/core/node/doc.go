@@ -16,7 +16,6 @@
 //	shardTable   every shard's view, and this server's copies
 //	router       sends a client's operation to a member of its shard, and hedges or retries it
 //	retrier      one write's attempts, kept in order so that the write takes effect once
-//	outliers     finds coordinators that are slow, so that the router avoids them
 //	admitter     backpressure on clients and on other servers' routers
 //	queueing     another server's report that it is behind, by which the router avoids it
 //	coordinator  runs an operation on this server's copy

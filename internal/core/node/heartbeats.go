@@ -88,7 +88,7 @@ func (h *heartbeats) excused(id quorum.ServerID) bool {
 }
 
 func (h *heartbeats) send(to quorum.ServerID, probe bool) {
-	h.host.Send(to, Envelope{Body: &detector.Heartbeat{Silent: h.silent, Probe: probe, Available: h.backfill.available(), SyncLag: h.syncLag()}})
+	h.host.Send(to, Envelope{Body: &detector.Heartbeat{Silent: h.silent, Probe: probe, Available: h.backfill.available(), Load: h.admitter.load()}})
 }
 
 // receive answers a probe, and reports whether the heartbeat accuses a peer anew.
@@ -96,10 +96,7 @@ func (h *heartbeats) receive(from quorum.ServerID, m *detector.Heartbeat) (news 
 	if m.Probe {
 		h.send(from, false)
 	}
-	if s := h.members.servers[from]; s != nil {
-		// When this server's disk is as slow, probably all are, and no detour would help.
-		s.syncLag = queueing{max(m.SyncLag-2*h.syncLag(), 0), h.Now()}
-	}
+	h.members.noteLoad(from, m.Load)
 	return h.Report(from, *m)
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -49,7 +50,7 @@ type Network interface {
 	// server's disk. The node may reorder the list.
 	Linked() []quorum.ServerID
 	// Peer has an RTT of zero if none has been measured.
-	Peer(quorum.ServerID) register.Peer
+	Peer(quorum.ServerID) health.Peer
 }
 
 // Disk applies changes in order: a crash keeps some prefix of them. Each change

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
 )
 
@@ -44,10 +44,7 @@ type server struct {
 	running  bool
 	silent   bool // it shares a shard with this server, and its heartbeats have stopped
 	fullness Fullness
-
-	outlier  outlierState
-	queueing queueing // from its replies
-	syncLag  queueing // from its heartbeats
+	health   health.Record
 }
 
 // update replaces the list of running servers, which must be sorted by id. It
@@ -103,6 +100,13 @@ func (m *membership) server(id quorum.ServerID) *server {
 	return s
 }
 
+// noteLoad takes a server's report of its own load.
+func (m *membership) noteLoad(from quorum.ServerID, load health.Load) {
+	if s := m.servers[from]; s != nil {
+		s.health.Report(load, health.Load{Sync: m.syncTime()}, m.Now())
+	}
+}
+
 // extendGrace keeps any server from being planned away as absent for d.
 func (m *membership) extendGrace(d time.Duration) { m.graceUntil = max(m.graceUntil, m.Now()+d) }
 
@@ -147,20 +151,18 @@ func (m *membership) notLiveFor(id quorum.ServerID) time.Duration {
 	return 0
 }
 
-// peer adds what gossip knows to what the network has measured.
-func (m *membership) peer(id quorum.ServerID) register.Peer {
+// peer is the estimate of a server's health, to which it adds what gossip and the failure detector know.
+func (m *membership) peer(id quorum.ServerID) health.Peer {
 	if id == m.id {
-		return register.Peer{Region: m.region}
+		return health.Peer{Region: m.region}
 	}
 	p, s := m.host.Peer(id), m.servers[id]
 	if p.RTT == 0 && (s == nil || s.region != m.region) {
 		p.RTT, p.Timeout = unmeasuredRTT, p.Timeout+2*unmeasuredRTT
 	}
 	if s != nil {
+		p = s.health.Estimate(p, m.Now())
 		p.Region = s.region
-		if s.syncLag.wait > 0 {
-			p.Lag = max(p.Lag, p.RTT) + s.syncLag.faded(m.Now())
-		}
 	}
 	p.Down = s == nil || s.silent || !s.State().Up()
 	p.Suspect = p.Suspect || p.Down

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/feed"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -46,7 +47,7 @@ func (op Op) mutates() bool {
 	return op != Read && op != Await && op != Scan && op != Peek && op != Follow && op != Index
 }
 
-// timed reports whether the latency of op says something of its coordinator's speed.
+// timed reports whether the latency of op says something of its coordinator's health.
 func (op Op) timed() bool { return op == Read || op == Write }
 
 // Request is an operation, on its way to a member of its shard.
@@ -78,7 +79,7 @@ type Reply struct {
 	Size    int            // Peek
 	Full    bool           // with Unavailable: refused because a member of the shard has no room
 
-	Queueing time.Duration // at the coordinator; see queueing.go
+	Load health.Load // of the coordinator
 
 	// Borrowed says that the host will reuse the value's bytes after the event that
 	// brought the reply. The host sets it, and it is not sent to other servers.

@@ -75,7 +75,6 @@ func New(cfg Config, host Host) *Node {
 	n.coordinator = &coordinator{env: e, members: n.members, admitter: n.admitter, timeBound: n.timeBound, expirer: n.expirer}
 	n.router = &router{env: e, members: n.members, coordinator: n.coordinator, admitter: n.admitter, calls: map[uint64]*call{}}
 	n.coordinator.router = n.router
-	n.router.outliers = outliers{members: n.members, probes: n.router}
 	if cfg.ClusterConfig.Started {
 		n.openShards(cfg.Records, cfg.VoteLogs)
 	}
@@ -207,9 +206,7 @@ func (n *Node) Receive(from quorum.ServerID, e Envelope) {
 	case *Request:
 		n.coordinator.receive(from, s, e.Epoch, m)
 	case *Reply:
-		if sender := n.members.servers[from]; sender != nil {
-			sender.queueing = queueing{m.Queueing, n.env.Now()}
-		}
+		n.members.noteLoad(from, m.Load)
 		n.router.receiveReply(*m)
 	case *register.Message, *reconfig.Message:
 		if n.timeBound.admits(s, from, e) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/admission"
 	"github.com/theseus-mem/theseus/internal/core/feed"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -36,7 +37,6 @@ type router struct {
 	*env
 	members     *membership
 	coordinator *coordinator
-	outliers    outliers
 	admitter    *admitter
 	relayed     uint64 // operations on shards that this server doesn't serve, for the metrics
 
@@ -51,7 +51,6 @@ type call struct {
 	req      Request
 	shard    *shard
 	only     quorum.ServerID // if set, the one server to ask
-	probe    bool            // the call tests that server's speed; see outliers
 	deadline time.Duration
 	done     func(Reply) // nil once the call has ended
 	permit   admission.Permit
@@ -72,11 +71,19 @@ type call struct {
 	}
 }
 
+// overdueFactor is how many times its expected latency a healthy coordinator may
+// take. It needs that long when its nearest member is silent and it asks a second.
+const overdueFactor = 3
+
+// allowance is how long an answer may take, and still count as timely.
+func (c *call) allowance() time.Duration { return max(admission.Prompt, overdueFactor*c.expected) }
+
 // attempt is one request that a call has sent to one member.
 type attempt struct {
-	id uint64
-	to quorum.ServerID
-	at time.Duration
+	id     uint64
+	to     quorum.ServerID
+	at     time.Duration
+	health *health.Record // of that member
 }
 
 func (r *router) begin(s *shard, only quorum.ServerID, req Request, done func(Reply)) {
@@ -137,7 +144,7 @@ func (r *router) route(c *call) {
 		c.expected = max(wait+wait/4, rerouteGap)
 		c.hedgeAt = r.Now() + c.expected
 		if r.try(c, to) {
-			r.outliers.reprobe(candidates, c)
+			r.probe(candidates, c)
 			return
 		}
 	}
@@ -152,14 +159,22 @@ func (r *router) route(c *call) {
 	c.hedgeAt = r.Now() + min(rerouteGap<<min(c.rerouted, 8), callCheckGap)
 }
 
-// standInPenalty ranks a stand-in behind a complete copy in its own region, but ahead
-// of one in another. A read there fetches the value with its query and syncs it,
-// which is still quicker than a relay across regions.
-const standInPenalty = 5 * time.Millisecond
+// probeTimeout lets a probe wait in a stalled server's queue, instead of being refused.
+const probeTimeout = 2 * admission.MaxWait
 
-// leaverPenalty ranks a member that is leaving behind a newcomer in its own region.
-// The reads that it is coordinating when it leaves must start again elsewhere.
-const leaverPenalty = 5 * time.Millisecond
+// probe reads c's object through each of the members that has been late.
+func (r *router) probe(members []quorum.ServerID, c *call) {
+	for _, id := range members {
+		if s := r.members.servers[id]; s != nil && id != r.id && c.only == 0 && c.req.Op.timed() && s.health.NeedsProbe() && !r.members.peer(id).Suspect {
+			r.start(&call{req: Request{Op: Read, Name: c.req.Name, Timeout: probeTimeout}, shard: c.shard, only: id, deadline: r.Now() + probeTimeout, done: func(Reply) {}})
+		}
+	}
+}
+
+// passingPenalty ranks a stand-in, or a member that is leaving, behind a complete copy in its
+// own region but ahead of one in another. A stand-in has to fetch the value that it reads.
+// The reads that a leaver is coordinating when it leaves must start again elsewhere.
+const passingPenalty = 5 * time.Millisecond
 
 // candidates lists the members that could coordinate the call, best first. An operation
 // that isn't repeatable never goes to a suspect, as it is slow or impossible to take back.
@@ -168,21 +183,18 @@ func (r *router) candidates(buf []quorum.ServerID, c *call) []quorum.ServerID {
 		return append(buf, c.only)
 	}
 	view := c.shard.View()
-	peer := r.outliers.penalised
-	if config := view.Newest(); len(config.StandIns) > 0 || view.Joint() {
-		peer = func(id quorum.ServerID) register.Peer {
-			p := r.outliers.penalised(id)
-			if c.req.Op == Update && config.IsStandIn(id) && !view.Current.Has(id) {
-				p.Lag = time.Minute // it may not have heard of the object's sequencer yet, and would replace it
-			} else if config.IsStandIn(id) {
-				p.Lag = max(p.Lag, p.RTT) + standInPenalty
-			} else if !config.Has(id) {
-				p.Lag = max(p.Lag, p.RTT) + leaverPenalty
-			}
-			return p
+	newest := view.Newest()
+	delay := func(id quorum.ServerID) time.Duration {
+		delay := r.members.peer(id).Delay(c.req.Op.mutates())
+		switch standIn := newest.IsStandIn(id); {
+		case standIn && c.req.Op == Update && !view.Current.Has(id):
+			return delay + time.Minute // it may not have heard of the object's sequencer yet, and would replace it
+		case standIn || !newest.Has(id):
+			return delay + passingPenalty
 		}
+		return delay
 	}
-	return slices.DeleteFunc(register.ByDistance(buf, view.Members(), peer), func(id quorum.ServerID) bool {
+	return slices.DeleteFunc(health.Rank(buf, view.Members(), delay), func(id quorum.ServerID) bool {
 		if id == r.id {
 			return !c.shard.Serves()
 		}
@@ -199,9 +211,6 @@ func (r *router) try(c *call, to quorum.ServerID) bool {
 	// the coordinator can tell whether a write that ran out of time was applied.
 	left := c.deadline - r.Now()
 	req.ID, req.Timeout = boot+seq, max(left-left/16-r.members.peer(to).Timeout, left/2)
-	if c.probe {
-		req.Timeout = probeTimeout
-	}
 	var tagRange time.Duration
 	if c.retry != nil {
 		tagRange = r.beginRange(c, &req)
@@ -213,7 +222,9 @@ func (r *router) try(c *call, to quorum.ServerID) bool {
 		c.retry.current, c.retry.until, c.retry.rangeEnd = req.ID, req.Attempt.Until, r.Now()+tagRange
 	}
 	r.calls[req.ID] = c
-	c.pending = append(c.pending, attempt{req.ID, to, r.Now()})
+	a := attempt{req.ID, to, r.Now(), &r.members.server(to).health}
+	a.health.InFlight(+1)
+	c.pending = append(c.pending, a)
 	if to == r.id {
 		r.coordinator.run(c.shard, &req, r.Now(), r)
 	}
@@ -232,7 +243,10 @@ func (r *router) receiveReply(reply Reply) {
 	}
 	i := slices.IndexFunc(c.pending, func(a attempt) bool { return a.id == reply.ID })
 	answered := c.pending[i]
-	r.outliers.noteAnswer(c, answered, reply.Status)
+	answered.health.InFlight(-1)
+	if c.req.Op.timed() && (reply.Status == register.OK || reply.Status == register.Moved) && r.Now()-answered.at <= c.allowance() {
+		answered.health.Timely(r.Now())
+	}
 	c.pending = slices.Delete(c.pending, i, i+1)
 	switch {
 	case c.retry != nil:
@@ -275,8 +289,10 @@ func (r *router) watch(c *call) {
 	r.After(min(wait, c.deadline-now), func() {
 		// A call is committed to an attempt that can't be repeated, until that is answered.
 		now, committed := r.Now(), !c.req.Op.repeatable() && len(c.pending) > 0
-		if now >= c.hedgeAt {
-			r.outliers.noteOverdue(c)
+		for _, a := range c.pending {
+			if c.req.Op.timed() && now-a.at >= c.expected {
+				a.health.Overdue(a.at)
+			}
 		}
 		switch {
 		case c.done == nil:
@@ -325,6 +341,7 @@ func (r *router) end(c *call, reply Reply) {
 	invariant.Check(c.done != nil, "a call ends once")
 	for _, a := range c.pending {
 		delete(r.calls, a.id)
+		a.health.InFlight(-1)
 	}
 	c.permit.Release(r.Now(), reply.Status == register.OK)
 	done := c.done

@@ -71,6 +71,17 @@ func (s *scheduler) wrote(seq uint64) {
 	s.written = seq
 }
 
+// syncTime is how long this server's fsyncs are taking.
+func (s *scheduler) syncTime() time.Duration {
+	since := s.Now() - s.syncingSince
+	if s.synced < s.written {
+		return max(s.usualSync, since)
+	} else if since > s.usualSync {
+		return 0 // the disk has been idle for longer than a sync takes
+	}
+	return s.usualSync
+}
+
 // AfterSync calls f once every change so far is durable, perhaps at once.
 // Callbacks run in the order in which they were given.
 func (s *scheduler) AfterSync(f func()) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -148,12 +149,12 @@ func (s *shard) Remove(name string) {
 
 func (s *shard) KeepLogRecord(r votelog.Record) { s.node.host.KeepLogRecord(s.id, r) }
 
-func (s *shard) HedgeBudget() *register.HedgeBudget    { return &s.node.hedges }
-func (s *shard) Peer(id quorum.ServerID) register.Peer { return s.node.members.peer(id) }
-func (s *shard) Linked() quorum.Set                    { return s.node.host.Linked() }
-func (s *shard) Leaving() bool                         { return s.node.leaving }
-func (s *shard) Limits() *limits.Limits                { return s.node.env.limits }
-func (s *shard) Failing(id quorum.ServerID) bool       { return s.node.heartbeats.failing(id) }
+func (s *shard) HedgeBudget() *register.HedgeBudget  { return &s.node.hedges }
+func (s *shard) Peer(id quorum.ServerID) health.Peer { return s.node.members.peer(id) }
+func (s *shard) Linked() quorum.Set                  { return s.node.host.Linked() }
+func (s *shard) Leaving() bool                       { return s.node.leaving }
+func (s *shard) Limits() *limits.Limits              { return s.node.env.limits }
+func (s *shard) Failing(id quorum.ServerID) bool     { return s.node.heartbeats.failing(id) }
 func (s *shard) MayStandIn() bool {
 	return s.node.backfill.available() && s.node.State() == placement.Live
 }

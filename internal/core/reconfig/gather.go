@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -44,15 +45,15 @@ func (s *Shard) gatherNext(g *gather) {
 		s.endGather(g, true)
 		return
 	}
-	peer := func(id quorum.ServerID) register.Peer {
+	delay := func(id quorum.ServerID) time.Duration {
 		p := s.host.Peer(id)
 		if g.paced {
 			p.Lag = 0 // a busy neighbour is still a cheaper source than another region
 		}
 		p.Suspect = p.Suspect || g.fromComplete && s.record.View.Current.IsStandIn(id)
-		return p
+		return p.Delay(false)
 	}
-	sources := register.ByDistance(nil, s.record.View.Current.Members, peer)
+	sources := health.Rank(nil, s.record.View.Current.Members, delay)
 	if g.first != 0 && g.retries == 0 {
 		sources = slices.Insert(sources, 0, g.first)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -37,7 +38,7 @@ func (s *stage) Send(_ quorum.ServerID, m register.Message) bool {
 	return true
 }
 func (s *stage) Tell(_ quorum.ServerID, m *Message)          { s.told = append(s.told, m) }
-func (s *stage) Peer(quorum.ServerID) register.Peer          { return register.Peer{} }
+func (s *stage) Peer(quorum.ServerID) health.Peer            { return health.Peer{} }
 func (s *stage) Save(_ string, _ register.Version, f func()) { s.After(0, f) }
 func (s *stage) AfterSync(f func())                          { s.After(0, f) }
 func (s *stage) After(d time.Duration, f func())             { s.timers = append(s.timers, timer{s.now + d, f}) }

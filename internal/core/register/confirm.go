@@ -100,7 +100,7 @@ func (r *Replica) askToConfirm(o *object, s *sighting) {
 	}
 	s.probed = true
 	var buf [8]quorum.ServerID
-	for _, id := range r.nearestQuorum(o, buf[:0], r.view, s.seenBy.has) {
+	for _, id := range r.nearestQuorum(o, buf[:0], r.view, s.seenBy.has, false) {
 		r.send(o, id, Message{Kind: Probe, Flags: WantConfirm, Tag: s.Tag})
 	}
 }

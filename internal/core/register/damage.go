@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -62,7 +63,7 @@ func (r *Replica) repair(o *object) {
 	}
 	o.loading = true
 	var others []quorum.ServerID
-	for _, id := range ByDistance(nil, r.view.Members(), r.host.Peer) {
+	for _, id := range health.Rank(nil, r.view.Members(), func(id quorum.ServerID) time.Duration { return r.host.Peer(id).Delay(false) }) {
 		if id != r.self {
 			others = append(others, id)
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -21,9 +22,9 @@ type network struct {
 	crossings int // of a value, from one region to another
 }
 
-func (s *site) Peer(id quorum.ServerID) Peer {
+func (s *site) Peer(id quorum.ServerID) health.Peer {
 	here, there := int(s.net.regions[s.id-1]), int(s.net.regions[id-1])
-	return Peer{RTT: time.Duration(max(here-there, there-here)), Timeout: time.Second, Region: string(rune(there))}
+	return health.Peer{RTT: time.Duration(max(here-there, there-here)), Timeout: time.Second, Region: string(rune(there))}
 }
 
 func (s *site) Save(_ string, _ Version, synced func()) { s.net.queue = append(s.net.queue, synced) }

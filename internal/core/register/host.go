@@ -1,9 +1,9 @@
 package register
 
 import (
-	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
@@ -16,7 +16,7 @@ type Host interface {
 	// Send delivers m at most once, perhaps late and out of order. It reports
 	// false if m was certainly not sent.
 	Send(to quorum.ServerID, m Message) bool
-	Peer(id quorum.ServerID) Peer
+	Peer(id quorum.ServerID) health.Peer
 
 	// Save writes an object, and calls synced once it is durable. A Damaged value stores the tag alone.
 	Save(name string, v Version, synced func())
@@ -30,39 +30,6 @@ type Host interface {
 
 	// Unique returns a pair that no server has used or will use again.
 	Unique() (boot, seq uint64)
-}
-
-// Peer is what has been measured of another server.
-type Peer struct {
-	RTT     time.Duration
-	Lag     time.Duration // what its latest answer took, if that was far more
-	Timeout time.Duration // an answer later than this is overdue
-	Suspect bool
-	Down    bool   // a suspect that is not merely late: it has been silent for a while, or gossip doesn't list it as up
-	Region  string // empty if unknown
-}
-
-// delay is how long the peer's next answer is likely to take.
-func (p Peer) delay() time.Duration { return max(p.RTT, p.Lag) }
-
-// ByDistance appends ids to buf in the order in which they are worth asking.
-func ByDistance(buf, ids []quorum.ServerID, peer func(quorum.ServerID) Peer) []quorum.ServerID {
-	// An insertion sort, which looks each peer up once. It runs several times for each operation.
-	var few [8]time.Duration
-	costs, first := few[:0], len(buf)
-	for _, id := range ids {
-		p := peer(id)
-		cost := p.delay()
-		if p.Suspect {
-			cost = p.RTT + time.Hour
-		}
-		at := len(costs)
-		for at > 0 && costs[at-1] > cost {
-			at--
-		}
-		costs, buf = slices.Insert(costs, at, cost), slices.Insert(buf, first+at, id)
-	}
-	return buf
 }
 
 const (

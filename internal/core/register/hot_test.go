@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
@@ -78,10 +79,10 @@ func (m *timedCopy) Save(_ string, _ Version, synced func()) {
 	m.at(m.syncedAt, synced)
 }
 
-func (m *timedCopy) Peer(id quorum.ServerID) Peer {
+func (m *timedCopy) Peer(id quorum.ServerID) health.Peer {
 	region := m.layout[id-1]
 	rtt := max((position[region] - position[m.layout[m.id-1]]).Abs(), time.Millisecond/2)
-	return Peer{RTT: rtt, Timeout: rtt + rtt/4 + 15*time.Millisecond, Region: m.layout[id-1 : id], Suspect: region == '.'}
+	return health.Peer{RTT: rtt, Timeout: rtt + rtt/4 + 15*time.Millisecond, Region: m.layout[id-1 : id], Suspect: region == '.'}
 }
 
 func (m *timedCopy) Send(to quorum.ServerID, message Message) bool {
@@ -111,7 +112,7 @@ func playHotObject(layout string, writes, reads int) (excess []time.Duration, me
 		if layout[id-1] == '.' || id > 1 && layout[id-1] == layout[id-2] {
 			continue // one member of each region coordinates
 		}
-		floor := m.roundTrip(m.nearestQuorum(nil, nil, m.view, quorum.Set{}.Has))
+		floor := m.roundTrip(m.nearestQuorum(nil, nil, m.view, quorum.Set{}.Has, false))
 		poisson(writes, func() {
 			m.Write("k", Value{Data: []byte("v")}, Attempt{ID: tags.NewWriteID(m.Unique()), Born: m.Time(), Until: m.Time() + 500_000}, n.now+time.Minute, func(Result) {})
 		})

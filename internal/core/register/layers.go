@@ -38,7 +38,7 @@ func (r *Replica) Horizon() Horizon { return r.horizon }
 
 // NearestQuorum lists the members that make a quorum together with this copy.
 func (r *Replica) NearestQuorum() []quorum.ServerID {
-	return r.nearestQuorum(nil, nil, r.view, func(quorum.ServerID) bool { return false })
+	return r.nearestQuorum(nil, nil, r.view, func(quorum.ServerID) bool { return false }, true)
 }
 
 // Held is the named object's latest tag that is synced here.

@@ -68,7 +68,7 @@ func (r *Replica) guess(op *operation) {
 // offerPath appends to buf the members that an offer should visit. There are none if
 // the votes are complete, or if the nearest quorum has a suspect in it.
 func (r *Replica) offerPath(buf []quorum.ServerID, op *operation) []quorum.ServerID {
-	path := r.nearestQuorum(op.object, buf, op.span, op.votes.Has)
+	path := r.nearestQuorum(op.object, buf, op.span, op.votes.Has, true)
 	if op.queried || slices.ContainsFunc(path, r.suspect) {
 		return nil
 	}
@@ -92,7 +92,7 @@ func (r *Replica) secondHop(op *operation, first, nextNearest quorum.ServerID) q
 		}
 		completes := func(v quorum.ServerID) bool { return v == first || v == id || op.votes.Has(v) }
 		p := r.host.Peer(id)
-		if p.Region == from.Region && !p.Suspect && p.delay() <= other.delay()+from.RTT && op.span.Quorum(completes) {
+		if p.Region == from.Region && !p.Suspect && p.Delay(true) <= other.Delay(true)+from.RTT && op.span.Quorum(completes) {
 			return id
 		}
 	}
@@ -206,11 +206,11 @@ func (r *Replica) acceptOrPassOn(o *object, writer *peer, m *Message) bool {
 // nextHops lists the members that an offer with these votes should visit next. That is the one that
 // its coordinator has named, unless this copy finds it silent or slow.
 func (r *Replica) nextHops(o *object, named quorum.ServerID, span quorum.View, votes quorum.Votes) []quorum.ServerID {
-	nearest := r.nearestQuorum(o, nil, span, votes.Has)
+	nearest := r.nearestQuorum(o, nil, span, votes.Has, true)
 	if len(nearest) == 0 || named == nearest[0] || !span.Has(named) || votes.Has(named) || o.silent.Has(named) {
 		return nearest
 	}
-	if p := r.host.Peer(named); p.Suspect || p.delay() > r.host.Peer(nearest[0]).delay()+detourSaving {
+	if p := r.host.Peer(named); p.Suspect || p.Delay(true) > r.host.Peer(nearest[0]).Delay(true)+detourSaving {
 		return nearest
 	}
 	return []quorum.ServerID{named}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
@@ -11,11 +12,11 @@ import (
 // surveyor is server 1 of five, with given measurements of its peers. It notes where its offer goes.
 type surveyor struct {
 	stage
-	peers    map[quorum.ServerID]Peer
+	peers    map[quorum.ServerID]health.Peer
 	to, next quorum.ServerID
 }
 
-func (s *surveyor) Peer(id quorum.ServerID) Peer { return s.peers[id] }
+func (s *surveyor) Peer(id quorum.ServerID) health.Peer { return s.peers[id] }
 
 func (s *surveyor) Send(to quorum.ServerID, m Message) bool {
 	if m.Kind == Offer {
@@ -25,9 +26,9 @@ func (s *surveyor) Send(to quorum.ServerID, m Message) bool {
 }
 
 // newSurveyor is in region b. Servers 2 and 4 are in region a, and 3 and 5 in region c, about as far away.
-func newSurveyor(fourth Peer) *surveyor {
+func newSurveyor(fourth health.Peer) *surveyor {
 	fourth.Region = "a"
-	s := &surveyor{peers: map[quorum.ServerID]Peer{
+	s := &surveyor{peers: map[quorum.ServerID]health.Peer{
 		2: {Region: "a", RTT: 40 * time.Millisecond}, 3: {Region: "c", RTT: 41 * time.Millisecond},
 		4: fourth, 5: {Region: "c", RTT: 43 * time.Millisecond},
 	}}
@@ -39,9 +40,9 @@ func newSurveyor(fourth Peer) *surveyor {
 func TestAnOffersSecondHopIsHealthyAndIfPossibleNearTheFirst(t *testing.T) {
 	const near, slow = 42 * time.Millisecond, 542 * time.Millisecond
 	for _, tc := range []struct {
-		fourth Peer
+		fourth health.Peer
 		want   quorum.ServerID
-	}{{Peer{RTT: near}, 4}, {Peer{RTT: near, Suspect: true}, 3}, {Peer{RTT: near, Lag: slow}, 3}, {Peer{RTT: slow}, 3}} {
+	}{{health.Peer{RTT: near}, 4}, {health.Peer{RTT: near, Suspect: true}, 3}, {health.Peer{RTT: near, Lag: slow}, 3}, {health.Peer{RTT: slow}, 3}} {
 		s := newSurveyor(tc.fourth)
 		if s.Write("k", Value{Deleted: true}, first, time.Hour, func(Result) {}); s.to != 2 || s.next != tc.want {
 			t.Errorf("server 4 is %+v, and the offer goes to %d and %d", tc.fourth, s.to, s.next)

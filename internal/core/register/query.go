@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -43,7 +44,7 @@ func (r *Replica) askNearest(op *operation) {
 		view = r.view
 	}
 	var buf [8]quorum.ServerID
-	for _, id := range r.nearestQuorum(op.object, buf[:0], view, op.asked.Has) {
+	for _, id := range r.nearestQuorum(op.object, buf[:0], view, op.asked.Has, op.write != nil) {
 		r.relyOn(op, id)
 		if !op.queried {
 			r.ask(op, id, 0)
@@ -58,15 +59,15 @@ func (r *Replica) relyOn(op *operation, id quorum.ServerID) {
 
 // nearestQuorum appends to buf, nearest first, the members that make a quorum
 // of view together with this copy and those that it has already.
-func (r *Replica) nearestQuorum(o *object, buf []quorum.ServerID, view quorum.View, already func(quorum.ServerID) bool) []quorum.ServerID {
+func (r *Replica) nearestQuorum(o *object, buf []quorum.ServerID, view quorum.View, already func(quorum.ServerID) bool, write bool) []quorum.ServerID {
 	has := func(id quorum.ServerID) bool { return id == r.self || already(id) }
 	var others [8]quorum.ServerID
-	buf = ByDistance(buf, slices.DeleteFunc(append(others[:0], view.Members()...), has), func(id quorum.ServerID) Peer {
-		p := r.host.Peer(id)
+	buf = health.Rank(buf, slices.DeleteFunc(append(others[:0], view.Members()...), has), func(id quorum.ServerID) time.Duration {
+		delay := r.host.Peer(id).Delay(write)
 		if o != nil && o.silent.Has(id) {
-			p.Lag = max(p.Lag, time.Minute)
+			delay += time.Minute
 		}
-		return p
+		return delay
 	})
 	for i := len(buf) - 1; i >= 0; i-- {
 		if view.Quorum(func(id quorum.ServerID) bool { return has(id) || id != buf[i] && slices.Contains(buf, id) }) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 )
@@ -40,12 +41,12 @@ func (a *actor) Send(to quorum.ServerID, m Message) bool {
 	return true
 }
 
-func (a *actor) Peer(id quorum.ServerID) Peer {
+func (a *actor) Peer(id quorum.ServerID) health.Peer {
 	if id == a.far {
-		return Peer{Suspect: true, Timeout: time.Second}
+		return health.Peer{Suspect: true, Timeout: time.Second}
 	}
 	if id == a.near {
-		return Peer{Timeout: time.Second}
+		return health.Peer{Timeout: time.Second}
 	}
 	return a.stage.Peer(id)
 }

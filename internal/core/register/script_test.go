@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/tags"
@@ -27,8 +28,8 @@ type stage struct {
 func (s *stage) KeepLogRecord(r votelog.Record) { s.kept = append(s.kept, r) }
 
 func (s *stage) Send(_ quorum.ServerID, m Message) bool { s.sent = append(s.sent, &m); return true }
-func (s *stage) Peer(id quorum.ServerID) Peer {
-	return Peer{RTT: time.Duration(id), Timeout: time.Second}
+func (s *stage) Peer(id quorum.ServerID) health.Peer {
+	return health.Peer{RTT: time.Duration(id), Timeout: time.Second}
 }
 func (s *stage) Save(_ string, _ Version, synced func()) { s.syncs = append(s.syncs, synced) }
 func (s *stage) Remove(string)                           {}

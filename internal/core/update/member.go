@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -33,7 +34,7 @@ type Register interface {
 
 // Host is the part of register.Host that updates use, and one method more.
 type Host interface {
-	Peer(id quorum.ServerID) register.Peer
+	Peer(id quorum.ServerID) health.Peer
 	AfterSync(f func())
 	Limits() *limits.Limits
 	Now() time.Duration

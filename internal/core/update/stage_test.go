@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -50,8 +51,8 @@ func (s *stage) Send(_ quorum.ServerID, m register.Message) bool {
 	return true
 }
 
-func (s *stage) Peer(id quorum.ServerID) register.Peer {
-	return register.Peer{RTT: time.Duration(id), Timeout: time.Second}
+func (s *stage) Peer(id quorum.ServerID) health.Peer {
+	return health.Peer{RTT: time.Duration(id), Timeout: time.Second}
 }
 
 func (s *stage) Save(name string, v register.Version, synced func()) {

@@ -155,7 +155,6 @@ func (s *Server) List(ctx context.Context, prefix, cursor string, limit int) (ap
 
 func (s *Server) Clock() uint64            { return s.Time.Load() }
 func (s *Server) Impaired() bool           { return s.Slow.Load() }
-func (s *Server) Outpaced() bool           { return s.Behind.Load() }
 func (s *Server) Self() api.Member         { return s.Member }
 func (s *Server) ClusterID() string        { return s.cluster.id }
 func (s *Server) CutOff() bool             { return false }

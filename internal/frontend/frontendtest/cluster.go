@@ -45,7 +45,6 @@ type Server struct {
 	Frontend *native.Frontend
 	Unready  atomic.Bool
 	Slow     atomic.Bool
-	Behind   atomic.Bool // it is outpaced
 	Requests atomic.Int64
 	Time     atomic.Uint64 // its cluster clock; while that is zero, it offers no retries
 

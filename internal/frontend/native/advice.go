@@ -145,7 +145,6 @@ func (d *Frontend) steer() {
 				s.remap(m)
 			}
 		}
-		d.relieve()
 		if p := d.adviser.current(); p != told {
 			if !p.move || !d.backend.Ready() {
 				d.adviseAll(p)

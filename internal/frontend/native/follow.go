@@ -126,7 +126,7 @@ func (s *session) locate() (changed bool) {
 	shard := f.crowd.place.shard(m)
 	holders := m.Holders[shard]
 	if self := slices.IndexFunc(holders, func(h *api.Member) bool { return h.ID == s.picture.self.Id }); self >= 0 {
-		f.resident = f.resident || !s.frontend.relief.closed() && f.crowd.admit()
+		f.resident = f.resident || f.crowd.admit()
 		if f.first, f.spilled = holders[self], !f.resident; f.spilled {
 			f.first = nil
 		}

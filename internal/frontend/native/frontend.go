@@ -42,7 +42,6 @@ type Frontend struct {
 	hub               *watch.Hub
 	hellos            atomic.Uint64
 	crowds            crowds
-	relief            relief
 	shardMap          atomic.Pointer[api.ShardMap] // see currentMap
 
 	mu       sync.Mutex

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
 // detector is what gossip and the failure detector tell one process.
@@ -20,15 +20,15 @@ type detector struct {
 	noiseSeed uint64          // if not zero, it seeds wrong measurements of every peer
 }
 
-func (p *process) Peer(id quorum.ServerID) register.Peer {
+func (p *process) Peer(id quorum.ServerID) health.Peer {
 	w := p.w
 	if p.noiseSeed != 0 {
 		h := quorum.Mix(p.noiseSeed + uint64(id) + uint64(w.now>>29))
 		rtt := time.Duration(h>>8) % (4 * w.mix.Latency)
-		return register.Peer{RTT: rtt, Timeout: w.mix.Latency/2 + rtt<<(h>>4%3), Suspect: h%8 == 0}
+		return health.Peer{RTT: rtt, Timeout: w.mix.Latency/2 + rtt<<(h>>4%3), Suspect: h%8 == 0}
 	}
 	rtt := 2 * w.latency(p.route(id))
-	return register.Peer{RTT: rtt, Timeout: 2*rtt + 10*ms, Suspect: w.disks[id].lost}
+	return health.Peer{RTT: rtt, Timeout: 2*rtt + 10*ms, Suspect: w.disks[id].lost}
 }
 
 // gossip tells the processes, each in its own time, of those that they can hear.

@@ -14,12 +14,11 @@
 package peerpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -231,7 +230,8 @@ type Heartbeat struct {
 	Probe     bool                   `protobuf:"varint,2,opt,name=probe,proto3" json:"probe,omitempty"`
 	Available bool                   `protobuf:"varint,3,opt,name=available,proto3" json:"available,omitempty"`
 	// How long the sender's syncs are taking, if that is long.
-	SyncLagMs     uint32 `protobuf:"varint,7,opt,name=sync_lag_ms,json=syncLagMs,proto3" json:"sync_lag_ms,omitempty"`
+	WaitMs        uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	SyncMs        uint32 `protobuf:"varint,7,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,9 +287,16 @@ func (x *Heartbeat) GetAvailable() bool {
 	return false
 }
 
-func (x *Heartbeat) GetSyncLagMs() uint32 {
+func (x *Heartbeat) GetWaitMs() uint32 {
 	if x != nil {
-		return x.SyncLagMs
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSyncMs() uint32 {
+	if x != nil {
+		return x.SyncMs
 	}
 	return 0
 }
@@ -1389,7 +1396,8 @@ type Reply struct {
 	Deleted  bool   `protobuf:"varint,14,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Value    []byte `protobuf:"bytes,31,opt,name=value,proto3" json:"value,omitempty"`
 	// How long requests are queueing for the sender's processors or its disk, if that is long.
-	QueueingMs    uint32 `protobuf:"varint,70,opt,name=queueing_ms,json=queueingMs,proto3" json:"queueing_ms,omitempty"`
+	WaitMs        uint32 `protobuf:"varint,70,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	SyncMs        uint32 `protobuf:"varint,71,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1592,9 +1600,16 @@ func (x *Reply) GetValue() []byte {
 	return nil
 }
 
-func (x *Reply) GetQueueingMs() uint32 {
+func (x *Reply) GetWaitMs() uint32 {
 	if x != nil {
-		return x.QueueingMs
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *Reply) GetSyncMs() uint32 {
+	if x != nil {
+		return x.SyncMs
 	}
 	return 0
 }
@@ -2759,12 +2774,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x0enext_stand_ins\x18\x05 \x03(\v2\x15.theseus.peer.StandInR\fnextStandIns\"/\n" +
 	"\aStandIn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\x06R\x05owner\"w\n" +
+	"\x05owner\x18\x02 \x01(\x06R\x05owner\"\x89\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06silent\x18\x01 \x03(\x06R\x06silent\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x1c\n" +
-	"\tavailable\x18\x03 \x01(\bR\tavailable\x12\x1e\n" +
-	"\vsync_lag_ms\x18\a \x01(\rR\tsyncLagMs\"\xa3\x06\n" +
+	"\tavailable\x18\x03 \x01(\bR\tavailable\x12\x17\n" +
+	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x17\n" +
+	"\async_ms\x18\a \x01(\rR\x06syncMs\"\xa3\x06\n" +
 	"\bRegister\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -2871,7 +2887,7 @@ const file_peer_proto_rawDesc = "" +
 	"\aattempt\x18\v \x01(\v2\x15.theseus.peer.AttemptR\aattempt\x12\x10\n" +
 	"\x03sum\x18\r \x01(\aR\x03sum\x12\x18\n" +
 	"\adeleted\x18\x0e \x01(\bR\adeleted\x12\x14\n" +
-	"\x05value\x18\x1f \x01(\fR\x05value\"\x8f\x05\n" +
+	"\x05value\x18\x1f \x01(\fR\x05value\"\xa0\x05\n" +
 	"\x05Reply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -2899,9 +2915,9 @@ const file_peer_proto_rawDesc = "" +
 	"\bearliest\x18\f \x01(\x06R\bearliest\x12\x10\n" +
 	"\x03sum\x18\r \x01(\aR\x03sum\x12\x18\n" +
 	"\adeleted\x18\x0e \x01(\bR\adeleted\x12\x14\n" +
-	"\x05value\x18\x1f \x01(\fR\x05value\x12\x1f\n" +
-	"\vqueueing_ms\x18F \x01(\rR\n" +
-	"queueingMs\"2\n" +
+	"\x05value\x18\x1f \x01(\fR\x05value\x12\x17\n" +
+	"\await_ms\x18F \x01(\rR\x06waitMs\x12\x17\n" +
+	"\async_ms\x18G \x01(\rR\x06syncMs\"2\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\"\x9e\x01\n" +

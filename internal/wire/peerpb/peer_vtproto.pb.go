@@ -7,10 +7,9 @@ package peerpb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	io "io"
 )
 
 const (
@@ -175,10 +174,15 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SyncLagMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLagMs))
+	if m.SyncMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncMs))
 		i--
 		dAtA[i] = 0x38
+	}
+	if m.WaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Available {
 		i--
@@ -1212,8 +1216,15 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.QueueingMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueingMs))
+	if m.SyncMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.WaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitMs))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -2618,8 +2629,11 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Available {
 		n += 2
 	}
-	if m.SyncLagMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncLagMs))
+	if m.WaitMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitMs))
+	}
+	if m.SyncMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3115,8 +3129,11 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Cost != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cost))
 	}
-	if m.QueueingMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueingMs))
+	if m.WaitMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitMs))
+	}
+	if m.SyncMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3999,11 +4016,11 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Available = bool(v != 0)
-		case 7:
+		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncLagMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitMs", wireType)
 			}
-			m.SyncLagMs = 0
+			m.WaitMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4013,7 +4030,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SyncLagMs |= uint32(b&0x7F) << shift
+				m.WaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncMs", wireType)
+			}
+			m.SyncMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7044,9 +7080,9 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueingMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitMs", wireType)
 			}
-			m.QueueingMs = 0
+			m.WaitMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7056,7 +7092,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.QueueingMs |= uint32(b&0x7F) << shift
+				m.WaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncMs", wireType)
+			}
+			m.SyncMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10468,11 +10523,11 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Available = bool(v != 0)
-		case 7:
+		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncLagMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitMs", wireType)
 			}
-			m.SyncLagMs = 0
+			m.WaitMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10482,7 +10537,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SyncLagMs |= uint32(b&0x7F) << shift
+				m.WaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncMs", wireType)
+			}
+			m.SyncMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13462,9 +13536,9 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueingMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitMs", wireType)
 			}
-			m.QueueingMs = 0
+			m.WaitMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13474,7 +13548,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.QueueingMs |= uint32(b&0x7F) << shift
+				m.WaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncMs", wireType)
+			}
+			m.SyncMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -5,6 +5,12 @@ import (
 	"time"
 )
 
+type manualClock struct{ now time.Duration }
+
+func (c *manualClock) Now() time.Duration { return c.now }
+
+// A disk that is always slow must not look stalled, or a fleet of them would have no stand-ins.
+
 type stoppedClock struct{ now time.Duration }
 
 func (c *stoppedClock) Now() time.Duration { return c.now }
@@ -15,31 +21,19 @@ func TestOnlyADiskThatIsBehindReportsALag(t *testing.T) {
 	sync := func(took time.Duration) (lag time.Duration) {
 		s.wrote(s.written + 1)
 		clock.now += took
-		lag = s.syncLag()
+		lag = s.syncTime()
 		s.runSynced(s.written)
 		return lag
-	}
-	if lag := sync(slowSync / 2); lag != 0 {
-		t.Errorf("a prompt disk reports %v", lag)
 	}
 	for range 20 {
 		if lag := sync(time.Second); lag != time.Second {
 			t.Fatalf("a sync that has taken 1 s reports %v", lag)
 		}
 	}
-	if s.syncLag() == 0 {
+	if s.syncTime() == 0 {
 		t.Error("the lag is forgotten between two slow syncs")
 	}
-	if clock.now += 2 * time.Second; s.syncLag() != 0 {
+	if clock.now += 2 * time.Second; s.syncTime() != 0 {
 		t.Error("an idle disk still reports its old lag")
-	}
-}
-
-func TestAReportedQueueFades(t *testing.T) {
-	q := queueing{wait: time.Second, heardAt: time.Minute}
-	for after, want := range map[time.Duration]time.Duration{0: time.Second, queueingFades / 2: time.Second / 2, time.Hour: 0} {
-		if got := q.faded(time.Minute + after); got != want {
-			t.Errorf("after %v it is %v, want %v", after, got, want)
-		}
 	}
 }

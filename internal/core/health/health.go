@@ -1,0 +1,113 @@
+// Package health keeps one estimate of how soon each other server will answer. Routing,
+// the choice of a quorum, hedging and the choice of a source for a copy all read it.
+//
+// An estimate has three inputs, as in Prequal (Wydrowski et al., 2024) and C3 (Suresh et al., 2015):
+//
+//   - the round trip that the network has measured;
+//   - the Load that the server reports, on each of its heartbeats and replies;
+//   - the requests in flight to it, if they are overdue.
+//
+// All of this is a hint. A wrong estimate costs time or bytes, and never an answer.
+// Whether a member is dead is decided elsewhere, by package detector.
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
+
+const (
+	// reportFades is how long a report takes to fade to nothing. A server that is avoided sends
+	// no replies, so without this its last report would keep it avoided.
+	reportFades = 2 * time.Second
+	// lateLag outweighs any round trip. It is the same for all, so that the nearest
+	// member is still preferred when every member is late.
+	lateLag = 2 * time.Second
+)
+
+// Peer is the estimate for one server.
+type Peer struct {
+	RTT     time.Duration
+	Lag     time.Duration // what any answer is likely to take beyond RTT
+	SyncLag time.Duration // what an answer that waits for the server's disk is likely to take beyond that
+	Timeout time.Duration // an answer later than this is overdue
+	Suspect bool          // it is unreachable, or hasn't answered a ping in time
+	Down    bool          // a suspect that is not merely late: it has been silent for a while, or gossip doesn't list it as up
+	Region  string        // empty if unknown
+}
+
+// Delay is how long the server is likely to take over a read, or a write. A suspect ranks after all others.
+func (p Peer) Delay(write bool) time.Duration {
+	switch {
+	case p.Suspect:
+		return p.RTT + time.Hour
+	case write:
+		return p.RTT + p.Lag + p.SyncLag
+	}
+	return p.RTT + p.Lag
+}
+
+// Rank appends ids to buf, those with the least delay first.
+func Rank(buf, ids []quorum.ServerID, delay func(quorum.ServerID) time.Duration) []quorum.ServerID {
+	// An insertion sort, which looks each peer up once. It runs several times for each operation.
+	var few [8]time.Duration
+	delays, first := few[:0], len(buf)
+	for _, id := range ids {
+		d, at := delay(id), len(delays)
+		for at > 0 && delays[at-1] > d {
+			at--
+		}
+		delays, buf = slices.Insert(delays, at, d), slices.Insert(buf, first+at, id)
+	}
+	return buf
+}
+
+// Load is what a server reports of itself.
+type Load struct {
+	Wait time.Duration // of a request, for the server's processors
+	Sync time.Duration // how long its fsyncs are taking
+}
+
+// Record is the evidence about one server. The zero Record knows of no trouble.
+type Record struct {
+	load       Load
+	reportedAt time.Duration
+
+	inFlight int  // requests that are waiting for its reply
+	late     bool // a request is overdue, and no answer has been timely since it was sent
+	timelyAt time.Duration
+}
+
+// Report takes the server's Load. It is judged against the receiver's own, because
+// when every disk is slow no detour helps.
+func (r *Record) Report(theirs, own Load, now time.Duration) {
+	r.load, r.reportedAt = Load{theirs.Wait, max(theirs.Sync-2*own.Sync, 0)}, now
+}
+
+// InFlight counts a request that was sent (+1), or whose reply is no longer awaited (-1).
+func (r *Record) InFlight(change int) { r.inFlight += change }
+
+// Timely notes that the server has answered a request within its usual time.
+func (r *Record) Timely(now time.Duration) { r.timelyAt, r.late = now, false }
+
+// Overdue notes a request that has had no answer. That proves nothing if the server has
+// answered another since, since the fault may lie with another member of that request's shard.
+func (r *Record) Overdue(sentAt time.Duration) { r.late = r.late || r.timelyAt <= sentAt }
+
+// NeedsProbe reports whether the server is avoided, and has no request with which to show
+// that it has recovered. A client's call must not be risked on that.
+func (r *Record) NeedsProbe() bool { return r.late && r.inFlight == 0 }
+
+// Estimate adds the evidence to what the network has measured.
+// A queue counts for half, since a detour also costs bytes between regions.
+func (r *Record) Estimate(p Peer, now time.Duration) Peer {
+	left := max(reportFades-(now-r.reportedAt), 0).Seconds() / reportFades.Seconds()
+	p.Lag += time.Duration(float64(r.load.Wait) * left / 2)
+	if r.late {
+		p.Lag += lateLag
+	}
+	p.SyncLag = time.Duration(float64(r.load.Sync) * left)
+	return p
+}

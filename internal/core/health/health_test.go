@@ -1,0 +1,49 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
+
+const ms = time.Millisecond
+
+func TestASlowDiskDetoursWritesAloneAndItsReportFades(t *testing.T) {
+	var slow Record
+	order := func(write bool, now time.Duration) []quorum.ServerID {
+		peers := []Peer{slow.Estimate(Peer{RTT: 40 * ms}, now), {RTT: 120 * ms}, {Suspect: true}}
+		return Rank(nil, []quorum.ServerID{2, 1, 0}, func(id quorum.ServerID) time.Duration { return peers[id].Delay(write) })
+	}
+	want := func(what string, got []quorum.ServerID, want ...quorum.ServerID) {
+		if !slices.Equal(got, want) {
+			t.Errorf("%s: %v, want %v", what, got, want)
+		}
+	}
+	slow.Report(Load{Sync: 200 * ms}, Load{Sync: ms}, time.Minute)
+	want("a read", order(false, time.Minute), 0, 1, 2)
+	want("a write", order(true, time.Minute), 1, 0, 2)
+	want("a later write", order(true, time.Minute+reportFades), 0, 1, 2)
+	slow.Report(Load{Sync: 200 * ms}, Load{Sync: 150 * ms}, time.Hour)
+	want("a write when both disks are slow", order(true, time.Hour), 0, 1, 2)
+}
+
+func TestALateServerIsAvoidedUntilItAnswersInTime(t *testing.T) {
+	var r Record
+	want := func(what string, avoided, probed bool) {
+		if lag := r.Estimate(Peer{}, time.Hour).Lag; lag > 0 != avoided || r.NeedsProbe() != probed {
+			t.Errorf("%s: the lag is %v, and NeedsProbe is %v", what, lag, r.NeedsProbe())
+		}
+	}
+	r.InFlight(1)
+	r.Timely(110 * ms)
+	r.Overdue(100 * ms)
+	want("it has answered another request since", false, false)
+	r.Overdue(120 * ms)
+	want("it has answered nothing since", true, false)
+	r.InFlight(-1)
+	want("nothing is in flight", true, true)
+	r.Timely(400 * ms)
+	want("it has answered in time", false, false)
+}
