@@ -48,8 +48,8 @@ type server struct {
 }
 
 // update replaces the list of running servers, which must be sorted by id. It
-// returns those that have come up, and whether any server's state has changed.
-func (m *membership) update(running []Member) (cameUp []quorum.ServerID, changed bool) {
+// returns those that have come up.
+func (m *membership) update(running []Member) (cameUp []quorum.ServerID) {
 	m.running, m.anyFull, m.neighbours = running, false, 0
 	for _, s := range m.servers {
 		s.running = false
@@ -57,7 +57,6 @@ func (m *membership) update(running []Member) (cameUp []quorum.ServerID, changed
 	setState := func(id quorum.ServerID, state placement.State) {
 		s := m.servers[id]
 		if before := s.State(); s.Observe(state, m.Now()) {
-			changed = true
 			m.deaths.note(id, before, state, m.Now(), m.limits.Deaths)
 		}
 	}
@@ -71,7 +70,6 @@ func (m *membership) update(running []Member) (cameUp []quorum.ServerID, changed
 		}
 		s.region, s.address, s.running = member.Region, member.Address, true
 		setState(member.ID, member.State)
-		changed = changed || s.fullness != member.Fullness
 		s.fullness, m.anyFull = member.Fullness, m.anyFull || member.Fullness != 0
 	}
 	for id, s := range m.servers {
@@ -79,7 +77,7 @@ func (m *membership) update(running []Member) (cameUp []quorum.ServerID, changed
 			setState(id, placement.Absent)
 		}
 	}
-	return cameUp, changed
+	return cameUp
 }
 
 // expectedBack reports whether a server that is not running has announced a restart, and may still keep its word.

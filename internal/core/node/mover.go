@@ -13,9 +13,6 @@ import (
 
 const (
 	replanEvery = 2 * tickEvery
-	// A plan takes milliseconds, during which no client is served. A server that
-	// only watches other servers' shards move can afford to plan less often.
-	bystanderEvery = time.Second
 	// unsettledFor is longer than any delay that the plan applies to a live server.
 	unsettledFor = 3 * time.Second
 
@@ -42,7 +39,6 @@ type mover struct {
 	outdated  bool // views or servers have changed since the last plan
 	plannedAt time.Duration
 	unsettled bool // some server is in a state that the plan acts on after a delay
-	bystander bool // the last plan had nothing for this server, and no server has changed lately
 
 	queue   []intent // planned, and not begun; most urgent first
 	warming []intent
@@ -63,23 +59,13 @@ func (m *mover) replanSoon() {
 	m.ticker.wake()
 }
 
-// serversChanged says that gossip has news. If a server's state has changed, this
-// server can no longer assume that the plan has nothing for it.
-func (m *mover) serversChanged(stateChanged bool) {
-	m.bystander = m.bystander && !stateChanged
-	m.replanSoon()
-}
-
 // plan works out the moves afresh if that is due, and starts the most urgent.
 //
 // Balance waits while a shard has a stand-in, whose backfill a move would waste. It
 // also waits while this server is voted out of seats, as it then only looks empty.
 func (m *mover) plan(votedOut bool) {
-	now, gap := m.Now(), replanEvery
-	if m.bystander {
-		gap = bystanderEvery
-	}
-	if !m.outdated && !m.unsettled || now-m.plannedAt < gap {
+	now := m.Now()
+	if !m.outdated && !m.unsettled || now-m.plannedAt < replanEvery {
 		return
 	}
 	c := m.members.cluster(m.shards)
@@ -106,7 +92,6 @@ func (m *mover) plan(votedOut bool) {
 			mine = append(mine, intent{move, view.Epoch()})
 		}
 	}
-	m.bystander = len(mine)+removals+len(m.replanned) == 0 && !slices.ContainsFunc(c.Servers, func(s placement.Server) bool { return s.For < unsettledFor })
 	m.abandonUnplanned(mine)
 	sortMoves(mine, m.boot)
 	m.queue = mine

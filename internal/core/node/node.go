@@ -222,12 +222,11 @@ func (n *Node) SetMembers(running []Member) {
 	if slices.Equal(running, n.members.running) {
 		return
 	}
-	cameUp, stateChanged := n.members.update(running)
-	for _, id := range cameUp {
+	for _, id := range n.members.update(running) {
 		n.antiEntropy.peerReturned(id)
 		n.directory.compareSoon() // it may be this server that was away
 	}
-	n.mover.serversChanged(stateChanged)
+	n.mover.replanSoon()
 }
 
 // Do starts an operation on one object. It calls done once, by the request's

@@ -95,7 +95,7 @@ func TestMembershipTellsARestartFromADeath(t *testing.T) {
 	if a, b := m.server(2).State(), m.server(3).State(); a != placement.Absent || b != placement.Restarting {
 		t.Errorf("the states are %v and %v", a, b)
 	}
-	if cameUp, _ := m.update([]Member{self, {ID: 3, State: placement.Live}}); !slices.Equal(cameUp, []quorum.ServerID{3}) {
+	if cameUp := m.update([]Member{self, {ID: 3, State: placement.Live}}); !slices.Equal(cameUp, []quorum.ServerID{3}) {
 		t.Errorf("%v came up", cameUp)
 	}
 }

@@ -167,7 +167,7 @@ func (r *replication) adopt(value Replication) {
 	if config := &r.shards.config; config.Replication.older(value) {
 		config.Replication = value
 		r.wrote(r.host.SaveClusterConfig(*config))
-		r.mover.serversChanged(true)
+		r.mover.replanSoon()
 	}
 }
 

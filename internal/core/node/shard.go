@@ -204,7 +204,7 @@ func (s *shard) Reached(step reconfig.Step) {
 	n := s.node
 	switch step {
 	case reconfig.StandingIn:
-		n.mover.serversChanged(true) // the backfill needs a fresh plan
+		n.mover.replanSoon() // the backfill needs a fresh plan
 	case reconfig.Consented, reconfig.Abandoned, reconfig.Dropped, reconfig.Orphaned:
 		s.After(0, n.mover.startMoves)
 	case reconfig.Installed:

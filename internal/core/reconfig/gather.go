@@ -81,7 +81,7 @@ func (s *Shard) gatherNext(g *gather) {
 // late, the fill turns to another, and keeps the first pull going: a source that is only
 // overloaded will still answer, and one that has just died must not hold anything up.
 func (s *Shard) pullFor(g *gather, id quorum.ServerID, hasOthers bool) {
-	p := &pull{from: id, gather: g, paced: g.paced, fromComplete: g.fromComplete, slack: time.Duration(min(g.retries, 10)) * pullTimeout}
+	p := &pull{from: id, gather: g, slack: time.Duration(min(g.retries, 10)) * pullTimeout}
 	p.done = func(ok bool) {
 		if ok {
 			g.pulled.Add(id)

@@ -19,12 +19,10 @@ import (
 // Nothing is resent. A pull that stalls fails, and the next one skips whatever
 // has already been copied.
 type pull struct {
-	from         quorum.ServerID
-	paced        bool
-	fromComplete bool          // fail if the source is a stand-in
-	slack        time.Duration // added to the timeout
-	gather       *gather       // that it is part of, if any
-	done         func(ok bool)
+	gather *gather // that it is part of
+	from   quorum.ServerID
+	slack  time.Duration // added to the timeout
+	done   func(ok bool)
 
 	// If hedge is set, it is called instead of done when the source is late. The pull is then overtaken, but goes on.
 	hedge          func()
@@ -41,7 +39,7 @@ type pull struct {
 	ended    bool
 }
 
-func (p *pull) surveys() bool { return p.gather != nil && p.gather.take != nil }
+func (p *pull) surveys() bool { return p.gather.take != nil }
 
 func (s *Shard) pull(p *pull) {
 	p.id, p.more = s.newID(), true
@@ -57,7 +55,7 @@ func (s *Shard) advancePull(p *pull) {
 			break
 		}
 		p.fetching++
-		if p.paced {
+		if p.gather.paced {
 			s.fetchInTurn(p, chunk)
 		} else {
 			s.request(p, &Message{Kind: Fetch, Entries: chunk})
@@ -87,7 +85,7 @@ func (s *Shard) nextChunk(p *pull) (chunk []register.Entry) {
 
 func (s *Shard) lacks(e register.Entry) bool { return s.copy.Entry(e.Name).Tag.Less(e.Tag) }
 
-// fetchInTurn asks for a chunk when the pacer allows. Writes or another pull may have brought
+// fetchInTurn asks for a chunk in its turn. Writes or another pull may have brought
 // its values by then. They are not fetched again, and a chunk with none left costs nothing.
 func (s *Shard) fetchInTurn(p *pull, chunk []register.Entry) {
 	s.PaceInEra(func() (work background.Work) {
@@ -125,7 +123,7 @@ func (s *Shard) pulled(from quorum.ServerID, m *Message) {
 		return
 	}
 	p := s.pulls[i]
-	if p.fromComplete && m.Partial || s.missedTombstoneGC(m) || m.Kind == Unreadable && !s.takesTagsAlone(p.gather, from, m.Entries) {
+	if p.gather.fromComplete && m.Partial || s.missedTombstoneGC(m) || m.Kind == Unreadable && !s.takesTagsAlone(p.gather, from, m.Entries) {
 		s.endPull(p, false)
 		return
 	}
@@ -142,14 +140,14 @@ func (s *Shard) pulled(from quorum.ServerID, m *Message) {
 		s.advancePull(p)
 		return
 	}
-	if s.reclaiming && p.gather != nil {
+	if s.reclaiming {
 		p.gather.ahead = append(p.gather.ahead, s.newerThan(m, p.after)...)
 	}
 	if p.more = m.More && len(m.Entries) > 0; p.more {
 		p.after = m.Entries[len(m.Entries)-1].Name
 	}
 	p.wanted = slices.Clone(m.Entries)
-	if p.paced && s.Serves() && slices.ContainsFunc(p.wanted, s.lacks) {
+	if p.gather.paced && s.Serves() && slices.ContainsFunc(p.wanted, s.lacks) {
 		// What a member lacks is mostly writes that are still on their way to it.
 		s.after(s.host.Peer(from).Timeout, func() { s.advancePull(p) })
 		return
@@ -180,7 +178,7 @@ func (s *Shard) watchPull(p *pull) {
 	s.after(every, func() {
 		peer := s.host.Peer(p.from)
 		timeout := pullTimeout
-		if p.paced && !peer.Suspect {
+		if p.gather.paced && !peer.Suspect {
 			timeout = pacedPullTimeout
 		}
 		late := p.waiting > 0 && s.host.Now()-p.heardAt > timeout+p.slack+2*peer.Timeout
