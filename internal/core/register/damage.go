@@ -23,23 +23,14 @@ import (
 // MarkDamaged notes that the disk can't read a version's value. It reports false if
 // the version has been overwritten, which leaves nothing to repair.
 func (r *Replica) MarkDamaged(name string, tag Tag) bool {
-	s := r.known.Get(name)
-	if s.latest != tag || tag.IsZero() {
+	e := r.Entry(name)
+	if e.Tag != tag || tag.IsZero() {
 		return false
 	}
-	if !s.damaged { // all else stays as it is, the expiry included
-		s.damaged = true
-		r.damaged++
-		r.known.Swap(name, s)
-		if o := r.objects[name]; o != nil {
-			o.summary = s
-		}
-	}
+	e.Damaged = true
+	r.setLatest(e)
 	return true
 }
-
-// Damaged counts the objects whose latest value is known to be damaged.
-func (r *Replica) Damaged() int { return r.damaged }
 
 // Repair makes one attempt to replace the named object's value, if it is damaged.
 // The copy must have its vote, since it sends messages.
@@ -126,7 +117,7 @@ func (r *Replica) endRepair(o *object) {
 
 // rewrite saves v over the damaged value that has the same tag.
 func (r *Replica) rewrite(o *object, v Version) {
-	r.index(Entry{Name: o.name, Tag: v.Tag, Size: len(v.Value.Data), Deleted: v.Value.Deleted, Expires: v.Value.Expires})
+	r.setLatest(v.entry(o.name))
 	r.host.Save(o.name, v, func() {}) // the copy held this tag all along
 	r.serve(o)
 }
@@ -139,7 +130,7 @@ func (r *Replica) KeepTag(name string, tag Tag) bool {
 	}
 	o := r.activate(name)
 	r.logStored(o, tag)
-	r.index(Entry{Name: name, Tag: tag, Damaged: true})
+	r.setLatest(Entry{Name: name, Tag: tag, Damaged: true})
 	r.host.Save(name, Version{tag, Value{Damaged: true}}, func() { r.synced(o, tag) })
 	return true
 }

@@ -3,54 +3,64 @@
 //
 // # Technique
 //
-// Each object is a multi-writer atomic register, as in ABD. There is no leader and no
-// log: any member of the shard can coordinate any operation. Every version has a unique
-// tag, and a copy keeps the version with the highest tag. A copy holds a tag only once the
-// value is on its disk (fsync). An operation has two phases:
+// Each object is a multi-writer atomic register, as in ABD (Attiya, Bar-Noy and Dolev). There
+// is no leader and no log: any member of the shard can coordinate any operation. Every version has
+// a unique tag, and a copy keeps the version with the highest tag. A copy "holds" a tag once the
+// value is on its disk (fsync). An operation has ABD's two phases:
 //
 //  1. The query (query.go) learns the highest tag that a quorum holds. Quorums
 //     intersect, so it finds every write that finished before the operation began.
 //  2. The propagation (propagate.go) waits until a quorum holds the operation's tag
 //     or a higher one, so that every later query finds it.
 //
-// A read takes the tag that its query found, and a write takes a higher one. Both phases
-// usually fit in one round trip. A read mostly finds a tag that the quorum holds already.
-// A write guesses its tag from the clock, and sends its value with the query (offer.go).
+// A read takes the tag that its query found, and a write takes a higher one. Three things
+// differ from the paper:
 //
-// # How a write is acknowledged
+//   - Every message says what its sender holds (peer.go), and counts in the propagation of every
+//     open operation. So a read's answers are nearly always its second phase too.
+//   - A write guesses its tag from the clock, and sends its value with the query (offer.go).
+//   - The members change. As in RAMBO, a query may gain a configuration but never loses one.
 //
-// With three copies, the coordinator offers the guessed tag and the value to its nearest
-// peer. If neither holds anything higher, the two have completed the query. The peer syncs
-// the value and says so, the coordinator syncs it too, and that completes the propagation.
-// If the peer holds a higher tag, it refuses, and the write takes a second tag above that
-// one. writeState in write.go names every step.
+// The code is driven by events. Replica.Receive notes what a message shows, and then
+// Replica.advance (operation.go) takes each open operation of that object as far as it can go.
 //
-// # How a write is retried
+// # A write
 //
-// A value that is stored under two tags could appear, be overwritten and appear again.
-// So the attempts at one write (attempt.go) must agree on its tag, and they do so much as
-// the ballots of single-decree Paxos agree on a value. A tag is stored only after a quorum
-// has voted for it, and each member logs its votes (package votelog). A retry first has the
-// members cut the earlier attempts off, and learns their latest tag (inquiry.go).
+// P coordinates, Q is its nearest member, and R is the third.
 //
-// # How an add is applied once
+//  1. P: Write (write.go) starts an operation. guess (offer.go) picks a tag from the clock,
+//     votes for it, and sends Q an Offer with the tag and the value.
+//  2. Q: consider votes for it too. Q holds nothing higher, and P and Q are a quorum, so the
+//     query is complete and the tag is valid. accept stores the value, answers with an
+//     Accept, and sends the value on to R.
+//  3. P: accepted stores the value. Once P and Q both hold it, advanceWrite acknowledges the write.
 //
-// An add, like any read-modify-write (an "update"), needs consensus on every version.
-// Each object runs its own CASPaxos for that (update.go). The agreed state includes the
-// results of recent updates by id, so an update that is sent again is only answered.
-// An object expires by a delete that is ordered with its updates (expiry.go, sweep.go).
+// If Q holds a higher tag, it refuses. Nobody has stored the guess then, so P takes a second tag
+// above Q's (proposeAbove), and offers that. The type writeState names every step.
 //
-// # Two kinds of voting
+// # A retried write
 //
-// Plain writes and updates both collect votes, but they share no messages and no state:
+// If P falls silent, its client or relay makes another Attempt (attempt.go), say at R. A value that
+// is stored under two tags could appear, be overwritten and appear again. So the attempts must agree
+// on the tag, much as the ballots of single-decree Paxos agree on a value. The votes above are
+// phase 2 of that agreement, and each member logs its own (package votelog). A retry adds phase 1:
 //
-//	             a plain write             an update
-//	agrees on    the tag of one write      the object's next state
-//	proposer     the attempt's coordinator the object's sequencer
-//	ballot       Attempt.Until             a Tag (ballotOf)
-//	phase 1      inquiry, in a retry only  Prepare, Promise
-//	phase 2      Offer, Accept or Refuse   Propose, Accepted
-//	votes are    in memory (package votelog)    on disk (acceptor.go)
+//  1. R: inquire (inquiry.go) sends every member a Query that names the write.
+//  2. Each member: answerInquiry promises on disk to cast no more votes for the earlier
+//     attempts, and then reports the votes that it has cast.
+//  3. R: advanceInquiry adopts the earlier tag if that may have been read, and otherwise takes a
+//     new one. proposeValid offers that tag, and the write goes on as above.
+//
+// To know that a tag was never read, a retry relies on one more rule: a read returns a version only
+// once a majority has seen it (confirm.go).
+//
+// # A compare-and-swap
+//
+// That needs consensus on every version, and is in package update, whose doc.go has the steps.
+// This package sees only the result. A member reads the object, and the members agree on its successor
+// by Paxos. Each then stores the successor with KeepChosen, under the tag that was read with
+// its last field, RMW, raised by one. No plain write's tag lies between the two, so reads and
+// writes need know nothing of it. layers.go has all that a copy offers to such packages.
 //
 // # Invariants
 //
@@ -58,14 +68,22 @@
 //   - What a copy holds never goes down, except that a tombstone may be collected
 //     (horizon.go), and a damaged version that no operation has counted on may be retracted
 //     (retract.go). No message claims that its sender holds more than is on its disk.
-//   - A tag is stored only if it is valid: above every write that finished before its own
+//   - A write's tag is stored only if it is valid: above every write that finished before that
 //     write began. A quorum has voted for it by then.
 //   - An operation returns a tag only once a quorum holds that tag or a higher one.
-//   - A read returns a write's version only once a majority has seen it (confirm.go).
 //   - A write is read under one tag at most, and it returns no other. It takes a second
 //     tag only if the first was never stored, or was never read and never can be.
 //
 // None of these depends on a clock, a timeout or a failure detector, which decide only how
 // fast things go. The package does no I/O and has no goroutine: events come in through
 // Replica's methods, one at a time, and effects go out through Host.
+//
+// # Reading order
+//
+//	ABD itself      query.go, propagate.go, read.go, write.go, peer.go
+//	one round trip  offer.go
+//	retries         attempt.go, inquiry.go, confirm.go
+//	bookkeeping     replica.go, object.go, operation.go, index.go
+//	only for speed  batch.go, hedge.go, fanout.go (journal/mechanisms.md)
+//	seldom run      horizon.go (collected tombstones), damage.go and retract.go (unreadable values)
 package register

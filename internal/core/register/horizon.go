@@ -61,15 +61,12 @@ func createdAbove(t, write Tag) bool {
 	return t.RMW != 0 && t.WriteID() == tags.WriteID{} && write.Less(t)
 }
 
-// Tombstones counts the deleted objects that are still on record.
-func (r *Replica) Tombstones() int { return r.tombstones }
-
 // Forget drops a tombstone, unless it has been overwritten or is in use: an
 // operation under way must not find that this copy has gone back.
 func (r *Replica) Forget(e Entry) bool {
 	if s := r.known.Get(e.Name); s.latest != e.Tag || !s.deleted || r.inUse(e.Name) {
 		return false
 	}
-	r.index(Entry{Name: e.Name})
+	r.setLatest(Entry{Name: e.Name})
 	return true
 }

@@ -15,7 +15,7 @@ func TestPagesAreCompleteAndInOrder(t *testing.T) {
 	for _, prefix := range []string{"\x00", InternalPrefix, "a"} {
 		for i := range 5000 {
 			e := Entry{Name: fmt.Sprintf("%s%04d", prefix, i), Tag: Tag{Time: 1}, Deleted: i%3 > 0}
-			if s.index(e); prefix != InternalPrefix {
+			if s.setLatest(e); prefix != InternalPrefix {
 				want = append(want, e)
 			}
 		}
@@ -41,7 +41,7 @@ func TestASearchForDifferencesIsBounded(t *testing.T) {
 	s := newStage(quorum.View{Current: config(1, 1, 2, 3)})
 	for i := range 5000 {
 		if name := fmt.Sprintf("%04d", i); i > 4000 || bucketOf(quorum.HashName(name)) != 0 {
-			s.index(Entry{Name: name, Tag: Tag{Time: 1}})
+			s.setLatest(Entry{Name: name, Tag: Tag{Time: 1}})
 		}
 	}
 	theirs, pages := s.Digest(), 0

@@ -8,15 +8,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
-// summary is all that a copy remembers of a name at rest, when its value is synced.
-type summary struct {
-	latest  Tag // the newest version taken in, synced or not
-	expires uint64
-	size    int32
-	deleted bool
-	damaged bool // the disk can't read the latest value (damage.go)
-}
-
 // object is a name that is in use. It can be dropped whenever nothing is open or
 // unsynced, at no cost but that of learning it again.
 type object struct {
@@ -65,8 +56,9 @@ func (r *Replica) activate(name string) *object {
 	if o.held = o.latest; o.deleted || o.latest.IsZero() {
 		o.remember(Version{Tag: o.latest, Value: Value{Deleted: o.deleted}})
 	}
-	if r.objects[name], r.busy = o, append(r.busy, o); len(r.busy) == 1 {
-		r.host.After(linger, r.rest)
+	if r.objects[name], r.busy = o, append(r.busy, o); r.restTimer == nil {
+		r.restTimer = r.rest
+		r.host.After(linger, r.restTimer)
 	}
 	return o
 }
@@ -83,8 +75,36 @@ func (r *Replica) rest() {
 		return true
 	})
 	if len(r.busy) > 0 {
-		r.host.After(linger/2, r.rest)
+		r.host.After(linger/2, r.restTimer)
+	} else {
+		r.restTimer = nil
 	}
+}
+
+func (r *Replica) inUse(name string) bool { return r.objects[name] != nil }
+
+// Restore adds an object that was found on disk.
+func (r *Replica) Restore(e Entry) {
+	r.setLatest(e)
+	if !Internal(e.Name) {
+		r.Log.FoundOnDisk(e.Tag)
+	}
+}
+
+// Keep takes in a version that was copied from another member.
+func (r *Replica) Keep(name string, v Version) {
+	o := r.activate(name)
+	r.keep(o, v)
+	r.advance(o)
+}
+
+// setLatest makes e the latest version of its name. With the zero Tag there is none.
+func (r *Replica) setLatest(e Entry) {
+	r.index.set(e)
+	if o := r.objects[e.Name]; o != nil {
+		o.summary = e.summary()
+	}
+	r.observer.Indexed(e)
 }
 
 // keep takes in a version whose tag is final, and saves it if it is the newest.
@@ -99,7 +119,7 @@ func (r *Replica) keep(o *object, v Version) {
 	if !o.latest.Less(v.Tag) {
 		return
 	}
-	r.index(Entry{Name: o.name, Tag: v.Tag, Size: len(v.Value.Data), Deleted: v.Value.Deleted, Expires: v.Value.Expires})
+	r.setLatest(v.entry(o.name))
 	tag := v.Tag
 	r.host.Save(o.name, v, func() { r.synced(o, tag) })
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
-	"github.com/theseus-mem/theseus/internal/core/names"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
@@ -16,32 +15,27 @@ import (
 // message from a later one. That is all that ties operations to handovers: once a
 // member has synced a joint view, each of its messages tells of the next configuration.
 type Replica struct {
-	Log *votelog.Log
+	self     quorum.ServerID
+	host     Host
+	owner    Owner
+	observer Observer
+	hedges   *HedgeBudget
+	limits   *limits.Limits
+	closed   bool
 
-	self        quorum.ServerID
-	host        Host
-	hedges      *HedgeBudget
-	limits      *limits.Limits
 	view        quorum.View
 	retired     quorum.Config // the one before view.Current, if this copy saw it go
 	configRange quorum.ConfigRange
 	horizon     Horizon
-	owner       Owner
-	observer    Observer
-	closed      bool
 
-	known      names.Table[summary] // every object
-	objects    map[string]*object   // those that are in use
-	digest     Digest
-	bytes      int64
-	tombstones int
-	damaged    int
-	withheld   []withheld
+	index
+	Log      *votelog.Log
+	withheld []withheld
 
-	sorted names.Sorted // the names of known
-
-	busy   []*object             // the same, in the order in which they came into use
-	rounds map[uint64]*operation // by Message.Round, the request id of their query and of their offer
+	objects   map[string]*object    // those that are in use
+	busy      []*object             // the same, in the order in which they came into use
+	restTimer func()                // rest, while it is scheduled
+	rounds    map[uint64]*operation // by the Message.Round of their query and of their offer
 }
 
 // Owner keeps the copy's Horizon on disk, and deals with the damage that the copy can't repair.
@@ -56,7 +50,11 @@ type Owner interface {
 
 // NewReplica returns an empty copy that has no vote until SetView gives it one.
 func NewReplica(self quorum.ServerID, host Host, owner Owner, observer Observer) *Replica {
-	return &Replica{Log: votelog.New(host), self: self, host: host, owner: owner, observer: observer, hedges: host.HedgeBudget(), limits: host.Limits(), objects: map[string]*object{}, rounds: map[uint64]*operation{}}
+	return &Replica{
+		self: self, host: host, owner: owner, observer: observer, hedges: host.HedgeBudget(), limits: host.Limits(),
+		index: index{pageBytes: host.Limits().EntryPageBytes}, Log: votelog.New(host),
+		objects: map[string]*object{}, rounds: map[uint64]*operation{},
+	}
 }
 
 // SetView moves the copy, and the operations under way, to a later view.

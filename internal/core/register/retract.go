@@ -74,7 +74,7 @@ func (r *Replica) Retract(e Entry, v Version) bool {
 		return false
 	}
 	r.withheld = slices.Delete(r.withheld, i, i+1)
-	r.index(Entry{Name: e.Name, Tag: v.Tag, Size: len(v.Value.Data), Deleted: v.Value.Deleted, Expires: v.Value.Expires})
+	r.setLatest(v.entry(e.Name))
 	// The copy may say at once that it holds v, since its disk has a higher tag until the
 	// sync. But the value must stay in memory until then, where no load can replace it.
 	o := r.activate(e.Name)

@@ -24,6 +24,10 @@ type Version struct {
 	Value Value
 }
 
+func (v Version) entry(name string) Entry {
+	return Entry{Name: name, Tag: v.Tag, Size: len(v.Value.Data), Deleted: v.Value.Deleted, Expires: v.Value.Expires}
+}
+
 // Entry describes an object without its bytes.
 type Entry struct {
 	Name    string

@@ -55,7 +55,7 @@ var bugs = []bug{
 	{"a damaged value is served", "register/object.go",
 		"if !v.Value.Damaged {", "if v.Value.Damaged = false; true {"},
 	{"a copy forgets the tag of a damaged value", "register/damage.go",
-		"	if !s.damaged {", "	if r.index(Entry{Name: name}); false {"},
+		"	e.Damaged = true\n", "	e = Entry{Name: name}\n"},
 	{"a damaged value is replaced by an older one", "register/object.go",
 		"if o.damaged && o.latest == v.Tag {", "if o.damaged && !o.latest.Less(v.Tag) {"},
 	{"a repaired value is not saved", "register/damage.go",
