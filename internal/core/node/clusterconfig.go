@@ -115,7 +115,7 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 		}
 		s.rescue = rescue.NewShard(s.id, n.env.id, s, s.Shard)
 		s.rescue.SetAside(n.setAside[s.id], n.Cluster())
-		n.shards.all[i], n.shards.rescue = s, append(n.shards.rescue, s.rescue)
+		n.shards.all[i], n.shards.rescue, n.shards.views = s, append(n.shards.rescue, s.rescue), append(n.shards.views, s.View())
 	}
 	n.handoff = &rescue.Handoff{Self: n.env.id, Region: n.env.region, Fleet: n.members, Shards: n.shards.rescue}
 	n.mover.replanSoon()

@@ -170,12 +170,11 @@ func (m *membership) peer(id quorum.ServerID) health.Peer {
 // cluster gathers the input of a placement plan: the views, and every server that
 // is running or that a view names. It also forgets the servers that are long gone.
 func (m *membership) cluster(shards *shardTable) placement.Cluster {
-	c := placement.Cluster{Replicas: shards.config.Copies(), Regions: shards.config.Regions, Views: make([]quorum.View, len(shards.all))}
+	c := placement.Cluster{Replicas: shards.config.Copies(), Regions: shards.config.Regions, Views: shards.views}
 	named := map[quorum.ServerID]bool{}
 	var last []quorum.ServerID
-	for i, s := range shards.all {
-		c.Views[i] = s.View()
-		if members := s.View().Members(); !slices.Equal(members, last) { // neighbouring shards mostly have the same
+	for _, v := range c.Views {
+		if members := v.Members(); !slices.Equal(members, last) { // neighbouring shards mostly have the same
 			last = members
 			for _, id := range members {
 				named[id] = true

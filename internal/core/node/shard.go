@@ -22,6 +22,7 @@ type shardTable struct {
 	config ClusterConfig
 	all    []*shard        // by number; nil until the cluster has started
 	rescue []*rescue.Shard // likewise
+	views  []quorum.View   // likewise; side by side, since every plan reads them all
 }
 
 func (t *shardTable) started() bool { return t.all != nil }
@@ -190,6 +191,7 @@ func (s *shard) LostAndFound(name string) string {
 }
 
 func (s *shard) Entered() {
+	s.node.shards.views[s.id] = s.View()
 	s.upToDate, s.invitation = nil, invitation{}
 	if s.HasAmnesia() {
 		s.node.amnesia.announceAt = 0
