@@ -3,10 +3,13 @@
 // Its objects are in one place, so one watch follows them all.
 //
 //   {plaza}/things/N      where a thing lies. Anyone writes it, and the last write wins.
-//   {plaza}/ball/holder   who has the ball. Only its absence lets anyone write it, so there is one holder.
+//   {plaza}/ball          where the ball lies. Only its owner writes it.
+//   {plaza}/ball/owner    who that is. `own` keeps this.
 //   {plaza}/score         the coins in the fountain. Everyone adds to it.
 //   {plaza}/visitors/ID   where a visitor is. It expires unless that visitor keeps writing it.
-import { ConditionFailedError, connect, TheseusError } from "./theseus.js";
+//
+// No write is awaited. The client keeps each object's writes in order, and skips those that a later one replaces.
+import { ConditionFailedError, connect, OWNER_SUFFIX, TheseusError } from "./theseus.js";
 import * as scene from "./scene.js";
 
 const HEARTBEAT_MS = 1500;
@@ -15,7 +18,8 @@ const PRESENCE_MS = 5000;
 const CATCH_UP_MS = 400;
 
 const region = new URLSearchParams(location.search).get("region") ?? "a";
-const client = await connect(location.origin, { region }).catch((error) => {
+const onConnectionChange = (connected) => scene.showTrouble(connected ? "" : "Reconnecting…");
+const client = await connect(location.origin, { region, onConnectionChange }).catch((error) => {
   scene.showTrouble(`Can't reach the cluster: ${error.message}`);
   throw error;
 });
@@ -38,29 +42,7 @@ async function counted(write) {
   }
 }
 
-const put = async (name, value, options) => (await counted(client.put(name, JSON.stringify(value), options))) !== null;
-
-/**
- * Returns a function that saves a fast-changing value. One write is under way at
- * a time, so that they land in order, and values in between are skipped. A write
- * that fails is not repeated: the next one says all that it would have.
- */
-function saver(name, options, onIdle = () => {}) {
-  let latest;
-  let busy = false;
-  return async (value) => {
-    latest = value;
-    if (busy) return;
-    busy = true;
-    while (latest) {
-      const next = latest;
-      latest = undefined;
-      await put(name, next, options);
-    }
-    busy = false;
-    onIdle();
-  };
-}
+const put = (name, value, options) => counted(client.put(name, JSON.stringify(value), options));
 
 /** What to do with each object's value, or with null. Visitors have no entry. */
 const followers = new Map();
@@ -76,46 +58,50 @@ function parse(entry) {
 }
 
 // Visitors: the servers delete one that has stopped writing, and the watchers see that.
-const presence = { ttlMs: PRESENCE_MS };
-const saveMe = saver(`{plaza}/visitors/${me.id}`, presence);
-const publish = () => saveMe({ ...me });
+const ME = `{plaza}/visitors/${me.id}`;
+const publish = () => put(ME, me, { ttlMs: PRESENCE_MS });
 
 // Things: shared by all. While this tab is moving one, it shows its own idea of
 // it. Once its writes are over, the watch has the last word, as in every other tab.
 for (const thing of scene.things) {
   const name = `{plaza}/things/${thing.id}`;
   let stored = null;
-  let moving = false;
-  let settle;
-  const save = saver(name, {}, () => {
-    settle = setTimeout(() => ((moving = false), thing.show(stored)), CATCH_UP_MS);
-  });
-  thing.onMove = (place) => (clearTimeout(settle), (moving = true), save(place));
-  follow(name, (place) => ((stored = place), moving || thing.show(stored)));
+  let moves = 0; // those whose result the watch may not have shown yet
+  thing.onMove = async (place) => {
+    moves++;
+    await put(name, place);
+    setTimeout(() => --moves || thing.show(stored), CATCH_UP_MS);
+  };
+  follow(name, (place) => ((stored = place), moves || thing.show(stored)));
 }
 
-// The ball: whoever creates the holder has it, and then renews or deletes only that very version.
-const HOLDER = "{plaza}/ball/holder";
-let hold = Promise.resolve(null); // the version, while this tab has the ball. Each step waits for the one before.
-const then = (step) => (hold = hold.then(step));
-const grab = () => then((mine) => mine ?? counted(client.put(HOLDER, JSON.stringify({ id: me.id, name: me.name }), { ifAbsent: true, ...presence })));
-const renew = () => then((mine) => mine && counted(client.expire(HOLDER, PRESENCE_MS, { ifVersion: mine })));
-const release = () => then((mine) => mine && counted(client.delete(HOLDER, { ifVersion: mine })).then(() => null));
-follow(HOLDER, (holder) => scene.showBall(holder, holder?.id === me.id));
-setInterval(renew, HEARTBEAT_MS);
+// The ball: its owner carries it, and it stays where its last owner left it.
+const BALL = "{plaza}/ball";
+let ball = null; // the ownership, while this tab has it
+async function grab() {
+  const taken = await counted(client.own(BALL, JSON.stringify({ id: me.id, name: me.name }), PRESENCE_MS));
+  taken?.lost.addEventListener("abort", () => (ball = null));
+  ball ??= taken;
+}
+const carry = () => ball && counted(ball.put(JSON.stringify({ x: me.x, y: me.y })));
+follow(BALL, scene.placeBall);
+follow(BALL + OWNER_SUFFIX, (owner) => scene.showOwner(owner, owner?.id === me.id));
 
 follow("{plaza}/score", scene.showTotal);
 
 scene.start(region, {
   onGrab: grab,
-  onRelease: release,
-  onWalk: (place) => (Object.assign(me, place), publish()),
+  onRelease: () => ball && counted(ball.release()),
+  onWalk: (place) => (Object.assign(me, place), publish(), carry()),
   onScore: () => (me.score++, publish(), counted(client.add("{plaza}/score", 1))),
 });
 setInterval(() => scene.showConnection(client.stats(), tally), 250);
 
 publish();
-setInterval(publish, HEARTBEAT_MS);
+let heartbeat = setInterval(publish, HEARTBEAT_MS);
+// If the tab closes before this delete is sent, the visitor expires instead.
+addEventListener("pagehide", () => (clearInterval(heartbeat), counted(client.delete(ME))));
+addEventListener("pageshow", ({ persisted }) => persisted && (heartbeat = setInterval(publish, HEARTBEAT_MS)));
 
 for await (const changes of client.watchPlace("{plaza}/")) {
   for (const [name, entry] of changes) {

@@ -94,7 +94,7 @@ export function showVisitor(key, visitor, isMe) {
     return showScores();
   }
   const element = visitors.get(key)?.element ?? stamp("visitor", "visitors");
-  element.removeAttribute("id");
+  element.id = `visitor-${visitor.id}`;
   element.style.color = colour(visitor);
   element.querySelector("text").textContent = isMe ? "you" : `${visitor.name} · ${visitor.region}`;
   moveTo(element, inside(visitor));
@@ -108,25 +108,20 @@ export function showTotal(total) {
 
 const BALL_HOME = { x: WIDTH / 2, y: HEIGHT / 2 + 112 };
 const ball = stamp("ball", "things");
-let holder = null;
+let mine = false;
 ball.id = "the-ball";
-ball.onclick = () => (holder?.isMe ? handlers.onRelease() : handlers.onGrab());
+ball.onclick = () => (mine ? handlers.onRelease() : handlers.onGrab());
 
-export function showBall(who, isMe) {
-  holder = who && { id: who.id, isMe };
+export function showOwner(who, isMe) {
+  mine = isMe;
   $("holder").textContent = isMe ? "you" : (who?.name ?? "nobody");
-  placeBall();
 }
 
-/** The ball follows its holder, who therefore has it under the pointer. */
-function placeBall() {
-  const carrier = holder && [...visitors.values()].find(({ id }) => id === holder.id);
-  moveTo(ball, carrier ? inside(carrier) : BALL_HOME);
+export function placeBall(place) {
+  moveTo(ball, place ? inside(place) : BALL_HOME);
 }
-moveTo(ball, BALL_HOME);
 
 function showScores() {
-  placeBall();
   const all = [...visitors.values()].sort((a, b) => b.score - a.score || (a.id < b.id ? -1 : 1));
   $("scores").replaceChildren(...all.slice(0, 8).map((visitor) => {
     const row = $("score-row").content.firstElementChild.cloneNode(true);

@@ -1,8 +1,9 @@
 // The plaza and the dashboard, used as a person would in Chromium.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { openBrowser, shows } from "./browser.js";
-import { running, until, url } from "./cluster.js";
+import { act, running, settledWithout, until, url } from "./cluster.js";
 
 async function visit(browser, address) {
   const page = await browser.newPage();
@@ -117,4 +118,59 @@ test("the dashboard shows neither safety nor a ratio below the floor while a ser
   await shows(dashboard, "#latency", "120 ms");
   assert.doesNotMatch(await dashboard.textContent("#latency"), /×/);
   assert.equal(await dashboard.textContent("#headline"), "1 server is not answering.");
+});
+
+test("no avatar goes back, and none lingers, while its server drains, stalls and dies", { timeout: 300_000 }, async (t) => {
+  const browser = await openBrowser(t);
+  const bo = await visit(browser, `${url}/plaza/?region=c`);
+  await until("earlier visitors to go", async () => (await bo.locator("#visitors > g").count()) === 1);
+  // Bo notes every place at which he draws another visitor, and every time that one appears.
+  await bo.evaluate(() => {
+    const drawn = (window.drawn = {});
+    new MutationObserver((changes) => {
+      for (const { target, addedNodes } of changes) {
+        for (const added of addedNodes) if (added.id?.startsWith("visitor-")) (drawn[added.id] ??= { appeared: 0, places: [] }).appeared++;
+        const [x, y] = target.style.transform.match(/\d+/g)?.map(Number) ?? [];
+        if (y < 170) drawn[target.id]?.places.push(1000 * y + x); // every visitor begins further down
+      }
+    }).observe(document.getElementById("visitors"), { childList: true, attributeFilter: ["style"], subtree: true });
+  });
+
+  const faults = {
+    drain: (id) => act(id, "replace").then(() => settledWithout(id)),
+    stall: (id) => act(id, "freeze").then(() => sleep(1500)).then(() => act(id, "thaw")),
+    death: (id) => act(id, "kill").then(() => sleep(1500)).then(() => act(id, "restart")),
+  };
+  for (const [fault, strike] of Object.entries(faults)) {
+    const ada = await visit(browser, `${url}/plaza/?region=a`);
+    await shows(ada, "#server", "in a");
+    await shows(ada, "#scores", "(you)");
+    const id = await ada.locator("#visitors > g", { hasText: "you" }).getAttribute("id");
+    // Ada walks along the top of the plaza in rows, a step in each frame.
+    await ada.evaluate(() => {
+      const plaza = document.getElementById("plaza");
+      let step = 0;
+      window.walk = setInterval(() => {
+        const { x: clientX, y: clientY } = new DOMPoint(50 + (++step % 800), 30 + Math.floor(step / 800)).matrixTransform(plaza.getScreenCTM());
+        plaza.dispatchEvent(new PointerEvent("pointermove", { clientX, clientY }));
+      }, 16);
+    });
+    await sleep(1000);
+    const prefix = (await ada.textContent("#server")).slice(0, 6);
+    await strike((await running()).find((s) => s.id.startsWith(prefix)).id);
+    await sleep(1500);
+
+    // She leaves with writes under way, and her tab stays open to see how they end.
+    await ada.evaluate(() => (clearInterval(window.walk), dispatchEvent(new Event("pagehide"))));
+    await bo.locator(`#${id}`).waitFor({ state: "detached", timeout: 4500 }); // a ghost would last for its time to live of 5 s
+    await sleep(2000);
+    const { appeared, places } = await bo.evaluate((id) => window.drawn[id], id);
+    t.diagnostic(`${fault}: drawn at ${new Set(places).size} places; ${await ada.textContent("#writes")} writes, ${await ada.textContent("#failed")} failed`);
+    assert.ok(new Set(places).size > 10, `${fault}: Ada hardly moved`);
+    assert.deepEqual(places, places.toSorted((a, b) => a - b), `${fault}: Ada went back`);
+    assert.equal(appeared, 1, `${fault}: Ada came back as a ghost`);
+    assert.equal(await ada.textContent("#failed"), "0");
+    await ada.close();
+    await settledWithout();
+  }
 });
