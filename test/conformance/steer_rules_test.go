@@ -43,7 +43,10 @@ func otherCluster(s scene) {
 	s.second.foreign.Store(true)
 	s.hello.conn.Close()
 	s.second.hello()
-	s.wantServer(s.first)
+	s.send("get", ball)
+	if s.first.next(pb.Op_OP_GET); len(s.second.requests) > 0 {
+		s.t.Error("a server of another cluster was sent a request")
+	}
 }
 
 // failSlowly holds three reads for 600 ms, which is far from a stall, and then has the server fail them.
