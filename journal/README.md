@@ -54,6 +54,8 @@ Run logs are in [results](../results/README.md). Older entries may use names tha
 | [watching](watching.md) | watches as repeated reads |
 | [watching-places](watching-places.md) | one watch for a whole place, and who pays for watches and listings |
 | [redis](redis.md) | order in a pipeline, commands that need the old value, and notifications |
+| [order-of-calls](order-of-calls.md) | one write under way for each object, and merging the rest; ownership |
+| [reconnecting](reconnecting.md) | dials that back off, resumed TLS sessions, and a region that is cut off |
 | [typescript-client](typescript-client.md) | browsers and Node |
 | [dashboard](dashboard.md) | the page at `/` |
 

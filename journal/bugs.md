@@ -764,3 +764,8 @@ A damaged page of outcomes is skipped once it is a window old. One record for th
 **What.** At 250 expiring puts a second in one place, collection stopped for good at about 80,000 names, and then puts failed and the watch ended. A round
 dropped 2,048 tombstones but compared the whole shard, which in the end took longer than its timeout. Each page of an index walked the whole place.
 **Found** by a review from outside. **Fix.** One round takes every old tombstone, and an index walks only its page ([tombstones.md](tombstones.md#a-flood-of-deletes)).
+
+## One client's calls on an object overtook each other
+
+**What.** A put with a time to live and then a delete, not awaited, left 193 objects of 200. Across a stall an avatar went back 30 frames. No promise forbade it.
+**Found** by trying the clients as a game would. **Fix.** Each client keeps a queue for each name ([order-of-calls.md](order-of-calls.md)).

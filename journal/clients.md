@@ -7,7 +7,7 @@
 | question | options | choice |
 | --- | --- | --- |
 | protobuf | Google.Protobuf; a codec by hand | By hand, in 170 lines. The library uses reflection, and would be a dependency that Unity's packages can't declare |
-| concurrency | locks, as in Go; one event loop, as in TypeScript | A loop, on .NET's exclusive task scheduler. The rules for retrying and moving then need no locks, and the game's code never runs on it |
+| concurrency | locks, as in Go; one event loop, as in TypeScript | A loop. The rules for retrying and moving then need no locks, and the game's code never runs on it |
 | ordering a watch | check an event when it arrives; check it on the game's thread | On the game's thread, just before the callback. An event can wait a frame there, and a read can overtake it meanwhile |
 | TLS version | ship a TLS 1.3 library; admit TLS 1.2 | The `--listen` port now admits 1.2 from clients, with ECDHE and AEAD ciphers only. Mono has no 1.3. Servers still require 1.3 of each other |
 | the private CA | `X509Chain`; Bouncy Castle; pinning the server's certificate; checking the one signature ourselves | Ourselves, in `Tls.cs` and `P256.cs` |
@@ -19,6 +19,17 @@ the encryption. Our part verifies one signature on public data, and `TestCertifi
 
 Unity, IL2CPP and Microsoft's .NET were not run. No reference assembly for .NET Standard 2.0 was at hand, so the tests compile against .NET Framework 4.6.1's.
 
+## A headset's garbage
+
+A put of 32 bytes allocated 15 KB, in tasks, timers, cancellation sources, memory streams and copies. A call is now one object that is its own
+state machine. The loop has a thread, and polls deadlines every 10 ms. Two more threads read and write the socket through reused buffers.
+On Mono 6.8 a put then allocates 848 bytes beyond its value, a get 861, and a put with a time to live in a stream 866 (`TestHeadset`).
+The last 270 came from `RunContinuationsAsynchronously`, and from a lambda in a generic method, which `mcs` doesn't cache.
+
+**With TLS the target of 1 KB is missed:** about 7 KB for a call, and 3.4 KB in a stream, whose puts are merged. The extra 6 KB is in Mono's `SslStream`,
+which runs even a blocking read or write as a task. Only another TLS library would avoid it. Bouncy Castle has one, and would also replace `P256.cs`.
+It could not be installed where this was built, and a Unity package would have to carry it as a binary. So it remains untried.
+
 ## The suite
 
 The tests could have been written once in each language, or as data with an interpreter in each. We chose one Go test and a
@@ -27,6 +38,9 @@ Pipes widen each call's interval, so the history check is a little less strict t
 
 Real clusters rarely call on most of the protocol's rules, so `TestRules` plays the server from a script. It showed that the TypeScript client lacked two of them.
 It stayed with a server that answered pings but nothing else, and with one that kept giving its watches up. Both are what a server does when it is cut off from its peers.
+
+Seven of eight one-line changes to the C# client's rules later passed the suite. `TestMutations` now makes 44 such changes to each client, and each must
+fail the test of its own rule. Its first run showed that the new test of "another cluster is not used" could not fail.
 
 **A wrong guess.** `TestChurn` first required that no call fails. But it ends by killing and restarting a server in each region, and those restarts came within a second of each
 other. In 2 of its first 5 runs a write then ended *unknown* after 10 s. That is the limit of [promise 5](../docs/promises.md#5-a-death-fails-no-operation): a member

@@ -46,7 +46,7 @@ and the older release took the config for damage and set a healthy disk aside.
 On one machine with fifteen servers, routing cut the relayed share from 80% to 0.3% and CPU by 14%, and had a p99 of 49 to 52 ms against a floor of 40.
 Places cut the share to 23 to 29% and CPU by 7%. Their p99 was no better there, and in two runs of three it was worse, while the generator was late. [The log](../results/routing.md) has every run.
 
-A move costs its new server about 1.3 ms, or 1.5% of a core at full size. So we didn't build TLS resumption. It would need ticket keys that all servers share and rotate, and it saves the signature but not the key exchange.
+A move costs its new server about 1.3 ms, or 1.5% of a core at full size. So we didn't build TLS resumption [until later](reconnecting.md). It would need ticket keys that all servers share and rotate, and it saves the signature but not the key exchange.
 
 **Left open.** When every client routes, relays' links go idle and close. A request that then goes around a dead holder may have to wait for a new link to another region.
 That is our guess at why a silent death cost routing clients 1.3 s in one run, and headsets 0.7 s.
