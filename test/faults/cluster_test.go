@@ -152,9 +152,10 @@ func (c testCluster) awaitEqualCopies(names []string) {
 	}
 }
 
+// dial makes a client that merges no calls, so that the servers get every one that a test makes at once.
 func dial(t *testing.T, target string, opts ...client.Option) *client.Client {
 	t.Helper()
-	db, err := client.Dial(bounded(t), target, opts...)
+	db, err := client.Dial(bounded(t), target, append(slices.Clip(opts), client.Unordered())...)
 	must(t, err)
 	t.Cleanup(func() { db.Close() })
 	return db
