@@ -60,3 +60,7 @@ Tombstones now last 12 s, which would have taken their GC out of the short runs 
 | `TestADiskNeverVotesWithWhatItHasForgotten/tables_flipped` accepts a server that keeps its id and gives up some votes; the simulator counts what a disk had before its amnesia | that is a new correct outcome | Checked before the commit. The first form was **refused**, as it didn't ask that server for the objects again. The second does, and is as strict. The usual seeds are unaffected |
 | `TestABrokenTableCostsTheShardsThatItChanged` flips a data block beside the footer | a footer alone now costs nothing | Checked before the commit. The same assertion, and the old harm has a stricter test |
 | `TestAnAttemptGivesUpAnOfferThatWasPassedToAnotherMember`: the first hop suspects the expected member, where it only preferred another | a preference no longer causes a detour | Checked before its commit. The same steps and assertion, and it still fails if detours aren't watched. The old set-up is in a new test, which demands success |
+
+Three changes came with [the order of a client's calls](order-of-calls.md), and each was checked before it reached the main branch. `test/faults` dials `Unordered` clients, so its load is what it was.
+`TestReplacementWithNoticeFailsNothing` counts applied writes, so it now makes none that can be merged; a first form, with every client unordered, was **refused**.
+A TypeScript test that read the name of its own stuck put reads another name.
