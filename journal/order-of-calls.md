@@ -7,7 +7,7 @@ The promise that cures this is in [promises.md](../docs/promises.md#the-order-of
 
 **Merged:** the client has one write under way for each name, and sends only the last of those that wait. **Pipelined:** it sends each put at once with the name of
 its predecessor, and the servers give it a higher tag. Only the client's half of the second way was built: the servers ignored the predecessor, so its figures are a best case.
-The experiment is `test/stream`. A writer in region c puts 1 KB sixty times a second, and a watcher in region a notes in each frame how old its picture is. Each range is of three alternating runs.
+The experiment is `test/stream` in `cc31e93`, and was then removed. A writer in region c puts 1 KB sixty times a second, and a watcher in region a notes in each frame how old its picture is. Each range is of three alternating runs.
 
 | the writer's link | way | age, p50 (ms) | age, p99 | uplink (KB/s) | between regions |
 | --- | --- | --- | --- | --- | --- |
