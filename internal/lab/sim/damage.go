@@ -147,12 +147,7 @@ func (w *world) overwriteLost() {
 			continue
 		}
 		c := w.call(oneOf(w.dice, procs...), opWrite, o, callLimit, nil)
-		w.await(2*callLimit, func() string {
-			if !c.ended || c.status != register.OK {
-				return fmt.Sprintf("%v has not succeeded", c)
-			}
-			return ""
-		})
+		w.awaitDone(2*callLimit, c, func() bool { return c.ended && c.status == register.OK })
 		o.mayBeLost = false
 	}
 }

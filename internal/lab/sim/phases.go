@@ -122,12 +122,7 @@ func (w *world) callEverywhere(kinds ...opKind) {
 			}
 		}
 	}
-	w.await(2*callLimit, func() string {
-		if len(w.open) > 0 {
-			return fmt.Sprintf("%v has outlived its timeout", w.open[0])
-		}
-		return ""
-	})
+	w.awaitDone(2*callLimit, slices.Clone(w.open), func() bool { return len(w.open) == 0 })
 	for _, c := range calls {
 		if c.status != register.OK {
 			w.failf("no progress: %v fails with a majority healthy", c)

@@ -194,12 +194,7 @@ func (w *world) requireSuccess(o *counter, op counterOp, time uint64, tries int)
 		u.ID.Time = time
 	}
 	w.attempt(c, callLimit)
-	w.await(2*callLimit, func() string {
-		if c.open > 0 {
-			return fmt.Sprintf("%v has outlived its timeout", c)
-		}
-		return ""
-	})
+	w.awaitDone(2*callLimit, c, func() bool { return c.open == 0 })
 	switch {
 	case c.succeeded || len(w.readyServers()) == 0:
 	case c.timeHint != 0 && tries > 1:

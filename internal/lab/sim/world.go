@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -63,9 +66,9 @@ func (w *world) after(d time.Duration, f func()) { w.queue.push(w.now+d, f) }
 // runFor lets d pass.
 func (w *world) runFor(d time.Duration) {
 	end := w.now + d
-	for len(w.queue.heap) > 0 && w.queue.heap[0].at <= end {
-		e := w.queue.pop()
-		w.now = e.at
+	for n := len(w.queue); n > 0 && w.queue[n-1].at <= end; n = len(w.queue) {
+		e := w.queue[n-1]
+		w.now, w.queue = e.at, w.queue[:n-1]
 		if w.events++; w.events > maxEvents {
 			w.failf("the servers never stop talking")
 		}
@@ -87,45 +90,28 @@ func (w *world) await(limit time.Duration, missing func() string) {
 	}
 }
 
-// queue is a heap of what is going to happen. It is written out because
-// container/heap would allocate for every event.
-type queue struct {
-	heap  []event
-	order uint64
+// awaitDone is await for one thing that is either done or not.
+func (w *world) awaitDone(limit time.Duration, what any, done func() bool) {
+	w.await(limit, func() string {
+		if done() {
+			return ""
+		}
+		return fmt.Sprint(what, " has not finished")
+	})
 }
+
+// queue is what is going to happen, latest first. It is short, so inserting is as quick as in a heap.
+type queue []event
 
 type event struct {
-	at    time.Duration
-	order uint64
-	f     func()
+	at time.Duration
+	f  func()
 }
 
-func (e event) before(o event) bool { return e.at < o.at || e.at == o.at && e.order < o.order }
-
+// push keeps the events of one instant in the order in which they came.
 func (q *queue) push(at time.Duration, f func()) {
-	q.order++
-	e, i := event{at, q.order, f}, len(q.heap)
-	q.heap = append(q.heap, e)
-	for ; i > 0 && e.before(q.heap[(i-1)/2]); i = (i - 1) / 2 {
-		q.heap[i] = q.heap[(i-1)/2]
-	}
-	q.heap[i] = e
-}
-
-func (q *queue) pop() event {
-	n := len(q.heap) - 1
-	first, last, i := q.heap[0], q.heap[n], 0
-	for child := 1; child < n; i, child = child, 2*child+1 {
-		if child+1 < n && q.heap[child+1].before(q.heap[child]) {
-			child++
-		}
-		if !q.heap[child].before(last) {
-			break
-		}
-		q.heap[i] = q.heap[child]
-	}
-	q.heap[i], q.heap = last, q.heap[:n]
-	return first
+	i := sort.Search(len(*q), func(i int) bool { return (*q)[i].at <= at })
+	*q = slices.Insert(*q, i, event{at, f})
 }
 
 // dice is the only source of chance.
