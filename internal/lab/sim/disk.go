@@ -44,6 +44,7 @@ type writer struct {
 	unsynced     []change
 	written      uint64
 	syncing      bool
+	syncEnds     time.Duration
 	stalledUntil time.Duration
 	progress     uint64 // the disk's, as far as the process has been told
 }
@@ -71,7 +72,8 @@ func (p *process) sync() {
 	}
 	p.syncing = true
 	count, upTo := len(p.unsynced), p.written
-	p.w.after(p.diskDelay(), func() {
+	p.syncEnds = p.w.now + p.diskDelay()
+	p.w.queue.push(p.syncEnds, func() {
 		if p.dead {
 			return
 		}

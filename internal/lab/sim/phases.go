@@ -74,6 +74,11 @@ func (w *world) healMajorities() {
 	w.grain = 50 * ms
 	w.runFor(200 * ms) // a write sent to a server that has just gone is rightly unknown
 	w.await(handoverLimit, w.unfinishedHandover)
+	for _, p := range w.running() { // a server isn't healthy while its disk is still in a stall of the storm's
+		if p.syncEnds > w.now+ms {
+			w.runFor(p.syncEnds - w.now)
+		}
+	}
 	w.overwriteLost()
 	w.callEverywhere(opWrite, opRead, opScan)
 	w.updateEverywhere()
