@@ -131,7 +131,31 @@ A third of the seeds have announced restarts, in or out of turn, and one server 
 refuse, `Recover` brings back the newest that any survivor has, and the oracle and the history hold from there. 10,000 seeds passed.
 None of the three found a bug.
 
+## Hostile clients, tiny limits and growth
+
+**The problem.** Millions of seeds had missed six defects of `417efe0` that real servers then showed. Every simulated client kept the rules,
+no seed reached a cap, no internal record was damaged, and no run lasted long enough for anything to grow.
+
+**Choice.** One new hostility for each class, each tried on the code of `417efe0`:
+
+| added | what it finds there | how soon |
+| --- | --- | --- |
+| A quarter of the seeds have a forger, which reuses ids with any times that pass validation (`forgery.go`). `FuzzForgedAttempts` lets Go's fuzzer make its choices | a retry with a later birth stops servers | 5 of the first 658 seeds |
+| A quarter make some or all of `core/limits` 1, 2, 3 or 6. No update may be told to date itself ahead of every clock | one late update locks a counter | 15 of 1,353 seeds |
+| A fault damages a proposal or a page of outcomes, often on every disk. The rule of exactly once stays in force | a damaged proposal ends an object's updates | 10 of 1,353 seeds |
+| A scene of 300 adds at once, with room for 16 outcomes | 206 end unknown, with no fault | always |
+| A scene of 100 deletes a second, with one entry to a page | tombstone GC stops for good, and an index counts tombstones | always |
+| `TestNothingGrows` replaces about 300 servers in 36 minutes, and counts every table by reflection | the vote log multiplies | after 20 to 48 replacements, in three cases of four |
+
+Reflection finds the limits and the tables, so a new one is covered without a change here. Three limits go back to their defaults when the storm ends, since
+at those a write is refused or left in doubt by design.
+
+A first form of the growth test only compared the last third of a run with the second. That can't see what multiplies, which is level at its cap by then, so no table may
+pass 4,000 items either. Tombstones did not pile up at 20 deletes a second: too few buckets differ between the copies at that rate.
+
+`test/churn` now makes the same comparison on real servers, and fails if it does not hold.
+
 ## Not covered
 
 Faults *during* a recovery, which `test/outside` has; rival recoveries and the return of servers given up for lost, which `test/faults` has.
-Damaged disks and packs, which are the store's business.
+Damaged files, which are the store's business.

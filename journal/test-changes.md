@@ -64,3 +64,8 @@ Tombstones now last 12 s, which would have taken their GC out of the short runs 
 Three changes came with [the order of a client's calls](order-of-calls.md), and each was checked before it reached the main branch. `test/faults` dials `Unordered` clients, so its load is what it was.
 `TestReplacementWithNoticeFailsNothing` counts applied writes, so it now makes none that can be merged; a first form, with every client unordered, was **refused**.
 A TypeScript test that read the name of its own stuck put reads another name.
+| The simulator's idle check lets a round of tombstone GC at its deadline finish, and has separate limits for objects and for the rest | seeds 53072912 and 53953149 failed with nothing wrong | Checked before the commit. The first form was **refused**, since a GC that kept dropping one tombstone could have put the deadline off for ever. The planted leak is still caught by the first seed |
+| `TestRecovery` makes no racing writes between the loss and the recovery | such a write is rightly newer than the best that survived | Checked before the commit. No assertion changes |
+| The simulator waits for a sync that the storm has slowed before it requires writes to succeed | with two of five members down and a third stalled, no majority is healthy | Checked before the commit. It showed a weakness that remains: in that state, with clocks an hour apart, a write can end unknown |
+| `TestChurn` excuses no unknown write any more | votes now outlive a restart | Stricter |
+| The store's fault tests follow it from Pebble to one log | they named files that are gone | Checked before the commit. A helper that could have flipped no bit must now fail if so |
