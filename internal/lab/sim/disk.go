@@ -113,6 +113,7 @@ func (p *process) diskDelay() time.Duration {
 }
 
 func (p *process) Put(s quorum.Shard, name string, v register.Version) uint64 {
+	p.w.latestTime = max(p.w.latestTime, v.Tag.Time) // a retry's range may begin ahead of every clock
 	if !isPlain(name) {
 		return p.putOther(s, name, v)
 	}

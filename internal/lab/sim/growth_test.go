@@ -43,38 +43,47 @@ func (s scene) requireLevel(replace func(scene, *machine)) {
 		most = 4000
 	)
 	s.grain = 10 * ms
-	var peaks [3]map[string]int
-	for i := range peaks {
-		peaks[i] = map[string]int{}
-	}
+	var samples [3][]map[string]int // by era: each table's size on the server that has the most
 	began := s.now
 	s.every(2*time.Second, func(round int) {
 		s.atOneOf(s.readyServers(), func(p *process) { s.makeAndDelete(p, round) })
+		largest := map[string]int{}
 		for _, p := range s.running() {
-			f, peak := footprintOf(p.node), peaks[min(int((s.now-began)/era), len(peaks)-1)]
+			f := footprintOf(p.node)
 			sizes := map[string]int{"callbacks": f.callbacks, "objects on disk": len(p.disk.others), "ledger on disk": len(p.disk.ledger)}
 			for table, items := range f.items {
 				sizes[table.String()] = items
 			}
 			for table, size := range sizes {
-				if peak[table] = max(peak[table], size); size > most {
+				if largest[table] = max(largest[table], size); size > most {
 					s.failf("%v has %d in %s, after %d replacements", p, size, table, len(s.disks)-1-s.mix.Servers)
 				}
 			}
 		}
+		i := min(int((s.now-began)/era), len(samples)-1)
+		samples[i] = append(samples[i], largest)
 	})
 	// Replacements come in rushes, as in a rollout. Tombstone GC needs the calm between them.
-	for s.now < began+era*time.Duration(len(peaks)) {
+	for s.now < began+era*time.Duration(len(samples)) {
 		calm := s.now + 3*time.Minute
 		for rush := s.now + time.Minute; s.now < rush; s.runFor(time.Second) {
 			replace(s, s.machines[1+s.IntN(2)]) // the first stays, so that a slow leak has time to show
 		}
 		s.runFor(max(0, calm-s.now))
 	}
-	// Steady growth would make the third era's peak half as much again as the second's.
-	for _, table := range slices.Sorted(maps.Keys(peaks[2])) {
-		if before := max(peaks[0][table], peaks[1][table]); peaks[2][table] > before*4/3+10 {
-			s.failf("%s keeps growing: %d, %d, %d", table, peaks[0][table], peaks[1][table], peaks[2][table])
+	// Steady growth would make the third era's mean 1.7 times the second's.
+	var means [len(samples)]map[string]float64
+	for i, era := range samples {
+		means[i] = map[string]float64{}
+		for _, sample := range era {
+			for table, size := range sample {
+				means[i][table] += float64(size) / float64(len(era))
+			}
+		}
+	}
+	for _, table := range slices.Sorted(maps.Keys(means[2])) {
+		if means[2][table] > means[1][table]*4/3+10 {
+			s.failf("%s keeps growing: %.0f, %.0f, %.0f", table, means[0][table], means[1][table], means[2][table])
 		}
 	}
 }

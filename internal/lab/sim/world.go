@@ -29,7 +29,7 @@ type world struct {
 
 	now        time.Duration // true time, which no server sees
 	epoch      time.Duration // what a right cluster clock read when the run began
-	latestTime uint64        // that any server has read from the cluster clock
+	latestTime uint64        // that any server has read from the cluster clock, or stored in a tag
 	queue      queue
 	events     int
 
