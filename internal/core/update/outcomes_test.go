@@ -118,3 +118,15 @@ func TestAPageThatIsTooOldToMatterIsNotRead(t *testing.T) {
 		t.Fatalf("the sequencer is in state %d, with %+v", seq.state, seq.outcomes)
 	}
 }
+
+func TestAnUpdateThatNobodyWaitsForIsNotProposed(t *testing.T) {
+	s := newStage()
+	seq := s.lead(outcomes{}, &Update{ID: register.Tag{Time: 50}, Action: Add}, func(Result) {})
+	late := register.Tag{Time: 50, Boot: 1}
+	s.acceptAll()
+	seq.ready = append(seq.ready, request{update: &Update{ID: late, Action: Add}, origin: 2, deadline: s.Now() - 1})
+	seq.proposeSoon()
+	if s.acceptAll(); seq.outcomes.byID[late].id == late || len(seq.ready) > 0 {
+		t.Fatal("it was applied, or is still waiting")
+	}
+}

@@ -55,9 +55,10 @@ type sequencer struct {
 
 // request is an update at the sequencer.
 type request struct {
-	update *Update
-	origin quorum.ServerID
-	round  uint64
+	update   *Update
+	origin   quorum.ServerID
+	round    uint64
+	deadline time.Duration // zero if there is none
 }
 
 // batch is the results that may be sent once a proposal is chosen and stored.
@@ -89,7 +90,7 @@ func (o *object) sequence(req request, deadline time.Duration, submit *received)
 		o.startSequencer()
 	}
 	s := o.sequencer
-	if s.state != recovering { // whose reads end at the deadline, and are not repeated
+	if req.deadline = deadline; s.state != recovering { // whose reads end at the deadline, and are not repeated
 		s.deadline = max(s.deadline, deadline)
 	}
 	if s.waiting() < s.limits.QueuedUpdates {
@@ -137,6 +138,10 @@ func (s *sequencer) proposeSoon() {
 	s.due = true
 	s.after(s.freeAt-s.host.Now(), func() {
 		s.due = false
+		// A backlog of updates that nobody waits for would make the next ones late, and so keep itself up.
+		for len(s.ready) > 0 && s.ready[0].deadline != 0 && s.ready[0].deadline < s.host.Now() {
+			s.ready = s.ready[1:]
+		}
 		switch room := s.limits.RecentOutcomes - len(s.outcomes.recent); {
 		case len(s.ready) == 0 || len(s.unchosen) >= s.limits.Unchosen:
 		case room <= 0 && s.last > 0:
