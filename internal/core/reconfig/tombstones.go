@@ -83,7 +83,7 @@ func (s *Shard) holdNextPage(b *tombstoneGC, page []register.Entry) {
 		s.tellAll(members, &Message{Kind: Hold, ID: b.id, Entries: page})
 	case len(b.pages) > 0:
 		b.floored = true
-		b.deadline += pullTimeout * time.Duration(s.copy.Names()/s.host.Limits().ListingPage)
+		b.deadline += s.comparisonTimeout()
 		s.tellAll(members, &Message{Kind: Hold, ID: b.id, More: true})
 	default:
 		s.tombstoneGC = nil
@@ -92,6 +92,11 @@ func (s *Shard) holdNextPage(b *tombstoneGC, page []register.Entry) {
 
 func (s *Shard) beginGCStep(b *tombstoneGC) {
 	b.id, b.holding, b.deadline = s.newID(), nil, s.host.Now()+gcTimeout
+}
+
+// comparisonTimeout is how long it may take to compare the whole shard with the other members' copies.
+func (s *Shard) comparisonTimeout() time.Duration {
+	return pullTimeout * time.Duration(s.copy.Names()/s.host.Limits().ListingPage)
 }
 
 // holdAgain repeats the latest page, without the objects that have had an update since it was made.
@@ -167,6 +172,7 @@ func (s *Shard) countHolding(from quorum.ServerID, m *Message) {
 			return
 		}
 		s.beginGCStep(b)
+		b.deadline += s.comparisonTimeout() // for the successor's fill
 		s.propose(s.successor(b.config.Members))
 		s.proposal.tombstoneGC = b
 	}
