@@ -769,3 +769,27 @@ dropped 2,048 tombstones but compared the whole shard, which in the end took lon
 
 **What.** A put with a time to live and then a delete, not awaited, left 193 objects of 200. Across a stall an avatar went back 30 frames. No promise forbade it.
 **Found** by trying the clients as a game would. **Fix.** Each client keeps a queue for each name ([order-of-calls.md](order-of-calls.md)).
+## A tombstone GC in a large shard was given up at its last step
+
+**Found** by the simulator's scene with tiny pages, after the first fix for tombstones that pile up. A round allowed for the time that it takes to compare
+the whole shard, but the handover that follows compares it again, and had only 10 s. The round's work was then thrown away, each time.
+
+**Fix.** That step has the same allowance (`TestTombstonesDoNotPileUpInABusyShardOfManyPages`). **What is left:** a round still compares a busy shard three times, since a digest has only 16 buckets.
+With 8 entries to a page and 100 deletes a second, the scene's rounds fall ever further behind. With real pages that would be about 25,000 deletes a second in one shard.
+
+## A backlog of updates kept itself up
+
+**Found** with tiny limits, in 2 seeds of 150,000: long after the storm, an add failed for 30 s. Each resend of an update joined the sequencer's queue, and stayed there after its caller had given up.
+Updates then waited longer than the window, and were resent in their turn.
+
+**Fix.** The sequencer drops what is past its deadline (`TestAnUpdateThatNobodyWaitsForIsNotProposed`).
+
+## Gossip lost a server's news, and its stand-ins went to another region
+
+**Found** by `TestAStandInRemembersThatItsCopyIsIncomplete`, which failed about one run in twenty. In each failure the others did not know for over a second that the server which had run `init` was live, so they didn't invite it.
+A slow restart and a stalled disk were our first guesses, and both were wrong.
+
+**Cause.** A bug in memberlist 0.7.0. When an item replaces the only one in its queue, the queue's counter of ids starts again from zero. A later item of the same length then gets the same id, and silently takes its place.
+Queueing `a1`, `a2`, `b1` and `c1` sends only the last two. The server that runs `init` announces twice in a row, just before all the others do. The exchange of digests repaired the loss after 750 ms.
+
+**Fix.** A server sends its own urgent news at once, where it used to wait up to 200 ms for the next round. A shortened form of the test then saw no stand-in abroad in 200 runs, against 7 in 125 before.

@@ -77,18 +77,18 @@ func (s *session) publish() {
 	rested := g.now()-s.publishedAt > time.Duration(float64(rest)*s.restFactor)
 	urgent := differ(s.published, g.self) && !g.founders.impliedByBootstrap(s.published, g.self, g.now())
 	worthIt := urgent || (rested && s.published != g.self)
-	fuller := g.self.Fullness&^s.published.Fullness != 0
 	g.mu.Unlock()
 	if worthIt {
 		_ = s.list.UpdateNode(time.Nanosecond) // the error only says that we did not wait for it to spread
 	}
-	if fuller {
+	if urgent {
 		s.hurry()
 	}
 }
 
 // hurry starts a round of gossip now, by pinging some members: memberlist adds its news to
 // every packet. A fast writer can add tens of megabytes to a full disk before the next round.
+// And memberlist can lose news that waits in its queue, if that news has replaced an earlier item (journal/bugs.md).
 func (s *session) hurry() {
 	g := s.g
 	g.mu.Lock()
