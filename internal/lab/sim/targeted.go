@@ -35,9 +35,9 @@ func (w *world) targetedFault(p *process, s quorum.Shard, step reconfig.Step) {
 	case step == reconfig.Sealed && w.chance(w.mix.Race):
 		w.after(0, func() { w.raceCall(p) })
 	}
-	switch {
-	case !w.chance(w.mix.TargetedFault):
-	case w.chance(300), step == reconfig.Backfilled, step == reconfig.Reclaiming: // few seeds come to those two
+	switch rare := step == reconfig.Backfilled || step == reconfig.Reclaiming; { // few seeds come to those two
+	case !w.chance(w.mix.TargetedFault) && !(rare && w.chance(300)):
+	case rare || w.chance(300):
 		w.mark("killed when " + string(step))
 		w.crash(p.machine, w.spell(longest/2))
 	default:
