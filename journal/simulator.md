@@ -144,7 +144,7 @@ no seed reached a cap, no internal record was damaged, and no run lasted long en
 | A quarter make some or all of `core/limits` 1, 2, 3 or 6. No update may be told to date itself ahead of every clock | one late update locks a counter | 15 of 1,353 seeds |
 | A fault damages a proposal or a page of outcomes, often on every disk. The rule of exactly once stays in force | a damaged proposal ends an object's updates | 10 of 1,353 seeds |
 | A scene of 300 adds at once, with room for 16 outcomes | 206 end unknown, with no fault | always |
-| A scene of 100 deletes a second, with 16 entries to a page | tombstone GC stops for good, and an index counts tombstones | always |
+| A scene of 100 deletes a second, with 12 entries to a page | tombstone GC stops for good, and an index counts tombstones | always |
 | `TestNothingGrows` replaces about 300 servers in 36 minutes, and counts every table by reflection | the vote log multiplies | after 20 to 48 replacements, in three cases of four |
 
 Reflection finds the limits and the tables, so a new one is covered without a change here. Three limits go back to their defaults when the storm ends, since

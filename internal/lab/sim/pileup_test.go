@@ -14,7 +14,7 @@ import (
 func TestTombstonesDoNotPileUpInABusyShardOfManyPages(t *testing.T) {
 	const rate, rotation = 100, 60 // names a second, and seconds until a GC is due
 	m := plain
-	m.Limits.ListingPage = 16
+	m.Limits.ListingPage = 12
 	playWith(t, m, func(s scene) {
 		for _, from := range s.machines {
 			for _, to := range s.machines {
@@ -27,7 +27,7 @@ func TestTombstonesDoNotPileUpInABusyShardOfManyPages(t *testing.T) {
 				p.node.Do(node.Request{Op: node.Write, Name: fmt.Sprint("n", round), Value: register.Value{Deleted: true}, Timeout: time.Second}, func(node.Reply) {})
 			})
 		})
-		for range 6 {
+		for range 10 {
 			s.runFor(30 * time.Second)
 			p := s.machines[0].proc
 			if kept := len(p.disk.others); kept > 2*rate*rotation {
