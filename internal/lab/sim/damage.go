@@ -55,7 +55,7 @@ func (w *world) damageRecord(p *process) {
 	for _, m := range w.machines {
 		if o := m.disk.others[name]; o.Tag == p.disk.others[name].Tag && (everywhere || m == p.machine) {
 			w.logf(m, "can't read %q at %v", name, o.Tag)
-			o.damaged, w.recordDamaged = true, true
+			o.damaged, w.recordLost = true, w.recordLost || everywhere
 			m.disk.others[name] = o
 			w.scrubLater(m, o.shard, name, o.Tag, w.spell(scrubEvery))
 		}
@@ -141,6 +141,14 @@ func (w *world) noteDoubleDamage(p *process, o *object) {
 
 // overwriteLost writes each object that is promised to be readable only after a write.
 func (w *world) overwriteLost() {
+	if w.recordLost {
+		w.epoch += 2*w.mix.Skew + 10*time.Second // a lost record yields only to a write that is later by the clock
+		for _, o := range append(w.counters, w.forged) {
+			if w.recordLost = false; o != nil {
+				w.requireSuccess(o, writeCounter, 0, 1)
+			}
+		}
+	}
 	procs := w.readyServers()
 	for _, o := range w.objects {
 		if !o.mayBeLost || len(procs) == 0 {

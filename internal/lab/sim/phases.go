@@ -13,6 +13,7 @@ import (
 const (
 	bootstrapLimit = time.Minute
 	handoverLimit  = time.Minute
+	valueLimit     = 30 * time.Second // that a handover may hope for a value which no member can read
 	callLimit      = 30 * time.Second
 	// settleLimit allows for the longest wait of placement, and a full round of anti-entropy.
 	settleLimit = 20 * time.Minute
@@ -73,7 +74,11 @@ func (w *world) healMajorities() {
 	}
 	w.grain = 50 * ms
 	w.runFor(200 * ms) // a write sent to a server that has just gone is rightly unknown
-	w.await(handoverLimit, w.unfinishedHandover)
+	for end := w.now + handoverLimit; w.unfinishedHandover() != ""; w.runFor(100 * ms) {
+		if w.now >= end+time.Duration(len(w.waitedForValue))*valueLimit {
+			w.failf("no progress: after %v, %s", handoverLimit, w.unfinishedHandover())
+		}
+	}
 	for _, p := range w.running() { // a server isn't healthy while its disk is still in a stall of the storm's
 		if p.syncEnds > w.now+ms {
 			w.runFor(p.syncEnds - w.now)

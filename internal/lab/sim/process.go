@@ -187,6 +187,9 @@ func (p *process) Reached(s quorum.Shard, step reconfig.Step) {
 	if p.stale == nil {
 		w.checkStandInStep(p, s, step)
 	}
+	if step == reconfig.KeptTagAlone && w.recordLost {
+		w.waitedForValue[[2]uint64{uint64(s), p.node.View(s).Current.Number}] = true
+	}
 	if step == reconfig.Dropped && p.stale == nil {
 		w.checkDrop(p, s)
 	}

@@ -36,12 +36,13 @@ var counterOpNames = [...]string{"read", "write", "delete", "add", "put if versi
 
 // updaters is the counters' clients, and what the oracle has seen of their work.
 type updaters struct {
-	counters      []*counter
-	updates       []*counterCall // by number
-	weights       [counterOps]int
-	recordDamaged bool
-	resend        perMille // calls that are sent again
-	pause         perMille // deletes after which a counter is left alone, so that its tombstone can go
+	counters       []*counter
+	updates        []*counterCall // by number
+	weights        [counterOps]int
+	waitedForValue map[[2]uint64]bool // the handovers, by shard and configuration, that gave a lost record up
+	recordLost     bool               // some proposal or page has been damaged on every disk
+	resend         perMille           // calls that are sent again
+	pause          perMille           // deletes after which a counter is left alone, so that its tombstone can go
 }
 
 // counterCall is one operation on a counter, with all its attempts.
@@ -175,13 +176,7 @@ func (w *world) attemptAt(p *process, c *counterCall, timeout time.Duration) {
 // updateEverywhere requires an add and a read of each counter to succeed. A client whose
 // clock is outside an object's window is told so, and tries again with the time that it was told.
 func (w *world) updateEverywhere() {
-	if w.recordDamaged { // a lost record yields only to a write that is later by the clock
-		w.epoch += 2*w.mix.Skew + 10*time.Second
-	}
 	for _, o := range w.counters {
-		if w.recordDamaged {
-			w.requireSuccess(o, writeCounter, 0, 1)
-		}
 		for _, op := range []counterOp{addTo, readCounter} {
 			w.requireSuccess(o, op, 0, 5)
 		}

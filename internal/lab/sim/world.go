@@ -56,8 +56,9 @@ type world struct {
 func newWorld(seed uint64, trace io.Writer) *world {
 	return &world{
 		dice: newDice(seed), seed: seed, trace: trace, marks: Marks{}, disks: []*disk{nil}, grain: 1, epoch: 24 * time.Hour,
-		clients: clients{inquired: map[tags.WriteID]bool{}, versions: map[register.Tag]register.Tag{}},
-		oracle:  oracle{seats: map[seatKey]*seat{}},
+		clients:  clients{inquired: map[tags.WriteID]bool{}, versions: map[register.Tag]register.Tag{}},
+		updaters: updaters{waitedForValue: map[[2]uint64]bool{}},
+		oracle:   oracle{seats: map[seatKey]*seat{}},
 	}
 }
 
