@@ -1,15 +1,16 @@
 package register
 
 import (
+	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/names"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
 // index knows the latest version of every object of a copy, without its value.
 type index struct {
-	known     names.Table[summary]
-	sorted    names.Sorted // the names of known
-	pageBytes int
+	known  names.Table[summary]
+	sorted names.Sorted // the names of known
+	limits *limits.Limits
 
 	digest              Digest
 	bytes               int64
@@ -132,7 +133,7 @@ func (e Entry) MessageBytes() int { return len(e.Name) + 64 }
 // Page lists, by name, clients' objects and tombstones that start with prefix and are beyond after.
 // It ends once it has filled a message, or has limit objects that exist.
 func (x *index) Page(prefix, after string, limit int) (entries []Entry, more bool) {
-	room := x.pageBytes
+	room := x.limits.EntryPageBytes
 	for name := range x.sorted.Under(prefix, after) {
 		switch {
 		case len(entries) > 0 && (room <= 0 || limit <= 0 || Internal(name)):
