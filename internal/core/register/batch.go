@@ -45,7 +45,7 @@ func (r *Replica) launch(b *batch) {
 	b.next = nil
 	r.begin(op)
 	trip := r.roundTrip(op.asked)
-	rounds := min(max(trip/roundWait, usualRounds), mostRounds)
+	rounds := max(trip/roundWait, usualRounds)
 	gap := min(max(trip/rounds, time.Duration(size)*time.Second/writeRate), trip/fewestRounds)
 	// Every event looks at all of the object's open operations. If they piled up
 	// during a stall, that alone would keep the stall going.

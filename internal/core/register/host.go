@@ -44,12 +44,10 @@ const (
 	// maxResendGap caps the back-off, so that work resumes soon after a cut heals.
 	maxResendGap = 500 * time.Millisecond
 
-	// An object starts at most usualRounds reads in a round trip, and as many
-	// writes. Over long distances it starts up to mostRounds, so that no caller
-	// waits more than roundWait for the next. Large writes start less often, down
-	// to fewestRounds, to stay within writeRate bytes a second.
+	// An object starts usualRounds reads in a round trip, and as many writes, or
+	// more if a caller would otherwise wait over roundWait. Large writes start less
+	// often, down to fewestRounds, to stay within writeRate bytes a second.
 	usualRounds  = 32
-	mostRounds   = 128
 	fewestRounds = 8
 	roundWait    = 2500 * time.Microsecond
 	writeRate    = 16 << 20

@@ -216,20 +216,8 @@ func (r *Replica) commit(op *operation) {
 	}
 	r.store(op)
 	r.askNearest(op)
-	if o.latest != w.tagProposal.Tag {
-		return
-	}
-	if !w.offer.open || slices.ContainsFunc(w.offer.path, func(id quorum.ServerID) bool { return !op.votes.Has(id) }) {
+	if o.latest == w.tagProposal.Tag {
 		r.pushToAll(op)
-		return
-	}
-	// The offer is only slow, since all on its path have answered. It will bring the value
-	// to every member, and to send that again would feed whatever is holding it up.
-	for _, id := range r.view.Members() {
-		if id != r.self {
-			p := o.peer(id)
-			p.has, p.sentAt = p.has.Max(w.tagProposal.Tag), w.offer.at
-		}
 	}
 }
 
