@@ -25,6 +25,7 @@ Run logs are in [results](../results/README.md). Older entries may use names tha
 | the server | |
 | --- | --- |
 | [structure](structure.md) | folders for layers, a node made of parts, and a first reader's stumbles |
+| [mechanisms](mechanisms.md) | taking the register apart; what each mechanism for speed earns; small allocations |
 | [storage](storage.md) | Pebble, and disks that fail |
 | [damage](damage.md) | a bad value costs one value; a refusal costs nothing |
 | [packs](packs.md) | copied values went round Pebble |

@@ -199,4 +199,4 @@ The Spin model is unchanged: the queue decides only how long a message waits, an
 I first had the sequencer refuse ids from the future. With clocks an hour apart, each sequencer then refused the time that the last had
 suggested. That check is now at the client's own server.
 
-`spec/update.pml` has six planted bugs. The simulator has counters in one seed of four, and its planted bugs cover each trap above.
+`spec/update.pml` and `spec/outcomes.pml` have eleven planted bugs between them. The simulator has counters in one seed of four, and its planted bugs cover each trap above.

@@ -68,7 +68,7 @@ func playLatency(w *world, op counterOp, gap time.Duration, event string, region
 			if op == readCounter && w.chance(250) {
 				call = w.newCounterCall(c.ball, writeCounter)
 			}
-			if call.req.Timeout = 5 * time.Second; op == addTo {
+			if call.req.Timeout, call.req.Attempt.TTL = 5*time.Second, 0; op == addTo {
 				call.req.Update.ID.Time = m.proc.Time()
 			}
 			m.proc.run(func() {
