@@ -38,12 +38,12 @@ These are runs of 20 s on one busy machine, with the same servers, and with clie
 
 | p99 in ms, run by run | no order | order |
 | --- | --- | --- |
-| `handover.json`, all calls | 109, 122 | 168, 205 |
-| its hot writes in region c, where the floor is 80 | 124, 145 | 201, 266 |
-| `scoreboard.json`, all calls | 188, 293 | 588, and a run that failed 4,067 calls |
+| `handover.json`, all calls | 109, 122, 223 | 168, 205, 237 |
+| its hot writes in region c, where the floor is 80 | 124, 145, 274 | 201, 266, 334 |
+| `scoreboard.json`, all calls | 188, 293, 725 | 588, a run that failed 4,067 calls, 336 |
 
-So the promise costs such a writer up to a second round trip. The scoreboard's runs with order are spoilt: their generator was 86 ms and 7.6 s late at p99, and calls on cold objects were as slow as the rest.
-On starved cores both kinds of client collapsed alike. In the first of those runs all 2,000 adds a second succeeded.
+So the promise costs such a writer up to a second round trip. The scoreboard's p99 says little, because it follows the machine: the generator was from 14 ms to 7.6 s late at p99,
+the latter in the run that failed. On starved cores both kinds of client collapsed alike. In the other five runs all 2,000 adds a second succeeded.
 
 `Unordered` is there for a client that independent callers share. The fault tests use it, so that merging doesn't lighten their load.
 
