@@ -51,7 +51,7 @@ func TestAlerts(t *testing.T) {
 }
 
 func TestServersExportTheMetricsThatAreNamed(t *testing.T) {
-	s := clustertest.Start(t, cluster.Options{Shards: 16, Secure: true, Flags: []string{"--cache-mb", "16"}}).Servers()[0]
+	s := clustertest.Start(t, cluster.Options{Shards: 16, Secure: true}).Servers()[0]
 	named := regexp.MustCompile(`theseus_[a-z_]+`).FindAllString(read(t, "alerts.yml")+read(t, "../docs/runbook.md")+read(t, "../docs/operating.md"), -1)
 	for began := time.Now(); ; time.Sleep(200 * time.Millisecond) {
 		metrics, err := s.Metrics(t.Context())

@@ -68,7 +68,7 @@ func (b *benchServers) register(flags *pflag.FlagSet) {
 	flags.StringVar(&b.opts.Dir, "dir", "", "folder for the servers' disks and logs")
 	flags.IntVar(&b.opts.Cores, "server-cores", 0, "GOMAXPROCS for each server (default: no limit)")
 	flags.StringVar(&b.opts.CPUs, "server-cpus", "", "pin the servers to these CPUs, as taskset -c does")
-	flags.StringVar(&b.flags, "server-flags", "", `more flags for each server, such as "--cache-mb 64"`)
+	flags.StringVar(&b.flags, "server-flags", "", `more flags for each server, such as "--names-mb 64"`)
 	flags.StringVar(&b.opts.Credentials, "credentials", "", benchCredentialsUsage)
 	flags.IntVar(&b.opts.Shards, "shards", 0, "shards in the cluster (default: as for init)")
 }

@@ -17,7 +17,7 @@ and then one is killed with no warning. At the end, every answer that any client
 got is checked. It takes about a minute and a half; Ctrl-C stops and cleans up.`
 
 func init() {
-	run := localRun{servers: benchServers{flags: smallServer}}
+	var run localRun
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Watch every server of a cluster be replaced under load",

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -19,13 +18,11 @@ import (
 )
 
 const (
-	// smallServer lets many servers share a laptop.
-	smallServer     = "--cache-mb 32"
 	devStartTimeout = time.Minute
 )
 
 func init() {
-	opts := cluster.Options{Flags: strings.Fields(smallServer)}
+	var opts cluster.Options
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a throwaway three-region cluster on this machine",

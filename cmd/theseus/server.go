@@ -20,7 +20,6 @@ type serverFlags struct {
 	cfg           server.Config
 	faults        faultFlags
 	namesMB       uint32
-	cacheMB       uint32
 	level, format string
 }
 
@@ -58,7 +57,8 @@ func (s *serverFlags) register(f *pflag.FlagSet) {
 	f.StringVar(&cfg.Credentials.HTTPCert, "http-cert", "", "a certificate that browsers trust, for --http (PEM)")
 	f.StringVar(&cfg.Credentials.HTTPKey, "http-key", "", "its private key (PEM)")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without --credentials: anyone who reaches it may do anything")
-	f.Uint32Var(&s.cacheMB, "cache-mb", server.DefaultCacheMB, "memory for cached values and recent writes; the process needs about twice this")
+	f.Uint32("cache-mb", 0, "ignored: values are cached in the page cache")
+	_ = f.MarkHidden("cache-mb") // the flag exists
 	f.Uint32Var(&s.namesMB, "names-mb", server.DefaultNamesMB, "memory for names, at 256 bytes and twice its length for each; beyond it new names are refused")
 	f.DurationVar(&cfg.Notice, "notice", node.DefaultNotice, "time that servers get between SIGTERM and SIGKILL; a drain hurries only as much as this demands")
 	f.StringVar(&s.level, "log-level", "info", "debug, info, warn or error")
@@ -77,9 +77,8 @@ func (s *serverFlags) run(cmd *cobra.Command, _ []string) (err error) {
 	if s.namesMB == 0 {
 		return errors.New("--names-mb must be at least 1")
 	}
-	cfg.CacheBytes, cfg.NamesBytes = int64(s.cacheMB)<<20, int64(s.namesMB)<<20
+	cfg.NamesBytes = int64(s.namesMB) << 20
 	cfg.Restart = onRestartSignal()
-	defer runtime.KeepAlive(paceCollector(cfg.CacheBytes))
 	// The event loop keeps its processor while it rests, so the other goroutines get one more.
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 	ctx, drain := onSignals(cmd.Context())

@@ -41,7 +41,6 @@ type Config struct {
 	AllowOrigins       []string // hosts whose web pages may use this server
 	Credentials        auth.Files
 	Insecure           bool
-	CacheBytes         int64
 	NamesBytes         int64         // memory for names, beyond which new ones are refused; zero means DefaultNamesMB
 	Notice             time.Duration // from SIGTERM to SIGKILL; zero means node.DefaultNotice
 
@@ -91,15 +90,9 @@ const (
 	frontendsTimeout = 5 * time.Second
 )
 
-// DefaultCacheMB keeps a server within 2 GB of memory, even when it is overloaded.
-const DefaultCacheMB = 600
-
 func (c Config) namesBytes() int64 { return cmp.Or(c.NamesBytes, DefaultNamesMB<<20) }
 
 func (c Config) validate() error {
-	if c.CacheBytes < 1<<20 {
-		return errors.New("--cache-mb must be at least 1")
-	}
 	if c.DataDir == "" {
 		return errors.New("--data-dir is required: it is where this server keeps its identity and objects")
 	}

@@ -132,12 +132,38 @@ func (h host) SaveTimeBound(time uint64) uint64 {
 	return h.change(h.store.SetRecord(timeBoundKey, strconv.AppendUint(nil, time, 10)))
 }
 
+// load is a value that the node has asked for.
+type load struct {
+	shard quorum.Shard
+	name  string
+	done  func(register.Version)
+}
+
 func (h host) Load(shard quorum.Shard, name string, done func(register.Version)) {
-	h.queueLoad(h.loads, func() {
-		if v, ok := h.get(shard, name); ok {
-			h.post(event{run: func() { h.node.Run(func() { done(v) }) }})
+	h.wanted = append(h.wanted, load{shard, name, done})
+}
+
+// loadWanted runs in each turn. It reads the values that are in the page cache itself, and leaves the others to workers.
+func (s *Server) loadWanted() {
+	for i := 0; i < len(s.wanted) && s.life.Err() == nil; i++ {
+		if v, ok := s.store.TryGet(s.wanted[i].shard, s.wanted[i].name); ok {
+			s.lend(v, s.wanted[i].done)
+			continue
 		}
-	})
+		l := s.wanted[i]
+		host{s}.queueLoad(s.loads, func() {
+			if v, ok := (host{s}).get(l.shard, l.name); ok {
+				s.post(event{run: func() { s.lend(v, l.done) }})
+			}
+		})
+	}
+	clear(s.wanted)
+	s.wanted = s.wanted[:0]
+}
+
+func (s *Server) lend(v register.Version, done func(register.Version)) {
+	s.node.Run(func() { done(v) })
+	v.Value.Free()
 }
 
 func (h host) LoadMany(shard quorum.Shard, names []string, done func([]register.Version)) {
@@ -149,7 +175,12 @@ func (h host) LoadMany(shard quorum.Shard, names []string, done func([]register.
 				return
 			}
 		}
-		h.post(event{run: func() { h.node.Run(func() { done(versions) }) }})
+		h.post(event{run: func() {
+			h.node.Run(func() { done(versions) })
+			for i := range versions {
+				versions[i].Value.Free()
+			}
+		}})
 	})
 }
 

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"sync"
 	"time"
 
@@ -26,6 +25,7 @@ type engine struct {
 	// The rest belongs to the loop.
 	node    *node.Node
 	spare   []call
+	wanted  []load
 	now     time.Duration // read before each batch of events
 	tickAt  time.Duration
 	codec   wire.Codec
@@ -81,12 +81,14 @@ func (s *Server) turn() time.Duration {
 	s.mu.Unlock()
 	for i := range calls {
 		s.begin(&calls[i])
+		calls[i].request.Value.Free()
 	}
 	clear(calls)
 	if s.spare = calls[:0]; !s.enter() {
 		return time.Hour
 	}
 	s.node.Tick()
+	s.loadWanted()
 	s.publishState()
 	if next := s.node.NextTick(); next <= s.now {
 		s.tickAt = s.now
@@ -99,9 +101,6 @@ func (s *Server) turn() time.Duration {
 	}
 	return min(s.tickAt-s.now, time.Hour)
 }
-
-// keep copies a lent value for the node.
-func keep(value []byte) []byte { return bytes.Clone(value) }
 
 func (s *Server) runLoads(queue chan func()) {
 	for {

@@ -29,7 +29,8 @@ const maxEarly = 50 * time.Millisecond
 // call is a client's request on its way to the node.
 type call struct {
 	op      api.Op
-	request node.Request
+	request node.Request // its Value is Pooled
+	borrow  bool
 	done    func(api.Result)
 }
 
@@ -37,7 +38,7 @@ type call struct {
 func (s *Server) Do(req api.Request, done func(api.Result)) {
 	request, err := translate(req)
 	if err == nil {
-		err = s.queueCall(call{req.Op, request, done})
+		err = s.queueCall(call{req.Op, request, req.Borrow, done})
 	}
 	if err != nil {
 		done(api.Result{Err: err})
@@ -61,7 +62,7 @@ func (s *Server) queueCall(c call) error {
 
 // begin hands a call to the node, unless the server must refuse it.
 func (s *Server) begin(c *call) {
-	op, done, borrow, req := c.op, c.done, c.request.Borrow, &c.request
+	op, done, borrow, req := c.op, c.done, c.borrow, &c.request
 	name, size, waits := req.Name, int64(len(req.Value.Data)), req.Op == node.Await
 	switch {
 	case !s.enter() || !s.node.Ready():
@@ -95,7 +96,7 @@ func translate(req api.Request) (node.Request, error) {
 	if err := req.Validate(); err != nil {
 		return node.Request{}, err
 	}
-	call := node.Request{Op: node.Write, Name: req.Name, Borrow: req.Borrow, Timeout: min(cmp.Or(max(req.Timeout, 0), api.DefaultTimeout), api.MaxTimeout)}
+	call := node.Request{Op: node.Write, Name: req.Name, Timeout: min(cmp.Or(max(req.Timeout, 0), api.DefaultTimeout), api.MaxTimeout)}
 	switch req.Op {
 	case api.Get:
 		call.Op = node.Read
@@ -107,7 +108,7 @@ func translate(req api.Request) (node.Request, error) {
 		if api.Checksum(req.Value) != req.Sum {
 			return call, errChecksum
 		}
-		call.Value = register.Value{Data: keep(req.Value), Sum: req.Sum}
+		call.Value = register.Value{Data: req.Value, Sum: req.Sum}.Pooled()
 	case api.Delete:
 		call.Value.Deleted = true
 	}

@@ -82,8 +82,6 @@ func (p peers) Receive(from *mesh.Hello, progress uint64, frames [][]byte) {
 		switch m := e.Body.(type) {
 		case *node.Request:
 			p.lastRequest.Store(int64(p.now))
-		case *node.Reply:
-			m.Borrowed = true
 		case *reconfig.Message:
 			if len(m.Objects) > 0 {
 				p.metrics.copied(from.Region == p.cfg.Region, len(frame))

@@ -40,7 +40,7 @@ func configOnFreePorts(t *testing.T, region string) Config {
 	at := func(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 	return Config{
 		DataDir: t.TempDir(), Region: region, Listen: at(ports.Native), RESP: at(ports.RESP), HTTP: at(ports.HTTP),
-		CacheBytes: 16 << 20, Logger: slog.New(slog.DiscardHandler),
+		Logger: slog.New(slog.DiscardHandler),
 	}
 }
 

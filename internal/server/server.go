@@ -65,7 +65,6 @@ func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Se
 		restartAsked: make(chan struct{}, 1),
 		loads:        make(chan func(), loadQueue), bulkLoads: make(chan func(), loadQueue),
 	}
-	s.codec.Keep = keep
 	if s.loop, err = loop.New(); err != nil {
 		return nil, err
 	}

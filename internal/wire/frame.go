@@ -26,9 +26,6 @@ const valueField = 31
 
 // Codec encodes and decodes envelopes, with few allocations for the common ones. It is for one goroutine.
 type Codec struct {
-	// Keep, if set, replaces each value that is decoded, except a Reply's. Otherwise values are parts of the frame.
-	Keep func([]byte) []byte
-
 	decoded register.Message
 	names   names
 
@@ -108,12 +105,12 @@ func (c *Codec) tag(t register.Tag) []byte {
 	return c.scratch[start:]
 }
 
-// Decode parses a frame. A *register.Message in the result is valid until the next call.
+// Decode parses a frame. Values in the result are parts of frame. A *register.Message in the result is valid until the next call.
 func (c *Codec) Decode(frame []byte) (node.Envelope, error) {
 	if len(frame) == 0 {
 		return node.Envelope{}, ErrMalformed
 	}
-	d := decoder{keep: c.Keep, names: &c.names}
+	d := decoder{names: &c.names}
 	var e node.Envelope
 	switch b := frame[1:]; peerpb.FrameType(frame[0]) {
 	case peerpb.FrameType_FRAME_TYPE_REGISTER:
@@ -121,7 +118,6 @@ func (c *Codec) Decode(frame []byte) (node.Envelope, error) {
 	case peerpb.FrameType_FRAME_TYPE_REQUEST:
 		e = d.request(b)
 	case peerpb.FrameType_FRAME_TYPE_REPLY:
-		d.keep = nil
 		e = d.reply(b)
 	case peerpb.FrameType_FRAME_TYPE_CHAIN:
 		e = d.reconfig(b)
@@ -140,8 +136,7 @@ func (c *Codec) Decode(frame []byte) (node.Envelope, error) {
 // decoder keeps the first error, so that the conversions read straight through.
 type decoder struct {
 	err   error
-	keep  func([]byte) []byte // may be nil, as may names
-	names *names
+	names *names // may be nil
 }
 
 func (d *decoder) check(err error) {

@@ -144,8 +144,5 @@ func (d *decoder) tag(b []byte) register.Tag {
 func (d *decoder) value(data []byte, sum uint32, deleted bool, expires uint64) register.Value {
 	d.require(len(data) <= api.MaxValue+update.ValueOverhead && (!deleted || len(data) == 0), "bad value")
 	d.require(api.Checksum(data) == sum, "value does not match its checksum")
-	if d.keep != nil {
-		data = d.keep(data)
-	}
 	return register.Value{Data: data, Sum: sum, Deleted: deleted, Expires: expires}
 }

@@ -81,7 +81,7 @@ func TestPages(t *testing.T) {
 }
 
 func startCluster(t *testing.T, servers, shards int) *dev.Front {
-	processes := clustertest.Start(t, cluster.Options{Servers: servers, Shards: shards, RTT: cluster.ThreeRegions, Flags: []string{"--cache-mb", "32"}})
+	processes := clustertest.Start(t, cluster.Options{Servers: servers, Shards: shards, RTT: cluster.ThreeRegions})
 	front, err := dev.Open(processes, cluster.Ports{}, io.Discard)
 	if err != nil {
 		t.Fatal(err)

@@ -15,7 +15,6 @@ import (
 	"log"
 	"os"
 	"os/signal"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -31,7 +30,6 @@ var (
 	join      = flag.String("join", "", "address of the first machine's first server: only run servers and sample them, until interrupted")
 	elders    = flag.Int("elders", 3, "servers that are never replaced")
 	shards    = flag.Int("shards", 0, "shards (default: as for init)")
-	cacheMB   = flag.Int("cache-mb", 32, "each server's --cache-mb")
 	ports     = flag.Int("ports", 0, "first port; stale seeds would capture another cluster's new servers at the same ports (default: any)")
 	rtt       = flag.String("rtt", cluster.ThreeRegions, "emulated round trips")
 	objects   = flag.Int("objects", 20000, "objects, of 1 to 64 KB")
@@ -58,7 +56,6 @@ func main() {
 func run(ctx context.Context) (err error) {
 	cluster, err := cluster.New(cluster.Options{
 		Binary: *program, Dir: *dir, Shards: *shards, RTT: *rtt, Cores: 2, PortBase: *ports, Host: *host,
-		Flags: []string{"--cache-mb", strconv.Itoa(*cacheMB)},
 	})
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ import (
 )
 
 func options(servers int) cluster.Options {
-	return cluster.Options{Servers: servers, Shards: 16, Cores: 2, Flags: []string{"--cache-mb", "16"}}
+	return cluster.Options{Servers: servers, Shards: 16, Cores: 2}
 }
 
 func TestCalls(t *testing.T) {

@@ -39,7 +39,6 @@ type testCluster struct {
 func empty(t *testing.T, opts cluster.Options) testCluster {
 	t.Helper()
 	opts.Cores = 2
-	opts.Flags = append([]string{"--cache-mb", "16"}, opts.Flags...)
 	return testCluster{clustertest.New(t, opts), t}
 }
 

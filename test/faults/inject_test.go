@@ -52,7 +52,7 @@ func newVictim(c testCluster, region string) *victim {
 	p := &victim{t: c.t, drain: make(chan struct{}), restart: make(chan os.Signal, 1)}
 	p.cfg = server.Config{
 		DataDir: c.t.TempDir(), Region: region, Listen: fmt.Sprint("127.0.0.1:", ports.Native), Join: c.Addresses(),
-		CacheBytes: 8 << 20, Restart: p.restart, Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
+		Restart: p.restart, Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
 		FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(p.inject)),
 	}
 	c.t.Cleanup(p.stop)

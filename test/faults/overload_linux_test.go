@@ -14,7 +14,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/history"
-	"github.com/theseus-mem/theseus/internal/server"
 )
 
 // mix is one kind of work, and the memory that a server may take for it.
@@ -22,15 +21,14 @@ type mix struct {
 	name          string
 	size, objects int
 	reads         float64
-	cacheMB       int
 	memoryLimit   int64
 }
 
-// A server is meant to run in 2 GB, and only one whose cache is full may take it all.
+// A server is meant to run in 2 GB, and to leave room for the page cache.
 var mixes = []mix{
-	{"large writes, small cache", 64 << 10, 4096, 0.3, 16, 1536 << 20},
-	{"large writes, full cache", 64 << 10, 12_000, 0.3, server.DefaultCacheMB, 2 << 30},
-	{"small reads", 1 << 10, 12_000, 0.85, server.DefaultCacheMB, 1536 << 20},
+	{"large writes, few objects", 64 << 10, 4096, 0.3, 1536 << 20},
+	{"large writes, many objects", 64 << 10, 12_000, 0.3, 1536 << 20},
+	{"small reads", 1 << 10, 12_000, 0.85, 1536 << 20},
 }
 
 // stress is a cluster of two-core servers, and one kind of work for it.
@@ -45,7 +43,7 @@ func eachStress(t *testing.T, test func(t *testing.T, s stress, capacity int)) {
 	for _, mix := range sized(mixes[:1], mixes) {
 		mix.objects = sized(256, mix.objects)
 		t.Run(mix.name, func(t *testing.T) {
-			c := start(t, cluster.Options{Shards: 64, RTT: nearRegions, Flags: []string{"--cache-mb", fmt.Sprint(mix.cacheMB)}})
+			c := start(t, cluster.Options{Shards: 64, RTT: nearRegions})
 			c.pin()
 			l := &load{record: newRecord(t, mix.size), target: c.Target(), clients: dialMany(t, c.Target(), sized(60, 300))}
 			l.timeout = 5 * time.Second

@@ -20,6 +20,8 @@ var inert = map[string][]string{
 	"bytes": nil, "cmp": nil, "container/heap": nil, "encoding/binary": nil, "errors": nil, "iter": nil,
 	"maps": nil, "math": nil, "math/bits": nil, "slices": nil, "strconv": nil, "strings": nil,
 
+	module + "internal/bufpool": nil, // an allocator
+
 	"fmt":          {"Errorf", "Sprintf", "Sprint"},
 	"hash/crc32":   nil,
 	"hash/maphash": {"MakeSeed", "String"}, // no more random than the order of a map

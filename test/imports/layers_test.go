@@ -15,8 +15,9 @@ var layers = []struct {
 	name    string
 	folders []string
 }{
+	{"the allocator", []string{"bufpool"}},
 	{"the core", []string{"core"}},
-	{"a server's parts", []string{"api", "auth", "ballast", "bufpool", "frontend", "loop", "mesh", "socket", "store", "tick", "wire"}},
+	{"a server's parts", []string{"api", "auth", "frontend", "loop", "mesh", "socket", "store", "tick", "wire"}},
 	{"the server and the client", []string{"server", "client"}},
 	{"an operator's tools", []string{"ops"}},
 	{"what runs and judges clusters", []string{"lab", "examples", "workloads"}},
@@ -74,7 +75,7 @@ func TestClientStandsApart(t *testing.T) {
 		t.Fatal("no package client")
 	}
 	for _, dep := range deps {
-		if layerOf(dep) == 0 || slices.Contains([]string{"internal/server", "internal/store", "internal/mesh"}, dep) {
+		if layerOf(dep) == layerOf("core") || slices.Contains([]string{"internal/server", "internal/store", "internal/mesh"}, dep) {
 			t.Errorf("the client depends on %s", dep)
 		}
 	}

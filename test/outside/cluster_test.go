@@ -186,7 +186,7 @@ func (s *server) start() {
 	}
 	cmd := exec.Command(s.program(), "server", "--data-dir", s.disk(), "--region", s.region,
 		"--listen", loopback(s.port), "--resp", loopback(s.port+1), "--http", loopback(s.port+2),
-		"--join", strings.Join(s.addresses(0), ","), "--emulate-rtt", s.rtt, "--allow-faults", "--cache-mb", "32", "--log-level", "debug")
+		"--join", strings.Join(s.addresses(0), ","), "--emulate-rtt", s.rtt, "--allow-faults", "--log-level", "debug")
 	cmd.Args = append(cmd.Args, s.flags...)
 	if wrong := s.clockError.Load(); wrong != 0 {
 		cmd.Args = append(cmd.Args, fmt.Sprint("--emulate-clock-error=", time.Duration(wrong)))

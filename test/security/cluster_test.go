@@ -19,7 +19,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 const waitLimit = 60 * time.Second
 
 func options(flags ...string) cluster.Options {
-	return cluster.Options{Secure: true, Shards: 16, Cores: 2, Flags: append([]string{"--cache-mb", "16"}, flags...)}
+	return cluster.Options{Secure: true, Shards: 16, Cores: 2, Flags: flags}
 }
 
 // site is one server of a secured cluster, as one test sees it.

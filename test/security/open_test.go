@@ -22,7 +22,7 @@ import (
 
 // TestWithoutCredentials covers what a cluster must withstand even with no TLS and no tokens.
 func TestWithoutCredentials(t *testing.T) {
-	c := clustertest.Start(t, cluster.Options{Shards: 4, Flags: []string{"--cache-mb", "16", "--allow-origin", "app.example.com"}})
+	c := clustertest.Start(t, cluster.Options{Shards: 4, Flags: []string{"--allow-origin", "app.example.com"}})
 	for name, test := range map[string]func(site){
 		"flipped bits":         flippedBits,
 		"names that are bytes": namesThatAreBytes,
@@ -140,7 +140,7 @@ func TestEmulatedDelaysDoNotAllowFaults(t *testing.T) {
 	defer release()
 	s := site{t: t, Server: &cluster.Server{HTTP: fmt.Sprint("127.0.0.1:", ports.HTTP)}}
 	process := must(cluster.Command{Log: t.TempDir() + "/log", Args: []string{clustertest.Binary(t), "server", "--data-dir", t.TempDir(), "--region", "a",
-		"--listen", fmt.Sprint("127.0.0.1:", ports.Native), "--http", s.HTTP, "--cache-mb", "16", "--emulate-rtt", "a-b=40"}}.Start())(t)
+		"--listen", fmt.Sprint("127.0.0.1:", ports.Native), "--http", s.HTTP, "--emulate-rtt", "a-b=40"}}.Start())(t)
 	defer func() { process.Signal(syscall.SIGKILL); <-process.Done() }()
 	eventually(t, "the server listens", func() bool {
 		conn, err := net.Dial("tcp", s.HTTP)

@@ -44,7 +44,6 @@ persistence:
   storageClass: ""
 
 redis: false # serve Redis clients, on port 6380
-cacheMB: 600 # the process needs about twice this
 
 # No CPU limit: throttling stops the whole process, and shows in every tail.
 resources:

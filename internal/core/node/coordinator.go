@@ -39,8 +39,9 @@ func (c *coordinator) receive(from quorum.ServerID, s *shard, epoch quorum.Epoch
 		c.run(s, req, permit.Arrived, replyFunc(reply))
 		return
 	}
-	c.admitter.enqueue(permit, req, func() { c.run(s, req, permit.Arrived, replyFunc(reply)) }, func() {
-		s.post(from, &Reply{ID: req.ID, Result: register.Result{Status: register.Unavailable}, Load: c.admitter.load()}, epoch < s.View().Epoch())
+	kept := req.clone()
+	c.admitter.enqueue(permit, kept, func() { c.run(s, kept, permit.Arrived, replyFunc(reply)) }, func() {
+		s.post(from, &Reply{ID: kept.ID, Result: register.Result{Status: register.Unavailable}, Load: c.admitter.load()}, epoch < s.View().Epoch())
 	})
 }
 
@@ -87,7 +88,7 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, to reques
 	case Write:
 		if c.timeBound.covers(req.Attempt.Until) {
 			s.Copy().Write(req.Name, req.Value, req.Attempt, deadline, done)
-		} else if kept := *req; !c.timeBound.later(func() { c.run(s, &kept, began, to) }) {
+		} else if kept := req.clone(); !c.timeBound.later(func() { c.run(s, kept, began, to) }) {
 			done(register.Result{Status: register.Unavailable})
 		}
 	case Update:

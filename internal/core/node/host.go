@@ -16,6 +16,7 @@ import (
 )
 
 // Host is the world outside a node. No method blocks or calls back into the node.
+// The bytes of values are only lent, in both directions (see register.Value).
 type Host interface {
 	Network
 	Disk

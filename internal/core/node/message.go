@@ -64,8 +64,14 @@ type Request struct {
 	Limit   int         // Scan
 	Cursor  feed.Cursor // Follow
 	Sum     uint64      // Index: answer Unchanged if the entries have this digest
+}
 
-	Borrow bool // Read: the caller takes a Borrowed reply. Not sent to other servers
+// clone is for a request that must wait.
+func (r Request) clone() *Request {
+	if r.Value = r.Value.Clone(); r.Update != nil {
+		r.Update = r.Update.Clone()
+	}
+	return &r
 }
 
 // Reply ends a Request.
@@ -80,10 +86,6 @@ type Reply struct {
 	Full    bool           // with Unavailable: refused because a member of the shard has no room
 
 	Load health.Load // of the coordinator
-
-	// Borrowed says that the host will reuse the value's bytes after the event that
-	// brought the reply. The host sets it, and it is not sent to other servers.
-	Borrowed bool
 
 	Entries []register.Entry // Follow, Index
 	Agreed  []bool           // for each entry of a quorum's index. Not sent to other servers

@@ -87,6 +87,9 @@ type attempt struct {
 }
 
 func (r *router) begin(s *shard, only quorum.ServerID, req Request, done func(Reply)) {
+	if req.Value = req.Value.Pooled(); req.Update != nil {
+		req.Update = req.Update.Clone()
+	}
 	if req.Attempt.Until != 0 {
 		r.beginAttempt(s, req, done)
 	} else {
@@ -237,10 +240,6 @@ func (r *router) receiveReply(reply Reply) {
 		return
 	}
 	delete(r.calls, reply.ID)
-	// Invariant: borrowed bytes go no further than to a read that asked for them, and that ends now.
-	if reply.Borrowed && !(c.req.Borrow && c.req.Op == Read && reply.Status == register.OK) {
-		reply.Version.Value.Data, reply.Borrowed = slices.Clone(reply.Version.Value.Data), false
-	}
 	i := slices.IndexFunc(c.pending, func(a attempt) bool { return a.id == reply.ID })
 	answered := c.pending[i]
 	answered.health.InFlight(-1)
@@ -345,6 +344,7 @@ func (r *router) end(c *call, reply Reply) {
 	}
 	c.permit.Release(r.Now(), reply.Status == register.OK)
 	done := c.done
-	c.done, c.pending, c.req.Value, c.req.Update = nil, nil, register.Value{}, nil
+	c.done, c.pending, c.req.Update = nil, nil, nil
+	c.req.Value.Free()
 	done(reply)
 }

@@ -67,7 +67,7 @@ func (b *timeBound) admits(s *shard, from quorum.ServerID, e Envelope) bool {
 		if !b.covers(m.Seen) && len(m.Objects) > 0 && !s.Serves() {
 			return true // a warm-up syncs all that it has copied before it votes
 		}
-		// The host keeps copied values only for the length of the event that brings them.
+		// Copied values are too large to keep, and are fetched again.
 		t, deferrable = m.Seen, len(m.Objects) == 0
 	}
 	if b.covers(t) {
@@ -77,7 +77,8 @@ func (b *timeBound) admits(s *shard, from quorum.ServerID, e Envelope) bool {
 	if deferrable && b.deferred < b.limits.Deferred/2 {
 		kept := e
 		if m, ok := e.Body.(*register.Message); ok {
-			kept.Body = new(*m)
+			own := *m
+			kept.Body, own.Value = &own, m.Value.Clone()
 		}
 		b.later(func() { s.receive(from, kept) })
 	}

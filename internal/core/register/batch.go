@@ -28,7 +28,10 @@ func (r *Replica) join(o *object, b *batch, c caller, w *write, deadline time.Du
 	if last := len(op.callers) - 1; w != nil && !first && w.attempt.Until < op.write.attempt.Until {
 		op.callers[last-1], op.callers[last] = c, op.callers[last-1]
 	} else {
-		op.write = w
+		op.write, w = w, op.write
+	}
+	if w != nil {
+		w.value.Free() // it is overwritten unseen
 	}
 	if wait := b.freeAt - r.host.Now(); first && wait <= 0 {
 		r.launch(b)

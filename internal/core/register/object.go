@@ -17,7 +17,7 @@ type object struct {
 
 	// recent has values in tag order: the latest, unless it is only on disk,
 	// and those that an open read may yet have to return. Without the older ones
-	// a read of a hot object would chase its ever newer tag and never finish.
+	// a read of a hot object would chase its ever newer tag and never finish. The values are Pooled.
 	recent      []sighting
 	recentBytes int
 	loading     bool
@@ -27,7 +27,7 @@ type object struct {
 	open   []*operation // oldest first
 
 	reads, writes batch
-	passed        []Version    // offers that went on to another member
+	passed        []Version    // offers that went on to another member; Pooled
 	accepting     []acceptance // offers accepted here, to be answered once synced
 
 	usedAt time.Duration
@@ -69,6 +69,9 @@ func (r *Replica) rest() {
 	r.busy = slices.DeleteFunc(r.busy, func(o *object) bool {
 		if now-o.usedAt < linger || o.loading || o.held != o.latest || o.coordinating() || !r.observer.Release(o.name) {
 			return false
+		}
+		for i := range o.recent {
+			o.recent[i].Value.Free()
 		}
 		r.noteRest(o.name)
 		delete(r.objects, o.name)
@@ -174,7 +177,7 @@ func (o *object) after(tag Tag) int {
 
 func (o *object) remember(v Version) {
 	if i := o.after(v.Tag); i == 0 || o.recent[i-1].Tag != v.Tag {
-		o.recent = slices.Insert(o.recent, i, sighting{Version: v})
+		o.recent = slices.Insert(o.recent, i, sighting{Version: Version{v.Tag, v.Value.Pooled()}})
 		o.recentBytes += len(v.Value.Data)
 	}
 }
@@ -188,7 +191,7 @@ func (o *object) forget(maxBytes int) {
 	}
 	for len(o.recent) > 1 && (o.recent[0].Tag.Less(oldest) || o.recentBytes > maxBytes) {
 		o.recentBytes -= len(o.recent[0].Value.Data)
-		o.recent[0] = sighting{}
+		o.recent[0].Value.Free()
 		o.recent = o.recent[1:]
 	}
 }

@@ -199,7 +199,7 @@ func (r *Replica) acceptOrPassOn(o *object, writer *peer, m *Message) bool {
 	if !r.host.Send(next[0], passed) {
 		return false
 	}
-	o.passed = append(o.passed[max(0, len(o.passed)-r.limits.PassedOffers+1):], Version{m.Tag, m.Value})
+	o.passed = append(o.passed[max(0, len(o.passed)-r.limits.PassedOffers+1):], Version{m.Tag, m.Value.Pooled()})
 	return true
 }
 
@@ -256,7 +256,13 @@ func (r *Replica) sendAccepts(o *object) {
 		}
 		return true
 	})
-	o.passed = slices.DeleteFunc(o.passed, func(v Version) bool { return !o.held.Less(v.Tag) })
+	o.passed = slices.DeleteFunc(o.passed, func(v Version) bool {
+		if o.held.Less(v.Tag) {
+			return false
+		}
+		v.Value.Free()
+		return true
+	})
 }
 
 // accepted stores a version that this copy offered or passed on.

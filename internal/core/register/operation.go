@@ -89,7 +89,7 @@ func (r *Replica) end(op *operation, res Result) {
 	}
 	delete(r.rounds, op.round)
 	if w != nil {
-		w.value = Value{}
+		w.value.Free()
 		delete(r.rounds, w.offer.round)
 	}
 	for i, c := range callers {

@@ -1,11 +1,17 @@
 package register
 
-import "github.com/theseus-mem/theseus/internal/core/tags"
+import (
+	"bytes"
+
+	"github.com/theseus-mem/theseus/internal/bufpool"
+	"github.com/theseus-mem/theseus/internal/core/tags"
+)
 
 // Tag orders the writes to one object.
 type Tag = tags.Tag
 
-// Value is what a write stores. Data is shared between queues and never changed.
+// Value is what a write stores. Data never changes, and is only lent: it is valid until the call that
+// passed it returns, whether that is a message, a request, a load or a result. Whoever needs it for longer makes a copy.
 type Value struct {
 	Data    []byte
 	Sum     uint32 // CRC-32C of Data, made by the writer and checked at every stop
@@ -17,6 +23,24 @@ type Value struct {
 
 // Overdue reports whether v has expired by the given time. A client must not be shown such a value.
 func (v Value) Overdue(time uint64) bool { return v.Expires != 0 && v.Expires <= time }
+
+// Clone returns a copy that is left to the garbage collector.
+func (v Value) Clone() Value {
+	v.Data = bytes.Clone(v.Data)
+	return v
+}
+
+// Pooled returns a copy that makes no garbage, if its owner calls Free.
+func (v Value) Pooled() Value {
+	v.Data = bufpool.Clone(v.Data)
+	return v
+}
+
+// Free ends the life of a Pooled value.
+func (v *Value) Free() {
+	bufpool.Put(v.Data)
+	*v = Value{}
+}
 
 // Version is a value with the tag that it was written under.
 type Version struct {

@@ -41,7 +41,7 @@ const lapseWait = 15 * time.Millisecond
 // write is the part of an operation that only a write has.
 type write struct {
 	attempt     Attempt
-	value       Value
+	value       Value // Pooled
 	state       writeState
 	tagProposal votelog.Proposal // from guessing on
 	offer       offer            // of that proposal
@@ -55,7 +55,7 @@ type write struct {
 
 // Write makes one attempt at replacing the named object's value. done must not call back into the copy.
 func (r *Replica) Write(name string, value Value, a Attempt, deadline time.Duration, done func(Result)) {
-	o, w := r.activate(name), &write{attempt: a, value: value}
+	o, w := r.activate(name), &write{attempt: a, value: value.Pooled()}
 	if a.IsRetry() {
 		// Each retry has a past of its own, and so shares nothing with other writes.
 		r.begin(&operation{object: o, write: w, callers: []caller{{done: done}}, deadline: deadline})

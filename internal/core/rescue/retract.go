@@ -123,7 +123,7 @@ func (f *fallbacks) note(o reconfig.Object) bool {
 		return false
 	}
 	if f.highest[o.Name].Tag.Less(o.Version.Tag) {
-		f.highest[o.Name] = o.Version
+		f.highest[o.Name] = register.Version{Tag: o.Version.Tag, Value: o.Version.Value.Clone()}
 	}
 	return true
 }

@@ -35,7 +35,7 @@ func (o *object) promise(m received) {
 	o.reg.Load(record, func(proposal register.Version) {
 		if h := o.reg.Horizon(); o.epoch() == epoch && o.reg.Entry(record).Tag == proposal.Tag {
 			promise := Message{Kind: Promise, Ballot: m.Tag, Damaged: proposal.Value.Damaged, Collected: h.Collected, Expired: h.Expired}
-			if promise.Damaged {
+			if proposal.Value = proposal.Value.Clone(); promise.Damaged {
 				proposal.Value = register.Value{}
 			}
 			o.open(o.name).send(m.sender.By, proposal, promise)

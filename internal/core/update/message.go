@@ -68,7 +68,11 @@ type received struct {
 // Receive handles the payload of a message that the register has taken in.
 func (m *Member) Receive(from quorum.ServerID, carrier *register.Message) {
 	if payload, ok := carrier.Payload.(*Message); ok && payload.Kind != Notice {
-		v := register.Version{Tag: carrier.Tag, Value: carrier.Value}
+		v := register.Version{Tag: carrier.Tag, Value: carrier.Value.Clone()}
+		if payload.Update != nil {
+			own, u := *payload, *payload.Update
+			payload, own.Update, u.Value = &own, &u, v.Value
+		}
 		m.open(carrier.Name).receive(received{payload, v, quorum.Vote{By: from, ConfigRange: carrier.ConfigRange}, carrier.Held})
 	}
 }

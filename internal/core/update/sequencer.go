@@ -123,6 +123,7 @@ func (s *sequencer) whenRead(then func()) func(register.Result) {
 			return
 		}
 		if v := res.Version; !v.Tag.IsZero() && !v.Tag.Less(s.current.Tag) {
+			v.Value = v.Value.Clone()
 			s.current, s.produced = v, false
 		}
 		s.hasRead = true

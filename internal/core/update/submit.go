@@ -43,7 +43,7 @@ type submission struct {
 func (m *Member) Update(name string, u *Update, deadline time.Duration, done func(Result)) {
 	o := m.open(name)
 	boot, seq := m.host.Unique()
-	sub := &submission{update: u, round: boot + seq, deadline: deadline, done: done}
+	sub := &submission{update: u.Clone(), round: boot + seq, deadline: deadline, done: done}
 	o.submitted = append(o.submitted, sub)
 	o.recallSequencer()
 	// Take over from a sequencer that is much further from the other members than this one is.

@@ -85,6 +85,12 @@ func (u *Update) Valid() bool {
 	return u.Action >= Put && u.Action <= SetExpiry && u.Condition <= IfExpiresAt && u.TTL >= 0
 }
 
+// Clone returns a copy that has its own value.
+func (u Update) Clone() *Update {
+	u.Value = u.Value.Clone()
+	return &u
+}
+
 // apply returns the successor of base at time now, or else base and the reason.
 // The successor's RMW is above leastRMW.
 func (u *Update) apply(base register.Version, now, leastRMW uint64) (next register.Version, total int64, verdict Verdict) {

@@ -32,7 +32,7 @@ func everyEvent(t *testing.T, changes workload.Changes) (*workload.Workload, clu
 	if err != nil {
 		t.Fatal(err)
 	}
-	return w, cluster.Options{Binary: clustertest.Binary(t), RTT: w.RTTFlag(), Shards: testShards, Cores: 1, Flags: []string{"--cache-mb", "16"}}
+	return w, cluster.Options{Binary: clustertest.Binary(t), RTT: w.RTTFlag(), Shards: testShards, Cores: 1}
 }
 
 func mustPass(t *testing.T, run *record.Run) *report.Report {

@@ -24,7 +24,7 @@ func TestABurstOfAddsBeyondTheLimitsLeavesNoOutcomeUnknown(t *testing.T) {
 			p := s.machines[i%3].proc
 			add := &update.Update{ID: register.Tag{Time: p.Time(), Boot: 1, Seq: uint64(i)}, Action: update.Add, Delta: 1}
 			p.run(func() {
-				p.node.Do(node.Request{Op: node.Update, Name: "n", Update: add, Timeout: callLimit}, func(r node.Reply) { ended[statusNames[r.Status]]++ })
+				p.do(node.Request{Op: node.Update, Name: "n", Update: add, Timeout: callLimit}, func(r node.Reply) { ended[statusNames[r.Status]]++ })
 			})
 		}
 		if s.runFor(2 * callLimit); ended["ok"] != adds {

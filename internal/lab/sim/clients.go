@@ -163,7 +163,7 @@ func (w *world) call(p *process, kind opKind, o *object, timeout time.Duration, 
 		if kind == opScan {
 			p.node.Scan(o.shard, c.req, done)
 		} else {
-			p.node.Do(c.req, done)
+			p.do(c.req, done)
 		}
 	})
 	return c

@@ -114,7 +114,7 @@ func (p *process) diskDelay() time.Duration {
 
 func (p *process) Put(s quorum.Shard, name string, v register.Version) uint64 {
 	p.w.latestTime = max(p.w.latestTime, v.Tag.Time) // a retry's range may begin ahead of every clock
-	if !isPlain(name) {
+	if v.Value = v.Value.Clone(); !isPlain(name) {
 		return p.putOther(s, name, v)
 	}
 	o := p.w.object(name)
@@ -200,7 +200,14 @@ func (p *process) LoadMany(_ quorum.Shard, names []string, done func([]register.
 		if versions == nil {
 			versions = p.read(names)
 		}
-		p.run(func() { p.node.Run(func() { done(versions) }) })
+		p.run(func() {
+			var l loan
+			defer l.end()
+			for i := range versions {
+				versions[i].Value = l.lend(versions[i].Value)
+			}
+			p.node.Run(func() { done(versions) })
+		})
 	})
 }
 

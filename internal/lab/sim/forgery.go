@@ -75,7 +75,7 @@ func (w *world) forge(d dice, p *process) {
 	w.logf(p.machine, "FORGED %s %+v", opNames[req.Op], req.Attempt)
 	answered := false
 	p.run(func() {
-		p.node.Do(req, func(r node.Reply) {
+		p.do(req, func(r node.Reply) {
 			if answered {
 				w.failf("%v answers a forged request twice", p)
 			}

@@ -101,7 +101,7 @@ func (s scene) every(gap time.Duration, f func(round int)) {
 func (s scene) makeAndDelete(p *process, round int) {
 	do := func(req node.Request) {
 		req.Timeout = 5 * time.Second
-		p.run(func() { p.node.Do(req, func(node.Reply) {}) })
+		p.run(func() { p.do(req, func(node.Reply) {}) })
 	}
 	name, value := fmt.Sprint("n", round), counterValue(1)
 	switch round % 4 {

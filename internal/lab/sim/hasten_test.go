@@ -88,7 +88,7 @@ func TestAMassExpiryIsPacedAndHoldsUpNoRead(t *testing.T) {
 		name := func(i int) string { return fmt.Sprint("mass/", i) }
 		do := func(req node.Request, done func(node.Reply)) {
 			req.Timeout = time.Second
-			p.run(func() { p.node.Do(req, done) })
+			p.run(func() { p.do(req, done) })
 		}
 		left := func() (n int) {
 			for i := range objects {

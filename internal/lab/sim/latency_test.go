@@ -72,7 +72,7 @@ func playLatency(w *world, op counterOp, gap time.Duration, event string, region
 				call.req.Update.ID.Time = m.proc.Time()
 			}
 			m.proc.run(func() {
-				m.proc.node.Do(call.req, func(r node.Reply) {
+				m.proc.do(call.req, func(r node.Reply) {
 					if c.require(r.Status == register.OK, "a call has failed"); began >= from && call.op == op {
 						took = append(took, w.now-began)
 					}

@@ -84,14 +84,7 @@ func (p *process) Send(to quorum.ServerID, e node.Envelope) bool {
 	if p.dead {
 		return false
 	}
-	switch m := e.Body.(type) { // these are only lent
-	case *register.Message:
-		e.Body = new(*m)
-	case *node.Request:
-		e.Body = new(*m)
-	case *node.Reply:
-		e.Body = new(*m)
-	}
+	e.Body = mapValues(e.Body, register.Value.Clone)
 	w.checkSend(p, to, e)
 	r, k := p.route(to), &packet{p, to, p.progress, e}
 	cut := r.cutUntil > w.now
@@ -184,13 +177,7 @@ func (w *world) deliver(k *packet) {
 			w.markDelivery(p, k)
 			p.receiving = k
 			p.noteClaim(k)
-			e := k.Envelope
-			if m, ok := e.Body.(*register.Message); ok { // which is only lent to the node
-				lent := *m
-				e.Body = &lent
-				defer func() { lent = register.Message{} }()
-			}
-			p.node.Receive(k.from.id, e)
+			p.receive(k)
 		}
 	})
 }

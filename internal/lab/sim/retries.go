@@ -56,7 +56,7 @@ func (w *world) sendAttempt(c *call, p *process) {
 		connection.Spend(attemptID)
 		p.run(func() {
 			w.markIf(r.count != count || c.ended, "late duplicate of a write")
-			p.node.Do(req, func(reply node.Reply) {
+			p.do(req, func(reply node.Reply) {
 				if !p.dead {
 					answered(reply)
 				}
@@ -90,7 +90,7 @@ func (w *world) replayLater(c *call, p *process, own *replay.Guard, req node.Req
 		}
 		w.markIf(c.ended, "replay of a write that has ended")
 		if connection.Admit(own.Nonce, attemptID) {
-			p.run(func() { p.node.Do(req, func(node.Reply) {}) })
+			p.run(func() { p.do(req, func(node.Reply) {}) })
 		}
 	})
 }

@@ -69,7 +69,7 @@ func (c *contest) send(at int, op counterOp, version register.Tag, then func(nod
 	}
 	call.req.Timeout = 5 * time.Second
 	p.run(func() {
-		p.node.Do(call.req, func(r node.Reply) {
+		p.do(call.req, func(r node.Reply) {
 			c.checkCounterReply(call, r)
 			c.require(r.Status == register.OK, "a call has failed")
 			if op == putIfVersion || op == putIfAbsent {

@@ -163,7 +163,7 @@ func (w *world) attemptAt(p *process, c *counterCall, timeout time.Duration) {
 	c.open++
 	w.logf(p.machine, "%v begins", c)
 	p.run(func() {
-		p.node.Do(req, func(r node.Reply) {
+		p.do(req, func(r node.Reply) {
 			if !p.dead {
 				c.open--
 				w.logf(p.machine, "%v ends: %s verdict=%d", c, describeReply(&r), r.Verdict)

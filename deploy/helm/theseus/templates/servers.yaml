@@ -46,7 +46,6 @@ spec:
             - {name: THESEUS_REGION, value: {{ required "region is required" .Values.region | quote }}}
             - {name: THESEUS_JOIN, value: {{ prepend .Values.join (include "theseus.peers" .) | join "," | quote }}}
             - {name: THESEUS_NOTICE, value: "{{ sub (int .Values.gracePeriodSeconds) 5 }}s"}
-            - {name: THESEUS_CACHE_MB, value: {{ int .Values.cacheMB | quote }}}
             {{- with .Values.public.domain }}
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
