@@ -24,7 +24,7 @@ func TestShortLivedObjectsDoNotPileUp(t *testing.T) {
 	if length == 0 {
 		t.Skip("needs -full or -flood")
 	}
-	c := start(t, cluster.Options{RTT: cluster.ThreeRegions, Shards: 64, Cores: 2})
+	c := start(t, cluster.Options{RTT: cluster.ThreeRegions, Shards: 64, Cores: 2, Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}})
 	first := c.in("a")[0]
 	ctx, stop := context.WithCancel(t.Context())
 	var all sync.WaitGroup
