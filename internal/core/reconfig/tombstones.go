@@ -76,7 +76,7 @@ func (s *Shard) holdNextPage(b *tombstoneGC, page []register.Entry) {
 		}
 	}
 	switch s.beginGCStep(b); {
-	case b.more && len(page) <= size/2:
+	case b.more && len(page) < size:
 		s.inTurn(size, func() { s.holdNextPage(b, page) })
 	case len(page) > 0:
 		b.pages = append(b.pages, page)
@@ -144,17 +144,22 @@ func (s *Shard) hold(from quorum.ServerID, m *Message) {
 		}
 	}
 	s.raiseHorizon(register.Horizon{Floor: timeAbove(m.Entries)})
+	var behind quorum.Set // the members to catch up with
+	if m.More {
+		behind = slices.DeleteFunc(slices.Clone(s.record.View.Current.Members), func(id quorum.ServerID) bool { return id == s.self })
+	}
+	open := len(behind) + 1
 	answer := func(ok bool) {
 		if ok {
-			s.afterSync(func() { s.tell(from, &Message{Kind: Holding, ID: m.ID}) })
+			if open--; open == 0 {
+				s.afterSync(func() { s.tell(from, &Message{Kind: Holding, ID: m.ID}) })
+			}
 		}
 	}
-	if !m.More {
-		answer(true)
-		return
+	for _, id := range behind { // all at once, since tombstones pile up for as long as this takes
+		s.pull(&pull{from: id, gather: &gather{giveUp: true}, done: answer})
 	}
-	members := len(s.record.View.Current.Members)
-	s.gather(&gather{giveUp: true, done: answer, enough: func(pulled quorum.Set) bool { return len(pulled) == members }})
+	answer(true)
 }
 
 func timeAbove(tombstones []register.Entry) (t uint64) {

@@ -110,7 +110,7 @@ func (s *stage) collect(earlier paxos.Ballot) {
 	}
 	s.othersHold()
 	for _, id := range c.Members[1:] {
-		s.hear(id, Message{Kind: Listing, ID: s.last(List).ID})
+		s.hear(id, Message{Kind: Listing, ID: s.pulls[0].id})
 	}
 	ballot := s.last(Prepare).Ballot
 	s.hear(2, Message{Kind: Promise, Ballot: ballot, Accepted: earlier, Members: c.Members})
@@ -230,7 +230,7 @@ func TestAFailedGCKeepsNoListOfTombstones(t *testing.T) {
 	s.othersHold()
 	s.othersHold()
 	for _, id := range s.View().Current.Members[1:] {
-		s.hear(id, Message{Kind: Listing, ID: s.last(List).ID})
+		s.hear(id, Message{Kind: Listing, ID: s.pulls[0].id})
 	}
 	if s.runFor(gcTimeout + retryEvery); s.tombstoneGC != nil || s.proposal.tombstoneGC != nil {
 		t.Fatal("the shard still holds the GC")
