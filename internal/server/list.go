@@ -83,28 +83,30 @@ type shardScan struct {
 }
 
 // scan starts on up to width shards, and returns where their replies will come.
+// It starts a few in each turn of the loop, so that other clients are served in between.
 func (s *Server) scan(ctx context.Context, prefix string, from position, width, limit int) (scans []shardScan, err error) {
-	err = errNotReady
-	s.event(func() {
-		if !s.node.Ready() {
-			return
-		}
-		err = nil
-		req := node.Request{Op: node.Scan, Name: prefix, After: from.after, Limit: limit, Timeout: api.DefaultTimeout}
-		first, end := from.shard, min(from.shard+width, s.node.Shards())
-		if only, ok := s.node.Sharding().OfPrefix(prefix); ok {
-			first, end = max(first, int(only)), int(only)+1
-		}
-		for shard := first; shard < end; shard++ {
-			reply := make(chan node.Reply, 1)
-			scans = append(scans, shardScan{shard, reply})
-			s.node.Scan(quorum.Shard(shard), req, func(r node.Reply) {
-				api.ChargeScan(ctx, r.Cost)
-				reply <- r
-			})
-			req.After = ""
-		}
-	})
+	req := node.Request{Op: node.Scan, Name: prefix, After: from.after, Limit: limit, Timeout: api.DefaultTimeout}
+	for shard, end := from.shard, from.shard+width; shard < end && err == nil; {
+		err = errNotReady
+		s.event(func() {
+			if !s.node.Ready() {
+				return
+			}
+			err, end = nil, min(end, s.node.Shards())
+			if only, ok := s.node.Sharding().OfPrefix(prefix); ok {
+				shard, end = max(shard, int(only)), int(only)+1
+			}
+			for last := min(end, shard+firstScans); shard < last; shard++ {
+				reply := make(chan node.Reply, 1)
+				scans = append(scans, shardScan{shard, reply})
+				s.node.Scan(quorum.Shard(shard), req, func(r node.Reply) {
+					api.ChargeScan(ctx, r.Cost)
+					reply <- r
+				})
+				req.After = ""
+			}
+		})
+	}
 	return scans, err
 }
 

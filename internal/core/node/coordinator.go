@@ -98,7 +98,7 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, to reques
 	case Scan:
 		listing := &scan{coordinator: c, shard: s, req: *req, deadline: deadline, reply: to.receiveReply}
 		listing.req.Limit = min(max(req.Limit, 1), MaxScan)
-		listing.takePage()
+		listing.takePage(false)
 	case Follow:
 		s.Copy().Feed.Follow(req.Name, req.Cursor, deadline, func(c feed.Changes) {
 			to.receiveReply(Reply{ID: id, Entries: c.Entries, Cursor: c.Cursor, Reset: c.Reset})

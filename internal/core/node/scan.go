@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/expiry"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
@@ -26,7 +27,8 @@ const (
 //  2. It reads each tombstone that is not agreed, which writes it back to a quorum. The delete may have
 //     failed after reaching only one copy. If that copy were then lost, the object would never have been absent.
 //
-// It also reads each object whose time to live is over, which has that object deleted.
+// It also reads each object whose time to live is over, which has that object deleted. It first
+// waits for the sweep of those that this copy knows of, since their tombstones then need no read.
 type scan struct {
 	*coordinator
 	shard    *shard
@@ -39,13 +41,16 @@ type scan struct {
 	work  int // in names looked at
 }
 
-func (s *scan) takePage() {
+func (s *scan) takePage(swept bool) {
 	if !s.shard.Serves() {
 		s.fail(register.Moved)
 		return
 	}
 	s.req.Timeout = s.deadline - s.Now()
 	own, _ := s.shard.Copy().Page(s.req.Name, s.req.After, s.req.Limit)
+	if !swept && s.awaitSweep(own) {
+		return
+	}
 	s.router.index(s.shard, s.req, own, func(page Reply) {
 		if page.Status != register.OK {
 			s.fail(page.Status)
@@ -65,6 +70,23 @@ func (s *scan) takePage() {
 		s.work += len(page.Entries) + page.Cost*namesPerEntry + len(doubtful)*namesPerRead
 		s.After(0, func() { s.read(doubtful) })
 	})
+}
+
+// awaitSweep reports whether it has put the page off until its overdue objects have been swept.
+func (s *scan) awaitSweep(page []register.Entry) bool {
+	own, open := s.shard.Copy(), 0
+	for _, e := range page {
+		if e.Expires != 0 && own.Expiry.AboutToSweep(e.Name) {
+			open++
+			own.Feed.Await(e.Name, min(expiry.Timeout, s.req.Timeout/2), func() {
+				if open--; open == 0 {
+					s.After(0, func() { s.takePage(true) })
+				}
+			})
+			s.expirer.runSoon()
+		}
+	}
+	return open > 0
 }
 
 // read is phase 2, for a window of names at a time.
@@ -92,7 +114,7 @@ func (s *scan) read(names []string) {
 
 func (s *scan) endPage() {
 	if len(s.names) == 0 && s.more {
-		s.takePage()
+		s.takePage(false)
 		return
 	}
 	slices.Sort(s.names)
