@@ -793,3 +793,8 @@ A slow restart and a stalled disk were our first guesses, and both were wrong.
 Queueing `a1`, `a2`, `b1` and `c1` sends only the last two. The server that runs `init` announces twice in a row, just before all the others do. The exchange of digests repaired the loss after 750 ms.
 
 **Fix.** A server sends its own urgent news at once, where it used to wait up to 200 ms for the next round. A shortened form of the test then saw no stand-in abroad in 200 runs, against 7 in 125 before.
+
+## A client's late clock shortened a time to live
+
+**What.** When a put with a time to live became a plain write, its expiry followed from its tag, and the tag was capped by the client's range. A client whose estimate of the cluster clock was 2 s
+late had its object expire 1.5 s early. **Found** by the outside check, twenty minutes after the change. **Fix.** Such a write takes no new tag from before its arrival at the coordinator.

@@ -55,6 +55,9 @@ type write struct {
 
 // Write makes one attempt at replacing the named object's value. done must not call back into the copy.
 func (r *Replica) Write(name string, value Value, a Attempt, deadline time.Duration, done func(Result)) {
+	if a.TTL > 0 {
+		a.arrived = r.host.Time()
+	}
 	o, w := r.activate(name), &write{attempt: a, value: value.Pooled()}
 	if a.IsRetry() {
 		// Each retry has a past of its own, and so shares nothing with other writes.
@@ -144,7 +147,7 @@ func (r *Replica) advanceConfirmation(op *operation, settled Tag) {
 // A tag just above t is overwritten by the very next write to a hot object. That write
 // is then proof enough that this one has propagated.
 func (r *Replica) tagAbove(a Attempt, t Tag, time uint64) (Tag, bool) {
-	tag := Tag{Time: max(min(time, a.Until-1), a.Born, a.From, r.horizon.Floor), Boot: a.ID.Boot, Seq: a.ID.Seq}
+	tag := Tag{Time: max(min(time, a.Until-1), a.Born, a.From, a.arrived, r.horizon.Floor), Boot: a.ID.Boot, Seq: a.ID.Seq}
 	switch {
 	case t.Time < tag.Time:
 	case t.Bump == math.MaxUint32:

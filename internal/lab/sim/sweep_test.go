@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 )
 
 var sweepSeeds = flag.Uint64("sweep-seeds", 100, "how many seeds TestSweepsRaceUpdates runs")
@@ -87,6 +88,19 @@ func TestSweepsOfAPlainWriteLeaveOneTombstone(t *testing.T) {
 		for _, m := range s.machines {
 			s.require(len(m.disk.others) == 1 && m.disk.others["u0"].Value.Deleted, "a member has more than the tombstone")
 		}
+	})
+}
+
+func TestSweepsComeNoSoonerForAClientWhoseClockIsLate(t *testing.T) {
+	play(t, func(s scene) {
+		s.seed = updateSeeds
+		s.createCounters()
+		p, put := s.listener(1), s.newCounterCall(s.counters[0], writeCounter)
+		began := p.Time()
+		put.req.Attempt = register.Attempt{ID: tags.NewWriteID(1, 1), Born: began - 1_500_000, Until: began - 1_000_000, TTL: time.Minute}
+		s.attemptAt(p, put, time.Second)
+		s.runFor(time.Second)
+		s.require(!put.succeeded || s.disks[1].others["u0"].Value.Expires >= began+60_000_000, "the object will expire early")
 	})
 }
 
