@@ -57,3 +57,20 @@ that is suspected, which limits that to the first moments of a cut.
 
 **Wrong at first.** A write whose acceptance was lost, and which then heard its own tag in an answer, waited for a higher
 one for ever. Found by reading, while planting bugs.
+
+## The verdict before the sync
+
+The two syncs no longer come one after the other. The acceptor sends its verdict at once, and says in a second message that it holds the tag. The verdict shows only that a quorum had nothing
+higher, which stays true if the acceptor then restarts and loses the value. The write is still acknowledged only when a quorum has synced. `spec/write.pml` checks that with `-DUNSYNCED`.
+It also took away the list of verdicts that were waiting.
+
+Calm `three-servers.json` with TLS and 30,000 objects, 14 s a run, on a virtual machine whose host was often busy. A third run of each collapsed while the host stalled, and is left out.
+
+| | a write's p50 over a read's, ms | µs an operation |
+| --- | --- | --- |
+| verdict after the sync, commits 3 ms apart | 6.9, 8.5 | 187, 166 |
+| the same with no gap between commits | 3.1, 7.2 | 169, 172 |
+| **verdict before the sync, 3 ms apart** | 3.8, 3.8 | 157, 149 |
+| the same with no gap | 2.5, 5.4 | 173, 170 |
+
+So the gap stays. A write now meets it once, and without it a server syncs and wakes more often for about a millisecond's gain. An idle store has no gap.

@@ -9,6 +9,7 @@
  *   -DHANDOVER  server 3 replaces server 2, as a stand-in that starts empty
  *   -DCOLLECT   the rival is a delete, and its tombstone is collected
  *   -DLATE_VOTES  the guess may get its quorum of votes after its coordinator was cut off
+ *   -DUNSYNCED  the member that accepts an offer says so before its sync, which a restart can forestall
  *   -DFIRST=n, -DRETRY=n, -DNO_READ   fix the coordinators, or leave the read out, to make a search smaller
  *
  * The properties are in reveal, acknowledge and store. Planted bugs are in write_test.go. */
@@ -54,6 +55,7 @@ byte vouches;      /* whose log says that GUESS was valid, though it came too la
 byte seen;         /* who may have had a part in W, or has inherited that mark in a fill */
 byte forgot;       /* whose log is not complete for W */
 byte sawDeparture; /* who reports that server 2 has left, and may have had a part in W */
+byte unsynced[N];  /* a tag that it has accepted, and does not hold yet */
 bool handedOn;     /* server 1 has the log of server 2 */
 
 /* The world. */
@@ -79,10 +81,11 @@ inline reveal(tag) {
 	revealed = tag
 }
 
-/* W is ordered after a write that finished before W began. */
+/* W is ordered after a write that finished before W began, and is on two disks. */
 inline acknowledge(tag) {
 	reveal(tag);
 	assert(!rivalFirst || tag > RIVAL);
+	assert(collected || (held[0] >= tag) + (held[1] >= tag) + (held[2] >= tag) + (N > 3 && held[N - 1] >= tag) >= 2);
 	ended = true
 }
 
@@ -105,6 +108,13 @@ inline store(s, tag) {
 	held[s] = MAX(held[s], tag)
 }
 
+/* The version may be stored anywhere from now on, whether or not it ever reaches this member's disk. */
+#ifdef UNSYNCED
+inline accept(s, tag) { unsynced[s] = held[s]; store(s, tag); held[s] = unsynced[s]; unsynced[s] = tag }
+#else
+inline accept(s, tag) { store(s, tag) }
+#endif
+
 /* A request from coordinator c to server s, and its answer. Each tells the other its view. */
 inline exchange(c, s) { learn(s, view[c]); learn(c, view[s]) }
 
@@ -123,7 +133,12 @@ inline exchange(c, s) { learn(s, view[c]); learn(c, view[s]) }
 #endif
 
 /* A quorum of c's view holds the tag or a higher one. This allows more than collecting the evidence would. */
-#define HOLDERS(tag) ((held[0] >= tag) | (held[1] >= tag) << 1 | (held[2] >= tag) << 2 | (held[N - 1] >= tag) << (N - 1))
+#ifdef VERDICT_IS_HOLDING
+#define HOLDS(s, tag) (MAX(held[s], unsynced[s]) >= tag)
+#else
+#define HOLDS(s, tag) (held[s] >= tag)
+#endif
+#define HOLDERS(tag) (HOLDS(0, tag) | HOLDS(1, tag) << 1 | HOLDS(2, tag) << 2 | HOLDS(N - 1, tag) << (N - 1))
 #define SETTLED(tag) QUORUM(HOLDERS(tag), view[c], view[c])
 
 proctype first() {
@@ -139,7 +154,7 @@ end0:	if EACH(BEGIN) fi;
 #define VOTE(s) d_step { MEMBER(s, c) && !IN(s, votes) && !CUT(s) && !collected && !QUORUM(votes, base, view[c]) -> exchange(c, s); \
 		voted[s] = tag; seen = seen | BIT(s); votes = votes | BIT(s); lost = lost || tag == GUESS && held[s] > GUESS }
 #define ACCEPT(s) d_step { MEMBER(s, c) && !IN(s, votes) && !CUT(s) && !collected && !lost && (tag != GUESS || held[s] < GUESS) && \
-		QUORUM(votes | BIT(s), base, MAX(view[c], view[s])) -> exchange(c, s); voted[s] = tag; store(s, tag) }
+		QUORUM(votes | BIT(s), base, MAX(view[c], view[s])) -> exchange(c, s); voted[s] = tag; accept(s, tag) }
 end1:	do
 	EACH(VOTE)
 	:: atomic { if EACH(ACCEPT) fi; votes = 0; base = 0; break }
@@ -281,15 +296,19 @@ init {
 end:	do
 	:: d_step { !begun -> begun = true; rivalFirst = QUORUM(HOLDERS(RIVAL), newest, newest) }
 	EACH(SPREAD)
+#ifdef UNSYNCED
+#define SYNC(s) d_step { unsynced[s] != 0 -> held[s] = MAX(held[s], unsynced[s]); unsynced[s] = 0 }
+	EACH(SYNC)
+#endif
 #ifdef RESTART
 	/* The durable time bound tells a restarted server whether it may have had a part in W. */
-#define CRASH(s) d_step { !restarted && IN(s, seen) -> restarted = true; forgot = BIT(s); voted[s] = 0; sawGuess = sawGuess & ~BIT(s); vouches = vouches & ~BIT(s); \
+#define CRASH(s) d_step { !restarted && IN(s, seen) -> restarted = true; forgot = BIT(s); voted[s] = 0; unsynced[s] = 0; sawGuess = sawGuess & ~BIT(s); vouches = vouches & ~BIT(s); \
 		if :: reader == s -> reader = N :: else fi }
 	EACH(CRASH)
 #endif
 #ifdef COLLECT
 	:: d_step { begun && !retrying && !collected && held[0] == RIVAL && held[1] == RIVAL && held[2] == RIVAL ->
-		collected = true; held[0] = 0; held[1] = 0; held[2] = 0 }
+		collected = true; unsynced[0] = 0; unsynced[1] = 0; unsynced[2] = 0; held[0] = 0; held[1] = 0; held[2] = 0 }
 #endif
 #ifdef HANDOVER
 #ifdef NO_INHERITANCE

@@ -11,6 +11,9 @@ func TestWrite(t *testing.T) {
 		{defines: "-DRESTART", long: true},
 		{defines: "-DLATE_VOTES -DRESTART", long: true},
 		{defines: "-DLATE_VOTES -DCOLLECT", long: true},
+		{defines: "-DUNSYNCED -DCOLLECT"},
+		{defines: "-DUNSYNCED -DRESTART", long: true},
+		{defines: leaver + " -DUNSYNCED", long: true},
 		{defines: leaver, long: true},
 		{defines: "-DHANDOVER -DFIRST=0 -DRETRY=3 -DNO_READ", long: true},
 		{defines: "-DHANDOVER -DFIRST=0 -DRETRY=1", long: true},
@@ -26,6 +29,8 @@ func TestWrite(t *testing.T) {
 		{defines: "-DUNCONFIRMED_READ", bug: true},           // a read returns what only its own copy has seen
 		{defines: "-DNO_BAR", bug: true},                     // a report doesn't stop the reads under way
 		{defines: "-DRESTART -DFORGETS", bug: true},          // a restarted member makes a complete report
+
+		{defines: "-DUNSYNCED -DVERDICT_IS_HOLDING", bug: true}, // a verdict counts as if its sender had synced
 
 		{defines: "-DLATE_VOTES -DVOUCHES_EARLY", bug: true, long: true}, // a guess is logged as valid without a quorum's votes
 

@@ -191,12 +191,11 @@ func (r *Replica) cutOff(until uint64) bool { return until <= r.horizon.Cutoff }
 // logStored logs a version that the copy has taken in. An old one is only noted as forgotten,
 // unless this copy is accepting it: nobody else may be able to tell a retry that it is valid.
 func (r *Replica) logStored(o *object, tag Tag) {
-	accepting := func(a acceptance) bool { return a.tag == tag }
 	switch {
 	case Internal(o.name):
 	case tag.RMW != 0:
 		r.Log.NoteSeen(tag.Time) // its base was read, and so is in a majority's logs already
-	case r.Log.Stale(tag) && !slices.ContainsFunc(o.accepting, accepting):
+	case r.Log.Stale(tag) && tag != o.accepted:
 		r.Log.ForgotUntil(tag.Time) // most likely one of many in a bulk copy
 	default:
 		r.Log.Add(votelog.Entry{Proposal: votelog.Proposal{Tag: tag}, Stored: true})

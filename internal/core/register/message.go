@@ -24,7 +24,7 @@ const (
 	Holds
 	// Offer is a write's query, with the version that it would like to store.
 	Offer
-	// Accept says that a quorum had nothing above the offered Tag, which is final.
+	// Accept says that a quorum had nothing above the offered Tag, which is final. If Tag is above Held, a Holds will follow.
 	Accept
 	// Refuse says that the offer was stored nowhere. It is also an Answer.
 	Refuse

@@ -27,8 +27,8 @@ type object struct {
 	open   []*operation // oldest first
 
 	reads, writes batch
-	passed        []Version    // offers that went on to another member; Pooled
-	accepting     []acceptance // offers accepted here, to be answered once synced
+	passed        []Version // offers that went on to another member; Pooled
+	accepted      Tag       // of the last offer that this copy accepted
 
 	usedAt time.Duration
 
@@ -132,7 +132,13 @@ func (r *Replica) synced(o *object, tag Tag) {
 		return
 	}
 	o.held = tag
-	r.sendAccepts(o)
+	o.passed = slices.DeleteFunc(o.passed, func(v Version) bool {
+		if tag.Less(v.Tag) {
+			return false
+		}
+		v.Value.Free()
+		return true
+	})
 	r.serve(o)
 	r.observer.Synced(Entry{Name: o.name, Tag: tag, Size: int(o.size)})
 	r.advance(o)

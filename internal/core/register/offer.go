@@ -37,14 +37,6 @@ const strandAfter = 100 * time.Millisecond
 // was named. It is more than regions are apart, as the coordinator may be avoiding a dead neighbour.
 const detourSaving = 250 * time.Millisecond
 
-// acceptance is an Accept that this copy will send once it has synced the tag.
-type acceptance struct {
-	tag    Tag
-	round  uint64
-	writer quorum.ServerID
-	via    quorum.Votes
-}
-
 // guess offers a tag before any query, if there is a quorum to offer it to.
 func (r *Replica) guess(op *operation) {
 	w := op.write
@@ -229,40 +221,24 @@ func (r *Replica) spanFrom(base uint64) (span quorum.View, known bool) {
 }
 
 // accept stores an offer that has a quorum's votes, and takes on sending it to the other members.
+//
+// The verdict doesn't wait for the sync, so that the coordinator's sync can run beside this one. It says only that
+// the tag is valid, which no restart can undo. A later message tells the coordinator that this copy holds the tag.
 func (r *Replica) accept(o *object, writer *peer, m *Message) {
-	writer.has = writer.has.Max(m.Tag)
+	o.accepted, writer.has = m.Tag, writer.has.Max(m.Tag)
 	for _, v := range m.Via {
 		p := o.peer(v.By)
 		p.has = p.has.Max(m.Tag)
 	}
-	o.accepting = append(o.accepting, acceptance{m.Tag, m.Round, writer.id, m.Via})
 	r.spread(o, m.Tag)
 	r.keep(o, Version{m.Tag, m.Value})
-	if !o.held.Less(m.Tag) {
-		r.sendAccepts(o) // a valid tag that was overwritten on its way here needs no sync
+	r.send(o, writer.id, Message{Kind: Accept, Round: m.Round, Tag: m.Tag, Via: m.Via})
+	for _, v := range m.Via {
+		r.send(o, v.By, Message{Kind: Accept, Tag: m.Tag, Writer: writer.id})
 	}
-}
-
-// sendAccepts sends the verdicts that were waiting for a sync, so that each is also
-// evidence that this copy holds the tag.
-func (r *Replica) sendAccepts(o *object) {
-	o.accepting = slices.DeleteFunc(o.accepting, func(a acceptance) bool {
-		if o.held.Less(a.tag) {
-			return false
-		}
-		r.send(o, a.writer, Message{Kind: Accept, Round: a.round, Tag: a.tag, Via: a.via})
-		for _, v := range a.via {
-			r.send(o, v.By, Message{Kind: Accept, Tag: a.tag, Writer: a.writer})
-		}
-		return true
-	})
-	o.passed = slices.DeleteFunc(o.passed, func(v Version) bool {
-		if o.held.Less(v.Tag) {
-			return false
-		}
-		v.Value.Free()
-		return true
-	})
+	if o.held.Less(m.Tag) {
+		writer.wants = writer.wants.Max(m.Tag)
+	}
 }
 
 // accepted stores a version that this copy offered or passed on.
@@ -284,7 +260,7 @@ func (r *Replica) accepted(o *object, acceptor *peer, m *Message) {
 	if op == nil || op.object != o {
 		return
 	}
-	op.asked = quorum.Set{acceptor.id}
+	op.asked, acceptor.willReport = quorum.Set{acceptor.id}, acceptor.willReport.Max(m.Tag)
 	for _, v := range m.Via {
 		op.asked.Add(v.By)
 		p := o.peer(v.By)

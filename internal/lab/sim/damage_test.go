@@ -20,8 +20,10 @@ func (s scene) spoil(m *machine) {
 }
 
 // writeToOne leaves a write on the disk of one member, which it returns after a restart.
-// The writer's server dies before it hears that its offer was accepted.
+// The writer's server dies, and nobody hears that its offer was accepted.
 func (s scene) writeToOne() *machine {
+	s.loses = func(k *packet) bool { m, ok := k.Body.(*register.Message); return ok && m.Kind == register.Accept }
+	defer func() { s.loses = nil }()
 	writer, before := s.member(0).machine, s.member(0).disk.objects[0].Tag
 	s.call(writer.proc, opWrite, s.objects[0], time.Second, nil)
 	for range 1000 {

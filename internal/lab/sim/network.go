@@ -96,7 +96,7 @@ func (p *process) Send(to quorum.ServerID, e node.Envelope) bool {
 	if !loses && delay == 0 {
 		loses, delay = w.selectiveFault(k)
 	}
-	if loses || r.dropValuesUntil > w.now && carriesValues(e) || cut && !r.holds || w.stormy && w.chance(w.mix.Loss) {
+	if loses || w.loses != nil && w.loses(k) || r.dropValuesUntil > w.now && carriesValues(e) || cut && !r.holds || w.stormy && w.chance(w.mix.Loss) {
 		w.logPacket(k, "lost")
 		return true
 	}
