@@ -43,7 +43,7 @@ var bugs = []bug{
 	{"tombstones are dropped without a fence", "register/horizon.go",
 		"return m.ConfigRange.To <= r.horizon.Fence", "return false"},
 	{"a new tag may be below a dropped tombstone", "register/write.go",
-		"a.From, r.horizon.Floor)", "a.From)"},
+		"a.arrived, r.horizon.Floor)", "a.arrived)"},
 	{"a majority is enough to drop a tombstone", "reconfig/tombstones.go",
 		"len(b.holding) == len(b.config.Members)", "len(b.holding) == len(b.config.Members)/2+1"},
 	{"a newcomer doesn't inherit the horizon", "reconfig/pull.go",
