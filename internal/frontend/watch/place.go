@@ -182,11 +182,14 @@ func (p *place) keepChecking(now time.Time) time.Time {
 	} else if p.checkWanted || p.crowd.newestWaiting() > p.begun {
 		due = p.checkedAt.Add(minCheckGap)
 	}
-	if len(p.checks) == maxChecks {
-		return now.Add(retryGap)
-	}
 	if now.Before(due) {
 		return due
+	}
+	if len(p.checks) == maxChecks {
+		if p.checks[maxChecks-1].behind == nil {
+			return now.Add(retryGap)
+		}
+		p.checks = p.checks[:maxChecks-1] // they may all be waiting for tombstones that only another index will bring
 	}
 	c := &check{began: p.crowd.clock.tick(), started: now, index: pages{}}
 	p.checks, p.begun, p.checkedAt, p.checkWanted = append(p.checks, c), c.began, now, false
