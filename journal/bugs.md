@@ -798,3 +798,8 @@ Queueing `a1`, `a2`, `b1` and `c1` sends only the last two. The server that runs
 
 **What.** When a put with a time to live became a plain write, its expiry followed from its tag, and the tag was capped by the client's range. A client whose estimate of the cluster clock was 2 s
 late had its object expire 1.5 s early. **Found** by the outside check, twenty minutes after the change. **Fix.** Such a write takes no new tag from before its arrival at the coordinator.
+
+## A starting server told clients that the time was 1
+
+**What.** To keep an unchecked clock from clients, a server that no peer had admitted yet gave the time as 1. A client with a write in doubt then waited 57 years for its next range, and
+the write ended as unknown. **Found** by the outside check, an hour after the change. **Fix.** The server gives its own clock. If that is wrong, the refusal of the client's next attempt corrects it.

@@ -62,12 +62,7 @@ func publicMember(m mesh.Member) api.Member {
 }
 
 // Clock implements api.Membership.
-func (s *Server) Clock() uint64 {
-	if !s.admitted.Load() && !s.ready.Load() {
-		return 1 // no peer has checked the clock yet, and a client keeps the latest time that it is told
-	}
-	return s.mesh.Now()
-}
+func (s *Server) Clock() uint64 { return s.mesh.Now() }
 
 // Self implements api.Membership, as do the next six.
 func (s *Server) Self() api.Member         { return s.self }

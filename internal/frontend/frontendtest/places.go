@@ -36,7 +36,7 @@ func (s *Store) since(prefix string, writes uint64) (api.Hints, <-chan struct{})
 	hints := api.Hints{Cursor: api.Cursor{Log: 1, Next: s.writes}}
 	for name, o := range s.objects {
 		if strings.HasPrefix(name, prefix) && binary.BigEndian.Uint64(o.Version) > writes {
-			hints.Hints = append(hints.Hints, api.Hint{Name: name, Version: o.Version, Size: len(o.Value)})
+			hints.Hints = append(hints.Hints, api.Hint{Name: name, Version: o.Version, Size: len(o.Value), Deleted: o.Err != nil})
 		}
 	}
 	return hints, s.written

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -266,5 +267,54 @@ func TestAnObjectThatCameAndWentUnseenIsSentAsDeleted(t *testing.T) {
 		if v.wantAfter(5*time.Second, ""); v.entries != 1 || v.versions["brief"] == "" {
 			t.Errorf("got %d entries, of %q, and want only the deletion of brief", v.entries, v.versions)
 		}
+	})
+}
+
+// expiring is a store whose objects have a second to live, and whose index has only agreed versions, a page at a time.
+type expiring struct{ *distant }
+
+func (e expiring) Do(req api.Request, done func(api.Result)) {
+	e.distant.Do(req, func(res api.Result) {
+		if res.Err == nil {
+			res.TTL = time.Second
+		}
+		done(res)
+	})
+}
+
+func (e expiring) Index(prefix, after string, _ []api.Hint, timeout time.Duration, done func(api.Hints)) {
+	e.distant.Index(prefix, "", nil, timeout, func(h api.Hints) {
+		h.Hints = slices.DeleteFunc(h.Hints, func(hint api.Hint) bool { return hint.Name <= after })
+		slices.SortFunc(h.Hints, func(a, b api.Hint) int { return strings.Compare(a.Name, b.Name) })
+		h.Hints, h.More = h.Hints[:min(len(h.Hints), 1500)], len(h.Hints) > 1500
+		for i := range h.Hints {
+			h.Hints[i].Agreed = true
+		}
+		done(h)
+	})
+}
+
+// Each batch of a sweep asks for a check, and no check can end before the last batch.
+func TestAMassExpiryIsHeardAtOnceWithoutReads(t *testing.T) {
+	play(t, always(time.Millisecond), func(s scene) {
+		const batches, batch = 20, 100
+		s.hub = watch.NewHub(expiring{s.distant})
+		for i := range batches * batch {
+			s.set(fmt.Sprint(i), "1")
+		}
+		v := s.view()
+		time.Sleep(1100 * time.Millisecond)
+		v.take()
+		go func() {
+			for i := range batches * batch {
+				if s.remove(fmt.Sprint(i)); i%batch == batch-1 {
+					time.Sleep(30 * time.Millisecond)
+				}
+			}
+		}()
+		if reads := s.readsDuring(700 * time.Millisecond); reads > batches*batch/4 {
+			t.Errorf("%d reads", reads)
+		}
+		v.wantAfter(0, "")
 	})
 }
