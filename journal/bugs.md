@@ -803,3 +803,16 @@ late had its object expire 1.5 s early. **Found** by the outside check, twenty m
 
 **What.** To keep an unchecked clock from clients, a server that no peer had admitted yet gave the time as 1. A client with a write in doubt then waited 57 years for its next range, and
 the write ended as unknown. **Found** by the outside check, an hour after the change. **Fix.** The server gives its own clock. If that is wrong, the refusal of the client's next attempt corrects it.
+
+## A client could give two values one id
+
+**Found** by reading, soon after a put with a time to live had become a plain write. The id's hash covered the time to live only if there was one, as text just before the value. So a put without one, whose value began with that text, had the same id.
+As a retry it could have stored its value under the other's tag.
+
+**Fix.** The time to live has a fixed place in the hash (`TestWritesThatDifferHaveDifferentIDs`).
+
+## A round of tombstone GC outlived its copy
+
+**Found** by the simulator, in one seed of 250,000, as a panic. A member was removed in the middle of its round, and jumped to a later joint view, so nothing ended the round. Its timer then looked at the copy that had been dropped.
+
+**Fix.** Dropping a copy ends its round (`TestATombstoneGCEndsWithItsCopy`).

@@ -32,10 +32,11 @@ func (r Retry) validate() error {
 func (r Request) WriteID() (high, low uint64) {
 	h := sha256.New()
 	head := binary.BigEndian.AppendUint64(append(r.Retry.ID[:], byte(r.Op)), r.Retry.Born)
+	head = binary.BigEndian.AppendUint64(head, uint64(r.TTL))
 	h.Write(binary.BigEndian.AppendUint32(head, uint32(len(r.Name))))
 	h.Write([]byte(r.Name))
-	if r.IsUpdate() || r.TTL != 0 {
-		h.Write(fmt.Appendf(nil, "%d %x %d %d %t;", r.If, r.Match, r.Delta, r.TTL, r.KeepTTL))
+	if r.IsUpdate() {
+		h.Write(fmt.Appendf(nil, "%d %x %d %t;", r.If, r.Match, r.Delta, r.KeepTTL))
 	}
 	h.Write(r.Value)
 	sum := h.Sum(nil)

@@ -306,5 +306,5 @@ func (s *Shard) drop() {
 	s.host.SaveRecord(s.record)
 	s.host.DropObjects()
 	s.copy.Close()
-	s.copy = nil
+	s.copy, s.tombstoneGC = nil, nil
 }

@@ -236,3 +236,14 @@ func TestAFailedGCKeepsNoListOfTombstones(t *testing.T) {
 		t.Fatal("the shard still holds the GC")
 	}
 }
+
+// The member has been removed, and the first that it hears of that is a later joint view.
+func TestATombstoneGCEndsWithItsCopy(t *testing.T) {
+	member := newStage(1, stable(1, 1, 2, 3), tombstone)
+	member.CollectTombstones(1, 0)
+	member.Learn(quorum.View{Current: stable(2, 2, 3, 4).Current, Next: stable(3, 2, 3, 5).Current})
+	member.drop()
+	member.runFor(2 * retryEvery) // the round's timer must not look for the copy
+}
+
+func (s *stage) DropObjects() {}

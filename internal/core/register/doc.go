@@ -26,33 +26,40 @@
 //
 // # A write
 //
-// P coordinates, Q is its nearest member, and R is the third.
+// This is a plain write: a put or a delete with no condition. P coordinates, Q is its nearest
+// member, and R is the third.
 //
 //  1. P: Write (write.go) starts an operation. guess (offer.go) picks a tag from the clock,
-//     votes for it, and sends Q an Offer with the tag and the value.
-//  2. Q: consider votes for it too. Q holds nothing higher, and P and Q are a quorum, so the
-//     query is complete and the tag is valid. accept stores the value, answers with an
-//     Accept, and sends the value on to R.
-//  3. P: accepted stores the value. Once P and Q both hold it, advanceWrite acknowledges the write.
+//     and sends Q an Offer with the tag and the value. Nobody stores a write until a quorum has
+//     voted for its tag. A vote is an entry in the member's log (package votelog), and P casts the first.
+//  2. Q: consider votes too. Q holds nothing higher, and P and Q are a quorum, so the query is
+//     complete and the tag is valid. accept stores the value. After the sync, Q answers with an Accept
+//     and sends the value on to R. With five copies Q would pass the offer on, for a third vote.
+//  3. P: accepted stores the value, now that P knows the tag to be valid. After that sync
+//     a quorum holds the tag, and advanceWrite calls Write's callback, which answers the client.
 //
 // If Q holds a higher tag, it refuses. Nobody has stored the guess then, so P takes a second tag
 // above Q's (proposeAbove), and offers that. The type writeState names every step.
 //
 // # A retried write
 //
-// If P falls silent, its client or relay makes another Attempt (attempt.go), say at R. A value that
-// is stored under two tags could appear, be overwritten and appear again. So the attempts must agree
-// on the tag, much as the ballots of single-decree Paxos agree on a value. The votes above are
-// phase 2 of that agreement, and each member logs its own (package votelog). A retry adds phase 1:
+// A value that is stored under two tags could appear, be overwritten and appear again. So the
+// attempts at one write must agree on its tag, much as the ballots of single-decree Paxos agree
+// on a value. The votes above are phase 2 of that agreement, and a retry adds phase 1.
 //
-//  1. R: inquire (inquiry.go) sends every member a Query that names the write.
-//  2. Each member: answerInquiry promises on disk to cast no more votes for the earlier
-//     attempts, and then reports the votes that it has cast.
-//  3. R: advanceInquiry adopts the earlier tag if that may have been read, and otherwise takes a
-//     new one. proposeValid offers that tag, and the write goes on as above.
+//  1. P falls silent. The client, or the server that relays for it, gives R another Attempt
+//     (attempt.go). That has the same id, and a later range of times for its tags.
+//  2. R: inquire (inquiry.go) sends every member a Query that names the write.
+//  3. Each member: answerInquiry promises on disk to cast no more votes for the earlier
+//     attempts, which are then "cut off". It reports the votes that it has cast for them.
+//  4. R: advanceInquiry judges a majority's reports. If they show no vote, nothing was stored, and R
+//     takes a new tag. If they show a tag that is valid, R adopts it. If they show a guess below some
+//     other write's tag, R takes a new tag once it has made sure that no read can return the guess.
+//  5. R: proposeValid offers that tag, and the write goes on as above.
 //
-// To know that a tag was never read, a retry relies on one more rule: a read returns a version only
-// once a majority has seen it (confirm.go).
+// Step 4 relies on one more rule (confirm.go). A read returns a version only once a majority has
+// "seen" that very version, and not merely holds a higher one. If too many members are silent or
+// have forgotten their votes, the retry stores nothing, and the write may end as unknown.
 //
 // # A compare-and-swap
 //
