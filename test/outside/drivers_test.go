@@ -212,7 +212,7 @@ func (d *redisDriver) call(ctx context.Context, o *op) (err error) {
 	if d.conn == nil {
 		d.shown = d.token()
 		d.conn = redis.NewClient(&redis.Options{Addr: anyOf(d.resp()), Password: d.shown, TLSConfig: d.tls,
-			MaxRetries: -1, DialerRetries: 1, PoolSize: 1, ContextTimeoutEnabled: true, DialTimeout: time.Second})
+			MaxRetries: -1, DialerRetries: 1, PoolSize: 1, ContextTimeoutEnabled: true, DialTimeout: max(time.Second, d.timeout-time.Second)})
 	}
 	switch o.kind {
 	case put:
