@@ -69,3 +69,6 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | The simulator waits for a sync that the storm has slowed before it requires writes to succeed | with two of five members down and a third stalled, no majority is healthy | Checked before the commit. It showed a weakness that remains: in that state, with clocks an hour apart, a write can end unknown |
 | `TestChurn` excuses no unknown write any more | votes now outlive a restart | Stricter |
 | The store's fault tests follow it from Pebble to one log | they named files that are gone | Checked before the commit. A helper that could have flipped no bit must now fail if so |
+| The growth test compares means and not peaks; an update's date may follow a stored tag | two false alarms of checks that were an hour old | Checked before the commit. Both still find their defects in `417efe0` |
+| After a record is lost on every disk, the simulator writes its object before it requires listings, and allows 30 s for each handover that waited for the value | `promises.md` promises no more | Checked before the commit. A flat limit of three minutes was **refused** |
+| `TestADeathFailsNoOperation`: the Redis driver may dial for as long as its call may take | it gave up after 1 s, and the call still counted as having had 10 s | Checked before the commit. The rule, the deadline and the load are unchanged |
