@@ -197,7 +197,7 @@ func (s *server) start() {
 	log, err := os.OpenFile(s.disk()+".log", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
 	s.check(err)
 	defer log.Close()
-	cmd.Env, cmd.Stderr = []string{"GOMAXPROCS=2"}, log
+	cmd.Env, cmd.Stderr = []string{"GOMAXPROCS=2", "GORACE=halt_on_error=1"}, log
 	cmd.Env = append(cmd.Env, "THESEUS_EAGER_TOMBSTONE_GC=true") // a run is too short for tombstones to age
 	if cmd.Env = append(cmd.Env, s.env...); *shippedGC {
 		cmd.Env = append(cmd.Env, lazyGC)
@@ -283,7 +283,10 @@ func reservePorts(t *testing.T) int {
 		port := 2400 + 4*rand.IntN(600)
 		if guard, err := net.Listen("tcp", loopback(port+3)); err == nil {
 			t.Cleanup(func() { guard.Close() })
-			return port
+			if probe, err := net.Listen("tcp", loopback(port)); err == nil { // a server may have outlived its run
+				probe.Close()
+				return port
+			}
 		}
 	}
 }

@@ -104,3 +104,37 @@ func (c *chaos) twin(s *server, r *rand.Rand) {
 		twin.start()
 	})
 }
+
+// damage flips bits in a file of a server's store, or cuts the file short, zeroes a page of it, or deletes it.
+// That may roll the disk back, so all its peers must be up.
+func (c *chaos) damage(s *server, r *rand.Rand) {
+	c.observers.Lock()
+	defer c.observers.Unlock()
+	c.awaitReady()
+	time.Sleep(3 * time.Second)
+	c.offline(s, func() {
+		paths, _ := filepath.Glob(filepath.Join(s.disk(), "*", []string{"*.log", "*.log", "*.index"}[r.IntN(3)])) // the pattern is sound
+		for _, i := range r.Perm(len(paths))[:min(len(paths), 1+r.IntN(2))] {
+			data, err := os.ReadFile(paths[i])
+			s.check(err)
+			how, from := r.IntN(4), r.IntN(len(data)+1)
+			c.note("%s: damage of kind %d at %d of %d bytes", paths[i], how, from, len(data))
+			switch how {
+			case 0:
+				s.check(os.Remove(paths[i]))
+				continue
+			case 1:
+				data = data[:from]
+			case 2:
+				clear(data[from:min(from+4096, len(data))])
+			default:
+				for range min(len(data), 3) {
+					data[r.IntN(len(data))] ^= 1
+				}
+			}
+			s.check(os.WriteFile(paths[i], data, 0o600))
+		}
+	})
+	c.awaitReady()
+	time.Sleep(2 * time.Second)
+}

@@ -46,12 +46,19 @@ type load struct {
 	mirrors []*mirror
 }
 
-func startLoad(t *testing.T, s *site) *load {
+// newLoad connects the Go clients, which do nothing yet.
+func newLoad(t *testing.T, s *site) *load {
 	l := &load{t: t, site: s, record: newRecord(), prefix: fmt.Sprintf("outside/%08x/", rand.Uint32())}
 	l.running, l.stop = context.WithCancel(t.Context())
 	for i := range 9 {
 		l.natives = append(l.natives, l.connect(i))
 	}
+	t.Cleanup(l.halt)
+	return l
+}
+
+func startLoad(t *testing.T, s *site) *load {
+	l := newLoad(t, s)
 	for i := 0; *scripted && i < len(s.regions); i++ {
 		l.scripts = append(l.scripts, l.startScript(i))
 	}

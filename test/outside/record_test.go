@@ -146,6 +146,10 @@ func (r *record) save(path string) error {
 // encode gives bytes that fit only this name and number. Cargo is large, and so is one in 50 of the rest.
 func encode(name string, value int64) []byte {
 	unit := fmt.Sprintf("%d %s;", value, name)
+	if strings.Contains(name, "/sized/") && value > 0 {
+		size := max(oddSize(value), len(unit))
+		return bytes.Repeat([]byte(unit), 1+size/len(unit))[:size]
+	}
 	size := 200
 	if isCargo(name) && value > 0 {
 		size = cargoSize(value)

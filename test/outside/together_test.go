@@ -3,6 +3,7 @@ package outside
 import (
 	"math/rand/v2"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -63,4 +64,28 @@ func TestRestartsCloseTogetherFailNoOperation(t *testing.T) {
 		l.checkNoneFailed(began, func(o op) bool { return o.deadline != 0 })
 		storm.finish(l)
 	})
+}
+
+// TestAServerThatStartsAloneFailsNoRetry kills every server under load, and starts one a second before the others.
+// The clients bring it their writes in doubt. All is over well within the retry window, so every write must succeed.
+func TestAServerThatStartsAloneFailsNoRetry(t *testing.T) {
+	c := startCluster(t, evidence(t), shape{replicas: 3, servers: 3, shards: 4, rtt: "a-b=40,b-c=80,a-c=120"})
+	c.timeout = generous
+	l := newLoad(t, c.site)
+	for i := range 27 {
+		l.repeat(0, time.Millisecond, func(d driver) { l.do(d, put, l.hot(hotObjects+i)) })
+	}
+	time.Sleep(time.Second)
+	for _, s := range c.all() {
+		s.signal(syscall.SIGKILL)
+	}
+	for i, s := range c.all() {
+		s.kill()
+		if s.start(); i == 0 {
+			time.Sleep(time.Second)
+		}
+	}
+	l.halt()
+	l.checkNoneFailed(0, func(op) bool { return true })
+	l.finishInto(c.dir)
 }

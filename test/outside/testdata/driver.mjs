@@ -1,6 +1,7 @@
 // The TypeScript client as a driver of the outside check: calls come in on standard
 // input, and what the application sees goes out in that order, one JSON object a line.
 import { readFileSync } from "node:fs";
+import { syncBuiltinESMExports } from "node:module";
 import { createInterface } from "node:readline";
 import tls from "node:tls";
 import { pathToFileURL } from "node:url";
@@ -14,6 +15,7 @@ const show = (entry) => (entry ? { value: entry.text(), version: entry.version }
 // Node reads NODE_EXTRA_CA_CERTS only once, and the authority may be rotated.
 const dial = tls.connect;
 tls.connect = (options) => dial({ ...options, ca: text(CA) });
+syncBuiltinESMExports();
 
 // The file lists --listen addresses, and the HTTP frontend is two ports up.
 const target = () => text(SERVERS).trim().split("\n").map((line) => `${CA ? "https" : "http"}://${line.replace(/\d+$/, (port) => +port + 2)}`);
