@@ -23,6 +23,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 var errClosed = fmt.Errorf("%w: the client is closed", ErrUnavailable)
@@ -35,7 +37,7 @@ type Client struct {
 	life    context.Context
 	end     context.CancelFunc
 	steered chan struct{} // closed when steer has returned
-	news    chan struct{} // wakes steer
+	news    wait.Signal   // wakes steer
 
 	cache                   *cache
 	turns                   order
@@ -73,7 +75,7 @@ func Dial(ctx context.Context, target string, opts ...Option) (*Client, error) {
 		name:      name,
 		key:       rand.Uint32(),
 		steered:   make(chan struct{}),
-		news:      make(chan struct{}, 1),
+		news:      wait.NewSignal(),
 		connected: make(chan struct{}),
 		conns:     make(map[*conn]struct{}),
 		stats:     Stats{Attempts: make(map[string]int), Failures: make(map[string]int)},

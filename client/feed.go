@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/wait"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -56,7 +57,7 @@ func (f *feed) receive(ctx context.Context) (*pb.Response, error) {
 		}
 		f.unsubscribe()
 		if f.failures++; f.failures > 1 {
-			sleep(ctx, jitter(backoff(minWatchPause, f.failures, maxWatchPause)))
+			wait.Sleep(ctx, jitter(backoff(minWatchPause, f.failures, maxWatchPause)))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/wait"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -14,7 +15,7 @@ type link struct {
 	router *router
 	server *pb.Server
 	drop   context.CancelFunc
-	broke  chan struct{} // wakes keep
+	broke  wait.Signal // wakes keep
 
 	conn         atomic.Pointer[conn] // nil while there is none that takes requests
 	ejectedUntil atomic.Int64         // in Unix nanoseconds; see outliers.go
@@ -23,10 +24,10 @@ type link struct {
 
 func (r *router) newLink(server *pb.Server, spread bool) *link {
 	ctx, cancel := context.WithCancel(r.client.life)
-	l := &link{router: r, server: server, drop: cancel, broke: make(chan struct{}, 1)}
+	l := &link{router: r, server: server, drop: cancel, broke: wait.NewSignal()}
 	r.keepers.Go(func() {
 		if spread {
-			sleep(ctx, jitter(linkSpread))
+			wait.Sleep(ctx, jitter(linkSpread))
 		}
 		l.keep(ctx)
 	})
@@ -55,8 +56,8 @@ func (l *link) keep(ctx context.Context) {
 				failures = 0
 			}
 		}
-		wait := backoff(minRelink, failures, maxRelink)
-		sleep(ctx, wait/2+jitter(wait/2))
+		pause := backoff(minRelink, failures, maxRelink)
+		wait.Sleep(ctx, pause/2+jitter(pause/2))
 	}
 }
 
@@ -89,10 +90,7 @@ func (l *link) lost(cn *conn) bool {
 	if !l.conn.CompareAndSwap(cn, nil) {
 		return false
 	}
-	select {
-	case l.broke <- struct{}{}:
-	default:
-	}
+	l.broke.Wake()
 	return true
 }
 

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // OwnerSuffix makes the name of an object's lock, whose value says who owns the object.
@@ -128,7 +130,7 @@ func (o *Ownership) keep() {
 			case <-time.After(due):
 			}
 		} else if err := o.renew(ctx); err != nil {
-			sleep(o.held, jitter(o.ttl/renewalsPerTTL/4))
+			wait.Sleep(o.held, jitter(o.ttl/renewalsPerTTL/4))
 		}
 		cancel()
 	}

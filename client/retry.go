@@ -10,6 +10,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
+	"github.com/theseus-mem/theseus/internal/wait"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -46,10 +47,8 @@ func (c *Client) repeat(ctx context.Context, req *pb.Request, write bool, tries 
 		if write && !cn.alive(ctx) {
 			continue
 		}
-		if wait := tries.wait(cn); wait > 0 {
-			if sleep(ctx, wait); ctx.Err() != nil {
-				continue
-			}
+		if left := tries.wait(cn); left > 0 && !wait.Sleep(ctx, left) {
+			continue
 		}
 		if retryable && !tries.next(cn, req) {
 			return nil, errors.New("the write could not be retried")
@@ -80,7 +79,7 @@ func (c *Client) repeat(ctx context.Context, req *pb.Request, write bool, tries 
 		if !tries.inDoubt() && !tries.lapsed() && !out.res.NotReady && !c.retries.spend() {
 			return nil, refusal
 		}
-		sleep(ctx, jitter(backoff(minRetryPause, refusals, maxRetryPause)))
+		wait.Sleep(ctx, jitter(backoff(minRetryPause, refusals, maxRetryPause)))
 		refusals++
 	}
 }
@@ -157,10 +156,3 @@ func backoff(first time.Duration, n int, limit time.Duration) time.Duration {
 
 // jitter is a random time up to d.
 func jitter(d time.Duration) time.Duration { return rand.N(d + 1) }
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/wait"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -53,8 +54,7 @@ func (c *Client) connectFirst(ctx context.Context) error {
 		if c.rejected != nil { // nothing else runs yet
 			return c.rejected
 		}
-		sleep(ctx, jitter(backoff(minRoundPause, round, maxRoundPause)))
-		if ctx.Err() != nil {
+		if !wait.Sleep(ctx, jitter(backoff(minRoundPause, round, maxRoundPause))) {
 			return c.unreachable(ctx)
 		}
 	}
@@ -251,7 +251,7 @@ func (c *Client) advised(cn *conn, advice *pb.Advice) {
 	if advice.Move || advice.Impaired {
 		c.avoid(cn)
 	}
-	c.wake()
+	c.news.Wake()
 }
 
 // distrust acts as if the server had asked its clients to move.
@@ -265,7 +265,7 @@ func (c *Client) distrust(cn *conn) {
 	if cn == c.current && !cn.advice.Move && c.pace.mayHop() {
 		cn.advice = &pb.Advice{Move: true}
 		c.avoid(cn)
-		c.wake()
+		c.news.Wake()
 	}
 }
 
@@ -282,7 +282,7 @@ func (c *Client) lost(cn *conn, why error) {
 	}
 	c.current, c.connected, c.lastError = nil, make(chan struct{}), why
 	c.avoid(cn)
-	c.wake()
+	c.news.Wake()
 }
 
 func (c *Client) forget(cn *conn) {
@@ -294,11 +294,4 @@ func (c *Client) forget(cn *conn) {
 func (c *Client) avoid(cn *conn) {
 	c.dir.avoid(cn.address)
 	c.dir.avoid(cn.server.Address)
-}
-
-func (c *Client) wake() {
-	select {
-	case c.news <- struct{}{}:
-	default:
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // Add adds delta to a counter atomically, and returns the new total. A counter is an
@@ -75,7 +76,7 @@ func (c *Client) Update(ctx context.Context, name string, change func(current []
 		case losses == 0 && lost.Found: // one rival is no crowd, and the answer had the new value
 			current, err = lost.Current, nil
 		default:
-			sleep(ctx, jitter(backoff(time.Since(began), losses, maxUpdatePause)))
+			wait.Sleep(ctx, jitter(backoff(time.Since(began), losses, maxUpdatePause)))
 			current, err = c.Get(ctx, name)
 		}
 	}

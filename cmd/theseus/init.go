@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 func init() {
@@ -41,7 +42,7 @@ func init() {
 // awaitFounders waits until enough servers are up and no more are turning up.
 // Whatever it finds, it leaves the verdict to Init.
 func awaitFounders(ctx context.Context, r *remote, c *client.Client, replicas int) {
-	const quiet = 500 * time.Millisecond
+	const quiet, pollEvery = 500 * time.Millisecond, 200 * time.Millisecond
 	if replicas != 3 && replicas != 5 {
 		return
 	}
@@ -53,7 +54,7 @@ func awaitFounders(ctx context.Context, r *remote, c *client.Client, replicas in
 		if len(s.Servers) != count {
 			count, since = len(s.Servers), time.Now()
 		}
-		if err != nil || s.Cluster != "" || count >= replicas && time.Since(since) > quiet || pollAgain(ctx) != nil {
+		if err != nil || s.Cluster != "" || count >= replicas && time.Since(since) > quiet || !wait.Sleep(ctx, pollEvery) {
 			return
 		}
 	}

@@ -158,13 +158,3 @@ func operands(least, most int) cobra.PositionalArgs {
 		return nil
 	}
 }
-
-// pollAgain waits between two looks at a cluster's status.
-func pollAgain(ctx context.Context) error {
-	select {
-	case <-time.After(200 * time.Millisecond):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

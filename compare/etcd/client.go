@@ -15,6 +15,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/lab/bench/load"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const (
@@ -89,19 +90,11 @@ func (c *conn) moveTo(address string) {
 
 // persist tries until it succeeds or ctx ends.
 func persist(ctx context.Context, try func(context.Context) error) error {
-	for {
+	return wait.Until(ctx, retryEvery, func() error {
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
-		err := try(attempt)
-		cancel()
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(retryEvery):
-		}
-	}
+		defer cancel()
+		return try(attempt)
+	})
 }
 
 // takeLead makes the member that a client talks to the leader.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const (
@@ -33,7 +34,7 @@ func start(ctx context.Context, c *cluster.Cluster) error {
 			return err
 		}
 		started += len(errs)
-		sleep(ctx, time.Duration(started)*joinRest)
+		wait.Sleep(ctx, time.Duration(started)*joinRest)
 	}
 	return nil
 }
@@ -69,7 +70,7 @@ func bootstrap(ctx context.Context, c *cluster.Cluster) error {
 func await(ctx context.Context, server *cluster.Server, holds func(api.Status) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
-	for sleep(ctx, askEvery) {
+	for wait.Sleep(ctx, askEvery) {
 		if status, err := server.Status(ctx); err == nil && holds(status) {
 			return nil
 		}
@@ -81,7 +82,7 @@ func await(ctx context.Context, server *cluster.Server, holds func(api.Status) b
 func awaitReady(ctx context.Context, c *cluster.Cluster) error {
 	for _, server := range c.Servers() {
 		for server.Ready(ctx) != nil {
-			if err := c.Crashes(); err != nil || !sleep(ctx, askEvery) {
+			if err := c.Crashes(); err != nil || !wait.Sleep(ctx, askEvery) {
 				return errors.Join(err, ctx.Err())
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/lab/history"
 	"github.com/theseus-mem/theseus/internal/lab/recording"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const (
@@ -71,7 +72,7 @@ func (l *load) sweep(kind history.Kind) (failed int64) {
 func (l *load) offer(ctx context.Context) {
 	var all sync.WaitGroup
 	defer all.Wait()
-	for next := time.Now(); *rate > 0 && sleep(ctx, time.Until(next)); {
+	for next := time.Now(); *rate > 0 && wait.Sleep(ctx, time.Until(next)); {
 		next = next.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(*rate)))
 		kind := history.Get
 		if draw := rand.N(100); draw < 3 {
@@ -85,7 +86,7 @@ func (l *load) offer(ctx context.Context) {
 
 // passThrough makes names that soon go, and that must leave nothing behind.
 func (l *load) passThrough(ctx context.Context) {
-	for i := 0; *passing > 0 && sleep(ctx, time.Second/time.Duration(*passing)); i++ {
+	for i := 0; *passing > 0 && wait.Sleep(ctx, time.Second/time.Duration(*passing)); i++ {
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, opTimeout)
 			defer cancel()

@@ -15,10 +15,12 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 var (
@@ -82,14 +84,15 @@ func run(ctx context.Context) (err error) {
 	defer l.close()
 	s := newSampler(cluster, out)
 
-	stopLoad := background(ctx, l.offer)
-	stopPassing := background(ctx, l.passThrough)
-	stopSampling := background(ctx, s.run)
-	sleep(ctx, *calm)
+	running, stop := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	background.Go(func() { l.offer(running) })
+	background.Go(func() { l.passThrough(running) })
+	background.Go(func() { s.run(running) })
+	wait.Sleep(ctx, *calm)
 	err = churn(ctx, cluster)
-	stopLoad()
-	stopPassing()
-	stopSampling()
+	stop()
+	background.Wait()
 	if err != nil {
 		return fmt.Errorf("replacing a server: %w", err)
 	}
@@ -108,26 +111,3 @@ func assist(ctx context.Context, cluster *cluster.Cluster, out io.Writer) error 
 
 // region deals servers and clients to the regions in turn.
 func region(i int) string { return []string{"a", "b", "c"}[i%3] }
-
-// background runs f until stop, which waits for it.
-func background(ctx context.Context, f func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		f(ctx)
-	}()
-	return func() {
-		cancel()
-		<-done
-	}
-}
-
-// sleep reports false if ctx has ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
-}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const (
@@ -27,7 +28,7 @@ func churn(ctx context.Context, c *cluster.Cluster) error {
 		if err := replace(ctx, c, mortal[rand.N(len(mortal))], n%*killEvery == 0); err != nil && ctx.Err() == nil {
 			return err
 		}
-		sleep(ctx, time.Until(next))
+		wait.Sleep(ctx, time.Until(next))
 	}
 	return nil
 }
@@ -49,7 +50,7 @@ func replace(ctx context.Context, c *cluster.Cluster, victim *cluster.Server, ki
 	id, newID := victim.ID(), newcomer.ID()
 	var restored time.Duration
 	for settled := false; !settled; {
-		if !sleep(ctx, askEvery) {
+		if !wait.Sleep(ctx, askEvery) {
 			return fmt.Errorf("%s was %s, and the cluster never settled", victim.Name, how)
 		}
 		status, err := c.Servers()[0].Status(ctx)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/store"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // recordsEvery is how often a lasting server is frozen for a moment, to count its records.
@@ -62,7 +63,7 @@ func newSampler(c *cluster.Cluster, out io.Writer) *sampler {
 }
 
 func (s *sampler) run(ctx context.Context) {
-	for next := s.began; sleep(ctx, time.Until(next)); next = next.Add(*period) {
+	for next := s.began; wait.Sleep(ctx, time.Until(next)); next = next.Add(*period) {
 		s.sample(ctx)
 	}
 }

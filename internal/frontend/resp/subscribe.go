@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/frontend"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const (
@@ -36,15 +37,8 @@ type subscription struct {
 	topic
 	keys  string // the key, or a pattern for keys
 	feed  feed
-	news  chan struct{}
+	news  wait.Signal
 	ended chan struct{}
-}
-
-func (sub *subscription) wake() {
-	select {
-	case sub.news <- struct{}{}:
-	default:
-	}
 }
 
 func (sub *subscription) cost() int { return goroutineCost + len(sub.text) }
@@ -128,14 +122,14 @@ func (s *session) open(t topic) (sub *subscription, err error) {
 	if !oneKey && api.ValidatePlace(name) != nil {
 		return nil, errPattern
 	}
-	sub = &subscription{topic: t, keys: keys, news: make(chan struct{}, 1), ended: make(chan struct{})}
+	sub = &subscription{topic: t, keys: keys, news: wait.NewSignal(), ended: make(chan struct{})}
 	if !s.account.Take(sub.cost()) {
 		return nil, frontend.ErrBusy
 	}
 	if oneKey {
-		sub.feed, err = watchKey(s.frontend.hub, name, s.pass, sub.wake)
+		sub.feed, err = watchKey(s.frontend.hub, name, s.pass, sub.news.Wake)
 	} else {
-		sub.feed, err = watchPlace(s.frontend.hub, name, s.pass, sub.wake)
+		sub.feed, err = watchPlace(s.frontend.hub, name, s.pass, sub.news.Wake)
 	}
 	if err != nil {
 		s.account.Give(sub.cost())

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // minSweepGap bounds how often an object's watchers are gone through.
@@ -24,7 +25,7 @@ type watcher struct {
 
 // audience is the part of an object that watchers' own goroutines touch.
 type audience struct {
-	changed chan struct{} // wakes the object's loop
+	changed wait.Signal // wakes the object's loop
 
 	mu       sync.Mutex
 	watchers []*watcher
@@ -36,7 +37,7 @@ func (a *audience) add(w *watcher) {
 	defer a.mu.Unlock()
 	w.index, w.after = len(a.watchers), a.reads
 	a.watchers = append(a.watchers, w)
-	a.wake()
+	a.changed.Wake()
 }
 
 func (a *audience) remove(w *watcher) {
@@ -56,14 +57,7 @@ func (a *audience) drop(w *watcher) {
 	a.watchers[w.index], moved.index = moved, w.index
 	a.watchers[n], w.index = nil, -1
 	if a.watchers = a.watchers[:n]; n == 0 {
-		a.wake()
-	}
-}
-
-func (a *audience) wake() {
-	select {
-	case a.changed <- struct{}{}:
-	default:
+		a.changed.Wake()
 	}
 }
 

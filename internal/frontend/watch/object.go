@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // A quiet object has one read under way, which waits for a change. That would
@@ -56,7 +57,7 @@ type object struct {
 
 func newObject(hub *Hub, name string) *object {
 	o := &object{hub: hub, name: name, results: make(chan *read, maxReads)}
-	o.changed = make(chan struct{}, 1)
+	o.changed = wait.NewSignal()
 	return o
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const (
@@ -71,7 +72,7 @@ type pages map[string][]api.Hint
 
 // inbox passes work to a place's loop without ever blocking. What is under way bounds it.
 type inbox struct {
-	wake chan struct{}
+	news wait.Signal
 	mu   sync.Mutex
 	work []func()
 }
@@ -80,14 +81,7 @@ func (in *inbox) post(f func()) {
 	in.mu.Lock()
 	in.work = append(in.work, f)
 	in.mu.Unlock()
-	in.nudge()
-}
-
-func (in *inbox) nudge() {
-	select {
-	case in.wake <- struct{}{}:
-	default:
-	}
+	in.news.Wake()
 }
 
 func (in *inbox) run() {
@@ -102,7 +96,7 @@ func (in *inbox) run() {
 
 func newPlace(hub *Hub, prefix string) *place {
 	p := &place{hub: hub, prefix: prefix}
-	p.inbox.wake = make(chan struct{}, 1)
+	p.inbox.news = wait.NewSignal()
 	p.mirror = mirror{place: p, items: map[string]*item{}}
 	return p
 }
@@ -131,7 +125,7 @@ func (p *place) run() {
 		next = sooner(next, sooner(p.mirror.keepReading(now), p.publish(now)))
 		timer.Reset(time.Until(next))
 		select {
-		case <-p.inbox.wake:
+		case <-p.inbox.news:
 		case <-timer.C:
 		}
 	}

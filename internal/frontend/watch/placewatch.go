@@ -67,7 +67,7 @@ func (h *Hub) WatchPlace(prefix string, pass *auth.Pass, wake func()) (*PlaceWat
 	pass.ChargeListing(indexCost)
 	w := &PlaceWatch{place: p, pass: pass, wake: wake}
 	p.crowd.add(w)
-	p.inbox.nudge()
+	p.inbox.news.Wake()
 	return w, nil
 }
 
@@ -116,7 +116,7 @@ func (w *PlaceWatch) Stop() {
 	w.awake = true // its owner needn't be told
 	w.mu.Unlock()
 	w.place.crowd.dismissOne(w, errStopped)
-	w.place.inbox.nudge()
+	w.place.inbox.news.Wake()
 }
 
 func (w *PlaceWatch) offer(batches []*Batch) error {

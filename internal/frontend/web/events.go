@@ -16,6 +16,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/frontend/watch"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const (
@@ -64,7 +65,7 @@ type stream struct {
 	name     string
 	events   bool // it is an event stream, and not one JSON document
 	account  *frontend.Account
-	news     chan struct{}
+	news     wait.Signal
 
 	began     bool
 	midEvent  bool
@@ -73,15 +74,8 @@ type stream struct {
 
 func (d *Frontend) newStream(w http.ResponseWriter, r *http.Request, name string) *stream {
 	return &stream{
-		frontend: d, w: w, r: r, name: name, events: wantsEvents(r), news: make(chan struct{}, 1),
+		frontend: d, w: w, r: r, name: name, events: wantsEvents(r), news: wait.NewSignal(),
 		account: d.budget.Open().Bill(passOf(r)), writtenAt: time.Now(),
-	}
-}
-
-func (s *stream) wake() {
-	select {
-	case s.news <- struct{}{}:
-	default:
 	}
 }
 
@@ -168,7 +162,7 @@ func (d *Frontend) watchObject(w http.ResponseWriter, r *http.Request, name stri
 	var unsent atomic.Pointer[api.Result] // a slow client skips to the latest
 	stop, err := d.hub.Watch(name, 0, passOf(r), func(event *api.Result) {
 		unsent.Store(event)
-		s.wake()
+		s.news.Wake()
 	})
 	if err == nil {
 		defer stop()

@@ -28,7 +28,7 @@ func (d *Frontend) place(w http.ResponseWriter, r *http.Request) {
 		r = r.WithContext(ctx)
 	}
 	s := d.newStream(w, r, strings.TrimPrefix(r.URL.Path, placesPath))
-	watcher, err := d.hub.WatchPlace(s.name, passOf(r), s.wake)
+	watcher, err := d.hub.WatchPlace(s.name, passOf(r), s.news.Wake)
 	if err == nil {
 		defer watcher.Stop()
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const (
@@ -112,24 +113,19 @@ func settledOn(status api.Status, awake []*Server) error {
 
 // await polls until check passes. It gives up at once if a server has crashed.
 func (c *Cluster) await(ctx context.Context, what string, check func() error) error {
-	var last error
-	for {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	err := wait.Until(ctx, pollEvery, func() error {
 		err := check()
-		if err == nil {
-			return nil
+		if crashes := c.Crashes(); crashes != nil {
+			giveUp(crashes)
 		}
-		if last == nil || ctx.Err() == nil {
-			last = err
-		}
-		if err := c.Crashes(); err != nil {
-			return fmt.Errorf("waiting for %s: %w", what, err)
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("waiting for %s: %w: %w", what, ctx.Err(), last)
-		case <-time.After(pollEvery):
-		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("waiting for %s: %w", what, err)
 	}
+	return nil
 }
 
 // Crashes describes the servers that failed after starting, without being

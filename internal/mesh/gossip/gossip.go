@@ -22,6 +22,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/mesh/netem"
 	"github.com/theseus-mem/theseus/internal/tick"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // Config is what New needs.
@@ -47,7 +48,7 @@ type Gossip struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
-	nudge   chan struct{} // makes the upkeep loop look now
+	nudge   wait.Signal // makes the upkeep loop look now
 
 	lateness atomic.Int64 // how late its timers have recently rung, at worst; see timeout.go
 
@@ -77,7 +78,7 @@ func New(cfg Config) (*Gossip, error) {
 		}
 	}
 	g := &Gossip{
-		cfg: cfg, address: address, self: cfg.Self, nudge: make(chan struct{}, 1),
+		cfg: cfg, address: address, self: cfg.Self, nudge: wait.NewSignal(),
 		lost: map[string]loss{}, trying: map[string]bool{},
 	}
 	g.ctx, g.stop = context.WithCancel(context.Background())
@@ -123,7 +124,7 @@ func (g *Gossip) Update(change func(*Member)) {
 	urgent := differ(before, g.self)
 	g.mu.Unlock()
 	if urgent {
-		g.wake()
+		g.nudge.Wake()
 		g.cfg.Changed()
 	}
 }
@@ -193,13 +194,6 @@ func (g *Gossip) cluster() uint64 {
 	return g.self.Cluster
 }
 
-func (g *Gossip) wake() {
-	select {
-	case g.nudge <- struct{}{}:
-	default:
-	}
-}
-
 func (g *Gossip) upkeep() {
 	for g.ctx.Err() == nil {
 		g.life.Lock()
@@ -209,10 +203,10 @@ func (g *Gossip) upkeep() {
 			g.seek()
 		}
 		g.life.Unlock()
-		wait := tick.Until(upkeepEvery)
-		due := g.now() + wait
+		left := tick.Until(upkeepEvery)
+		due := g.now() + left
 		select {
-		case <-time.After(wait):
+		case <-time.After(left):
 			g.noteLateness(g.now() - due)
 		case <-g.nudge:
 		case <-g.ctx.Done():

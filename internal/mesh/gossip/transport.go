@@ -98,7 +98,7 @@ func (g *Gossip) hear(e envelope, from net.Addr) *session {
 		return nil
 	}
 	if s.staleLocked() {
-		g.wake()
+		g.nudge.Wake()
 		return nil
 	}
 	s.heardAt = g.now()

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // Cluster is the part of a client.Client that backups use.
@@ -60,9 +61,7 @@ func (o Options) retry(ctx context.Context, call func(context.Context) error) er
 		if !errors.Is(err, client.ErrUnavailable) || time.Since(began) > o.Timeout {
 			return err
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pause) {
 			return context.Cause(ctx)
 		}
 	}

@@ -12,27 +12,18 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/auth/tlsconn"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // AwaitServers waits until each server in the cluster's status shows this revision,
 // and returns how many they are. One that is down counts as behind, until its
 // copies have been rebuilt and it is no longer listed.
-func (a *Authority) AwaitServers(ctx context.Context, target string) (int, error) {
-	var last error
-	for {
-		servers, err := a.checkServers(ctx, target)
-		if err == nil {
-			return servers, nil
-		}
-		if last == nil || ctx.Err() == nil {
-			last = err
-		}
-		select {
-		case <-ctx.Done():
-			return 0, last
-		case <-time.After(auth.ReviewEvery / 4):
-		}
-	}
+func (a *Authority) AwaitServers(ctx context.Context, target string) (servers int, err error) {
+	err = wait.Until(ctx, auth.ReviewEvery/4, func() error {
+		servers, err = a.checkServers(ctx, target)
+		return err
+	})
+	return servers, err
 }
 
 func (a *Authority) checkServers(ctx context.Context, target string) (int, error) {

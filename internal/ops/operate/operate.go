@@ -11,10 +11,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // Cluster is the part of a client.Client that the procedures use.
@@ -58,22 +60,11 @@ func (o Operator) ask(ctx context.Context, server client.Member) (client.Status,
 
 // askAll gets the own status of every running server that known lists.
 func (o Operator) askAll(ctx context.Context, known client.Status) ([]client.Status, error) {
-	var (
-		all      sync.WaitGroup
-		mu       sync.Mutex
-		statuses []client.Status
-		errs     []error
-	)
-	for _, server := range known.Servers {
-		if server.Address == "" {
-			continue
-		}
-		all.Go(func() {
-			own, err := o.ask(ctx, server.Member)
-			mu.Lock()
-			defer mu.Unlock()
-			statuses, errs = append(statuses, own), append(errs, err)
-		})
+	running := slices.DeleteFunc(slices.Clone(known.Servers), func(s client.ServerStatus) bool { return s.Address == "" })
+	statuses, errs := make([]client.Status, len(running)), make([]error, len(running))
+	var all sync.WaitGroup
+	for i, server := range running {
+		all.Go(func() { statuses[i], errs[i] = o.ask(ctx, server.Member) })
 	}
 	all.Wait()
 	return statuses, errors.Join(errs...)
@@ -81,19 +72,13 @@ func (o Operator) askAll(ctx context.Context, known client.Status) ([]client.Sta
 
 // await polls until check passes. It calls tell whenever check fails for a new reason.
 func await(ctx context.Context, tell func(string), check func() error) error {
-	for last := ""; ; {
+	last := ""
+	return wait.Until(ctx, pollEvery, func() error {
 		err := check()
-		if err == nil {
-			return nil
-		}
-		if err.Error() != last && (last == "" || ctx.Err() == nil) {
+		if err != nil && err.Error() != last && (last == "" || ctx.Err() == nil) {
 			last = err.Error()
 			tell(last)
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
-			return fmt.Errorf("%s (%w)", last, ctx.Err())
-		}
-	}
+		return err
+	})
 }

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // dispatch gives slots to queued connections until the Limiter is closed.
@@ -13,7 +15,7 @@ func (l *Limiter) dispatch() {
 	// once would free them only in bursts, and callers would wait out the gaps.
 	evictions := rate.NewLimiter(rate.Every(grace/slots), 4)
 	for l.life.Err() == nil {
-		granted, overdue, wait := l.grant()
+		granted, overdue, pause := l.grant()
 		switch {
 		case granted != nil:
 			select {
@@ -29,23 +31,23 @@ func (l *Limiter) dispatch() {
 		}
 		select {
 		case <-l.life.Done():
-		case <-l.wake:
-		case <-time.After(wait):
+		case <-l.news:
+		case <-time.After(pause):
 		}
 	}
 }
 
 // grant gives a free slot to the next connection of the lowest class that has credit. If it
 // can't, it returns the handshake that may be evicted to free one, if any, and when to try again.
-func (l *Limiter) grant() (granted, overdue *Conn, wait time.Duration) {
+func (l *Limiter) grant() (granted, overdue *Conn, pause time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	next, wait := l.nextInQueue(now)
+	next, pause := l.nextInQueue(now)
 	oldest := l.handshaking.Front()
 	switch {
 	case next == nil:
-		return nil, nil, wait
+		return nil, nil, pause
 	case l.handshaking.Len()+l.penalties < slots:
 		l.credit[next.class].spend()
 		l.unlink(next)
@@ -67,11 +69,11 @@ func (l *Limiter) nextInQueue(now time.Time) (*Conn, time.Duration) {
 	soonest := time.Hour
 	for class := range l.queue {
 		if c := l.queue[class].next(now); c != nil {
-			wait := l.credit[class].wait(now)
-			if wait == 0 {
+			pause := l.credit[class].wait(now)
+			if pause == 0 {
 				return c, 0
 			}
-			soonest = min(soonest, wait)
+			soonest = min(soonest, pause)
 		}
 	}
 	return nil, soonest
@@ -90,10 +92,7 @@ func (l *Limiter) expireWaiting() {
 			_ = timeouts.WaitN(l.life, cost) // fails only once closed
 			continue
 		}
-		select {
-		case <-l.life.Done():
-		case <-time.After(left):
-		}
+		wait.Sleep(l.life, left)
 	}
 }
 

@@ -33,6 +33,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const (
@@ -97,8 +99,8 @@ type Limiter struct {
 	secured bool
 	life    context.Context
 	stop    context.CancelFunc
-	wake    chan struct{} // tells dispatch that a connection was queued or a slot freed
-	poller  *poller       // nil unless secured
+	news    wait.Signal // tells dispatch that a connection was queued or a slot freed
+	poller  *poller     // nil unless secured
 	accepts *rate.Limiter
 	garbage garbage
 
@@ -116,7 +118,7 @@ type Limiter struct {
 // New returns a Limiter, which must be closed. secured says whether callers need credentials.
 func New(secured bool) (_ *Limiter, err error) {
 	l := &Limiter{
-		secured: secured, wake: make(chan struct{}, 1),
+		secured: secured, news: wait.NewSignal(),
 		accepts: rate.NewLimiter(rate.Limit(acceptsPerSecond*cores), 64),
 		sources: map[netip.Addr]int{}, peers: map[netip.Addr]bool{},
 	}
@@ -232,7 +234,7 @@ func (l *Limiter) enqueue(c *Conn) {
 		c.state = queued
 		l.queue[c.class].push(c, time.Now())
 		l.credit[c.class].earn(creditPerArrival)
-		l.signal()
+		l.news.Wake()
 	}
 }
 
@@ -240,7 +242,7 @@ func (l *Limiter) enqueue(c *Conn) {
 func (l *Limiter) unlink(c *Conn) {
 	if c.state == handshaking {
 		l.handshaking.Remove(c.inPool)
-		l.signal()
+		l.news.Wake()
 		return
 	}
 	if l.secured {
@@ -275,13 +277,6 @@ func (l *Limiter) penalize(d time.Duration) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.penalties--
-		l.signal()
+		l.news.Wake()
 	})
-}
-
-func (l *Limiter) signal() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
 }

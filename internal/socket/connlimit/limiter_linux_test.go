@@ -89,7 +89,7 @@ func TestSlotsGoToPeersThenQuietSourcesAndToTheNewestFirst(t *testing.T) {
 	time.Sleep(recent) // so that they are a backlog
 	r.mu.Lock()
 	r.penalties = 0
-	r.signal()
+	r.news.Wake()
 	r.mu.Unlock()
 	var order string
 	for range 5 {

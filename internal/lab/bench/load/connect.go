@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // arrive connects one more client, which reads an object and then idles until the step is over.
@@ -52,10 +53,7 @@ func (g *Generator) confine(ctx context.Context, timeline workload.Timeline, ste
 func (g *Generator) dialer(c *client) DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		for only := g.reachable.Load(); only != nil && !(*only)[address] && ctx.Err() == nil; only = g.reachable.Load() {
-			select {
-			case <-ctx.Done():
-			case <-time.After(time.Second): // as TCP repeats a SYN that was lost
-			}
+			wait.Sleep(ctx, time.Second) // as TCP repeats a SYN that was lost
 		}
 		return c.dial(ctx, address)
 	}

@@ -3,6 +3,8 @@ package workload
 import (
 	"context"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // Timeline relates a run's times, which are seconds from the end of the
@@ -23,9 +25,5 @@ func (t Timeline) Time(at float64) time.Time { return t.zero.Add(Seconds(at)) }
 
 // Wait reports whether the time came before ctx ended.
 func (t Timeline) Wait(ctx context.Context, at float64) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(t.Time(at))):
-	}
-	return ctx.Err() == nil
+	return wait.Sleep(ctx, time.Until(t.Time(at)))
 }
