@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"log"
 	"strings"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
@@ -23,17 +24,18 @@ const (
 func start(ctx context.Context, c *cluster.Cluster) error {
 	seeds := strings.FieldsFunc(*join, func(r rune) bool { return r == ',' })
 	for started := 0; started < *servers; {
-		errs := make([]error, min(*servers-started, max(started/3, 1), startTogether))
-		var all sync.WaitGroup
-		for i := range errs {
-			spec := cluster.Spec{Region: region(started + i), Join: seeds}
-			all.Go(func() { _, errs[i] = c.AddSpec(ctx, spec) })
+		var starts errgroup.Group
+		for range min(*servers-started, max(started/3, 1), startTogether) {
+			spec := cluster.Spec{Region: region(started), Join: seeds}
+			starts.Go(func() error {
+				_, err := c.AddSpec(ctx, spec)
+				return err
+			})
+			started++
 		}
-		all.Wait()
-		if err := errors.Join(errs...); err != nil {
+		if err := starts.Wait(); err != nil {
 			return err
 		}
-		started += len(errs)
 		wait.Sleep(ctx, time.Duration(started)*joinRest)
 	}
 	return nil

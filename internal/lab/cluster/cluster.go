@@ -19,6 +19,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // ThreeRegions is the --emulate-rtt of the regions that the workloads use.
@@ -211,15 +213,12 @@ func (c *Cluster) CloseKeepingLogs() error {
 	c.mu.Lock()
 	c.closed = true
 	c.mu.Unlock()
-	servers := c.Servers()
-	errs := make([]error, len(servers))
-	var wg sync.WaitGroup
-	for i, s := range servers {
-		wg.Go(func() { errs[i] = s.Remove() })
+	var removals errgroup.Group
+	for _, s := range c.Servers() {
+		removals.Go(s.Remove)
 	}
-	wg.Wait()
-	c.releaseRetired(0)
-	return errors.Join(errs...)
+	defer c.releaseRetired(0)
+	return removals.Wait()
 }
 
 // Close also removes Dir, if it is temporary.

@@ -1,12 +1,8 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 )
 
@@ -40,28 +36,5 @@ func (s *Server) CopyDisk(dir string) error {
 		defer s.Resume()
 		time.Sleep(5 * time.Millisecond) // threads stop a moment after the signal is sent
 	}
-	return fs.WalkDir(os.DirFS(s.DataDir), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		from, to := filepath.Join(s.DataDir, name), filepath.Join(dir, name)
-		if entry.IsDir() {
-			return os.MkdirAll(to, 0o755)
-		}
-		return copyFile(from, to)
-	})
-}
-
-func copyFile(from, to string) error {
-	in, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer in.Close()
-	out, err := os.Create(to)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(out, in)
-	return errors.Join(err, out.Close())
+	return os.CopyFS(dir, os.DirFS(s.DataDir))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -115,18 +116,11 @@ type Metrics map[string]float64
 // Sum adds up the series of a name whose labels include all those given, such as `scope="in_region"`.
 func (m Metrics) Sum(name string, labels ...string) float64 {
 	var sum float64
-series:
 	for series, value := range m {
 		base, has, _ := strings.Cut(series, "{")
-		if base != name {
-			continue
+		if base == name && !slices.ContainsFunc(labels, func(label string) bool { return !strings.Contains(has, label) }) {
+			sum += value
 		}
-		for _, label := range labels {
-			if !strings.Contains(has, label) {
-				continue series
-			}
-		}
-		sum += value
 	}
 	return sum
 }

@@ -38,10 +38,11 @@ func Load(path string) (History, error) {
 }
 
 // Read decodes a history in either form, which it tells apart by content.
-func Read(r io.Reader) (History, error) {
+func Read(r io.Reader) (h History, err error) {
 	in := bufio.NewReader(r)
 	if start, _ := in.Peek(len(magic)); string(start) == magic {
-		return readCompact(in)
+		err = Unpack(in, header, &h)
+		return h, err
 	}
 	return readJSON(in)
 }

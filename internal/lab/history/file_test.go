@@ -1,8 +1,8 @@
 package history
 
 import (
-	"bufio"
 	"bytes"
+	"encoding/gob"
 	"io"
 	"maps"
 	"os"
@@ -101,13 +101,14 @@ func FuzzRead(f *testing.F) {
 func FuzzBody(f *testing.F) {
 	z, _ := zstd.NewReader(nil)
 	defer z.Close()
-	body, err := z.DecodeAll(encoded(f, Write, twoMachines(4))[len(magic)+1:], nil)
+	body, err := z.DecodeAll(encoded(f, Write, twoMachines(4))[len(header):], nil)
 	if err != nil {
 		f.Fatal(err)
 	}
 	f.Add(body, true)
 	f.Fuzz(func(_ *testing.T, data []byte, unknownStart bool) {
-		if h, err := decodeBody(bufio.NewReader(bytes.NewReader(data)), formatVersion); err == nil {
+		var h History
+		if gob.NewDecoder(bytes.NewReader(data)).Decode(&h) == nil {
 			Check(h, Options{UnknownStart: unknownStart})
 		}
 	})

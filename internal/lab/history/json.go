@@ -18,7 +18,10 @@ import (
 // The JSON-lines form is for people and other programs; docs/histories.md
 // describes it.
 
-const maxLineBytes = 8 << 20
+const (
+	maxLineBytes = 8 << 20
+	maxClocks    = 1 << 16
+)
 
 // line is either a clock or an operation.
 type line struct {

@@ -8,6 +8,7 @@ package history
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"time"
 )
@@ -218,9 +219,7 @@ func Merge(parts ...History) History {
 			all.Ops = append(all.Ops, op)
 		}
 		all.Clocks = append(all.Clocks, part.clocks()...)
-		for object, name := range part.Names {
-			all.Names[object] = name
-		}
+		maps.Copy(all.Names, part.Names)
 	}
 	return all
 }

@@ -1,27 +1,21 @@
 package history
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
 
-const (
-	recorderStripes = 16
-	// Operations are kept in chunks so that recording never stalls a client
-	// while a huge slice is copied to grow it.
-	recorderChunk = 1024
-)
+// Operations are kept in chunks so that recording never stalls a client
+// while a huge slice is copied to grow it.
+const recorderChunk = 1024
 
 // Recorder collects operations from many goroutines, at 56 bytes each.
 type Recorder struct {
-	began   time.Time
-	stripes [recorderStripes]stripe
-}
+	began time.Time
 
-type stripe struct {
 	mu     sync.Mutex
 	chunks [][]Op
-	_      [32]byte // a cache line each
 }
 
 // NewRecorder returns an empty recorder.
@@ -39,29 +33,19 @@ func (r *Recorder) At(t time.Time) int64 { return r.began.UnixNano() + int64(t.S
 // Record adds a finished operation. A write that is abandoned must be recorded
 // too, as Unknown, or a read of its value will look invented.
 func (r *Recorder) Record(op Op) {
-	s := &r.stripes[op.Client%recorderStripes]
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.chunks) == 0 || len(s.chunks[len(s.chunks)-1]) == recorderChunk {
-		s.chunks = append(s.chunks, make([]Op, 0, recorderChunk))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.chunks) == 0 || len(r.chunks[len(r.chunks)-1]) == recorderChunk {
+		r.chunks = append(r.chunks, make([]Op, 0, recorderChunk))
 	}
-	last := &s.chunks[len(s.chunks)-1]
+	last := &r.chunks[len(r.chunks)-1]
 	*last = append(*last, op)
 }
 
 // History copies what has been recorded so far. Before merging it with other
 // machines' histories, set its Clocks to this machine's one Clock.
 func (r *Recorder) History() History {
-	var chunks [][]Op
-	for i := range r.stripes {
-		s := &r.stripes[i]
-		s.mu.Lock()
-		chunks = append(chunks, s.chunks...)
-		s.mu.Unlock()
-	}
-	ops := make([]Op, 0, len(chunks)*recorderChunk)
-	for _, chunk := range chunks {
-		ops = append(ops, chunk...)
-	}
-	return History{Ops: ops}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return History{Ops: slices.Concat(r.chunks...)}
 }

@@ -14,6 +14,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
@@ -117,23 +119,18 @@ func moves(clients []*client.Client) (n int) {
 
 // dial deals n clients to the regions in turn. They close when ctx ends.
 func dial(ctx context.Context, target string, n int) ([]*client.Client, error) {
-	clients, errs, slots := make([]*client.Client, n), make([]error, n), make(chan struct{}, 64)
-	var wg sync.WaitGroup
+	clients := make([]*client.Client, n)
+	var dials errgroup.Group
+	dials.SetLimit(64)
 	for i := range n {
-		slots <- struct{}{}
-		wg.Go(func() {
-			defer func() { <-slots }()
-			clients[i], errs[i] = client.Dial(ctx, target, client.WithRegion(regions[i%len(regions)]))
-			if errs[i] == nil {
+		dials.Go(func() (err error) {
+			if clients[i], err = client.Dial(ctx, target, client.WithRegion(regions[i%len(regions)])); err == nil {
 				context.AfterFunc(ctx, func() { clients[i].Close() })
 			}
+			return err
 		})
 	}
-	wg.Wait()
-	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
-		return nil, errs[i]
-	}
-	return clients, nil
+	return clients, dials.Wait()
 }
 
 // phase writes until Duration after from, and returns how many cores the servers used.

@@ -1,10 +1,7 @@
 package record
 
 import (
-	"bytes"
-	"compress/gzip"
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -16,29 +13,16 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/history"
 )
 
-// format changes whenever an older file would be misread.
-const format = "theseus bench record 3"
-
-// file keeps the histories in their own format, which is far more compact than gob.
-type file struct {
-	Format         string
-	Run            Run
-	Timed, Untimed []byte
-}
+// header changes whenever an older file would be misread.
+const header = "theseus bench record 4\n"
 
 // Save writes the run to path, which appears only once it is whole.
 func (r *Run) Save(path string) error {
-	var timed, untimed, out bytes.Buffer
-	if err := errors.Join(history.Write(&timed, r.Timed), history.Write(&untimed, r.Untimed)); err != nil {
+	f, err := os.Create(path + ".part")
+	if err != nil {
 		return err
 	}
-	f := file{Format: format, Run: *r, Timed: timed.Bytes(), Untimed: untimed.Bytes()}
-	f.Run.Timed, f.Run.Untimed = history.History{}, history.History{}
-	zip := gzip.NewWriter(&out)
-	if err := errors.Join(gob.NewEncoder(zip).Encode(f), zip.Close()); err != nil {
-		return err
-	}
-	if err := os.WriteFile(path+".part", out.Bytes(), 0o644); err != nil {
+	if err := errors.Join(history.Pack(f, header, r), f.Close()); err != nil {
 		return err
 	}
 	return os.Rename(path+".part", path)
@@ -51,8 +35,8 @@ func Open(ctx context.Context, source string) (*Run, error) {
 		return nil, err
 	}
 	defer in.Close()
-	run, err := decode(in)
-	if err != nil {
+	run := new(Run)
+	if err := history.Unpack(in, header, run); err != nil {
 		return nil, fmt.Errorf("%s is not a result of bench load or bench host: %w", source, err)
 	}
 	return run, nil
@@ -75,25 +59,6 @@ func open(ctx context.Context, source string) (io.ReadCloser, error) {
 		return nil, fmt.Errorf("%s: %s", source, response.Status)
 	}
 	return response.Body, nil
-}
-
-func decode(in io.Reader) (*Run, error) {
-	zip, err := gzip.NewReader(in)
-	if err != nil {
-		return nil, err
-	}
-	var f file
-	if err := gob.NewDecoder(zip).Decode(&f); err != nil {
-		return nil, err
-	}
-	if f.Format != format {
-		return nil, fmt.Errorf("its format is %q, not %q", f.Format, format)
-	}
-	if f.Run.Timed, err = history.Read(bytes.NewReader(f.Timed)); err != nil {
-		return nil, err
-	}
-	f.Run.Untimed, err = history.Read(bytes.NewReader(f.Untimed))
-	return &f.Run, err
 }
 
 // Merge joins the records of one run's machines.

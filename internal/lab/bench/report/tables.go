@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 )
@@ -189,12 +192,4 @@ func (v Verdict) String() string {
 	return "FAILED: " + checked
 }
 
-func size(bytes float64) string {
-	for _, unit := range []string{"B", "KB", "MB"} {
-		if bytes < 999.5 {
-			return fmt.Sprintf("%.3g %s", bytes, unit)
-		}
-		bytes /= 1000
-	}
-	return fmt.Sprintf("%.1f GB", bytes)
-}
+func size(bytes float64) string { return humanize.SIWithDigits(math.Round(bytes), 1, "B") }
