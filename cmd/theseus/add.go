@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/api"
 )
 
 func init() {
@@ -26,7 +27,7 @@ nothing is changed, if the value is not a number or the total would overflow.`,
 		Args:    operands(2, 2),
 	}
 	w.registerTTL(cmd.Flags())
-	r.verb(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		delta, err := strconv.ParseInt(args[1], 10, 64)
 		if err != nil {
 			return fmt.Errorf("a delta is a decimal 64-bit integer, not %.40q", args[1])
@@ -35,13 +36,11 @@ nothing is changed, if the value is not a number or the total would overflow.`,
 		if err != nil {
 			return err
 		}
-		ctx, cancel := r.limit(ctx)
-		defer cancel()
 		total, err := c.Add(ctx, args[0], delta, opts...)
 		if err != nil {
 			return err
 		}
-		return r.report(describeValue(args[0], client.Object{Value: strconv.AppendInt(nil, total, 10)}), "%d\n", total)
+		return r.report(api.Describe(args[0], nil).WithState(strconv.AppendInt(nil, total, 10), false), "%d\n", total)
 	})
 }
 

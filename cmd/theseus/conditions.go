@@ -56,9 +56,6 @@ func (r *remote) reportFailure(name string, err error) error {
 	if !ok {
 		return err
 	}
-	current := describeValue(name, failed.Current)
-	if !failed.Found {
-		current = objectJSON{Name: current.Name, Escaped: current.Escaped, Absent: true}
-	}
+	current := describe(name, failed.Current, !failed.Found)
 	return errors.Join(err, r.report(current, "%s%s", failed.Current.Value, lineEnd(failed.Current.Value)))
 }

@@ -21,18 +21,14 @@ condition fails, the object's current value is printed, and the exit status is 7
 		Args: operands(1, 1),
 	}
 	w.registerVersion(cmd.Flags())
-	r.verb(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		opts, err := w.options()
 		if err != nil {
 			return err
 		}
-		ctx, cancel := r.limit(ctx)
-		defer cancel()
 		if err := c.Delete(ctx, args[0], opts...); err != nil {
 			return r.reportFailure(args[0], err)
 		}
-		out := describeObject(args[0], client.Object{})
-		out.Absent = true
-		return r.report(out, "")
+		return r.report(describe(args[0], client.Object{}, true), "")
 	})
 }

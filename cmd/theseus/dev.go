@@ -17,9 +17,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/dev"
 )
 
-const (
-	devStartTimeout = time.Minute
-)
+const devStartTimeout = time.Minute
 
 func init() {
 	var opts cluster.Options

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/api"
 )
 
 func init() {
@@ -24,13 +25,11 @@ was not applied, and 4 if it may have been.`,
 		Args:    operands(2, 2),
 	}
 	w.registerVersion(cmd.Flags())
-	r.verb(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		opts, err := w.options()
 		if err != nil {
 			return err
 		}
-		ctx, cancel := r.limit(ctx)
-		defer cancel()
 		var version client.Version
 		if ttl, bad := time.ParseDuration(args[1]); bad == nil {
 			version, err = c.Expire(ctx, args[0], ttl, opts...)
@@ -42,6 +41,6 @@ was not applied, and 4 if it may have been.`,
 		if err != nil {
 			return r.reportFailure(args[0], err)
 		}
-		return r.report(describeObject(args[0], client.Object{Version: version}), "")
+		return r.report(api.Describe(args[0], version), "")
 	})
 }

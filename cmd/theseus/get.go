@@ -2,15 +2,13 @@ package main
 
 import (
 	"context"
-	"encoding/hex"
 	"fmt"
-	"net/url"
 	"os"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/api"
 )
 
 func init() {
@@ -29,9 +27,7 @@ The exit status is 2 if there is no such object, and 3 if the cluster can't answ
 		Args: operands(1, 1),
 	}
 	cmd.Flags().BoolVar(&place, "place", false, "print every object whose name starts with NAME, such as '{plaza}/'")
-	r.verb(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		ctx, cancel := r.limit(ctx)
-		defer cancel()
+	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if place {
 			return getPlace(ctx, &r, c, args[0])
 		}
@@ -39,7 +35,7 @@ The exit status is 2 if there is no such object, and 3 if the cluster can't answ
 		if err != nil {
 			return fmt.Errorf("%.80q: %w", args[0], err)
 		}
-		return r.report(describeValue(args[0], object), "%s%s", object.Value, lineEnd(object.Value))
+		return r.report(describe(args[0], object, false), "%s%s", object.Value, lineEnd(object.Value))
 	})
 }
 
@@ -51,35 +47,9 @@ func lineEnd(value []byte) string {
 	return ""
 }
 
-// objectJSON is how --json shows an object. A value that isn't UTF-8 is in base64,
-// and such a name is percent-encoded.
-type objectJSON struct {
-	Name    string  `json:"name,omitempty"`
-	Escaped string  `json:"escaped_name,omitempty"`
-	Version string  `json:"version,omitempty"`
-	Value   *string `json:"value,omitempty"`
-	Base64  []byte  `json:"value_base64,omitempty"`
-	TTL     int64   `json:"ttl_ms,omitempty"`
-	Absent  bool    `json:"absent,omitempty"`
-}
-
-func describeObject(name string, object client.Object) objectJSON {
-	out := objectJSON{Name: name, Version: hex.EncodeToString(object.Version)}
-	if !utf8.ValidString(name) {
-		out.Name, out.Escaped = "", url.PathEscape(name)
-	}
-	return out
-}
-
-// describeValue describes an object that was read, with its value even if that is empty.
-func describeValue(name string, object client.Object) objectJSON {
-	out := describeObject(name, object)
+func describe(name string, object client.Object, absent bool) api.ObjectJSON {
+	out := api.Describe(name, object.Version).WithState(object.Value, absent)
 	out.TTL = object.TTL().Milliseconds()
-	if utf8.Valid(object.Value) {
-		out.Value = new(string(object.Value))
-	} else {
-		out.Base64 = object.Value
-	}
 	return out
 }
 

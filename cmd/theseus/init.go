@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	r := remote{pinned: true}
+	r := remote{pinned: true, timeout: 20 * time.Second}
 	var opts client.InitOptions
 	cmd := &cobra.Command{
 		Use:   "init",
@@ -35,8 +35,7 @@ func init() {
 		return r.report(s, "Started cluster %s: %d servers, %d shards, %d copies of each object.\n",
 			s.Cluster, len(s.Servers), s.Shards, s.Replicas)
 	})
-	timeout := cmd.Flags().Lookup("timeout")
-	timeout.Usage, timeout.DefValue, r.timeout = "how long to wait for the servers to be up", "20s", 20*time.Second
+	cmd.Flags().Lookup("timeout").Usage = "how long to wait for the servers to be up"
 }
 
 // awaitFounders waits until enough servers are up and no more are turning up.

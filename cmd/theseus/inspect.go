@@ -14,13 +14,11 @@ import (
 
 func init() {
 	r := remote{pinned: true}
-	r.verb(&cobra.Command{
+	r.call(&cobra.Command{
 		Use:   "inspect NAME",
 		Short: "Show which servers hold an object, and what each has",
 		Args:  operands(1, 1),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
-		ctx, cancel := r.limit(ctx)
-		defer cancel()
 		in, err := c.Inspect(ctx, args[0])
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/api"
 )
 
 func init() {
@@ -28,7 +29,7 @@ This is no snapshot: a name that is written or deleted meanwhile may or may not 
 				return err
 			}
 			for _, name := range page.Names {
-				if err := r.report(describeObject(name, client.Object{}), "%s\n", name); err != nil {
+				if err := r.report(api.Describe(name, nil), "%s\n", name); err != nil {
 					return err
 				}
 			}

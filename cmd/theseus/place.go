@@ -39,9 +39,8 @@ func watchPlace(ctx context.Context, r *remote, c *client.Client, prefix string,
 
 // printChange prints a name, a tab and a value. A deletion has no tab.
 func printChange(r *remote, change client.Change) error {
-	described := describeValue(change.Name, change.Object)
+	described := describe(change.Name, change.Object, change.Absent)
 	if change.Absent {
-		described.Value, described.Absent = nil, true
 		return r.report(described, "%s (absent)\n", change.Name)
 	}
 	return r.report(described, "%s\t%s\n", change.Name, bytes.TrimSuffix(change.Value, []byte("\n")))

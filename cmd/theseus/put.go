@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/api"
 )
 
 func init() {
@@ -45,7 +46,7 @@ condition fails, the object's current value is printed, and the exit status is 7
 		if err != nil {
 			return r.reportFailure(args[0], err)
 		}
-		return r.report(describeObject(args[0], client.Object{Version: version}), "")
+		return r.report(api.Describe(args[0], version), "")
 	})
 }
 

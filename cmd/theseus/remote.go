@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -43,11 +44,13 @@ type remote struct {
 	pinned bool
 }
 
+type action func(ctx context.Context, c *client.Client, args []string) error
+
 // verb registers cmd, to be run with a connected client. The context ends on a signal.
-func (r *remote) verb(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) {
+func (r *remote) verb(cmd *cobra.Command, run action) {
 	f := cmd.Flags()
 	f.StringVar(&r.addr, "addr", defaultAddress, "servers' --listen addresses (HOST:PORT,...), a DNS name for them, file:PATH or a URL")
-	f.DurationVar(&r.timeout, "timeout", 5*time.Second, "how long to wait for each answer")
+	f.DurationVar(&r.timeout, "timeout", cmp.Or(r.timeout, 5*time.Second), "how long to wait for each answer")
 	r.login.register(f)
 	f.BoolVar(&r.json, "json", false, "print JSON")
 	if !r.pinned {
@@ -65,6 +68,15 @@ func (r *remote) verb(cmd *cobra.Command, run func(ctx context.Context, c *clien
 		return withAdvice(run(ctx, c, args))
 	}
 	root.AddCommand(cmd)
+}
+
+// call registers a verb that makes one call, which --timeout bounds.
+func (r *remote) call(cmd *cobra.Command, run action) {
+	r.verb(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		ctx, cancel := r.limit(ctx)
+		defer cancel()
+		return run(ctx, c, args)
+	})
 }
 
 func (r *remote) dial(ctx context.Context) (*client.Client, error) {

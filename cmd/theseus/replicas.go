@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	var r remote
+	r := remote{timeout: 20 * time.Second}
 	cmd := &cobra.Command{
 		Use:   "replicas N",
 		Short: "Change the number of copies of each object, to 3 or 5",
@@ -21,21 +21,17 @@ durable. The servers then add or drop copies in the background, which 'theseus s
 follows. Five copies need five servers, and 1.7 times the disk of three.`,
 		Args: operands(1, 1),
 	}
-	r.verb(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		replicas, err := strconv.Atoi(args[0])
 		if err != nil {
 			return fmt.Errorf("%w: an object has 3 or 5 copies, not %q", client.ErrInvalid, args[0])
 		}
-		limited, cancel := r.limit(ctx)
-		defer cancel()
-		if err := c.SetReplicas(limited, replicas); err != nil {
+		if err := c.SetReplicas(ctx, replicas); err != nil {
 			return err
 		}
 		return r.report(map[string]int{"replicas": replicas},
 			"The cluster now keeps %d copies of each object. 'theseus status' says when it has settled.\n", replicas)
 	})
-	timeout := cmd.Flags().Lookup("timeout")
-	timeout.DefValue, r.timeout = "20s", 20*time.Second
 }
 
 // replicasAdvice is empty unless the deaths that the server has seen call for five copies.

@@ -11,6 +11,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/client"
@@ -209,12 +211,7 @@ func movement(s client.Status) string {
 
 func seconds(s float64) string { return (time.Duration(math.Round(s)) * time.Second).String() }
 
-func count(n int, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return fmt.Sprint(n, " ", noun)
-}
+func count(n int, noun string) string { return english.Plural(n, noun, "") }
 
 // stopped is true of a restarting server that is down too, as it may never come back.
 func stopped(s client.ServerStatus) bool { return s.Address == "" }
@@ -228,13 +225,4 @@ func shardList(shards []int) string {
 	return fmt.Sprintf("%s (%s)", count(len(shards), "shard"), list)
 }
 
-func byteSize(n int64) string {
-	if n < 1000 {
-		return fmt.Sprintf("%d B", n)
-	}
-	size, unit := float64(n)/1000, 0
-	for ; size >= 1000; unit++ {
-		size /= 1000
-	}
-	return fmt.Sprintf("%.1f %cB", size, "kMGTPE"[unit])
-}
+func byteSize(n int64) string { return humanize.SIWithDigits(float64(n), 1, "B") }

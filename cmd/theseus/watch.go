@@ -55,9 +55,5 @@ func printEvent(r *remote, name string, event client.Event) error {
 		fmt.Fprintln(os.Stderr, "(absent)")
 		return nil
 	}
-	described := describeValue(name, event.Object)
-	if event.Absent {
-		described.Value, described.Absent = nil, true
-	}
-	return r.report(described, "%s\n", bytes.TrimSuffix(event.Value, []byte("\n")))
+	return r.report(describe(name, event.Object, event.Absent), "%s\n", bytes.TrimSuffix(event.Value, []byte("\n")))
 }

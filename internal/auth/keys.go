@@ -9,6 +9,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"math/big"
 	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -40,12 +41,7 @@ func (k *Keys) Revision() int64 { return RevisionOf(k.certificate.Leaf) }
 
 // RevisionOf reads the part of a serial number above its 64 random bits.
 func RevisionOf(server *x509.Certificate) int64 {
-	serial := server.SerialNumber.Bytes()
-	var revision int64
-	for _, b := range serial[:max(0, len(serial)-8)] {
-		revision = revision<<8 | int64(b)
-	}
-	return revision
+	return new(big.Int).Rsh(server.SerialNumber, 64).Int64()
 }
 
 // Expires is when the certificate does.

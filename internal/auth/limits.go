@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -53,23 +54,14 @@ func (l *Limits) byName() map[string]*int {
 
 // filled replaces the limits that a token leaves out by their defaults.
 func (l Limits) filled(admin bool) Limits {
-	or := func(given, standard int) int {
-		switch {
-		case given > 0:
-			return given
-		case admin:
-			return math.MaxInt
+	standard := DefaultLimits.byName()
+	for name, limit := range l.byName() {
+		if !admin {
+			*limit = cmp.Or(*limit, *standard[name])
 		}
-		return standard
+		*limit = cmp.Or(*limit, math.MaxInt)
 	}
-	d := DefaultLimits
-	return Limits{
-		Connections: or(l.Connections, d.Connections), Watches: or(l.Watches, d.Watches),
-		Requests: or(l.Requests, d.Requests), Lists: or(l.Lists, d.Lists), Bytes: or(l.Bytes, d.Bytes),
-		WatchedBytes:      or(l.WatchedBytes, d.WatchedBytes),
-		RequestsPerSecond: or(l.RequestsPerSecond, d.RequestsPerSecond), BytesPerSecond: or(l.BytesPerSecond, d.BytesPerSecond),
-		ValueBytes: or(l.ValueBytes, d.ValueBytes), NewNamesPerSecond: or(l.NewNamesPerSecond, math.MaxInt),
-	}
+	return l
 }
 
 // usage is what one subject has on this server.
@@ -102,14 +94,22 @@ func (u *usage) give(count *int, n int) {
 	*count -= n
 }
 
-func (u *usage) mayRenew(now time.Time) bool {
+// spend charges one of u's meters, unless that is exhausted.
+func (u *usage) spend(m *meter, now time.Time, n, perSecond int) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.renewalRate.exhausted(now) {
+	if m.exhausted(now) {
 		return false
 	}
-	u.renewalRate.charge(now, 1, renewalsPerSecond)
+	m.charge(now, n, perSecond)
 	return true
+}
+
+// charge is spend for work that has been done already.
+func (u *usage) charge(m *meter, n, perSecond int) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	m.charge(time.Now(), n, perSecond)
 }
 
 // idle reports whether forgetting u would gain its subject nothing.

@@ -35,15 +35,12 @@ func (p *Pass) mayBeNew(name string) bool {
 
 // noteName remembers a name, or refuses it if it is one new name too many.
 func (p *Pass) noteName(name string, isNew bool) error {
-	u, limit, now := p.usage, p.limits().NewNamesPerSecond, time.Now()
+	u, limit := p.usage, p.limits().NewNamesPerSecond
+	if isNew && !u.spend(&u.nameRate, time.Now(), 1, limit) {
+		return p.gate.over(limit, "new names a second")
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if isNew {
-		if u.nameRate.exhausted(now) {
-			return p.gate.over(limit, "new names a second")
-		}
-		u.nameRate.charge(now, 1, limit)
-	}
 	if u.knownNames == nil || len(u.knownNames) >= maxKnownNames {
 		u.knownNames = map[uint64]struct{}{}
 	}

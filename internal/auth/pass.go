@@ -31,7 +31,7 @@ func (p *Pass) Renew(token string) error {
 	if p == nil {
 		return nil
 	}
-	if !p.usage.mayRenew(time.Now()) {
+	if !p.usage.spend(&p.usage.renewalRate, time.Now(), 1, renewalsPerSecond) {
 		return p.gate.over(renewalsPerSecond, "new tokens a second")
 	}
 	v, err := p.gate.check(token)
@@ -125,13 +125,9 @@ func (p *Pass) end(bytes int) {
 }
 
 func (p *Pass) chargeBytes(bytes int) {
-	if bytes == 0 {
-		return
+	if bytes > 0 {
+		p.usage.charge(&p.usage.byteRate, bytes, p.limits().BytesPerSecond)
 	}
-	u := p.usage
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.byteRate.charge(time.Now(), bytes, p.limits().BytesPerSecond)
 }
 
 // KeepAlive counts an HTTP connection that stays open between requests, until release is

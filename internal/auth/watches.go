@@ -51,13 +51,9 @@ func (p *Pass) Deliver(name string, bytes int) error {
 	if err := p.permit(now, Read, name); err != nil {
 		return err
 	}
-	u, limit := p.usage, p.limits().BytesPerSecond
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.byteRate.exhausted(now) {
+	if limit := p.limits().BytesPerSecond; !p.usage.spend(&p.usage.byteRate, now, bytes, limit) {
 		return p.gate.over(limit, "bytes a second")
 	}
-	u.byteRate.charge(now, bytes, limit)
 	return nil
 }
 
@@ -66,11 +62,8 @@ func (p *Pass) MayList() error {
 	if p == nil {
 		return nil
 	}
-	u := p.usage
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.listRate.exhausted(time.Now()) {
-		return p.gate.over(p.limits().RequestsPerSecond, "requests a second, counting the shards and names of its listings")
+	if limit := p.limits().RequestsPerSecond; !p.usage.spend(&p.usage.listRate, time.Now(), 0, limit) {
+		return p.gate.over(limit, "requests a second, counting the shards and names of its listings")
 	}
 	return nil
 }
@@ -79,11 +72,7 @@ func (p *Pass) MayList() error {
 // afterwards, and can be seconds' worth. So listings have a meter of their own, and their
 // debt holds up only further listings.
 func (p *Pass) ChargeListing(requests int) {
-	if p == nil {
-		return
+	if p != nil {
+		p.usage.charge(&p.usage.listRate, requests, p.limits().RequestsPerSecond)
 	}
-	u := p.usage
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.listRate.charge(time.Now(), requests, p.limits().RequestsPerSecond)
 }

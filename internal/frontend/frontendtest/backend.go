@@ -145,12 +145,7 @@ func (s *Server) Do(req api.Request, done func(api.Result)) {
 		(*hook)(req, done)
 		return
 	}
-	s.cluster.Store.Do(req, done)
-}
-
-// List implements api.Objects.
-func (s *Server) List(ctx context.Context, prefix, cursor string, limit int) (api.Page, error) {
-	return s.cluster.Store.List(ctx, prefix, cursor, limit)
+	s.Store.Do(req, done)
 }
 
 func (s *Server) Clock() uint64            { return s.Time.Load() }

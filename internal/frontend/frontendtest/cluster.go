@@ -42,6 +42,7 @@ func NewCluster(t testing.TB) *Cluster {
 // Server is an api.Backend with a native frontend.
 type Server struct {
 	api.Member
+	*Store
 	Frontend *native.Frontend
 	Unready  atomic.Bool
 	Slow     atomic.Bool
@@ -64,7 +65,7 @@ func (c *Cluster) AddAt(region, address string) *Server {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	s := &Server{cluster: c, listener: listener, leaving: make(chan struct{})}
+	s := &Server{Store: c.Store, cluster: c, listener: listener, leaving: make(chan struct{})}
 	s.Member = api.Member{ID: rand.Text(), Region: region, Address: listener.Addr().String()}
 	l, err := loop.New()
 	if err != nil {

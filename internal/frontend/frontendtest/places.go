@@ -41,13 +41,3 @@ func (s *Store) since(prefix string, writes uint64) (api.Hints, <-chan struct{})
 	}
 	return hints, s.written
 }
-
-// Index implements api.Places.
-func (s *Server) Index(prefix, after string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
-	s.cluster.Store.Index(prefix, after, known, timeout, done)
-}
-
-// Follow implements api.Places.
-func (s *Server) Follow(prefix string, cursor api.Cursor, timeout time.Duration, done func(api.Hints)) {
-	s.cluster.Store.Follow(prefix, cursor, timeout, done)
-}

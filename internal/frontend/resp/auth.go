@@ -50,11 +50,11 @@ func (s *session) parse(in []byte) (args [][]byte, rest []byte, err error) {
 func (s *session) auth(args [][]byte) {
 	switch {
 	case s.frontend.gate == nil:
-		s.refuse("AUTH called without any password configured")
+		s.fail(invalid("AUTH called without any password configured"))
 	case len(args) != 1 && len(args) != 2:
-		s.refuse("wrong number of arguments for 'auth' command")
+		s.fail(invalid("wrong number of arguments for 'auth' command"))
 	case s.present(string(args[len(args)-1])):
-		s.ok()
+		s.reply(okay)
 	}
 }
 

@@ -90,7 +90,7 @@ func (s *session) execute(name string, args [][]byte) {
 	s.unflushed = true
 	switch {
 	case name == "QUIT":
-		s.ok()
+		s.reply(okay)
 		s.quit = true
 	case name == "POST" || name == "HOST:":
 		// A web page can make a browser send this, with commands in the body.
@@ -114,11 +114,11 @@ func (s *session) execute(name string, args [][]byte) {
 	case name == "SCAN":
 		s.reply(s.scan(args))
 	case name == "KEYS":
-		s.refuse("KEYS is not supported: its reply has no bound; use SCAN")
+		s.fail(invalid("KEYS is not supported: its reply has no bound; use SCAN"))
 	case name == "PUBLISH":
-		s.refuse("PUBLISH is not supported: write a key, and subscribe to %sKEY", keyspace)
+		s.fail(invalid("PUBLISH is not supported: write a key, and subscribe to %sKEY", keyspace))
 	case slices.Contains(notAtomic, name):
-		s.refuse("%s is not supported: Theseus is atomic for one key at a time, and runs no scripts", name)
+		s.fail(invalid("%s is not supported: Theseus is atomic for one key at a time, and runs no scripts", name))
 	default:
 		s.handshake(name, args)
 	}
@@ -132,8 +132,8 @@ func (s *session) execute(name string, args [][]byte) {
 func (s *session) refuseTransaction(name string) {
 	s.inMulti = name != "EXEC" && name != "DISCARD"
 	if name == "DISCARD" {
-		s.ok()
+		s.reply(okay)
 		return
 	}
-	s.refuse("MULTI is not supported: Theseus can't make it atomic; nothing up to EXEC or DISCARD is applied")
+	s.fail(invalid("MULTI is not supported: Theseus can't make it atomic; nothing up to EXEC or DISCARD is applied"))
 }

@@ -29,9 +29,9 @@ func (s *session) handshake(name string, args [][]byte) {
 	case name == "HELLO":
 		s.hello(first, args)
 	case name == "SELECT" && first == "0", name == "CLIENT" && (first == "SETNAME" || first == "SETINFO"):
-		s.ok()
+		s.reply(okay)
 	case name == "SELECT":
-		s.refuse("Theseus has only database 0")
+		s.fail(invalid("Theseus has only database 0"))
 	case name == "AUTH":
 		s.auth(args)
 	case name == "COMMAND":
@@ -46,9 +46,9 @@ func (s *session) handshake(name string, args [][]byte) {
 			s.pairs()
 		}
 	case name == "CONFIG" && first == "SET" && len(args) == 3 && strings.EqualFold(string(args[1]), notifications):
-		s.ok()
+		s.reply(okay)
 	default:
-		s.refuse("unknown command '%.40s'; Theseus has Redis's commands for strings, counters and expiry", name)
+		s.fail(invalid("unknown command '%.40s'; Theseus has Redis's commands for strings, counters and expiry", name))
 	}
 }
 

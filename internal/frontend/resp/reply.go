@@ -90,12 +90,6 @@ func (s *session) fail(err error) {
 	s.out = redcon.AppendError(s.out, word+" "+strings.TrimPrefix(err.Error(), kind.Error()+": "))
 }
 
-func (s *session) refuse(format string, args ...any) {
-	s.out = redcon.AppendError(s.out, "ERR "+fmt.Sprintf(format, args...))
-}
-
-func (s *session) ok() { s.out = redcon.AppendOK(s.out) }
-
 func (s *session) null() {
 	if s.resp3 {
 		s.out = append(s.out, "_\r\n"...)

@@ -232,6 +232,6 @@ func (s *session) whileListening(name string, args [][]byte) {
 	case name == "PING" && len(args) == 1:
 		s.reply(push{"pong", args[0]})
 	default:
-		s.refuse("Can't execute '%.40s': only (P)SUBSCRIBE / (P)UNSUBSCRIBE / PING / AUTH / QUIT are allowed in this context", strings.ToLower(name))
+		s.fail(invalid("Can't execute '%.40s': only (P)SUBSCRIBE / (P)UNSUBSCRIBE / PING / AUTH / QUIT are allowed in this context", strings.ToLower(name)))
 	}
 }

@@ -1,16 +1,13 @@
 package web
 
 import (
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
@@ -31,29 +28,9 @@ func wantsEvents(r *http.Request) bool {
 		(strings.HasPrefix(r.URL.Path, objectsPath) || strings.HasPrefix(r.URL.Path, placesPath))
 }
 
-// objectJSON is a state of an object. A JSON string can hold only Unicode, so a value
-// that isn't UTF-8 is in base64, and such a name is percent-encoded.
-type objectJSON struct {
-	Name    string  `json:"name,omitempty"`
-	Escaped string  `json:"escaped_name,omitempty"`
-	Version string  `json:"version,omitempty"`
-	Value   *string `json:"value,omitempty"`
-	Base64  []byte  `json:"value_base64,omitempty"`
-	Absent  bool    `json:"absent,omitempty"`
-}
-
 // appendObject adds an entry in JSON, which has no line breaks.
 func appendObject(to []byte, e watch.Entry) []byte {
-	o := objectJSON{Name: e.Name, Version: hex.EncodeToString(e.Version), Absent: e.Deleted}
-	if !utf8.ValidString(e.Name) {
-		o.Name, o.Escaped = "", url.PathEscape(e.Name)
-	}
-	if !utf8.Valid(e.Value) {
-		o.Base64 = e.Value
-	} else if !e.Deleted {
-		o.Value = new(string(e.Value))
-	}
-	encoded, _ := json.Marshal(o) // strings and bytes can't fail
+	encoded, _ := json.Marshal(api.Describe(e.Name, e.Version).WithState(e.Value, e.Deleted)) // strings and bytes can't fail
 	return append(to, encoded...)
 }
 

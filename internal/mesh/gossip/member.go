@@ -24,15 +24,8 @@ const (
 )
 
 func (s State) String() string {
-	switch s {
-	case Waiting:
-		return "waiting"
-	case Live:
-		return "live"
-	case Leaving:
-		return "leaving"
-	case Restarting:
-		return "restarting"
+	if s <= Restarting {
+		return [...]string{"waiting", "live", "leaving", "restarting"}[s]
 	}
 	return fmt.Sprintf("state-%d", uint8(s))
 }
