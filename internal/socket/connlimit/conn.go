@@ -170,12 +170,9 @@ func (c *Conn) release(latest state) (released bool) {
 		c.state = closed
 		return true
 	case c.state == handshaking:
-		l.garbage.add(handshakeGarbage + garbagePerByte*int(c.read.Load()))
 		if left := grace - time.Since(c.granted); left > 0 {
 			l.penalize(left)
 		}
-	default:
-		l.garbage.add(waitingGarbage)
 	}
 	if latest != closed {
 		l.stats.Dropped++

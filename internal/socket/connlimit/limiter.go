@@ -102,7 +102,6 @@ type Limiter struct {
 	news    wait.Signal // tells dispatch that a connection was queued or a slot freed
 	poller  *poller     // nil unless secured
 	accepts *rate.Limiter
-	garbage garbage
 
 	mu          sync.Mutex
 	waiting     [classes]list.List // silent and queued connections, oldest first
