@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, what was chosen, and what failed.
 "The starting design" is the plan that the project began from; [architecture](../docs/architecture.md) describes what was built.
-Run logs are in [results](../results/README.md). Older entries may use names that the code has since dropped; the [glossary](../docs/glossary.md#former-names) translates them.
+Run logs are in [results](../results/README.md). Older entries may use names that the code has since dropped. The glossary at 417efe0 translates them.
 
 | the protocol | |
 | --- | --- |

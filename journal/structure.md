@@ -5,7 +5,7 @@ Standard ideas went by private names, so that a search for fsync, bootstrap or a
 
 **What was done.** The design was kept, and only rearranged. The folders now show the layers (540a564), and `Node` was split into parts that own
 their state (ffa4c8b). After both, seeds 1 to 400 replayed exactly as at 4d7cf3e, apart from one renamed word.
-The [glossary](../docs/glossary.md#former-names) lists the renamed words.
+The glossary at 417efe0 lists the renamed words.
 
 ## A first reading
 

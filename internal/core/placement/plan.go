@@ -26,7 +26,7 @@ type Move struct {
 	// leaving run out of notice first.
 	Doomed bool
 	// Narrowing says that the move only makes the replica sets fewer. That can go on
-	// for a long time after an upgrade, and nothing need wait for it.
+	// for a long time after the cluster has grown, and nothing need wait for it.
 	Narrowing bool
 	// Relief says that Out is a stand-in, which need not copy the shard if In does.
 	Relief bool
