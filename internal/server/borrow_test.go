@@ -71,7 +71,7 @@ func TestNobodyIsGivenAReleasedBuffer(t *testing.T) {
 			defer conn.Close()
 			conn.SetDeadline(time.Now().Add(time.Minute))
 			conn.Write([]byte{frame.Magic})
-			in, greeting := frame.NewReader(conn, 4096, 0), frame.NewBatch(false)
+			in, greeting := frame.NewReader(conn, 4096), frame.NewBatch(false)
 			greeting.Add(&pb.Request{Id: 1, Op: pb.Op_OP_HELLO, Hello: &pb.Hello{Version: frame.Version}}, nil)
 			greeting.Send(conn)
 			for sent, received := 0, 0; received < 8*len(values); {

@@ -94,7 +94,7 @@ type frames struct {
 }
 
 func (s site) frames(conn net.Conn) *frames {
-	return &frames{Conn: conn, s: s, in: frame.NewReader(conn, 4096, 0)}
+	return &frames{Conn: conn, s: s, in: frame.NewReader(conn, 4096)}
 }
 
 func hello(token string) *pb.Request {

@@ -26,7 +26,7 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 			},
 		} {
 			read := func(stream []byte) error {
-				r := NewReader(replay{from: bytes.NewReader(stream)}, 64, 0)
+				r := NewReader(replay{from: bytes.NewReader(stream)}, 64)
 				r.RequireChecksums()
 				if _, err := r.Next(); err != nil {
 					return err

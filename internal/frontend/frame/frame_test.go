@@ -25,7 +25,7 @@ func FuzzResponse(f *testing.F) {
 	batch.Send(&stream)
 	f.Add(stream.Bytes())
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		r := NewReader(replay{from: bytes.NewReader(stream)}, 64, 0)
+		r := NewReader(replay{from: bytes.NewReader(stream)}, 64)
 		for i := 0; ; i++ {
 			if _, err := r.Next(); err != nil {
 				return

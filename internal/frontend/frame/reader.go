@@ -7,8 +7,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"net"
-	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
@@ -29,22 +27,16 @@ var ErrMalformed = fmt.Errorf("%w: malformed frame", api.ErrInvalid)
 // Reader reads frames, for a goroutine that may block. Call Next, then one of Request and Response.
 type Reader struct {
 	Decoder
-	conn    net.Conn
-	buf     *bufio.Reader
-	timeout time.Duration
-	size    int
+	buf  *bufio.Reader
+	size int
 }
 
-// NewReader returns a Reader that waits at most timeout for each frame. A zero timeout is for ever.
-func NewReader(conn net.Conn, bufferSize int, timeout time.Duration) *Reader {
-	return &Reader{conn: conn, buf: bufio.NewReaderSize(conn, bufferSize), timeout: timeout}
+func NewReader(in io.Reader, bufferSize int) *Reader {
+	return &Reader{buf: bufio.NewReaderSize(in, bufferSize)}
 }
 
 // Next waits for a frame to start and returns its size.
 func (r *Reader) Next() (int, error) {
-	if r.timeout > 0 {
-		r.conn.SetReadDeadline(time.Now().Add(r.timeout))
-	}
 	for header := headerSize; ; {
 		b, err := r.buf.Peek(header)
 		if err != nil {

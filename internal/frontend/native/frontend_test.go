@@ -49,7 +49,7 @@ func connect(t testing.TB, s *frontendtest.Server) *raw {
 	t.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(time.Minute))
 	conn.Write([]byte{frame.Magic})
-	return &raw{conn, t, frame.NewReader(conn, 4096, 0)}
+	return &raw{conn, t, frame.NewReader(conn, 4096)}
 }
 
 func greeted(t testing.TB, s *frontendtest.Server) *raw {

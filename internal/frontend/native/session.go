@@ -69,7 +69,7 @@ func newSession(d *Frontend, conn net.Conn) *session {
 
 // open takes the hello, which costs a check of a signature, and only then gives the connection to the loop.
 func (s *session) open(conn net.Conn) {
-	in := frame.NewReader(conn, helloBuffer, 0)
+	in := frame.NewReader(conn, helloBuffer)
 	silent := time.AfterFunc(frontend.Timeout, s.conn.Close)
 	err := s.greet(conn, in)
 	if silent.Stop(); err != nil {
