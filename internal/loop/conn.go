@@ -46,20 +46,15 @@ type transport interface {
 	close()
 }
 
-// scratch is what one goroutine reuses from one connection to the next, so that an idle one holds no buffer.
-type scratch struct {
-	bytes  []byte
-	pieces [][]byte
-}
-
 // Conn is a connection that a loop serves. Its exported methods are safe for concurrent use, and never block.
 type Conn struct {
-	loop    *Loop
-	conn    net.Conn
-	share   int
-	dirty   atomic.Bool // it is in the loop's list, or has not been started
-	pauses  atomic.Int32
-	stalled atomic.Bool
+	loop     *Loop
+	conn     net.Conn
+	share    int
+	dirty    atomic.Bool // it is in the loop's list, or has not been started
+	pauses   atomic.Int32
+	stalled  atomic.Bool
+	writable atomic.Bool // the transport has said so since the last flush
 
 	mu      sync.Mutex
 	out     queue
@@ -78,6 +73,7 @@ type Conn struct {
 	readErr     error
 	inputEnded  bool
 
+	// A helper may be writing these while the loop runs, so only flush and flushed touch them.
 	taken, sent int64 // bytes given to the transport, and by the transport to the socket
 	blocked     bool  // the transport is not writable
 	moreOut     bool
@@ -202,7 +198,7 @@ func (c *Conn) noteReadable() {
 }
 
 func (c *Conn) noteWritable() {
-	c.blocked = false
+	c.writable.Store(true)
 	c.Wake()
 }
 
@@ -251,6 +247,7 @@ func (c *Conn) awaitInput() {
 func (c *Conn) flush(s *scratch) {
 	c.dirty.Store(false)
 	c.moreOut, c.dueAt = false, 0
+	c.blocked = !c.writable.Swap(false) && c.blocked
 	if c.transport == nil || c.blocked || c.stalled.Load() || c.sent < c.taken && !c.write(nil, s) {
 		return
 	}

@@ -8,7 +8,7 @@
 //  4. It writes to each socket once, with all that the turn has queued for that socket.
 //
 // While it is busy it starts a turn at most every turnGap, so that each turn has more to do.
-// When turns take longer than that, other cores share steps 1 and 4, which include TLS.
+// When turns take longer than that, helpers on other cores share step 1 and take over step 4. Those include TLS.
 //
 // Handlers and posted functions run on the loop's goroutine, one at a time, and must not block.
 // journal/event-loop.md has the measurements.
@@ -18,7 +18,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -51,13 +50,13 @@ type Loop struct {
 	closing bool
 
 	// The rest belongs to the loop's goroutine.
-	conns      map[*Conn]struct{}
-	peers      []*Conn // those of conns that are other servers'
-	ready      []*Conn // may have input
-	delayed    []*Conn // have output that is not yet due
-	spareConns []*Conn
-	sparePosts []func()
-	scratches  []*scratch // one for each goroutine that may read or write
+	conns            map[*Conn]struct{}
+	peers            []*Conn // those of conns that are other servers'
+	ready            []*Conn // may have input
+	delayed          []*Conn // have output that is not yet due
+	reading, writing batch
+	sparePosts       []func()
+	maxHelpers       int
 
 	began, ended time.Duration // the last turn
 	hurried      bool          // the last turn left work undone
@@ -72,9 +71,7 @@ type Loop struct {
 func New() (*Loop, error) {
 	l := &Loop{epoch: time.Now().Add(-time.Second), done: make(chan struct{}), conns: map[*Conn]struct{}{}}
 	// One processor is left for the goroutines that are not the loop's.
-	for range max(1, min(runtime.GOMAXPROCS(0)-1, runtime.NumCPU())) {
-		l.scratches = append(l.scratches, new(scratch))
-	}
+	l.maxHelpers = max(0, min(runtime.GOMAXPROCS(0)-1, runtime.NumCPU())-1)
 	var err error
 	l.poller, err = newPoller(l)
 	return l, err
@@ -155,6 +152,7 @@ func (l *Loop) run() {
 		next = min(next, l.send())
 		l.measure(rested)
 	}
+	l.finishWriting()
 	for c := range l.conns {
 		c.drop(ErrClosed)
 	}
@@ -192,13 +190,9 @@ func (l *Loop) await(deadline time.Duration) (rested time.Duration) {
 
 func (l *Loop) receive() {
 	conns := l.ready
-	l.ready, l.events = l.spareConns, l.events+len(conns)
-	l.transfer(conns, (*Conn).read)
-	for _, c := range conns {
-		c.deliver(max(1, framesPerTurn/len(conns)))
-	}
-	clear(conns)
-	l.spareConns = conns[:0]
+	l.ready, l.events = l.reading.conns, l.events+len(conns)
+	l.reading.start(conns, (*Conn).read, l.helpers(conns))
+	l.reading.finish(func(c *Conn) { c.deliver(max(1, framesPerTurn/len(conns))) })
 }
 
 func (l *Loop) runPosted() (closing bool) {
@@ -215,8 +209,9 @@ func (l *Loop) runPosted() (closing bool) {
 	return closing
 }
 
-// send writes what is due, and returns when more will be.
+// send writes what is due, and returns when more will be. Helpers go on writing during the next turn.
 func (l *Loop) send() (next time.Duration) {
+	l.finishWriting()
 	now := l.Now()
 	l.delayed = slices.DeleteFunc(l.delayed, func(c *Conn) bool {
 		if c.isDelayed = c.dueAt > now; !c.isDelayed {
@@ -227,14 +222,13 @@ func (l *Loop) send() (next time.Duration) {
 	})
 	l.mu.Lock()
 	conns := l.dirty
-	l.dirty = l.spareConns
+	l.dirty = l.writing.conns
 	l.mu.Unlock()
-	l.transfer(conns, (*Conn).flush)
-	for _, c := range conns {
-		c.flushed()
+	if l.writing.start(conns, (*Conn).flush, l.helpers(conns)) {
+		l.hurried = true
+		return now
 	}
-	clear(conns)
-	l.spareConns = conns[:0]
+	l.finishWriting()
 	next = now + time.Hour
 	for _, c := range l.delayed {
 		next = min(next, c.dueAt)
@@ -242,30 +236,14 @@ func (l *Loop) send() (next time.Duration) {
 	return next
 }
 
-// transfer reads or writes each of conns. That touches nothing but the connection, so
-// a loop that can't keep up has other goroutines take a part.
-func (l *Loop) transfer(conns []*Conn, io func(*Conn, *scratch)) {
-	workers := min(len(l.scratches), len(conns)/2)
-	if workers < 2 || l.wait < turnGap {
-		for _, c := range conns {
-			io(c, l.scratches[0])
-		}
-		return
+func (l *Loop) finishWriting() { l.writing.finish((*Conn).flushed) }
+
+// helpers is how many goroutines should read or write conns beside the loop. It is none while the loop keeps up.
+func (l *Loop) helpers(conns []*Conn) int {
+	if l.wait < turnGap {
+		return 0
 	}
-	var taken atomic.Int32
-	var left sync.WaitGroup
-	left.Add(len(conns))
-	work := func(s *scratch) {
-		for i := int(taken.Add(1)); i <= len(conns); i = int(taken.Add(1)) {
-			io(conns[i-1], s)
-			left.Done()
-		}
-	}
-	for _, s := range l.scratches[1:workers] {
-		go work(s)
-	}
-	work(l.scratches[0])
-	left.Wait() // for the connections, not for a goroutine that has yet to find a core
+	return min(l.maxHelpers, len(conns)/2)
 }
 
 func (l *Loop) measure(rested time.Duration) {

@@ -97,7 +97,7 @@ func eachRig(t *testing.T, test func(*testing.T, rig)) {
 					l.poller.close()
 					l.poller = newIdler(l)
 				}
-				l.scratches = append(l.scratches, new(scratch), new(scratch))
+				l.maxHelpers = 2
 				l.Start(nil)
 				t.Cleanup(l.Close)
 				test(t, rig{l, t, secure})

@@ -62,9 +62,9 @@ type stream struct {
 	notified atomic.Bool
 	closed   chan struct{}
 
-	// These belong to the loop.
-	reading, writing bool
-	writeErr         error
+	reading  bool
+	writing  atomic.Bool
+	writeErr error // set before writing is cleared
 }
 
 func newStream(c *Conn) *stream {
@@ -120,20 +120,21 @@ func (t *stream) read(in []byte, _ *scratch) ([]byte, bool, error) {
 
 func (t *stream) write(pieces [][]byte, _ *scratch) (bool, error) {
 	if len(pieces) == 0 {
-		return !t.writing && t.writeErr == nil, t.writeErr
+		if t.writing.Load() {
+			return false, nil
+		}
+		return t.writeErr == nil, t.writeErr
 	}
 	var b []byte
 	for _, piece := range pieces {
 		b = append(bufpool.Grow(b, len(piece)), piece...)
 	}
-	t.writing = true
+	t.writing.Store(true)
 	go func() {
-		_, err := t.c.conn.Write(b)
+		_, t.writeErr = t.c.conn.Write(b)
 		bufpool.Put(b)
-		t.c.loop.Post(func() {
-			t.writing, t.writeErr = false, err
-			t.c.noteWritable()
-		})
+		t.writing.Store(false)
+		t.c.noteWritable()
 	}()
 	return false, nil
 }
