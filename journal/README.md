@@ -36,6 +36,7 @@ Run logs are in [results](../results/README.md). Older entries may use names tha
 | [spare-connections](spare-connections.md) | TCP's window, which made re-replication slow |
 | [collector](collector.md) | what a slow request waits for on two cores |
 | [cpu](cpu.md) | wake-ups, the value cache, and what wasn't built |
+| [event-loop](event-loop.md) | one loop in batched turns; how it waits; what it costs a large machine |
 | [tail](tail.md) | CPU and the tail with TLS; who owns a value's buffer; the cache's policy |
 | [pacing](pacing.md) | how fast to copy |
 | [late-drains](late-drains.md) | why drains of five copies missed their notice |
