@@ -90,8 +90,6 @@ func (s *Server) turn() time.Duration {
 	s.node.Tick()
 	s.loadWanted()
 	s.publishState()
-	busy, _ := s.loop.Utilization()
-	s.limiter.SetBusy(busy)
 	if next := s.node.NextTick(); next <= s.now {
 		s.tickAt = s.now
 	} else if next = max(next, s.now+tickGap); next+tickGap < s.tickAt || s.tickAt <= s.now {

@@ -16,7 +16,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/loop"
 	"github.com/theseus-mem/theseus/internal/mesh"
 	"github.com/theseus-mem/theseus/internal/mesh/gossip"
-	"github.com/theseus-mem/theseus/internal/socket/connlimit"
 	"github.com/theseus-mem/theseus/internal/store"
 	"github.com/theseus-mem/theseus/internal/store/votefile"
 	"github.com/theseus-mem/theseus/internal/tick"
@@ -43,7 +42,6 @@ type Server struct {
 	frontends    *frontends
 	keys         *auth.Keyring
 	gate         *auth.Gate
-	limiter      *connlimit.Limiter
 	engine
 	loads, bulkLoads chan func()
 
@@ -62,7 +60,7 @@ type Server struct {
 
 func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Server, err error) {
 	s := &Server{
-		limiter: socks.limiter, keys: socks.keys, gate: auth.NewGate(socks.keys),
+		keys: socks.keys, gate: auth.NewGate(socks.keys),
 		cfg: cfg, asked: asked, leaving: make(chan struct{}), trafficCollector: newTrafficCollector(),
 		restartAsked: make(chan struct{}, 1),
 		loads:        make(chan func(), loadQueue), bulkLoads: make(chan func(), loadQueue),

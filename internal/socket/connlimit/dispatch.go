@@ -1,7 +1,6 @@
 package connlimit
 
 import (
-	"math"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,7 +23,6 @@ func (l *Limiter) dispatch() {
 			default: // nobody is accepting on that port, which must not hold up the others
 				granted.evict()
 			}
-			handshakes.SetLimit(rate.Limit(l.handshakeRate()))
 			_ = handshakes.Wait(l.life) // fails only once closed
 			continue
 		case overdue != nil && evictions.Allow():
@@ -37,15 +35,6 @@ func (l *Limiter) dispatch() {
 		case <-time.After(pause):
 		}
 	}
-}
-
-// SetBusy tells the Limiter what share of its time the server spends on established connections.
-func (l *Limiter) SetBusy(share float64) { l.busy.Store(math.Float64bits(share)) }
-
-// handshakeRate falls once the server is half busy. It never reaches zero, since peers need handshakes too.
-func (l *Limiter) handshakeRate() float64 {
-	idle := 1 - math.Float64frombits(l.busy.Load())
-	return float64(handshakesPerSecond*cores) * min(max(2*idle, leastHandshakeShare), 1)
 }
 
 // grant gives a free slot to the next connection of the lowest class that has credit. If it

@@ -29,7 +29,6 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -65,7 +64,6 @@ const (
 	// These rates, for each core and all ports together, leave most of the CPU to clients that are already connected.
 	acceptsPerSecond    = 4000
 	handshakesPerSecond = 1000
-	leastHandshakeShare = 0.25 // of that rate, on a server that is busy
 
 	// maxReserve is the descriptors that are kept for the store and for peers, if that
 	// is no more than half of them. The store opens about 1,300 files at most.
