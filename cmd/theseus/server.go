@@ -79,6 +79,7 @@ func (s *serverFlags) run(cmd *cobra.Command, _ []string) (err error) {
 	}
 	cfg.NamesBytes = int64(s.namesMB) << 20
 	cfg.Restart = onRestartSignal()
+	preferHugePages()
 	// The event loop keeps its processor while it rests, so the other goroutines get one more.
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 	ctx, drain := onSignals(cmd.Context())

@@ -138,6 +138,7 @@ func (l *Loop) Utilization() (share float64, wait time.Duration) { return l.shar
 func (l *Loop) run() {
 	defer close(l.done)
 	defer l.poller.close()
+	defer l.setBusy(false)
 	var next time.Duration
 	for closing := false; !closing; {
 		rested := l.await(next)
@@ -253,7 +254,18 @@ func (l *Loop) measure(rested time.Duration) {
 	l.share += weight * (worked/elapsed - l.share)
 	l.wait += time.Duration(weight * (deaf*deaf/elapsed/2 - float64(l.wait)))
 	if l.ended = now; now >= l.windowEnd {
-		l.busy = l.events >= busyEvents && now < l.windowEnd+busyWindow
+		l.setBusy(l.events >= busyEvents && now < l.windowEnd+busyWindow)
 		l.windowEnd, l.events = now+busyWindow, 0
 	}
+}
+
+// setBusy keeps a busy loop on one thread. Otherwise Go moves it, away from
+// its processor's caches, every time that it preempts it.
+func (l *Loop) setBusy(busy bool) {
+	if busy && !l.busy {
+		runtime.LockOSThread()
+	} else if l.busy && !busy {
+		runtime.UnlockOSThread()
+	}
+	l.busy = busy
 }
