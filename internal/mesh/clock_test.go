@@ -166,7 +166,7 @@ func (h *handLink) tick(now, arrival time.Duration, to *handLink) {
 func (h *handLink) read(t *testing.T, now time.Duration) {
 	h.readAt, h.l.p.lanes[LaneTag].usedAt = now, now // in use, so that pongs are held for the next tick
 	for in := h.arriving[now]; len(in) > 0; {
-		kind, payload, size, err := frame.Parse(in)
+		kind, payload, size, err := frame.Checked.Parse(in)
 		if err := cmp.Or(err, h.control(kind, payload)); err != nil {
 			t.Fatal(err)
 		}

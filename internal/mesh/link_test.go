@@ -194,14 +194,14 @@ func TestStrangersAtThePort(t *testing.T) {
 
 	var stranger quorum.ServerID
 	conn, _ := impersonate(t, a, func(g *greeting) { stranger = g.Hello.ID })
-	conn.Write(frame.Append(nil, kindData, numbered(0)))
+	conn.Write(frame.Checked.Append(nil, kindData, numbered(0)))
 	expectSequence(t, a, 1)
 	if !a.Send(stranger, LaneTag, nil, nil) {
 		t.Error("cannot answer a server that gossip does not know")
 	}
-	damaged := frame.Append(nil, kindData, numbered(1))
+	damaged := frame.Checked.Append(nil, kindData, numbered(1))
 	damaged[len(damaged)-1] ^= 4
-	conn.Write(frame.Append(damaged, kindData, numbered(2)))
+	conn.Write(frame.Checked.Append(damaged, kindData, numbered(2)))
 	eventually(t, "the damaged link goes", func() bool { return a.Stats().Links == 0 })
 	expectSequence(t, a, 1)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/mesh/frame"
 	"github.com/theseus-mem/theseus/internal/mesh/gossip"
 	"github.com/theseus-mem/theseus/internal/mesh/netem"
 )
@@ -23,6 +24,7 @@ type Mesh struct {
 	cfg     Config
 	log     *slog.Logger
 	address string
+	format  frame.Format
 	network *netem.Network
 	gossip  *gossip.Gossip
 	clock   clock
@@ -57,7 +59,7 @@ func New(cfg Config) (*Mesh, error) {
 		return nil, fmt.Errorf("advertised address: %w", err)
 	}
 	m := &Mesh{
-		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), address: address, network: netem.New(cfg.Self.Region, cfg.Emulate),
+		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), address: address, format: frame.Checked, network: netem.New(cfg.Self.Region, cfg.Emulate),
 		regions: map[string]*region{}, membersChanged: newSignal(), changed: newSignal(),
 	}
 	m.ticker.timer = time.NewTimer(restTick)
@@ -65,6 +67,7 @@ func New(cfg Config) (*Mesh, error) {
 	m.cluster.Store(cfg.Self.Cluster)
 	m.clock.init(m.wallOffset, time.Duration(cfg.NotBefore)*time.Microsecond-m.now())
 	if cfg.Keys != nil {
+		m.format = frame.UnderTLS
 		cfg.Packets = cfg.Keys.SecureGossip(cfg.Packets)
 	}
 	self := cfg.Self.member()

@@ -28,7 +28,7 @@ func (r *receiver) Receive(in []byte) (consumed int) {
 		return len(in)
 	}
 	for r.paused = false; !r.paused; {
-		kind, payload, size, err := frame.Parse(in[consumed:])
+		kind, payload, size, err := r.m.format.Parse(in[consumed:])
 		switch consumed += size; {
 		case err != nil:
 		case size == 0:

@@ -17,9 +17,9 @@ func (l *link) enqueue(kind frame.Kind, head, body []byte) {
 	var stamp []byte
 	if progress := m.cfg.Handler.Progress(); progress != l.stamped {
 		l.stamped = progress
-		stamp = frame.Append(l.stamp[:0], kindProgress, binary.BigEndian.AppendUint64(l.number[:0], progress))
+		stamp = m.format.Append(l.stamp[:0], kindProgress, binary.BigEndian.AppendUint64(l.number[:0], progress))
 	}
-	frame.PutHeader(l.header[:], kind, head, body)
+	m.format.PutHeader(l.header[:], kind, head, body)
 	_ = l.conn.WriteAfter(l.path.Draw()+m.network.Lateness(), stamp, l.header[:], head, body) // a closed link loses frames
 	size := len(stamp) + frame.HeaderSize + len(head) + len(body)
 	l.written += int64(size)

@@ -97,8 +97,12 @@ func (c *Conn) WriteBuffers(pieces ...[]byte) error {
 	for _, piece := range pieces {
 		size += len(piece)
 	}
-	sealed, err := c.Seal(bufpool.Get(size + (1+size/recordBytes)*recordOverhead)[:0], pieces)
-	if c.broken = err; err == nil {
+	c.socket.gather(bufpool.Get(size + (1+size/recordBytes)*recordOverhead)[:0])
+	record := bufpool.Get(recordBytes)[:0]
+	c.broken = c.pack(pieces, record)
+	bufpool.Put(record)
+	sealed := c.socket.take()
+	if c.broken == nil {
 		_, c.broken = c.socket.Conn.Write(sealed)
 	}
 	bufpool.Put(sealed)
@@ -128,17 +132,18 @@ func (c *Conn) Open(plain, sealed []byte) ([]byte, error) {
 	}
 }
 
-// Seal appends to sealed the bytes that the socket must be given for pieces. It is for one goroutine at a time.
-func (c *Conn) Seal(sealed []byte, pieces [][]byte) ([]byte, error) {
+// Seal appends to sealed the bytes that the socket must be given for pieces, each of which
+// starts a record. It is for one goroutine at a time.
+func (c *Conn) Seal(sealed []byte, pieces [][]byte) (_ []byte, err error) {
 	c.socket.gather(sealed)
-	record := bufpool.Get(recordBytes)[:0]
-	err := c.seal(pieces, record)
-	bufpool.Put(record)
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		_, err = c.Conn.Write(pieces[i])
+	}
 	return c.socket.take(), err
 }
 
-// seal packs pieces into full records, since each costs 22 bytes.
-func (c *Conn) seal(pieces [][]byte, record []byte) (err error) {
+// pack seals pieces in full records, since each costs 22 bytes.
+func (c *Conn) pack(pieces [][]byte, record []byte) (err error) {
 	for i, piece := range pieces {
 		for len(piece) > 0 && err == nil {
 			n := min(len(piece), recordBytes-len(record))

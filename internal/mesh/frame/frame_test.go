@@ -7,11 +7,11 @@ import (
 )
 
 func TestEveryFlippedBitIsCaught(t *testing.T) {
-	good := Append(nil, 3, []byte("a payload"))
+	good := Checked.Append(nil, 3, []byte("a payload"))
 	for bit := range 8 * len(good) {
 		bad := bytes.Clone(good)
 		bad[bit/8] ^= 1 << (bit % 8)
-		if _, _, _, err := Parse(bad); !errors.Is(err, ErrDamaged) {
+		if _, _, _, err := Checked.Parse(bad); !errors.Is(err, ErrDamaged) {
 			t.Errorf("bit %d: %v", bit, err)
 		}
 	}
@@ -19,9 +19,9 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 
 // Whatever decodes must encode to the same bytes.
 func FuzzParse(f *testing.F) {
-	f.Add(Append(Append(nil, 0, nil), 1, make([]byte, 300)))
+	f.Add(Checked.Append(Checked.Append(nil, 0, nil), 1, make([]byte, 300)))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if kind, payload, size, _ := Parse(b); size > 0 && !bytes.Equal(b[:size], Append(nil, kind, payload)) {
+		if kind, payload, size, _ := Checked.Parse(b); size > 0 && !bytes.Equal(b[:size], Checked.Append(nil, kind, payload)) {
 			t.Fatal("decoded what was not there")
 		}
 	})
@@ -32,14 +32,14 @@ func FuzzAFrameParsesOnceItIsWhole(f *testing.F) {
 	f.Add([]byte{}, []byte{}, uint8(2))
 	f.Fuzz(func(t *testing.T, head, body []byte, k uint8) {
 		header := make([]byte, HeaderSize)
-		PutHeader(header, Kind(k), head, body)
+		Checked.PutHeader(header, Kind(k), head, body)
 		wire := bytes.Join([][]byte{header, head, body}, nil)
 		for n := range wire {
-			if _, _, size, err := Parse(wire[:n]); size != 0 || err != nil {
+			if _, _, size, err := Checked.Parse(wire[:n]); size != 0 || err != nil {
 				t.Fatalf("%d of %d bytes gave %d, %v", n, len(wire), size, err)
 			}
 		}
-		kind, payload, size, err := Parse(append(wire, 0))
+		kind, payload, size, err := Checked.Parse(append(wire, 0))
 		if err != nil || kind != Kind(k) || size != len(wire) || string(payload) != string(head)+string(body) {
 			t.Fatalf("kind %d, %d bytes, %v", kind, len(payload), err)
 		}
