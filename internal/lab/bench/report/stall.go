@@ -38,7 +38,7 @@ func longestStall(run *record.Run) (longest Stall) {
 			shift += int64(run.Timed.Clocks[op.Clock].Offset)
 		}
 		key := subject{op.Object, op.Kind == history.Add || op.Kind == history.Swap}
-		byObject[key] = append(byObject[key], attempt{op.Start + shift, op.End + shift, op.Outcome == history.OK || op.Outcome == history.Conflict})
+		byObject[key] = append(byObject[key], attempt{op.Start + shift, op.End + shift, op.Outcome != history.Unavailable && op.Outcome != history.Unknown})
 	}
 	for key, attempts := range byObject {
 		from, to := stallOf(attempts)
