@@ -16,7 +16,7 @@ import (
 // than stopping. This file decides which step it is at. Gossip tells the coordinators,
 // which do the refusing (node/capacity.go). journal/full-servers.md has the reasons.
 
-// DefaultNamesMB is room for about 1.4 million names of 20 bytes, or 170,000 of 1 KB.
+// DefaultNamesMB is room for about 1.3 million names of 20 bytes, or 120,000 of 1 KB.
 const DefaultNamesMB = 384
 
 // These are percentages of the point at which growth is refused. A flag is cleared only

@@ -7,8 +7,8 @@ const (
 	// refuses writes long before that (see Space), so only another program can cause it.
 	minFreeBytes = 24 << 20
 
-	// nameOverhead is the memory that a name costs besides its text. The server keeps two
-	// tables of names, the store's and the node's, so the text counts twice.
+	// nameOverhead is the memory that a name costs besides its text. The store has a table
+	// of names, and the node a table and a sorted index, so the text counts three times.
 	nameOverhead = 256
 )
 

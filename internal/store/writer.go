@@ -174,7 +174,7 @@ func (w *writer) encode(at position) []byte {
 func (s *Store) publish() {
 	x := s.index
 	s.liveBytes.Store(x.valueBytes)
-	s.nameBytes.Store(x.objects*nameOverhead + 2*x.nameBytes)
+	s.nameBytes.Store(x.objects*nameOverhead + 3*x.nameBytes)
 	s.checkpointBytes.Store(x.checkpointBytes())
 	s.progress.Store(x.end.progress)
 }

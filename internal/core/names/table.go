@@ -91,7 +91,8 @@ func (t *Table[V]) Delete(name string) (old V) {
 	}
 	delete(p.rows, h)
 	t.count--
-	if p.dead += len(name); p.dead > len(p.text)/2 {
+	// The parts wait for between a third and two thirds to be dead, so that they don't all compact at once.
+	if p.dead += len(name); p.dead > len(p.text)*(len(t.parts)+int(h%uint64(len(t.parts))))/(3*len(t.parts)) {
 		p.compact()
 	}
 	return r.value

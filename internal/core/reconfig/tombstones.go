@@ -199,9 +199,13 @@ func (s *Shard) forgetNextPage(b *tombstoneGC) {
 		return
 	}
 	s.beginGCStep(b)
-	s.tellAll(b.config.Members, &Message{Kind: Forget, Entries: b.pages[0]})
-	b.pages = b.pages[1:]
-	s.inTurn(s.host.Limits().GCBatch, func() { s.forgetNextPage(b) })
+	page := b.pages[0]
+	page = page[:min(len(page), 1+s.host.Limits().GCBatch/4)] // dropping a tombstone costs more than finding it
+	if b.pages[0] = b.pages[0][len(page):]; len(b.pages[0]) == 0 {
+		b.pages = b.pages[1:]
+	}
+	s.tellAll(b.config.Members, &Message{Kind: Forget, Entries: page})
+	s.inTurn(len(page), func() { s.forgetNextPage(b) })
 }
 
 // inTurn goes through a page of names as background work.

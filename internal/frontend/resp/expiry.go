@@ -10,7 +10,7 @@ import (
 // timeUnit is how a command gives a time.
 type timeUnit struct {
 	millis   int64 // in one unit
-	absolute bool  // since 1970, by this server's clock
+	absolute bool  // since 1970
 }
 
 var expiryOptions = map[string]timeUnit{"EX": {1000, false}, "PX": {1, false}, "EXAT": {1000, true}, "PXAT": {1, true}}
@@ -24,37 +24,38 @@ func unitOf(command string) timeUnit {
 	return u
 }
 
-// origin is now, in the milliseconds that the unit's times are counted in.
-func (u timeUnit) origin() int64 {
+// origin is now, in the milliseconds that the unit's times are counted in. A date goes by the
+// earlier of this machine's clock and the cluster's, so that neither can make it pass too soon.
+func (u timeUnit) origin(c *call) int64 {
 	if u.absolute {
-		return time.Now().UnixMilli()
+		return min(time.Now().UnixMilli(), int64(c.session.frontend.backend.Clock()/1000))
 	}
 	return 0
 }
 
 // parse returns a time to live, which is negative if the time has passed, and never zero.
-func (u timeUnit) parse(command string, arg []byte) (time.Duration, error) {
+func (u timeUnit) parse(c *call, arg []byte) (time.Duration, error) {
 	n, ok := integer(arg)
 	if !ok {
 		return 0, errNotInteger
 	}
-	millis, origin := n*u.millis, u.origin()
+	millis, origin := n*u.millis, u.origin(c)
 	switch {
 	case millis/u.millis != n:
-		return 0, badExpiry(command)
+		return 0, badExpiry(c.name)
 	case millis <= origin:
 		return -1, nil
 	case millis-origin > api.MaxTTL.Milliseconds():
-		return 0, badExpiry(command)
+		return 0, badExpiry(c.name)
 	}
 	return time.Duration(millis-origin) * time.Millisecond, nil
 }
 
-func (u timeUnit) parsePositive(command string, arg []byte) (time.Duration, error) {
+func (u timeUnit) parsePositive(c *call, arg []byte) (time.Duration, error) {
 	if n, ok := integer(arg); ok && n <= 0 {
-		return 0, badExpiry(command)
+		return 0, badExpiry(c.name)
 	}
-	return u.parse(command, arg)
+	return u.parse(c, arg)
 }
 
 func badExpiry(command string) error {
@@ -85,7 +86,7 @@ func expire(c *call) any {
 			return invalid("Unsupported option %.40s", arg)
 		}
 	}
-	ttl, err := unitOf(c.name).parse(c.name, c.args[1])
+	ttl, err := unitOf(c.name).parse(c, c.args[1])
 	switch {
 	case nx && (xx || gt || lt):
 		return invalid("NX and XX, GT or LT options at the same time are not compatible")
@@ -122,7 +123,7 @@ func getEX(c *call) any {
 	word := strings.ToUpper(string(c.args[1]))
 	if unit, ok := expiryOptions[word]; ok && len(c.args) == 3 {
 		var err error
-		if ttl, err = unit.parsePositive(c.name, c.args[2]); err != nil {
+		if ttl, err = unit.parsePositive(c, c.args[2]); err != nil {
 			return err
 		}
 	} else if word != "PERSIST" || len(c.args) != 2 {
@@ -146,6 +147,6 @@ func ttl(c *call) any {
 		case o.ttl == 0:
 			return -1
 		}
-		return (u.origin() + o.ttl.Milliseconds() + u.millis/2) / u.millis
+		return (u.origin(c) + o.ttl.Milliseconds() + u.millis/2) / u.millis
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 )
@@ -88,4 +89,17 @@ func TestADelOfSomeKeysIsUnknown(t *testing.T) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
+}
+
+func TestADateDoesNotPassSoonerAtAServerWhoseClockIsFast(t *testing.T) {
+	f := start(t)
+	now := time.Now().Add(-time.Hour) // by the cluster's clock
+	f.server.Time.Store(uint64(now.UnixMicro()))
+	f.server.Intercept(func(req api.Request, done func(api.Result)) {
+		if req.Op != api.Put || req.TTL < time.Minute-time.Second || req.TTL > time.Minute {
+			t.Errorf("a key that has a minute left gets operation %d, with %v to live", req.Op, req.TTL)
+		}
+		f.Store.Do(req, done)
+	})
+	f.goRedis(t, 2).Do(t.Context(), "SET", "x", "1", "EXAT", now.Unix()+60)
 }

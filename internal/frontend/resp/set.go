@@ -20,7 +20,7 @@ type setOptions struct {
 	ttl       time.Duration // negative if the time has passed
 }
 
-func parseSetOptions(args [][]byte) (o setOptions, err error) {
+func parseSetOptions(c *call, args [][]byte) (o setOptions, err error) {
 	for ; len(args) > 0; args = args[1:] {
 		word := strings.ToUpper(string(args[0]))
 		unit, isExpiry := expiryOptions[word]
@@ -36,7 +36,7 @@ func parseSetOptions(args [][]byte) (o setOptions, err error) {
 			o.keepTTL = true
 		case isExpiry && o.ttl == 0 && !o.keepTTL && len(args) > 1:
 			args = args[1:]
-			if o.ttl, err = unit.parsePositive("SET", args[0]); err != nil {
+			if o.ttl, err = unit.parsePositive(c, args[0]); err != nil {
 				return o, err
 			}
 		default:
@@ -70,7 +70,7 @@ func (o setOptions) request(value []byte) *api.Request {
 }
 
 func set(c *call) any {
-	o, err := parseSetOptions(c.args[2:])
+	o, err := parseSetOptions(c, c.args[2:])
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func setNX(c *call) any {
 }
 
 func setEX(c *call) any {
-	ttl, err := unitOf(c.name).parsePositive(c.name, c.args[1])
+	ttl, err := unitOf(c.name).parsePositive(c, c.args[1])
 	if err != nil {
 		return err
 	}
