@@ -62,6 +62,8 @@ func (w *world) forge(d dice, p *process) {
 	switch args.IntN(8) {
 	case 0:
 		req.Value = register.Value{Deleted: true}
+	case 4:
+		req.Attempt.TTL = oneOf(args, ms, time.Second, api.MaxTTL)
 	case 1, 2, 3:
 		req.Op, req.Update = node.Update, &update.Update{
 			Action: oneOf(args, update.Put, update.Delete, update.Add, update.Add, update.SetExpiry), Value: req.Value,
