@@ -123,7 +123,7 @@ func drawMix(d dice) mix {
 		m.Faults = append(m.Faults, f.weight*oneOf(d, 0, 0, 1, 3))
 	}
 	m.Retrying, m.TagRange = oneOf[perMille](d, 0, 0, 300, 1000), oneOf(d, m.Latency, 4*m.Latency, 600*ms)
-	m.LoneDamage = oneOf[perMille](d, 0, 0, 0, 0, 0, 0, 30, 200)
+	m.LoneDamage = oneOf[perMille](d, 0, 0, 0, 0, 0, 200, 30, 200)
 	m.KeptVotes = oneOf(d, 0, 0, 12, 10_000)
 	m.Limits.OutcomeWindow, m.Limits.OutcomePage = oneOf(d, 200*ms, 1000*ms, 5000*ms), oneOf(d, 2, 6, 128)
 	m.shrinkLimits(d, oneOf[perMille](d, 0, 0, 0, 0, 0, 0, 300, 1000))
