@@ -84,13 +84,14 @@ func (l *load) offer(ctx context.Context) {
 	}
 }
 
-// passThrough makes names that soon go, and that must leave nothing behind.
+// passThrough makes names that soon go, and that must leave nothing behind. They share a few places, since
+// a shard keeps its tombstones until it has enough. Spread over all shards they would mount up for an hour.
 func (l *load) passThrough(ctx context.Context) {
 	for i := 0; *passing > 0 && wait.Sleep(ctx, time.Second/time.Duration(*passing)); i++ {
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, opTimeout)
 			defer cancel()
-			db, name := l.clients[i%len(l.clients)], fmt.Sprint("passing/", i)
+			db, name := l.clients[i%len(l.clients)], fmt.Sprintf("{passing%d}/%d", i%4, i)
 			db.Put(ctx, name, []byte("x"), client.TTL(time.Second))
 			if i%2 == 0 {
 				db.Delete(ctx, name)
