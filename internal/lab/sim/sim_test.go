@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"runtime/debug"
+	"slices"
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
@@ -46,19 +47,19 @@ func wantedMarks() []string {
 	return marks
 }
 
+// TestSeeds runs 5,000 seeds. With -short it stops early, once every mark has been reached.
 func TestSeeds(t *testing.T) {
-	seeds := 5000
-	if testing.Short() {
-		seeds = 500
-	}
-	s := Soak(1, seeds, 3, func(Summary) {})
-	for _, f := range s.Failures {
-		t.Errorf("%v\n\tgo run ./internal/lab/sim/soak -replay %d", f.Err, f.Seed)
-	}
-	for _, mark := range wantedMarks() {
-		if s.Marks[mark] == 0 && !t.Failed() {
-			t.Errorf("no seed reached %q", mark)
+	const batch, seeds = 500, 5000
+	missing := wantedMarks()
+	for first := 1; first <= seeds && !t.Failed() && (len(missing) > 0 || !testing.Short()); first += batch {
+		s := Soak(uint64(first), batch, 3, func(Summary) {})
+		for _, f := range s.Failures {
+			t.Errorf("%v\n\tgo run ./internal/lab/sim/soak -replay %d", f.Err, f.Seed)
 		}
+		missing = slices.DeleteFunc(missing, func(mark string) bool { return s.Marks[mark] > 0 })
+	}
+	if len(missing) > 0 && !t.Failed() {
+		t.Errorf("no seed reached %q", missing)
 	}
 }
 
