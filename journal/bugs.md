@@ -679,7 +679,14 @@ No message changes, and an empty disk is covered too. The alternative was for th
 
 **Found** by `TestSleepersCatchUpInOneJump -full`, which failed two runs of four while four suites shared eight cores. On a quiet machine it took 0.7 s of the 3 s allowed.
 
-**Not fixed.** The client starts another dial every 200 ms until one answers (`stagger` in `client/dial.go`), so a starved machine gets more dials just when each is slow. That is the probable cause, and it is not proven.
+**Not fixed.** We blamed the client, which started another dial every 200 ms. It backs off now, and that was no cure. The table has one run each of a shortened form of the test, with all servers and 3,000 clients on the given cores.
+Waking them simply takes more CPU than a few cores have in 3 s, so the test needs the 16 cores that `./test.sh long` asks for.
+
+| cores | `417efe0`: all served in; first reads that failed; dials each | with the back-off |
+| --- | --- | --- |
+| 2 | 10.8 s; 2,981 | 5.3 s; 2,554 |
+| 3 | 4.0 s; 1,021; 9.1 | 5.4 s; 2,330; 7.9 |
+| 22, shared with other work | 1.9 s; none | 1.5 s; none |
 
 ## A client could crash a majority with two attempts at one put
 
