@@ -16,7 +16,7 @@ We keep Pebble's `vfs` package, for its crashable file system and its injection 
 
 ## Decisions
 
-- **A commit is one frame:** a header, the values, and the changes to the index. That is one write and one sync. The header's checksum leaves the values out, so a damaged value costs no tag.
+- **A commit is one frame:** a header, the values, and the changes to the index. That is one sync, and one write for each 2 MB. The header's checksum leaves the values out, so a damaged value costs no tag.
 - **Checkpoints, rather than Bitcask's hint files.** With hints, a removal must stay in the log until every older put has gone. With a checkpoint, the cleaner needs only to move values.
   It is fuzzy, so no commit waits for it. Its two copies add about a sixteenth to what is written.
 - **A frame begins with a random marker.** Segments are reused, so beyond the end of the log lie old values, which clients chose. Without the marker, one could pass for a commit.

@@ -48,9 +48,15 @@ func beginFrame(b []byte) []byte { return append(b, make([]byte, frameHeaderSize
 // seal fills in the header of b, which is one whole frame.
 func (f frame) seal(b []byte, bodySize int) {
 	body, changes := b[frameHeaderSize:][:bodySize], b[frameHeaderSize+bodySize:]
-	h := be.AppendUint64(be.AppendUint32(be.AppendUint64(b[:0], f.marker), f.owner), f.progress)
-	h = be.AppendUint32(be.AppendUint32(be.AppendUint32(h, uint32(len(body))), uint32(len(changes))), checksum(body))
-	be.PutUint32(b[len(h):], crc32.Update(checksum(h), castagnoli, changes))
+	f.bodySum, f.changes = checksum(body), changes
+	f.appendHeader(b[:0], bodySize)
+}
+
+// appendHeader needs only the body's size and its sum.
+func (f frame) appendHeader(b []byte, bodySize int) []byte {
+	b = be.AppendUint64(be.AppendUint32(be.AppendUint64(b, f.marker), f.owner), f.progress)
+	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(b, uint32(bodySize)), uint32(len(f.changes))), f.bodySum)
+	return be.AppendUint32(b, crc32.Update(checksum(b), castagnoli, f.changes))
 }
 
 func (f frame) size() int         { return frameHeaderSize + len(f.body) + len(f.changes) }

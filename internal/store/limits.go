@@ -13,7 +13,8 @@ const (
 
 const (
 	pageSize      = 4 << 10
-	maxKeptBuffer = 16 << 20
+	writeBytes    = 2 << 20 // a larger commit takes several writes
+	maxKeptBuffer = 4 << 20
 
 	// changeOverhead is what a queued change counts for besides its name and value.
 	changeOverhead = 128

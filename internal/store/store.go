@@ -1,7 +1,7 @@
 // Package store keeps one server's objects, records and identity on disk.
 //
 // It is a log with an index in memory, as in Bitcask. Changes are queued (queue.go), and one goroutine
-// appends them to the log in groups, with one write and one fsync for each (writer.go). The changes between
+// appends them to the log in groups, with one fsync for each (writer.go). The changes between
 // two calls of Flush always share a commit, and a commit is atomic. The index (index.go) has each object's
 // head: its tag, its checksum and the place of its value. So a read is one system call (read.go).
 //

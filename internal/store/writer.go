@@ -1,6 +1,9 @@
 package store
 
 import (
+	"bufio"
+	"hash/crc32"
+	"io"
 	"slices"
 	"time"
 
@@ -14,10 +17,11 @@ type writer struct {
 	unchecked int // bytes committed since free space was looked at
 
 	// These are kept only to be used again.
-	queued []change
-	batch  []*change
-	later  map[object]struct{}
-	buffer []byte
+	queued  []change
+	batch   []*change
+	later   map[object]struct{}
+	changes []byte
+	out     *bufio.Writer
 }
 
 // moves is some values that the cleaner has read, to be written again. Each has the head that it was read with.
@@ -29,7 +33,7 @@ type moves struct {
 // write is the writer goroutine. It ends at Close or at the first failure.
 func (s *Store) write() {
 	s.index.RLock()
-	w := writer{Store: s, segment: s.index.segments[s.index.end.segment], later: map[object]struct{}{}}
+	w := writer{Store: s, segment: s.index.segments[s.index.end.segment], later: map[object]struct{}{}, out: bufio.NewWriterSize(nil, writeBytes)}
 	s.index.RUnlock()
 	for stopping := false; !stopping; {
 		var m moves
@@ -62,10 +66,8 @@ func (w *writer) commitQueued(moved []change) {
 	}
 	var bytes int64
 	for i := range w.queued {
-		c := &w.queued[i]
-		if bytes += c.bytes(); c.kind == putObject {
-			bufpool.Put(c.data)
-		}
+		bytes += w.queued[i].bytes()
+		bufpool.Put(w.queued[i].value())
 	}
 	clear(w.queued)
 	w.queue.bytes.Add(-bytes)
@@ -114,19 +116,23 @@ func (w *writer) commit() (err error) {
 		end.place = place{segment: w.segment.number}
 	}
 	end.progress++
-	b := w.encode(end)
-	size := len(b)
+	f, bodySize := w.encode(end)
+	size := frameHeaderSize + bodySize + len(f.changes)
 	// Writing only a part of a page would make the kernel read the rest from the disk first.
-	b = append(b, make([]byte, -(int(end.offset)+size)&(pageSize-1))...)
-	if w.buffer = b[:0]; cap(b) > maxKeptBuffer {
-		w.buffer = nil
-	}
+	padding := -(int(end.offset) + size) & (pageSize - 1)
 	if w.unchecked += size; w.unchecked >= spaceCheckBytes {
 		w.unchecked = 0
 		w.RefreshSpace()
 	}
 	err = w.health.change(func() error {
-		if _, err := w.segment.file.WriteAt(b, int64(end.offset)); err != nil {
+		w.out.Reset(io.NewOffsetWriter(w.segment.file, int64(end.offset)))
+		w.out.Write(f.appendHeader(w.out.AvailableBuffer(), bodySize))
+		for _, c := range w.batch {
+			w.out.Write(c.value())
+		}
+		w.out.Write(f.changes)
+		w.out.Write(zeros[:padding])
+		if err := w.out.Flush(); err != nil { // which reports any earlier failure too
 			return err
 		}
 		return w.segment.file.SyncData()
@@ -139,7 +145,7 @@ func (w *writer) commit() (err error) {
 	for _, c := range w.batch {
 		w.index.apply(c)
 	}
-	grown := max(0, int64(end.offset)+int64(len(b))-w.segment.size)
+	grown := max(0, int64(end.offset)+int64(size+padding)-w.segment.size)
 	w.segment.size += grown
 	end.offset += uint32(size)
 	w.index.end = end
@@ -153,21 +159,30 @@ func (w *writer) commit() (err error) {
 	return nil
 }
 
-// encode makes the batch into a frame that is to be written at the given position, and gives each value its place.
-func (w *writer) encode(at position) []byte {
-	b := beginFrame(w.buffer)
+var zeros [pageSize]byte
+
+// encode gives each value of the batch its place, in a frame that is to be written at the given position. It leaves the body out.
+func (w *writer) encode(at position) (f frame, bodySize int) {
+	f = frame{marker: w.marker, owner: at.segment, progress: at.progress, changes: w.changes[:0]}
 	for _, c := range w.batch {
-		if c.kind == putObject && len(c.data) > 0 {
-			c.head.at = place{at.segment, at.offset + uint32(len(b))}
-			b = append(b, c.data...)
+		if value := c.value(); len(value) > 0 {
+			c.head.at = place{at.segment, at.offset + uint32(frameHeaderSize+bodySize)}
+			bodySize, f.bodySum = bodySize+len(value), crc32.Update(f.bodySum, castagnoli, value)
 		}
+		f.changes = c.append(f.changes)
 	}
-	bodySize := len(b) - frameHeaderSize
-	for _, c := range w.batch {
-		b = c.append(b)
+	if cap(f.changes) <= maxKeptBuffer {
+		w.changes = f.changes
 	}
-	frame{marker: w.marker, owner: at.segment, progress: at.progress}.seal(b, bodySize)
-	return b
+	return f, bodySize
+}
+
+// value is nil unless the change brings one.
+func (c *change) value() []byte {
+	if c.kind != putObject {
+		return nil
+	}
+	return c.data
 }
 
 // publish copies the index's figures to where they can be read without its lock.
