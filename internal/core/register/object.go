@@ -140,7 +140,7 @@ func (r *Replica) synced(o *object, tag Tag) {
 		return true
 	})
 	r.serve(o)
-	r.observer.Synced(Entry{Name: o.name, Tag: tag, Size: int(o.size), Deleted: o.deleted && tag == o.latest})
+	r.observer.Synced(Entry{Name: o.name, Tag: tag, Size: int(o.size)})
 	r.advance(o)
 }
 

@@ -27,8 +27,6 @@ const (
 	gapPerTombstone = 100 * time.Microsecond
 	// maxListed ends an index early. It leaves room for objects that are overdue, or just deleted.
 	maxListed = 10 * api.MaxPlaceObjects
-	// entriesPerRead is how many entries of an index cost as much as one read.
-	entriesPerRead = 32
 )
 
 // place is one watched prefix. Its loop keeps a mirror of the objects, from two sources of
@@ -154,13 +152,10 @@ func (p *place) followed(h api.Hints) {
 		p.checkWanted = true
 	}
 	p.cursor = h.Cursor
-	// An index confirms tombstones in bulk, which is what a mass expiry needs.
-	objects := slices.DeleteFunc(slices.Clone(h.Hints), func(h api.Hint) bool { return h.Deleted })
-	if len(h.Hints)-len(objects) > entriesPerRead+len(p.mirror.items)/entriesPerRead {
-		p.checkWanted, h.Hints = true, objects
-	}
 	for _, hint := range h.Hints {
-		p.mirror.follow(hint)
+		if !h.Reset || !hint.Deleted { // a check follows a reset, and takes most tombstones without a read
+			p.mirror.follow(hint)
+		}
 	}
 }
 
@@ -176,14 +171,11 @@ func (p *place) keepChecking(now time.Time) time.Time {
 	} else if p.checkWanted || p.crowd.newestWaiting() > p.begun {
 		due = p.checkedAt.Add(minCheckGap)
 	}
+	if len(p.checks) == maxChecks {
+		return now.Add(retryGap)
+	}
 	if now.Before(due) {
 		return due
-	}
-	if len(p.checks) == maxChecks {
-		if p.checks[maxChecks-1].behind == nil {
-			return now.Add(retryGap)
-		}
-		p.checks = p.checks[:maxChecks-1] // they may all be waiting for tombstones that only another index will bring
 	}
 	c := &check{began: p.crowd.clock.tick(), started: now, index: pages{}}
 	p.checks, p.begun, p.checkedAt, p.checkWanted = append(p.checks, c), c.began, now, false

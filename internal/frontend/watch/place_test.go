@@ -270,23 +270,14 @@ func TestAnObjectThatCameAndWentUnseenIsSentAsDeleted(t *testing.T) {
 	})
 }
 
-// expiring is a store whose objects have a second to live, and whose index has only agreed versions, a page at a time.
-type expiring struct{ *distant }
+// paged is a store whose index has only agreed versions, a page at a time.
+type paged struct{ deaf }
 
-func (e expiring) Do(req api.Request, done func(api.Result)) {
-	e.distant.Do(req, func(res api.Result) {
-		if res.Err == nil {
-			res.TTL = time.Second
-		}
-		done(res)
-	})
-}
-
-func (e expiring) Index(prefix, after string, _ []api.Hint, timeout time.Duration, done func(api.Hints)) {
+func (e paged) Index(prefix, after string, _ []api.Hint, timeout time.Duration, done func(api.Hints)) {
 	e.distant.Index(prefix, "", nil, timeout, func(h api.Hints) {
 		h.Hints = slices.DeleteFunc(h.Hints, func(hint api.Hint) bool { return hint.Name <= after })
 		slices.SortFunc(h.Hints, func(a, b api.Hint) int { return strings.Compare(a.Name, b.Name) })
-		h.Hints, h.More = h.Hints[:min(len(h.Hints), 1500)], len(h.Hints) > 1500
+		h.Hints, h.More = h.Hints[:min(len(h.Hints), 9000)], len(h.Hints) > 9000
 		for i := range h.Hints {
 			h.Hints[i].Agreed = true
 		}
@@ -294,27 +285,17 @@ func (e expiring) Index(prefix, after string, _ []api.Hint, timeout time.Duratio
 	})
 }
 
-// Each batch of a sweep asks for a check, and no check can end before the last batch.
-func TestAMassExpiryIsHeardAtOnceWithoutReads(t *testing.T) {
+func TestTombstonesAreNotReadAndDoNotFillAPlace(t *testing.T) {
 	play(t, always(time.Millisecond), func(s scene) {
-		const batches, batch = 20, 100
-		s.hub = watch.NewHub(expiring{s.distant})
-		for i := range batches * batch {
-			s.set(fmt.Sprint(i), "1")
+		s.hub = watch.NewHub(paged{deaf{s.distant}})
+		for i := range api.MaxPlaceBytes / 900 {
+			s.remove(fmt.Sprintf("%01000d", i))
 		}
+		s.set("a", "1")
 		v := s.view()
-		time.Sleep(1100 * time.Millisecond)
-		v.take()
-		go func() {
-			for i := range batches * batch {
-				if s.remove(fmt.Sprint(i)); i%batch == batch-1 {
-					time.Sleep(30 * time.Millisecond)
-				}
-			}
-		}()
-		if reads := s.readsDuring(700 * time.Millisecond); reads > batches*batch/4 {
-			t.Errorf("%d reads", reads)
+		if reads := s.readsDuring(time.Second); reads > 1 {
+			t.Errorf("%d reads of one object", reads)
 		}
-		v.wantAfter(0, "")
+		v.wantAfter(0, "a:1")
 	})
 }
