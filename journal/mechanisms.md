@@ -9,13 +9,13 @@ watchers and a cache. Most of that round's defects were in it.
 | --- | --- | --- |
 | `tags` | 104 | nothing |
 | `votelog` | 447 | `tags` |
-| `register` | 3,166 | `votelog` |
+| `register` | 3,196 | `votelog` |
 | `feed` | 195 | one method of a register |
-| `update` | 1,828 | fourteen methods of a register |
+| `update` | 1,844 | fourteen methods of a register |
 | `expiry` | 390 | `update`, `feed`, and a few methods of a register |
 
-`reconfig/copy.go` puts them together. A register tells its `Observer` of three events, and that is the only way up. `Replica` has 136 methods left.
-**The sum is 2% larger than the one package was.** Interfaces, opening comments and five fixes took more than the cache and the other deletions gave back.
+`reconfig/copy.go` puts them together. A register tells its `Observer` of three events, and that is the only way up. `Replica` has 135 methods left.
+**The sum is 4% larger than the one package was.** Interfaces, opening comments and fixes took more than the cache and the other deletions gave back.
 
 | question | chosen | the other way |
 | --- | --- | --- |
@@ -59,6 +59,7 @@ limit on bandwidth or CPU, so the last rows rest on earlier measurements. Sizes 
 
 *Wrong guesses.* We expected to delete the leaver's passing on, the lapsed state and the recall. The first looked useless at p99, and the second until the benchmark had a slow member.
 With all of these changes the benchmark's mean for each case of adds is within 3% of what it was before the split.
+On three real servers, one run each, the median add from region a took 120 ms at `417efe0`, and 126 now with that build's client. With the new Go client it took 164, probably because an add now waits for that client's last one.
 
 ## Small allocations
 
