@@ -25,6 +25,34 @@ We keep Pebble's `vfs` package, for its crashable file system and its injection 
 - **The cleaner's moves ride in clients' commits,** 256 KB at a time, and so cost no sync of their own. It lets garbage grow as large as the live data.
 - **There is no digest.** It existed because Pebble could lose a file without noticing. Commits are numbered, and a checkpoint lists its parts.
 
+## Figures
+
+`BenchmarkShare` offers one server's share of Driftline to the store alone. The first two cases run long enough for cleaning. [Every run](../results/log.md) of the last two is recorded.
+
+| | | cores | write p99, ms | memory, MB | disk for a live byte | a start, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| a shared machine, 75 s, one run each | Pebble | 0.65 | 23 | 417 | 2.2 | 0.5 |
+| | log | 0.34 | 13 | 114 | 2.2 | 0.2 |
+| 125 MiB/s and 3,000 IOPS, half the rate, 120 s; both on each of four machines | Pebble | 0.35 to 0.53 | 10 to 21 | 430 to 470 | 2.0 | 0.1 to 0.3 |
+| | log | 0.33 to 0.42 | 6 to 11 | 90 to 98 | 2.1 | 0.4 to 1.0 |
+| 12 GB in 4 GB of memory, 0.3 of the rate; two machines each | Pebble | 0.12, 0.35 | 4, 33 | 702, 742 | 1.1 | 0.3, 1.1 |
+| | log | 0.22, 0.29 | 9, 8 | 319, 317 | 1.1 | 3.6, 4.9 |
+
+The log wins the first two. The third shows no winner: those machines differ by a factor of two, and the run ended before either store had to clean.
+**A start is slower,** since it reads the whole tail, which can be 32 times the size of the checkpoint. The store went from 4,372 lines to 2,631.
+
+## Values that make no garbage
+
+A value's bytes are only lent, for the length of one call, and whoever keeps them copies them into a pooled buffer that it alone frees. We also considered counting references, which saves copies.
+But a count that is missed anywhere in the core is a wrong value, whereas a copy that is never freed is only garbage. Those copies take about 2% of a server's CPU.
+The simulator spoils each value when its loan ends, and catches each of three planted bugs within two seeds.
+
+The event loop reads a value from the page cache itself (`RWF_NOWAIT`), and leaves a miss to a worker. So the cache of values and the ballast have gone.
+
+**Missed:** a newcomer was to allocate 0.1 byte for each byte that it copies. It allocated 530 MB while it copied between 1 and 1.5 GB, against over twice the bytes before. Two fifths of that fill the pools,
+and the rest is about 3 KB for each object and its shard: messages, entries and tables.
+A first version gathered each commit in one buffer. On a slow disk commits grew to tens of MB, and that buffer became the largest source of garbage. A pooled buffer was little better, as each size has its own pool. It now has a fixed size.
+
 ## Damage
 
 A build once narrowed a promise (`df64802`): a table that was cut short usually cost the whole disk, since that table also had the server's own records. The promise is now wider than it first was.
