@@ -55,8 +55,9 @@ const (
 	mostBusy      = 0.6
 	mostWait      = 2 * time.Millisecond
 	mostDiskQueue = 2 << 20
-	// Queues in the network or at a peer show only in latency, as so much more than usual.
-	mostSlowdown = 1.1
+	// Queues in the network or at a peer show only in latency, as a mean of so much more than usual.
+	// The tail rises several times as far as the mean does.
+	mostSlowdown = 1.04
 	// usualOver is the intervals over which the usual latency is averaged. That is longer than a drain.
 	usualOver = 256
 
@@ -153,7 +154,7 @@ func (s *Scheduler) NoteLatency(took time.Duration) { s.ops, s.latency = s.ops+1
 // Adjust sets the rates. needed is the rate at which each class would meet its deadlines.
 func (s *Scheduler) Adjust(p Pressure, needed [Classes]float64) {
 	mean := s.latency / time.Duration(max(s.ops, 1))
-	slow := s.usualLatency > 0 && float64(mean-mostWait) > mostSlowdown*float64(s.usualLatency)
+	slow := s.usualLatency > 0 && float64(mean-mostWait/2) > mostSlowdown*float64(s.usualLatency)
 	switch {
 	case slow && s.waiting(), p.Busy > mostBusy, p.Wait > mostWait, p.DiskQueue > mostDiskQueue:
 		s.spare = max(s.spare*0.7, s.limits.Least)

@@ -64,6 +64,9 @@ func (r *Replica) nearestQuorum(o *object, buf []quorum.ServerID, view quorum.Vi
 	var others [8]quorum.ServerID
 	buf = health.Rank(buf, slices.DeleteFunc(append(others[:0], view.Members()...), has), func(id quorum.ServerID) time.Duration {
 		delay := r.host.Peer(id).Delay(write)
+		if !write && view.Newest().IsStandIn(id) {
+			delay *= 2 // it probably lacks the value, which a second round trip must then write back
+		}
 		if o != nil && o.silent.Has(id) {
 			delay += time.Minute
 		}
