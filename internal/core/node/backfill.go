@@ -39,7 +39,6 @@ type backfill struct {
 
 	pending            bool     // some shard may need either
 	queue              []*shard // most urgent first
-	starting           bool     // the next is waiting for its turn
 	filling            int
 	reclaims, votedOut int
 
@@ -150,30 +149,19 @@ func (s *shard) hasSuspect() bool {
 	return slices.ContainsFunc(s.View().Current.Members, func(id quorum.ServerID) bool { return s.Peer(id).Suspect })
 }
 
-// start begins what is queued, one shard at a time and each in its turn, as mover.startMoves does.
-// Shards that were all begun together would all be handed over together at the end.
+// start begins what is queued, while there are free slots.
 func (b *backfill) start() {
-	if len(b.queue) > 0 && !b.starting {
-		b.starting = true
-		b.background.Submit(background.Urgent, b.startNext)
-	}
-}
-
-func (b *backfill) startNext() (begun background.Work) {
-	for b.starting = false; begun.Handovers == 0 && len(b.queue) > 0; b.queue = b.queue[1:] {
+	for ; len(b.queue) > 0; b.queue = b.queue[1:] {
 		switch s := b.queue[0]; {
 		case s.NeedsBackfill() && b.filling >= b.mover.deadlines.window(background.Urgent), s.CanReclaim() && b.reclaims >= mostCopies:
-			return begun
+			return
 		case s.NeedsBackfill():
 			s.Backfill(b.leaver(s), b.occupy(&b.filling))
-			begun.Handovers++
 		case s.CanReclaim() && b.live:
 			s.Reclaim(b.occupy(&b.reclaims))
-			begun.Handovers++
 		}
 	}
-	b.start()
-	return begun
+	b.queue = nil
 }
 
 // occupy takes a slot, and returns the function that frees it.
