@@ -138,9 +138,6 @@ func (s *Scheduler) Rate(c Class) float64 {
 	if c == Routine && len(s.queues[Urgent].slices) > 0 {
 		return s.limits.Least / 2
 	}
-	if c == Urgent && s.queues[c].needed > 0 {
-		return max(s.limits.Least, min(s.queues[c].needed, s.limits.Most))
-	}
 	return max(s.spare, min(s.queues[c].needed, s.limits.Most))
 }
 
