@@ -16,7 +16,7 @@ type series struct {
 
 // checkLevel requires that nothing keeps growing on the servers that were never replaced. It compares
 // the medians of the run's thirds. Steady growth from nothing would make the last 1.7 times the second.
-// Whatever multiplies may reach its cap early, and so the last third is held against the first as well.
+// Whatever multiplies reaches its cap within the first third, so memory is also held against the end of the calm.
 func checkLevel(all []*series) (err error) {
 	for _, s := range all {
 		values := s.values
@@ -32,8 +32,8 @@ func checkLevel(all []*series) (err error) {
 		}
 		median := func(third int) float64 { return slices.Sorted(slices.Values(values[third*n:][:n]))[n/2] }
 		first, second, last := median(0), median(1), median(2)
-		line := fmt.Sprintf("%s %s: %.4g, %.4g, %.4g", s.server, s.column.name, first, second, last)
-		if log.Print(line); last > 1.35*second || last > 2*first {
+		line := fmt.Sprintf("%s %s: at first %.4g, then %.4g, %.4g, %.4g", s.server, s.column.name, values[0], first, second, last)
+		if log.Print(line); last > 1.35*second || s.column.name == "memory" && last > 2.5*values[0] {
 			err = errors.Join(err, errors.New("growing: "+line))
 		}
 	}

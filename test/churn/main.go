@@ -38,7 +38,7 @@ var (
 	clients   = flag.Int("clients", 30, "connections")
 	rate      = flag.Int("rate", 300, "operations a second: 70% gets, 27% puts, 3% deletes")
 	passing   = flag.Int("passing", 30, "new names a second, each of which expires or is deleted at once")
-	calm      = flag.Duration("calm", 0, "time under load before the first replacement")
+	calm      = flag.Duration("calm", 30*time.Second, "time under load before the first replacement")
 	duration  = flag.Duration("for", time.Hour, "time of churn")
 	every     = flag.Duration("every", 12*time.Second, "gap between replacements, unless one takes longer")
 	killEvery = flag.Int("kill-every", 8, "one replacement in this many has no notice")
