@@ -823,3 +823,10 @@ As a retry it could have stored its value under the other's tag.
 **Found** by the simulator, in one seed of 250,000, as a panic. A member was removed in the middle of its round, and jumped to a later joint view, so nothing ended the round. Its timer then looked at the copy that had been dropped.
 
 **Fix.** Dropping a copy ends its round (`TestATombstoneGCEndsWithItsCopy`).
+
+## Sequencers with no room kept replacing each other
+
+**Found** with tiny limits and slow timers (seed 6070 at `a8ac78b`). A new sequencer whose outcomes were at their limit waited for a timer before it wrote a page, and sent nothing meanwhile.
+The other members took it for silent, and the next sequencer began in the same state.
+
+**Fix.** It writes the page as soon as its first proposal is chosen (`TestASequencerWithNoRoomWritesAPageAsSoonAsItHasWon`). A page that takes longer to sync than a member waits could still start such a duel; we have not seen one.

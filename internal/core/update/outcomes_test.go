@@ -130,3 +130,15 @@ func TestAnUpdateThatNobodyWaitsForIsNotProposed(t *testing.T) {
 		t.Fatal("it was applied, or is still waiting")
 	}
 }
+
+func TestASequencerWithNoRoomWritesAPageAsSoonAsItHasWon(t *testing.T) {
+	s, state := newStage(), outcomes{}
+	for i := range s.limits.RecentOutcomes {
+		state.record(outcome{id: register.Tag{Time: 50, Boot: 2, Seq: uint64(i)}})
+	}
+	seq := s.lead(state, &Update{ID: register.Tag{Time: 50}, Action: Add}, func(Result) {})
+	s.hear(2, register.Version{Tag: s.last(Propose).Tag}, Message{Kind: Accepted, Epoch: three.Epoch()})
+	if !seq.outcomes.paging {
+		t.Fatal("it waits for a timer")
+	}
+}

@@ -279,7 +279,9 @@ func (s *sequencer) reply(p acceptedProposal) {
 	for ; len(s.unchosen) > 0 && s.unchosen[0].proposal <= p.tag.RMW; s.unchosen = s.unchosen[1:] {
 		answers = append(answers, s.unchosen[0].answers...)
 	}
-	s.won, s.progress = true, true
+	if s.won, s.progress = true, true; len(s.ready) > 0 && s.sequencer == s {
+		s.startPage() // at once, since a sequencer that waits for room is silent, and may be replaced
+	}
 	s.proposeSoon()
 	if len(answers) == 0 && s.current.Value.Expires == 0 {
 		return
