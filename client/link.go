@@ -17,9 +17,7 @@ type link struct {
 	drop   context.CancelFunc
 	broke  wait.Signal // wakes keep
 
-	conn         atomic.Pointer[conn] // nil while there is none that takes requests
-	ejectedUntil atomic.Int64         // in Unix nanoseconds; see outliers.go
-	slowness     slowness
+	conn atomic.Pointer[conn] // nil while there is none that takes requests
 }
 
 func (r *router) newLink(server *pb.Server, spread bool) *link {
@@ -34,9 +32,9 @@ func (r *router) newLink(server *pb.Server, spread bool) *link {
 	return l
 }
 
-// usable returns the link's connection, unless it has none or is ejected. l may be nil.
-func (l *link) usable(now time.Time) *conn {
-	if l == nil || now.UnixNano() < l.ejectedUntil.Load() {
+// usable returns the link's connection, if it has one. l may be nil.
+func (l *link) usable() *conn {
+	if l == nil {
 		return nil
 	}
 	return l.conn.Load()

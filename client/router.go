@@ -26,7 +26,6 @@ type router struct {
 	client   *Client
 	table    atomic.Pointer[routeTable] // nil until a map has come
 	probedAt atomic.Int64               // when the main connection was last checked
-	outliers outliers
 
 	mu      sync.Mutex // serializes changes of the table
 	keepers sync.WaitGroup
@@ -55,15 +54,14 @@ func (r *router) pick(name []byte, avoid *conn) *conn {
 	if t == nil || r.client.life.Err() != nil {
 		return nil
 	}
-	now := time.Now()
-	r.probeMain(now)
+	r.probeMain(time.Now())
 	shard := shardOf(name, len(t.byShard))
-	if cn := t.byShard[shard].usable(now); cn != nil && cn != avoid {
+	if cn := t.byShard[shard].usable(); cn != nil && cn != avoid {
 		return cn
 	}
 	// Starting from the shard's number spreads a lost server's share over all the others.
 	for i := range t.links {
-		if cn := t.links[(shard+i)%len(t.links)].usable(now); cn != nil && cn != avoid {
+		if cn := t.links[(shard+i)%len(t.links)].usable(); cn != nil && cn != avoid {
 			return cn
 		}
 	}
@@ -77,7 +75,7 @@ func (r *router) bypasses(name string, cn *conn) bool {
 	if t == nil {
 		return false
 	}
-	holder := t.byShard[shardOf([]byte(name), len(t.byShard))].usable(time.Now())
+	holder := t.byShard[shardOf([]byte(name), len(t.byShard))].usable()
 	return holder != nil && holder != cn
 }
 

@@ -105,11 +105,6 @@ func TestRoutingGoesAroundAHolderThatTheMapStillNames(t *testing.T) {
 		"silent":    func(r region, w *wires, s *frontendtest.Server) { r.t.Cleanup(w.freeze(s.Address)) },
 		"not ready": func(_ region, _ *wires, s *frontendtest.Server) { s.Unready.Store(true) },
 		"cut off":   func(_ region, _ *wires, s *frontendtest.Server) { s.Intercept(refuseAfter(600 * time.Millisecond)) },
-		"slow": func(r region, _ *wires, s *frontendtest.Server) {
-			s.Intercept(func(req api.Request, done func(api.Result)) {
-				time.AfterFunc(80*time.Millisecond, func() { r.Store.Do(req, done) })
-			})
-		},
 	} {
 		t.Run(fault, func(t *testing.T) {
 			r, w := newRegion(t, 3), new(wires)

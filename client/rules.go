@@ -108,13 +108,4 @@ const (
 	linkSpread = 250 * time.Millisecond
 	// The backoff after a link has failed, and the time for an attempt to make one.
 	minRelink, maxRelink, linkTimeout = 250 * time.Millisecond, 8 * time.Second, 4 * time.Second
-	// An answer is slow if it takes twice the median, and this much more.
-	slowMargin = 20 * time.Millisecond
-	// A slow answer adds one to a link's score, and a timely one takes one off.
-	ejectAtScore = 8
-	// An ejection lasts this many times as long as the answer that caused it, within these bounds.
-	ejectFactor        = 20
-	minEject, maxEject = time.Second, 20 * time.Second
-	// At most one link in this many is ejected. If more are slow, the fault lies elsewhere.
-	ejectOneIn = 3
 )

@@ -142,7 +142,6 @@ func (cn *conn) observe(code pb.Code, took time.Duration) bool {
 	if code != pb.Code_CODE_UNAVAILABLE && code != pb.Code_CODE_UNKNOWN {
 		w.slowFailures, w.succeededAt = 0, time.Now()
 		cn.client.pace.answered(took)
-		cn.link.observe(took)
 	} else if took > slowFailure && time.Since(w.succeededAt) > took {
 		w.slowFailures++
 	}

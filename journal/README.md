@@ -25,6 +25,7 @@ Run logs are in [results](../results/README.md). Older entries may use names tha
 | the server | |
 | --- | --- |
 | [structure](structure.md) | folders for layers, a node made of parts, and a first reader's stumbles |
+| [less-code](less-code.md) | what went from the clients, frontends and tools, and what earned its place |
 | [mechanisms](mechanisms.md) | taking the register apart; what each mechanism for speed earns; small allocations |
 | [storage](storage.md) | Pebble, and disks that fail |
 | [damage](damage.md) | a bad value costs one value; a refusal costs nothing |

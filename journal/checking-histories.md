@@ -52,7 +52,7 @@ three clocks and 400,000 with watches. Repeat with
 
 **Files.** 11.7 bytes an operation against 98 as JSON, on generated histories. Most
 of that is the two times. Rounding them outward to microseconds should save about 2.5
-bytes, but the saved file could then pass where the run had failed.
+bytes, but the saved file could then pass where the run had failed. That format was our own; [gob and zstd](less-code.md) have since replaced it.
 
 ## Conditional writes, adds and expiry
 

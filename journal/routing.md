@@ -38,7 +38,7 @@ and the older release took the config for damage and set a healthy disk aside.
 
 - **A route is never withdrawn.** A server that is cut off thinks that all the others are dead, and would otherwise send all of its routing clients' traffic to itself.
 - **A lost holder's share is spread** over the other connections by shard number, not given to the main connection.
-- **A slow holder is ejected,** as in Envoy's outlier detection, with a cap on the share that may be out. The verdict needs slowness that outlasts one answer, because a single stall delays many answers at once.
+- **A slow holder is ejected,** as in Envoy's outlier detection, with a cap on the share that may be out. The verdict needs slowness that outlasts one answer, because a single stall delays many answers at once. It showed no gain when it was measured, and [has gone](less-code.md).
 - **A watch checks its route between events.** The first version routed only the subscription. A watch that began before the map had come was then relayed for ever, which the test on real servers showed.
 
 ## What it gave

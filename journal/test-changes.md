@@ -49,6 +49,7 @@ and a check that can still fail. This page has the reviews since `4d7cf3e`. Earl
 | `./test.sh` with no argument leaves out the planted bugs, the overload test, two tests of routing and four slow tests with no faults | it took 19 minutes on two cores | Accepted. **The default form is weaker**, and names what it leaves out. None of those tests was failing, and CI still runs them all |
 | Simulator: a copy may go back from a version that the simulator has damaged, and may store a tag without its value | a lone damaged write can now be retracted | As strict. Each exception has a check of its own, the checks of durability and of histories are unchanged, and every other write to a disk is now checked for going back |
 | Simulator: no lone write is damaged while another disk can't read that object | three copies with two such values can't show that neither was acknowledged, so a demand for progress failed | **Rejected.** It would have removed the safety checks from two retractions of one object. In the accepted form the fault stays, and only such an object is overwritten before the last reads. That write must succeed |
+| `TestRoutingGoesAroundAHolderThatTheMapStillNames` loses its case of a slow holder | [ejection has gone](less-code.md) | Checked before the commit. The case asserted only that feature, no promise rests on it, and the other four are unchanged |
 
 Three changes came with [retries](retrying-writes.md), and each was checked before it was committed. The forgers of `TestForgedRetriesHurtNobodyElse` name their connection, or they would all be refused at the door; the test now also fails if no forged write is applied.
 `TestARetryTakesNoNewTagWhileTwoMembersAreMissing` asserted a limit that has been lifted. Scripts with a real reader replace it, and catch the same planted bug.

@@ -34,7 +34,7 @@ several single attacks reached the limit of 200 MB. An epoll instance of our own
 connections take slots. In the same change the estimate of a handshake's garbage was doubled, so the two gains can't be told apart.
 
 That estimate exists because the collector's ballast lets a quiet server's heap grow by 225 MB between cycles. So the limiter starts a cycle after
-about 48 MB of garbage, unless one has run anyway. That went with the ballast.
+about 48 MB of garbage, unless one has run anyway. The ballast has since gone, and [so has this](less-code.md). That went with the ballast.
 
 **Halving the rates** of accepts and handshakes, to spare connected clients. On a quiet machine a reader in a process of its own, during the first five seconds
 of a flood, had a p99 of 5 to 13 ms and a slowest read of 16 to 32 ms at the full rates. At half it had 4 to 7 ms and 21 to 25 ms. That isn't worth

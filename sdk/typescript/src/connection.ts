@@ -24,8 +24,6 @@ export interface Owner {
   /** The connection takes no more requests. */
   lost(connection: Connection, why: string): void;
   closed(connection: Connection): void;
-  /** A read or write has been answered. */
-  answered?(took: number): void;
   /** There is something new in the connection's `shardMaps`. */
   mapped?(): void;
 }
@@ -266,7 +264,6 @@ export class Connection {
     } else if (code !== Code.Unavailable && code !== Code.Unknown) {
       [this.slowFailures, this.succeededAt] = [0, performance.now()];
       this.owner.pace.answered(took);
-      this.owner.answered?.(took);
     } else if (this.succeededAt > started) {
       return; // the server is only busy, and a move would add to its load
     } else if (took > SLOW_FAILURE_MS && ++this.slowFailures >= MAX_SLOW_FAILURES) {

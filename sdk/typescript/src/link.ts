@@ -1,6 +1,5 @@
 import type { Connection, Owner } from "./connection.js";
 import type { Server } from "./options.js";
-import type { Outliers } from "./outliers.js";
 import { LINK_SPREAD_MS, MAX_RELINK_MS, MIN_RELINK_MS } from "./rules.js";
 import { backoff, Bell, jitter, sleep } from "./time.js";
 import type { Advice } from "./wire.js";
@@ -18,10 +17,6 @@ export class Link implements Owner {
   readonly stats;
   /** Unset while there is none that takes requests. */
   connection?: Connection;
-  /** The next three belong to Outliers. */
-  ejectedUntil = 0;
-  score = 0;
-  slowSince = 0;
 
   private readonly life = new AbortController();
   private readonly broke = new Bell();
@@ -29,16 +24,11 @@ export class Link implements Owner {
   constructor(
     readonly server: Server,
     private readonly host: LinkHost,
-    private readonly outliers: Outliers,
     spread: boolean,
   ) {
     this.pace = host.pace;
     this.stats = host.stats;
     void this.keep(spread);
-  }
-
-  usable(): Connection | undefined {
-    return performance.now() < this.ejectedUntil ? undefined : this.connection;
   }
 
   drop(): void {
@@ -64,10 +54,6 @@ export class Link implements Owner {
 
   closed(connection: Connection): void {
     this.host.closed(connection);
-  }
-
-  answered(took: number): void {
-    this.outliers.observe(this, took);
   }
 
   private async keep(spread: boolean): Promise<void> {

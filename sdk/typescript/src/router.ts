@@ -1,6 +1,5 @@
 import type { Connection } from "./connection.js";
 import { Link, type LinkHost } from "./link.js";
-import { Outliers } from "./outliers.js";
 import { shardOf } from "./shard.js";
 import type { ShardMap } from "./wire.js";
 
@@ -13,10 +12,8 @@ const MAX_SHARDS = 1 << 16;
  * relays it if need be, so a request never waits for a map or for a connection.
  */
 export class Router {
-  private places = false;
   private readonly byShard: (Link | undefined)[] = [];
   private links: Link[] = [];
-  private readonly outliers = new Outliers(() => this.links);
 
   constructor(private readonly host: LinkHost) {}
 
@@ -24,31 +21,30 @@ export class Router {
   pick(name: Uint8Array, avoid?: Connection): Connection | undefined {
     const { links } = this;
     if (links.length === 0) return undefined;
-    const shard = shardOf(name, this.byShard.length, this.places);
-    let connection = this.byShard[shard]?.usable();
+    const shard = shardOf(name, this.byShard.length);
+    let connection = this.byShard[shard]?.connection;
     // Starting from the shard's number spreads a lost server's share over all the others.
     for (let i = 0; !connection || connection === avoid; i++) {
       if (i === links.length) return undefined;
-      connection = links[(shard + i) % links.length].usable();
+      connection = links[(shard + i) % links.length].connection;
     }
     return connection;
   }
 
   /** Reports whether the holder of a name can be reached, and not through `connection`. A watch asks between events, so that it follows its object. */
   bypasses(name: Uint8Array | undefined, connection: Connection | undefined): boolean {
-    const holder = name && this.links.length > 0 && this.byShard[shardOf(name, this.byShard.length, this.places)]?.usable();
+    const holder = name && this.links.length > 0 && this.byShard[shardOf(name, this.byShard.length)]?.connection;
     return !!holder && holder !== connection;
   }
 
   /** Takes in the routes that a server has pushed. */
-  apply({ shards, places, routes }: ShardMap): void {
+  apply({ shards, routes }: ShardMap): void {
     if (shards === 0 || shards > MAX_SHARDS) return;
     const known = [...this.links];
-    this.places = places;
     this.byShard.length = shards;
     for (const { server, shards: held } of routes) {
       let link = known.find((l) => l.server.id === server.id && l.server.http === server.http);
-      if (!link) known.push((link = new Link(server, this.host, this.outliers, this.links.length > 0)));
+      if (!link) known.push((link = new Link(server, this.host, this.links.length > 0)));
       for (const shard of held) if (shard < shards) this.byShard[shard] = link;
     }
     const used = new Set(this.byShard);

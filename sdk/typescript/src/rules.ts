@@ -97,13 +97,3 @@ export const LINK_SPREAD_MS = 250;
 export const MIN_RELINK_MS = 250;
 export const MAX_RELINK_MS = 8000;
 export const LINK_TIMEOUT_MS = 4000;
-// An answer is slow if it takes twice the median, and this much more.
-export const SLOW_MARGIN_MS = 20;
-// A slow answer adds one to a link's score, and a timely one takes one off.
-export const EJECT_AT_SCORE = 8;
-// An ejection lasts this many times as long as the answer that caused it, within these bounds.
-export const EJECT_FACTOR = 20;
-export const MIN_EJECT_MS = 1000;
-export const MAX_EJECT_MS = 20000;
-// At most one link in this many is ejected. If more are slow, the fault lies elsewhere.
-export const EJECT_ONE_IN = 3;

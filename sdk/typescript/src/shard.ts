@@ -4,8 +4,8 @@ const CLOSE_BRACE = 0x7d;
 const wrap = (n: bigint) => BigInt.asUintN(64, n);
 
 /** The cluster's function from names to shards, which docs/protocol.md specifies. */
-export function shardOf(name: Uint8Array, shards: number, places: boolean): number {
-  const open = places ? name.indexOf(OPEN_BRACE) : -1;
+export function shardOf(name: Uint8Array, shards: number): number {
+  const open = name.indexOf(OPEN_BRACE);
   const close = open < 0 ? -1 : name.indexOf(CLOSE_BRACE, open);
   let h = 14695981039346656037n;
   for (const byte of close > open + 1 ? name.subarray(open + 1, close) : name) h = wrap((h ^ BigInt(byte)) * 1099511628211n);

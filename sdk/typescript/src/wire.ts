@@ -71,7 +71,6 @@ export interface Advice {
 
 export interface ShardMap {
   shards: number;
-  places: boolean;
   routes: Route[];
 }
 
@@ -195,7 +194,6 @@ const routeFields: Fields<Route> = {
 
 const shardMapFields: Fields<ShardMap> = {
   1: (m, r) => (m.shards = r.uint32()),
-  2: (m, r) => (m.places = r.bool()),
   3: (m, r) => m.routes.push(decode(r.bytes(), routeFields, { server: { id: "", region: "", http: "" }, shards: [] })),
 };
 
@@ -227,7 +225,7 @@ const responseFields: Fields<Response> = {
   17: (m, r) => (m.connection = r.bytes().slice()),
   // A copy, so that `value.buffer` is the value alone and keeps nothing else alive.
   15: (m, r) => (m.value = r.bytes().slice()),
-  20: (m, r) => (m.shardMap = decode(r.bytes(), shardMapFields, { shards: 0, places: false, routes: [] })),
+  20: (m, r) => (m.shardMap = decode(r.bytes(), shardMapFields, { shards: 0, routes: [] })),
   30: (m, r) => (m.ttlMs = Number(r.uint64())),
   31: (m, r) => (m.found = r.bool()),
   40: (m, r) => (m.entries ??= []).push(decode(r.bytes(), entryFields, { name: "", version: "", sum: 0, deleted: false, value: new Uint8Array() })),

@@ -101,15 +101,5 @@ namespace Theseus.Internal
         public const double MinRelinkMs = 250;
         public const double MaxRelinkMs = 8000;
         public const double LinkTimeoutMs = 4000;
-        // An answer is slow if it takes twice the median, and this much more.
-        public const double SlowMarginMs = 20;
-        // A slow answer adds one to a link's score, and a timely one takes one off.
-        public const int EjectAtScore = 8;
-        // An ejection lasts this many times as long as the answer that caused it, within these bounds.
-        public const int EjectFactor = 20;
-        public const double MinEjectMs = 1000;
-        public const double MaxEjectMs = 20000;
-        // At most one link in this many is ejected. If more are slow, the fault lies elsewhere.
-        public const int EjectOneIn = 3;
     }
 }
