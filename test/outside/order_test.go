@@ -24,7 +24,8 @@ const (
 )
 
 // TestUnawaitedCallsKeepTheirOrder has clients that await nothing fight over objects that keep expiring.
-// Others take objects from each other, and write values of every size. With -long, disks are damaged too.
+// Others take objects from each other, and write values of every size. With -long, disks are damaged too,
+// and odd seeds have one clock that is fast.
 func TestUnawaitedCallsKeepTheirOrder(t *testing.T) {
 	eachSeed(t, func(t *testing.T, r *rand.Rand, sh shape) {
 		if !*long && sh.seed != *first {
@@ -39,6 +40,10 @@ func TestUnawaitedCallsKeepTheirOrder(t *testing.T) {
 		l.writeEverySize()
 		storm := newChaos(c, l)
 		if *long {
+			if s := c.all()[0]; sh.seed%2 == 1 { // one wrong clock must change no time to live
+				s.clockError.Store(int64([]time.Duration{time.Second, time.Minute, 240 * time.Hour}[sh.seed/2%3]))
+				storm.crash(s, r)
+			}
 			damage := fault{"damage", true, (*chaos).damage}
 			storm.run(r, append(weighted(r), damage, damage, damage), *duration)
 		} else {

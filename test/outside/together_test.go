@@ -68,7 +68,16 @@ func TestRestartsCloseTogetherFailNoOperation(t *testing.T) {
 
 // TestAServerThatStartsAloneFailsNoRetry kills every server under load, and starts one a second before the others.
 // The clients bring it their writes in doubt. All is over well within the retry window, so every write must succeed.
+// With -long, that server's clock may be wrong, and until it meets a peer it tells its clients so.
 func TestAServerThatStartsAloneFailsNoRetry(t *testing.T) {
+	for _, wrong := range []time.Duration{0, 240 * time.Hour, -240 * time.Hour} {
+		if wrong == 0 || *long {
+			t.Run(wrong.String(), func(t *testing.T) { startAlone(t, wrong) })
+		}
+	}
+}
+
+func startAlone(t *testing.T, wrong time.Duration) {
 	c := startCluster(t, evidence(t), shape{replicas: 3, servers: 3, shards: 4, rtt: "a-b=40,b-c=80,a-c=120"})
 	c.timeout = generous
 	l := newLoad(t, c.site)
@@ -76,6 +85,7 @@ func TestAServerThatStartsAloneFailsNoRetry(t *testing.T) {
 		l.repeat(0, time.Millisecond, func(d driver) { l.do(d, put, l.hot(hotObjects+i)) })
 	}
 	time.Sleep(time.Second)
+	c.all()[0].clockError.Store(int64(wrong))
 	for _, s := range c.all() {
 		s.signal(syscall.SIGKILL)
 	}
