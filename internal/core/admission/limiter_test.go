@@ -155,3 +155,19 @@ func TestBurstsOfAnswersAreNotTakenForAPace(t *testing.T) {
 		t.Errorf("%d are under way", len(p.queue))
 	}
 }
+
+func TestASmallOverloadIsShedEvenly(t *testing.T) {
+	p := &plant{distance: 120 * time.Millisecond}
+	p.run(3*time.Second, 10, 0, 20)
+	shed := false
+	for range 600 {
+		p.refused = 0
+		p.run(100*time.Millisecond, 22, 0, 20)
+		if shed = shed || p.refused > 0; p.refused > 2200/2 {
+			t.Fatalf("at %v, %d of 2,200 were refused, where the excess is 200", p.now, p.refused)
+		}
+	}
+	if !shed {
+		t.Error("nothing was refused")
+	}
+}
