@@ -39,7 +39,8 @@ Run logs are in [results](../results/README.md). Older entries may use names tha
 | [cpu](cpu.md) | wake-ups, the value cache, and what wasn't built |
 | [event-loop](event-loop.md) | one loop in batched turns; how it waits; what it costs a large machine |
 | [tail](tail.md) | CPU and the tail with TLS; who owns a value's buffer; the cache's policy |
-| [pacing](pacing.md) | how fast to copy |
+| [background](background.md) | one scheduler for all work that no client waits for; which mechanisms for moving shards earn their place |
+| [pacing](pacing.md) | how fast to copy, before that scheduler |
 | [late-drains](late-drains.md) | why drains of five copies missed their notice |
 | [big-move](big-move.md) | the worst five seconds while a region is replaced |
 | [overload](overload.md) | when to refuse |

@@ -30,6 +30,9 @@ const (
 	// written meanwhile. So no more are begun than the rate can finish in copyWithin, within these bounds.
 	copyWithin              = 4 * time.Second
 	leastCopies, mostCopies = 8, 256
+	// The rate of a copy that is overdue is only a wish, so it must not open the window wide. wideCopies
+	// keep a distant link busy. More are begun only of small shards, which cost round trips rather than bytes.
+	wideCopies, wideCopyBytes = 32, 32 << 20
 	// unknownShardBytes is the size that an empty server expects of a shard. It errs
 	// high: the sender limits the rate too, and lost time is hard to make up.
 	unknownShardBytes = 16 << 20
@@ -59,7 +62,8 @@ func (d *deadlines) class(s *shard) background.Class {
 
 // window is how many shards this server may copy in at once.
 func (d *deadlines) window(c background.Class) int {
-	return min(max(int(d.background.Rate(c)*copyWithin.Seconds())/max(d.shardBytes, 1), leastCopies), mostCopies)
+	size := max(d.shardBytes, 1)
+	return min(max(int(d.background.Rate(c)*copyWithin.Seconds())/size, leastCopies), max(wideCopyBytes/size, wideCopies), mostCopies)
 }
 
 // adjust gives the scheduler the rates that this server's copies and planned moves need, if that is due.
