@@ -95,3 +95,5 @@ The put's p99 is now a plain put's, and it takes about half of the CPU that it d
 
 **Watchers within a second, on any CPU,** is still missed. A watched place could leave a large batch of tombstones to one index, and read none. That was built (`5b8e4a2`), showed no gain in
 seven runs, and was removed. Without the listing and the reads of the test, watchers on one core still heard after 1.0 to 2.4 s. The core is busy with the other 95,000 tombstones, which three processes each store.
+
+For a while a listing hastened its objects as a read does, which saved a class of urgency. Watchers on two cores then heard after 1.1 to 1.4 s, against 0.8 to 1.0, and two runs on one core failed. The class is back.

@@ -12,24 +12,35 @@ import (
 //
 // Invariant: this changes only when a read begins and when a sweep does, and so needs no argument about safety.
 
-// Awaited reports whether a read is waiting for this copy's next sweep.
-func (s *Schedule) Awaited() bool { return s.toSweep.next() == 0 }
+// Urgency is why an overdue object should be swept before others. The urgencies take
+// the place of the object's time in the schedule, and are earlier than any real time.
+type Urgency uint64
 
-// hasten has an overdue object swept soon, whichever member's turn it is. It reports false
+const (
+	ForRead Urgency = iota
+	ForListing
+)
+
+// Awaited reports whether this copy's most urgent object is awaited for that reason.
+func (s *Schedule) Awaited(u Urgency) bool { return s.toSweep.next() == uint64(u) }
+
+// Hasten has an overdue object swept soon, whichever member's turn it is. It reports false
 // if the object isn't overdue here, or if only an update can delete it.
-func (s *Schedule) hasten(name string) bool {
+func (s *Schedule) Hasten(name string, u Urgency) bool {
 	e := s.byName[name]
 	if e == nil || e.queue != &s.toSweep || e.expires > s.host.Time() {
 		return false
 	}
 	if e.at <= e.expires { // or else its sweep is under way
-		e.moveTo(e.queue, 0)
+		e.moveTo(e.queue, min(e.at, uint64(u)))
 	}
 	return true
 }
 
 // AboutToSweep hastens an overdue object for a read, and reports whether the read should wait for its tombstone.
-func (s *Schedule) AboutToSweep(name string) bool { return s.hasten(name) || s.syncingSwept(name) }
+func (s *Schedule) AboutToSweep(name string) bool {
+	return s.Hasten(name, ForRead) || s.syncingSwept(name)
+}
 
 // ReadAfterSweep is Read, put off until a sweep has deleted the object or has had to leave it.
 func (s *Schedule) ReadAfterSweep(name string, known register.Tag, deadline time.Duration, done func(register.Result)) {

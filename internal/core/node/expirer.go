@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/expiry"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -119,9 +120,9 @@ func (w expiryWork) room(s *shard) int {
 }
 
 // survey takes the shards as urgent that watchers or reads are waiting for, or that are far behind.
-// Then come those in which it is this server's turn, and the rest.
+// Then come those that a listing is waiting for, those in which it is this server's turn, and the rest.
 func (x *expirer) survey() (w expiryWork) {
-	var watched, read, overdue, own, rest []*shard
+	var watched, read, overdue, listed, own, rest []*shard
 	now := x.host.Time()
 	for _, s := range x.shards.all {
 		c := s.Copy()
@@ -135,8 +136,10 @@ func (x *expirer) survey() (w expiryWork) {
 			w.soon = w.soon || next < now+expiryLookahead
 		case c.Feed.Followed():
 			watched = append(watched, s)
-		case c.Expiry.Awaited():
+		case c.Expiry.Awaited(expiry.ForRead):
 			read = append(read, s)
+		case c.Expiry.Awaited(expiry.ForListing):
+			listed = append(listed, s)
 		case next+mostOverdue < now:
 			overdue = append(overdue, s)
 		case c.Expiry.Turn(s.turnKey()) == 0:
@@ -148,7 +151,7 @@ func (x *expirer) survey() (w expiryWork) {
 	for _, shards := range [][]*shard{watched, read, overdue, own, rest} { // so that a backlog in one doesn't hold up the rest
 		x.rand.Shuffle(len(shards), func(i, j int) { shards[i], shards[j] = shards[j], shards[i] })
 	}
-	w.urgent, w.others = slices.Concat(watched, read, overdue), slices.Concat(own, rest)
+	w.urgent, w.others = slices.Concat(watched, read, overdue), slices.Concat(listed, own, rest)
 	return w
 }
 

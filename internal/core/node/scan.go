@@ -76,7 +76,7 @@ func (s *scan) takePage(swept bool) {
 func (s *scan) awaitSweep(page []register.Entry) bool {
 	own, open := s.shard.Copy(), 0
 	for _, e := range page {
-		if e.Expires != 0 && own.Expiry.AboutToSweep(e.Name) {
+		if e.Expires != 0 && own.Expiry.Hasten(e.Name, expiry.ForListing) {
 			open++
 			own.Feed.Await(e.Name, min(expiry.Timeout, s.req.Timeout/2), func() {
 				if open--; open == 0 {
