@@ -11,13 +11,14 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/timing"
+
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/core/placement"
 )
 
 func init() {
@@ -185,8 +186,8 @@ func safety(s client.Status) (out string) {
 func movement(s client.Status) string {
 	out := fmt.Sprintf("Not settled for %s: ", seconds(s.UnsettledFor))
 	if s.Moving == 0 {
-		return out + "nothing is moving yet. A restarting server is given " + seconds(placement.RestartHold.Seconds()) +
-			" to come back, and a dark region " + seconds(placement.DarkHold.Seconds()) + ".\n"
+		return out + "nothing is moving yet. A restarting server is given " + seconds(timing.Restart.Seconds()) +
+			" to come back, and a dark region " + seconds(timing.DarkRegion.Seconds()) + ".\n"
 	}
 	var kinds []string
 	for _, kind := range []struct {

@@ -17,13 +17,9 @@ const (
 	maxGreeting = 16 << 10
 
 	tickEvery = 25 * time.Millisecond // also the longest that a pong waits to be piggybacked
-	busyPing  = 100 * time.Millisecond
-	idlePing  = 15 * time.Second // on the tag lane alone; gossip is what finds an idle peer dead
-	restTick  = time.Second
+	idlePing  = 15 * time.Second      // on the tag lane alone; gossip is what finds an idle peer dead
 	// grace is allowed for an answer on top of the round trip: a tick, and a busy scheduler.
 	grace = 100 * time.Millisecond
-	// unknownRTT stands in until something has been measured.
-	unknownRTT = 500 * time.Millisecond
 	// A tick late by pausedAfter means that this process was not running.
 	pausedAfter = 2 * tickEvery
 
@@ -32,13 +28,8 @@ const (
 
 	firstByteTimeout = 10 * time.Second
 	handshakeTimeout = 5 * time.Second
-	silentAfter      = 5 * time.Second
 	idleAfter        = 45 * time.Second
 	minBackoff       = 25 * time.Millisecond
-	maxBackoff       = time.Second
-	distrustGrace    = 2 * time.Second
-	warnEvery        = 10 * time.Second
-	leaveFlush       = 2 * time.Second
 
 	// clockDeadBand is how far the cluster clock may be from its peers' without being moved.
 	clockDeadBand = 250 * time.Microsecond

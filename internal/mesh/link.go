@@ -12,6 +12,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/loop"
 	"github.com/theseus-mem/theseus/internal/mesh/frame"
 	"github.com/theseus-mem/theseus/internal/mesh/netem"
@@ -223,7 +224,7 @@ func (l *link) tick(now time.Duration) {
 		return
 	}
 	switch {
-	case (l.asking() || l.retiring) && p.m.waited(max(l.askedAt, l.heardAt), now) > silentAfter:
+	case (l.asking() || l.retiring) && p.m.waited(max(l.askedAt, l.heardAt), now) > timing.Gossip:
 		l.close(errSilent)
 	case p.idle(l.lane, now) || l.redundant(now):
 		l.retire(now)
@@ -256,7 +257,7 @@ func (l *link) pingAndPong(now time.Duration) {
 	if l.retiring {
 		return
 	}
-	if since := now - l.pingedAt; since >= busyPing && since >= l.pingGap(now) {
+	if since := now - l.pingedAt; since >= timing.Tick && since >= l.pingGap(now) {
 		l.pingedAt, l.busy = now, false
 		if l.unansweredAt == 0 {
 			l.unansweredAt = now
@@ -275,14 +276,14 @@ func (l *link) pingGap(now time.Duration) time.Duration {
 	p := l.p
 	switch {
 	case l.busy || p.suspect.Load() && !l.asking():
-		return busyPing
+		return timing.Tick
 	case l.lane != LaneTag:
 		return math.MaxInt64
 	case p.samples.unsettled() || p.lag.Load() != 0:
 		if p.m.gossip.Starved() {
 			return p.m.gossip.Timeout() // every sample would be deviant, and call for another
 		}
-		return busyPing
+		return timing.Tick
 	case p.m.clock.rough(now):
 		return min(time.Duration(p.samples.count)*roughPingStep, idlePing) // each sample adds less
 	default:

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh/frame"
 )
 
@@ -69,7 +70,7 @@ func TestWhatPiledUpInALongFreezeIsDropped(t *testing.T) {
 	expectSequence(t, b, 1)
 	b.Send(a.id, LaneTag, numbered(0), nil)
 	expectSequence(t, a, 1)
-	b.ticker.due.Store(int64(b.now() - 2*silentAfter))
+	b.ticker.due.Store(int64(b.now() - 2*timing.Gossip))
 	a.Send(b.id, LaneTag, []byte("stale"), nil)
 	eventually(t, "frames flow again", func() bool {
 		a.Send(b.id, LaneTag, []byte("fresh"), nil)

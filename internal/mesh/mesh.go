@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh/frame"
 	"github.com/theseus-mem/theseus/internal/mesh/gossip"
 	"github.com/theseus-mem/theseus/internal/mesh/netem"
@@ -62,7 +63,7 @@ func New(cfg Config) (*Mesh, error) {
 		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), address: address, format: frame.Checked, network: netem.New(cfg.Self.Region, cfg.Emulate),
 		regions: map[string]*region{}, membersChanged: newSignal(), changed: newSignal(),
 	}
-	m.ticker.timer = time.NewTimer(restTick)
+	m.ticker.timer = time.NewTimer(timing.IdleTick)
 	m.peers.Store(&map[quorum.ServerID]*peer{})
 	m.cluster.Store(cfg.Self.Cluster)
 	m.clock.init(m.wallOffset, time.Duration(cfg.NotBefore)*time.Microsecond-m.now())
@@ -176,7 +177,7 @@ func (m *Mesh) Stats() Stats {
 // Leave says goodbye and lets queued frames out. Close must still follow.
 func (m *Mesh) Leave(ctx context.Context) {
 	m.gossip.Leave(ctx)
-	ctx, cancel := context.WithTimeout(ctx, leaveFlush)
+	ctx, cancel := context.WithTimeout(ctx, timing.Stall)
 	defer cancel()
 	var links []*link
 	m.eachLink(func(l *link) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh/frame"
 )
 
@@ -163,7 +164,7 @@ func (p *peer) failed() {
 	p.setSuspect(true)
 	if now := p.m.now(); now >= p.retryAt {
 		p.retryAt = now + p.backoff
-		p.backoff = min(max(2*p.backoff, minBackoff), maxBackoff)
+		p.backoff = min(max(2*p.backoff, minBackoff), timing.Retry)
 	}
 	p.m.tickBy(p.retryAt)
 }
@@ -238,7 +239,7 @@ func (p *peer) setSuspect(suspect bool) {
 func (p *peer) timeout() time.Duration {
 	info := p.info()
 	if info.RTT == 0 {
-		return unknownRTT + grace
+		return timing.Resend + grace
 	}
 	return info.RTT + max(info.RTT/2, 4*info.Spread) + grace
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/socket"
 	"github.com/theseus-mem/theseus/internal/socket/connlimit"
 )
@@ -54,7 +55,7 @@ func (m *Mesh) acceptAll() {
 			return
 		default: // most likely out of file descriptors, which passes
 			m.log.Warn("cannot accept a connection", "error", err)
-			_ = m.network.Sleep(m.ctx, maxBackoff/4)
+			_ = m.network.Sleep(m.ctx, timing.Retry/4)
 		}
 	}
 }

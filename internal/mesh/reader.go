@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh/frame"
 )
 
@@ -141,7 +142,7 @@ func (r *receiver) ping(stamp uint64) {
 	defer l.p.mu.Unlock()
 	l.inbound.add(time.Duration(stamp), r.readAt)
 	l.owed = ping{pending: true, stamp: stamp, arrivedAt: r.readAt}
-	if r.readAt-l.p.lanes[l.lane].usedAt > busyPing {
+	if r.readAt-l.p.lanes[l.lane].usedAt > timing.Tick {
 		l.pingAndPong(r.m.now())
 	} else {
 		r.m.tickBy(r.readAt)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/auth/tlsconn"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // secure does the TLS handshake if the caller begins one, and reports whether the
@@ -30,14 +31,14 @@ func (h *handshake) secure(first byte) (isPeer bool, err error) {
 // warnOfKeys shows an operator why a server can't join, without letting strangers fill the log.
 func (m *Mesh) warnOfKeys(message, address string, err error) {
 	now, next := int64(m.now()), m.nextWarning.Load()
-	if !errors.Is(err, io.EOF) && now >= next && m.nextWarning.CompareAndSwap(next, now+int64(warnEvery)) {
+	if !errors.Is(err, io.EOF) && now >= next && m.nextWarning.CompareAndSwap(next, now+int64(timing.Report)) {
 		m.log.Warn(message, "address", address, "error", err)
 	}
 }
 
 // reviewTrust ends a link whose peer showed a certificate that no longer counts.
 // A peer with a new certificate says bye and dials again, losing no frame. One that
-// only has the retired certificate is cut off after distrustGrace.
+// only has the retired certificate is cut off after timing.Outdated.
 // It needs p.mu.
 func (l *link) reviewTrust(now time.Duration) {
 	keyring := l.p.m.cfg.Keys
@@ -52,7 +53,7 @@ func (l *link) reviewTrust(now time.Duration) {
 	}
 	if keys := keyring.Current(); keys != l.trustedBy {
 		if l.trustedBy = keys; !keys.Trusts(l.secured) {
-			l.cutAt = now + distrustGrace
+			l.cutAt = now + timing.Outdated
 			l.retire(now)
 		}
 	}

@@ -5,11 +5,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/tick"
 )
 
 // ticker is the one timer behind pings, suspicion, redialling and closing. It
-// rings every restTick, and sooner only when asked to, at most every tickEvery.
+// rings every timing.IdleTick, and sooner only when asked to, at most every tickEvery.
 type ticker struct {
 	mu    sync.Mutex // taken inside all other locks
 	timer *time.Timer
@@ -36,7 +37,7 @@ func (m *Mesh) tickBy(t time.Duration) {
 func (k *ticker) rest(now time.Duration) time.Duration {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	wait := tick.Until(restTick)
+	wait := tick.Until(timing.IdleTick)
 	k.timer.Reset(wait)
 	return time.Duration(k.due.Swap(int64(now + wait)))
 }
@@ -69,7 +70,7 @@ func (m *Mesh) tick() {
 
 func (m *Mesh) overslept(now time.Duration) bool {
 	due := time.Duration(m.ticker.due.Load())
-	return due != 0 && now-due > silentAfter
+	return due != 0 && now-due > timing.Gossip
 }
 
 // sleptSince reports whether this process has been frozen since t for longer than

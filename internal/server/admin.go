@@ -13,12 +13,12 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
 const (
 	initTimeout = 15 * time.Second
-	peekTimeout = time.Second
 )
 
 var publicStates = map[placement.State]api.State{
@@ -43,7 +43,7 @@ func (s *Server) Init(ctx context.Context, opts api.InitOptions) error {
 		return fmt.Errorf("%w: %w", api.ErrUnknown, failure)
 	}
 	// Scripts go on to use any server at once, so give them all time to start.
-	for tries := 0; tries < 30 && s.anyWaiting() && s.sleep(pollEvery); tries++ {
+	for tries := 0; tries < 30 && s.anyWaiting() && s.sleep(timing.Tick); tries++ {
 	}
 	return nil
 }
@@ -81,7 +81,7 @@ func (s *Server) survey() (st api.Status, h node.Health, err error) {
 		if m, ok := running[server.ID]; ok {
 			row.Member, row.Release, row.Bytes, row.Capacity = publicMember(m), m.Release, m.Bytes, publicCapacity(m.Capacity)
 			row.ClockError = m.ClockError
-		} else if server.For >= placement.RestartHold {
+		} else if server.For >= timing.Restart {
 			row.State = api.Dead // even if it said that it would be back
 		}
 		st.Servers = append(st.Servers, row)
@@ -148,7 +148,7 @@ func (s *Server) Inspect(ctx context.Context, name string) (api.Inspection, erro
 				peek <- node.Reply{Result: register.Result{Status: register.Unavailable}}
 				continue
 			}
-			s.node.Peek(id, node.Request{Op: node.Peek, Name: name, Timeout: peekTimeout}, func(r node.Reply) { peek <- r })
+			s.node.Peek(id, node.Request{Op: node.Peek, Name: name, Timeout: timing.Retry}, func(r node.Reply) { peek <- r })
 		}
 	})
 	if peeks == nil {

@@ -42,7 +42,7 @@ type Config struct {
 	Credentials        auth.Files
 	Insecure           bool
 	NamesBytes         int64         // memory for names, beyond which new ones are refused; zero means DefaultNamesMB
-	Notice             time.Duration // from SIGTERM to SIGKILL; zero means node.DefaultNotice
+	Notice             time.Duration // from SIGTERM to SIGKILL; zero means timing.Notice
 
 	// Restart asks for what Server.Restart does.
 	Restart <-chan os.Signal
@@ -71,22 +71,14 @@ const (
 )
 
 const (
-	// tickGap batches timers, which would otherwise cost a wake-up each.
-	tickGap = 2 * time.Millisecond
 	// smallFrame is the most that may share a connection with the tags.
 	smallFrame = 2 << 10
 	// bulkFrame is the most of a copy that may share one with clients' values.
 	bulkFrame = 64 << 10
-	// slack is what an answer may need beyond the network: a sync, and a turn on a busy core.
-	slack = 10 * time.Millisecond
 
 	// gcThreshold bounds a shard's tombstones, of about 100 bytes each. Their values go at once.
 	gcThreshold = 64
 
-	pollEvery = 100 * time.Millisecond
-	// foreignAfter is how long a new process that has met only another cluster
-	// goes on looking for its own.
-	foreignAfter     = 2 * time.Second
 	frontendsTimeout = 5 * time.Second
 )
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/frontend/dashboard"
 	"github.com/theseus-mem/theseus/internal/mesh"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
@@ -20,7 +21,6 @@ import (
 // so that a frozen server can't hold the page up.
 const (
 	overviewEvery = 400 * time.Millisecond // however many are looking
-	askEvery      = time.Second
 	reportLife    = 4 * time.Second
 	floorShards   = 31 // looked at to find the typical one
 	maxAskers     = 64
@@ -70,7 +70,7 @@ func (s *Server) overview() ([]byte, error) {
 	if time.Since(l.madeAt) < overviewEvery {
 		return l.overview, nil
 	}
-	if time.Since(l.askedAt) >= askEvery {
+	if time.Since(l.askedAt) >= timing.IdleTick {
 		l.askedAt = time.Now()
 		for _, m := range s.mesh.Members() {
 			if m.ID != s.store.ID() {

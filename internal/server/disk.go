@@ -6,13 +6,12 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/detector"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
-	"github.com/theseus-mem/theseus/internal/core/votelog"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/store"
 	"github.com/theseus-mem/theseus/internal/wire"
 )
@@ -61,9 +60,9 @@ func (s *Server) readRecords() (cfg node.Config, addresses addressBook, err erro
 	cfg = node.Config{ID: s.store.ID(), Region: s.cfg.Region, Boot: running.Boot, Restarted: running.Number > 1, Records: map[quorum.Shard]reconfig.Record{}}
 	cfg.GCThreshold = gcThreshold
 	if !s.cfg.EagerGC {
-		cfg.GCAge = votelog.RetryWindow + 2*time.Second // for the last retry to finish
+		cfg.GCAge = timing.RetryWindow + 2*time.Second // for the last retry to finish
 	}
-	cfg.Notice, cfg.SilenceTimeout = s.cfg.Notice, detector.DefaultTimeout
+	cfg.Notice, cfg.SilenceTimeout = s.cfg.Notice, timing.Dead
 	for key, b := range s.store.Records() {
 		switch key {
 		case clusterConfigKey:

@@ -5,21 +5,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
 const (
-	// A draining server keeps its clients until its region has as many servers
-	// staying as leaving. Otherwise the clients would all land on the first newcomer,
-	// or in another region. It waits at least leaversWait, to hear who else is
-	// leaving, and at most neighbourWait.
-	leaversWait   = time.Second
-	neighbourWait = 10 * time.Second
-	// A server that holds nothing stays until relays have stopped asking it,
-	// because a write that met a closed socket would end as "outcome unknown".
-	quietFor   = 500 * time.Millisecond
-	maxLinger  = 3 * time.Second
 	drainEvery = 5 * time.Second // progress reports
 )
 
@@ -32,8 +22,8 @@ func (s *Server) drain() error {
 		s.node.Drain()
 		s.announce(s.node.State())
 	})
-	notice := cmp.Or(s.cfg.Notice, node.DefaultNotice)
-	clientsTold, timeout := false, min(neighbourWait, notice/3)
+	notice := cmp.Or(s.cfg.Notice, timing.Notice)
+	clientsTold, timeout := false, min(timing.Start, notice/3)
 	stranded := false
 	for reported := began; ; {
 		var shards, handedOn, disks int
@@ -51,7 +41,7 @@ func (s *Server) drain() error {
 		}
 		waited := time.Since(began)
 		s.store.KeepGarbage(waited < notice) // a drain that outlasts its notice may go on for days
-		if !clientsTold && (shards == 0 || waited > timeout || waited > leaversWait && s.regionHasRoom()) {
+		if !clientsTold && (shards == 0 || waited > timeout || waited > timing.AwaitNeighbours && s.regionHasRoom()) {
 			clientsTold = true
 			close(s.leaving)
 		}
@@ -67,7 +57,7 @@ func (s *Server) drain() error {
 			reported = time.Now()
 			s.log.Info("draining; this waits for other servers to take the shards, and a second signal stops it", "shards", shards, "bytes", bytes, "set_aside_disks", disks)
 		}
-		s.sleep(pollEvery / 2)
+		s.sleep(timing.Tick / 2)
 	}
 
 	s.depart()
@@ -81,9 +71,9 @@ func (s *Server) depart() {
 	ctx, cancel := context.WithTimeout(s.life, frontendsTimeout)
 	defer cancel()
 	s.frontends.shut(ctx)
-	for emptied := time.Now(); time.Since(emptied) < maxLinger && s.sleep(pollEvery/2); {
+	for emptied := time.Now(); time.Since(emptied) < timing.MaxRetire && s.sleep(timing.Tick/2); {
 		quiet := false
-		s.event(func() { quiet = s.now-time.Duration(s.lastRequest.Load()) > quietFor && !s.node.Relaying() })
+		s.event(func() { quiet = s.now-time.Duration(s.lastRequest.Load()) > timing.Retire && !s.node.Relaying() })
 		if quiet {
 			break
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/frontend/dashboard"
 	"github.com/theseus-mem/theseus/internal/loop"
 	"github.com/theseus-mem/theseus/internal/wire"
@@ -92,7 +93,7 @@ func (s *Server) turn() time.Duration {
 	s.publishState()
 	if next := s.node.NextTick(); next <= s.now {
 		s.tickAt = s.now
-	} else if next = max(next, s.now+tickGap); next+tickGap < s.tickAt || s.tickAt <= s.now {
+	} else if next = max(next, s.now+timing.TimerGrain); next+timing.TimerGrain < s.tickAt || s.tickAt <= s.now {
 		s.tickAt = next
 	}
 	if s.wrote {

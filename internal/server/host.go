@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
@@ -68,5 +69,5 @@ func (h host) Linked() []quorum.ServerID  { return h.mesh.Linked() }
 
 func (h host) Peer(id quorum.ServerID) health.Peer {
 	p := h.mesh.Peer(id)
-	return health.Peer{RTT: p.RTT, Lag: max(p.Lag-p.RTT, 0), Timeout: p.RTT + p.RTT/4 + 4*p.Spread + slack, Suspect: p.Suspect}
+	return health.Peer{RTT: p.RTT, Lag: max(p.Lag-p.RTT, 0), Timeout: p.RTT + p.RTT/4 + 4*p.Spread + timing.Slack, Suspect: p.Suspect}
 }

@@ -6,13 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
-)
-
-// A survey keeps the node busy while it plans every shard, so a quiet cluster
-// is surveyed seldom, and a scrape reads the last survey instead of making one.
-const (
-	busyMonitorEvery  = time.Second
-	quietMonitorEvery = 10 * time.Second
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // monitor is what the server remembers of its surveys.
@@ -50,15 +44,16 @@ func (v *monitor) last() api.Status {
 	return v.latest
 }
 
-// runMonitor surveys the cluster for the metrics, and logs what has changed.
+// runMonitor surveys the cluster for the metrics, and logs what has changed. A survey plans every
+// shard, so a quiet cluster is surveyed seldom, and a scrape reads the last survey.
 func (s *Server) runMonitor() {
 	var before api.Status
 	var members *liveList
 	var views uint64
-	for at := time.Now(); s.pulse(busyMonitorEvery); {
+	for at := time.Now(); s.pulse(timing.IdleTick); {
 		var entered uint64
 		s.event(func() { entered = s.node.ViewsEntered() })
-		if before.Settled && members == s.live.Load() && views == entered && time.Since(at) < quietMonitorEvery {
+		if before.Settled && members == s.live.Load() && views == entered && time.Since(at) < timing.Report {
 			continue
 		}
 		at, members, views = time.Now(), s.live.Load(), entered
@@ -110,7 +105,7 @@ func (s *Server) logSafety(before, now api.Status) {
 	case len(now.Lost) > 0 && len(before.Lost) == 0:
 		s.log.Error("shards have no majority that this server can reach; see 'theseus status'", "shards", len(now.Lost))
 	case now.Settled && !before.Settled:
-		s.log.Info("settled: every copy is on a live server", "took", time.Duration(before.UnsettledFor*float64(time.Second)+float64(busyMonitorEvery)).Round(time.Second))
+		s.log.Info("settled: every copy is on a live server", "took", time.Duration(before.UnsettledFor*float64(time.Second)+float64(timing.IdleTick)).Round(time.Second))
 	case len(now.Lost) == 0 && len(before.Lost) > 0:
 		s.log.Info("every shard has a majority again")
 	}

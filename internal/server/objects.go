@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/update"
 	"github.com/theseus-mem/theseus/internal/frontend/dashboard"
 )
@@ -22,9 +22,6 @@ var (
 	errEarly      = fmt.Errorf("%w: the retry's times are ahead of the cluster clock", api.ErrUnavailable)
 	errChecksum   = fmt.Errorf("%w: the value does not match its checksum", api.ErrInvalid)
 )
-
-// maxEarly is the longest that a client's attempt is held for the cluster clock to reach its times.
-const maxEarly = 50 * time.Millisecond
 
 // call is a client's request on its way to the node.
 type call struct {
@@ -68,7 +65,7 @@ func (s *Server) begin(c *call) {
 	case !s.enter() || !s.node.Ready():
 		done(api.Result{Err: errNotReady})
 		return
-	case max(req.Attempt.Born, req.Attempt.From) > s.mesh.Now()+uint64(maxEarly.Microseconds()):
+	case max(req.Attempt.Born, req.Attempt.From) > s.mesh.Now()+uint64(timing.MaxEarly.Microseconds()):
 		done(api.Result{Err: errEarly})
 		return
 	case s.calls >= maxCalls || size > 0 && s.callBytes >= maxCallBytes:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
@@ -104,7 +105,7 @@ func (s *Server) runPublisher() {
 			s.mesh.SetBytes(bytes)
 			s.updateAddressBook()
 		})
-		if r := s.stranded.Load(); r != nil && !s.admitted.Load() && time.Since(r.at) > foreignAfter {
+		if r := s.stranded.Load(); r != nil && !s.admitted.Load() && time.Since(r.at) > timing.Outdated {
 			s.stop(r.why)
 		}
 		if round%60 == 59 {

@@ -9,14 +9,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
-	// A recovery waits for a silent server for longer than gossip takes to give it up.
-	censusEvery = 250 * time.Millisecond
 	censusTries = 80
-
-	salvageEvery = 50 * time.Millisecond
 )
 
 // Recover implements api.Admin. If ctx ends while copies are still being merged, nothing
@@ -48,7 +45,7 @@ func (s *Server) Recover(ctx context.Context, lostServers []string) ([]int, erro
 		select {
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %w; run it again to go on", api.ErrUnavailable, err)
-		case <-time.After(salvageEvery):
+		case <-time.After(timing.ShortPoll):
 		}
 	}
 }
@@ -65,7 +62,7 @@ func (s *Server) takeCensus(ctx context.Context) bool {
 		select {
 		case <-ctx.Done():
 			return false
-		case <-time.After(censusEvery):
+		case <-time.After(timing.SlowPoll):
 		}
 	}
 	return true

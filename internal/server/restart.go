@@ -8,19 +8,11 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // ErrRestart is how Run ends after an announced restart.
 var ErrRestart = errors.New("stopped for a restart; keep the disk, and start the server again")
-
-const (
-	// turnWait is how long a restart waits while some majority needs this server.
-	// It is bounded so that a whole cluster can be stopped.
-	turnWait = 20 * time.Second
-	// newsWait lets gossip reach everyone. A server that saw only the goodbye
-	// would take this one for dead, and start to copy its shards.
-	newsWait = 1500 * time.Millisecond
-)
 
 // Restart implements api.Admin.
 func (s *Server) Restart(context.Context) error {
@@ -45,12 +37,12 @@ func (s *Server) restart() error {
 		s.announce(s.node.State())
 	})
 	close(s.leaving)
-	s.sleep(newsWait)
+	s.sleep(timing.Rumour)
 	s.depart()
 	if s.life.Err() != nil {
 		return context.Cause(s.life)
 	}
-	s.log.Info(ErrRestart.Error(), "within", placement.RestartHold, "took", time.Since(began).Round(time.Millisecond))
+	s.log.Info(ErrRestart.Error(), "within", timing.Restart, "took", time.Since(began).Round(time.Millisecond))
 	return ErrRestart
 }
 
@@ -60,9 +52,9 @@ func (s *Server) awaitTurn() {
 	if !isNeeded() {
 		return
 	}
-	s.log.Warn("putting off the restart: some shards have no majority without this server", "shards", needed, "at_most", turnWait)
-	for began := time.Now(); s.sleep(pollEvery) && isNeeded(); {
-		if time.Since(began) > turnWait {
+	s.log.Warn("putting off the restart: some shards have no majority without this server", "shards", needed, "at_most", timing.RestartTurn)
+	for began := time.Now(); s.sleep(timing.Tick) && isNeeded(); {
+		if time.Since(began) > timing.RestartTurn {
 			s.log.Warn("restarting all the same; those shards will refuse until a server is back", "shards", needed)
 			return
 		}

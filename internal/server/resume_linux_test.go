@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 	"github.com/theseus-mem/theseus/internal/store"
 )
@@ -42,7 +43,7 @@ func TestARestartKeepsWhatARetryNeeds(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer s.votes.Close(true)
-		if saved.GCAge <= votelog.RetryWindow {
+		if saved.GCAge <= timing.RetryWindow {
 			t.Errorf("tombstones may go after %v, within the retry window", saved.GCAge)
 		}
 		if saved.TimeBound >= tag.Time {

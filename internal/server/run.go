@@ -6,7 +6,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh"
 	"github.com/theseus-mem/theseus/internal/store"
 )
@@ -86,7 +86,7 @@ func runOnce(ctx context.Context, cfg Config, asked *orders, drain <-chan struct
 	}
 	select {
 	case <-drain: // a signal, after which the platform kills the process; `theseus drain` has no deadline
-		s.event(func() { s.node.ExpectKill(cmp.Or(cfg.Notice, node.DefaultNotice)) })
+		s.event(func() { s.node.ExpectKill(cmp.Or(cfg.Notice, timing.Notice)) })
 	default:
 	}
 	return s.drain()

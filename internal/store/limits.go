@@ -3,10 +3,6 @@ package store
 import "time"
 
 const (
-	// A store that has more to commit as soon as it has finished begins its commits this far apart.
-	// Each costs a sync and several wake-ups, and a fast disk would allow thousands a second.
-	busyCommitGap = 3 * time.Millisecond
-
 	// closeTimeout is how long Close waits for a disk that has failed, and may be stuck.
 	closeTimeout = 3 * time.Second
 )
@@ -46,7 +42,6 @@ const (
 // Background timing is counted in ticks rather than read from a clock, so a
 // process that was frozen for a minute doesn't wake up and blame its disk.
 const (
-	defaultTick     = time.Second
 	stallTicks      = 10  // a file operation that takes this long fails the disk
 	spareTicks      = 5   // spare segments are deleted if none has been wanted for this long
 	checkpointTicks = 600 // nothing reads a checkpoint until the next start, so it is renewed before damage can gather

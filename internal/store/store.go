@@ -42,6 +42,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/timing"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -136,7 +138,7 @@ func Open(opts Options) (*Store, error) {
 
 func newStore(opts Options) *Store {
 	opts.leastSegment = cmp.Or(opts.leastSegment, leastSegment)
-	opts.tick = cmp.Or(opts.tick, defaultTick)
+	opts.tick = cmp.Or(opts.tick, timing.IdleTick)
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
 	if opts.Synced == nil {
 		opts.Synced = func(uint64) {}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/bufpool"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // writer turns queued changes into commits, at the end of the log.
@@ -50,7 +51,7 @@ func (s *Store) write() {
 			close(m.done)
 		}
 		if len(s.queue.wake) > 0 {
-			time.Sleep(busyCommitGap - time.Since(began))
+			time.Sleep(timing.CommitGap - time.Since(began))
 		}
 	}
 }

@@ -14,7 +14,7 @@
 //   - An operation is refused only before it has started, so a refusal always
 //     means "not applied".
 //   - The queue holds at most maxQueuedBytes, and nothing waits in it for longer
-//     than MaxWait.
+//     than timing.MaxWait.
 //   - Every admitted Permit is released exactly once.
 package admission
 
@@ -23,33 +23,10 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
-	// Prompt is the latency below which there is no queueing to speak of. While
-	// answers are prompt the limiter admits everything. Work that is merely stuck,
-	// as on a shard without a majority, therefore doesn't shut other work out.
-	Prompt = 300 * time.Millisecond
-	// MaxWait bounds the time in the queue. A wait that long shows an overload, which no queue
-	// can absorb. So does a wait of surgeWait, if the queue holds more than the server could do
-	// in MaxWait at its recent best. A stall, or a spell of too little CPU, leaves less than that.
-	//
-	// Each refusal then lowers the bound, down to overloadedWait, until nothing has
-	// been refused for shedFor. So little more than the excess is refused, some of each
-	// client's, and never everything that comes for a while.
-	MaxWait        = 2250 * time.Millisecond
-	surgeWait      = 1250 * time.Millisecond
-	overloadedWait = 250 * time.Millisecond
-	shedFor        = 2 * time.Second
-	// PollEvery is how often the queue should be looked at while it isn't empty.
-	PollEvery = 10 * time.Millisecond
-
-	// Throughput is a moving sum over about one window, which decays in steps.
-	window     = time.Second
-	decayEvery = 50 * time.Millisecond
-	// The best throughput is remembered for about this long.
-	bestMemory = 30 * time.Second
-
 	// A queued operation counts as its value's bytes plus waiterBytes.
 	maxQueuedBytes  = 128 << 20
 	overloadedBytes = 32 << 20 // replaces it in an overload, when memory is short
@@ -129,7 +106,7 @@ func (p Permit) TryAcquire() bool {
 // later calls then. If Enqueue reports false, the operation is refused at once.
 func (p Permit) Enqueue(timeout time.Duration, then func(admitted bool)) bool {
 	l := p.limiter
-	if l == nil || timeout < 2*PollEvery {
+	if l == nil || timeout < 2*timing.QueuePoll {
 		return false
 	}
 	if l.queuedBytes >= maxQueuedBytes || l.queuedBytes >= overloadedBytes && p.Arrived < l.shedUntil {
@@ -159,7 +136,7 @@ func (p Permit) Release(now time.Duration, succeeded bool) {
 	// length of queue look right. So work that took three windows counts for a third.
 	took := now - p.Arrived
 	l.decay(now)
-	l.throughput += int(time.Duration(p.weight) * window / max(took, window))
+	l.throughput += int(time.Duration(p.weight) * timing.Throughput / max(took, timing.Throughput))
 	l.best = max(l.best, l.throughput)
 	l.latency += (took - l.latency) / 32
 	l.progressAt = now
@@ -189,7 +166,7 @@ func (l *Limiter) Expire(now time.Duration) {
 		return
 	}
 	var expired []waiter
-	l.soonest = now + MaxWait
+	l.soonest = now + timing.MaxWait
 	l.queue = slices.DeleteFunc(l.queue, func(w waiter) bool {
 		if now < w.until {
 			l.soonest = min(l.soonest, w.until)
@@ -228,13 +205,14 @@ func (l *Limiter) pop() waiter {
 }
 
 // noteOverload shortens the longest wait a little, and is called for each refusal.
+// So little more than the excess is refused, and never everything that comes for a while.
 // Refusing as many operations as the queue holds takes about two fifths off that wait.
 func (l *Limiter) noteOverload(now time.Duration) {
 	wait := l.shedWait
 	if now >= l.shedUntil { // a lower start would refuse much of the queue at once
-		wait = min(max(l.Waited(now), surgeWait), MaxWait)
+		wait = min(max(l.Waited(now), timing.SurgeWait), timing.MaxWait)
 	}
-	l.shedWait, l.shedUntil = max(wait-wait/time.Duration(2*len(l.queue)), overloadedWait), now+shedFor
+	l.shedWait, l.shedUntil = max(wait-wait/time.Duration(2*len(l.queue)), timing.ShedWait), now+timing.Recent
 }
 
 func (l *Limiter) longestWait(now time.Duration) time.Duration {
@@ -242,10 +220,10 @@ func (l *Limiter) longestWait(now time.Duration) time.Duration {
 	switch {
 	case now < l.shedUntil:
 		return l.shedWait
-	case queuedWeight > l.best*int(MaxWait/decayEvery)/int(window/decayEvery):
-		return surgeWait
+	case queuedWeight > l.best*int(timing.MaxWait/timing.ShortPoll)/int(timing.Throughput/timing.ShortPoll):
+		return timing.SurgeWait
 	}
-	return MaxWait
+	return timing.MaxWait
 }
 
 func (l *Limiter) full(now time.Duration) bool {
@@ -253,13 +231,13 @@ func (l *Limiter) full(now time.Duration) bool {
 		l.progressAt = now
 		return false
 	}
-	return l.inFlight >= l.throughput && (l.latency > Prompt || now-l.progressAt > Prompt)
+	return l.inFlight >= l.throughput && (l.latency > timing.Prompt || now-l.progressAt > timing.Prompt)
 }
 
 func (l *Limiter) decay(now time.Duration) {
-	const steps = int(window / decayEvery)
-	for ; now-l.decayedAt >= decayEvery; l.decayedAt += decayEvery {
-		l.best -= l.best / int(bestMemory/decayEvery)
+	const steps = int(timing.Throughput / timing.ShortPoll)
+	for ; now-l.decayedAt >= timing.ShortPoll; l.decayedAt += timing.ShortPoll {
+		l.best -= l.best / int(timing.BestThroughput/timing.ShortPoll)
 		if l.throughput -= l.throughput / steps; l.throughput < steps {
 			l.decayedAt = now
 			return

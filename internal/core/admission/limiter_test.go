@@ -3,6 +3,8 @@ package admission
 import (
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // plant is a limiter in front of a queue that is served at some rate.
@@ -28,7 +30,7 @@ func (p *plant) run(d time.Duration, offered, stuck, served int) {
 		for i := range offered {
 			p.offer(i < stuck)
 		}
-		if p.now%PollEvery == 0 {
+		if p.now%timing.QueuePoll == 0 {
 			p.advance()
 		}
 		for left := served; left > 0 && len(p.queue) > 0 && p.now-p.queue[0].began >= p.distance; left-- {
@@ -63,7 +65,7 @@ func (p *plant) offer(stuck bool) {
 			p.queue = append(p.queue, job{op, p.now})
 		}
 	}
-	if admitted := op.TryAcquire(); admitted || !op.Enqueue(2*MaxWait, then) {
+	if admitted := op.TryAcquire(); admitted || !op.Enqueue(2*timing.MaxWait, then) {
 		then(admitted)
 	}
 }

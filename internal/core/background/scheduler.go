@@ -15,6 +15,8 @@ package background
 import (
 	"cmp"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Class is a kind of work. Each has a queue of its own.
@@ -48,12 +50,8 @@ type Pressure struct {
 }
 
 const (
-	// Interval is the least gap between two adjustments. It lets the last one take effect.
-	Interval = 200 * time.Millisecond
-
 	// Beyond any of these, clients queue behind background work.
 	mostBusy      = 0.6
-	mostWait      = 2 * time.Millisecond
 	mostDiskQueue = 2 << 20
 	// Queues in the network or at a peer show only in latency, as a mean of so much more than usual.
 	// The tail rises several times as far as the mean does.
@@ -61,8 +59,6 @@ const (
 	// usualOver is the intervals over which the usual latency is averaged. That is longer than a drain.
 	usualOver = 256
 
-	// burst is the unused time that a class carries over, so that a late timer doesn't lower its rate.
-	burst = 10 * time.Millisecond
 	// quantum is the cost of about a millisecond, which clients may have to wait behind.
 	quantum = 256 << 10
 )
@@ -125,7 +121,7 @@ func (s *Scheduler) release(c Class) {
 	q, now := &s.queues[c], s.clock.Now()
 	for spent := 0; len(q.slices) > 0 && q.freeAt <= now && spent < quantum; q.slices = q.slices[1:] {
 		cost := s.Cost(q.slices[0].run()) // it is still queued, so a slice that it submits starts no second timer
-		q.freeAt = max(q.freeAt, now-burst) + time.Duration(float64(cost)/s.Rate(c)*float64(time.Second))
+		q.freeAt = max(q.freeAt, now-timing.QueuePoll) + time.Duration(float64(cost)/s.Rate(c)*float64(time.Second))
 		q.done, s.spent, spent, q.slices[0] = q.done+int64(cost), s.spent+cost, spent+cost+1, slice{}
 	}
 	if len(q.slices) > 0 {
@@ -154,9 +150,9 @@ func (s *Scheduler) NoteLatency(took time.Duration) { s.ops, s.latency = s.ops+1
 // Adjust sets the rates. needed is the rate at which each class would meet its deadlines.
 func (s *Scheduler) Adjust(p Pressure, needed [Classes]float64) {
 	mean := s.latency / time.Duration(max(s.ops, 1))
-	slow := s.usualLatency > 0 && float64(mean-mostWait/2) > mostSlowdown*float64(s.usualLatency)
+	slow := s.usualLatency > 0 && float64(mean-timing.TimerGrain/2) > mostSlowdown*float64(s.usualLatency)
 	switch {
-	case slow && s.waiting(), p.Busy > mostBusy, p.Wait > mostWait, p.DiskQueue > mostDiskQueue:
+	case slow && s.waiting(), p.Busy > mostBusy, p.Wait > timing.TimerGrain, p.DiskQueue > mostDiskQueue:
 		s.spare = max(s.spare*0.7, s.limits.Least)
 	case s.waiting():
 		s.spare = min(s.spare*1.15, s.limits.Most)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const mb = 1 << 20
@@ -41,7 +43,7 @@ func (s *server) keepBusy(c Class) {
 func (s *server) rates(needed float64, feel func() Pressure) (rates [Classes]int64) {
 	var before [Classes]Stats
 	for began := s.now; s.now < began+10*time.Second; s.now += time.Millisecond / 2 {
-		if s.now%Interval == 0 {
+		if s.now%timing.Adjust == 0 {
 			s.Adjust(feel(), [Classes]float64{Urgent: needed})
 		}
 		if s.now == began+5*time.Second {

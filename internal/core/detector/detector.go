@@ -28,14 +28,8 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
-
-// DefaultTimeout outlasts the gap between two heartbeats and a TCP retransmission
-// between regions.
-const DefaultTimeout = 800 * time.Millisecond
-
-// maxResponsive bounds how long ago a responsive server can have been heard.
-const maxResponsive = 2 * time.Second
 
 // Heartbeat says that its sender is running.
 type Heartbeat struct {
@@ -189,7 +183,7 @@ func (d *Detector) Quiet(least, now time.Duration) (ids []quorum.ServerID) {
 // the two apart, so a verdict that overload has put off becomes easier to reach.
 func (d *Detector) Responsive(id quorum.ServerID, now time.Duration) bool {
 	p := d.peers[id]
-	return p != nil && p.heardAt != 0 && now-p.heardAt < min(max(d.timeout, d.longestSilence)/2, maxResponsive)
+	return p != nil && p.heardAt != 0 && now-p.heardAt < min(max(d.timeout, d.longestSilence)/2, timing.Stall)
 }
 
 // Outlived reports whether id has been heard since well after the silent peer last was.

@@ -3,6 +3,8 @@ package detector
 import (
 	"slices"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // darkness remembers the regions from which nothing at all could be heard.
@@ -20,13 +22,12 @@ type darkRegion struct {
 
 const (
 	// A region is left alone for holdFactor times as long as it was dark, since
-	// retransmissions and redials back off in proportion, and for maxHold at most.
+	// retransmissions and redials back off in proportion, and for timing.Partition at most.
 	holdFactor = 4
-	maxHold    = time.Minute
 )
 
 func (r darkRegion) held(now time.Duration) bool {
-	return now-r.until <= min(holdFactor*(r.until-r.since), maxHold)
+	return now-r.until <= min(holdFactor*(r.until-r.since), timing.Partition)
 }
 
 // NoteDark records that a silent server's region has no responsive server. It must

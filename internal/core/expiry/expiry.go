@@ -20,14 +20,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/feed"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/update"
-)
-
-const (
-	// Stagger is how long a member leaves a due object to each member before it.
-	Stagger = 300 * time.Millisecond
-	// Timeout is how long a member waits for a sweep or an expiry before it tries again.
-	Timeout = 2 * time.Second
 )
 
 // Host is the world as a schedule sees it.
@@ -117,12 +111,12 @@ func (s *Schedule) Expire(limit int) (started int) {
 	}
 	for now := s.host.Time(); started < limit && s.contended.next() <= now; started++ {
 		e := s.contended[0]
-		e.postpone(now, Timeout)
+		e.postpone(now, timing.Stall)
 		if s.reg.Withholds(e.name) {
 			continue
 		}
 		s.underWay = append(s.underWay, e.name)
-		s.updates.Update(e.name, deleteIfExpiresAt(e.expires), s.host.Now()+Timeout, func(update.Result) {})
+		s.updates.Update(e.name, deleteIfExpiresAt(e.expires), s.host.Now()+timing.Stall, func(update.Result) {})
 	}
 	return started
 }
@@ -139,8 +133,8 @@ func (s *Schedule) ExpireRecords(limit int) (started int) {
 			continue
 		}
 		started++
-		e.postpone(now, Timeout)
-		if name, busy := s.updates.Retire(e.name, Timeout); busy {
+		e.postpone(now, timing.Stall)
+		if name, busy := s.updates.Retire(e.name, timing.Stall); busy {
 			s.underWay = append(s.underWay, name)
 		}
 	}
@@ -152,7 +146,7 @@ func (s *Schedule) Turn(key uint64) (wait time.Duration) {
 	rank := func(id quorum.ServerID) uint64 { return quorum.Mix(key ^ uint64(id)) }
 	for _, id := range s.reg.View().Current.Members {
 		if rank(id) < rank(s.self) && !s.host.Peer(id).Suspect {
-			wait += Stagger
+			wait += timing.SweepStagger
 		}
 	}
 	return wait

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // A read that finds an overdue value must have it deleted first. An update would do that, at ten
@@ -44,7 +45,7 @@ func (s *Schedule) AboutToSweep(name string) bool {
 
 // ReadAfterSweep is Read, put off until a sweep has deleted the object or has had to leave it.
 func (s *Schedule) ReadAfterSweep(name string, known register.Tag, deadline time.Duration, done func(register.Result)) {
-	s.feed.Await(name, min(Timeout, (deadline-s.host.Now())/2), func() { s.reg.Read(name, known, deadline, done) })
+	s.feed.Await(name, min(timing.Stall, (deadline-s.host.Now())/2), func() { s.reg.Read(name, known, deadline, done) })
 }
 
 // syncingSwept reports whether the object's tombstone may be a sweep's, and isn't on disk
@@ -64,7 +65,7 @@ func (s *Schedule) contend(e *expiry) {
 // object is about to expire. If its sweep is late, the watcher's read then hastens it.
 func (s *Schedule) Patience(name string, wait time.Duration) time.Duration {
 	if e, now := s.byName[name], s.host.Time(); e != nil && e.expires < now+uint64(wait.Microseconds()) {
-		return min(wait, time.Duration(e.expires-min(e.expires, now))*time.Microsecond+Stagger)
+		return min(wait, time.Duration(e.expires-min(e.expires, now))*time.Microsecond+timing.SweepStagger)
 	}
 	return wait
 }

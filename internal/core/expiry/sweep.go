@@ -1,6 +1,9 @@
 package expiry
 
-import "github.com/theseus-mem/theseus/internal/core/register"
+import (
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
 
 // A sweep deletes many expired objects in one round trip, with one write each. It is a
 // first phase of Paxos for all of them at once, and it needs no second phase.
@@ -50,7 +53,7 @@ func (s *Schedule) Due(key uint64, limit int) (b Batch, more bool) {
 			s.contend(e)
 			continue
 		}
-		e.postpone(now, Timeout)
+		e.postpone(now, timing.Stall)
 		b.Entries = append(b.Entries, register.Entry{Name: e.name, Tag: s.reg.Entry(e.name).Tag})
 		b.Ballots, b.Expired = append(b.Ballots, ballot), max(b.Expired, e.expires)
 	}

@@ -11,16 +11,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/register"
-)
-
-const (
-	// AwaitFor is how long a watcher of one object waits for a change before it reads
-	// anyway. That isn't long, because a copy can miss a write that a read would find.
-	AwaitFor = 1500 * time.Millisecond
-	// FollowFor is how long Follow waits for a change.
-	FollowFor = 500 * time.Millisecond
-
-	changeLogLinger = 5 * time.Second // after the last Follow
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Index is what a feed needs of its copy. register.Replica explains each method.
@@ -112,12 +103,12 @@ type follower struct {
 }
 
 // Follow reports the versions under prefix that this copy has synced since cursor. If there
-// are none, it waits for one, for FollowFor at most. done must not call back into the copy.
+// are none, it waits for one, for timing.Follow at most. done must not call back into the copy.
 func (f *Feed) Follow(prefix string, cursor Cursor, deadline time.Duration, done func(Changes)) {
 	if f.log == nil {
 		boot, seq := f.host.Unique()
 		f.log = &changeLog{id: boot + seq}
-		f.host.After(changeLogLinger, f.dropIdleChangeLog)
+		f.host.After(timing.ChangeLog, f.dropIdleChangeLog)
 	}
 	log := f.log
 	log.usedAt = f.host.Now()
@@ -130,7 +121,7 @@ func (f *Feed) Follow(prefix string, cursor Cursor, deadline time.Duration, done
 	if len(log.followers) < f.host.Limits().Followers {
 		log.followers = append(log.followers, w)
 	}
-	f.host.After(min(FollowFor, (deadline-f.host.Now())/2), func() {
+	f.host.After(min(timing.Follow, (deadline-f.host.Now())/2), func() {
 		if w.done != nil {
 			log.followers = slices.DeleteFunc(log.followers, func(other *follower) bool { return other == w })
 			w.done(f.changesSince(prefix, w.cursor))
@@ -187,9 +178,9 @@ func (f *Feed) Synced(e register.Entry) {
 }
 
 func (f *Feed) dropIdleChangeLog() {
-	if f.host.Now()-f.log.usedAt >= changeLogLinger {
+	if f.host.Now()-f.log.usedAt >= timing.ChangeLog {
 		f.log = nil
 		return
 	}
-	f.host.After(changeLogLinger, f.dropIdleChangeLog)
+	f.host.After(timing.ChangeLog, f.dropIdleChangeLog)
 }

@@ -16,15 +16,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-)
-
-const (
-	// reportFades is how long a report takes to fade to nothing. A server that is avoided sends
-	// no replies, so without this its last report would keep it avoided.
-	reportFades = 2 * time.Second
-	// lateLag outweighs any round trip. It is the same for all, so that the nearest
-	// member is still preferred when every member is late.
-	lateLag = 2 * time.Second
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Peer is the estimate for one server.
@@ -103,10 +95,10 @@ func (r *Record) NeedsProbe() bool { return r.late && r.inFlight == 0 }
 // Estimate adds the evidence to what the network has measured.
 // A queue counts for half, since a detour also costs bytes between regions.
 func (r *Record) Estimate(p Peer, now time.Duration) Peer {
-	left := max(reportFades-(now-r.reportedAt), 0).Seconds() / reportFades.Seconds()
+	left := max(timing.Recent-(now-r.reportedAt), 0).Seconds() / timing.Recent.Seconds()
 	p.Lag += time.Duration(float64(r.load.Wait) * left / 2)
 	if r.late {
-		p.Lag += lateLag
+		p.Lag += timing.LateLag
 	}
 	p.SyncLag = time.Duration(float64(r.load.Sync) * left)
 	return p

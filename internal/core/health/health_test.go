@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const ms = time.Millisecond
@@ -24,7 +25,7 @@ func TestASlowDiskDetoursWritesAloneAndItsReportFades(t *testing.T) {
 	slow.Report(Load{Sync: 200 * ms}, Load{Sync: ms}, time.Minute)
 	want("a read", order(false, time.Minute), 0, 1, 2)
 	want("a write", order(true, time.Minute), 1, 0, 2)
-	want("a later write", order(true, time.Minute+reportFades), 0, 1, 2)
+	want("a later write", order(true, time.Minute+timing.Recent), 0, 1, 2)
 	slow.Report(Load{Sync: 200 * ms}, Load{Sync: 150 * ms}, time.Hour)
 	want("a write when both disks are slow", order(true, time.Hour), 0, 1, 2)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/admission"
 	"github.com/theseus-mem/theseus/internal/core/health"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // admitter applies package admission to a server's requests. Each source has a limiter for
@@ -16,15 +17,8 @@ type admitter struct {
 	started  int // weight, since the last tick
 	polling  bool
 	refused  uint64
-	queuedAt time.Duration // when a request had last waited for overloadedWait; zero if never
+	queuedAt time.Duration // when a request had last waited for timing.Queued; zero if never
 }
-
-const (
-	// A server is overloaded for overloadedFor after a request has waited for overloadedWait.
-	// Every server has shorter waits now and then.
-	overloadedWait = 100 * time.Millisecond
-	overloadedFor  = 2 * time.Second
-)
 
 // source is where a request came from.
 type source uint8
@@ -101,7 +95,7 @@ func (a *admitter) poll() {
 		return
 	}
 	a.polling = true
-	a.After(admission.PollEvery, func() {
+	a.After(timing.QueuePoll, func() {
 		a.polling = false
 		if a.advance() > 0 {
 			a.poll()
@@ -115,7 +109,7 @@ func (a *admitter) advance() (queued int) {
 	now, all := a.Now(), a.all()
 	var busy [len(all)]bool
 	for i, l := range all {
-		if l.Waited(now) >= overloadedWait {
+		if l.Waited(now) >= timing.Queued {
 			a.queuedAt = now
 		}
 		l.Expire(now)
@@ -155,5 +149,5 @@ func (a *admitter) load() health.Load {
 // Overloaded reports whether requests have lately had to queue at this server, for whatever reason.
 func (n *Node) Overloaded() bool {
 	at := n.admitter.queuedAt
-	return at != 0 && n.env.Now()-at < overloadedFor
+	return at != 0 && n.env.Now()-at < timing.Recent
 }

@@ -3,10 +3,9 @@ package node
 import (
 	"slices"
 	"time"
-)
 
-// announceAmnesiaEvery repeats the news for servers that have missed it, or have restarted.
-const announceAmnesiaEvery = time.Second
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
 
 // amnesia tells the other servers of the seats in which this server can't vote, because its disk
 // may have forgotten something (reconfig/amnesia.go). Gossip says that the server is up, so without
@@ -25,7 +24,7 @@ func (a *amnesia) announce() (busy bool) {
 		return !a.over
 	}
 	views := a.shards.amnesia()
-	a.over, a.announceAt = len(views) == 0, a.Now()+announceAmnesiaEvery
+	a.over, a.announceAt = len(views) == 0, a.Now()+timing.Retry
 	seats := slices.DeleteFunc(views, func(v ShardView) bool { return !v.View.Has(a.id) })
 	for _, m := range a.members.running {
 		if len(seats) > 0 && m.ID != a.id {

@@ -6,12 +6,10 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/votelog"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
-	// rotateEvery is how long the rotation over all of this server's copies takes.
-	rotateEvery = time.Minute
 	// It runs eagerRotations times as fast while a server is short of memory for names, since
 	// tombstones are collected in the rotation, and a delete frees nothing until then.
 	eagerRotations = 6
@@ -90,7 +88,7 @@ func (a *antiEntropy) rotate() {
 			}
 			a.rotateNext = (a.rotateNext + 1) % len(a.shards.all)
 		}
-		a.rotatedAt, a.rotateGap = now, rotateEvery*time.Duration(max(run, 1))/time.Duration(held+1)
+		a.rotatedAt, a.rotateGap = now, timing.AntiEntropy*time.Duration(max(run, 1))/time.Duration(held+1)
 	}
 	a.startComparisons()
 	a.collectFloods()
@@ -100,7 +98,7 @@ func (a *antiEntropy) rotate() {
 // Rounds that came more often than this would change the view for few tombstones.
 func (a *antiEntropy) collectFloods() {
 	if now := a.Now(); now >= a.floodsAt {
-		a.floodsAt = now + votelog.RetryWindow/2
+		a.floodsAt = now + timing.RetryWindow/2
 		for _, s := range a.shards.all {
 			s.CollectTombstones(max(a.gcThreshold, s.Limits().GCBatch), a.gcAge)
 		}

@@ -7,22 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-)
-
-const (
-	// backfillAfter lets the other shards' swaps finish before bulk copying begins.
-	// It also lets a server that only hiccuped take its seats back for nothing.
-	backfillAfter = time.Second
-	// backfillBy is the longest that a backfill waits for another server to take the seat.
-	backfillBy = 5 * time.Second
-	// A shard with four complete copies waits longer: for a replacement to join, and then for a planned move.
-	backfillOfFiveAfter = 2500 * time.Millisecond
-	backfillOfFiveBy    = time.Minute
-
-	// spareAfter is how long a server that is given no shards counts as new.
-	spareAfter = 30 * time.Second
-	// alarmFor is how long further lost seats count as the same false alarm.
-	alarmFor = 5 * time.Second
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // backfill ends the stand-ins that this server is involved in. As a stand-in, it
@@ -60,9 +45,9 @@ func (b *backfill) noteState(live, founder bool, behind func() int) {
 	if b.live = live; !live || b.established {
 		return
 	}
-	caughtUp := now-b.liveAt >= unsettledFor && len(b.mover.queue)+len(b.mover.warming) == 0 &&
+	caughtUp := now-b.liveAt >= timing.Active && len(b.mover.queue)+len(b.mover.warming) == 0 &&
 		slices.ContainsFunc(b.shards.all, func(s *shard) bool { return s.Serves() }) && behind() == 0
-	b.established = founder || caughtUp || now-b.liveAt >= spareAfter
+	b.established = founder || caughtUp || now-b.liveAt >= timing.Spare
 }
 
 // viewChanged notes since when a shard has had stand-ins, and counts false alarms.
@@ -76,7 +61,7 @@ func (b *backfill) viewChanged(s *shard, leaving bool) {
 	b.pending = b.pending || !s.Complete() || s.VotedOut()
 	newly := s.VotedOut() && !s.votedOut
 	if s.votedOut = s.VotedOut(); newly && !s.Muted() && !leaving {
-		if b.alarmAt == 0 || now-b.alarmAt > alarmFor {
+		if b.alarmAt == 0 || now-b.alarmAt > timing.Gossip {
 			b.falseAlarms++
 		}
 		b.alarmAt = now
@@ -106,7 +91,7 @@ func (b *backfill) review() (busy bool) {
 		case b.leftToPlan(s, waited):
 		case s.hasSuspect():
 			urgent = append(urgent, s) // the next swap is waiting for this copy
-		case s.finishesDrain(), waited >= backfillBy || waited >= backfillAfter && !s.SeatWanted():
+		case s.finishesDrain(), waited >= timing.Gossip || waited >= timing.Backfill && !s.SeatWanted():
 			others = append(others, s)
 		}
 	}
@@ -119,9 +104,9 @@ func (b *backfill) review() (busy bool) {
 // that takes its seat makes the backfill needless. Any other would have to begin again when the
 // backfill ended, since that changes the view.
 func (b *backfill) leftToPlan(s *shard, waited time.Duration) bool {
-	wait := backfillOfFiveAfter
+	wait := timing.BackfillOfFive
 	if b.mover.replanned[s.id] {
-		wait = backfillOfFiveBy
+		wait = timing.BackfillOfFiveBy
 	}
 	return waited < wait && s.hasFourCopies() && !s.finishesDrain()
 }

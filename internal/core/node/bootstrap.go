@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Errors of Init. After either, it has started nothing.
@@ -16,9 +17,6 @@ var (
 	ErrInitialised     = errors.New("the cluster is already initialised")
 	ErrCannotBootstrap = errors.New("cannot initialise")
 )
-
-// bootstrapRetryGap is the least gap between two rounds of an Init's messages.
-const bootstrapRetryGap = time.Second
 
 // bootstrap creates a cluster, by single-decree Paxos on the cluster config. There
 // is no membership yet to take a majority of, so the proposer's quorum is every
@@ -130,7 +128,7 @@ func (b *bootstrap) send(to quorum.ServerID, m *Bootstrap) {
 
 // retryLater asks again until the proposal ends or time is up. The jitter lets one of two rivals win.
 func (b *bootstrap) retryLater(p *proposal) {
-	b.After(min(b.jitter(bootstrapRetryGap), p.deadline-b.Now()), func() {
+	b.After(min(b.jitter(timing.Retry), p.deadline-b.Now()), func() {
 		switch late := b.Now() >= p.deadline; {
 		case b.proposal != p:
 			return

@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/feed"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
@@ -121,7 +122,7 @@ func (c *coordinator) await(s *shard, name string, known register.Tag, deadline 
 		replica.Read(name, known, deadline, done)
 		return
 	}
-	replica.Feed.Await(name, replica.Expiry.Patience(name, min(feed.AwaitFor, (deadline-c.Now())/2)), func() {
+	replica.Feed.Await(name, replica.Expiry.Patience(name, min(timing.Recheck, (deadline-c.Now())/2)), func() {
 		if s.Serves() && replica.Expiry.AboutToSweep(name) {
 			replica.Expiry.ReadAfterSweep(name, known, deadline, done)
 		} else {

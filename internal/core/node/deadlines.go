@@ -7,28 +7,14 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
-	// DefaultNotice is what Kubernetes and the shortest-lived cloud machines give.
-	DefaultNotice = 30 * time.Second
-	// A drain plans to copy for half of its notice. The rest is for the last handovers, and for bad luck.
-	// Half of a long notice is more than those need, so there the deadline recedes until ampleSlack is left.
-	ampleSlack = 30 * time.Second
 	// In a small region a leaver has so many of the shards that a death anywhere
 	// leaves some depending on it. It plans for a fifth of its notice.
 	smallRegion = 3
-	// rereplicateWithin is the deadline for a lost copy, from when the death is noticed.
-	rereplicateWithin = 6 * time.Second
-	// balanceWithin is the time constant with which a server that is short of its share takes that in.
-	// Such a server has capacity to spare, in proportion. Its sources still keep to their own rates.
-	balanceWithin = 10 * time.Second
-	// overdueWithin is the time given to work that has missed its deadline.
-	overdueWithin = time.Second
 
-	// Shards that are copied side by side all finish together, and each must then fetch, unpaced, what was
-	// written meanwhile. So no more are begun than the rate can finish in copyWithin, within these bounds.
-	copyWithin              = 4 * time.Second
 	leastCopies, mostCopies = 8, 256
 	// The rate of a copy that is overdue is only a wish, so it must not open the window wide. wideCopies
 	// keep a distant link busy. More are begun only of small shards, which cost round trips rather than bytes.
@@ -60,21 +46,21 @@ func (d *deadlines) class(s *shard) background.Class {
 	return background.Routine
 }
 
-// window is how many shards this server may copy in at once.
+// window is how many shards this server may copy in at once: what its rate can finish in timing.CopyWithin.
 func (d *deadlines) window(c background.Class) int {
 	size := max(d.shardBytes, 1)
-	return min(max(int(d.background.Rate(c)*copyWithin.Seconds())/size, leastCopies), max(wideCopyBytes/size, wideCopies), mostCopies)
+	return min(max(int(d.background.Rate(c)*timing.CopyWithin.Seconds())/size, leastCopies), max(wideCopyBytes/size, wideCopies), mostCopies)
 }
 
 // adjust gives the scheduler the rates that this server's copies and planned moves need, if that is due.
 func (d *deadlines) adjust(moves ...[]intent) {
-	if d.Now()-d.adjustedAt < background.Interval {
+	if d.Now()-d.adjustedAt < timing.Adjust {
 		return
 	}
 	d.adjustedAt = d.Now()
 	var needed [background.Classes]float64
 	need := func(c background.Class, bytes int, left time.Duration) {
-		needed[c] += float64(d.background.Cost(background.Work{Bytes: bytes, Handovers: 1})) / max(left, overdueWithin).Seconds()
+		needed[c] += float64(d.background.Cost(background.Work{Bytes: bytes, Handovers: 1})) / max(left, timing.Overdue).Seconds()
 	}
 	if d.background.Active() {
 		d.measureShards()
@@ -92,9 +78,9 @@ func (d *deadlines) adjust(moves ...[]intent) {
 			case m.Reason == placement.Drain:
 				need(background.Urgent, d.shardBytes, d.drainTimeLeft(d.members.notLiveFor(m.Out)))
 			case m.Reason == placement.Rereplicate:
-				need(background.Urgent, d.shardBytes, rereplicateWithin-d.members.notLiveFor(m.Out))
+				need(background.Urgent, d.shardBytes, timing.Rereplicate-d.members.notLiveFor(m.Out))
 			case m.Out != 0 && !m.Narrowing:
-				need(background.Routine, d.shardBytes, balanceWithin)
+				need(background.Routine, d.shardBytes, timing.Balance)
 			}
 		}
 	}
@@ -131,7 +117,7 @@ func (d *deadlines) timeLeft(s *shard) (left time.Duration, ok bool) {
 	}
 	for _, id := range s.View().Current.Members {
 		if d.members.server(id).State() == placement.Absent {
-			within(rereplicateWithin - d.members.notLiveFor(id))
+			within(timing.Rereplicate - d.members.notLiveFor(id))
 		}
 	}
 	return left, ok
@@ -147,15 +133,17 @@ func (d *deadlines) backfillTimeLeft(s *shard) time.Duration {
 	case s.hasSuspect(): // the next swap is waiting for this copy
 		return 0
 	default:
-		return rereplicateWithin - age
+		return timing.Rereplicate - age
 	}
 }
 
+// drainTimeLeft plans to copy for half of the notice. The rest is for the last handovers, and for bad luck.
+// Half of a long notice is more than those need, so there the deadline recedes until a usual notice is left.
 func (d *deadlines) drainTimeLeft(age time.Duration) time.Duration {
 	if d.members.neighbours <= smallRegion {
 		return d.notice/5 - age
 	}
-	return max(d.notice/2, (age+d.notice-ampleSlack)/2) - age
+	return max(d.notice/2, (age+d.notice-timing.Notice)/2) - age
 }
 
 // Background runs f when a slice of routine work that the host does by itself has its turn.

@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 type healthyPeers struct{ clockOnly }
@@ -51,9 +52,9 @@ func TestABackfillHasTheDeadlineOfItsCause(t *testing.T) {
 // drainTakes copies 1.5 GB at just the rate that the deadline needs, of which it achieves a share.
 func drainTakes(notice time.Duration, neighbours int, achieved float64) (took time.Duration, peak float64) {
 	d := &deadlines{notice: notice, members: &membership{neighbours: neighbours}}
-	for left := float64(1500 << 20); left > 0; took += background.Interval {
-		rate := max(left/max(d.drainTimeLeft(took), overdueWithin).Seconds(), background.DefaultLimits.Least)
-		left, peak = left-achieved*rate*background.Interval.Seconds(), max(peak, rate)
+	for left := float64(1500 << 20); left > 0; took += timing.Adjust {
+		rate := max(left/max(d.drainTimeLeft(took), timing.Overdue).Seconds(), background.DefaultLimits.Least)
+		left, peak = left-achieved*rate*timing.Adjust.Seconds(), max(peak, rate)
 	}
 	return took, peak
 }
@@ -67,7 +68,7 @@ func TestADrainMeetsItsNoticeWhateverItCosts(t *testing.T) {
 }
 
 func TestADrainHurriesInASmallRegion(t *testing.T) {
-	if took, _ := drainTakes(DefaultNotice, 2, 1); took > DefaultNotice/3 {
+	if took, _ := drainTakes(timing.Notice, 2, 1); took > timing.Notice/3 {
 		t.Errorf("took %v", took)
 	}
 }
@@ -75,7 +76,7 @@ func TestADrainHurriesInASmallRegion(t *testing.T) {
 // A drain copies some shards twice, and its peers hold it back, so it is always behind its plan.
 func TestADrainDoesNotSprintWhileALongNoticeRuns(t *testing.T) {
 	const notice = 2 * time.Minute
-	if took, peak := drainTakes(notice, 20, 0.7); took > notice-ampleSlack+time.Second || peak > 40<<20 {
+	if took, peak := drainTakes(notice, 20, 0.7); took > notice-timing.Notice+time.Second || peak > 40<<20 {
 		t.Errorf("took %v, at up to %.0f MB a second", took, peak/(1<<20))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
@@ -14,8 +15,6 @@ const (
 	// standInFanout hurries the news of a swap, since relays are still sending to the dead member.
 	standInFanout    = 8
 	leastGossipPeers = 10
-	compareEvery     = time.Second
-	idleCompareEvery = 8 * time.Second
 )
 
 // directory spreads every shard's newest view to every server. A server that was
@@ -50,7 +49,7 @@ func (d *directory) compareSoon() { d.compareAt = 0 }
 // are more frequent while the cluster is changing.
 func (d *directory) gossip(changing bool) {
 	now := d.Now()
-	compare := now >= d.compareAt && (changing || now-d.comparedAt >= idleCompareEvery)
+	compare := now >= d.compareAt && (changing || now-d.comparedAt >= timing.IdleCompare)
 	if len(d.rumours) == 0 && !compare {
 		return
 	}
@@ -73,7 +72,7 @@ func (d *directory) gossip(changing bool) {
 	if !compare {
 		return
 	}
-	d.comparedAt, d.compareAt = now, now+d.jitter(compareEvery*2/3)
+	d.comparedAt, d.compareAt = now, now+d.jitter(timing.IdleTick*2/3)
 	// Sometimes compare with any server at all. Otherwise a group of servers that
 	// share shards only with each other would never hear from the rest.
 	running := d.members.running
@@ -158,7 +157,7 @@ func (d *directory) askForCluster() {
 		return m.State == placement.Live && m.Region == d.region && !d.members.peer(m.ID).Suspect
 	}))
 	d.host.Send(serving[near].ID, Envelope{Body: &Bootstrap{Ask: true}})
-	d.compareAt = d.Now() + compareEvery/2
+	d.compareAt = d.Now() + timing.IdleTick/2
 }
 
 func (d *directory) epochs() []quorum.Epoch {

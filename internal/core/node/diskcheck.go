@@ -7,19 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
-)
-
-const (
-	// checkFor is how long a restarted server gives all its peers to object, counted
-	// from the first that checks its disk. After that each shard is judged by itself.
-	checkFor = 2 * time.Second
-	// slowPeerFor is how long a shard waits for a member that gossip calls running
-	// and that has not answered. After that the member counts as cut off.
-	slowPeerFor = 30 * time.Second
-	// askAgainAfter is the gap between requests for the views of a peer that is linked.
-	askAgainAfter = 500 * time.Millisecond
-	// saveLedgerEvery is the least gap between two saves of the ledger.
-	saveLedgerEvery = 2 * time.Second
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // diskCheck keeps a disk that has been rolled back from voting.
@@ -56,7 +44,7 @@ type diskCheck struct {
 	restarted  bool
 	peers      map[quorum.ServerID]*peerCheck // nil once no shard is muted
 	firstAt    time.Duration                  // when the first peer checked it
-	voting     bool                           // checkFor has passed, or every peer has answered
+	voting     bool                           // timing.DiskCheck has passed, or every peer has answered
 	unopposed  bool                           // no peer is worth waiting for, so the server is ready
 	allWorking bool                           // no shard is muted any longer
 }
@@ -103,7 +91,7 @@ func (c *diskCheck) passed(by quorum.ServerID) {
 
 func (c *diskCheck) askForViews(id quorum.ServerID) {
 	if p := c.peer(id); !p.caughtUp && c.Now() >= p.askAt {
-		p.askAt = c.Now() + askAgainAfter
+		p.askAt = c.Now() + timing.Resend
 		c.directory.askForViews(id)
 	}
 }
@@ -125,7 +113,7 @@ func (c *diskCheck) wakeShards() {
 		for _, id := range silent {
 			c.contact(id)
 		}
-		if !c.voting && (c.firstAt == 0 || len(silent) > 0 && c.Now()-c.firstAt < checkFor) {
+		if !c.voting && (c.firstAt == 0 || len(silent) > 0 && c.Now()-c.firstAt < timing.DiskCheck) {
 			return
 		}
 	}
@@ -163,7 +151,7 @@ func (c *diskCheck) silent(id quorum.ServerID) bool {
 // mayObject reports whether a member has yet to answer, and is worth waiting for.
 func (c *diskCheck) mayObject(id quorum.ServerID) bool {
 	unreachable := c.members.Gone(id) && c.peer(id).searched
-	return c.silent(id) && !unreachable && c.Now()-c.firstAt < slowPeerFor
+	return c.silent(id) && !unreachable && c.Now()-c.firstAt < timing.SlowPeer
 }
 
 // silentMembers lists the members of the muted copies' shards that have yet to answer.
@@ -191,7 +179,7 @@ func (c *diskCheck) contact(id quorum.ServerID) {
 	// A search that fails means something only once the network is known to work.
 	// The delay also lets the first peer's views and member list arrive, which
 	// mostly show that there is no need for one.
-	if c.members.Gone(id) && !p.searching && c.firstAt != 0 && c.Now()-c.firstAt >= checkFor/2 {
+	if c.members.Gone(id) && !p.searching && c.firstAt != 0 && c.Now()-c.firstAt >= timing.DiskCheck/2 {
 		p.searching = true
 		c.host.Search(id, func() { p.searched = true })
 	}
@@ -200,7 +188,7 @@ func (c *diskCheck) contact(id quorum.ServerID) {
 // saveLedger lets what this server has seen of its peers outlive its own restart.
 func (c *diskCheck) saveLedger() {
 	if now := c.Now(); now >= c.saveAt && !maps.Equal(c.ledger, c.savedLedger) {
-		c.saveAt, c.savedLedger = now+saveLedgerEvery, maps.Clone(c.ledger)
+		c.saveAt, c.savedLedger = now+timing.SaveLedger, maps.Clone(c.ledger)
 		c.wrote(c.host.SaveLedger(c.savedLedger))
 	}
 }

@@ -7,11 +7,12 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/expiry"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // expiryLookahead is longer than the slowest tick, in microseconds. With an expiry
 // that close, the ticker runs fast.
-const expiryLookahead = uint64(idleTickEvery+2*tickEvery) / 1000
+const expiryLookahead = uint64(timing.IdleTick+2*timing.Tick) / 1000
 
 // Any number of objects may fall due at once, and their expiry bypasses admission control.
 // These bound one server's part in it, so that clients are served meanwhile.
@@ -26,9 +27,6 @@ const (
 func sweepWindow(roundTrip time.Duration) int {
 	return maxSweptAtOnce + 32*int(min(roundTrip.Milliseconds(), 200))
 }
-
-// backlogPollEvery is how soon more expiries are started, while more are waiting.
-const backlogPollEvery = 10 * time.Millisecond
 
 // Nobody can tell when an object goes that nobody watches or reads, so sweeping those is background work.
 const (
@@ -57,7 +55,7 @@ func (x *expirer) scheduled(at uint64) {
 func (x *expirer) runSoon() {
 	if !x.polling {
 		x.polling = true
-		x.After(backlogPollEvery, func() {
+		x.After(timing.QueuePoll, func() {
 			x.polling = false
 			x.run()
 		})

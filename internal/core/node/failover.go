@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
@@ -14,11 +15,6 @@ const (
 	candidateProbes = 3
 	// homeInvitations is how many invitations may fail in the best region before others are tried too.
 	homeInvitations = 4
-	// inviteEvery gives a stand-in time to be chosen before the next candidate is asked.
-	inviteEvery = 1500 * time.Millisecond
-	// A drain keeps the last third of its notice for finding stand-ins, which is slow under
-	// overload. It keeps resignBefore at least, unless that is over half of the notice. See also resignsLate.
-	resignBefore = 3 * time.Second
 )
 
 // failover finds stand-ins for the members of this server's shards that have fallen
@@ -89,7 +85,7 @@ func (f *failover) regionReachable(id quorum.ServerID) bool {
 
 // reviewIn makes a verdict come on time, rather than at the next tick.
 func (f *failover) reviewIn(d time.Duration) {
-	if now := f.Now(); d < tickEvery && f.reviewAt <= now {
+	if now := f.Now(); d < timing.Tick && f.reviewAt <= now {
 		f.reviewAt = now + d
 		f.After(d, func() { f.review() })
 	}
@@ -114,26 +110,26 @@ func (f *failover) replaceOne(ranker *placement.StandInRanker, s *shard, outs []
 			continue
 		}
 		if s.invitation.dueAt == 0 {
-			s.invitation.dueAt = now + inviteEvery*time.Duration(f.turn(config, out))
+			s.invitation.dueAt = now + timing.Invite*time.Duration(f.turn(config, out))
 		}
 		refused := s.invitation.sent > 0 && s.invitation.sent < len(candidates) && !s.Invited()
 		if refused || now >= s.invitation.dueAt {
 			s.Invite(candidates[s.invitation.sent%len(candidates)], out)
-			s.invitation = invitation{dueAt: now + inviteEvery, sent: s.invitation.sent + 1}
+			s.invitation = invitation{dueAt: now + timing.Invite, sent: s.invitation.sent + 1}
 		}
 		return
 	}
 }
 
 // resignsLate reports whether this server, which is running out of notice, should keep a seat until
-// the last resignBefore. Its newcomer copies several times as fast as a stand-in, which is a busy
+// the last timing.Swap. Its newcomer copies several times as fast as a stand-in, which is a busy
 // server. A swap would also throw away what the newcomer had begun, and move the shard twice.
 //
 // The seat is kept only while the shard has four other complete members, all live and answering. It
 // can then lose this server and another, even if there proves to be no time to find a stand-in.
 func (f *failover) resignsLate(s *shard) bool {
 	config := s.View().Current
-	if f.Now() >= f.killAt-resignBefore || len(config.Members) < 5 || len(config.StandIns) > 0 {
+	if f.Now() >= f.killAt-timing.Swap || len(config.Members) < 5 || len(config.StandIns) > 0 {
 		return false
 	}
 	return !slices.ContainsFunc(config.Members, func(id quorum.ServerID) bool {
@@ -184,8 +180,8 @@ func (f *failover) turn(c quorum.Config, out quorum.ServerID) (ahead int) {
 }
 
 // ExpectKill tells a draining node that it will be killed when its notice ends.
-// Shortly before that, it gives the seats that it still has to stand-ins.
+// It keeps the last third of that notice for giving the seats that it still has to stand-ins.
 func (n *Node) ExpectKill(notice time.Duration) {
 	n.failover.killAt = n.host.Now() + notice
-	n.failover.resignAt = n.failover.killAt - min(max(resignBefore, notice/3), notice/2)
+	n.failover.resignAt = n.failover.killAt - min(max(timing.Swap, notice/3), notice/2)
 }

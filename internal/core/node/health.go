@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Health is the state of the shards, as far as this node has heard.
@@ -39,7 +40,7 @@ func (n *Node) Health() Health {
 	for i, s := range c.Servers {
 		if s.State == placement.Live {
 			regions[s.Region] = true
-			c.Servers[i].For = max(s.For, unsettledFor) // count the moves that are only being held back
+			c.Servers[i].For = max(s.For, timing.Active) // count the moves that are only being held back
 		}
 	}
 	sameRegion := func(a, b quorum.ServerID) bool { return n.members.Region(a) == n.members.Region(b) }

@@ -7,11 +7,10 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/detector"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
-	// linkingFor is how long a server that has just started may take to link to its peers.
-	linkingFor = 3 * time.Second
 	// regionProbes is how many servers are asked for proof that their region is reachable.
 	regionProbes = 4
 )
@@ -39,7 +38,7 @@ func (h *heartbeats) enabled() bool { return h.Timeout() > 0 }
 func (h *heartbeats) update() {
 	now := h.Now()
 	if gap := now - h.updatedAt; gap > h.Timeout()/2 {
-		h.Abstain(gap-tickEvery, now)
+		h.Abstain(gap-timing.Tick, now)
 	}
 	h.updatedAt = now
 	if h.outdated {
@@ -52,7 +51,7 @@ func (h *heartbeats) update() {
 		}
 	}
 	silent := h.Quiet(h.Timeout(), now)
-	if slices.Equal(silent, h.silent) && now-h.sentAt < h.Interval()-tickEvery/2 {
+	if slices.Equal(silent, h.silent) && now-h.sentAt < h.Interval()-timing.Tick/2 {
 		return
 	}
 	for _, id := range slices.Concat(h.silent, silent) {
@@ -84,7 +83,7 @@ func (h *heartbeats) fellowMembers() []quorum.ServerID {
 // excused reports whether a peer has a good reason to send nothing.
 func (h *heartbeats) excused(id quorum.ServerID) bool {
 	s := h.members.server(id)
-	return s.State() == placement.Restarting || s.State() == placement.Waiting && h.Now()-s.Since() < linkingFor
+	return s.State() == placement.Restarting || s.State() == placement.Waiting && h.Now()-s.Since() < timing.Swap
 }
 
 func (h *heartbeats) send(to quorum.ServerID, probe bool) {

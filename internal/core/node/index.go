@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // indexing is the query phase of a read, for a page of the names under a prefix at once. It
@@ -63,7 +64,7 @@ func (r *router) index(s *shard, req Request, known []register.Entry, done func(
 func (x *indexing) try() {
 	a := &indexAttempt{view: x.shard.View()}
 	x.attempt, x.req.Timeout = a, x.deadline-x.router.Now()
-	overdue := callCheckGap
+	overdue := timing.SlowPoll
 	for _, id := range a.view.Members() {
 		if p := x.router.members.peer(id); !p.Suspect {
 			overdue = max(overdue, 2*p.Timeout)

@@ -9,19 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
-)
-
-const (
-	// A server that has just started, or was frozen, has an outdated list of members.
-	// For graceFor it assumes that the servers missing from that list are alive.
-	graceFor        = 2 * time.Second
-	restartGraceFor = 10 * time.Second
-
-	// forgetAfter is how long an absent server that no view names is remembered.
-	forgetAfter = 10 * time.Minute
-
-	// unmeasuredRTT keeps a server in another region from looking near.
-	unmeasuredRTT = 100 * time.Millisecond
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // membership is what gossip has said of the other servers. It steers requests
@@ -156,7 +144,7 @@ func (m *membership) peer(id quorum.ServerID) health.Peer {
 	}
 	p, s := m.host.Peer(id), m.servers[id]
 	if p.RTT == 0 && (s == nil || s.region != m.region) {
-		p.RTT, p.Timeout = unmeasuredRTT, p.Timeout+2*unmeasuredRTT
+		p.RTT, p.Timeout = timing.RoundTrip, p.Timeout+2*timing.RoundTrip
 	}
 	if s != nil {
 		p = s.health.Estimate(p, m.Now())
@@ -192,7 +180,7 @@ func (m *membership) cluster(shards *shardTable) placement.Cluster {
 		case s.running:
 		case named[id]:
 			age = min(age, now-m.graceUntil)
-		case age > forgetAfter:
+		case age > timing.ForgetServer:
 			delete(m.servers, id)
 			delete(m.ledger, id)
 			continue

@@ -9,16 +9,10 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
-	replanEvery = 2 * tickEvery
-	// unsettledFor is longer than any delay that the plan applies to a live server.
-	unsettledFor = 3 * time.Second
-
-	// partitionFor is longer than gossip takes to give up a whole region.
-	partitionFor = time.Minute
-
 	// maxRemovals bounds the shards for which this server is proposing one member fewer.
 	maxRemovals = 16
 )
@@ -65,13 +59,13 @@ func (m *mover) replanSoon() {
 // also waits while this server is voted out of seats, as it then only looks empty.
 func (m *mover) plan(votedOut bool) {
 	now := m.Now()
-	if !m.outdated && !m.unsettled || now-m.plannedAt < replanEvery {
+	if !m.outdated && !m.unsettled || now-m.plannedAt < timing.Adjust {
 		return
 	}
 	c := m.members.cluster(m.shards)
 	m.outdated, m.plannedAt = false, now
 	m.unsettled = slices.ContainsFunc(c.Servers, func(s placement.Server) bool {
-		return s.State != placement.Live || s.For < unsettledFor || s.CrashLoop > 0
+		return s.State != placement.Live || s.For < timing.Active || s.CrashLoop > 0
 	})
 
 	var mine []intent
@@ -106,7 +100,7 @@ func (m *mover) suspectsPartition(move placement.Move) bool {
 	if m.shards.all[move.Shard].Warming() {
 		return false // one late probe must not undo a copy that is under way
 	}
-	return out != nil && out.State() == placement.Absent && m.members.notLiveFor(move.Out) < partitionFor && m.regions.seemsCutOff(out.region)
+	return out != nil && out.State() == placement.Absent && m.members.notLiveFor(move.Out) < timing.Partition && m.regions.seemsCutOff(out.region)
 }
 
 // sortMoves puts the most urgent first. The plan has already ranked the re-replications.

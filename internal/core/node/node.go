@@ -11,6 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Node passes each event to the parts that it concerns. It is not safe for concurrent use.
@@ -63,7 +64,7 @@ func New(cfg Config, host Host) *Node {
 	n.timeBound = &timeBound{env: e, atStart: cfg.TimeBound, written: cfg.TimeBound, synced: cfg.TimeBound}
 	n.clock = &jumpDetector{env: e}
 	n.bootstrap = &bootstrap{env: e, members: n.members, config: &n.shards.config, self: n}
-	n.deadlines = &deadlines{env: e, members: n.members, shards: n.shards, notice: cmp.Or(cfg.Notice, DefaultNotice), shardBytes: unknownShardBytes}
+	n.deadlines = &deadlines{env: e, members: n.members, shards: n.shards, notice: cmp.Or(cfg.Notice, timing.Notice), shardBytes: unknownShardBytes}
 	n.mover = &mover{env: e, deadlines: n.deadlines, ticker: n.ticker, members: n.members, shards: n.shards}
 	n.replication = &replication{env: e, members: n.members, shards: n.shards, mover: n.mover}
 	n.backfill = &backfill{env: e, members: n.members, shards: n.shards, mover: n.mover, pending: true}
@@ -97,9 +98,9 @@ func (n *Node) Restore(id quorum.Shard, e register.Entry) {
 // Start begins the node's periodic work.
 func (n *Node) Start() {
 	n.members.deaths.since = n.host.Now()
-	n.members.extendGrace(graceFor)
+	n.members.extendGrace(timing.Outdated)
 	if n.diskCheck.restarted {
-		n.members.extendGrace(restartGraceFor)
+		n.members.extendGrace(timing.Start)
 	}
 	for id := range n.diskCheck.ledger {
 		n.members.server(id) // so that those that are gone are forgotten in time
@@ -110,7 +111,7 @@ func (n *Node) Start() {
 // onTick is the periodic work. It does nothing for each shard unless something has changed.
 func (n *Node) onTick(stalled bool) (soon bool) {
 	if stalled {
-		n.members.extendGrace(graceFor)
+		n.members.extendGrace(timing.Outdated)
 	}
 	n.clock.sinceJump() // so that a jump is dated when it happens
 	n.diskCheck.saveLedger()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Errors of SetReplicas. After any other, the change may yet take effect.
@@ -55,9 +56,6 @@ type replicationChange struct {
 	deadline time.Duration
 	done     func(error)
 }
-
-// askAgainEvery is the least gap between repeats of a phase's question.
-const askAgainEvery = 500 * time.Millisecond
 
 // SetReplicas changes the number of copies of every shard. It calls done once the
 // change is durable. The copying comes afterwards, and Health shows its progress.
@@ -133,7 +131,7 @@ func (r *replication) ask() {
 
 // persist repeats the question until the change ends or its time is up.
 func (r *replication) persist(c *replicationChange) {
-	r.After(min(r.jitter(askAgainEvery), c.deadline-r.Now()), func() {
+	r.After(min(r.jitter(timing.Resend), c.deadline-r.Now()), func() {
 		if r.change == c {
 			r.advance() // a silent server may have been given up
 		}

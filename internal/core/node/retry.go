@@ -8,18 +8,12 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
-	"github.com/theseus-mem/theseus/internal/core/votelog"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
-	// minRange and maxRange bound the range of tag times that one attempt is given. A
-	// longer tag range is less likely to expire under load, but the next attempt must wait it out.
-	minRange = 100 * time.Millisecond
-	maxRange = 2 * time.Second
 	// retryFactor is how many times longer a retry's tag range is. It has an inquiry to make first.
 	retryFactor = 4
-	// overdueCheckGap is how often an overdue attempt's coordinator is judged again.
-	overdueCheckGap = 20 * time.Millisecond
 	// maxExpired is how many attempts may expire before a write goes back to a client that retries.
 	maxExpired = 4
 )
@@ -89,9 +83,9 @@ func (r *router) beginAttempt(s *shard, req Request, done func(Reply)) {
 	a, now := req.Attempt, r.host.Time()
 	early := max(a.Born, a.From, now) - now
 	// An update's object knows whether it still has the record, which it does after a jump of the clock.
-	stale := req.Op != Update && a.IsRetry() && a.Born < now-micros(votelog.RetryWindow)
+	stale := req.Op != Update && a.IsRetry() && a.Born < now-micros(timing.RetryWindow)
 	switch {
-	case a.Until < now-micros(maxRange), stale, early >= micros(req.Timeout):
+	case a.Until < now-micros(timing.MaxTagRange), stale, early >= micros(req.Timeout):
 		done(failure(a.IsRetry(), 0))
 	case early > 0:
 		wait := time.Duration(early) * time.Microsecond
@@ -142,13 +136,13 @@ func (r *router) resume(c *call, wait time.Duration) {
 func (r *router) beginRange(c *call, req *Request) time.Duration {
 	w := c.retry
 	invariant.Check(w.current == 0, "a write has one current attempt")
-	tagRange := max(minRange, c.expected, 2*r.writeLatency.high()) << min(w.expired, 4)
+	tagRange := max(timing.MinTagRange, c.expected, 2*r.writeLatency.high()) << min(w.expired, 4)
 	if w.inDoubt() {
 		tagRange *= retryFactor
 	}
 	a := w.next()
 	start := max(r.host.Time(), a.Born, a.From, w.earliest)
-	if a.Until = start + micros(min(tagRange, maxRange)); w.given.Until != 0 {
+	if a.Until = start + micros(min(tagRange, timing.MaxTagRange)); w.given.Until != 0 {
 		a.Until = min(a.Until, w.given.Until)
 	}
 	req.Attempt = a
@@ -181,7 +175,7 @@ func (r *router) writeAnswered(c *call, a attempt, reply *Reply) {
 	case register.Expired:
 		// The coordinator is healthy, so it may have the next attempt too.
 		w.earliest, w.expired = max(w.earliest, w.until+1), w.expired+1
-		wait, c.tried = rerouteGap*time.Duration(min(max(w.expired-2, 0), 8)), without(c.tried, from)
+		wait, c.tried = timing.FastPoll*time.Duration(min(max(w.expired-2, 0), 8)), without(c.tried, from)
 		r.beginAgain(w, reply.Earliest)
 	case register.Unknown:
 		w.abandon(new(*reply))
@@ -191,7 +185,7 @@ func (r *router) writeAnswered(c *call, a attempt, reply *Reply) {
 			r.end(c, *reply)
 			return
 		}
-		w.earliest, wait = max(w.earliest, w.until+1), rerouteGap
+		w.earliest, wait = max(w.earliest, w.until+1), timing.FastPoll
 	}
 	w.current, w.earliest = 0, max(w.earliest, reply.Earliest)
 	r.resume(c, wait)
@@ -220,7 +214,7 @@ func (r *router) checkWrite(c *call) {
 	case w.current == 0:
 		r.route(c)
 	case now < w.rangeEnd || !r.worthRetrying(c):
-		c.hedgeAt = max(w.rangeEnd, now+overdueCheckGap)
+		c.hedgeAt = max(w.rangeEnd, now+timing.FastPoll)
 	default:
 		w.abandon(nil)
 		r.resume(c, 0)

@@ -5,20 +5,14 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/admission"
-	"github.com/theseus-mem/theseus/internal/core/feed"
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/core/votelog"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
-	// rerouteGap is the least wait before another attempt, and the first step of the back-off.
-	rerouteGap = 20 * time.Millisecond
-	// callCheckGap is the longest that a call goes without being looked at.
-	callCheckGap = 250 * time.Millisecond
-
 	// The retry budget is a token bucket. Every call earns one token and a hedge costs
 	// hedgeCost, so a tenth of the calls may be hedged, and hedgeBurst of them in a row.
 	hedgeCost  = 10
@@ -76,7 +70,7 @@ type call struct {
 const overdueFactor = 3
 
 // allowance is how long an answer may take, and still count as timely.
-func (c *call) allowance() time.Duration { return max(admission.Prompt, overdueFactor*c.expected) }
+func (c *call) allowance() time.Duration { return max(timing.Prompt, overdueFactor*c.expected) }
 
 // attempt is one request that a call has sent to one member.
 type attempt struct {
@@ -138,13 +132,13 @@ func (r *router) route(c *call) {
 		wait := r.members.peer(to).Timeout + r.members.peer(last).Timeout
 		switch c.req.Op {
 		case Await:
-			wait += feed.AwaitFor
+			wait += timing.Recheck
 		case Follow:
-			wait += feed.FollowFor
+			wait += timing.Follow
 		case Update:
 			wait *= updateRounds
 		}
-		c.expected = max(wait+wait/4, rerouteGap)
+		c.expected = max(wait+wait/4, timing.FastPoll)
 		c.hedgeAt = r.Now() + c.expected
 		if r.try(c, to) {
 			r.probe(candidates, c)
@@ -159,25 +153,17 @@ func (r *router) route(c *call) {
 		}
 	}
 	c.rerouted++
-	c.hedgeAt = r.Now() + min(rerouteGap<<min(c.rerouted, 8), callCheckGap)
+	c.hedgeAt = r.Now() + min(timing.FastPoll<<min(c.rerouted, 8), timing.SlowPoll)
 }
-
-// probeTimeout lets a probe wait in a stalled server's queue, instead of being refused.
-const probeTimeout = 2 * admission.MaxWait
 
 // probe reads c's object through each of the members that has been late.
 func (r *router) probe(members []quorum.ServerID, c *call) {
 	for _, id := range members {
 		if s := r.members.servers[id]; s != nil && id != r.id && c.only == 0 && c.req.Op.timed() && s.health.NeedsProbe() && !r.members.peer(id).Suspect {
-			r.start(&call{req: Request{Op: Read, Name: c.req.Name, Timeout: probeTimeout}, shard: c.shard, only: id, deadline: r.Now() + probeTimeout, done: func(Reply) {}})
+			r.start(&call{req: Request{Op: Read, Name: c.req.Name, Timeout: timing.Probe}, shard: c.shard, only: id, deadline: r.Now() + timing.Probe, done: func(Reply) {}})
 		}
 	}
 }
-
-// passingPenalty ranks a stand-in, or a member that is leaving, behind a complete copy in its
-// own region but ahead of one in another. A stand-in has to fetch the value that it reads.
-// The reads that a leaver is coordinating when it leaves must start again elsewhere.
-const passingPenalty = 5 * time.Millisecond
 
 // candidates lists the members that could coordinate the call, best first. An operation
 // that isn't repeatable never goes to a suspect, as it is slow or impossible to take back.
@@ -193,7 +179,7 @@ func (r *router) candidates(buf []quorum.ServerID, c *call) []quorum.ServerID {
 		case standIn && c.req.Op == Update && !view.Current.Has(id):
 			return delay + time.Minute // it may not have heard of the object's sequencer yet, and would replace it
 		case standIn || !newest.Has(id):
-			return delay + passingPenalty
+			return delay + timing.PassingLag
 		}
 		return delay
 	}
@@ -278,12 +264,12 @@ func (r *router) watch(c *call) {
 		return
 	}
 	now := r.Now()
-	wait := callCheckGap
+	wait := timing.SlowPoll
 	if c.hedgeAt > now {
 		wait = min(wait, c.hedgeAt-now)
 	}
 	if c.req.Op == Update {
-		wait = min(wait, updateCheckGap)
+		wait = min(wait, timing.Tick)
 	}
 	r.After(min(wait, c.deadline-now), func() {
 		// A call is committed to an attempt that can't be repeated, until that is answered.
@@ -306,7 +292,7 @@ func (r *router) watch(c *call) {
 		case r.mayHedge(c):
 			r.route(c)
 		default:
-			c.hedgeAt = now + callCheckGap/4
+			c.hedgeAt = now + timing.SlowPoll/4
 		}
 		r.watch(c)
 	})
@@ -331,7 +317,7 @@ func (r *router) mayHedge(c *call) bool {
 func (r *router) hopeful(c *call) bool {
 	began, useful := c.deadline-c.req.Timeout, c.req.Timeout
 	if c.req.Op.mutates() {
-		useful = min(useful, votelog.RetryWindow)
+		useful = min(useful, timing.RetryWindow)
 	}
 	return r.Now() <= began+useful/2 && slices.ContainsFunc(c.pending, func(a attempt) bool { return !r.members.peer(a.to).Suspect })
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/expiry"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
@@ -78,7 +79,7 @@ func (s *scan) awaitSweep(page []register.Entry) bool {
 	for _, e := range page {
 		if e.Expires != 0 && own.Expiry.Hasten(e.Name, expiry.ForListing) {
 			open++
-			own.Feed.Await(e.Name, min(expiry.Timeout, s.req.Timeout/2), func() {
+			own.Feed.Await(e.Name, min(timing.Stall, s.req.Timeout/2), func() {
 				if open--; open == 0 {
 					s.After(0, func() { s.takePage(true) })
 				}

@@ -3,15 +3,8 @@ package node
 import (
 	"cmp"
 	"time"
-)
 
-const (
-	tickEvery     = 100 * time.Millisecond
-	idleTickEvery = time.Second // well under stalledAfter
-	// activeFor is how long the ticker stays fast after news.
-	activeFor = 3 * time.Second
-	// stalledAfter is the gap between two ticks which shows that the server was frozen.
-	stalledAfter = 2 * time.Second
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // ticker runs a node's periodic work. It ticks fast for a while after any news,
@@ -22,7 +15,7 @@ type ticker struct {
 
 	last, due time.Duration
 	wokenAt   time.Duration
-	slowest   time.Duration // if set, replaces idleTickEvery
+	slowest   time.Duration // if set, replaces timing.IdleTick
 }
 
 // periodic is the work of one tick.
@@ -40,20 +33,20 @@ func (t *ticker) wake() {
 
 // hurry brings a slow tick forward.
 func (t *ticker) hurry() {
-	if t.due > t.Now()+tickEvery {
-		t.tickIn(tickEvery / 2)
+	if t.due > t.Now()+timing.Tick {
+		t.tickIn(timing.Tick / 2)
 	}
 }
 
 // tickAtLeastEvery sets or lifts a limit on the gap between idle ticks.
 func (t *ticker) tickAtLeastEvery(gap time.Duration, limited bool) {
 	if t.slowest = 0; limited {
-		t.slowest = min(gap, idleTickEvery)
+		t.slowest = min(gap, timing.IdleTick)
 	}
 }
 
 // active reports whether there has been news lately.
-func (t *ticker) active() bool { return t.Now()-t.wokenAt < activeFor }
+func (t *ticker) active() bool { return t.Now()-t.wokenAt < timing.Active }
 
 func (t *ticker) tickIn(d time.Duration) {
 	due := t.Now() + d
@@ -67,14 +60,14 @@ func (t *ticker) tickIn(d time.Duration) {
 
 func (t *ticker) tick() {
 	now := t.Now()
-	stalled := t.last != 0 && now-t.last > stalledAfter
+	stalled := t.last != 0 && now-t.last > timing.Stall
 	if stalled {
 		t.wokenAt = now
 	}
 	t.last, t.due = now, now
 	if t.work.onTick(stalled) || t.active() {
-		t.tickIn(tickEvery)
+		t.tickIn(timing.Tick)
 	} else {
-		t.tickIn(cmp.Or(t.slowest, idleTickEvery))
+		t.tickIn(cmp.Or(t.slowest, timing.IdleTick))
 	}
 }

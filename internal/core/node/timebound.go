@@ -1,17 +1,12 @@
 package node
 
 import (
-	"time"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
-
-// boundLead is how far the time bound is kept ahead of the tags in use: at least
-// this, and at most twice this. A longer lead needs fewer syncs. But after a crash,
-// the server can't help to retry writes until the cluster clock has passed its bound.
-const boundLead = 2 * time.Second
 
 // timeBound is a durable upper bound on the time of every tag that this server has
 // voted for or taken in.
@@ -30,8 +25,8 @@ type timeBound struct {
 
 // covers reports whether the durable bound has reached t, and raises the bound if it is near.
 func (b *timeBound) covers(t uint64) bool {
-	if t != 0 && t+micros(boundLead) > b.written {
-		bound := max(t, b.host.Time()) + 2*micros(boundLead)
+	if t != 0 && t+micros(timing.BoundLead) > b.written {
+		bound := max(t, b.host.Time()) + 2*micros(timing.BoundLead)
 		b.written = bound
 		b.wrote(b.host.SaveTimeBound(bound))
 		b.AfterSync(func() { b.synced = bound })

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
@@ -12,9 +10,6 @@ import (
 
 // updateRounds is how many round trips an update may need before it is overdue.
 const updateRounds = 3
-
-// updateCheckGap is the longest that an update goes without being looked at.
-const updateCheckGap = 100 * time.Millisecond
 
 // updateIsStranded reports whether an update should be hedged although it isn't overdue yet.
 // It should if its only coordinator is a suspect. An update takes several round trips

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // The times of a busy cluster, from results/full-size.md.
@@ -77,7 +78,7 @@ func (c *churn) step() (busy bool) {
 		} else if at != 0 && c.now-at >= swapTakes {
 			c.standIn(s.ID)
 		}
-		busy = busy || s.For < quietHold || c.diedAt[s.ID] != 0
+		busy = busy || s.For < timing.Steady || c.diedAt[s.ID] != 0
 	}
 	c.forgetGone()
 	moves := Plan(c.Cluster)

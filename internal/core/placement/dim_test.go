@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 func inC(s Server) bool { return s.Region == "c" }
@@ -47,7 +49,7 @@ func TestAShardWithNoMarginDoesNotWaitForADimRegion(t *testing.T) {
 		m := newModel(t, 60, 3, replicas, shards)
 		m.change(Absent, mostOfC)
 		before, tolerated := m.absentMembers(), replicas/2
-		for _, d := range []time.Duration{time.Second, dimHold - 2*time.Second} {
+		for _, d := range []time.Duration{time.Second, timing.Partition - 2*time.Second} {
 			m.pass(d)
 			for shard, absent := range m.absentMembers() {
 				// A shard gets one copy if it had no margin, and otherwise none.
@@ -69,7 +71,7 @@ func TestTheEndOfAPartitionMovesNothing(t *testing.T) {
 		} {
 			m := newModel(t, 60, 3, replicas, shards)
 			m.change(Absent, func(s Server) bool { return mostOfC(s) || back(s) })
-			m.pass(5 * dimHold)
+			m.pass(5 * timing.Partition)
 			m.change(Live, back)
 			if m.pass(4 * time.Second); m.moves > 0 {
 				t.Errorf("seen from %s the region, %d copies were made", view, m.moves)
@@ -106,12 +108,12 @@ func TestCrashLoopsAreDamped(t *testing.T) {
 func TestTheLastToReturnFromAPartitionAreWaitedFor(t *testing.T) {
 	m := newModel(t, 60, 3, 3, shards)
 	m.change(Absent, inC)
-	m.pass(5 * dimHold)
+	m.pass(5 * timing.Partition)
 	m.change(Live, mostOfC)
 	for i, s := range m.Servers {
 		m.Servers[i].Returned = mostOfC(s)
 	}
-	if m.pass(healHold - time.Second); m.moves > 0 {
+	if m.pass(timing.Gossip - time.Second); m.moves > 0 {
 		t.Errorf("%d copies were made", m.moves)
 	}
 	m.pass(time.Second)
@@ -143,7 +145,7 @@ func TestANeighbourIsNotReplacedOnStaleNewsFromBeyondAHealedCut(t *testing.T) {
 		}
 		neighbour := m.Servers[slices.IndexFunc(m.Servers, inC)].ID
 		m.change(Absent, func(s Server) bool { return s.ID == neighbour })
-		if m.pass(healHold - time.Second); m.moves > 0 {
+		if m.pass(timing.Gossip - time.Second); m.moves > 0 {
 			t.Errorf("%d copies were made", m.moves)
 		}
 		m.pass(time.Second)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // fleet is the planner's working model of the cluster. Planning a move applies it
@@ -136,7 +137,7 @@ func (r *region) count(h *holder) {
 	if h.State != Live && h.load == 0 {
 		return
 	}
-	r.changing = r.changing || h.State != Live || h.For < quietHold
+	r.changing = r.changing || h.State != Live || h.For < timing.Steady
 	if h.State.Up() {
 		r.present++
 		r.leavers += bit(h.State == Leaving)

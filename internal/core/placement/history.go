@@ -1,12 +1,15 @@
 package placement
 
-import "time"
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
 
 // A server is in a crash loop once it has started loopStarts times without
-// staying up for steadyFor.
+// staying up for timing.Start.
 const (
 	loopStarts = 3
-	steadyFor  = 10 * time.Second
 )
 
 // History follows one server's changes of state, for flap damping. A server in a
@@ -18,7 +21,7 @@ type History struct {
 
 	wasUp, returned bool
 
-	starts                    int           // since the server was last up for steadyFor
+	starts                    int           // since the server was last up for timing.Start
 	firstStartAt, lastStartAt time.Duration // of those
 }
 
@@ -54,7 +57,7 @@ func (h *History) Observe(state State, now time.Duration) bool {
 // all along. That is how the end of a partition looks.
 func (h *History) Returned() bool { return h.returned }
 
-func (h *History) steady(now time.Duration) bool { return h.state.Up() && now-h.since >= steadyFor }
+func (h *History) steady(now time.Duration) bool { return h.state.Up() && now-h.since >= timing.Start }
 
 // CrashLoop is how long the server has kept starting without staying up, or zero
 // if it is not in a crash loop.
@@ -65,10 +68,10 @@ func (h *History) CrashLoop(now time.Duration) time.Duration {
 	return h.lastStartAt - h.firstStartAt
 }
 
-// damped is the server as the plan treats it. After waitingHold in a crash loop, a
+// damped is the server as the plan treats it. After timing.Start in a crash loop, a
 // server gives up its shards, and takes no new ones even in the moments when it is up.
 func (s Server) damped() Server {
-	if s.CrashLoop < waitingHold || s.State == Restarting {
+	if s.CrashLoop < timing.Start || s.State == Restarting {
 		return s
 	}
 	if s.For = max(s.For, s.CrashLoop); s.State == Live {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Reason is why a shard moves. Lower is more urgent.
@@ -121,9 +122,9 @@ func (p *planner) drain(b *bundle) {
 // replace plans a successor for out. If that would leave the shard in fewer regions,
 // it first waits a long time for out's region to get a live server.
 func (p *planner) replace(b *bundle, out *holder, why Reason) bool {
-	hold := emigrateHold
+	hold := timing.Start
 	if why == Rereplicate {
-		hold = DarkHold
+		hold = timing.DarkRegion
 	}
 	in, copies := p.destination(b, out, why)
 	if in == nil {
@@ -148,7 +149,7 @@ func (p *planner) spread(b *bundle) {
 			continue
 		}
 		concentrated := beside >= len(b.members)/2
-		if in, copies := p.destination(b, out, Balance); in != nil && copies < beside && (!in.region.changing || concentrated && in.For >= quietHold) {
+		if in, copies := p.destination(b, out, Balance); in != nil && copies < beside && (!in.region.changing || concentrated && in.For >= timing.Steady) {
 			p.move(b, out, in, Move{Reason: Balance})
 			return
 		}

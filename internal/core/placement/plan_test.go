@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const shards = 2048
@@ -80,8 +81,8 @@ func TestLostRegionIsWaitedFor(t *testing.T) {
 		unseen  bool // by a server that started afterwards
 		wait    time.Duration
 	}{
-		{name: "dark", missing: inC, wait: DarkHold},
-		{name: "dark, to a newcomer", missing: inC, unseen: true, wait: DarkHold},
+		{name: "dark", missing: inC, wait: timing.DarkRegion},
+		{name: "dark, to a newcomer", missing: inC, unseen: true, wait: timing.DarkRegion},
 		{name: "seen from inside the cut", missing: func(s Server) bool { return !inC(s) }, wait: 1000 * time.Hour},
 	}
 	for _, c := range cases {
@@ -103,7 +104,7 @@ func TestLostRegionIsWaitedFor(t *testing.T) {
 func TestDarkRegionIsGivenUpAndTakenBack(t *testing.T) {
 	m := newModel(t, 60, 3, 3, shards)
 	m.change(Absent, func(s Server) bool { return s.Region == "c" })
-	m.pass(DarkHold)
+	m.pass(timing.DarkRegion)
 	m.requireWhole(2)
 	for range 20 {
 		m.add("c")
@@ -115,7 +116,7 @@ func TestDarkRegionIsGivenUpAndTakenBack(t *testing.T) {
 func TestRestartIsWaitedFor(t *testing.T) {
 	m := newModel(t, 6, 3, 3, shards)
 	m.change(Restarting, func(s Server) bool { return s.ID == m.Servers[0].ID })
-	if m.pass(RestartHold - time.Second); m.moves > 0 {
+	if m.pass(timing.Restart - time.Second); m.moves > 0 {
 		t.Errorf("%d copies were made", m.moves)
 	}
 	m.pass(time.Second)

@@ -3,10 +3,9 @@ package placement
 import (
 	"math"
 	"time"
-)
 
-// exposure is how long a shard typically lacks a dead member's vote.
-const exposure = 2 * time.Second
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
 
 // LossEvery estimates the mean time between lost majorities, in seconds, if servers
 // die independently with a mean gap of deathEvery in the whole cluster.
@@ -21,5 +20,5 @@ func LossEvery(c Cluster, deathEvery time.Duration) float64 {
 		return 0
 	}
 	r := 1 / deathEvery.Seconds() / float64(max(f.live, 1))
-	return 1 / (float64(fatal) * k * r * math.Pow(r*exposure.Seconds(), k-1))
+	return 1 / (float64(fatal) * k * r * math.Pow(r*timing.Exposure.Seconds(), k-1))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // maxDefeatRounds bounds the rounds that an outbid proposer sits out.
@@ -62,7 +63,7 @@ func (s *Shard) considerBallot(from quorum.ServerID, m *Message) {
 		return
 	}
 	if rec.Promised.Less(m.Ballot) {
-		s.proposerUntil = s.host.Now() + proposerHold
+		s.proposerUntil = s.host.Now() + timing.ProposerHold
 	}
 	if !rec.Vote(m.Ballot, m.Kind == Accept) {
 		s.tell(from, &Message{Kind: Outbid, Ballot: rec.Promised})
@@ -72,7 +73,7 @@ func (s *Shard) considerBallot(from quorum.ServerID, m *Message) {
 	if m.Kind == Accept {
 		rec.Proposal, rec.ProposalStandIns = m.Members, m.StandIns
 		reply = &Message{Kind: Accepted, Ballot: m.Ballot}
-		s.advanceLater(finishAfter)
+		s.advanceLater(timing.Stall)
 	}
 	s.host.SaveRecord(*rec)
 	s.afterSync(func() { s.tell(from, reply) })
@@ -128,5 +129,5 @@ func (s *Shard) RemoveMember(out quorum.ServerID) {
 	} else {
 		s.propose(next)
 	}
-	s.advanceLater(retryEvery)
+	s.advanceLater(timing.Resend)
 }

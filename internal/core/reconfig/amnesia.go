@@ -2,6 +2,7 @@ package reconfig
 
 import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // A server has amnesia in a shard if its disk may have lost some of the shard's tags, or the
@@ -38,7 +39,7 @@ func (s *Shard) withdraw() {
 	if s.proposal != nil || !s.awaitsSwap(others) {
 		s.insist(s.successor(others))
 	}
-	s.advanceLater(retryEvery)
+	s.advanceLater(timing.Resend)
 }
 
 // notePromised is told when a majority has promised this server's ballot.

@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // gather pulls from members of the current configuration until enough of them have
@@ -72,7 +73,7 @@ func (s *Shard) gatherNext(g *gather) {
 	}
 	g.failed = nil
 	g.retries++
-	s.after(s.host.Jitter(retryEvery), func() { s.gatherNext(g) })
+	s.after(s.host.Jitter(timing.Resend), func() { s.gatherNext(g) })
 }
 
 // pullFor makes g's next pull.
@@ -81,7 +82,7 @@ func (s *Shard) gatherNext(g *gather) {
 // late, the fill turns to another, and keeps the first pull going: a source that is only
 // overloaded will still answer, and one that has just died must not hold anything up.
 func (s *Shard) pullFor(g *gather, id quorum.ServerID, hasOthers bool) {
-	p := &pull{from: id, gather: g, slack: time.Duration(min(g.retries, 10)) * pullTimeout}
+	p := &pull{from: id, gather: g, slack: time.Duration(min(g.retries, 10)) * timing.Retry}
 	p.done = func(ok bool) {
 		if ok {
 			g.pulled.Add(id)
@@ -99,7 +100,7 @@ func (s *Shard) pullFor(g *gather, id quorum.ServerID, hasOthers bool) {
 		}
 		p.hedgeIfFailing = hasOthers && !s.host.Peer(id).Down
 	} else if !hasOthers && len(g.failed) == 0 && !g.giveUp {
-		p.slack += slowSourceSlack
+		p.slack += timing.SlowSource
 	}
 	s.pull(p)
 }

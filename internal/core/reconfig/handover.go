@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // advance takes this server's next step in the current view, and schedules itself
@@ -38,7 +39,7 @@ func (s *Shard) advance() {
 	default:
 		return
 	}
-	s.advanceLater(retryEvery)
+	s.advanceLater(timing.Resend)
 }
 
 // Renew has the shard handed over to the same members. It does nothing while another step is being repeated.
@@ -60,7 +61,7 @@ func (s *Shard) advanceLater(least time.Duration) {
 	s.advances++
 	for _, id := range s.record.View.Members() {
 		if p := s.host.Peer(id); !p.Suspect {
-			least = max(least, min(3*p.Timeout, time.Duration(s.advances)*finishAfter))
+			least = max(least, min(3*p.Timeout, time.Duration(s.advances)*timing.Stall))
 		}
 	}
 	s.after(s.host.Jitter(least), func() {
@@ -141,12 +142,12 @@ func (s *Shard) countInstalled(from quorum.ServerID, m *Message) {
 // take no seat in the shard until then, so a write that is stuck is not left to its deadline.
 func (s *Shard) retire() {
 	s.retiring = true
-	s.dropWhenIdle(s.host.Now() + giveUpWritesAfter)
+	s.dropWhenIdle(s.host.Now() + timing.MaxTagRange)
 }
 
 func (s *Shard) dropWhenIdle(giveUpAt time.Duration) {
 	invariant.Check(s.record.Consent == nil, "a copy that may yet be chosen is kept")
-	s.after(retireAfter, func() {
+	s.after(timing.Retire, func() {
 		if s.host.Now() >= giveUpAt {
 			s.copy.GiveUpWrites()
 		}

@@ -79,32 +79,6 @@ const (
 	// maxFillsSkipped is how many rounds a stand-in leaves a fill to the complete members.
 	maxFillsSkipped = 4
 
-	// retryEvery is the least gap between repeats of a step that hasn't worked.
-	retryEvery = 500 * time.Millisecond
-	// finishAfter is how long a member leaves an accepted proposal to its proposer.
-	finishAfter = 2 * time.Second
-	// retireAfter is how long a removed member keeps its copy for operations
-	// that began in the joint view.
-	retireAfter = 500 * time.Millisecond
-	// giveUpWritesAfter is how long it lets its writes run. That is the longest tag range of an attempt.
-	giveUpWritesAfter = 2 * time.Second
-
-	// gcTimeout is how long a step of a tombstone GC may take.
-	gcTimeout = 10 * time.Second
 	// namesPerObject is how many names a tombstone GC handles for the cost of copying one object.
 	namesPerObject = 8
-	// warmingFor is how long tombstone GC is put off after each IsWarming.
-	warmingFor = 8 * time.Second
-
-	pullTimeout      = time.Second
-	pacedPullTimeout = 8 * time.Second
-	// failingPollEvery is how often a handover looks whether a member is failing.
-	failingPollEvery = 100 * time.Millisecond
-	// maxYield is how long another handover waits for a swap that has not begun.
-	maxYield = 3 * time.Second
-	// slowSourceSlack is added when there is nobody else to ask, or when another is being asked
-	// already. Giving up on a slow source would then only throw away the answers that are on their way.
-	slowSourceSlack = 4 * time.Second
-	// proposerHold is how long a member invites no stand-in after it has seen a new ballot.
-	proposerHold = 6 * time.Second
 )

@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // pull makes this server's copy at least as new as another's was when the pull
@@ -171,21 +172,21 @@ func (s *Shard) fetched(p *pull, m *Message) {
 }
 
 func (s *Shard) watchPull(p *pull) {
-	every := retryEvery / 2
+	every := timing.Resend / 2
 	if p.hedgeIfFailing {
-		every = failingPollEvery
+		every = timing.Tick
 	}
 	s.after(every, func() {
 		peer := s.host.Peer(p.from)
-		timeout := pullTimeout
+		timeout := timing.Retry
 		if p.gather.paced && !peer.Suspect {
-			timeout = pacedPullTimeout
+			timeout = timing.PacedPull
 		}
 		late := p.waiting > 0 && s.host.Now()-p.heardAt > timeout+p.slack+2*peer.Timeout
 		switch {
 		case p.ended:
 		case p.hedge != nil && !p.overtaken && (late || p.waiting > 0 && p.hedgeIfFailing && (peer.Down || s.host.Failing(p.from))):
-			p.overtaken, p.slack = true, p.slack+slowSourceSlack
+			p.overtaken, p.slack = true, p.slack+timing.SlowSource
 			s.watchPull(p)
 			p.hedge()
 		case late:
@@ -235,7 +236,7 @@ func (s *Shard) fetch(to quorum.ServerID, m *Message) {
 	// the queue so long that no answer was ever in time.
 	queuedAt := s.host.Now()
 	s.PaceInEra(func() background.Work {
-		if s.host.Now()-queuedAt > pacedPullTimeout {
+		if s.host.Now()-queuedAt > timing.PacedPull {
 			return background.Work{}
 		}
 		s.sendValues(to, m, count, repairPolls)
@@ -272,7 +273,7 @@ func (s *Shard) sendValues(to quorum.ServerID, m *Message, count, polls int) {
 		case count < len(m.Entries):
 			s.sendValues(to, m, min(2*count, len(m.Entries)), polls) // what didn't fit may be readable
 		case polls > 0:
-			s.after(repairPoll, func() { s.sendValues(to, m, count, polls-1) })
+			s.after(timing.Tick, func() { s.sendValues(to, m, count, polls-1) })
 		default:
 			if reply.Kind, reply.Entries = Unreadable, unreadable; slices.ContainsFunc(names, s.copy.Withholds) {
 				reply.Entries = nil // a tag that is being retracted must not spread

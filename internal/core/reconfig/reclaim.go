@@ -3,6 +3,7 @@ package reconfig
 import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // VotedOut reports whether this server has a copy, and a stand-in has its seat.
@@ -30,7 +31,7 @@ func (s *Shard) Reclaim(done func()) {
 	s.reclaiming = true
 	s.host.Reached(Reclaiming)
 	s.tellAll(current.Members, &Message{Kind: IsWarming, Members: members})
-	tryLater := func() { s.after(s.host.Jitter(retryEvery), func() { s.reclaiming = false }) }
+	tryLater := func() { s.after(s.host.Jitter(timing.Resend), func() { s.reclaiming = false }) }
 	g := &gather{paced: true, fromComplete: true, giveUp: true, enough: func(pulled quorum.Set) bool { return len(pulled) > 0 }}
 	g.done = func(ok bool) {
 		switch {

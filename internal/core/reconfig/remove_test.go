@@ -1,6 +1,10 @@
 package reconfig
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
 
 // Servers 4 and 5 are dead. Without server 3, only two of the other four would be up.
 func TestARemovalNeedsAMajorityOfThoseWhoStay(t *testing.T) {
@@ -24,7 +28,7 @@ func TestARemovalThatIsNotViableKeepsItsBallot(t *testing.T) {
 	ballot := s.last(Prepare).Ballot
 	s.hear(2, Message{Kind: Promise, Ballot: ballot})
 	s.hear(3, Message{Kind: Promise, Ballot: ballot})
-	s.runFor(2 * retryEvery)
+	s.runFor(2 * timing.Resend)
 	s.told = nil
 	if s.RemoveMember(3); s.last(Prepare).Ballot != ballot {
 		t.Fatalf("it went from ballot %v to %v", ballot, s.last(Prepare).Ballot)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // ailing is a stage on which one peer may be failing. It notes the latest List to each peer.
@@ -36,7 +37,7 @@ func TestAFillTurnsFromASilentSourceAtOnceAndTakesEitherAnswer(t *testing.T) {
 		s.Learn(quorum.View{Current: stable(1, 1, 2, 3).Current, Next: stable(2, 1, 2, 4).Current})
 		s.runFor(0)
 		s.peer = 2
-		if s.runFor(2 * failingPollEvery); len(s.lists) != 2 {
+		if s.runFor(2 * timing.Tick); len(s.lists) != 2 {
 			t.Fatalf("the fill has asked only %v", s.lists)
 		}
 		s.runFor(3 * time.Second)
@@ -61,7 +62,7 @@ func TestANewcomerYieldsToASwap(t *testing.T) {
 		t.Fatal("it proposed while a member was failing")
 	}
 	s.peer = 0
-	if s.runFor(2 * failingPollEvery); s.last(Prepare) == nil {
+	if s.runFor(2 * timing.Tick); s.last(Prepare) == nil {
 		t.Fatal("it never proposed")
 	}
 }

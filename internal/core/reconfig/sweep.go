@@ -7,10 +7,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/expiry"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
-
-// sweepResendGap is how long a sweep waits for answers before it asks again.
-const sweepResendGap = 500 * time.Millisecond
 
 // sweep deletes a batch of expired objects. expiry/sweep.go says why that is safe.
 //
@@ -31,7 +29,7 @@ type sweep struct {
 func (s *Shard) Sweep(key uint64, limit int) (started int, more bool) {
 	batch, more := s.copy.Expiry.Due(key, min(limit, s.host.Limits().Sweep))
 	if len(batch.Entries) > 0 {
-		w := &sweep{id: s.newID(), Batch: batch, objected: map[string]quorum.Set{}, deadline: s.host.Now() + expiry.Timeout}
+		w := &sweep{id: s.newID(), Batch: batch, objected: map[string]quorum.Set{}, deadline: s.host.Now() + timing.Stall}
 		s.sweeps = append(s.sweeps, w)
 		s.askToSweep(w)
 	}
@@ -53,7 +51,7 @@ func (s *Shard) askToSweep(w *sweep) {
 		}
 	}
 	id := w.id // the timer must not keep the entries alive
-	s.after(sweepResendGap, func() {
+	s.after(timing.Resend, func() {
 		switch i := s.findSweep(id); {
 		case i < 0:
 		case s.host.Now() < s.sweeps[i].deadline:

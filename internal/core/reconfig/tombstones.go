@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // tombstoneGC drops all of a shard's old tombstones. One can go only when no older version of
@@ -91,12 +92,12 @@ func (s *Shard) holdNextPage(b *tombstoneGC, page []register.Entry) {
 }
 
 func (s *Shard) beginGCStep(b *tombstoneGC) {
-	b.id, b.holding, b.deadline = s.newID(), nil, s.host.Now()+gcTimeout
+	b.id, b.holding, b.deadline = s.newID(), nil, s.host.Now()+timing.CollectStep
 }
 
 // comparisonTimeout is how long it may take to compare the whole shard with the other members' copies.
 func (s *Shard) comparisonTimeout() time.Duration {
-	return pullTimeout * time.Duration(s.copy.Names()/s.host.Limits().ListingPage)
+	return timing.Retry * time.Duration(s.copy.Names()/s.host.Limits().ListingPage)
 }
 
 // holdAgain repeats the latest page, without the objects that have had an update since it was made.
@@ -111,7 +112,7 @@ func (s *Shard) undecided(e register.Entry) bool { return s.copy.Updates.Undecid
 // watchGC repeats a page that has not been answered, and gives the round up when a step is overdue.
 func (s *Shard) watchGC(b *tombstoneGC) {
 	step := b.id
-	s.host.After(retryEvery, func() {
+	s.host.After(timing.Resend, func() {
 		switch {
 		case s.tombstoneGC != b:
 		case s.host.Now() < b.deadline:
@@ -190,12 +191,12 @@ func (s *Shard) finishTombstoneGC() {
 		s.tombstoneGC = nil
 		return
 	}
-	s.after(retireAfter, func() { s.forgetNextPage(b) }) // so that operations in flight pass before the fence goes up
+	s.after(timing.Retire, func() { s.forgetNextPage(b) }) // so that operations in flight pass before the fence goes up
 }
 
 func (s *Shard) forgetNextPage(b *tombstoneGC) {
 	if len(b.pages) == 0 {
-		s.after(3*retireAfter, func() { s.tombstoneGC = nil }) // another round would cancel the members' second tries
+		s.after(3*timing.Retire, func() { s.tombstoneGC = nil }) // another round would cancel the members' second tries
 		return
 	}
 	s.beginGCStep(b)
@@ -224,7 +225,7 @@ func (s *Shard) forget(m *Message) {
 	s.raiseHorizon(register.Horizon{Fence: s.record.View.Current.Number, Collected: timeAbove(m.Entries)})
 	// A tombstone that is in use gets a second try. If it stayed, anti-entropy would bring it back to the others.
 	if left := s.dropTombstones(m.Entries); len(left) > 0 {
-		s.after(2*retireAfter, func() { s.dropTombstones(left) })
+		s.after(2*timing.Retire, func() { s.dropTombstones(left) })
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
@@ -116,7 +117,7 @@ func (s *stage) collect(earlier paxos.Ballot) {
 	s.hear(2, Message{Kind: Promise, Ballot: ballot, Accepted: earlier, Members: c.Members})
 	s.hear(2, Message{Kind: Accepted, Ballot: ballot})
 	s.Learn(stable(c.Number+1, c.Members...))
-	s.runFor(3 * retireAfter)
+	s.runFor(3 * timing.Retire)
 }
 
 // othersHold has the other members answer the latest round of step 1.
@@ -215,7 +216,7 @@ func TestATombstoneStaysWhileItsObjectHasAProposal(t *testing.T) {
 
 // A GC raises the floor above its tombstones, and a retry can't finish a write whose tag is under the floor.
 func TestTombstonesOutliveTheRetryWindow(t *testing.T) {
-	for age, collects := range map[time.Duration]bool{50 * time.Microsecond: true, votelog.RetryWindow: false} {
+	for age, collects := range map[time.Duration]bool{50 * time.Microsecond: true, timing.RetryWindow: false} {
 		s := newStage(1, quorum.View{Current: quorum.Config{Number: 1, Members: []quorum.ServerID{1, 2, 3}}}, tombstone)
 		if s.CollectTombstones(1, age); (s.tombstoneGC != nil) != collects {
 			t.Errorf("with an age of %v, the GC is %+v", age, s.tombstoneGC)
@@ -232,7 +233,7 @@ func TestAFailedGCKeepsNoListOfTombstones(t *testing.T) {
 	for _, id := range s.View().Current.Members[1:] {
 		s.hear(id, Message{Kind: Listing, ID: s.pulls[0].id})
 	}
-	if s.runFor(gcTimeout + retryEvery); s.tombstoneGC != nil || s.proposal.tombstoneGC != nil {
+	if s.runFor(timing.CollectStep + timing.Resend); s.tombstoneGC != nil || s.proposal.tombstoneGC != nil {
 		t.Fatal("the shard still holds the GC")
 	}
 }
@@ -243,7 +244,7 @@ func TestATombstoneGCEndsWithItsCopy(t *testing.T) {
 	member.CollectTombstones(1, 0)
 	member.Learn(quorum.View{Current: stable(2, 2, 3, 4).Current, Next: stable(3, 2, 3, 5).Current})
 	member.drop()
-	member.runFor(2 * retryEvery) // the round's timer must not look for the copy
+	member.runFor(2 * timing.Resend) // the round's timer must not look for the copy
 }
 
 func (s *stage) DropObjects() {}

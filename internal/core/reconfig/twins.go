@@ -1,8 +1,8 @@
 package reconfig
 
-import "time"
-
-const linkPollEvery = 20 * time.Millisecond
+import (
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
 
 // afterDiskCheck runs f once a majority of the current members has checked this
 // server's disk, unless the view changes first.
@@ -17,5 +17,5 @@ func (s *Shard) afterDiskCheck(f func()) {
 		f()
 		return
 	}
-	s.after(linkPollEvery, func() { s.afterDiskCheck(f) })
+	s.after(timing.FastPoll, func() { s.afterDiskCheck(f) })
 }

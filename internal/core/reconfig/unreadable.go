@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // A value may be unreadable on every copy that answers, while a member that is down may have
@@ -19,13 +20,8 @@ import (
 // members has said that it needs none of that copy's values. A finished write's tag is on a
 // majority, so one of those members has the value, or names it.
 
-// waitForValue is how long a gather hopes for an unreadable value. Taking the tag alone
-// overwrites the older version, and so rules out the retraction of a write that never finished.
-const waitForValue = 30 * time.Second
-
 // A Fetch for nothing but damaged values looks again this often, while they are repaired.
 const (
-	repairPoll  = 100 * time.Millisecond
 	repairPolls = 8
 )
 
@@ -69,7 +65,7 @@ func (s *Shard) takesTagsAlone(g *gather, from quorum.ServerID, entries []regist
 		}
 		report.by.Add(from)
 		u.reports[e] = report
-		u.waited = u.waited || now-report.since >= waitForValue
+		u.waited = u.waited || now-report.since >= timing.AwaitValue
 		onMajority = onMajority && s.record.View.Current.Majority(report.by.Has)
 	}
 	return onMajority || u.waited

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Join starts to make this server a member in place of out, or in addition if
@@ -37,19 +38,19 @@ func (s *Shard) Join(out quorum.ServerID) bool {
 // handover at a time, so one that began now would delay the stand-in by its whole length.
 func (s *Shard) yieldToSwap(members []quorum.ServerID, f func()) {
 	if s.awaitsSwap(members) {
-		s.after(failingPollEvery, func() { s.yieldToSwap(members, f) })
+		s.after(timing.Tick, func() { s.yieldToSwap(members, f) })
 		return
 	}
 	f()
 }
 
-// awaitsSwap reports whether one of members is failing. It does so for maxYield at most in each view,
+// awaitsSwap reports whether one of members is failing. It does so for timing.Swap at most in each view,
 // because a member may be overdue at every look and yet never be voted out.
 func (s *Shard) awaitsSwap(members []quorum.ServerID) bool {
 	if !slices.ContainsFunc(members, s.host.Failing) {
 		return false
 	}
-	s.yieldUntil = cmp.Or(s.yieldUntil, s.host.Now()+maxYield)
+	s.yieldUntil = cmp.Or(s.yieldUntil, s.host.Now()+timing.Swap)
 	return s.host.Now() < s.yieldUntil
 }
 
@@ -59,12 +60,12 @@ func (s *Shard) awaitsSwap(members []quorum.ServerID) bool {
 func (s *Shard) announceWarming(members []quorum.ServerID) {
 	if s.warming {
 		s.tellAll(s.record.View.Current.Members, &Message{Kind: IsWarming, Members: members})
-		s.after(warmingFor/4, func() { s.announceWarming(members) })
+		s.after(timing.PacedPull/4, func() { s.announceWarming(members) })
 	}
 }
 
 func (s *Shard) noteWarming(m *Message) {
-	s.warmingUntil = s.host.Now() + warmingFor
+	s.warmingUntil = s.host.Now() + timing.PacedPull
 	if len(m.Members) > 0 && !slices.Contains(m.Members, s.self) {
 		s.seatWantedUntil = s.warmingUntil
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // batch spaces out one object's reads, or its writes, so that a hot object costs
@@ -48,12 +49,12 @@ func (r *Replica) launch(b *batch) {
 	b.next = nil
 	r.begin(op)
 	trip := r.roundTrip(op.asked)
-	rounds := max(trip/roundWait, usualRounds)
+	rounds := max(trip/timing.Batch, usualRounds)
 	gap := min(max(trip/rounds, time.Duration(size)*time.Second/writeRate), trip/fewestRounds)
 	// Every event looks at all of the object's open operations. If they piled up
 	// during a stall, that alone would keep the stall going.
 	piled := max(0, len(op.object.open)-pileTrips*int(rounds))
-	b.freeAt = r.host.Now() + gap + time.Duration(piled)*pileGap
+	b.freeAt = r.host.Now() + gap + time.Duration(piled)*timing.Pile
 }
 
 // roundTrip is that to the furthest of ids.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // A damaged value is one whose bytes this copy's disk can no longer read. The disk
@@ -84,12 +85,12 @@ func (r *Replica) unshared(o *object, since time.Duration) bool {
 
 // askForValue calls failed if the value is still damaged when the answers are overdue.
 func (r *Replica) askForValue(o *object, ids []quorum.ServerID, failed func()) {
-	timeout := resendAfter
+	timeout := timing.ValueInFlight
 	for _, id := range ids {
 		// The query claims to hold nothing, so that the peer sends what it has. Claiming
 		// too little is safe here, because a query's Held is evidence and never a vote.
 		r.host.Send(id, Message{Kind: Query, Flags: WantValue | Again, Name: o.name, ConfigRange: r.configRange})
-		timeout = max(timeout, min(r.host.Peer(id).Timeout, maxResendGap))
+		timeout = max(timeout, min(r.host.Peer(id).Timeout, timing.Resend))
 	}
 	r.host.After(timeout, func() {
 		switch {

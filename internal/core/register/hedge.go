@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // An operation whose nearest quorum is overdue is hedged: it turns to every member, and
@@ -14,14 +15,12 @@ import (
 //
 // So hedges have a budget, and one that proves useful is refunded. A server therefore hedges
 // freely around a member that has failed, but seldom when all are slow. None of this bears
-// on safety, and it delays a resend by hedgeAnywayAfter at most.
+// on safety, and it delays a resend by timing.Stall at most.
 const (
 	// Every operation earns one token, and a hedge costs hedgeCost.
 	hedgeCost = 20
 	// hedgeBurst covers the hedges that start after a death, before the first is refunded.
 	hedgeBurst = 512
-	// hedgeAnywayAfter is when an operation stops trusting that no message of its was lost.
-	hedgeAnywayAfter = 2 * time.Second
 )
 
 // HedgeBudget is shared by all of a server's copies. The zero value is a full budget.
@@ -45,7 +44,7 @@ func (r *Replica) spentOn(op *operation) *int {
 func (r *Replica) earnHedge(op *operation) {
 	now, spent := r.host.Now(), r.spentOn(op)
 	*spent = max(*spent-1, 0)
-	op.hedging.freeAt = now + min(hedgeAnywayAfter, (op.deadline-now)/2)
+	op.hedging.freeAt = now + min(timing.Stall, (op.deadline-now)/2)
 }
 
 // mayHedge reports whether an overdue operation may resend now, and pays for that.

@@ -1,8 +1,6 @@
 package register
 
 import (
-	"time"
-
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
@@ -33,25 +31,12 @@ type Host interface {
 }
 
 const (
-	// linger is how long an idle object keeps its value and what it knows of
-	// its peers in memory.
-	linger = 300 * time.Millisecond
-
-	// resendAfter is how long, beyond the peer's timeout, a value counts as
-	// still on its way. Values are costly, and resending them feeds an overload.
-	resendAfter = 400 * time.Millisecond
-
-	// maxResendGap caps the back-off, so that work resumes soon after a cut heals.
-	maxResendGap = 500 * time.Millisecond
-
 	// An object starts usualRounds reads in a round trip, and as many writes, or
-	// more if a caller would otherwise wait over roundWait. Large writes start less
+	// more if a caller would otherwise wait over timing.Batch. Large writes start less
 	// often, down to fewestRounds, to stay within writeRate bytes a second.
 	usualRounds  = 32
 	fewestRounds = 8
-	roundWait    = 2500 * time.Microsecond
 	writeRate    = 16 << 20
-	// Each open operation beyond pileTrips round trips' worth puts the next off by pileGap.
+	// Each open operation beyond pileTrips round trips' worth puts the next off by timing.Pile.
 	pileTrips = 3
-	pileGap   = 200 * time.Microsecond
 )

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // object is a name that is in use. It can be dropped whenever nothing is open or
@@ -58,7 +59,7 @@ func (r *Replica) activate(name string) *object {
 	}
 	if r.objects[name], r.busy = o, append(r.busy, o); r.restTimer == nil {
 		r.restTimer = r.rest
-		r.host.After(linger, r.restTimer)
+		r.host.After(timing.Linger, r.restTimer)
 	}
 	return o
 }
@@ -67,7 +68,7 @@ func (r *Replica) activate(name string) *object {
 func (r *Replica) rest() {
 	now := r.host.Now()
 	r.busy = slices.DeleteFunc(r.busy, func(o *object) bool {
-		if now-o.usedAt < linger || o.loading || o.held != o.latest || o.coordinating() || !r.observer.Release(o.name) {
+		if now-o.usedAt < timing.Linger || o.loading || o.held != o.latest || o.coordinating() || !r.observer.Release(o.name) {
 			return false
 		}
 		for i := range o.recent {
@@ -78,7 +79,7 @@ func (r *Replica) rest() {
 		return true
 	})
 	if len(r.busy) > 0 {
-		r.host.After(linger/2, r.restTimer)
+		r.host.After(timing.Linger/2, r.restTimer)
 	} else {
 		r.restTimer = nil
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
@@ -29,13 +30,6 @@ type offer struct {
 	at      time.Duration
 	open    bool // sent and not refused, so it may have been accepted
 }
-
-// strandAfter is how long a verdict may be overdue before its write is left to a retry.
-const strandAfter = 100 * time.Millisecond
-
-// detourSaving is the least time that a member must save, to pass an offer on to another member than
-// was named. It is more than regions are apart, as the coordinator may be avoiding a dead neighbour.
-const detourSaving = 250 * time.Millisecond
 
 // guess offers a tag before any query, if there is a quorum to offer it to.
 func (r *Replica) guess(op *operation) {
@@ -143,7 +137,7 @@ func (r *Replica) giveUpIfStranded(op *operation) {
 	w := op.write
 	silent := func(id quorum.ServerID) bool {
 		p := r.host.Peer(id)
-		overdue := r.host.Now()-w.offer.at > p.Timeout+strandAfter
+		overdue := r.host.Now()-w.offer.at > p.Timeout+timing.VerdictOverdue
 		return p.Suspect || overdue && op.object.silent.Has(id)
 	}
 	// The offer or its verdict may be lost, too. If the members' logs can't help the retry, it
@@ -202,7 +196,7 @@ func (r *Replica) nextHops(o *object, named quorum.ServerID, span quorum.View, v
 	if len(nearest) == 0 || named == nearest[0] || !span.Has(named) || votes.Has(named) || o.silent.Has(named) {
 		return nearest
 	}
-	if p := r.host.Peer(named); p.Suspect || p.Delay(true) > r.host.Peer(nearest[0]).Delay(true)+detourSaving {
+	if p := r.host.Peer(named); p.Suspect || p.Delay(true) > r.host.Peer(nearest[0]).Delay(true)+timing.DetourSaving {
 		return nearest
 	}
 	return []quorum.ServerID{named}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // operation is a read or a write that this copy coordinates.
@@ -108,7 +109,7 @@ func (r *Replica) resendLater(op *operation) {
 		return
 	}
 	if op.timeout == 0 {
-		op.timeout = maxResendGap
+		op.timeout = timing.Resend
 	}
 	r.host.After(min(op.timeout, op.deadline-r.host.Now()), func() {
 		switch {
@@ -119,7 +120,7 @@ func (r *Replica) resendLater(op *operation) {
 			return
 		case r.host.Now() < op.deadline:
 			r.resend(op)
-			op.timeout = max(op.timeout, min(2*op.timeout, maxResendGap))
+			op.timeout = max(op.timeout, min(2*op.timeout, timing.Resend))
 			r.resendLater(op)
 		case op.write != nil && op.write.mayBeStored():
 			r.end(op, Result{Status: Unknown})

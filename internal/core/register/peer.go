@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // peer is what one copy knows of another's state of one object. Only holds and
@@ -180,5 +181,5 @@ func (r *Replica) serve(o *object) {
 
 // overdue reports whether the last value sent to p must have been lost.
 func (r *Replica) overdue(p *peer) bool {
-	return p.sentAt == 0 || r.host.Now()-p.sentAt > r.host.Peer(p.id).Timeout+resendAfter
+	return p.sentAt == 0 || r.host.Now()-p.sentAt > r.host.Peer(p.id).Timeout+timing.ValueInFlight
 }

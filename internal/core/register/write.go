@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
@@ -33,10 +34,6 @@ const (
 	// stored. The write succeeds all the same if a later one overwrites that tag at once.
 	lapsed
 )
-
-// lapseWait is how long a lapsed attempt waits to be overwritten. On a hot object, which is
-// where a slow attempt lapses, that is far quicker than another attempt would be.
-const lapseWait = 15 * time.Millisecond
 
 // write is the part of an operation that only a write has.
 type write struct {
@@ -167,7 +164,7 @@ func (r *Replica) proposeAbove(op *operation, highest Tag) {
 		return
 	}
 	w.state, w.tagProposal, w.inquiry = lapsed, votelog.Proposal{Tag: tag}, nil
-	r.host.After(lapseWait, func() {
+	r.host.After(timing.Lapsed, func() {
 		if !op.ended {
 			r.endExpired(op, tag.Time)
 			r.advance(op.object)

@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // merge is the target's side of a salvage.
@@ -51,7 +52,7 @@ func (s *Shard) reportMerge(j *merge) {
 }
 
 func (s *Shard) requestPage(j *merge) {
-	j.retryAt = s.host.Now() + salvageTimeout + 2*s.host.Peer(j.source.Server).Timeout
+	j.retryAt = s.host.Now() + timing.Stall + 2*s.host.Peer(j.source.Server).Timeout
 	s.tell(j.source.Server, &reconfig.Message{Kind: reconfig.ReadPage, ID: j.pageID, Source: j.source, After: j.after})
 }
 

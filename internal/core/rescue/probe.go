@@ -5,10 +5,8 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
-
-// probeEvery is the gap between an orphan's attempts to prove that the shard works without it.
-const probeEvery = time.Second
 
 // quorumProbe is one round of asking the members whether they are serving.
 type quorumProbe struct {
@@ -19,7 +17,7 @@ type quorumProbe struct {
 
 // probeQuorum asks the members whether the orphan is still needed, if that is due.
 func (s *Shard) probeQuorum() {
-	if !s.shard.Orphaned() || s.shard.Record().Amnesia || s.era().probe != nil && s.host.Now()-s.era().probe.at < probeEvery {
+	if !s.shard.Orphaned() || s.shard.Record().Amnesia || s.era().probe != nil && s.host.Now()-s.era().probe.at < timing.Retry {
 		return
 	}
 	s.era().probe = &quorumProbe{id: s.newID(), at: s.host.Now()}

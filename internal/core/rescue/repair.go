@@ -1,16 +1,15 @@
 package rescue
 
 import (
-	"time"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// A repair that has failed is tried again after repairRetry, then twice that, and so on.
+// A repair that has failed is tried again after timing.Retry, then twice that, and so on.
 // After maxRepairRetries in one view it is left to anti-entropy.
 const (
-	repairRetry      = time.Second
 	maxRepairRetries = 6
 )
 
@@ -27,7 +26,7 @@ func (s *Shard) repairLater() {
 	if s.era().repairDue || s.era().repairRetries == maxRepairRetries || !s.shard.Serves() || s.shard.Copy().Damaged() == 0 {
 		return
 	}
-	s.after(repairRetry<<s.era().repairRetries, func() {
+	s.after(timing.Retry<<s.era().repairRetries, func() {
 		s.era().repairDue = false
 		s.RepairDamaged()
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // A member retracts a damaged version that a majority of the others lacks (register/retract.go).
@@ -23,11 +24,6 @@ import (
 //
 // If one of the others turns out to have the value, or a newer one, that ends the retraction.
 // The other members need to know nothing of all this: they see pulls and handovers.
-
-const (
-	retractionPoll    = 250 * time.Millisecond
-	retractionTimeout = 20 * time.Second // without progress; the objects can then be written here again
-)
 
 // retraction lasts for as long as the copy withholds any object.
 type retraction struct {
@@ -54,13 +50,13 @@ func (s *Shard) retract(name string) {
 	s.shard.Copy().Withhold(name)
 	s.era().fallbacks = nil
 	if s.retraction == nil || s.retraction.copy != s.shard.Copy() {
-		s.retraction = &retraction{copy: s.shard.Copy(), deadline: s.host.Now() + retractionTimeout}
+		s.retraction = &retraction{copy: s.shard.Copy(), deadline: s.host.Now() + timing.Retraction}
 		s.pollRetraction(s.retraction)
 	}
 }
 
 func (s *Shard) pollRetraction(r *retraction) {
-	s.host.After(retractionPoll, func() {
+	s.host.After(timing.SlowPoll, func() {
 		if s.retraction != r {
 			return
 		}
@@ -110,7 +106,7 @@ func (s *Shard) gatherFallbacks(entries []register.Entry) {
 			s.era().fallbacks = nil
 		default:
 			if f.complete = true; r.earliest == 0 || current.Number <= r.earliest {
-				r.deadline = s.host.Now() + retractionTimeout
+				r.deadline = s.host.Now() + timing.Retraction
 			}
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 func version(time uint64) register.Version {
@@ -45,13 +46,13 @@ func newRetracting() diskStage {
 
 // report has the others answer the retraction's pulls, with these versions.
 func (s diskStage) report(times ...uint64) {
-	s.runFor(retractionPoll)
+	s.runFor(timing.SlowPoll)
 	for i, time := range times {
 		from, id := quorum.ServerID(2+i), s.last(reconfig.List).ID
 		s.hear(from, reconfig.Message{Kind: reconfig.Listing, ID: id})
 		s.hear(from, reconfig.Message{Kind: reconfig.Values, ID: id, Objects: []reconfig.Object{{Name: "k", Version: version(time)}}})
 	}
-	s.runFor(retractionPoll)
+	s.runFor(timing.SlowPoll)
 }
 
 func (s diskStage) holds() uint64 { return s.Copy().Entry("k").Tag.Time }

@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Salvage merges one copy of a shard into another, without a quorum. For each object
@@ -32,8 +33,6 @@ const (
 )
 
 const (
-	repeatMergeEvery = 250 * time.Millisecond
-	salvageTimeout   = 2 * time.Second // beyond the round trip
 	// recoveryID lets an operator's second attempt take up where the first stopped.
 	recoveryID = 1
 )
@@ -66,7 +65,7 @@ func (s *Shard) salvage(purpose reconfig.Purpose, source reconfig.Source, target
 		s.era().salvages = append(s.era().salvages, v)
 	}
 	if !v.done && now >= v.repeatAt {
-		v.repeatAt = now + repeatMergeEvery
+		v.repeatAt = now + timing.SlowPoll
 		s.tell(target, &reconfig.Message{Kind: reconfig.Merge, ID: v.id, Purpose: purpose, Source: source})
 	}
 	_, state := s.salvageOf(purpose, source)
@@ -80,7 +79,7 @@ func (s *Shard) salvageOf(purpose reconfig.Purpose, source reconfig.Source) (quo
 		return 0, notBegun
 	case v.done:
 		return v.target, salvaged
-	case s.host.Now()-v.heardAt > salvageTimeout+2*s.host.Peer(v.target).Timeout:
+	case s.host.Now()-v.heardAt > timing.Stall+2*s.host.Peer(v.target).Timeout:
 		return v.target, unanswered
 	default:
 		return v.target, underWay

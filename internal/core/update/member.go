@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Register is what updates need of this member's copy. register.Replica explains each method.
@@ -164,11 +165,9 @@ func (m *Member) QuorumRoundTrip() (longest time.Duration) {
 
 // quorumTimeout is when an answer from the nearest quorum is overdue.
 func (m *Member) quorumTimeout() time.Duration {
-	timeout := minQuorumTimeout
+	timeout := timing.Slack
 	for _, id := range m.reg.NearestQuorum() {
 		timeout = max(timeout, m.host.Peer(id).Timeout)
 	}
 	return timeout
 }
-
-const minQuorumTimeout = 10 * time.Millisecond

@@ -6,15 +6,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
-	// proposeGap is the least time between two proposals for one object. Large proposals
-	// are further apart, to stay within proposeRate bytes a second.
-	proposeGap  = 2500 * time.Microsecond
 	proposeRate = 16 << 20
-	// closeAfter is how long a sequencer is idle before it closes its ballot.
-	closeAfter = 250 * time.Millisecond
 )
 
 type sequencerState uint8
@@ -194,7 +190,7 @@ func (s *sequencer) propose(n int) bool {
 	tag := s.ballot
 	tag.RMW = max(s.last, s.current.Tag.Time, s.outcomes.newest()) + 1 // see records.go
 	s.last, s.unchosen = tag.RMW, append(s.unchosen, batch{tag.RMW, answers})
-	s.freeAt = s.host.Now() + max(proposeGap, time.Duration(len(state.Data))*time.Second/proposeRate)
+	s.freeAt = s.host.Now() + max(timing.Batch, time.Duration(len(state.Data))*time.Second/proposeRate)
 	s.voteFor(register.Version{Tag: tag, Value: state}, version, Propose)
 	return true
 }
@@ -307,7 +303,7 @@ func (s *sequencer) reply(p acceptedProposal) {
 // closeWhenIdle is called when all of a sequencer's proposals so far are chosen and stored.
 func (s *sequencer) closeWhenIdle() {
 	last := s.last
-	s.after(closeAfter, func() {
+	s.after(timing.BallotIdle, func() {
 		if s.last == last && !s.busy() {
 			s.sequencer = nil
 			s.reg.Publish(promisePrefix+s.name, tombstone(closed(s.ballot)))

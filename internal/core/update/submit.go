@@ -7,15 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
-)
-
-const (
-	// takeOverGap is the least time between two takeovers from a healthy sequencer.
-	takeOverGap = time.Second
-	// recallFor is how long after a proposal its sequencer is taken to be at work.
-	recallFor = time.Second
-	// maxResubmitGap caps the back-off, so that updates resume soon after a cut heals.
-	maxResubmitGap = time.Second
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // following is the sequencer that a member last heard from.
@@ -48,7 +40,7 @@ func (m *Member) Update(name string, u *Update, deadline time.Duration, done fun
 	o.recallSequencer()
 	// Take over from a sequencer that is much further from the other members than this one is.
 	nearer := m.reach() < o.following.reach*4/5 && m.reg.View().Newest().Has(m.self)
-	if now := m.host.Now(); o.sequencer == nil && nearer && now-o.tookOverAt > takeOverGap {
+	if now := m.host.Now(); o.sequencer == nil && nearer && now-o.tookOverAt > timing.Sequencer {
 		o.tookOverAt = now
 		o.startSequencer()
 	}
@@ -71,7 +63,7 @@ func (o *object) otherSequencer() quorum.ServerID {
 // recallSequencer lets a member that has heard no proposal itself, such as a newcomer,
 // find the sequencer from a fresh one that it has copied.
 func (o *object) recallSequencer() {
-	if o.following.ballot.IsZero() && o.reg.Entry(proposalPrefix+o.name).Expires+micros(recallFor) > o.host.Time()+o.window() {
+	if o.following.ballot.IsZero() && o.reg.Entry(proposalPrefix+o.name).Expires+micros(timing.Sequencer) > o.host.Time()+o.window() {
 		o.following = following{ballot: o.promised(), heardAt: o.host.Now()}
 	}
 }
@@ -151,7 +143,7 @@ func (o *object) watchSubmission(sub *submission) {
 			if now-o.following.heardAt >= sub.timeout {
 				o.following.heardAt = 0
 			}
-			sub.timeout = max(sub.timeout, min(2*sub.timeout, maxResubmitGap))
+			sub.timeout = max(sub.timeout, min(2*sub.timeout, timing.Retry))
 			o.submit(sub)
 		}
 		o.watchSubmission(sub)

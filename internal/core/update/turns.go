@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Conditional puts are applied in the order in which they arrive. On a contended object
@@ -26,8 +27,6 @@ import (
 const (
 	// turnAfter is how many times in a row others may win while a member loses.
 	turnAfter = 3
-	// maxTurn bounds the wait for a member's put, however slow that member seems.
-	maxTurn = time.Second
 )
 
 // losers are in the order of their first losses. A member appears at most once for each condition.
@@ -95,7 +94,7 @@ func (s *sequencer) takeTurn(req request, now uint64) (res Result, decided bool)
 	if s.outOfTurn(req) {
 		if s.turn.held = append(s.turn.held, req); len(s.turn.held) == 1 {
 			// That is time for the furthest member's put to lose with the last version, and to come again with this one.
-			s.awaitTurn(s.host.Now() + min(2*(s.reach()+s.QuorumRoundTrip()), maxTurn))
+			s.awaitTurn(s.host.Now() + min(2*(s.reach()+s.QuorumRoundTrip()), timing.Sequencer))
 		}
 		return res, false
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // A member that leaves a shard takes its vote log with it, and an inquiry must count it as
@@ -79,7 +80,7 @@ func (l *Log) Final(config uint64) *Final {
 		}
 	}
 	// An inherited entry begins a new life in its heir's log, so age is judged here by the tag.
-	oldest := l.host.Time() - min(l.host.Time(), uint64(RetryWindow.Microseconds()))
+	oldest := l.host.Time() - min(l.host.Time(), uint64(timing.RetryWindow.Microseconds()))
 	for i, e := range l.entries {
 		if i < len(l.entries)-l.host.Limits().HandedOn || e.Tag.Time < oldest {
 			final.Forgotten = max(final.Forgotten, e.Tag.Time)

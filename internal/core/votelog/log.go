@@ -15,11 +15,8 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
-
-// RetryWindow is how long a member remembers its votes. A write can be retried for
-// this long after its first attempt. A later retry is never applied, and ends as unknown.
-const RetryWindow = 10 * time.Second
 
 // Host is the world as a log sees it.
 type Host interface {
@@ -88,7 +85,9 @@ func (l *Log) Add(e Entry) {
 }
 
 // Stale reports whether a tag is too old for any retry to ask about.
-func (l *Log) Stale(t tags.Tag) bool { return t.Time+uint64(RetryWindow.Microseconds()) < l.seen }
+func (l *Log) Stale(t tags.Tag) bool {
+	return t.Time+uint64(timing.RetryWindow.Microseconds()) < l.seen
+}
 
 // ForgotUntil notes that the log may lack tags up to this time.
 func (l *Log) ForgotUntil(time uint64) {
@@ -126,8 +125,8 @@ func (l *Log) trimLater() {
 		return
 	}
 	l.trimming = true
-	l.host.After(RetryWindow/4, func() {
-		oldest := l.host.Now() - RetryWindow
+	l.host.After(timing.RetryWindow/4, func() {
+		oldest := l.host.Now() - timing.RetryWindow
 		for len(l.entries) > 0 && l.entries[0].at <= oldest {
 			l.dropOldest()
 		}

@@ -5,7 +5,7 @@ import "github.com/theseus-mem/theseus/internal/core/tags"
 // A vote is counted before anything is synced, so the log can't be on the disk without slowing
 // every write. But the usual restart is of a process and not of its machine, and memory outlives that.
 // So a log tells its host of each change, and the host keeps the latest where the next process
-// finds them. A machine that reboots takes longer than RetryWindow, so little is lost with its memory.
+// finds them. A machine that reboots takes longer than timing.RetryWindow, so little is lost with its memory.
 
 // Record is one change to a log.
 //

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/tick"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -21,17 +22,10 @@ const (
 	adviseNear = 5 // servers of the client's region
 	adviseFar  = 3 // servers of others
 
-	// adviseEvery merges changes that come close together.
-	adviseEvery = 250 * time.Millisecond
-	// impairedEvery is how often a server with clients asks whether it is impaired. They must hear of that
-	// before they get its slow answers, which would lengthen the tag ranges that they then have to wait out.
-	impairedEvery = 50 * time.Millisecond
-
 	// A leaver sends its clients away a few at a time, since each move costs the next
 	// server a TLS handshake and a signature check. It tells leastSentAway of them
-	// every adviseEvery, or more if that would take longer than sendAwayWithin.
-	leastSentAway  = 20
-	sendAwayWithin = 8 * time.Second
+	// every timing.SlowPoll, or more if that would take longer than timing.SendAway.
+	leastSentAway = 20
 )
 
 // picture is the membership at one moment. It never changes.
@@ -159,10 +153,10 @@ func (d *Frontend) steer() {
 // awaitAdviceDue waits for the next round of advice, or until the server has become
 // impaired since the clients were told. It reports false at Shutdown.
 func (d *Frontend) awaitAdviceDue(told *picture) bool {
-	for due := tick.Next(adviseEvery); ; {
+	for due := tick.Next(timing.SlowPoll); ; {
 		var look <-chan time.Time
 		if told != nil && !told.impaired && !told.move && d.Connections() > 0 {
-			look = tick.Next(impairedEvery)
+			look = tick.Next(timing.ShortPoll)
 		}
 		select {
 		case <-d.stopping:
@@ -181,7 +175,7 @@ func (d *Frontend) awaitAdviceDue(told *picture) bool {
 // were told to move before. It reports whether all have it. pace is how many are new
 // each time, and never falls.
 func sendSomeAway(sessions []*session, p *picture, pace *int) (all bool) {
-	*pace = max(*pace, leastSentAway, 1+len(sessions)/int(sendAwayWithin/adviseEvery))
+	*pace = max(*pace, leastSentAway, 1+len(sessions)/int(timing.SendAway/timing.SlowPoll))
 	staying := 0
 	for _, s := range sessions {
 		if !s.toldToMove() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -52,8 +53,8 @@ func TestALeaverSendsItsClientsAwayAFewAtATime(t *testing.T) {
 		rounds, pace := 1, 0
 		for ; !sendSomeAway(sessions, &picture{serial: 2, move: true, self: staying.self}, &pace); rounds++ {
 		}
-		took := time.Duration(rounds) * adviseEvery
-		if took > sendAwayWithin || count > leastSentAway != (took > sendAwayWithin/2) {
+		took := time.Duration(rounds) * timing.SlowPoll
+		if took > timing.SendAway || count > leastSentAway != (took > timing.SendAway/2) {
 			t.Errorf("%d clients were told in %v", count, took)
 		}
 		if slices.ContainsFunc(sessions, func(s *session) bool { return !s.advice.Move }) {

@@ -9,9 +9,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
-// minSweepGap bounds how often an object's watchers are gone through.
-const minSweepGap = 2 * time.Millisecond
-
 type watcher struct {
 	sink   Sink
 	pass   *auth.Pass

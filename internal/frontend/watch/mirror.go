@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
@@ -16,8 +17,6 @@ const (
 	maxItemReads  = 8    // under way for one of its objects
 	// itemOverhead is roughly the memory that a name takes beyond its own bytes and its value.
 	itemOverhead = 256
-	// sweepPatience is how long after its time an object is left to the servers' sweep.
-	sweepPatience = time.Second
 )
 
 // moment orders what happens in one place: subscriptions, checks, and the starts and ends of reads.
@@ -80,7 +79,7 @@ func (it *item) current(listed api.Version, began moment) bool {
 // to delete it, and will say so. A read now would delete it by an update, which costs far more.
 func (it *item) awaitsSweep(listed api.Version) bool {
 	late := time.Since(it.expires)
-	return !it.expires.IsZero() && late > 0 && late < sweepPatience && bytes.Equal(listed, it.latest.Version)
+	return !it.expires.IsZero() && late > 0 && late < timing.Retry && bytes.Equal(listed, it.latest.Version)
 }
 
 func (m *mirror) cost() int { return m.bytes + itemOverhead*len(m.items) }
@@ -168,7 +167,7 @@ func (m *mirror) retry(it *item) {
 		return
 	}
 	if len(m.failed) == 0 {
-		m.retryAt = time.Now().Add(retryGap)
+		m.retryAt = time.Now().Add(timing.Tick)
 	}
 	it.queued, m.failed = true, append(m.failed, it)
 }
@@ -197,7 +196,7 @@ func (m *mirror) read(it *item) {
 	it.queued, it.lastRead = false, began
 	it.underWay++
 	m.underWay++
-	req := api.Request{Op: api.Get, Name: it.name, Timeout: readTimeout}
+	req := api.Request{Op: api.Get, Name: it.name, Timeout: timing.WatchRead}
 	if basis != nil {
 		req.Known = basis.Version
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
@@ -14,19 +15,12 @@ import (
 // give a busy one only a value each round trip, so while reads keep finding
 // changes, they are started on a schedule instead and overlap.
 const (
-	maxReads    = 16 // under way for one object
-	minReadGap  = 5 * time.Millisecond
-	readTimeout = 4 * time.Second
+	maxReads = 16 // under way for one object
 
 	// An object turns hot when a read finds a change within hotWithin of
 	// starting, and cools when coolAfter reads in a row find none.
 	hotWithin = 250 * time.Millisecond
 	coolAfter = 3
-
-	retryGap = 100 * time.Millisecond
-	// giveUpAfter is how long reads may fail before watchers are told, so that
-	// they can try a server that isn't cut off.
-	giveUpAfter = 2 * time.Second
 )
 
 type read struct {
@@ -74,13 +68,13 @@ func (o *object) run() {
 		if next := sooner(needs.next, o.keepReading(needs, now)); next.IsZero() {
 			timer.Stop()
 		} else {
-			timer.Reset(max(time.Until(next), minSweepGap))
+			timer.Reset(max(time.Until(next), timing.TimerGrain))
 		}
 		select {
 		case r := <-o.results:
 			o.finish(r)
 		case <-o.changed:
-			time.Sleep(minSweepGap) // so that a crowd of new watchers shares one sweep
+			time.Sleep(timing.TimerGrain) // so that a crowd of new watchers shares one sweep
 		case <-timer.C:
 		}
 	}
@@ -95,11 +89,11 @@ func (o *object) keepReading(n needs, now time.Time) time.Time {
 		return time.Time{}
 	}
 	// Reading a little faster than the fastest watcher has a new value ready each time it is due.
-	gap := max(n.period*2/3, minReadGap)
+	gap := max(n.period*2/3, timing.WatchGap)
 	if !o.failingSince.IsZero() {
-		gap = retryGap
+		gap = timing.Tick
 	} else if newcomer || !prompt {
-		gap = minReadGap
+		gap = timing.WatchGap
 	}
 	if due := o.lastStart.Add(gap); now.Before(due) {
 		return due
@@ -117,7 +111,7 @@ func (o *object) start(await bool, now time.Time) {
 	} else {
 		o.lastPrompt = r.number
 	}
-	req := api.Request{Op: api.Get, Name: o.name, Await: await, Timeout: readTimeout}
+	req := api.Request{Op: api.Get, Name: o.name, Await: await, Timeout: timing.WatchRead}
 	if o.latest != nil {
 		req.Known = o.latest.Version
 	}
@@ -198,7 +192,7 @@ func (o *object) failed(r *read) {
 	}
 	o.lastPrompt, o.heat = 0, 0
 	o.failingSince = sooner(o.failingSince, r.started)
-	if time.Since(o.failingSince) > giveUpAfter {
+	if time.Since(o.failingSince) > timing.Stall {
 		o.dismiss(fmt.Errorf("%w: the object can't be read from here: %v", api.ErrUnavailable, r.result.Err))
 	}
 }

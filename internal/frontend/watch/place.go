@@ -8,23 +8,12 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const (
-	// A place's changes are sent in batches, this far apart at least.
-	batchGap  = 25 * time.Millisecond
-	followGap = 5 * time.Millisecond
-
-	// A check finds the writes that the nearest copy has missed. One begins this often,
-	// and also for new watchers, who share it if they come within minCheckGap.
-	checkEvery   = 1500 * time.Millisecond
-	minCheckGap  = 20 * time.Millisecond
-	maxChecks    = 8               // under way
-	indexTimeout = 2 * time.Second // for each page
-	// An index lists tombstones until they are collected. Each puts the next check off by this
-	// much, so that checking takes a bounded share of the servers' time however many there are.
-	gapPerTombstone = 100 * time.Microsecond
+	maxChecks = 8 // under way
 	// maxListed ends an index early. It leaves room for objects that are overdue, or just deleted.
 	maxListed = 10 * api.MaxPlaceObjects
 )
@@ -137,15 +126,15 @@ func (p *place) keepFollowing(now time.Time) time.Time {
 	if now.Before(p.followAt) {
 		return p.followAt
 	}
-	p.following, p.followAt = true, now.Add(followGap)
-	p.hub.source.Follow(p.prefix, p.cursor, readTimeout, func(h api.Hints) { p.inbox.post(func() { p.followed(h) }) })
+	p.following, p.followAt = true, now.Add(timing.WatchGap)
+	p.hub.source.Follow(p.prefix, p.cursor, timing.WatchRead, func(h api.Hints) { p.inbox.post(func() { p.followed(h) }) })
 	return time.Time{}
 }
 
 func (p *place) followed(h api.Hints) {
 	p.following = false
 	if h.Err != nil {
-		p.followAt = time.Now().Add(retryGap)
+		p.followAt = time.Now().Add(timing.Tick)
 		return
 	}
 	if h.Reset && p.cursor != (api.Cursor{}) {
@@ -161,18 +150,18 @@ func (p *place) followed(h api.Hints) {
 
 func (p *place) keepChecking(now time.Time) time.Time {
 	for _, c := range slices.Clone(p.checks) {
-		if now.Sub(c.started) > readTimeout {
+		if now.Sub(c.started) > timing.WatchRead {
 			p.checkFailed(c, errors.New("some of its objects did not answer"))
 		}
 	}
-	due := p.checkedAt.Add(checkEvery + time.Duration(p.tombstones)*gapPerTombstone)
+	due := p.checkedAt.Add(timing.Recheck + time.Duration(p.tombstones)*timing.CheckPerTombstone)
 	if !p.failingSince.IsZero() {
-		due = p.checkedAt.Add(retryGap)
+		due = p.checkedAt.Add(timing.Tick)
 	} else if p.checkWanted || p.crowd.newestWaiting() > p.begun {
-		due = p.checkedAt.Add(minCheckGap)
+		due = p.checkedAt.Add(timing.FastPoll)
 	}
 	if len(p.checks) == maxChecks {
-		return now.Add(retryGap)
+		return now.Add(timing.Tick)
 	}
 	if now.Before(due) {
 		return due
@@ -180,11 +169,11 @@ func (p *place) keepChecking(now time.Time) time.Time {
 	c := &check{began: p.crowd.clock.tick(), started: now, index: pages{}}
 	p.checks, p.begun, p.checkedAt, p.checkWanted = append(p.checks, c), c.began, now, false
 	p.askForPage(c, "")
-	return now.Add(minCheckGap)
+	return now.Add(timing.FastPoll)
 }
 
 func (p *place) askForPage(c *check, after string) {
-	p.hub.source.Index(p.prefix, after, p.index[after], indexTimeout, func(h api.Hints) { p.inbox.post(func() { p.indexed(c, after, h) }) })
+	p.hub.source.Index(p.prefix, after, p.index[after], timing.Stall, func(h api.Hints) { p.inbox.post(func() { p.indexed(c, after, h) }) })
 }
 
 func (p *place) indexed(c *check, after string, h api.Hints) {
@@ -239,7 +228,7 @@ func (p *place) settle(c *check) bool {
 func (p *place) checkFailed(c *check, err error) {
 	p.checks = slices.DeleteFunc(p.checks, func(other *check) bool { return other == c })
 	p.failingSince = sooner(p.failingSince, c.started)
-	if time.Since(p.failingSince) >= giveUpAfter {
+	if time.Since(p.failingSince) >= timing.Stall {
 		p.crowd.dismiss(fmt.Errorf("%w: the place can't be read from here: %v", api.ErrUnavailable, err))
 	}
 }
@@ -250,7 +239,7 @@ func (p *place) publish(now time.Time) time.Time {
 	if !welcome && len(p.mirror.changed) == 0 {
 		return time.Time{}
 	}
-	if due := p.sentAt.Add(batchGap); now.Before(due) {
+	if due := p.sentAt.Add(timing.WatchBatch); now.Before(due) {
 		return due
 	}
 	if p.crowd.send(p.mirror.takeChanges()) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // indexCost is the requests that the check for a new watcher counts as, beside one for each name.
@@ -98,7 +99,7 @@ func (w *PlaceWatch) Next() (*Batch, error) {
 	}
 	b := w.queue[0]
 	if err := w.pass.Deliver(w.place.prefix, b.charge); errors.Is(err, api.ErrUnavailable) {
-		time.AfterFunc(retryGap, w.wake) // a watcher that is over its byte rate is just a slow one
+		time.AfterFunc(timing.Tick, w.wake) // a watcher that is over its byte rate is just a slow one
 		return nil, nil
 	} else if err != nil {
 		return nil, err

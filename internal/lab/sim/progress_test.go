@@ -7,7 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/core/votelog"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // These scenes are failures of progress that took about a million seeds each to find
@@ -24,7 +24,7 @@ func (s scene) ahead(id quorum.ServerID, f func()) {
 // forgetAFutureWrite leaves every member's vote log with a gap that reaches an hour ahead.
 func (s scene) forgetAFutureWrite(o *object) {
 	s.ahead(1, func() { s.doTo(o, 1, opWrite) })
-	s.runFor(2 * votelog.RetryWindow)
+	s.runFor(2 * timing.RetryWindow)
 }
 
 func (s scene) requireOK(c *call) {
@@ -71,7 +71,7 @@ func TestALostOfferFailsNoWriteInAShardThatIsDatedAhead(t *testing.T) {
 		s.forgetAFutureWrite(s.objects[1])
 		s.stop(s.machines[2])
 		s.runFor(3 * time.Second)
-		s.dropValues(s.machines[0], s.machines[1], votelog.RetryWindow*6/10) // until the write has been retried
+		s.dropValues(s.machines[0], s.machines[1], timing.RetryWindow*6/10) // until the write has been retried
 		c := s.call(s.listener(1), opWrite, s.objects[0], callLimit, nil)
 		s.runFor(20 * ms)
 		s.call(s.listener(2), opRead, s.objects[0], callLimit, nil) // so that server 2 isn't silent

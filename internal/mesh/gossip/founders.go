@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // founders prevents a storm of gossip when a large cluster is bootstrapped. Every
@@ -24,7 +25,7 @@ func (g *Gossip) SetFounders(ids []quorum.ServerID) {
 	for i, id := range ids[min(announcers, len(ids)):] {
 		f.silent[id] = true
 		if rank := time.Duration(i + 1); id == g.id() {
-			f.quietUntil = g.now() + rank*rank*founderGap
+			f.quietUntil = g.now() + rank*rank*timing.SlowPoll
 		}
 	}
 	g.mu.Lock()

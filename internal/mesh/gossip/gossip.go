@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh/netem"
 	"github.com/theseus-mem/theseus/internal/tick"
 	"github.com/theseus-mem/theseus/internal/wait"
@@ -154,7 +155,7 @@ func (g *Gossip) Leave(ctx context.Context) {
 		return
 	}
 	g.left = true
-	timeout := leaveTimeout
+	timeout := timing.Stall
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = max(time.Millisecond, min(timeout, time.Until(deadline)))
 	}
@@ -203,7 +204,7 @@ func (g *Gossip) upkeep() {
 			g.seek()
 		}
 		g.life.Unlock()
-		left := tick.Until(upkeepEvery)
+		left := tick.Until(timing.SlowPoll)
 		due := g.now() + left
 		select {
 		case <-time.After(left):

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // loss records a server that vanished without leaving, so that its address is tried
@@ -144,7 +145,7 @@ func (g *Gossip) seek() {
 		s.mismatch = mismatch{}
 		g.attempt("mismatch", func() { s.exchange(d.with, d.address.String()) })
 	}
-	share := seekRate * upkeepEvery.Seconds() / float64(1+len(s.others))
+	share := seekRate * timing.SlowPoll.Seconds() / float64(1+len(s.others))
 	if s.seeds = min(max(2*s.seeds, firstSeeds), maxAttempts); len(s.others) > 0 {
 		s.seeds = 0
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh/netem"
 )
 
@@ -56,7 +57,7 @@ func TestTheTimeoutFollowsLateness(t *testing.T) {
 	if g.noteLateness(time.Minute); g.Timeout() != streamTimeout {
 		t.Errorf("the timeout is %v after a pause", g.Timeout())
 	}
-	for range 10 * time.Second / upkeepEvery {
+	for range 10 * time.Second / timing.SlowPoll {
 		g.noteLateness(0)
 	}
 	if g.Starved() {

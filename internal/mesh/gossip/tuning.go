@@ -8,10 +8,8 @@ import (
 
 // These only decide how fast news travels. The reasons are in journal/mesh.md.
 const (
-	upkeepEvery   = 250 * time.Millisecond
 	probeEvery    = 650 * time.Millisecond
 	streamTimeout = 5 * time.Second
-	leaveTimeout  = 2 * time.Second
 
 	// An answer over a new stream waits on about wakesPerStream wake-ups, at both
 	// ends. The worst delay of one is forgotten by one part in latenessMemory at each upkeep.
@@ -35,9 +33,8 @@ const (
 	slightShare = 50
 
 	// This many founders say at once that they have joined their
-	// cluster. The nth of the others waits n² times founderGap.
+	// cluster. The nth of the others waits n² times timing.SlowPoll.
 	announcers = 16
-	founderGap = 250 * time.Millisecond
 
 	// firstSeeds are tried at once by a server that is alone, and twice as many each time after.
 	firstSeeds = 3

@@ -7,10 +7,9 @@ import (
 	"net/netip"
 	"sync"
 	"time"
-)
 
-// acceptRetry is the pause after a failed accept, which most likely ran out of descriptors.
-const acceptRetry = 50 * time.Millisecond
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
 
 type listener struct {
 	*net.TCPListener
@@ -76,7 +75,7 @@ func (p *listener) acceptAll() {
 		}
 		switch {
 		case err != nil:
-			time.Sleep(acceptRetry)
+			time.Sleep(timing.ShortPoll)
 		case p.life.Err() != nil: // Close may have missed it
 			c.evict()
 		case !l.secured: // otherwise dispatch passes it on

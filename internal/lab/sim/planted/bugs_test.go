@@ -212,7 +212,7 @@ var bugs = []bug{
 	{"a newcomer consents before a majority has checked its disk", "reconfig/twins.go",
 		"s.record.View.Current.Majority(s.host.Linked().Has)", "true"},
 	{"a restarted server doesn't wait for objections", "node/diskcheck.go",
-		"c.Now()-c.firstAt < checkFor", "false"},
+		"c.Now()-c.firstAt < timing.DiskCheck", "false"},
 	{"a founder breaks its promise", "paxos/paxos.go",
 		"if b.Less(a.Promised) {", "if false {"},
 	{"an init ignores the cluster config that was accepted", "node/bootstrap.go",
