@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/theseus-mem/theseus/internal/core/timing"
@@ -81,6 +82,10 @@ func (s *serverFlags) run(cmd *cobra.Command, _ []string) (err error) {
 	cfg.NamesBytes = int64(s.namesMB) << 20
 	cfg.Restart = onRestartSignal()
 	preferHugePages()
+	if os.Getenv("GOGC") == "" {
+		// The heap is mostly pooled buffers, which cost the collector nothing. By default it would double after each burst.
+		debug.SetGCPercent(40)
+	}
 	// The event loop keeps its processor while it rests, so the other goroutines get one more.
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 	ctx, drain := onSignals(cmd.Context())
