@@ -157,6 +157,10 @@ func (f *footprint) add(t table, v reflect.Value) {
 		for i := range v.NumField() {
 			f.add(table{v.Type(), i}, v.Field(i))
 		}
+	case kind == reflect.Array && v.Type().Elem().Kind() != reflect.Uint8:
+		for i := range v.Len() {
+			f.add(t, v.Index(i))
+		}
 	case kind != reflect.Slice && kind != reflect.Map || v.Len() == 0:
 	case kind == reflect.Map:
 		f.items[t] += v.Len()
