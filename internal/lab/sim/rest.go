@@ -6,6 +6,7 @@ import (
 	"path"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
@@ -48,13 +49,20 @@ func (w *world) unsettled() string {
 // gcLingers is how long a round of tombstone GC keeps a timer.
 const gcLingers = 11 * time.Second
 
+// slowedByLimits reports whether what is left over is work that may take minutes in this
+// seed, which copies a few bytes a second or compares a few names to a page.
+func (w *world) slowedByLimits(left string) bool {
+	return w.mix.CopyRate <= 200 && strings.Contains(left, "background.queue.slices") ||
+		w.mix.Limits.ListingPage <= 6 && strings.Contains(left, "reconfig.tombstoneGC.pages")
+}
+
 // awaitQuiet requires the servers to go quiet: no message about a shard since the last look, and
 // nothing left over in their memory. Tombstone GC begins at a time of its own, so a round that
 // falls at the deadline may finish. Another may follow only if that one has dropped a tombstone,
 // and there may be no more of them than there were tombstones.
 func (w *world) awaitQuiet() {
 	end, messages, dropped, rounds := w.now+handoverLimit, -1, -1, 0
-	for ; ; w.runFor(w.grain) {
+	for first := end; ; w.runFor(w.grain) {
 		what := "idle shards still send messages"
 		if messages == w.shardMessages {
 			what = w.leftOver()
@@ -68,6 +76,8 @@ func (w *world) awaitQuiet() {
 				rounds = w.tombstones()
 			}
 			end, dropped = w.now+gcLingers, w.tombstonesDropped
+		case end == first && w.slowedByLimits(w.leftOver()):
+			end += 2 * handoverLimit
 		default:
 			w.failf("no progress: after %v, %s", handoverLimit, what)
 		}
