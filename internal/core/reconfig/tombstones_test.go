@@ -248,3 +248,12 @@ func TestATombstoneGCEndsWithItsCopy(t *testing.T) {
 }
 
 func (s *stage) DropObjects() {}
+
+// The write's retry may yet move a version that only a minority has seen. Nobody may see it expire before that.
+func TestAMemberObjectsToSweepingAVersionThatItLacks(t *testing.T) {
+	member := newStage(2, stable(1, 1, 2, 3), ghost)
+	member.hear(1, Message{Kind: Sweep, ID: 1, Entries: []register.Entry{{Name: "k", Tag: register.Tag{Time: 5}}}, Ballots: []register.Tag{{}}})
+	if len(member.last(Objections).Entries) != 1 {
+		t.Fatal("it agreed")
+	}
+}

@@ -296,6 +296,8 @@ var rareBugs = []bug{
 		"case view.Current.Has(s.self) || s.record.Consent != nil:", "default:"},
 	{"values that outgrew their chunk are left out", "reconfig/pull.go",
 		"p.wanted = append(p.wanted, m.Entries...)", ""},
+	{"a member agrees to sweep a version that it lacks", "expiry/sweep.go",
+		"latest.Tag != e.Tag ||", "e.Tag.Less(latest.Tag) ||"},
 	{"tombstone GC ignores an earlier proposal", "reconfig/tombstones.go",
 		" || !b.ordered", ""},
 }

@@ -15,8 +15,6 @@ var sweepBugs = []bug{
 		" || ballot.Less(last)", " || false && ballot.Less(last)"},
 	{"a sweep asks no other member", "reconfig/sweep.go",
 		"w, view := s.sweeps[i], s.record.View", "w, view := s.sweeps[i], s.record.View\n\tw.answered = view.Members()"},
-	{"a member agrees to sweep a version that it lacks", "expiry/sweep.go",
-		"latest.Tag != e.Tag ||", "e.Tag.Less(latest.Tag) ||"},
 	{"each attempt at a put dates its expiry", "register/write.go",
 		"v.Tag.Time + uint64(", "w.attempt.Until + uint64("},
 	{"a sequencer goes on under a closed ballot", "update/sequencer.go",
