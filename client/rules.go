@@ -1,3 +1,5 @@
+//lint:file-ignore U1000 Some of these are used only by the other clients.
+
 package client
 
 import (

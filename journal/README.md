@@ -27,6 +27,7 @@ Run logs are in [results](../results/README.md). Older entries may use names tha
 | [structure](structure.md) | folders for layers, a node made of parts, and a first reader's stumbles |
 | [less-code](less-code.md) | what went from the clients, frontends and tools, and what earned its place |
 | [mechanisms](mechanisms.md) | taking the register apart; what each mechanism for speed earns; small allocations |
+| [timing](timing.md) | durations in one place; deleting the support for earlier builds; two words that changed |
 | [storage](storage.md) | Pebble, and disks that fail |
 | [damage](damage.md) | a bad value costs one value; a refusal costs nothing |
 | [packs](packs.md) | copied values went round Pebble |
@@ -40,6 +41,7 @@ Run logs are in [results](../results/README.md). Older entries may use names tha
 | [event-loop](event-loop.md) | one loop in batched turns; how it waits; what it costs a large machine |
 | [tail](tail.md) | CPU and the tail with TLS; who owns a value's buffer; the cache's policy |
 | [background](background.md) | one scheduler for all work that no client waits for; which mechanisms for moving shards earn their place |
+| [health](health.md) | one estimate of how soon each peer will answer |
 | [pacing](pacing.md) | how fast to copy, before that scheduler |
 | [late-drains](late-drains.md) | why drains of five copies missed their notice |
 | [big-move](big-move.md) | the worst five seconds while a region is replaced |

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/auth"
@@ -57,7 +58,7 @@ func TestASessionIsResumedAtAnotherServer(t *testing.T) {
 	if connect := handshakes(t, func(*tls.Config) {}); connect() || !connect() {
 		t.Error("the second handshake, and only that, should have resumed")
 	}
-	if connect := handshakes(t, func(c *tls.Config) { c.MinVersion, c.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 }); connect() || connect() {
+	if connect := handshakes(t, func(c *tls.Config) { c.MinVersion, c.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 }); slices.Contains([]bool{connect(), connect()}, true) {
 		t.Error("TLS 1.2 was resumed, which gives up forward secrecy")
 	}
 }

@@ -135,7 +135,7 @@ func forgeBurst(t *testing.T, s *site, writeOnly bool, codes *[16]atomic.Int64) 
 			_, err := d.conn.Write(frames)
 			for left := len(share); left > 0 && err == nil; {
 				var size uint32
-				err = binenc.Read(d.conn, binenc.BigEndian, &size)
+				_ = binenc.Read(d.conn, binenc.BigEndian, &size) // a failure leaves the size zero
 				frame := make([]byte, size)
 				if _, err = io.ReadFull(d.conn, frame); err != nil || size == 0 {
 					return

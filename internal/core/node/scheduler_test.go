@@ -5,12 +5,6 @@ import (
 	"time"
 )
 
-type manualClock struct{ now time.Duration }
-
-func (c *manualClock) Now() time.Duration { return c.now }
-
-// A disk that is always slow must not look stalled, or a fleet of them would have no stand-ins.
-
 type stoppedClock struct{ now time.Duration }
 
 func (c *stoppedClock) Now() time.Duration { return c.now }
