@@ -53,6 +53,9 @@ The event loop reads a value from the page cache itself (`RWF_NOWAIT`), and leav
 and the rest is about 3 KB for each object and its shard: messages, entries and tables.
 A first version gathered each commit in one buffer. On a slow disk commits grew to tens of MB, and that buffer became the largest source of garbage. A pooled buffer was little better, as each size has its own pool. It now has a fixed size.
 
+**Memory.** The pools keep what the last burst needed, and Go lets a heap double. An overload of large writes then took 1.8 to 1.9 GB, and failed its test. With the fixed buffer, and a heap that may grow by 40%, it takes 0.9 to 1.1 GB.
+Calm `three-servers.json` with TLS took 509, 513 and 520 MB with 40%, and 679 and 689 with 100%, at no more CPU. Those were short runs soon after the objects were loaded. The target was 500, and `417efe0` took 1.5 GB.
+
 ## Damage
 
 A build once narrowed a promise (`df64802`): a table that was cut short usually cost the whole disk, since that table also had the server's own records. The promise is now wider than it first was.
