@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/theseus-mem/theseus/internal/mesh"
+	"github.com/theseus-mem/theseus/internal/mesh/netem"
 	"github.com/theseus-mem/theseus/internal/server"
 )
 
@@ -27,7 +27,7 @@ func (s *faultFlags) register(f *pflag.FlagSet, cfg *server.Config) {
 }
 
 func (s *faultFlags) apply(cfg *server.Config) (err error) {
-	if cfg.Emulate, err = mesh.ParseEmulation(s.rtt, time.Duration(s.jitterMS*float64(time.Millisecond))); err != nil {
+	if cfg.Emulate, err = netem.Parse(s.rtt, time.Duration(s.jitterMS*float64(time.Millisecond))); err != nil {
 		return fmt.Errorf("--emulate-rtt: %w", err)
 	}
 	return nil

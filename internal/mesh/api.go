@@ -144,9 +144,3 @@ const (
 	Leaving    = gossip.Leaving
 	Restarting = gossip.Restarting
 )
-
-// ParseEmulation reads round trips in milliseconds, such as "a-b=40,b-c=80".
-// Each round trip gets a random extra of up to jitter.
-func ParseEmulation(rtt string, jitter time.Duration) (Emulation, error) {
-	return netem.Parse(rtt, jitter)
-}

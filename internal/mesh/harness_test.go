@@ -16,6 +16,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/rollback"
 	"github.com/theseus-mem/theseus/internal/loop"
 	"github.com/theseus-mem/theseus/internal/mesh/gossip"
+	"github.com/theseus-mem/theseus/internal/mesh/netem"
 )
 
 func TestMain(m *testing.M) {
@@ -103,7 +104,7 @@ func inCluster(id uint64) option { return func(c *Config) { c.Self.Cluster = id 
 func in(region, roundTrips string, jitter time.Duration) option {
 	return func(c *Config) {
 		c.Self.Region = region
-		c.Emulate, _ = ParseEmulation(roundTrips, jitter)
+		c.Emulate, _ = netem.Parse(roundTrips, jitter)
 	}
 }
 

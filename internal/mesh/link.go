@@ -165,7 +165,7 @@ func (l *link) close(err error) {
 		p.measured.store(0, 0)
 		p.m.clock.forget(p.id)
 		if !p.isMember {
-			p.m.membersChanged.raise() // so that the peer is forgotten
+			p.m.membersChanged.Wake() // so that the peer is forgotten
 		}
 	}
 	if err != nil && p.m.ctx.Err() == nil {

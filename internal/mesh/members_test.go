@@ -14,8 +14,8 @@ func TestNewsSpreadsAndTheDeadGo(t *testing.T) {
 	a := start(t, func(c *Config) { c.State, c.Public.HTTP = Waiting, "host:80" })
 	b, c := start(t, join(a)), start(t, join(a))
 	converge(t, a, b, c)
-	a.SetState(Leaving)
-	a.SetBytes(1234)
+	a.Announce(func(self *Member) { self.State = Leaving })
+	a.Announce(func(self *Member) { self.Bytes = 1234 })
 	want := a.hello().member()
 	want.Address, want.HTTP, want.State, want.Bytes = a.address, "host:80", Leaving, 1234
 	eventually(t, "c hears the news", func() bool { return slices.Contains(c.Members(), want) })

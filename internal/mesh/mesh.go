@@ -16,6 +16,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/mesh/frame"
 	"github.com/theseus-mem/theseus/internal/mesh/gossip"
 	"github.com/theseus-mem/theseus/internal/mesh/netem"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // Mesh is one server's end of the network. Only Search, Leave and Close block.
@@ -41,7 +42,7 @@ type Mesh struct {
 	peers   atomic.Pointer[map[quorum.ServerID]*peer] // copied on write
 	regions map[string]*region
 
-	membersChanged, changed signal
+	membersChanged, changed wait.Signal
 
 	ctx      context.Context
 	stop     context.CancelFunc
@@ -61,7 +62,7 @@ func New(cfg Config) (*Mesh, error) {
 	}
 	m := &Mesh{
 		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), address: address, format: frame.Checked, network: netem.New(cfg.Self.Region, cfg.Emulate),
-		regions: map[string]*region{}, membersChanged: newSignal(), changed: newSignal(),
+		regions: map[string]*region{}, membersChanged: wait.NewSignal(), changed: wait.NewSignal(),
 	}
 	m.ticker.timer = time.NewTimer(timing.IdleTick)
 	m.peers.Store(&map[quorum.ServerID]*peer{})
@@ -75,7 +76,7 @@ func New(cfg Config) (*Mesh, error) {
 	self.Address, self.Public, self.State = address, cfg.Public, cfg.State
 	m.gossip, err = gossip.New(gossip.Config{
 		Self: self, Packets: cfg.Packets, Network: m.network, Join: cfg.Join, Remembered: cfg.Remembered,
-		Logger: m.log, Dial: m.dialGossip, Changed: m.membersChanged.raise,
+		Logger: m.log, Dial: m.dialGossip, Changed: m.membersChanged.Wake,
 	})
 	if err != nil {
 		return nil, err
@@ -88,8 +89,8 @@ func New(cfg Config) (*Mesh, error) {
 func (m *Mesh) Start() {
 	m.spawn(m.acceptAll)
 	m.spawn(m.tickAll)
-	m.spawn(func() { m.membersChanged.serve(m.ctx, m.followMembersAndRest) })
-	m.spawn(func() { m.changed.serve(m.ctx, m.cfg.Handler.Changed) })
+	m.spawn(func() { m.serve(m.membersChanged, m.followMembersAndRest) })
+	m.spawn(func() { m.serve(m.changed, m.cfg.Handler.Changed) })
 	m.gossip.Start()
 }
 
@@ -137,19 +138,9 @@ func (m *Mesh) Members() []Member { return m.gossip.Members() }
 // the time that Search returns, which may take seconds.
 func (m *Mesh) Search(id quorum.ServerID, addresses []string) { m.gossip.Search(id, addresses) }
 
-// SetState tells the other servers of a new state.
-func (m *Mesh) SetState(s State) { m.gossip.Update(func(self *Member) { self.State = s }) }
-
-// SetBytes tells the other servers, in due course, how much this one stores.
-func (m *Mesh) SetBytes(n int64) { m.gossip.Update(func(self *Member) { self.Bytes = n }) }
-
-// SetClockError tells the other servers by how many seconds this one's wall clock is wrong.
-func (m *Mesh) SetClockError(seconds int64) {
-	m.gossip.Update(func(self *Member) { self.ClockError = seconds })
-}
-
-// SetCapacity tells the other servers how full this one is.
-func (m *Mesh) SetCapacity(c Capacity) { m.gossip.Update(func(self *Member) { self.Capacity = c }) }
+// Announce changes what gossip says of this server. Its sizes are spread in due course, and
+// the rest at once. change must leave its identity alone, and the cluster to SetCluster.
+func (m *Mesh) Announce(change func(self *Member)) { m.gossip.Update(change) }
 
 // SetFounders spares a large cluster the news that each of its founders has joined it.
 func (m *Mesh) SetFounders(ids []quorum.ServerID) { m.gossip.SetFounders(ids) }
@@ -231,24 +222,13 @@ func (m *Mesh) spawn(work func()) bool {
 	return true
 }
 
-// signal wakes one goroutine. Raising it again before that has run does nothing.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-func (s signal) serve(ctx context.Context, react func()) {
+// serve calls react after each wake-up, until Close.
+func (m *Mesh) serve(news wait.Signal, react func()) {
 	for {
 		select {
-		case <-s:
+		case <-news:
 			react()
-		case <-ctx.Done():
+		case <-m.ctx.Done():
 			return
 		}
 	}

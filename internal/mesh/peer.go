@@ -231,7 +231,7 @@ func (p *peer) heard() {
 func (p *peer) setSuspect(suspect bool) {
 	if p.suspect.Load() != suspect {
 		p.suspect.Store(suspect)
-		p.m.changed.raise()
+		p.m.changed.Wake()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 func (m *Mesh) peer(id quorum.ServerID) *peer { return (*m.peers.Load())[id] }
@@ -38,7 +39,7 @@ func (m *Mesh) ensurePeer(peers map[quorum.ServerID]*peer, id quorum.ServerID, r
 // cluster's size.
 func (m *Mesh) followMembersAndRest() {
 	m.followMembers()
-	_ = m.network.Sleep(m.ctx, restPerPeer*time.Duration(len(*m.peers.Load())))
+	wait.Sleep(m.ctx, restPerPeer*time.Duration(len(*m.peers.Load())))
 }
 
 // followMembers brings the peers in line with gossip, and forgets those that
@@ -61,5 +62,5 @@ func (m *Mesh) followMembers() {
 		return !listed && p.dropMember()
 	})
 	m.peers.Store(&peers)
-	m.changed.raise()
+	m.changed.Wake()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/socket"
 	"github.com/theseus-mem/theseus/internal/socket/connlimit"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // The first byte of a connection says what it is. With keys, it comes inside TLS.
@@ -55,7 +56,7 @@ func (m *Mesh) acceptAll() {
 			return
 		default: // most likely out of file descriptors, which passes
 			m.log.Warn("cannot accept a connection", "error", err)
-			_ = m.network.Sleep(m.ctx, timing.Retry/4)
+			wait.Sleep(m.ctx, timing.Retry/4)
 		}
 	}
 }

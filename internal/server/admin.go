@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -18,7 +19,10 @@ import (
 )
 
 const (
-	initTimeout = 15 * time.Second
+	// decisionTimeout bounds an init, or a change of the number of copies.
+	decisionTimeout = 15 * time.Second
+	// tolerableLossEvery is the mean time between lost majorities below which five copies are advised.
+	tolerableLossEvery = 365 * 24 * time.Hour
 )
 
 var publicStates = map[placement.State]api.State{
@@ -28,24 +32,35 @@ var publicStates = map[placement.State]api.State{
 
 // Init implements api.Admin, as does the rest of this file.
 func (s *Server) Init(ctx context.Context, opts api.InitOptions) error {
-	outcome := make(chan error, 1)
-	s.event(func() {
-		s.node.Init(cmp.Or(opts.Replicas, node.DefaultReplicas), cmp.Or(opts.Shards, node.DefaultShards), initTimeout,
-			func(err error) { outcome <- err })
-	})
-	failure, err := receive(ctx, s, outcome)
-	switch {
-	case err != nil:
+	replicas, shards := cmp.Or(opts.Replicas, node.DefaultReplicas), cmp.Or(opts.Shards, node.DefaultShards)
+	propose := func(done func(error)) { s.node.Init(replicas, shards, decisionTimeout, done) }
+	if err := s.decide(ctx, propose, node.ErrInitialised, node.ErrCannotBootstrap); err != nil {
 		return err
-	case errors.Is(failure, node.ErrInitialised) || errors.Is(failure, node.ErrCannotBootstrap):
-		return fmt.Errorf("%w: %w", api.ErrInvalid, failure)
-	case failure != nil:
-		return fmt.Errorf("%w: %w", api.ErrUnknown, failure)
 	}
 	// Scripts go on to use any server at once, so give them all time to start.
 	for tries := 0; tries < 30 && s.anyWaiting() && s.sleep(timing.Tick); tries++ {
 	}
 	return nil
+}
+
+func (s *Server) SetReplicas(ctx context.Context, replicas int) error {
+	propose := func(done func(error)) { s.node.SetReplicas(replicas, decisionTimeout, done) }
+	return s.decide(ctx, propose, node.ErrReplicasRefused, node.ErrReplicasOverruled)
+}
+
+// decide has the node propose a change to the cluster, and waits for the outcome. Any
+// failure but the given refusals leaves that unknown. If ctx ends, the change goes on without its caller.
+func (s *Server) decide(ctx context.Context, propose func(done func(error)), refusals ...error) error {
+	outcome := make(chan error, 1)
+	s.event(func() { propose(func(err error) { outcome <- err }) })
+	failure, err := receive(ctx, s, outcome)
+	switch {
+	case failure == nil:
+		return err
+	case slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(failure, refusal) }):
+		return fmt.Errorf("%w: %w", api.ErrInvalid, failure)
+	}
+	return fmt.Errorf("%w: %w", api.ErrUnknown, failure)
 }
 
 func (s *Server) anyWaiting() bool {
@@ -98,6 +113,13 @@ func (s *Server) report() api.Report {
 	_, r.HandedOn = s.node.Outstanding()
 	r.Capacity = publicCapacity(s.capacity)
 	return r
+}
+
+func adviseReplicas(st *api.Status, m node.Mortality) {
+	st.Deaths = api.Deaths{Count: m.Deaths, Window: m.Window.Round(time.Second).Seconds(), LossEvery: m.LossEvery}
+	if st.AdvisedReplicas = st.Replicas; m.LossEvery > 0 && m.LossEvery < tolerableLossEvery.Seconds() {
+		st.AdvisedReplicas = 5
+	}
 }
 
 func countMoves(moves []placement.Move) api.Moves {

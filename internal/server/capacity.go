@@ -69,7 +69,7 @@ func (s *Server) checkCapacity() {
 		return
 	}
 	s.capacity = c
-	s.mesh.SetCapacity(c)
+	s.mesh.Announce(func(self *mesh.Member) { self.Capacity = c })
 	now := node.Fullness(c.Fullness)
 	s.store.ReclaimEagerly(garbagePercent(now))
 	switch {

@@ -1,11 +1,7 @@
 package server
 
 import (
-	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/theseus-mem/theseus/internal/auth"
 )
@@ -18,7 +14,6 @@ func (s *Server) followCredentials() {
 	if s.keys == nil {
 		return
 	}
-	s.measureCredentials()
 	var trouble string
 	var warnedAt time.Time
 	for s.pulse(auth.ReviewEvery) {
@@ -38,18 +33,5 @@ func (s *Server) followCredentials() {
 			s.log.Warn("the servers' certificate expires soon; run 'theseus credentials renew'", "at", keys.Expires())
 		}
 		s.gate.Review()
-	}
-}
-
-func (s *Server) measureCredentials() {
-	with := promauto.With(s.metrics.registry)
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "theseus_credentials_revision", Help: "Revision of the keys in force."},
-		func() float64 { return float64(s.keys.Current().Revision()) })
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "theseus_certificate_expiry_timestamp_seconds", Help: "When the servers' certificate expires."},
-		func() float64 { return float64(s.keys.Current().Expires().Unix()) })
-	for reason, count := range map[string]*atomic.Uint64{"unauthenticated": &s.gate.Unauthenticated, "denied": &s.gate.Denied, "limited": &s.gate.Limited} {
-		with.NewCounterFunc(prometheus.CounterOpts{
-			Name: "theseus_client_refusals_total", Help: "Refusals for a client's token, rights or limits.", ConstLabels: prometheus.Labels{"reason": reason},
-		}, func() float64 { return float64(count.Load()) })
 	}
 }

@@ -9,9 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
-const (
-	drainEvery = 5 * time.Second // progress reports
-)
+const drainEvery = 5 * time.Second // progress reports
 
 // drain hands over the clients and the shards. It returns nil only once nothing
 // depends on the data folder: this server has no vote, and no shard may need a

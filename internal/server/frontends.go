@@ -10,8 +10,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend"
@@ -20,6 +19,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/frontend/resp"
 	"github.com/theseus-mem/theseus/internal/frontend/watch"
 	"github.com/theseus-mem/theseus/internal/frontend/web"
+	"github.com/theseus-mem/theseus/internal/socket/connlimit"
 )
 
 type frontends struct {
@@ -27,6 +27,7 @@ type frontends struct {
 	resp    *resp.Frontend
 	http    *web.Server
 	watches *watch.Hub
+	limiter *connlimit.Limiter
 	once    sync.Once
 }
 
@@ -34,10 +35,9 @@ func openFrontends(s *Server, socks *sockets) *frontends {
 	advertised, _, _ := net.SplitHostPort(socks.address)
 	hostname, _ := os.Hostname()
 	origins := frontend.Origins{Allowed: s.cfg.AllowOrigins, OwnHosts: []string{advertised, cmp.Or(s.cfg.PublicHost, hostname), hostname}, TLS: s.keys != nil}
-	measureConnections(s.metrics.registry, socks.limiter)
 	hub := watch.NewHub(s)
 	site := web.New(s, hub, s.gate, origins, s.log)
-	site.HandleFor(auth.Monitor, "GET /metrics", s.metrics.handler())
+	site.HandleFor(auth.Monitor, "GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
 	site.HandleFor(auth.Holder, "GET /v1/self", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(s.self) // a failure means that the client has gone
@@ -48,10 +48,7 @@ func openFrontends(s *Server, socks *sockets) *frontends {
 	site.Handle("GET /v1/overview", http.HandlerFunc(s.serveOverview))
 	dashboard.ServePage(func(pattern string, page http.Handler) { site.HandleFor(auth.Anyone, pattern, page) })
 	s.serveFaults(site.Handle)
-	d := &frontends{native: native.New(s, s.loop, hub, s.gate, s.log), resp: resp.New(s, hub, s.gate, s.log), http: web.NewServer(site), watches: hub}
-	promauto.With(s.metrics.registry).NewCounterFunc(
-		prometheus.CounterOpts{Name: "theseus_client_hellos_total", Help: "Connections that native and WebSocket clients have opened."},
-		func() float64 { return float64(d.native.Hellos()) })
+	d := &frontends{native: native.New(s, s.loop, hub, s.gate, s.log), resp: resp.New(s, hub, s.gate, s.log), http: web.NewServer(site), watches: hub, limiter: socks.limiter}
 	site.HandleFor(auth.Anyone, "GET /v1/ws", d.native.WebSocket(origins))
 	// Each Serve ends when its frontend is shut, and retries what can be retried.
 	if socks.resp != nil {

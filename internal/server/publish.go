@@ -102,7 +102,7 @@ func (s *Server) runPublisher() {
 			s.checkCapacity()
 			s.cutOff.Store(s.node.CutOff())
 			_, bytes := s.node.Holding()
-			s.mesh.SetBytes(bytes)
+			s.mesh.Announce(func(self *mesh.Member) { self.Bytes = bytes })
 			s.updateAddressBook()
 		})
 		if r := s.stranded.Load(); r != nil && !s.admitted.Load() && time.Since(r.at) > timing.Outdated {
@@ -131,7 +131,7 @@ func (s *Server) checkClock(reported time.Duration) time.Duration {
 	default:
 		return reported
 	}
-	s.mesh.SetClockError(int64(wrong / time.Second))
+	s.mesh.Announce(func(self *mesh.Member) { self.ClockError = int64(wrong / time.Second) })
 	return wrong
 }
 
@@ -149,7 +149,7 @@ func (s *Server) announce(state placement.State) {
 	s.announced = state
 	for public, own := range states {
 		if own == state {
-			s.mesh.SetState(public)
+			s.mesh.Announce(func(self *mesh.Member) { self.State = public })
 		}
 	}
 	s.log.Info("state changed", "state", publicStates[state], "cluster", s.ClusterID())

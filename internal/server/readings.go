@@ -19,6 +19,7 @@ func (readings) Describe(chan<- *prometheus.Desc) {}
 
 func (r readings) Collect(out chan<- prometheus.Metric) {
 	r.ofSelf(out)
+	r.ofClients(out)
 	r.ofCluster(out)
 	r.ofDisk(out)
 	r.ofPeers(out)
@@ -31,8 +32,13 @@ func (out scrape) gauge(name, help string, value float64, labels ...string) {
 	out.add(prometheus.GaugeValue, name, help, value, labels)
 }
 
-func (out scrape) counter(name, help string, value float64) {
-	out.add(prometheus.CounterValue, name, help, value, nil)
+func (out scrape) counter(name, help string, value float64, labels ...string) {
+	out.add(prometheus.CounterValue, name, help, value, labels)
+}
+
+func (out scrape) byScope(name, help string, inRegion, acrossRegions uint64) {
+	out.counter(name, help, float64(inRegion), "scope", "in_region")
+	out.counter(name, help, float64(acrossRegions), "scope", "across_regions")
 }
 
 func (out scrape) add(kind prometheus.ValueType, name, help string, value float64, pairs []string) {
@@ -58,10 +64,12 @@ var allStates = []api.State{api.Waiting, api.Live, api.Leaving, api.Restarting, 
 func (r readings) ofSelf(out scrape) {
 	var self api.Report
 	var calls int64
+	var refused, relayed, falseAlarms, views uint64
 	var deletions node.Deletions
 	var work [background.Classes]background.Stats
 	if !r.event(func() {
 		self, calls, work, deletions = r.report(), r.calls, r.node.BackgroundStats(), r.node.Deletions()
+		refused, relayed, falseAlarms, views = r.node.Refused()+r.refused, r.node.Relayed(), r.node.FalseAlarms(), r.node.ViewsEntered()
 	}) {
 		return
 	}
@@ -71,6 +79,7 @@ func (r readings) ofSelf(out scrape) {
 	}
 	out.gauge("theseus_copies", "Copies of shards held here, arriving and going included.", float64(self.Copies))
 	out.gauge("theseus_copies_behind", "Copies held here that are waiting to be brought up to date.", float64(self.Behind))
+	out.gauge("theseus_damaged_values", "Values that this disk can't read, and no peer has yet replaced.", float64(self.Damaged))
 	const fullHelp = "How close this server is to refusing growth, which it does at 1."
 	out.gauge("theseus_fullness_ratio", fullHelp, float64(self.DiskPercent)/100, "resource", "disk")
 	out.gauge("theseus_fullness_ratio", fullHelp, float64(self.NamesPercent)/100, "resource", "names")
@@ -82,12 +91,19 @@ func (r readings) ofSelf(out scrape) {
 	out.gauge("theseus_clock_error_seconds", "How far this machine's clock is ahead of the cluster clock.", r.mesh.ClockError().Seconds())
 	for i, w := range work {
 		class := []string{"class", background.Class(i).String()}
-		out.add(prometheus.CounterValue, "theseus_background_work_bytes_total", "Background work done, as the bytes that would cost as much to copy.", float64(w.Done), class)
+		out.counter("theseus_background_work_bytes_total", "Background work done, as the bytes that would cost as much to copy.", float64(w.Done), class...)
 		out.gauge("theseus_background_rate_bytes", "Background work that may be done in a second.", w.Rate, class...)
 		out.gauge("theseus_background_waiting", "Slices of background work that are waiting for their turn.", float64(w.Waiting), class...)
 		out.gauge("theseus_background_wait_seconds", "How long the oldest of those slices has waited.", w.Waited.Seconds(), class...)
 	}
 	out.gauge("theseus_requests_in_flight", "Clients' requests under way.", float64(calls))
+	out.counter("theseus_refused_total", "Operations turned away for lack of capacity.", float64(refused))
+	out.counter("theseus_relayed_total", "Operations of this server's clients on shards that it doesn't hold.", float64(relayed))
+	out.counter("theseus_false_alarms_total", "Times that this server was voted out of shards while it was running.", float64(falseAlarms))
+	out.counter("theseus_views_entered_total", "Changes of view that this server has learnt of.", float64(views))
+}
+
+func (r readings) ofClients(out scrape) {
 	watches := r.frontends.watches.Stats()
 	const watchedHelp = "Objects and places that this server's clients watch."
 	out.gauge("theseus_watched", watchedHelp, float64(watches.Objects), "kind", "object")
@@ -97,6 +113,21 @@ func (r readings) ofSelf(out scrape) {
 	out.gauge("theseus_connections", help, float64(r.frontends.native.Connections()), "door", "native")
 	out.gauge("theseus_connections", help, float64(r.frontends.resp.Connections()), "door", "resp")
 	out.gauge("theseus_client_buffer_bytes", "Memory held by native clients' requests and replies.", float64(r.frontends.native.Buffered()))
+	out.counter("theseus_client_hellos_total", "Connections that native and WebSocket clients have opened.", float64(r.frontends.native.Hellos()))
+	conns := r.frontends.limiter.Stats()
+	out.gauge("theseus_unauthenticated_connections", "Connections that have yet to authenticate.", float64(conns.Unauthenticated))
+	out.gauge("theseus_admitted_connections", "Clients' connections, on all ports.", float64(conns.Clients))
+	out.gauge("theseus_admitted_connections_limit", "Clients' connections that the limit on open files allows.", float64(conns.MaxClients))
+	out.counter("theseus_unauthenticated_dropped_total", "Connections that were cut off before they had authenticated.", float64(conns.Dropped))
+	if r.keys == nil {
+		return
+	}
+	keys := r.keys.Current()
+	out.gauge("theseus_credentials_revision", "Revision of the keys in force.", float64(keys.Revision()))
+	out.gauge("theseus_certificate_expiry_timestamp_seconds", "When the servers' certificate expires.", float64(keys.Expires().Unix()))
+	for reason, count := range map[string]uint64{"unauthenticated": r.gate.Unauthenticated.Load(), "denied": r.gate.Denied.Load(), "limited": r.gate.Limited.Load()} {
+		out.counter("theseus_client_refusals_total", "Refusals for a client's token, rights or limits.", float64(count), "reason", reason)
+	}
 }
 
 func (r readings) ofCluster(out scrape) {
@@ -127,6 +158,9 @@ func (r readings) ofCluster(out scrape) {
 
 func (r readings) ofDisk(out scrape) {
 	disk := r.store.Stats()
+	out.gauge("theseus_disk_bytes", "Size of the data folder.", float64(disk.DiskBytes))
+	out.gauge("theseus_live_bytes", "Size of the current values held here.", float64(disk.LiveBytes))
+	out.counter("theseus_damaged_reads_total", "Reads of this disk that met a damaged value.", float64(disk.BadValues))
 	out.counter("theseus_disk_syncs_total", "Commits synced.", float64(disk.Commits))
 	out.counter("theseus_disk_sync_seconds_total", "Time spent on those commits.", disk.SyncTime.Seconds())
 	out.counter("theseus_disk_written_bytes_total", "Bytes in those commits.", float64(disk.BytesWritten))
@@ -152,5 +186,9 @@ func (r readings) ofPeers(out scrape) {
 		out.gauge("theseus_peer_rtt_seconds", "Mean round trip to a region's servers.", total[region].Seconds()/float64(n), "peer_region", region)
 	}
 	out.gauge("theseus_peers_suspect", "Live servers that are unreachable from here, or late in answering.", float64(suspects))
-	out.counter("theseus_peer_dropped_frames_total", "Messages to other servers that were dropped unsent.", float64(r.mesh.Stats().Dropped))
+	stats := r.mesh.Stats()
+	out.gauge("theseus_peer_links", "Open connections to other servers.", float64(stats.Links))
+	out.counter("theseus_peer_dropped_frames_total", "Messages to other servers that were dropped unsent.", float64(stats.Dropped))
+	out.byScope("theseus_peer_sent_bytes_total", "Bytes sent to other servers.", stats.SentInRegion, stats.SentAcrossRegions)
+	out.byScope("theseus_copied_bytes_total", "Bytes received by handovers and anti-entropy.", r.metrics.copiedInRegion.Load(), r.metrics.copiedAcrossRegions.Load())
 }

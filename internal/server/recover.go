@@ -4,17 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
-const (
-	censusTries = 80
-)
+const censusTries = 80
 
 // Recover implements api.Admin. If ctx ends while copies are still being merged, nothing
 // has been forced, and the next call takes up the merging where this one stopped.
@@ -41,11 +39,8 @@ func (s *Server) Recover(ctx context.Context, lostServers []string) ([]int, erro
 			return shardNumbers(shards), nil
 		case !errors.Is(err, node.ErrSalvaging):
 			return nil, fmt.Errorf("%w: %w", api.ErrInvalid, err)
-		}
-		select {
-		case <-ctx.Done():
+		case !wait.Sleep(ctx, timing.ShortPoll):
 			return nil, fmt.Errorf("%w: %w; run it again to go on", api.ErrUnavailable, err)
-		case <-time.After(timing.ShortPoll):
 		}
 	}
 }
@@ -59,10 +54,8 @@ func (s *Server) takeCensus(ctx context.Context) bool {
 		if !s.event(func() { unheard = s.node.AskUnheard() }) || len(unheard) == 0 {
 			break
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, timing.SlowPoll) {
 			return false
-		case <-time.After(timing.SlowPoll):
 		}
 	}
 	return true

@@ -7,9 +7,6 @@ import (
 	"net"
 	"os"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/socket/connlimit"
 )
@@ -112,16 +109,4 @@ func (s *sockets) close() {
 			c.Close()
 		}
 	}
-}
-
-func measureConnections(registry prometheus.Registerer, limiter *connlimit.Limiter) {
-	with := promauto.With(registry)
-	gauge := func(name, help string, value func() int) {
-		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
-	}
-	gauge("theseus_unauthenticated_connections", "Connections that have yet to authenticate.", func() int { return limiter.Stats().Unauthenticated })
-	gauge("theseus_admitted_connections", "Clients' connections, on all ports.", func() int { return limiter.Stats().Clients })
-	gauge("theseus_admitted_connections_limit", "Clients' connections that the limit on open files allows.", func() int { return limiter.Stats().MaxClients })
-	with.NewCounterFunc(prometheus.CounterOpts{Name: "theseus_unauthenticated_dropped_total", Help: "Connections that were cut off before they had authenticated."},
-		func() float64 { return float64(limiter.Stats().Dropped) })
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // Faults are what a test has done to one server. Its clients are unaffected.
@@ -44,15 +45,10 @@ func (n *Network) Now() time.Duration { return time.Since(n.start) }
 
 // Sleep waits for d, or until ctx ends.
 func (n *Network) Sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return nil
-	}
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
+	if d > 0 && !wait.Sleep(ctx, d) {
 		return ctx.Err()
 	}
+	return nil
 }
 
 // Path is the way to a region, and back.
