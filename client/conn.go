@@ -133,7 +133,7 @@ func (cn *conn) flush() {
 			cn.mu.Unlock()
 			return
 		}
-		batch, n := frame.NewBatch(false).Checksummed(cn.summed), 0
+		batch, n := frame.NewBatch().Checksummed(cn.summed), 0
 		for ; n < len(cn.unsent) && batch.Size() < frame.BatchBytes; n++ {
 			if k := cn.unsent[n]; k.req != nil {
 				batch.Add(k.req, nil)

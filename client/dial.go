@@ -121,7 +121,7 @@ func (cn *conn) greet(token string) error {
 	if _, err := cn.socket.Write([]byte{frame.Magic}); err != nil {
 		return err
 	}
-	batch := frame.NewBatch(false)
+	batch := frame.NewBatch()
 	batch.Add(&pb.Request{Id: cn.lastID, Op: pb.Op_OP_HELLO, Hello: hello}, nil)
 	c.sent.Add(int64(1 + batch.Size()))
 	if err := batch.Send(cn.socket); err != nil {

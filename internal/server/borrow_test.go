@@ -71,11 +71,11 @@ func TestNobodyIsGivenAReleasedBuffer(t *testing.T) {
 			defer conn.Close()
 			conn.SetDeadline(time.Now().Add(time.Minute))
 			conn.Write([]byte{frame.Magic})
-			in, greeting := frame.NewReader(conn, 4096), frame.NewBatch(false)
+			in, greeting := frame.NewReader(conn, 4096), frame.NewBatch()
 			greeting.Add(&pb.Request{Id: 1, Op: pb.Op_OP_HELLO, Hello: &pb.Hello{Version: frame.Version}}, nil)
 			greeting.Send(conn)
 			for sent, received := 0, 0; received < 8*len(values); {
-				batch := frame.NewBatch(false)
+				batch := frame.NewBatch()
 				for ; sent < received+pipeline; sent++ {
 					batch.Add(&pb.Request{Id: uint64(2 + sent), Op: pb.Op_OP_GET, Name: fmt.Append(nil, sent%len(values))}, nil)
 				}

@@ -3,9 +3,7 @@
 package socket
 
 import (
-	"io"
 	"net"
-	"slices"
 )
 
 // limited is a connection under connlimit. For a time it must see every read, to count the bytes.
@@ -41,36 +39,14 @@ func (c *Conn) Read(b []byte) (int, error) {
 	return c.direct.read(b)
 }
 
-func (c *Conn) Write(b []byte) (int, error) {
-	if err := c.WriteBuffers(b); err != nil {
-		return 0, err
+// Write is for one goroutine at a time.
+func (c *Conn) Write(b []byte) (sent int, err error) {
+	if c.direct != nil && len(b) > 0 {
+		sent = c.direct.write(b) // after an error it sends nothing, and the next write meets the same
 	}
-	return len(b), nil
-}
-
-// WriteBuffers sends pieces together. It is for one goroutine at a time.
-func (c *Conn) WriteBuffers(pieces ...[]byte) error {
-	sent := 0
-	if c.direct != nil {
-		sent = c.direct.write(pieces) // after an error it sends nothing, and the next write meets the same
+	if sent == len(b) {
+		return sent, nil
 	}
-	for ; len(pieces) > 0 && sent >= len(pieces[0]); pieces = pieces[1:] {
-		sent -= len(pieces[0])
-	}
-	if len(pieces) == 0 {
-		return nil
-	}
-	rest := append(net.Buffers{pieces[0][sent:]}, pieces[1:]...)
-	_, err := rest.WriteTo(c.Conn)
-	return err
-}
-
-// Write sends pieces together, in one system call if conn can.
-func Write(conn io.Writer, pieces ...[]byte) error {
-	if w, ok := conn.(interface{ WriteBuffers(...[]byte) error }); ok {
-		return w.WriteBuffers(pieces...)
-	}
-	buffers := net.Buffers(slices.Clone(pieces))
-	_, err := buffers.WriteTo(conn)
-	return err
+	n, err := c.Conn.Write(b[sent:])
+	return sent + n, err
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"io"
 	"net"
-	"slices"
 	"testing"
 )
 
@@ -33,7 +32,7 @@ func TestWhatTheSocketCannotTakeAtOnceFollowsInOrder(t *testing.T) {
 	rand.Read(want)
 	written := make(chan error)
 	go func() {
-		err := a.WriteBuffers(slices.Collect(slices.Chunk(want, 70_000))...)
+		_, err := a.Write(want)
 		a.Close()
 		written <- err
 	}()
@@ -41,7 +40,7 @@ func TestWhatTheSocketCannotTakeAtOnceFollowsInOrder(t *testing.T) {
 	if writeErr := <-written; err != nil || writeErr != nil || !bytes.Equal(got, want) {
 		t.Fatalf("got %d of %d bytes, or the wrong ones: %v, %v", len(got), len(want), err, writeErr)
 	}
-	if a.WriteBuffers([]byte("x")) == nil {
+	if _, err := a.Write([]byte("x")); err == nil {
 		t.Fatal("a write to a closed socket succeeded")
 	}
 }

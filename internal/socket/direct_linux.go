@@ -11,9 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxPieces is the kernel's limit for one call.
-const maxPieces = 1024
-
 // direct makes system calls that can't block without telling the scheduler.
 // Telling it wakes its monitor thread whenever the process has been idle, which
 // on a lightly loaded server is before nearly every call.
@@ -26,7 +23,7 @@ type direct struct {
 	errno   syscall.Errno
 	tryRead func(uintptr) bool // made once, as are the next: a closure would be allocated at each call
 
-	vector   []syscall.Iovec
+	from     []byte
 	sent     int
 	tryWrite func(uintptr)
 }
@@ -47,7 +44,7 @@ func newDirect(conn net.Conn) *direct {
 		return errno != syscall.EAGAIN
 	}
 	d.tryWrite = func(fd uintptr) {
-		n, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&d.vector[0])), uintptr(len(d.vector)))
+		n, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, fd, uintptr(unsafe.Pointer(&d.from[0])), uintptr(len(d.from)))
 		if errno == 0 {
 			d.sent = int(n)
 		}
@@ -73,19 +70,10 @@ func (d *direct) read(b []byte) (int, error) {
 }
 
 // write returns how much the socket took at once.
-func (d *direct) write(pieces [][]byte) int {
-	for _, piece := range pieces {
-		if len(piece) > 0 && len(d.vector) < maxPieces {
-			v := syscall.Iovec{Base: &piece[0]}
-			v.SetLen(len(piece))
-			d.vector = append(d.vector, v)
-		}
-	}
-	if d.sent = 0; len(d.vector) > 0 {
-		_ = d.raw.Control(d.tryWrite) // fails only once closed
-	}
-	clear(d.vector)
-	d.vector = d.vector[:0]
+func (d *direct) write(b []byte) int {
+	d.from, d.sent = b, 0
+	_ = d.raw.Control(d.tryWrite) // fails only once closed
+	d.from = nil
 	return d.sent
 }
 

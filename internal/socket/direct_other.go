@@ -9,4 +9,4 @@ type direct struct{}
 
 func newDirect(net.Conn) *direct         { return nil }
 func (*direct) read([]byte) (int, error) { panic("unreachable") }
-func (*direct) write([][]byte) int       { panic("unreachable") }
+func (*direct) write([]byte) int         { panic("unreachable") }

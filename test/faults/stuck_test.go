@@ -22,7 +22,7 @@ import (
 )
 
 func native(requests ...*pb.Request) []byte {
-	stream, batch := bytes.NewBuffer([]byte{frame.Magic}), frame.NewBatch(false)
+	stream, batch := bytes.NewBuffer([]byte{frame.Magic}), frame.NewBatch()
 	batch.Add(&pb.Request{Id: 1, Op: pb.Op_OP_HELLO, Hello: &pb.Hello{Version: frame.Version}}, nil)
 	for i, r := range requests {
 		r.Id = uint64(i + 2)

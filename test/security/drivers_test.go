@@ -106,7 +106,7 @@ func request(op pb.Op, name string) *pb.Request {
 }
 
 func (c *frames) send(requests ...*pb.Request) {
-	batch := frame.NewBatch(false)
+	batch := frame.NewBatch()
 	for _, req := range requests {
 		c.lastID++
 		req.Id = c.lastID

@@ -1,6 +1,6 @@
 // Package tlsconn is TLS that sends a whole batch in one system call, and that an event loop can run over buffers.
 //
-// crypto/tls makes a call for each record of 16 KB, and has no vectored write.
+// crypto/tls makes a call for each record of 16 KB.
 // Calls, not ciphers, are most of what a small request costs.
 package tlsconn
 
@@ -76,37 +76,24 @@ func Server(conn net.Conn, config *tls.Config) *Conn {
 // here is framed, so a cut is noticed anyway.
 func (c *Conn) Close() error { return c.socket.Close() }
 
+// Write sends all of b's records together. After a failure the stream has a hole in it, and nothing more can be sent.
 func (c *Conn) Write(b []byte) (int, error) {
-	if err := c.WriteBuffers(b); err != nil {
-		return 0, err
-	}
-	return len(b), nil
-}
-
-// WriteBuffers sends pieces together. After a failure the stream has a hole in it, and nothing more can be sent.
-func (c *Conn) WriteBuffers(pieces ...[]byte) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	if c.broken == nil {
 		c.broken = c.Handshake() // which the cork would stall
 	}
 	if c.broken != nil {
-		return c.broken
+		return 0, c.broken
 	}
-	size := 0
-	for _, piece := range pieces {
-		size += len(piece)
-	}
-	c.socket.gather(bufpool.Get(size + (1+size/recordBytes)*recordOverhead)[:0])
-	record := bufpool.Get(recordBytes)[:0]
-	c.broken = c.pack(pieces, record)
-	bufpool.Put(record)
-	sealed := c.socket.take()
-	if c.broken == nil {
+	sealed := bufpool.Get(len(b) + (1+len(b)/recordBytes)*recordOverhead)[:0]
+	if sealed, c.broken = c.Seal(sealed, [][]byte{b}); c.broken == nil {
 		_, c.broken = c.socket.Conn.Write(sealed)
 	}
-	bufpool.Put(sealed)
-	return c.broken
+	if bufpool.Put(sealed); c.broken != nil {
+		return 0, c.broken
+	}
+	return len(b), nil
 }
 
 // Socket returns the connection beneath TLS.
@@ -140,26 +127,6 @@ func (c *Conn) Seal(sealed []byte, pieces [][]byte) (_ []byte, err error) {
 		_, err = c.Conn.Write(pieces[i])
 	}
 	return c.socket.take(), err
-}
-
-// pack seals pieces in full records, since each costs 22 bytes.
-func (c *Conn) pack(pieces [][]byte, record []byte) (err error) {
-	for i, piece := range pieces {
-		for len(piece) > 0 && err == nil {
-			n := min(len(piece), recordBytes-len(record))
-			if len(record) == 0 && (n == recordBytes || i == len(pieces)-1) {
-				_, err = c.Conn.Write(piece[:n])
-			} else if record = append(record, piece[:n]...); len(record) == recordBytes {
-				_, err = c.Conn.Write(record)
-				record = record[:0]
-			}
-			piece = piece[n:]
-		}
-	}
-	if len(record) > 0 && err == nil {
-		_, err = c.Conn.Write(record)
-	}
-	return err
 }
 
 // errDrained is temporary, so crypto/tls keeps the part of a record that it has, and can be read again.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/auth"
@@ -57,7 +58,8 @@ func TestABatchIsOneWriteOfFullRecords(t *testing.T) {
 			pieces, sent, total = append(pieces, piece), append(sent, piece...), total+size
 		}
 		socket.writes, socket.bytes = 0, 0
-		err, records := conn.WriteBuffers(pieces...), (total+16383)/16384
+		_, err := conn.Write(slices.Concat(pieces...))
+		records := (total + 16383) / 16384
 		if err != nil || socket.writes != 1 || socket.bytes != total+22*records {
 			t.Errorf("%v: made %d calls of %d bytes in all: %v", sizes, socket.writes, socket.bytes, err)
 		}

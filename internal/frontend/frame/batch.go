@@ -3,20 +3,15 @@ package frame
 import (
 	"encoding/binary"
 	"io"
-	"net"
 	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"github.com/theseus-mem/theseus/internal/socket"
 )
 
 const (
 	// BatchBytes is about as much as is worth sending in one system call.
 	BatchBytes = 256 << 10
-	// Below this size, copying a value is cheaper than a vector entry of its own.
-	copyBelow = 2 << 10
 	// valueField is the number of `value` in both Request and Response.
 	valueField = 15
 )
@@ -30,23 +25,14 @@ type Message interface {
 // Batch gathers frames to be written together. Batches are pooled, so that an
 // idle connection holds no write buffer.
 type Batch struct {
-	vector  bool
-	summed  bool
-	scratch []byte
-	start   int // of the part of scratch that isn't in parts yet
-	parts   net.Buffers
-	size    int
+	summed bool
+	frames []byte
 }
 
 var batches = sync.Pool{New: func() any { return new(Batch) }}
 
-// NewBatch returns an empty batch. With vector, large values aren't copied, and
-// must not change until Send returns; that pays only on a bare TCP connection.
-func NewBatch(vector bool) *Batch {
-	b := batches.Get().(*Batch)
-	b.vector = vector
-	return b
-}
+// NewBatch returns an empty batch.
+func NewBatch() *Batch { return batches.Get().(*Batch) }
 
 // Checksummed chooses the header of the frames that are added from now on, and returns b.
 func (b *Batch) Checksummed(on bool) *Batch {
@@ -55,59 +41,49 @@ func (b *Batch) Checksummed(on bool) *Batch {
 }
 
 // Size is the number of bytes gathered.
-func (b *Batch) Size() int { return b.size }
+func (b *Batch) Size() int { return len(b.frames) }
 
 // Add appends a frame that holds msg and, if it isn't empty, value as its value field.
-func (b *Batch) Add(msg Message, value []byte) { b.add(msg, value, true) }
+func (b *Batch) Add(msg Message, value []byte) {
+	b.frames = append(b.AddHead(msg, value, true), value...)
+}
 
-// AddEncoded appends a frame that holds msg and more of its fields, which are already encoded.
-func (b *Batch) AddEncoded(msg Message, fields []byte) { b.add(msg, fields, false) }
-
-func (b *Batch) add(msg Message, value []byte, asField bool) {
+// AddHead appends a frame without its rest, which is either msg's value or more of its fields, already encoded.
+// It returns all that has been gathered. A caller can send that and then rest, and so spare rest a copy.
+func (b *Batch) AddHead(msg Message, rest []byte, isValue bool) []byte {
 	header, n := headerSize, msg.SizeVT()
 	if b.summed {
 		header = checksummedHeaderSize
 	}
-	start := len(b.scratch)
+	start := len(b.frames)
 	body := start + header
-	b.scratch = slices.Grow(b.scratch, header+n)[:body+n]
-	msg.MarshalToSizedBufferVT(b.scratch[body:]) // these messages have nothing that can fail
-	if asField && len(value) > 0 {
-		b.scratch = protowire.AppendTag(b.scratch, valueField, protowire.BytesType)
-		b.scratch = protowire.AppendVarint(b.scratch, uint64(len(value)))
+	b.frames = slices.Grow(b.frames, header+n)[:body+n]
+	msg.MarshalToSizedBufferVT(b.frames[body:]) // these messages have nothing that can fail
+	if isValue && len(rest) > 0 {
+		b.frames = protowire.AppendTag(b.frames, valueField, protowire.BytesType)
+		b.frames = protowire.AppendVarint(b.frames, uint64(len(rest)))
 	}
-	size := len(b.scratch) - body + len(value)
-	b.size += header + size
 	if b.summed {
-		putChecksummedHeader(b.scratch[start:], b.scratch[body:], value)
+		putChecksummedHeader(b.frames[start:], b.frames[body:], rest)
 	} else {
-		binary.BigEndian.PutUint32(b.scratch[start:], uint32(size))
+		binary.BigEndian.PutUint32(b.frames[start:], uint32(len(b.frames)-body+len(rest)))
 	}
-	if !b.vector || len(value) < copyBelow {
-		b.scratch = append(b.scratch, value...)
-		return
-	}
-	b.parts = append(b.parts, b.scratch[b.start:], value)
-	b.start = len(b.scratch)
+	return b.frames
 }
 
-// Send writes the frames. The batch must not be used afterwards.
-func (b *Batch) Send(conn io.Writer) error {
-	defer b.release()
-	return socket.Write(conn, b.pieces()...)
-}
-
-func (b *Batch) pieces() [][]byte {
-	if b.start < len(b.scratch) {
-		b.parts = append(b.parts, b.scratch[b.start:])
+// Send writes the frames, and releases the batch.
+func (b *Batch) Send(conn io.Writer) (err error) {
+	defer b.Release()
+	if len(b.frames) > 0 {
+		_, err = conn.Write(b.frames)
 	}
-	return b.parts
+	return err
 }
 
-func (b *Batch) release() {
-	if cap(b.scratch) <= 2*BatchBytes {
-		clear(b.parts)
-		*b = Batch{scratch: b.scratch[:0], parts: b.parts[:0]}
+// Release ends the use of the batch, and of its bytes.
+func (b *Batch) Release() {
+	if cap(b.frames) <= 2*BatchBytes {
+		*b = Batch{frames: b.frames[:0]}
 		batches.Put(b)
 	}
 }

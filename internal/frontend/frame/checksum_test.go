@@ -13,9 +13,9 @@ import (
 // Whichever bit is flipped, the reader fails at once. It neither accepts the frame
 // nor waits for bytes that were never sent.
 func TestEveryFlippedBitIsCaught(t *testing.T) {
-	for _, size := range []int{0, 10, copyBelow} {
+	for _, size := range []int{0, 10, 2 << 10} {
 		var sent bytes.Buffer
-		batch := NewBatch(true).Checksummed(true)
+		batch := NewBatch().Checksummed(true)
 		batch.Add(&pb.Request{Id: 7, Op: pb.Op_OP_PUT, Name: []byte("name")}, make([]byte, size))
 		batch.Send(&sent)
 		for how, take := range map[string]func(*Reader) error{

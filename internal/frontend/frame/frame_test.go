@@ -18,9 +18,9 @@ func (r replay) Read(p []byte) (int, error) { return r.from.Read(p) }
 
 func FuzzResponse(f *testing.F) {
 	var stream bytes.Buffer
-	batch := NewBatch(true)
+	batch := NewBatch()
 	batch.Add(&pb.Response{Id: 1, Advice: &pb.Advice{Servers: []*pb.Server{{Id: "s"}}}}, nil)
-	batch.Add(&pb.Response{Id: 2, Version: []byte{1}}, make([]byte, copyBelow))
+	batch.Add(&pb.Response{Id: 2, Version: []byte{1}}, make([]byte, 2<<10))
 	batch.Add(&pb.Response{Code: pb.Code_CODE_UNKNOWN, Goodbye: true}, nil)
 	batch.Send(&stream)
 	f.Add(stream.Bytes())

@@ -89,7 +89,7 @@ func (d *Frontend) ServeConn(conn net.Conn) {
 // turnAway says goodbye to a client that has no session on the loop, and looks at nothing more that it sends.
 func turnAway(conn net.Conn, why error, checksummed bool) {
 	defer conn.Close()
-	batch := frame.NewBatch(false).Checksummed(checksummed)
+	batch := frame.NewBatch().Checksummed(checksummed)
 	batch.Add(goodbye(why), nil)
 	conn.SetDeadline(time.Now().Add(linger))
 	if batch.Send(conn) == nil {

@@ -77,7 +77,7 @@ func (o *outbox) answer(id uint64, result *api.Result, cost int) {
 func (o *outbox) answerWith(res *pb.Response, cost int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.write(res, nil, nil, cost)
+	o.write(res, nil, false, cost)
 	o.underWay--
 	o.sayGoodbyeIfDone()
 }
@@ -86,7 +86,7 @@ func (o *outbox) answerWith(res *pb.Response, cost int) {
 func (o *outbox) send(res *pb.Response, fields ...byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.write(res, nil, fields, 0)
+	o.write(res, fields, false, 0)
 }
 
 // sendResult writes an event, or the answer to a request that has not begun.
@@ -104,24 +104,22 @@ func (o *outbox) writeResult(id uint64, result *api.Result, cost int) {
 		res.Code = pb.Code_CODE_UNCHANGED
 	}
 	frame.SetError(res, result.Err)
-	o.write(res, result.Value, nil, cost)
+	o.write(res, result.Value, true, cost)
 }
 
-func (o *outbox) write(res *pb.Response, value, fields []byte, cost int) {
+// write queues a frame that ends with rest, which is as for frame.Batch.AddHead.
+func (o *outbox) write(res *pb.Response, rest []byte, isValue bool, cost int) {
 	if o.over {
 		o.account.Give(cost)
 		return
 	}
 	res.Clock = o.clock()
-	batch := frame.NewBatch(true).Checksummed(o.summed)
-	if fields != nil {
-		batch.AddEncoded(res, fields)
-	} else {
-		batch.Add(res, value)
-	}
-	o.written += int64(batch.Size())
+	batch := frame.NewBatch().Checksummed(o.summed)
+	defer batch.Release()
+	head := batch.AddHead(res, rest, isValue)
+	o.written += int64(len(head) + len(rest))
 	o.unsent = append(o.unsent, unsentReply{o.written, cost})
-	_ = batch.Send(o.conn) // if the connection has closed, abandon follows
+	_ = o.conn.WriteBuffers(head, rest) // if the connection has closed, abandon follows
 	o.regulate()
 }
 
@@ -194,7 +192,7 @@ func (o *outbox) finish(why error) {
 
 func (o *outbox) sayGoodbyeIfDone() {
 	if o.ending != nil && o.underWay == 0 && !o.over {
-		o.write(goodbye(o.ending), nil, nil, 0)
+		o.write(goodbye(o.ending), nil, false, 0)
 		o.over, o.due = true, nil
 	}
 }
