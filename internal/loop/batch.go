@@ -1,9 +1,6 @@
 package loop
 
-import (
-	"sync"
-	"sync/atomic"
-)
+import "sync"
 
 // scratch is what one goroutine reuses from one connection to the next, so that an idle one holds no buffer.
 type scratch struct {
@@ -14,39 +11,65 @@ type scratch struct {
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // batch reads some connections, or writes them. That touches only one half of one
-// connection at a time, so other goroutines can take a part.
+// connection at a time, so helpers can do it while the loop does something else.
 type batch struct {
-	conns   []*Conn
-	io      func(*Conn, *scratch)
-	taken   atomic.Int32
-	helping sync.WaitGroup
+	conns []*Conn
+	io    func(*Conn, *scratch)
+	jobs  []job // one for each of conns, if there are helpers
+}
+
+// job is done once, by whoever gets to it first.
+type job struct {
+	sync.Mutex
+	conn *Conn // nil once it is done
+}
+
+func (j *job) doAndUnlock(io func(*Conn, *scratch), s *scratch) {
+	if j.conn != nil {
+		io(j.conn, s)
+		j.conn = nil
+	}
+	j.Unlock()
 }
 
 // start reports whether any helper is at work.
 func (b *batch) start(conns []*Conn, io func(*Conn, *scratch), helpers int) bool {
-	b.conns, b.io = conns, io
-	b.taken.Store(0)
-	for range helpers {
-		b.helping.Go(b.work)
+	if b.conns, b.io = conns, io; helpers == 0 {
+		return false
 	}
-	return helpers > 0
+	jobs := make([]job, len(conns)) // never reused, so nobody waits for a helper that has yet to find a core
+	for i, c := range conns {
+		jobs[i].conn = c
+	}
+	b.jobs = jobs
+	for range helpers {
+		go func() {
+			s := scratches.Get().(*scratch)
+			for i := range jobs {
+				if jobs[i].TryLock() {
+					jobs[i].doAndUnlock(io, s)
+				}
+			}
+			scratches.Put(s)
+		}()
+	}
+	return true
 }
 
-func (b *batch) work() {
+// finish visits each connection once its job is done, and does the jobs that no helper has
+// reached. It leaves conns empty, for reuse.
+func (b *batch) finish(visit func(*Conn)) {
 	s := scratches.Get().(*scratch)
-	for i := int(b.taken.Add(1)); i <= len(b.conns); i = int(b.taken.Add(1)) {
-		b.io(b.conns[i-1], s)
+	for i, c := range b.conns {
+		if b.jobs == nil {
+			b.io(c, s)
+		} else {
+			b.jobs[i].Lock()
+			b.jobs[i].doAndUnlock(b.io, s)
+		}
+		visit(c)
 	}
 	scratches.Put(s)
-}
-
-// finish does what is left, and then visits each connection. It leaves conns empty, for reuse.
-func (b *batch) finish(then func(*Conn)) {
-	b.work()
-	b.helping.Wait()
-	for _, c := range b.conns {
-		then(c)
-	}
 	clear(b.conns)
-	b.conns = b.conns[:0]
+	b.conns, b.jobs = b.conns[:0], nil
 }

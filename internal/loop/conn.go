@@ -21,7 +21,8 @@ const (
 // ErrClosed is why a connection ended that was closed from this side.
 var ErrClosed = errors.New("the connection was closed")
 
-// Handler speaks a connection's protocol. It is called on the loop.
+// Handler speaks a connection's protocol. A peer's is called on the loop. A client's Receive and InputEnded may
+// be called by a helper, but never at the same time as its other methods or a posted function.
 type Handler interface {
 	// Receive is lent all the input that it has yet to consume, and returns how much it now has. It is called
 	// until it returns zero. So it must bound the size of a frame, or the input would grow without end.
@@ -68,6 +69,7 @@ type Conn struct {
 	in          []byte
 	consumed    int  // of in
 	undelivered bool // in may have a whole frame, so nothing more is read
+	calls       int  // of Receive that this turn has left for it
 	isReady     bool
 	moreIn      bool
 	readErr     error
@@ -105,7 +107,7 @@ func (c *Conn) Start(h Handler, readAhead []byte) bool {
 	c.handler, c.in = h, bufpool.Clone(readAhead)
 	posted := l.Post(func() {
 		c.transport, l.conns[c] = t, struct{}{}
-		if c.share > 1 {
+		if c.isPeer() {
 			l.peers = append(l.peers, c)
 		}
 		c.moreIn = true // TLS may have read ahead too
@@ -202,20 +204,22 @@ func (c *Conn) noteWritable() {
 	c.Wake()
 }
 
+func (c *Conn) isPeer() bool { return c.share > 1 }
+
 func (c *Conn) read(s *scratch) {
-	if !c.receiving() || c.undelivered {
-		return
+	if c.receiving() && !c.undelivered {
+		for i := 0; c.readErr == nil && i < c.share && (i == 0 || c.moreIn); i++ {
+			c.in, c.moreIn, c.readErr = c.transport.read(c.in, s)
+		}
+		c.undelivered = true
 	}
-	for i := 0; c.readErr == nil && i < c.share && (i == 0 || c.moreIn); i++ {
-		c.in, c.moreIn, c.readErr = c.transport.read(c.in, s)
+	if !c.isPeer() {
+		c.deliver()
 	}
-	c.undelivered = true
 }
 
-// deliver calls Receive, at most so many times. Invariant: a connection that has undelivered
-// input is ready, or else not receiving, in which case whatever changes that wakes it.
-func (c *Conn) deliver(calls int) {
-	for c.isReady = false; c.undelivered && c.receiving() && calls > 0; calls-- {
+func (c *Conn) deliver() {
+	for ; c.undelivered && c.receiving() && c.calls > 0; c.calls-- {
 		n := 0
 		if c.consumed < len(c.in) {
 			n = c.handler.Receive(c.in[c.consumed:])
@@ -224,7 +228,13 @@ func (c *Conn) deliver(calls int) {
 			c.awaitInput()
 		}
 	}
-	if !c.receiving() {
+}
+
+// afterRead keeps this invariant: a connection that has undelivered input is ready, or
+// else not receiving, in which case whatever changes that wakes it.
+func (c *Conn) afterRead() {
+	c.deliver()
+	if c.isReady = false; !c.receiving() {
 		c.undelivered = true
 		c.Wake() // to stop watching the socket
 	} else if c.undelivered || c.moreIn {
@@ -314,7 +324,7 @@ func (c *Conn) drop(why error) {
 	c.mu.Unlock()
 	c.transport.close()
 	c.transport, c.in = nil, nil
-	if delete(c.loop.conns, c); c.share > 1 {
+	if delete(c.loop.conns, c); c.isPeer() {
 		c.loop.peers = slices.DeleteFunc(c.loop.peers, func(other *Conn) bool { return other == c })
 	}
 	c.handler.Closed(why)

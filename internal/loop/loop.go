@@ -8,9 +8,10 @@
 //  4. It writes to each socket once, with all that the turn has queued for that socket.
 //
 // While it is busy it starts a turn at most every turnGap, so that each turn has more to do.
-// When turns take longer than that, helpers on other cores share step 1 and take over step 4. Those include TLS.
+// When it has little time to spare, helpers on other cores take over steps 1 and 4, which include TLS,
+// and step 2 for clients.
 //
-// Handlers and posted functions run on the loop's goroutine, one at a time, and must not block.
+// Handlers and posted functions must not block.
 // journal/event-loop.md has the measurements.
 package loop
 
@@ -27,6 +28,8 @@ const (
 	// The loop is busy if it had busyEvents in the last busyWindow. With fewer, waiting would gather nothing.
 	busyWindow = 20 * turnGap
 	busyEvents = 60
+	// A loop that works for more than helpAbove of its time gets help. Below that, waking a helper costs more than it gains.
+	helpAbove = 0.6
 	// smoothing is the time over which Utilization is averaged.
 	smoothing = 100 * time.Millisecond
 
@@ -189,11 +192,19 @@ func (l *Loop) await(deadline time.Duration) (rested time.Duration) {
 	return rested
 }
 
+// receive takes peers first. Only the loop can deliver their input, and meanwhile helpers can serve the clients.
 func (l *Loop) receive() {
 	conns := l.ready
 	l.ready, l.events = l.reading.conns, l.events+len(conns)
+	peers := 0
+	for i, c := range conns {
+		if c.calls = max(1, framesPerTurn/len(conns)); c.isPeer() {
+			conns[i], conns[peers] = conns[peers], c
+			peers++
+		}
+	}
 	l.reading.start(conns, (*Conn).read, l.helpers(conns))
-	l.reading.finish(func(c *Conn) { c.deliver(max(1, framesPerTurn/len(conns))) })
+	l.reading.finish((*Conn).afterRead)
 }
 
 func (l *Loop) runPosted() (closing bool) {
@@ -226,7 +237,6 @@ func (l *Loop) send() (next time.Duration) {
 	l.dirty = l.writing.conns
 	l.mu.Unlock()
 	if l.writing.start(conns, (*Conn).flush, l.helpers(conns)) {
-		l.hurried = true
 		return now
 	}
 	l.finishWriting()
@@ -241,7 +251,7 @@ func (l *Loop) finishWriting() { l.writing.finish((*Conn).flushed) }
 
 // helpers is how many goroutines should read or write conns beside the loop. It is none while the loop keeps up.
 func (l *Loop) helpers(conns []*Conn) int {
-	if l.wait < turnGap {
+	if l.share < helpAbove {
 		return 0
 	}
 	return min(l.maxHelpers, len(conns)/2)

@@ -125,7 +125,7 @@ func (r rig) connect() (halfCloser, *echo) {
 	go near.Write(first)
 	_, err = io.ReadFull(far, ahead)
 	succeed(r.t, err)
-	e := &echo{Conn: r.NewConn(far, false), closed: make(chan error, 1)}
+	e := &echo{Conn: r.NewConn(far, mathrand.N(4) == 0), closed: make(chan error, 1)}
 	e.Start(e, ahead)
 	r.expect(near, first)
 	return near, e
@@ -152,7 +152,7 @@ func TestEveryByteArrivesInOrderEvenAfterAHangUp(t *testing.T) {
 				for rest := stream; len(rest) > 0; { // nothing is read meanwhile, so the socket fills
 					n, _ := conn.Write(rest[:min(len(rest), 1+mathrand.N(1<<mathrand.N(18)))])
 					rest = rest[n:]
-					r.Post(func() { r.wait = time.Second }) // as if it couldn't keep up
+					r.Post(func() { r.share = 1 }) // as if it couldn't keep up
 				}
 				conn.CloseWrite()
 				r.expect(conn, stream)

@@ -39,7 +39,7 @@ func (p place) shard(m *api.ShardMap) int { return int(uint64(p) * uint64(len(m.
 type follower struct {
 	enabled bool
 
-	// Only the loop writes these.
+	// Only the session's Receive writes these.
 	crowd     *crowd        // of the client's place; nil until it has one
 	since     time.Time     // when the client came to that place, or to this server
 	dwell     time.Duration // how long after that it may be moved for another place
@@ -54,7 +54,7 @@ type follower struct {
 	waiting atomic.Bool // the client is in a place, and neither resident nor sent on
 }
 
-// noteName learns from a request. Only the loop calls it.
+// noteName learns from a request. Only Receive calls it.
 func (s *session) noteName(name string) {
 	f := &s.follower
 	if !f.enabled {

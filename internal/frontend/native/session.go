@@ -43,7 +43,7 @@ type session struct {
 	pass    *auth.Pass
 	objects api.Objects
 
-	// Only the loop touches these.
+	// Only the calls of loop.Handler, and posted functions, touch these.
 	input
 	watches map[uint64]*subscription
 	replays replay.Guard
