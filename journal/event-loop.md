@@ -52,3 +52,32 @@ What is left is flat: writing sockets 18%, of which TLS is a third; reading them
 | a turn every 1 ms (another series) | 146, 158, against 178, 169 | not kept: the median rose by 1.7 ms more |
 
 Of the allocations, two are in `crypto/tls`, three are the callbacks of the frontend, the token and the server, and one or two are names.
+
+## Eight cores: a loss
+
+**One server no longer carries as much as it did.** Nearly all clients were at one server with `--server-cores 8`, and 95% of the operations were reads. One run of 7 or 8 s at each rate:
+
+| | offered: served, in thousands a second |
+| --- | --- |
+| `417efe0` | 30: 30; **55: 55**; 80: 49 |
+| helpers read and write, and the loop waits for them (`4c7aa58`) | 28: 22; 40: 25; 52: 27 |
+| they write during the next turn | 28: 28; 35: 31; 42: 19 |
+| they also read ahead, and start clients' requests | 28: 28; 35: 35; **42: 42**; 49: 27; 56: 33 |
+
+The old engine ran only the node on one thread, and shared cached values. The loop also reads each value from the page cache, and copies it into the answer. Several loops would not help, since there is one node.
+
+Those runs started the helpers when the loop was 60% busy. On fifteen two-core servers on separate machines that cost 7% more CPU, with no gain above the noise in three pairs. So they now start at 80%, which we have not timed.
+
+## Connections that come all at once
+
+Handshakes were already [bounded](unauthenticated.md), to 512 under way and 1,000 a second for each core. TLS 1.3 sessions now resume at any server. We connected 5,000 new clients at once to three busy servers, three times for each row:
+
+| new handshakes a second for each core | all were served within | p99 of the clients that were connected |
+| --- | --- | --- |
+| 1,000, before the helpers read ahead | 1.7 to 1.9 s | 500 to 920 ms |
+| 1,000, and down to a quarter of that as the loop gets busy (`e4c0100`) | 2.0 to 2.2 s | 350 to 450 |
+| 500, likewise | 3.0 to 3.2 s | 280 to 470 |
+| 300 | 3.2 to 3.4 s | 360 to 490 |
+
+Nothing failed. But calm p99 is 88 ms, and no row is near twice that. The new clients shared the generator's process, which was itself 60 to 180 ms late at p99, so these runs can't show what the servers added.
+The rate made no difference that we could see, so it stays at 1,000, with no feedback.

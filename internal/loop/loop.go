@@ -29,7 +29,7 @@ const (
 	busyWindow = 20 * turnGap
 	busyEvents = 60
 	// A loop that works for more than helpAbove of its time gets help. Below that, waking a helper costs more than it gains.
-	helpAbove = 0.6
+	helpAbove = 0.8
 	// smoothing is the time over which Utilization is averaged.
 	smoothing = 100 * time.Millisecond
 
