@@ -61,7 +61,8 @@ Of the allocations, two are in `crypto/tls`, three are the callbacks of the fron
 | --- | --- |
 | `417efe0` | 30: 30; **55: 55**; 80: 49 |
 | helpers read and write, and the loop waits for them (`4c7aa58`) | 28: 22; 40: 25; 52: 27 |
-| they write during the next turn | 28: 28; 35: 31; 42: 19 |
+| they write during the next turn | 28: 28; 40: 28; 52: 22 |
+| the same, with no value cache (`737bcc6`) | 28: 19; 35: 31; 42: 19 |
 | they also read ahead, and start clients' requests | 28: 28; 35: 35; **42: 42**; 49: 27; 56: 33 |
 
 The old engine ran only the node on one thread, and shared cached values. The loop also reads each value from the page cache, and copies it into the answer. Several loops would not help, since there is one node.
