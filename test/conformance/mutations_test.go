@@ -140,7 +140,7 @@ var mutations = []struct {
 		{"Exchange.cs", "left - Math.Min(left / 10, Rules.RefusalMarginMs)", "left"},
 	}},
 	{"a retry waits out the range in doubt", [3]mutation{
-		{"retry.go", "wait > 0 {", "wait > time.Hour {"},
+		{"retry.go", "left > 0 && !wait", "left > time.Hour && !wait"},
 		{"retry.ts", "if (wait > 0)", "if (false)"},
 		{"Exchange.cs", "if (from > now &&", "if (false &&"},
 	}},
