@@ -79,22 +79,29 @@ func dialMany(t *testing.T, target string, count int, login ...client.Option) (c
 	return clients
 }
 
+// laneRate is the most operations a second that one goroutine is asked to start. It
+// takes its turn among those that it starts, and so gets only a small part of a core.
+const laneRate = 10_000
+
 // offer starts operations at a steady rate. stop waits for those under way.
 func (l *load) offer(rate int, next func() (history.Kind, uint64)) (stop func()) {
 	var all sync.WaitGroup
 	var stopped atomic.Bool
-	all.Go(func() {
-		for began, started := time.Now(), 0; rate > 0 && !stopped.Load(); time.Sleep(time.Millisecond) {
-			for due := int(time.Since(began).Seconds() * float64(rate)); started < due && !stopped.Load(); started++ {
-				db := l.clients[rand.N(len(l.clients))]
-				all.Go(func() {
-					if kind, object := next(); l.do(db, kind, object) == nil {
-						l.answered.Add(1)
-					}
-				})
+	began, lanes := time.Now(), (rate+laneRate-1)/laneRate
+	for lane := range lanes { // the lanes take the schedule's operations in turn
+		all.Go(func() {
+			for n := lane; !stopped.Load(); time.Sleep(time.Millisecond) {
+				for due := int(time.Since(began).Seconds() * float64(rate)); n < due && !stopped.Load(); n += lanes {
+					db := l.clients[rand.N(len(l.clients))]
+					all.Go(func() {
+						if kind, object := next(); l.do(db, kind, object) == nil {
+							l.answered.Add(1)
+						}
+					})
+				}
 			}
-		}
-	})
+		})
+	}
 	return func() {
 		stopped.Store(true)
 		all.Wait()

@@ -13,7 +13,12 @@ const recorderChunk = 1024
 // Recorder collects operations from many goroutines, at 56 bytes each.
 type Recorder struct {
 	began time.Time
+	// Clients are spread over many locks. Behind a single one, a goroutine that
+	// is descheduled or made to help the collector holds up all the others.
+	stripes [64]stripe
+}
 
+type stripe struct {
 	mu     sync.Mutex
 	chunks [][]Op
 }
@@ -33,19 +38,25 @@ func (r *Recorder) At(t time.Time) int64 { return r.began.UnixNano() + int64(t.S
 // Record adds a finished operation. A write that is abandoned must be recorded
 // too, as Unknown, or a read of its value will look invented.
 func (r *Recorder) Record(op Op) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.chunks) == 0 || len(r.chunks[len(r.chunks)-1]) == recorderChunk {
-		r.chunks = append(r.chunks, make([]Op, 0, recorderChunk))
+	s := &r.stripes[op.Client%uint32(len(r.stripes))]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.chunks) == 0 || len(s.chunks[len(s.chunks)-1]) == recorderChunk {
+		s.chunks = append(s.chunks, make([]Op, 0, recorderChunk))
 	}
-	last := &r.chunks[len(r.chunks)-1]
+	last := &s.chunks[len(s.chunks)-1]
 	*last = append(*last, op)
 }
 
 // History copies what has been recorded so far. Before merging it with other
 // machines' histories, set its Clocks to this machine's one Clock.
 func (r *Recorder) History() History {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return History{Ops: slices.Concat(r.chunks...)}
+	var chunks [][]Op
+	for i := range r.stripes {
+		s := &r.stripes[i]
+		s.mu.Lock()
+		defer s.mu.Unlock() // all are held together, so the copy is of one moment
+		chunks = append(chunks, s.chunks...)
+	}
+	return History{Ops: slices.Concat(chunks...)}
 }

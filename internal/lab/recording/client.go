@@ -36,7 +36,7 @@ type Client struct {
 
 	name      func(object uint64) string
 	size      func(id uint64) int // nil if values are numbers
-	seen      sync.Map            // each view's last sighting
+	seen      sync.Map            // each caller's *view
 	lastID    atomic.Uint64
 	written   sync.Map              // the objects that any put was sent to
 	wrongKind atomic.Pointer[error] // the first
@@ -122,16 +122,36 @@ func (c *Client) DoWithTTL(ctx context.Context, by Caller, kind history.Kind, ob
 		op.Value = op.Base
 	}
 	if err == nil {
-		c.seen.Store(view{by.ID, object}, sighting{op.Value, got.Version})
+		c.viewOf(by.ID).note(object, sighting{op.Value, got.Version})
 	}
 	c.History.Record(op)
 	return op, err
 }
 
-// view is one caller's view of one object.
+// view is one caller's last sighting of each object.
 type view struct {
-	caller uint32
-	object uint64
+	mu      sync.Mutex
+	objects map[uint64]sighting
+}
+
+func (c *Client) viewOf(caller uint32) *view {
+	v, found := c.seen.Load(caller)
+	if !found {
+		v, _ = c.seen.LoadOrStore(caller, &view{objects: map[uint64]sighting{}})
+	}
+	return v.(*view)
+}
+
+func (v *view) note(object uint64, s sighting) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.objects[object] = s
+}
+
+func (v *view) last(object uint64) sighting {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.objects[object]
 }
 
 // sighting is a value's id, and the version that came with it. The version is empty if none did.
@@ -144,8 +164,7 @@ type sighting struct {
 func (c *Client) prepare(op history.Op, ttl time.Duration) (_ history.Op, opts []client.WriteOption) {
 	switch op.Kind {
 	case history.Swap, history.Remove, history.Renew:
-		found, _ := c.seen.Load(view{op.Client, op.Object})
-		if last, _ := found.(sighting); len(last.version) > 0 {
+		if last := c.viewOf(op.Client).last(op.Object); len(last.version) > 0 {
 			op.Base, opts = last.value, append(opts, client.IfVersion(last.version))
 		} else {
 			op.Kind = history.Get
@@ -161,7 +180,7 @@ func (c *Client) prepare(op history.Op, ttl time.Duration) (_ history.Op, opts [
 	case history.Put, history.Swap, history.Create:
 		op.Value = c.newID()
 	}
-	c.written.Store(op.Object, nil)
+	c.written.LoadOrStore(op.Object, nil)
 	if op.TTL = ttl; ttl > 0 {
 		opts = append(opts, client.TTL(ttl))
 	}
@@ -182,9 +201,9 @@ func (c *Client) outcome(op history.Op, err error) (history.Outcome, error) {
 	case errors.Is(err, client.ErrUnknown):
 		return history.Unknown, err
 	}
-	err = fmt.Errorf("%v of %s: %w: %w", op.Kind, c.name(op.Object), ErrWrongKind, err)
-	c.wrongKind.CompareAndSwap(nil, &err)
-	return history.Unknown, err
+	wrong := fmt.Errorf("%v of %s: %w: %w", op.Kind, c.name(op.Object), ErrWrongKind, err)
+	c.wrongKind.CompareAndSwap(nil, &wrong)
+	return history.Unknown, wrong
 }
 
 // Watch follows an object until ctx ends, and records the watch and each update.
