@@ -171,11 +171,12 @@ func (c *Client) connection(ctx context.Context) (*conn, error) {
 
 func (c *Client) unreachable(ctx context.Context) error {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.lastError == nil {
+	last := c.lastError
+	c.mu.Unlock()
+	if last == nil {
 		return fmt.Errorf("%w: no server of %s answered: %w", ErrUnavailable, c.name, ctx.Err())
 	}
-	return fmt.Errorf("%w: no server of %s answered (%v): %w", ErrUnavailable, c.name, c.lastError, ctx.Err())
+	return fmt.Errorf("%w: no server of %s answered (%v): %w", ErrUnavailable, c.name, last, ctx.Err())
 }
 
 // bounded gives ctx the default deadline if it has none.
