@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -83,6 +84,10 @@ func dialMany(t *testing.T, target string, count int, login ...client.Option) (c
 // takes its turn among those that it starts, and so gets only a small part of a core.
 const laneRate = 10_000
 
+// laneBatch is how many operations a lane starts before it lets them run. Otherwise a lane that is catching
+// up floods Go's run queue, where the clients' readers then wait so long that the servers seem silent.
+const laneBatch = 32
+
 // offer starts operations at a steady rate. stop waits for those under way.
 func (l *load) offer(rate int, next func() (history.Kind, uint64)) (stop func()) {
 	var all sync.WaitGroup
@@ -98,6 +103,9 @@ func (l *load) offer(rate int, next func() (history.Kind, uint64)) (stop func())
 							l.answered.Add(1)
 						}
 					})
+					if n/lanes%laneBatch == laneBatch-1 {
+						runtime.Gosched()
+					}
 				}
 			}
 		})
