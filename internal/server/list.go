@@ -99,7 +99,7 @@ func (s *Server) scan(ctx context.Context, prefix string, from position, width, 
 			for last := min(end, shard+firstScans); shard < last; shard++ {
 				reply := make(chan node.Reply, 1)
 				scans = append(scans, shardScan{shard, reply})
-				s.node.Scan(quorum.Shard(shard), req, func(r node.Reply) {
+				s.node.DoInShard(quorum.Shard(shard), req, func(r node.Reply) {
 					api.ChargeScan(ctx, r.Cost)
 					reply <- r
 				})

@@ -29,7 +29,7 @@ func (s *Server) Index(prefix, after string, known []api.Hint, timeout time.Dura
 // Follow implements api.Places.
 func (s *Server) Follow(prefix string, cursor api.Cursor, timeout time.Duration, done func(api.Hints)) {
 	req := node.Request{Op: node.Follow, Name: prefix, Cursor: feed.Cursor(cursor), Timeout: timeout}
-	s.askPlace(prefix, done, func(shard quorum.Shard, reply func(node.Reply)) { s.node.Follow(shard, req, reply) })
+	s.askPlace(prefix, done, func(shard quorum.Shard, reply func(node.Reply)) { s.node.DoInShard(shard, req, reply) })
 }
 
 // askPlace runs ask on the prefix's shard.

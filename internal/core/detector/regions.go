@@ -20,11 +20,9 @@ type darkRegion struct {
 	since, until time.Duration // first and last seen dark
 }
 
-const (
-	// A region is left alone for holdFactor times as long as it was dark, since
-	// retransmissions and redials back off in proportion, and for timing.Partition at most.
-	holdFactor = 4
-)
+// A region is left alone for holdFactor times as long as it was dark, since
+// retransmissions and redials back off in proportion, and for timing.Partition at most.
+const holdFactor = 4
 
 func (r darkRegion) held(now time.Duration) bool {
 	return now-r.until <= min(holdFactor*(r.until-r.since), timing.Partition)

@@ -149,5 +149,5 @@ func (a *admitter) load() health.Load {
 // Overloaded reports whether requests have lately had to queue at this server, for whatever reason.
 func (n *Node) Overloaded() bool {
 	at := n.admitter.queuedAt
-	return at != 0 && n.env.Now()-at < timing.Recent
+	return at != 0 && n.Now()-at < timing.Recent
 }

@@ -12,8 +12,6 @@ import (
 // this they would count it in status, drains, restarts and recoveries. No quorum depends on it.
 type amnesia struct {
 	*env
-	members    *membership
-	shards     *shardTable
 	over       bool // in every shard; it can begin only at a start
 	announceAt time.Duration
 }

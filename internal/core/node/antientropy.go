@@ -24,12 +24,8 @@ const (
 // copies are also compared in a slow rotation, to find background messages that were lost.
 type antiEntropy struct {
 	*env
-	ticker       *ticker
-	shards       *shardTable
-	members      *membership
-	maxComparing int
-	gcThreshold  int // tombstones in a shard that are worth collecting
-	gcAge        time.Duration
+	gcThreshold int // tombstones in a shard that are worth collecting
+	gcAge       time.Duration
 
 	queue                []*shard // each at most once
 	comparing            int
@@ -79,7 +75,7 @@ func (a *antiEntropy) rotate() {
 		run := 0
 		for range a.shards.all {
 			s := a.shards.all[a.rotateNext]
-			if run == a.maxComparing || run > 0 && !s.Serves() {
+			if run == a.limits.Comparisons || run > 0 && !s.Serves() {
 				break
 			}
 			if s.Serves() {
@@ -106,7 +102,7 @@ func (a *antiEntropy) collectFloods() {
 }
 
 func (a *antiEntropy) startComparisons() {
-	for len(a.queue) > 0 && a.comparing < a.maxComparing {
+	for len(a.queue) > 0 && a.comparing < a.limits.Comparisons {
 		s := a.queue[0]
 		a.queue, s.lag.queued = a.queue[1:], false
 		a.comparing++

@@ -14,9 +14,7 @@ import (
 // copies the shard. As a member that was voted out, it takes the seat back.
 type backfill struct {
 	*env
-	members *membership
-	shards  *shardTable
-	mover   *mover
+	mover *mover
 
 	live        bool
 	liveAt      time.Duration
@@ -111,11 +109,6 @@ func (b *backfill) leftToPlan(s *shard, waited time.Duration) bool {
 	return waited < wait && s.hasFourCopies() && !s.finishesDrain()
 }
 
-func (b *backfill) leaving(id quorum.ServerID) bool {
-	out := b.members.servers[id]
-	return out != nil && out.State() == placement.Leaving
-}
-
 // hasFourCopies reports whether so many members are complete that there is no hurry for another.
 func (s *shard) hasFourCopies() bool {
 	config := s.View().Current
@@ -126,7 +119,7 @@ func (s *shard) hasFourCopies() bool {
 // finishesDrain reports whether this server's backfill of a fifth copy is the rest of a drain.
 // The other four copies leave no hurry, but the leaver can't exit until the backfill has ended.
 func (s *shard) finishesDrain() bool {
-	return s.node.backfill.leaving(s.StandsInFor()) && s.hasFourCopies()
+	return s.node.members.state(s.StandsInFor()) == placement.Leaving && s.hasFourCopies()
 }
 
 // hasSuspect reports whether some member of the shard is not answering.
@@ -161,7 +154,7 @@ func (b *backfill) occupy(slots *int) (free func()) {
 // leaver is the member that this stand-in replaced, if that is still draining nearby.
 func (b *backfill) leaver(s *shard) quorum.ServerID {
 	id := s.StandsInFor()
-	if b.leaving(id) && b.members.servers[id].region == b.region && !s.Peer(id).Suspect {
+	if b.members.state(id) == placement.Leaving && b.members.servers[id].region == b.region && !s.Peer(id).Suspect {
 		return id
 	}
 	return 0

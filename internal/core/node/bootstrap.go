@@ -20,17 +20,13 @@ var (
 
 // bootstrap creates a cluster, by single-decree Paxos on the cluster config. There
 // is no membership yet to take a majority of, so the proposer's quorum is every
-// server that it can see.
+// server that it can see. The acceptor's state is shardTable.config.
 //
 // Invariant: two Inits that see any server in common start the same cluster. An
 // Init that fails can therefore be run again, at any server.
 type bootstrap struct {
 	*env
-	members *membership
-	config  *ClusterConfig // the acceptor's state, which is kept on the disk
-	self    interface {
-		receiveBootstrap(from quorum.ServerID, m *Bootstrap)
-	}
+	self     *Node     // takes its messages to itself
 	proposal *proposal // nil unless an Init is under way here
 }
 
@@ -45,11 +41,8 @@ type proposal struct {
 // Init creates a cluster on the servers that are waiting. If one of them has
 // accepted the config of an earlier Init, it starts that cluster instead.
 func (n *Node) Init(replicas, shards int, timeout time.Duration, done func(error)) {
-	defer n.env.finishEvent()
-	n.bootstrap.propose(replicas, shards, timeout, done)
-}
-
-func (b *bootstrap) propose(replicas, shards int, timeout time.Duration, done func(error)) {
+	defer n.finishEvent()
+	b := n.bootstrap
 	config, err := b.draft(replicas, shards)
 	if err != nil {
 		done(err)
@@ -66,7 +59,7 @@ func (b *bootstrap) propose(replicas, shards int, timeout time.Duration, done fu
 
 func (b *bootstrap) draft(replicas, shards int) (ClusterConfig, error) {
 	switch {
-	case b.config.Started || slices.ContainsFunc(b.members.running, func(m Member) bool { return m.Cluster != 0 }):
+	case b.shards.config.Started || slices.ContainsFunc(b.members.running, func(m Member) bool { return m.Cluster != 0 }):
 		return ClusterConfig{}, ErrInitialised
 	case b.proposal != nil:
 		return ClusterConfig{}, fmt.Errorf("%w: another init is under way", ErrCannotBootstrap)
@@ -93,7 +86,7 @@ func (b *bootstrap) draft(replicas, shards int) (ClusterConfig, error) {
 }
 
 func (b *bootstrap) prepare(p *proposal, c ClusterConfig) {
-	p.Proposer = p.Next(b.boot, b.config.Promised, c)
+	p.Proposer = p.Next(b.boot, b.shards.config.Promised, c)
 	b.askSilent(p)
 }
 
@@ -151,14 +144,14 @@ func (b *bootstrap) retryLater(p *proposal) {
 // proposed config if there is one. Its answer is its whole state, once that is durable.
 func (b *bootstrap) vote(proposer quorum.ServerID, ballot paxos.Ballot, proposed *ClusterConfig) {
 	accept := proposed != nil && !proposed.Started
-	if acceptor := b.config.Acceptor; !b.config.Started && acceptor.Vote(ballot, accept) {
+	if acceptor := b.shards.config.Acceptor; !b.shards.config.Started && acceptor.Vote(ballot, accept) {
 		if accept {
-			*b.config = *proposed
+			b.shards.config = *proposed
 		}
-		b.config.Acceptor = acceptor
-		b.wrote(b.host.SaveClusterConfig(*b.config))
+		b.shards.config.Acceptor = acceptor
+		b.wrote(b.host.SaveClusterConfig(b.shards.config))
 	}
-	held := *b.config
+	held := b.shards.config
 	b.AfterSync(func() { b.send(proposer, &Bootstrap{ClusterConfig: &held}) })
 }
 

@@ -74,7 +74,7 @@ func (n *Node) startCluster(c ClusterConfig, views []ShardView) {
 	if n.shards.started() {
 		return
 	}
-	id := n.env.id
+	id := n.id
 	if n.shards.config.ID == 0 && slices.Contains(c.Founders, id) && !slices.Contains(c.Absent, id) {
 		// This server accepted the config, yet its disk has no record of that.
 		n.host.Reached(0, reconfig.Forgot)
@@ -91,7 +91,7 @@ func (n *Node) startCluster(c ClusterConfig, views []ShardView) {
 	}
 	c.Acceptor = paxos.Acceptor{}
 	n.shards.config = c
-	n.env.wrote(n.host.SaveClusterConfig(c)) // last, so that a config on the disk implies its records
+	n.wrote(n.host.SaveClusterConfig(c)) // last, so that a config on the disk implies its records
 	n.openShards(records, nil)
 	n.directory.learnQuietly(views)
 	n.diskCheck.wakeShards()
@@ -106,17 +106,17 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 		if record.View.Epoch() == 0 { // every shard has had a record since startCluster, so the disk has lost it
 			record = reconfig.Amnesia(quorum.View{Current: quorum.Config{Number: 1, Members: n.shards.config.Layout[i]}})
 		}
-		s.Shard = reconfig.NewShard(n.env.id, s, record)
+		s.Shard = reconfig.NewShard(n.id, s, record)
 		if s.Copy() != nil && logs != nil {
 			s.Copy().Log.Restore(logs.Records[s.id], logs.Forgotten)
 		} else if s.Copy() != nil && n.diskCheck.restarted {
 			// A server that stopped before it had saved a bound has only the clock to go by.
 			s.Copy().Log.ForgotUntil(cmp.Or(n.timeBound.atStart, n.host.Time()))
 		}
-		s.rescue = rescue.NewShard(s.id, n.env.id, s, s.Shard)
+		s.rescue = rescue.NewShard(s.id, n.id, s, s.Shard)
 		s.rescue.SetAside(n.setAside[s.id], n.Cluster())
 		n.shards.all[i], n.shards.rescue, n.shards.views = s, append(n.shards.rescue, s.rescue), append(n.shards.views, s.View())
 	}
-	n.handoff = &rescue.Handoff{Self: n.env.id, Region: n.env.region, Fleet: n.members, Shards: n.shards.rescue}
+	n.handoff = &rescue.Handoff{Self: n.id, Region: n.region, Fleet: n.members, Shards: n.shards.rescue}
 	n.mover.replanSoon()
 }

@@ -15,7 +15,6 @@ import (
 type coordinator struct {
 	*env
 	admitter  *admitter // for other servers' requests; the router has admitted its own
-	members   *membership
 	timeBound *timeBound
 	expirer   *expirer
 	router    *router
@@ -68,7 +67,7 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, to reques
 		}
 		to.receiveReply(Reply{ID: id, Result: res})
 	}
-	if !s.Serves() || s.Copy().Withholds(req.Name) {
+	if !s.Serves() || replica.Withholds(req.Name) {
 		done(register.Result{Status: register.Moved})
 		return
 	}
@@ -88,12 +87,12 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, to reques
 		c.await(s, name, req.Known, deadline, done)
 	case Write:
 		if c.timeBound.covers(req.Attempt.Until) {
-			s.Copy().Write(req.Name, req.Value, req.Attempt, deadline, done)
+			replica.Write(req.Name, req.Value, req.Attempt, deadline, done)
 		} else if kept := req.clone(); !c.timeBound.later(func() { c.run(s, kept, began, to) }) {
 			done(register.Result{Status: register.Unavailable})
 		}
 	case Update:
-		s.Copy().Updates.Update(req.Name, req.Update, deadline, func(res update.Result) {
+		replica.Updates.Update(req.Name, req.Update, deadline, func(res update.Result) {
 			to.receiveReply(Reply{ID: id, Result: res.Result, Verdict: res.Verdict})
 		})
 	case Scan:
@@ -101,13 +100,13 @@ func (c *coordinator) run(s *shard, req *Request, began time.Duration, to reques
 		listing.req.Limit = min(max(req.Limit, 1), MaxScan)
 		listing.takePage(false)
 	case Follow:
-		s.Copy().Feed.Follow(req.Name, req.Cursor, deadline, func(c feed.Changes) {
+		replica.Feed.Follow(req.Name, req.Cursor, deadline, func(c feed.Changes) {
 			to.receiveReply(Reply{ID: id, Entries: c.Entries, Cursor: c.Cursor, Reset: c.Reset})
 		})
 	case Index:
 		c.answerIndex(s, req, to.receiveReply)
 	case Peek:
-		e := s.Copy().Entry(req.Name)
+		e := replica.Entry(req.Name)
 		v := register.Version{Tag: e.Tag, Value: register.Value{Deleted: e.Deleted}}
 		to.receiveReply(Reply{ID: id, Result: register.Result{Version: v}, Size: e.Size})
 	default:

@@ -28,9 +28,7 @@ const (
 // work that out from the views and the gossip, and each assumes that the other's notice is its own.
 type deadlines struct {
 	*env
-	members *membership
-	shards  *shardTable
-	notice  time.Duration
+	notice time.Duration
 
 	adjustedAt time.Duration
 	shardBytes int // the mean of the complete copies here. Shards are hash ranges, so others are alike
@@ -65,9 +63,9 @@ func (d *deadlines) adjust(moves ...[]intent) {
 	if d.background.Active() {
 		d.measureShards()
 		for _, s := range d.shards.all {
-			if left, ok := d.timeLeft(s); ok && s.Complete() {
+			if left := d.timeLeft(s); left != never && s.Complete() {
 				need(background.Urgent, int(s.Copy().Bytes()), left)
-			} else if ok {
+			} else if left != never {
 				need(background.Urgent, max(d.shardBytes-int(s.Copy().Bytes()), d.shardBytes/8), left)
 			}
 		}
@@ -99,28 +97,24 @@ func (d *deadlines) measureShards() {
 	}
 }
 
-// timeLeft is how soon a copy that is here must be sent, or completed. It reports false if there is no deadline.
-func (d *deadlines) timeLeft(s *shard) (left time.Duration, ok bool) {
+// timeLeft is how soon a copy that is here must be sent, or completed.
+func (d *deadlines) timeLeft(s *shard) time.Duration {
+	left := never
 	if !s.Serves() && !s.VotedOut() {
-		return 0, false
-	}
-	within := func(t time.Duration) {
-		if !ok || t < left {
-			left, ok = t, true
-		}
+		return left
 	}
 	if s.Leaving() {
-		within(d.drainTimeLeft(d.members.notLiveFor(d.id)))
+		left = d.drainTimeLeft(d.members.notLiveFor(d.id))
 	}
 	if s.shortSince != 0 {
-		within(d.backfillTimeLeft(s))
+		left = min(left, d.backfillTimeLeft(s))
 	}
 	for _, id := range s.View().Current.Members {
 		if d.members.server(id).State() == placement.Absent {
-			within(timing.Rereplicate - d.members.notLiveFor(id))
+			left = min(left, timing.Rereplicate-d.members.notLiveFor(id))
 		}
 	}
-	return left, ok
+	return left
 }
 
 // backfillTimeLeft is for a shard that has a stand-in.
@@ -148,11 +142,11 @@ func (d *deadlines) drainTimeLeft(age time.Duration) time.Duration {
 
 // Background runs f when a slice of routine work that the host does by itself has its turn.
 func (n *Node) Background(bytes int, f func()) {
-	defer n.env.finishEvent()
-	n.env.background.Submit(background.Routine, func() background.Work { f(); return background.Work{Bytes: bytes} })
+	defer n.finishEvent()
+	n.background.Submit(background.Routine, func() background.Work { f(); return background.Work{Bytes: bytes} })
 }
 
 // BackgroundStats describes each class of background work.
 func (n *Node) BackgroundStats() [background.Classes]background.Stats {
-	return n.env.background.Stats()
+	return n.background.Stats()
 }

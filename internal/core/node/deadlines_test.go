@@ -51,7 +51,7 @@ func TestABackfillHasTheDeadlineOfItsCause(t *testing.T) {
 
 // drainTakes copies 1.5 GB at just the rate that the deadline needs, of which it achieves a share.
 func drainTakes(notice time.Duration, neighbours int, achieved float64) (took time.Duration, peak float64) {
-	d := &deadlines{notice: notice, members: &membership{neighbours: neighbours}}
+	d := &deadlines{notice: notice, env: &env{members: &membership{neighbours: neighbours}}}
 	for left := float64(1500 << 20); left > 0; took += timing.Adjust {
 		rate := max(left/max(d.drainTimeLeft(took), timing.Overdue).Seconds(), background.DefaultLimits.Least)
 		left, peak = left-achieved*rate*timing.Adjust.Seconds(), max(peak, rate)

@@ -26,8 +26,6 @@ const (
 // their directories, to find what the rumours missed.
 type directory struct {
 	*env
-	members *membership
-	shards  *shardTable
 
 	rumours    []quorum.Shard // whose views have changed since the last tick
 	sum        uint64         // see checksum; zero if it must be worked out again
@@ -97,7 +95,7 @@ func (d *directory) send(to quorum.ServerID, g *Gossip) {
 // one. Only if those are too few does it take any server with an open link, since
 // gossip keeps a link from ever closing.
 func (d *directory) gossipPeers() []quorum.ServerID {
-	peers := d.shards.members()
+	peers := d.shards.members(anyShard)
 	if len(peers) > 0 && len(peers) <= leastGossipPeers {
 		d.addFingers(&peers)
 	}

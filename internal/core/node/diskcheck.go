@@ -30,8 +30,6 @@ import (
 // configuration that a recovery has overruled.
 type diskCheck struct {
 	*env
-	shards      *shardTable
-	members     *membership
 	directory   *directory
 	antiEntropy *antiEntropy
 
@@ -58,10 +56,9 @@ type peerCheck struct {
 	searching, searched bool // at its last known address, as gossip didn't list it
 }
 
-func newDiskCheck(e *env, cfg Config, shards *shardTable, dir *directory, ae *antiEntropy) *diskCheck {
+func newDiskCheck(e *env, cfg Config, dir *directory, ae *antiEntropy) *diskCheck {
 	c := &diskCheck{
-		env: e, shards: shards, members: dir.members, directory: dir, antiEntropy: ae,
-		ledger: rollback.Ledger{}, restarted: cfg.Restarted,
+		env: e, directory: dir, antiEntropy: ae, ledger: rollback.Ledger{}, restarted: cfg.Restarted,
 		peers: map[quorum.ServerID]*peerCheck{cfg.ID: {checked: true, caughtUp: true}},
 	}
 	maps.Copy(c.ledger, cfg.Ledger)
@@ -109,7 +106,8 @@ func (c *diskCheck) wakeShards() {
 	}
 	var silent quorum.Set
 	if c.restarted {
-		silent = c.silentMembers()
+		silent = c.shards.members(func(s *shard) bool { return s.Muted() && !s.Orphaned() })
+		silent = slices.DeleteFunc(silent, c.answered)
 		for _, id := range silent {
 			c.contact(id)
 		}
@@ -143,29 +141,14 @@ func (c *diskCheck) cleared(view quorum.View) bool {
 	return view.Quorum(checked) && !slices.ContainsFunc(view.Members(), c.mayObject)
 }
 
-func (c *diskCheck) silent(id quorum.ServerID) bool {
-	p := c.peer(id)
-	return !p.checked || !p.caughtUp
+func (c *diskCheck) answered(id quorum.ServerID) bool {
+	return c.peer(id).checked && c.peer(id).caughtUp
 }
 
 // mayObject reports whether a member has yet to answer, and is worth waiting for.
 func (c *diskCheck) mayObject(id quorum.ServerID) bool {
 	unreachable := c.members.Gone(id) && c.peer(id).searched
-	return c.silent(id) && !unreachable && c.Now()-c.firstAt < timing.SlowPeer
-}
-
-// silentMembers lists the members of the muted copies' shards that have yet to answer.
-func (c *diskCheck) silentMembers() (silent quorum.Set) {
-	for _, s := range c.shards.all {
-		if s.Muted() && s.Copy() != nil && !s.Orphaned() {
-			for _, id := range s.View().Members() {
-				if c.silent(id) {
-					silent.Add(id)
-				}
-			}
-		}
-	}
-	return silent
+	return !c.answered(id) && !unreachable && c.Now()-c.firstAt < timing.SlowPeer
 }
 
 // contact takes the next step towards an answer from a silent member.
@@ -207,6 +190,6 @@ func (n *Node) NoteProgress(id quorum.ServerID, boot, progress uint64) bool {
 
 // DiskCheckedBy says that a peer has admitted this server.
 func (n *Node) DiskCheckedBy(peer quorum.ServerID) {
-	defer n.env.finishEvent()
+	defer n.finishEvent()
 	n.diskCheck.passed(peer)
 }

@@ -7,7 +7,7 @@
 // package decides where and when to run them. Node only wires these parts
 // together, and each part owns its state:
 //
-//	env          what every part shares: the server's identity, the host and randomness
+//	env          what every part shares: identity, host, randomness, ticker, membership and shardTable
 //	scheduler    timers, and callbacks that wait for an fsync
 //	ticker       when the periodic work runs
 //	jumpDetector notices jumps of the cluster clock, which must not count as time that has passed
@@ -17,7 +17,6 @@
 //	router       sends a client's operation to a member of its shard, and hedges or retries it
 //	retrier      one write's attempts, kept in order so that the write takes effect once
 //	admitter     backpressure on clients and on other servers' routers
-//	queueing     another server's report that it is behind, by which the router avoids it
 //	coordinator  runs an operation on this server's copy
 //	indexing     merges a quorum's names and tags under a prefix, for a watch of a place
 //	directory    gossips every shard's newest view to every server
@@ -45,5 +44,4 @@
 //   - A view that arrives with a message is adopted before the message is handled.
 //   - After a restart, a copy votes only once diskCheck has woken its shard.
 //   - A write has one current attempt, and each attempt's Until is above the last's.
-//   - Any other operation that isn't repeatable is pending at one coordinator at most.
 package node

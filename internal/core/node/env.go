@@ -12,7 +12,7 @@ import (
 )
 
 // env is what every part of a node shares: the server's identity, the world
-// outside, and the node's sources of time and randomness.
+// outside, the node's sources of time and randomness, and what it knows of servers and shards.
 type env struct {
 	*scheduler
 	host   Host
@@ -30,6 +30,9 @@ type env struct {
 	}
 
 	background *background.Scheduler
+	ticker     *ticker
+	members    *membership
+	shards     *shardTable
 }
 
 func newEnv(cfg Config, host Host) *env {
@@ -37,7 +40,8 @@ func newEnv(cfg Config, host Host) *env {
 		scheduler: &scheduler{clock: host}, host: host, id: cfg.ID, region: cfg.Region, boot: cfg.Boot,
 		rand: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))), limits: cmp.Or(cfg.Limits, &limits.Default),
 	}
-	e.background = background.New(e.scheduler, cfg.Background)
+	e.background, e.ticker = background.New(e.scheduler, cfg.Background), &ticker{scheduler: e.scheduler}
+	e.members, e.shards = &membership{env: e, servers: map[quorum.ServerID]*server{}}, &shardTable{config: cfg.ClusterConfig}
 	return e
 }
 

@@ -38,8 +38,6 @@ const (
 // expirer has this server's voting copies delete the objects whose time to live is over.
 type expirer struct {
 	*env
-	ticker  *ticker
-	shards  *shardTable
 	polling bool
 	waiting bool // a slice is waiting for its turn
 	behind  bool // the last slice left some that are due

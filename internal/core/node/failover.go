@@ -27,8 +27,6 @@ const (
 type failover struct {
 	*env
 	heartbeats *heartbeats
-	members    *membership
-	shards     *shardTable
 
 	resignAt time.Duration // zero unless this server is going to be killed
 	killAt   time.Duration
@@ -58,7 +56,7 @@ func (f *failover) review() (busy bool) {
 	if len(outs) == 0 {
 		return false
 	}
-	ranker := &placement.StandInRanker{Cluster: f.members.cluster(f.shards)}
+	ranker := &placement.StandInRanker{Cluster: f.members.cluster()}
 	for _, s := range f.shards.all {
 		if s.Serves() {
 			f.replaceOne(ranker, s, outs)

@@ -30,7 +30,7 @@ func (h Health) Settled() bool { return h.Replicas > 0 && h.Moving+len(h.Degrade
 
 // Health surveys the cluster.
 func (n *Node) Health() Health {
-	c := n.members.cluster(n.shards)
+	c := n.members.cluster()
 	h := Health{Servers: slices.Clone(c.Servers), Load: map[quorum.ServerID]int{}, Forgotten: map[quorum.ServerID]int{}}
 	if !n.shards.started() {
 		return h
@@ -45,22 +45,21 @@ func (n *Node) Health() Health {
 	}
 	sameRegion := func(a, b quorum.ServerID) bool { return n.members.Region(a) == n.members.Region(b) }
 	due := map[quorum.Shard]bool{}
-	h.Moves = placement.Plan(c)
-	h.Moves = slices.DeleteFunc(h.Moves, func(m placement.Move) bool {
+	h.Moves = slices.DeleteFunc(placement.Plan(c), func(m placement.Move) bool {
 		return m.Reason == placement.Balance && len(c.Views[m.Shard].Current.StandIns) > 0 // see mover.plan
 	})
 	for _, m := range h.Moves {
 		due[m.Shard] = !m.Narrowing
 	}
 	for _, s := range n.shards.all {
-		up := func(id quorum.ServerID) bool { return n.members.servers[id].State().Up() && !s.rescue.ForgottenBy(id) }
+		up := func(id quorum.ServerID) bool { return n.members.Up(id) && !s.rescue.ForgottenBy(id) }
 		voting := func(id quorum.ServerID) bool { return up(id) && !n.members.servers[id].silent }
 		view, moving, copies := s.View(), due[s.id] || s.View().Joint(), 0
 		for _, id := range view.Members() {
 			if h.Load[id]++; s.rescue.ForgottenBy(id) {
 				h.Forgotten[id]++
 			}
-			moving = moving || n.members.servers[id].State() == placement.Leaving
+			moving = moving || n.members.state(id) == placement.Leaving
 			if voting(id) && view.Current.Has(id) && !view.Current.IsStandIn(id) {
 				copies++
 			}
@@ -109,9 +108,10 @@ func (n *Node) handover(s quorum.Shard, v quorum.View) placement.Move {
 			m.Out = id
 		}
 	}
-	if out := n.members.servers[m.Out]; m.Out != 0 && out.State() == placement.Live {
+	switch n.members.state(m.Out) {
+	case placement.Live:
 		m.Reason = placement.Balance
-	} else if m.Out != 0 && out.State() == placement.Leaving {
+	case placement.Leaving:
 		m.Reason = placement.Drain
 	}
 	return m

@@ -10,18 +10,14 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
-const (
-	// regionProbes is how many servers are asked for proof that their region is reachable.
-	regionProbes = 4
-)
+// regionProbes is how many servers are asked for proof that their region is reachable.
+const regionProbes = 4
 
 // heartbeats runs package detector: it keeps the list of peers that share a shard
 // with this server, and exchanges heartbeats and probes with them.
 type heartbeats struct {
 	*env
 	*detector.Detector
-	members  *membership
-	shards   *shardTable
 	backfill *backfill
 	admitter *admitter
 
@@ -43,7 +39,7 @@ func (h *heartbeats) update() {
 	h.updatedAt = now
 	if h.outdated {
 		h.outdated = false
-		h.Watch(h.fellowMembers(), now)
+		h.Watch(h.shards.members(func(s *shard) bool { return s.View().Has(h.id) }).Without(h.id), now)
 	}
 	for _, id := range h.Watched() {
 		if h.excused(id) {
@@ -63,21 +59,6 @@ func (h *heartbeats) update() {
 		// A peer with an older view may not know that it owes this server heartbeats.
 		h.send(id, h.Silence(id, now) > h.Timeout()/3)
 	}
-}
-
-func (h *heartbeats) fellowMembers() []quorum.ServerID {
-	var ids quorum.Set
-	for _, s := range h.shards.all {
-		if s.Copy() == nil || !s.View().Has(h.id) {
-			continue
-		}
-		for _, id := range s.View().Members() {
-			if id != h.id {
-				ids.Add(id)
-			}
-		}
-	}
-	return ids
 }
 
 // excused reports whether a peer has a good reason to send nothing.

@@ -41,17 +41,12 @@ type indexAttempt struct {
 // Index lists, by name, the first page of the objects and tombstones that a quorum has under prefix and beyond
 // after. If the reply has More set, the next page is beyond its last entry. known is an earlier result, or nil.
 func (n *Node) Index(shard quorum.Shard, prefix, after string, known []register.Entry, timeout time.Duration, done func(Reply)) {
-	defer n.env.finishEvent()
+	defer n.finishEvent()
 	if int(shard) >= n.Shards() {
 		done(status(register.Unavailable))
 		return
 	}
 	n.router.index(n.shards.all[shard], Request{Name: prefix, After: after, Limit: math.MaxInt32, Timeout: timeout}, known, done)
-}
-
-// Follow is Do for a Follow of one shard.
-func (n *Node) Follow(shard quorum.Shard, req Request, done func(Reply)) {
-	n.begin(shard, 0, req, done)
 }
 
 func (r *router) index(s *shard, req Request, known []register.Entry, done func(Reply)) {

@@ -105,10 +105,16 @@ func (m *membership) Gone(id quorum.ServerID) bool {
 // hasQuorum reports whether gossip takes a quorum of the shard to be up, and able to vote.
 func (m *membership) hasQuorum(s *shard) bool { return s.rescue.HasQuorum(m.Up) }
 
-// Up implements rescue.Fleet, as do the next three.
-func (m *membership) Up(id quorum.ServerID) bool {
-	return m.servers[id] != nil && m.servers[id].State().Up()
+// state is what gossip last said of a server.
+func (m *membership) state(id quorum.ServerID) placement.State {
+	if s := m.servers[id]; s != nil {
+		return s.State()
+	}
+	return placement.Absent
 }
+
+// Up implements rescue.Fleet, as do the next three.
+func (m *membership) Up(id quorum.ServerID) bool { return m.state(id).Up() }
 
 func (m *membership) Region(id quorum.ServerID) string { return m.server(id).region }
 
@@ -157,8 +163,8 @@ func (m *membership) peer(id quorum.ServerID) health.Peer {
 
 // cluster gathers the input of a placement plan: the views, and every server that
 // is running or that a view names. It also forgets the servers that are long gone.
-func (m *membership) cluster(shards *shardTable) placement.Cluster {
-	c := placement.Cluster{Replicas: shards.config.Copies(), Regions: shards.config.Regions, Views: shards.views}
+func (m *membership) cluster() placement.Cluster {
+	c := placement.Cluster{Replicas: m.shards.config.Copies(), Regions: m.shards.config.Regions, Views: m.shards.views}
 	named := map[quorum.ServerID]bool{}
 	var last []quorum.ServerID
 	for _, v := range c.Views {

@@ -36,16 +36,8 @@ const (
 	Index  // one copy's names and tags under that prefix (index.go)
 )
 
-// repeatable reports whether it is safe to run op at two coordinators. An operation
-// is not repeatable unless it is listed here.
-func (op Op) repeatable() bool {
-	return op == Read || op == Await || op == Scan || op == Peek || op == Update || op == Follow || op == Index
-}
-
-// mutates reports whether op may change an object. An operation does unless it is listed here.
-func (op Op) mutates() bool {
-	return op != Read && op != Await && op != Scan && op != Peek && op != Follow && op != Index
-}
+// mutates reports whether op may change an object.
+func (op Op) mutates() bool { return op == Write || op == Update }
 
 // timed reports whether the latency of op says something of its coordinator's health.
 func (op Op) timed() bool { return op == Read || op == Write }

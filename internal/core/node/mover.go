@@ -12,10 +12,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
-const (
-	// maxRemovals bounds the shards for which this server is proposing one member fewer.
-	maxRemovals = 16
-)
+// maxRemovals bounds the shards for which this server is proposing one member fewer.
+const maxRemovals = 16
 
 // mover carries out the moves of the placement plan that end at this server. The
 // newcomer drives a move, because it knows best how fast it can take data in.
@@ -24,11 +22,8 @@ const (
 // failover has found no stand-in, and how shards are drained and balanced.
 type mover struct {
 	*env
-	ticker    *ticker
-	deadlines *deadlines
-	members   *membership
-	shards    *shardTable
-	regions   interface{ seemsCutOff(region string) bool }
+	deadlines  *deadlines
+	heartbeats *heartbeats
 
 	outdated  bool // views or servers have changed since the last plan
 	plannedAt time.Duration
@@ -62,7 +57,7 @@ func (m *mover) plan(votedOut bool) {
 	if !m.outdated && !m.unsettled || now-m.plannedAt < timing.Adjust {
 		return
 	}
-	c := m.members.cluster(m.shards)
+	c := m.members.cluster()
 	m.outdated, m.plannedAt = false, now
 	m.unsettled = slices.ContainsFunc(c.Servers, func(s placement.Server) bool {
 		return s.State != placement.Live || s.For < timing.Active || s.CrashLoop > 0
@@ -100,7 +95,7 @@ func (m *mover) suspectsPartition(move placement.Move) bool {
 	if m.shards.all[move.Shard].Warming() {
 		return false // one late probe must not undo a copy that is under way
 	}
-	return out != nil && out.State() == placement.Absent && m.members.notLiveFor(move.Out) < timing.Partition && m.regions.seemsCutOff(out.region)
+	return out != nil && out.State() == placement.Absent && m.members.notLiveFor(move.Out) < timing.Partition && m.heartbeats.seemsCutOff(out.region)
 }
 
 // sortMoves puts the most urgent first. The plan has already ranked the re-replications.
@@ -117,13 +112,12 @@ func sortMoves(moves []intent, seed uint64) {
 	// so seldom race for the same one.
 	shuffled := func(m intent) uint64 { return quorum.Mix(seed^uint64(m.Shard)) >> 33 }
 	slices.SortStableFunc(moves, func(a, b intent) int {
-		if a.Doomed != b.Doomed {
-			if a.Doomed {
-				return -1
-			}
+		switch {
+		case a.Doomed && !b.Doomed:
+			return -1
+		case b.Doomed && !a.Doomed:
 			return 1
-		}
-		if a.Reason != b.Reason || a.Reason == placement.Rereplicate {
+		case a.Reason != b.Reason || a.Reason == placement.Rereplicate:
 			return cmp.Compare(a.Reason, b.Reason)
 		}
 		return cmp.Or(cmp.Compare(left[a.Out], left[b.Out]), cmp.Compare(shuffled(a), shuffled(b)))

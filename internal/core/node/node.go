@@ -16,15 +16,11 @@ import (
 
 // Node passes each event to the parts that it concerns. It is not safe for concurrent use.
 type Node struct {
-	host Host
-	env  *env
+	*env
 
 	leaving, restarting bool
-	hedges              register.HedgeBudget // likewise
+	hedges              register.HedgeBudget // shared by all the copies
 
-	ticker      *ticker
-	shards      *shardTable
-	members     *membership
 	directory   *directory
 	antiEntropy *antiEntropy
 	diskCheck   *diskCheck
@@ -52,29 +48,27 @@ type Node struct {
 // disk to Restore, and calls Start.
 func New(cfg Config, host Host) *Node {
 	e := newEnv(cfg, host)
-	n := &Node{host: host, setAside: cfg.SetAside, env: e}
-	n.ticker = &ticker{scheduler: e.scheduler, work: n}
-	n.shards = &shardTable{config: cfg.ClusterConfig}
-	n.members = &membership{env: e, servers: map[quorum.ServerID]*server{}}
-	n.directory = &directory{env: e, members: n.members, shards: n.shards}
-	n.antiEntropy = &antiEntropy{env: e, members: n.members, ticker: n.ticker, shards: n.shards, maxComparing: e.limits.Comparisons, gcThreshold: max(cfg.GCThreshold, 1), gcAge: cfg.GCAge}
-	n.diskCheck = newDiskCheck(e, cfg, n.shards, n.directory, n.antiEntropy)
+	n := &Node{env: e, setAside: cfg.SetAside}
+	n.ticker.work = n
+	n.directory = &directory{env: e}
+	n.antiEntropy = &antiEntropy{env: e, gcThreshold: max(cfg.GCThreshold, 1), gcAge: cfg.GCAge}
+	n.diskCheck = newDiskCheck(e, cfg, n.directory, n.antiEntropy)
 	n.members.ledger = n.diskCheck.ledger
-	n.amnesia = &amnesia{env: e, members: n.members, shards: n.shards}
+	n.amnesia = &amnesia{env: e}
 	n.timeBound = &timeBound{env: e, atStart: cfg.TimeBound, written: cfg.TimeBound, synced: cfg.TimeBound}
 	n.clock = &jumpDetector{env: e}
-	n.bootstrap = &bootstrap{env: e, members: n.members, config: &n.shards.config, self: n}
-	n.deadlines = &deadlines{env: e, members: n.members, shards: n.shards, notice: cmp.Or(cfg.Notice, timing.Notice), shardBytes: unknownShardBytes}
-	n.mover = &mover{env: e, deadlines: n.deadlines, ticker: n.ticker, members: n.members, shards: n.shards}
-	n.replication = &replication{env: e, members: n.members, shards: n.shards, mover: n.mover}
-	n.backfill = &backfill{env: e, members: n.members, shards: n.shards, mover: n.mover, pending: true}
+	n.bootstrap = &bootstrap{env: e, self: n}
+	n.deadlines = &deadlines{env: e, notice: cmp.Or(cfg.Notice, timing.Notice), shardBytes: unknownShardBytes}
+	n.mover = &mover{env: e, deadlines: n.deadlines}
+	n.replication = &replication{env: e, mover: n.mover}
+	n.backfill = &backfill{env: e, mover: n.mover, pending: true}
 	n.admitter = &admitter{env: e}
-	n.heartbeats = &heartbeats{env: e, admitter: n.admitter, Detector: detector.New(cfg.SilenceTimeout), members: n.members, shards: n.shards, backfill: n.backfill, outdated: true}
-	n.mover.regions = n.heartbeats
-	n.failover = &failover{env: e, heartbeats: n.heartbeats, members: n.members, shards: n.shards}
-	n.expirer = &expirer{env: e, ticker: n.ticker, shards: n.shards}
-	n.coordinator = &coordinator{env: e, members: n.members, admitter: n.admitter, timeBound: n.timeBound, expirer: n.expirer}
-	n.router = &router{env: e, members: n.members, coordinator: n.coordinator, admitter: n.admitter, calls: map[uint64]*call{}}
+	n.heartbeats = &heartbeats{env: e, admitter: n.admitter, Detector: detector.New(cfg.SilenceTimeout), backfill: n.backfill, outdated: true}
+	n.mover.heartbeats = n.heartbeats
+	n.failover = &failover{env: e, heartbeats: n.heartbeats}
+	n.expirer = &expirer{env: e}
+	n.coordinator = &coordinator{env: e, admitter: n.admitter, timeBound: n.timeBound, expirer: n.expirer}
+	n.router = &router{env: e, coordinator: n.coordinator, admitter: n.admitter, calls: map[uint64]*call{}}
 	n.coordinator.router = n.router
 	if cfg.ClusterConfig.Started {
 		n.openShards(cfg.Records, cfg.VoteLogs)
@@ -136,7 +130,7 @@ func (n *Node) onTick(stalled bool) (soon bool) {
 
 // reviewSeats runs the parts that deal with stand-ins, and reports whether any is busy.
 func (n *Node) reviewSeats() (busy bool) {
-	founder := !n.diskCheck.restarted && slices.Contains(n.shards.config.Founders, n.env.id)
+	founder := !n.diskCheck.restarted && slices.Contains(n.shards.config.Founders, n.id)
 	n.backfill.noteState(n.State() == placement.Live, founder, n.Behind)
 	if n.heartbeats.enabled() {
 		busy = n.failover.review()
@@ -148,31 +142,31 @@ func (n *Node) reviewSeats() (busy bool) {
 // Run runs f as an event.
 func (n *Node) Run(f func()) {
 	f()
-	n.env.finishEvent()
+	n.finishEvent()
 }
 
 // Tick runs the timers that are due, and starts some more of the requests that wait. A host
 // calls it only after it has handled the messages that are ready.
 func (n *Node) Tick() {
 	n.admitter.tick()
-	n.env.finishEvent()
-	n.env.runTimers()
+	n.finishEvent()
+	n.runTimers()
 }
 
 // NextTick is when Tick next has something to do. Any event may bring it forward.
 func (n *Node) NextTick() time.Duration {
 	if n.admitter.spent() {
-		return n.env.Now()
+		return n.Now()
 	}
-	return n.env.nextTimer()
+	return n.nextTimer()
 }
 
 // Synced says that an fsync has made every change up to seq durable.
-func (n *Node) Synced(seq uint64) { n.env.runSynced(seq) }
+func (n *Node) Synced(seq uint64) { n.runSynced(seq) }
 
 // Receive handles an envelope from a server that has been admitted. It keeps no *register.Message.
 func (n *Node) Receive(from quorum.ServerID, e Envelope) {
-	defer n.env.finishEvent()
+	defer n.finishEvent()
 	if m, ok := e.Body.(*Bootstrap); ok {
 		n.receiveBootstrap(from, m)
 		return
@@ -218,7 +212,7 @@ func (n *Node) Receive(from quorum.ServerID, e Envelope) {
 
 // SetMembers replaces the list of running servers, this one included.
 func (n *Node) SetMembers(running []Member) {
-	defer n.env.finishEvent()
+	defer n.finishEvent()
 	running = slices.SortedFunc(slices.Values(running), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 	if slices.Equal(running, n.members.running) {
 		return
@@ -240,8 +234,10 @@ func (n *Node) Do(req Request, done func(Reply)) {
 	n.begin(shard, 0, req, done)
 }
 
-// Scan is Do for a Scan of one shard.
-func (n *Node) Scan(shard quorum.Shard, req Request, done func(Reply)) { n.begin(shard, 0, req, done) }
+// DoInShard is Do for a Scan or a Follow.
+func (n *Node) DoInShard(shard quorum.Shard, req Request, done func(Reply)) {
+	n.begin(shard, 0, req, done)
+}
 
 // Peek is Do for a Peek at one server.
 func (n *Node) Peek(at quorum.ServerID, req Request, done func(Reply)) {
@@ -249,7 +245,7 @@ func (n *Node) Peek(at quorum.ServerID, req Request, done func(Reply)) {
 }
 
 func (n *Node) begin(shard quorum.Shard, only quorum.ServerID, req Request, done func(Reply)) {
-	defer n.env.finishEvent()
+	defer n.finishEvent()
 	if int(shard) >= n.Shards() {
 		done(status(register.Unavailable))
 		return
@@ -260,7 +256,7 @@ func (n *Node) begin(shard quorum.Shard, only quorum.ServerID, req Request, done
 // Drain makes the node take no more shards. Once gossip has spread that, the
 // other servers take the shards that it has.
 func (n *Node) Drain() {
-	defer n.env.finishEvent()
+	defer n.finishEvent()
 	n.leaving = true
 	n.mover.abandonUnplanned(nil)
 }

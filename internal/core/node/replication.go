@@ -42,10 +42,8 @@ func (r Replication) older(than Replication) bool {
 // waste a copy, but each shard still changes its members by its own agreement.
 type replication struct {
 	*env
-	members *membership
-	shards  *shardTable
-	mover   *mover
-	change  *replicationChange // nil unless this server is making one
+	mover  *mover
+	change *replicationChange // nil unless this server is making one
 }
 
 type replicationChange struct {
@@ -60,7 +58,7 @@ type replicationChange struct {
 // SetReplicas changes the number of copies of every shard. It calls done once the
 // change is durable. The copying comes afterwards, and Health shows its progress.
 func (n *Node) SetReplicas(replicas int, timeout time.Duration, done func(error)) {
-	defer n.env.finishEvent()
+	defer n.finishEvent()
 	r := n.replication
 	if err := r.check(replicas); err != nil {
 		done(fmt.Errorf("%w: %w", ErrReplicasRefused, err))
@@ -72,7 +70,7 @@ func (n *Node) SetReplicas(replicas int, timeout time.Duration, done func(error)
 }
 
 func (r *replication) check(replicas int) error {
-	live, up, seated := 0, quorum.Set{}, r.shards.members()
+	live, up, seated := 0, quorum.Set{}, r.shards.members(anyShard)
 	for _, m := range r.members.running {
 		// Just after a start, gossip may still say that a member of a shard is waiting.
 		if m.State == placement.Live || m.State == placement.Waiting && seated.Has(m.ID) {

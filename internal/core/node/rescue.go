@@ -12,7 +12,7 @@ import (
 // This file connects package rescue to the node.
 
 // BeginRecovery starts a census. Salvage and Recover refuse until every running server has answered it.
-func (n *Node) BeginRecovery() { n.recovery = rescue.NewRecovery(n.env.id, n.members, n.shards.rescue) }
+func (n *Node) BeginRecovery() { n.recovery = rescue.NewRecovery(n.id, n.members, n.shards.rescue) }
 
 // AskUnheard asks the servers that have not answered the census, and lists them. A server that
 // has no cluster yet is waited for too. It is about to join, and may have a set-aside disk.
@@ -28,7 +28,7 @@ func (n *Node) AskUnheard() (unheard []quorum.ServerID) {
 
 // Salvage is the second step of a recovery. It must be repeated until no shard is pending.
 func (n *Node) Salvage(lost quorum.Set) (pending int, err error) {
-	defer n.env.finishEvent()
+	defer n.finishEvent()
 	if err := n.checkLoss(lost); err != nil {
 		return 0, err
 	}
@@ -40,7 +40,7 @@ var ErrSalvaging = errors.New("the surviving copies are still being merged")
 
 // Recover forces a new start on every shard that has no quorum without the lost servers.
 func (n *Node) Recover(lost quorum.Set) (recovered []quorum.Shard, err error) {
-	defer n.env.finishEvent()
+	defer n.finishEvent()
 	if pending, err := n.Salvage(lost); err != nil {
 		return nil, err
 	} else if pending > 0 {
@@ -97,7 +97,7 @@ func (n *Node) Depart() {
 // ValueDamaged says that the disk's scrub can't read a version's value. The node
 // fetches it from a peer. A load reports the same with Value.Damaged.
 func (n *Node) ValueDamaged(shard quorum.Shard, name string, tag register.Tag) {
-	defer n.env.finishEvent()
+	defer n.finishEvent()
 	if int(shard) < len(n.shards.all) {
 		n.shards.all[shard].ValueDamaged(name, tag)
 	}

@@ -6,7 +6,7 @@ import "github.com/theseus-mem/theseus/internal/core/quorum"
 // Once gossip has spread that, the others work around it but leave it its shards.
 // It votes for as long as it is asked to.
 func (n *Node) Restart() {
-	defer n.env.finishEvent()
+	defer n.finishEvent()
 	n.restarting = true
 	n.mover.abandonUnplanned(nil)
 }
@@ -17,8 +17,8 @@ func (n *Node) Needed() (shards int) {
 	for _, s := range n.shards.all {
 		up := func(id quorum.ServerID) bool { return !n.members.peer(id).Suspect && !s.rescue.ForgottenBy(id) }
 		v := s.View()
-		otherUp := func(id quorum.ServerID) bool { return id != n.env.id && up(id) && !v.Newest().IsStandIn(id) }
-		if v.Has(n.env.id) && v.Quorum(up) && !v.Quorum(otherUp) {
+		otherUp := func(id quorum.ServerID) bool { return id != n.id && up(id) && !v.Newest().IsStandIn(id) }
+		if v.Has(n.id) && v.Quorum(up) && !v.Quorum(otherUp) {
 			shards++
 		}
 	}
@@ -31,7 +31,7 @@ func (n *Node) Relaying() bool { return !n.admitter.limiters[fromRelay].writes.I
 // Behind counts the copies that can't vote yet, or are waiting to be brought up to date.
 func (n *Node) Behind() (behind int) {
 	for _, s := range n.shards.all {
-		if s.Muted() && s.Copy() != nil || s.HasAmnesia() && s.View().Has(n.env.id) || (s.lag.behind || !s.Complete()) && s.Serves() {
+		if s.Muted() && s.Copy() != nil || s.HasAmnesia() && s.View().Has(n.id) || (s.lag.behind || !s.Complete()) && s.Serves() {
 			behind++
 		}
 	}

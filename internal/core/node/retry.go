@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
-	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/timing"
@@ -175,11 +174,11 @@ func (r *router) writeAnswered(c *call, a attempt, reply *Reply) {
 	case register.Expired:
 		// The coordinator is healthy, so it may have the next attempt too.
 		w.earliest, w.expired = max(w.earliest, w.until+1), w.expired+1
-		wait, c.tried = timing.FastPoll*time.Duration(min(max(w.expired-2, 0), 8)), without(c.tried, from)
+		wait, c.tried = timing.FastPoll*time.Duration(min(max(w.expired-2, 0), 8)), c.tried.Without(from)
 		r.beginAgain(w, reply.Earliest)
 	case register.Unknown:
 		w.abandon(new(*reply))
-		wait, c.tried = w.rangeEnd-r.Now(), without(c.tried, from)
+		wait, c.tried = w.rangeEnd-r.Now(), c.tried.Without(from)
 	default:
 		if !w.inDoubt() {
 			r.end(c, *reply)
@@ -243,8 +242,4 @@ func failure(mayBeApplied bool, earliest uint64) Reply {
 		reply.Status = register.Unknown
 	}
 	return reply
-}
-
-func without(s quorum.Set, id quorum.ServerID) quorum.Set {
-	return slices.DeleteFunc(s, func(other quorum.ServerID) bool { return other == id })
 }

@@ -23,13 +23,11 @@ const (
 // its shard, which coordinates it. That member may be this server. If it isn't,
 // this server is the operation's relay.
 //
-// A repeatable operation is hedged: when its answer is overdue, it goes to the next
-// member as well, and the first success wins. A write is retried, as a series of attempts
-// that together take effect once (retry.go). Any other operation goes to a second member
-// only after the first has said that it did nothing.
+// A write is retried, as a series of attempts that together take effect once (retry.go). Any
+// other operation is safe to run twice, and so is hedged: when its answer is overdue, it goes
+// to the next member as well, and the first success wins.
 type router struct {
 	*env
-	members     *membership
 	coordinator *coordinator
 	admitter    *admitter
 	relayed     uint64 // operations on shards that this server doesn't serve, for the metrics
@@ -108,12 +106,10 @@ func (r *router) start(c *call) {
 	switch c.req.Op {
 	case Write:
 		c.retry = r.newRetrier(c.req.Attempt)
-		r.route(c)
 	case Update:
-		r.startUpdate(c)
-	default:
-		r.route(c)
+		r.nameUpdate(c)
 	}
+	r.route(c)
 	r.watch(c)
 }
 
@@ -165,8 +161,8 @@ func (r *router) probe(members []quorum.ServerID, c *call) {
 	}
 }
 
-// candidates lists the members that could coordinate the call, best first. An operation
-// that isn't repeatable never goes to a suspect, as it is slow or impossible to take back.
+// candidates lists the members that could coordinate the call, best first. A write
+// never goes to a suspect, as it is slow or impossible to take back.
 func (r *router) candidates(buf []quorum.ServerID, c *call) []quorum.ServerID {
 	if c.only != 0 {
 		return append(buf, c.only)
@@ -187,7 +183,7 @@ func (r *router) candidates(buf []quorum.ServerID, c *call) []quorum.ServerID {
 		if id == r.id {
 			return !c.shard.Serves()
 		}
-		return !c.req.Op.repeatable() && r.members.peer(id).Suspect
+		return c.req.Op == Write && r.members.peer(id).Suspect
 	})
 }
 
@@ -272,8 +268,7 @@ func (r *router) watch(c *call) {
 		wait = min(wait, timing.Tick)
 	}
 	r.After(min(wait, c.deadline-now), func() {
-		// A call is committed to an attempt that can't be repeated, until that is answered.
-		now, committed := r.Now(), !c.req.Op.repeatable() && len(c.pending) > 0
+		now := r.Now()
 		for _, a := range c.pending {
 			if c.req.Op.timed() && now-a.at >= c.expected {
 				a.health.Overdue(a.at)
@@ -283,11 +278,12 @@ func (r *router) watch(c *call) {
 		case c.done == nil:
 		case c.retry != nil:
 			r.checkWrite(c)
+		case c.tooOld != nil && r.hopeful(c): // the window only moves on, so another attempt would be refused too
 		case c.tooOld != nil:
-			r.checkTooOld(c)
+			r.endTooOld(c)
 		case now >= c.deadline:
 			r.end(c, failure(c.inDoubt || c.req.Op.mutates() && len(c.pending) > 0, 0))
-		case committed || now < c.hedgeAt && !r.updateIsStranded(c):
+		case now < c.hedgeAt && !r.updateIsStranded(c):
 		case c.only != 0 && len(c.pending) > 0: // there is nobody else to ask
 		case r.mayHedge(c):
 			r.route(c)

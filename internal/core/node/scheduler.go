@@ -33,6 +33,7 @@ type slot struct {
 }
 
 const (
+	never        = time.Duration(math.MaxInt64)
 	maxGrainBits = 24
 	maxSpare     = 8
 )
@@ -108,7 +109,7 @@ func (s *scheduler) runTimers() {
 
 func (s *scheduler) nextTimer() time.Duration {
 	if len(s.slots) == 0 {
-		return math.MaxInt64
+		return never
 	}
 	return s.slots[len(s.slots)-1].at
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"strconv"
 	"time"
 
@@ -38,10 +37,10 @@ func (t *shardTable) holding() (shards int, bytes int64) {
 	return shards, bytes
 }
 
-// members lists the members of the shards that this server has a copy of.
-func (t *shardTable) members() (members quorum.Set) {
+// members lists the members of the shards that this server has a copy of, if those match.
+func (t *shardTable) members(match func(*shard) bool) (members quorum.Set) {
 	for _, s := range t.all {
-		if s.Copy() != nil {
+		if s.Copy() != nil && match(s) {
 			for _, id := range s.View().Members() {
 				members.Add(id)
 			}
@@ -49,6 +48,8 @@ func (t *shardTable) members() (members quorum.Set) {
 	}
 	return members
 }
+
+func anyShard(*shard) bool { return true }
 
 // shard is the reconfig.Host of one reconfig.Shard. It addresses the shard's
 // messages and disk changes, and passes the shard's events to the node's parts.
@@ -90,7 +91,7 @@ func (s *shard) notePeerEpoch(from quorum.ServerID, epoch quorum.Epoch) bool {
 	case epoch == mine:
 		s.upToDate.Add(from)
 	case epoch < mine:
-		s.upToDate = slices.DeleteFunc(s.upToDate, func(id quorum.ServerID) bool { return id == from })
+		s.upToDate = s.upToDate.Without(from)
 	default:
 		s.Tell(from, &reconfig.Message{Kind: reconfig.Notice})
 		return false
@@ -117,13 +118,13 @@ func lend[Body any](s *shard, to quorum.ServerID, slot *Body, body Body, withVie
 }
 
 func (s *shard) Send(to quorum.ServerID, m register.Message) bool {
-	return lend(s, to, &s.node.env.outgoing.message, m, !s.upToDate.Has(to))
+	return lend(s, to, &s.node.outgoing.message, m, !s.upToDate.Has(to))
 }
 
 func (s *shard) Tell(to quorum.ServerID, m *reconfig.Message) { s.post(to, m, !s.upToDate.Has(to)) }
 
 func (s *shard) Save(name string, v register.Version, synced func()) {
-	s.node.env.wrote(s.node.host.Put(s.id, name, v))
+	s.node.wrote(s.node.host.Put(s.id, name, v))
 	s.node.expirer.scheduled(v.Value.Expires)
 	s.AfterSync(synced)
 }
@@ -138,14 +139,14 @@ func (s *shard) LoadSetAside(disk uint64, after string, done func(rescue.Page)) 
 	s.node.host.LoadSetAside(disk, s.id, after, done)
 }
 
-func (s *shard) SaveRecord(r reconfig.Record) { s.node.env.wrote(s.node.host.SaveRecord(s.id, r)) }
+func (s *shard) SaveRecord(r reconfig.Record) { s.node.wrote(s.node.host.SaveRecord(s.id, r)) }
 func (s *shard) Expired()                     { s.node.deletions.Expired++ }
-func (s *shard) DropObjects()                 { s.node.env.wrote(s.node.host.DropObjects(s.id)) }
-func (s *shard) AfterSync(f func())           { s.node.env.AfterSync(f) }
+func (s *shard) DropObjects()                 { s.node.wrote(s.node.host.DropObjects(s.id)) }
+func (s *shard) AfterSync(f func())           { s.node.AfterSync(f) }
 
 func (s *shard) Remove(name string) {
 	s.node.deletions.Dropped++
-	s.node.env.wrote(s.node.host.Remove(s.id, name))
+	s.node.wrote(s.node.host.Remove(s.id, name))
 }
 
 func (s *shard) KeepLogRecord(r votelog.Record) { s.node.host.KeepLogRecord(s.id, r) }
@@ -154,7 +155,7 @@ func (s *shard) HedgeBudget() *register.HedgeBudget  { return &s.node.hedges }
 func (s *shard) Peer(id quorum.ServerID) health.Peer { return s.node.members.peer(id) }
 func (s *shard) Linked() quorum.Set                  { return s.node.host.Linked() }
 func (s *shard) Leaving() bool                       { return s.node.leaving }
-func (s *shard) Limits() *limits.Limits              { return s.node.env.limits }
+func (s *shard) Limits() *limits.Limits              { return s.node.limits }
 func (s *shard) Failing(id quorum.ServerID) bool     { return s.node.heartbeats.failing(id) }
 func (s *shard) MayStandIn() bool {
 	return s.node.backfill.available() && s.node.State() == placement.Live
@@ -162,12 +163,12 @@ func (s *shard) MayStandIn() bool {
 func (s *shard) Now() time.Duration                   { return s.node.host.Now() }
 func (s *shard) Time() uint64                         { return s.node.host.Time() }
 func (s *shard) SinceClockJump() time.Duration        { return s.node.clock.sinceJump() }
-func (s *shard) After(d time.Duration, f func())      { s.node.env.After(d, f) }
-func (s *shard) Jitter(d time.Duration) time.Duration { return s.node.env.jitter(d) }
-func (s *shard) Unique() (boot, seq uint64)           { return s.node.env.unique() }
+func (s *shard) After(d time.Duration, f func())      { s.node.After(d, f) }
+func (s *shard) Jitter(d time.Duration) time.Duration { return s.node.jitter(d) }
+func (s *shard) Unique() (boot, seq uint64)           { return s.node.unique() }
 
 func (s *shard) Pace(f func() background.Work) {
-	s.node.env.background.Submit(s.node.deadlines.class(s), f)
+	s.node.background.Submit(s.node.deadlines.class(s), f)
 }
 
 func (s *shard) Unrepaired(name string, unshared bool) { s.rescue.Unrepaired(name, unshared) }

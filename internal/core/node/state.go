@@ -75,6 +75,4 @@ func (n *Node) Relayed() uint64 { return n.router.relayed }
 func (n *Node) Refused() uint64 { return n.admitter.refused }
 
 // ShardPeers lists the other members of the shards that the node has a copy of.
-func (n *Node) ShardPeers() []quorum.ServerID {
-	return slices.DeleteFunc(n.shards.members(), func(id quorum.ServerID) bool { return id == n.env.id })
-}
+func (n *Node) ShardPeers() []quorum.ServerID { return n.shards.members(anyShard).Without(n.id) }

@@ -18,8 +18,8 @@ func (r *router) updateIsStranded(c *call) bool {
 	return c.req.Op == Update && len(c.pending) == 1 && c.rerouted == 0 && r.members.peer(c.pending[0].to).Suspect
 }
 
-// startUpdate gives the update its id. A client that retries by itself has chosen one.
-func (r *router) startUpdate(c *call) {
+// nameUpdate gives the update its id. A client that retries by itself has chosen one.
+func (r *router) nameUpdate(c *call) {
 	u, a, now := *c.req.Update, c.req.Attempt, r.host.Time()
 	c.req.Update, c.req.Attempt, c.inDoubt = &u, register.Attempt{}, a.IsRetry()
 	switch {
@@ -29,7 +29,6 @@ func (r *router) startUpdate(c *call) {
 		u.ID.Boot, u.ID.Seq = r.unique()
 		u.ID.Time, c.ownsID = now, true
 	}
-	r.route(c)
 }
 
 // updateAnswered handles the result of any of an update's attempts.
@@ -65,14 +64,6 @@ func (r *router) updateAnswered(c *call, reply *Reply) {
 		r.end(c, *reply)
 	default:
 		r.routeSoon(c)
-	}
-}
-
-// checkTooOld watches an update that is out of its object's window. The window only moves on,
-// so another attempt would be refused too. Only the pending attempts are worth waiting for.
-func (r *router) checkTooOld(c *call) {
-	if !r.hopeful(c) {
-		r.endTooOld(c)
 	}
 }
 

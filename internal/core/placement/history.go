@@ -8,9 +8,7 @@ import (
 
 // A server is in a crash loop once it has started loopStarts times without
 // staying up for timing.Start.
-const (
-	loopStarts = 3
-)
+const loopStarts = 3
 
 // History follows one server's changes of state, for flap damping. A server in a
 // crash loop changes state every second or two, so it is never in one state for

@@ -52,3 +52,8 @@ func (s *Set) Add(id ServerID) bool {
 	*s = append(*s, id)
 	return true
 }
+
+// Without returns the set less id. Like slices.Delete, it reuses the memory of s.
+func (s Set) Without(id ServerID) Set {
+	return slices.DeleteFunc(s, func(other ServerID) bool { return other == id })
+}

@@ -21,9 +21,7 @@ import (
 // majority, so one of those members has the value, or names it.
 
 // A Fetch for nothing but damaged values looks again this often, while they are repaired.
-const (
-	repairPolls = 8
-)
+const repairPolls = 8
 
 // ValueDamaged says that the disk can't read a version's value. The copy keeps its
 // vote, and fetches the value from another member (register/damage.go).

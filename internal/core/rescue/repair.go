@@ -9,9 +9,7 @@ import (
 
 // A repair that has failed is tried again after timing.Retry, then twice that, and so on.
 // After maxRepairRetries in one view it is left to anti-entropy.
-const (
-	maxRepairRetries = 6
-)
+const maxRepairRetries = 6
 
 // Unrepaired retracts a damaged version that a majority lacks, and otherwise tries the repair again later.
 func (s *Shard) Unrepaired(name string, unshared bool) {

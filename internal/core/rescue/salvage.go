@@ -32,10 +32,8 @@ const (
 	salvaged
 )
 
-const (
-	// recoveryID lets an operator's second attempt take up where the first stopped.
-	recoveryID = 1
-)
+// recoveryID lets an operator's second attempt take up where the first stopped.
+const recoveryID = 1
 
 // salvage is the requester's side.
 type salvage struct {

@@ -9,9 +9,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
-const (
-	proposeRate = 16 << 20
-)
+// proposeRate is in bytes a second. Large proposals are further apart than timing.Batch, to stay within it.
+const proposeRate = 16 << 20
 
 type sequencerState uint8
 

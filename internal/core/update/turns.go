@@ -24,10 +24,8 @@ import (
 //   - A turn only delays updates that are still under way. The network could
 //     delay them as much, so safety doesn't depend on anything here.
 
-const (
-	// turnAfter is how many times in a row others may win while a member loses.
-	turnAfter = 3
-)
+// turnAfter is how many times in a row others may win while a member loses.
+const turnAfter = 3
 
 // losers are in the order of their first losses. A member appears at most once for each condition.
 type losers []loser

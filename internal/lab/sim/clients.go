@@ -161,7 +161,7 @@ func (w *world) call(p *process, kind opKind, o *object, timeout time.Duration, 
 	}
 	p.run(func() {
 		if kind == opScan {
-			p.node.Scan(o.shard, c.req, done)
+			p.node.DoInShard(o.shard, c.req, done)
 		} else {
 			p.do(c.req, done)
 		}

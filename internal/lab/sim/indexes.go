@@ -64,7 +64,7 @@ func (w *world) indexFromBehind(teller *process, o *object) {
 func (w *world) follow(p *process, x *indexer) {
 	req := node.Request{Op: node.Follow, Name: x.prefix, Cursor: x.cursor, Timeout: w.mix.Timeout}
 	p.run(func() {
-		p.node.Follow(x.shard, req, func(r node.Reply) {
+		p.node.DoInShard(x.shard, req, func(r node.Reply) {
 			if !p.dead && r.Status == register.OK {
 				x.cursor = r.Cursor
 				w.checkEntries(x, r.Entries)
