@@ -3,6 +3,7 @@ package names
 import (
 	"iter"
 	"slices"
+	"sort"
 	"strings"
 )
 
@@ -36,23 +37,11 @@ func (b *block) shift(i int, by int32) {
 	}
 }
 
-// firstWhere returns the lowest index below n for which holds is true, or n. holds must be true of every later index too.
-func firstWhere(n int, holds func(int) bool) (low int) {
-	for high := n; low < high; {
-		if middle := (low + high) / 2; holds(middle) {
-			high = middle
-		} else {
-			low = middle + 1
-		}
-	}
-	return low
-}
-
 // find returns the block in which name belongs, and its place there. There must be a block.
 func (s *Sorted) find(name string) (at, i int, found bool) {
-	at = max(0, firstWhere(len(s.blocks), func(at int) bool { return string(s.blocks[at].name(0)) > name })-1)
+	at = max(0, sort.Search(len(s.blocks), func(at int) bool { return string(s.blocks[at].name(0)) > name })-1)
 	b := s.blocks[at]
-	i = firstWhere(len(b.ends), func(i int) bool { return string(b.name(i)) >= name })
+	i = sort.Search(len(b.ends), func(i int) bool { return string(b.name(i)) >= name })
 	return at, i, i < len(b.ends) && string(b.name(i)) == name
 }
 

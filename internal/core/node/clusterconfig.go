@@ -113,8 +113,7 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 			// A server that stopped before it had saved a bound has only the clock to go by.
 			s.Copy().Log.ForgotUntil(cmp.Or(n.timeBound.atStart, n.host.Time()))
 		}
-		s.rescue = rescue.NewShard(s.id, n.id, s, s.Shard)
-		s.rescue.SetAside(n.setAside[s.id], n.Cluster())
+		s.rescue = rescue.NewShard(s.id, n.id, s, s.Shard, n.setAside[s.id], n.Cluster())
 		n.shards.all[i], n.shards.rescue, n.shards.views = s, append(n.shards.rescue, s.rescue), append(n.shards.views, s.View())
 	}
 	n.handoff = &rescue.Handoff{Self: n.id, Region: n.region, Fleet: n.members, Shards: n.shards.rescue}

@@ -102,9 +102,7 @@ func (b *bundle) copies(r *region, without *holder) int {
 
 func (b *bundle) count(match func(*holder) bool) (n int) {
 	for _, h := range b.members {
-		if match(h) {
-			n++
-		}
+		n += bit(match(h))
 	}
 	return n
 }

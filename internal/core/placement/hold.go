@@ -12,19 +12,12 @@ import (
 // present, because a replacement that has joined shows that the region is reachable.
 func (r *region) dim() bool { return r.name != "" && r.absent > max(r.present, 1) }
 
+// holds is how long a server keeps its shards in each state.
+var holds = [...]time.Duration{Live: math.MaxInt64, Leaving: timing.Join, Absent: timing.Join, Waiting: timing.Start, Restarting: timing.Restart}
+
 // due reports whether it is time to move b off its member h.
 func (b *bundle) due(h *holder) bool {
-	var hold time.Duration = math.MaxInt64
-	switch {
-	case h.State == Leaving:
-		hold = timing.Join
-	case h.State == Restarting:
-		hold = timing.Restart
-	case h.State == Waiting:
-		hold = timing.Start
-	case h.State == Absent:
-		hold = timing.Join
-	}
+	hold := holds[h.State]
 	if h.State == Absent && slices.ContainsFunc(h.region.live, justReturned) {
 		return false // h is probably next
 	}

@@ -108,12 +108,20 @@ func (f *fleet) narrowingSteps(r *region) (steps []step) {
 	return steps
 }
 
-// pays reports whether s raises the overlap, even after the move for balance that would follow it.
-func (f *fleet) pays(s step) bool {
-	gain, undo := f.rehearse(s)
+// pays reports whether moving a group's seat, in these steps, raises the overlap even after the move for
+// balance that would follow. That must be one move at most, of another whole group. What follows any other
+// is too hard to foresee.
+func (f *fleet) pays(steps ...step) bool {
+	gain, undo := f.rehearse(steps...)
 	defer undo()
-	loss, ok := f.followUp(s.in.region, s.group)
-	return ok && gain > loss
+	r := steps[0].in.region
+	next := f.balanceStep(r)
+	if next.bundle == nil {
+		return gain > 0
+	}
+	next.apply()
+	defer next.undo()
+	return next.group != steps[0].group && len(next.group.bundles) == 1 && f.balanceStep(r).bundle == nil && gain+next.gain > 0
 }
 
 // rehearse applies steps to the model, and returns what they gain together.
@@ -127,19 +135,6 @@ func (f *fleet) rehearse(steps ...step) (gain int, undo func()) {
 			s.undo()
 		}
 	}
-}
-
-// followUp returns the overlap that would be lost in making r balanced again. It is
-// not ok unless one move at most would do that, of a whole group other than g. What
-// follows any other move is too hard to foresee.
-func (f *fleet) followUp(r *region, g *group) (loss int, ok bool) {
-	s := f.balanceStep(r)
-	if s.bundle == nil {
-		return 0, true
-	}
-	s.apply()
-	defer s.undo()
-	return -s.gain, s.group != g && len(s.group.bundles) == 1 && f.balanceStep(r).bundle == nil
 }
 
 // beingNarrowed reports whether a split seat is a narrowing move, from one server to
@@ -157,11 +152,5 @@ func (f *fleet) beingNarrowed(g *group, from, to *holder) bool {
 	}
 	_, undo := f.rehearse(gather(to, from)...)
 	defer undo()
-	if f.balanceStep(from.region).bundle != nil {
-		return false
-	}
-	gain, undoMove := f.rehearse(gather(from, to)...)
-	defer undoMove()
-	loss, ok := f.followUp(from.region, g)
-	return ok && gain > loss
+	return f.balanceStep(from.region).bundle == nil && f.pays(gather(from, to)...)
 }

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 )
 
@@ -48,6 +49,17 @@ func (v View) Members() []ServerID {
 		}
 	}
 	return all
+}
+
+// Others yields the members except self.
+func (v View) Others(self ServerID) iter.Seq[ServerID] {
+	return func(yield func(ServerID) bool) {
+		for _, id := range v.Members() {
+			if id != self && !yield(id) {
+				return
+			}
+		}
+	}
 }
 
 // Quorum reports whether yes holds for a majority of each configuration.

@@ -123,7 +123,7 @@ func (s *Shard) bulkSource(out quorum.ServerID) quorum.ServerID {
 	case len(able) == 0 || slices.ContainsFunc(able, near):
 		return 0
 	}
-	return able[s.newID()%uint64(len(able))]
+	return able[s.NewID()%uint64(len(able))]
 }
 
 func (s *Shard) endGather(g *gather, ok bool) {

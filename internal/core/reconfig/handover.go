@@ -109,13 +109,7 @@ func (s *Shard) countFilled(from quorum.ServerID) {
 	}
 }
 
-// announceInstalled tells the members of the joint view that it is over.
-func (s *Shard) announceInstalled(before quorum.View) {
-	if before.Joint() {
-		s.confirmInstalled(before.Members())
-	}
-}
-
+// confirmInstalled tells servers that the joint view is over, once this member knows that durably.
 func (s *Shard) confirmInstalled(to []quorum.ServerID) {
 	if s.Serves() {
 		m := s.InstalledMessage(0)
@@ -169,10 +163,8 @@ func (s *Shard) handOnLog(lastConfig uint64) {
 			return
 		}
 		m := &Message{Kind: HandOnLog, Log: replica.Log.Final(lastConfig), Seen: replica.Log.Seen()}
-		for _, id := range s.record.View.Members() {
-			if id != s.self {
-				s.host.Tell(id, m)
-			}
+		for id := range s.record.View.Others(s.self) {
+			s.host.Tell(id, m)
 		}
 	})
 }

@@ -4,16 +4,15 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/expiry"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // Host is the world as one shard sees it. Changes to the disk apply in order.
 type Host interface {
 	register.Host
-	Expired() // see expiry.Host
-	update.Host
+	expiry.Host
 
 	// Tell is Send for this package's messages.
 	Tell(to quorum.ServerID, m *Message)
@@ -24,8 +23,6 @@ type Host interface {
 	DropObjects()
 	// LoadMany is Load for a bulk copy, and keeps out of Load's way.
 	LoadMany(names []string, done func([]register.Version))
-	// Unrepaired says that no member has supplied a damaged value. It is unshared if a majority has only older versions.
-	Unrepaired(name string, unshared bool)
 	// ForFill may replace a damaged version from the disk by one that a fill can be given instead.
 	ForFill(name string, v register.Version) register.Version
 	// Pace runs a slice of the shard's background work in its turn.

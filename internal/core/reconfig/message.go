@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/theseus-mem/theseus/internal/core/paxos"
@@ -66,24 +67,16 @@ const (
 	Swept                       // the Entries to delete
 )
 
-var laterKindNames = map[Kind]string{
-	Unreadable: "unreadable", Repairs: "repairs",
+var kindNames = map[Kind]string{
+	Notice: "notice", Prepare: "prepare", Promise: "promise", Accept: "accept", Accepted: "accepted", Outbid: "outbid",
+	List: "list", Listing: "listing", Fetch: "fetch", Values: "values", IsFilled: "filled", CheckView: "check", IsInstalled: "installed",
+	Hold: "hold", Holding: "holding", Forget: "forget", Decline: "decline", IsWarming: "warming", Invite: "invite", Unable: "unable",
+	HandOnLog: "log", Unreadable: "unreadable", Repairs: "repairs",
 	Merge: "merge", Merging: "merging", Merged: "merged", ReadPage: "read page", Page: "page",
 	Sweep: "sweep", Objections: "objections", Swept: "swept",
 }
 
-var kindNames = [...]string{"?", "notice", "prepare", "promise", "accept", "accepted", "outbid",
-	"list", "listing", "fetch", "values", "filled", "check", "installed", "hold", "holding", "forget", "decline", "warming", "invite", "unable", "log"}
-
-func (k Kind) String() string {
-	if name, ok := laterKindNames[k]; ok {
-		return name
-	}
-	if int(k) >= len(kindNames) {
-		k = 0
-	}
-	return kindNames[k]
-}
+func (k Kind) String() string { return cmp.Or(kindNames[k], "?") }
 
 // Message is about one shard, and means something only in its sender's epoch.
 type Message struct {

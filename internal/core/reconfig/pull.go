@@ -43,7 +43,7 @@ type pull struct {
 func (p *pull) surveys() bool { return p.gather.take != nil }
 
 func (s *Shard) pull(p *pull) {
-	p.id, p.more = s.newID(), true
+	p.id, p.more = s.NewID(), true
 	s.pulls = append(s.pulls, p)
 	s.advancePull(p)
 	s.watchPull(p)

@@ -162,7 +162,9 @@ func (s *Shard) Learn(view quorum.View) {
 		s.host.Reached(Sealed)
 	default:
 		s.host.Reached(Installed)
-		s.announceInstalled(before)
+		if before.Joint() {
+			s.confirmInstalled(before.Members())
+		}
 		s.finishTombstoneGC()
 	}
 	s.advance()
@@ -244,7 +246,8 @@ func (s *Shard) Receive(from quorum.ServerID, epoch quorum.Epoch, m *Message) {
 	}
 }
 
-func (s *Shard) newID() uint64 {
+// NewID returns a number for a request, which no other is likely to have.
+func (s *Shard) NewID() uint64 {
 	boot, seq := s.host.Unique()
 	return boot + seq
 }

@@ -117,7 +117,7 @@ func replaced(c quorum.Config, out, in quorum.ServerID) []quorum.ServerID {
 }
 
 func without(c quorum.Config, out quorum.ServerID) []quorum.ServerID {
-	return slices.DeleteFunc(slices.Clone(c.Members), func(id quorum.ServerID) bool { return id == out })
+	return quorum.Set(slices.Clone(c.Members)).Without(out)
 }
 
 // leavesFillToOthers reports whether a stand-in should sit out this round of a fill.

@@ -29,7 +29,7 @@ type sweep struct {
 func (s *Shard) Sweep(key uint64, limit int) (started int, more bool) {
 	batch, more := s.copy.Expiry.Due(key, min(limit, s.host.Limits().Sweep))
 	if len(batch.Entries) > 0 {
-		w := &sweep{id: s.newID(), Batch: batch, objected: map[string]quorum.Set{}, deadline: s.host.Now() + timing.Stall}
+		w := &sweep{id: s.NewID(), Batch: batch, objected: map[string]quorum.Set{}, deadline: s.host.Now() + timing.Stall}
 		s.sweeps = append(s.sweeps, w)
 		s.askToSweep(w)
 	}

@@ -92,7 +92,7 @@ func (s *Shard) holdNextPage(b *tombstoneGC, page []register.Entry) {
 }
 
 func (s *Shard) beginGCStep(b *tombstoneGC) {
-	b.id, b.holding, b.deadline = s.newID(), nil, s.host.Now()+timing.CollectStep
+	b.id, b.holding, b.deadline = s.NewID(), nil, s.host.Now()+timing.CollectStep
 }
 
 // comparisonTimeout is how long it may take to compare the whole shard with the other members' copies.
@@ -147,7 +147,7 @@ func (s *Shard) hold(from quorum.ServerID, m *Message) {
 	s.raiseHorizon(register.Horizon{Floor: timeAbove(m.Entries)})
 	var behind quorum.Set // the members to catch up with
 	if m.More {
-		behind = slices.DeleteFunc(slices.Clone(s.record.View.Current.Members), func(id quorum.ServerID) bool { return id == s.self })
+		behind = without(s.record.View.Current, s.self)
 	}
 	open := len(behind) + 1
 	answer := func(ok bool) {

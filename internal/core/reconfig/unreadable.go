@@ -31,9 +31,6 @@ func (s *Shard) ValueDamaged(name string, tag register.Tag) {
 	}
 }
 
-// RepairFailed is the other half of register.Owner.
-func (s *Shard) RepairFailed(name string, unshared bool) { s.host.Unrepaired(name, unshared) }
-
 // unreadableVersions has the versions that one gather asked for, and that members could not read.
 type unreadableVersions struct {
 	reports map[register.Entry]unreadableReport

@@ -57,7 +57,7 @@ type bar struct {
 
 // noteSeen records that a peer has seen the version with this tag.
 func (r *Replica) noteSeen(o *object, id quorum.ServerID, tag Tag) {
-	if i := o.after(tag) - 1; i >= 0 && o.recent[i].Tag == tag && r.view.Has(id) {
+	if i, found := o.search(tag); found && r.view.Has(id) {
 		o.recent[i].seenBy.add(id)
 	}
 }
@@ -88,9 +88,8 @@ func (r *Replica) confirmed(op *operation, s *sighting) bool {
 }
 
 func (r *Replica) confirmedTag(op *operation, tag Tag) bool {
-	o := op.object
-	i := o.after(tag) - 1
-	return r.view.Has(r.self) && i >= 0 && o.recent[i].Tag == tag && r.confirmed(op, &o.recent[i])
+	i, found := op.object.search(tag)
+	return r.view.Has(r.self) && found && r.confirmed(op, &op.object.recent[i])
 }
 
 // askToConfirm probes the nearest members that a version still lacks, once.
@@ -116,7 +115,7 @@ func (r *Replica) confirm(o *object, tag Tag) bool {
 	if !r.mayConfirm(tag) {
 		return false
 	}
-	if i := o.after(tag) - 1; i < 0 || o.recent[i].Tag != tag {
+	if _, found := o.search(tag); !found {
 		r.logStored(o, tag)
 	}
 	return true
@@ -128,12 +127,6 @@ func (r *Replica) tellReaders(o *object, tag Tag) {
 		if p.reads && r.mayConfirm(tag) {
 			p.untold = appendRecent(p.untold, tag)
 		}
-	}
-}
-
-func (r *Replica) addConfirmed(o *object, to quorum.ServerID, m *Message) {
-	if p := o.peer(to); len(p.untold) > 0 {
-		m.Confirmed, p.untold = slices.DeleteFunc(p.untold, func(t Tag) bool { return t == m.Held }), nil
 	}
 }
 

@@ -54,12 +54,7 @@ func (r *Replica) repair(o *object) {
 		return
 	}
 	o.loading = true
-	var others []quorum.ServerID
-	for _, id := range health.Rank(nil, r.view.Members(), func(id quorum.ServerID) time.Duration { return r.host.Peer(id).Delay(false) }) {
-		if id != r.self {
-			others = append(others, id)
-		}
-	}
+	others := health.Rank(nil, slices.Collect(r.view.Others(r.self)), func(id quorum.ServerID) time.Duration { return r.host.Peer(id).Delay(false) })
 	began := r.host.Now()
 	r.askForValue(o, others[:min(1, len(others))], func() {
 		for _, mark := range r.view.Newest().StandIns {
@@ -68,7 +63,7 @@ func (r *Replica) repair(o *object) {
 			}
 		}
 		r.askForValue(o, others, func() {
-			r.owner.RepairFailed(o.name, r.unshared(o, began))
+			r.host.Unrepaired(o.name, r.unshared(o, began))
 			r.endRepair(o)
 		})
 	})
@@ -124,14 +119,13 @@ func (r *Replica) rewrite(o *object, v Version) {
 }
 
 // KeepTag takes in a version whose value no member can supply, as a damaged value of this
-// copy's own. It reports false if the copy has that tag or a higher one already.
-func (r *Replica) KeepTag(name string, tag Tag) bool {
+// copy's own. It does nothing if the copy has that tag or a higher one already.
+func (r *Replica) KeepTag(name string, tag Tag) {
 	if !r.known.Get(name).latest.Less(tag) {
-		return false
+		return
 	}
 	o := r.activate(name)
 	r.logStored(o, tag)
 	r.setLatest(Entry{Name: name, Tag: tag, Damaged: true})
 	r.host.Save(name, Version{tag, Value{Damaged: true}}, func() { r.synced(o, tag) })
-	return true
 }

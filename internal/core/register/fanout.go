@@ -40,8 +40,8 @@ func (r *Replica) viaGateway(o *object, id quorum.ServerID, tag Tag) bool {
 // members in this region.
 func (r *Replica) forward(o *object) {
 	region := r.host.Peer(r.self).Region
-	for _, id := range r.view.Members() {
-		if id != r.self && r.host.Peer(id).Region == region {
+	for id := range r.view.Others(r.self) {
+		if r.host.Peer(id).Region == region {
 			o.peer(id).spread = true
 		}
 	}
@@ -52,8 +52,8 @@ func (r *Replica) pushToAll(op *operation) {
 	o := op.object
 	var buf [8]quorum.ServerID
 	direct := buf[:0]
-	for _, id := range r.view.Members() {
-		if id != r.self && (op.asked.Has(id) || !r.viaGateway(o, id, o.latest)) {
+	for id := range r.view.Others(r.self) {
+		if op.asked.Has(id) || !r.viaGateway(o, id, o.latest) {
 			direct = append(direct, id)
 		}
 	}

@@ -24,6 +24,9 @@ type Host interface {
 	AfterSync(f func())
 	// Load reads an object's last synced version, or a later one. Its value may be Damaged.
 	Load(name string, done func(Version))
+	// Unrepaired says that no member has supplied the named object's damaged value.
+	// unshared is a hint that a majority, not counting this copy, holds only older versions.
+	Unrepaired(name string, unshared bool)
 	HedgeBudget() *HedgeBudget
 
 	// Unique returns a pair that no server has used or will use again.

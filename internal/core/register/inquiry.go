@@ -43,11 +43,9 @@ func (r *Replica) inquire(op *operation) {
 	}
 	w.state, w.inquiry = inquiring, inq
 	r.startQuery(op)
-	for _, id := range r.view.Members() {
-		if id != r.self {
-			r.relyOn(op, id)
-			r.ask(op, id, 0)
-		}
+	for id := range r.view.Others(r.self) {
+		r.relyOn(op, id)
+		r.ask(op, id, 0)
 	}
 	r.owner.RaiseCutoff(w.attempt.From, func() {
 		// The promise may be durable already, and the operation is in the middle of an event.

@@ -126,11 +126,9 @@ func (r *Replica) runRead(op *operation) {
 // it to them unless they are overdue. The member reportTo is told when this copy holds it.
 func (r *Replica) KeepChosen(name string, v Version, reportTo quorum.ServerID) {
 	o := r.activate(name)
-	for _, id := range r.view.Members() {
-		if id != r.self {
-			p := o.peer(id)
-			p.has, p.willReport = p.has.Max(v.Tag), p.willReport.Max(v.Tag)
-		}
+	for id := range r.view.Others(r.self) {
+		p := o.peer(id)
+		p.has, p.willReport = p.has.Max(v.Tag), p.willReport.Max(v.Tag)
 	}
 	if r.keep(o, v); reportTo != r.self {
 		r.report(o, o.peer(reportTo), v.Tag)
@@ -141,11 +139,9 @@ func (r *Replica) KeepChosen(name string, v Version, reportTo quorum.ServerID) {
 // Publish is Keep for a version that only this copy has. It sends the version to every member.
 func (r *Replica) Publish(name string, v Version) {
 	r.Keep(name, v)
-	for _, id := range r.view.Members() {
-		if id != r.self {
-			r.send(r.objects[name], id, Message{Kind: Store, Tag: v.Tag, Value: v.Value})
-			p := r.objects[name].peer(id)
-			p.has, p.sentAt = p.has.Max(v.Tag), r.host.Now()
-		}
+	for id := range r.view.Others(r.self) {
+		r.send(r.objects[name], id, Message{Kind: Store, Tag: v.Tag, Value: v.Value})
+		p := r.objects[name].peer(id)
+		p.has, p.sentAt = p.has.Max(v.Tag), r.host.Now()
 	}
 }

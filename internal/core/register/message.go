@@ -42,8 +42,7 @@ const (
 	Again
 	// WantHolds, on a Store, asks to hear when it is synced.
 	WantHolds
-	// Spread, on a Store, asks for it to be sent on to the other members.
-	Spread
+	_
 	// WantConfirm, on a Probe, asks the receiver to confirm Tag (confirm.go).
 	WantConfirm
 

@@ -173,17 +173,13 @@ func (o *object) latestVersion() (Version, bool) {
 	return Version{}, false
 }
 
-// after returns the index in recent of the first version above tag.
-func (o *object) after(tag Tag) int {
-	i, found := slices.BinarySearchFunc(o.recent, tag, func(v sighting, t Tag) int { return v.Tag.Compare(t) })
-	if found {
-		i++
-	}
-	return i
+// search returns the place in recent of the version with this tag, or where it would be.
+func (o *object) search(tag Tag) (i int, found bool) {
+	return slices.BinarySearchFunc(o.recent, tag, func(v sighting, t Tag) int { return v.Tag.Compare(t) })
 }
 
 func (o *object) remember(v Version) {
-	if i := o.after(v.Tag); i == 0 || o.recent[i-1].Tag != v.Tag {
+	if i, found := o.search(v.Tag); !found {
 		o.recent = slices.Insert(o.recent, i, sighting{Version: Version{v.Tag, v.Value.Pooled()}})
 		o.recentBytes += len(v.Value.Data)
 	}

@@ -106,8 +106,8 @@ func (r *Replica) sendOffer(op *operation, path []quorum.ServerID) bool {
 	}
 	w.offer = offer{round: op.round, path: slices.Clip(op.asked), at: r.host.Now(), open: true}
 	if len(path) > 1 {
-		for _, id := range r.view.Members() {
-			if id != r.self && !op.asked.Has(id) && !r.suspect(id) {
+		for id := range r.view.Others(r.self) {
+			if !op.asked.Has(id) && !r.suspect(id) {
 				w.offer.detours.Add(id)
 			}
 		}

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -108,9 +109,7 @@ func (r *Replica) resendLater(op *operation) {
 	if op.ended {
 		return
 	}
-	if op.timeout == 0 {
-		op.timeout = timing.Resend
-	}
+	op.timeout = cmp.Or(op.timeout, timing.Resend)
 	r.host.After(min(op.timeout, op.deadline-r.host.Now()), func() {
 		switch {
 		case op.ended:
@@ -143,10 +142,7 @@ func (r *Replica) resend(op *operation) {
 	if inq != nil {
 		inq.resends++
 	}
-	for _, id := range r.view.Members() {
-		if id == r.self {
-			continue
-		}
+	for id := range r.view.Others(r.self) {
 		op.asked.Add(id)
 		p := o.peer(id)
 		p.willReport = Tag{}

@@ -95,9 +95,6 @@ func (r *Replica) answer(o *object, p *peer, m *Message, reply Message) {
 func (r *Replica) stored(o *object, p *peer, m *Message) {
 	p.has = p.has.Max(m.Tag)
 	p.willReport = p.willReport.Max(m.Tag)
-	if m.Flags&Spread != 0 {
-		r.spread(o, m.Tag)
-	}
 	if m.Flags&Forward != 0 && o.latest.Less(m.Tag) {
 		r.forward(o)
 	}
@@ -115,8 +112,8 @@ func (r *Replica) spread(o *object, tag Tag) {
 	if !o.latest.Less(tag) {
 		return // what overwrote it is being spread already
 	}
-	for _, id := range r.view.Members() {
-		if id != r.self && !r.viaGateway(o, id, tag) {
+	for id := range r.view.Others(r.self) {
+		if !r.viaGateway(o, id, tag) {
 			o.peer(id).spread = true
 		}
 	}

@@ -19,11 +19,7 @@ func (r *Replica) Read(name string, known Tag, deadline time.Duration, done func
 // once a quorum holds that value's tag and the version is confirmed.
 func (r *Replica) advanceRead(op *operation, settled Tag) {
 	o := op.object
-	if !r.view.Has(r.self) {
-		r.end(op, Result{Status: Moved}) // no inquiry would ask this copy what it had returned
-		return
-	}
-	if r.Withholds(o.name) {
+	if !r.view.Has(r.self) || r.Withholds(o.name) { // no inquiry would ask a former member what it had returned
 		r.end(op, Result{Status: Moved})
 		return
 	}
@@ -45,7 +41,10 @@ func (r *Replica) advanceRead(op *operation, settled Tag) {
 		}
 		return ok
 	})
-	next := o.after(settled)
+	next, found := o.search(settled)
+	if found {
+		next++ // the first version above settled
+	}
 	newest := next - 1
 	for newest >= 0 && !o.recent[newest].Tag.Less(op.highest) && !r.confirmed(op, &o.recent[newest]) {
 		newest--
@@ -72,7 +71,7 @@ func (o *object) expiryOf(tag Tag) (expires uint64, ok bool) {
 	if tag == o.latest {
 		return o.expires, true
 	}
-	if i := o.after(tag) - 1; i >= 0 && o.recent[i].Tag == tag {
+	if i, found := o.search(tag); found {
 		return o.recent[i].Value.Expires, true
 	}
 	return 0, false

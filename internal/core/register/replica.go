@@ -3,7 +3,6 @@ package register
 import (
 	"slices"
 
-	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
@@ -20,7 +19,6 @@ type Replica struct {
 	owner    Owner
 	observer Observer
 	hedges   *HedgeBudget
-	limits   *limits.Limits
 	closed   bool
 
 	view        quorum.View
@@ -38,20 +36,17 @@ type Replica struct {
 	rounds    map[uint64]*operation // by the Message.Round of their query and of their offer
 }
 
-// Owner keeps the copy's Horizon on disk, and deals with the damage that the copy can't repair.
+// Owner keeps the copy's Horizon on disk.
 type Owner interface {
 	// RaiseCutoff raises Horizon.Cutoff through SetHorizon, and calls synced once
 	// that is durable. It may call synced at once.
 	RaiseCutoff(cutoff uint64, synced func())
-	// RepairFailed says that an attempt to repair the named object has ended without the value.
-	// unshared is a hint that a majority, not counting this copy, holds only older versions.
-	RepairFailed(name string, unshared bool)
 }
 
 // NewReplica returns an empty copy that has no vote until SetView gives it one.
 func NewReplica(self quorum.ServerID, host Host, owner Owner, observer Observer) *Replica {
 	return &Replica{
-		self: self, host: host, owner: owner, observer: observer, hedges: host.HedgeBudget(), limits: host.Limits(),
+		self: self, host: host, owner: owner, observer: observer, hedges: host.HedgeBudget(),
 		index: index{limits: host.Limits()}, Log: votelog.New(host),
 		objects: map[string]*object{}, rounds: map[uint64]*operation{},
 	}
@@ -91,7 +86,7 @@ func (r *Replica) Receive(from quorum.ServerID, m *Message) bool {
 	p := o.peer(from)
 	p.heard(m)
 	p.heardAt = r.host.Now()
-	o.silent = slices.DeleteFunc(o.silent, func(id quorum.ServerID) bool { return id == from })
+	o.silent = o.silent.Without(from)
 	switch m.Kind {
 	case Query:
 		r.queried(o, p, m)
@@ -130,7 +125,7 @@ func (r *Replica) includeNewcomer(from quorum.ServerID, m *Message) {
 	for _, id := range r.view.Next.Members {
 		if !r.view.Current.Has(id) && id != from {
 			passed := *m
-			passed.Origin, passed.Flags = from, m.Flags&^(Spread|Forward)
+			passed.Origin, passed.Flags = from, m.Flags&^Forward
 			r.host.Send(id, passed)
 		}
 	}
@@ -141,11 +136,13 @@ func (r *Replica) Idle() bool {
 	return !slices.ContainsFunc(r.busy, func(o *object) bool { return o.coordinating() })
 }
 
-// send stamps m with what the copy holds. Its owner adds the epoch in the same
-// event, so that a seal can never come between the two.
+// send stamps m with what the copy holds and has confirmed. Its owner adds the epoch in the
+// same event, so that a seal can never come between the two.
 func (r *Replica) send(o *object, to quorum.ServerID, m Message) bool {
 	m.Name, m.Held, m.ConfigRange = o.name, o.held, r.configRange
-	r.addConfirmed(o, to, &m)
+	if p := o.peer(to); len(p.untold) > 0 {
+		m.Confirmed, p.untold = slices.DeleteFunc(p.untold, func(t Tag) bool { return t == m.Held }), nil
+	}
 	return r.host.Send(to, m)
 }
 

@@ -33,7 +33,7 @@ func (s *stage) Peer(id quorum.ServerID) health.Peer {
 }
 func (s *stage) Save(_ string, _ Version, synced func()) { s.syncs = append(s.syncs, synced) }
 func (s *stage) Remove(string)                           {}
-func (s *stage) RepairFailed(string, bool)               {}
+func (s *stage) Unrepaired(string, bool)                 {}
 func (s *stage) Load(string, func(Version))              {}
 func (s *stage) AfterSync(f func())                      { f() }
 func (s *stage) HedgeBudget() *HedgeBudget               { return &s.hedges }

@@ -276,16 +276,11 @@ func (r *Replica) GiveUpWrites() {
 func batchedResult(res Result, places int) Result {
 	switch res.Chosen = false; res.Status {
 	case OK:
-		res.Version.Tag = batchedVersion(res.Version.Tag, places)
+		// A version just below the batch's, which no other write has. Told the batch's own,
+		// the caller would mistake its value for the current one.
+		res.Version.Tag.Seq -= uint64(places)
 	case Unknown:
 		res.Status, res.Version = Expired, Version{} // this caller's value has gone nowhere
 	}
 	return res
-}
-
-// batchedVersion is a version just below t, which no other write has. If the caller were
-// told t itself, it would mistake its own value for the current one.
-func batchedVersion(t Tag, places int) Tag {
-	t.Seq -= uint64(places)
-	return t
 }

@@ -53,11 +53,6 @@ type Fleet interface {
 	TwinIsRunning(former quorum.ServerID) bool
 }
 
-// SetAside tells the shard of its copies on this server's set-aside disks.
-func (s *Shard) SetAside(copies []SetAsideCopy, cluster uint64) {
-	s.setAside = slices.DeleteFunc(slices.Clone(copies), func(c SetAsideCopy) bool { return c.Cluster != 0 && c.Cluster != cluster })
-}
-
 // Tick lets go of orphans that are no longer needed, and hands copies on if the
 // server is leaving. It reports whether it has anything under way.
 func (h *Handoff) Tick(leaving bool) (busy bool) {

@@ -32,7 +32,7 @@ func (s *Shard) merge(from quorum.ServerID, m *reconfig.Message) {
 	i := slices.IndexFunc(s.era().merges, func(j *merge) bool { return same(j) && j.id == m.ID })
 	if i < 0 {
 		s.era().probe = nil // answers from before now say nothing about the data that is coming
-		j := &merge{requester: from, source: m.Source, id: m.ID, pageID: s.newID(), done: m.Source == reconfig.Source{Server: s.self}}
+		j := &merge{requester: from, source: m.Source, id: m.ID, pageID: s.shard.NewID(), done: m.Source == reconfig.Source{Server: s.self}}
 		s.era().merges = append(slices.DeleteFunc(s.era().merges, same), j)
 		i = len(s.era().merges) - 1
 	}
@@ -140,7 +140,7 @@ func (s *Shard) mergePage(from quorum.ServerID, m *reconfig.Message) {
 		return
 	}
 	s.afterSync(func() {
-		j.pageID = s.newID()
+		j.pageID = s.shard.NewID()
 		s.requestPage(j)
 	})
 }

@@ -20,7 +20,7 @@ func (s *Shard) probeQuorum() {
 	if !s.shard.Orphaned() || s.shard.Record().Amnesia || s.era().probe != nil && s.host.Now()-s.era().probe.at < timing.Retry {
 		return
 	}
-	s.era().probe = &quorumProbe{id: s.newID(), at: s.host.Now()}
+	s.era().probe = &quorumProbe{id: s.shard.NewID(), at: s.host.Now()}
 	for _, id := range s.shard.View().Members() {
 		s.tell(id, &reconfig.Message{Kind: reconfig.CheckView, ID: s.era().probe.id})
 	}
@@ -38,11 +38,7 @@ func (s *Shard) answerProbe(to quorum.ServerID, id uint64) {
 }
 
 func (s *Shard) countProbe(from quorum.ServerID, id uint64) {
-	if s.era().probe == nil || id != s.era().probe.id {
-		return
-	}
-	s.era().probe.answered.Add(from)
-	if s.shard.View().Quorum(s.era().probe.answered.Has) {
+	if p := s.era().probe; p != nil && p.id == id && p.answered.Add(from) && s.shard.View().Quorum(p.answered.Has) {
 		s.shard.Abandon()
 	}
 }

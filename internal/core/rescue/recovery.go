@@ -70,10 +70,9 @@ func (r *Recovery) Heard(server quorum.ServerID) bool { return r.heard.Has(serve
 // Count enters a server's copies in the census, once this server has all of its views. Only the
 // first report counts, so that targets don't change.
 func (r *Recovery) Count(server quorum.ServerID, copies []StrayCopy) {
-	if r.Heard(server) {
+	if !r.heard.Add(server) {
 		return
 	}
-	r.heard.Add(server)
 	for _, c := range copies {
 		list := append(r.census[c.Shard], strayCopy{reconfig.Source{Server: server, Disk: c.Disk}, c.AsOf})
 		slices.SortFunc(list, func(a, b strayCopy) int {

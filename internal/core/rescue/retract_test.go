@@ -31,7 +31,7 @@ func (s diskStage) LoadMany(names []string, done func([]register.Version)) {
 func newDiskStage(view quorum.View, damaged bool) diskStage {
 	s := diskStage{&stage{}}
 	s.Shard = reconfig.NewShard(1, s, reconfig.Record{View: view, Since: 1})
-	s.rescue = NewShard(0, 1, s, s.Shard)
+	s.rescue = NewShard(0, 1, s, s.Shard, nil, 0)
 	s.Copy().Restore(register.Entry{Name: "k", Tag: version(9).Tag, Damaged: damaged})
 	s.Wake()
 	return s
@@ -40,7 +40,7 @@ func newDiskStage(view quorum.View, damaged bool) diskStage {
 // newRetracting is server 1, which has begun to retract version 9.
 func newRetracting() diskStage {
 	s := newDiskStage(stable(1, 1, 2, 3), true)
-	s.RepairFailed("k", true)
+	s.Unrepaired("k", true)
 	return s
 }
 
@@ -121,7 +121,7 @@ func TestOnlyAFillGetsTheFallbackAndOnlyOnceItIsComplete(t *testing.T) {
 // the other two are no majority, but every finished write is on one of them. This is seed 50348666 at 64e18f3.
 func TestTwoOfFourMembersAreEnoughForARetraction(t *testing.T) {
 	s := newDiskStage(stable(1, 1, 2, 3, 4), true)
-	s.RepairFailed("k", true)
+	s.Unrepaired("k", true)
 	s.report(3, 5)
 	s.Learn(stable(4, 1, 2, 3, 4))
 	if s.report(3); s.holds() != 9 {

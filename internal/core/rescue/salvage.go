@@ -55,7 +55,7 @@ func (s *Shard) salvage(purpose reconfig.Purpose, source reconfig.Source, target
 		s.forgetSalvage(purpose, source)
 		v = &salvage{purpose: purpose, source: source, target: target, id: recoveryID, heardAt: now}
 		if purpose == reconfig.ForHandoff {
-			v.id = s.newID()
+			v.id = s.shard.NewID()
 		}
 		if s.shard.Copy() != nil {
 			v.digest = s.shard.Copy().Digest()

@@ -13,6 +13,7 @@
 package rescue
 
 import (
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -54,9 +55,10 @@ type eraState struct {
 	probe    *quorumProbe // by an orphan
 }
 
-// NewShard returns a Shard with nothing under way.
-func NewShard(id quorum.Shard, self quorum.ServerID, host Host, shard *reconfig.Shard) *Shard {
-	return &Shard{id: id, self: self, host: host, shard: shard}
+// NewShard returns a Shard with nothing under way. Of the copies on this server's set-aside disks, it ignores other clusters'.
+func NewShard(id quorum.Shard, self quorum.ServerID, host Host, shard *reconfig.Shard, copies []SetAsideCopy, cluster uint64) *Shard {
+	copies = slices.DeleteFunc(slices.Clone(copies), func(c SetAsideCopy) bool { return c.Cluster != 0 && c.Cluster != cluster })
+	return &Shard{id: id, self: self, host: host, shard: shard, setAside: copies}
 }
 
 func (s *Shard) era() *eraState {
@@ -126,9 +128,4 @@ func (s *Shard) tell(id quorum.ServerID, m *reconfig.Message) {
 	} else {
 		s.host.Tell(id, m)
 	}
-}
-
-func (s *Shard) newID() uint64 {
-	boot, seq := s.host.Unique()
-	return boot + seq
 }

@@ -66,10 +66,8 @@ func (o *object) voteFor(proposal, version register.Version, kind Kind) {
 			return
 		}
 		o := o.open(o.name) // its state may have been dropped during a slow sync
-		for _, id := range o.reg.View().Members() {
-			if id != o.self {
-				o.send(id, proposal, Message{Kind: kind, Reach: o.reach()})
-			}
+		for id := range o.reg.View().Others(o.self) {
+			o.send(id, proposal, Message{Kind: kind, Reach: o.reach()})
 		}
 		o.countVote(epoch, o.self, proposal.Tag)
 	})

@@ -73,7 +73,7 @@ func (s *stage) Now() time.Duration                 { return s.now }
 func (s *stage) Time() uint64                       { return s.time }
 func (s *stage) SinceClockJump() time.Duration      { return time.Hour }
 func (s *stage) Unique() (boot, seq uint64)         { s.seq++; return 1, s.seq }
-func (s *stage) RepairFailed(string, bool)          {}
+func (s *stage) Unrepaired(string, bool)            {}
 func (s *stage) Indexed(register.Entry)             {}
 func (s *stage) Synced(register.Entry)              {}
 func (s *stage) Release(string) bool                { return false }

@@ -81,7 +81,7 @@ var bugs = []bug{
 		"	o.held = tag\n", "	if o.held = tag; len(o.recent) > 0 {\n v := o.recent[0].Value\n v.Free()\n }\n"},
 	{"a router keeps a value that it was only lent", "node/router.go", "req.Value = req.Value.Pooled(); ", ""},
 	{"merged writes are given the survivor's version", "register/write.go",
-		"	t.Seq -= uint64(places)\n", ""},
+		"		res.Version.Tag.Seq -= uint64(places)\n", ""},
 	{"merged writes share a version", "register/write.go",
 		"uint64(places)", "uint64(min(places, 1))"},
 	{"an unanswered offer is called unavailable", "register/write.go",
@@ -189,7 +189,7 @@ var bugs = []bug{
 
 	// Announced restarts.
 	{"a restart is waited for without end", "placement/hold.go",
-		"hold = RestartHold", "hold = 1000 * RestartHold"},
+		"Restarting: timing.Restart", "Restarting: 1000 * timing.Restart"},
 	{"a restart gives up a copy that it has consented to", "node/restart.go",
 		"	n.mover.abandonUnplanned(nil)\n", `	for _, s := range n.shards.all {
 			if s.Copy() != nil && !s.View().Has(n.env.id) {
@@ -209,7 +209,7 @@ var bugs = []bug{
 		"c.members.Gone(id) && c.peer(id).searched", "!c.members.Gone(id) || c.peer(id).searched"},
 	{"a restarted server gives up a peer that it never looked for", "node/diskcheck.go",
 		"c.members.Gone(id) && c.peer(id).searched", "c.members.Gone(id)"},
-	{"a newcomer consents before a majority has checked its disk", "reconfig/twins.go",
+	{"a newcomer consents before a majority has checked its disk", "reconfig/warm.go",
 		"s.record.View.Current.Majority(s.host.Linked().Has)", "true"},
 	{"a restarted server doesn't wait for objections", "node/diskcheck.go",
 		"c.Now()-c.firstAt < timing.DiskCheck", "false"},

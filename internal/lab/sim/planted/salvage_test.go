@@ -21,7 +21,7 @@ var salvageBugs = []bug{
 	{"an orphan is forgotten at a restart", "reconfig/shard.go",
 		"record.Since != 0 || record.Orphan != 0", "record.Since != 0"},
 	{"an orphan goes on the word of one member", "rescue/probe.go",
-		"s.shard.View().Quorum(s.era().probe.answered.Has)", "true"},
+		"s.shard.View().Quorum(p.answered.Has)", "true"},
 	{"an old disk brings deleted objects back", "rescue/merge.go",
 		"if !collected {", "if !collected || true {"},
 }
