@@ -26,9 +26,6 @@ func (w *world) forgetShard(m *machine, s quorum.Shard, objects perMille) {
 	w.markIf(r.View.Has(m.id), "a member forgot its shard")
 	w.markIf(r.Consent != nil, "a newcomer forgot its consent")
 	w.markIf(r.Amnesia, "forgot again while withdrawing")
-	if d.forgotten == nil {
-		d.forgotten = map[quorum.Shard]*disk{}
-	}
 	if d.forgotten[s] == nil {
 		before := d.clone()
 		before.forgotten = nil

@@ -29,7 +29,7 @@ type disk struct {
 }
 
 func newDisk(shards int) *disk {
-	return &disk{records: make([]reconfig.Record, shards), others: map[string]otherObject{}}
+	return &disk{records: make([]reconfig.Record, shards), others: map[string]otherObject{}, forgotten: map[quorum.Shard]*disk{}}
 }
 
 func (d *disk) clone() *disk {

@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/rollback"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
@@ -66,7 +67,9 @@ type links struct {
 	receiving *packet // the latest
 	received  map[claim]bool
 	met       []*process
-	seen      map[quorum.ServerID]sighting
+	// seen is the furthest that the process has seen each peer's disk get. The
+	// simulator keeps its own, so as not to take the ledger's word for it.
+	seen rollback.Ledger
 }
 
 // packet is an envelope in flight. One without a body only opens a link.

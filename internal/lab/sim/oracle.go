@@ -242,9 +242,6 @@ type claim struct {
 // noteClaim remembers what k says, as the node may wait for a sync before it passes k on.
 func (p *process) noteClaim(k *packet) {
 	if m, ok := k.Body.(*register.Message); ok {
-		if p.received == nil {
-			p.received = map[claim]bool{}
-		}
 		p.received[claim{cmp.Or(m.Origin, k.from.id), m.Name, m.Held, m.ConfigRange}] = true
 	}
 }

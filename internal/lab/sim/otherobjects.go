@@ -48,9 +48,6 @@ func (p *process) removeOther(name string) uint64 {
 		if o.collected.Less(v.Tag) {
 			o.collected = v.Tag
 		}
-		if p.droppedOthers == nil {
-			p.droppedOthers = map[string]register.Tag{}
-		}
 		o.quietUntil, p.droppedOthers[name] = 0, v.Tag
 	}
 	return p.write(change{name: name, apply: func() { delete(p.disk.others, name) }})

@@ -54,11 +54,13 @@ type clock struct {
 const never = time.Duration(math.MaxInt64)
 
 func newProcess(w *world, m *machine) *process {
-	p := &process{machine: m, w: w, lineage: m.disk.lineage, tickAt: never}
+	p := &process{machine: m, w: w, lineage: m.disk.lineage, tickAt: never, droppedOthers: map[string]register.Tag{}}
 	p.clock = clock{reading: 1 + w.upTo(time.Second), at: w.now, pace: 16}
 	p.startedAt = p.reading
 	p.amnesia = maps.Clone(m.disk.forgotten)
-	p.onTick, p.seen = p.tick, sightingsFrom(m.disk.ledger)
+	p.links = links{received: map[claim]bool{}, seen: rollback.Ledger{}}
+	maps.Copy(p.seen, m.disk.ledger)
+	p.onTick = p.tick
 	if w.stormy {
 		p.perturb()
 	}

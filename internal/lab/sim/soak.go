@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 )
 
 // Summary is how a range of seeds went.
@@ -19,26 +18,21 @@ type Summary struct {
 // maxFailures, but skips no seed below one that it reports. It calls progress
 // after each seed, one call at a time.
 func Soak(first uint64, count, maxFailures int, progress func(Summary)) Summary {
-	var (
-		sum      = Summary{Marks: Marks{}}
-		next     atomic.Int64
-		failures atomic.Int64
-		mu       sync.Mutex
-		wg       sync.WaitGroup
-	)
+	sum, begun := Summary{Marks: Marks{}}, 0
+	var mu sync.Mutex // is released only while a seed runs
+	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			for failures.Load() < int64(maxFailures) {
-				i := next.Add(1) - 1
-				if i >= int64(count) {
-					return
-				}
-				o := Run(first+uint64(i), nil)
+			mu.Lock()
+			defer mu.Unlock()
+			for begun < count && len(sum.Failures) < maxFailures {
+				seed := first + uint64(begun)
+				begun++
+				mu.Unlock()
+				o := Run(seed, nil)
 				mu.Lock()
 				sum.add(o)
 				progress(sum)
-				failures.Store(int64(len(sum.Failures)))
-				mu.Unlock()
 			}
 		})
 	}

@@ -123,18 +123,6 @@ func (w *world) checkConsent(p *process, view quorum.View) {
 	}
 }
 
-// sighting is the furthest that a process has seen a peer's disk get. The
-// simulator keeps its own, so as not to take the ledger's word for it.
-type sighting = rollback.Mark
-
-func sightingsFrom(l rollback.Ledger) map[quorum.ServerID]sighting {
-	seen := make(map[quorum.ServerID]sighting, len(l))
-	for id, mark := range l {
-		seen[id] = mark
-	}
-	return seen
-}
-
 func (p *process) admit(peer *process) bool {
 	admitted, seen, running := p.node.Admit(peer.id, peer.lineage), p.seen[peer.id], peer.lineage.Running()
 	if !admitted && !peer.w.disks[peer.id].lost {
