@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
 	"github.com/theseus-mem/theseus/internal/loop"
@@ -94,7 +95,7 @@ type Config struct {
 	Public     gossip.Public
 	Join       []string // HOST:PORT of any servers
 	Remembered []string // members' addresses, saved by an earlier run
-	State      State
+	State      placement.State
 	Emulate    Emulation
 	ClockError time.Duration  // for tests: added to the wall clock
 	NotBefore  uint64         // the earliest that the cluster clock may start, in microseconds
@@ -127,20 +128,10 @@ type Stats struct {
 type (
 	// Member is a running server as it describes itself.
 	Member = gossip.Member
-	// State is where a server says it is in its life.
-	State = gossip.State
 	// Capacity is how full a server is.
 	Capacity = gossip.Capacity
 	// Emulation is a table of round trips to add between regions.
 	Emulation = netem.Emulation
 	// Faults are what a test has done to one server.
 	Faults = netem.Faults
-)
-
-// The states of a member.
-const (
-	Waiting    = gossip.Waiting
-	Live       = gossip.Live
-	Leaving    = gossip.Leaving
-	Restarting = gossip.Restarting
 )

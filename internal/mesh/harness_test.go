@@ -12,6 +12,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
 	"github.com/theseus-mem/theseus/internal/loop"
@@ -118,7 +119,7 @@ func restartOf(n *node) option {
 func prepare(t testing.TB, options ...option) *node {
 	t.Helper()
 	n := &node{}
-	cfg := Config{Handler: n, State: Live, Self: Hello{
+	cfg := Config{Handler: n, State: placement.Live, Self: Hello{
 		ID: quorum.ServerID(rand.Uint64()), Cluster: 7, Region: "a", Lineage: rollback.Lineage{}.Restart(rand.Uint64(), 0),
 	}}
 	for _, apply := range options {

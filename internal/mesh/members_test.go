@@ -6,18 +6,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
 func TestNewsSpreadsAndTheDeadGo(t *testing.T) {
 	t.Parallel()
-	a := start(t, func(c *Config) { c.State, c.Public.HTTP = Waiting, "host:80" })
+	a := start(t, func(c *Config) { c.State, c.Public.HTTP = placement.Waiting, "host:80" })
 	b, c := start(t, join(a)), start(t, join(a))
 	converge(t, a, b, c)
-	a.Announce(func(self *Member) { self.State = Leaving })
+	a.Announce(func(self *Member) { self.State = placement.Leaving })
 	a.Announce(func(self *Member) { self.Bytes = 1234 })
 	want := a.hello().member()
-	want.Address, want.HTTP, want.State, want.Bytes = a.address, "host:80", Leaving, 1234
+	want.Address, want.HTTP, want.State, want.Bytes = a.address, "host:80", placement.Leaving, 1234
 	eventually(t, "c hears the news", func() bool { return slices.Contains(c.Members(), want) })
 
 	linkUp(t, a, b)

@@ -2,9 +2,8 @@
 //
 // A client's request comes from a frontend to Do (objects.go), which makes it an event
 // for the node. The node sends messages and writes to disk through host (host.go,
-// disk.go), and peers' messages come back through peers.go. The node runs on whichever
-// goroutine brought an event (engine.go), so that an idle server answers without a
-// wake-up.
+// disk.go), and peers' messages come back through peers.go. All of that runs on the event
+// loop (engine.go), where nothing may block.
 //
 // Invariants:
 //

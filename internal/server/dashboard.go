@@ -45,7 +45,7 @@ type trafficCollector struct {
 
 type report struct {
 	at   time.Time
-	json []byte // parsed only when shown, and so not on a link's reader
+	json []byte // parsed only when shown, and so not on the loop
 }
 
 func newTrafficCollector() *trafficCollector {

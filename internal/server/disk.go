@@ -34,13 +34,13 @@ func (s *Server) openStore() (*store.Store, error) {
 	opts := s.cfg.storeOptions()
 	opts.Synced = func(seq uint64) {
 		s.faults.synced()
-		s.post(event{run: func() { s.node.Synced(seq); s.checkCapacity() }})
+		s.post(func() { s.node.Synced(seq); s.checkCapacity() })
 	}
 	opts.Failed = s.stop
 	opts.BadValue = func(shard quorum.Shard, name string, tag register.Tag) {
 		// The scrub begins with the store, perhaps before there is a node. It will come round again.
 		if s.started.Load() {
-			s.post(event{run: func() { s.node.ValueDamaged(shard, name, tag) }})
+			s.post(func() { s.node.ValueDamaged(shard, name, tag) })
 		}
 	}
 	opts.Pace = func(bytes int) {
@@ -152,7 +152,7 @@ func (s *Server) loadWanted() {
 		l := s.wanted[i]
 		host{s}.queueLoad(s.loads, func() {
 			if v, ok := (host{s}).get(l.shard, l.name); ok {
-				s.post(event{run: func() { s.lend(v, l.done) }})
+				s.post(func() { s.lend(v, l.done) })
 			}
 		})
 	}
@@ -174,12 +174,12 @@ func (h host) LoadMany(shard quorum.Shard, names []string, done func([]register.
 				return
 			}
 		}
-		h.post(event{run: func() {
+		h.post(func() {
 			h.node.Run(func() { done(versions) })
 			for i := range versions {
 				versions[i].Value.Free()
 			}
-		}})
+		})
 	})
 }
 

@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/timing"
-	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
 const drainEvery = 5 * time.Second // progress reports
@@ -71,7 +71,7 @@ func (s *Server) depart() {
 	s.frontends.shut(ctx)
 	for emptied := time.Now(); time.Since(emptied) < timing.MaxRetire && s.sleep(timing.Tick/2); {
 		quiet := false
-		s.event(func() { quiet = s.now-time.Duration(s.lastRequest.Load()) > timing.Retire && !s.node.Relaying() })
+		s.event(func() { quiet = s.now-s.lastRequest > timing.Retire && !s.node.Relaying() })
 		if quiet {
 			break
 		}
@@ -83,11 +83,11 @@ func (s *Server) depart() {
 
 // regionHasRoom reports whether the region has as many servers staying as leaving.
 func (s *Server) regionHasRoom() bool {
-	count := map[mesh.State]int{}
+	count := map[placement.State]int{}
 	for _, m := range s.mesh.Members() {
 		if m.Region == s.self.Region {
 			count[m.State]++
 		}
 	}
-	return count[mesh.Live] >= count[mesh.Leaving]
+	return count[placement.Live] >= count[placement.Leaving]
 }

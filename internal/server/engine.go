@@ -24,38 +24,28 @@ type engine struct {
 	arrived []call // since the last turn
 
 	// The rest belongs to the loop.
-	node    *node.Node
-	spare   []call
-	wanted  []load
-	now     time.Duration // read before each batch of events
-	tickAt  time.Duration
-	codec   wire.Codec
-	version [tags.MaxSize]byte // of the result that is being delivered
-	wrote   bool               // since the store was last flushed
+	node        *node.Node
+	spare       []call
+	wanted      []load
+	now         time.Duration // read before each batch of events
+	tickAt      time.Duration
+	codec       wire.Codec
+	version     [tags.MaxSize]byte // of the result that is being delivered
+	lastRequest time.Duration      // when a peer last relayed one
+	wrote       bool               // since the store was last flushed
 
 	calls, callBytes int64  // clients' requests under way
 	refused          uint64 // by the bounds on those
 	sampler          dashboard.Sampler
 }
 
-// event is one call into the node.
-type event struct {
-	run     func()
-	dropped func() // if set, is called instead of run once the server has stopped
-}
-
-// post has e run on the loop, after every event posted before it. It never blocks.
-func (s *Server) post(e event) {
-	posted := s.loop.Post(func() {
+// post has f run on the loop, after all that was posted before it, unless the server has stopped by then. It never blocks.
+func (s *Server) post(f func()) {
+	s.loop.Post(func() {
 		if s.enter() {
-			e.run()
-		} else if e.dropped != nil {
-			e.dropped()
+			f()
 		}
 	})
-	if !posted && e.dropped != nil {
-		e.dropped()
-	}
 }
 
 // event runs f and waits for it. It reports false if the server has stopped. It must not be called from the loop.

@@ -31,7 +31,7 @@ type frontends struct {
 	once    sync.Once
 }
 
-func openFrontends(s *Server, socks *sockets) *frontends {
+func (s *Server) openFrontends(socks *sockets) {
 	advertised, _, _ := net.SplitHostPort(socks.address)
 	hostname, _ := os.Hostname()
 	origins := frontend.Origins{Allowed: s.cfg.AllowOrigins, OwnHosts: []string{advertised, cmp.Or(s.cfg.PublicHost, hostname), hostname}, TLS: s.keys != nil}
@@ -50,6 +50,7 @@ func openFrontends(s *Server, socks *sockets) *frontends {
 	s.serveFaults(site.Handle)
 	d := &frontends{native: native.New(s, s.loop, hub, s.gate, s.log), resp: resp.New(s, hub, s.gate, s.log), http: web.NewServer(site), watches: hub, limiter: socks.limiter}
 	site.HandleFor(auth.Anyone, "GET /v1/ws", d.native.WebSocket(origins))
+	s.frontends = d // before a scrape can come
 	// Each Serve ends when its frontend is shut, and retries what can be retried.
 	if socks.resp != nil {
 		s.background.Go(func() { _ = d.resp.Serve(socks.resp) })
@@ -57,7 +58,6 @@ func openFrontends(s *Server, socks *sockets) *frontends {
 	if socks.http != nil {
 		s.background.Go(func() { _ = d.http.Serve(socks.http) })
 	}
-	return d
 }
 
 // shut waits until ctx ends for the requests under way, then cuts them off.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
-	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/mesh"
+	"github.com/theseus-mem/theseus/internal/mesh/gossip"
 )
 
 // peers is the server as the mesh sees it.
@@ -19,13 +19,8 @@ var errStopped = errors.New("the server has stopped")
 
 func (p peers) Progress() uint64 { return p.store.Progress() }
 
-func (p peers) foreign(peer *mesh.Hello) bool {
-	mine := p.cluster.Load()
-	return mine != 0 && peer.Cluster != 0 && peer.Cluster != mine
-}
-
 func (p peers) Admit(peer mesh.Hello) error {
-	if p.foreign(&peer) {
+	if gossip.Foreign(peer.Cluster, p.cluster.Load()) {
 		return mesh.ErrForeign
 	}
 	err := errStopped
@@ -81,7 +76,7 @@ func (p peers) Receive(from *mesh.Hello, progress uint64, frames [][]byte) {
 		}
 		switch m := e.Body.(type) {
 		case *node.Request:
-			p.lastRequest.Store(int64(p.now))
+			p.lastRequest = p.now
 		case *reconfig.Message:
 			if len(m.Objects) > 0 {
 				p.metrics.copied(from.Region == p.cfg.Region, len(frame))
@@ -104,17 +99,13 @@ func (p peers) deliver(from *mesh.Hello, e node.Envelope) {
 	}
 }
 
-var states = map[mesh.State]placement.State{
-	mesh.Waiting: placement.Waiting, mesh.Live: placement.Live, mesh.Leaving: placement.Leaving, mesh.Restarting: placement.Restarting,
-}
-
 func (p peers) Changed() {
 	p.membersMu.Lock() // so that an older list can't overtake a newer
 	defer p.membersMu.Unlock()
 	running := p.mesh.Members()
 	members := make([]node.Member, len(running))
 	for i, m := range running {
-		members[i] = node.Member{ID: m.ID, Region: m.Region, Address: m.Address, Cluster: m.Cluster, State: states[m.State], Fullness: node.Fullness(m.Fullness)}
+		members[i] = node.Member{ID: m.ID, Region: m.Region, Address: m.Address, Cluster: m.Cluster, State: m.State, Fullness: node.Fullness(m.Fullness)}
 	}
 	p.event(func() { p.node.SetMembers(members) })
 	p.publishMembers(running)

@@ -34,26 +34,22 @@ func (s *Server) Follow(prefix string, cursor api.Cursor, timeout time.Duration,
 
 // askPlace runs ask on the prefix's shard.
 func (s *Server) askPlace(prefix string, done func(api.Hints), ask func(quorum.Shard, func(node.Reply))) {
-	finish := func(r node.Reply, err error) { done(hintsOf(r, err)) }
-	s.post(event{
-		run: func() {
-			if !s.node.Ready() {
-				finish(node.Reply{}, errNotReady)
-			} else if shard, ok := s.node.Sharding().OfPrefix(prefix); !ok {
-				finish(node.Reply{}, errNoPlace)
-			} else {
-				ask(shard, func(r node.Reply) { finish(r, nil) })
-			}
-		},
-		dropped: func() { done(api.Hints{Err: errNotReady}) },
+	posted := s.loop.Post(func() {
+		if !s.enter() || !s.node.Ready() {
+			done(api.Hints{Err: errNotReady})
+		} else if shard, ok := s.node.Sharding().OfPrefix(prefix); !ok {
+			done(api.Hints{Err: errNoPlace})
+		} else {
+			ask(shard, func(r node.Reply) { done(hintsOf(r)) })
+		}
 	})
+	if !posted {
+		done(api.Hints{Err: errNotReady})
+	}
 }
 
-func hintsOf(r node.Reply, err error) api.Hints {
-	switch {
-	case err != nil:
-		return api.Hints{Err: err}
-	case r.Status != register.OK:
+func hintsOf(r node.Reply) api.Hints {
+	if r.Status != register.OK {
 		return api.Hints{Err: errNoQuorum}
 	}
 	hints := make([]api.Hint, len(r.Entries))

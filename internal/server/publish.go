@@ -40,15 +40,10 @@ type refusal struct {
 	why error
 }
 
-func (p *published) init(cluster uint64) {
-	p.cluster.Store(cluster)
-	p.live.Store(&liveList{replaced: make(chan struct{})})
-}
-
 func (p *published) publishMembers(running []mesh.Member) {
 	var live []api.Member
 	for _, m := range running {
-		if m.State == mesh.Live {
+		if m.State == placement.Live {
 			live = append(live, publicMember(m))
 		}
 	}
@@ -147,10 +142,6 @@ func (s *Server) announce(state placement.State) {
 		return
 	}
 	s.announced = state
-	for public, own := range states {
-		if own == state {
-			s.mesh.Announce(func(self *mesh.Member) { self.State = public })
-		}
-	}
+	s.mesh.Announce(func(self *mesh.Member) { self.State = state })
 	s.log.Info("state changed", "state", publicStates[state], "cluster", s.ClusterID())
 }

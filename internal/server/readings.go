@@ -8,7 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/node"
-	"github.com/theseus-mem/theseus/internal/mesh"
+	"github.com/theseus-mem/theseus/internal/core/placement"
 )
 
 // readings are the metrics that are looked up at each scrape, and so cost a
@@ -175,7 +175,7 @@ func (r readings) ofPeers(out scrape) {
 	for _, m := range r.mesh.Members() {
 		switch p := r.mesh.Peer(m.ID); {
 		case m.ID == r.store.ID():
-		case p.Suspect && m.State == mesh.Live:
+		case p.Suspect && m.State == placement.Live:
 			suspects++
 		case p.RTT > 0:
 			total[m.Region] += p.RTT

@@ -20,10 +20,7 @@ func (s *Server) Restart(context.Context) error {
 	if s.event(func() { state = s.node.State() }); state == placement.Leaving {
 		return fmt.Errorf("%w: server %s is draining, and will exit when that is done", api.ErrInvalid, s.self.ID)
 	}
-	select {
-	case s.restartAsked <- struct{}{}:
-	default:
-	}
+	s.restartAsked.Wake()
 	return nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -15,27 +14,14 @@ import (
 	"github.com/theseus-mem/theseus/internal/wire"
 )
 
-// salvageDisk reads one set-aside disk, for a recovery or for a drain of a shard that
-// has lost its majority. That is seldom needed, so the disk is closed until then.
-type salvageDisk struct {
-	store.SetAsideDisk
-	opts     store.Options
-	surveyed bool // the node knows which shards it has; fixed once the server has started
-
-	mu        sync.Mutex
-	discarded bool
-	remains   *store.Remains // nil while it is closed
-	names     map[quorum.Shard][]string
-}
-
 // surveySetAside lists the copies on the set-aside disks, for the node. A disk that
 // can't be read must not keep the new server from starting.
-func (s *Server) surveySetAside() map[quorum.Shard][]rescue.SetAsideCopy {
+func (s *Server) surveySetAside(disks []store.SetAsideDisk) map[quorum.Shard][]rescue.SetAsideCopy {
 	copies := map[quorum.Shard][]rescue.SetAsideCopy{}
-	for _, disk := range s.setAside.list() {
-		d := &salvageDisk{SetAsideDisk: disk, opts: s.cfg.storeOptions()}
+	for _, disk := range disks {
+		d := &setAsideDisk{SetAsideDisk: disk, opts: s.cfg.storeOptions()}
 		d.opts.Dir = disk.Dir
-		s.salvageDisks = append(s.salvageDisks, d)
+		s.setAside = append(s.setAside, d)
 		if err := d.open(); err != nil {
 			d.surveyed = errors.Is(err, store.ErrDamaged) // then there is nothing to hand on
 			s.log.Error("can't read a disk that was set aside; 'theseus recover' won't use it", "folder", disk.Dir, "error", err)
@@ -44,7 +30,7 @@ func (s *Server) surveySetAside() map[quorum.Shard][]rescue.SetAsideCopy {
 		config, _ := wire.DecodeClusterConfig(d.remains.Records()[clusterConfigKey]) // if it is damaged, the cluster is unknown
 		for shard := range d.names {
 			copies[shard] = append(copies[shard], rescue.SetAsideCopy{
-				Disk: uint64(len(s.salvageDisks)), Former: disk.ID, Cluster: config.Cluster(), AsOf: d.record(shard).AsOf(disk.ID),
+				Disk: uint64(len(s.setAside)), Former: disk.ID, Cluster: config.Cluster(), AsOf: d.record(shard).AsOf(disk.ID),
 			})
 		}
 		d.surveyed = true
@@ -53,7 +39,7 @@ func (s *Server) surveySetAside() map[quorum.Shard][]rescue.SetAsideCopy {
 	return copies
 }
 
-func (d *salvageDisk) open() (err error) {
+func (d *setAsideDisk) open() (err error) {
 	if d.remains != nil {
 		return nil
 	}
@@ -65,7 +51,7 @@ func (d *salvageDisk) open() (err error) {
 	return nil
 }
 
-func (d *salvageDisk) close() {
+func (d *setAsideDisk) close() {
 	if d.remains != nil {
 		d.remains.Close()
 	}
@@ -73,7 +59,7 @@ func (d *salvageDisk) close() {
 }
 
 // record is zero if it is damaged, which ranks the copy as the oldest.
-func (d *salvageDisk) record(shard quorum.Shard) reconfig.Record {
+func (d *setAsideDisk) record(shard quorum.Shard) reconfig.Record {
 	r, err := wire.DecodeRecord(d.remains.Records()[store.ShardRecord(shard)])
 	if err != nil {
 		return reconfig.Record{}
@@ -82,10 +68,10 @@ func (d *salvageDisk) record(shard quorum.Shard) reconfig.Record {
 }
 
 // page reads the objects beyond after, leaving out the damaged ones.
-func (d *salvageDisk) page(shard quorum.Shard, after string) (page rescue.Page, err error) {
+func (d *setAsideDisk) page(shard quorum.Shard, after string) (page rescue.Page, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.discarded {
+	if d.released {
 		return page, nil
 	}
 	if err := d.open(); err != nil {
@@ -114,10 +100,10 @@ func (d *salvageDisk) page(shard quorum.Shard, after string) (page rescue.Page, 
 }
 
 // release closes the disk for good, before it is deleted or the server stops.
-func (d *salvageDisk) release() {
+func (d *setAsideDisk) release() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.discarded = true
+	d.released = true
 	d.close()
 }
 
@@ -127,24 +113,23 @@ func (h host) LoadSetAside(disk uint64, shard quorum.Shard, after string, done f
 	h.queueLoad(h.bulkLoads, func() {
 		var page rescue.Page
 		var err error
-		if disk <= uint64(len(h.salvageDisks)) {
-			page, err = h.salvageDisks[disk-1].page(shard, after)
+		if disk <= uint64(len(h.setAside)) {
+			page, err = h.setAside[disk-1].page(shard, after)
 		}
 		if err != nil {
 			h.log.Warn("reading a disk that was set aside", "error", err)
 			return
 		}
-		h.post(event{run: func() { h.node.Run(func() { done(page) }) }})
+		h.post(func() { h.node.Run(func() { done(page) }) })
 	})
 }
 
 // setAsideHoldsUpDrain counts the set-aside disks that a drain must wait for. It is
 // setAsideNeeded without the shards that have lost their majority, since the node hands
 // those copies on and counts them as Outstanding. It runs in a turn of the engine.
-func (s *Server) setAsideHoldsUpDrain() (needed int) {
-	disks := s.setAside.list()
-	unread := func(d *salvageDisk) bool { return !d.surveyed && slices.Contains(disks, d.SetAsideDisk) }
-	if len(disks) == 0 || !s.node.Ready() || slices.ContainsFunc(s.salvageDisks, unread) {
+func (s *Server) setAsideHoldsUpDrain() int {
+	disks := s.keptDisks()
+	if len(disks) == 0 || !s.node.Ready() || slices.ContainsFunc(disks, func(d *setAsideDisk) bool { return !d.surveyed }) {
 		return s.setAsideNeeded()
 	}
 	h := s.node.Health()
@@ -154,10 +139,5 @@ func (s *Server) setAsideHoldsUpDrain() (needed int) {
 		}
 	}
 	h.Lost = nil
-	for _, disk := range disks {
-		if s.diskNeeded(h, disk) {
-			needed++
-		}
-	}
-	return needed
+	return s.countNeeded(h, disks)
 }

@@ -13,12 +13,14 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/loop"
 	"github.com/theseus-mem/theseus/internal/mesh"
 	"github.com/theseus-mem/theseus/internal/mesh/gossip"
 	"github.com/theseus-mem/theseus/internal/store"
 	"github.com/theseus-mem/theseus/internal/store/votefile"
 	"github.com/theseus-mem/theseus/internal/tick"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // Server is one identity's life in a process. It is the frontends' api.Backend.
@@ -30,18 +32,17 @@ type Server struct {
 	life         context.Context
 	stop         context.CancelCauseFunc
 	asked        *orders
-	restartAsked chan struct{}
+	restartAsked wait.Signal
 	leaving      chan struct{}
 	background   sync.WaitGroup
 
-	store        *store.Store
-	votes        *votefile.File // may be nil
-	setAside     setAsideDisks
-	salvageDisks []*salvageDisk // the set-aside disks at the start; the node numbers them from 1
-	mesh         *mesh.Mesh
-	frontends    *frontends
-	keys         *auth.Keyring
-	gate         *auth.Gate
+	store     *store.Store
+	votes     *votefile.File  // may be nil
+	setAside  []*setAsideDisk // as at the start; the node numbers them from 1
+	mesh      *mesh.Mesh
+	frontends *frontends
+	keys      *auth.Keyring
+	gate      *auth.Gate
 	engine
 	loads, bulkLoads chan func()
 
@@ -53,16 +54,15 @@ type Server struct {
 	trafficCollector *trafficCollector
 	faults           faultHooks
 
-	started     atomic.Bool  // the node can take events
-	admitted    atomic.Bool  // by any peer, ever
-	lastRequest atomic.Int64 // when a peer last relayed one, in node time
+	started  atomic.Bool // the node can take events
+	admitted atomic.Bool // by any peer, ever
 }
 
 func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Server, err error) {
 	s := &Server{
 		keys: socks.keys, gate: auth.NewGate(socks.keys),
 		cfg: cfg, asked: asked, leaving: make(chan struct{}), trafficCollector: newTrafficCollector(),
-		restartAsked: make(chan struct{}, 1),
+		restartAsked: wait.NewSignal(),
 		loads:        make(chan func(), loadQueue), bulkLoads: make(chan func(), loadQueue),
 	}
 	if s.loop, err = loop.New(); err != nil {
@@ -92,25 +92,27 @@ func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Se
 	s.self = api.Member{ID: id.String(), Region: cfg.Region, Address: cmp.Or(socks.publicAddress, socks.address), HTTP: socks.httpAddress}
 	s.metrics = newMetrics(s)
 
-	if s.setAside.disks, err = store.SetAsideDisks(cfg.storeOptions()); err != nil {
+	setAside, err := store.SetAsideDisks(cfg.storeOptions())
+	if err != nil {
 		return nil, err
 	}
 	saved, remembered, err := s.readRecords()
 	if err != nil {
 		return nil, err
 	}
-	s.addresses, saved.SetAside = remembered, s.surveySetAside()
+	s.addresses, saved.SetAside = remembered, s.surveySetAside(setAside)
 	s.node = node.New(saved, host{s})
 	if shards := s.node.Amnesia(); shards > 0 {
 		s.log.Error("this disk may have forgotten something of some shards; withdrawing from those, and serving the rest", "shards", shards)
 	}
 	s.store.Entries(s.node.Restore)
 	s.votes.Claim(saved.Boot)
-	s.published.init(saved.ClusterConfig.Cluster())
+	s.cluster.Store(saved.ClusterConfig.Cluster())
+	s.live.Store(&liveList{replaced: make(chan struct{})})
 	s.mesh, err = mesh.New(mesh.Config{
 		Self:     mesh.Hello{ID: id, Cluster: saved.ClusterConfig.Cluster(), Region: cfg.Region, Lineage: s.store.Lineage()},
 		Listener: socks.peers, Packets: socks.packets, Advertise: socks.address, Public: gossip.Public{Native: socks.publicAddress, HTTP: socks.httpAddress, Release: Release()},
-		Join: cfg.Join, Remembered: s.addresses.seeds, State: mesh.Waiting, Emulate: cfg.Emulate, ClockError: cfg.ClockError,
+		Join: cfg.Join, Remembered: s.addresses.seeds, State: placement.Waiting, Emulate: cfg.Emulate, ClockError: cfg.ClockError,
 		NotBefore: saved.Clock,
 		Clients:   func(c net.Conn) { s.frontends.native.ServeConn(c) },
 		Keys:      s.keys, Logger: s.log, Handler: peers{s}, Loop: s.loop,
@@ -126,7 +128,7 @@ func open(ctx context.Context, cfg Config, asked *orders, socks *sockets) (_ *Se
 
 func (s *Server) start(socks *sockets) {
 	s.loop.Start(s.turn)
-	s.frontends = openFrontends(s, socks)
+	s.openFrontends(socks)
 	s.event(s.checkCapacity)
 	s.event(func() {
 		if s.node.Start(); s.asked.drain.Err() != nil {
@@ -158,7 +160,7 @@ func (s *Server) close() {
 	s.background.Wait()
 	s.loop.Close()
 	s.votes.Close(s.asked.drain.Err() != nil)
-	for _, d := range s.salvageDisks {
+	for _, d := range s.setAside {
 		d.release()
 	}
 	if err := s.store.Close(); err != nil {
@@ -170,11 +172,4 @@ func (s *Server) close() {
 func (s *Server) pulse(period time.Duration) bool { return s.sleep(tick.Until(period)) }
 
 // sleep reports false if the server was stopped first.
-func (s *Server) sleep(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-s.life.Done():
-		return false
-	}
-}
+func (s *Server) sleep(d time.Duration) bool { return wait.Sleep(s.life, d) }

@@ -4,21 +4,30 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/store"
 )
 
-// A set-aside disk belongs to a former server, which has no vote any more. It may
-// still hold the last copy of a shard, for an operator to recover.
+// setAsideDisk belongs to a former server, which has no vote any more. It may still hold the last
+// copy of a shard, for a recovery or a drain to read. That is seldom needed, so the disk is closed until then.
 //
 // Invariant: a set-aside disk is deleted only when every shard has all its copies on
 // other servers. A drain of its folder ends on the same condition, except that copies
 // of shards without a majority are handed on instead (salvage.go).
-type setAsideDisks struct {
-	mu    sync.Mutex
-	disks []store.SetAsideDisk
+type setAsideDisk struct {
+	store.SetAsideDisk
+	opts     store.Options
+	surveyed bool // the node knows which shards it has; fixed once the server has started
+	deleted  atomic.Bool
+
+	mu       sync.Mutex
+	released bool
+	remains  *store.Remains // nil while it is closed
+	names    map[quorum.Shard][]string
 }
 
 func setAside(cfg Config, why error) error {
@@ -29,36 +38,27 @@ func setAside(cfg Config, why error) error {
 	return nil
 }
 
-func (a *setAsideDisks) list() []store.SetAsideDisk {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return slices.Clone(a.disks)
-}
-
-func (a *setAsideDisks) forget(disk store.SetAsideDisk) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.disks = slices.DeleteFunc(a.disks, func(d store.SetAsideDisk) bool { return d == disk })
+// keptDisks lists the set-aside disks that have not been deleted.
+func (s *Server) keptDisks() []*setAsideDisk {
+	return slices.DeleteFunc(slices.Clone(s.setAside), func(d *setAsideDisk) bool { return d.deleted.Load() })
 }
 
 // setAsideNeeded counts the set-aside disks that some shard may need. It runs in a turn of the engine.
-func (s *Server) setAsideNeeded() (needed int) {
-	disks := s.setAside.list()
+func (s *Server) setAsideNeeded() int {
+	disks := s.keptDisks()
 	if len(disks) == 0 || !s.node.Ready() { // outside the cluster, it can't tell
 		return len(disks)
 	}
-	h := s.node.Health()
-	for _, disk := range disks {
-		if s.diskNeeded(h, disk) {
+	return s.countNeeded(s.node.Health(), disks)
+}
+
+func (s *Server) countNeeded(h node.Health, disks []*setAsideDisk) (needed int) {
+	for _, d := range disks {
+		if mayNeed(h, d.SetAsideDisk) && (len(h.Lost)+len(h.Degraded) > 0 || !s.node.TwinIsRunning(d.ID)) {
 			needed++
 		}
 	}
 	return needed
-}
-
-// diskNeeded reports whether some shard may need a set-aside disk.
-func (s *Server) diskNeeded(h node.Health, disk store.SetAsideDisk) bool {
-	return mayNeed(h, disk) && (len(h.Lost)+len(h.Degraded) > 0 || !s.node.TwinIsRunning(disk.ID))
 }
 
 // mayNeed can't go by the count of copies alone. Gossip may still take the former
@@ -72,21 +72,17 @@ func mayNeed(h node.Health, disk store.SetAsideDisk) bool {
 
 // discardSetAside deletes the set-aside disks once no shard could need any of them.
 func (s *Server) discardSetAside() {
-	disks, needed := s.setAside.list(), 0
+	disks, needed := s.keptDisks(), 0
 	if len(disks) == 0 || !s.event(func() { needed = s.setAsideNeeded() }) || needed > 0 {
 		return
 	}
 	for _, disk := range disks {
-		for _, d := range s.salvageDisks {
-			if d.SetAsideDisk == disk {
-				d.release()
-			}
-		}
-		if err := store.Discard(s.cfg.storeOptions(), disk); err != nil {
+		disk.release()
+		if err := store.Discard(s.cfg.storeOptions(), disk.SetAsideDisk); err != nil {
 			s.log.Warn("removing the disk that was set aside", "error", err)
 			continue
 		}
-		s.setAside.forget(disk)
+		disk.deleted.Store(true)
 		s.log.Info("removed a disk that was set aside, since every shard has all its copies", "folder", disk.Dir)
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
 // shardMapper keeps the latest shard map, and what it was made from.
@@ -27,7 +27,7 @@ func (s *Server) ShardMap() *api.ShardMap {
 	// A server that is leaving is still the best way to the shards that it hasn't handed over.
 	servers := map[quorum.ServerID]api.Member{}
 	for _, member := range s.mesh.Members() {
-		if member.Region == s.cfg.Region && (member.State == mesh.Live || member.State == mesh.Leaving) {
+		if member.Region == s.cfg.Region && (member.State == placement.Live || member.State == placement.Leaving) {
 			servers[member.ID] = publicMember(member)
 		}
 	}

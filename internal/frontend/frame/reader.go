@@ -55,17 +55,13 @@ func (r *Reader) ReadAhead() []byte {
 	return b
 }
 
-// Request decodes the frame. Value belongs to the caller; the other byte and
-// string fields last only until the next call.
+// Request decodes the frame. The byte and string fields of req last only until the next call.
 func (r *Reader) Request(req *pb.Request) error {
-	body, borrowed, err := r.body()
-	if err == nil {
-		err = r.Decoder.Request(body, req)
+	body, _, err := r.body()
+	if err != nil {
+		return err
 	}
-	if err == nil && borrowed {
-		req.Value = bytes.Clone(req.Value)
-	}
-	return err
+	return r.Decoder.Request(body, req)
 }
 
 // Response decodes the frame into a message that belongs to the caller.

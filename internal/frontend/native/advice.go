@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/tick"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
@@ -98,20 +99,13 @@ func (p *picture) best(key uint32, n int, eligible func(*pb.Server) bool) []*pb.
 		if !eligible(s) {
 			continue
 		}
-		rank := mix(p.hashes[i] ^ mix(uint64(key)))
+		rank := quorum.Mix(p.hashes[i] ^ quorum.Mix(uint64(key)))
 		if at, _ := slices.BinarySearch(ranks, rank); at < n {
 			keep := min(len(ranks), n-1)
 			ranks, servers = slices.Insert(ranks[:keep], at, rank), slices.Insert(servers[:keep], at, s)
 		}
 	}
 	return servers
-}
-
-// mix is SplitMix64's finalizer.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
 }
 
 func sameAdvice(a, b *pb.Advice) bool {

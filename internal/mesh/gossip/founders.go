@@ -3,6 +3,7 @@ package gossip
 import (
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
@@ -38,8 +39,8 @@ func (g *Gossip) SetFounders(ids []quorum.ServerID) {
 // If it really missed the start, it refuses requests until it has fetched the cluster
 // config from a server that has announced itself.
 func (f *founders) assumeJoined(m Member, cluster uint64) Member {
-	if m.Cluster == 0 && m.State == Waiting && f.silent[m.ID] {
-		m.Cluster, m.State = cluster, Live
+	if m.Cluster == 0 && m.State == placement.Waiting && f.silent[m.ID] {
+		m.Cluster, m.State = cluster, placement.Live
 	}
 	return m
 }
@@ -47,5 +48,5 @@ func (f *founders) assumeJoined(m Member, cluster uint64) Member {
 // impliedByBootstrap reports whether the other founders can infer all that has changed
 // about this server since its last announcement.
 func (f *founders) impliedByBootstrap(said, self Member, now time.Duration) bool {
-	return now < f.quietUntil && said.Cluster == 0 && said.State == Waiting && said.Fullness == self.Fullness && (self.State == Waiting || self.State == Live)
+	return now < f.quietUntil && said.Cluster == 0 && said.State == placement.Waiting && said.Fullness == self.Fullness && (self.State == placement.Waiting || self.State == placement.Live)
 }

@@ -9,26 +9,9 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
-
-// State is where a server says it is in its life.
-type State uint8
-
-// A server waits for a cluster, lives in it, and leaves for good or for a restart.
-const (
-	Waiting State = iota
-	Live
-	Leaving
-	Restarting
-)
-
-func (s State) String() string {
-	if s <= Restarting {
-		return [...]string{"waiting", "live", "leaving", "restarting"}[s]
-	}
-	return fmt.Sprintf("state-%d", uint8(s))
-}
 
 // Member is a running server as it describes itself.
 type Member struct {
@@ -36,7 +19,7 @@ type Member struct {
 	Boot, Cluster   uint64
 	Region, Address string
 	Public
-	State      State
+	State      placement.State
 	Bytes      int64
 	Number     uint64 // of this boot in its disk's lineage
 	ClockError int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
@@ -114,7 +97,9 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	if err != nil || len(b) < metaSize || b[0] != format {
 		return Member{}, errMalformed
 	}
-	m.State = State(b[1])
+	if state := placement.State(b[1]); state < placement.Absent { // any other counts as Waiting
+		m.State = state
+	}
 	m.Cluster = binary.BigEndian.Uint64(b[2:])
 	m.Number = binary.BigEndian.Uint64(b[10:])
 	m.Bytes = int64(binary.BigEndian.Uint64(b[18:]))

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/memberlist"
+
+	"github.com/theseus-mem/theseus/internal/core/placement"
 )
 
 // session is one run of memberlist, and serves as its delegates and transport.
@@ -172,7 +174,7 @@ func (s *session) record(n *memberlist.Node, alive bool) {
 		s.others[n.Name] = m
 		s.othersSum += m.digest()
 		delete(g.lost, m.Address)
-	} else if m.State != Leaving {
+	} else if m.State != placement.Leaving {
 		g.noteLoss(m.Address, loss{ID: m.ID})
 	}
 }

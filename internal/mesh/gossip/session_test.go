@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh/netem"
@@ -30,7 +31,7 @@ func alone(t *testing.T, id quorum.ServerID) *Gossip {
 }
 
 // told is the state that the others would hear of.
-func told(t *testing.T, g *Gossip) State {
+func told(t *testing.T, g *Gossip) placement.State {
 	s := g.current()
 	s.publish()
 	m, err := parseNode(s.list.LocalNode())
@@ -42,9 +43,9 @@ func told(t *testing.T, g *Gossip) State {
 
 func TestStateThatMemberlistDroppedIsPublishedAgain(t *testing.T) {
 	g := alone(t, 1)
-	g.Update(func(self *Member) { self.State = Leaving })
+	g.Update(func(self *Member) { self.State = placement.Leaving })
 	g.current().NodeMeta(0) // an update that a denial of death then overtook
-	if got := told(t, g); got != Leaving {
+	if got := told(t, g); got != placement.Leaving {
 		t.Errorf("the others are told %v", got)
 	}
 }
