@@ -39,3 +39,19 @@ to one client alone is slow, where ejection might help. A client still goes arou
 | the load generator's ballast | 25 | **Too noisy to show a gain** ([measuring](measuring.md)). It stayed so that runs before and after this change use the same instrument |
 | the clients' path for a server that gives no clock | 10 in Go | Not for speed. Such a server would apply a retry twice, so a refusal of about the same size would have to replace it. The operator's calls use the same path |
 | the benchmark's own SVG plots | 170 | Not tried with a library. By our estimate one would save 100 lines, and would add its fonts to the binary |
+
+## The server's edge
+
+We then read `server`, `mesh`, `wire`, `api`, `socket`, the native frontend and the simulator, for what the event loop and the log had left behind.
+The aim was 500 lines with no change of behaviour. **We found about 300.** No field of the peer protocol is unset, and no function is unreachable.
+
+| what | lines of Go | why |
+| --- | --- | --- |
+| vectored writes in `frame`, `socket` and `tlsconn` | 95 | Only the writer goroutines of the old engine used them. The loop copies what it is given |
+| a second way to report a metric, and the server's and mesh's own sleeps, wake-ups and setters | 90 | All that can be looked up is now in `readings`. A server with credentials lists the same series, types and help as before |
+| a second list of set-aside disks, gossip's own type for a server's state, and a type for posted events | 95 | One of each |
+| the simulator's maps that were made on first use, and its soak's atomics | 20 | 1,500 seeds give the same operations, events and marks. No check was touched |
+
+**`socket`'s raw system calls stayed** (about 130 lines), though a server's native connections no longer use them. The Go client over TLS does. We ran `targets/mix --secure`
+with 100 clients at 3,000 operations a second, three times each in turn. The load generator used 0.7 cores in each run with them, and 0.8 in each run without.
+The servers showed no difference: 529, 569 and 562 µs an operation with them, and 543, 581 and 540 without.
