@@ -55,3 +55,16 @@ The aim was 500 lines with no change of behaviour. **We found about 300.** No fi
 **`socket`'s raw system calls stayed** (about 130 lines), though a server's native connections no longer use them. The Go client over TLS does. We ran `targets/mix --secure`
 with 100 clients at 3,000 operations a second, three times each in turn. The load generator used 0.7 cores in each run with them, and 0.8 in each run without.
 The servers showed no difference: 529, 569 and 562 µs an operation with them, and 543, 581 and 540 without.
+
+## In the core
+
+We then read all of `internal/core`, to take out 750 lines with no change of behaviour. **We found about 220.** Each step left the simulator's counts of operations,
+events and marks the same over 1,500 seeds. A search for unused declarations found none, and the simulator's coverage showed one dead branch.
+
+- `membership`, `shardTable` and `ticker` are in `env`, where a dozen parts each had their own pointers to them.
+- Dead code went: the flag `Spread`, which nobody sent, and the router's rule for operations that are neither writes nor safe to repeat, of which there are none.
+- Three lists of some shards' members became one, as did `Node.Scan` and `Node.Follow`, two tables of names for messages, and two rehearsals of a narrowing move.
+- `View.Others`, `Set.Without` and `sort.Search` replace loops that were written out.
+
+Two ideas failed, because the simulator's check of an idle server took them for leaks: functions in place of three interfaces of one method, and a list of the other members in each copy.
+The narrow interfaces between `register`, `update`, `expiry` and `feed` stayed, since they are what keeps calls running one way. To shrink the core further, a mechanism has to go.

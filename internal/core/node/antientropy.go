@@ -34,15 +34,9 @@ type antiEntropy struct {
 	floodsAt             time.Duration // when collectFloods next looks
 }
 
-// lagState is what antiEntropy keeps for each shard.
-type lagState struct {
-	queued bool
-	behind bool // thought to lag, and not brought up to date since
-}
-
 // markLagging is for a copy that has probably missed writes.
 func (a *antiEntropy) markLagging(s *shard) {
-	s.lag.behind = s.Serves() && s.Complete() // a stand-in has its backfill instead
+	s.lagging = s.Serves() && s.Complete() // a stand-in has its backfill instead
 	a.enqueue(s)
 	a.ticker.wake()
 }
@@ -57,8 +51,8 @@ func (a *antiEntropy) peerReturned(id quorum.ServerID) {
 }
 
 func (a *antiEntropy) enqueue(s *shard) {
-	if s.Serves() && !s.lag.queued {
-		s.lag.queued = true
+	if s.Serves() && !s.compareQueued {
+		s.compareQueued = true
 		a.queue = append(a.queue, s)
 	}
 }
@@ -104,7 +98,7 @@ func (a *antiEntropy) collectFloods() {
 func (a *antiEntropy) startComparisons() {
 	for len(a.queue) > 0 && a.comparing < a.limits.Comparisons {
 		s := a.queue[0]
-		a.queue, s.lag.queued = a.queue[1:], false
+		a.queue, s.compareQueued = a.queue[1:], false
 		a.comparing++
 		a.background.Submit(background.Routine, func() background.Work {
 			a.compare(s)
@@ -117,7 +111,7 @@ func (a *antiEntropy) compare(s *shard) {
 	s.rescue.RepairDamaged()
 	s.AntiEntropy(func(ok bool) { // after a failure the rotation will try again
 		if ok {
-			s.lag.behind = s.lag.behind && s.lag.queued
+			s.lagging = s.lagging && s.compareQueued
 			s.CollectTombstones(a.threshold(s), a.gcAge) // it needs every member, and each has just answered
 		}
 		a.comparing--

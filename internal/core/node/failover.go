@@ -44,13 +44,8 @@ type invitation struct {
 func (f *failover) review() (busy bool) {
 	h, now := f.heartbeats, f.Now()
 	h.update()
-	overdue := h.Quiet(h.Timeout()/2, now)
-	resigning := f.resignAt != 0 && now >= f.resignAt
-	if len(overdue) == 0 && !resigning {
-		return false
-	}
-	outs := slices.DeleteFunc(overdue, func(id quorum.ServerID) bool { return !f.regionReachable(id) })
-	if resigning {
+	outs := slices.DeleteFunc(h.Quiet(h.Timeout()/2, now), func(id quorum.ServerID) bool { return !f.regionReachable(id) })
+	if f.resignAt != 0 && now >= f.resignAt {
 		outs = append(outs, f.id)
 	}
 	if len(outs) == 0 {

@@ -172,11 +172,9 @@ func (m *membership) cluster() placement.Cluster {
 			last = members
 			for _, id := range members {
 				named[id] = true
+				m.server(id)
 			}
 		}
-	}
-	for id := range named {
-		m.server(id)
 	}
 	now := m.Now()
 	for _, id := range slices.Sorted(maps.Keys(m.servers)) {

@@ -70,14 +70,11 @@ func (n *Node) SetReplicas(replicas int, timeout time.Duration, done func(error)
 }
 
 func (r *replication) check(replicas int) error {
-	live, up, seated := 0, quorum.Set{}, r.shards.members(anyShard)
+	live, seated := 0, r.shards.members(anyShard)
 	for _, m := range r.members.running {
 		// Just after a start, gossip may still say that a member of a shard is waiting.
 		if m.State == placement.Live || m.State == placement.Waiting && seated.Has(m.ID) {
 			live++
-		}
-		if m.State.Up() {
-			up.Add(m.ID)
 		}
 	}
 	switch {
@@ -87,7 +84,7 @@ func (r *replication) check(replicas int) error {
 		return errors.New("this server is in no cluster yet")
 	case r.change != nil:
 		return errors.New("this server is making another change")
-	case !r.carried(up):
+	case !r.carried(r.members.Up):
 		return errors.New("some shards have no majority that this server can reach")
 	case live < replicas:
 		return fmt.Errorf("%d copies need %d live servers, and there are %d", replicas, replicas, live)
@@ -95,9 +92,9 @@ func (r *replication) check(replicas int) error {
 	return nil
 }
 
-// carried reports whether servers include a quorum of every shard.
-func (r *replication) carried(servers quorum.Set) bool {
-	return !slices.ContainsFunc(r.shards.all, func(s *shard) bool { return !s.View().Quorum(servers.Has) })
+// carried reports whether yes holds for a quorum of every shard.
+func (r *replication) carried(yes func(quorum.ServerID) bool) bool {
+	return !slices.ContainsFunc(r.shards.all, func(s *shard) bool { return !s.View().Quorum(yes) })
 }
 
 func (r *replication) startPhase() {
@@ -177,7 +174,7 @@ func (r *replication) count(from quorum.ServerID, round uint64) {
 func (r *replication) advance() {
 	c, held := r.change, r.shards.config.Replication
 	switch {
-	case len(r.silent()) > 0 || !r.carried(c.answered):
+	case len(r.silent()) > 0 || !r.carried(c.answered.Has):
 	case c.written == Replication{}:
 		c.written = Replication{Replicas: c.replicas, Version: held.Version + 1, By: r.id}
 		r.adopt(c.written)

@@ -31,7 +31,7 @@ func (n *Node) Relaying() bool { return !n.admitter.limiters[fromRelay].writes.I
 // Behind counts the copies that can't vote yet, or are waiting to be brought up to date.
 func (n *Node) Behind() (behind int) {
 	for _, s := range n.shards.all {
-		if s.Muted() && s.Copy() != nil || s.HasAmnesia() && s.View().Has(n.id) || (s.lag.behind || !s.Complete()) && s.Serves() {
+		if s.Muted() && s.Copy() != nil || s.HasAmnesia() && s.View().Has(n.id) || (s.lagging || !s.Complete()) && s.Serves() {
 			behind++
 		}
 	}

@@ -61,11 +61,12 @@ type shard struct {
 
 	upToDate quorum.Set // peers known to have the current view, who needn't be sent it
 	cleared  bool       // objects that belong to no copy were dropped from the disk at this start
-	lag      lagState
 
-	invitation invitation
-	votedOut   bool          // as of the latest change of view
-	shortSince time.Duration // since when a stand-in has lacked its copy, or zero
+	compareQueued bool // in antiEntropy
+	lagging       bool // thought to have missed writes, and not brought up to date since
+	invitation    invitation
+	votedOut      bool          // as of the latest change of view
+	shortSince    time.Duration // since when a stand-in has lacked its copy, or zero
 }
 
 // receive passes on a message of package register or reconfig.

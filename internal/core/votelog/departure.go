@@ -54,8 +54,8 @@ func (l *Log) ViewChanged(self quorum.ServerID, before, after quorum.View) {
 	case is > was:
 		l.addDeparture(Departure{ID: nobody, Config: before.Current.Number}, l.seen)
 	}
-	for _, id := range before.Members() {
-		if !after.Has(id) && id != self {
+	for id := range before.Others(self) {
+		if !after.Has(id) {
 			l.addDeparture(Departure{ID: id, Config: before.Current.Number}, l.seen)
 		}
 	}

@@ -224,7 +224,7 @@ var bugs = []bug{
 	{"an operation is remembered for ever", "register/operation.go",
 		"	delete(r.rounds, op.round)\n", ""},
 	{"lagging copies are never repaired", "node/antientropy.go",
-		"if s.Serves() && !s.lag.queued {", "if false {"},
+		"if s.Serves() && !s.compareQueued {", "if false {"},
 }
 
 // rareBugs need so many coincidences that seeds within the budget miss them.
