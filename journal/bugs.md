@@ -830,3 +830,14 @@ As a retry it could have stored its value under the other's tag.
 The other members took it for silent, and the next sequencer began in the same state.
 
 **Fix.** It writes the page as soon as its first proposal is chosen (`TestASequencerWithNoRoomWritesAPageAsSoonAsItHasWon`). A page that takes longer to sync than a member waits could still start such a duel; we have not seen one.
+
+## An old orphan brought deleted objects back in a recovery
+
+**What.** A salvage left out an old source's values if the target knew that their tombstones had been collected. It did nothing when the old copy was the *target*.
+So if an old set-aside disk or a long-removed member was handed on first, and the survivor's copy then went to the same orphan, the orphan kept the deleted values and took the survivor's age.
+After `recover`, clients read objects that the survivor knew to be deleted. It needed a lost majority, and `417efe0` has the same code.
+
+**Found** by tracing seed 68510170 at `d4f4a39`, one of 400,000. That seed itself was a false alarm: an empty orphan took in an old copy, on a server whose earlier copy had dropped the tombstone.
+
+**Fix.** The rule now holds in both directions, and a copy takes in one source at a time (`TestAnOrphanBringsNoDeletedObjectBack`). It now spares whatever is above `Horizon.Collected`, which is all that a GC vouches for.
+[What is left](recovery.md#using-everything-that-survives) needs a partial copy.

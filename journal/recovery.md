@@ -41,5 +41,6 @@ A set-aside disk has neither. The walk sends the whole shard, which an empty orp
 **The cost.** The drain of a surviving member doesn't end by itself. Tooling that waits for exit 0 with no time limit waits for the operator's decision.
 
 **Two traps.** An old disk holds values whose tombstones have been collected. The heir can recognise those by its horizon, but only if it had the whole shard: to a partial copy, every old
-object looks deleted. So partial copies carry no fence, and when only they and an old disk survive, deleted objects may return. The other trap is that the survivor's own answer
+object looks deleted. So partial copies carry no fence, and when only they and an old disk survive, deleted objects may return. They may also return if an old copy and a newer partial one have met in one orphan, which then counts as new.
+An old orphan that takes in a whole copy drops such values ([a bug](bugs.md#an-old-orphan-brought-deleted-objects-back-in-a-recovery) until it did). The other trap is that the survivor's own answer
 can complete the quorum that lets its orphan go. [The model](../spec/orphan.pml) loses the copy unless that answer cancels the handoff, and a new handoff cancels the orphan's count.

@@ -74,3 +74,4 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | After a record is lost on every disk, the simulator writes its object before it requires listings, and allows 30 s for each handover that waited for the value | `promises.md` promises no more | Checked before the commit. A flat limit of three minutes was **refused** |
 | `TestADeathFailsNoOperation`: the Redis driver may dial for as long as its call may take | it gave up after 1 s, and the call still counted as having had 10 s | Checked before the commit. The rule, the deadline and the load are unchanged |
 | The idle check waits two more minutes, once, for a round of tombstone GC with tiny pages, or for background work at 200 bytes a second | seeds 65510196 and 65699700 of `5b8e4a2` went quiet later by themselves | Checked before the commit. The first form was **refused**, as it also excused seeds with ordinary limits |
+| The check that no copy stores a value after dropping its tombstone leaves out orphans. A new check lets only a recovery give an orphan a vote, and an orphan may drop only what a collected tombstone deleted | seed 68510170 of `d4f4a39` blamed an empty orphan for what an earlier copy on its server had known | Checked before the commit, and tightened in three places |

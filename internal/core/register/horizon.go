@@ -62,9 +62,10 @@ func createdAbove(t, write Tag) bool {
 }
 
 // Forget drops a tombstone, unless it has been overwritten or is in use: an
-// operation under way must not find that this copy has gone back.
+// operation under way must not find that this copy has gone back. Only a copy
+// without a vote may drop a value in this way (rescue/merge.go).
 func (r *Replica) Forget(e Entry) bool {
-	if s := r.known.Get(e.Name); s.latest != e.Tag || !s.deleted || r.inUse(e.Name) {
+	if s := r.known.Get(e.Name); s.latest != e.Tag || s.deleted != e.Deleted || r.inUse(e.Name) {
 		return false
 	}
 	r.setLatest(Entry{Name: e.Name})

@@ -19,25 +19,34 @@ type merge struct {
 	after   string // the pages up to this name have been taken in
 	pageID  uint64 // of the request for the next page; zero while the last is being synced
 	retryAt time.Duration
+	movedAt time.Duration // when it began, or last took in a page
 	done    bool
 }
 
 // merge begins a salvage into this server's copy, or reports on it.
+//
+// A copy takes in one source at a time, because mergePage compares the ages of two whole copies.
+// Other requesters get no answer meanwhile. A salvage that has stalled gives way, and must begin afresh.
 func (s *Shard) merge(from quorum.ServerID, m *reconfig.Message) {
 	refuses := m.Purpose == reconfig.ForHandoff && (s.host.Leaving() || s.shard.Copy() != nil && !s.shard.Orphaned())
 	if refuses || !s.shard.OpenForSalvage() {
 		return
 	}
+	now := s.host.Now()
 	same := func(j *merge) bool { return j.requester == from && j.source == m.Source }
 	i := slices.IndexFunc(s.era().merges, func(j *merge) bool { return same(j) && j.id == m.ID })
 	if i < 0 {
 		s.era().probe = nil // answers from before now say nothing about the data that is coming
-		j := &merge{requester: from, source: m.Source, id: m.ID, pageID: s.shard.NewID(), done: m.Source == reconfig.Source{Server: s.self}}
-		s.era().merges = append(slices.DeleteFunc(s.era().merges, same), j)
+		s.era().merges = slices.DeleteFunc(s.era().merges, func(j *merge) bool { return same(j) || !j.done && now-j.movedAt > timing.PacedPull })
+		if slices.ContainsFunc(s.era().merges, func(j *merge) bool { return !j.done }) {
+			return
+		}
+		j := &merge{requester: from, source: m.Source, id: m.ID, movedAt: now, pageID: s.shard.NewID(), done: m.Source == reconfig.Source{Server: s.self}}
+		s.era().merges = append(s.era().merges, j)
 		i = len(s.era().merges) - 1
 	}
 	j := s.era().merges[i]
-	if !j.done && j.pageID != 0 && s.host.Now() >= j.retryAt {
+	if !j.done && j.pageID != 0 && now >= j.retryAt {
 		s.requestPage(j)
 	}
 	s.reportMerge(j)
@@ -100,6 +109,7 @@ func (s *Shard) loadPage(after string, done func(Page)) {
 		for i, v := range versions {
 			if v.Value.Damaged {
 				s.shard.ValueDamaged(names[i], v.Tag) // a salvage passes on what survives, and is no part of a quorum
+				page.Horizon.Fence = 0                // so this page is partial
 			} else if !v.Tag.IsZero() {
 				page.Objects = append(page.Objects, reconfig.Object{Name: names[i], Version: v})
 			}
@@ -114,9 +124,9 @@ func (s *Shard) whole() bool { return s.shard.Complete() && !s.shard.Warming() }
 
 // mergePage takes a page in, and asks for the next once that is synced.
 //
-// A source from before this copy's fence may hold values whose tombstones have been
-// collected since. Such a value has a tag below the floor, and this copy has no record
-// of its name. It is left out, or a deleted object would come back.
+// A copy from before another's fence may hold values whose tombstones have been collected since.
+// Such a value has a tag below the other's Horizon.Collected, and the other has no record of its name.
+// It must go, whichever of the two copies is the source, or a deleted object would come back.
 //
 // That inference is sound only for a copy that had the whole shard. A partial copy has
 // no record of most names. So a partial copy keeps no fence, and reports none.
@@ -126,15 +136,18 @@ func (s *Shard) mergePage(from quorum.ServerID, m *reconfig.Message) {
 		return
 	}
 	j, horizon := s.era().merges[i], s.shard.Record().Horizon
+	if s.shard.Orphaned() && s.shard.AsOf() <= m.Horizon.Fence && !s.dropCollected(j.after, m) {
+		return // the page is asked for again
+	}
 	outdated := s.whole() && m.AsOf <= horizon.Fence
 	for _, o := range m.Objects {
-		collected := outdated && o.Version.Tag.Time < horizon.Floor && s.shard.Copy().Entry(o.Name).Tag.IsZero()
+		collected := outdated && o.Version.Tag.Time < horizon.Collected && s.shard.Copy().Entry(o.Name).Tag.IsZero()
 		if !collected {
 			s.shard.Copy().Keep(o.Name, o.Version)
 		}
 	}
 	j.after, j.pageID, j.done = m.After, 0, !m.More
-	if j.done {
+	if j.movedAt = s.host.Now(); j.done {
 		s.shard.EndSalvage(m.AsOf, m.Horizon)
 		s.reportMerge(j)
 		return
@@ -143,4 +156,27 @@ func (s *Shard) mergePage(from quorum.ServerID, m *reconfig.Message) {
 		j.pageID = s.shard.NewID()
 		s.requestPage(j)
 	})
+}
+
+// dropCollected drops the versions in a page's range that its source knows to have been deleted.
+// It reports false if one of them has to stay for now, because it is in use.
+func (s *Shard) dropCollected(after string, page *reconfig.Message) bool {
+	for more := true; more; {
+		var entries []register.Entry
+		entries, more = s.shard.Copy().Entries(after, s.host.Limits().FetchNames, func(register.Entry) bool { return true })
+		for _, e := range entries {
+			if after = e.Name; page.More && e.Name > page.After {
+				return true
+			}
+			listed := slices.ContainsFunc(page.Objects, func(o reconfig.Object) bool { return o.Name == e.Name })
+			if listed || e.Tag.Time >= page.Horizon.Collected {
+				continue
+			}
+			if !s.shard.Copy().Forget(e) {
+				return false
+			}
+			s.host.Remove(e.Name)
+		}
+	}
+	return true
 }

@@ -155,6 +155,7 @@ func (p *process) SaveRecord(s quorum.Shard, r reconfig.Record) uint64 {
 	}
 	if !p.dead {
 		p.w.checkRecord(p, s, r)
+		p.w.checkOrphan(p, s, r)
 	}
 	if !p.dead && p.stale == nil && !r.Amnesia && p.amnesia[s] != nil {
 		delete(p.amnesia, s)

@@ -35,17 +35,20 @@ func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint
 			p.w.failf("%s has two expiries under %v", name, v.Tag)
 		}
 		seen.stored, seen.expires = true, v.Value.Expires
-		if tombstone := p.droppedOthers[name]; !v.Value.Deleted && v.Tag.Less(tombstone) {
+		if tombstone := p.droppedOthers[name]; !v.Value.Deleted && v.Tag.Less(tombstone) && !p.orphan[s] {
 			p.w.failf("%v stores %s at %v after dropping its tombstone at %v", p, name, v.Tag, tombstone)
 		}
 	}
 	return p.write(change{what: name, name: name, version: v, apply: func() { p.disk.others[name] = otherObject{v, s, v.Value.Damaged} }})
 }
 
-func (p *process) removeOther(name string) uint64 {
+func (p *process) removeOther(s quorum.Shard, name string) uint64 {
 	if o := p.w.counter(name); o != nil && !p.dead {
 		v := p.readOther(name, p.unsynced)
 		if o.collected.Less(v.Tag) {
+			if p.orphan[s] && !v.Value.Deleted {
+				p.w.failf("%v drops %s at %v from an orphan, though no later tombstone was collected", p, name, v.Tag)
+			}
 			o.collected = v.Tag
 		}
 		o.quietUntil, p.droppedOthers[name] = 0, v.Tag

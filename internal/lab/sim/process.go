@@ -35,6 +35,7 @@ type process struct {
 
 	dropped       [maxObjects]register.Tag // the last tombstone of each object that it has dropped
 	droppedOthers map[string]register.Tag  // the same for the counters
+	orphan        map[quorum.Shard]bool    // whether its latest record is an orphan's
 
 	amnesia map[quorum.Shard]*disk // the shards that it started with amnesia in, until it writes a record without
 
@@ -54,9 +55,12 @@ type clock struct {
 const never = time.Duration(math.MaxInt64)
 
 func newProcess(w *world, m *machine) *process {
-	p := &process{machine: m, w: w, lineage: m.disk.lineage, tickAt: never, droppedOthers: map[string]register.Tag{}}
+	p := &process{machine: m, w: w, lineage: m.disk.lineage, tickAt: never, droppedOthers: map[string]register.Tag{}, orphan: map[quorum.Shard]bool{}}
 	p.clock = clock{reading: 1 + w.upTo(time.Second), at: w.now, pace: 16}
 	p.startedAt = p.reading
+	for s, r := range m.disk.records {
+		p.orphan[quorum.Shard(s)] = r.Orphan != 0
+	}
 	p.amnesia = maps.Clone(m.disk.forgotten)
 	p.links = links{received: map[claim]bool{}, seen: rollback.Ledger{}}
 	maps.Copy(p.seen, m.disk.ledger)

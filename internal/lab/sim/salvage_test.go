@@ -252,6 +252,75 @@ func TestAnOldDiskBringsNoDeletedObjectBack(t *testing.T) {
 	})
 }
 
+// The same, but both servers are replaced before the recovery, and their copies end up in one
+// orphan. It must not matter which of them gets there first.
+func TestAnOrphanBringsNoDeletedObjectBack(t *testing.T) {
+	for _, order := range []string{"old disk first", "survivor first", "overlapping"} {
+		m := plain
+		m.Objects, m.Limits.FetchNames = 6, 1
+		playWith(t, m, func(s scene) {
+			survivor, old := s.machines[0], s.machines[2]
+			for _, o := range s.objects {
+				s.doTo(o, survivor.id, opWrite)
+			}
+			s.runFor(time.Second)
+			snapshot := old.disk.clone()
+			s.doTo(s.objects[0], survivor.id, opDelete)
+			s.doTo(s.objects[5], survivor.id, opDelete)
+			s.stepUntil(func() bool { return survivor.disk.objects[0].Tag.IsZero() && survivor.disk.objects[5].Tag.IsZero() })
+			want := slices.Clone(survivor.disk.objects[:len(s.objects)])
+			s.destroy(s.machines[1].id, old.id)
+			s.restartWithDiskSetAside(&machine{id: old.id, region: "far", disk: snapshot}) // so that the survivor prefers the heir
+			s.addServer(survivor.region)
+			spoilt, heir := s.machines[1], s.machines[2]
+			s.runFor(time.Minute)
+
+			first, second := survivor, spoilt
+			if order == "old disk first" {
+				first, second = spoilt, survivor
+			}
+			s.drain(first)
+			s.killOnceHandedOn(first)
+			s.stepUntil(func() bool { return !heir.disk.objects[1].Tag.IsZero() })
+			if order == "overlapping" {
+				first.proc.pause(time.Second)
+			} else {
+				s.stepUntil(func() bool { return first.gone })
+			}
+			s.drain(second)
+			s.killOnceHandedOn(second)
+			s.runFor(time.Minute)
+			s.require(spoilt.gone && survivor.gone, "a copy has not been handed on")
+			s.recoverTo(heir.proc, want)
+		})
+	}
+}
+
+// A source that stops in the middle of its salvage must not keep another from the only target.
+func TestAStalledSalvageGivesWay(t *testing.T) {
+	m := plain
+	m.Objects, m.Limits.FetchNames = 6, 1
+	playWith(t, m, func(s scene) {
+		survivor, old := s.machines[0], s.machines[2]
+		for _, o := range s.objects {
+			s.doTo(o, survivor.id, opWrite)
+		}
+		s.destroy(s.machines[1].id, old.id)
+		s.restartWithDiskSetAside(old)
+		s.addServer(survivor.region)
+		spoilt, heir := s.machines[1], s.machines[2]
+		s.runFor(time.Minute)
+		s.drain(spoilt)
+		s.stepUntil(func() bool { return !heir.disk.objects[0].Tag.IsZero() })
+		s.destroy(spoilt.id)
+		s.drain(survivor)
+		s.killOnceHandedOn(survivor)
+		s.runFor(20 * time.Second)
+		s.require(survivor.gone, "the survivor's copy has not been handed on")
+		s.recoverFromEverything(heir.proc)
+	})
+}
+
 // A survivor hands its copy on while the others are only down. When one of them is
 // back, the orphan is all that has the last write, and must wait for the operator.
 // When both are back, the shard works again and the orphan goes.

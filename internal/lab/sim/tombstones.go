@@ -9,16 +9,18 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-func (p *process) Remove(_ quorum.Shard, name string) uint64 {
+func (p *process) Remove(s quorum.Shard, name string) uint64 {
 	p.w.tombstonesDropped++
 	if !isPlain(name) {
-		return p.removeOther(name)
+		return p.removeOther(s, name)
 	}
 	o := p.w.object(name)
 	if p.latestIsUnreadable(o) {
 		return p.removeUnreadable(o)
 	}
-	if !p.dead {
+	if p.orphan[s] && p.latest(o).Tag.Less(o.collected) {
+		p.w.mark("an orphan drops a deleted value")
+	} else if !p.dead {
 		p.w.mark("tombstone dropped")
 		v := p.latest(o)
 		if !v.Value.Deleted {
@@ -77,9 +79,9 @@ func (w *world) checkTombstoneGC(p *process, o *object, tombstone register.Tag) 
 
 // checkResurrection fails the run when a copy stores a value that is older than a
 // tombstone that it has dropped. A client would notice only if a read happened to go
-// there.
+// there. An orphan is not the copy that dropped the tombstone, and no read goes to it (checkOrphan).
 func (w *world) checkResurrection(p *process, o *object, v register.Version) {
-	if tombstone := p.dropped[o.index]; !v.Value.Deleted && v.Tag.Less(tombstone) {
+	if tombstone := p.dropped[o.index]; !v.Value.Deleted && v.Tag.Less(tombstone) && !p.orphan[o.shard] {
 		w.failf("%v stores %s at %v after dropping its tombstone at %v", p, o.name, v.Tag, tombstone)
 	}
 }

@@ -24,6 +24,12 @@ var salvageBugs = []bug{
 		"s.shard.View().Quorum(p.answered.Has)", "true"},
 	{"an old disk brings deleted objects back", "rescue/merge.go",
 		"if !collected {", "if !collected || true {"},
+	{"an old orphan keeps deleted objects", "rescue/merge.go",
+		"s.shard.AsOf() <= m.Horizon.Fence &&", "false &&"},
+	{"an orphan takes in two copies at once", "rescue/merge.go",
+		"{ return !j.done }) {", "{ return false }) {"},
+	{"a stalled salvage keeps its target", "rescue/merge.go",
+		"now-j.movedAt > timing.PacedPull", "false"},
 }
 
 func TestSalvageBugsAreCaught(t *testing.T) {
