@@ -103,8 +103,8 @@ taking() {
 # These measure a cluster's capacity and then exceed it, so nothing may run beside them.
 alone='ThreeTimesCapacity|HiccupsAtHighLoad'
 
-# The oldest release that a cluster may be upgraded from.
-oldest=4d7cf3e
+# The oldest build with the present formats, from which a cluster may be upgraded.
+oldest=6b596a3
 
 long_faults() { limit=60m step "faults, -full" run -parallel=4 ./test/faults -skip "$alone" -full; }
 
