@@ -12,10 +12,13 @@ import (
 )
 
 const (
-	// A turn reads at most readBytes from a client, and writes at most writeBytes. A peer gets peerShare times as much.
+	// One read takes at most readBytes, and one write writeBytes. A turn gives a peer peerShare of each.
 	readBytes  = 128 << 10
 	writeBytes = 256 << 10
 	peerShare  = 32
+	// A client gets one write, and up to clientReads reads. In an overload the loop must read several times as much
+	// as it serves. Otherwise the excess waits in sockets, where nothing can refuse it, and writes end as unknown.
+	clientReads = 8
 )
 
 // ErrClosed is why a connection ended that was closed from this side.
@@ -207,14 +210,24 @@ func (c *Conn) noteWritable() {
 func (c *Conn) isPeer() bool { return c.share > 1 }
 
 func (c *Conn) read(s *scratch) {
+	if c.isPeer() {
+		c.fill(s)
+		return
+	}
+	for range clientReads {
+		c.fill(s)
+		if c.deliver(); !c.moreIn || c.undelivered {
+			return
+		}
+	}
+}
+
+func (c *Conn) fill(s *scratch) {
 	if c.receiving() && !c.undelivered {
 		for i := 0; c.readErr == nil && i < c.share && (i == 0 || c.moreIn); i++ {
 			c.in, c.moreIn, c.readErr = c.transport.read(c.in, s)
 		}
 		c.undelivered = true
-	}
-	if !c.isPeer() {
-		c.deliver()
 	}
 }
 

@@ -2,7 +2,7 @@
 //
 // Most of a small request's cost is wake-ups and system calls, not bytes. So the loop works in turns:
 //
-//  1. It finds the sockets that are ready, and reads each once.
+//  1. It finds the sockets that are ready, and reads a bounded amount from each.
 //  2. It gives what it read to the connections' handlers.
 //  3. It runs the functions that other goroutines have posted, and then its owner's work.
 //  4. It writes to each socket once, with all that the turn has queued for that socket.

@@ -40,6 +40,9 @@ const (
 	// TickWeight is the most that a server starts in one turn of its event loop, about 10 ms of work.
 	// A wait of a second would be too long for the loop, which also has peers' messages and pings to answer.
 	TickWeight = 256 * opWeight
+	// Against TickWeight a value's bytes count several times, so a turn starts at most 2 MB of writes. That is half of
+	// what a turn reads from a peer. A server that started more than its peers can read would overflow its links.
+	tickByteWeight = 4
 )
 
 // Limiter is one adaptive concurrency limit. The zero Limiter is ready to use.
@@ -81,12 +84,12 @@ func NewPermit(l *Limiter, valueBytes int, now time.Duration) Permit {
 	return Permit{l, opWeight + valueBytes, now}
 }
 
-// Weight is zero for an operation that is exempt.
+// Weight is the operation's share of TickWeight, and zero if it is exempt.
 func (p Permit) Weight() int {
 	if p.limiter == nil {
 		return 0
 	}
-	return p.weight
+	return opWeight + tickByteWeight*(p.weight-opWeight)
 }
 
 // TryAcquire reports whether the operation may start at once.
