@@ -7,7 +7,7 @@ operation. A program that did only the unavoidable work of the same traffic took
 
 - A connection reaches the loop only after its TLS handshake and its hello. So the limits on callers with no token are as before, and no signature is checked on the loop.
 - A connection without a descriptor, such as a WebSocket or any socket on macOS, has the same handler. Goroutines do its reads and writes.
-- A turn takes 256 sockets, 128 KB from each client, and 4,096 frames from all of them. The node starts at most 256 operations in it, which replaced admission's cycles.
+- A turn takes 256 sockets, 1 MB from each client ([why](overload.md#after-the-event-loop)), and 4,096 frames from all of them. The node starts at most 256 operations in it, which replaced admission's cycles.
 - An emulated delay is a due time in the connection's queue. The emulation's own timer went.
 - Output is copied at once into pooled chunks, and input is lent to the handler. So the network side shares no buffer, and counts no references. `TestEarlyReuseBugsAreCaught` plants three early reuses.
 

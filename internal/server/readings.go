@@ -97,7 +97,7 @@ func (r readings) ofSelf(out scrape) {
 		out.gauge("theseus_background_wait_seconds", "How long the oldest of those slices has waited.", w.Waited.Seconds(), class...)
 	}
 	out.gauge("theseus_requests_in_flight", "Clients' requests under way.", float64(calls))
-	out.counter("theseus_refused_total", "Operations turned away for lack of capacity.", float64(refused))
+	out.counter("theseus_refused_total", "Operations turned away for lack of capacity.", float64(refused+r.frontends.native.Refused()))
 	out.counter("theseus_relayed_total", "Operations of this server's clients on shards that it doesn't hold.", float64(relayed))
 	out.counter("theseus_false_alarms_total", "Times that this server was voted out of shards while it was running.", float64(falseAlarms))
 	out.counter("theseus_views_entered_total", "Changes of view that this server has learnt of.", float64(views))

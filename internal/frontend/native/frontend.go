@@ -41,6 +41,7 @@ type Frontend struct {
 	adviser           adviser
 	hub               *watch.Hub
 	hellos            atomic.Uint64
+	refused           atomic.Uint64
 	crowds            crowds
 	shardMap          atomic.Pointer[api.ShardMap] // see currentMap
 
@@ -154,6 +155,9 @@ func (d *Frontend) Connections() int {
 
 // Hellos counts the connections that clients have opened.
 func (d *Frontend) Hellos() uint64 { return d.hellos.Load() }
+
+// Refused counts the requests for which there was no memory.
+func (d *Frontend) Refused() uint64 { return d.refused.Load() }
 
 // Buffered is the memory that clients' requests and replies are holding, in bytes.
 func (d *Frontend) Buffered() int64 { return d.budget.Used() }

@@ -106,6 +106,7 @@ func (s *session) startObject(wire *pb.Request, cost int) error {
 		// nothing was changed. An add's total always goes, within the request's own cost.
 		if size > 0 && !s.out.account.TakeForReply(size) {
 			res, size = api.Result{Err: frontend.ErrBusy}, 0
+			s.frontend.refused.Add(1)
 		}
 		s.out.answer(id, &res, cost+size)
 	})

@@ -220,6 +220,9 @@ func (s *session) sendAdvice(hurry bool) {
 }
 
 func (s *session) refuse(id uint64, err error) {
+	if errors.Is(err, frontend.ErrBusy) {
+		s.frontend.refused.Add(1)
+	}
 	s.out.sendResult(id, &api.Result{Err: err})
 }
 
