@@ -90,8 +90,39 @@ The hiccup test passed all three times, with no refusal and no failure in any mi
 
 The excess is no longer refused at once, and CPU has a tighter bound of its own: see [busy-servers](busy-servers.md). A stall's queue may now [wait longer](busy-servers.md#slack-for-a-stall).
 
+## After the event loop
+
+Cheaper servers raised the test's load by half or more, and two of its three mixes failed. Every figure here is one run on a shared machine.
+
+**The generator could not offer small reads.** It reached 1.5 and 1.7 times capacity, on 8 and 10 cores that included the servers'.
+
+- 96% of all waiting for locks was for the history recorder's one mutex. The recorder now has 64.
+- One goroutine started every operation. Now one starts each 10,000 a second of the same schedule.
+- Those two changes were not enough. Asked for 300,000 a second on 32 cores, the generator offered 200,000, and 109,546 writes were unknown. After each
+  collection it put tens of thousands of goroutines in Go's run queue, and the likely effect is that clients' readers waited there and took their servers for silent.
+  With a yield after every 32 operations, it offered 280,000 on about 16 cores, and 46 were unknown.
+
+**Large writes waited where nothing could refuse them.** A turn read 128 KB from a client, which is two writes, so the excess stayed in sockets until its deadline.
+Once that was cured, a turn could still start more bytes than a peer's turn reads, and links overflowed. All rows were offered 19,500 a second.
+
+| 64 KB writes, few objects | goodput | unavailable | unknown | frames dropped |
+| --- | --- | --- | --- | --- |
+| before | 8,653 | 150,108 | 60,580 | |
+| up to 8 reads of a client in a turn | 10,247 | 178,779 | 2,328 | 7,347 |
+| up to 32 reads | 10,580 | 169,759 | 2,068 | 9,070 |
+| as now: 8 reads, and a turn starts 2 MB of writes, not 5 | 10,103 | 179,494 | 621 | 1,834 |
+
+Most refusals now come from the frontend's memory budget, so `theseus_refused_total` counts those too, for native clients.
+
+| the whole test, on 32 cores | capacity | times offered | goodput | unknown, of failures | peak MB |
+| --- | --- | --- | --- | --- | --- |
+| large writes, few objects | 6,545 | 3.0 | 9,272 | 528 of 201,451 | 1,159 |
+| large writes, many objects | 6,776 | 3.0 | 9,275 | 432 of 215,057 | 1,166 |
+| small reads | 73,142 | 3.0 | 69,767 | 0 of 2,953,381 | 282 |
+
 ## Still open
 
+- Links still drop some frames in an overload of large writes, as the limiter admits more bytes than a link queues.
 - At the onset of an overload, those who waited in line and then got in take up to 3.9 s.
 - On two cores that a busy loop began to share after capacity had been measured, the short form of the test left 108 of 8,966 failures *unknown* (1.2%) in one run, and none in another.
   The aim is under 1%. Answers then took nearly as long as the 5 s deadline. Without the busy loop, three runs had at most 0.2%.
