@@ -841,3 +841,8 @@ After `recover`, clients read objects that the survivor knew to be deleted. It n
 
 **Fix.** The rule now holds in both directions, and a copy takes in one source at a time (`TestAnOrphanBringsNoDeletedObjectBack`). It now spares whatever is above `Horizon.Collected`, which is all that a GC vouches for.
 [What is left](recovery.md#using-everything-that-survives) needs a partial copy.
+
+## Each start left a file behind
+
+**Found** when `TestEveryFileOperationOfAStartCanBeRefused -full` never ended. It refuses each file operation of a start in turn, and each start had two more operations than the last.
+A start begins a new segment, and only the cleaner removed the empty ones, a second later. So a server in a crash loop gained an open file with each start. **Fix:** a start frees the empty segments itself.

@@ -36,7 +36,8 @@ func (s *Store) start() error {
 		return err
 	}
 	if s.id = who.id; found {
-		return inOrder(s.recover, s.recordStart)
+		// Each start begins a segment. A server in a crash loop may never run long enough to clean those away.
+		return inOrder(s.recover, s.recordStart, func() error { return s.freeEmptied(false, false) })
 	}
 	// The identity file is renamed into place last, so a crash before that leaves no server.
 	s.id = quorum.ServerID(randomID())
