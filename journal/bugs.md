@@ -846,3 +846,10 @@ After `recover`, clients read objects that the survivor knew to be deleted. It n
 
 **Found** when `TestEveryFileOperationOfAStartCanBeRefused -full` never ended. It refuses each file operation of a start in turn, and each start had two more operations than the last.
 A start begins a new segment, and only the cleaner removed the empty ones, a second later. So a server in a crash loop gained an open file with each start. **Fix:** a start frees the empty segments itself.
+
+## A state was retired while a page of its outcomes was being written
+
+**Found** by the simulator, in one seed of a million (70968784 at `6df3b67`), as a panic. A retirement emptied the outcomes, and the page was then stored and took its outcomes off the front of the empty list.
+Had newer outcomes arrived first, the page would have dropped those from the next proposal, and a retry under a later sequencer could have been applied twice. We did not see that. `417efe0` retires in the same way.
+
+**Fix.** No state is retired while a page is under way. A later sweep asks again (`TestAStateIsNotRetiredWhileAPageIsUnderWay`).

@@ -142,3 +142,20 @@ func TestASequencerWithNoRoomWritesAPageAsSoonAsItHasWon(t *testing.T) {
 		t.Fatal("it waits for a timer")
 	}
 }
+
+// A page that is stored takes its outcomes off the front of recent. After a retirement, those would be newer ones, or none.
+func TestAStateIsNotRetiredWhileAPageIsUnderWay(t *testing.T) {
+	s := newStage()
+	s.time += 2 * s.window()
+	seq := s.lead(outcomes{}, &Update{Action: retire}, func(Result) {})
+	s.acceptAll()
+	seq.outcomes = outcomes{} // as if that had been an ordinary proposal
+	for i := range s.limits.OutcomePage {
+		seq.outcomes.record(outcome{id: register.Tag{Time: 50, Seq: uint64(i)}})
+	}
+	seq.startPage()
+	seq.ready = append(seq.ready, request{update: &Update{Action: retire}, origin: 2})
+	if seq.propose(1); !seq.outcomes.paging || len(seq.outcomes.recent) != s.limits.OutcomePage {
+		t.Fatalf("with a page under way, the state is %+v", seq.outcomes)
+	}
+}

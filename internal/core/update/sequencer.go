@@ -183,7 +183,7 @@ func (s *sequencer) propose(n int) bool {
 	s.startPage()
 	state := encodeProposal(version, &s.outcomes)
 	state.Expires = max(now, s.outcomes.newest()) + s.window() + 1
-	if retiring {
+	if retiring && !s.outcomes.paging { // a page under way counts on its outcomes staying first in recent
 		state, s.outcomes = register.Value{Deleted: true}, outcomes{forgotten: s.ballot.Time - s.window()}
 	}
 	tag := s.ballot
