@@ -831,6 +831,8 @@ The other members took it for silent, and the next sequencer began in the same s
 
 **Fix.** It writes the page as soon as its first proposal is chosen (`TestASequencerWithNoRoomWritesAPageAsSoonAsItHasWon`). A page that takes longer to sync than a member waits could still start such a duel; we have not seen one.
 
+Seed 70470116 at `6df3b67` had the same duel one step later: the page was stored, but the next proposal waited for a late timer. A sequencer with no room now sets none (`TestASequencerProposesAsSoonAsItHasRoom`).
+
 ## An old orphan brought deleted objects back in a recovery
 
 **What.** A salvage left out an old source's values if the target knew that their tombstones had been collected. It did nothing when the old copy was the *target*.

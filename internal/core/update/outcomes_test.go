@@ -159,3 +159,15 @@ func TestAStateIsNotRetiredWhileAPageIsUnderWay(t *testing.T) {
 		t.Fatalf("with a page under way, the state is %+v", seq.outcomes)
 	}
 }
+
+func TestASequencerProposesAsSoonAsItHasRoom(t *testing.T) {
+	s, state := newStage(), outcomes{}
+	for i := range s.limits.RecentOutcomes {
+		state.record(outcome{id: register.Tag{Time: 50, Boot: 2, Seq: uint64(i)}})
+	}
+	seq := s.lead(state, &Update{ID: register.Tag{Time: 50}, Action: Add}, func(Result) {})
+	s.hear(2, register.Version{Tag: s.last(Propose).Tag}, Message{Kind: Accepted, Epoch: three.Epoch()})
+	if s.run(); seq.due {
+		t.Fatal("a timer stands between the page and the next proposal, and may be late")
+	}
+}

@@ -127,12 +127,21 @@ func (s *sequencer) whenRead(then func()) func(register.Result) {
 	}
 }
 
+// awaitsRoom reports whether a page must be stored before the next proposal. The first proposal is made without room.
+func (s *sequencer) awaitsRoom() bool {
+	return len(s.outcomes.recent) >= s.limits.RecentOutcomes && s.last > 0
+}
+
 func (s *sequencer) proposeSoon() {
 	if s.due || s.state != leading || len(s.ready) == 0 {
 		return
 	}
+	wait := s.freeAt - s.host.Now()
+	if s.awaitsRoom() { // a timer that was late would hold up the proposal that follows the page
+		wait = 0
+	}
 	s.due = true
-	s.after(s.freeAt-s.host.Now(), func() {
+	s.after(wait, func() {
 		s.due = false
 		// A backlog of updates that nobody waits for would make the next ones late, and so keep itself up.
 		for len(s.ready) > 0 && s.ready[0].deadline != 0 && s.ready[0].deadline < s.host.Now() {
@@ -140,7 +149,7 @@ func (s *sequencer) proposeSoon() {
 		}
 		switch room := s.limits.RecentOutcomes - len(s.outcomes.recent); {
 		case len(s.ready) == 0 || len(s.unchosen) >= s.limits.Unchosen:
-		case room <= 0 && s.last > 0:
+		case s.awaitsRoom():
 			s.startPage() // the updates wait, since to forget an outcome could leave its update unknown
 		case s.propose(min(len(s.ready), s.limits.UpdateBatch, max(room, 0))):
 			s.proposeSoon()
