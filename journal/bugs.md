@@ -855,3 +855,17 @@ A start begins a new segment, and only the cleaner removed the empty ones, a sec
 Had newer outcomes arrived first, the page would have dropped those from the next proposal, and a retry under a later sequencer could have been applied twice. We did not see that. `417efe0` retires in the same way.
 
 **Fix.** No state is retired while a page is under way. A later sweep asks again (`TestAStateIsNotRetiredWhileAPageIsUnderWay`).
+## A server that was forgotten while its link was open
+
+**What.** A server forgets a peer that has no shard and has long been missing from gossip, and takes it out of its ledger. It did so even if the peer had a link open, which happens when the peer
+returns and gossip has not listed it yet. The ledger then took each message on that link for one from an earlier start, and dropped it. By reading, a real server goes on dropping them until the link is reopened. `417efe0` has the same code.
+
+**Found** by seed 70583598 at `1f7efb8`. The dropped message was a write's first attempt. Its relay's clock was 28 minutes slow, so no retry could trace the write, and it ended as unknown.
+
+**Fix.** A peer is not forgotten while it has a link, or soon after it was admitted to open one (`TestAServerWithAnOpenLinkIsNotForgotten`). The ledger only remembers more, so it lets no old disk through that it refused before.
+
+## A lone damaged write outlasted a handover's wait
+
+**Not fixed.** In seed 70979879 at `1f7efb8`, a read fails with a majority healthy. One of five members alone had an unfinished write, and could not read it. A second member was wiped, and a third was waiting for its disk check, so too few could vouch for a retraction.
+A fourth member's clock ran eight times too fast, so its 30 s of waiting for the value took 3.8 s, and it kept the tag alone. The object is then unreadable until it is written, and its older version is in `lost+found/`.
+That is [the known price](damage.md#the-write-may-have-finished-the-tag-travels-alone) of ending the handover. No answer was wrong.

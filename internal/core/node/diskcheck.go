@@ -179,6 +179,9 @@ func (c *diskCheck) saveLedger() {
 // Admit reports whether a peer's disk remembers all that it was seen to do. If
 // not, the host must refuse the link and tell the peer, which retires its disk.
 func (n *Node) Admit(id quorum.ServerID, lineage rollback.Lineage) bool {
+	if s := n.members.servers[id]; s != nil {
+		s.admittedAt = n.host.Now()
+	}
 	return n.diskCheck.ledger.Admit(id, lineage)
 }
 

@@ -33,6 +33,8 @@ type server struct {
 	silent   bool // it shares a shard with this server, and its heartbeats have stopped
 	fullness Fullness
 	health   health.Record
+	// admittedAt is when its disk last passed the ledger's check, as a link was being opened.
+	admittedAt time.Duration
 }
 
 // update replaces the list of running servers, which must be sorted by id. It
@@ -161,6 +163,12 @@ func (m *membership) peer(id quorum.ServerID) health.Peer {
 	return p
 }
 
+// mayBeLinked reports whether a link to a server is open, or may be about to open. The ledger
+// must keep such a server's mark, or every message on that link would be dropped (Ledger.Saw).
+func (m *membership) mayBeLinked(id quorum.ServerID) bool {
+	return m.Now()-m.servers[id].admittedAt <= timing.ForgetServer || slices.Contains(m.host.Linked(), id)
+}
+
 // cluster gathers the input of a placement plan: the views, and every server that
 // is running or that a view names. It also forgets the servers that are long gone.
 func (m *membership) cluster() placement.Cluster {
@@ -184,7 +192,7 @@ func (m *membership) cluster() placement.Cluster {
 		case s.running:
 		case named[id]:
 			age = min(age, now-m.graceUntil)
-		case age > timing.ForgetServer:
+		case age > timing.ForgetServer && !m.mayBeLinked(id):
 			delete(m.servers, id)
 			delete(m.ledger, id)
 			continue

@@ -107,3 +107,26 @@ func TestAnUpdateOutOfItsWindowDoesNotWaitForADeadMember(t *testing.T) {
 		})
 	}
 }
+
+// A server with no shard is missing from gossip for long enough to be forgotten, but its links are
+// open. If the members took it out of their ledgers, they would drop all that it sends on those links.
+func TestAServerWithAnOpenLinkIsNotForgotten(t *testing.T) {
+	play(t, func(s scene) {
+		members := s.running()
+		s.addServer("a") // which is given no shard
+		s.runFor(time.Second)
+		relay := s.listener(4)
+		for _, p := range members {
+			s.require(s.handshake(relay, p), "a link did not open")
+			p.unaware = relay.id
+		}
+		s.runFor(time.Second)
+		for _, p := range members {
+			p.setClock(p.pace, 2*timing.ForgetServer)
+		}
+		s.addServer("a") // so that the members plan again
+		s.runFor(time.Second)
+		s.do(relay.id, opWrite)
+		s.require(s.marks["message from an earlier start"] == 0, "a message from a running server was dropped")
+	})
+}
