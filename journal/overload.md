@@ -130,3 +130,4 @@ Most refusals now come from the frontend's memory budget, so `theseus_refused_to
   They probably come while capacity is measured, when 1,200 callers saturate the disk. They were not traced.
 - A path of over 600 ms is nearly a window long, so a gate opens slowly on it. In the model, going from idle to 10,000 a second at 620 ms
   refuses 23,000, where the old gate refused 5,000. Up to 500 ms it refuses none, where the old one refused up to 2,900.
+- A Go client whose process is starved of CPU may take healthy servers for silent. We infer that from the test's generator: once it yielded, unknown writes fell from 109,546 to 46.

@@ -75,3 +75,6 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | `TestADeathFailsNoOperation`: the Redis driver may dial for as long as its call may take | it gave up after 1 s, and the call still counted as having had 10 s | Checked before the commit. The rule, the deadline and the load are unchanged |
 | The idle check waits two more minutes, once, for a round of tombstone GC with tiny pages, or for background work at 200 bytes a second | seeds 65510196 and 65699700 of `5b8e4a2` went quiet later by themselves | Checked before the commit. The first form was **refused**, as it also excused seeds with ordinary limits |
 | The check that no copy stores a value after dropping its tombstone leaves out orphans. A new check lets only a recovery give an orphan a vote, and an orphan may drop only what a collected tombstone deleted | seed 68510170 of `d4f4a39` blamed an empty orphan for what an earlier copy on its server had known | Checked before the commit, and tightened in three places |
+| `b670d69`: the generator of `test/faults` yields after every 32 operations | in an overload it starved its own clients' readers | **Read only afterwards.** The test at three times capacity is as strict. The test of hiccups was slightly weaker, since nothing checked how much it offered. It now fails under 95% |
+| `27e62ae` splits that generator into lanes; `f07c624` has four waits ask for `Joined` and not `Ready`; `500883b` counts refusals for lack of memory too | one goroutine could not offer the load; `/readyz` has a new condition; there is a new kind of refusal | Read afterwards. The schedule is the same, and `Joined` is what `Ready` was |
+| `afba354`: the overload tests allow 1.5 GB and not 2; `817492e`: the upgrade test starts from `6b596a3` | the value cache and the support for earlier builds are gone | Read afterwards. The first is stricter. The second shows little until the formats have aged |

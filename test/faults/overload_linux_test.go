@@ -217,8 +217,12 @@ func TestHiccupsAtHighLoadRefuseNothing(t *testing.T) {
 			must(t, cluster.Heal(t.Context(), servers...))
 		}
 		s.hold(3 * time.Second)
+		due := time.Since(began).Seconds() * float64(capacity/2)
 		stop()
 		all := s.between(began, time.Now())
+		if offered := float64(all.answered+all.failed()) / due; offered < 0.95 {
+			t.Errorf("this machine offered only %.2f of the load, so the run shows too little", offered)
+		}
 		if refusals = s.refusals() - refusals; refusals > 0 || all.failed() > 0 {
 			t.Errorf("%d refusals; %v", refusals, all)
 		}
