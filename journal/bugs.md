@@ -855,6 +855,7 @@ A start begins a new segment, and only the cleaner removed the empty ones, a sec
 Had newer outcomes arrived first, the page would have dropped those from the next proposal, and a retry under a later sequencer could have been applied twice. We did not see that. `417efe0` retires in the same way.
 
 **Fix.** No state is retired while a page is under way. A later sweep asks again (`TestAStateIsNotRetiredWhileAPageIsUnderWay`).
+
 ## A server that was forgotten while its link was open
 
 **What.** A server forgets a peer that has no shard and has long been missing from gossip, and takes it out of its ledger. It did so even if the peer had a link open, which happens when the peer

@@ -78,3 +78,4 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | `b670d69`: the generator of `test/faults` yields after every 32 operations | in an overload it starved its own clients' readers | **Read only afterwards.** The test at three times capacity is as strict. The test of hiccups was slightly weaker, since nothing checked how much it offered. It now fails under 95% |
 | `27e62ae` splits that generator into lanes; `f07c624` has four waits ask for `Joined` and not `Ready`; `500883b` counts refusals for lack of memory too | one goroutine could not offer the load; `/readyz` has a new condition; there is a new kind of refusal | Read afterwards. The schedule is the same, and `Joined` is what `Ready` was |
 | `afba354`: the overload tests allow 1.5 GB and not 2; `817492e`: the upgrade test starts from `6b596a3` | the value cache and the support for earlier builds are gone | Read afterwards. The first is stricter. The second shows little until the formats have aged |
+| The simulator would rewrite an object whose lone damaged write had outlasted a handover's wait, before it requires reads | seed 70979879 fails that way | **Refused.** The write was never acknowledged, so the read should succeed. The seed [still fails](bugs.md#a-lone-damaged-write-outlasted-a-handovers-wait) |
