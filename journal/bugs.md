@@ -870,3 +870,10 @@ returns and gossip has not listed it yet. The ledger then took each message on t
 **Not fixed.** In seed 70979879 at `1f7efb8`, a read fails with a majority healthy. One of five members alone had an unfinished write, and could not read it. A second member was wiped, and a third was waiting for its disk check, so too few could vouch for a retraction.
 A fourth member's clock ran eight times too fast, so its 30 s of waiting for the value took 3.8 s, and it kept the tag alone. The object is then unreadable until it is written, and its older version is in `lost+found/`.
 That is [the known price](damage.md#the-write-may-have-finished-the-tag-travels-alone) of ending the handover. No answer was wrong.
+
+## The last server that knew a sleeper did not pass its address on
+
+**Found** when `TestSleeperIsFoundByServersItNeverMet` failed once under the race detector. A server's only peer fell silent. Memberlist usually declares that death after 3.2 s, but this time the list went stale first, at 4 s.
+The server then took itself for the one that had been away, and kept the address to itself. Its successor never looked for the sleeper. `417efe0` has the same race.
+
+**Fix.** The loss of an only peer is always passed on (`TestTheLossOfTheOnlyPeerIsPassedOn`). If *all* of a server's several peers sleep until it has been replaced, its successors still need `--join` to find them.

@@ -232,7 +232,8 @@ func (g *Gossip) restartIfStale() {
 	g.mu.Lock()
 	g.session = fresh
 	for _, m := range old.others {
-		g.noteLoss(m.Address, loss{ID: m.ID, unseen: true})
+		// The silence of a single peer doesn't show that this server was the one away.
+		g.noteLoss(m.Address, loss{ID: m.ID, unseen: len(old.others) > 1})
 	}
 	g.mu.Unlock()
 	_ = old.list.Shutdown()

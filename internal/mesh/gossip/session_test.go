@@ -3,6 +3,7 @@ package gossip
 import (
 	"log/slog"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,5 +64,16 @@ func TestTheTimeoutFollowsLateness(t *testing.T) {
 	}
 	if g.Starved() {
 		t.Error("a pause is remembered for over 10 s")
+	}
+}
+
+// The list goes stale just before memberlist would have declared the death.
+func TestTheLossOfTheOnlyPeerIsPassedOn(t *testing.T) {
+	g, peer := alone(t, 1), Member{ID: 2, Address: "127.0.0.1:1"}
+	s := g.current()
+	s.others[peer.name()], s.heardAt = peer, g.now()-2*staleAfter
+	g.restartIfStale()
+	if losses := string(g.current().LocalState(true)); !strings.Contains(losses, peer.Address) {
+		t.Errorf("a newcomer is told only of %s", losses)
 	}
 }
