@@ -66,7 +66,9 @@ func shareOut(group []*waiter, final state) {
 			w.answer = s
 		}
 	}
-	group[len(group)-1].answer = final
+	if last := group[len(group)-1]; last.phase != gone {
+		last.answer = final
+	}
 }
 
 // versionBefore makes a version for a group's i'th call. It sorts just below the version that

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 )
@@ -62,11 +63,12 @@ type queue struct {
 
 // waiter is a call in a queue. The order's mutex guards it, until it has the turn or an answer.
 type waiter struct {
-	req    api.Request
-	number int
-	alone  bool // it must not be merged
-	phase  phase
-	wake   chan struct{}
+	req      api.Request
+	number   int
+	alone    bool // it must not be merged
+	phase    phase
+	wake     chan struct{}
+	deadline time.Time
 
 	covers int       // with the turn: the calls that had been made when it got it
 	before *state    // with the turn: the queue's last
@@ -92,7 +94,7 @@ func (c *Client) inOrder(ctx context.Context, req api.Request) (state, error) {
 		announceJoined(ctx)
 		return c.send(ctx, req)
 	}
-	w := c.turns.join(req)
+	w := c.turns.join(ctx, req)
 	announceJoined(ctx)
 	if w == nil {
 		s, err := c.send(ctx, req)
@@ -105,10 +107,24 @@ func (c *Client) inOrder(ctx context.Context, req api.Request) (state, error) {
 		return c.readInOrder(ctx, w)
 	}
 	for c.turns.await(ctx, w) {
-		s, err := c.send(ctx, mergedRequest(w.group))
-		c.turns.settle(w, s, err)
+		if len(w.group) > 1 && ctx.Err() == nil {
+			w.phase = merged // so this caller may give up like the others
+			go c.sendMerged(context.WithoutCancel(ctx), w)
+		} else {
+			s, err := c.send(ctx, mergedRequest(w.group))
+			c.turns.settle(w, s, err)
+		}
 	}
 	return w.answer, w.err
+}
+
+// sendMerged keeps trying for as long as the most patient call of the group would.
+func (c *Client) sendMerged(ctx context.Context, sender *waiter) {
+	last := slices.MaxFunc(sender.group, func(a, b *waiter) int { return a.deadline.Compare(b.deadline) })
+	ctx, cancel := context.WithDeadline(ctx, last.deadline)
+	defer cancel()
+	s, err := c.send(ctx, mergedRequest(sender.group))
+	c.turns.settle(sender, s, err)
 }
 
 func (c *Client) readInOrder(ctx context.Context, w *waiter) (state, error) {
@@ -138,7 +154,7 @@ func (c *Client) readInOrder(ctx context.Context, w *waiter) (state, error) {
 }
 
 // join returns nil if the call has the turn at once.
-func (o *order) join(req api.Request) *waiter {
+func (o *order) join(ctx context.Context, req api.Request) *waiter {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	q, taken := o.queues[req.Name]
@@ -153,6 +169,9 @@ func (o *order) join(req api.Request) *waiter {
 	q.made++
 	req.Value = bytes.Clone(req.Value) // a merged read may need it after its caller has given up
 	w := &waiter{req: req, number: q.made, wake: make(chan struct{}, 1)}
+	if w.deadline, _ = ctx.Deadline(); w.deadline.IsZero() {
+		w.deadline = time.Now().Add(defaultTimeout)
+	}
 	q.waiting = append(q.waiting, w)
 	return w
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -49,5 +50,36 @@ func TestCallsKeepTheirOrderWhateverBefallsThem(t *testing.T) {
 	all.Wait()
 	if _, err := record.Check(history.Options{CallOrder: true}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAMergedWriteOutlastsALaterCallThatGivesUp(t *testing.T) {
+	cluster := frontendtest.NewCluster(t)
+	s := cluster.Add("a")
+	c := dial(t, s.Address)
+	held := make(chan func(), 16)
+	s.Intercept(func(req api.Request, done func(api.Result)) {
+		held <- func() { done(cluster.Store.Apply(req)) }
+	})
+	put := func(ctx context.Context) <-chan error {
+		ended := make(chan error, 1)
+		client.Go(ctx, func(ctx context.Context) {
+			_, err := c.Put(ctx, "x", []byte("v"))
+			ended <- err
+		})
+		return ended
+	}
+	short, giveUp := context.WithCancel(t.Context())
+	put(t.Context())
+	patient, hasty := put(t.Context()), put(short)
+	(<-held)()
+	answerMerged := <-held
+	giveUp()
+	if err := <-hasty; !errors.Is(err, client.ErrUnknown) {
+		t.Errorf("the put that gave up: %v", err)
+	}
+	answerMerged()
+	if err := <-patient; err != nil {
+		t.Errorf("the patient put: %v", err)
 	}
 }
