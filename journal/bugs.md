@@ -877,3 +877,12 @@ That is [the known price](damage.md#the-write-may-have-finished-the-tag-travels-
 The server then took itself for the one that had been away, and kept the address to itself. Its successor never looked for the sleeper. `417efe0` has the same race.
 
 **Fix.** The loss of an only peer is always passed on (`TestTheLossOfTheOnlyPeerIsPassedOn`). If *all* of a server's several peers sleep until it has been replaced, its successors still need `--join` to find them.
+
+## Merged writes were sent under the last call's deadline
+
+**Found** when `TestUpgrade` failed: a put with a 2 s deadline ended as unknown after 130 ms, because it was merged into one with 58 ms.
+
+**Fix.** Go sends a group under the latest of its deadlines, whichever callers give up (`TestAMergedWriteOutlastsALaterCallThatGivesUp`). TypeScript doesn't merge a write into one with an earlier deadline.
+C# has one timeout for all of a client's calls, so its last write already has the latest deadline.
+
+**Not fixed.** In TypeScript and C#, cancelling the last write of a group that has been sent still leaves the earlier ones unknown. That includes a signal or token with a timer.

@@ -12,6 +12,7 @@ import { Op, type Request } from "./wire.js";
 export interface Waiter {
   readonly request: Request;
   readonly number: number;
+  readonly deadline: Deadline;
   /** It must not be merged. */
   alone?: boolean;
   /** In "merged", a later write is being sent in its place. */
@@ -49,7 +50,7 @@ class Queue {
   ) {}
 
   async run(request: Request, deadline: Deadline): Promise<State> {
-    const w: Waiter = { request, number: ++this.made, phase: "queued", group: [] };
+    const w: Waiter = { request, deadline, number: ++this.made, phase: "queued", group: [] };
     this.waiting.push(w);
     if (this.made === 1) this.next();
     if (request.op === Op.Get) await this.read(w, deadline);

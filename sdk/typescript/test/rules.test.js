@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { checksum } from "../dist/checksum.js";
 import { connect, InvalidError, UnavailableError, UnknownOutcomeError } from "../dist/index.js";
 import { PlaceWatch } from "../dist/place.js";
+import { mergeable } from "../dist/merge.js";
 import { Code, Op } from "../dist/wire.js";
 import { fakeServer } from "./fake.js";
 
@@ -240,4 +241,10 @@ test("a place's watch keeps nothing of names that came and went while the applic
     subscriber.event({ code: Code.OK, entries: [{ name: `{p}${i - 1}`, deleted: true }] });
   }
   assert.deepEqual([...watch.pending.keys()], ["{p}999"]);
+});
+
+test("a write is not merged into one with an earlier deadline", () => {
+  const puts = (...deadlines) => deadlines.map((at) => ({ request: { update: {} }, deadline: { at } }));
+  assert.equal(mergeable(puts(2000, 2000, 2001)), 3);
+  assert.equal(mergeable(puts(1000, 2000, 1500, 3000)), 2);
 });
