@@ -67,6 +67,8 @@ const (
 	bulkLoaders = 4
 	loaders     = 16
 	loadQueue   = 4096
+
+	turnLoadBytes = 4 << 20 // a few milliseconds of copying
 )
 
 const (

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 	ledgerKey        = "ledger"
 	addressesKey     = "addresses" // see addressBook
 	timeBoundKey     = "time bound"
-	clockKey         = "clock" // the cluster clock when the time bound was saved
+	clockKey         = "clock" // see saveClock
 )
 
 func (c Config) storeOptions() store.Options {
@@ -127,8 +128,19 @@ func (h host) SaveLedger(l rollback.Ledger) uint64 {
 }
 
 func (h host) SaveTimeBound(time uint64) uint64 {
-	h.change(h.store.SetRecord(clockKey, strconv.AppendUint(nil, h.Time(), 10)))
 	return h.change(h.store.SetRecord(timeBoundKey, strconv.AppendUint(nil, time, 10)))
+}
+
+// saveClock saves each whole second of the cluster clock as it begins, and returns the time until the next.
+// If all servers stop, and their wall clocks are then behind, they all resume from the same time.
+func (s *Server) saveClock() time.Duration {
+	now := s.mesh.Now()
+	past := now % 1e6
+	if now-past != s.savedClock && s.node.Ready() {
+		s.savedClock = now - past
+		host{s}.change(s.store.SetRecord(clockKey, strconv.AppendUint(nil, s.savedClock, 10)))
+	}
+	return time.Second - time.Duration(past)*time.Microsecond
 }
 
 // load is a value that the node has asked for.
@@ -143,9 +155,12 @@ func (h host) Load(shard quorum.Shard, name string, done func(register.Version))
 }
 
 // loadWanted runs in each turn. It reads the values that are in the page cache itself, and leaves the others to workers.
+// After turnLoadBytes the rest wait for the next turn, so that many large values don't keep the server from its sockets.
 func (s *Server) loadWanted() {
-	for i := 0; i < len(s.wanted) && s.life.Err() == nil; i++ {
+	i := 0
+	for read := 0; i < len(s.wanted) && read < turnLoadBytes && s.life.Err() == nil; i++ {
 		if v, ok := s.store.TryGet(s.wanted[i].shard, s.wanted[i].name); ok {
+			read += len(v.Value.Data)
 			s.lend(v, s.wanted[i].done)
 			continue
 		}
@@ -156,8 +171,9 @@ func (s *Server) loadWanted() {
 			}
 		})
 	}
-	clear(s.wanted)
-	s.wanted = s.wanted[:0]
+	if s.wanted = slices.Delete(s.wanted, 0, i); len(s.wanted) > 0 {
+		s.loop.Wake()
+	}
 }
 
 func (s *Server) lend(v register.Version, done func(register.Version)) {

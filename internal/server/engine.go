@@ -27,6 +27,7 @@ type engine struct {
 	node        *node.Node
 	spare       []call
 	wanted      []load
+	savedClock  uint64
 	now         time.Duration // read before each batch of events
 	tickAt      time.Duration
 	codec       wire.Codec
@@ -86,11 +87,12 @@ func (s *Server) turn() time.Duration {
 	} else if next = max(next, s.now+timing.TimerGrain); next+timing.TimerGrain < s.tickAt || s.tickAt <= s.now {
 		s.tickAt = next
 	}
+	nextSecond := s.saveClock()
 	if s.wrote {
 		s.wrote = false
 		s.store.Flush()
 	}
-	return min(s.tickAt-s.now, time.Hour)
+	return min(s.tickAt-s.now, nextSecond)
 }
 
 func (s *Server) runLoads(queue chan func()) {
