@@ -63,3 +63,9 @@ Region a could send the value with its query, at the cost of bytes between regio
 | a leaver keeps a fifth copy until the last 3 s | 20 | twice the bytes moved in the last 10 s, but no more notices kept ([late-drains](late-drains.md)) | kept; weak |
 | finishing a dead newcomer's proposal at once | 12 | none. It bounds the time until another server can be lost | kept |
 | shards take turns among distant sources | 8 | none. Without it one server would send all of a dead one's data | kept |
+
+## What got worse with five copies
+
+After two deaths at once, or one under load, the time until another server can be lost [rose from about 2.2 s to between 3.5 and 5.1 s](../results/all-workloads.md#what-got-worse). **That is not fixed.** One death at light load still takes 1.6 s.
+In one traced run two of a region's three servers died. The survivor stood in for about 900 shards, as a stand-in now stays in its region. Some 35 of those still had the second dead member, and their next invitation came 1.5 to 2.4 s late.
+We guess that the other members were waiting out the survivor's turn to invite (`timing.Invite`).
