@@ -899,3 +899,4 @@ It saved that only with its time bound, so the saved times were seconds apart, a
 `417efe0` shared cached values instead of copying them.
 
 **Fix.** A turn reads at most 4 MiB of values, and the rest wait for the next. On the slow machines most runs had failed, and 24 of 24 now passed.
+**The loop can still be held up.** In three runs of that attack on a fast machine, the longest turns took 109 to 132 ms. We have not traced them.
