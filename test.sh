@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# usage: ./test.sh [tests|lint|race|all|long|full]
+# usage: ./test.sh [tests|lint|race|all|long|full [PATTERN]]
 #
 #   tests  (the default) unit tests, the simulator, and faults on real clusters, but for a few slow tests
 #   lint   gofmt, go vet, staticcheck, a build for macOS, the Helm chart, and compare/etcd
 #   race   the race detector, in tests and in real servers; needs a C compiler
 #   all    those three, with the slow tests
 #   long   the tests' -full and -long forms; needs Linux, root and at least 16 cores
-#   full   all and long, side by side if there are 24 cores; what CI runs
+#   full   all and long, side by side if there are 24 cores; what CI runs. A pattern picks jobs by name
 #
 # Only Go is required. Tests that use Node, Mono, Chromium, curl, redis-cli, redis-py, promtool or Spin
 # are skipped without them; .ci/run installs them. With Node, they fetch npm packages.
@@ -36,27 +36,35 @@ packages() {
 		awk -v want="$1" '(/\/clustertest/ || $1 ~ /\/test\// ? "yes" : "no") == want { print $1 }'
 }
 
-# The simulator takes every core it can get, and real servers that are kept
-# waiting suspect each other. So clusters run after the rest, a package at a time
-# and four at once. The limits don't grow with the machine, since a virtual one
-# may have far fewer cores than it shows.
+# Real servers that are kept waiting suspect each other. So clusters run after the
+# unit tests, a package at a time and four at once. The limits don't grow with the
+# machine, since a virtual one may have far fewer cores than it shows.
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 export GOMAXPROCS=${GOMAXPROCS:-$((cores < 8 ? cores : 8))}
 units=(-p=3)
 clusters=(-p=1 -parallel=4)
-simulator='/internal/lab/sim(/|$)'
+patient=(./test/faults ./test/outside) # these mostly wait, so they run together
+computing='/(internal/lab/sim|internal/core/placement|spec)(/|$)'
 one_goroutine='/internal/(lab/sim|core)(/|$)'
 
+# The simulator, Spin and placement only compute, and have no deadlines. They run
+# at the lowest priority, in the time that the other tests spend waiting.
 # shellcheck disable=SC2046 # import paths have no spaces
-without_clusters() {
-	step "unit tests" run "${units[@]}" $(packages no | grep -Ev "$simulator")
-	step "simulator" run ./internal/lab/sim/...
+tests() {
+	local log background
+	log=$(mktemp)
+	set -m # a process group of its own, so that Ctrl-C can end all of it
+	nice -n 19 go test -count=1 -timeout=60m ${skip:+-skip "$skip"} $(packages no | grep -E "$computing") >"$log" 2>&1 </dev/null &
+	background=$!
+	set +m
+	trap 'kill -- -$background; exit 130' INT TERM
+	step "unit tests" run "${units[@]}" $(packages no | grep -Ev "$computing")
+	step "real clusters" run "${clusters[@]}" $(packages yes | grep -vxF "$(go list "${patient[@]}")")
+	step "faults on real clusters" run -p=2 -parallel=4 "${patient[@]}"
+	step "the rest of the simulator, Spin and placement" wait $background
+	trap - INT TERM
+	cat "$log" && rm "$log"
 }
-
-# shellcheck disable=SC2046
-with_clusters() { step "real clusters" run "${clusters[@]}" $(packages yes); }
-
-tests() { without_clusters && with_clusters; }
 
 # The default leaves these out, so that it takes about 15 minutes on two cores. CI runs them.
 slow=(
@@ -88,9 +96,13 @@ lint() {
 
 # A test that is built with -race builds its servers so, and fails on a report in their logs.
 # shellcheck disable=SC2046
+race_units() { run -race -short "${units[@]}" $(packages no | grep -Ev "$one_goroutine"); }
+
+race_clusters() { run -race "${clusters[@]}" ./test/e2e; }
+
 race() {
-	step "unit tests, racing" run -race -short "${units[@]}" $(packages no | grep -Ev "$one_goroutine")
-	step "real clusters, racing" run -race "${clusters[@]}" ./test/e2e
+	step "unit tests, racing" race_units
+	step "real clusters, racing" race_clusters
 }
 
 # taking FLAG lists the packages whose tests have that flag.
@@ -100,7 +112,7 @@ taking() {
 	done
 }
 
-# These measure a cluster's capacity and then exceed it, so nothing may run beside them.
+# These measure a cluster's capacity and then exceed it, so little else may run beside them.
 alone='ThreeTimesCapacity|HiccupsAtHighLoad'
 
 # The oldest build with the present formats, from which a cluster may be upgraded.
@@ -141,47 +153,11 @@ long_outside() {
 	step "upgrade from $oldest" upgrade
 }
 
-# lane CORES FUNCTION... runs the functions in turn, in the background, on cores
-# that no other lane has, so that a busy lane can't starve another's servers. It
-# prints their output in one piece when they have ended.
-lane() {
-	local cpus=("${free[@]:0:$1}") log=$logs/$2
-	free=("${free[@]:$1}")
-	shift
-	(
-		taskset -pc "$(IFS=,; echo "${cpus[*]}")" $BASHPID >/dev/null || failed+=("pinning $1")
-		GOMAXPROCS=${#cpus[@]}
-		for group; do $group; done >"$log" 2>&1
-		cat "$log"
-		printf '%s\n' "${failed[@]}" >"$log.failed"
-	) &
-	lanes+=("$log")
-}
-
-# side_by_side does what all and long do, but for the tests that must run alone.
-side_by_side() {
-	local free=() lanes=() logs range log name
-	for range in $(taskset -pc $$ | sed 's/.*: //; s/,/ /g'); do
-		mapfile -t -O ${#free[@]} free < <(seq "${range%-*}" "${range#*-}")
-	done
-	logs=$(mktemp -d)
-	lane $((cores / 4)) without_clusters long_others
-	lane $((cores / 4)) long_outside
-	lane $((cores / 8)) with_clusters lint race
-	lane ${#free[@]} long_faults
-	wait
-	for log in "${lanes[@]}"; do
-		[ -f "$log.failed" ] || echo "${log##*/} did not finish" >"$log.failed"
-		while read -r name; do [ -z "$name" ] || failed+=("$name"); done <"$log.failed"
-	done
-	rm -r "$logs"
-}
-
 long() { long_others && long_outside && long_faults && long_overload; }
 
 full() {
-	if [ "$cores" -ge 24 ] && command -v taskset >/dev/null; then
-		side_by_side && long_overload
+	if [ "$cores" -ge 24 ] || [ -n "$1" ]; then
+		. test/schedule.sh && side_by_side "$1"
 	else
 		lint && tests && race && long
 	fi
@@ -193,7 +169,7 @@ lint) lint ;;
 race) race ;;
 all) lint && tests && race ;;
 long) long ;;
-full) full ;;
+full) full "${2:-}" ;;
 *) sed -n '2,9s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;
 esac
 

@@ -1,52 +1,43 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers, what was chosen, and what failed.
-"The starting design" is the plan that the project began from; [architecture](../docs/architecture.md) describes what was built.
-Run logs are in [results](../results/README.md). Older entries may use names that the code has since dropped. The glossary at 417efe0 translates them.
+An entry is true of the commit that it names, and may use names that the code has since dropped.
+[Architecture](../docs/architecture.md) describes what runs today, and [results](../results/README.md) has the run logs.
+
+## Read these first
+
+1. [copies-or-codes](copies-or-codes.md): why full copies, and not erasure codes.
+2. [one-round-trip](one-round-trip.md): how a write takes one round trip, even during a handover.
+3. [retrying-writes](retrying-writes.md): how a write survives its coordinator, and still takes effect once.
+4. [stand-ins](stand-ins.md): why a dead server's vote is restored before its data.
+5. [event-loop](event-loop.md) and [log](log.md): the two changes that cut the cost of an operation.
+6. [simulator](simulator.md): how the protocol is tested. Then dip into [bugs](bugs.md), which has every bug that lost data, gave a wrong answer or stopped progress.
+
+## The present design
 
 | the protocol | |
 | --- | --- |
-| [copies-or-codes](copies-or-codes.md) | full copies, not erasure codes |
 | [agreeing-on-configurations](agreeing-on-configurations.md) | Paxos among a shard's own members |
-| [retiring-configurations](retiring-configurations.md) | seal, fill, install; at most two active |
-| [protocol](protocol.md) | a handover without a driver; spans; config ranges |
-| [one-round-trip](one-round-trip.md) | offers, also in a joint view and with five copies |
-| [retrying-writes](retrying-writes.md) | leases, a vote log and versions that a majority has seen, so that a write takes effect once |
-| [read-modify-write](read-modify-write.md) | compare-and-swap and add, by Paxos on each object; updates under wrong clocks |
-| [expiry](expiry.md) | 100,000 objects at one instant: sweeps, and reads that wait for the delete |
+| [retiring-configurations](retiring-configurations.md) | at most two active configurations |
+| [protocol](protocol.md) | three corrections to the first plan ("the starting design"), found by working traces by hand |
+| [read-modify-write](read-modify-write.md) | compare-and-swap and add, by Paxos on each object |
+| [expiry](expiry.md) | deleting 100,000 objects at one instant |
+| [clocks](clocks.md) | why the cluster clock is a median |
 | [tombstones](tombstones.md) | dropping them without a clock |
-| [stand-ins](stand-ins.md) | noticing a death in a second; the vote first, and the copy afterwards |
-| [placement](placement.md) | few replica sets against scattered ones |
-| [balance](balance.md) | why five copies overloaded one server in five; copying once after a death; what a swap waits for under load |
-| [narrow-placement](narrow-placement.md) | two or three sets for each server; five copies that cost less; changing the number |
+| [narrow-placement](narrow-placement.md) | few replica sets for each server |
+| [balance](balance.md) | even load with five copies; copying once after a death |
+| [late-drains](late-drains.md) | why drains of five copies missed their notice |
 | [bootstrap](bootstrap.md) | an `init` that can be run again |
-| [recovery](recovery.md) | what `recover` must know before it acts, and how the last copies outlive their servers |
+| [recovery](recovery.md) | what `recover` must know before it acts |
 
 | the server | |
 | --- | --- |
-| [structure](structure.md) | folders for layers, a node made of parts, and a first reader's stumbles |
-| [less-code](less-code.md) | what went from the clients, frontends and tools, and what earned its place |
-| [mechanisms](mechanisms.md) | taking the register apart; what each mechanism for speed earns; small allocations |
-| [timing](timing.md) | durations in one place; deleting the support for earlier builds; two words that changed |
-| [storage](storage.md) | Pebble, and disks that fail |
-| [damage](damage.md) | a bad value costs one value; a refusal costs nothing |
-| [packs](packs.md) | copied values went round Pebble |
-| [log](log.md) | one log for all values, in place of Pebble and packs |
-| [mesh](mesh.md) | links, gossip and time |
-| [clocks](clocks.md) | why the cluster clock is a median |
-| [fleet](fleet.md) | the storm of gossip that kept 600 servers from bootstrapping |
-| [spare-connections](spare-connections.md) | TCP's window, which made re-replication slow |
-| [collector](collector.md) | what a slow request waits for on two cores |
-| [cpu](cpu.md) | wake-ups, the value cache, and what wasn't built |
-| [event-loop](event-loop.md) | one loop in batched turns; how it waits; what it costs a large machine |
-| [tail](tail.md) | CPU and the tail with TLS; who owns a value's buffer; the cache's policy |
-| [background](background.md) | one scheduler for all work that no client waits for; which mechanisms for moving shards earn their place |
+| [background](background.md) | one scheduler for all work that no client waits for |
 | [health](health.md) | one estimate of how soon each peer will answer |
-| [pacing](pacing.md) | how fast to copy, before that scheduler |
-| [late-drains](late-drains.md) | why drains of five copies missed their notice |
-| [big-move](big-move.md) | the worst five seconds while a region is replaced |
 | [overload](overload.md) | when to refuse |
-| [busy-servers](busy-servers.md) | why a little too much work became a collapse; taking load off one slow server |
+| [mesh](mesh.md) | links and gossip |
+| [spare-connections](spare-connections.md) | TCP's window, which made copying slow |
+| [fleet](fleet.md) | the storm of gossip that kept 600 servers from starting |
 | [restarting](restarting.md) | upgrades that move no data |
 | [security](security.md) | TLS, tokens and rotation |
 | [unauthenticated](unauthenticated.md) | a budget for callers with no token |
@@ -56,24 +47,37 @@ Run logs are in [results](../results/README.md). Older entries may use names tha
 | clients | |
 | --- | --- |
 | [client](client.md) | the Go client and the native frontend |
-| [routing](routing.md) | places, the shard map, and headsets that follow advice |
-| [watching](watching.md) | watches as repeated reads |
-| [watching-places](watching-places.md) | one watch for a whole place, and who pays for watches and listings |
-| [redis](redis.md) | order in a pipeline, commands that need the old value, and notifications |
-| [order-of-calls](order-of-calls.md) | one write under way for each object, and merging the rest; ownership |
-| [reconnecting](reconnecting.md) | dials that back off, resumed TLS sessions, and a region that is cut off |
+| [clients](clients.md) | the C# client, and one conformance suite for all three |
 | [typescript-client](typescript-client.md) | browsers and Node |
+| [order-of-calls](order-of-calls.md) | one write under way for each object; ownership |
+| [reconnecting](reconnecting.md) | connections that come all at once |
+| [routing](routing.md) | places, the shard map, and headsets that follow advice |
+| [watching](watching.md), [watching-places](watching-places.md) | watches as repeated reads; one watch for a whole place |
+| [redis](redis.md) | pipelines, commands that need the old value, and notifications |
+| [client-cost](client-cost.md) | attempts to make the Go client cheaper |
 | [dashboard](dashboard.md) | the page at `/` |
 
-| evidence | |
+| the code and its tests | |
 | --- | --- |
-| [bugs](bugs.md) | every bug that lost data, gave a wrong answer or stopped progress, and how it was found |
-| [clients](clients.md) | a client for Unity, one conformance suite, and a region that isn't there |
-| [simulator](simulator.md) | seeds and planted bugs |
-| [test-changes](test-changes.md) | every change to a fault test, and its review |
+| [structure](structure.md) | folders for layers, and a node made of parts |
+| [mechanisms](mechanisms.md), [less-code](less-code.md) | what each mechanism earns, and what was deleted |
+| [timing](timing.md) | every duration in one place |
 | [checking-histories](checking-histories.md) | an exact check of a million operations |
+| [test-changes](test-changes.md) | every change to a fault test, and its review |
+| [ci](ci.md) | running the tests side by side |
 | [measuring](measuring.md) | the load generator |
-| [client-cost](client-cost.md) | two attempts to make the Go client cheaper, and why neither stayed |
 | [comparing-with-etcd](comparing-with-etcd.md) | giving etcd a fair deal |
-| [speed-targets](speed-targets.md) | each miss, and the attempts on it |
-| [scaling-up](scaling-up.md) | from one machine to sixty |
+
+## Designs since replaced
+
+Read these for what was learnt, and not for how the code works.
+
+| entry | about | replaced by |
+| --- | --- | --- |
+| [storage](storage.md), [packs](packs.md) | keeping the data in Pebble | [log](log.md) |
+| [damage](damage.md) | a damaged value costs one value. Its rules for the protocol still hold | [log](log.md), for the files |
+| [cpu](cpu.md), [collector](collector.md), [tail](tail.md) | tuning a server with two goroutines for each connection, and a cache of values | [event-loop](event-loop.md) |
+| [pacing](pacing.md), [big-move](big-move.md) | how fast to copy. The deadlines still hold | [background](background.md) |
+| [busy-servers](busy-servers.md) | why a little too much work became a collapse | [health](health.md) and [event-loop](event-loop.md), in part |
+| [placement](placement.md) | groups of shards, which remain, on scattered servers | [narrow-placement](narrow-placement.md) |
+| [speed-targets](speed-targets.md), [scaling-up](scaling-up.md) | the first attempts on the speed targets, and on sixty machines | all of the above |

@@ -66,6 +66,45 @@ Region a could send the value with its query, at the cost of bytes between regio
 
 ## What got worse with five copies
 
-After two deaths at once, or one under load, the time until another server can be lost [rose from about 2.2 s to between 3.5 and 5.1 s](../results/all-workloads.md#what-got-worse). **That is not fixed.** One death at light load still takes 1.6 s.
-In one traced run two of a region's three servers died. The survivor stood in for about 900 shards, as a stand-in now stays in its region. Some 35 of those still had the second dead member, and their next invitation came 1.5 to 2.4 s late.
-We guess that the other members were waiting out the survivor's turn to invite (`timing.Invite`).
+After two deaths at once, or one during a drain, the time until another server can be lost [rose from about 2.2 s to between 3.5 and 5.1 s](../results/all-workloads.md#an-earlier-series).
+We had guessed that members were waiting out a survivor's turn to invite. Traces of every shard's steps showed four causes, and that guess was only the second.
+
+| cause | cost | now |
+| --- | --- | --- |
+| The other dead server was the best candidate. Once its own seats were gone nobody watched it, so it had to leave a new probe unanswered | 0.8 s | The probes that it ignored as a member count (`7b30afd`) |
+| A drain's newcomer had the first turn to invite, but had only begun to listen for the dead member | up to 0.8 s | Nobody waits for a member whose verdict is late. That replaces the rule that stand-ins go last (`7b30afd`) |
+| A stand-in lost the ballot to a drain. It refused the next invitation until its empty copy was retired, and its region had no other candidate | 1.5 s | It drops that copy at once, and a refused invitation is repeated after 0.5 s (`9c78637`) |
+| Nine servers made 1,800 handovers at once, and were short of CPU | about 0.6 s | Only the proposer announces the decision, and only a removed member is told of the installation. That is a third fewer messages (`0930563`) |
+
+The first and third were probably hidden in `417efe0`, which soon turned to a stand-in in another region. The time is now [1.9 to 2.5 s, against 2.2 to 2.8](../results/stand-ins.md#five-copies-against-417efe0).
+
+## Late drains of a whole region
+
+A leaver used to give its seats to stand-ins with a third of its notice left. With 120 s that was at 80 s, before its drain's own deadline of 90 s. It now keeps 10 s at most (`1d2bfb5`).
+
+If a whole region misses its notice, the replacements are too new to stand in, and each shard is left with its majority in another region. Moving it home was ordinary balance, for which a busy source gives only the least rate.
+The sources now have a deadline too (`186cff6`). We forced six servers to a least rate of 2 MB/s: 780 MB were home after 96 s before, and 37 s after, in one run each.
+At 8 MB/s both took 31 s, since the receivers were then the limit.
+
+## What a copy costs
+
+One server sent 780 MB to another, with TLS. A megabyte took about 3 ms of the sender's loop and 4 ms of the receiver's, mostly in system calls and AES.
+The garbage is about 0.15 bytes for each byte at the sender, and 0.4 at the receiver. **The target of 0.1 is missed.** Allocation and collection are a tenth of the receiver's CPU.
+
+| attempt, one run each | result |
+| --- | --- |
+| Freeing a copied value as soon as it is synced, where it had lingered for 300 ms (`cf85e4c`) | The receiver's peak memory fell from 162 to 100 MB. The garbage stayed |
+| Growing buffers by powers of two, so that fewer pools are in use | No clear change. Not kept |
+
+Two fifths of the receiver's garbage are buffers that `sync.Pool` lets go at each collection. The rest is 2 to 3 KB for each object: its state in the register, its entry in two indexes, and its messages.
+
+## Which rules of placement earn their lines
+
+We turned eighteen rules off, one at a time, and ran the package's tests and six seeds of `placement/churn_test.go`. Three failed no test and showed no clear gain, and were deleted (`8edafad`, `b0e2da9`):
+moves made only to share out sole seats, extra room for a re-replication that has no stand-in, and a drain's preference for the emptiest newcomer.
+The first two changed no figure, though the model may never have a re-replication without a stand-in, and such a copy may now have fewer receivers.
+Without the third most figures were a little better, but fifteen servers with five copies came to rest after 28 s instead of 7.
+The third came back: all twelve seeds of `-full` showed one at 1.07 shares moved with five copies, against a limit of 1.05 and 1.02 with the rule.
+
+Three more failed no test, and stayed. Without a replacement's wider limits, or without the larger set size for five copies, fifteen servers came to rest after 40 to 60 s instead of 7.
+The third keeps a dead server that gossip still lists from being a destination. The model showed no gain from it, but we have not tried real servers without it. Each of the other twelve failed a test.

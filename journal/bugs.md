@@ -842,7 +842,7 @@ After `recover`, clients read objects that the survivor knew to be deleted. It n
 **Found** by tracing seed 68510170 at `d4f4a39`, one of 400,000. That seed itself was a false alarm: an empty orphan took in an old copy, on a server whose earlier copy had dropped the tombstone.
 
 **Fix.** The rule now holds in both directions, and a copy takes in one source at a time (`TestAnOrphanBringsNoDeletedObjectBack`). It now spares whatever is above `Horizon.Collected`, which is all that a GC vouches for.
-[What is left](recovery.md#using-everything-that-survives) needs a partial copy.
+A case with a partial copy [was fixed later](#a-recovery-brought-back-what-a-survivor-knew-to-be-deleted).
 
 ## Each start left a file behind
 
@@ -867,9 +867,12 @@ returns and gossip has not listed it yet. The ledger then took each message on t
 
 ## A lone damaged write outlasted a handover's wait
 
-**Not fixed.** In seed 70979879 at `1f7efb8`, a read fails with a majority healthy. One of five members alone had an unfinished write, and could not read it. A second member was wiped, and a third was waiting for its disk check, so too few could vouch for a retraction.
+**What.** In seed 70979879 at `1f7efb8`, a read fails with a majority healthy. One of five members alone had an unfinished write, and could not read it. A second member was wiped, and a third was waiting for its disk check, so too few could vouch for a retraction.
 A fourth member's clock ran eight times too fast, so its 30 s of waiting for the value took 3.8 s, and it kept the tag alone. The object is then unreadable until it is written, and its older version is in `lost+found/`.
-That is [the known price](damage.md#the-write-may-have-finished-the-tag-travels-alone) of ending the handover. No answer was wrong.
+No answer was wrong. But the third member was running, and 3.5 s later would have vouched for the retraction. A disk check may take as long as the whole wait, so right clocks could do the same.
+
+**Fix** (`3be813d`). The wait starts again after a member's disk check, and lasts 90 s at most (`TestATagTravelsAloneOnlyAfterAStartingMemberHasHadItsSay`). The seed then took the same course up to that moment, and passed.
+With a member that stays down, [the known price](damage.md#the-write-may-have-finished-the-tag-travels-alone) remains.
 
 ## The last server that knew a sleeper did not pass its address on
 
@@ -900,3 +903,31 @@ It saved that only with its time bound, so the saved times were seconds apart, a
 
 **Fix.** A turn reads at most 4 MiB of values, and the rest wait for the next. On the slow machines most runs had failed, and 24 of 24 now passed.
 **The loop can still be held up.** In three runs of that attack on a fast machine, the longest turns took 109 to 132 ms. We have not traced them.
+
+## A server that stood in for itself was not marked
+
+**Found** by `TestAmnesia`, seed 76, after a change of timing. A server was replaced by a stand-in and lost its copy. That stand-in died, and the server stood in for it, so the mark named it as the owner of its own seat.
+`Config.IsStandIn` took that for no mark, so `status` and a restart counted an empty copy as complete. The server's own disk still kept it from being a source. **Fix.** `IsStandIn` looks for the mark itself (`f13d025`).
+## A recovery brought back what a survivor knew to be deleted
+
+**What.** An old disk has a value whose tombstone has been collected, and only a whole copy can tell. That knowledge was lost in two ways. An orphan that held an old and a newer partial copy counted as new.
+And a stand-in that was the heir took in the whole copy of the server that it had replaced, but still counted as partial when the old disk came. Both needed a lost majority.
+
+**Found** by reading. So were two more, which have no test of their own. An orphan took the age of an earlier copy on the same server. And it counted as whole although an early page of its source had lacked a damaged value,
+so it would have dropped an old disk's good copy of that value.
+
+**Fix** (`c25c806`). [An orphan is as old as its oldest source](recovery.md#an-orphan-is-as-old-as-its-oldest-source), and an heir remembers the whole copies that it has taken in
+(`TestAMixedOrphanBringsNoDeletedObjectBack` and `TestAStandInTakesNoDeletedObjectFromAnOldDisk`, which both failed before).
+
+## A slice of background work was paid for at a rate that had passed
+
+**Found** in seed 73081652, where an idle server still had work queued after three minutes. We had guessed that comparisons came faster than 200 bytes a second could serve them.
+In fact one slice of 20 KB had run while urgent work was waiting, when routine work gets its lowest rate. Its whole wait was worked out at that rate: 270 s, where 100 s would have paid for it.
+Behind it, the same shard's comparison was queued again and again. At real rates the error is a tenth of a second.
+
+**Fix** (`b55e576`). What is still owed is paid at the present rate (`TestASliceIsPaidForAtTheRateOfTheMoment`). With that alone the seed took the same course until 29 s, and passed. A shard's comparison is now also queued only once.
+
+## Open: what the last runs of CI found
+
+After two wrong clocks were set right, one cluster went on refusing updates. A call can fail at the instant that its token's key is retired.
+[The results](../results/ci.md#failures-that-are-open) have these two and five lesser ones. None is fixed.

@@ -12,10 +12,16 @@
 | TLS version | ship a TLS 1.3 library; admit TLS 1.2 | The `--listen` port now admits 1.2 from clients, with ECDHE and AEAD ciphers only. Mono has no 1.3. Servers still require 1.3 of each other |
 | the private CA | `X509Chain`; Bouncy Castle; pinning the server's certificate; checking the one signature ourselves | Ourselves, in `Tls.cs` and `P256.cs` |
 
-The last choice goes against the rule of using libraries, so here are the reasons. On Mono 6.8, `X509Chain` throws `NotSupportedException` on our ECDSA certificates,
-and `ECDsa` is not implemented.
-Bouncy Castle is megabytes, and often clashes with a copy that a game already has. A pin would break at each renewal. The platform still does the handshake and all
-the encryption. Our part verifies one signature on public data, and `TestCertificates` shows it forged, expired, misnamed and stolen certificates.
+The last choice goes against the rule of using libraries. The platform still does the handshake and all the encryption, and our part verifies one signature on public data.
+
+| instead | what we found |
+| --- | --- |
+| `ECDsa` | On Mono 6.8, `ECDsa.Create` and `ECDsaCng` throw `NotImplementedException`. Unity's runtime is a fork of Mono ([mono#18821](https://github.com/mono/mono/issues/18821)) |
+| `X509Chain` | It throws `NotSupportedException` on our ECDSA certificates |
+| Bouncy Castle | Version 1.9.0, built from its source, loads on Mono and verifies our certificates. It is 2.8 MB, and `mcs` can't compile 2.6.2. It is published on NuGet, which a Unity package can't depend on and our builds can't reach. So the repository would have to carry it as a binary |
+| a pin | It would break at each renewal |
+
+So ours stays. It gave the right verdict on all 241 of Wycheproof's cases for P-256 and SHA-256 whose r and s have 32 bytes, in a run by hand. `TestCertificates` shows it forged, expired, misnamed and stolen certificates.
 
 Unity, IL2CPP and Microsoft's .NET were not run. No reference assembly for .NET Standard 2.0 was at hand, so the tests compile against .NET Framework 4.6.1's.
 
@@ -26,9 +32,20 @@ state machine. The loop has a thread, and polls deadlines every 10 ms. Two more 
 On Mono 6.8 a put then allocates 848 bytes beyond its value, a get 861, and a put with a time to live in a stream 866 (`TestHeadset`).
 The last 270 came from `RunContinuationsAsynchronously`, and from a lambda in a generic method, which `mcs` doesn't cache.
 
-**With TLS the target of 1 KB is missed:** about 7 KB for a call, and 3.4 KB in a stream, whose puts are merged. The extra 6 KB is in Mono's `SslStream`,
-which runs even a blocking read or write as a task. Only another TLS library would avoid it. Bouncy Castle has one, and would also replace `P256.cs`.
-It could not be installed where this was built, and a Unity package would have to carry it as a binary. So it remains untried.
+**With TLS the target of 1 KB is missed.** The bottleneck is Mono's `SslStream`: the same client makes 860 bytes without it. These are bytes for each call, in three runs on a real cluster.
+
+| TLS | a put or a get | a put in a stream | |
+| --- | --- | --- | --- |
+| `SslStream`, with blocking calls | 6,440 to 6,750 | 3,180 to 3,260 | It hands each read and write of the socket to the thread pool |
+| Bouncy Castle 1.9.0 | 5,550 to 5,710 | 2,830 | Dropped. It was tried outside the repository |
+| **`SslStream`, with asynchronous calls over a socket that blocks** | **2,430 to 2,450** | **1,510** | Kept, in `Streams.cs`. No call ever has to be resumed |
+
+The 1.6 KB that remain are made inside `SslStream`, for one write and one read. Unity has another TLS provider beneath that class, which was not measured.
+
+## Leaving a Mono program
+
+Mono 6.8 can hang if a program exits while its thread pool is at work. `Ball.cs` hung in 9 runs of 300, and a program without our client in 1 of 240.
+Keeping the loop's thread alive was no help (2 of 60). Nor was a `Dispose` that waits for the client's threads (19 of 500), or `Environment.Exit` (11 of 300). The example now sleeps for 200 ms first, and hung in none of 300.
 
 ## The suite
 
@@ -41,6 +58,9 @@ It stayed with a server that answered pings but nothing else, and with one that 
 
 Seven of eight one-line changes to the C# client's rules later passed the suite. `TestMutations` now makes 44 such changes to each client, and each must
 fail the test of its own rule. Its first run showed that the new test of "another cluster is not used" could not fail.
+
+A second pass over [protocol.md](../docs/protocol.md) found twelve rules with no test, and more with no mutation. There are now 73 mutations, a few of which don't apply to every client.
+All three clients already kept those rules, but three of the new mutants lived until two tests were made stricter. Not tested: the lengths of the random waits, and so `Advice.hurry`; and routing, which C# lacks.
 
 **A wrong guess.** `TestChurn` first required that no call fails. But it ends by killing and restarting a server in each region, and those restarts came within a second of each
 other. In 2 of its first 5 runs a write then ended *unknown* after 10 s. That is the limit of [promise 5](../docs/promises.md#5-a-death-fails-no-operation): a member

@@ -19,3 +19,8 @@ crept by 16 ms in a simulated hour at 20 ms of jitter.
 
 **What is left.** A majority of wrong clocks moves the cluster clock forward for good. If every server has stopped, and only two start, one of them slow,
 the cluster clock resumes from the time of the stop until a third is heard.
+
+Neither breaks a promise. Objects expire by the majority's clocks, and a time to live counts from the cluster clock, so it still lasts as long as it says after the lead.
+
+The simulator once had a write end unknown with two of five members dead, a third stalled, and clocks an hour apart. Its clocks stay apart, and real servers' cluster clocks don't.
+`TestTwoOfFiveDyingWithClocksAnHourApart` gives seven real servers wall clocks an hour from each other, and kills two members at once. No call of the Go client failed in six seeds.

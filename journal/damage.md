@@ -59,7 +59,7 @@ Three things were wrong at first.
 ### The write may have finished: the tag travels alone
 
 With A damaged, B behind and C down, C may have acknowledged the write. Falling back to B's version could be a stale read. Waiting for C leaves every other object of the shard without a margin, perhaps for good.
-So after 30 s a puller takes the tag without its value, as a damaged value of its own, and the handover ends.
+So after 30 s, or up to 90 s if a member is having its disk checked, a puller takes the tag without its value, as a damaged value of its own, and the handover ends.
 
 We had rejected that, because C may only be cut off, and would drop its copy on its return. Now the message that releases a former member names the sender's damaged values, and the former member
 sends those first. It used to drop its copy unasked if it found the shard in a later joint view, and no longer does. A repair also asks servers that were voted out.

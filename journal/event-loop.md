@@ -9,7 +9,7 @@ operation. A program that did only the unavoidable work of the same traffic took
 - A connection without a descriptor, such as a WebSocket or any socket on macOS, has the same handler. Goroutines do its reads and writes.
 - A turn takes 256 sockets, 1 MB from each client ([why](overload.md#after-the-event-loop)), and 4,096 frames from all of them. The node starts at most 256 operations in it, which replaced admission's cycles.
 - An emulated delay is a due time in the connection's queue. The emulation's own timer went.
-- Output is copied at once into pooled chunks, and input is lent to the handler. So the network side shares no buffer, and counts no references. `TestEarlyReuseBugsAreCaught` plants three early reuses.
+- Output is copied at once into pooled chunks, and input is lent to the handler. So a connection shares no buffer. `TestEarlyReuseBugsAreCaught` plants five early reuses.
 
 ## How it waits
 
@@ -53,9 +53,43 @@ What is left is flat: writing sockets 18%, of which TLS is a third; reading them
 
 Of the allocations, two are in `crypto/tls`, three are the callbacks of the frontend, the token and the server, and one or two are names.
 
-## Eight cores: a loss
+## The rows that are missed
 
-**One server no longer carries as much as it did.** Nearly all clients were at one server with `--server-cores 8`, and 95% of the operations were reads. One run of 7 or 8 s at each rate:
+The latest figures are from a machine of its own, alternately, with 30,000 objects and 10 s measured. [Every run](../results/loop-and-rollout.md#the-loops-thread) is recorded. Medians of three, with the worst in brackets:
+
+| | `417efe0` | `0aaeb56` | target |
+| --- | --- | --- | --- |
+| CPU for an operation, µs | 232 (240) | 156 (167), or 0.67 | 0.55 |
+| allocations; kB | 46; 13 | 19.5; 3.0 | 15; 2 |
+| p99 over the floor, ms | 19 (23) | 10 (14) | 8 |
+| p99.9 | 43 (48) | 17 (23) | 15 |
+| at twice the rate: p99 | 80 (128) | 37 (55) | 12 |
+
+**CPU.** The profile is flat. On separate machines, wake-ups were 16% of it, the store's writer 16%, TLS 15%, sockets in the kernel 12%, the node about 20%, and copies of values 5%.
+A relayed value is copied nine times outside the kernel, and six of those are in or around `crypto/tls`. Our own TLS records might save 6%, which is too little for a second implementation of TLS.
+The attempts are under [two cores](#two-cores), in the next table, and under [when helpers start](#when-helpers-start).
+
+**Allocations.** A read has nine: its name, four callbacks, and two structs with a timer each. A write has several times as many, at three servers.
+
+| attempt | allocations; kB | µs | |
+| --- | --- | --- | --- |
+| decode requests and replies into the codec's own structs; hash a write's id on the stack; keep an object's slice of versions (`c7713ef`) | 18.4 against 19.1, which is within the spread between runs | no change seen | kept. Its first part saves two allocations for each relayed request, and three servers relay none |
+| reuse the structs and timers of reads that have ended (`0293c49`) | 15.2; 1.8, against 18.4; 2.9 | 161, 157, 164, against 165, 161, 172 | removed. It meets the row for bytes. But it adds 45 lines, most of them to the core, a stale pointer would be a wrong answer, and p99.9 was higher in all three pairs |
+
+**The tail.** A write waits for a sync, which may wait 3 ms for its commit, and every message waits for a turn at both ends. At twice the rate the loop's turns grow longer, and a read waits for several.
+We shortened each gap, on a shared machine. It fell quiet for the last round at the higher rate, and that changed p99 more than either attempt:
+
+| three runs: p99 over the floor, ms; µs an operation | 13,800 a second | 22,000 a second |
+| --- | --- | --- |
+| as it is | 32, 36, 17; 165, 161, 172 | 59, 61, 11; 125, 127, 101 |
+| a turn every 250 µs | 27, 37, 32; 166, 166, 168 | 57, 44, 9; 129, 130, 102 |
+| a commit every 1 ms | 26, 33, 17; 170, 164, 175 | 35, 38, 13; 129, 133, 118 |
+
+Neither is kept. The shorter turn shows no gain above the noise. The shorter commit gap helped at the higher rate while the machine was busy, but it met no row then. It also triples the syncs that a cheap disk may be asked for, and one run passed the limit of one context switch for an operation.
+
+## Eight cores
+
+**At first one server no longer carried as much as it had.** Nearly all clients were at one server with `--server-cores 8`, and 95% of the operations were reads. One run of 7 or 8 s at each rate:
 
 | | offered: served, in thousands a second |
 | --- | --- |
@@ -65,9 +99,50 @@ Of the allocations, two are in `crypto/tls`, three are the callbacks of the fron
 | the same, with no value cache (`737bcc6`) | 28: 19; 35: 31; 42: 19 |
 | they also read ahead, and start clients' requests | 28: 28; 35: 35; **42: 42**; 49: 27; 56: 33 |
 
-The old engine ran only the node on one thread, and shared cached values. The loop also reads each value from the page cache, and copies it into the answer. Several loops would not help, since there is one node.
+The old engine ran only the node on one thread, and shared cached values. A profile of the loop's thread showed what else was on it now: answers 16%, of which the copy of the value was 10%; reading values 6%; polling 5%.
+The loop also read sockets, or waited for them, while it had other work. We moved these one after another, on a machine of its own, for 6 s a run:
 
-Those runs started the helpers when the loop was 60% busy. On fifteen two-core servers on separate machines that cost 7% more CPU, with no gain above the noise in three pairs. So they now start at 80%, which we have not timed.
+| thousands served a second, three runs | of 51 | of 56 | of 63 |
+| --- | --- | --- | --- |
+| `417efe0` | 48, 51, 51 | 56, 56, 56; 10, 487 and 0 calls failed | 49, 58, 63; later 63, 51, 63 |
+| helpers only read and write sockets | 31, 34, 33 | | 30, 32, 33 |
+| the node works on the last turn's requests while they read | 39, 35, 39 | | 37, 37, 36 |
+| a helper also reads values | 45, 43, 41 | | 38, 39, 37 |
+| a helper also gives the answers, from values that become garbage | 51, 51, 51 | | 50, 47, 47 |
+| **the same, with a count of each buffer's owners** (`3971e7a`) | | **56, 56, 56; none failed** | 61, 53, 57 |
+
+So the server carries the 55,000 that were asked for. **Its limit is still about a tenth below `417efe0`'s better runs.** The node is now about 80% of the loop's thread, and there is one node.
+
+[The log's design](log.md#values-that-make-no-garbage) rejected counting references, and the core still counts none. Only `Result.Hold` shares a buffer, and a release that is missed makes only garbage. The simulator and a real server each catch a planted early reuse.
+
+We also thought of giving clients' sockets to several loops, with no helpers. That is simpler, but a server with little load would pay a wake-up for every answer. It was not built.
+
+## When helpers start
+
+Helpers began to work whenever the loop was 80% busy. On two-core virtual machines that was much of the time, although the loop used under half a core: the rest was waiting for a processor.
+Calm `quarter.json` on fifteen such servers, two runs each in turn, from regions a / b / c:
+
+| | p50, ms | µs an operation |
+| --- | --- | --- |
+| helpers from 80% | 59 / 65 / 101; 65 / 80 / 108 | 166, 169 |
+| none | 56 / 59 / 117 (a starved machine); 54 / 58 / 96 | 160, 157 |
+| none, and the gap between turns grows to 2 ms as the loop gets busy | 67 / 63 / 103; 65 / 60 / 102 | 160, 154 |
+
+*Wrong guess:* that longer turns would pay for themselves. They cost region a 10 ms of p50 and saved nothing.
+Helpers now also wait for a turn of 4 ms, divided by the number of spare cores (`9ca7295`). So a two-core server gets them only when it is behind. That rule itself was not in these runs.
+
+## Many large values at once
+
+With 260 watches of 1 MiB, `TestAttacks/greedy -full` gave turns of over 100 ms. We logged each long turn, and looked at `perf`'s samples within it. **Nearly all the time went on first touches of fresh memory,**
+which we estimate at up to 4 ms a MB on our virtual machines. In some runs they cost far less. The loop took that memory in three places:
+
+- One batch of small answers from peers could end any number of reads, and each cloned its value for a watcher. A reader now shares the copy's buffer (`e1542ce`).
+- A peer's input was gathered, up to 4 MB, in a buffer that kept doubling. It is now delivered after each read (`868d1ff`).
+- **Still so:** such a batch can end many *relayed* reads, and each is copied into a link's queue, which holds 32 MB. The cure would be to weigh a read by its value when it is admitted.
+
+The longest turns of three runs in turn were 15, 95 and 79 ms before, and 40, 28 and 35 after. Five more runs on a busier machine had two turns of nearly 70 ms, both from the last cause.
+
+**The limit of 4 MiB of reads in a turn costs Driftline's traffic nothing.** Three servers at 22,000 operations a second read about 26,000 batches, and none reached it. CPU was 125, 127 and 101 µs with it, and 126, 129 and 104 without.
 
 ## Connections that come all at once
 

@@ -93,7 +93,27 @@ Spin searched that with a handover, and with two rival sequencers. A handover to
 
 The put's p99 is now a plain put's, and it takes about half of the CPU that it did ([runs](../results/expiry.md)). Sweeps stay as they were otherwise: locks and `EXPIRE` are still updates, and need their ballots closed.
 
-**Watchers within a second, on any CPU,** is still missed. A watched place could leave a large batch of tombstones to one index, and read none. That was built (`5b8e4a2`), showed no gain in
+**Watchers within a second, on any CPU,** was still missed then. A watched place could leave a large batch of tombstones to one index, and read none. That was built (`5b8e4a2`), showed no gain in
 seven runs, and was removed. Without the listing and the reads of the test, watchers on one core still heard after 1.0 to 2.4 s. The core is busy with the other 95,000 tombstones, which three processes each store.
 
 For a while a listing hastened its objects as a read does, which saved a class of urgency. Watchers on two cores then heard after 1.1 to 1.4 s, against 0.8 to 1.0, and two runs on one core failed. The class is back.
+
+## Watchers within a second on one core
+
+**Problem.** With three servers and the client on one core, watchers heard of a mass expiry after 1.7 to 3.1 s. We counted sweeps, stored tombstones, reads, CPU and collections in each server for each tenth of a second.
+Much of that time went on other work than the 5,000 watched objects. The index alone again showed no gain (3.3 s), because that other work filled the core. No change here alters what a sweep or a read does, so `spec/sweep.pml` stands.
+
+| where the time went | change | the last watcher heard without it, s |
+| --- | --- | --- |
+| The collector marked 650,000 objects, for 0.2 s in each server. Two fifths were the 32 parts of each shard's tables of names, which took 82 MB for 100,000 names | A table is divided only once it has 2,048 names | 0.83 to 1.75 |
+| The other members swept unwatched objects, and every member stored those tombstones | A member that sees a large urgent sweep pauses its own routine ones for half a second | 1.16 to 1.36 |
+| A place read each tombstone, and a new watcher read each overdue object | A place takes many tombstones from one index, and leaves overdue objects to the sweep | 0.97 to 1.44 |
+| A read of one overdue object had its whole shard swept at once | Only the objects that reads wait for are urgent | 0.84 to 1.13 |
+| Places that were first asked for after the time competed with those that were watched before | The watched ones go first | 0.82 to 1.36 |
+| The window of 1,024 objects made five round trips of the watched ones | They have a wider window | 0.73 to 1.28, with a median of 0.89 |
+| | **all six** | **0.60 to 1.27, with a median of 0.83,** and once 2.85 |
+
+The gains of the last three rows are close to the noise. [The runs](../results/expiry.md#after-the-changes-for-watchers) have the counts. The second is now usually kept on one core, but with little slack: two runs of 18 missed it. On two cores watchers heard within 0.5 s.
+
+**Not built.** The server that holds a watch knows each object's time, and could tell the watcher by its own clock. But a renewal may just have been chosen, or a read at a slower clock may still return the value, and the watch would then have lied.
+In the runs that we traced, every member had the tombstones after about 0.35 s, and the rest goes on the index and on delivery. A sweeper that heard when a quorum had stored them could pass them on with no index. That needs a new message.

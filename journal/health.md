@@ -19,3 +19,13 @@ measured round trip. Callers add their own preferences to the result of `Delay`,
 Relief went too. It had never been run against a build without it, and [its own entry](busy-servers.md#still-open) says that it overloaded the neighbours.
 
 **What it gave.** This is a change of structure, and no gain in speed is claimed. The fault tests passed as they stood. The core is about as long as it was.
+
+## What it does not handle
+
+At [full size](../results/full-size-2f22c6a.md#driftlinejson), two servers' machines lost about half of their CPU time, and their packets waited 100 ms, for five minutes. About 88,000 of 100 million calls failed, in all three regions.
+The failures stopped when those machines recovered. One server with half its CPU, or a slow disk, had failed nothing on a quarter fleet.
+
+We did not trace these calls. Both servers still answered their heartbeats, so they were not voted out for good. Our guess is that some shards had both as members, and so had no prompt majority.
+The table only ranks the members that a shard has. A cure would have to take seats away from a server that stays slow, without emptying a cluster in which every server is slow. We have not built that.
+
+One rule deserves a second look. Since `2f22c6a`, a server that is short of CPU [makes no detours](overload.md#while-servers-are-replaced). It was chosen under overload, and never compared with its absence beside one slow neighbour.

@@ -58,3 +58,13 @@ In the four misses above, the leaver had stopped coordinating by 28 s.
 - **A pair that needs over 27 s still misses.** More receivers would help only if they were idle, and cheaper copying has no single hot spot: reading the values is 40% of a sender's profile.
 - The swap at 27 s probably cost two of those drains their notice, with 2 and 5 shards left, which the replacement had nearly finished. A later swap would leave too little time for the votes.
 - A leaver whose clients are slow to go waits up to 5 s for them after its last shard, even if the notice ends first.
+
+## After the event loop
+
+On [a quarter fleet](../results/quarter-fleet.md#five-copies), three drains of eight still missed their notice. We sampled both ends of five more drains every 2 s.
+
+**The limit is now the receiver's one writer.** In three of the drains it was 93 to 99% busy, at 150 to 230 MB/s. In the other two, on faster machines, it was under half busy.
+The scheduler allowed up to 400 MB/s, and the sender's queue was short. In a profile of a calm server, nearly half of the writer's time went on fresh pages for the page cache.
+
+A drain of five copies moves 2.6 GB, so it needs about 100 MB/s from start to end. The drains that missed got 70 to 145, in a region whose busiest machines had 15 to 30% steal.
+Since those runs, a deadline also gets its rate [when turns are long](overload.md#while-servers-are-replaced). Direct I/O for copied values would avoid the fresh pages. We have not tried it.

@@ -52,9 +52,10 @@ The aim was 500 lines with no change of behaviour. **We found about 300.** No fi
 | a second list of set-aside disks, gossip's own type for a server's state, and a type for posted events | 95 | One of each |
 | the simulator's maps that were made on first use, and its soak's atomics | 20 | 1,500 seeds give the same operations, events and marks. No check was touched |
 
-**`socket`'s raw system calls stayed** (about 130 lines), though a server's native connections no longer use them. The Go client over TLS does. We ran `targets/mix --secure`
+**`socket`'s raw system calls stayed at first** (about 130 lines), though a server's native connections no longer use them. The Go client over TLS does. We ran `targets/mix --secure`
 with 100 clients at 3,000 operations a second, three times each in turn. The load generator used 0.7 cores in each run with them, and 0.8 in each run without.
 The servers showed no difference: 529, 569 and 562 µs an operation with them, and 543, 581 and 540 without.
+They went in `0aaeb56`, to pay for [the loop's helpers](event-loop.md#eight-cores). In three later pairs with finer figures, the generator used 0.65, 0.80 and 0.60 cores with them, and 0.68, 0.81 and 0.62 without.
 
 ## In the core
 

@@ -44,7 +44,7 @@ The log wins the first two. The third shows no winner: those machines differ by 
 ## Values that make no garbage
 
 A value's bytes are only lent, for the length of one call, and whoever keeps them copies them into a pooled buffer that it alone frees. We also considered counting references, which saves copies.
-But a count that is missed anywhere in the core is a wrong value, whereas a copy that is never freed is only garbage. Those copies take about 2% of a server's CPU.
+But a count that is missed anywhere in the core is a wrong value, whereas a copy that is never freed is only garbage. Those copies take about 2% of a server's CPU. A read's result [may now be shared](event-loop.md#eight-cores).
 The simulator spoils each value when its loan ends, and catches each of three planted bugs within two seeds.
 
 The event loop reads a value from the page cache itself (`RWF_NOWAIT`), and leaves a miss to a worker. So the cache of values and the ballast have gone.

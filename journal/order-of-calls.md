@@ -5,21 +5,32 @@ The promise that cures this is in [promises.md](../docs/promises.md#the-order-of
 
 ## A stream of puts
 
-**Merged:** the client has one write under way for each name, and sends only the last of those that wait. **Pipelined:** it sends each put at once with the name of
-its predecessor, and the servers give it a higher tag. Only the client's half of the second way was built: the servers ignored the predecessor, so its figures are a best case.
-The experiment is `test/stream` in `cc31e93`, and was then removed. A writer in region c puts 1 KB sixty times a second, and a watcher in region a notes in each frame how old its picture is. Each range is of three alternating runs.
+**Merged:** the client has one write under way for each name, and sends only the last of those that wait.
+
+**Pipelined:** the client sends each put at once, and names a time for its tag that is after its predecessor's. The servers give the put that time or refuse it, so the tags rise
+however the puts travel. A put that fails shares the fate of its successor, and only one without a successor is retried. **With a window,** at most eight are under way, and those that wait are merged.
+
+Both are in `234eb2b`, in the Go client and the servers, and `a847eeb` removed them. In its `test/stream`, a writer in region c puts 1 KB sixty times a second to six servers,
+and a watcher in region a notes in each frame how old its picture is. Each range is of three alternating runs on a busy machine. No put failed.
 
 | the writer's link | way | age, p50 (ms) | age, p99 | uplink (KB/s) | between regions |
 | --- | --- | --- | --- | --- | --- |
-| fast | merged | 133 to 150 | 200 to 433 | 13 | 45 to 50 |
-| | pipelined | 67 to 81 | 101 | 68 | 183 |
-| 60 ms | merged | 216 to 232 | 283 to 350 | 8 | 36 to 40 |
-| | pipelined | 100 | 118 to 135 | 68 | 183 |
-| 60 ms and 40 KB/s | merged | 266 | 350 | 7 | 32 |
-| | pipelined | 1,370, and rising | 2,200 after 5 s | offers 68 | 196 |
+| fast | merged | 133 | 200 | 13 | 57 to 58 |
+| | pipelined | 82 to 83 | 84 to 85 | 66 | 195 |
+| | with a window | 82 to 83 | 84 to 167 | 66 | 196 to 198 |
+| 60 ms | merged | 217 | 300 | 8 | 44 to 45 |
+| | pipelined | 100 | 117 to 120 | 66 | 191 to 194 |
+| | with a window | 116 | 134 to 166 | 58 to 59 | 175 to 176 |
+| 60 ms and 40 KB/s | merged | 266 | 350 | 6 | 41 to 43 |
+| | pipelined | 1,350, and rising | 2,200 after 5 s | 38, which is all | 122 |
+| | with a window | 200 to 215 | 234 to 249 | 38 | 128 to 129 |
 
-We chose merging. Pipelining halves the age on a good link, but sends four or five times the bytes between regions, and builds a backlog without end on a thin link.
-It would also put a new rule into the register: a put that is retried must keep its tag below its successor's. A bounded window of pipelined puts could have the best of both, at that price.
+All three kept the order while the writer's server stalled, died and drained. With servers that ignored the named time, eleven versions came out of order, so the check can fail.
+A stall or a death aged the picture to between 650 and 780 ms, whichever the way.
+
+**We kept merging.** Plain pipelining builds a backlog without end on a thin link, which rules it out. The window is a real rival: its picture is 50 to 100 ms fresher on every link.
+But it sends three to four times the bytes between regions, has the servers write five to eight times as often, and fills a thin link, where the headset's other calls would then queue.
+It also adds a rule to the register, which was never modelled, and it was not yet ordered against the client's reads. A game that needs that freshness could be offered it as an option.
 
 ## Reads and adds
 
@@ -28,6 +39,9 @@ the call before it left, then that state became current after the read began, an
 
 Adds commute, so they could have gone out together. But their totals would then come back out of order. They are sent as a sum instead, and each total is worked out from the last.
 An add's answer had to gain the counter's expiry, for the reads between two adds.
+
+The request for merged writes belongs to none of their callers. It runs until the latest of their deadlines, and a caller who cancels meanwhile is told *unknown* without ending it.
+At first it ran as the last caller's own request, and so that caller's deadline or cancellation left all the others unknown.
 
 A merged put can't return the version of the put that replaced it. A compare-and-swap on that version would then succeed on a value that its caller never saw. It gets a version just below, which matches nothing.
 
@@ -55,3 +69,5 @@ A lock in one object doesn't guard another: a former holder overwrote the ball f
 So there are two objects, and a new owner changes the ball's version before it begins. Every write of an owner is a swap on a version that it saw while it held the lock.
 A late write then landed in none of ten tries. The price is two round trips for each write: 10.5 writes a second with a quorum 40 ms away, and 5.4 at 80 ms. Taking took 240 and 420 ms.
 Ownership at frame rate would need the owner's epoch in the tag.
+
+A watch can show a client as the owner before its own `own` has returned. The plaza lost a click that released the ball in that gap, which failed its test once. A release now waits for the taking.

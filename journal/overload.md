@@ -120,6 +120,22 @@ Most refusals now come from the frontend's memory budget, so `theseus_refused_to
 | large writes, many objects | 6,776 | 3.0 | 9,275 | 432 of 215,057 | 1,166 |
 | small reads | 73,142 | 3.0 | 69,767 | 0 of 2,953,381 | 282 |
 
+## While servers are replaced
+
+[The log](../results/surges.md#overload-while-servers-are-replaced) has every run.
+
+**A drain missed its notice.** The scheduler of background work ran 256 KB in each turn of the loop, whatever the deadline needed. An overloaded loop has few turns, so at 50 ms a turn that was 5 MB a second.
+A turn that is late now runs 256 KB for each 2 ms of its lateness (`336ff90`), if the rate allows. On a quarter fleet the slower drain went from over 30 s to under 20, and on one machine from 28 s to between 8 and 13.
+Those bytes now compete with clients sooner. On a slow machine two such runs served about 10,000 a second, where one before the change had served 16,000. We could not tell that from noise.
+
+**Bytes between regions doubled.** To an overloaded server every member seems slow. So it relayed to other regions and hedged its reads there, and the values came back across.
+A server whose requests wait for its own processors now keeps to its region, and pays for no hedge (`2f22c6a`). That took 9.1 kB an operation to 6.4 on one machine, and 5.1 to 4.6 on the quarter fleet, in one pair each.
+Stopping only the hedges gave 8.1 and 8.6, against 9.9. Neither change has been shown to raise goodput.
+
+**Not met: 90% of capacity.** At about 1.6 times capacity, at most 78% of it was served. The processors were full, and work between servers fell in step with goodput, so the rest went on requests that were refused.
+Each of those is still read, decrypted and answered, and a write is hashed too. We estimate a refusal at a quarter of an operation, and 90% would need an eighth.
+Runs that served less also had more clients that moved, and a move repeats the calls under way. We did not build throttling in the clients, which would make a refusal free.
+
 ## Still open
 
 - Links still drop some frames in an overload of large writes, as the limiter admits more bytes than a link queues.

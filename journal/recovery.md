@@ -41,6 +41,21 @@ A set-aside disk has neither. The walk sends the whole shard, which an empty orp
 **The cost.** The drain of a surviving member doesn't end by itself. Tooling that waits for exit 0 with no time limit waits for the operator's decision.
 
 **Two traps.** An old disk holds values whose tombstones have been collected. The heir can recognise those by its horizon, but only if it had the whole shard: to a partial copy, every old
-object looks deleted. So partial copies carry no fence, and when only they and an old disk survive, deleted objects may return. They may also return if an old copy and a newer partial one have met in one orphan, which then counts as new.
+object looks deleted. So partial copies carry no fence, and when only they and an old disk survive, deleted objects may return. The promise allows that, since only the lost servers knew of the delete.
 An old orphan that takes in a whole copy drops such values ([a bug](bugs.md#an-old-orphan-brought-deleted-objects-back-in-a-recovery) until it did). The other trap is that the survivor's own answer
 can complete the quorum that lets its orphan go. [The model](../spec/orphan.pml) loses the copy unless that answer cancels the handoff, and a new handoff cancels the orphan's count.
+
+## An orphan is as old as its oldest source
+
+**The problem.** An orphan took the age of its newest source. If an old disk and a newer partial copy met in one, it passed for new, and a whole survivor then took the old disk's deleted objects from it.
+The promise excuses only what the lost servers alone knew, so this [broke it](bugs.md#a-recovery-brought-back-what-a-survivor-knew-to-be-deleted).
+
+| option | |
+| --- | --- |
+| Ignore ages, and drop any version below `Horizon.Collected` that a whole copy lacks | The simplest. But an update may create an object on top of a tombstone that is just being collected, under a tag that low. A survivor that had missed that write would drop it |
+| Refuse to merge copies of different ages | A drain might find no target, and the copy would be lost |
+| Keep an age for each object | Exact, but it needs a new field on the disk. Not built |
+| **Keep the age of the oldest source, until a whole copy's fence has vouched for the orphan** (`c25c806`) | Chosen. `spec/salvage.pml` has the old rule as a planted bug |
+
+**What is left.** Such a created object is dropped if every whole copy missed it and its only copy has shared an orphan with an old disk.
+A stand-in that is the heir remembers only in memory that it has taken in a whole copy. If it restarts in the middle of a recovery, unnoticed by gossip, an old disk can still bring objects back.

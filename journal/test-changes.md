@@ -78,4 +78,14 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | `b670d69`: the generator of `test/faults` yields after every 32 operations | in an overload it starved its own clients' readers | **Read only afterwards.** The test at three times capacity is as strict. The test of hiccups was slightly weaker, since nothing checked how much it offered. It now fails under 95% |
 | `27e62ae` splits that generator into lanes; `f07c624` has four waits ask for `Joined` and not `Ready`; `500883b` counts refusals for lack of memory too | one goroutine could not offer the load; `/readyz` has a new condition; there is a new kind of refusal | Read afterwards. The schedule is the same, and `Joined` is what `Ready` was |
 | `afba354`: the overload tests allow 1.5 GB and not 2; `817492e`: the upgrade test starts from `6b596a3` | the value cache and the support for earlier builds are gone | Read afterwards. The first is stricter. The second shows little until the formats have aged |
-| The simulator would rewrite an object whose lone damaged write had outlasted a handover's wait, before it requires reads | seed 70979879 fails that way | **Refused.** The write was never acknowledged, so the read should succeed. The seed [still fails](bugs.md#a-lone-damaged-write-outlasted-a-handovers-wait) |
+| The simulator would rewrite an object whose lone damaged write had outlasted a handover's wait, before it requires reads | seed 70979879 fails that way | **Refused.** The write was never acknowledged, so the read should succeed. The system [was fixed](bugs.md#a-lone-damaged-write-outlasted-a-handovers-wait) |
+| `0930563` rewrites the expected trace of the `handover` scenario | a handover sends fewer messages | **Read only afterwards.** As strict: the trace is still compared exactly, and its commands are unchanged. It loses nine repeated notices and nine confirmations that nobody had asked for. The leaver still drops its copy only after all three members have confirmed. Four comparisons of copies now show, as they carry the view |
+| `awaitWhole` in `test/faults` also waits until the views name the victim in every shard | it could end while half the shards still named a wiped server, and the test then killed a second member | Checked before the commit. No limit, load or assertion changes |
+| The search of `test/outside` leaves out a read of absence that encloses another | with C# watchers too, a history was too tangled to decide in 20 s | Checked before the commit, by someone else. The outer read can take effect beside the inner one. Old and new agree on 200,000 random histories, 60,283 of them wrong |
+| The benchmark's generator reuses its values, and asks a client for its server directly | its own collections made operations late | Checked before the commit. Every value is checked as before, and one that is reused too early fails its checksum |
+| A TypeScript test of merged writes requires the latest of their deadlines, where it forbade merging across deadlines | that rule is gone | Read afterwards. It now tests the promise itself |
+| `TestOwnership` waits until the paused client has stopped | the signal takes a moment, and in it the owner could still write, as she may | Checked before the commit. The assertions are unchanged |
+| The full disk of `TestABadDiskStopsItsServerAndAcknowledgesNothing` admits `ErrFull` | the server may see that the disk is full before a write fails, and that answer is promised | Checked before the commit. Only in that subtest, and the refused write must never be seen |
+| A server inside the test process waits for its port, and a leaver is paused while its disk is destroyed | [a child may hold the old listener](ci.md#address-already-in-use); the leaver moved its files before the test had cut them all | Checked before the commits. No assertion changes |
+| `TestStuckClientsHurtNobodyElse` of the native frontend adds clients until the budget is under strain | on slow cores the first were cut off before the last had connected | Checked before the commit. The same threshold, and never fewer clients |
+| `8b4ca95` has the outside check of order and ownership use all three clients; `383ce79` runs the test of two deaths again with clocks an hour apart | more cases | **Read only afterwards.** The assertions are the same. With all three clients, Go makes a third of that test's calls, where it made all |

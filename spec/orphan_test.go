@@ -10,3 +10,7 @@ func TestOrphan(t *testing.T) {
 		{defines: "-DIGNORE_CHANGE", bug: true},
 	})
 }
+
+func TestSalvage(t *testing.T) {
+	check(t, "salvage.pml", []search{{}, {defines: "-DNEWEST_SOURCE", bug: true}})
+}

@@ -26,17 +26,13 @@ nothing is changed, if the value is not a number or the total would overflow.`,
 		Example: "  theseus add plaza/score 1",
 		Args:    operands(2, 2),
 	}
-	w.registerTTL(cmd.Flags())
+	w.registerTTL(cmd)
 	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		delta, err := strconv.ParseInt(args[1], 10, 64)
 		if err != nil {
 			return fmt.Errorf("a delta is a decimal 64-bit integer, not %.40q", args[1])
 		}
-		opts, err := w.options()
-		if err != nil {
-			return err
-		}
-		total, err := c.Add(ctx, args[0], delta, opts...)
+		total, err := c.Add(ctx, args[0], delta, w.opts...)
 		if err != nil {
 			return err
 		}

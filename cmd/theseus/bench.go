@@ -21,10 +21,7 @@ import (
 )
 
 func init() {
-	var (
-		changes benchflag.Workload
-		run     localRun
-	)
+	var run localRun
 	cmd := &cobra.Command{
 		Use:   "bench WORKLOAD.json",
 		Short: "Run a workload on a local cluster, check it and report",
@@ -38,15 +35,8 @@ docs/benchmarking.md.`,
 		Example: `  theseus bench handover --duration 30s --html report.html
   theseus bench driftline --scale 0.1 --calm --binary old/theseus`,
 		Args: operands(1, 1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			w, err := changes.Read(args[0])
-			if err != nil {
-				return err
-			}
-			return run.do(cmd, w)
-		},
 	}
-	changes.Register(cmd.Flags())
+	benchflag.WithWorkload(cmd, run.do)
 	run.output.Register(cmd.Flags())
 	run.servers.register(cmd.Flags())
 	cmd.Flags().BoolVar(&run.servers.opts.Secure, "secure", false, "use TLS and a token for each client, with throwaway credentials")
@@ -97,8 +87,7 @@ func (l *localRun) do(cmd *cobra.Command, w *workload.Workload) error {
 	if err := l.output.Check(); err != nil {
 		return err
 	}
-	ctx, stop := untilInterrupted(cmd)
-	defer stop()
+	ctx := untilInterrupted(cmd)
 	processes, err := cluster.New(l.servers.options(w, true))
 	if err != nil {
 		return err
@@ -117,8 +106,8 @@ func (l *localRun) do(cmd *cobra.Command, w *workload.Workload) error {
 }
 
 // untilInterrupted lets a verb clean up after the first signal. A second ends it at once.
-func untilInterrupted(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+func untilInterrupted(cmd *cobra.Command) context.Context {
 	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	return ctx, stop
+	return ctx
 }

@@ -22,8 +22,7 @@ func benchEchoCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ctx, stop := untilInterrupted(cmd)
-			defer stop()
+			ctx := untilInterrupted(cmd)
 			fmt.Fprintln(cmd.OutOrStdout(), "telling the time on", conn.LocalAddr())
 			return echo.Serve(ctx, conn)
 		},

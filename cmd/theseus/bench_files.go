@@ -30,10 +30,8 @@ func benchFilesCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ctx, stop := untilInterrupted(cmd)
-			defer stop()
 			server := &http.Server{Handler: http.FileServerFS(dir.FS()), ReadHeaderTimeout: 10 * time.Second}
-			context.AfterFunc(ctx, func() { server.Close() })
+			context.AfterFunc(untilInterrupted(cmd), func() { server.Close() })
 			fmt.Fprintf(cmd.OutOrStdout(), "serving %s at http://%s/\n", args[0], listener.Addr())
 			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 				return err

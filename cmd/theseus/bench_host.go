@@ -9,10 +9,10 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/lab/bench"
 	"github.com/theseus-mem/theseus/internal/lab/bench/benchflag"
+	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 )
 
 type benchHost struct {
-	changes                        benchflag.Workload
 	servers                        benchServers
 	region, slot, startAt, outPath string
 	join                           []string
@@ -28,10 +28,8 @@ func benchHostCommand() *cobra.Command {
 does its share of the workload's events, and records its servers' metrics.
 The servers stay up afterwards, with their data, until theseus bench stop.`,
 		Args: operands(1, 1),
-		RunE: h.run,
 	}
 	flags := cmd.Flags()
-	h.changes.Register(flags)
 	h.servers.register(flags)
 	_ = flags.MarkHidden("shards") // here they are chosen by theseus init
 	flags.StringVar(&h.region, "region", "", "this machine's region")
@@ -43,14 +41,10 @@ The servers stay up afterwards, with their data, until theseus bench stop.`,
 	flags.StringVar(&h.startAt, "start-at", "", "when the warm-up begins, in Unix seconds or RFC 3339")
 	flags.StringVar(&h.outPath, "out", "", "write the record here, for theseus bench merge")
 	cmd.MarkFlagsRequiredTogether("start-at", "out")
-	return cmd
+	return benchflag.WithWorkload(cmd, h.run)
 }
 
-func (h *benchHost) run(cmd *cobra.Command, args []string) error {
-	w, err := h.changes.Read(args[0])
-	if err != nil {
-		return err
-	}
+func (h *benchHost) run(cmd *cobra.Command, w *workload.Workload) (err error) {
 	opts := bench.HostOptions{Servers: h.servers.options(w, h.emulate), Join: h.join, Progress: cmd.OutOrStdout()}
 	if opts.Servers.Dir == "" {
 		return errors.New("--dir is needed, to keep the servers' disks in")
@@ -66,9 +60,7 @@ func (h *benchHost) run(cmd *cobra.Command, args []string) error {
 	if err := benchflag.Writable(h.outPath); err != nil {
 		return err
 	}
-	ctx, stop := untilInterrupted(cmd)
-	defer stop()
-	run, err := bench.Host(ctx, w, opts)
+	run, err := bench.Host(untilInterrupted(cmd), w, opts)
 	if err != nil || run == nil {
 		return err
 	}

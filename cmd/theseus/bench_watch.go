@@ -22,8 +22,7 @@ func benchWatchCommand() *cobra.Command {
 		Example: "  theseus bench watch --objects 200 --writers 200 --watchers 500",
 		Args:    operands(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			ctx, stop := untilInterrupted(cmd)
-			defer stop()
+			ctx := untilInterrupted(cmd)
 			if asCrowd {
 				return fanout.PlayCrowd(ctx, cmd.InOrStdin(), cmd.OutOrStdout())
 			}

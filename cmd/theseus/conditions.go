@@ -6,48 +6,48 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/spf13/pflag"
+	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/client"
 )
 
 // writeFlags holds the flags that give a write a condition or a time to live.
 type writeFlags struct {
-	flags             *pflag.FlagSet
+	opts              []client.WriteOption // what the rest ask for, once the command runs
 	version           string
 	ttl               time.Duration
 	ifAbsent, keepTTL bool
 }
 
-func (w *writeFlags) registerVersion(f *pflag.FlagSet) {
-	w.flags = f
-	f.StringVar(&w.version, "if-version", "", "only if the object still has this version, as --json prints it")
+func (w *writeFlags) registerVersion(cmd *cobra.Command) {
+	cmd.PreRunE = w.parse
+	cmd.Flags().StringVar(&w.version, "if-version", "", "only if the object still has this version, as --json prints it")
 }
 
-func (w *writeFlags) registerTTL(f *pflag.FlagSet) {
-	w.flags = f
-	f.DurationVar(&w.ttl, "ttl", 0, "delete the object after this long, such as 30s")
+func (w *writeFlags) registerTTL(cmd *cobra.Command) {
+	cmd.PreRunE = w.parse
+	cmd.Flags().DurationVar(&w.ttl, "ttl", 0, "delete the object after this long, such as 30s")
 }
 
-// options goes by which flags were given, so that an empty shell variable is an error and not a plain write.
-func (w *writeFlags) options() (opts []client.WriteOption, err error) {
-	if w.flags.Changed("if-version") {
+// parse goes by which flags were given, so that an empty shell variable is an error and not a plain write.
+func (w *writeFlags) parse(cmd *cobra.Command, _ []string) error {
+	if cmd.Flags().Changed("if-version") {
 		version, err := hex.DecodeString(w.version)
 		if err != nil || len(version) == 0 {
-			return nil, fmt.Errorf("%.80q is not a version; 'theseus get --json' prints an object's", w.version)
+			return fmt.Errorf("%.80q is not a version; 'theseus get --json' prints an object's", w.version)
 		}
-		opts = append(opts, client.IfVersion(version))
+		w.opts = append(w.opts, client.IfVersion(version))
 	}
 	if w.ifAbsent {
-		opts = append(opts, client.IfAbsent())
+		w.opts = append(w.opts, client.IfAbsent())
 	}
-	if w.flags.Changed("ttl") {
-		opts = append(opts, client.TTL(w.ttl))
+	if cmd.Flags().Changed("ttl") {
+		w.opts = append(w.opts, client.TTL(w.ttl))
 	}
 	if w.keepTTL {
-		opts = append(opts, client.KeepTTL())
+		w.opts = append(w.opts, client.KeepTTL())
 	}
-	return opts, nil
+	return nil
 }
 
 // reportFailure prints the object that stood in a conditional write's way, and returns err.

@@ -69,15 +69,8 @@ gossip key and the token key without a stop:
 After each, copy DIR/server to every server, and wait for 'theseus credentials check'.`,
 		Args: operands(2, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			a, err := credentials.Open(args[0])
-			if err == nil {
-				err = a.Rotate(credentials.Step(args[1]))
-			}
-			if err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), afterStep[a.Step])
-				askToSpread(cmd.OutOrStdout(), a, args[0])
-			}
-			return err
+			step := credentials.Step(args[1])
+			return revise(cmd.OutOrStdout(), args[0], afterStep[step]+"\n", func(a *credentials.Authority) error { return a.Rotate(step) })
 		},
 	}
 }
@@ -89,21 +82,23 @@ func renewCommand() *cobra.Command {
 		Short: "Issue the servers' certificate and admin.token afresh; clients need nothing new",
 		Args:  operands(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			a, err := credentials.Open(args[0])
-			if err == nil {
-				err = a.Renew(hosts)
-			}
-			if err == nil {
-				askToSpread(cmd.OutOrStdout(), a, args[0])
-			}
-			return err
+			return revise(cmd.OutOrStdout(), args[0], "", func(a *credentials.Authority) error { return a.Renew(hosts) })
 		},
 	}
 	cmd.Flags().StringSliceVar(&hosts, "host", nil, "add "+hostUsage)
 	return cmd
 }
 
-func askToSpread(out io.Writer, a *credentials.Authority, dir string) {
-	fmt.Fprintf(out, "This is revision %d. Copy %s to every server, and to wherever new ones get it. Then:\n\n  theseus credentials check %s --addr HOST:PORT\n",
-		a.Revision, a.Path(credentials.ServerDir), dir)
+// revise changes the credentials in dir, prints the news, and asks the operator to spread them.
+func revise(out io.Writer, dir, news string, change func(*credentials.Authority) error) error {
+	a, err := credentials.Open(dir)
+	if err != nil {
+		return err
+	}
+	if err := change(a); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "%sThis is revision %d. Copy %s to every server, and to wherever new ones get it. Then:\n\n  theseus credentials check %s --addr HOST:PORT\n",
+		news, a.Revision, a.Path(credentials.ServerDir), dir)
+	return nil
 }

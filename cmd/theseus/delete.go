@@ -20,13 +20,9 @@ The exit status is 3 if the delete was not applied, and 4 if it may have been. I
 condition fails, the object's current value is printed, and the exit status is 7.`,
 		Args: operands(1, 1),
 	}
-	w.registerVersion(cmd.Flags())
+	w.registerVersion(cmd)
 	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		opts, err := w.options()
-		if err != nil {
-			return err
-		}
-		if err := c.Delete(ctx, args[0], opts...); err != nil {
+		if err := c.Delete(ctx, args[0], w.opts...); err != nil {
 			return r.reportFailure(args[0], err)
 		}
 		return r.report(describe(args[0], client.Object{}, true), "")

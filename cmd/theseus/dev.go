@@ -35,8 +35,7 @@ freeze and replace servers, and an example application at /plaza/.`,
 			if opts.Servers < opts.Replicas {
 				return fmt.Errorf("%d copies need at least %d servers", opts.Replicas, opts.Replicas)
 			}
-			ctx, stop := untilInterrupted(cmd)
-			defer stop()
+			ctx := untilInterrupted(cmd)
 			starting, cancel := context.WithTimeout(ctx, devStartTimeout)
 			defer cancel()
 			fmt.Fprintf(cmd.OutOrStdout(), "Starting %d servers...\n\n", opts.Servers)

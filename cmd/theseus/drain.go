@@ -40,7 +40,7 @@ its disk can be wiped. SERVER is an address, an id or the start of one; see 'the
 }
 
 func startDrain(ctx context.Context, r *remote, c *client.Client, name string) (client.ServerStatus, error) {
-	status, err := r.status(ctx, c)
+	status, err := r.operator(c).Status(ctx)
 	if err != nil {
 		return client.ServerStatus{}, err
 	}

@@ -24,17 +24,14 @@ was not applied, and 4 if it may have been.`,
 		Example: "  theseus expire plaza/lock 10s --if-version \"$version\" --json",
 		Args:    operands(2, 2),
 	}
-	w.registerVersion(cmd.Flags())
+	w.registerVersion(cmd)
 	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		opts, err := w.options()
-		if err != nil {
-			return err
-		}
 		var version client.Version
+		var err error
 		if ttl, bad := time.ParseDuration(args[1]); bad == nil {
-			version, err = c.Expire(ctx, args[0], ttl, opts...)
+			version, err = c.Expire(ctx, args[0], ttl, w.opts...)
 		} else if args[1] == "never" {
-			version, err = c.Persist(ctx, args[0], opts...)
+			version, err = c.Persist(ctx, args[0], w.opts...)
 		} else {
 			return fmt.Errorf("a time to live is a duration such as 30s, or never, not %.40q", args[1])
 		}

@@ -28,7 +28,7 @@ func init() {
 		if err := c.Init(limited, opts); err != nil {
 			return err
 		}
-		s, err := r.status(ctx, c)
+		s, err := r.operator(c).Status(ctx)
 		if err != nil {
 			return fmt.Errorf("the cluster was started, but its status can't be had: %v", err)
 		}

@@ -27,22 +27,18 @@ condition fails, the object's current value is printed, and the exit status is 7
 		Example: "  theseus put plaza/ball 3,4\n  theseus put plaza/mesh < mesh.glb\n  theseus put plaza/lock ana --if-absent --ttl 10s",
 		Args:    operands(1, 2),
 	}
-	w.registerVersion(cmd.Flags())
+	w.registerVersion(cmd)
 	cmd.Flags().BoolVar(&w.ifAbsent, "if-absent", false, "only if there is no such object")
-	w.registerTTL(cmd.Flags())
+	w.registerTTL(cmd)
 	cmd.Flags().BoolVar(&w.keepTTL, "keep-ttl", false, "leave the object's expiry as it is (default: remove it)")
 	r.verb(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		opts, err := w.options()
-		if err != nil {
-			return err
-		}
 		value, err := valueToPut(args[1:])
 		if err != nil {
 			return err
 		}
 		ctx, cancel := r.limit(ctx)
 		defer cancel()
-		version, err := c.Put(ctx, args[0], value, opts...)
+		version, err := c.Put(ctx, args[0], value, w.opts...)
 		if err != nil {
 			return r.reportFailure(args[0], err)
 		}

@@ -28,7 +28,7 @@ Without --accept-data-loss, this explains what would be lost and changes nothing
 	}
 	cmd.Flags().StringSliceVar(&lost, "accept-data-loss", nil, "the `IDs` of the servers that will never come back")
 	r.verb(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		status, err := r.status(ctx, c)
+		status, err := r.operator(c).Status(ctx)
 		if err != nil {
 			return err
 		}

@@ -126,12 +126,6 @@ func (r *remote) limit(ctx context.Context) (context.Context, context.CancelFunc
 	return context.WithTimeout(ctx, r.timeout)
 }
 
-func (r *remote) status(ctx context.Context, c *client.Client) (client.Status, error) {
-	ctx, cancel := r.limit(ctx)
-	defer cancel()
-	return c.Status(ctx)
-}
-
 // report prints v as JSON if that was asked for, or else the text, if there is any.
 func (r *remote) report(v any, format string, args ...any) error {
 	if r.json {

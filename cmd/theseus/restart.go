@@ -37,7 +37,7 @@ The next goes only when it has caught up and every shard has all its copies.`,
 	cmd.Flags().BoolVar(&all, "all", false, "restart every live server")
 	cmd.Flags().DurationVar(&wait, "wait", 5*time.Minute, "how long to wait for each server")
 	r.verb(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		status, err := r.status(ctx, c)
+		status, err := r.operator(c).Status(ctx)
 		if err != nil {
 			return err
 		}

@@ -14,34 +14,26 @@ import (
 )
 
 func benchCommand() *cobra.Command {
-	var (
-		binary, dir string
-		changes     benchflag.Workload
-		output      benchflag.Output
-	)
+	var binary, dir string
+	var output benchflag.Output
 	cmd := &cobra.Command{
 		Use:   "bench WORKLOAD.json",
 		Short: "Run a workload against etcd members on this machine",
 		Args:  cobra.ExactArgs(1),
 	}
-	changes.Register(cmd.Flags())
 	output.Register(cmd.Flags())
 	cmd.Flags().StringVar(&dir, "dir", "", "keep disks and logs here (default: a temporary folder)")
 	cmd.Flags().StringVar(&binary, "binary", "", "start members with this wrapper instead of this program")
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		w, err := readWorkload(args[0], &changes)
-		if err = errors.Join(err, output.Check()); err != nil {
+	return benchflag.WithWorkload(cmd, func(_ *cobra.Command, w *workload.Workload) error {
+		if err := errors.Join(fitToEtcd(w), output.Check()); err != nil {
 			return err
 		}
-		ctx, stop := interruptible()
-		defer stop()
-		run, err := runLocally(ctx, w, binary, dir)
+		run, err := runLocally(interruptible(), w, binary, dir)
 		if err != nil {
 			return err
 		}
 		return output.Report(os.Stdout, run)
-	}
-	return cmd
+	})
 }
 
 func runLocally(ctx context.Context, w *workload.Workload, binary, dir string) (_ *record.Run, err error) {

@@ -15,7 +15,6 @@ import (
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
-	"github.com/theseus-mem/theseus/internal/lab/bench/benchflag"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 )
 
@@ -40,19 +39,17 @@ func runEtcd(flags []string) {
 	etcdmain.Main(os.Args)
 }
 
-func interruptible() (context.Context, context.CancelFunc) {
-	return signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+func interruptible() context.Context {
+	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM) // the process ends with its command
+	return ctx
 }
 
-func readWorkload(path string, changes *benchflag.Workload) (*workload.Workload, error) {
-	w, err := changes.Read(path)
-	if err != nil {
-		return nil, err
-	}
+// fitToEtcd gives the workload one member for each copy.
+func fitToEtcd(w *workload.Workload) error {
 	if len(w.Regions) > w.Replicas {
-		return nil, fmt.Errorf("%s has more regions than copies, so some clients would have no member near them", path)
+		return fmt.Errorf("%s has more regions than copies, so some clients would have no member near them", w.Name)
 	}
 	// Every member holds everything, so more members would be more copies, and slower.
 	w.Servers = w.Replicas
-	return w, nil
+	return nil
 }

@@ -108,12 +108,6 @@ func (m *member) awaitServing(ctx context.Context) error {
 	})
 }
 
-func (m *member) signal(signal syscall.Signal) {
-	if process := m.process.Load(); process != nil {
-		process.Signal(signal)
-	}
-}
-
 // kill forgets the process, so that its end isn't taken for a crash.
 func (m *member) kill() {
 	if process := m.process.Swap(nil); process != nil {
@@ -158,7 +152,7 @@ func (m *member) Restart(ctx context.Context, disk string) error {
 
 func (m *member) Pause() {
 	m.paused.Store(true)
-	m.signal(syscall.SIGSTOP)
+	m.process.Load().Signal(syscall.SIGSTOP)
 }
 
 // Unplug leaves the member frozen until it is removed.
@@ -168,7 +162,7 @@ func (m *member) Unplug() error {
 }
 
 func (m *member) Resume() {
-	m.signal(syscall.SIGCONT)
+	m.process.Load().Signal(syscall.SIGCONT)
 	m.paused.Store(false)
 }
 

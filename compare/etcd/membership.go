@@ -20,7 +20,7 @@ const changeTimeout = time.Minute
 // change persists with a membership change, since etcd refuses them until its
 // members have been healthy for some seconds. Do gets the current members, so
 // that it can tell whether an attempt that timed out took effect.
-func (c *etcdCluster) change(ctx context.Context, do func(context.Context, *clientv3.Client, []*etcdserverpb.Member) error) error {
+func (c *etcdCluster) change(ctx context.Context, m *member, do func(context.Context, *clientv3.Client, *etcdserverpb.Member) error) error {
 	err := persist(ctx, func(ctx context.Context) error {
 		serving := c.where((*member).serving)
 		if len(serving) == 0 {
@@ -30,7 +30,12 @@ func (c *etcdCluster) change(ctx context.Context, do func(context.Context, *clie
 		if err != nil {
 			return err
 		}
-		return do(ctx, serving[0].admin, list.Members)
+		for _, entry := range list.Members {
+			if entry.PeerURLs[0] == "http://"+m.peer {
+				return do(ctx, serving[0].admin, entry)
+			}
+		}
+		return do(ctx, serving[0].admin, nil) // m is not listed
 	})
 	if err == nil {
 		c.mu.Lock()
@@ -40,15 +45,6 @@ func (c *etcdCluster) change(ctx context.Context, do func(context.Context, *clie
 	return err
 }
 
-func (m *member) entry(list []*etcdserverpb.Member) *etcdserverpb.Member {
-	for _, entry := range list {
-		if entry.PeerURLs[0] == "http://"+m.peer {
-			return entry
-		}
-	}
-	return nil
-}
-
 // join returns once the newcomer votes. A workload's notice starts only then,
 // which is generous to etcd.
 func (c *etcdCluster) join(ctx context.Context, m *member) error {
@@ -56,8 +52,8 @@ func (c *etcdCluster) join(ctx context.Context, m *member) error {
 	defer c.joining.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	err := c.change(ctx, func(ctx context.Context, admin *clientv3.Client, list []*etcdserverpb.Member) (err error) {
-		if m.entry(list) == nil {
+	err := c.change(ctx, m, func(ctx context.Context, admin *clientv3.Client, entry *etcdserverpb.Member) (err error) {
+		if entry == nil {
 			_, err = admin.MemberAddAsLearner(ctx, []string{"http://" + m.peer})
 		}
 		return err
@@ -68,8 +64,8 @@ func (c *etcdCluster) join(ctx context.Context, m *member) error {
 	if err := c.startLearner(ctx, m); err != nil {
 		return fmt.Errorf("starting %s: %w", m.name, err)
 	}
-	err = c.change(ctx, func(ctx context.Context, admin *clientv3.Client, list []*etcdserverpb.Member) (err error) {
-		if entry := m.entry(list); entry != nil && entry.IsLearner {
+	err = c.change(ctx, m, func(ctx context.Context, admin *clientv3.Client, entry *etcdserverpb.Member) (err error) {
+		if entry != nil && entry.IsLearner {
 			_, err = admin.MemberPromote(ctx, entry.ID)
 		}
 		return err
@@ -135,8 +131,8 @@ func (c *etcdCluster) expel(ctx context.Context, m *member) error {
 	if !m.voting.Load() {
 		return nil
 	}
-	err := c.change(ctx, func(ctx context.Context, admin *clientv3.Client, list []*etcdserverpb.Member) (err error) {
-		if entry := m.entry(list); entry != nil {
+	err := c.change(ctx, m, func(ctx context.Context, admin *clientv3.Client, entry *etcdserverpb.Member) (err error) {
+		if entry != nil {
 			_, err = admin.MemberRemove(ctx, entry.ID)
 		}
 		return err

@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
-	"io"
 	"net/http"
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
@@ -14,19 +12,7 @@ import (
 var web = &http.Client{Transport: &http.Transport{DisableCompression: true}}
 
 func scrape(ctx context.Context, address string) (cluster.Metrics, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := web.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("the metrics of %s: %s", address, response.Status)
-	}
-	text, err := io.ReadAll(response.Body)
+	text, err := cluster.Fetch(ctx, web.Do, http.MethodGet, "http://"+address+"/metrics", nil)
 	return cluster.ParseMetrics(text), err
 }
 

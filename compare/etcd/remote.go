@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,6 @@ import (
 
 func memberCommand() *cobra.Command {
 	var (
-		changes   benchflag.Workload
 		name, dir string
 		members   map[string]string
 	)
@@ -33,23 +33,17 @@ func memberCommand() *cobra.Command {
 		Use:   "member WORKLOAD.json [-- ETCD-FLAG...]",
 		Short: "Run one member in the foreground, tuned for the workload's delays",
 		Args:  cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			w, err := readWorkload(args[0], &changes)
-			if err != nil {
-				return err
-			}
-			flags, err := remoteIdentity(name, dir, members)
-			if err == nil {
-				runEtcd(slices.Concat(flags, tuning(w), args[1:]))
-			}
-			return err
-		},
 	}
-	changes.Register(cmd.Flags())
 	cmd.Flags().StringVar(&name, "name", "", "which of --members this is")
 	cmd.Flags().StringVar(&dir, "data-dir", "", "this member's disk")
 	cmd.Flags().StringToStringVar(&members, "members", nil, "NAME=HOST:PORT,... for every member; clients use PORT, and peers the next")
-	return cmd
+	return benchflag.WithWorkload(cmd, func(cmd *cobra.Command, w *workload.Workload) error {
+		flags, err := remoteIdentity(name, dir, members)
+		if err = cmp.Or(fitToEtcd(w), err); err == nil {
+			runEtcd(slices.Concat(flags, tuning(w), cmd.Flags().Args()[1:]))
+		}
+		return err
+	})
 }
 
 func remoteIdentity(name, dir string, members map[string]string) ([]string, error) {
@@ -76,37 +70,19 @@ func remoteIdentity(name, dir string, members map[string]string) ([]string, erro
 }
 
 func loadCommand() *cobra.Command {
-	var (
-		changes   benchflag.Workload
-		share     benchflag.Load
-		addresses []string
-	)
+	var addresses []string
 	cmd := &cobra.Command{
 		Use:   "load WORKLOAD.json",
 		Short: "Play a share of the clients against a running etcd, as theseus bench load does",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			w, err := readWorkload(args[0], &changes)
-			if err != nil {
-				return err
-			}
-			opts, err := share.Options(w)
-			if err != nil {
-				return err
-			}
-			ctx, stop := interruptible()
-			defer stop()
-			run, err := drive(ctx, w, opts, addresses)
-			if err != nil || share.Out == "" {
-				return err
-			}
-			return run.Save(share.Out)
-		},
 	}
-	changes.Register(cmd.Flags())
-	share.Register(cmd.Flags())
 	cmd.Flags().StringSliceVar(&addresses, "addr", nil, "client addresses of this region's members")
-	return cmd
+	return benchflag.WithLoad(cmd, func(_ *cobra.Command, w *workload.Workload, opts bench.DriveOptions) (*record.Run, error) {
+		if err := fitToEtcd(w); err != nil {
+			return nil, err
+		}
+		return drive(interruptible(), w, opts, addresses)
+	})
 }
 
 // drive has each region's first part also place the leader and meter the members.

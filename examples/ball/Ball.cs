@@ -1,6 +1,7 @@
 // A console program that shares a ball with other clients. docs/guide.md says how to build and run it.
 // The ball is a counter that holds its distance from the centre spot, and a kick is an add.
 using System;
+using System.Threading;
 using System.Threading.Tasks;
 using Theseus;
 
@@ -13,6 +14,7 @@ static class Ball
         try
         {
             Play(args.Length > 0 ? args[0] : "127.0.0.1:7400").GetAwaiter().GetResult();
+            Thread.Sleep(200); // Mono 6.8 can hang if a program exits while its thread pool is still at work
             return 0;
         }
         catch (TheseusException e)

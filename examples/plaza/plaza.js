@@ -78,6 +78,7 @@ for (const thing of scene.things) {
 // The ball: its owner carries it, and it stays where its last owner left it.
 const BALL = "{plaza}/ball";
 let ball = null; // the ownership, while this tab has it
+let grabs = Promise.resolve(); // the watch can show this tab as the owner before `own` has returned, so a release waits for these
 async function grab() {
   const taken = await counted(client.own(BALL, JSON.stringify({ id: me.id, name: me.name }), PRESENCE_MS));
   taken?.lost.addEventListener("abort", () => (ball = null));
@@ -90,8 +91,8 @@ follow(BALL + OWNER_SUFFIX, (owner) => scene.showOwner(owner, owner?.id === me.i
 follow("{plaza}/score", scene.showTotal);
 
 scene.start(region, {
-  onGrab: grab,
-  onRelease: () => ball && counted(ball.release()),
+  onGrab: () => (grabs = grabs.then(grab)),
+  onRelease: () => grabs.then(() => ball && counted(ball.release())),
   onWalk: (place) => (Object.assign(me, place), publish(), carry()),
   onScore: () => (me.score++, publish(), counted(client.add("{plaza}/score", 1))),
 });

@@ -69,7 +69,7 @@ type Request struct {
 	Op      Op
 	Name    string
 	Value   []byte        // Put; lent until Do returns
-	Sum     uint32        // Put: Checksum(Value), made as near the writer as possible
+	Sum     uint32        // Put: Checksum(Value), made as near the writer as possible. A frontend checks any that it did not make
 	Known   Version       // Get: answer Unchanged, with no bytes, if this is current
 	Await   bool          // Get: first wait, for a second or two at most, for Known to be replaced
 	Borrow  bool          // the result's Value and Version need last only until done returns

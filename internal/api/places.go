@@ -35,6 +35,7 @@ type Hint struct {
 	Version Version
 	Size    int
 	Deleted bool
+	Overdue bool // its time to live is over
 	Agreed  bool // an index has found this very version on a quorum, as a read would have
 }
 

@@ -31,7 +31,8 @@ func (r Retry) validate() error {
 // unrelated writes, and can't get two values stored under one version.
 func (r Request) WriteID() (high, low uint64) {
 	h := sha256.New()
-	head := binary.BigEndian.AppendUint64(append(r.Retry.ID[:], byte(r.Op)), r.Retry.Born)
+	head := append(append(make([]byte, 0, 64), r.Retry.ID[:]...), byte(r.Op))
+	head = binary.BigEndian.AppendUint64(head, r.Retry.Born)
 	head = binary.BigEndian.AppendUint64(head, uint64(r.TTL))
 	h.Write(binary.BigEndian.AppendUint32(head, uint32(len(r.Name))))
 	h.Write([]byte(r.Name))
@@ -39,6 +40,6 @@ func (r Request) WriteID() (high, low uint64) {
 		h.Write(fmt.Appendf(nil, "%d %x %d %t;", r.If, r.Match, r.Delta, r.KeepTTL))
 	}
 	h.Write(r.Value)
-	sum := h.Sum(nil)
+	sum := h.Sum(head[:0])
 	return binary.BigEndian.Uint64(sum), binary.BigEndian.Uint64(sum[8:])
 }

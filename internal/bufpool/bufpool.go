@@ -11,6 +11,7 @@ package bufpool
 import (
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -71,5 +72,27 @@ func Put(b []byte) {
 	}
 	if index, capacity := class(cap(b)); capacity == cap(b) && index < len(pools) {
 		pools[index].Put(unsafe.SliceData(b))
+	}
+}
+
+// Shared is a buffer with several owners, none of whom may change it. It is put when all have released it.
+type Shared struct {
+	bytes  []byte
+	others atomic.Int32
+}
+
+// Share makes the owner of b the first owner of a Shared.
+func Share(b []byte) *Shared { return &Shared{bytes: b} }
+
+// Hold adds an owner, and returns the bytes.
+func (s *Shared) Hold() []byte {
+	s.others.Add(1)
+	return s.bytes[:len(s.bytes):len(s.bytes)]
+}
+
+// Release is Put for one owner. s may be nil.
+func (s *Shared) Release() {
+	if s != nil && s.others.Add(-1) < 0 {
+		Put(s.bytes)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/timing"
-	"github.com/theseus-mem/theseus/internal/socket"
 	"github.com/theseus-mem/theseus/internal/socket/connlimit"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
@@ -32,7 +31,7 @@ func (m *Mesh) dial(ctx context.Context, address string) (*handshake, error) {
 		return nil, err
 	}
 	if m.cfg.Keys == nil {
-		return m.newHandshake(ctx, socket.Wrap(tcp)), nil
+		return m.newHandshake(ctx, tcp), nil
 	}
 	conn, err := m.cfg.Keys.DialPeer(ctx, tcp)
 	if err == nil {
@@ -65,7 +64,7 @@ func (m *Mesh) acceptAll() {
 func (m *Mesh) accept(conn net.Conn) {
 	ctx, cancel := context.WithTimeout(m.ctx, firstByteTimeout)
 	defer cancel()
-	h := m.newHandshake(ctx, socket.Wrap(conn))
+	h := m.newHandshake(ctx, conn)
 	first, err := peek(conn)
 	if err != nil {
 		return

@@ -20,7 +20,7 @@ func (l *link) enqueue(kind frame.Kind, head, body []byte) {
 		stamp = m.format.Append(l.stamp[:0], kindProgress, binary.BigEndian.AppendUint64(l.number[:0], progress))
 	}
 	m.format.PutHeader(l.header[:], kind, head, body)
-	_ = l.conn.WriteAfter(l.path.Draw()+m.network.Lateness(), stamp, l.header[:], head, body) // a closed link loses frames
+	l.conn.WriteAfter(l.path.Draw()+m.network.Lateness(), stamp, l.header[:], head, body) // a closed link loses frames
 	size := len(stamp) + frame.HeaderSize + len(head) + len(body)
 	l.written += int64(size)
 	m.network.Count(l.region, size)

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,6 +57,9 @@ func TestNobodyIsGivenAReleasedBuffer(t *testing.T) {
 		for i := range values {
 			kept = append(kept, do(api.Request{Op: api.Get, Name: fmt.Sprint(i)}, func(api.Result) {}).Value)
 		}
+		for i, value := range values { // so that this server's copies let go of what they lent
+			do(api.Request{Op: api.Put, Name: fmt.Sprint(i), Value: value, Sum: api.Checksum(value)}, func(api.Result) {})
+		}
 		if !slices.EqualFunc(kept, values, bytes.Equal) {
 			t.Error("a value has changed since it was returned")
 		}
@@ -62,8 +67,16 @@ func TestNobodyIsGivenAReleasedBuffer(t *testing.T) {
 
 	// The Go client would hide a bad value by reading again, so this speaks the protocol itself.
 	// One request at a time is answered at once, and a long pipeline through the session's queue.
-	for _, pipeline := range []int{1, 4 * len(values)} {
-		t.Run(fmt.Sprint("a native client with a pipeline of ", pipeline), func(t *testing.T) {
+	// A loop that is behind leaves loads and answers to helpers.
+	for _, c := range []struct {
+		pipeline int
+		behind   bool
+	}{{1, false}, {4 * len(values), false}, {len(values), true}} {
+		pipeline := c.pipeline
+		t.Run(fmt.Sprintf("a native client with %+v", c), func(t *testing.T) {
+			if c.behind {
+				holdUp(t, relay)
+			}
 			conn, err := net.Dial("tcp", relay.cfg.Listen)
 			if err != nil {
 				t.Fatal(err)
@@ -96,6 +109,23 @@ func TestNobodyIsGivenAReleasedBuffer(t *testing.T) {
 			}
 		})
 	}
+}
+
+// holdUp makes every turn of a server's loop long until the test ends, and waits until the loop has help.
+func holdUp(t *testing.T, s *Server) {
+	if min(runtime.GOMAXPROCS(0)-1, runtime.NumCPU()) < 2 {
+		t.Skip("there is no core for a helper")
+	}
+	var helped atomic.Bool
+	var dawdle func()
+	dawdle = func() {
+		if helped.Store(s.loop.Helped()); t.Context().Err() == nil {
+			time.Sleep(5 * time.Millisecond)
+			s.post(dawdle)
+		}
+	}
+	s.post(dawdle)
+	frontendtest.Eventually(t, "the loop to have help", helped.Load)
 }
 
 // startSettled starts a cluster, and waits until every server holds its share of the shards.

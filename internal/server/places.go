@@ -40,7 +40,7 @@ func (s *Server) askPlace(prefix string, done func(api.Hints), ask func(quorum.S
 		} else if shard, ok := s.node.Sharding().OfPrefix(prefix); !ok {
 			done(api.Hints{Err: errNoPlace})
 		} else {
-			ask(shard, func(r node.Reply) { done(hintsOf(r)) })
+			ask(shard, func(r node.Reply) { done(hintsOf(r, host{s}.Time())) })
 		}
 	})
 	if !posted {
@@ -48,7 +48,7 @@ func (s *Server) askPlace(prefix string, done func(api.Hints), ask func(quorum.S
 	}
 }
 
-func hintsOf(r node.Reply) api.Hints {
+func hintsOf(r node.Reply, now uint64) api.Hints {
 	if r.Status != register.OK {
 		return api.Hints{Err: errNoQuorum}
 	}
@@ -56,6 +56,7 @@ func hintsOf(r node.Reply) api.Hints {
 	for i, e := range r.Entries {
 		hints[i] = api.Hint{Name: e.Name, Version: e.Tag.Append(make([]byte, 0, tags.MaxSize)), Size: e.Size}
 		hints[i].Deleted, hints[i].Agreed = e.Deleted, r.Agreed != nil && r.Agreed[i]
+		hints[i].Overdue = register.Value{Expires: e.Expires}.Overdue(now)
 	}
 	return api.Hints{Hints: hints, More: r.More, Cursor: api.Cursor(r.Cursor), Reset: r.Reset}
 }

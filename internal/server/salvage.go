@@ -68,7 +68,7 @@ func (d *setAsideDisk) record(shard quorum.Shard) reconfig.Record {
 }
 
 // page reads the objects beyond after, leaving out the damaged ones.
-func (d *setAsideDisk) page(shard quorum.Shard, after string) (page rescue.Page, err error) {
+func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Message, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.released {
@@ -85,14 +85,14 @@ func (d *setAsideDisk) page(shard quorum.Shard, after string) (page rescue.Page,
 	}
 	names := d.names[shard][next:]
 	for bytes := 0; len(names) > 0 && len(page.Objects) < most.FetchNames && bytes < most.FetchBytes; names = names[1:] {
-		page.Last = names[0]
-		switch v, err := d.remains.Get(shard, page.Last); {
+		page.After = names[0]
+		switch v, err := d.remains.Get(shard, page.After); {
 		case errors.Is(err, store.ErrBadValue):
 		case err != nil:
 			d.close() // a refusal by the system sticks until the disk is opened again
 			return page, err
 		default:
-			page.Objects, bytes = append(page.Objects, reconfig.Object{Name: page.Last, Version: v}), bytes+len(v.Value.Data)
+			page.Objects, bytes = append(page.Objects, reconfig.Object{Name: page.After, Version: v}), bytes+len(v.Value.Data)
 		}
 	}
 	page.More = len(names) > 0
@@ -109,9 +109,9 @@ func (d *setAsideDisk) release() {
 
 // LoadSetAside doesn't answer if the system refuses the read. An empty page would pass
 // for the end of the copy, whereas silence makes the reader ask again.
-func (h host) LoadSetAside(disk uint64, shard quorum.Shard, after string, done func(rescue.Page)) {
+func (h host) LoadSetAside(disk uint64, shard quorum.Shard, after string, done func(reconfig.Message)) {
 	h.queueLoad(h.bulkLoads, func() {
-		var page rescue.Page
+		var page reconfig.Message
 		var err error
 		if disk <= uint64(len(h.setAside)) {
 			page, err = h.setAside[disk-1].page(shard, after)

@@ -46,3 +46,13 @@ func (s Signal) Wake() {
 	default:
 	}
 }
+
+// Closed reports, without blocking, whether ch has been closed. Nothing may ever be sent on ch.
+func Closed(ch <-chan struct{}) bool {
+	select {
+	case <-ch:
+		return true
+	default:
+		return false
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
 )
@@ -25,7 +26,7 @@ func (d *decoder) gossip(b []byte) node.Envelope {
 	m := &node.Gossip{Sum: p.Sum, Epochs: convert[quorum.Epoch](p.Epochs), Views: d.views(p.Views), Amnesia: d.views(p.Amnesia),
 		Replication: d.replication(p.Replication), Ask: p.Ask, Answer: p.Answer}
 	for _, c := range p.Strays {
-		m.Strays = append(m.Strays, rescue.StrayCopy{Shard: quorum.Shard(c.Shard), Disk: c.Disk, AsOf: c.AsOf})
+		m.Strays = append(m.Strays, rescue.StrayCopy{Shard: quorum.Shard(c.Shard), Source: reconfig.Source{Disk: c.Disk}, AsOf: c.AsOf})
 	}
 	return node.Envelope{Body: m}
 }

@@ -26,8 +26,12 @@ const valueField = 31
 
 // Codec encodes and decodes envelopes, with few allocations for the common ones. It is for one goroutine.
 type Codec struct {
-	decoded register.Message
-	names   names
+	decoded struct {
+		message register.Message
+		request node.Request
+		reply   node.Reply
+	}
+	names names
 
 	head    []byte
 	scratch []byte // names and tags, as the generated code wants them
@@ -105,7 +109,7 @@ func (c *Codec) tag(t register.Tag) []byte {
 	return c.scratch[start:]
 }
 
-// Decode parses a frame. Values in the result are parts of frame. A *register.Message in the result is valid until the next call.
+// Decode parses a frame. Values in the result are parts of frame. A message about an object, a request or a reply is valid until the next call.
 func (c *Codec) Decode(frame []byte) (node.Envelope, error) {
 	if len(frame) == 0 {
 		return node.Envelope{}, ErrMalformed
@@ -114,11 +118,11 @@ func (c *Codec) Decode(frame []byte) (node.Envelope, error) {
 	var e node.Envelope
 	switch b := frame[1:]; peerpb.FrameType(frame[0]) {
 	case peerpb.FrameType_FRAME_TYPE_REGISTER:
-		e = d.register(b, &c.decoded)
+		e = d.register(b, &c.decoded.message)
 	case peerpb.FrameType_FRAME_TYPE_REQUEST:
-		e = d.request(b)
+		e = d.request(b, &c.decoded.request)
 	case peerpb.FrameType_FRAME_TYPE_REPLY:
-		e = d.reply(b)
+		e = d.reply(b, &c.decoded.reply)
 	case peerpb.FrameType_FRAME_TYPE_CHAIN:
 		e = d.reconfig(b)
 	case peerpb.FrameType_FRAME_TYPE_GOSSIP:

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -68,17 +69,18 @@ func (c *Codec) encodeRequest(e node.Envelope, m *node.Request) message {
 	return &c.request
 }
 
-func (d *decoder) request(b []byte) node.Envelope {
+func (d *decoder) request(b []byte, m *node.Request) node.Envelope {
 	var p peerpb.Request
 	d.check(p.UnmarshalVTUnsafe(b))
 	value := d.value(p.Value, p.Sum, p.Deleted, 0)
 	d.require(node.Op(p.Op) != node.Update || p.Update != nil, "no update")
-	return d.envelope(p.Shard, p.Epoch, p.View, &node.Request{
+	*m = node.Request{
 		ID: p.Id, Op: node.Op(p.Op), Name: d.name(p.Name), Known: d.tag(p.Known), Attempt: d.attempt(p.Attempt),
 		Timeout: min(time.Duration(p.TimeoutUs)*time.Microsecond, api.MaxTimeout), After: d.name(p.After), Limit: int(p.Limit),
 		Cursor: feed.Cursor{Log: p.CursorLog, Next: p.CursorNext}, Sum: p.EntriesSum,
 		Value: value, Update: d.update(p.Update, value),
-	})
+	}
+	return d.envelope(p.Shard, p.Epoch, p.View, m)
 }
 
 func (c *Codec) encodeReply(e node.Envelope, m *node.Reply) message {
@@ -99,16 +101,17 @@ func (c *Codec) encodeReply(e node.Envelope, m *node.Reply) message {
 	return &c.reply
 }
 
-func (d *decoder) reply(b []byte) node.Envelope {
+func (d *decoder) reply(b []byte, m *node.Reply) node.Envelope {
 	var p peerpb.Reply
 	d.check(p.UnmarshalVTUnsafe(b))
 	d.require(p.Status <= uint32(update.Void), "unknown status")
-	m := &node.Reply{ID: p.Id, More: p.More, Full: p.Full, Size: int(p.Size), Cost: int(p.Cost), Verdict: update.Verdict(p.Verdict), Result: register.Result{
+	*m = node.Reply{ID: p.Id, More: p.More, Full: p.Full, Size: int(p.Size), Cost: int(p.Cost), Verdict: update.Verdict(p.Verdict), Result: register.Result{
 		Status: register.Status(p.Status), Unchanged: p.Unchanged, Chosen: p.Chosen, Earliest: p.Earliest,
 		Version: register.Version{Tag: d.tag(p.Tag), Value: d.value(p.Value, p.Sum, p.Deleted, p.Expires)},
 	}}
 	m.Load = decodeLoad(p.WaitMs, p.SyncMs)
 	m.Cursor, m.Reset, m.Epoch = feed.Cursor{Log: p.CursorLog, Next: p.CursorNext}, p.Restarted, quorum.Epoch(p.ListedIn)
+	m.Entries = slices.Grow(m.Entries, len(p.Entries))
 	for _, e := range p.Entries {
 		m.Entries = append(m.Entries, register.Entry{Name: d.name(e.Name), Tag: d.tag(e.Tag), Size: int(e.Size), Deleted: e.Deleted, Expires: e.Expires})
 	}

@@ -29,6 +29,7 @@ type fake struct {
 	silent   atomic.Bool                  // it answers nothing
 	old      atomic.Bool                  // it gives no clock, and so offers no retries
 	foreign  atomic.Bool                  // it is of another cluster
+	plain    atomic.Bool                  // its frames have no checksums
 	ignored  atomic.Pointer[time.Time]    // when the first request came while it was silent
 	hellos   chan request
 	requests chan request
@@ -177,6 +178,9 @@ func (r request) encode(res *pb.Response) []byte {
 		res.Clock = r.server.now()
 	}
 	body, _ := proto.Marshal(res)
+	if r.server.plain.Load() {
+		return append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...)
+	}
 	return checksummed(append(body, 0xf8, 0x7f, 1)) // and a field that no client knows
 }
 

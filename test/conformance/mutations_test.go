@@ -45,6 +45,9 @@ func TestMutations(t *testing.T) {
 	for i, dir := range []string{"../../client", "../../sdk/typescript/src", "../../sdk/csharp/Runtime/Internal"} {
 		l := languages[i]
 		try := func(name string, m mutation, pattern, symptom string) {
+			if m.file == "" {
+				return
+			}
 			if _, err := m.text(dir); err != nil {
 				t.Error(err)
 			} else if *mutate {
@@ -74,7 +77,8 @@ var unordered = [3]mutation{
 	{"Order.cs", "turns.Add(call.Name, call);", ""},
 }
 
-// mutations has, for a rule of TestRules, a change to each of the languages.
+// mutations has, for a rule of TestRules, a change to each of the languages. It is empty where
+// the client lacks the rule, has it in two places or in shared code, or shows it only to its own tests.
 var mutations = []struct {
 	rule string
 	in   [3]mutation
@@ -269,6 +273,16 @@ var mutations = []struct {
 		{"order.ts", "else if (unknown || ", "else if ("},
 		{"Order.cs", "else if (kind == Error.Unknown || ", "else if ("},
 	}},
+	{"a group outlasts its last write", [3]mutation{
+		{"order.go", "context.WithoutCancel(ctx)", "ctx"},
+		{"order.ts", "w.group.length === 1 ||", "true ||"},
+		{"Order.cs", "count > 1 && !sender.Over", "false"},
+	}},
+	{"a cancelled write is not sent", [3]mutation{
+		{"order.go", "return other == w", "return false"},
+		{"order.ts", `if (w.phase === "queued") this.waiting`, "if (false) this.waiting"},
+		{"Order.cs", "call.Line.Waiting.Remove(call);", "{ }"},
+	}},
 	{"a read follows an earlier write", [3]mutation{
 		{"order.go", "case last == nil,", "case true,"},
 		{"order.ts", "if (last && ", "if (false && "},
@@ -293,5 +307,140 @@ var mutations = []struct {
 		{"own.go", " || ctx.Err() != nil", ""},
 		{"own.ts", " || performance.now() >= this.renewed + this.ttlMs", ""},
 		{"../Ownership.cs", " && Time.Now < renewed + ttl.TotalMilliseconds", ""},
+	}},
+	{"a write without retries pings first", [3]mutation{
+		{"retry.go", "if write && !cn.alive(ctx)", "if false"},
+		{"retry.ts", "write && connection.stale", "false"},
+		{"Exchange.cs", "request.IsWrite && at.Stale", "false"},
+	}},
+	{"a write without retries waits for its server", [3]mutation{
+		{"conn.go", "!k.once || k.req != nil", "true || k.once"},
+		{"connection.ts", "if (!call.sent || ", "if (true || "},
+		{"Connection.cs", "if (!call.Request.IsWrite || ", "if (true || "},
+	}},
+	{"a failed condition orders events", [3]mutation{
+		{"objects.go", " || errors.Is(err, ErrConditionFailed) {", " {"},
+		{"client.ts", "!state.verdict || !state.partial", "!state.verdict"},
+		{"Order.cs", " || error is ConditionFailedException", ""},
+	}},
+	{"a watch is resumed, and repeats nothing", [3]mutation{
+		{"watch.go", "case w.last != nil &&", "case false &&"},
+		{"watch.ts", "=== this.delivered)", "=== undefined)"},
+		{"ObjectWatch.cs", "== shown)", "== null)"},
+	}},
+	{"a watch is resumed, and repeats nothing", [3]mutation{
+		{"feed.go", "check(pb.Op_OP_GET, res)", "check(pb.Op_OP_WATCH, res)"},
+		{"failure.ts", " || request.op === Op.Watch", ""},
+		{"Response.cs", "op == Op.Watch || ", ""},
+	}},
+	{"a watch is resumed, and repeats nothing", [3]mutation{
+		{"feed.go", "case errors.Is(err, ErrInvalid):", "case false:"},
+		{"feed.ts", "if (isFinal(this.refusal))", "if (false)"},
+		{"Subscription.cs", "failure.IsFinal || ", ""},
+	}},
+	{"the deletion of an unknown name is not shown", [3]mutation{
+		{"place.go", "e.Deleted && !present", "false && !present"},
+		{},
+		{"PlaceWatch.cs", "entry == null ? !present", "entry == null ? false"},
+	}},
+	{"a new state of a place shows only what's new", [3]mutation{
+		{"place.go", "res); res.More {", "res); false {"},
+		{"place.ts", "if (event.more) return;", ""},
+		{"Subscription.cs", " || latest.More", ""},
+	}},
+	{"a new state of a place shows only what's new", [3]mutation{
+		{"feed.go", "return !e.Deleted && ", "return false && "},
+		{"failure.ts", "!e.deleted", "false"},
+		{"Response.cs", "e => !e.Deleted && ", "e => false && "},
+	}},
+	{"a new state of a place shows only what's new", [3]mutation{
+		{"place.go", "!e.Deleted && version ==", "false && version =="},
+		{"place.ts", "if (entry?.version === shown.get(name))", "if (false)"},
+		{"PlaceWatch.cs", ": known == version", ": false"},
+	}},
+	{"the old connection is closed", [3]mutation{
+		{"conn.go", "go cn.close(errRetired)", ""},
+		{"connection.ts", "if (this.retired && this.calls.size === 0)", "if (false)"},
+		{"Connection.cs", "            if (calls.Count == 0) Close(why);\n", ""},
+	}},
+	{"advice is followed, with its cookie", [3]mutation{
+		{"directory.go", "d.cluster = advice.Cluster", ""},
+		{"directory.ts", "this.cluster ||= advice.cluster;", ""},
+		{"Directory.cs", "Cluster = advice.Cluster;", "{ }"},
+	}},
+	{"damage is never delivered", [3]mutation{
+		{},
+		{"wire.ts", "if (this.checksummed && checksum(body)", "if (false && checksum(body)"},
+		{"Frames.cs", "if (Checksummed && Crc32c", "if (false && Crc32c"},
+	}},
+	{"an update's damaged answer is not believed", [3]mutation{
+		{"retry.go", " || res.Found)", ")"},
+		{"failure.ts", "return response.found &&", "return false &&"},
+		{"Response.cs", " || Found;", ";"},
+	}},
+	{"conditions are not merged", [3]mutation{
+		{"merge.go", " || r.KeepTTL != first.KeepTTL", ""},
+		{"merge.ts", "update?.keepTtl ? \"keep\"", "false ? \"keep\""},
+		{"Merge.cs", " || r.Update.KeepTtl != first.Update.KeepTtl", ""},
+	}},
+	{"different expiries are not merged", [3]mutation{
+		{"merge.go", " || r.Op == api.Add && r.TTL != first.TTL", ""},
+		{"merge.ts", "add ${update.ttlMs}", "add"},
+		{"Merge.cs", " || r.IsAdd && r.Update.TtlMs != first.Update.TtlMs", ""},
+	}},
+	{"different expiries are not merged", [3]mutation{
+		{"merge.go", " || r.Op == api.Expire", ""},
+		{"merge.ts", " || update?.action === Action.Expire", ""},
+		{"Merge.cs", " || r.Update.Verb == Verb.Expire", ""},
+	}},
+	{"only a group's last write is unavailable", [3]mutation{
+		{"order.go", "w == sender && !split", "!split"},
+		{"order.ts", "w === sender && !split", "!split"},
+		{"Order.cs", "i == group.Count - 1 && !split", "!split"},
+	}},
+	{"a read that can't be ordered is repeated", [3]mutation{
+		{"order.go", "covers = w.covers", ""},
+		{"order.ts", "        covers = this.made;\n", ""},
+		{"Order.cs", "error, line.MadeAtTurn)", "error, 0)"},
+	}},
+	{"overlapping reads don't go back", [3]mutation{
+		{"order.go", "last.Version) >= 0", "last.Version) != 0"},
+		{"order.ts", "found.version >= last.version", "found.version !== last.version"},
+		{"Order.cs", "last.Version) >= 0", "last.Version) != 0"},
+	}},
+	{"the stable name is used again", [3]mutation{
+		{"steer.go", "if round > 0 && u >= leave {", "if false {"},
+		{"steering.ts", "if (round === 0 && known.length > 0)", "if (directory.cluster)"},
+		{"Steering.cs", "if (round == 0 && known.Count > 0)", "if (directory.Cluster != \"\")"},
+	}},
+	{"a greeting without checksums is refused", [3]mutation{
+		{"dial.go", "case res.FrameChecksums &&", "case false &&"},
+		{"wire.ts", "if (response.frameChecksums &&", "if (false &&"},
+		{"Connection.cs", "if (response.FrameChecksums &&", "if (false &&"},
+	}},
+	{"a fallback to another region is reported", [3]mutation{
+		{"region.go", "c.opts.warn(message)", ""},
+		{"steering.ts", "if (urge <= Urge.Reconsider) this.warnIfAway();", ""},
+		{"Steering.cs", "if (away && !warned)", "if (false)"},
+	}},
+	{"a watcher leaves a dead server in about a second", [3]mutation{
+		{"watchdog.go", "return watchQuiet - min(max(quiet, 0), watchQuiet)", "return 2*watchQuiet - min(quiet, 0)"},
+		{"watchdog.ts", ": WATCH_QUIET_MS,", ": 2 * WATCH_QUIET_MS,"},
+		{"Watchdog.cs", ">= Rules.WatchQuietMs", ">= 2 * Rules.WatchQuietMs"},
+	}},
+	{"an application that stops reading holds bounded memory", [3]mutation{
+		{"stream.go", "len(res.Entries) > maxUntaken", "false"},
+		{},
+		{"Subscription.cs", "entries.Count > Rules.MaxUntaken", "false"},
+	}},
+	{"a token is renewed on its connection", [3]mutation{
+		{"steer.go", "cn.renewLater()", ""},
+		{"steering.ts", "void renewToken(", "void Array.of("},
+		{"Steering.cs", "dialer.RenewToken(connection).Detach();", ""},
+	}},
+	{"a TLS session is resumed at the next server", [3]mutation{
+		{"credentials.go", "= false, o.sessions", "= true, o.sessions"},
+		{"socket.node.ts", "sessions.get(client)", "undefined"},
+		{},
 	}},
 }

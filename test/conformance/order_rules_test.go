@@ -69,6 +69,20 @@ func conditionsAreNotMerged(s scene) {
 	}
 }
 
+func expiriesAreNotMerged(s scene) {
+	held := s.hold()
+	s.send("add", ball, "delta=1")
+	s.send("add", ball, "delta=2", "ttl=60000")
+	s.send("put", ball, value("3"))
+	s.send("expire", ball, "ttl=60000")
+	s.nothingElse()
+	held.reply(applied(1))
+	s.nextAdd(1).reply(found("1", 2))
+	s.nextAdd(2).reply(found("3", 3))
+	s.first.next(pb.Op_OP_PUT).reply(applied(4))
+	s.first.next(pb.Op_OP_UPDATE)
+}
+
 func (s scene) nextAdd(delta int64) request {
 	s.t.Helper()
 	add := s.first.next(pb.Op_OP_UPDATE)
@@ -124,6 +138,44 @@ func unknownGroup(s scene) {
 	between.want("unavailable")
 	second.want("unknown")
 	s.nothingElse()
+}
+
+// The last write is cancelled while the request for all is under way. That request must still be retried.
+func groupOutlastsItsLastWrite(s scene) {
+	held := s.hold()
+	patient, hasty := s.send("add", ball, "delta=1"), s.send("add", ball, "delta=2")
+	s.nothingElse()
+	held.reply(applied(1))
+	add := s.nextAdd(3)
+	s.send("cancel", "id="+hasty.id).want("ok")
+	hasty.want("unknown")
+	add.reply(&pb.Response{Code: pb.Code_CODE_UNKNOWN})
+	s.nextAdd(3).reply(found("13", 2))
+	patient.want("ok", "total=11")
+}
+
+func cancelledWriteIsNotSent(s scene) {
+	held := s.hold()
+	hasty, patient := s.send("add", ball, "delta=2"), s.send("add", ball, "delta=1")
+	s.send("cancel", "id="+hasty.id).want("ok")
+	hasty.want("unavailable")
+	held.reply(applied(1))
+	s.nextAdd(1).reply(found("11", 2))
+	patient.want("ok", "total=11")
+}
+
+func unavailableGroup(s scene) {
+	held := s.hold()
+	first, last := s.send("add", ball, "delta=1"), s.send("add", ball, "delta=2")
+	s.refuseAll("get", 20, func(request, int) *pb.Response { return unavailable() }) // which spends the budget for retries
+	held.reply(applied(1))
+	add := s.nextAdd(3)
+	for ; add.Update.Delta == 3; add = s.first.next(pb.Op_OP_UPDATE) {
+		add.reply(unavailable())
+	}
+	add.reply(found("1", 2))
+	first.want("ok", "total=1")
+	last.want("unavailable")
 }
 
 func readFollowsWrite(s scene) {

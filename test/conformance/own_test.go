@@ -2,12 +2,15 @@ package conformance
 
 import (
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
+	"github.com/theseus-mem/theseus/internal/ops/credentials"
 )
 
 // TestOwnership has Ada own a ball, stand still beyond her lock's time, and write it when Bo has it.
@@ -30,6 +33,7 @@ func TestOwnership(t *testing.T) {
 		bo.send("own", name, "label=bo", "ttl=60000").want("condition_failed", value("ada"))
 
 		check(t, ada.process.Signal(syscall.SIGSTOP))
+		must(syscall.Wait4(ada.process.Pid, nil, syscall.WUNTRACED, nil))(t) // the signal takes a moment to stop every thread
 		late := ada.send("owner_put", "id="+hers.id, value("late"))
 		var his *call
 		var taken answer
@@ -58,15 +62,26 @@ func TestHeadset(t *testing.T) {
 	t.Parallel()
 	l := languages[2]
 	l.prepare(t)
-	c := clustertest.Start(t, options(3))
-	d := l.start(t, "MONO_GC_PARAMS=nursery-size=32m").connect(l.target("http", c.Servers()...))
-	made := d.do("garbage", "name={plaza}/visitors/ada")
-	t.Log(made)
-	for _, call := range []string{"put", "get", "stream"} {
-		if bytes := must(strconv.Atoi(made.Get(call)))(t); bytes <= 0 || bytes >= 1024 {
-			t.Errorf("a %s makes %d bytes of garbage beyond its value", call, bytes)
+	garbageIsUnder := func(limit int, opts cluster.Options) *driver {
+		c := clustertest.Start(t, opts)
+		var login []string
+		if opts.Secure {
+			login = []string{"ca_file=" + filepath.Join(c.Credentials(), credentials.CAFile), "token_file=" + filepath.Join(c.Credentials(), credentials.AdminTokenFile)}
 		}
+		d := l.start(t, "MONO_GC_PARAMS=nursery-size=32m").connect(l.target("http", c.Servers()...), login...)
+		made := d.do("garbage", "name={plaza}/visitors/ada")
+		t.Log(made)
+		for _, call := range []string{"put", "get", "stream"} {
+			if bytes := must(strconv.Atoi(made.Get(call)))(t); bytes <= 0 || bytes >= limit {
+				t.Errorf("a %s makes %d bytes of garbage beyond its value", call, bytes)
+			}
+		}
+		return d
 	}
+	secure := options(3)
+	secure.Secure = true
+	garbageIsUnder(3<<10, secure) // Mono's SslStream makes 1.6 KB
+	d := garbageIsUnder(1<<10, options(3))
 
 	for _, verb := range []string{"watch", "watch_place"} {
 		w := d.send(verb, "name={"+verb+"}", "throw=1")

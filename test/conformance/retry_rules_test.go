@@ -118,7 +118,10 @@ func damagedUpdates(s scene) {
 	damaged := conflict("bad", 1)
 	damaged.Sum++
 	s.first.next(pb.Op_OP_UPDATE).reply(damaged)
-	s.first.next(pb.Op_OP_UPDATE).reply(conflict("good", 1))
+	if again = s.first.next(pb.Op_OP_UPDATE); again.Retry.From != 0 {
+		s.t.Error("a write whose condition had failed was taken to be in doubt")
+	}
+	again.reply(conflict("good", 1))
 	c.want("condition_failed", value("good"))
 }
 
@@ -126,4 +129,31 @@ func conflict(text string, version byte) *pb.Response {
 	res := found(text, version)
 	res.Code, res.Found = pb.Code_CODE_CONDITION_FAILED, true
 	return res
+}
+
+// withoutRetries has the first server stop giving its clock.
+func (s scene) withoutRetries() {
+	s.first.old.Store(true)
+	c, read := s.get()
+	read.reply(found("1", 1))
+	c.want("ok")
+}
+
+func quietConnectionIsPinged(s scene) {
+	s.withoutRetries()
+	s.first.silent.Store(true)
+	time.Sleep(2500 * time.Millisecond)
+	c := s.send("put", ball, value("2"))
+	s.second.next(pb.Op_OP_PUT).reply(applied(2))
+	c.want("ok")
+}
+
+func silentServerIsAwaited(s scene) {
+	s.withoutRetries()
+	c := s.send("put", ball, value("2"))
+	put := s.first.next(pb.Op_OP_PUT)
+	s.first.silent.Store(true)
+	s.wantServer(s.second)
+	put.reply(applied(2))
+	c.want("ok", "version=02")
 }

@@ -53,6 +53,13 @@ func TestRules(t *testing.T) {
 			"retries end when servers forget":              doubtEndsWithTheWindow,
 			"an update's damaged answer is not believed":   damagedUpdates,
 
+			"a write without retries pings first":          quietConnectionIsPinged,
+			"a write without retries waits for its server": silentServerIsAwaited,
+			"a failed condition orders events":             failedConditionOrdersEvents,
+			"a watch is resumed, and repeats nothing":      watchIsResumed,
+			"the deletion of an unknown name is not shown": unshownDeletion,
+
+			"the old connection is closed":          oldConnectionIsClosed,
 			"a server that is leaving is left":      leavingServer,
 			"a server that keeps failing is left":   failingServer,
 			"a busy server is not left":             busyServer,
@@ -62,8 +69,12 @@ func TestRules(t *testing.T) {
 			"waiting puts are merged":                  putsAreMerged,
 			"waiting adds are merged":                  addsAreMerged,
 			"conditions are not merged":                conditionsAreNotMerged,
+			"different expiries are not merged":        expiriesAreNotMerged,
+			"only a group's last write is unavailable": unavailableGroup,
 			"a refused group is split":                 refusedGroupIsSplit,
 			"a group is unknown as a whole":            unknownGroup,
+			"a group outlasts its last write":          groupOutlastsItsLastWrite,
+			"a cancelled write is not sent":            cancelledWriteIsNotSent,
 			"a read follows an earlier write":          readFollowsWrite,
 			"a write follows an earlier read":          writeWaitsForRead,
 			"overlapping reads don't go back":          readsDoNotGoBack,
@@ -83,6 +94,8 @@ func TestRules(t *testing.T) {
 			"an application that stops reading holds bounded memory": busyApplication,
 			"a token is renewed on its connection":                   renewal,
 			"a client of a region that is cut off settles down":      cutOffRegion,
+			"the stable name is used again":                          stableName,
+			"a greeting without checksums is refused":                plainGreeting,
 			"slow handshakes are not multiplied":                     slowHandshakes,
 			"a TLS session is resumed at the next server":            resumption,
 		} {
@@ -263,6 +276,7 @@ func placeResumes(s scene) {
 	w := s.send("watch_place", "name={p}")
 	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
 	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{p}same", "1", 1), entry("{p}gone", "1", 1)}, More: true})
+	s.nothingElse() // so that the client has time to show half a state
 	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{p}changed", "1", 1)}})
 	w.want("event", "@{p}same=31", "@{p}gone=31", "@{p}changed=31")
 

@@ -162,3 +162,67 @@ func unversionedAbsence(s scene) {
 	s.first.next(pb.Op_OP_WATCH).reply(&pb.Response{Code: pb.Code_CODE_NOT_FOUND})
 	w.want("event", "-value")
 }
+
+func failedConditionOrdersEvents(s scene) {
+	w := s.send("watch", ball)
+	subscription := s.first.next(pb.Op_OP_WATCH)
+	subscription.reply(found("1", 1))
+	w.want("event", value("1"))
+	c := s.send("put", ball, value("mine"), "if=absent")
+	s.first.next(pb.Op_OP_UPDATE).reply(conflict("3", 3))
+	c.want("condition_failed")
+	subscription.reply(found("2", 2))
+	s.first.next(pb.Op_OP_WATCH).reply(found("3", 3))
+	w.want("event", value("3"))
+}
+
+func watchIsResumed(s scene) {
+	w := s.send("watch", ball)
+	subscription := s.first.next(pb.Op_OP_WATCH)
+	subscription.reply(found("1", 1))
+	w.want("event", value("1"))
+	subscription.reply(&pb.Response{Value: []byte("damaged"), Version: []byte{2}})
+	subscription = s.first.next(pb.Op_OP_WATCH)
+	subscription.reply(found("1", 1))
+	s.nothingElse() // so that the next event doesn't replace that one
+	subscription.reply(found("2", 2))
+	w.want("event", value("2"))
+	subscription.reply(&pb.Response{Code: pb.Code_CODE_DENIED})
+	w.want("denied")
+}
+
+func unshownDeletion(s scene) {
+	w := s.send("watch_place", "name={p}")
+	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+	subscription.reply(&pb.Response{})
+	w.want("event")
+	subscription.reply(&pb.Response{Entries: []*pb.Entry{{Name: []byte("{p}unseen"), Deleted: true}, entry("{p}new", "1", 1)}})
+	w.want("event", "-@{p}unseen", "@{p}new=31")
+}
+
+func oldConnectionIsClosed(s scene) {
+	leavingServer(s)
+	eventually(s.t, "the old connection is closed", func() bool {
+		_, err := s.hello.conn.Write(s.hello.encode(&pb.Response{Id: 1 << 20}))
+		return err != nil
+	})
+}
+
+// stableName has two servers that know only of themselves, so that advice can't lead from one to the other.
+func stableName(t *testing.T, l *language) {
+	used, other := newFakes(t, nil, "a")[0], newFakes(t, nil, "a")[0]
+	other.silent.Store(true)
+	l.start(t).connect(used.target(l)+","+other.target(l)).send("get", ball)
+	read := used.next(pb.Op_OP_GET)
+	used.silent.Store(true)
+	other.silent.Store(false)
+	read.conn.Close()
+	other.next(pb.Op_OP_GET)
+}
+
+// A server that says in a plain frame that it uses checksums has not seen the client's whole hello.
+func plainGreeting(t *testing.T, l *language) {
+	f := newFakes(t, nil, "a")[0]
+	f.plain.Store(true)
+	l.start(t).send("connect", "target="+f.target(l), "timeout=1500").want("unavailable")
+}

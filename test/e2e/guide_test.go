@@ -66,8 +66,8 @@ func installRedisLibraries(t *testing.T) string {
 	return npm.Dir
 }
 
+// This runs by itself. Completion gives up after 1.5 s, and on two cores it can't list every shard beside other tests.
 func TestOperatorsVerbs(t *testing.T) {
-	t.Parallel()
 	processes := clustertest.Start(t, cluster.Options{Servers: 4})
 	leaver := processes.Servers()[3]
 	if err := processes.WaitAllSettled(t.Context()); err != nil { // the commands may ask any server

@@ -28,7 +28,10 @@ func TestABadDiskStopsItsServerAndAcknowledgesNothing(t *testing.T) {
 			must(tr.testCluster.t, unix.Prlimit(tr.suspect.Process().Pid(), unix.RLIMIT_FSIZE, limit, nil))
 			return func() {}
 		}},
-		{"full", "the disk is full", true, func(_ trio, v *volume) func() { return v.fill() }},
+		{"full", "the disk is full", true, func(tr trio, v *volume) func() {
+			tr.calls.MayBeFull.Store(true) // the server may see that the disk is full before a write fails
+			return v.fill()
+		}},
 		{"failing", "the disk can't be used", true, func(_ trio, v *volume) func() {
 			v.cutPower()
 			return v.remount

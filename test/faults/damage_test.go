@@ -176,7 +176,9 @@ func TestADrainOutlivesTheDiskThatItSetsAside(t *testing.T) {
 			} else {
 				must(t, c.pinned(stayer).Drain(bounded(t), id))
 			}
+			freeze(leaver) // or it may move the files away before all are destroyed
 			must(t, damage(func([]byte) []byte { return nil }, checkpoints, segments)(leaver))
+			leaver.Resume()
 			eventually(t, "the disk to be set aside", func() error {
 				_, err := os.Stat(filepath.Join(leaver.DataDir, "set-aside"))
 				return err

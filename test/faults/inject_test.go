@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -77,6 +78,15 @@ func (p *victim) refuseNext(chosen func(errorfs.Op) bool) {
 }
 
 func (p *victim) start() {
+	// Another test's child, between fork and exec, may hold a copy of the last start's sockets.
+	eventually(p.t, "the port to be free", func() error {
+		conn, err := net.DialTimeout("tcp", p.cfg.Listen, time.Second)
+		if err != nil {
+			return nil
+		}
+		conn.Close()
+		return errors.New("something listens on it")
+	})
 	ctx, kill := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	p.kill, p.ended = kill, ended
@@ -132,7 +142,8 @@ func (p *victim) awaitWhole(boots uint64) (st api.Status) {
 	p.t.Helper()
 	p.superviseUntil("the server to hold every shard", func() (err error) {
 		st, err = p.status()
-		if err == nil && (!st.Settled || st.Self.State != api.Live || st.Self.Copies < st.Shards || st.Self.Boot < boots) {
+		row, _ := client.FindServer(st, st.Self.ID) // Copies also counts those that it has only agreed to take
+		if err == nil && (!st.Settled || st.Self.State != api.Live || min(st.Self.Copies, row.Shards) < st.Shards || st.Self.Boot < boots) {
 			err = fmt.Errorf("its status is %+v", st)
 		}
 		return err

@@ -234,9 +234,13 @@ func (d commandDriver) step(ctx context.Context, s *step) error {
 }
 
 func (d *script) step(ctx context.Context, s *step) error {
-	s.driver = "typescript"
 	deadline, _ := ctx.Deadline()
-	options := map[string]any{}
+	return d.beginStep(s, time.Until(deadline), map[string]any{})()
+}
+
+// beginStep makes a call, and returns a function that waits for its answer.
+func (d *script) beginStep(s *step, limit time.Duration, options map[string]any) func() error {
+	s.driver = d.language
 	switch {
 	case s.kind == get:
 	case s.match != "":
@@ -249,18 +253,12 @@ func (d *script) step(ctx context.Context, s *step) error {
 	if s.ttl != 0 {
 		options["ttlMs"] = s.ttl.Milliseconds()
 	}
-	answered := make(chan answer, 1)
-	d.send(d.numbers.Add(1), map[string]any{"kind": s.kind, "name": s.name, "ms": max(1, time.Until(deadline).Milliseconds()),
-		"value": fmt.Sprint(max(s.value, s.delta)), "options": options}, func(a answer) {
-		delete(d.waiting, a.ID)
-		answered <- a
-	})
-	var a answer
-	select {
-	case a = <-answered:
-	case <-time.After(*waitLimit):
-		return errors.New("none came")
-	}
+	wait := d.ask(d.numbers.Add(1), map[string]any{"kind": s.kind, "name": s.name, "ms": max(1, limit.Milliseconds()),
+		"value": fmt.Sprint(max(s.value, s.delta)), "options": options})
+	return func() error { return s.hear(wait()) }
+}
+
+func (s *step) hear(a answer) error {
 	version, _ := hex.DecodeString(a.Version) // a bad one fails the check of versions
 	var n int64
 	if s.version = string(version); a.Value != "" {

@@ -113,6 +113,11 @@ func checkBySearch(ops []op) []violation {
 		if !o.writes() && o.value != absent && o != endsFirst[o.value] && o != startsLast[o.value] {
 			continue
 		}
+		if !o.writes() && o.value == absent && slices.ContainsFunc(ops, func(inner op) bool {
+			return !inner.writes() && inner.value == absent && o.start <= inner.start && inner.end < o.end
+		}) {
+			continue // it can take effect at the same moment as the read that it encloses
+		}
 		input, end := any(o), o.over()
 		if o.kind == del && o.outcome == unknown {
 			input = doubtfulDelete{doubts}

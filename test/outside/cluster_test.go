@@ -3,6 +3,7 @@ package outside
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -28,8 +29,9 @@ type shape struct {
 	replicas, servers, shards int
 	secure                    bool
 	rtt                       string
-	flags                     []string // for every server
-	env                       []string // likewise
+	flags                     []string      // for every server
+	env                       []string      // likewise
+	clockGap                  time.Duration // between one founder's wall clock and the next one's
 }
 
 // lazyGC has servers keep tombstones for as long as they do in production.
@@ -44,6 +46,7 @@ type cluster struct {
 	mu      sync.Mutex
 	servers []*server // those not yet wiped for good
 	made    int
+	guards  []net.Listener // see reservePorts
 
 	handing, signing sync.Mutex   // of credentials
 	upgrading        atomic.Int32 // the chance in 100 that a server starts as the newer build
@@ -64,6 +67,9 @@ type server struct {
 	gone    bool
 	claimed bool // by a fault; under cluster.mu
 }
+
+// serverAttributes is set on Linux only.
+var serverAttributes *syscall.SysProcAttr
 
 type process struct {
 	*exec.Cmd
@@ -89,11 +95,17 @@ func startCluster(t *testing.T, dir string, sh shape) *cluster {
 		for _, s := range c.all() {
 			s.kill()
 		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, guard := range c.guards {
+			guard.Close()
+		}
 	})
 	for i := range sh.servers {
 		c.add(c.regions[i%3]).release()
 	}
-	for _, s := range c.all() {
+	for i, s := range c.all() {
+		s.clockError.Store(int64(i-sh.servers/2) * int64(sh.clockGap))
 		s.start()
 	}
 	c.await("the founders to meet", func() bool {
@@ -141,7 +153,7 @@ func (c *cluster) add(region string) *server {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.made++
-	s := &server{cluster: c, name: fmt.Sprint(region, c.made), region: region, port: reservePorts(c.t), claimed: true}
+	s := &server{cluster: c, name: fmt.Sprint(region, c.made), region: region, port: c.reservePorts(), claimed: true}
 	c.servers = append(c.servers, s)
 	// Retired addresses stay in the stable name, as they do in stale DNS.
 	f, err := os.OpenFile(filepath.Join(c.dir, "servers"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
@@ -202,6 +214,7 @@ func (s *server) start() {
 	if cmd.Env = append(cmd.Env, s.env...); *shippedGC {
 		cmd.Env = append(cmd.Env, lazyGC)
 	}
+	cmd.SysProcAttr = serverAttributes
 	if err := cmd.Start(); err != nil {
 		s.check(err)
 		return
@@ -276,17 +289,30 @@ func (s *server) status() (status client.Status) {
 
 func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
-// reservePorts finds three ports below those that other tests use, and listens
-// on a fourth so that other runs keep off them while their server is down.
-func reservePorts(t *testing.T) int {
+// reservePorts finds three ports below those that other tests use. It listens on a
+// fourth, so that other runs keep off them until the cluster's last server is dead.
+// The caller holds c.mu.
+func (c *cluster) reservePorts() int {
 	for {
 		port := 2400 + 4*rand.IntN(600)
-		if guard, err := net.Listen("tcp", loopback(port+3)); err == nil {
-			t.Cleanup(func() { guard.Close() })
-			if probe, err := net.Listen("tcp", loopback(port)); err == nil { // a server may have outlived its run
-				probe.Close()
-				return port
-			}
+		guard, err := net.Listen("tcp", loopback(port+3))
+		if err != nil {
+			continue
 		}
+		if !slices.ContainsFunc([]int{port, port + 1, port + 2}, listening) {
+			c.guards = append(c.guards, guard)
+			return port
+		}
+		guard.Close()
 	}
+}
+
+// listening dials, where it might have listened. A child that is between fork and
+// exec holds a copy of our sockets, and would keep the port from the server.
+func listening(port int) bool {
+	conn, err := net.DialTimeout("tcp", loopback(port), time.Second)
+	if err == nil {
+		conn.Close()
+	}
+	return !errors.Is(err, syscall.ECONNREFUSED)
 }

@@ -5,7 +5,8 @@
 //
 //	go test ./test/outside                                    # one short run
 //	go test ./test/outside -run Faults -v -seeds 20 -for 1m   # long; -first N replays a seed's mix
-//	go test ./test/outside -v -timeout 0 -long -typescript    # every other check too; also from Node
+//	go test ./test/outside -v -timeout 0 -long               # every other check too
+//	go test ./test/outside -v -typescript -csharp             # also through those clients
 //	go test ./test/outside -run Upgrade -v -seeds 2 -from OLD # OLD is an older theseus, by its full path
 //	go test ./test/outside -run Remote -v -timeout 0 -for 5m -addr HOST:PORT,... \
 //	    [-resp HOST:PORT,...] [-ca ca.pem -token-file admin.token]

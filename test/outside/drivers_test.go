@@ -32,6 +32,7 @@ type site struct {
 	options []client.Option // for every Go client
 	mayFill bool            // whether a write may be refused for lack of room
 
+	rotates     bool // whether the authority may change
 	wrongClocks bool // whether an object may expire at any time
 
 	tls *tls.Config

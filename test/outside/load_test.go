@@ -59,9 +59,7 @@ func newLoad(t *testing.T, s *site) *load {
 
 func startLoad(t *testing.T, s *site) *load {
 	l := newLoad(t, s)
-	for i := 0; *scripted && i < len(s.regions); i++ {
-		l.scripts = append(l.scripts, l.startScript(i))
-	}
+	l.scripts = l.startScripts()
 	for room := range rooms {
 		var turns atomic.Int64
 		current := func() string { return fmt.Sprintf("%sroom/%d/%d", l.prefix, room, turns.Load()/opsPerRoom) }

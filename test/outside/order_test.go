@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,7 +37,10 @@ func TestUnawaitedCallsKeepTheirOrder(t *testing.T) {
 		}
 		c := startCluster(t, evidence(t), sh)
 		l := newLoad(t, c.site)
-		duels, owners := l.startDuels(), l.startOwners()
+		scripts := l.startScripts()
+		players := l.players(scripts)
+		duels, owners := l.startDuels(players), l.startOwners(players)
+		l.freezeAtTimes(scripts)
 		l.writeEverySize()
 		storm := newChaos(c, l)
 		if *long {
@@ -54,6 +58,46 @@ func TestUnawaitedCallsKeepTheirOrder(t *testing.T) {
 		l.finishInto(c.dir)
 		duels.check()
 		owners.check()
+	})
+}
+
+// A player is a client that can make a call without awaiting the last. The call
+// has its place in the order when the method returns, and wait gets its answer.
+type player interface {
+	begin(m *move, limit time.Duration) (wait func())
+	// own fills in t.taken. If that is ok, put writes as the owner until release.
+	own(t *tenure, ttl time.Duration) (put func(*op) (wait func()), release func())
+}
+
+type goPlayer struct {
+	*load
+	c *client.Client
+}
+
+// players has as many clients in Go as in each other language.
+func (l *load) players(scripts []*script) (all []player) {
+	for _, s := range scripts {
+		all = append(all, s)
+	}
+	natives := l.natives
+	if len(scripts) > 0 {
+		natives = natives[:len(l.regions)]
+	}
+	for _, c := range natives {
+		all = append(all, goPlayer{l, c})
+	}
+	return all
+}
+
+// freezeAtTimes stops clients' processes, often for longer than an owner's lock lasts.
+func (l *load) freezeAtTimes(scripts []*script) {
+	l.clients.Go(func() {
+		for len(scripts) > 0 && rest(l.running, rand.N(time.Second)) {
+			p := anyOf(scripts).process
+			_ = p.Signal(syscall.SIGSTOP) // if it has gone, its calls fail the test
+			rest(l.running, rand.N(1500*time.Millisecond))
+			_ = p.Signal(syscall.SIGCONT)
+		}
 	})
 }
 
@@ -148,12 +192,13 @@ func checkMoves(moves []move) porcupine.CheckResult {
 
 type duels struct {
 	*load
-	noting sync.Mutex
-	played [][]move
+	players []player
+	noting  sync.Mutex
+	played  [][]move
 }
 
-func (l *load) startDuels() *duels {
-	d := &duels{load: l}
+func (l *load) startDuels(players []player) *duels {
+	d := &duels{load: l, players: players}
 	for range 24 {
 		l.clients.Go(func() {
 			for l.running.Err() == nil {
@@ -171,7 +216,7 @@ func (d *duels) duel(name string) {
 	pause := anyOf([]time.Duration{time.Microsecond, 5 * time.Millisecond, 32 * time.Millisecond, 150 * time.Millisecond})
 	for player := range 1 + rand.IntN(duellists) {
 		players.Go(func() {
-			c, written := anyOf(d.natives), make(chan move, duelCalls)
+			c, written := anyOf(d.players), make(chan move, duelCalls)
 			var known move
 			for i := range duelCalls {
 				for len(written) > 0 {
@@ -179,10 +224,9 @@ func (d *duels) duel(name string) {
 				}
 				m := &moves[player*duelCalls+i]
 				*m = d.draw(name, player, known)
-				players.Add(1)
-				client.Go(context.Background(), func(ctx context.Context) {
-					defer players.Done()
-					if d.play(ctx, c, m); m.outcome == ok && m.version != "" {
+				wait := c.begin(m, anyLimit())
+				players.Go(func() {
+					if wait(); m.outcome == ok && m.kind != get && m.version != "" {
 						written <- *m
 					}
 				})
@@ -194,7 +238,7 @@ func (d *duels) duel(name string) {
 	rest(d.running, rand.N(time.Second))
 	final := &moves[len(moves)-1]
 	*final = move{step: step{op: op{name: name, kind: get}}, id: d.numbers.Add(1)}
-	d.play(context.Background(), anyOf(d.natives), final)
+	anyOf(d.players).begin(final, anyLimit())()
 	var made []move
 	for _, m := range moves {
 		if m.id != 0 {
@@ -225,13 +269,42 @@ func (d *duels) draw(name string, player int, known move) move {
 	return m
 }
 
-func (d *duels) play(ctx context.Context, c *client.Client, m *move) {
-	limit := 5 * time.Second
+func anyLimit() time.Duration {
 	if rand.IntN(40) == 0 {
-		limit = rand.N(100 * time.Millisecond)
+		return rand.N(100 * time.Millisecond)
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
+	return 5 * time.Second
+}
+
+func (s *script) begin(m *move, limit time.Duration) func() {
+	m.start, m.found = s.now(), untold
+	wait := s.beginStep(&m.step, limit, map[string]any{"keepTtl": m.keepTTL})
+	return func() {
+		err := wait()
+		if m.end = s.now(); err != nil {
+			s.t.Errorf("undocumented answer to %v: %v", m, err)
+		}
+	}
+}
+
+func (p goPlayer) begin(m *move, limit time.Duration) func() {
+	return started(limit, func(ctx context.Context) { p.play(ctx, m) })
+}
+
+// started returns once f has made its call.
+func started(limit time.Duration, f func(context.Context)) (wait func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	done := make(chan struct{})
+	client.Go(ctx, func(ctx context.Context) {
+		defer close(done)
+		defer cancel()
+		f(ctx)
+	})
+	return func() { <-done }
+}
+
+func (p goPlayer) play(ctx context.Context, m *move) {
+	c := p.c
 	var opts []client.WriteOption
 	switch {
 	case m.ifLast != 0:
@@ -248,7 +321,7 @@ func (d *duels) play(ctx context.Context, c *client.Client, m *move) {
 	}
 	var version client.Version
 	var err error
-	m.start, m.found = d.now(), untold
+	m.start, m.found, m.driver = p.now(), untold, "native"
 	switch {
 	case m.kind == get:
 		var object client.Object
@@ -266,9 +339,9 @@ func (d *duels) play(ctx context.Context, c *client.Client, m *move) {
 	default:
 		version, err = c.Expire(ctx, m.name, m.ttl, opts...)
 	}
-	m.end, m.version = d.now(), string(version)
+	m.end, m.version = p.now(), string(version)
 	if lost, failed := errors.AsType[*client.ConditionError](err); !failed {
-		m.outcome = d.outcomeOf(err)
+		m.outcome = p.outcomeOf(err)
 	} else if m.outcome, m.found = rejected, absent; lost.Found {
 		m.found = number(lost.Current.Value)
 	}
@@ -294,6 +367,7 @@ func (d *duels) check() {
 		var detail strings.Builder
 		for _, m := range moves {
 			tally[m.outcome]++
+			tally[outcome(m.driver)]++
 			fmt.Fprintf(&detail, "\n\t%v", m)
 		}
 		if verdicts[verdict]++; verdict == porcupine.Illegal && verdicts[verdict] <= 3 {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -28,6 +27,8 @@ var (
 	binary    = flag.String("binary", "", "the theseus to test (default: build it)")
 	long      = flag.Bool("long", false, "also check rotation, limits and recovery")
 	scripted  = flag.Bool("typescript", false, "make a quarter of a local load TypeScript clients; needs Node")
+	csharp    = flag.Bool("csharp", false, "likewise for C# clients; needs Mono")
+	builtSDK  = flag.String("sdk", "", "for -typescript: a built copy of sdk/typescript (default: build it in place)")
 	shippedGC = flag.Bool("shipped-gc", false, "keep tombstones as long as in production, where the tests drop them at once")
 	older     = flag.String("from", "", "for TestUpgrade: an older theseus")
 
@@ -43,18 +44,21 @@ type silence struct{}
 
 func (silence) Printf(context.Context, string, ...any) {}
 
+// builds is a folder for the programs that the tests build.
+var builds string
+
 func TestMain(m *testing.M) {
 	flag.Parse()
 	redis.SetLogger(silence{})
+	var err error
+	if builds, err = os.MkdirTemp("", "theseus-outside-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(builds)
 	if *binary == "" {
-		dir, err := os.MkdirTemp("", "theseus-outside-")
-		if err != nil {
+		*binary = filepath.Join(builds, "theseus")
+		if err := build(".", "go", "build", "-o", *binary, "../../cmd/theseus"); err != nil {
 			panic(err)
-		}
-		defer os.RemoveAll(dir)
-		*binary = filepath.Join(dir, "theseus")
-		if out, err := exec.Command("go", "build", "-o", *binary, "../../cmd/theseus").CombinedOutput(); err != nil {
-			panic(fmt.Sprintf("%v: %s", err, out))
 		}
 	}
 	m.Run()
@@ -162,6 +166,9 @@ func TestRemote(t *testing.T) {
 	l := startLoad(t, s)
 	l.startAtomics()
 	l.watchPlaces()
+	players := l.players(nil)
+	duels, owners := l.startDuels(players), l.startOwners(players)
+	l.writeEverySize()
 	for l.now() < *duration && rest(t.Context(), time.Second) {
 		if status, err := scout.Status(t.Context()); err == nil && len(*httpAddresses(status)) > 0 {
 			addresses.Store(httpAddresses(status))
@@ -172,6 +179,10 @@ func TestRemote(t *testing.T) {
 		l.checkNoneFailed(0, func(o op) bool { return o.deadline != 0 })
 	}
 	l.finishInto(dir)
+	if !s.wrongClocks {
+		duels.check()
+	}
+	owners.check()
 }
 
 func httpAddresses(status client.Status) *[]string {

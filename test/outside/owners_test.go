@@ -20,6 +20,7 @@ type tenure struct {
 
 type owners struct {
 	*load
+	players []player
 	noting  sync.Mutex
 	tenures map[string][]tenure
 	reads   map[string][]op
@@ -27,8 +28,8 @@ type owners struct {
 
 // startOwners has rivals take objects and write them at frame rate. A thief keeps deleting their locks,
 // which to an owner is the same as being frozen beyond its time to live.
-func (l *load) startOwners() *owners {
-	o := &owners{load: l, tenures: map[string][]tenure{}, reads: map[string][]op{}}
+func (l *load) startOwners(players []player) *owners {
+	o := &owners{load: l, players: players, tenures: map[string][]tenure{}, reads: map[string][]op{}}
 	for object := range 4 {
 		name := fmt.Sprint("owned/", l.prefix, object)
 		for range 3 {
@@ -49,30 +50,64 @@ func (l *load) startOwners() *owners {
 	return o
 }
 
-func (o *owners) own(name string) {
-	t := tenure{taken: op{name: name, kind: get, outcome: ok, driver: "own", start: o.now()}}
-	owner, err := anyOf(o.natives).Own(soon(o.t, 3*time.Second), name, "", anyOf([]time.Duration{400 * time.Millisecond, 10 * time.Second, 10 * time.Second}))
-	if t.taken.end = o.now(); err != nil {
-		o.outcomeOf(err)
-		return
+const ownerLimit = 3 * time.Second
+
+func (p goPlayer) own(t *tenure, ttl time.Duration) (func(*op) func(), func()) {
+	t.taken.driver = "native"
+	owner, err := p.c.Own(soon(p.t, ownerLimit), t.taken.name, "", ttl)
+	if t.taken.outcome = p.outcomeOf(err); err == nil && len(owner.Value) > 0 {
+		t.taken.value = decode(t.taken.name, owner.Value)
 	}
-	if len(owner.Value) > 0 {
-		t.taken.value = decode(name, owner.Value)
+	write := func(o *op) func() {
+		return started(ownerLimit, func(ctx context.Context) { o.outcome = p.outcomeOf(owner.Put(ctx, encode(o.name, o.value))) })
+	}
+	return write, func() { _ = owner.Release() } // or else the lock expires
+}
+
+func (s *script) own(t *tenure, ttl time.Duration) (func(*op) func(), func()) {
+	id := s.numbers.Add(1)
+	a := s.ask(id, map[string]any{"kind": "own", "name": t.taken.name, "ms": ownerLimit.Milliseconds(), "options": map[string]any{"ttlMs": ttl.Milliseconds()}})()
+	if t.taken.driver, t.taken.outcome = s.language, s.outcomeOfAnswer(a); t.taken.outcome == ok && a.Value != "" {
+		t.taken.value = decode(t.taken.name, []byte(a.Value))
+	}
+	write := func(o *op) func() {
+		wait := s.ask(s.numbers.Add(1), map[string]any{"kind": "owner put", "owner": id, "value": string(encode(o.name, o.value)), "ms": 1})
+		return func() { o.outcome = s.outcomeOfAnswer(wait()) }
+	}
+	return write, func() { s.ask(s.numbers.Add(1), map[string]any{"kind": "release", "owner": id, "ms": 1})() }
+}
+
+func (s *script) outcomeOfAnswer(a answer) outcome {
+	switch code := outcome(a.Code); {
+	case a.Error == "":
+		return ok
+	case code == refused, code == "condition_failed":
+		return refused
+	case code != unknown:
+		s.t.Errorf("undocumented answer to a %s owner: %s", s.language, a.Error)
+	}
+	return unknown
+}
+
+func (o *owners) own(name string) {
+	t := tenure{taken: op{name: name, kind: get, start: o.now()}}
+	write, release := anyOf(o.players).own(&t, anyOf([]time.Duration{400 * time.Millisecond, 10 * time.Second, 10 * time.Second}))
+	if t.taken.end = o.now(); t.taken.outcome != ok {
+		return
 	}
 	t.puts = make([]op, rand.IntN(60))
 	var puts sync.WaitGroup
 	for i := range t.puts {
 		p := &t.puts[i]
-		*p = op{name: name, kind: put, value: o.numbers.Add(1), driver: "owner", start: o.now()}
-		puts.Add(1)
-		client.Go(soon(o.t, 3*time.Second), func(ctx context.Context) {
-			defer puts.Done()
-			p.outcome = o.outcomeOf(owner.Put(ctx, encode(name, p.value)))
+		*p = op{name: name, kind: put, value: o.numbers.Add(1), driver: t.taken.driver, start: o.now()}
+		wait := write(p)
+		puts.Go(func() {
+			wait()
 			p.end = o.now()
 		})
 		time.Sleep(16 * time.Millisecond)
 	}
-	_ = owner.Release() // or else the lock expires
+	release()
 	puts.Wait()
 	o.noting.Lock()
 	defer o.noting.Unlock()
@@ -83,7 +118,7 @@ func (o *owners) check() {
 	tally := map[outcome]int{}
 	for name, tenures := range o.tenures {
 		for _, t := range tenures {
-			tally["tenures"]++
+			tally[outcome(t.taken.driver+" tenures")]++
 			for _, p := range t.puts {
 				tally[p.outcome]++
 			}

@@ -22,6 +22,7 @@ func TestRotation(t *testing.T) {
 	eachSeed(t, func(t *testing.T, r *rand.Rand, sh shape) {
 		sh.secure = true
 		c := startCluster(t, evidence(t), sh)
+		c.rotates = true
 		l := startLoad(t, c.site)
 		storm := newChaos(c, l)
 		ctx, stop := context.WithTimeout(t.Context(), *duration)

@@ -9,13 +9,18 @@ import (
 )
 
 // TestTwoOfFiveDyingTogetherFailNoOperation takes away two members of a hot object's shard at one instant.
-func TestTwoOfFiveDyingTogetherFailNoOperation(t *testing.T) {
+func TestTwoOfFiveDyingTogetherFailNoOperation(t *testing.T) { killTwoOfFive(t, 0) }
+
+// The same with no two wall clocks alike. The deaths may move their median, and with it the cluster clock.
+func TestTwoOfFiveDyingWithClocksAnHourApart(t *testing.T) { killTwoOfFive(t, time.Hour) }
+
+func killTwoOfFive(t *testing.T, clockGap time.Duration) {
 	needLong(t)
 	eachSeed(t, func(t *testing.T, r *rand.Rand, sh shape) {
-		sh.replicas, sh.servers, sh.shards = 5, 7, 4
+		sh.replicas, sh.servers, sh.shards, sh.clockGap = 5, 7, 4, clockGap
 		sh.env = []string{lazyGC}
 		c := startCluster(t, evidence(t), sh)
-		c.timeout = generous
+		c.timeout, c.wrongClocks = generous, clockGap != 0
 		l := startLoad(t, c.site)
 		l.startAtomics()
 		storm := newChaos(c, l)

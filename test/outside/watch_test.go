@@ -39,7 +39,7 @@ func (l *load) watch(ctx context.Context, c *client.Client, name string, deliver
 
 type watcher func(ctx context.Context, name string, delivered func(op))
 
-// watchers are a new Go client and every TypeScript one.
+// watchers are a new Go client and every scripted one.
 func (l *load) watchers(i int) []watcher {
 	c := l.connect(i)
 	all := []watcher{func(ctx context.Context, name string, delivered func(op)) { l.watch(ctx, c, name, delivered) }}

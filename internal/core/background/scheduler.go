@@ -61,6 +61,9 @@ const (
 
 	// quantum is the cost of about a millisecond, which clients may have to wait behind.
 	quantum = 256 << 10
+	// An overloaded server's events are far apart. A quantum in each would be too little for a deadline,
+	// so an event may run one for each timing.TimerGrain by which it is late, up to mostLate.
+	mostLate = timing.RoundTrip
 )
 
 // Clock is the time and the timers of the Scheduler's server.
@@ -87,8 +90,10 @@ type Scheduler struct {
 
 type queue struct {
 	slices []slice
-	needed float64 // rate
-	freeAt time.Duration
+	needed float64       // rate
+	freeAt time.Duration // when the slices so far will have been paid for, at paying
+	paying float64
+	dueAt  time.Duration // of the next release
 	done   int64
 }
 
@@ -112,20 +117,31 @@ func (s *Scheduler) Cost(w Work) int {
 func (s *Scheduler) Submit(c Class, run func() Work) {
 	q, now := &s.queues[c], s.clock.Now()
 	if q.slices = append(q.slices, slice{now, run}); len(q.slices) == 1 {
-		s.clock.After(q.freeAt-now, func() { s.release(c) })
+		s.releaseAfter(c, q.freeAt-now)
 	}
 }
 
-// release runs the slices that have been paid for, up to a quantum. Any more wait for another event.
+func (s *Scheduler) releaseAfter(c Class, d time.Duration) {
+	d = min(max(d, 0), timing.Retry)
+	s.queues[c].dueAt = s.clock.Now() + d
+	s.clock.After(d, func() { s.release(c) })
+}
+
+// release runs the slices that have been paid for, up to a quantum or a few. Any more wait for another event.
 func (s *Scheduler) release(c Class) {
 	q, now := &s.queues[c], s.clock.Now()
-	for spent := 0; len(q.slices) > 0 && q.freeAt <= now && spent < quantum; q.slices = q.slices[1:] {
+	if rate := s.Rate(c); q.freeAt > now { // the rest is paid for at the present rate
+		q.freeAt, q.paying = now+time.Duration(float64(q.freeAt-now)*q.paying/rate), rate
+	}
+	late := min(now-q.dueAt, mostLate)
+	for spent := 0; len(q.slices) > 0 && q.freeAt <= now && spent < quantum*max(1, int(late/timing.TimerGrain)); q.slices = q.slices[1:] {
 		cost := s.Cost(q.slices[0].run()) // it is still queued, so a slice that it submits starts no second timer
-		q.freeAt = max(q.freeAt, now-timing.QueuePoll) + time.Duration(float64(cost)/s.Rate(c)*float64(time.Second))
+		q.paying = s.Rate(c)
+		q.freeAt = max(q.freeAt, now-max(late, timing.QueuePoll)) + time.Duration(float64(cost)/q.paying*float64(time.Second))
 		q.done, s.spent, spent, q.slices[0] = q.done+int64(cost), s.spent+cost, spent+cost+1, slice{}
 	}
 	if len(q.slices) > 0 {
-		s.clock.After(max(q.freeAt-now, time.Microsecond), func() { s.release(c) })
+		s.releaseAfter(c, max(q.freeAt-now, time.Microsecond))
 	}
 }
 

@@ -15,6 +15,7 @@ type server struct {
 	*Scheduler
 	now    time.Duration
 	timers []timer
+	turn   time.Duration // between two looks at the timers
 }
 
 type timer struct {
@@ -27,7 +28,7 @@ func (s *server) After(d time.Duration, f func()) { s.timers = append(s.timers, 
 
 // newServer has endless work of the given classes.
 func newServer(classes ...Class) *server {
-	s := &server{}
+	s := &server{turn: time.Millisecond / 2}
 	s.Scheduler = New(s, Limits{})
 	for _, c := range classes {
 		s.keepBusy(c)
@@ -42,7 +43,7 @@ func (s *server) keepBusy(c Class) {
 // rates runs for 10 s, and returns each class's megabytes a second in the second half.
 func (s *server) rates(needed float64, feel func() Pressure) (rates [Classes]int64) {
 	var before [Classes]Stats
-	for began := s.now; s.now < began+10*time.Second; s.now += time.Millisecond / 2 {
+	for began := s.now; s.now < began+10*time.Second; s.now += s.turn {
 		if s.now%timing.Adjust == 0 {
 			s.Adjust(feel(), [Classes]float64{Urgent: needed})
 		}
@@ -84,6 +85,14 @@ func TestRates(t *testing.T) {
 	}
 }
 
+func TestADeadlineGetsItsRateWhenEventsAreFarApart(t *testing.T) {
+	s := newServer(Urgent)
+	s.turn = 50 * time.Millisecond
+	if got := s.rates(100*mb, always(Pressure{Busy: 1})); got[Urgent] != 100 {
+		t.Errorf("%d MB a second", got[Urgent])
+	}
+}
+
 // The network carries 60 MB a second beside the clients' traffic. The server itself is idle.
 func TestTheRateFindsWhatClientsTolerate(t *testing.T) {
 	s := newServer()
@@ -97,5 +106,17 @@ func TestTheRateFindsWhatClientsTolerate(t *testing.T) {
 	s.keepBusy(Urgent)
 	if got := s.rates(0, feel)[Urgent]; got < 45 || got > 60 {
 		t.Errorf("%d MB a second", got)
+	}
+}
+
+// Routine work is slow while urgent work waits. A slice that ran then must not be paid for at that rate to the end.
+func TestASliceIsPaidForAtTheRateOfTheMoment(t *testing.T) {
+	s := newServer()
+	var ranAt time.Duration
+	s.Submit(Routine, func() Work { s.Submit(Urgent, func() Work { return Work{} }); return Work{Bytes: 64 * mb} })
+	s.Submit(Routine, func() Work { ranAt = s.now; return Work{} })
+	s.rates(0, always(Pressure{}))
+	if ranAt == 0 || ranAt > 4*time.Second {
+		t.Fatalf("the next slice ran at %v, though 64 MB take 2 s at the spare rate", ranAt)
 	}
 }

@@ -204,6 +204,11 @@ func (d *Detector) Declines(id quorum.ServerID, now time.Duration) bool {
 // Convicted reports whether a majority of c, self included, finds the member silent.
 func (d *Detector) Convicted(c quorum.Config, self, member quorum.ServerID, now time.Duration) bool {
 	return d.Silence(member, now) >= d.timeout && c.Majority(func(id quorum.ServerID) bool {
-		return id == self || d.Responsive(id, now) && slices.Contains(d.peers[id].report.Silent, member)
+		return id == self || d.Accuses(id, member, now)
 	})
+}
+
+// Accuses reports whether id is responsive, and finds the member silent.
+func (d *Detector) Accuses(id, member quorum.ServerID, now time.Duration) bool {
+	return d.Responsive(id, now) && slices.Contains(d.peers[id].report.Silent, member)
 }

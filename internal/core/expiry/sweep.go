@@ -43,7 +43,11 @@ func (s *Schedule) Due(key uint64, limit int) (b Batch, more bool) {
 		return b, false
 	}
 	until := now
-	if !s.feed.Followed() { // or else watchers are waiting for this very copy
+	switch {
+	case s.feed.Followed(0): // watchers are waiting for this very copy
+	case s.Awaited(ForRead):
+		until = uint64(ForRead) // the rest of the shard is in no hurry
+	default:
 		until -= min(now, uint64(s.Turn(key).Microseconds()))
 	}
 	for ; limit > 0 && q.next() <= until; limit-- {

@@ -9,28 +9,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
-// Index is what a feed needs of its copy. register.Replica explains each method.
-type Index interface {
-	Page(prefix, after string, limit int) (entries []register.Entry, more bool)
-}
-
-// Host is the part of register.Host that a feed uses.
-type Host interface {
-	Limits() *limits.Limits
-	Now() time.Duration
-	After(d time.Duration, f func())
-	Unique() (boot, seq uint64)
-}
-
 // Feed is the changes of one copy. Its owner must call Synced for each.
 type Feed struct {
-	host    Host
-	index   Index
+	host    register.Host
+	index   *register.Replica
 	log     *changeLog // nil unless a prefix is being followed
 	waiting map[string][]*waiter
 }
@@ -38,7 +24,7 @@ type Feed struct {
 type waiter struct{ changed func() }
 
 // New returns a feed that nobody follows yet.
-func New(host Host, index Index) *Feed {
+func New(host register.Host, index *register.Replica) *Feed {
 	return &Feed{host: host, index: index, waiting: map[string][]*waiter{}}
 }
 
@@ -89,11 +75,11 @@ type Changes struct {
 
 // changeLog has the versions that were synced lately. A copy keeps one only while it is followed.
 type changeLog struct {
-	id        uint64
-	first     uint64 // the position of entries[0]
-	entries   []register.Entry
-	followers []*follower
-	usedAt    time.Duration
+	id              uint64
+	first           uint64 // the position of entries[0]
+	entries         []register.Entry
+	followers       []*follower
+	beganAt, usedAt time.Duration
 }
 
 type follower struct {
@@ -107,7 +93,7 @@ type follower struct {
 func (f *Feed) Follow(prefix string, cursor Cursor, deadline time.Duration, done func(Changes)) {
 	if f.log == nil {
 		boot, seq := f.host.Unique()
-		f.log = &changeLog{id: boot + seq}
+		f.log = &changeLog{id: boot + seq, beganAt: f.host.Now()}
 		f.host.After(timing.ChangeLog, f.dropIdleChangeLog)
 	}
 	log := f.log
@@ -129,8 +115,10 @@ func (f *Feed) Follow(prefix string, cursor Cursor, deadline time.Duration, done
 	})
 }
 
-// Followed reports whether a prefix has lately been followed at this copy.
-func (f *Feed) Followed() bool { return f.log != nil }
+// Followed reports whether a prefix has lately been followed at this copy, and that began at least so long ago.
+func (f *Feed) Followed(ago time.Duration) bool {
+	return f.log != nil && f.host.Now()-f.log.beganAt >= ago
+}
 
 func (f *Feed) changesSince(prefix string, cursor Cursor) Changes {
 	log := f.log

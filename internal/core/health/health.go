@@ -27,6 +27,7 @@ type Peer struct {
 	Timeout time.Duration // an answer later than this is overdue
 	Suspect bool          // it is unreachable, or hasn't answered a ping in time
 	Down    bool          // a suspect that is not merely late: it has been silent for a while, or gossip doesn't list it as up
+	Waiting bool          // it is running, but doesn't vote until its disk has been checked
 	Region  string        // empty if unknown
 }
 

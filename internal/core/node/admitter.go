@@ -18,6 +18,7 @@ type admitter struct {
 	polling  bool
 	refused  uint64
 	queuedAt time.Duration // when a request had last waited for timing.Queued; zero if never
+	behindAt time.Duration // likewise, when it had waited for nothing but this server's processors
 }
 
 // source is where a request came from.
@@ -107,6 +108,9 @@ func (a *admitter) poll() {
 // for as long as there is room. It returns how many are left waiting.
 func (a *admitter) advance() (queued int) {
 	now, all := a.Now(), a.all()
+	if a.load().Wait >= timing.Queued {
+		a.behindAt = now
+	}
 	var busy [len(all)]bool
 	for i, l := range all {
 		if l.Waited(now) >= timing.Queued {
@@ -146,8 +150,11 @@ func (a *admitter) load() health.Load {
 	return load
 }
 
+// behind reports whether this server has lately been short of CPU. Every member then seems slow to it,
+// and detours and hedges would add to its work and to the bytes between regions.
+func (a *admitter) behind() bool { return a.isRecent(a.behindAt) }
+
+func (a *admitter) isRecent(at time.Duration) bool { return at != 0 && a.Now()-at < timing.Recent }
+
 // Overloaded reports whether requests have lately had to queue at this server, for whatever reason.
-func (n *Node) Overloaded() bool {
-	at := n.admitter.queuedAt
-	return at != 0 && n.Now()-at < timing.Recent
-}
+func (n *Node) Overloaded() bool { return n.admitter.isRecent(n.admitter.queuedAt) }

@@ -98,7 +98,7 @@ func (a *antiEntropy) collectFloods() {
 func (a *antiEntropy) startComparisons() {
 	for len(a.queue) > 0 && a.comparing < a.limits.Comparisons {
 		s := a.queue[0]
-		a.queue, s.compareQueued = a.queue[1:], false
+		a.queue = a.queue[1:]
 		a.comparing++
 		a.background.Submit(background.Routine, func() background.Work {
 			a.compare(s)
@@ -108,6 +108,7 @@ func (a *antiEntropy) startComparisons() {
 }
 
 func (a *antiEntropy) compare(s *shard) {
+	s.compareQueued = false
 	s.rescue.RepairDamaged()
 	s.AntiEntropy(func(ok bool) { // after a failure the rotation will try again
 		if ok {

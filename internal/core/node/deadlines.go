@@ -32,6 +32,9 @@ type deadlines struct {
 
 	adjustedAt time.Duration
 	shardBytes int // the mean of the complete copies here. Shards are hash ranges, so others are alike
+	// concentrated counts the copies here that the plan is spreading to another region. The sources of
+	// other moves for balance have no deadline, but the loss of one region would stop these shards.
+	concentrated int
 }
 
 // class is that of copying a shard, to or from this server.
@@ -62,6 +65,9 @@ func (d *deadlines) adjust(moves ...[]intent) {
 	}
 	if d.background.Active() {
 		d.measureShards()
+		for range d.concentrated {
+			need(background.Routine, d.shardBytes, timing.Notice)
+		}
 		for _, s := range d.shards.all {
 			if left := d.timeLeft(s); left != never && s.Complete() {
 				need(background.Urgent, int(s.Copy().Bytes()), left)

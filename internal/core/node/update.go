@@ -43,12 +43,10 @@ func (r *router) updateAnswered(c *call, reply *Reply) {
 		r.end(c, *reply)
 	case reply.Status == update.Void && c.ownsID:
 		// The answers to the old id mean nothing once a new one may be applied.
-		for _, a := range c.pending {
-			delete(r.calls, a.id)
-		}
+		r.dropPending(c)
 		u := *c.req.Update
 		u.ID.Boot, u.ID.Seq = r.unique()
-		c.req.Update, c.pending, c.tried, c.inDoubt, c.tooOld = &u, nil, nil, false, nil
+		c.req.Update, c.tried, c.inDoubt, c.tooOld = &u, nil, false, nil
 		r.routeSoon(c)
 	case reply.Status == update.Void:
 		r.end(c, *reply)

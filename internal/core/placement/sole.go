@@ -53,23 +53,3 @@ func (f *fleet) solePenalty(b *bundle, out, h *holder) int {
 	excess := max(before+len(b.shards), h.region.soleLimit) - max(before, h.region.soleLimit)
 	return excess * 4 * len(b.members) * f.setSize
 }
-
-// minglingSteps lists the moves within r that take a sole seat from a server with too many.
-func (f *fleet) minglingSteps(r *region) (steps []step) {
-	for _, out := range r.live {
-		if !f.mingles || out.sole <= r.soleLimit {
-			continue
-		}
-		for _, b := range out.bundles {
-			if len(b.shards) < b.group.shards || !b.idle() || b.copies(r, out) > 0 {
-				continue
-			}
-			for _, in := range r.live {
-				if in != out && in.takes(Balance) && in.sole+len(b.shards) <= r.soleLimit {
-					steps = append(steps, f.step(b, out, in))
-				}
-			}
-		}
-	}
-	return steps
-}

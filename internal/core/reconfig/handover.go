@@ -79,7 +79,9 @@ func (s *Shard) fill() {
 		s.tellAll(view.Members(), &Message{Kind: IsFilled})
 		return
 	}
-	s.tellAll(view.Members(), &Message{Kind: Notice})
+	if s.advances > 0 { // the proposer has told them once
+		s.tellAll(view.Members(), &Message{Kind: Notice})
+	}
 	if s.filling || !view.Next.Has(s.self) || s.leavesFillToOthers() {
 		return
 	}
@@ -109,11 +111,11 @@ func (s *Shard) countFilled(from quorum.ServerID) {
 	}
 }
 
-// confirmInstalled tells servers that the joint view is over, once this member knows that durably.
-func (s *Shard) confirmInstalled(to []quorum.ServerID) {
+// confirmInstalled tells a removed member that the joint view is over, once this member knows that durably.
+func (s *Shard) confirmInstalled(to quorum.ServerID) {
 	if s.Serves() {
 		m := s.InstalledMessage(0)
-		s.afterSync(func() { s.tellAll(to, m) })
+		s.afterSync(func() { s.tell(to, m) })
 	}
 }
 

@@ -11,8 +11,7 @@ import (
 
 // Host is the world as one shard sees it. Changes to the disk apply in order.
 type Host interface {
-	register.Host
-	expiry.Host
+	expiry.Host // and so register.Host
 
 	// Tell is Send for this package's messages.
 	Tell(to quorum.ServerID, m *Message)

@@ -2,7 +2,9 @@ package reconfig
 
 import (
 	"testing"
+	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -43,5 +45,28 @@ func TestAFormerMemberKeepsAValueThatAMemberNeeds(t *testing.T) {
 	}
 	if s.hear(3, Message{Kind: IsInstalled}); !s.retiring {
 		t.Fatal("it keeps a copy that nobody needs")
+	}
+}
+
+// checkStage is a stage on which member 3 is having its disk checked until the given time.
+type checkStage struct {
+	*stage
+	until time.Duration
+}
+
+func (s checkStage) Peer(id quorum.ServerID) health.Peer {
+	return health.Peer{Waiting: id == 3 && s.now < s.until}
+}
+
+func TestATagTravelsAloneOnlyAfterAStartingMemberHasHadItsSay(t *testing.T) {
+	for check, want := range map[time.Duration]time.Duration{0: 30 * time.Second, 41 * time.Second: 70 * time.Second, time.Hour: 89 * time.Second} {
+		s, g := checkStage{&stage{}, check}, &gather{}
+		s.Shard = NewShard(1, s, Record{View: stable(1, 1, 2, 3), Since: 1})
+		for !s.takesTagsAlone(g, 2, []register.Entry{{Name: "k", Tag: version(9).Tag}}) {
+			s.now += time.Second
+		}
+		if s.now != want {
+			t.Errorf("with a disk check of %v, the wait took %v, not %v", check, s.now, want)
+		}
 	}
 }

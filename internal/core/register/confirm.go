@@ -3,6 +3,7 @@ package register
 import (
 	"slices"
 
+	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 )
@@ -27,7 +28,15 @@ import (
 type sighting struct {
 	Version
 	seenBy confirmers
-	probed bool // the members that it lacked have been asked to confirm it
+	probed bool            // the members that it lacked have been asked to confirm it
+	shared *bufpool.Shared // the value's buffer, once a reader has held it
+}
+
+func (s *sighting) free() {
+	if s.shared.Release(); s.shared == nil {
+		s.Value.Free()
+	}
+	*s = sighting{}
 }
 
 // confirmers lists other members that are known to have seen a version, the latest first.

@@ -112,7 +112,7 @@ func playHotObject(layout string, writes, reads int) (excess []time.Duration, me
 		if layout[id-1] == '.' || id > 1 && layout[id-1] == layout[id-2] {
 			continue // one member of each region coordinates
 		}
-		floor := m.roundTrip(m.nearestQuorum(nil, nil, m.view, quorum.Set{}.Has, false))
+		floor := m.RoundTrip(m.nearestQuorum(nil, nil, m.view, quorum.Set{}.Has, false))
 		poisson(writes, func() {
 			m.Write("k", Value{Data: []byte("v")}, Attempt{ID: tags.NewWriteID(m.Unique()), Born: m.Time(), Until: m.Time() + 500_000}, n.now+time.Minute, func(Result) {})
 		})

@@ -3,6 +3,7 @@ package register
 import (
 	"fmt"
 
+	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
@@ -135,4 +136,23 @@ type Result struct {
 	Chosen bool
 	// Earliest, if a write failed, is the least Until that is worth another attempt.
 	Earliest uint64
+
+	lender *sighting // set by a read. It stays in place because no callback may call into the copy
+}
+
+// Hold makes the value's bytes outlast the loan. They last until the buffer is released, which need never be.
+// If this server's copy lent them they are not cloned, as one small message may end any number of reads.
+func (r Result) Hold() ([]byte, *bufpool.Shared) {
+	data, s := r.Version.Value.Data, r.lender
+	if len(data) == 0 {
+		return nil, nil
+	}
+	if s == nil || len(s.Value.Data) == 0 || &s.Value.Data[0] != &data[0] {
+		data = bufpool.Clone(data)
+		return data, bufpool.Share(data)
+	}
+	if s.shared == nil {
+		s.shared = bufpool.Share(s.Value.Data)
+	}
+	return s.shared.Hold(), s.shared
 }

@@ -19,35 +19,32 @@ const (
 	AdminRecover  = "recover"  // the ids of lost servers; the shards recovered
 )
 
+// codes has each kind of error. ErrFull is missing: it travels as ErrInvalid, with a flag.
+var codes = map[error]pb.Code{
+	api.ErrNotFound:        pb.Code_CODE_NOT_FOUND,
+	api.ErrConditionFailed: pb.Code_CODE_CONDITION_FAILED,
+	api.ErrNotANumber:      pb.Code_CODE_NOT_A_NUMBER,
+	api.ErrOverflow:        pb.Code_CODE_OVERFLOW,
+	api.ErrUnavailable:     pb.Code_CODE_UNAVAILABLE,
+	api.ErrInvalid:         pb.Code_CODE_INVALID,
+	api.ErrUnauthenticated: pb.Code_CODE_UNAUTHENTICATED,
+	api.ErrDenied:          pb.Code_CODE_DENIED,
+	api.ErrUnknown:         pb.Code_CODE_UNKNOWN,
+}
+
 // SetError makes res report err, which may be nil.
 func SetError(res *pb.Response, err error) {
 	if err == nil {
 		return
 	}
-	switch frontend.Kind(err) {
-	case api.ErrNotFound:
-		res.Code = pb.Code_CODE_NOT_FOUND
-		return
-	case api.ErrConditionFailed:
-		res.Code = pb.Code_CODE_CONDITION_FAILED
-	case api.ErrNotANumber:
-		res.Code = pb.Code_CODE_NOT_A_NUMBER
-	case api.ErrOverflow:
-		res.Code = pb.Code_CODE_OVERFLOW
-	case api.ErrUnavailable:
-		res.Code, res.NotReady = pb.Code_CODE_UNAVAILABLE, errors.Is(err, api.ErrNotReady)
-	case api.ErrInvalid:
-		res.Code = pb.Code_CODE_INVALID
-	case api.ErrFull:
-		res.Code, res.Full = pb.Code_CODE_INVALID, true
-	case api.ErrUnauthenticated:
-		res.Code = pb.Code_CODE_UNAUTHENTICATED
-	case api.ErrDenied:
-		res.Code = pb.Code_CODE_DENIED
-	default:
-		res.Code = pb.Code_CODE_UNKNOWN
+	kind := frontend.Kind(err)
+	if res.Full = kind == api.ErrFull; res.Full {
+		kind = api.ErrInvalid
 	}
-	res.Error = err.Error()
+	res.Code, res.NotReady = codes[kind], kind == api.ErrUnavailable && errors.Is(err, api.ErrNotReady)
+	if kind != api.ErrNotFound {
+		res.Error = err.Error()
+	}
 }
 
 // Error returns what res reports: nil, or an error that wraps one of api's.
@@ -59,21 +56,15 @@ func Error(res *pb.Response) error {
 		return api.ErrNotFound
 	case pb.Code_CODE_CONDITION_FAILED:
 		return api.ErrConditionFailed
-	case pb.Code_CODE_NOT_A_NUMBER:
-		return &remoteError{api.ErrNotANumber, res.Error}
-	case pb.Code_CODE_OVERFLOW:
-		return &remoteError{api.ErrOverflow, res.Error}
-	case pb.Code_CODE_UNAVAILABLE:
-		return &remoteError{api.ErrUnavailable, res.Error}
 	case pb.Code_CODE_INVALID:
 		if res.Full {
 			return &remoteError{api.ErrFull, res.Error}
 		}
-		return &remoteError{api.ErrInvalid, res.Error}
-	case pb.Code_CODE_UNAUTHENTICATED:
-		return &remoteError{api.ErrUnauthenticated, res.Error}
-	case pb.Code_CODE_DENIED:
-		return &remoteError{api.ErrDenied, res.Error}
+	}
+	for kind, code := range codes {
+		if code == res.Code {
+			return &remoteError{kind, res.Error}
+		}
 	}
 	return &remoteError{api.ErrUnknown, res.Error}
 }

@@ -4,11 +4,11 @@ package frame
 
 import (
 	"bufio"
-	"bytes"
 	"fmt"
 	"io"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/bufpool"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -64,40 +64,36 @@ func (r *Reader) Request(req *pb.Request) error {
 	return r.Decoder.Request(body, req)
 }
 
-// Response decodes the frame into a message that belongs to the caller.
+// Response decodes the frame into a message that belongs to the caller. Its value is a pooled buffer.
 func (r *Reader) Response() (*pb.Response, error) {
 	body, borrowed, err := r.body()
+	if !borrowed {
+		defer bufpool.Put(body)
+	}
 	if err == nil {
 		err = r.verify(body)
 	}
 	if err != nil {
 		return nil, err
 	}
-	res := new(pb.Response)
-	if borrowed {
-		err = res.UnmarshalVT(body)
-	} else {
-		err = res.UnmarshalVTUnsafe(body)
-		// A version that is kept must not keep its value alive.
-		res.Version = bytes.Clone(res.Version)
-		for _, e := range res.Entries { // nor an entry the others
-			e.Name, e.Version, e.Value = bytes.Clone(e.Name), bytes.Clone(e.Version), bytes.Clone(e.Value)
-		}
-	}
-	if err != nil {
+	res := &pb.Response{Value: bufpool.Get(len(body))[:0]} // the decoder appends to it
+	if err := res.UnmarshalVT(body); err != nil {
 		return nil, fmt.Errorf("%w: %v", ErrMalformed, err)
+	}
+	if len(res.Value) == 0 {
+		bufpool.Put(res.Value)
+		res.Value = nil
 	}
 	return res, nil
 }
 
-// body borrows a small frame from the buffer. A large one is read straight into
-// the memory where its value will stay.
+// body borrows a small frame from the reader's buffer. A large one is read into a pooled buffer.
 func (r *Reader) body() (body []byte, borrowed bool, err error) {
 	if borrowed = r.size <= r.buf.Size(); borrowed {
 		body, err = r.buf.Peek(r.size)
 		r.buf.Discard(len(body))
 	} else {
-		body = make([]byte, r.size)
+		body = bufpool.Get(r.size)
 		_, err = io.ReadFull(r.buf, body)
 	}
 	return body, borrowed, err

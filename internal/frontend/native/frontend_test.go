@@ -150,11 +150,20 @@ func TestStuckClientsHurtNobodyElse(t *testing.T) {
 
 	get := encode(&pb.Request{Id: 2, Op: pb.Op_OP_GET, Name: []byte("large")})
 	const deaf, each = 40, 100 // together they ask for 4 GB
-	for range deaf {
+	getStuck := func() {
 		greeted(t, s).Write([]byte(strings.Repeat(string(get), each)))
 		greeted(t, s).Write(encode(large)[:100])
 	}
-	frontendtest.Eventually(t, "the budget is under strain", func() bool { return s.Frontend.Buffered() > frontend.TotalBytes*4/10 })
+	for range deaf {
+		getStuck()
+	}
+	frontendtest.Eventually(t, "the budget is under strain", func() bool {
+		strained := s.Frontend.Buffered() > frontend.TotalBytes*4/10
+		if !strained {
+			getStuck() // on a slow machine, the first have been cut off by now
+		}
+		return strained
+	})
 	for range 100 {
 		good.want(putRequest("x", make([]byte, 64<<10)), pb.Code_CODE_OK)
 		good.want(&pb.Request{Id: 3, Op: pb.Op_OP_GET, Name: []byte("x")}, pb.Code_CODE_OK)

@@ -72,19 +72,13 @@ func expireAfter(ttl time.Duration) *api.Request {
 
 func expire(c *call) any {
 	var nx, xx, gt, lt bool
+	options := map[string]*bool{"NX": &nx, "XX": &xx, "GT": &gt, "LT": &lt}
 	for _, arg := range c.args[2:] {
-		switch strings.ToUpper(string(arg)) {
-		case "NX":
-			nx = true
-		case "XX":
-			xx = true
-		case "GT":
-			gt = true
-		case "LT":
-			lt = true
-		default:
+		option := options[strings.ToUpper(string(arg))]
+		if option == nil {
 			return invalid("Unsupported option %.40s", arg)
 		}
+		*option = true
 	}
 	ttl, err := unitOf(c.name).parse(c, c.args[1])
 	switch {

@@ -6,9 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // The window bounds what one connection has read and not yet answered. While it is
@@ -108,9 +111,6 @@ func (p *pipeline) drain() { p.awaitRoom(windowKeys+1, 0) }
 func (p *pipeline) push(c *call) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.latest == nil {
-		p.latest = make(map[string]*call)
-	}
 	for _, key := range c.keys {
 		if earlier := p.latest[key]; earlier != nil && earlier != c {
 			c.after = append(c.after, earlier)
@@ -145,7 +145,7 @@ func (p *pipeline) pop() *call {
 func (p *pipeline) nextIsDone() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.queue) > 1 && closed(p.queue[1].done)
+	return len(p.queue) > 1 && wait.Closed(p.queue[1].done)
 }
 
 // answer writes the replies, starting with c's, until the pipeline is empty.
@@ -183,7 +183,7 @@ func (c *call) run(command func(*call) any) {
 // hold reserves memory for a part of the reply. A command must do so before it changes anything.
 func (c *call) hold(n int) bool {
 	all := &c.session.pipeline.replyBytes
-	if all.Add(int64(n)) > windowReplyBytes && !closed(c.oldest) || !c.session.account.TakeForReply(n) {
+	if all.Add(int64(n)) > windowReplyBytes && !wait.Closed(c.oldest) || !c.session.account.TakeForReply(n) {
 		all.Add(-int64(n))
 		return false
 	}
@@ -223,16 +223,15 @@ func (c *call) eachKey(do func(key string) any) (results []any, distinct []any) 
 	}
 	index := make(map[string]int, len(c.keys))
 	distinct = make([]any, len(c.keys))
-	slots := make(chan struct{}, c.width)
-	var running sync.WaitGroup
+	var running errgroup.Group
+	running.SetLimit(c.width)
 	for _, key := range c.keys {
 		if _, twice := index[key]; !twice {
 			i := len(index)
 			index[key] = i
-			slots <- struct{}{}
-			running.Go(func() {
+			running.Go(func() error {
 				distinct[i] = do(key)
-				<-slots
+				return nil
 			})
 		}
 	}
@@ -254,13 +253,4 @@ func (c *call) permit(right auth.Right) error {
 		}
 	}
 	return nil
-}
-
-func closed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }

@@ -36,7 +36,11 @@ func wrongArity(name string) error {
 func (s *session) reply(value any) {
 	switch v := value.(type) {
 	case nil:
-		s.null()
+		if s.resp3 {
+			s.out = append(s.out, "_\r\n"...)
+		} else {
+			s.out = redcon.AppendNull(s.out)
+		}
 	case error:
 		s.fail(v)
 	case status:
@@ -88,14 +92,6 @@ func (s *session) fail(err error) {
 		word = "NOPERM"
 	}
 	s.out = redcon.AppendError(s.out, word+" "+strings.TrimPrefix(err.Error(), kind.Error()+": "))
-}
-
-func (s *session) null() {
-	if s.resp3 {
-		s.out = append(s.out, "_\r\n"...)
-	} else {
-		s.out = redcon.AppendNull(s.out)
-	}
 }
 
 // pairs replies with a map, given as alternating keys and values.

@@ -58,9 +58,6 @@ func (s *session) subscribe(command string, args [][]byte) {
 		s.fail(err)
 		return
 	}
-	if s.subscriptions == nil {
-		s.subscriptions = make(map[topic]*subscription)
-	}
 	for _, arg := range args {
 		if t := (topic{string(arg), isPattern}); s.subscriptions[t] == nil {
 			s.subscriptions[t] = fresh[t]
@@ -146,7 +143,7 @@ func (s *session) closeFeed(sub *subscription) {
 // notify sends sub's notifications until it ends. While the client is slow, the watch keeps only the latest change of each key.
 func (s *session) notify(sub *subscription) {
 	defer s.closeFeed(sub)
-	for !closed(sub.ended) && !s.broken.Load() {
+	for !wait.Closed(sub.ended) && !s.broken.Load() {
 		changes, err := sub.feed.next()
 		if changes != nil || err != nil {
 			s.announce(sub, changes, err)
@@ -162,7 +159,7 @@ func (s *session) notify(sub *subscription) {
 func (s *session) announce(sub *subscription, changes []change, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if closed(sub.ended) || s.broken.Load() {
+	if wait.Closed(sub.ended) || s.broken.Load() {
 		return
 	}
 	if err == nil {

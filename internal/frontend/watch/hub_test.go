@@ -18,6 +18,7 @@ import (
 
 // distant is a store whose reads look at once and answer after a delay.
 type distant struct {
+	agreed bool // an index finds every version on a whole quorum
 	*frontendtest.Store
 	mu    sync.Mutex
 	delay func(n int) time.Duration

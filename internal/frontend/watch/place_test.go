@@ -24,6 +24,9 @@ func (d *distant) Index(prefix, after string, known []api.Hint, timeout time.Dur
 	delay, down := d.delay(0), d.down
 	d.mu.Unlock()
 	d.Store.Index(prefix, after, known, timeout, func(h api.Hints) {
+		for i := range h.Hints {
+			h.Hints[i].Agreed = d.agreed
+		}
 		if down {
 			h = api.Hints{Err: api.ErrUnavailable}
 		}
@@ -297,5 +300,63 @@ func TestTombstonesAreNotReadAndDoNotFillAPlace(t *testing.T) {
 			t.Errorf("%d reads of one object", reads)
 		}
 		v.wantAfter(0, "a:1")
+	})
+}
+
+// overdue is a store whose objects are all past their time, and have yet to be swept.
+type overdue struct{ *distant }
+
+func markOverdue(done func(api.Hints)) func(api.Hints) {
+	return func(h api.Hints) {
+		for i := range h.Hints {
+			h.Hints[i].Overdue = !h.Hints[i].Deleted
+		}
+		done(h)
+	}
+}
+
+func (o overdue) Index(prefix, after string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
+	o.distant.Index(prefix, after, known, timeout, markOverdue(done))
+}
+
+func (o overdue) Follow(prefix string, cursor api.Cursor, timeout time.Duration, done func(api.Hints)) {
+	o.distant.Follow(prefix, cursor, timeout, markOverdue(done))
+}
+
+func TestAMassExpiryCostsAPlaceFewReads(t *testing.T) {
+	for _, watchedBefore := range []bool{true, false} {
+		play(t, always(trip), func(s scene) {
+			for i := range 1000 {
+				s.set(fmt.Sprint(i), "1")
+			}
+			var v *viewer
+			s.agreed = true
+			if watchedBefore {
+				v = s.view()
+				time.Sleep(time.Second)
+			} else {
+				s.hub = watch.NewHub(overdue{s.distant})
+			}
+			time.AfterFunc(2*trip, func() {
+				for i := range 1000 {
+					s.remove(fmt.Sprint(i))
+				}
+			})
+			if !watchedBefore {
+				v = s.view()
+			}
+			if reads := s.readsDuring(5 * trip); reads > 100 {
+				t.Errorf("%d reads, with watchedBefore %v", reads, watchedBefore)
+			}
+			v.wantAfter(0, "")
+		})
+	}
+}
+
+func TestAnOverdueObjectThatNoSweepTakesIsRead(t *testing.T) {
+	play(t, always(trip), func(s scene) {
+		s.hub = watch.NewHub(overdue{s.distant})
+		s.set("a", "1")
+		s.view().wantAfter(time.Second+4*trip, "a:1")
 	})
 }

@@ -75,6 +75,7 @@ func Run(ctx context.Context, w *workload.Workload, system System, opts Options)
 	timeline := log.follow(w, run.Start)
 	var hosting sync.WaitGroup
 	hosting.Go(func() { run.Hosts[0] = servers.Run(ctx, timeline) })
+	hosting.Go(func() { clients.arrive(ctx, timeline, run) })
 	clients.play(ctx, timeline, run)
 	hosting.Wait() // so that the read-back comes after the last disk is wiped
 	clients.readBack(ctx, run)

@@ -144,7 +144,7 @@ func (m *machines) run(w *workload.Workload) *report.Report {
 	}
 	for _, region := range w.RegionNames() {
 		jobs = append(jobs, func() (*record.Run, error) {
-			return m.drive(w, region, DriveOptions{Play: true, ReadBack: true, Start: start})
+			return m.drive(w, region, DriveOptions{Play: true, Arrive: true, ReadBack: true, Start: start})
 		})
 	}
 	runs, errs := make([]*record.Run, len(jobs)), make([]error, len(jobs))

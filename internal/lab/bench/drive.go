@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/echo"
@@ -19,6 +20,7 @@ type DriveOptions struct {
 	Connect                 load.Connect
 	Part                    workload.Part
 	Preload, Play, ReadBack bool
+	Arrive                  bool      // play the clients of connect events
 	Start                   time.Time // of the warm-up
 	Echo                    string    // empty if every part runs on one machine
 }
@@ -26,7 +28,11 @@ type DriveOptions struct {
 // Drive plays one part of the clients against a cluster that is already running.
 func Drive(ctx context.Context, w *workload.Workload, opts DriveOptions) (*record.Run, error) {
 	log := &logger{out: opts.Progress}
-	clients, err := openClients(ctx, w, []workload.Part{opts.Part}, opts.Connect, opts.Sample, log)
+	own := *w
+	if !opts.Preload && !opts.Play && !opts.ReadBack {
+		own.Clients = 0
+	}
+	clients, err := openClients(ctx, &own, []workload.Part{opts.Part}, opts.Connect, opts.Sample, log)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +44,7 @@ func Drive(ctx context.Context, w *workload.Workload, opts DriveOptions) (*recor
 	}
 	run := &record.Run{Workload: w, Start: opts.Start, System: opts.System}
 	timeline := log.follow(w, opts.Start)
-	if late := time.Since(opts.Start); opts.Play && late > 0 {
+	if late := time.Since(opts.Start); (opts.Play || opts.Arrive) && late > 0 {
 		return nil, fmt.Errorf("the clients were ready %v after the start: choose a later one", late.Round(time.Millisecond))
 	}
 	var prober *echo.Prober
@@ -47,9 +53,14 @@ func Drive(ctx context.Context, w *workload.Workload, opts DriveOptions) (*recor
 			return nil, err
 		}
 	}
+	var arriving sync.WaitGroup
+	if opts.Arrive {
+		arriving.Go(func() { clients.arrive(ctx, timeline, run) })
+	}
 	if opts.Play {
 		clients.play(ctx, timeline, run)
 	}
+	arriving.Wait()
 	if opts.ReadBack {
 		// By then the other parts' last writes have ended too, unless they are failing.
 		timeline.Wait(ctx, w.Duration+1)

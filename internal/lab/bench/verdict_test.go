@@ -42,7 +42,7 @@ const flawed = "bench/object/0"
 // A value serves as its own version.
 func (m *memory) Get(_ context.Context, name string) (value, version []byte, err error) {
 	value, err = m.get(name)
-	return value, value, err
+	return bytes.Clone(value), value, err
 }
 
 func (m *memory) Add(_ context.Context, name string, delta int64) (int64, error) {
@@ -95,6 +95,7 @@ func (m *memory) get(name string) ([]byte, error) {
 }
 
 func (m *memory) Put(_ context.Context, name string, value []byte, _ time.Duration) error {
+	value = bytes.Clone(value)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.writes[name]++; m.writes[name] == 1 {

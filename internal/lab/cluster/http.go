@@ -147,21 +147,26 @@ func ParseMetrics(text []byte) Metrics {
 }
 
 func (s *Server) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+s.HTTP+path, bytes.NewReader(body))
+	return Fetch(ctx, s.cluster.send, method, "http://"+s.HTTP+path, body)
+}
+
+// Fetch returns the body of a successful answer. The request's body is JSON, or nil.
+func Fetch(ctx context.Context, send func(*http.Request) (*http.Response, error), method, url string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	response, err := s.cluster.send(request)
+	response, err := send(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode/100 != 2 {
-		return nil, fmt.Errorf("%s on %s: %s: %s", path, s.Name, response.Status, bytes.TrimSpace(answer))
+		return nil, fmt.Errorf("%s: %s: %s", request.URL, response.Status, bytes.TrimSpace(answer))
 	}
 	return answer, err
 }

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // Command is a program to run in the background.
@@ -155,23 +157,17 @@ func readNumber(path string) (int, error) {
 func (p *Process) Pid() int { return p.os.Pid }
 
 // Signal does nothing once the process has ended.
-func (p *Process) Signal(signal syscall.Signal) { _ = p.os.Signal(signal) }
+func (p *Process) Signal(signal syscall.Signal) {
+	if p != nil {
+		_ = p.os.Signal(signal)
+	}
+}
 
 // Done is closed when the process has ended.
 func (p *Process) Done() <-chan struct{} { return p.done }
 
 // Running is false for a nil Process.
-func (p *Process) Running() bool {
-	if p == nil {
-		return false
-	}
-	select {
-	case <-p.done:
-		return false
-	default:
-		return true
-	}
-}
+func (p *Process) Running() bool { return p != nil && !wait.Closed(p.done) }
 
 // ExitCode waits for the end. It is 128 plus the signal, if one ended the process.
 func (p *Process) ExitCode() int {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"slices"
 	"sync"
 	"syscall"
@@ -31,9 +32,8 @@ type fleet struct {
 	regions  []string
 	changing sync.Mutex // one action at a time
 
-	mu    sync.Mutex
-	out   io.Writer
-	notes map[*cluster.Server]note
+	notes sync.Map // from *cluster.Server to note
+	out   *log.Logger
 }
 
 type note struct {
@@ -42,7 +42,7 @@ type note struct {
 }
 
 func newFleet(life context.Context, workers *sync.WaitGroup, c *cluster.Cluster, out io.Writer) *fleet {
-	f := &fleet{life: life, workers: workers, cluster: c, out: out, notes: map[*cluster.Server]note{}}
+	f := &fleet{life: life, workers: workers, cluster: c, out: log.New(out, "", 0)}
 	for _, s := range c.Servers() {
 		f.follow(s)
 		if !slices.Contains(f.regions, s.Region) {
@@ -56,40 +56,28 @@ func newFleet(life context.Context, workers *sync.WaitGroup, c *cluster.Cluster,
 // people will drain and kill servers to see what happens.
 func (f *fleet) follow(s *cluster.Server) {
 	id, process := s.ID(), s.Process()
-	f.setNote(s, note{id: id})
+	f.notes.Store(s, note{id: id})
 	f.workers.Go(func() {
 		select {
 		case <-f.life.Done():
 		case <-process.Done():
-			f.tell("Server %s at %s exited with status %d.", id, s.Address, process.ExitCode())
+			f.out.Printf("Server %s at %s exited with status %d.", id, s.Address, process.ExitCode())
 			switch process.ExitCode() {
 			case exitDrained:
 				_ = s.Remove() // what is left goes with the cluster's folder
 			case exitRestart:
 				if err := f.start(s); err != nil {
-					f.tell("It could not be restarted: %v", err)
+					f.out.Printf("It could not be restarted: %v", err)
 				}
 			}
 		}
 	})
 }
 
-func (f *fleet) tell(format string, args ...any) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	fmt.Fprintf(f.out, format+"\n", args...)
-}
-
 func (f *fleet) note(s *cluster.Server) note {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.notes[s]
-}
-
-func (f *fleet) setNote(s *cluster.Server, n note) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.notes[s] = n
+	kept, _ := f.notes.Load(s)
+	n, _ := kept.(note)
+	return n
 }
 
 // pick returns the oldest server that is awake, and if possible staying; or nil.
@@ -128,7 +116,7 @@ func (f *fleet) start(s *cluster.Server) error {
 		return err
 	}
 	f.follow(s)
-	f.tell("Server %s at %s started in region %s, as process %d.", f.note(s).id, s.Address, s.Region, s.Process().Pid())
+	f.out.Printf("Server %s at %s started in region %s, as process %d.", f.note(s).id, s.Address, s.Region, s.Process().Pid())
 	return nil
 }
 
@@ -142,7 +130,7 @@ func (f *fleet) replace(s *cluster.Server) error {
 		return err
 	}
 	n.leaving = true
-	f.setNote(s, n)
+	f.notes.Store(s, n)
 	s.Signal(syscall.SIGTERM)
 	s.Resume()
 	return nil

@@ -25,7 +25,7 @@ const (
 
 // line is either a clock or an operation.
 type line struct {
-	Clock   *clockLine    `json:"clock,omitempty"`
+	Clock   *Clock        `json:"clock,omitempty"`
 	Client  *label        `json:"client,omitempty"`
 	Object  *label        `json:"object,omitempty"`
 	Kind    string        `json:"op,omitempty"`
@@ -36,11 +36,6 @@ type line struct {
 	Start   *int64        `json:"start,omitempty"`
 	End     *int64        `json:"end,omitempty"`
 	Outcome string        `json:"outcome,omitempty"`
-}
-
-type clockLine struct {
-	Offset time.Duration `json:"offset_ns"`
-	Error  time.Duration `json:"error_ns"`
 }
 
 // A label is a whole number, which stands for itself, or a string, which
@@ -75,7 +70,7 @@ func WriteJSON(w io.Writer, h History) error {
 	out := bufio.NewWriter(w)
 	encoder := json.NewEncoder(out)
 	for i, clock := range h.clocks() {
-		if err := encoder.Encode(line{Clock: (*clockLine)(&clock)}); err != nil {
+		if err := encoder.Encode(line{Clock: &clock}); err != nil {
 			return err
 		}
 		for _, op := range h.Ops {
@@ -154,8 +149,8 @@ func (h *History) addClock(l line) error {
 	if len(h.Clocks) == maxClocks {
 		return fmt.Errorf("there are more than %d clocks", maxClocks)
 	}
-	h.Clocks = append(h.Clocks, Clock(*l.Clock))
-	return Clock(*l.Clock).validate()
+	h.Clocks = append(h.Clocks, *l.Clock)
+	return l.Clock.validate()
 }
 
 func (l line) op() (Op, error) {

@@ -67,7 +67,7 @@ func (o *object) check(ops []Op, indexes []int32) *Violation {
 	if !o.manyClocks && len(o.watching) == 0 && !o.opts.CallOrder {
 		return o.checkZones()
 	}
-	order := newOrder(len(o.clusters))
+	order := &order{nodes: int32(len(o.clusters))}
 	if v := o.orderUpdates(order); v != nil {
 		return v
 	}

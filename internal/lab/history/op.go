@@ -184,7 +184,8 @@ func (op Op) validate() error {
 // machines share: throughout the run, reference time is within Error of the
 // machine's time plus Offset.
 type Clock struct {
-	Offset, Error time.Duration
+	Offset time.Duration `json:"offset_ns"`
+	Error  time.Duration `json:"error_ns"`
 }
 
 func (c Clock) validate() error {

@@ -21,8 +21,6 @@ type edge struct {
 	before, after *Op // the evidence; either may be nil
 }
 
-func newOrder(clusters int) *order { return &order{nodes: int32(clusters)} }
-
 func (g *order) add(from, to int32, before, after *Op) {
 	g.edges = append(g.edges, edge{from, to, before, after})
 }

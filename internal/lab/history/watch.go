@@ -71,7 +71,11 @@ func (o *object) orderUpdates(g *order) *Violation {
 	watchers := make([]watcher, len(number))
 	for e := range o.events {
 		if i, ok := number[clientOf(e.op)]; ok && e.op.answered() && e.op.Kind != finalValue {
-			watchers[i].add(e)
+			if w := &watchers[i]; e.op.Kind == Update {
+				w.updates = append(w.updates, e)
+			} else {
+				w.calls = append(w.calls, e)
+			}
 		}
 	}
 	// Thousands of watchers see much the same sequence.
@@ -92,14 +96,6 @@ func (o *object) orderUpdates(g *order) *Violation {
 
 // watcher is what one watching client learned, by its watches and otherwise.
 type watcher struct{ updates, calls []*event }
-
-func (w *watcher) add(e *event) {
-	if e.op.Kind == Update {
-		w.updates = append(w.updates, e)
-	} else {
-		w.calls = append(w.calls, e)
-	}
-}
 
 // follow goes through one client's updates in order.
 func (o *object) follow(w watcher, before func(seen, update *event)) *Violation {

@@ -33,10 +33,12 @@ var ErrWrongKind = errors.New("an error of the wrong kind")
 type Client struct {
 	// History takes operations that a test makes by other means.
 	History *history.Recorder
+	// MayBeFull admits client.ErrFull, as a refusal that must have changed nothing.
+	MayBeFull atomic.Bool
 
 	name      func(object uint64) string
 	size      func(id uint64) int // nil if values are numbers
-	seen      sync.Map            // each caller's *view
+	seen      sync.Map            // from view to sighting
 	lastID    atomic.Uint64
 	written   sync.Map              // the objects that any put was sent to
 	wrongKind atomic.Pointer[error] // the first
@@ -122,36 +124,16 @@ func (c *Client) DoWithTTL(ctx context.Context, by Caller, kind history.Kind, ob
 		op.Value = op.Base
 	}
 	if err == nil {
-		c.viewOf(by.ID).note(object, sighting{op.Value, got.Version})
+		c.seen.Store(view{by.ID, object}, sighting{op.Value, got.Version})
 	}
 	c.History.Record(op)
 	return op, err
 }
 
-// view is one caller's last sighting of each object.
+// view names what one caller has last seen of one object.
 type view struct {
-	mu      sync.Mutex
-	objects map[uint64]sighting
-}
-
-func (c *Client) viewOf(caller uint32) *view {
-	v, found := c.seen.Load(caller)
-	if !found {
-		v, _ = c.seen.LoadOrStore(caller, &view{objects: map[uint64]sighting{}})
-	}
-	return v.(*view)
-}
-
-func (v *view) note(object uint64, s sighting) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.objects[object] = s
-}
-
-func (v *view) last(object uint64) sighting {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.objects[object]
+	caller uint32
+	object uint64
 }
 
 // sighting is a value's id, and the version that came with it. The version is empty if none did.
@@ -164,7 +146,8 @@ type sighting struct {
 func (c *Client) prepare(op history.Op, ttl time.Duration) (_ history.Op, opts []client.WriteOption) {
 	switch op.Kind {
 	case history.Swap, history.Remove, history.Renew:
-		if last := c.viewOf(op.Client).last(op.Object); len(last.version) > 0 {
+		seen, _ := c.seen.Load(view{op.Client, op.Object})
+		if last, _ := seen.(sighting); len(last.version) > 0 {
 			op.Base, opts = last.value, append(opts, client.IfVersion(last.version))
 		} else {
 			op.Kind = history.Get
@@ -196,7 +179,7 @@ func (c *Client) outcome(op history.Op, err error) (history.Outcome, error) {
 		return history.Conflict, nil
 	case failed != nil, errors.Is(err, client.ErrNotFound):
 		return history.NotFound, nil
-	case errors.Is(err, client.ErrUnavailable):
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrFull) && c.MayBeFull.Load():
 		return history.Unavailable, err
 	case errors.Is(err, client.ErrUnknown):
 		return history.Unknown, err

@@ -1,6 +1,10 @@
 package sim
 
 import (
+	"bytes"
+
+	"github.com/theseus-mem/theseus/internal/bufpool"
+	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -58,11 +62,27 @@ func mapValues(body any, f func(register.Value) register.Value) any {
 	return body
 }
 
+type keptValue struct {
+	data, clone []byte
+	buffer      *bufpool.Shared
+}
+
 func (p *process) do(req node.Request, done func(node.Reply)) {
 	var l loan
 	defer l.end()
 	p.node.Do(*mapValues(&req, l.lend).(*node.Request), func(r node.Reply) {
-		r.Version.Value = r.Version.Value.Clone()
+		for _, k := range p.kept {
+			invariant.Check(bytes.Equal(k.data, k.clone), "a value that a caller has kept never changes")
+		}
+		value := r.Version.Value.Clone()
+		if r.ID%2 == 0 { // half, as a buffer that is held is poisoned late
+			data, buffer := r.Hold()
+			if p.kept = append(p.kept, keptValue{data, value.Data, buffer}); len(p.kept) > 8 {
+				p.kept[0].buffer.Release()
+				p.kept = p.kept[1:]
+			}
+		}
+		r.Version.Value = value
 		done(r)
 	})
 }
@@ -73,7 +93,12 @@ func (p *process) receive(k *packet) {
 	e := k.Envelope
 	e.Body = mapValues(e.Body, l.lend)
 	p.node.Receive(k.from.id, e)
-	if m, ok := e.Body.(*register.Message); ok { // which is itself only lent
+	switch m := e.Body.(type) { // these are themselves only lent
+	case *register.Message:
 		*m = register.Message{}
+	case *node.Request:
+		*m = node.Request{}
+	case *node.Reply:
+		*m = node.Reply{}
 	}
 }

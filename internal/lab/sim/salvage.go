@@ -36,18 +36,18 @@ func (m *machine) setAsideCopies() map[quorum.Shard][]rescue.SetAsideCopy {
 }
 
 // LoadSetAside reads one object a page.
-func (p *process) LoadSetAside(_ uint64, s quorum.Shard, after string, done func(rescue.Page)) {
+func (p *process) LoadSetAside(_ uint64, s quorum.Shard, after string, done func(reconfig.Message)) {
 	r := p.setAside.records[s]
-	page := rescue.Page{AsOf: r.AsOf(p.setAside.former), Horizon: r.Horizon}
+	page := reconfig.Message{AsOf: r.AsOf(p.setAside.former), Horizon: r.Horizon}
 	for _, o := range p.w.objects {
 		v := p.setAside.objects[o.index]
 		if o.shard != s || o.name <= after || v.Tag.IsZero() {
 			continue
 		}
-		if page.More = page.Last != ""; page.More {
+		if page.More = page.After != ""; page.More {
 			break
 		}
-		page.Objects, page.Last = []reconfig.Object{{Name: o.name, Version: v}}, o.name
+		page.Objects, page.After = []reconfig.Object{{Name: o.name, Version: v}}, o.name
 	}
 	p.w.after(p.diskDelay(), func() { p.run(func() { p.node.Run(func() { done(page) }) }) })
 }

@@ -34,7 +34,8 @@ type Operator struct {
 
 const pollEvery = 250 * time.Millisecond
 
-func (o Operator) status(ctx context.Context) (client.Status, error) {
+// Status asks the cluster, within the timeout.
+func (o Operator) Status(ctx context.Context) (client.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
 	defer cancel()
 	return o.Cluster.Status(ctx)

@@ -28,7 +28,7 @@ func (o Operator) restart(ctx context.Context, id string, tell func(string)) err
 	if err := await(ctx, tell, func() error { return o.requireAllCopies(ctx) }); err != nil {
 		return err
 	}
-	known, err := o.status(ctx)
+	known, err := o.Status(ctx)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (o Operator) restart(ctx context.Context, id string, tell func(string)) err
 // that a restart can't cost a quorum. Shards that are only moving don't count, because
 // in a cluster with steady churn some always are.
 func (o Operator) requireAllCopies(ctx context.Context) error {
-	known, err := o.status(ctx)
+	known, err := o.Status(ctx)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (o Operator) requireAllCopies(ctx context.Context) error {
 // It looks the server up afresh each time, since the server may return at another address.
 func (o Operator) requireRestarted(ctx context.Context, before api.Report) (api.Report, error) {
 	errDown := errors.New("waiting for it to be started again")
-	known, err := o.status(ctx)
+	known, err := o.Status(ctx)
 	if err != nil {
 		return before, errDown
 	}

@@ -114,11 +114,8 @@ func (c *Conn) AdmitPeer() {
 	l.peers[c.source] = true
 }
 
-// Metered reports whether reads must go through Read, rather than straight to the descriptor.
-func (c *Conn) Metered() bool { return c.metered.Load() }
-
 func (c *Conn) Read(b []byte) (int, error) {
-	if !c.Metered() {
+	if !c.metered.Load() {
 		return c.Conn.Read(b)
 	}
 	left := int(maxHandshakeBytes - c.read.Load())

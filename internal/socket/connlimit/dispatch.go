@@ -10,7 +10,8 @@ import (
 
 // dispatch gives slots to queued connections until the Limiter is closed.
 func (l *Limiter) dispatch() {
-	handshakes := rate.NewLimiter(rate.Limit(handshakesPerSecond*cores), 4*cores)
+	var pace pace
+	handshakes := rate.NewLimiter(fastHandshakes, 4*cores)
 	// Evictions are spread over the grace. Otherwise an attack that took every slot at
 	// once would free them only in bursts, and callers would wait out the gaps.
 	evictions := rate.NewLimiter(rate.Every(grace/slots), 4)
@@ -23,6 +24,7 @@ func (l *Limiter) dispatch() {
 			default: // nobody is accepting on that port, which must not hold up the others
 				granted.evict()
 			}
+			handshakes.SetLimit(pace.rate(time.Now(), CPUTime()))
 			_ = handshakes.Wait(l.life) // fails only once closed
 			continue
 		case overdue != nil && evictions.Allow():

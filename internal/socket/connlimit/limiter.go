@@ -18,6 +18,7 @@
 //
 // CPU time is bounded by credit (credit.go). Handshakes that end with no token get a small fixed
 // rate, and those that succeed earn more, so a crowd with tokens is not held to that rate.
+// All handshakes slow down when the server is busy (pace.go).
 //
 // On a server without credentials everyone is trusted, so there are no slots, and a
 // connection is silent until its first request admits it.
@@ -61,9 +62,8 @@ const (
 	// rest of the TLS record in which that ends.
 	maxHandshakeBytes = 40 << 10
 
-	// These rates, for each core and all ports together, leave most of the CPU to clients that are already connected.
-	acceptsPerSecond    = 4000
-	handshakesPerSecond = 1000
+	// acceptsPerSecond is for each core and all ports together.
+	acceptsPerSecond = 4000
 
 	// maxReserve is the descriptors that are kept for the store and for peers, if that
 	// is no more than half of them. The store opens about 1,300 files at most.

@@ -26,7 +26,7 @@ func TestRecentCallersGoInOrderAndThenTheBacklogNewestFirst(t *testing.T) {
 func handshakesIn(period time.Duration, oneIn int) (started int) {
 	start := time.Now()
 	c := fullCredit(start)[heavySource]
-	for now := start; now.Sub(start) < period; now = now.Add(time.Second / handshakesPerSecond) {
+	for now := start; now.Sub(start) < period; now = now.Add(time.Second / fastHandshakes) {
 		if c.wait(now) == 0 {
 			c.spend()
 			if started++; started%oneIn == 0 {
@@ -41,7 +41,7 @@ func TestHandshakesThatFailGetAFixedRateAndACrowdWithTokensIsNotSlowed(t *testin
 	if n := handshakesIn(10*time.Second, 1<<30); n < 10*creditPerSecond || n > 10*creditPerSecond+slots/4 {
 		t.Errorf("%d handshakes failed in 10 s", n)
 	}
-	if n := handshakesIn(10*time.Second, creditPerSuccess); n != 10*handshakesPerSecond {
+	if n := handshakesIn(10*time.Second, creditPerSuccess); n != 10*fastHandshakes {
 		t.Errorf("a crowd of which a fifth has tokens got %d handshakes in 10 s", n)
 	}
 }

@@ -46,7 +46,7 @@ const LONGEST_TIMER_MS = 2 ** 31 - 1;
 export class Deadline {
   readonly signal: AbortSignal;
   readonly release: () => void;
-  readonly at: number;
+  private readonly at: number;
 
   constructor(ms: number, outer?: AbortSignal) {
     const controller = new AbortController();

@@ -5,7 +5,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { checksum } from "../dist/checksum.js";
 import { connect, InvalidError, UnavailableError, UnknownOutcomeError } from "../dist/index.js";
 import { PlaceWatch } from "../dist/place.js";
-import { mergeable } from "../dist/merge.js";
+import { Order } from "../dist/order.js";
+import { Deadline } from "../dist/time.js";
 import { Code, Op } from "../dist/wire.js";
 import { fakeServer } from "./fake.js";
 
@@ -243,8 +244,10 @@ test("a place's watch keeps nothing of names that came and went while the applic
   assert.deepEqual([...watch.pending.keys()], ["{p}999"]);
 });
 
-test("a write is not merged into one with an earlier deadline", () => {
-  const puts = (...deadlines) => deadlines.map((at) => ({ request: { update: {} }, deadline: { at } }));
-  assert.equal(mergeable(puts(2000, 2000, 2001)), 3);
-  assert.equal(mergeable(puts(1000, 2000, 1500, 3000)), 2);
+test("merged writes are tried until the latest of their deadlines", async () => {
+  const limits = [];
+  const order = new Order(async (_, deadline) => (limits.push(Math.ceil(deadline.left / 10_000)), { version: "01" }));
+  const deadlines = [1, 2, 4, 3].map((n) => new Deadline(n * 10_000));
+  await Promise.all(deadlines.map((deadline) => order.run("x", { op: Op.Delete }, deadline).finally(deadline.release)));
+  assert.deepEqual(limits, [1, 4]);
 });

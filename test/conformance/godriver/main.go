@@ -21,7 +21,7 @@ import (
 var (
 	db      *client.Client
 	timeout time.Duration
-	watches sync.Map   // the function that ends each
+	cancels sync.Map   // the function that ends each call or watch
 	owners  sync.Map   // each *client.Ownership
 	paused  sync.Mutex // held while the application takes no changes of places
 )
@@ -56,6 +56,8 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 	value, _ := hex.DecodeString(args.Get("value"))
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	cancels.Store(id, cancel)
+	defer cancels.Delete(id)
 	switch verb {
 	case "server":
 		return field("id", db.Stats().Server.ID) + fmt.Sprint(" connected=", db.Connected()), nil
@@ -105,8 +107,9 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 	case "resume":
 		paused.Unlock()
 	case "cancel":
-		stop, _ := watches.Load(args.Get("id"))
-		stop.(context.CancelFunc)()
+		if stop, ok := cancels.Load(args.Get("id")); ok {
+			stop.(context.CancelFunc)()
+		}
 	}
 	return "", err
 }
@@ -131,7 +134,7 @@ func connect(args url.Values) (err error) {
 func watch(id, verb, name string) error {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	watches.Store(id, stop)
+	cancels.Store(id, stop)
 	if verb == "watch" {
 		for event, err := range db.Watch(ctx, name) {
 			if err != nil {

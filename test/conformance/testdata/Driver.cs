@@ -13,6 +13,7 @@ static class Driver
 {
     static readonly CallbackQueue callbacks = new CallbackQueue();
     static readonly ConcurrentDictionary<string, Watch> watches = new ConcurrentDictionary<string, Watch>();
+    static readonly ConcurrentDictionary<string, CancellationTokenSource> writes = new ConcurrentDictionary<string, CancellationTokenSource>();
     static readonly ConcurrentDictionary<string, Ownership> owners = new ConcurrentDictionary<string, Ownership>();
     static volatile bool paused;
     static Thread game;
@@ -37,6 +38,10 @@ static class Driver
         try
         {
             Say(words[0], "ok", await Call(words[0], words[1], key => args.ContainsKey(key) ? args[key] : null));
+        }
+        catch (OperationCanceledException)
+        {
+            Say(words[0], "unavailable", "");
         }
         catch (TheseusException e)
         {
@@ -66,9 +71,9 @@ static class Driver
                 return "";
             case "server": return Field("id", client.Server?.Id ?? "") + Connected(client.Connected);
             case "get": return Object(await client.GetAsync(name));
-            case "put": return Field("version", await client.PutAsync(name, value, condition, ttl, arg("keep_ttl") != null));
+            case "put": return Field("version", await client.PutAsync(name, value, condition, ttl, arg("keep_ttl") != null, Cancellable(id)));
             case "delete": await client.DeleteAsync(name, condition); return "";
-            case "add": return Field("total", (await client.AddAsync(name, long.Parse(arg("delta")), condition, ttl)).ToString());
+            case "add": return Field("total", (await client.AddAsync(name, long.Parse(arg("delta")), condition, ttl, Cancellable(id))).ToString());
             case "expire": return Field("version", await client.ExpireAsync(name, ttl, condition));
             case "append": await client.UpdateAsync(name, old => old == null ? value : old.Value.Concat(value).ToArray()); return "";
             case "get_place": return Place(await client.GetPlaceAsync(name));
@@ -87,10 +92,15 @@ static class Driver
                     + Garbage("stream", 5, () => client.PutAsync(name, position, ttl: TimeSpan.FromMinutes(1)));
             case "pause": paused = true; return "";
             case "resume": paused = false; return "";
-            case "cancel": watches[arg("id")].Dispose(); return "";
+            case "cancel":
+                if (writes.ContainsKey(arg("id"))) writes[arg("id")].Cancel();
+                else watches[arg("id")].Dispose();
+                return "";
             default: throw new ArgumentException(verb);
         }
     }
+
+    static CancellationToken Cancellable(string id) => (writes[id] = new CancellationTokenSource()).Token;
 
     static void Say(string id, string status, string fields) =>
         Console.WriteLine(id + " " + (Thread.CurrentThread.Name == "Theseus loop" ? "on_the_loop" : status) + fields);

@@ -5,7 +5,7 @@ import { createInterface } from "node:readline";
 import { connect } from "./dist/index.js";
 
 let client;
-const watches = new Map();
+const cancels = new Map();
 const owners = new Map();
 let paused; // a promise, while the application takes no changes of places
 let resume;
@@ -23,9 +23,9 @@ async function call(id, verb, args) {
   const { name } = args;
   const value = Buffer.from(args.value ?? "", "hex");
   const ttlMs = args.ttl && Number(args.ttl);
-  const options = { ifAbsent: args.if === "absent", ifPresent: args.if === "present", ttlMs, keepTtl: !!args.keep_ttl };
+  const { signal } = cancels.set(id, new AbortController()).get(id);
+  const options = { signal, ifAbsent: args.if === "absent", ifPresent: args.if === "present", ttlMs, keepTtl: !!args.keep_ttl };
   if ("if_version" in args) options.ifVersion = args.if_version;
-  const signal = verb.startsWith("watch") ? watches.set(id, new AbortController()).get(id).signal : undefined;
   switch (verb) {
     case "connect":
       client = await connect(args.target, {
@@ -63,7 +63,7 @@ async function call(id, verb, args) {
     case "release": return owners.get(args.id).release();
     case "pause": return void (paused = new Promise((resolve) => (resume = resolve)));
     case "resume": return resume();
-    case "cancel": return watches.get(args.id).abort();
+    case "cancel": return cancels.get(args.id)?.abort();
   }
 }
 
@@ -72,6 +72,6 @@ for await (const line of createInterface({ input: process.stdin })) {
   call(id, verb, Object.fromEntries(pairs.map((pair) => pair.split("=").map(decodeURIComponent)))).then(
     (fields) => say(id, "ok", fields),
     (error) => say(id, error.code ?? "crashed", { message: error.message, ...object(error.current) }),
-  );
+  ).finally(() => cancels.delete(id));
 }
 process.exit();

@@ -24,10 +24,11 @@ const db = await connect(target, { region: REGION, cacheBytes: +CACHE, token: CA
 tell({ id: 0 });
 
 const watches = new Map();
+const owners = new Map();
 for await (const line of createInterface({ input: process.stdin })) void serve(JSON.parse(line));
 db.close();
 
-async function serve({ id, kind, name, value, ms, options }) {
+async function serve({ id, kind, name, value, ms, options, owner }) {
   const limit = id % 2 ? { timeoutMs: ms } : { signal: AbortSignal.timeout(ms) };
   Object.assign(limit, options);
   try {
@@ -35,6 +36,13 @@ async function serve({ id, kind, name, value, ms, options }) {
     if (kind === "get") tell({ id, ...show(await db.get(name, limit)) });
     if (kind === "put") tell({ id, version: await db.put(name, value, limit) });
     if (kind === "delete") tell({ id, ...(await db.delete(name, limit)) });
+    if (kind === "renew") tell({ id, version: await db.expire(name, options.ttlMs ?? null, { ...limit, ttlMs: undefined }) });
+    if (kind === "own") {
+      owners.set(id, await db.own(name, "", options.ttlMs, { ...limit, ttlMs: undefined }));
+      tell({ id, ...show(owners.get(id).taken) });
+    }
+    if (kind === "owner put") tell({ id, ...(await owners.get(owner).put(value)) });
+    if (kind === "release") tell({ id, ...(await owners.get(owner).release()) });
     if (kind === "unwatch") watches.get(id).abort();
     if (kind === "event") {
       const { signal } = watches.set(id, new AbortController()).get(id);

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
@@ -20,23 +21,32 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/history"
 )
 
-// Workload is the flags that change a workload file.
-type Workload struct {
-	changes        workload.Changes
-	duration, seed string
-}
-
-// Register adds the flags.
-func (w *Workload) Register(flags *pflag.FlagSet) {
+// WithWorkload makes cmd run with the workload that its first argument names, and gives it the flags that change one.
+func WithWorkload(cmd *cobra.Command, run func(cmd *cobra.Command, w *workload.Workload) error) *cobra.Command {
+	var w workloadFlags
+	flags := cmd.Flags()
 	flags.Float64Var(&w.changes.Scale, "scale", 1, "multiply servers, clients, objects and ops_per_s by this")
 	flags.StringVar(&w.duration, "duration", "", "measured time, such as 30s or 5m, instead of the file's")
 	flags.BoolVar(&w.changes.Calm, "calm", false, "leave out the events")
 	flags.StringVar(&w.seed, "seed", "", "seed, instead of the file's")
 	flags.StringArrayVar(&w.changes.Set, "set", nil, "override a key after scaling, such as warmup_s=5 or hot.0.writers=10; repeatable")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		read, err := w.read(args[0])
+		if err != nil {
+			return err
+		}
+		return run(cmd, read)
+	}
+	return cmd
 }
 
-// Read reads a file, or a built-in workload, as the flags change it.
-func (w *Workload) Read(path string) (*workload.Workload, error) {
+type workloadFlags struct {
+	changes        workload.Changes
+	duration, seed string
+}
+
+// read reads a file, or a built-in workload, as the flags change it.
+func (w *workloadFlags) read(path string) (*workload.Workload, error) {
 	changes := w.changes
 	if !(changes.Scale > 0) {
 		return nil, errors.New("--scale must be positive")

@@ -80,7 +80,7 @@ func PlayCrowd(ctx context.Context, in io.Reader, out io.Writer) error {
 		return err
 	}
 
-	seen := Result{Regions: newRegions()}
+	var seen Result
 	watching, dismiss := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
 	var mu sync.Mutex

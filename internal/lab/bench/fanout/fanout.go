@@ -28,7 +28,7 @@ const (
 	stampSize = 8
 )
 
-var regions = []string{"a", "b", "c"}
+var regions = [...]string{"a", "b", "c"}
 
 // Plan describes a run: the writers alone for Duration, then as long with watchers.
 type Plan struct {
@@ -43,7 +43,6 @@ type Plan struct {
 
 // Region is what the clients of one region saw.
 type Region struct {
-	Name           string
 	Alone, Watched record.Histogram // writes' latencies
 	// A value's age counts from the scheduled start of its write: to its arrival
 	// at a watcher, and to the arrival of the next.
@@ -53,7 +52,7 @@ type Region struct {
 
 // Result is a run's findings.
 type Result struct {
-	Regions []Region
+	Regions [len(regions)]Region
 	// Late is how long after it was due each write began, while watched. That is this program's delay, not the servers'.
 	Late                     record.Histogram
 	CoresAlone, CoresWatched float64 // used by all the servers
@@ -74,7 +73,7 @@ func Run(ctx context.Context, cluster *cluster.Cluster, plan Plan, crowdCommand 
 	if min(plan.Watchers, plan.Writers) < len(regions) || min(plan.PerConnection, plan.WritesPerS) < 1 || plan.ValueBytes < stampSize || plan.Duration <= 0 {
 		return Result{}, errors.New("it takes at least 3 watchers, 3 writers, 8 bytes a value, and positive rates and times")
 	}
-	r := &run{Plan: plan, cluster: cluster, result: Result{Regions: newRegions()}}
+	r := &run{Plan: plan, cluster: cluster}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	writers, err := dial(ctx, cluster.Target(), plan.Writers)
@@ -101,13 +100,6 @@ func Run(ctx context.Context, cluster *cluster.Cluster, plan Plan, crowdCommand 
 	}
 	r.result.Moves = seen.Moves + moves(writers)
 	return r.result, ctx.Err()
-}
-
-func newRegions() (all []Region) {
-	for _, name := range regions {
-		all = append(all, Region{Name: name})
-	}
-	return all
 }
 
 func moves(clients []*client.Client) (n int) {
@@ -194,13 +186,13 @@ func (r *run) serverSeconds(ctx context.Context) (seconds float64) {
 func (r Result) Print(out io.Writer) {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "REGION\tAGE ON ARRIVAL p50 / p99\tWHEN REPLACED p99\tEVENTS/S least / median\tWRITE p99 alone / watched")
-	for _, g := range r.Regions {
+	for i, g := range r.Regions {
 		rates := slices.Sorted(slices.Values(g.Rates))
 		if len(rates) == 0 {
 			continue
 		}
 		alone, watched := g.Alone.Quantile(0.99), g.Watched.Quantile(0.99)
-		fmt.Fprintf(w, "%s\t%.0f / %.0f\t%.0f\t%.1f / %.1f\t%.0f / %.0f (%.2fx)\n", g.Name, g.Arrived.Quantile(0.5),
+		fmt.Fprintf(w, "%s\t%.0f / %.0f\t%.0f\t%.1f / %.1f\t%.0f / %.0f (%.2fx)\n", regions[i], g.Arrived.Quantile(0.5),
 			g.Arrived.Quantile(0.99), g.Replaced.Quantile(0.99), rates[0], rates[len(rates)/2], alone, watched, watched/alone)
 	}
 	w.Flush()

@@ -2,7 +2,9 @@ package load
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
@@ -10,21 +12,35 @@ import (
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
-// arrive connects one more client, which reads an object and then idles until the step is over.
-func (g *Generator) arrive(ctx context.Context, timeline workload.Timeline, step workload.Step, object int) {
-	if !timeline.Wait(ctx, step.At) {
-		return
+// Arrive plays the clients of the workload's connect events. Each reads an object, and then idles until its step is over.
+func (g *Generator) Arrive(ctx context.Context, timeline workload.Timeline) (arrivals []record.Sleep) {
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, step := range g.w.Occurrences() {
+		for i := 0; step.Do == workload.Connect && i < g.shareOf(step, max(int(step.Count), 1)); i++ {
+			wg.Go(func() {
+				if !timeline.Wait(ctx, step.At) {
+					return
+				}
+				c := &client{sleepState: &sleepState{attempts: map[string]int{}}}
+				arrival := g.catchUp(ctx, timeline, step.Number, step.At, c, rand.N(g.w.Objects))
+				if c.Conn != nil {
+					timeline.Wait(ctx, min(step.At+step.For, g.w.Duration))
+					c.Close()
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				arrivals = append(arrivals, arrival)
+			})
+		}
 	}
-	c := &client{sleepState: &sleepState{attempts: map[string]int{}}}
-	g.catchUp(ctx, timeline, step.Number, step.At, c, object)
-	if c.Conn != nil {
-		timeline.Wait(ctx, min(step.At+step.For, g.w.Duration))
-		c.Close()
-	}
+	wg.Wait()
+	return arrivals
 }
 
-// catchUp records how long a client that has just woken, or is not yet connected, takes to read an object.
-func (g *Generator) catchUp(ctx context.Context, timeline workload.Timeline, step int, from float64, c *client, object int) {
+// catchUp times a client that has just woken, or is not yet connected, as it reads an object.
+func (g *Generator) catchUp(ctx context.Context, timeline workload.Timeline, step int, from float64, c *client, object int) record.Sleep {
+	var wrong bool
 	err := g.persist(ctx, object, func(ctx context.Context, _ *client, object int) (err error) {
 		if c.Conn == nil {
 			if c.Conn, err = g.connect(ctx, g.part.Region, g.dialer(c)); err != nil {
@@ -33,9 +49,10 @@ func (g *Generator) catchUp(ctx context.Context, timeline workload.Timeline, ste
 		}
 		out := g.get(ctx, c, object)
 		g.keepUntimed(out)
+		wrong = wrong || out.failure == record.Missing || out.failure == record.Corrupt
 		return out.err
 	})
-	g.tally.countSleep(record.Sleep{Step: step, CatchUp: timeline.Now() - from, Stuck: err != nil, Attempts: c.sleepState.mostAttempts()})
+	return record.Sleep{Step: step, CatchUp: timeline.Now() - from, Stuck: err != nil, Wrong: wrong, Attempts: c.sleepState.mostAttempts()}
 }
 
 // confine cuts the clients off with their region. They can dial only the servers that some of them were using.

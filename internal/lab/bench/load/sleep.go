@@ -55,7 +55,7 @@ func (g *Generator) sleep(ctx context.Context, timeline workload.Timeline, step 
 	})
 	timeline.Wait(ctx, wakeAt)
 	c.sleepState.wake()
-	g.catchUp(ctx, timeline, step.Number, wakeAt, c, object)
+	g.tally.countSleep(g.catchUp(ctx, timeline, step.Number, wakeAt, c, object))
 }
 
 // sleepState freezes everything that a client does with the network. The client's

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -64,27 +65,22 @@ type visit func(ctx context.Context, c *client, object int) error
 // sweep visits the part's objects, many at once, and stops at one that keeps failing.
 func (g *Generator) sweep(ctx context.Context, done *atomic.Int64, visit visit) error {
 	first, last := g.w.Slice(g.part, g.w.AllObjects())
-	var taken atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
+	group, visiting := errgroup.WithContext(ctx)
 	width := min(sweepWidth, 4*len(g.clients))
 	if g.w.Routing { // a few clients, each with many connections
 		width = sweepWidth
 	}
-	for range width {
+	group.SetLimit(width)
+	for object := first; object < last && visiting.Err() == nil; object++ {
 		group.Go(func() error {
-			for {
-				object := first + int(taken.Add(1)) - 1
-				if object >= last {
-					return nil
-				}
-				if err := g.persist(ctx, object, visit); err != nil {
-					return fmt.Errorf("%s: %w", g.w.ObjectName(object), err)
-				}
-				done.Add(1)
+			if err := g.persist(visiting, object, visit); err != nil {
+				return fmt.Errorf("%s: %w", g.w.ObjectName(object), err)
 			}
+			done.Add(1)
+			return nil
 		})
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 func (g *Generator) persist(ctx context.Context, object int, visit visit) error {

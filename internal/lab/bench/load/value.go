@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 )
 
@@ -23,7 +24,7 @@ func firstID(region int, random uint32) uint64 {
 }
 
 func newValue(object int, id uint64, size int) []byte {
-	value := make([]byte, (size+7)&^7)
+	value := bufpool.Get((size + 7) &^ 7)
 	binary.LittleEndian.PutUint32(value[4:], uint32(object))
 	binary.LittleEndian.PutUint64(value[8:], id)
 	state := mix(id)

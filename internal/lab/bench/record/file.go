@@ -14,7 +14,7 @@ import (
 )
 
 // header changes whenever an older file would be misread.
-const header = "theseus bench record 4\n"
+const header = "theseus bench record 5\n"
 
 // Save writes the run to path, which appears only once it is whole.
 func (r *Run) Save(path string) error {
@@ -69,7 +69,7 @@ func Merge(runs ...*Run) (*Run, error) {
 		if !run.Start.Equal(all.Start) || !reflect.DeepEqual(run.Workload, all.Workload) {
 			return nil, fmt.Errorf("files 1 and %d are of different runs: their workloads or start times differ", i+1)
 		}
-		if len(run.Loads)+len(run.ReadBacks) > 0 {
+		if len(run.Loads)+len(run.Arrivals)+len(run.ReadBacks) > 0 {
 			if all.Sample != 0 && all.Sample != run.Sample {
 				return nil, fmt.Errorf("file %d sampled one object in %d, and an earlier one in %d", i+1, run.Sample, all.Sample)
 			}
@@ -77,6 +77,7 @@ func Merge(runs ...*Run) (*Run, error) {
 			timed, untimed = append(timed, run.Timed), append(untimed, run.Untimed)
 		}
 		all.Loads = append(all.Loads, run.Loads...)
+		all.Arrivals = append(all.Arrivals, run.Arrivals...)
 		all.ReadBacks = append(all.ReadBacks, run.ReadBacks...)
 		all.Machines = append(all.Machines, run.Machines...)
 		all.Hosts = append(all.Hosts, run.Hosts...)

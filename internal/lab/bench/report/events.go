@@ -213,12 +213,13 @@ func impact(t record.Tally) Impact {
 }
 
 func (e *Event) addWaking(run *record.Run, step workload.Step) {
+	sleeps := slices.Clone(run.Arrivals)
 	for _, load := range run.Loads {
-		for _, sleep := range load.Sleeps {
-			if sleep.Step == step.Number {
-				w := e.Waking
-				e.Waking = Waking{w.Clients + 1, max(w.Slowest, Millis(sleep.CatchUp*1000)), max(w.Attempts, sleep.Attempts)}
-			}
+		sleeps = append(sleeps, load.Sleeps...)
+	}
+	for _, sleep := range sleeps {
+		if w := e.Waking; sleep.Step == step.Number {
+			e.Waking = Waking{w.Clients + 1, max(w.Slowest, Millis(sleep.CatchUp*1000)), max(w.Attempts, sleep.Attempts)}
 		}
 	}
 }

@@ -37,8 +37,11 @@ func judge(run *record.Run) Verdict {
 			v.problem("%d reads in part %v found the %s, such as %s", n, load.Part, kind, load.Examples[kind])
 		}
 		if slices.ContainsFunc(load.Sleeps, func(s record.Sleep) bool { return s.Stuck }) {
-			v.problem("a client in part %v never read anything after waking or connecting", load.Part)
+			v.problem("a client in part %v never read anything after waking", load.Part)
 		}
+	}
+	if slices.ContainsFunc(run.Arrivals, func(s record.Sleep) bool { return s.Stuck || s.Wrong }) {
+		v.problem("a client never read anything after connecting, or found an object missing or corrupt")
 	}
 	for _, back := range run.ReadBacks {
 		readBack = append(readBack, back.Part)

@@ -42,6 +42,7 @@ func Main(m *testing.M) {
 }
 
 // Binary builds cmd/theseus, once for each set of flags to go build.
+// THESEUS_TEST_BINARY may name a build without flags, for many test processes to share.
 func Binary(t testing.TB, buildFlags ...string) string {
 	t.Helper()
 	mu.Lock()
@@ -53,6 +54,9 @@ func Binary(t testing.TB, buildFlags ...string) string {
 		buildFlags = append([]string{"-race"}, buildFlags...)
 	}
 	key := strings.Join(buildFlags, " ")
+	if shared := os.Getenv("THESEUS_TEST_BINARY"); key == "" && shared != "" {
+		return shared
+	}
 	if built[key] == "" {
 		path := filepath.Join(buildDir, fmt.Sprint(len(built)), "theseus")
 		args := append([]string{"build", "-buildvcs=false", "-o", path}, buildFlags...)

@@ -79,6 +79,7 @@ var bugs = []bug{
 	{"a copy keeps a value that it was only lent", "register/object.go", "v.Value.Pooled()", "v.Value"},
 	{"a value's buffer is reused while a read may return it", "register/object.go",
 		"	o.held = tag\n", "	if o.held = tag; len(o.recent) > 0 {\n v := o.recent[0].Value\n v.Free()\n }\n"},
+	{"a buffer is reused that a caller has kept", "register/message.go", "return s.shared.Hold(), s.shared", "return data, nil"},
 	{"a router keeps a value that it was only lent", "node/router.go", "req.Value = req.Value.Pooled(); ", ""},
 	{"merged writes are given the survivor's version", "register/write.go",
 		"		res.Version.Tag.Seq -= uint64(places)\n", ""},

@@ -42,7 +42,7 @@ var sceneBugs = []bug{
 	{"a stand-in votes without the horizon", "reconfig/standin.go",
 		"	s.raiseHorizon(m.Horizon)\n", ""},
 	{"one member's word convicts another", "detector/detector.go",
-		"return id == self || d.Responsive", "return true || d.Responsive"},
+		"return id == self || d.Accuses", "return true || d.Accuses"},
 	{"a cut-off region is replaced", "node/failover.go",
 		"return responsive && !h.WasDark(region, now)", "return true"},
 	{"the ragged end of a cut is taken for deaths", "node/failover.go",

@@ -34,7 +34,7 @@ namespace Theseus.Internal
         public Entry ToEntry() => Value == null ? null : new Entry(Value, Version, Expires);
     }
 
-    /// <summary>In Merged, a later write is being sent in the call's place.</summary>
+    /// <summary>In Merged, one request is being sent for the call and others.</summary>
     enum Phase : byte { Queued, Merged, HasTurn, Over }
 
     /// <summary>One of the application's calls on an object. Order decides when it is sent, and what its answer is.</summary>
@@ -105,6 +105,23 @@ namespace Theseus.Internal
             }
             SynchronizationContext.SetSynchronizationContext(context);
         }
+    }
+
+    /// <summary>The request of a group. It keeps trying for as long as the most patient call would, so any of them may give up.</summary>
+    sealed class MergedWrite : Call
+    {
+        public MergedWrite(Line line)
+        {
+            var last = line.Group[line.Group.Count - 1];
+            Order = last.Order;
+            Steering = last.Steering;
+            Name = last.Name;
+            Asked = last.Asked;
+            Line = line;
+            foreach (var call in line.Group) Deadline = Math.Max(Deadline, call.Deadline);
+        }
+
+        public override void Complete(State state, Exception error) { }
     }
 
     sealed class NoInlining : SynchronizationContext

@@ -141,7 +141,7 @@ namespace Theseus.Internal
 
         async Task<Connection> Greet(string address, string token, List<Socket> sockets, CancellationToken stop)
         {
-            Stream stream = new NetworkStream(await Connect(address, sockets, stop), true);
+            Stream stream = new BlockingStream(await Connect(address, sockets, stop));
             if (tls != null) stream = await tls.Secure(stream);
             var connection = new Connection(steering, loop, address, stream);
             await connection.Greet(new Hello { Cluster = directory.Cluster, Region = directory.Region, Key = key, Token = token, Cookie = directory.Cookie });

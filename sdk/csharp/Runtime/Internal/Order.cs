@@ -7,7 +7,7 @@ namespace Theseus.Internal
     sealed class Line
     {
         public readonly List<Call> Waiting = new List<Call>();
-        /// <summary>The calls that have the turn. The last is sent, and stands for the others.</summary>
+        /// <summary>The calls that have the turn. One request stands for them all.</summary>
         public readonly List<Call> Group = new List<Call>();
         /// <summary>Counts the calls so far, and those that had been made when the group got the turn.</summary>
         public int Made, MadeAtTurn;
@@ -110,7 +110,7 @@ namespace Theseus.Internal
             {
                 var call = group[i];
                 if (kind == Error.Unknown && !call.Asked.IsWrite) Answer(call, default(State), Merge.NoState()); // its own answer may show a later write
-                else if (kind == Error.Unknown || call == sender && !split) Answer(call, state, error);
+                else if (kind == Error.Unknown || i == group.Count - 1 && !split) Answer(call, state, error);
                 else if (call.Phase != Phase.Over)
                 {
                     call.Phase = Phase.Queued;
@@ -118,6 +118,7 @@ namespace Theseus.Internal
                     line.Waiting.Insert(again++, call);
                 }
             }
+            if (sender is MergedWrite) sender.Phase = Phase.Over;
             group.Clear();
             Advance(line, sender.Name);
         }
@@ -148,7 +149,9 @@ namespace Theseus.Internal
                 }
                 line.Waiting.RemoveRange(0, count);
                 line.MadeAtTurn = line.Made;
-                var sender = turns[name] = line.Group[count - 1];
+                var sender = line.Group[count - 1];
+                if (count > 1 && !sender.Over) calls.Add(sender = new MergedWrite(line));
+                turns[name] = sender;
                 sender.Phase = Phase.HasTurn;
                 if (sender.Asked.IsWrite) sender.Send(Merge.RequestFor(line.Group));
                 else if (sender.Found.Version != null) Check(sender, sender.Found);
@@ -168,8 +171,8 @@ namespace Theseus.Internal
 
         bool Tick()
         {
-            foreach (var call in calls)
-                if (call.Phase != Phase.Over) call.Tick();
+            for (var i = 0; i < calls.Count; i++) // a tick can add a call
+                if (calls[i].Phase != Phase.Over) calls[i].Tick();
             calls.RemoveAll(call => call.Phase == Phase.Over);
             return calls.Count > 0;
         }

@@ -2,11 +2,11 @@ using System;
 using System.Collections.Generic;
 using System.IO;
 using System.Linq;
-using System.Net.Security;
 using System.Security.Authentication;
 using System.Security.Cryptography;
 using System.Security.Cryptography.X509Certificates;
 using System.Text.RegularExpressions;
+using System.Threading;
 using System.Threading.Tasks;
 
 namespace Theseus.Internal
@@ -38,13 +38,13 @@ namespace Theseus.Internal
         }
 
         /// <summary>Shakes hands off the loop. TLS 1.2 is the newest that Mono and Unity have.</summary>
-        public Task<Stream> Secure(Stream socket) => Task.Run(async () =>
+        public Task<Stream> Secure(Stream socket) => Task.Factory.StartNew(() =>
         {
             var objection = "";
-            var stream = new SslStream(socket, false, (sender, certificate, chain, errors) => (objection = Objection(certificate)) == null);
+            var stream = new BlockingTls(socket, (sender, certificate, chain, errors) => (objection = Objection(certificate)) == null);
             try
             {
-                await stream.AuthenticateAsClientAsync(ServerName, null, SslProtocols.Tls12, false);
+                stream.AuthenticateAsClientAsync(ServerName, null, SslProtocols.Tls12, false).GetAwaiter().GetResult();
             }
             catch (Exception e)
             {
@@ -52,7 +52,7 @@ namespace Theseus.Internal
             }
             if (objection != null) throw new IOException("the server's certificate was not checked");
             return (Stream)stream;
-        });
+        }, CancellationToken.None, TaskCreationOptions.LongRunning, TaskScheduler.Default);
 
         /// <summary>Returns null if the certificate is trusted.</summary>
         string Objection(X509Certificate shown)

@@ -1,0 +1,68 @@
+/*
+ * Copies of a lost shard are merged into orphans, and those into each other, in any order
+ * (mergePage in internal/core/rescue/merge.go). A merge may stall after its objects are stored.
+ *
+ * One object was deleted, and its tombstone was collected under FENCE. The old copy still has its
+ * value. A second object was created by an update on top of its own tombstone, just as that was
+ * collected. So its tag is as low, and only the new partial copy has it.
+ *
+ * Checked: a copy that has taken in all of the whole copy never has the deleted object. And it keeps
+ * the created one, unless that has shared an orphan with the old copy, where nothing tells the two apart.
+ */
+
+#define FENCE 2
+#define OLD 0
+#define PARTIAL 1
+#define WHOLE 2
+#define COPIES 5 /* the last two are orphans, and start empty */
+
+byte age[COPIES], fence[COPIES];
+bool deleted[COPIES], created[COPIES];
+bool informed[COPIES], given[COPIES], mixed; /* for the checks alone */
+
+#define asOf(c) (age[c] > fence[c] -> age[c] : fence[c] + 1)
+
+inline merge(from, to) {
+	if
+	:: to != WHOLE && asOf(to) <= fence[from] -> deleted[to] = deleted[to] && deleted[from]; created[to] = created[to] && created[from]
+	:: else
+	fi;
+	outdated = asOf(from) <= fence[to];
+	deleted[to] = deleted[to] || deleted[from] && !outdated;
+	created[to] = created[to] || created[from] && !outdated;
+	given[to] = given[to] || given[from];
+	if
+#ifdef NEWEST_SOURCE
+	:: to != WHOLE && asOf(from) > age[to] -> age[to] = asOf(from)
+#else
+	:: to != WHOLE && asOf(from) < age[to] -> age[to] = asOf(from)
+#endif
+	:: else
+	fi;
+	mixed = mixed || to != WHOLE && given[to] && asOf(to) <= FENCE;
+	if
+	:: fence[to] = (fence[from] > fence[to] -> fence[from] : fence[to]); informed[to] = informed[to] || informed[from]
+	:: skip /* it stalls */
+	fi;
+	assert(!informed[to] || !deleted[to]);
+	assert(!given[to] || created[to] || mixed)
+}
+
+active proctype world() {
+	byte source, target;
+	bool outdated;
+	atomic {
+		age[OLD] = FENCE; age[PARTIAL] = FENCE + 1; age[WHOLE] = FENCE + 1; age[3] = FENCE + 1; age[4] = FENCE + 1;
+		fence[WHOLE] = FENCE; informed[WHOLE] = true;
+		deleted[OLD] = true; created[PARTIAL] = true; given[PARTIAL] = true
+	}
+	do
+	:: atomic {
+		select(source : 0 .. COPIES - 1);
+		select(target : WHOLE .. COPIES - 1);
+		if
+		:: source != target -> merge(source, target)
+		:: else
+		fi }
+	od
+}
