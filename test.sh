@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
-# usage: ./test.sh [tests|lint|race|all|long|full [PATTERN]]
+# usage: ./test.sh [tests|lint|race|all|long|open [PATTERN]|full [PATTERN]]
 #
 #   tests  (the default) unit tests, the simulator, and faults on real clusters, but for a few slow tests
 #   lint   gofmt, go vet, staticcheck, a build for macOS, the Helm chart, and compare/etcd
 #   race   the race detector, in tests and in real servers; needs a C compiler
 #   all    those three, with the slow tests
 #   long   the tests' -full and -long forms; needs Linux, root and at least 16 cores
-#   full   all and long, side by side if there are 24 cores; what CI runs. A pattern picks jobs by name
+#   open   the tests of the README's known issues, to see which bugs still show; needs Linux and root
+#   full   all, long and open, side by side if there are 24 cores; what CI runs. A pattern picks jobs by name
 #
 # Only Go is required. Tests that use Node, Mono, Chromium, curl, redis-cli, redis-py, promtool or Spin
 # are skipped without them; .ci/run installs them. With Node, they fetch npm packages.
@@ -30,6 +31,10 @@ step() {
 # Nothing is cached, as go test can't see the source of the programs that tests build.
 run() { go test -count=1 -timeout="${limit:-20m}" ${skip:+-skip "$skip"} "$@"; }
 
+# apart COMMAND... gives a test mounts of its own. Otherwise a namespace that is made beside it would
+# copy its volumes, and keep them alive after it has cut their power.
+apart() { if unshare --mount true 2>/dev/null; then unshare --mount --propagation private "$@"; else "$@"; fi; }
+
 # packages yes|no lists the packages that have tests, with or without real clusters.
 packages() {
 	go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}} {{.TestImports}} {{.XTestImports}}{{end}}' ./... |
@@ -40,6 +45,8 @@ packages() {
 # unit tests, a package at a time and four at once. The limits don't grow with the
 # machine, since a virtual one may have far fewer cores than it shows.
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+all_cpus=()
+for range in $(taskset -pc $$ 2>/dev/null | sed 's/.*: //; s/,/ /g'); do all_cpus+=($(seq "${range%-*}" "${range#*-}")); done
 export GOMAXPROCS=${GOMAXPROCS:-$((cores < 8 ? cores : 8))}
 units=(-p=3)
 clusters=(-p=1 -parallel=4)
@@ -155,12 +162,15 @@ long_outside() {
 
 long() { long_others && long_outside && long_faults && long_overload; }
 
+open() { . test/open.sh && step "open bugs" open_bugs "$1"; }
+
 full() {
 	if [ "$cores" -ge 24 ] || [ -n "$1" ]; then
 		. test/schedule.sh && side_by_side "$1"
 	else
 		lint && tests && race && long
 	fi
+	[ -n "$1" ] || open ''
 }
 
 case ${1:-tests} in
@@ -169,8 +179,9 @@ lint) lint ;;
 race) race ;;
 all) lint && tests && race ;;
 long) long ;;
+open) open "${2:-}" ;;
 full) full "${2:-}" ;;
-*) sed -n '2,9s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;
+*) sed -n '2,10s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;
 esac
 
 sort -u "$THESEUS_SKIPPED" | sed 's/^/SKIPPED: /'

@@ -9,6 +9,7 @@
 
 declare -A command_of cores_of name_of
 queue=() busy=0 planted=./internal/lab/sim/planted
+open_names=$(. test/open.sh && open_tests | cut -d' ' -f3) # these run afterwards
 split=(./test/faults ./test/outside ./test/security) # each of their tests is a job
 
 # These get a higher priority. The first is the longest job by far, and the others have short deadlines.
@@ -28,11 +29,11 @@ tests_of() { (cd "$1" && "$work/${1##*/}.test" -test.list '^(Test|Fuzz|Example)'
 add_each() {
 	local form=$1 package=$2 test
 	for test in $(tests_of "${@:2}"); do
-		[[ $form = full && $test =~ $alone|$delicate ]] || add "${package##*/}/$form/$test" one_test "$package" "$test" "${@:3}"
+		[[ $open_names =~ (^|[[:space:]])$test([[:space:]]|$) || $form = full && $test =~ $alone|$delicate ]] || add "${package##*/}/$form/$test" one_test "$package" "$test" "${@:3}"
 	done
 }
 
-one_test() { cd "$1" && "$work/${1##*/}.test" -test.paniconexit0 -test.v -test.timeout=60m -test.parallel=4 -test.run "^$2\$" "${@:3}"; }
+one_test() { cd "$1" && apart "$work/${1##*/}.test" -test.paniconexit0 -test.v -test.timeout=60m -test.parallel=4 -test.run "^$2\$" "${@:3}"; }
 
 # start NAME runs a job in the background. Its output is shown only if it fails.
 start() {
@@ -127,8 +128,7 @@ add_clusters() {
 }
 
 side_by_side() {
-	local pattern=$1 work name range cpus=() serving
-	for range in $(taskset -pc $$ | sed 's/.*: //; s/,/ /g'); do cpus+=($(seq "${range%-*}" "${range#*-}")); done
+	local pattern=$1 work name cpus=("${all_cpus[@]}") serving
 	serving=("${cpus[@]:cores*3/8}")
 	work=$(mktemp -d -t theseus-ci-XXXXXX)
 	export THESEUS_TEST_BINARY=$work/theseus
@@ -139,6 +139,7 @@ side_by_side() {
 	add_clusters
 	run_queue
 	wait
+	pin $$ "${cpus[@]}"
 	[ ${#name_of[@]} -gt 0 ] || failed+=("no job matches $pattern")
 	for name in "${name_of[@]}"; do [ -e "$work/${name//\//-}.log.passed" ] || failed+=("$name"); done
 	if [ ${#failed[@]} = 0 ] && [ -z "${THESEUS_KEEP_LOGS:-}" ]; then rm -r "$work"; else echo "The jobs' output is in $work"; fi

@@ -1,0 +1,68 @@
+package security
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+)
+
+// Three servers' disks are half full. One bit flips in the tail of one server's log, so it sets its
+// disk aside. The other two are sound and have every object, so the cluster must go on taking writes.
+func TestASetAsideDiskStopsNoWrites(t *testing.T) {
+	bug := openbug.Expect(t, "store-set-aside-blocks-writes")
+	const diskMB, objects = 400, 3400 // of 64 KiB
+	opts := cluster.Options{Shards: 32, Cores: 2, Secure: true, RTT: "a-b=4,b-c=4,a-c=8", Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}}
+	s := startEach(t, opts, "abc", func(int, *cluster.Spec) string {
+		return smallDisk(t, diskMB)
+	})
+	value, name := bytes.Repeat([]byte("data"), 16<<10), func(i int) string { return fmt.Sprint("k", i) }
+	var puts errgroup.Group
+	puts.SetLimit(16)
+	for i := range objects {
+		puts.Go(func() error { _, err := s.admin.Put(bounded(t), name(i), value); return err })
+	}
+	check(t, puts.Wait())
+	time.Sleep(3 * time.Second)
+
+	damaged := s.cluster.Servers()[2]
+	damaged.Kill()
+	// The newest segment with several commits. Each commit begins as the file does.
+	files := must(filepath.Glob(filepath.Join(damaged.DataDir, "theseus.db", "*.log")))(t)
+	for i := len(files) - 1; ; i-- {
+		b := must(os.ReadFile(files[i]))(t)
+		if len(b) > 0 && bytes.Count(b, b[:8]) > 1 {
+			b[bytes.LastIndex(b[:bytes.LastIndex(b, b[:8])], b[:8])+12] ^= 1 // in the header of the last commit but one
+			check(t, os.WriteFile(files[i], b, 0o600))
+			break
+		}
+	}
+	check(t, damaged.Start(bounded(t)))
+
+	time.Sleep(75 * time.Second) // a set-aside disk is looked at once a minute
+	refused, last := 0, error(nil)
+	for i := range 100 {
+		if _, err := s.admin.Put(bounded(t), name(i), []byte("x")); err != nil {
+			refused, last = refused+1, err
+		}
+	}
+	status := must(s.Status(bounded(t)))(t)
+	_, err := os.Stat(filepath.Join(damaged.DataDir, "set-aside"))
+	t.Logf("settled=%v, %d of %d shards are short of a copy, set-aside is still there: %v", status.Settled, len(status.Degraded), status.Shards, err == nil)
+	for _, row := range status.Servers {
+		if row.State == api.Live {
+			t.Logf("region %s: %d MiB of objects, disk %d%%, refusing=%q", row.Region, row.Bytes>>20, row.DiskPercent, row.Refusing)
+		}
+	}
+	if refused > 0 {
+		bug.Errorf("%d of 100 overwrites with one byte were refused: %.60v", refused, last)
+	}
+}
