@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/tidwall/redcon"
 
@@ -66,11 +67,14 @@ func parseArray(in []byte) (args [][]byte, rest []byte, err error) {
 	return args, rest, nil
 }
 
-// splitInline cuts a command as a person would type it into words, in place. It is
-// not left to redcon, which allocates the length of the line for each word.
+// blanks part the words of an inline command.
+const blanks = " \t\r"
+
+// splitInline cuts a command as a person would type it into words, in place, by Redis's rules. It is
+// not left to redcon, which has other escapes, and allocates the length of the line for each word.
 func splitInline(line []byte, limit int) (words [][]byte, err error) {
 	for {
-		if line = bytes.TrimLeft(line, " "); len(line) == 0 {
+		if line = bytes.TrimLeft(line, blanks); len(line) == 0 {
 			return words, nil
 		}
 		if len(words) == limit {
@@ -81,8 +85,14 @@ func splitInline(line []byte, limit int) (words [][]byte, err error) {
 			if word, line, err = unquote(line); err != nil {
 				return nil, err
 			}
-		} else if word, line, _ = bytes.Cut(line, []byte(" ")); bytes.ContainsAny(word, `"'`) {
-			return nil, errQuotes
+		} else {
+			end := bytes.IndexAny(line, blanks)
+			if end < 0 {
+				end = len(line)
+			}
+			if word, line = line[:end], line[end:]; bytes.ContainsAny(word, `"'`) {
+				return nil, errQuotes
+			}
 		}
 		words = append(words, word)
 	}
@@ -91,26 +101,31 @@ func splitInline(line []byte, limit int) (words [][]byte, err error) {
 // unquote takes the quoted word at the start of line. The word overwrites its own quoted form.
 func unquote(line []byte) (word, rest []byte, err error) {
 	quote, word := line[0], line[:0]
-	for i := 1; i < len(line); i++ {
-		c := line[i]
+	for rest = line[1:]; len(rest) > 0; {
+		c, length := rest[0], 1
 		if c == quote {
-			if rest = line[i+1:]; len(rest) > 0 && rest[0] != ' ' {
+			if rest = rest[1:]; len(rest) > 0 && strings.IndexByte(blanks, rest[0]) < 0 {
 				break
 			}
 			return word, rest, nil
 		}
-		if c == '\\' && i+1 < len(line) {
-			i++
-			switch c = line[i]; c {
-			case 'n':
-				c = '\n'
-			case 'r':
-				c = '\r'
-			case 't':
-				c = '\t'
-			}
+		if c == '\\' && len(rest) > 1 && (quote == '"' || rest[1] == quote) { // single quotes have no other escape
+			c, length = unescape(rest)
 		}
-		word = append(word, c)
+		word, rest = append(word, c), rest[length:]
 	}
 	return nil, nil, errQuotes
+}
+
+// unescape reads the escape at the start of text, which has a backslash and at least one more byte.
+func unescape(text []byte) (c byte, length int) {
+	if text[1] == 'x' && len(text) >= 4 {
+		if n, err := strconv.ParseUint(string(text[2:4]), 16, 8); err == nil {
+			return byte(n), 4
+		}
+	}
+	if i := strings.IndexByte("nrtba", text[1]); i >= 0 {
+		return "\n\r\t\b\a"[i], 2
+	}
+	return text[1], 2
 }

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidwall/redcon"
-
 	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
 )
 
@@ -28,19 +26,43 @@ func TestManyWordsCostNoMoreThanTheirBytes(t *testing.T) {
 	}
 }
 
-// FuzzInline holds our splitting of inline commands to redcon's.
+func TestInlineCommandsAreSplitAsRedisDoes(t *testing.T) {
+	for line, want := range map[string][]string{
+		`SET a "b c"`:            {"SET", "a", "b c"},
+		`"\x41\x00\xfF"`:         {"A\x00\xff"},
+		`"\n\r\t\b\a\\\"\q"`:     {"\n\r\t\b\a\\\"q"},
+		`"\x4" "\xg1" "\x"`:      {"x4", "xg1", "x"},
+		` a  '' 'C:\new\x41\''`:  {"a", "", `C:\new\x41'`},
+		"SET a b\tEX\t\"9\"\tNX": {"SET", "a", "b", "EX", "9", "NX"},
+		`a\x41`:                  {`a\x41`},
+		`a"b`:                    nil, `"a"b`: nil, `"a\`: nil, `a "b`: nil, `'a\'`: nil,
+	} {
+		got, err := splitInline([]byte(line), maxArgs)
+		if (err == nil) != (want != nil) || fmt.Sprintf("%q", got) != fmt.Sprintf("%q", want) {
+			t.Errorf("%s: got %q, %v; want %q", line, got, err, want)
+		}
+	}
+}
+
+// FuzzInline requires that any line can be split, and that any bytes come back from their quoted form.
 func FuzzInline(f *testing.F) {
-	for _, seed := range []string{`SET a "b c"`, ` a  '' 'x\'\n' "\\"`, `a"b`, `"a"b`, `"a\`, `a "b`, ``} {
+	for _, seed := range []string{`SET a "b c"`, ` a  '' 'x\'\n' "\\"`, `a"b`, `"a"b`, `"a\`, `a "b`, "\x00\xff\n", ``} {
 		f.Add(seed)
 	}
-	f.Fuzz(func(t *testing.T, line string) {
-		if len(line) > 200 || strings.ContainsAny(line, "\r\n") {
-			return
+	f.Fuzz(func(t *testing.T, text string) {
+		splitInline([]byte(text), maxArgs)
+		quoted := []byte(`"`)
+		for _, c := range []byte(text) {
+			if c < ' ' || c > '~' {
+				quoted = fmt.Appendf(quoted, `\x%02x`, c)
+			} else if c == '"' || c == '\\' {
+				quoted = append(quoted, '\\', c)
+			} else {
+				quoted = append(quoted, c)
+			}
 		}
-		_, want, _, _, bad := redcon.ReadNextCommand([]byte(" "+line+"\n"), nil)
-		got, err := splitInline([]byte(line), maxArgs)
-		if (err == nil) != (bad == nil) || fmt.Sprintf("%q", got) != fmt.Sprintf("%q", want) {
-			t.Errorf("%q: got %q, %v; want %q, %v", line, got, err, want, bad)
+		if got, err := splitInline(append(quoted, '"'), maxArgs); err != nil || len(got) != 1 || string(got[0]) != text {
+			t.Errorf("%q came back as %q, %v", text, got, err)
 		}
 	})
 }

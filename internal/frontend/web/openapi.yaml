@@ -9,6 +9,10 @@ info:
     to send again. After 504, a timeout or a broken connection it may have been, or may yet be.
     Don't let a library or a proxy resend it: the value could return after a newer one was read.
 
+    What can't be honoured is refused, and nothing is applied. That goes for a query that doesn't parse, and a parameter
+    that is unknown or given twice. On a write it also goes for a range, a condition on a date, a `Content-Encoding`,
+    a digest, an `Idempotency-Key`, a method override and `Theseus-TTL`.
+
     A server with credentials speaks only HTTPS and needs a token. It answers 401 if that is
     missing, forged or expired, and 403 if it doesn't grant the request. Neither is applied.
 security: [{token: []}, {}]
@@ -35,6 +39,7 @@ paths:
           in: header
           description: The ETag of a value that the client holds.
           schema: {type: string}
+        - $ref: "#/components/parameters/IfMatch"
       responses:
         "200":
           description: The value.
@@ -46,6 +51,9 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "404":
           description: There is no such object.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "412":
+          description: The object has another version than `If-Match` names.
           content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "503": {$ref: "#/components/responses/Unavailable"}
     put:
@@ -66,8 +74,10 @@ paths:
             two of the object's servers failed at once, and the value was overwritten before the write ended.
           headers: {ETag: {$ref: "#/components/headers/ETag"}}
         "400": {$ref: "#/components/responses/Invalid"}
+        "411": {$ref: "#/components/responses/Invalid"}
         "412": {$ref: "#/components/responses/ConditionFailed"}
         "413": {$ref: "#/components/responses/Invalid"}
+        "415": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Unknown"}
         "507": {$ref: "#/components/responses/Full"}

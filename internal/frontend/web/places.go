@@ -22,6 +22,10 @@ func (d *Frontend) place(w http.ResponseWriter, r *http.Request) {
 		writeJSON(w, http.StatusMethodNotAllowed, problem{"invalid", "use GET"})
 		return
 	}
+	if err := checkUnversioned(r); err != nil {
+		d.fail(w, err)
+		return
+	}
 	if !wantsEvents(r) {
 		ctx, cancel := context.WithTimeout(r.Context(), api.DefaultTimeout)
 		defer cancel()

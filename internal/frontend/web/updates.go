@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -61,17 +60,12 @@ func readCondition(h http.Header, req *api.Request) error {
 }
 
 // readTTL reads ?ttl=, which is a number of seconds, a duration such as 1m30s, "keep" or "none".
-func readTTL(r *http.Request, req *api.Request) error {
+func readTTL(r *http.Request, req *api.Request) (err error) {
 	if r.URL.RawQuery == "" {
 		return nil
 	}
-	query, err := url.ParseQuery(r.URL.RawQuery)
-	if err != nil {
-		return fmt.Errorf("%w: %v", api.ErrInvalid, err)
-	}
+	query := r.URL.Query()
 	switch text := query.Get("ttl"); {
-	case query.Has("add") && req.Op != api.Add:
-		return fmt.Errorf("%w: to add, use POST", api.ErrInvalid)
 	case !query.Has("ttl"), text == "none" && req.Op != api.Add:
 	case text == "keep" && req.Op != api.Expire:
 		req.KeepTTL = req.Op != api.Add
