@@ -7,13 +7,14 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
 )
 
 func encodeGossip(m *node.Gossip) message {
 	p := &peerpb.Gossip{Sum: m.Sum, Epochs: convert[uint64](m.Epochs), Views: encodeViews(m.Views), Amnesia: encodeViews(m.Amnesia),
-		Replication: encodeReplication(m.Replication), Ask: m.Ask, Answer: m.Answer}
+		Replication: encodeReplication(m.Replication), Ask: m.Ask, Answer: m.Answer, DigestKey: encodeDigestKey(m.DigestKey)}
 	for _, c := range m.Strays {
 		p.Strays = append(p.Strays, &peerpb.StrayCopy{Shard: uint32(c.Shard), Disk: c.Disk, AsOf: c.AsOf})
 	}
@@ -24,7 +25,7 @@ func (d *decoder) gossip(b []byte) node.Envelope {
 	var p peerpb.Gossip
 	d.check(p.UnmarshalVTUnsafe(b))
 	m := &node.Gossip{Sum: p.Sum, Epochs: convert[quorum.Epoch](p.Epochs), Views: d.views(p.Views), Amnesia: d.views(p.Amnesia),
-		Replication: d.replication(p.Replication), Ask: p.Ask, Answer: p.Answer}
+		Replication: d.replication(p.Replication), Ask: p.Ask, Answer: p.Answer, DigestKey: d.digestKey(p.DigestKey)}
 	for _, c := range p.Strays {
 		m.Strays = append(m.Strays, rescue.StrayCopy{Shard: quorum.Shard(c.Shard), Source: reconfig.Source{Disk: c.Disk}, AsOf: c.AsOf})
 	}
@@ -44,6 +45,19 @@ func (d *decoder) replication(p *peerpb.Replication) node.Replication {
 	}
 	d.require(p.Replicas == 3 || p.Replicas == 5, "bad number of copies")
 	return node.Replication{Replicas: int(p.Replicas), Version: p.Version, By: quorum.ServerID(p.By)}
+}
+
+func encodeDigestKey(key register.DigestKey) []uint64 {
+	if key == (register.DigestKey{}) {
+		return nil
+	}
+	return key[:]
+}
+
+func (d *decoder) digestKey(words []uint64) (key register.DigestKey) {
+	d.require(len(words) == 0 || len(words) == len(key), "bad digest key")
+	copy(key[:], words)
+	return key
 }
 
 func encodeBootstrap(m *node.Bootstrap) message {
@@ -82,6 +96,7 @@ func encodeClusterConfig(c node.ClusterConfig) *peerpb.ClusterConfig {
 	p := &peerpb.ClusterConfig{
 		Id: c.ID, Replicas: uint32(c.Replicas), Regions: uint32(c.Regions), Founders: convert[uint64](c.Founders), Absent: convert[uint64](c.Absent),
 		Started: c.Started, Promised: encodeBallot(c.Promised), Accepted: encodeBallot(c.Accepted), Replication: encodeReplication(c.Replication),
+		DigestKey: encodeDigestKey(c.DigestKey),
 	}
 	for _, members := range c.Layout {
 		for _, id := range members {
@@ -98,6 +113,7 @@ func (d *decoder) clusterConfig(p *peerpb.ClusterConfig) node.ClusterConfig {
 	c := node.ClusterConfig{
 		ID: p.Id, Replicas: int(p.Replicas), Regions: int(p.Regions), Founders: convert[quorum.ServerID](p.Founders), Absent: convert[quorum.ServerID](p.Absent),
 		Started: p.Started, Acceptor: paxos.Acceptor{Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted)}, Replication: d.replication(p.Replication),
+		DigestKey: d.digestKey(p.DigestKey),
 	}
 	d.require(c.ID != 0 && c.Replicas > 0 && len(p.Layout) > 0 && len(p.Layout)%c.Replicas == 0 && len(p.Layout)/c.Replicas <= node.MaxShards, "bad cluster config")
 	d.require(!slices.ContainsFunc(p.Layout, func(i uint32) bool { return int(i) >= len(p.Founders) }), "bad layout")

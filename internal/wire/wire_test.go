@@ -26,7 +26,7 @@ var (
 	version       = register.Version{Tag: tag, Value: value}
 	ballot        = paxos.Ballot{Round: 1, Boot: 2}
 	clusterConfig = node.ClusterConfig{ID: 7, Replicas: 3, Regions: 2, Founders: members, Layout: [][]quorum.ServerID{{3, 1, 2}, members}, Started: true,
-		Absent: members[:1], Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}}
+		DigestKey: register.DigestKey{8, 9}, Absent: members[:1], Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}}
 	record  = reconfig.Record{View: view, Since: 2, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Consent: members, Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}, Proposal: members}
 	attempt = register.Attempt{ID: tags.WriteID{Boot: 1, Seq: 2}, Born: 3, From: 4, Until: 5, Prior: tag}
 	views   = []node.ShardView{{Shard: 1, View: view}}
@@ -54,7 +54,7 @@ func samples() []node.Envelope {
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Moved, Version: version, Unchanged: true}, Names: []string{"a"}, More: true, Size: 3, Cost: 7}),
 		about(&reconfig.Message{Kind: reconfig.Values, Ballot: ballot, Accepted: ballot, Members: members, ID: 1, Digest: register.Digest{3: 1}, After: "a",
 			Entries: []register.Entry{{Name: "n", Tag: tag, Size: 2, Deleted: true}}, More: true, Paced: true, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Seen: 6, Objects: []reconfig.Object{{Name: "n", Version: version}}}),
-		{Body: &node.Gossip{Sum: 1, Epochs: []quorum.Epoch{2}, Views: views}},
+		{Body: &node.Gossip{Sum: 1, Epochs: []quorum.Epoch{2}, Views: views, DigestKey: register.DigestKey{8, 9}}},
 		{Body: &node.Bootstrap{Ask: true, ClusterConfig: &clusterConfig, Views: views, Ballot: ballot}},
 		{Body: &node.Bootstrap{ClusterConfig: &node.ClusterConfig{Acceptor: paxos.Acceptor{Promised: ballot}}}},
 	}

@@ -68,7 +68,7 @@ func (b *bootstrap) draft(replicas, shards int) (ClusterConfig, error) {
 	case shards < 1 || shards > MaxShards:
 		return ClusterConfig{}, fmt.Errorf("%w: a cluster has 1 to %d shards, not %d", ErrCannotBootstrap, MaxShards, shards)
 	}
-	c := ClusterConfig{Replicas: replicas}
+	c := ClusterConfig{Replicas: replicas, DigestKey: b.secret}
 	var founders []placement.Server
 	regions := map[string]bool{}
 	for _, m := range b.members.running {

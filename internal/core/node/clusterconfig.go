@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
 )
 
@@ -19,7 +20,7 @@ const (
 
 // ClusterConfig is what a cluster was created with. Until it has Started, it is
 // only this server's state as a Paxos acceptor in a bootstrap. Once it has
-// Started, only its Replication changes.
+// Started, only its Replication and DigestKey change.
 type ClusterConfig struct {
 	ID       uint64 // zero if no proposal has been accepted
 	Replicas int
@@ -32,6 +33,8 @@ type ClusterConfig struct {
 	paxos.Acceptor
 
 	Replication Replication // overrides Replicas, which stays the width of Layout
+
+	DigestKey register.DigestKey // a secret of the servers; see digestkey.go
 }
 
 // Copies is how many members each shard should have now.
@@ -91,7 +94,8 @@ func (n *Node) startCluster(c ClusterConfig, views []ShardView) {
 	}
 	c.Acceptor = paxos.Acceptor{}
 	n.shards.config = c
-	n.wrote(n.host.SaveClusterConfig(c)) // last, so that a config on the disk implies its records
+	n.ensureDigestKey()
+	n.wrote(n.host.SaveClusterConfig(n.shards.config)) // last, so that a config on the disk implies its records
 	n.openShards(records, nil)
 	n.directory.learnQuietly(views)
 	n.diskCheck.wakeShards()
@@ -107,6 +111,7 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 			record = reconfig.Amnesia(quorum.View{Current: quorum.Config{Number: 1, Members: n.shards.config.Layout[i]}})
 		}
 		s.Shard = reconfig.NewShard(n.id, s, record)
+		s.SetDigestKey(n.shards.config.DigestKey)
 		if s.Copy() != nil && logs != nil {
 			s.Copy().Log.Restore(logs.Records[s.id], logs.Forgotten)
 		} else if s.Copy() != nil && n.diskCheck.restarted {

@@ -87,7 +87,7 @@ func (d *directory) gossip(changing bool) {
 }
 
 func (d *directory) send(to quorum.ServerID, g *Gossip) {
-	g.Replication = d.shards.config.Replication
+	g.Replication, g.DigestKey = d.shards.config.Replication, d.shards.config.DigestKey
 	d.host.Send(to, Envelope{Body: g})
 }
 

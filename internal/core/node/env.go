@@ -19,6 +19,7 @@ type env struct {
 	id     quorum.ServerID
 	region string
 	boot   uint64 // names this start of the server
+	secret register.DigestKey
 	seq    uint64 // see unique
 	rand   *rand.Rand
 	limits *limits.Limits
@@ -37,7 +38,7 @@ type env struct {
 
 func newEnv(cfg Config, host Host) *env {
 	e := &env{
-		scheduler: &scheduler{clock: host}, host: host, id: cfg.ID, region: cfg.Region, boot: cfg.Boot,
+		scheduler: &scheduler{clock: host}, host: host, id: cfg.ID, region: cfg.Region, boot: cfg.Boot, secret: cfg.Secret,
 		rand: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))), limits: cmp.Or(cfg.Limits, &limits.Default),
 	}
 	e.background, e.ticker = background.New(e.scheduler, cfg.Background), &ticker{scheduler: e.scheduler}

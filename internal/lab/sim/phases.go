@@ -153,6 +153,7 @@ func (w *world) healAll() {
 	w.await(settleLimit, w.unrepaired)
 	w.await(settleLimit, w.wrongReplicas)
 	w.await(settleLimit, w.unsettled)
+	w.await(settleLimit, w.differentDigestKeys)
 	w.grain = 100 * ms
 	w.callEverywhere(opRead)
 	w.await(handoverLimit, w.overdueExpiry)
