@@ -4,6 +4,9 @@
  * which nobody has stored yet. Any member may be the first to store it, at any time: as its offer's acceptor,
  * as its coordinator or as a retry's. An add that finds no record creates the object above the floor.
  *
+ * It may also have been stored where the GC doesn't look: by a former member, or by a member that then lost it
+ * in a crash. That server's value or verdict may arrive at any time.
+ *
  * Checked: the put is not acknowledged if such an add, which is ordered after it, has not seen it. */
 
 /* Tags, in their order. */
@@ -50,6 +53,11 @@ bool found, created;
 #define MAY_READ promised
 #endif
 
+#ifdef TRUSTS_ANY_SENDER
+#define LATE(s) d_step { held[s] < PUT -> held[s] = PUT }
+#else
+#define LATE(s) d_step { held[s] < PUT && !MISSED(s) -> stored = true; held[s] = PUT }
+#endif
 #define STORE(s) d_step { held[s] < PUT && (stored || !MISSED(s)) -> stored = true; held[s] = PUT }
 /* The coordinator may act on old evidence, but the lower of two tags is what it takes to be settled. */
 #define ACKNOWLEDGE(s, t) d_step { SETTLES(held[s]) && held[t] >= held[s] -> acknowledged = true; assert(!created) }
@@ -68,6 +76,7 @@ init {
 	fi;
 end:	do
 	EACH(STORE)
+	EACH(LATE)
 	PAIRS(ACKNOWLEDGE)
 	EACH(HOLD)
 	PAIRS(PULL)

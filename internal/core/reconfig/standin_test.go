@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // These races between stand-ins and tombstone GC are too rare for the simulator's seeds.
@@ -82,5 +83,22 @@ func TestAKeptCopyMayRejoinThoughItNeverSawItselfAMember(t *testing.T) {
 	s.hear(1, Message{Kind: Listing, ID: s.last(List).ID, Horizon: register.Horizon{Fence: 2}})
 	if s.record.Consent == nil {
 		t.Fatal("a GC from before its warm-up kept it out")
+	}
+}
+
+// A change of view ends one reclaim, and the next begins at once.
+func TestAnInterruptedReclaimLeavesTheNextItsChecks(t *testing.T) {
+	s, next := &stage{}, swapped()
+	s.Shard = NewShard(3, willing{s}, Record{View: swapped(), Since: 1})
+	s.Wake()
+	s.Copy().Keep("k", ghost)
+	s.Reclaim(func() {})
+	next.Current.Number++
+	s.Learn(next)
+	s.Reclaim(func() {})
+	s.runFor(2 * timing.Resend)
+	s.hear(1, Message{Kind: Listing, ID: s.last(List).ID, Horizon: register.Horizon{Fence: 3}})
+	if s.record.Consent != nil {
+		t.Fatal("a copy that missed a tombstone GC rejoins")
 	}
 }
