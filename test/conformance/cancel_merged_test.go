@@ -8,11 +8,9 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func TestCancellingAMergedWriteFailsNoOtherInTypeScript(t *testing.T) {
-	bug := openbug.Expect(t, "known-cancel-merged-write")
 	c := clustertest.Start(t, cluster.Options{Shards: 16, Cores: 2, RTT: cluster.ThreeRegions})
 	l := languages[1]
 	l.prepare(t)
@@ -20,7 +18,7 @@ func TestCancellingAMergedWriteFailsNoOtherInTypeScript(t *testing.T) {
 	check(t, os.WriteFile(script, []byte(cancelMergedScript), 0o600))
 	out := must(exec.CommandContext(t.Context(), "node", script, l.target("http", c.Servers()...)).Output())(t)
 	if string(out) != "0\n" {
-		bug.Errorf("with no fault, this many of 50 adds that nobody cancelled failed: %s", out)
+		t.Errorf("with no fault, this many of 50 adds that nobody cancelled failed: %s", out)
 	}
 }
 

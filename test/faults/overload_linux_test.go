@@ -41,21 +41,25 @@ type stress struct {
 // The overload tests run alone, as they would starve any other.
 func eachStress(t *testing.T, test func(t *testing.T, s stress, capacity int)) {
 	for _, mix := range sized(mixes[:1], mixes) {
-		mix.objects = sized(256, mix.objects)
-		t.Run(mix.name, func(t *testing.T) {
-			c := start(t, cluster.Options{Shards: 64, RTT: nearRegions})
-			c.pin()
-			l := &load{record: newRecord(t, mix.size), target: c.Target(), clients: dialMany(t, c.Target(), sized(60, 300))}
-			l.timeout = 5 * time.Second
-			s := stress{c, l, mix}
-			s.insist(l.clients[0], history.Put, span(0, mix.objects)...)
-			capacity := s.capacity()
-			t.Logf("capacity: %d operations a second", capacity)
-			test(t, s, capacity)
-			s.readBack(l.clients[0])
-			s.check()
-		})
+		underStress(t, mix, test)
 	}
+}
+
+func underStress(t *testing.T, mix mix, test func(t *testing.T, s stress, capacity int)) {
+	mix.objects = sized(256, mix.objects)
+	t.Run(mix.name, func(t *testing.T) {
+		c := start(t, cluster.Options{Shards: 64, RTT: nearRegions})
+		c.pin()
+		l := &load{record: newRecord(t, mix.size), target: c.Target(), clients: dialMany(t, c.Target(), sized(60, 300))}
+		l.timeout = 5 * time.Second
+		s := stress{c, l, mix}
+		s.insist(l.clients[0], history.Put, span(0, mix.objects)...)
+		capacity := s.capacity()
+		t.Logf("capacity: %d operations a second", capacity)
+		test(t, s, capacity)
+		s.readBack(l.clients[0])
+		s.check()
+	})
 }
 
 // pin gives each server two of the last cores, as far as they go round.

@@ -102,6 +102,22 @@ func TestTheNumberOfCopiesChangesUnderLoad(t *testing.T) {
 	l.finish()
 }
 
+// A server that is cut off takes 15 s to refuse. Its caller must wait for that, though the server seemed dead for a while.
+func TestARefusalOutlastsAStallOfItsServer(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	c := start(t, cluster.Options{Servers: 5, Shards: 8})
+	s := c.Servers()[0]
+	db := c.pinned(s)
+	must(t, cluster.Isolate(t.Context(), s))
+	time.AfterFunc(200*time.Millisecond, s.Pause)
+	time.AfterFunc(4*time.Second, s.Resume)
+	if err := db.SetReplicas(bounded(t), 5); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("the server answered %v", err)
+	}
+}
+
 func TestStatusAdvisesFiveCopiesAfterSeveralDeaths(t *testing.T) {
 	t.Parallel()
 	c := start(t, cluster.Options{Servers: 6, Shards: 16, RTT: nearRegions})

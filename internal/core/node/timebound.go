@@ -76,6 +76,8 @@ func (b *timeBound) admits(s *shard, from quorum.ServerID, e Envelope) bool {
 			kept.Body, own.Value = &own, m.Value.Clone()
 		}
 		b.later(func() { s.receive(from, kept) })
+	} else if m, ok := e.Body.(*register.Message); ok {
+		s.Drop(from, m)
 	}
 	return false
 }

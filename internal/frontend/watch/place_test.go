@@ -353,6 +353,28 @@ func TestAMassExpiryCostsAPlaceFewReads(t *testing.T) {
 	}
 }
 
+func TestAMassExpiryThatIsHeardOfInLotsCostsFewReads(t *testing.T) {
+	play(t, always(trip), func(s scene) {
+		for i := range 1000 {
+			s.set(fmt.Sprint(i), "1")
+		}
+		s.agreed = true
+		v := s.view()
+		time.Sleep(time.Second)
+		time.AfterFunc(2*trip, func() {
+			for i := range 1000 {
+				if s.remove(fmt.Sprint(i)); i == 60 || i == 120 {
+					synctest.Wait()
+				}
+			}
+		})
+		if reads := s.readsDuring(5 * trip); reads > 100 {
+			t.Errorf("%d reads", reads)
+		}
+		v.wantAfter(0, "")
+	})
+}
+
 func TestAnOverdueObjectThatNoSweepTakesIsRead(t *testing.T) {
 	play(t, always(trip), func(s scene) {
 		s.hub = watch.NewHub(overdue{s.distant})

@@ -99,14 +99,32 @@ func (p *process) Send(to quorum.ServerID, e node.Envelope) bool {
 	if !loses && delay == 0 {
 		loses, delay = w.selectiveFault(k)
 	}
-	if loses || w.loses != nil && w.loses(k) || r.dropValuesUntil > w.now && carriesValues(e) || cut && !r.holds || w.stormy && w.chance(w.mix.Loss) {
+	if loses || w.loses != nil && w.loses(k) || r.dropValuesUntil > w.now && carriesValues(e) || cut && !r.holds {
 		w.logPacket(k, "lost")
+		return true
+	}
+	if w.stormy && w.chance(w.mix.Loss) {
+		w.lose(k, r)
 		return true
 	}
 	if !w.holdBack(k) {
 		w.after(delay+w.transit(r), func() { w.deliver(k) })
 	}
 	return true
+}
+
+// lose loses a message. Half of the offers get as far as a server that has no room for them.
+func (w *world) lose(k *packet, r *route) {
+	w.logPacket(k, "lost")
+	if m, ok := k.Body.(*register.Message); !ok || m.Kind != register.Offer || m.Round%2 == 0 {
+		return
+	}
+	w.after(w.latency(r), func() {
+		if p := w.listener(k.to); p != nil && slices.Contains(p.met, k.from) {
+			w.mark("offer dropped for lack of room")
+			p.run(func() { p.node.Drop(k.from.id, k.Envelope) })
+		}
+	})
 }
 
 // selectiveFault loses or delays one kind of message on one route. A cut stops

@@ -6,13 +6,11 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A member crashes, and comes back with amnesia in the shard. Its stand-in dies before its backfill
 // has ended, and the first server is invited to stand in. With no further fault the shard must settle.
 func TestAServerThatStandsInForItselfSettles(t *testing.T) {
-	bug := openbug.Expect(t, "core-stand-in-for-itself")
 	playWith(t, withHeartbeats(4, 1), func(s scene) {
 		owner, observer := s.member(0).machine, s.member(1)
 		s.do(observer.id, opWrite)
@@ -37,7 +35,7 @@ func TestAServerThatStandsInForItselfSettles(t *testing.T) {
 		s.runFor(30 * time.Minute)
 		if h := observer.node.Health(); !h.Settled() || s.objects[0].collected.IsZero() {
 			c := observer.node.View(0).Current
-			bug.Errorf("the shard is on %v with the marks %v.\nAfter 30 minutes: settled=%v, moving=%d, tombstone collected=%v",
+			s.failf("the shard is on %v with the marks %v.\nAfter 30 minutes: settled=%v, moving=%d, tombstone collected=%v",
 				quorum.View{Current: c}, c.StandIns, h.Settled(), h.Moving, !s.objects[0].collected.IsZero())
 		}
 	})

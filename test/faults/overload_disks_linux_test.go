@@ -1,0 +1,49 @@
+package faults
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+// This is the load and the limit of TestThreeTimesCapacityIsRefusedAndThenForgotten, on disks whose speed
+// varies. All are a little slow while capacity is measured. In the overload, each in turn is slower for a while.
+func TestThreeTimesCapacityOnUnevenDisksLeavesLittleUnknown(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full, and a machine that can keep up")
+	}
+	underStress(t, mixes[0], func(t *testing.T, s stress, _ int) {
+		const period, turn = 20 * time.Second, 2 * time.Second
+		s.mix.memoryLimit = math.MaxInt64 // so that only this bug fails the test
+		servers := s.Servers()
+		for _, each := range servers {
+			must(t, each.SlowDisk(t.Context(), 100*time.Millisecond))
+		}
+		capacity := s.capacity()
+		for _, each := range servers {
+			must(t, each.SlowDisk(t.Context(), 0))
+		}
+
+		began, stop := time.Now(), s.offer(3*capacity, s.next)
+		defer stop()
+		var peak int64
+		for i := range int(period / turn) {
+			slow := servers[i%len(servers)]
+			must(t, slow.SlowDisk(t.Context(), 400*time.Millisecond))
+			peak = max(peak, s.hold(turn))
+			must(t, slow.SlowDisk(t.Context(), 0))
+		}
+		ended := time.Now()
+		stop()
+
+		during := s.between(began, ended)
+		goodput := int(float64(s.answeredBetween(began, ended)) / ended.Sub(began).Seconds())
+		t.Logf("at three times %d a second: %v; %d a second; peak memory %d MB", capacity, during, goodput, peak>>20)
+		if during.failed() < during.answered/20 {
+			t.Fatal("the servers were not overloaded")
+		}
+		if during.unknown > during.failed()/100 {
+			t.Errorf("%.2f%% of the failures left their outcome unknown", 100*float64(during.unknown)/float64(during.failed()))
+		}
+	})
+}
