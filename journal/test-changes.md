@@ -89,3 +89,4 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | A server inside the test process waits for its port, and a leaver is paused while its disk is destroyed | [a child may hold the old listener](ci.md#address-already-in-use); the leaver moved its files before the test had cut them all | Checked before the commits. No assertion changes |
 | `TestStuckClientsHurtNobodyElse` of the native frontend adds clients until the budget is under strain | on slow cores the first were cut off before the last had connected | Checked before the commit. The same threshold, and never fewer clients |
 | `8b4ca95` has the outside check of order and ownership use all three clients; `383ce79` runs the test of two deaths again with clocks an hour apart | more cases | **Read only afterwards.** The assertions are the same. With all three clients, Go makes a third of that test's calls, where it made all |
+| `TestAStandInRemembersThatItsCopyIsIncomplete` reads from the log whether the server died as a stand-in, and sets up a new cluster if it didn't | [it sometimes tested a server that had never stood in](bug-ci-stand-in-never-stood-in.md) | REVIEW-PENDING |

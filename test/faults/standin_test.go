@@ -2,7 +2,9 @@ package faults
 
 import (
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,9 +109,22 @@ func TestAFalseAlarmIsCountedAndCopiesLittle(t *testing.T) {
 }
 
 // The stand-in is killed before its backfill, and must still know that it has no copy.
+//
+// A candidate that is slow to answer rightly gets its seats by plain handovers, and has nothing to backfill.
+// Its log shows whether that happened before it died. Such a run is checked too, but another must follow.
 func TestAStandInRemembersThatItsCopyIsIncomplete(t *testing.T) {
 	t.Parallel()
-	c := start(t, cluster.Options{Servers: 6, Shards: 16, RTT: nearRegions})
+	for range 3 {
+		var stoodIn bool
+		if !t.Run("", func(t *testing.T) { stoodIn = killAStandIn(t) }) || stoodIn {
+			return
+		}
+	}
+	t.Error("in three clusters, the victim's neighbour never stood in for it")
+}
+
+func killAStandIn(t *testing.T) (stoodIn bool) {
+	c := start(t, cluster.Options{Servers: 6, Shards: 16, RTT: nearRegions, Flags: []string{"--log-level", "debug"}})
 	l := startLoad(t, c.Target(), everyday())
 	l.insist(l.clients[0], history.Put, span(firstOwn, 300)...)
 	victim, standIn := c.in("a")[0], c.in("a")[1]
@@ -120,13 +135,20 @@ func TestAStandInRemembersThatItsCopyIsIncomplete(t *testing.T) {
 	must(t, standIn.DieAt(bounded(t), shard.Shard, "installed"))
 	must(t, victim.Unplug())
 	c.awaitExit(standIn)
+	logged := func(step string) int {
+		log, err := os.ReadFile(standIn.Log)
+		must(t, err)
+		return strings.LastIndex(string(log), fmt.Sprintf(" shard=%d step=%s\n", shard.Shard, step))
+	}
+	stoodIn = logged(`"standing in"`) > max(logged("warming"), logged("backfilled"))
 	c.boot(standIn)
 	c.settle()
-	if c.metric(standIn, steps, `step="backfilled"`) == 0 {
+	if stoodIn && c.metric(standIn, steps, `step="backfilled"`) == 0 {
 		t.Errorf("it backfilled nothing after its restart")
 	}
 	c.awaitEqualCopies(l.names(span(firstOwn, 300)))
 	l.finish()
+	return stoodIn
 }
 
 // The leaver is the last server of its region, so its drain waits for a replacement,
