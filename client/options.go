@@ -31,11 +31,17 @@ func WithServer(address string) Option { return func(o *options) { o.prefer = ad
 
 // Pinned keeps the client to the addresses given to Dial, even if those
 // servers are leaving or not ready. It suits tools that ask about one server.
+//
+// It gains no speed, and none was measured. It is off by default because a pinned client
+// can't move when its server dies. journal/client.md explains how a client chooses its server.
 func Pinned() Option { return func(o *options) { o.pinned = true } }
 
 // WithCache keeps up to so many bytes of the values read most recently. Every Get
 // still asks the cluster and is just as atomic, but a value that hasn't changed
 // isn't sent again.
+//
+// It saves bytes but no round trip, and that gain wasn't measured. It is off by default because it takes memory.
+// Turn it on to read large values again that seldom change. journal/client.md is on this client, but has nothing on the cache.
 func WithCache(bytes int) Option { return func(o *options) { o.cache = bytes } }
 
 // WithConnectionChanges sets the function that is told whenever Connected changes after Dial.

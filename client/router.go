@@ -17,6 +17,9 @@ const maxShards = 1 << 16
 // WithRouting makes the client keep a connection to each server of its region, and
 // send each request straight to the one that holds the object. That saves a hop. It
 // suits an application server, which makes many requests about objects everywhere.
+//
+// On fifteen servers it cut the relayed share from 80% to 0.3%, and CPU by 14%. It is off by default
+// because 40,000 headsets would make 800,000 connections. See journal/routing.md.
 func WithRouting() Option { return func(o *options) { o.routing = true } }
 
 // router sends a request to the holder of its shard, by a map that the client's main

@@ -39,6 +39,8 @@ docs/benchmarking.md.`,
 	benchflag.WithWorkload(cmd, run.do)
 	run.output.Register(cmd.Flags())
 	run.servers.register(cmd.Flags())
+	// This measures servers as they are deployed: in the calmest runs, from 4% less to 8% more CPU. It is off by default
+	// because the generator pays for TLS too. Turn it on for figures that you will size a fleet by. See journal/security.md.
 	cmd.Flags().BoolVar(&run.servers.opts.Secure, "secure", false, "use TLS and a token for each client, with throwaway credentials")
 	cmd.Flags().IntVar(&run.sample, "sample", 1, benchflag.SampleUsage)
 	cmd.AddCommand(benchHostCommand(), benchStopCommand(), benchLoadCommand(), benchMergeCommand(), benchEchoCommand(), benchFilesCommand(), benchWatchCommand())

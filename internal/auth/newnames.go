@@ -15,6 +15,9 @@ import (
 // memory on every server that holds it. The client's server usually has no copy of the
 // shard, so it learns whether a name is new by reading it. It then remembers the name,
 // and only a subject's first write of each name pays for that read.
+//
+// The limit slows a token that would fill the cluster with names; by how much wasn't measured. It is off by default because
+// each first write then takes a second round trip. Set it in every token that goes to a headset. See journal/full-servers.md.
 
 // maxKnownNames bounds the names remembered for one subject.
 const maxKnownNames = 4096

@@ -15,7 +15,9 @@ join: []
 # A Secret with the key keys.pem, from the folder named server that
 # `theseus credentials new` made. Changes to it are taken in without a restart.
 credentialsSecret: theseus-server
-insecure: false # no TLS and no tokens
+# No TLS and no tokens. That saves making keys, and at most 8% of CPU in the calmest runs. It is off because whoever
+# reaches a pod could destroy everything. Turn it on only for a trial on a private network. See journal/security.md.
+insecure: false
 
 # The way in for headsets. With a domain, the release NAME gets a load balancer at NAME.DOMAIN, where
 # clients begin, and one at NAME-0.DOMAIN, NAME-1.DOMAIN ... for each server, to which they are advised
@@ -43,7 +45,9 @@ persistence:
   size: 20Gi
   storageClass: ""
 
-redis: false # serve Redis clients, on port 6380
+# Serves Redis clients, on port 6380; there is no gain to measure. It is off because it is one more
+# port to guard. Turn it on if an application has only a Redis library. See journal/redis.md.
+redis: false
 
 # No CPU limit: throttling stops the whole process, and shows in every tail.
 resources:

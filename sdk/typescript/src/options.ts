@@ -48,6 +48,9 @@ export interface ConnectOptions extends CallOptions {
   /**
    * Keeps up to this many bytes of values, so that `get` fetches only what has
    * changed. Every read still asks the cluster, and is just as atomic.
+   *
+   * It saves bytes but no round trip, and that gain wasn't measured. It is off by default because it takes memory.
+   * Turn it on to read large values again that seldom change. journal/typescript-client.md is on this client.
    */
   cacheBytes?: number;
   /**
@@ -60,6 +63,9 @@ export interface ConnectOptions extends CallOptions {
    * Keeps a connection to each server of the region, and sends each request straight
    * to the one that holds the object. That saves a hop. It suits an application server.
    * Without it, a client keeps one connection, to the server that holds the `{tag}` that it uses.
+   *
+   * With the Go client it cut the relayed share from 80% to 0.3%, and CPU by 14%. It is off by default
+   * because 40,000 headsets would make 800,000 connections. See journal/routing.md.
    */
   routing?: boolean;
   /** Is told when the client has to use another region's server. The default is `console.warn`. */
