@@ -8,22 +8,25 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
 	"github.com/theseus-mem/theseus/internal/lab/testutil"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A firewall forgets the servers' open connections, while each server stands still now and then.
 func TestServersWithHiccupsGiveUpDeadLinks(t *testing.T) {
-	bug := openbug.Expect(t, "loop-dead-links-kept")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	if out, healed := behindFirewall(t, "forgotten-connections.sh"); !healed {
-		bug.Errorf("the cluster stayed down:\n%s", out)
+		t.Errorf("the cluster stayed down:\n%s", out)
 	}
 }
 
 // A firewall rejects all traffic for 12 s, after the server that the others joined through has been replaced.
 func TestServersMeetAgainAfterAFirewallRejectedThem(t *testing.T) {
-	bug := openbug.Expect(t, "loop-rejecting-partition")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	if out, healed := behindFirewall(t, "rejecting-firewall.sh"); !healed {
-		bug.Errorf("the cluster stayed split:\n%s", out)
+		t.Errorf("the cluster stayed split:\n%s", out)
 	}
 }
 

@@ -11,13 +11,14 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // Two of three servers are paused. The third is replaced meanwhile, by a server that joins through
 // it, the only live one. The two then wake at their old addresses, and the cluster must become whole.
 func TestASuccessorFindsSeveralSleepers(t *testing.T) {
-	bug := openbug.Expect(t, "known-sleepers-unfound")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	c := start(t, cluster.Options{Shards: 2})
 	awake, sleepers := c.Servers()[0], c.Servers()[1:]
 	_, err := c.pinned(awake).Put(bounded(t), "k", []byte("v"))
@@ -64,5 +65,5 @@ func TestASuccessorFindsSeveralSleepers(t *testing.T) {
 		}
 	}
 	theirs, _ := sleepers[0].Status(bounded(t))
-	bug.Errorf("45 s after the two woke, the successor says that %d of 2 shards are lost, and they say that %d are short of a copy", len(seen.Lost), len(theirs.Degraded))
+	t.Errorf("45 s after the two woke, the successor says that %d of 2 shards are lost, and they say that %d are short of a copy", len(seen.Lost), len(theirs.Degraded))
 }

@@ -40,6 +40,8 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, Member, error)
 	// Changed is called when Members may have changed. It must not block.
 	Changed func()
+	// Missing, which may be nil, lists the servers without which some shard has no majority. It may block.
+	Missing func() []quorum.ServerID
 }
 
 // Gossip is one server's part in the gossip.
@@ -62,6 +64,7 @@ type Gossip struct {
 	founders founders
 	lost     map[string]loss // by address
 	trying   map[string]bool // addresses and seeds with an attempt under way
+	soughtAt time.Duration   // when Missing was last asked
 }
 
 // New prepares to gossip. Nobody is contacted or heard before Start.

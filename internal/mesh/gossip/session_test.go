@@ -73,7 +73,7 @@ func TestTheLossOfTheOnlyPeerIsPassedOn(t *testing.T) {
 	s := g.current()
 	s.others[peer.name()], s.heardAt = peer, g.now()-2*staleAfter
 	g.restartIfStale()
-	if losses := string(g.current().LocalState(true)); !strings.Contains(losses, peer.Address) {
+	if losses := string(g.current().LocalState(true)); !strings.Contains(losses, peer.Address) || strings.Contains(losses, "Dormant") {
 		t.Errorf("a newcomer is told only of %s", losses)
 	}
 }

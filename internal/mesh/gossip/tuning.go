@@ -41,10 +41,12 @@ const (
 
 	// seekRate is how often a second the whole cluster tries each absent
 	// address. It falls off for those that have been gone longer than freshLoss.
-	seekRate    = 2.0
-	freshLoss   = 5 * time.Minute
-	maxLost     = 256
-	maxAttempts = 64
+	seekRate  = 2.0
+	freshLoss = 5 * time.Minute
+	// seekMissingEvery is how often a server that some shard can't do without is tried, whatever has happened before.
+	seekMissingEvery = 10 * time.Second
+	maxLost          = 256
+	maxAttempts      = 64
 
 	// gossipNodes hear each round of gossip, so an item is passed on in one round.
 	gossipNodes = 12
