@@ -60,6 +60,7 @@ func (o Object) TTL() time.Duration {
 // The arguments and answers of the operator's calls.
 type (
 	InitOptions  = api.InitOptions
+	Raise        = api.Raise
 	Status       = api.Status
 	ServerStatus = api.ServerStatus
 	Member       = api.Member

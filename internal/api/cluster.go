@@ -55,6 +55,17 @@ type Admin interface {
 	// Recover restarts the shards that lost their majority with the named
 	// servers, from whatever copies survive, and returns those shards.
 	Recover(ctx context.Context, lostServers []string) ([]int, error)
+	// RaiseVersions takes a step of a Raise. It is repeated with its own result until no shard is Left.
+	RaiseVersions(ctx context.Context, r Raise) (Raise, error)
+}
+
+// Raise makes every object that is created afterwards get a version dated at Floor or later.
+// Times are in microseconds of the cluster clock.
+type Raise struct {
+	Floor uint64 `json:"floor"` // the first step brings it up to a few seconds ago
+	Begun bool   `json:"begun"`
+	Left  int    `json:"left"`  // shards that have yet to be raised
+	Early uint64 `json:"early"` // nothing is raised until the clock has gone this much further
 }
 
 // InitOptions shape a new cluster. Only Replicas can be changed later. Zero means the default.

@@ -52,7 +52,7 @@ func (a *admitter) all() [2 * sources]*admission.Limiter {
 func (a *admitter) admit(from source, req *Request) (admission.Permit, bool) {
 	l := a.limiter(from, req.Op)
 	p := admission.NewPermit(l, len(req.Value.Data), a.Now())
-	if req.Op == Peek {
+	if req.Op == Peek || req.Op == RaiseFloor {
 		return p, true // it costs no more to answer than to refuse
 	}
 	if a.host.Busy(req.Op.mutates()) || l != nil && a.spent() || !p.TryAcquire() {

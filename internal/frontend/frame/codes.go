@@ -17,6 +17,7 @@ const (
 	AdminRestart  = "restart"  // as for drain
 	AdminReplicas = "replicas" // the number of copies; nothing
 	AdminRecover  = "recover"  // the ids of lost servers; the shards recovered
+	AdminRaise    = "raise"    // api.Raise; api.Raise
 )
 
 // codes has each kind of error. ErrFull is missing: it travels as ErrInvalid, with a flag.

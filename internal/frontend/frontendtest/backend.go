@@ -193,3 +193,7 @@ func (s *Server) Restart(ctx context.Context) error { return s.Drain(ctx) }
 func (s *Server) SetReplicas(context.Context, int) error { return nil }
 
 func (s *Server) Recover(context.Context, []string) ([]int, error) { return nil, nil }
+
+func (s *Server) RaiseVersions(context.Context, api.Raise) (api.Raise, error) {
+	return api.Raise{}, nil
+}

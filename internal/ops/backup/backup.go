@@ -1,5 +1,5 @@
 // Package backup copies a running cluster's objects to a folder, object storage or a pipe,
-// and back into any cluster. It works as an ordinary client, so it needs nothing of the servers.
+// and back into any cluster. It works as a client, and asks the servers only to keep versions from falling.
 //
 // A backup is a fuzzy dump, not a snapshot. It lists the names, and then reads each
 // object atomically, while applications go on writing.
@@ -33,6 +33,10 @@ type Options struct {
 	Parallel int           // objects under way at once
 	Timeout  time.Duration // for which one call is retried while the cluster refuses it
 	Progress func(Tally)   // called about once a second, never twice at once
+
+	// LowerVersions lets a restore go ahead at once, without an administrator's token, and whatever the cluster's clock
+	// says. It is off because versions may then fall, which breaks fencing. See journal/bug-restore-lowers-versions.md.
+	LowerVersions bool
 }
 
 // Tally counts objects and the bytes of their values.

@@ -40,6 +40,8 @@ type Manifest struct {
 	Began  time.Time `json:"began"`
 	Ended  time.Time `json:"ended"`
 	Parts  int       `json:"parts"`
+	// Newest is the latest time in any version that the cluster had given out, in microseconds. Early backups lack it.
+	Newest *uint64 `json:"newest_version_time,omitempty"`
 	Tally
 }
 

@@ -1,0 +1,30 @@
+package reconfig
+
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// floorMarker is an object that is never written, only deleted.
+const floorMarker = register.InternalPrefix + "floor"
+
+// RaiseFloor reports whether this copy dates every new object at t or later, and otherwise takes a
+// step towards that. It must be repeated at every member until each says so. t must have passed.
+//
+// A restore needs this, since the shard has no record of the versions that another cluster gave
+// out. There is no protocol of its own: a tombstone from just before t is made and collected,
+// which leaves Horizon.Floor and Horizon.Collected above it.
+func (s *Shard) RaiseFloor(t uint64) bool {
+	raised, now := s.record.Horizon.Collected >= t, s.host.Time()
+	if !s.Serves() || t >= now {
+		return raised
+	}
+	if !raised {
+		s.copy.Publish(floorMarker, register.Version{Tag: register.Tag{Time: t - 1, Seq: 1}, Value: register.Value{Deleted: true}})
+	}
+	if s.copy.Entry(floorMarker).Deleted { // perhaps from a member that missed the end of the last collection
+		s.CollectTombstones(1, time.Duration(now-t)*time.Microsecond)
+	}
+	return raised
+}

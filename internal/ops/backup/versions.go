@@ -1,0 +1,72 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/wait"
+)
+
+// ErrLowerVersions says that a restore wrote nothing, because versions might have fallen.
+var ErrLowerVersions = errors.New("the cluster can't be made to give out versions above the backup's")
+
+// versioned is a Cluster whose versions are dated, as a real one's are.
+type versioned interface {
+	Clock() uint64
+	RaiseVersions(ctx context.Context, r client.Raise) (client.Raise, error)
+}
+
+var _ versioned = (*client.Client)(nil)
+
+const raiseEvery = 250 * time.Millisecond
+
+// timeOf is the time in a version, in microseconds of the cluster clock.
+func timeOf(v client.Version) uint64 {
+	tag, _ := tags.Parse(v)
+	return tag.Time
+}
+
+// floor is a time above every version in the backup. One that doesn't say is taken to have had a right clock.
+func (m Manifest) floor() uint64 {
+	if m.Newest == nil {
+		return uint64(max(m.Ended.UnixMicro(), 0)) + 1
+	}
+	return *m.Newest + 1
+}
+
+// raiseVersions makes every object that the cluster creates from now on get a version above the floor, whether or not
+// the backup has its name. It waits for as long as shards are being raised, and for Timeout without that.
+func (o Options) raiseVersions(ctx context.Context, c versioned, floor uint64) error {
+	r, fewest, progressAt := client.Raise{Floor: floor}, 0, time.Now()
+	for {
+		limited, cancel := context.WithTimeout(ctx, time.Minute)
+		next, err := c.RaiseVersions(limited, r)
+		if cancel(); err == nil {
+			r = next
+		}
+		early := time.Duration(r.Early) * time.Microsecond
+		switch {
+		case err != nil && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnknown):
+			return fmt.Errorf("%w: %w", ErrLowerVersions, err)
+		case err != nil:
+		case r.Left == 0:
+			return nil
+		case early > max(o.Timeout, time.Second):
+			return fmt.Errorf("%w: its clock is %v behind the backup's newest version", ErrLowerVersions, early.Round(time.Second))
+		case early > 0 || fewest == 0 || r.Left < fewest:
+			fewest, progressAt = r.Left, time.Now()
+		default:
+			err = fmt.Errorf("%d shards have a member that is down or still copying", r.Left)
+		}
+		if err != nil && time.Since(progressAt) > o.Timeout {
+			return fmt.Errorf("%w: %w: %v", ErrLowerVersions, client.ErrUnavailable, err)
+		}
+		if !wait.Sleep(ctx, raiseEvery) {
+			return context.Cause(ctx)
+		}
+	}
+}
