@@ -14,7 +14,7 @@ the shard has since moved to drop their newer copies. On a real cluster, [11 obj
 **The cost.** An unrelated server that is down must be started, or named as lost, before any shard can be recovered. One that gossip calls
 running but that doesn't answer makes `recover` refuse, and name it.
 
-**Still open.** What only a stopped newcomer has is dropped if no running server ever heard of it ([promises](../docs/promises.md#after-a-majority-is-lost)).
+What only a stopped server has, of which no running server ever heard, is [saved under `lost+found/`](bug-known-recover-drops-orphan.md) when it returns.
 
 ## Using everything that survives
 

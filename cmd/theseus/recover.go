@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
 // salvageFor is how long the cluster is given to merge the surviving copies.
@@ -75,6 +76,7 @@ Recovery restarts those shards from every copy on a running server, including se
 disks and the copies that drained servers handed on. Acknowledged writes that
 only the dead servers held are lost: objects may return to older values, vanish, or
 reappear after a delete. The dead servers must never be started again from their disks.
+If a server with a copy does come back later, what only it had is saved under lost+found/.
 
 Nothing has been changed. To go ahead:
 
@@ -86,6 +88,10 @@ func lostIDs(s client.Status, names []string) ([]string, error) {
 	var ids []string
 	for _, name := range names {
 		server, err := client.FindServer(s, name)
+		if id, notID := quorum.ParseServerID(name); err != nil && notID == nil {
+			ids = append(ids, id.String()) // it holds no seat, and the server will know whether it kept copies
+			continue
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%w\nRun 'theseus recover' alone to see the dead servers", err)
 		}

@@ -122,5 +122,6 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 		n.shards.all[i], n.shards.rescue, n.shards.views = s, append(n.shards.rescue, s.rescue), append(n.shards.views, s.View())
 	}
 	n.handoff = &rescue.Handoff{Self: n.id, Region: n.region, Fleet: n.members, Shards: n.shards.rescue}
+	n.lostAndFound = &rescue.LostAndFound{Client: ownClient{n.router}, Shards: n.shards.rescue}
 	n.mover.replanSoon()
 }

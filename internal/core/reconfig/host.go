@@ -64,6 +64,8 @@ const (
 
 	Orphaned Step = "orphaned" // an orphan was made; it ends as Abandoned, unless a recovery takes it
 
+	SavedOverruled Step = "saved overruled values" // a copy that a recovery left out had values that the shard lacks
+
 	Withdrew Step = "withdrew" // a server with amnesia is no longer counted on, and has an ordinary orphan
 
 	// Forgot means that a view names this server for a copy that its disk knows

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// keepers knows which servers keep stray copies of shards that have no quorum. No view names such a server,
+// so a recovery would otherwise go ahead while it is paused or restarting, and without its copies.
+//
+// Each keeper tells every other server again and again. That is only a hint: a copy that a
+// recovery overlooks all the same is saved under other names (rescue/overruled.go).
+type keepers struct {
+	*env
+	known      map[quorum.ServerID][]quorum.Shard
+	announceAt time.Duration
+}
+
+// announce says what this server keeps, unless it is leaving and so hands that on.
+func (k *keepers) announce(leaving bool) {
+	if k.Now() < k.announceAt {
+		return
+	}
+	k.announceAt = k.Now() + timing.Resend
+	maps.DeleteFunc(k.known, func(_ quorum.ServerID, shards []quorum.Shard) bool {
+		return !slices.ContainsFunc(shards, func(id quorum.Shard) bool { return !k.served(id) })
+	})
+	kept := slices.DeleteFunc(rescue.Strays(k.shards.rescue), func(c rescue.StrayCopy) bool { return k.served(c.Shard) })
+	for _, m := range k.members.running {
+		if len(kept) > 0 && !leaving && m.ID != k.id {
+			k.host.Send(m.ID, Envelope{Body: &Gossip{Strays: kept, Replication: k.shards.config.Replication}})
+		}
+	}
+}
+
+func (k *keepers) served(id quorum.Shard) bool { return k.members.hasQuorum(k.shards.all[id]) }
+
+// receive ignores the Strays of a census, which include shards that work.
+func (k *keepers) receive(from quorum.ServerID, g *Gossip) {
+	if len(g.Strays) == 0 || len(g.Epochs) > 0 || k.members.state(from) == placement.Leaving {
+		return
+	}
+	k.known[from] = nil
+	for _, c := range g.Strays {
+		if int(c.Shard) < len(k.shards.all) {
+			k.known[from] = append(k.known[from], c.Shard)
+		}
+	}
+}
+
+// forgetLeavers is for a new list of the running servers.
+func (k *keepers) forgetLeavers() {
+	maps.DeleteFunc(k.known, func(id quorum.ServerID, _ []quorum.Shard) bool { return k.members.state(id) == placement.Leaving })
+}
+
+// missing returns a keeper that is neither running nor given up, or zero. Gossip can miss a short drain, so
+// a keeper is taken to have handed a copy on if the census has found a stray copy of that shard elsewhere.
+func (k *keepers) missing(lost quorum.Set, r *rescue.Recovery) quorum.ServerID {
+	unfound := func(id quorum.Shard) bool { return !k.served(id) && !r.HasStrayCopy(id) }
+	for _, id := range slices.Sorted(maps.Keys(k.known)) {
+		if k.members.Gone(id) && !lost.Has(id) && slices.ContainsFunc(k.known[id], unfound) {
+			return id
+		}
+	}
+	return 0
+}
