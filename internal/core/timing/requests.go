@@ -37,6 +37,8 @@ const (
 	TimerGrain = Slack / 5
 	// CommitGap is the least gap between the commits of a busy store. Each costs a sync and several wake-ups.
 	CommitGap = 3 * Slack / 10
+	// TagLead is the most that a guessed tag is dated ahead. It is more than the way between any two regions.
+	TagLead = 2 * RoundTrip
 	// Linger is how long an idle object keeps its value, and what it knows of its peers, in memory.
 	Linger = 3 * RoundTrip
 	// ValueInFlight is how long, beyond the peer's timeout, a value counts as on its way. Resending values feeds an overload.
@@ -72,6 +74,8 @@ const (
 	Sequencer = 10 * RoundTrip
 	// SweepStagger is how long a member leaves a due object to each member before it.
 	SweepStagger = 3 * RoundTrip
+	// SweepLead is the most that a sweep may be ahead of a member's clock. It is far more than confirmed clocks differ by.
+	SweepLead = Gossip
 	// Follow is how long a request for a place's changes waits for one.
 	Follow = 5 * RoundTrip
 	// ChangeLog is how long a copy goes on logging changes after the last such request.
