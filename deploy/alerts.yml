@@ -168,6 +168,14 @@ groups:
           summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the cluster's."
           runbook: docs/runbook.md#a-wrong-clock
 
+      - alert: TheseusTimeInDoubt
+        expr: theseus_clock_in_doubt > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} doubts the time, and refuses updates and objects with a time to live."
+          runbook: docs/runbook.md#the-time-is-in-doubt
+
       - alert: TheseusCertificateExpiring
         expr: min by (job) (theseus_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 5m

@@ -263,6 +263,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'theseus_clock_in_doubt{job="c",instance="s"}', values: 1x60}
+      - {series: 'theseus_clock_in_doubt{job="c",instance="t"}', values: 0x60}
+    alert_rule_test:
+      - alertname: TheseusTimeInDoubt
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: c, instance: s, severity: critical}
+            exp_annotations: {summary: "s doubts the time, and refuses updates and objects with a time to live.", runbook: "docs/runbook.md#the-time-is-in-doubt"}
+
+  - interval: 1m
+    input_series:
       - {series: 'theseus_expiry_overdue_seconds{job="c",instance="s"}', values: 40x60}
       - {series: 'theseus_expiry_overdue_seconds{job="c",instance="t"}', values: 0.3x60}
     alert_rule_test:

@@ -1,26 +1,64 @@
-# The cluster clock is a median
+# Only time that the cluster has confirmed deletes anything
 
-**The problem.** The cluster clock followed whichever server was furthest ahead. That was harmless while it only guessed tags. Once objects
-expired by it, one newcomer that was two hours fast deleted 300 of 300 objects that had an hour to live, and the lead outlived that server.
+**The problem.** At first the cluster clock followed whichever server was furthest ahead, and one fast newcomer deleted everything that had a time to live.
+Then it was the later of two medians: of the cluster clocks, and of the wall clocks. But those covered only the peers that had a link. After a cut,
+a restart or a death, a wrong minority was most of what some server heard. That server then swept, and left its time in horizons, ballots and floors.
 
 | option | why not |
 | --- | --- |
 | follow a peer only by a few seconds | The fast server still sweeps by its own clock. A slow newcomer never catches up, and dates expiries too early |
 | refuse a server whose clock is far off | In a cluster of three that costs a vote, and the two ends of a link can't tell which of them is wrong |
-| the median of the wall clocks, and nothing else | It goes far back when wrong clocks are set right, and objects then refuse updates that are dated before their records. With one of three servers down, it can't tell a slow newcomer from a fast survivor |
-| **the later of two medians: of the cluster clocks, and of the wall clocks** | chosen; `internal/mesh/clock.go` |
+| the median of the wall clocks, and nothing else | It goes far back when wrong clocks are set right, and objects then refuse updates that are dated before their records |
+| of two that disagree, the earlier | Safe for judging an expiry, but the same clock dates new ones, which then go early |
+| a majority of all servers | There is none when two of four share the region that is dark |
+| step whenever a quorum of wall clocks is ahead | Retiring a server can give one region two seats |
+| never step | After every machine was suspended, the clock stays behind until a restart, and what was dated meanwhile then goes early |
 
-These were reasoned, and only the last was built. A wall clock enters the cluster clock only as part of a majority. A cluster clock has been through
-that test, so a server that has just started may take it from a single peer. The reading travels in the handshake, so a server has the time
-before it hears any message. That made the half second in which a restarted server expired nothing needless, and that wait had been a bug of its own.
+## The rule
 
-A reading is an interval, as in NTP, and a clock moves only when it is outside the median's. So clocks that are right never move, where the old rule
-crept by 16 ms in a simulated hour at 20 ms of jitter.
+A *quorum* is a majority of the members of most shards. The code is `internal/mesh/clock.go` and `clockrules.go`, and `internal/core/node/doubt.go` says what a server does in doubt.
 
-**What is left.** A majority of wrong clocks moves the cluster clock forward for good. If every server has stopped, and only two start, one of them slow,
-the cluster clock resumes from the time of the stop until a third is heard.
+1. An unset clock shows the latest saved time that it has heard of. Its wall clock would date plain writes ahead.
+2. A peer whose clock is set sets it, if the reading is good to a second. Failing that, a quorum of wall clocks that agree within a second does. If that means a step, a new process first looks for the other members for 2 s.
+   A cluster that has never had the time has nothing to lose, and takes the middle of all its members' clocks.
+3. A set clock follows the median of the set clocks, and takes a large step only with a majority of some shard. Of two, neither takes the other far. Wall clocks move it only forward: a quorum by under a second, and further only all members together.
+4. It is confirmed while no set clock disputes it, or more agree with it and are a majority of some shard. Otherwise it links to every member, saves no time, and dates and deletes nothing.
+5. A gap of 3 s in the timer unsets it, and so does a wall clock that leaps forward past the timer. A freeze looks just like a leap, so the clock resumes from before the gap, and the timer's time becomes its vote.
+   Servers that were frozen together thus resume their own time, whatever their wall clocks say.
+6. A member objects to a sweep that is 5 s ahead of its clock. A timer can drift behind a cut with no gap, and the sweep may wait there for the link.
 
-Neither breaks a promise. Objects expire by the majority's clocks, and a time to live counts from the cluster clock, so it still lasts as long as it says after the lead.
+A reading is an interval, as in NTP, and a clock moves only when it is outside the median's. So clocks that are right never move.
 
-The simulator once had a write end unknown with two of five members dead, a third stalled, and clocks an hour apart. Its clocks stay apart, and real servers' cluster clocks don't.
-`TestTwoOfFiveDyingWithClocksAnHourApart` gives seven real servers wall clocks an hour from each other, and kills two members at once. No call of the Go client failed in six seeds.
+Members first *ignored* such a sweep. It was then repeated for ever in the simulator, where clocks stay apart, and 27 seeds of 30,000 never went idle. An objection leaves the objects to updates.
+The sweeper starts those only if its time is still confirmed, and the handshake has told it the member's time by then. So no check of the simulator had to change.
+
+**Older releases.** The saved time travels in a new field of the handshake, and the doubt in a new byte of gossip. Both are ignored by a release that lacks them, and a pong is as it was.
+Such a server counts as a set clock, so the rule holds once the last has been upgraded.
+
+## What it costs
+
+With every clock right, a restart, a freeze, a drain and a death fail no call. A write that arrives just after a start or a freeze waits a round trip.
+After every server has stopped, updates and objects with a time to live are unavailable until most shards have a majority whose clocks agree.
+
+## What no rule can do
+
+- **Wrong clocks that agree, and are a quorum at a cold start.** That state is the same as a long outage with right clocks. Refusing it would refuse every long outage.
+- **Every member's clock ahead.** That is the same as a suspension of all the machines, or the repair of clocks that were all slow. The lead is kept afterwards, and a time to live still lasts as long as it says.
+- **Two clocks that disagree at a cold start** could be a long outage with a slow clock, or a short one with a fast clock. Any date risks being early or days late, so none is given.
+- **A timer that is a little wrong.** A leap of under 3 s is believed until the next pong, as it can't be told from scheduling. Links that are much slower one way put half the difference into a reading.
+
+## A suspicion that was dismissed
+
+*One id that is dated ahead stops an object's pages of outcomes from being forgotten, and then `forgotten` leaps* (`core/update/outcomes.go`). That is what [the fast pair](bug-clock-fast-pair-blocks-updates.md) did, and it
+refuses updates but never repeats one. It needs such an id. An id is now dated by a confirmed clock, or by a client whose attempt waits until a confirmed clock has reached it. So it is a second ahead at most,
+and its page is dropped early only if 256 more fill within that second. The refusal then ends with that second.
+
+## The tests
+
+| what | where |
+| --- | --- |
+| who may set a clock, on every schedule | `spec/clock.pml` |
+| the production clock on 3 to 60 simulated servers with few links each: wrong regions, cuts, restarts, freezes, leaps and drift | `internal/mesh/clocksim_test.go` |
+| the core beside clocks in doubt, with expiry checked by the true time | `internal/lab/sim/doubt.go` and `doubt_test.go` |
+| the old bugs and others, planted in both | `internal/lab/sim/planted/clock_test.go` |
+| real processes | `test/faults/confirmedtime_test.go`, and the tests of clocks in `test/outside` |

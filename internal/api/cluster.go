@@ -160,6 +160,37 @@ type ServerStatus struct {
 	Forgotten int `json:"forgotten,omitempty"` // those of its Shards in which damage to its disk has cost its vote
 	// ClockError is how many seconds its machine's clock is ahead of the cluster's, if they are 2 or more apart.
 	ClockError int64 `json:"clock_error_seconds,omitempty"`
+	// ClockDoubt is set while the cluster has not confirmed its time. It then refuses the calls that need the time.
+	ClockDoubt ClockDoubt `json:"clock_doubt,omitempty"`
+}
+
+// Timekeeper is a backend whose Clock may be in doubt.
+type Timekeeper interface {
+	// AwaitTime waits briefly for the cluster to confirm the clock, and returns ErrUnavailable if it doesn't.
+	AwaitTime() error
+}
+
+// ClockDoubt is why a server's time is not confirmed.
+type ClockDoubt string
+
+// The doubts.
+const (
+	TooFewClocks   ClockDoubt = "too_few_servers"
+	ClocksDisagree ClockDoubt = "clocks_disagree"
+	ClockDisputed  ClockDoubt = "disputed"
+)
+
+// Reason says what is wrong, and what ends the doubt.
+func (d ClockDoubt) Reason() string {
+	switch d {
+	case TooFewClocks:
+		return "too few servers have been heard since a start or a freeze; start or reconnect the others"
+	case ClocksDisagree:
+		return "the machines' clocks disagree; set them right, or start the servers that are down"
+	case ClockDisputed:
+		return "running servers keep different times; start the servers that are down, or restart the one whose machine lost time or gained it"
+	}
+	return string(d)
 }
 
 // Capacity is how close a server is to being full. At 100% of either resource, the

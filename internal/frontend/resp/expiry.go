@@ -39,6 +39,11 @@ func (u timeUnit) parse(c *call, arg []byte) (time.Duration, error) {
 	if !ok {
 		return 0, errNotInteger
 	}
+	if keeper, ok := c.session.frontend.backend.(api.Timekeeper); ok && u.absolute {
+		if err := keeper.AwaitTime(); err != nil { // a clock in doubt is behind, so the object would outlive its date
+			return 0, err
+		}
+	}
 	millis, origin := n*u.millis, u.origin(c)
 	switch {
 	case millis/u.millis != n:

@@ -41,6 +41,7 @@ type mix struct {
 	Pace         int      // of the clocks, in sixteenths
 	WildClock    bool
 	Skew         time.Duration // of the cluster clock, either way
+	Doubts       bool          // only clocks in doubt have that skew (doubt.go); only the tests of doubt set it
 	BadPeers     perMille      // servers whose measurements of their peers are nonsense
 	Silence      time.Duration // after which a member is voted out; zero turns heartbeats off
 	CopyRate     int

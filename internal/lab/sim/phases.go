@@ -99,7 +99,7 @@ func (w *world) heal(m *machine) {
 	}
 	w.start(m)
 	if p := m.proc; p != nil {
-		p.noiseSeed, p.liedUntil = 0, 0
+		p.noiseSeed, p.liedUntil, p.doubt = 0, 0, doubt{}
 		p.setClock(16, 0)
 		p.resume()
 		p.run(func() {})

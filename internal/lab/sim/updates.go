@@ -52,6 +52,7 @@ type counterCall struct {
 	counter *counter
 	req     node.Request
 	told    register.Tag // the counter's, when the call began
+	began   uint64       // the true time then
 
 	open      int    // attempts under way
 	succeeded bool   // the latest attempt to end did
@@ -119,7 +120,7 @@ func (w *world) updater() {
 }
 
 func (w *world) newCounterCall(o *counter, op counterOp) *counterCall {
-	c := &counterCall{number: len(w.updates), op: op, counter: o, told: o.told}
+	c := &counterCall{number: len(w.updates), op: op, counter: o, told: o.told, began: w.trueTime()}
 	w.updates = append(w.updates, c)
 	value := counterValue(c.amount())
 	u := &update.Update{ID: register.Tag{Boot: 1, Seq: uint64(c.number)}, Action: update.Put, Value: value}
@@ -157,7 +158,9 @@ func (w *world) attempt(c *counterCall, timeout time.Duration) {
 func (w *world) attemptAt(p *process, c *counterCall, timeout time.Duration) {
 	req := c.req
 	if u := req.Update; u != nil && u.ID.Time == 0 && u.ID.Boot != 0 {
-		u.ID.Time = p.Time()
+		if u.ID.Time = p.Time(); !p.TimeConfirmed() { // a real client's id waits for a confirmed clock to reach it
+			u.ID.Time = w.trueTime()
+		}
 	}
 	req.Timeout = timeout
 	c.open++

@@ -93,6 +93,9 @@ func (w *world) checkCounterReply(c *counterCall, r node.Reply) {
 		w.failf("%v ends at %v, though it began after a client was told of %v", c, v.Tag, c.told)
 	}
 	u := c.req.Update
+	if c.req.Op == node.Read || r.Verdict != update.Applied && u != nil {
+		w.checkNotOverdue(c, v)
+	}
 	switch {
 	case c.req.Op == node.Write:
 		v.Value = c.req.Value

@@ -23,6 +23,7 @@ type Member struct {
 	Bytes      int64
 	Number     uint64 // of this boot in its disk's lineage
 	ClockError int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
+	ClockDoubt uint8  // a mesh.ClockDoubt
 	Capacity
 }
 
@@ -87,7 +88,7 @@ func (m Member) meta() []byte {
 	for _, field := range m.Public.fields() {
 		b = append(append(b, byte(len(*field))), *field...)
 	}
-	return binary.AppendVarint(b, m.ClockError)
+	return append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt)
 }
 
 // parseNode ignores bytes after those it knows, which leaves room for more.
@@ -110,7 +111,10 @@ func parseNode(n *memberlist.Node) (Member, error) {
 		}
 		*field, b = string(b[1:][:b[0]]), b[1:][b[0]:]
 	}
-	m.ClockError, _ = binary.Varint(b)
+	var size int
+	if m.ClockError, size = binary.Varint(b); size > 0 && len(b) > size {
+		m.ClockDoubt = b[size]
+	}
 	m.Address = n.Address()
 	return m, nil
 }

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// Only time that the cluster has confirmed (Host.TimeConfirmed) dates or deletes anything. While a server's is in doubt:
+//
+//   - As a relay, it refuses updates and puts with a time to live, and passes on no value that has one.
+//   - As a coordinator or a sequencer, it leaves those to another member.
+//   - It expires nothing.
+//
+// Other reads, writes and listings go on. They need no more than a guess at the time.
+
+// NeedsTime reports whether the request may date or judge an expiry. A read or a listing does only if it finds one.
+func (r *Request) NeedsTime() bool { return r.Op == Update || r.Attempt.TTL > 0 }
+
+// awaitTime begins a write that has arrived while the time is in doubt.
+//
+// After a start or a freeze, the doubt is over in a round trip. So writes wait at first, and none fails. After that,
+// those that need the time are refused before they have done anything, and the rest go on. Reads are hedged until they can be judged.
+func (r *router) awaitTime(s *shard, only quorum.ServerID, req Request, done func(Reply)) {
+	if r.patientUntil == 0 {
+		r.patientUntil = r.Now() + timing.Stall
+	}
+	since := r.Now()
+	until := min(r.patientUntil, since+req.Timeout/2)
+	if req.Attempt.Until != 0 { // or its client would give the attempt up, and be in doubt itself
+		until = min(until, since+timing.Stall/2)
+	}
+	var poll func()
+	poll = func() {
+		confirmed := r.noteConfirmed()
+		early := max(req.Attempt.Born, req.Attempt.From) > r.host.Time()+micros(timing.MaxEarly)
+		switch {
+		case !confirmed && r.Now() < until:
+			r.After(timing.FastPoll, poll)
+		case !confirmed && req.NeedsTime(), early, r.Now()-since >= req.Timeout:
+			req.Value.Free()
+			done(failure(req.Attempt.IsRetry(), 0))
+		default:
+			req.Timeout -= r.Now() - since
+			r.enter(s, only, req, done)
+		}
+	}
+	poll()
+}
+
+// noteConfirmed reports whether the time is confirmed. If so, calls will wait again in the next doubt.
+func (r *router) noteConfirmed() bool {
+	confirmed := r.host.TimeConfirmed()
+	if confirmed {
+		r.patientUntil = 0
+	}
+	return confirmed
+}
+
+// cannotJudge reports whether a read has found a value of which this server can't say how long it has to live.
+func (e *env) cannotJudge(v register.Value) bool { return v.Expires != 0 && !e.host.TimeConfirmed() }

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// In most seeds every clock counts as confirmed, however wrong it is, and only the order of what clients see is
+// checked. With mix.Doubts a confirmed clock is nearly right, as package mesh ensures, and any number of
+// others are in doubt and far out. The oracle then also checks when objects expire, by the true time.
+
+// confirmedSkew is the most that a confirmed clock is out, with mix.Doubts.
+const confirmedSkew = 100 * ms
+
+// doubt is a spell in which a process's cluster clock is not confirmed.
+type doubt struct {
+	until time.Duration // true time
+	wrong time.Duration // added to the clock meanwhile
+}
+
+func (p *process) TimeConfirmed() bool { return p.w.now >= p.doubt.until }
+
+func (p *process) doubtError() time.Duration {
+	if p.TimeConfirmed() {
+		return 0
+	}
+	return p.doubt.wrong
+}
+
+// startInDoubt gives a new process any time at all, as a wrong minority of clocks would.
+func (p *process) startInDoubt() {
+	w := p.w
+	p.doubt = doubt{w.now + w.spell(2*longest), w.upTo(2*w.mix.Skew) - w.mix.Skew}
+	w.markIf(p.doubt.wrong > 0, "started in doubt, and ahead")
+}
+
+// freeze pauses a process. Its clock resumes from where it stood, in doubt.
+func (w *world) freeze(p *process) {
+	if d := w.spell(longest); !p.paused() {
+		p.pause(d)
+		p.doubt = doubt{w.now + d + w.spell(longest), p.doubtError() - d}
+		w.mark("woke in doubt")
+	}
+}
+
+func (w *world) trueTime() uint64 { return uint64((w.epoch + w.now).Microseconds()) }
+
+// checkDating requires of a version that is being stored that it neither dates an expiry too early, nor is one that comes too early.
+func (w *world) checkDating(o *counter, v register.Version, s *counterVersion) {
+	if !w.mix.Doubts || v.Value.Damaged {
+		return
+	}
+	slack, baseTag := uint64(confirmedSkew.Microseconds()), v.Tag
+	baseTag.RMW--
+	asked := func(c *counterCall) bool { return c.op == deleteIfVersion && c.req.Update.Version == baseTag }
+	if base := o.versions[baseTag]; s.deleted && base != nil && base.expires > w.trueTime()+slack && !slices.ContainsFunc(w.updates, asked) {
+		w.failf("%s is deleted at %v, %d µs before its time", o.name, v.Tag, base.expires-w.trueTime())
+	}
+	if i := slices.IndexFunc(w.updates, func(c *counterCall) bool { return c.op != addTo && c.amount() == s.total }); i >= 0 && v.Value.Expires != 0 {
+		c := w.updates[i]
+		ttl := c.req.Attempt.TTL
+		if c.req.Update != nil {
+			ttl = c.req.Update.TTL
+		}
+		if due := c.began + uint64(ttl.Microseconds()); v.Value.Expires+slack < due {
+			w.failf("%v expires %d µs too early", c, due-v.Value.Expires)
+		}
+		w.mark("dated an expiry")
+	}
+}
+
+// checkNotOverdue requires that a call shows no version whose time was over when the call began.
+func (w *world) checkNotOverdue(c *counterCall, v register.Version) {
+	if expires := v.Value.Expires; w.mix.Doubts && expires != 0 && expires+uint64(confirmedSkew.Microseconds()) < c.began {
+		w.failf("%v shows %v, %d µs after its time", c, v.Tag, c.began-expires)
+	}
+}

@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"flag"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+var (
+	doubtFirst = flag.Uint64("doubt-first", 1, "the first seed of TestDoubtfulClocksExpireNothingEarly; with one seed, it is traced")
+	doubtSeeds = flag.Uint64("doubt-seeds", 200, "how many seeds TestDoubtfulClocksExpireNothingEarly runs")
+)
+
+// TestDoubtfulClocksExpireNothingEarly is a usual seed with many expiries, in which servers start and wake with their time in doubt.
+func TestDoubtfulClocksExpireNothingEarly(t *testing.T) {
+	t.Parallel()
+	marks := Marks{}
+	for i := range *doubtSeeds {
+		w := newWorld((*doubtFirst+i)*updateSeeds, nil)
+		if w.marks = marks; *doubtSeeds == 1 {
+			w.trace = os.Stdout
+		}
+		w.mix = drawMix(w.dice)
+		w.mix.Doubts, w.mix.Skew, w.mix.Storm = true, oneOf(w.dice, 5*time.Second, time.Hour), max(w.mix.Storm, 10*time.Second)
+		err := w.try(func() {
+			w.createCounters()
+			w.weights[putWithTTL], w.weights[writeCounter], w.weights[readCounter] = 3, 3, 6
+			w.bootstrap()
+			w.repeat(time.Second, w.freeze)
+			w.repeat(time.Second, func(p *process) { w.crash(p.machine, w.spell(200*ms)) })
+			w.storm()
+			w.healMajorities()
+			w.healAll()
+			w.checkHistory()
+			w.checkCounters()
+		})
+		if err != nil {
+			t.Fatalf("-doubt-first %d: %v", *doubtFirst+i, err)
+		}
+	}
+	for _, mark := range []string{"started in doubt, and ahead", "woke in doubt", "dated an expiry", "expired"} {
+		if marks[mark] == 0 && *doubtSeeds > 1 {
+			t.Errorf("no seed reached %q", mark)
+		}
+	}
+}
+
+// leased plays a script in which a counter has just been given a time to live.
+func leased(t *testing.T, ttl time.Duration, script func(s scene, o *counter)) {
+	m := plain
+	m.Doubts = true
+	playWith(t, m, func(s scene) {
+		o := s.newCounter("u0")
+		s.counters = append(s.counters, o)
+		put := s.newCounterCall(o, writeCounter)
+		put.req.Attempt.TTL = ttl
+		s.require(s.succeedsAt(s.listener(1), put), "the put failed")
+		script(s, o)
+	})
+}
+
+func (s scene) succeedsAt(p *process, c *counterCall) bool {
+	for s.attemptAt(p, c, 5*time.Second); c.open > 0; {
+		s.runFor(ms)
+	}
+	s.runFor(50 * ms)
+	return c.succeeded
+}
+
+// A server's timer gains an hour behind a cut, and it asks for a sweep. The request waits for the cut
+// to heal, and the handshake then puts that server in doubt. The oracle fails the run if the object goes.
+func TestDoubtComesTooLateToRecallASweep(t *testing.T) {
+	leased(t, 10*time.Minute, func(s scene, o *counter) {
+		fast := s.listener(1)
+		var queued []*packet
+		s.loses = func(k *packet) bool {
+			if m, ok := k.Body.(*reconfig.Message); ok && m.Kind == reconfig.Sweep {
+				queued = append(queued, k)
+			}
+			return k.from == fast
+		}
+		for fast.skew = time.Hour; len(queued) == 0; {
+			s.runFor(10 * ms)
+		}
+		s.loses, fast.skew, fast.doubt = nil, 0, doubt{s.now + 3*time.Second, time.Hour}
+		for _, k := range queued {
+			s.deliver(k)
+		}
+		s.runFor(10 * time.Second)
+		s.require(s.succeedsAt(fast, s.newCounterCall(o, addTo)), "an add failed")
+	})
+}
+
+func TestDoubtThatIsBriefFailsNoCall(t *testing.T) {
+	leased(t, time.Hour, func(s scene, o *counter) {
+		for _, op := range []counterOp{addTo, readCounter, addTo} {
+			for _, p := range s.running() {
+				p.doubt = doubt{s.now + time.Second, -time.Minute}
+			}
+			s.require(s.succeedsAt(s.listener(1), s.newCounterCall(o, op)), "a call failed")
+			s.runFor(5 * time.Second)
+		}
+	})
+}
+
+func TestDoubtThatLastsRefusesOnlyWhatNeedsTheTime(t *testing.T) {
+	leased(t, time.Second, func(s scene, o *counter) {
+		for _, p := range s.running() {
+			p.doubt = doubt{never, -time.Minute}
+		}
+		s.runFor(2 * time.Second)
+		for _, req := range []node.Request{s.newCounterCall(o, addTo).req, s.newCounterCall(o, readCounter).req, {Op: node.Scan, Name: "u", Limit: 10}} {
+			got, p := register.OK, s.listener(1)
+			req.Timeout = 5 * time.Second
+			p.run(func() { p.node.DoInShard(0, req, func(r node.Reply) { got = r.Status }) })
+			if s.runFor(6 * time.Second); got != register.Unavailable {
+				s.failf("operation %d ends as %s", req.Op, statusNames[got])
+			}
+		}
+		s.do(1, opWrite)
+		s.do(2, opRead)
+	})
+}
+
+// A write is in doubt, and for two seconds every member refuses its retries as if it were overloaded.
+func TestRefusalsDoNotPushATagRangeAheadOfTheClock(t *testing.T) {
+	play(t, func(s scene) {
+		s.addServer("a") // which is given no shard
+		s.runFor(time.Second)
+		relay, refusals := s.listener(4), 0
+		s.loses = func(k *packet) bool {
+			req, ok := k.Body.(*node.Request)
+			if !ok || req.Op != node.Write {
+				return false
+			}
+			if ahead := time.Duration(int64(req.Attempt.Until-relay.Time())) * time.Microsecond; ahead > timing.MaxTagRange+timing.Slack {
+				s.failf("after %d refusals, a tag range ends %v ahead of the clock", refusals, ahead)
+			}
+			reply := &node.Reply{ID: req.ID, Result: register.Result{Status: register.Unavailable}}
+			if !req.Attempt.IsRetry() {
+				reply.Status = register.Unknown
+			}
+			refusals++
+			answer := node.Envelope{Shard: k.Shard, Epoch: k.Epoch, Body: reply}
+			s.after(5*ms, func() { s.listener(k.to).Send(relay.id, answer) })
+			return true
+		}
+		c := s.call(relay, opWrite, s.objects[0], 8*time.Second, nil)
+		s.runFor(2 * time.Second)
+		s.require(refusals > 10, "too few retries were refused")
+		s.loses = nil
+		s.requireOK(c)
+	})
+}
+
+// The coordinator believes that round trips take seconds, as it does just after a slow spell. They take 10 ms.
+func TestAStaleRoundTripStretchesNoTimeToLive(t *testing.T) {
+	leased(t, time.Hour, func(s scene, o *counter) {
+		s.mix.Latency = time.Second
+		for seed := range uint64(20) {
+			for _, p := range s.running() {
+				p.noiseSeed = seed + 1
+			}
+			put := s.newCounterCall(o, writeCounter)
+			put.req.Attempt.TTL = time.Hour
+			s.require(s.succeedsAt(s.listener(1), put), "a put failed")
+			if excess := time.Duration(int64(o.versions[o.told].expires-s.trueTime()))*time.Microsecond - time.Hour; excess > 300*ms {
+				s.failf("%v lives %v too long", put, excess)
+			}
+		}
+	})
+}
