@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // Six servers keep five copies. One dies, and so does one of its stand-ins before it has copied anything.
 // The four that are left are a majority of every shard. The operator goes to three copies, and drains one.
 func TestADeadStandInStopsNoFallToThreeCopies(t *testing.T) {
-	bug := openbug.Expect(t, "core-dead-stand-in-blocks-shrink")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	c := start(t, cluster.Options{Servers: 6, Replicas: 5, Shards: 32, RTT: nearRegions})
 	first, second, observer, leaver := c.in("a")[0], c.in("a")[1], c.in("b")[0], c.in("c")[0]
 	firstID := first.ID()
@@ -58,7 +59,7 @@ func TestADeadStandInStopsNoFallToThreeCopies(t *testing.T) {
 		}
 	}
 	if leaver.Running() || len(five) > 0 {
-		bug.Errorf("55 s after 'replicas 3', %d shards still have five members. 45 s after its drain began, %s is running: %v, with %d shards. "+
+		t.Errorf("55 s after 'replicas 3', %d shards still have five members. 45 s after its drain began, %s is running: %v, with %d shards. "+
 			"Status: %d copies wanted, %d shards moving, %d without a majority", len(five), leaver.Name, leaver.Running(), shardsOf(leaver.ID()), st.Replicas, st.Moving, len(st.Lost))
 	}
 }

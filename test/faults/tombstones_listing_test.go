@@ -14,13 +14,14 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // Three servers in the usual three regions, and one dies. A place goes on getting short-lived events, whose
 // tombstones can't be collected meanwhile. Listings and backups must still work, as a majority is up.
 func TestAListingOutlastsTombstones(t *testing.T) {
-	bug := openbug.Expect(t, "core-listing-fails-behind-tombstones")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const events = 130_000
 	c := start(t, cluster.Options{Shards: 8, RTT: cluster.ThreeRegions})
 	at := c.in("a")[0]
@@ -70,7 +71,7 @@ func TestAListingOutlastsTombstones(t *testing.T) {
 	out, backupErr := exec.Command(clustertest.Binary(t), "backup", filepath.Join(t.TempDir(), "b"), "--addr", at.Address, "--wait", "15s").CombinedOutput()
 	lines := strings.Split(strings.TrimSpace(string(out)), "\n")
 	if listErr != nil || backupErr != nil || len(names) != 1 {
-		bug.Errorf("with %v tombstones and one live object in a place, and two of three servers up:\nget: error %v\nlist: %q after %v, error %v\nbackup: %v: %s",
+		t.Errorf("with %v tombstones and one live object in a place, and two of three servers up:\nget: error %v\nlist: %q after %v, error %v\nbackup: %v: %s",
 			c.metric(at, "theseus_tombstones"), getErr, names, took, listErr, backupErr, lines[len(lines)-1])
 	}
 	t.Logf("listed %q in %v", names, took)

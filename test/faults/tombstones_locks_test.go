@@ -11,13 +11,14 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // No fault at all. In one place, players in three regions take short locks on its 8,000 props, and
 // short-lived events come and go. The events' tombstones must be collected.
 func TestLocksDoNotStarveTombstoneGC(t *testing.T) {
-	bug := openbug.Expect(t, "core-locks-starve-tombstone-gc")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const props, locksPerSecond, eventsPerSecond, runFor = 8000, 400, 300, 75 * time.Second
 	c := start(t, cluster.Options{Shards: 8, RTT: cluster.ThreeRegions, Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}})
 	var clients []*client.Client
@@ -68,6 +69,6 @@ func TestLocksDoNotStarveTombstoneGC(t *testing.T) {
 	all.Wait()
 	t.Logf("%d locks were taken and %d events written%s", taken.Load(), events.Load(), course)
 	if n := len(dropped); dropped[n-1] == dropped[n-4] {
-		bug.Error("no tombstone was collected in the last 45 s, with every server healthy")
+		t.Error("no tombstone was collected in the last 45 s, with every server healthy")
 	}
 }

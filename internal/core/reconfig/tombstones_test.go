@@ -214,6 +214,25 @@ func TestATombstoneStaysWhileItsObjectHasAProposal(t *testing.T) {
 	}
 }
 
+func TestAProposalKeepsOnlyItsOwnTombstone(t *testing.T) {
+	member := newStage(2, stable(1, 1, 2, 3), tombstone)
+	member.Copy().Keep(register.InternalPrefix+"ak", ghost)
+	busy := member.Copy().Entry("k")
+	idle := register.Entry{Name: "l", Tag: busy.Tag, Deleted: true}
+	member.hear(1, Message{Kind: Hold, ID: 1, Entries: []register.Entry{busy, idle}, Partial: true})
+	answer := member.last(Holding)
+	if answer == nil || !slices.Equal(answer.Entries, []register.Entry{busy}) {
+		t.Fatalf("the member answered %+v", answer)
+	}
+
+	collector := newStage(1, stable(1, 1, 2, 3), tombstone)
+	collector.CollectTombstones(1, 0)
+	collector.hear(2, Message{Kind: Holding, ID: collector.tombstoneGC.id, Entries: answer.Entries})
+	if page := collector.tombstoneGC.pages[0]; len(page) > 0 {
+		t.Fatalf("the collector will still drop %v", page)
+	}
+}
+
 // A GC raises the floor above its tombstones, and a retry can't finish a write whose tag is under the floor.
 func TestTombstonesOutliveTheRetryWindow(t *testing.T) {
 	for age, collects := range map[time.Duration]bool{50 * time.Microsecond: true, timing.RetryWindow: false} {

@@ -276,7 +276,7 @@ var rareBugs = []bug{
 	{"a write below the floor is left on one member", "reconfig/tombstones.go",
 		"More: true})", "More: false})"},
 	{"a tombstone goes while its object has a proposal", "reconfig/tombstones.go",
-		"if slices.ContainsFunc(m.Entries, s.undecided) {", "if false {"},
+		"return !s.undecided(e) })", "return true })"},
 	{"a report doesn't stop the reads under way", "register/inquiry.go",
 		"op.barred = append(op.barred, bar{a.ID, o.held})", ""},
 	{"a guess is given up while a majority could see it", "register/inquiry.go",
