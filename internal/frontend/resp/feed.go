@@ -72,6 +72,9 @@ type placeFeed struct {
 
 func watchPlace(hub *watch.Hub, prefix string, pass *auth.Pass, wake func()) (feed, error) {
 	w, err := hub.WatchPlace(prefix, pass, wake)
+	if err == nil {
+		w.NeedEveryChange()
+	}
 	return &placeFeed{watch: w}, err
 }
 

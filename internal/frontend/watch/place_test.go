@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -381,4 +382,38 @@ func TestAnOverdueObjectThatNoSweepTakesIsRead(t *testing.T) {
 		s.set("a", "1")
 		s.view().wantAfter(time.Second+4*trip, "a:1")
 	})
+}
+
+// frozen is a store that a server can't hear for a while, as if the server were paused.
+type frozen struct {
+	*distant
+	until *atomic.Int64
+}
+
+func (f frozen) Follow(prefix string, cursor api.Cursor, timeout time.Duration, done func(api.Hints)) {
+	time.Sleep(time.Until(time.Unix(0, f.until.Load())))
+	f.distant.Follow(prefix, cursor, timeout, done)
+}
+
+func (f frozen) Do(req api.Request, done func(api.Result)) {
+	time.Sleep(time.Until(time.Unix(0, f.until.Load())))
+	f.distant.Do(req, done)
+}
+
+func TestAWatchEndsIfAnObjectMayHaveComeAndGoneUnseen(t *testing.T) {
+	for pause, ends := range map[time.Duration]bool{5 * time.Second: false, 40 * time.Second: true} {
+		play(t, always(trip), func(s scene) {
+			var until atomic.Int64
+			s.hub = watch.NewHub(frozen{s.distant, &until})
+			plain, needy, object := s.view(), s.view(), s.watch(0)
+			needy.watch.NeedEveryChange()
+			time.Sleep(time.Minute + 300*time.Millisecond) // so that no check is under way
+			until.Store(time.Now().Add(pause).UnixNano())
+			time.Sleep(pause + 2*time.Second)
+			plain.wantAfter(0, "")
+			if needy.take(); (needy.err != nil) != ends || plain.err != nil || slices.Contains(object(), "ended") != ends {
+				t.Errorf("after %v, the place's watches have %v and %v, and the object's %v", pause, needy.err, plain.err, object())
+			}
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -17,8 +18,9 @@ import (
 const indexCost = 10
 
 var (
-	errStopped = fmt.Errorf("%w: the watch was stopped", api.ErrUnavailable)
-	errTooSlow = fmt.Errorf("%w: the watcher has fallen too far behind", api.ErrUnavailable)
+	errStopped    = fmt.Errorf("%w: the watch was stopped", api.ErrUnavailable)
+	errLookedAway = fmt.Errorf("%w: this server was away for so long that it may have missed a change", api.ErrUnavailable)
+	errTooSlow    = fmt.Errorf("%w: the watcher has fallen too far behind", api.ErrUnavailable)
 )
 
 // PlaceWatch is one watcher of a place. It takes batches at its own pace. One that keeps
@@ -27,6 +29,8 @@ type PlaceWatch struct {
 	place *place
 	pass  *auth.Pass
 	wake  func()
+
+	needsAll atomic.Bool // see NeedEveryChange
 
 	// The crowd's mutex guards these.
 	joined   moment
@@ -70,6 +74,13 @@ func (h *Hub) WatchPlace(prefix string, pass *auth.Pass, wake func()) (*PlaceWat
 	p.crowd.add(w)
 	p.inbox.news.Wake()
 	return w, nil
+}
+
+// NeedEveryChange has the watch end if an object may have come and gone unseen. Other watchers
+// lose nothing by that, since they are promised only each object's last state.
+func (w *PlaceWatch) NeedEveryChange() {
+	w.needsAll.Store(true)
+	w.place.needsAll.Store(true)
 }
 
 // releasePlace forgets p, unless it has watchers.
