@@ -12,6 +12,14 @@ groups:
           summary: "{{ $value }} shards have no majority, and refuse reads and writes."
           runbook: docs/runbook.md#a-lost-majority
 
+      - alert: TheseusCatchUpBlocked
+        expr: theseus_copies_awaiting_members > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} can't vote in {{ $value }} shards until a member returns. 'theseus status' names it, and 'theseus recover' ends the wait."
+          runbook: docs/runbook.md#a-rebooted-server-waits
+
       - alert: TheseusServerCutOff
         expr: theseus_shards_lost > 0 unless on (job) quantile by (job) (0.5, theseus_shards_lost) > 0
         for: 2m

@@ -297,3 +297,19 @@ tests:
         exp_alerts:
           - exp_labels: {job: c, instance: s, severity: warning}
             exp_annotations: {summary: "s collects fewer than half of its new tombstones.", runbook: "docs/runbook.md#deletes-are-piling-up"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'theseus_copies_awaiting_members{job="c",instance="s"}', values: 4x60}
+    alert_rule_test:
+      - alertname: TheseusCatchUpBlocked
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: c, instance: s, severity: critical}
+            exp_annotations:
+              summary: "s can't vote in 4 shards until a member returns. 'theseus status' names it, and 'theseus recover' ends the wait."
+              runbook: docs/runbook.md#a-rebooted-server-waits
+  - interval: 1m
+    input_series:
+      - {series: 'theseus_copies_awaiting_members{job="c",instance="s"}', values: 0x19 4 0x40}
+    alert_rule_test: [{alertname: TheseusCatchUpBlocked, eval_time: 20m}]

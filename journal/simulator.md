@@ -102,6 +102,8 @@ Any change to the protocol deals the seeds afresh, so the test allows 20,000 for
 
 ## Which rollbacks and twins are injected
 
+These are the ones that a ledger must catch. Disks that go back unnoticed, and then vote, are in [old-disks.md](old-disks.md#the-simulator).
+
 A stale disk is caught if it meets a peer that saw the disk get further (in that peer's present life, or in its
 saved ledger) before it votes. It may vote in one of its shards once a quorum has checked it and the other members are unreachable. It may join a new
 shard once a majority of that shard has checked it. The simulator starts stale disks beside and in place of the real one, and cuts them off from half

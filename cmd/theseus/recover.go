@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -46,15 +45,19 @@ Without --accept-data-loss, this explains what would be lost and changes nothing
 		if err != nil {
 			return err
 		}
-		return r.report(map[string][]int{"recovered": shards}, "Recovered %s.\n", shardList(shards))
+		var excused string
+		if len(awaited(status)) > 0 {
+			excused = "Copies that are catching up no longer wait for those servers.\n"
+		}
+		return r.report(map[string][]int{"recovered": shards}, "Recovered %s.\n%s", shardList(shards), excused)
 	})
 }
 
 func explainRecovery(s client.Status) string {
-	if len(s.Lost) == 0 {
+	if len(s.Lost) == 0 && len(awaited(s)) == 0 {
 		return "Every shard has a live majority. There is nothing to recover.\n"
 	}
-	dead := slices.DeleteFunc(slices.Clone(s.Servers), func(s client.ServerStatus) bool { return !stopped(s) && s.Forgotten == 0 })
+	dead := unable(s)
 	if len(dead) == 0 {
 		return fmt.Sprintf("No server is dead: %s wait for servers that are still starting. There is nothing to recover.\n", shardList(s.Lost))
 	}
@@ -66,7 +69,14 @@ func explainRecovery(s client.Status) string {
 		}
 		ids = append(ids, server.ID)
 	}
-	return fmt.Sprintf(`Of %d shards, %s have no live majority. These servers are dead%s:
+	var catchUp string
+	if len(awaited(s)) > 0 {
+		catchUp = waits(s) + `A shard that only waits keeps all that any running server has. It loses a write only if
+a disk has really gone back in time, and the dead servers had the other copies of that write.
+
+`
+	}
+	return catchUp + fmt.Sprintf(`Of %d shards, %s have no live majority. These servers are dead%s:
 
 %s
 If they can come back with their disks, start them: nothing will be lost.

@@ -95,6 +95,9 @@ type Status struct {
 	// It is empty in a cluster of fewer than three regions.
 	RegionExposed []int `json:"region_exposed"`
 
+	// Waits lists the servers with copies that don't vote until they have caught up, as after a reboot.
+	Waits []Wait `json:"waits,omitempty"`
+
 	Moves Moves `json:"moves"`
 	// UnsettledFor is how long this server has seen the cluster unsettled, and
 	// SettlesIn its guess from the pace so far, or zero. Both are in seconds.
@@ -106,6 +109,23 @@ type Status struct {
 	Deaths          Deaths `json:"deaths"`
 
 	Self Report `json:"self"`
+}
+
+// Wait is one server's copies that are catching up. Each needs every other member of its shard.
+type Wait struct {
+	Server string   `json:"server"`
+	Shards []int    `json:"shards"`
+	For    []string `json:"for"` // the members that don't answer
+}
+
+// WaitOf returns a server's Wait, which is empty if it has none.
+func (s Status) WaitOf(id string) Wait {
+	for _, w := range s.Waits {
+		if w.Server == id {
+			return w
+		}
+	}
+	return Wait{}
 }
 
 // Deaths counts the servers that the answering one has seen vanish without notice,

@@ -38,6 +38,7 @@ type greeting struct {
 	Lane            Lane            `json:",omitempty"`
 	Link            uint64          `json:",omitempty"`
 	Refusal         string          `json:",omitempty"`
+	Seen            rollback.Mark   `json:",omitzero"` // of the receiver's disk
 	Clock           clockReading
 
 	askedAt, readAt time.Duration // when the receiver sent the step before this one, and read this
@@ -107,11 +108,27 @@ func (m *Mesh) respond(theirs greeting) (greeting, error) {
 	}
 	reply := m.greeting(theirs.Step + 1)
 	reply.Lane, reply.Link, reply.Refusal = theirs.Lane, theirs.Link, refusalOf(ours)
+	if m.cfg.Seen != nil && ours == nil {
+		reply.Seen = m.cfg.Seen(theirs.Hello.ID)
+	}
 	return reply, errors.Join(ours, m.refusedBy(theirs))
 }
 
-// refusedBy tells the handler of a refusal that has a reason.
+// toldTo is no less than any progress that this process remembers having told a peer. The comparison
+// is made here and not at the peer, where a greeting may be overtaken by a frame on another link.
+func (m *Mesh) toldTo(id quorum.ServerID) uint64 {
+	progress := m.cfg.Handler.Progress()
+	if p := m.peer(id); p != nil {
+		return min(progress, p.told.Load()) // so that commits made since a resume hide nothing
+	}
+	return progress
+}
+
+// refusedBy tells the handler of a refusal that has a reason. A mark from this server's future is one.
 func (m *Mesh) refusedBy(theirs greeting) error {
+	if theirs.Seen.Beyond(m.cfg.Self.Lineage.Running().Boot, m.toldTo(theirs.Hello.ID)) {
+		theirs.Refusal = refusalOf(ErrForgotten)
+	}
 	if theirs.Refusal == "" {
 		return nil
 	}

@@ -17,6 +17,7 @@ func (l *link) enqueue(kind frame.Kind, head, body []byte) {
 	var stamp []byte
 	if progress := m.cfg.Handler.Progress(); progress != l.stamped {
 		l.stamped = progress
+		l.p.told.Store(progress)
 		stamp = m.format.Append(l.stamp[:0], kindProgress, binary.BigEndian.AppendUint64(l.number[:0], progress))
 	}
 	m.format.PutHeader(l.header[:], kind, head, body)

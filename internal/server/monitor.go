@@ -69,6 +69,7 @@ func (s *Server) runMonitor() {
 			s.logPeers(before.Servers, now.Servers)
 			s.logSafety(before, now)
 		}
+		s.logWait(before, now)
 		before = now
 	}
 }

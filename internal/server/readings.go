@@ -141,6 +141,11 @@ func (r readings) ofCluster(out scrape) {
 	out.gauge("theseus_shards_degraded", "Shards that serve but are short of a complete copy, as this server sees it.", float64(len(st.Degraded)))
 	out.gauge("theseus_shards_exposed", "Shards that serve but could not lose another server, as this server sees it.", float64(len(st.Exposed)))
 	out.gauge("theseus_shards_region_exposed", "Shards that serve but would not survive the loss of a region, as this server sees it.", float64(len(st.RegionExposed)))
+	var stalled int
+	if w := st.WaitOf(st.Self.ID); len(w.For) > 0 {
+		stalled = len(w.Shards)
+	}
+	out.gauge("theseus_copies_awaiting_members", "Copies held here that have yet to catch up, while a member that they need doesn't answer.", float64(stalled))
 	out.gauge("theseus_shards_moving", "Shards that are changing servers or are due to, as this server sees it.", float64(st.Moving))
 	out.gauge("theseus_unsettled_seconds", "How long this server has seen the cluster unsettled.", st.UnsettledFor)
 	regions := map[string]map[api.State]int{}

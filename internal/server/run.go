@@ -47,7 +47,7 @@ func Run(ctx context.Context, cfg Config, drain <-chan struct{}) error {
 	defer asked.askDrain()
 	for {
 		err := runOnce(ctx, cfg, asked, drain)
-		if !errors.Is(err, mesh.ErrForgotten) && !errors.Is(err, store.ErrDamaged) {
+		if !untrusted(err) {
 			return err
 		}
 		if err := setAside(cfg, err); err != nil {
@@ -59,7 +59,12 @@ func Run(ctx context.Context, cfg Config, drain <-chan struct{}) error {
 	}
 }
 
-func runOnce(ctx context.Context, cfg Config, asked *orders, drain <-chan struct{}) error {
+// untrusted reports whether err calls for the disk to be set aside.
+func untrusted(err error) bool {
+	return errors.Is(err, mesh.ErrForgotten) || errors.Is(err, store.ErrDamaged)
+}
+
+func runOnce(ctx context.Context, cfg Config, asked *orders, drain <-chan struct{}) (err error) {
 	// The ports come first, so that a wrong flag leaves no folder behind.
 	socks, err := listen(cfg)
 	if err != nil {
@@ -70,7 +75,10 @@ func runOnce(ctx context.Context, cfg Config, asked *orders, drain <-chan struct
 	if err != nil {
 		return err
 	}
-	defer s.close()
+	defer func() {
+		s.retired = err == nil || untrusted(err)
+		s.close()
+	}()
 	s.start(socks)
 
 	select {

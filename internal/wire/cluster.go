@@ -15,6 +15,12 @@ import (
 func encodeGossip(m *node.Gossip) message {
 	p := &peerpb.Gossip{Sum: m.Sum, Epochs: convert[uint64](m.Epochs), Views: encodeViews(m.Views), Amnesia: encodeViews(m.Amnesia),
 		Replication: encodeReplication(m.Replication), Ask: m.Ask, Answer: m.Answer, DigestKey: encodeDigestKey(m.DigestKey)}
+	if w := m.Wait; w != nil {
+		p.Wait = &peerpb.Wait{Awaited: convert[uint64](w.For)}
+		for _, s := range w.Shards {
+			p.Wait.Shards = append(p.Wait.Shards, uint32(s))
+		}
+	}
 	for _, c := range m.Strays {
 		p.Strays = append(p.Strays, &peerpb.StrayCopy{Shard: uint32(c.Shard), Disk: c.Disk, AsOf: c.AsOf})
 	}
@@ -26,6 +32,12 @@ func (d *decoder) gossip(b []byte) node.Envelope {
 	d.check(p.UnmarshalVTUnsafe(b))
 	m := &node.Gossip{Sum: p.Sum, Epochs: convert[quorum.Epoch](p.Epochs), Views: d.views(p.Views), Amnesia: d.views(p.Amnesia),
 		Replication: d.replication(p.Replication), Ask: p.Ask, Answer: p.Answer, DigestKey: d.digestKey(p.DigestKey)}
+	if w := p.Wait; w != nil {
+		m.Wait = &node.Wait{For: convert[quorum.ServerID](w.Awaited)}
+		for _, s := range w.Shards {
+			m.Wait.Shards = append(m.Wait.Shards, quorum.Shard(s))
+		}
+	}
 	for _, c := range p.Strays {
 		m.Strays = append(m.Strays, rescue.StrayCopy{Shard: quorum.Shard(c.Shard), Source: reconfig.Source{Disk: c.Disk}, AsOf: c.AsOf})
 	}

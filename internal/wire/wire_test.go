@@ -55,6 +55,7 @@ func samples() []node.Envelope {
 		about(&reconfig.Message{Kind: reconfig.Values, Ballot: ballot, Accepted: ballot, Members: members, ID: 1, Digest: register.Digest{3: 1}, After: "a",
 			Entries: []register.Entry{{Name: "n", Tag: tag, Size: 2, Deleted: true}}, More: true, Paced: true, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Seen: 6, Objects: []reconfig.Object{{Name: "n", Version: version}}}),
 		{Body: &node.Gossip{Sum: 1, Epochs: []quorum.Epoch{2}, Views: views, DigestKey: register.DigestKey{8, 9}}},
+		{Body: &node.Gossip{Wait: &node.Wait{Shards: []quorum.Shard{0, 7}, For: quorum.Set{3}}}},
 		{Body: &node.Bootstrap{Ask: true, ClusterConfig: &clusterConfig, Views: views, Ballot: ballot}},
 		{Body: &node.Bootstrap{ClusterConfig: &node.ClusterConfig{Acceptor: paxos.Acceptor{Promised: ballot}}}},
 	}

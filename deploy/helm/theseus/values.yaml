@@ -45,6 +45,13 @@ persistence:
   size: 20Gi
   storageClass: ""
 
+# A tmpfs folder of the node that user 10001 can write, such as /dev/shm, for the witness and the vote file.
+# With it, a pod that is made again on the same node votes at once, even beside a dead server. Without it,
+# only a restarted container does, and a new pod first catches up from every member of its shards.
+# It is off because it is a hostPath, which the baseline Pod Security Standard forbids. Turn it on
+# wherever that is allowed (journal/old-disks.md).
+nodeMemory: ""
+
 # Serves Redis clients, on port 6380; there is no gain to measure. It is off because it is one more
 # port to guard. Turn it on if an application has only a Redis library. See journal/redis.md.
 redis: false

@@ -41,7 +41,7 @@ type deadlines struct {
 func (d *deadlines) class(s *shard) background.Class {
 	config := s.View().Current
 	notLive := func(id quorum.ServerID) bool { return d.members.notLiveFor(id) > 0 }
-	if s.shortSince != 0 || len(config.Members) < d.shards.config.Copies() || slices.ContainsFunc(config.Members, notLive) {
+	if s.shortSince != 0 || len(s.rescue.CatchingUp()) > 0 || len(config.Members) < d.shards.config.Copies() || slices.ContainsFunc(config.Members, notLive) {
 		return background.Urgent
 	}
 	return background.Routine

@@ -15,7 +15,9 @@ func (n *Node) Restart() {
 // node. A stand-in doesn't excuse a complete copy, which its backfill may need.
 func (n *Node) Needed() (shards int) {
 	for _, s := range n.shards.all {
-		up := func(id quorum.ServerID) bool { return !n.members.peer(id).Suspect && !s.rescue.ForgottenBy(id) }
+		up := func(id quorum.ServerID) bool {
+			return !n.members.peer(id).Suspect && !s.rescue.ForgottenBy(id) && !s.rescue.CatchingUp().Has(id)
+		}
 		v := s.View()
 		otherUp := func(id quorum.ServerID) bool { return id != n.id && up(id) && !v.Newest().IsStandIn(id) }
 		if v.Has(n.id) && v.Quorum(up) && !v.Quorum(otherUp) {

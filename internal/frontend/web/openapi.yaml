@@ -305,6 +305,15 @@ components:
         region_exposed: {type: [array, "null"], items: {type: integer}, description: Shards that the loss of one region would stop. Empty with fewer than three regions.}
         can_lose_another: {type: boolean, description: No shard is exposed or lost.}
         copies_complete: {type: boolean, description: No shard is degraded or lost.}
+        waits:
+          type: array
+          description: Servers with copies that don't vote until they have caught up, as after a reboot.
+          items:
+            type: object
+            properties:
+              server: {type: string}
+              shards: {type: array, items: {type: integer}}
+              for: {type: array, items: {type: string}, description: The members that they need and that don't answer.}
         lost: {type: [array, "null"], items: {type: integer}, description: Shards without a live majority.}
         servers:
           type: array

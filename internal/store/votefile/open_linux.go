@@ -2,8 +2,11 @@ package votefile
 
 import (
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 	"unsafe"
@@ -13,22 +16,70 @@ import (
 )
 
 const (
-	prefix = "theseus-votes-"
-	// A file that no process has open is removed this long after another server first finds it so.
+	prefix        = "theseus-votes-"
+	witnessPrefix = "theseus-witness-"
+	// A vote file that no process has open is removed this long after another server first finds it so.
 	keepFor = 30 * time.Second
 )
 
 // Open returns a server's file in dir, emptied, and the logs that the start named by
 // previousBoot left in it, or nil. dir should be a tmpfs, and must never be restored from a snapshot.
-func Open(dir string, id quorum.ServerID, previousBoot uint64) (_ *File, _ *node.VoteLogs, err error) {
-	var kernel [40]byte
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+func Open(dir string, id quorum.ServerID, previousBoot uint64) (*File, *node.VoteLogs, error) {
+	kernel, err := kernelID()
 	if err != nil {
 		return nil, nil, err
 	}
-	copy(kernel[:], bootID)
+	memory, unmap, err := mapFile(filepath.Join(dir, prefix+id.String()), fileSize, func(file *os.File) error {
+		removeAbandoned(dir)
+		return allocate(file)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	f := &File{ring: (*ring)(memory), close: unmap}
+	older := f.ring.format == unwitnessedFormat
+	kept := f.ring.take(kernel, previousBoot)
+	f.upgraded = older && kept != nil
+	return f, kept, nil
+}
 
-	path := filepath.Join(dir, prefix+id.String())
+// OpenWitness returns the witness of a data folder. Open's demands on dir hold here too. The
+// name depends on the folder, so that a twin on the same machine can't take the original's witness.
+func OpenWitness(dir string, id quorum.ServerID, dataDir string) (*Witness, error) {
+	kernel, err := kernelID()
+	if err != nil {
+		return nil, err
+	}
+	if dataDir, err = filepath.Abs(dataDir); err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("%s%v-%08x", witnessPrefix, id, crc32.ChecksumIEEE([]byte(dataDir)))
+	size := int(unsafe.Sizeof(page{}))
+	memory, unmap, err := mapFile(filepath.Join(dir, name), size, func(file *os.File) error {
+		err := syscall.Fallocate(int(file.Fd()), 0, 0, int64(size))
+		if errors.Is(err, syscall.ENOSPC) {
+			removeOldestWitness(dir)
+			err = syscall.Fallocate(int(file.Fd()), 0, 0, int64(size))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	w := &Witness{page: (*page)(memory), close: unmap}
+	w.page.adopt(kernel)
+	return w, nil
+}
+
+// kernelID changes with every reboot.
+func kernelID() (id [40]byte, err error) {
+	b, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	copy(id[:], b)
+	return id, err
+}
+
+// mapFile locks a file, has prepare give it its size, and maps it.
+func mapFile(path string, size int, prepare func(*os.File) error) (_ unsafe.Pointer, unmap func(remove bool), err error) {
 	file, err := lock(path, os.O_CREATE)
 	for tries := 0; errors.Is(err, syscall.EWOULDBLOCK) && tries < 50; tries++ {
 		time.Sleep(10 * time.Millisecond) // another server may be looking at it
@@ -37,28 +88,22 @@ func Open(dir string, id quorum.ServerID, previousBoot uint64) (_ *File, _ *node
 	if err != nil {
 		return nil, nil, err
 	}
-	defer func() {
-		if err != nil {
-			os.Remove(path)
-			file.Close()
-		}
-	}()
-	removeAbandoned(dir)
-	if err := allocate(file); err != nil {
-		return nil, nil, err
+	var memory []byte
+	if err = prepare(file); err == nil {
+		memory, err = syscall.Mmap(int(file.Fd()), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
 	}
-	memory, err := syscall.Mmap(int(file.Fd()), 0, fileSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
 	if err != nil {
+		os.Remove(path)
+		file.Close()
 		return nil, nil, err
 	}
-	f := &File{ring: (*ring)(unsafe.Pointer(&memory[0])), close: func(remove bool) {
+	return unsafe.Pointer(&memory[0]), func(remove bool) {
 		if remove {
 			os.Remove(path)
 		}
 		syscall.Munmap(memory)
 		file.Close()
-	}}
-	return f, f.ring.take(kernel, previousBoot), nil
+	}, nil
 }
 
 // lock opens a file that only this user can have written, and that no other process is using.
@@ -114,5 +159,24 @@ func removeAbandoned(dir string) {
 			file.Chmod(0o700)
 		}
 		file.Close()
+	}
+}
+
+// removeOldestWitness is the last resort of a full file system. Of the witnesses that no process has open, it removes the one that was started first.
+func removeOldestWitness(dir string) {
+	paths, _ := filepath.Glob(filepath.Join(dir, witnessPrefix+"*"))
+	started := map[string]time.Time{}
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			started[path] = info.ModTime()
+		}
+	}
+	slices.SortFunc(paths, func(a, b string) int { return started[a].Compare(started[b]) })
+	for _, path := range paths {
+		if file, err := lock(path, 0); err == nil {
+			os.Remove(path)
+			file.Close()
+			return
+		}
 	}
 }

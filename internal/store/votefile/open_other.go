@@ -13,3 +13,8 @@ import (
 func Open(string, quorum.ServerID, uint64) (*File, *node.VoteLogs, error) {
 	return nil, nil, errors.ErrUnsupported
 }
+
+// OpenWitness works only on Linux.
+func OpenWitness(string, quorum.ServerID, string) (*Witness, error) {
+	return nil, errors.ErrUnsupported
+}

@@ -1,0 +1,142 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/rollback"
+)
+
+// This file is diskCheck's part in the catch-up of an unproven disk. reconfig/catchup.go has the protocol.
+
+// catchUpRound is one pass over the muted shards.
+type catchUpRound struct {
+	*diskCheck
+	room    int        // for further pulls, in entries of their listings
+	unheard quorum.Set // servers whose views are needed
+	waiting bool       // some copy has not caught up
+}
+
+// newCatchUpRound bounds the listings that are asked for at once. The values are paced by package background.
+func (c *diskCheck) newCatchUpRound() *catchUpRound {
+	r := &catchUpRound{diskCheck: c, room: 4 * c.limits.Comparisons * c.limits.ListingPage}
+	for _, s := range c.shards.all {
+		if s.PullsToCatchUp() {
+			r.room -= r.listingCost(s)
+		}
+	}
+	return r
+}
+
+func (r *catchUpRound) listingCost(s *shard) int {
+	page := r.limits.ListingPage
+	return min(max(s.Copy().Names(), page/4, 1), page)
+}
+
+// catchUp takes a muted shard's next step, and reports whether it may be woken.
+func (r *catchUpRound) catchUp(s *shard) bool {
+	if s.Record().Since == 0 {
+		return s.Copy() != nil || r.knowsView(s) // an orphan never votes
+	}
+	pulled := s.PullsToCatchUp()
+	terms := reconfig.CatchUpTerms{Excused: r.excusedIn(s), Older: r.older, MayPull: r.room > 0}
+	if r.host.TimeConfirmed() {
+		terms.Time = r.host.Time()
+	}
+	done := s.CatchUp(terms)
+	if !pulled && s.PullsToCatchUp() {
+		r.room -= r.listingCost(s)
+	}
+	r.waiting = r.waiting || !done
+	return done
+}
+
+// knowsView reports whether a quorum of a shard has told this server of its views.
+// A disk that has forgotten a seat must learn of it before it can take the same seat anew.
+func (r *catchUpRound) knowsView(s *shard) bool {
+	if s.View().Quorum(r.answered) {
+		return true
+	}
+	for _, id := range s.View().Members() {
+		if !r.answered(id) {
+			r.unheard.Add(id)
+		}
+	}
+	return false
+}
+
+// excusedIn leaves out a named server that is running after all, unless it has amnesia in the shard.
+func (c *diskCheck) excusedIn(s *shard) quorum.Set {
+	return slices.DeleteFunc(slices.Clone(c.excused), func(id quorum.ServerID) bool { return !c.members.Gone(id) && !s.rescue.ForgottenBy(id) })
+}
+
+// ownWait describes this server's seats that have yet to catch up.
+func (c *diskCheck) ownWait() (w Wait) {
+	if !c.unproven || c.allWorking {
+		return w
+	}
+	for _, s := range c.shards.all {
+		if !s.Muted() || s.Record().Since == 0 {
+			continue
+		}
+		w.Shards = append(w.Shards, s.id)
+		excused := c.excusedIn(s)
+		for id := range s.View().Others(c.id) {
+			if absent := !c.answered(id) || c.members.Gone(id) || c.host.Peer(id).Suspect || s.rescue.ForgottenBy(id); absent && !excused.Has(id) {
+				w.For.Add(id)
+			}
+		}
+	}
+	return w
+}
+
+// receive sees each message of package reconfig before its shard does.
+func (c *diskCheck) receive(from quorum.ServerID, m *reconfig.Message) {
+	switch {
+	case m.Kind == reconfig.Excuse:
+		c.excuse(m.Members)
+	case m.Kind == reconfig.Recall && c.savedLedger[from].Boot != c.ledger[from].Boot:
+		c.saveLedgerNow() // or after a crash this server could admit the start that the sender's has replaced
+	}
+}
+
+func (c *diskCheck) saveLedgerNow() {
+	c.saveAt = 0
+	c.saveLedger()
+}
+
+func (c *diskCheck) excuse(lost []quorum.ServerID) {
+	for _, id := range lost {
+		if !c.allWorking {
+			c.excused.Add(id)
+		}
+	}
+}
+
+// Excuse lets the copies of all running servers catch up without the lost ones.
+// It must be repeated for as long as Waits names any of those.
+func (n *Node) Excuse(lost quorum.Set) {
+	defer n.finishEvent()
+	n.diskCheck.excuse(lost)
+	for _, m := range n.members.running {
+		for i := 0; i < len(lost) && m.ID != n.id && n.shards.started(); i++ {
+			n.shards.all[0].Tell(m.ID, &reconfig.Message{Kind: reconfig.Excuse, Members: []quorum.ServerID{lost[i]}})
+		}
+	}
+}
+
+// NoteBuild says whether a peer that has been admitted knows how to take part in a catch-up.
+func (n *Node) NoteBuild(id quorum.ServerID, recalls bool) {
+	if c := n.diskCheck; !recalls && !c.allWorking {
+		c.older.Add(id)
+	} else {
+		c.older = c.older.Without(id)
+	}
+}
+
+// DiskProven reports whether the disk is known to have all that it ever promised. Only then may a witness vouch for it.
+func (n *Node) DiskProven() bool { return !n.diskCheck.unproven || n.diskCheck.allWorking }
+
+// Seen is how far this server has seen a peer's disk get.
+func (n *Node) Seen(id quorum.ServerID) rollback.Mark { return n.diskCheck.ledger[id] }

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/store/votefile"
+	"github.com/theseus-mem/theseus/internal/wait"
+)
+
+// openWitness is called by the store, before it records this start.
+func (s *Server) openWitness(id quorum.ServerID) rollback.Witness {
+	w, err := votefile.OpenWitness(runtimeDir(), id, s.cfg.DataDir)
+	if err != nil {
+		s.cfg.Logger.Warn("there is no witness file; after any restart this server will wait for every member of its shards", "reason", err)
+		return nil
+	}
+	s.witness = w
+	return w
+}
+
+// unproven reports whether the disk may have gone back in time. The first start after
+// an upgrade has only the older build's evidence, which is a vote file that names the disk's last start.
+func (s *Server) unproven(restarted bool) bool {
+	if s.proven = !restarted || s.witness.Vouches() || s.votes.Upgraded(); s.proven {
+		s.witness.Vouch()
+	}
+	return !s.proven
+}
+
+// vouch runs in each turn.
+func (s *Server) vouch() {
+	if !s.proven && s.node.DiskProven() {
+		s.proven = true
+		s.witness.Vouch()
+		s.log.Info("every copy has caught up")
+	}
+}
+
+func publicWaits(waits []node.Wait) (public []api.Wait) {
+	for _, w := range waits {
+		p := api.Wait{Server: w.Server.String(), Shards: shardNumbers(w.Shards), For: []string{}}
+		for _, id := range slices.Sorted(slices.Values(w.For)) {
+			p.For = append(p.For, id.String())
+		}
+		public = append(public, p)
+	}
+	return public
+}
+
+// logWait is for each survey. It repeats itself when this server has come to wait for other servers than before.
+func (s *Server) logWait(before, now api.Status) {
+	w := now.WaitOf(s.self.ID)
+	if len(w.For) > 0 && !slices.Equal(w.For, before.WaitOf(s.self.ID).For) {
+		ids := strings.Join(w.For, ",")
+		s.log.Error("copies can't catch up, and don't vote, until these servers answer; start them, or if they are gone for good run the command",
+			"shards", len(w.Shards), "first_shards", w.Shards[:min(len(w.Shards), 20)], "waiting_for", ids, "command", "theseus recover --accept-data-loss "+ids)
+	}
+}
+
+// excuse tells every server of an operator's decision, until none waits for the lost servers or a while has passed.
+func (s *Server) excuse(ctx context.Context, lost quorum.Set) {
+	awaitsLost := func(w node.Wait) bool { return slices.ContainsFunc(w.For, lost.Has) }
+	for began, awaited := time.Now(), true; awaited && time.Since(began) < timing.Gossip; {
+		awaited = false
+		s.event(func() {
+			if awaited = slices.ContainsFunc(s.node.Waits(), awaitsLost); awaited {
+				s.node.Excuse(lost)
+			}
+		})
+		awaited = awaited && wait.Sleep(ctx, timing.SlowPoll)
+	}
+}

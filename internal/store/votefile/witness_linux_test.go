@@ -1,0 +1,82 @@
+package votefile
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// vouchedWitness leaves a witness that has seen start 7 get to 100 commits.
+func vouchedWitness(t *testing.T, dir string) *Witness {
+	w, err := OpenWitness(dir, 1, "data")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Begin(0, 7, false)
+	w.Note(7, 100)
+	w.Vouch()
+	return w
+}
+
+func TestOnlyTheSameDiskOnTheSameKernelIsVouchedFor(t *testing.T) {
+	for name, tc := range map[string]struct {
+		spoil          func(*Witness)
+		folder         string
+		boot, progress uint64
+		want           bool
+	}{
+		"a killed process":       {nil, "data", 7, 100, true},
+		"killed while starting":  {func(w *Witness) { w.Begin(7, 8, true) }, "data", 8, 101, true},
+		"a lost commit":          {nil, "data", 7, 99, false},
+		"another start":          {nil, "data", 6, 100, false},
+		"another folder":         {nil, "copy", 7, 100, false},
+		"a reboot":               {func(w *Witness) { w.page.kernel[0]++ }, "data", 7, 100, false},
+		"an old disk's next try": {func(w *Witness) { w.Begin(6, 8, false); w.Note(8, 50) }, "data", 8, 50, false},
+	} {
+		dir := t.TempDir()
+		w := vouchedWitness(t, dir)
+		if tc.spoil != nil {
+			tc.spoil(w)
+		}
+		w.Close(false)
+		w, err := OpenWitness(dir, 1, tc.folder)
+		if err != nil {
+			t.Fatal(err)
+		}
+		saw := w.Saw(tc.boot)
+		if w.Begin(tc.boot, 9, saw != 0 && tc.progress >= saw); w.Vouches() != tc.want {
+			t.Errorf("%s: vouches is not %v", name, tc.want)
+		}
+		w.Close(true)
+	}
+}
+
+func TestNoOtherServerRemovesAWitness(t *testing.T) {
+	dir := t.TempDir()
+	vouchedWitness(t, dir).Close(false)
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	for range 2 {
+		if err := os.Chtimes(paths[0], time.Time{}, time.Now().Add(-time.Hour)); err != nil {
+			t.Fatal(err)
+		}
+		removeAbandoned(dir)
+	}
+	if _, err := os.Stat(paths[0]); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOnlyAnOlderBuildsVoteFileStandsInForAWitness(t *testing.T) {
+	for _, wrote := range []uint64{unwitnessedFormat, format} {
+		dir := t.TempDir()
+		f, _ := open(t, dir, 1, 0)
+		f.Claim(7)
+		f.ring.format = wrote
+		f.Close(false)
+		f, kept := open(t, dir, 1, 7)
+		if f.Close(true); kept == nil || f.Upgraded() != (wrote == unwitnessedFormat) {
+			t.Errorf("a file of format %d is misjudged", wrote)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+# Old disks: proven, or caught up from everyone
+
+**The problem.** A disk that has gone back in time has forgotten votes. Peers' ledgers caught it only if one that knew better could be asked within seconds, and it caught up only after it had begun to vote.
+[That lost an acknowledged write](bug-known-old-disk-paused-peer.md). An old disk beside a paused member looks just like an honest one beside a dead member, so no rule is both safe and live there.
+We chose safety, and made the case rare: a restart of the process can prove itself.
+
+## The rule
+
+1. **A witness** in a tmpfs notes each synced commit before it is acknowledged (`store/votefile/witness.go`). A disk is *proven* if it matches, and has caught up since it last didn't. It votes as before.
+2. **Otherwise each copy stays muted** until every other member of one view, muted or not, has taken part in three steps (`reconfig/catchup.go`).
+   Each shows its promise and its horizon; each promises a far higher ballot and shows its acceptance, which the copy adopts; and the copy pulls from each.
+3. A copy whose floor is under a member's collected tombstones can't catch up. Its disk is set aside, and nobody pulls from it. The ledger is also saved before any tombstone goes.
+4. An unproven disk takes no new seat before a quorum has told it the view.
+5. Only `recover --accept-data-loss` excuses a member. It first merges set-aside disks and orphans into the waiting shards, and forces no view on them.
+
+A waiting server tells the others each second (`node/waits.go`), so that `status`, restarts and drains don't count its copies. It calls itself ready only when it has caught up, or after 5 s.
+Listings are asked for 64 to 256 shards at a time, and values go through the background scheduler as urgent work.
+
+**Wrong guesses.**
+
+- "Three others of five" read a stale value: two old disks vouched for each other.
+- So did trusting a matching count: an old disk matches its witness from its second start.
+- Copying promises isn't enough. A newcomer may hold one that no disk remembers (`spec/recall.pml`).
+- One pull from each member isn't enough with five copies. Spin found a coordinator that counts a forgotten acknowledgement, finishes the write at a member that has been pulled from, and then goes back itself. A catch-up now begins again when a member restarts.
+- The witness was first part of the vote file, which any server removes after 30 s and none makes in a small tmpfs. It now has a page of its own, named after the data folder, so that a twin can't take it.
+- Taking the tags of unreadable values blocked retraction, so those are skipped. If the old disk had acknowledged such a value, a majority of its copies is gone.
+
+## What it costs
+
+| a reboot of | until every copy votes | |
+| --- | --- | --- |
+| a server with 1.5 GB that has missed little | 1.7 s after its start, three times of three | |
+| a server that lacks all of that 1.5 GB | 15 s | of 341 puts meanwhile none failed, and the slowest took 157 ms |
+| three servers at once, with 2,048 nearly empty shards | 2.1 s | |
+
+The first two had 187,500 objects in 128 shards, on three servers with emulated regions and their disks in memory. All shared six busy cores.
+
+- With three copies, a reboot beside a member that is down and not yet replaced stops their shards until it returns or an operator names it. With five, the other three serve and replace it.
+- A power cut that costs a disk needs an operator, even with five copies. So does a reboot while a region is dark.
+- Losing the witness counts as a reboot: a new container or pod, or a moved folder. The chart's `nodeMemory` keeps it on the node, and is off because it is a hostPath.
+- A server that is killed and never returns leaves one page in the tmpfs until the machine reboots.
+
+**Upgrades.** The formats only gain fields. A greeting says whether its build knows steps 1 and 2. An older member is only pulled from, so until the upgrade ends a forgotten Paxos vote has only the ledgers' protection.
+The first start of this build counts as proven if the older build's vote file names the disk's last start. Otherwise an upgrade beside a dead server would need an operator.
+
+**What is left.** A machine that is [resumed with its memory](bug-resumed-snapshot.md) has its witness too. By reasoning, a member that has just been removed could count a forgotten acknowledgement, if the disk went back, restarted and caught up within the 2 s in which that member finishes its last writes.
+
+## The simulator
+
+In the storm a third of all starts are reboots. In one seed in six, disks also go back, mostly in a power cut and wiped from every ledger, and then vote (`sim/olddisks.go`). Seven bugs are planted (`planted/olddisks_test.go`).
+These are all the exemptions that it needed:
+
+| where | what | why it hides nothing |
+| --- | --- | --- |
+| `oracle.go`, `backedBy` | a catch-up's listing is not taken for a vote | muted copies must answer it. It has the id of a pull that counts towards no quorum |
+| `tombstones.go`, `tagOn` | a disk that has gone back counts as having what it had before, until its server says that it has caught up | the check that a majority has each write would fail at the fault itself. From then on only the real disk counts, and the clients' history is checked throughout |
+| `stale.go`, `admit`; `process.go`, `Reached` | a disk that has gone back may be refused, or find that it has missed deletes, and is then replaced | both are right for it. For any other disk they still fail the seed |
+| `standins.go`, `checkStandInRecord` | such a disk's mark as a stand-in is not compared with the view | the mark may be from its past |
+| `faults.go`, `canLose` | such a disk counts as lost for the rest of the seed, when further losses are chosen | it may yet be refused |
+| `olddisks.go`, `avoidDamage` | seeds with old disks damage no values or records | one disk that forgets and one that is damaged are a majority. Five seeds in six have damage as before |
+| `olddisks.go`, `actAsOperator` | after the storm, a server that is lost, kept down or has amnesia is excused | only if an unproven server reports that it waits for that very server. Proven disks get no help |
+
+A stale server is as before in two cases of three, with a witness that was copied along with it. In the third it must wait for every member, which is stricter.
