@@ -5,7 +5,7 @@
 // how often (mix.go), and every delay. A run has four phases (phases.go):
 //
 //  1. Bootstrap, with rival inits (bootstrap.go).
-//  2. The storm: clients work while faults overlap (faults.go, stale.go).
+//  2. The storm: clients work while faults overlap (faults.go, stale.go, olddisks.go).
 //  3. Only a majority of each configuration is healed. Every operation and
 //     every handover must finish.
 //  4. Everything is healed. The copies must converge, and the servers go quiet.
@@ -35,10 +35,16 @@ type Outcome struct {
 func Run(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
 	w.mix = drawMix(w.dice)
+	if hasOldDisks(seed) {
+		w.avoidDamage()
+	}
 	w.logf(nil, "seed %d: %+v", seed, w.mix)
 	err := w.try(func() {
 		w.createCounters()
 		w.bootstrap()
+		if hasOldDisks(seed) {
+			w.repeat(time.Second, w.rewindLater)
+		}
 		w.storm()
 		w.healMajorities()
 		w.healAll()

@@ -35,6 +35,7 @@ func wantedMarks() []string {
 		"followed a change", "indexed in a joint view",
 		"changed to 3 copies", "changed to 5 copies", "a change of copies is overruled",
 		"restarted out of turn", "never came back from a restart",
+		"unproven disk", "disk went back", "old disk caught up", "an operator ends a wait",
 	}
 	for _, f := range faults {
 		marks = append(marks, f.name)

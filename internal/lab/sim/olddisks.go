@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
+
+// Machines reboot in every seed, and lose their witnesses. In some seeds disks also go back in time, mostly in a
+// power cut and unknown to every ledger. Unlike a stale server, such a disk goes on to vote, so what it answers is checked.
+
+// witnessed reports whether a start on m finds a witness that vouches for its disk. A stale server that
+// has one stands for a machine that was copied with its memory, against which there are only the ledgers.
+func (w *world) witnessed(m *machine, boot uint64) bool {
+	rebooted := w.stormy && quorum.Mix(w.seed+boot)%3 == 0
+	if m.stale != nil {
+		m.stale.witnessed, m.proven = !rebooted, true
+	}
+	if m.proven && !rebooted {
+		return true
+	}
+	w.mark("unproven disk")
+	w.actAsOperator(m, boot)
+	return false
+}
+
+// actAsOperator waits for the storm to end. It then names as lost the servers that m says it
+// is waiting for, if they are gone, are kept down, or have amnesia.
+func (w *world) actAsOperator(m *machine, boot uint64) {
+	w.after(time.Second, func() {
+		p := m.proc
+		if p == nil || p.lineage.Running().Boot != boot || m.stale != nil || p.node.DiskProven() {
+			return
+		}
+		for _, wait := range p.node.Waits() {
+			lost := slices.DeleteFunc(slices.Clone(wait.For), func(id quorum.ServerID) bool {
+				d := w.disks[id]
+				return !d.lost && len(d.forgotten) == 0 && !slices.ContainsFunc(w.machines, func(x *machine) bool { return x.disk == d && x.keptDown })
+			})
+			if wait.Server == m.id && !w.stormy && len(lost) > 0 {
+				w.mark("an operator ends a wait")
+				p.run(func() { p.node.Excuse(lost) })
+			}
+		}
+		w.actAsOperator(m, boot)
+	})
+}
+
+// hasOldDisks chooses the seeds in which disks go back.
+func hasOldDisks(seed uint64) bool { return seed%6 == 0 }
+
+// avoidDamage is for those seeds. A disk that forgets, beside one that is damaged, may cost the only sound copy.
+func (w *world) avoidDamage() {
+	w.mix.DamageOnRead, w.mix.LoneDamage = 0, 0
+	for i, f := range faults {
+		if f.name == "damaged values" || f.name == "damaged record" {
+			w.mix.Faults[i] = 0
+		}
+	}
+}
+
+// rewindLater takes snapshots of one or two disks. They go back to those later, if the cluster could lose them altogether.
+func (w *world) rewindLater(first *process) {
+	var victims []*process
+	var snapshots []*disk
+	for _, p := range slices.Compact([]*process{first, oneOf(w.dice, w.running()...)}) {
+		if p.disk.clusterConfig.Started && p.disk.unwound == nil {
+			victims, snapshots = append(victims, p), append(snapshots, p.disk.clone())
+		}
+	}
+	w.after(w.spell(longest), func() {
+		alive, powerCut := w.running(), w.chance(800)
+		for i, p := range victims {
+			if !slices.Contains(alive, p) || !w.stormy || p.disk.lost || !w.canLose(p.id) {
+				continue
+			}
+			w.logf(p.machine, "FAULT goes back in time")
+			w.mark("disk went back")
+			if w.crash(p.machine, w.spell(longest/2)); powerCut {
+				w.cutPower(p)
+				for _, m := range w.machines {
+					m.disk.ledger = maps.Clone(m.disk.ledger)
+					delete(m.disk.ledger, p.id)
+				}
+			}
+			snapshots[i].unwound, snapshots[i].old = p.disk.clone(), true
+			*p.disk, p.proven, p.backup = *snapshots[i], false, nil
+		}
+	})
+}

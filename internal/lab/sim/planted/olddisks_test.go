@@ -1,0 +1,22 @@
+package planted
+
+func init() {
+	bugs = append(bugs, []bug{
+		{"an old disk votes without catching up", "node/diskcheck.go",
+			"c.unproven && !round.catchUp(s)", "false && !round.catchUp(s)"},
+		{"an old disk gives up on a member that is gone", "reconfig/catchup.go",
+			"|| terms.Excused.Has(id) ||", "|| terms.Excused.Has(id) || s.host.Peer(id).Down ||"},
+		{"an old disk votes without pulling", "reconfig/catchup.go",
+			"c.step < 3 && terms.Older.Has(id)", "c.step == 3"},
+		{"a disk is proven by its second start", "node/catchup.go",
+			"return !n.diskCheck.unproven || n.diskCheck.allWorking", "return true"},
+	}...)
+	rareBugs = append(rareBugs, []bug{
+		{"a catch-up only copies the promises", "reconfig/catchup.go",
+			"c.ballot.Round + ballotLeap", "c.ballot.Round"},
+		{"a catch-up adopts no acceptance", "reconfig/catchup.go",
+			"m != nil && s.record.Accepted.Less(m.Accepted)", "m != nil && false"},
+		{"a disk that has missed deletes catches up", "reconfig/catchup.go",
+			"s.record.Horizon.Floor >= collected", "true"},
+	}...)
+}
