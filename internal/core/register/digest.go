@@ -17,6 +17,14 @@ import (
 // chance of one in 2^64. That includes sums of nothing, so servers whose keys differ only list more.
 type Digest [16]uint64
 
+// Sum folds the buckets into one.
+func (d Digest) Sum() (sum uint64) {
+	for _, bucket := range d {
+		sum = quorum.Mix(sum ^ bucket)
+	}
+	return sum
+}
+
 // DigestKey is the secret of a cluster's servers. No client may see it, or any sum that it has keyed.
 type DigestKey siphash.Key
 

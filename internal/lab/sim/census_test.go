@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+)
+
+// A member was replaced while it was down, and all the later members are lost. It
+// starts again, and answers the census before it has heard that it is no member.
+func TestARecoveryKeepsTheCopyOfAServerThatTakesItselfForAMember(t *testing.T) {
+	playWith(t, withServers(6), func(s scene) {
+		former := s.member(0).machine
+		s.do(former.id, opWrite)
+		s.stop(former)
+		s.runFor(time.Minute)
+		s.require(!s.installed().Has(former.id), "it has not been replaced")
+		s.destroy(slices.Clone(s.installed().Members)...)
+		at := s.other(former)
+		s.runFor(time.Minute)
+
+		at.run(at.node.BeginRecovery)
+		stale := &node.Gossip{Epochs: []quorum.Epoch{former.disk.records[0].View.Epoch()}}
+		at.run(func() { at.node.Receive(former.id, node.Envelope{Body: stale}) })
+		s.heal(former)
+		s.runFor(10 * time.Second)
+		s.awaitDone(callLimit, "the census", func() bool { return len(at.node.AskUnheard()) == 0 })
+		s.awaitSalvage(at, at.node.View(0).Members())
+		s.chains = nil // no majority chooses what it is about to enter
+		_, err := at.node.Recover(at.node.View(0).Members())
+		s.require(err == nil && at.node.View(0).Has(former.id), "the shard starts again without its last copy")
+	})
+}
+
+// A first recovery merges an orphan that has only begun to arrive, and is given up. The rest arrives before the second.
+func TestARecoveryKeepsWhatAnOrphanHasGainedSinceTheLastTry(t *testing.T) {
+	play(t, func(s scene) {
+		heir, lost := s.machines[0], quorum.Set{s.machines[1].id, s.machines[2].id}
+		s.stop(heir)
+		s.do(lost[0], opWrite)
+		spoilt := s.machines[1]
+		s.destroy(lost...)
+		s.restartWithDiskSetAside(spoilt)
+		leaver := s.machines[len(s.machines)-1]
+		s.addServer(heir.region)
+		target := s.machines[len(s.machines)-1]
+		s.heal(heir)
+		s.runFor(time.Minute)
+
+		s.loses = func(k *packet) bool {
+			m, ok := k.Body.(*reconfig.Message)
+			return ok && m.Kind == reconfig.Page && k.from.id == leaver.id
+		}
+		s.drain(leaver)
+		s.awaitMachine(func(m *machine) bool { return m == target && m.disk.records[0].Orphan != 0 })
+		s.hearEveryone(heir.proc)
+		for range 50 {
+			heir.proc.run(func() { heir.proc.node.Salvage(lost) })
+			s.runFor(100 * ms)
+		}
+		s.loses = nil
+		s.awaitDone(handoverLimit, "the drain", func() bool { return leaver.gone })
+		s.runFor(10 * time.Second)
+		s.recoverFromEverything(heir.proc)
+	})
+}
