@@ -104,6 +104,20 @@ func (f folder) make() error {
 	return parent.sync()
 }
 
+// syncParents makes the folder's own name durable, since whoever made it may have been killed before
+// that. A folder above that can't be opened or synced is not one in which a server has made anything.
+func (f folder) syncParents() error {
+	for dir := f.dir; f.fs.PathDir(dir) != dir; dir = f.fs.PathDir(dir) {
+		err := folder{f.fs, f.fs.PathDir(dir)}.sync()
+		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // sync calls fsync on the folder itself, which makes the names of its files durable.
 func (f folder) sync() error {
 	dir, err := f.fs.OpenDir(f.dir)
@@ -146,7 +160,7 @@ func (f folder) read(name string) ([]byte, error) {
 // beginServer clears away any half-made server and starts on another.
 func (f folder) beginServer(who identity) error {
 	removeStore := func() error { return f.fs.RemoveAll(f.path(storeDir)) }
-	return inOrder(removeStore, f.sync, func() error { return f.draftIdentity(who) }, f.sub(storeDir).make)
+	return inOrder(f.syncParents, removeStore, f.sync, func() error { return f.draftIdentity(who) }, f.sub(storeDir).make)
 }
 
 func (f folder) draftIdentity(who identity) error {
