@@ -206,6 +206,31 @@ func TestAPlaceThatCannotBeReadOrIsTooLargeEndsItsWatches(t *testing.T) {
 	})
 }
 
+// The mirror hears of the new scene before it has read that the old one is gone.
+func TestAChangeOfSceneWithinTheLimitsEndsNoWatch(t *testing.T) {
+	for objects, size := range map[int]int{20: api.MaxValue, api.MaxPlaceObjects * 2 / 3: 1} {
+		play(t, always(trip), func(s scene) {
+			value := strings.Repeat("x", size)
+			for i := range objects {
+				s.set(fmt.Sprint("old/", i), value)
+			}
+			v := s.view()
+			time.Sleep(2 * time.Second)
+			v.take()
+			for i := range objects {
+				s.remove(fmt.Sprint("old/", i))
+			}
+			for i := range objects {
+				s.set(fmt.Sprint("new/", i), value)
+			}
+			time.Sleep(5 * time.Second)
+			if values := v.take(); v.err != nil || len(values) != objects || values["new/0"] != value {
+				t.Errorf("the watcher has %d of %d objects: %v", len(values), objects, v.err)
+			}
+		})
+	}
+}
+
 // early is a store whose index has the next write's version, as a copy's has before it has synced that write.
 type early struct{ *distant }
 
