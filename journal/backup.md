@@ -23,7 +23,7 @@ two million files, and names that no file system takes.
 **Writes of unknown outcome.** Sending the same bytes again looks harmless. But if the first landed and an
 application overwrote it, the second brings the old value back. Reading first and resending if the object
 is absent fails the same way, after a delete. So the restore reads, counts the write as done if it sees its
-value, and otherwise reports the name and exits 4. Only the operator knows that nothing else is writing, and
+value in an object that had to be absent, and otherwise reports the name and exits 4. Only the operator knows that nothing else is writing, and
 can finish with `--existing keep`.
 
 **Object storage and pipes.** The files are the same everywhere, and `SHA256SUMS` still commits them, so a backup that was cut short is refused by the same

@@ -193,3 +193,12 @@ func TestAnUnknownWriteIsNeverResent(t *testing.T) {
 		t.Errorf("sent %v", target.sent)
 	}
 }
+
+func TestAnUnknownOverwriteIsNamedThoughTheBytesAreThere(t *testing.T) {
+	b, _ := taken(t, map[string][]byte{"same": []byte("v")}, "")
+	target := holding(map[string][]byte{"same": []byte("v")})
+	target.put = func(string, []byte) error { return client.ErrUnknown }
+	if out, err := b.Restore(t.Context(), target, Overwrite, options); err != nil || out.Written != 0 || !slices.Equal(out.Doubtful, []string{"same"}) {
+		t.Errorf("%+v, %v", out, err)
+	}
+}
