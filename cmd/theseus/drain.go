@@ -20,7 +20,8 @@ func init() {
 		Use:   "drain SERVER",
 		Short: "Make a server hand everything over and exit",
 		Long: `Make a server hand everything over and exit, as SIGTERM does, and follow it until
-its disk can be wiped. SERVER is an address, an id or the start of one; see 'theseus status'.`,
+it has stopped and its disk can be wiped. See that nothing starts it again, as it would
+take shards. SERVER is an address, an id or the start of one; see 'theseus status'.`,
 		Args: operands(1, 1),
 	}
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return as soon as the server has been asked")
@@ -79,6 +80,9 @@ func followDrain(ctx context.Context, r *remote, c *client.Client, id string) er
 	})
 	if err != nil {
 		return fmt.Errorf("stopped following; the drain goes on. Keep the disk until 'theseus status %s' says otherwise", id)
+	}
+	if last.Self != nil {
+		return exitError{fmt.Errorf("keep the disk of server %s: %s\nIf it is to leave, stop whatever starts it, and drain it again", id, last.Reason), exitKeepDisk}
 	}
 	if !last.CanBe {
 		return exitError{fmt.Errorf("server %s has stopped; %s\nIt can be wiped if the server exited 0, which can't be seen from here", id, last.Reason), exitKeepDisk}

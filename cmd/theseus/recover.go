@@ -54,6 +54,9 @@ Without --accept-data-loss, this explains what would be lost and changes nothing
 }
 
 func explainRecovery(s client.Status) string {
+	if s.Cluster == "" {
+		return statusVerdict(s)
+	}
 	if len(s.Lost) == 0 && len(awaited(s)) == 0 {
 		return "Every shard has a live majority. There is nothing to recover.\n"
 	}

@@ -108,7 +108,17 @@ type Status struct {
 	AdvisedReplicas int    `json:"advised_replicas"`
 	Deaths          Deaths `json:"deaths"`
 
+	// Former has the ids of the latest servers that the answering one has seen leave the cluster.
+	Former []string `json:"former,omitempty"`
+
 	Self Report `json:"self"`
+}
+
+// Folder is what a data folder says of itself.
+type Folder struct {
+	ID       string
+	Cluster  string // empty if it was in none, or that can't be read
+	SetAside int    // disks
 }
 
 // Wait is one server's copies that are catching up. Each needs every other member of its shard.
@@ -178,6 +188,8 @@ type ServerStatus struct {
 	Capacity
 
 	Forgotten int `json:"forgotten,omitempty"` // those of its Shards in which damage to its disk has cost its vote
+	// Unreadable says that it has values that its disk can't read, and that no peer has yet replaced.
+	Unreadable bool `json:"unreadable,omitempty"`
 	// ClockError is how many seconds its machine's clock is ahead of the cluster's, if they are 2 or more apart.
 	ClockError int64 `json:"clock_error_seconds,omitempty"`
 	// ClockDoubt is set while the cluster has not confirmed its time. It then refuses the calls that need the time.

@@ -145,6 +145,9 @@ type Backend interface {
 	// ShardMap describes this server's region. It returns the same map until something
 	// changes, and nil before the cluster has started. It may block for a moment.
 	ShardMap() *ShardMap
+	// Whole reports whether every shard has all its copies, on servers that are staying. Once that has
+	// lasted a while it stays true, since it is for the start of a server that replaces another.
+	Whole() bool
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

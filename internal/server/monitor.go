@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,33 @@ type monitor struct {
 	unsettledAt time.Time // zero while settled
 	mostMoving  int       // since then
 	mostAt      time.Time
+
+	wholeAt  time.Time // since when every shard has had all its copies, or zero
+	wasWhole bool      // for wholeFor
+}
+
+// wholeFor is longer than it takes to notice that the server before this one has gone.
+const wholeFor = 15 * time.Second
+
+// note keeps a survey.
+func (v *monitor) note(st api.Status, now time.Time) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.latest = st
+	v.wasWhole = v.wasWhole || !v.wholeAt.IsZero() && now.Sub(v.wholeAt) >= wholeFor
+	going := func(row api.ServerStatus) bool { return row.Shards > 0 && row.State != api.Live }
+	if st.CopiesComplete && !slices.ContainsFunc(st.Servers, going) {
+		v.wholeAt = cmp.Or(v.wholeAt, now)
+	} else {
+		v.wholeAt = time.Time{}
+	}
+}
+
+// Whole implements api.Backend.
+func (s *Server) Whole() bool {
+	s.monitor.mu.Lock()
+	defer s.monitor.mu.Unlock()
+	return s.monitor.wasWhole || !s.monitor.wholeAt.IsZero()
 }
 
 // progress notes a survey. It returns how long the cluster has been unsettled,
@@ -61,9 +89,7 @@ func (s *Server) runMonitor() {
 		if err != nil {
 			return
 		}
-		s.monitor.mu.Lock()
-		s.monitor.latest = now
-		s.monitor.mu.Unlock()
+		s.monitor.note(now, at)
 		// A server that has only just started takes those it hasn't met for dead.
 		if before.Self.State != "" && before.Self.State != api.Waiting {
 			s.logPeers(before.Servers, now.Servers)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -14,10 +15,10 @@ import (
 	"github.com/theseus-mem/theseus/internal/wire"
 )
 
-// surveySetAside lists the copies on the set-aside disks, for the node. A disk that
+// surveySetAside lists the copies on the set-aside disks, and their cluster, for the node. A disk that
 // can't be read must not keep the new server from starting.
-func (s *Server) surveySetAside(disks []store.SetAsideDisk) map[quorum.Shard][]rescue.SetAsideCopy {
-	copies := map[quorum.Shard][]rescue.SetAsideCopy{}
+func (s *Server) surveySetAside(disks []store.SetAsideDisk) (copies map[quorum.Shard][]rescue.SetAsideCopy, former *node.FormerCluster) {
+	copies = map[quorum.Shard][]rescue.SetAsideCopy{}
 	for _, disk := range disks {
 		d := &setAsideDisk{SetAsideDisk: disk, opts: s.cfg.storeOptions()}
 		d.opts.Dir = disk.Dir
@@ -28,7 +29,18 @@ func (s *Server) surveySetAside(disks []store.SetAsideDisk) map[quorum.Shard][]r
 			continue
 		}
 		config, _ := wire.DecodeClusterConfig(d.remains.Records()[clusterConfigKey]) // if it is damaged, the cluster is unknown
+		if former == nil && config.Started && len(d.names) > 0 {
+			former = &node.FormerCluster{Config: config}
+		}
+		if d.cluster = config.Cluster(); former != nil && former.Config.ID == d.cluster {
+			for shard := range quorum.Shard(len(config.Layout)) {
+				if view := d.record(shard).View; view.Epoch() != 0 {
+					former.Views = append(former.Views, node.ShardView{Shard: shard, View: view})
+				}
+			}
+		}
 		for shard := range d.names {
+			d.unvouched = append(d.unvouched, shard)
 			copies[shard] = append(copies[shard], rescue.SetAsideCopy{
 				Disk: uint64(len(s.setAside)), Former: disk.ID, Cluster: config.Cluster(), AsOf: d.record(shard).AsOf(disk.ID),
 			})
@@ -36,7 +48,7 @@ func (s *Server) surveySetAside(disks []store.SetAsideDisk) map[quorum.Shard][]r
 		d.surveyed = true
 		d.close()
 	}
-	return copies
+	return copies, former
 }
 
 func (d *setAsideDisk) open() (err error) {
@@ -138,6 +150,7 @@ func (s *Server) setAsideHoldsUpDrain() int {
 			h.Load[id]--
 		}
 	}
+	lost := h.Lost
 	h.Lost = nil
-	return s.countNeeded(h, disks)
+	return s.countNeeded(h, disks, lost)
 }

@@ -4,7 +4,8 @@ image: ""  # required: built from deploy/Dockerfile
 region: "" # required
 
 # A pod's successor starts only once it has gone, so its shards drain to the
-# region's other pods. They need room for that.
+# region's other pods. They need room for that. Lower this by one at a time, with
+# helm upgrade, which refuses more: pods that are scaled away all stop at once.
 servers: 3
 
 # HOST:PORT of servers in other regions, or DNS names for them. This release's own
@@ -40,7 +41,8 @@ backup:
 gracePeriodSeconds: 120
 
 persistence:
-  # Without it, a pod's disk goes with it, and an upgrade drains each in turn.
+  # Without it, a pod's disk goes with it, and an upgrade drains each in turn. A new pod
+  # is then ready only once every shard has all its copies, so none is while a region is dark.
   enabled: true
   size: 20Gi
   storageClass: ""

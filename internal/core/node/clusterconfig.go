@@ -66,7 +66,9 @@ func (n *Node) receiveBootstrap(from quorum.ServerID, m *Bootstrap) {
 			n.bootstrap.send(from, &Bootstrap{ClusterConfig: new(n.shards.config), Views: n.directory.viewsBeyond(nil)})
 		}
 	case m.Ballot != paxos.Ballot{}:
-		n.bootstrap.vote(from, m.Ballot, m.ClusterConfig)
+		if n.mayVoteInInit() {
+			n.bootstrap.vote(from, m.Ballot, m.ClusterConfig)
+		}
 	case m.ClusterConfig != nil:
 		n.bootstrap.count(from, *m.ClusterConfig)
 	}

@@ -45,6 +45,7 @@ type Server struct {
 	*Store
 	Frontend *native.Frontend
 	Unready  atomic.Bool
+	Short    atomic.Bool // of copies
 	Slow     atomic.Bool
 	Requests atomic.Int64
 	Time     atomic.Uint64 // its cluster clock; while that is zero, it offers no retries

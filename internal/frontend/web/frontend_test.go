@@ -76,6 +76,10 @@ func TestAboutTheCluster(t *testing.T) {
 	s.want("GET /readyz", "", 200, "")
 	s.want("GET /v1/status", "", 200, `"settled":true`)
 	s.want("GET /v1/members", "", 200, s.server.Address)
+	s.want("GET /readyz?whole", "", 200, "")
+	s.server.Short.Store(true)
+	s.want("GET /readyz?whole", "", 503, "short of a copy")
+	s.want("GET /readyz", "", 200, "")
 	s.server.Unready.Store(true)
 	s.want("GET /readyz", "", 503, "not ready")
 }

@@ -212,6 +212,11 @@ paths:
     get:
       operationId: getReadiness
       summary: Whether to send this server clients
+      parameters:
+        - name: whole
+          in: query
+          description: Also answer 503 until this server has seen every shard with all its copies. For a rollout that takes disks away.
+          schema: {type: string}
       responses:
         "200": {description: It can serve them.}
         "503": {description: "It can't yet, or is leaving."}
@@ -315,6 +320,7 @@ components:
               shards: {type: array, items: {type: integer}}
               for: {type: array, items: {type: string}, description: The members that they need and that don't answer.}
         lost: {type: [array, "null"], items: {type: integer}, description: Shards without a live majority.}
+        former: {type: array, items: {type: string}, description: The ids of the latest servers that this one has seen leave.}
         servers:
           type: array
           items:
@@ -327,4 +333,5 @@ components:
                   disk_percent: {type: integer, description: At 100 its shards refuse growth.}
                   names_percent: {type: integer, description: At 100 its shards refuse new names.}
                   clock_error_seconds: {type: integer, description: How far its machine's clock is ahead of the cluster's. Absent under 2 s either way.}
+                  unreadable: {type: boolean, description: "It has values that it can't read, and that no peer has yet replaced."}
                   refusing: {enum: [shards, new names, growth, puts], description: Absent while it has room.}

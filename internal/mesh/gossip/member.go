@@ -24,6 +24,7 @@ type Member struct {
 	Number     uint64 // of this boot in its disk's lineage
 	ClockError int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
 	ClockDoubt uint8  // a mesh.ClockDoubt
+	Unreadable bool   // it has damaged values that no peer has yet replaced
 	Capacity
 }
 
@@ -88,7 +89,10 @@ func (m Member) meta() []byte {
 	for _, field := range m.Public.fields() {
 		b = append(append(b, byte(len(*field))), *field...)
 	}
-	return append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt)
+	if b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt); m.Unreadable {
+		return append(b, 1)
+	}
+	return append(b, 0)
 }
 
 // parseNode ignores bytes after those it knows, which leaves room for more.
@@ -113,7 +117,7 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	}
 	var size int
 	if m.ClockError, size = binary.Varint(b); size > 0 && len(b) > size {
-		m.ClockDoubt = b[size]
+		m.ClockDoubt, m.Unreadable = b[size], len(b) > size+1 && b[size+1] == 1
 	}
 	m.Address = n.Address()
 	return m, nil

@@ -53,6 +53,11 @@ export function verdict({ self, status, flows, traffic, suspects = [] }, dev) {
     return ["warn", `${count(overdue, "server")} ${are(overdue)} not answering.`,
       `The cluster has not yet given up on the copies there. Take no other server away for now.${load}`];
   }
+  const unreadable = servers.filter((s) => s.unreadable).length;
+  if (unreadable > 0) {
+    return ["warn", `Some values can't be read on ${count(unreadable, "server")}.`,
+      `No peer has replaced them yet. Wipe no disk. If this lasts, start any server that is down, even one that has been replaced.${load}`];
+  }
   if (regionRisk) {
     return ["warn", regionRisk, `Most of their copies are in one region. They move apart as soon as every region has a live server with room.${eta}${load}`];
   }

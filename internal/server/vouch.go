@@ -1,0 +1,109 @@
+package server
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/store"
+)
+
+// A shard can have all its copies although none can read some value (reconfig/unreadable.go). So the
+// cluster must vouch for a set-aside disk before that is given up: each object on it is read, as a client
+// would. A read that succeeds shows that the cluster has the last acknowledged write, or a newer one.
+
+// runVoucher ends when no set-aside disk is left.
+func (s *Server) runVoucher() {
+	for len(s.keptDisks()) > 0 && s.pulse(timing.IdleTick) {
+		for _, d := range s.keptDisks() {
+			if _, err := os.Stat(d.Dir); errors.Is(err, fs.ErrNotExist) && s.cfg.FS == nil {
+				d.release() // an operator has taken it away
+				d.deleted.Store(true)
+			} else {
+				s.vouchFor(d)
+			}
+		}
+	}
+}
+
+// vouchFor goes through those of the disk's shards that have all their copies.
+func (s *Server) vouchFor(d *setAsideDisk) {
+	var due []quorum.Shard
+	s.event(func() {
+		if !s.node.Ready() || len(d.unvouched) == 0 {
+			return
+		}
+		if s.isForeign(d) {
+			d.warn(s, "a disk that was set aside has another cluster's data, and is kept until you move it away")
+			return
+		}
+		h := s.node.Health()
+		due = slices.DeleteFunc(slices.Clone(d.unvouched), func(shard quorum.Shard) bool {
+			return slices.Contains(h.Lost, shard) || slices.Contains(h.Degraded, shard)
+		})
+	})
+	for _, shard := range due {
+		if s.vouchForShard(d, shard) {
+			s.event(func() {
+				d.unvouched = slices.DeleteFunc(d.unvouched, func(other quorum.Shard) bool { return other == shard })
+			})
+		}
+	}
+}
+
+func (s *Server) vouchForShard(d *setAsideDisk, shard quorum.Shard) (vouched bool) {
+	vouched = true
+	for page := (reconfig.Message{More: true}); page.More; {
+		var err error
+		if page, err = d.page(shard, page.After); errors.Is(err, store.ErrDamaged) {
+			return vouched
+		} else if err != nil || s.life.Err() != nil {
+			return false
+		}
+		objects := slices.DeleteFunc(page.Objects, func(o reconfig.Object) bool { return register.Internal(o.Name) })
+		vouched = s.readOrHandBack(d, shard, objects) && vouched
+	}
+	return vouched
+}
+
+// readOrHandBack reports whether the cluster can read all of the objects. It is offered those that it can't.
+func (s *Server) readOrHandBack(d *setAsideDisk, shard quorum.Shard, objects []reconfig.Object) bool {
+	bytes, results := 0, make(chan bool, len(objects))
+	for _, o := range objects {
+		bytes += len(o.Name) + len(o.Version.Value.Data)
+	}
+	if s.asked.drain.Err() == nil {
+		s.pace(bytes)
+	}
+	s.event(func() {
+		for _, o := range objects {
+			s.node.DoInShard(shard, node.Request{Op: node.Read, Name: o.Name, Timeout: api.DefaultTimeout}, func(r node.Reply) {
+				if results <- r.Status == register.OK; r.Status != register.OK {
+					d.warn(s, "the cluster can't read an object that a set-aside disk has, so that disk is kept for now", "object", o.Name)
+					s.post(func() { s.node.HandBack(shard, o) })
+				}
+			})
+		}
+	})
+	all := true
+	for range objects {
+		ok, _ := receive(s.life, s, results)
+		all = all && ok
+	}
+	return all
+}
+
+// warn logs once for each disk. It runs in a turn of the engine.
+func (d *setAsideDisk) warn(s *Server, message string, args ...any) {
+	if !d.warned {
+		d.warned = true
+		s.log.Warn(message, append(args, "folder", d.Dir)...)
+	}
+}
