@@ -92,3 +92,8 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | `TestAStandInRemembersThatItsCopyIsIncomplete` reads from the log whether the server died as a stand-in, and sets up a new cluster if it didn't | [it sometimes tested a server that had never stood in](bug-ci-stand-in-never-stood-in.md) | REVIEW-PENDING |
 | `forget` in `test/faults` opens the store with its witness | a start that the witness hasn't seen is a rollback to it, and the server would wait for the member that these tests keep down. No assertion changes | REVIEW-PENDING |
 | The simulator has reboots and disks that go back, with [seven exemptions](old-disks.md#the-simulator) | a disk that has gone back may now vote, once it has caught up | REVIEW-PENDING |
+
+## An id that nobody remembers is not cleared for wiping
+
+`TestWipe`, in `internal/ops/operate`, required that an id which the cluster had never heard of could be wiped. That was [the bug](bug-ops-wipe-unknown-id.md).
+In each of its cases of a server that is gone, a running server now remembers the id, so each still turns on the objection that it names. The old case is kept, and must be refused.

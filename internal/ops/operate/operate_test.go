@@ -53,7 +53,9 @@ func TestWipe(t *testing.T) {
 		{"empty but live", "b:1", func(*pictures) {}, false},
 		{"listed but silent", "b:1", func(p *pictures) { delete(p.at, "b:1") }, false},
 		{"a stranger at its address", idB, func(p *pictures) { p.at["b:1"] = &client.Status{} }, false},
-		{"gone", idGone, func(*pictures) {}, true},
+		{"gone", idGone, func(p *pictures) { p.at["b:1"].Former = []string{idGone} }, true},
+		{"never heard of", idGone, func(*pictures) {}, false},
+		{"gone, while a value can't be read", idGone, func(p *pictures) { p.at["b:1"].Former, p.at["b:1"].Self.Damaged = []string{idGone}, 1 }, false},
 		{"gone, but another server's views name it", idGone, func(p *pictures) {
 			p.at["b:1"].Servers = append(p.at["b:1"].Servers, api.ServerStatus{Member: api.Member{ID: idGone}, State: api.Dead, Shards: 1})
 		}, false},
@@ -61,6 +63,9 @@ func TestWipe(t *testing.T) {
 		{"gone, and not everyone answers", idGone, func(p *pictures) { delete(p.at, "b:1") }, false},
 	} {
 		p := pair()
+		if strings.HasPrefix(c.name, "gone,") {
+			p.at["a:1"].Former = []string{idGone}
+		}
 		c.change(p)
 		if v, err := (Operator{p, time.Minute}).Wipe(t.Context(), c.server); err != nil || v.CanBe != c.can {
 			t.Errorf("%s: %+v, %v", c.name, v, err)
