@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -26,6 +27,9 @@ func (s *Server) RaiseVersions(ctx context.Context, r api.Raise) (api.Raise, err
 	shards := 0
 	if !s.Ready() || !s.event(func() { shards = s.node.Shards() }) {
 		return r, errNotReady
+	}
+	if !s.mesh.ClockConfirmed() {
+		return r, fmt.Errorf("%w: the cluster clock is in doubt; see 'theseus status'", api.ErrUnavailable)
 	}
 	now := s.mesh.Now()
 	if !r.Begun {
