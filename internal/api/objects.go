@@ -82,6 +82,9 @@ type Request struct {
 	Delta   int64         // Add
 	TTL     time.Duration // Put, Add, Expire: servers delete the object after this long
 	KeepTTL bool          // Put: leave the time to live as it is, as an Add without a TTL does
+
+	// ExpiresBy, beside a TTL, is a reading of the cluster clock by which that ends, however long the write takes.
+	ExpiresBy uint64
 }
 
 // Result ends a Request.

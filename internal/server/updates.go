@@ -26,7 +26,7 @@ func updateOf(req api.Request, value register.Value) *update.Update {
 	match, _ := tags.Parse(req.Match) // what isn't a version matches none
 	return &update.Update{
 		Action: actions[req.Op], Condition: conditions[req.If], Version: match,
-		Value: value, Delta: req.Delta, TTL: req.TTL, KeepExpiry: req.KeepTTL,
+		Value: value, Delta: req.Delta, TTL: req.TTL, KeepExpiry: req.KeepTTL, ExpiresBy: req.ExpiresBy,
 	}
 }
 

@@ -29,6 +29,8 @@ type Attempt struct {
 	// TTL, if positive, has the version expire that long after its tag's time. It is the same
 	// in every attempt, so copies that have the same tag agree on when it expires.
 	TTL time.Duration
+	// ExpiresBy, if set, shortens the TTL so that it ends by that time. It too is the same in every attempt.
+	ExpiresBy uint64
 	// arrived is when an attempt with a TTL reached its coordinator. Its new tags are no
 	// earlier, or a client whose estimate of the clock is late would shorten the object's life.
 	arrived uint64

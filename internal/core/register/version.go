@@ -24,6 +24,14 @@ type Value struct {
 // Overdue reports whether v has expired by the given time. A client must not be shown such a value.
 func (v Value) Overdue(time uint64) bool { return v.Expires != 0 && v.Expires <= time }
 
+// Sooner brings an expiry forward to by, unless that is zero. A version still expires after it was made.
+func Sooner(expires, by, made uint64) uint64 {
+	if by == 0 {
+		return expires
+	}
+	return min(expires, max(by, made+1))
+}
+
 // Clone returns a copy that is left to the garbage collector.
 func (v Value) Clone() Value {
 	v.Data = bytes.Clone(v.Data)

@@ -24,6 +24,7 @@ type Update struct {
 	// a Put with KeepExpiry leave the expiry as it was, and the rest remove it.
 	TTL        time.Duration
 	KeepExpiry bool
+	ExpiresBy  uint64 // if set, the TTL is shortened so that it ends by then
 }
 
 // Action is what an Update does. The numbers are part of the wire format.
@@ -113,6 +114,7 @@ func (u *Update) apply(base register.Version, now, leastRMW uint64) (next regist
 	switch {
 	case u.TTL > 0:
 		next.Value.Expires = now + micros(u.TTL)
+		next.Value.Expires = register.Sooner(next.Value.Expires, u.ExpiresBy, now)
 	case u.Action == Add || u.KeepExpiry:
 		next.Value.Expires = base.Value.Expires
 	default:

@@ -53,7 +53,18 @@ func (u timeUnit) parse(c *call, arg []byte) (time.Duration, error) {
 	case millis-origin > api.MaxTTL.Milliseconds():
 		return 0, badExpiry(c.name)
 	}
+	if u.absolute {
+		c.date = c.session.frontend.backend.Clock() + uint64(millis-origin)*1000
+	}
 	return time.Duration(millis-origin) * time.Millisecond, nil
+}
+
+// left is what remains now of a time to live that parse has returned.
+func (c *call) left(ttl time.Duration) time.Duration {
+	if c.date == 0 || ttl < 0 {
+		return ttl
+	}
+	return time.Duration(int64(c.date-c.session.frontend.backend.Clock())) * time.Microsecond
 }
 
 func (u timeUnit) parsePositive(c *call, arg []byte) (time.Duration, error) {
@@ -97,8 +108,8 @@ func expire(c *call) any {
 		return c.write(expireAfter(ttl), 1, 0)
 	}
 	return c.modify(func(old object) (*api.Request, any) {
-		expires := old.ttl != 0
-		if !old.exists || nx && expires || xx && !expires || gt && (!expires || ttl <= old.ttl) || lt && expires && ttl >= old.ttl {
+		expires, left := old.ttl != 0, c.left(ttl)
+		if !old.exists || nx && expires || xx && !expires || gt && (!expires || left <= old.ttl) || lt && expires && left >= old.ttl {
 			return nil, 0
 		}
 		return expireAfter(ttl), 1

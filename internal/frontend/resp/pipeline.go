@@ -61,6 +61,7 @@ type call struct {
 	done   chan struct{}
 	held   atomic.Int64 // bytes of the reply
 	reply  any
+	date   uint64      // by the cluster clock, if the command names one for its key to expire
 	read   *sharedRead // what a GET found
 }
 
