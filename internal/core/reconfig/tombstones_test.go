@@ -88,7 +88,8 @@ func stable(number uint64, members ...quorum.ServerID) quorum.View {
 }
 
 var (
-	ghost     = register.Version{Tag: register.Tag{Time: 1}, Value: register.Value{Data: []byte("deleted")}}
+	// ghost was made by an update, so that only the fence keeps it out. A plain write is also missed by the GC.
+	ghost     = register.Version{Tag: register.Tag{Time: 1, RMW: 1}, Value: register.Value{Data: []byte("deleted")}}
 	tombstone = register.Version{Tag: register.Tag{Time: 2}, Value: register.Value{Deleted: true}}
 )
 
