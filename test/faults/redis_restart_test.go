@@ -12,12 +12,13 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A Redis client that keeps a pipeline going must be answered for every command that an orderly restart lets take effect.
 func TestARestartAnswersEveryRedisCommandThatItApplied(t *testing.T) {
-	bug := openbug.Expect(t, "ops-redis-owed-answers")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	c := start(t, cluster.Options{Shards: 4})
 	s, db := c.Servers()[0], dial(t, c.Servers()[1].Address)
 	_, err := db.Put(bounded(t), "mesh", make([]byte, 20_000))
@@ -63,7 +64,7 @@ func TestARestartAnswersEveryRedisCommandThatItApplied(t *testing.T) {
 			applied += n
 		}
 		if applied > answered {
-			bug.Errorf("restart %d (exit %d): %d INCRs took effect, but only %d were answered before: %v", round+1, s.Process().ExitCode(), applied, answered, err)
+			t.Errorf("restart %d (exit %d): %d INCRs took effect, but only %d were answered before: %v", round+1, s.Process().ExitCode(), applied, answered, err)
 		}
 		c.boot(s)
 		c.settle()

@@ -8,11 +8,9 @@ import (
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func TestAWriteOnlyTokenLearnsNothingOfTheOldValue(t *testing.T) {
-	bug := openbug.Expect(t, "security-keep-ttl-leaks")
 	s := visit(t, clustertest.Start(t, options()))
 	const votes = 137
 	for range votes {
@@ -25,6 +23,6 @@ func TestAWriteOnlyTokenLearnsNothingOfTheOldValue(t *testing.T) {
 	res := s.call("PUT", "/v1/objects/poll/yes?ttl=keep", token)
 	version, _ := hex.DecodeString(strings.Trim(res.Header.Get("ETag"), `"`))
 	if tag, _ := tags.Parse(version); tag.RMW == votes+1 {
-		bug.Errorf("the counter was %d, and a token that may not read it was told %d+1: %s, ETag %s", votes, tag.RMW-1, res.Status, res.Header.Get("ETag"))
+		t.Errorf("the counter was %d, and a token that may not read it was told %d+1: %s, ETag %s", votes, tag.RMW-1, res.Status, res.Header.Get("ETag"))
 	}
 }
