@@ -17,7 +17,8 @@ type feed struct {
 	op     pb.Op
 	name   string
 	rate   uint32
-	begin  func() // is called before each subscription
+	view   *view  // restarts with each subscription
+	begin  func() // is called before each subscription, if it is set
 
 	stream   *stream // nil between subscriptions
 	failures int
@@ -72,7 +73,10 @@ func (f *feed) try(ctx context.Context) (*pb.Response, error) {
 		if err != nil {
 			return nil, err
 		}
-		f.begin()
+		f.view.restart()
+		if f.begin != nil {
+			f.begin()
+		}
 		f.stream = cn.subscribe(req)
 	}
 	select {

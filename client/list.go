@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"slices"
 
 	"github.com/theseus-mem/theseus/internal/frontend"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
@@ -19,21 +21,18 @@ type Page struct {
 // ends it.
 //
 // A listing is not a snapshot. A name that exists from its start to its end comes
-// exactly once. One that is written or deleted meanwhile may or may not.
+// exactly once. One that is written or deleted meanwhile may or may not,
+// but it doesn't come if this Client has just seen by another call that it is gone.
 func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
+		l := c.newListing(prefix, true)
+		defer l.view.close()
 		for cursor := ""; ; {
-			page, err := c.ListPage(ctx, prefix, cursor, 0)
-			if err != nil {
+			var err error
+			if cursor, err = l.page(ctx, cursor, 0, func(name string) bool { return yield(name, nil) }); err != nil {
 				yield("", err)
-				return
 			}
-			for _, name := range page.Names {
-				if !yield(name, nil) {
-					return
-				}
-			}
-			if cursor = page.Cursor; cursor == "" {
+			if cursor == "" {
 				return
 			}
 		}
@@ -43,17 +42,113 @@ func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[string, erro
 // ListPage is one step of List: up to limit names, or 1,000 if that is zero or
 // more. The first page has an empty cursor.
 func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int) (Page, error) {
-	if err := frontend.ValidateList(prefix, cursor); err != nil {
-		return Page{}, err
-	}
-	req := &pb.Request{Op: pb.Op_OP_LIST, Name: []byte(prefix), Cursor: []byte(cursor), Limit: uint32(min(max(limit, 0), frontend.MaxPage))}
-	res, err := c.do(ctx, req, false)
+	l := c.newListing(prefix, cursor == "")
+	defer l.view.close()
+	var names []string
+	cursor, err := l.page(ctx, cursor, limit, func(name string) bool { names = append(names, name); return true })
 	if err != nil {
 		return Page{}, err
 	}
-	page := Page{Cursor: string(res.Cursor)}
-	for _, name := range res.Names {
-		page.Names = append(page.Names, string(name))
+	return Page{names, cursor}, nil
+}
+
+// listing passes the pages of a listing through the client's record.
+type listing struct {
+	client *Client
+	view   *view
+	listed map[string]string // the names so far; nil if they aren't known, or are too many
+}
+
+func (c *Client) newListing(prefix string, fromTheStart bool) *listing {
+	l := &listing{client: c, view: c.record.open(aListing, prefix)}
+	if fromTheStart {
+		l.listed = map[string]string{}
 	}
-	return page, nil
+	return l
+}
+
+// page yields one page's names. It returns the next cursor, which is empty if the listing ends for any reason.
+func (l *listing) page(ctx context.Context, cursor string, limit int, yield func(string) bool) (string, error) {
+	if err := frontend.ValidateList(l.view.name, cursor); err != nil {
+		return "", err
+	}
+	if l.crowded() {
+		l.listed = nil
+		l.view.restart()
+	}
+	req := &pb.Request{Op: pb.Op_OP_LIST, Name: []byte(l.view.name), Cursor: []byte(cursor), Limit: uint32(min(max(limit, 0), frontend.MaxPage))}
+	res, err := l.client.do(ctx, req, false)
+	if err != nil {
+		return "", err
+	}
+	var names []string
+	for _, name := range res.Names {
+		names = append(names, string(name))
+	}
+	last, found := len(res.Cursor) == 0, len(names)
+	if last {
+		names = append(names, l.leftOut(names)...)
+	}
+	if limit > 0 && len(names) > max(limit, found) {
+		names = names[:max(limit, found)]
+	}
+	for i, name := range names {
+		exists, err := l.admit(ctx, name, i < found)
+		if err != nil || exists && !yield(name) {
+			return "", err
+		}
+	}
+	if last {
+		l.client.record.mu.Lock()
+		defer l.client.record.mu.Unlock()
+		l.view.showRest(l.listed)
+	}
+	return string(res.Cursor), nil
+}
+
+func (l *listing) crowded() bool {
+	l.client.record.mu.Lock()
+	defer l.client.record.mu.Unlock()
+	return l.view.full || max(len(l.view.seen), len(l.listed)) > maxSightings/2
+}
+
+// leftOut returns the names that other calls have shown, and that neither the last page nor an earlier one has.
+func (l *listing) leftOut(page []string) (names []string) {
+	if l.listed == nil || l.client.opts.unordered {
+		return nil
+	}
+	page = slices.Sorted(slices.Values(page))
+	l.client.record.mu.Lock()
+	defer l.client.record.mu.Unlock()
+	for name := range l.view.seen {
+		_, earlier := l.listed[name]
+		if _, last := slices.BinarySearch(page, name); !earlier && !last {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// admit reports whether a name belongs in the listing, and if so notes it. A read settles any doubt.
+func (l *listing) admit(ctx context.Context, name string, found bool) (bool, error) {
+	r := &l.client.record
+	r.mu.Lock()
+	s, verdict := state{absent: !found}, inOrder
+	if !l.client.opts.unordered {
+		s, verdict = l.view.judge(name, s)
+	}
+	if verdict != doubtful && !s.absent {
+		l.view.show(name, state{partial: true})
+	}
+	r.mu.Unlock()
+	if verdict == doubtful {
+		_, err := l.client.Get(ctx, name)
+		if s.absent = errors.Is(err, ErrNotFound); ignoreAbsence(err) != nil {
+			return false, err
+		}
+	}
+	if !s.absent && l.listed != nil {
+		l.listed[name] = ""
+	}
+	return !s.absent, nil
 }

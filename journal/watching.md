@@ -54,3 +54,20 @@ What else was tried:
 - I guessed that the 25 events a second came from hot objects cooling too soon. Letting heat build up
   changed no rate at 600 or 2,000 watchers, so it was taken out. Its one run at 2,000 had the writers at
   2.2 times, which shows how noisy these ratios are.
+
+## One record for every call
+
+At first only the watch of one object was checked, and only against gets, writes and a place's entries. Now every reader is: [protocol.md](../docs/protocol.md#never-going-backward) has the rule.
+
+**Views, not a table of all names.** A table would grow for ever, and couldn't order an absence without a version. A request is as new as all that was shown before it was sent,
+so only what is shown while it is under way matters. A client with nothing under way remembers nothing.
+
+**A place shows the newer state.** Dropping an overtaken change would hide an avatar from its own player for as long as it moves. Asking again for an overtaken state would never end
+in a room where the player reads or creates something in each frame. So a place's view keeps the values that overtook it. `TestBusyPlace` is that room.
+
+**A get asks again,** because an event has no time to live to give it. **A write's own answer is left alone.** Its version or total is a fact about that write, and only holding every event
+back until the write was answered could keep it ahead. A player who adds to a score in each frame would then see the room at the pace of the adds, and not at all during a failover.
+
+**What it costs.** A place's watch subscribes afresh when an entry can't be ordered: at the first creation or deletion after its client has listed the place or read it whole,
+and when a name is created that the client had found absent. A get that an event overtakes takes another round trip.
+A Go client that is dialled `Unordered` checks only its watches and places.

@@ -234,14 +234,14 @@ var mutations = []struct {
 		{"Steering.cs", "told = !told", "!told"},
 	}},
 	{"an overtaken event is not delivered", [3]mutation{
-		{"watch.go", "bytes.Compare(version, w.newest) < 0 || ", ""},
-		{"watch.ts", "version < this.seen.newest || ", ""},
-		{"Sightings.cs", "string.CompareOrdinal(version, seen.Newest) < 0 || ", ""},
+		{"view.go", "(order >= 0 || !older && !g.absent)", "true"},
+		{"record.ts", "(state.version >= newest || (!older && !wasAbsent))", "true"},
+		{"View.cs", " && order >= 0)", ")"},
 	}},
 	{"an absence without a version orders no event", [3]mutation{
-		{"watch.go", "w.unversioned = true", ""},
-		{"watch.ts", "this.seen.noRecord = true", ""},
-		{"Sightings.cs", `seen.Unversioned |= version == "";`, ""},
+		{"view.go", "g.gone = v.record.now()", ""},
+		{"record.ts", "g.gone = this.record.now()", ""},
+		{"View.cs", "g.Gone = sightings.Now();", "{ }"},
 	}},
 	{"a new state of a place shows only what's new", [3]mutation{
 		{"place.go", "if w.state[name] == nil {", "if false {"},
@@ -339,9 +339,9 @@ var mutations = []struct {
 		{"Subscription.cs", "failure.IsFinal || ", ""},
 	}},
 	{"the deletion of an unknown name is not shown", [3]mutation{
-		{"place.go", "e.Deleted && !present", "false && !present"},
+		{"place.go", "s.absent && present", "s.absent && (present || true)"},
 		{},
-		{"PlaceWatch.cs", "entry == null ? !present", "entry == null ? false"},
+		{"PlaceWatch.cs", "state.IsAbsent ? present", "state.IsAbsent ? true"},
 	}},
 	{"a new state of a place shows only what's new", [3]mutation{
 		{"place.go", "res); res.More {", "res); false {"},
@@ -354,9 +354,9 @@ var mutations = []struct {
 		{"Response.cs", "e => !e.Deleted && ", "e => false && "},
 	}},
 	{"a new state of a place shows only what's new", [3]mutation{
-		{"place.go", "!e.Deleted && version ==", "false && version =="},
-		{"place.ts", "if (entry?.version === shown.get(name))", "if (false)"},
-		{"PlaceWatch.cs", ": known == version", ": false"},
+		{"place.go", "version != string(s.Version)", "version != \"?\""},
+		{"place.ts", ": state.version !== shown.get(name)", ": true"},
+		{"PlaceWatch.cs", ": known != state.Version", ": true"},
 	}},
 	{"the old connection is closed", [3]mutation{
 		{"conn.go", "go cn.close(errRetired)", ""},
@@ -400,7 +400,7 @@ var mutations = []struct {
 	}},
 	{"a read that can't be ordered is repeated", [3]mutation{
 		{"order.go", "covers = w.covers", ""},
-		{"order.ts", "        covers = this.made;\n", ""},
+		{"order.ts", "      covers = this.made;\n", ""},
 		{"Order.cs", "error, line.MadeAtTurn)", "error, 0)"},
 	}},
 	{"overlapping reads don't go back", [3]mutation{

@@ -161,36 +161,40 @@ namespace Theseus
         /// </summary>
         public async Task<IReadOnlyDictionary<string, Entry>> GetPlaceAsync(string prefix, CancellationToken cancel = default(CancellationToken))
         {
-            var place = new PlaceWatch(steering, sightings, Requests.WatchPlace(prefix));
+            var place = new PlaceWatch(steering, sightings, Reader.Place, prefix);
             return await loop.Run(async () =>
             {
                 using (place)
                 using (var deadline = new Deadline(timeoutMs, cancel))
                 {
-                    var state = await place.Next(deadline.Token);
-                    if (state == null) throw deadline.GaveUp(place.Trouble);
-                    return state;
+                    while (await place.Wait(deadline.Token))
+                    {
+                        var state = place.Take();
+                        if (state != null) return state;
+                    }
+                    throw deadline.GaveUp(place.Trouble);
                 }
             }).ConfigureAwait(false);
         }
 
         /// <summary>
         /// Calls back with what GetPlaceAsync would return, and then with the objects that have been created or changed,
-        /// with null for those deleted. Each object's states only go forward. Some may be skipped, but the last always comes.
-        /// A change can be older than the answer to another call that overtook it, which their versions tell.
+        /// with null for those deleted. Each object's states only go forward. Some may be skipped, but the last always comes,
+        /// and none is older than what this client has seen by any call.
         /// </summary>
         public Watch WatchPlace(string prefix, Action<IReadOnlyDictionary<string, Entry>> changed)
         {
-            var place = new PlaceWatch(steering, sightings, Requests.WatchPlace(prefix));
+            Requests.WatchPlace(prefix); // which checks it
             return Start(prefix, changed, async stop =>
             {
-                using (place)
+                using (var place = new PlaceWatch(steering, sightings, Reader.PlaceWatch, prefix))
                 {
-                    while (!stop.IsCancellationRequested)
+                    Action deliver = () =>
                     {
-                        var changes = await place.Next(stop);
-                        if (changes != null) await loop.CallBack(() => changed(changes), stop);
-                    }
+                        var changes = place.Take();
+                        if (changes != null) changed(changes);
+                    };
+                    while (await place.Wait(stop)) await loop.CallBack(deliver, stop);
                 }
             });
         }
@@ -205,6 +209,7 @@ namespace Theseus
             try
             {
                 call.Asked = Requests.OnObject(name, update, ttl, value);
+                call.Began = sightings.Now();
                 loop.Post(join, call);
             }
             catch (TheseusException e)

@@ -1,6 +1,7 @@
 import type { Connection } from "./connection.js";
 import { isFinal } from "./errors.js";
 import { failure } from "./failure.js";
+import type { View } from "./record.js";
 import { MAX_WATCH_PAUSE_MS, MIN_WATCH_PAUSE_MS } from "./rules.js";
 import type { Steering } from "./steering.js";
 import { backoff, Bell, jitter, sleep } from "./time.js";
@@ -21,6 +22,8 @@ export abstract class Feed {
     private readonly steering: Steering,
     private readonly request: Request,
     private readonly signal: AbortSignal,
+    /** Restarts with each subscription. */
+    readonly view: View,
   ) {}
 
   /** Is called before each subscription. */
@@ -42,6 +45,7 @@ export abstract class Feed {
     });
     if (!connection || connection.retired || this.over) return;
     this.connection = connection;
+    this.view.restart();
     this.begin();
     this.unsubscribe = connection.watch(this.request, { event: (event) => this.check(event), dropped: () => this.cancel() });
   }

@@ -1,9 +1,11 @@
 // The watch of a place is a series of subscriptions, each on one connection. A subscription
-// starts with a state that is at least as new as all that the earlier ones delivered, so
-// versions never need to be ordered.
+// starts with a state that is at least as new as all that the earlier ones delivered. Where another
+// call has overtaken an entry, the watch shows that call's result instead, or else subscribes afresh.
 import { Entry } from "./entry.js";
 import { Feed } from "./feed.js";
 import type { Version } from "./options.js";
+import { ABSENT, isAbsent, Verdict } from "./record.js";
+import type { State } from "./state.js";
 import type { PlaceEntry, Response } from "./wire.js";
 
 /** Objects by name, with null for one that has been deleted. */
@@ -12,28 +14,44 @@ export type Changes = Map<string, Entry | null>;
 export class PlaceWatch extends Feed {
   /** The subscription's state, while it is arriving. */
   private state?: Map<string, PlaceEntry>;
-  /** The latest of each object that hasn't been taken, so a slow loop costs little memory. Undefined until the first state. */
-  private pending?: Changes;
+  /** The latest of each object that hasn't been taken, so a slow loop costs little memory. Undefined until the subscription's state has come. */
+  private pending?: Map<string, State>;
   /** The version of each object that the application knows as present. Undefined until the first state is taken. */
   private shown?: Map<string, Version>;
 
-  /** Returns what is news to the application. Only the first result can be empty. */
+  /** Returns what is news to the application. Only the first result can be empty. A change that is in doubt is left out, but the first state is shown whole or not at all. */
   take(): Changes | undefined {
-    const { pending } = this;
+    const { pending, view } = this;
     if (!pending) return;
     const first = !this.shown;
-    const shown = (this.shown ??= new Map());
-    this.pending = new Map();
-    for (const [name, entry] of pending) {
-      if (entry?.version === shown.get(name)) pending.delete(name);
-      else if (entry) shown.set(name, entry.version);
-      else shown.delete(name);
+    const shown = this.shown ?? new Map<string, Version>();
+    const isNews = (name: string, state: State) => (isAbsent(state) ? shown.has(name) : state.version !== shown.get(name));
+    for (const name of first ? view.seen.keys() : []) pending.set(name, pending.get(name) ?? ABSENT);
+    let [again, doubt] = [false, view.full];
+    for (const [name, received] of pending) {
+      const [state, verdict] = first || isNews(name, received) ? view.judge(name, received) : [received, Verdict.InOrder];
+      const unusable = verdict === Verdict.Doubtful || (verdict === Verdict.Unrelated && !first) || (!!state.partial && isNews(name, state));
+      [again, doubt] = [again || verdict === Verdict.Unrelated, doubt || unusable];
+      if (unusable || !isNews(name, state)) pending.delete(name);
+      else pending.set(name, state);
     }
-    return first || pending.size > 0 ? pending : undefined;
+    this.pending = again || doubt ? undefined : new Map();
+    if (again || doubt) this.cancel();
+    if (first && doubt) return;
+    this.shown = shown;
+    const changes: Changes = new Map();
+    for (const [name, state] of pending) {
+      if (state.entry) shown.set(name, state.version);
+      else shown.delete(name);
+      view.show(name, state);
+      changes.set(name, state.entry);
+    }
+    if (first) view.showRest(shown);
+    return first || changes.size > 0 ? changes : undefined;
   }
 
   protected begin(): void {
-    this.state = new Map();
+    [this.state, this.pending] = [new Map(), undefined];
   }
 
   protected receive(event: Response): void {
@@ -41,14 +59,14 @@ export class PlaceWatch extends Feed {
     if (this.state) {
       for (const entry of entries) this.state.set(entry.name, entry);
       if (event.more) return;
-      // The new state replaces what hasn't been taken. What it lacks has been deleted.
-      this.pending = new Map([...(this.shown?.keys() ?? [])].map((name) => [name, null]));
+      // What the new state lacks has been deleted.
+      this.pending = new Map([...(this.shown?.keys() ?? [])].map((name) => [name, ABSENT]));
       entries = this.state.values();
       this.state = undefined;
     }
     for (const { name, deleted, value, version } of entries) {
       if (deleted && !this.shown?.has(name)) this.pending?.delete(name);
-      else this.pending?.set(name, deleted ? null : new Entry(value, version));
+      else this.pending?.set(name, { version, entry: deleted ? null : new Entry(value, version) });
     }
   }
 }

@@ -12,6 +12,9 @@ export const MAX_TIMEOUT_MS = 60000;
 export const MAX_TTL_MS = 3153600000000;
 // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
 export const MAX_UNTAKEN = 20000;
+// The names, and the bytes of values, that a place or a listing remembers of what other calls have shown.
+export const MAX_SIGHTINGS = 20000;
+export const MAX_SIGHTED_BYTES = 33554432;
 // How long one attempt at a write has to itself. Within its tag range the server can get
 // round a dead peer. The client's next attempt waits the range out.
 export const MIN_RANGE_MS = 500;

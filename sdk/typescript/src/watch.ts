@@ -14,14 +14,6 @@ export class Watch extends Feed {
   private pending?: Response;
   /** The version of what was last delivered, or null for an absence. */
   private delivered?: Version | null;
-  /** What other calls have seen since the subscription began. */
-  private seen = { newest: "", noRecord: false };
-
-  /** Notes what another call on the same object has told the application. */
-  saw(version: Version): void {
-    if (version === "") this.seen.noRecord = true;
-    if (version > this.seen.newest) this.seen.newest = version;
-  }
 
   /** Returns an update if there is one that may be delivered at this instant. */
   take(): { entry: Entry | null; version: Version } | undefined {
@@ -31,14 +23,13 @@ export class Watch extends Feed {
     const { version } = event;
     const entry = event.code === Code.OK ? new Entry(event.value, version) : null;
     if ((entry && version) === this.delivered) return;
-    if (version < this.seen.newest || (version !== "" && this.seen.noRecord)) return void this.cancel();
+    if (!this.view.admit({ version, entry })) return void this.cancel();
     this.delivered = entry && version;
     return { entry, version };
   }
 
   protected begin(): void {
     this.pending = undefined;
-    this.seen = { newest: "", noRecord: false };
   }
 
   protected receive(event: Response): void {

@@ -84,6 +84,13 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 			fields += field("@"+name, hex.EncodeToString(o.Value))
 		}
 		return fields, err
+	case "list":
+		for name, err := range db.List(ctx, name) {
+			if err != nil {
+				return "", err
+			}
+			fields += field("@"+name, "")
+		}
 	case "watch", "watch_place":
 		if err = watch(id, verb, name); errors.Is(err, context.Canceled) {
 			return "", nil
@@ -111,7 +118,7 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 			stop.(context.CancelFunc)()
 		}
 	}
-	return "", err
+	return fields, err
 }
 
 func connect(args url.Values) (err error) {

@@ -44,6 +44,11 @@ async function call(id, verb, args) {
     case "expire": return { version: await client.expire(name, ttlMs ?? null, options) };
     case "append": return void (await client.update(name, (old) => Buffer.concat([old?.value ?? Buffer.alloc(0), value])));
     case "get_place": return place(await client.getPlace(name));
+    case "list": {
+      const names = {};
+      for await (const found of client.list(name)) names[`@${found}`] = "";
+      return names;
+    }
     case "watch":
       for await (const entry of client.watch(name, { signal })) say(id, "event", object(entry));
       return {};

@@ -12,6 +12,10 @@ namespace Theseus.Internal
         public double Expires; // by Time.Wall, or 0
         public bool Partial; // no more than the version is known
 
+        public static readonly State Absent = new State { Version = "" };
+
+        public bool IsAbsent => Value == null && !Partial;
+
         public static double Expiry(ulong ttlMs) => ttlMs == 0 ? 0 : Time.Wall + ttlMs;
 
         /// <summary>The state after a write. The total counts only for an add, and keptExpiry only for a write that keeps the expiry.</summary>
@@ -48,6 +52,8 @@ namespace Theseus.Internal
         public Phase Phase;
         public bool Alone; // it must not be merged
         public bool ReadAgain; // it was sent in its turn
+        public long Began; // by Sightings.Now
+        public View View; // if it may read the object
         public State Found; // by a read that is waiting for its turn
 
         public abstract void Complete(State state, Exception error);

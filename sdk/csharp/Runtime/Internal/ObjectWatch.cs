@@ -13,21 +13,22 @@ namespace Theseus.Internal
     {
         public static async Task Run(Feed feed, Loop loop, Sightings sightings, string name, Action<Entry> changed, CancellationToken stop)
         {
-            var seen = sightings.Track(name);
-            feed.Begin = () => sightings.Forget(seen);
+            var view = sightings.Open(Reader.Watch, name);
+            feed.Begin = view.Restart;
             try
             {
                 string shown = null; // the version of the last event, or "" for an absence
                 for (Response pushed; (pushed = await feed.Next(stop)) != null;)
                 {
-                    var state = pushed;
-                    var entry = state.Code == Code.NotFound ? null : new Entry(state.Value, state.Version);
+                    var state = new State { Version = pushed.Version, Value = pushed.Code == Code.NotFound ? null : pushed.Value };
+                    var entry = state.ToEntry();
                     if ((entry?.Version ?? "") == shown) continue;
                     var admitted = false;
-                    await loop.CallBack(() =>
+                    Action deliver = () =>
                     {
-                        if (admitted = sightings.Admit(seen, state.Version)) changed(entry);
-                    }, stop);
+                        if (admitted = view.Admit(state)) changed(entry);
+                    };
+                    if (view.Admit(state, true)) await loop.CallBack(deliver, stop);
                     if (admitted) shown = entry?.Version ?? "";
                     else feed.Dispose();
                 }
@@ -35,7 +36,7 @@ namespace Theseus.Internal
             finally
             {
                 feed.Dispose();
-                sightings.Release(seen);
+                sightings.Close(view);
             }
         }
     }

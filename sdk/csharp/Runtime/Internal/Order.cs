@@ -43,6 +43,7 @@ namespace Theseus.Internal
         {
             if (calls.Count == 0) loop.Every(tick);
             calls.Add(call);
+            if (!call.Asked.IsWrite || call.Asked.Update.Condition != null || call.Asked.Update.Verb == Verb.Expire) call.View = sightings.Open(Reader.Call, call.Name);
             Call ahead;
             if (!turns.TryGetValue(call.Name, out ahead))
             {
@@ -69,7 +70,9 @@ namespace Theseus.Internal
         public void Ended(Call call, State state, Exception error)
         {
             var line = call.Line;
-            if (line == null)
+            var reads = call.Asked.IsWrite ? error is ConditionFailedException : error == null && (line == null || call.ReadAgain);
+            if (reads && call.View?.Admit(state) == false) AskAgain(call);
+            else if (line == null)
             {
                 turns.Remove(call.Name);
                 Answer(call, state, error);
@@ -86,14 +89,24 @@ namespace Theseus.Internal
             var line = read.Line;
             var last = line.Last;
             var comparable = (found.Version == "") == (last.Version == "");
-            if (last.Version == null || comparable && string.CompareOrdinal(found.Version, last.Version) >= 0) Settle(read, found, null, 0);
+            if (last.Version == null || comparable && string.CompareOrdinal(found.Version, last.Version) >= 0) SettleRead(read, found);
             // If the read found an older version, then the last became current after the read began.
-            else if (!last.Partial && (comparable || line.Covers >= read.Number)) Settle(read, last.Copy(), null, 0);
-            else
-            {
-                read.ReadAgain = true;
-                read.Send(read.Asked);
-            }
+            else if (!last.Partial && (comparable || line.Covers >= read.Number)) SettleRead(read, last.Copy());
+            else AskAgain(read);
+        }
+
+        void SettleRead(Call read, State state)
+        {
+            if (read.View.Admit(state)) Settle(read, state, null, 0);
+            else AskAgain(read);
+        }
+
+        /// <summary>Repeats, in its turn, a call that has changed nothing. Its answer was out of order, or a watch or a place had overtaken it.</summary>
+        static void AskAgain(Call call)
+        {
+            call.ReadAgain = true;
+            call.View.Restart();
+            call.Send(call.Asked);
         }
 
         /// <summary>Ends a call's turn, and that of the calls that were merged into it.</summary>
@@ -165,7 +178,9 @@ namespace Theseus.Internal
             if (call.Phase == Phase.Over) return;
             call.Phase = Phase.Over;
             call.Withdraw();
-            if (error == null || error is ConditionFailedException) sightings.Note(call.Name, state.Version);
+            if (call.View != null) sightings.Close(call.View);
+            call.View = null;
+            if (error == null || error is ConditionFailedException) sightings.NoteCall(call.Name, state, call.Began);
             call.Complete(state, error);
         }
 

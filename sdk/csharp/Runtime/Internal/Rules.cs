@@ -16,6 +16,9 @@ namespace Theseus.Internal
         public const double MaxTtlMs = 3153600000000;
         // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
         public const int MaxUntaken = 20000;
+        // The names, and the bytes of values, that a place or a listing remembers of what other calls have shown.
+        public const int MaxSightings = 20000;
+        public const int MaxSightedBytes = 33554432;
         // How long one attempt at a write has to itself. Within its tag range the server can get
         // round a dead peer. The client's next attempt waits the range out.
         public const double MinRangeMs = 500;

@@ -1,0 +1,11 @@
+# A place's watch showed older values than its client had read
+
+**Fixed.** Wrong answer. Found by the outside review.
+
+**How it showed.** With no fault, a headset that read a hot score in each frame was shown an older score in up to a third of the place's changes, in all three clients.
+
+**Cause.** Only the watches of single objects were checked against what other calls had shown. Nor was a get, a failed condition or `GetPlace` checked against a watch that had overtaken it.
+
+**Fix.** Every reader passes through [one record](watching.md#one-record-for-every-call), which also has the cost.
+
+**Tests.** `TestPairs` and `TestBusyPlace` in `test/conformance`.

@@ -1,0 +1,159 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Theseus.Internal
+{
+    /// <summary>The kind of a view's owner. The order of calls on an object keeps those from overtaking each other.</summary>
+    enum Reader : byte { Call, Watch, Place, PlaceWatch }
+
+    /// <summary>What a reader may show of a result.</summary>
+    enum Verdict
+    {
+        InOrder,
+        Replaced, // a newer state instead, which the subscription is yet to catch up with
+        Unrelated, // another state that is new enough, but which the subscription may never hear of
+        Doubtful, // nothing: it must ask again
+    }
+
+    /// <summary>What others have shown of a name or a prefix, since a reader began. Only Restart and Admit take the lock themselves.</summary>
+    sealed class View
+    {
+        /// <summary>What has been shown of one name.</summary>
+        sealed class Sighting
+        {
+            public State State = State.Absent; // with the highest version, if any
+            public long Gone, There; // when the object was last shown as absent or as present with no version, which orders nothing; or 0
+            public bool Fresh; // some of it came from a call that began after the view, and so is new enough for the view's reader
+        }
+
+        static readonly Sighting nothing = new Sighting();
+
+        readonly Sightings sightings;
+        Dictionary<string, Sighting> seen;
+        Dictionary<string, Sighting> swept; // by prefix: it stands for each name there that seen lacks
+        int bytes; // of values, which only a place keeps
+
+        public readonly Reader Kind;
+        public string Name;
+        public View Previous, Next; // of the same name
+
+        public View(Sightings sightings, Reader kind)
+        {
+            this.sightings = sightings;
+            Kind = kind;
+        }
+
+        public long Began { get; private set; }
+
+        /// <summary>It has had to forget, so everything is in doubt.</summary>
+        public bool Full { get; private set; }
+
+        public IEnumerable<string> Names => seen?.Keys ?? Enumerable.Empty<string>();
+
+        public bool Covers(string name) => name.StartsWith(Name, StringComparison.Ordinal);
+
+        /// <summary>Must be called before the reader asks again.</summary>
+        public void Restart()
+        {
+            lock (sightings)
+            {
+                seen = swept = null;
+                bytes = 0;
+                Full = false;
+                Began = sightings.Now();
+            }
+        }
+
+        /// <summary>Returns whether a result is certainly no older than anything shown, and if so notes it. A call is noted as it returns.</summary>
+        public bool Admit(State state, bool queued = false)
+        {
+            lock (sightings)
+            {
+                if (Judge(Name, ref state) != Verdict.InOrder) return false;
+                if (Kind != Reader.Call) sightings.Note(this, Name, state, Began, queued);
+                return true;
+            }
+        }
+
+        public void Note(string name, State state, long began)
+        {
+            if (seen?.ContainsKey(name) != true && !HasRoom()) return;
+            var g = Find(name);
+            if (g == nothing) g = new Sighting();
+            (seen = seen ?? new Dictionary<string, Sighting>())[name] = g;
+            if (state.Version == "" && !state.IsAbsent)
+            {
+                g.There = sightings.Now();
+                return;
+            }
+            if (state.Version == "") g.Gone = sightings.Now();
+            else if (began > Math.Max(g.Gone, g.There)) g.Gone = g.There = 0;
+            var order = string.CompareOrdinal(state.Version, g.State.Version);
+            if (order > 0 || order == 0 && g.State.Partial) Keep(g, state);
+            g.Fresh |= began > Began;
+        }
+
+        /// <summary>Notes that nothing exists under another view's prefix but the names that it shows.</summary>
+        public void Sweep(View source, ICollection<string> shown)
+        {
+            if (!HasRoom()) return;
+            foreach (var name in Names.Where(n => source.Covers(n) && !shown.Contains(n)).ToList()) Note(name, State.Absent, source.Began);
+            (swept = swept ?? new Dictionary<string, Sighting>())[source.Name] = new Sighting { Gone = sightings.Now(), Fresh = source.Began > Began };
+        }
+
+        /// <summary>Checks a reader's result, and may replace it.</summary>
+        public Verdict Judge(string name, ref State state)
+        {
+            if (Full) return Verdict.Doubtful;
+            var g = Find(name);
+            var order = string.CompareOrdinal(state.Version, g.State.Version);
+            bool absent = state.IsAbsent, wasAbsent = g.State.IsAbsent, older = order < 0 && state.Version != "";
+            if (absent ? g.There == 0 && (wasAbsent || order > 0) : g.Gone == 0 && order >= 0)
+            {
+                if (g.State.Value != null) Keep(g, new State { Version = g.State.Version, Partial = true }); // the reader has caught up
+                return Verdict.InOrder;
+            }
+            if (g.State.Version != "" && (wasAbsent ? g.There : g.Gone) == 0)
+            {
+                if (!older && !g.Fresh) return Verdict.Doubtful;
+                state = g.State.Copy();
+                return older && !absent ? Verdict.Replaced : Verdict.Unrelated;
+            }
+            if (!g.Fresh || g.There != 0 || !wasAbsent) return Verdict.Doubtful;
+            state = State.Absent;
+            return Verdict.Unrelated;
+        }
+
+        Sighting Find(string name)
+        {
+            Sighting g;
+            if (seen != null && seen.TryGetValue(name, out g)) return g;
+            if (swept == null) return nothing;
+            g = new Sighting();
+            foreach (var prefix in swept)
+            {
+                if (!name.StartsWith(prefix.Key, StringComparison.Ordinal)) continue;
+                g.Gone = Math.Max(g.Gone, prefix.Value.Gone);
+                g.Fresh |= prefix.Value.Fresh;
+            }
+            return g;
+        }
+
+        void Keep(Sighting g, State state)
+        {
+            bytes -= g.State.Value?.Length ?? 0;
+            g.State = new State { Version = state.Version, Partial = !state.IsAbsent };
+            if (Kind < Reader.Place || state.Value == null || state.Partial || bytes + state.Value.Length > Rules.MaxSightedBytes) return;
+            g.State = new State { Version = state.Version, Value = (byte[])state.Value.Clone() };
+            bytes += state.Value.Length;
+        }
+
+        /// <summary>Returns whether the view can take one more name or prefix. If not, it forgets them all.</summary>
+        bool HasRoom()
+        {
+            if (Full |= (seen?.Count ?? 0) + (swept?.Count ?? 0) >= Rules.MaxSightings) seen = swept = null;
+            return !Full;
+        }
+    }
+}
