@@ -888,7 +888,8 @@ The server then took itself for the one that had been away, and kept the address
 **Fix.** Go sends a group under the latest of its deadlines, whichever callers give up (`TestAMergedWriteOutlastsALaterCallThatGivesUp`). TypeScript doesn't merge a write into one with an earlier deadline.
 C# has one timeout for all of a client's calls, so its last write already has the latest deadline.
 
-**Not fixed.** In TypeScript and C#, cancelling the last write of a group that has been sent still leaves the earlier ones unknown. That includes a signal or token with a timer.
+TypeScript and C# were [fixed later](bug-known-cancel-merged-write.md).
+
 ## Servers resumed from different times after a power cut
 
 **Found** when `TestExpiryWorksAfterEveryClockWasWrong` failed, as it then did in a third of its runs: an object with 2 s to live was gone at once. The wall clocks were far behind the cluster clock, so each server resumed from the time that it had saved.

@@ -61,7 +61,22 @@ the latter in the run that failed. On starved cores both kinds of client collaps
 
 `Unordered` is there for a client that independent callers share. The fault tests use it, so that merging doesn't lighten their load.
 
-**A write that ends as unknown is left out of the order.** To keep it in, the client would have to block the name until it knew the outcome, which may be never.
+## A write that ends as unknown
+
+It was left out of the order at first, on the grounds that the name would be blocked for ever. But the next write needn't know the outcome, only that it is settled.
+
+- **A plain write after a plain one** starts its tag range where the unknown one's ended, so its tag is higher whatever happens. A server's batch of writes keeps to the latest of their starts.
+- **An unknown update is withdrawn.** The server runs an update with the same id and a condition that can't hold. Either that finds the first one's outcome on record, or it records a failure,
+  and a failure on record is final. If the id is older than the records, no sequencer will take it. So this works at any age, and adds no rule to the consensus.
+  Finishing the update instead would have been simpler. But an application that had read the counter, seen no trace of its add, and added again would then always count twice.
+- **An update after a plain write** takes its tag from the version that it finds, which may be below the unknown tag. So the client first finishes that write, by an ordinary retry.
+
+All of it is done when the next write comes, so a client that gives up in an overload adds nothing to the load. The cost falls on that write: up to 2 s of waiting, or two more round trips.
+A stream of puts whose deadline is shorter than their round trip now lands two a second. A server of an older build can't withdraw, and then an unknown update stays outside the order.
+
+**One case is left.** A plain write can be retried for only 10 s, since the members forget their votes. If its only copy is on a member that stays cut off for longer, and the client's next write is an update,
+the plain write can still surface above that update. The history is linearizable. To close it, the update would have to lift the object's tag, and could then pass over another client's plain write unseen.
+Or it would have to wait for every member, which would fail calls whenever one is dead.
 
 ## Ownership
 
@@ -71,3 +86,6 @@ A late write then landed in none of ten tries. The price is two round trips for 
 Ownership at frame rate would need the owner's epoch in the tag.
 
 A watch can show a client as the owner before its own `own` has returned. The plaza lost a click that released the ball in that gap, which failed its test once. A release now waits for the taking.
+
+An owner whose renewal ended as unknown must tell its own lock from a namesake's. A random token in the lock would change what its readers see, and the lock's time would make fencing depend on clocks.
+The version is enough: a renewal raises it by one, and a new lock by at least two, as a deletion comes between.

@@ -85,6 +85,10 @@ type Request struct {
 
 	// ExpiresBy, beside a TTL, is a reading of the cluster clock by which that ends, however long the write takes.
 	ExpiresBy uint64
+
+	// An Add that stands for several has the bounds of their partial sums, and overflows if either would.
+	// WriteID leaves them out, as a server that doesn't know of them must come to the same id.
+	Lowest, Highest int64
 }
 
 // Result ends a Request.

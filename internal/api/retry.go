@@ -17,6 +17,9 @@ type Retry struct {
 	Born  uint64            // when the write began; the same in every attempt
 	From  uint64            // the Until of the latest attempt that may have been applied, or zero
 	Until uint64            // the end of this attempt's tag range; zero if the write is not retried
+
+	// Withdraw asks that an update be applied by no attempt, unless it has been. It succeeds in either case.
+	Withdraw bool
 }
 
 func (r Retry) validate() error {

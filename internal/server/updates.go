@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
@@ -23,12 +24,21 @@ var (
 
 // updateOf translates a valid request. The router gives the update an id if it has none.
 func updateOf(req api.Request, value register.Value) *update.Update {
+	if req.Retry.Withdraw {
+		// No object has this version. So the update's id gets a failure on record, unless it has an outcome already.
+		return &update.Update{Action: update.Delete, Condition: update.IfVersion}
+	}
 	match, _ := tags.Parse(req.Match) // what isn't a version matches none
 	return &update.Update{
 		Action: actions[req.Op], Condition: conditions[req.If], Version: match,
 		Value: value, Delta: req.Delta, TTL: req.TTL, KeepExpiry: req.KeepTTL, ExpiresBy: req.ExpiresBy,
+		Lowest: req.Lowest, Highest: req.Highest,
 	}
 }
+
+// withdrawn reports whether the answer to a withdrawal shows that the update can't be applied from now on.
+// Either its outcome is on record, or it is older than the records, and then the answer has a time that would do.
+func withdrawn(r node.Reply) bool { return r.Status == register.OK || !r.Version.Tag.IsZero() }
 
 func verdictError(v update.Verdict) error {
 	switch v {

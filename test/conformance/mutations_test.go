@@ -300,13 +300,28 @@ var mutations = []struct {
 	}},
 	{"an owner swaps only under its lock", [3]mutation{
 		{"own.go", "if err := o.renew(ctx); len(o.lock) == 0 {", "if err := ctx.Err(); len(o.lock) == 0 {"},
-		{"own.ts", "await this.renew().catch((error) => {", "await Promise.resolve().catch((error) => {"},
-		{"../Ownership.cs", "if (!await Renew()) throw", "if (false) throw"},
+		{"own.ts", "await this.renew(until, signal).catch((error) => {", "await Promise.resolve().catch((error) => {"},
+		{"../Ownership.cs", "if (!await Renew(stop)) throw", "if (false) throw"},
 	}},
 	{"an owner that can't renew hears of it", [3]mutation{
-		{"own.go", " || ctx.Err() != nil", ""},
-		{"own.ts", " || performance.now() >= this.renewed + this.ttlMs", ""},
-		{"../Ownership.cs", " && Time.Now < renewed + ttl.TotalMilliseconds", ""},
+		{"own.go", " || !time.Now().Before(o.expires())", ""},
+		{"own.ts", " || performance.now() >= this.expires", ""},
+		{"../Ownership.cs", " && Time.Now < Expires", ""},
+	}},
+	{"a write's tags follow an unknown one's", [3]mutation{
+		{"unsettled.go", "return w.tries.from, nil", "return 0, nil"},
+		{"retry.ts", "return attempts.end;", "return 0;"},
+		{"Exchange.cs", "? 0 : earlier.End; //", "? 0 : 0UL; //"},
+	}},
+	{"an update finishes an unknown put first", [3]mutation{
+		{"unsettled.go", "case !isUpdate(req):", "case true:"},
+		{"retry.ts", "else if (!isUpdate(next))", "else"},
+		{"Exchange.cs", " || wanted.IsUpdate)", ")"},
+	}},
+	{"an owner doesn't take a namesake's lock for its own", [3]mutation{
+		{"own.go", " || !bytes.Equal(predecessor(failed.Current.Version), o.lock)", ""},
+		{"own.ts", " || predecessor(current.version) !== this.lock", ""},
+		{"../Ownership.cs", " || Merge.Predecessor(current.Version) != lockVersion", ""},
 	}},
 	{"a write without retries pings first", [3]mutation{
 		{"retry.go", "if write && !cn.alive(ctx)", "if false"},

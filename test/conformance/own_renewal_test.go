@@ -10,13 +10,12 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // TestAnOwnerOutlastsTheLostAnswerToARenewal loses an owner's link for 11 s, just before the answer to a renewal. The lock has
 // 45 s to live, so the owner must keep the object. If it gives it up, then another must be able to take it.
 func TestAnOwnerOutlastsTheLostAnswerToARenewal(t *testing.T) {
-	bug := openbug.Expect(t, "client-own-lost-renewal")
+	t.Parallel()
 	c := startBehindProxies(t)
 	direct := must(c.Servers()[0].Dial(t.Context()))(t)
 	defer direct.Close()
@@ -62,7 +61,7 @@ func TestAnOwnerOutlastsTheLostAnswerToARenewal(t *testing.T) {
 		held := lock(d)
 		summary := fmt.Sprintf("%s: Ada's put ended %q, and Bo's Own succeeded: %t. The lock holds %q for %.0f s more", d.language.name, put.status, err == nil, held.Value, held.TTL().Seconds())
 		if put.status != "ok" && err != nil {
-			bug.Error(summary)
+			t.Error(summary)
 		} else {
 			t.Log(summary)
 		}

@@ -8,12 +8,10 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // TestARefusedBurstLeavesItsNameUsableInTypeScript makes a burst of adds that the servers refuse. Afterwards the name must still be usable.
 func TestARefusedBurstLeavesItsNameUsableInTypeScript(t *testing.T) {
-	bug := openbug.Expect(t, "client-ts-queue-wedge")
 	c := clustertest.Start(t, cluster.Options{Shards: 16, Cores: 2})
 	l := languages[1]
 	l.prepare(t)
@@ -21,7 +19,7 @@ func TestARefusedBurstLeavesItsNameUsableInTypeScript(t *testing.T) {
 	check(t, os.WriteFile(script, []byte(refusedBurstScript), 0o600))
 	out, err := exec.CommandContext(t.Context(), "node", script, l.target("http", c.Servers()...)).CombinedOutput()
 	if t.Logf("\n%s", out); err != nil {
-		bug.Error("the client can no longer use the name")
+		t.Error("the client can no longer use the name")
 	}
 }
 

@@ -81,6 +81,15 @@ func TestRules(t *testing.T) {
 			"a read that can't be ordered is repeated": unorderedReadIsRepeated,
 			"an owner swaps only under its lock":       ownerIsFenced,
 			"an owner that can't renew hears of it":    unrenewedOwner,
+
+			"a write's tags follow an unknown one's":              writeFollowsUnknown,
+			"an update finishes an unknown put first":             updateFinishesUnknown,
+			"merged adds come with their bounds":                  addsHaveBounds,
+			"an add without a total is unknown":                   addWithoutTotal,
+			"an unknown swap makes Own unknown":                   unknownSwap,
+			"Own is unavailable only once it has unlocked":        refusedSwap,
+			"an owner knows its own unanswered renewal":           lostRenewal(12, true),
+			"an owner doesn't take a namesake's lock for its own": lostRenewal(13, false),
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -97,6 +106,7 @@ func TestRules(t *testing.T) {
 			"the stable name is used again":                          stableName,
 			"a greeting without checksums is refused":                plainGreeting,
 			"slow handshakes are not multiplied":                     slowHandshakes,
+			"Own and an owner's put keep their deadlines":            ownerHasDeadlines,
 			"a TLS session is resumed at the next server":            resumption,
 		} {
 			t.Run(name, func(t *testing.T) { t.Parallel(); rule(t, l) })

@@ -34,6 +34,8 @@ type Attempt struct {
 	// arrived is when an attempt with a TTL reached its coordinator. Its new tags are no
 	// earlier, or a client whose estimate of the clock is late would shorten the object's life.
 	arrived uint64
+	// notBefore is the latest Born of the writes that were batched under this one, and so share its tag.
+	notBefore uint64
 }
 
 // IsRetry reports whether an earlier attempt may have been applied.

@@ -20,6 +20,9 @@ type Update struct {
 	Value     register.Value // for Put
 	Delta     int64          // for Add
 
+	// An Add that stands for several has the bounds of their partial sums, and overflows if either would.
+	Lowest, Highest int64
+
 	// TTL, if positive, makes the result expire after that long. Otherwise Add and
 	// a Put with KeepExpiry leave the expiry as it was, and the rest remove it.
 	TTL        time.Duration
@@ -106,8 +109,10 @@ func (u *Update) apply(base register.Version, now, leastRMW uint64) (next regist
 	case Delete:
 		return tombstone(next.Tag), 0, Applied
 	case Add:
-		if total, verdict = sum(base.Value, u.Delta); verdict != Applied {
-			return base, 0, verdict
+		for _, delta := range [...]int64{u.Lowest, u.Highest, u.Delta} {
+			if total, verdict = sum(base.Value, delta); verdict != Applied {
+				return base, 0, verdict
+			}
 		}
 		next.Value = counter(total)
 	}

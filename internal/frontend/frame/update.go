@@ -24,7 +24,7 @@ var (
 func EncodeUpdate(req api.Request) *pb.Update {
 	return &pb.Update{
 		Action: actions[req.Op], Condition: conditions[req.If], Match: req.Match,
-		Delta: req.Delta, TtlMs: Milliseconds(req.TTL), KeepTtl: req.KeepTTL,
+		Delta: req.Delta, TtlMs: Milliseconds(req.TTL), KeepTtl: req.KeepTTL, Lowest: req.Lowest, Highest: req.Highest,
 	}
 }
 
@@ -36,6 +36,7 @@ func DecodeUpdate(u *pb.Update, req *api.Request) error {
 		return fmt.Errorf("%w: this server knows no update with action %d and condition %d", api.ErrInvalid, u.GetAction(), u.GetCondition())
 	}
 	req.Op, req.If, req.Match, req.Delta, req.KeepTTL = api.Op(op), api.Condition(condition), bytes.Clone(u.Match), u.Delta, u.KeepTtl
+	req.Lowest, req.Highest = u.Lowest, u.Highest
 	req.TTL = time.Duration(min(u.TtlMs, Milliseconds(api.MaxTTL)+1)) * time.Millisecond
 	return nil
 }

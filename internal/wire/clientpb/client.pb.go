@@ -469,7 +469,10 @@ type Retry struct {
 	Until uint64 `protobuf:"fixed64,4,opt,name=until,proto3" json:"until,omitempty"`
 	// The `connection` in the answer to the hello. The attempt is applied on no other connection,
 	// and only if its request id is above those of the connection's earlier attempts.
-	Connection    []byte `protobuf:"bytes,5,opt,name=connection,proto3" json:"connection,omitempty"`
+	Connection []byte `protobuf:"bytes,5,opt,name=connection,proto3" json:"connection,omitempty"`
+	// For an update that has ended as unknown, and only to a server that `withdraws`: don't apply it.
+	// CODE_OK says that it has been applied already or never will be. `from` is 0, however old it is.
+	Withdraw      bool `protobuf:"varint,6,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +542,13 @@ func (x *Retry) GetConnection() []byte {
 	return nil
 }
 
+func (x *Retry) GetWithdraw() bool {
+	if x != nil {
+		return x.Withdraw
+	}
+	return false
+}
+
 // Update is applied atomically. CODE_OK comes with the new version, and after an add
 // with the new total as `value`, in decimal.
 type Update struct {
@@ -551,8 +561,12 @@ type Update struct {
 	Delta int64 `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
 	// The object is deleted this long after the update. With 0, an add keeps the object's
 	// expiry, and so does a put with `keep_ttl`. Any other write removes the expiry.
-	TtlMs         uint64 `protobuf:"varint,5,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	KeepTtl       bool   `protobuf:"varint,6,opt,name=keep_ttl,json=keepTtl,proto3" json:"keep_ttl,omitempty"`
+	TtlMs   uint64 `protobuf:"varint,5,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	KeepTtl bool   `protobuf:"varint,6,opt,name=keep_ttl,json=keepTtl,proto3" json:"keep_ttl,omitempty"`
+	// For an add that stands for several: the lowest and highest of their partial sums.
+	// It overflows if an add of either would.
+	Lowest        int64 `protobuf:"zigzag64,7,opt,name=lowest,proto3" json:"lowest,omitempty"`
+	Highest       int64 `protobuf:"zigzag64,8,opt,name=highest,proto3" json:"highest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +641,20 @@ func (x *Update) GetKeepTtl() bool {
 		return x.KeepTtl
 	}
 	return false
+}
+
+func (x *Update) GetLowest() int64 {
+	if x != nil {
+		return x.Lowest
+	}
+	return 0
+}
+
+func (x *Update) GetHighest() int64 {
+	if x != nil {
+		return x.Highest
+	}
+	return 0
 }
 
 type Hello struct {
@@ -785,6 +813,8 @@ type Response struct {
 	Earliest uint64 `protobuf:"fixed64,16,opt,name=earliest,proto3" json:"earliest,omitempty"`
 	// HELLO: names this connection, for Retry.connection.
 	Connection []byte `protobuf:"bytes,17,opt,name=connection,proto3" json:"connection,omitempty"`
+	// HELLO: the server knows Retry.withdraw.
+	Withdraws bool `protobuf:"varint,50,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
 	// With CODE_UNAVAILABLE: no attempt with this retry id is ever applied, so the write
 	// is no longer in doubt. Go on with a new id.
 	Void bool `protobuf:"varint,32,opt,name=void,proto3" json:"void,omitempty"`
@@ -949,6 +979,13 @@ func (x *Response) GetConnection() []byte {
 		return x.Connection
 	}
 	return nil
+}
+
+func (x *Response) GetWithdraws() bool {
+	if x != nil {
+		return x.Withdraws
+	}
+	return false
 }
 
 func (x *Response) GetVoid() bool {
@@ -1378,7 +1415,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05limit\x18\t \x01(\rR\x05limit\x12.\n" +
 	"\x06update\x18\x1e \x01(\v2\x16.theseus.client.UpdateR\x06update\x12+\n" +
 	"\x05retry\x18\f \x01(\v2\x15.theseus.client.RetryR\x05retry\x12\x14\n" +
-	"\x05value\x18\x0f \x01(\fR\x05value\"u\n" +
+	"\x05value\x18\x0f \x01(\fR\x05value\"\x91\x01\n" +
 	"\x05Retry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x12\n" +
@@ -1386,14 +1423,17 @@ const file_client_proto_rawDesc = "" +
 	"\x05until\x18\x04 \x01(\x06R\x05until\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x05 \x01(\fR\n" +
-	"connection\"\xcf\x01\n" +
+	"connection\x12\x1a\n" +
+	"\bwithdraw\x18\x06 \x01(\bR\bwithdraw\"\x81\x02\n" +
 	"\x06Update\x12.\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x16.theseus.client.ActionR\x06action\x127\n" +
 	"\tcondition\x18\x02 \x01(\x0e2\x19.theseus.client.ConditionR\tcondition\x12\x14\n" +
 	"\x05match\x18\x03 \x01(\fR\x05match\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x15\n" +
 	"\x06ttl_ms\x18\x05 \x01(\x04R\x05ttlMs\x12\x19\n" +
-	"\bkeep_ttl\x18\x06 \x01(\bR\akeepTtl\"\xfe\x01\n" +
+	"\bkeep_ttl\x18\x06 \x01(\bR\akeepTtl\x12\x16\n" +
+	"\x06lowest\x18\a \x01(\x12R\x06lowest\x12\x18\n" +
+	"\ahighest\x18\b \x01(\x12R\ahighest\"\xfe\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x16\n" +
@@ -1403,7 +1443,7 @@ const file_client_proto_rawDesc = "" +
 	"\x0fframe_checksums\x18\x06 \x01(\bR\x0eframeChecksums\x12#\n" +
 	"\rfollow_places\x18\x14 \x01(\bR\ffollowPlaces\x12\x16\n" +
 	"\x06cookie\x18\x15 \x01(\fR\x06cookie\x12\x1b\n" +
-	"\tshard_map\x18\x16 \x01(\bR\bshardMap\"\xa1\x05\n" +
+	"\tshard_map\x18\x16 \x01(\bR\bshardMap\"\xbf\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -1424,7 +1464,8 @@ const file_client_proto_rawDesc = "" +
 	"\bearliest\x18\x10 \x01(\x06R\bearliest\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x11 \x01(\fR\n" +
-	"connection\x12\x12\n" +
+	"connection\x12\x1c\n" +
+	"\twithdraws\x182 \x01(\bR\twithdraws\x12\x12\n" +
 	"\x04void\x18  \x01(\bR\x04void\x12\x1b\n" +
 	"\tnot_ready\x18! \x01(\bR\bnotReady\x125\n" +
 	"\tshard_map\x18\x14 \x01(\v2\x18.theseus.client.ShardMapR\bshardMap\x12/\n" +

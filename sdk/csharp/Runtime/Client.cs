@@ -137,10 +137,11 @@ namespace Theseus
         /// <summary>
         /// Takes an object, and keeps it until ReleaseAsync, or until it can't renew its lock within ttl. An absent object is
         /// created empty. If another has it, this throws ConditionFailedException, whose Current has that owner's label.
-        /// The object outlasts its owners. Nobody may delete it while it has one.
+        /// The object outlasts its owners. Nobody may delete it while it has one. After Error.Unknown
+        /// the caller owns nothing, but the object may have been created, and may stay locked for ttl.
         /// </summary>
         public Task<Ownership> OwnAsync(string name, string label, TimeSpan ttl, CancellationToken cancel = default(CancellationToken)) =>
-            loop.Run(() => new Ownership(this, loop, name, ttl).Take(label, steering.Life, cancel));
+            loop.Run(() => new Ownership(this, loop, name, label, ttl, timeoutMs).Take(steering.Life, cancel));
 
         /// <summary>
         /// Calls back with the object's current value and then with newer ones, with null while it doesn't exist. It may

@@ -1,7 +1,7 @@
 import type { Connection } from "./connection.js";
 import { isFinal } from "./errors.js";
 import { failure } from "./failure.js";
-import type { View } from "./record.js";
+import { Reader, Record, View } from "./record.js";
 import { MAX_WATCH_PAUSE_MS, MIN_WATCH_PAUSE_MS } from "./rules.js";
 import type { Steering } from "./steering.js";
 import { backoff, Bell, jitter, sleep } from "./time.js";
@@ -22,8 +22,8 @@ export abstract class Feed {
     private readonly steering: Steering,
     private readonly request: Request,
     private readonly signal: AbortSignal,
-    /** Restarts with each subscription. */
-    readonly view: View,
+    /** Restarts with each subscription. By default, nothing can overtake the feed. */
+    readonly view = new View(new Record(), Reader.Place, ""),
   ) {}
 
   /** Is called before each subscription. */

@@ -25,6 +25,9 @@ export const RANGE_PER_BYTE_MS = 0.0005;
 export const FREE_LAPSES = 2;
 // How long servers remember a write's attempts.
 export const RETRY_WINDOW_MS = 10000;
+// The writes of unknown outcome that a client remembers, and the bytes of their values.
+export const MAX_UNSETTLED = 10000;
+export const MAX_UNSETTLED_BYTES = 33554432;
 // How long a reading of the cluster clock is preferred to slower ones.
 export const CLOCK_MEMORY_MS = 10000;
 // Beyond this reserve, a client retries refusals once a second, plus once for so many successes.

@@ -1,5 +1,5 @@
 import { Entry } from "./entry.js";
-import { ConditionFailedError, NotANumberError, OverflowError, type TheseusError } from "./errors.js";
+import { ConditionFailedError, NotANumberError, OverflowError, type TheseusError, UnknownOutcomeError } from "./errors.js";
 import type { Version } from "./options.js";
 import { Action, Code, Op, type Request, type Response } from "./wire.js";
 
@@ -28,6 +28,7 @@ export function stateOf(request: Request, { code, version, value, ttlMs, found, 
     case Code.Overflow:
       return { version: "", entry: null, partial: true, verdict: new (code === Code.Overflow ? OverflowError : NotANumberError)(error) };
   }
+  if (request.update?.action === Action.Add && !/^-?\d{1,19}$/.test(entry.text())) throw new UnknownOutcomeError("the server answered an add without a total");
   return request.op === Op.Get ? { version, entry } : leftBy(request, version, value, entry.expiresAt);
 }
 

@@ -34,6 +34,7 @@ export interface Retry {
   from: number;
   until: number;
   connection: Uint8Array;
+  withdraw?: boolean;
 }
 
 export interface Update {
@@ -41,6 +42,9 @@ export interface Update {
   condition: Condition;
   match?: Version;
   delta?: bigint;
+  /** The bounds of the partial sums of merged adds. */
+  lowest?: bigint;
+  highest?: bigint;
   ttlMs?: number;
   keepTtl?: boolean;
 }
@@ -105,6 +109,7 @@ export interface Response {
   clock?: number;
   earliest?: number;
   connection?: Uint8Array;
+  withdraws?: boolean;
   void?: boolean;
   notReady?: boolean;
   ttlMs?: number;
@@ -141,12 +146,17 @@ export function encode(id: number, r: Request, checksummed = false): Uint8Array 
   if (r.limit) w.tag(9, Varint).uint32(r.limit);
   if (r.retry) {
     w.tag(12, LengthDelimited).fork().tag(1, LengthDelimited).bytes(r.retry.id).tag(2, Bit64).fixed64(r.retry.born);
-    w.tag(3, Bit64).fixed64(r.retry.from).tag(4, Bit64).fixed64(r.retry.until).tag(5, LengthDelimited).bytes(r.retry.connection).join();
+    w.tag(3, Bit64).fixed64(r.retry.from).tag(4, Bit64).fixed64(r.retry.until).tag(5, LengthDelimited).bytes(r.retry.connection);
+    if (r.retry.withdraw) w.tag(6, Varint).bool(true);
+    w.join();
   }
   if (r.update) {
-    const { action, condition, match = "", delta = 0n, ttlMs = 0, keepTtl = false } = r.update;
+    const { action, condition, match = "", delta = 0n, ttlMs = 0, keepTtl = false, lowest, highest } = r.update;
     w.tag(30, LengthDelimited).fork().tag(1, Varint).uint32(action).tag(2, Varint).uint32(condition).tag(3, LengthDelimited).bytes(fromHex(match));
-    w.tag(4, Varint).sint64(delta).tag(5, Varint).uint64(ttlMs).tag(6, Varint).bool(keepTtl).join();
+    w.tag(4, Varint).sint64(delta).tag(5, Varint).uint64(ttlMs).tag(6, Varint).bool(keepTtl);
+    if (lowest) w.tag(7, Varint).sint64(lowest);
+    if (highest) w.tag(8, Varint).sint64(highest);
+    w.join();
   }
   if (r.value) w.tag(15, LengthDelimited).bytes(r.value);
   const frame = w.finish();
@@ -230,6 +240,7 @@ const responseFields: Fields<Response> = {
   31: (m, r) => (m.found = r.bool()),
   40: (m, r) => (m.entries ??= []).push(decode(r.bytes(), entryFields, { name: "", version: "", sum: 0, deleted: false, value: new Uint8Array() })),
   41: (m, r) => (m.more = r.bool()),
+  50: (m, r) => (m.withdraws = r.bool()),
 };
 
 /** Cuts the byte stream into responses: a WebSocket message may hold several, or part of one. */

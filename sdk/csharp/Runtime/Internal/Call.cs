@@ -45,7 +45,6 @@ namespace Theseus.Internal
     abstract class Call : Exchange
     {
         public Order Order;
-        public string Name;
         public Request Asked;
         public Line Line; // null while it has been the only call on its name
         public int Number;

@@ -17,7 +17,7 @@ namespace Theseus.Internal
         public readonly Code Code;
         public readonly string Error = "", Version = "";
         public readonly byte[] Value = Array.Empty<byte>(), Connection;
-        public readonly bool Goodbye, FrameChecksums, Full, Found, Void, NotReady, More;
+        public readonly bool Goodbye, FrameChecksums, Full, Found, Void, NotReady, More, Withdraws;
         public readonly Advice Advice;
         public List<PlaceEntry> Entries; // null if there are none
 
@@ -47,6 +47,7 @@ namespace Theseus.Internal
                     case 33: NotReady = r.Flag; break;
                     case 40: (Entries = Entries ?? new List<PlaceEntry>()).Add(new PlaceEntry(r.Message())); break;
                     case 41: More = r.Flag; break;
+                    case 50: Withdraws = r.Flag; break;
                 }
             }
         }

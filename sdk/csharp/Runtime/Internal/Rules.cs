@@ -29,6 +29,9 @@ namespace Theseus.Internal
         public const int FreeLapses = 2;
         // How long servers remember a write's attempts.
         public const double RetryWindowMs = 10000;
+        // The writes of unknown outcome that a client remembers, and the bytes of their values.
+        public const int MaxUnsettled = 10000;
+        public const int MaxUnsettledBytes = 33554432;
         // How long a reading of the cluster clock is preferred to slower ones.
         public const double ClockMemoryMs = 10000;
         // Beyond this reserve, a client retries refusals once a second, plus once for so many successes.

@@ -47,6 +47,7 @@ namespace Theseus.Internal
 
         public readonly Pace Pace = new Pace();
         public readonly RetryBudget Budget = new RetryBudget();
+        public readonly Unsettled Unsettled = new Unsettled();
 
         public Steering(string target, Options options, Loop loop)
         {

@@ -1,0 +1,137 @@
+package conformance
+
+import (
+	"bytes"
+	"testing"
+
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+)
+
+// leaveUnknown ends a write as unknown at once, by denying its retry.
+func (s scene) leaveUnknown(r request) {
+	r.reply(&pb.Response{Code: pb.Code_CODE_UNKNOWN})
+	s.first.next(r.Op).reply(&pb.Response{Code: pb.Code_CODE_DENIED})
+}
+
+// cancelledPut returns an attempt whose caller has given up. Its range ends seconds from now.
+func (s scene) cancelledPut() request {
+	c := s.send("put", ball, value("unknown"))
+	s.first.next(pb.Op_OP_PUT).reply(&pb.Response{Code: pb.Code_CODE_UNAVAILABLE, Earliest: s.first.now() + 1e6})
+	put := s.first.next(pb.Op_OP_PUT)
+	s.do("cancel", "id="+c.id)
+	c.want("unknown")
+	return put
+}
+
+func writeFollowsUnknown(s scene) {
+	put := s.cancelledPut()
+	c := s.send("delete", ball)
+	later := s.first.next(pb.Op_OP_DELETE)
+	if r := later.Retry; r.Born < put.Retry.Until || r.Until <= r.Born || r.From != 0 {
+		s.t.Errorf("after %v was left unknown came %v", put.Retry, r)
+	}
+	later.reply(applied(1))
+	c.want("ok")
+}
+
+func updateFinishesUnknown(s scene) {
+	put := s.cancelledPut()
+	c := s.send("add", ball, "delta=1")
+	again := s.first.next(pb.Op_OP_PUT)
+	if !bytes.Equal(again.Retry.Id, put.Retry.Id) || again.Retry.From != put.Retry.Until || string(again.Value) != "unknown" {
+		s.t.Errorf("after %v was left unknown came %v", put.Request, again.Request)
+	}
+	again.reply(applied(1))
+	s.nextAdd(1).reply(found("1", 2))
+	c.want("ok", "total=1")
+	s.send("add", ball, "delta=2")
+	s.nextAdd(2)
+}
+
+func addsHaveBounds(s scene) {
+	held := s.hold()
+	for _, delta := range []string{"5", "-12", "8"} {
+		s.send("add", ball, "delta="+delta)
+	}
+	s.nothingElse()
+	held.reply(applied(1))
+	if u := s.nextAdd(1).Update; u.Lowest != -7 || u.Highest != 5 {
+		s.t.Errorf("5, -12 and 8 were sent as %v", u)
+	}
+}
+
+func addWithoutTotal(s scene) {
+	held := s.hold()
+	first, second := s.send("add", ball, "delta=1"), s.send("add", ball, "delta=2")
+	s.nothingElse()
+	held.reply(applied(1))
+	s.nextAdd(3).reply(applied(2))
+	first.want("unknown")
+	second.want("unknown")
+}
+
+// locked starts an Own, gives it the lock with version 11, and returns its swap.
+func (s scene) locked(ttl string) (*call, request) {
+	owner := s.send("own", "name=ball", "label=ada", "ttl="+ttl)
+	s.first.next(pb.Op_OP_GET).reply(&pb.Response{Code: pb.Code_CODE_NOT_FOUND})
+	s.nextUpdate("ball/owner", pb.Action_ACTION_PUT).reply(applied(11))
+	return owner, s.nextUpdate("ball", pb.Action_ACTION_PUT)
+}
+
+func unknownSwap(s scene) {
+	owner, swap := s.locked("600000")
+	s.leaveUnknown(swap)
+	owner.want("unknown")
+	s.nextUpdate("ball/owner", pb.Action_ACTION_DELETE, 11)
+}
+
+func refusedSwap(s scene) {
+	for _, unlocks := range []bool{true, false} {
+		owner, swap := s.locked("600000")
+		swap.reply(&pb.Response{Code: pb.Code_CODE_INVALID, Full: true})
+		if unlock := s.nextUpdate("ball/owner", pb.Action_ACTION_DELETE, 11); unlocks {
+			unlock.reply(applied(12))
+			owner.want("unavailable")
+		} else {
+			unlock.reply(&pb.Response{Code: pb.Code_CODE_DENIED})
+			owner.want("unknown")
+		}
+	}
+}
+
+// lostRenewal leaves a renewal unknown. The next one finds a lock with the same label.
+func lostRenewal(version byte, own bool) func(scene) {
+	return func(s scene) {
+		const renew = pb.Action_ACTION_EXPIRE
+		owner, swap := s.locked("18000")
+		swap.reply(applied(1))
+		owner.want("event")
+		s.leaveUnknown(s.nextUpdate("ball/owner", renew, 11))
+		if s.nextUpdate("ball/owner", renew, 11).reply(conflict("ada", version)); !own {
+			owner.want("ok")
+			s.nothingElse()
+			return
+		}
+		s.nextUpdate("ball/owner", renew, version).reply(applied(20))
+		c := s.send("owner_put", "id="+owner.id, value("mine"))
+		s.nextUpdate("ball", pb.Action_ACTION_PUT, 1).reply(applied(2))
+		c.want("ok")
+	}
+}
+
+// The locks last far longer than the test would wait.
+func ownerHasDeadlines(t *testing.T, l *language) {
+	for _, taken := range []bool{false, true} {
+		s := scene{driver: l.start(t), first: newFakes(t, nil, "a")[0]}
+		s.do("connect", "target="+s.first.target(l), "timeout=5000")
+		c, swap := s.locked("600000")
+		if taken {
+			swap.reply(applied(1))
+			c.want("event")
+			c = s.send("owner_put", "id="+c.id, value("1"))
+			s.nextUpdate("ball", pb.Action_ACTION_PUT, 1)
+		}
+		s.first.silent.Store(true)
+		c.want("unknown")
+	}
+}
