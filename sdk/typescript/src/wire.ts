@@ -2,6 +2,7 @@
 // generated code needs a runtime several times the size of this whole client.
 import { BinaryReader, BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import { checksum } from "./checksum.js";
+import type { Gate } from "./gate.js";
 import { decodeName } from "./name.js";
 import type { Server, Version } from "./options.js";
 import { MAX_FRAME } from "./rules.js";
@@ -61,6 +62,8 @@ export interface Request {
   retry?: Retry;
   update?: Update;
   value?: Uint8Array;
+  /** Is not sent. */
+  gate?: Gate;
 }
 
 export interface Advice {

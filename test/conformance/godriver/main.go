@@ -32,7 +32,7 @@ func main() {
 		words := strings.Split(lines.Text(), " ")
 		args, _ := url.ParseQuery(strings.Join(words[2:], "&"))
 		start := client.Go
-		if !slices.Contains([]string{"get", "put", "delete", "add", "expire", "owner_put"}, words[1]) {
+		if !slices.Contains([]string{"get", "get_many", "put", "delete", "add", "expire", "owner_put"}, words[1]) {
 			start = func(ctx context.Context, f func(context.Context)) { go f(ctx) }
 		}
 		start(context.Background(), func(ctx context.Context) {
@@ -80,6 +80,12 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 		_, err = db.Update(ctx, name, func(old []byte, _ bool) ([]byte, error) { return slices.Concat(old, value), nil })
 	case "get_place":
 		objects, err := db.GetPlace(ctx, name)
+		for name, o := range objects {
+			fields += field("@"+name, hex.EncodeToString(o.Value))
+		}
+		return fields, err
+	case "get_many":
+		objects, err := db.GetMany(ctx, strings.Split(name, ",")...)
 		for name, o := range objects {
 			fields += field("@"+name, hex.EncodeToString(o.Value))
 		}

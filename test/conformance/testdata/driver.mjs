@@ -44,6 +44,10 @@ async function call(id, verb, args) {
     case "expire": return { version: await client.expire(name, ttlMs ?? null, options) };
     case "append": return void (await client.update(name, (old) => Buffer.concat([old?.value ?? Buffer.alloc(0), value])));
     case "get_place": return place(await client.getPlace(name));
+    case "get_many": {
+      const names = name.split(",");
+      return place((await client.getMany(names)).flatMap((entry, i) => (entry ? [[names[i], entry]] : [])));
+    }
     case "list": {
       const names = {};
       for await (const found of client.list(name)) names[`@${found}`] = "";
