@@ -81,6 +81,9 @@ func (l *listing) page(ctx context.Context, cursor string, limit int, yield func
 	if err != nil {
 		return "", err
 	}
+	if l.view.awaitPins(ctx, func(string) bool { return true }) != nil {
+		return "", gaveUp(ctx, nil)
+	}
 	var names []string
 	for _, name := range res.Names {
 		names = append(names, string(name))

@@ -65,9 +65,12 @@ so only what is shown while it is under way matters. A client with nothing under
 **A place shows the newer state.** Dropping an overtaken change would hide an avatar from its own player for as long as it moves. Asking again for an overtaken state would never end
 in a room where the player reads or creates something in each frame. So a place's view keeps the values that overtook it. `TestBusyPlace` is that room.
 
-**A get asks again,** because an event has no time to live to give it. **A write's own answer is left alone.** Its version or total is a fact about that write, and only holding every event
-back until the write was answered could keep it ahead. A player who adds to a score in each frame would then see the room at the pace of the adds, and not at all during a failover.
+**A get asks again,** because an event has no time to live to give it. **An add can't,** and nor can a read between merged writes, which must not see the later ones.
+With no fault, one such read in twenty was older than an event that had overtaken it. So events wait for those answers. A put's answer is only a version, and nothing waits for it.
 
-**What it costs.** A place's watch subscribes afresh when an entry can't be ordered: at the first creation or deletion after its client has listed the place or read it whole,
+**In TypeScript an event is checked in a task of its own.** Otherwise a call's promise, passing through more or fewer `await`s, could reach the application between the check and the delivery.
+
+**What it costs.** While a client keeps adding to a name, or reads it between unawaited writes, its own watch of that name is up to one such write behind, and so is any batch of the place that has the name.
+A place's watch subscribes afresh when an entry can't be ordered: at the first creation or deletion after its client has listed the place or read it whole,
 and when a name is created that the client had found absent. A get that an event overtakes takes another round trip.
 A Go client that is dialled `Unordered` checks only its watches and places.

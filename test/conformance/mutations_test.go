@@ -308,6 +308,16 @@ var mutations = []struct {
 		{"own.ts", " || performance.now() >= this.expires", ""},
 		{"../Ownership.cs", " && Time.Now < Expires", ""},
 	}},
+	{"an event waits for an add's total", [3]mutation{
+		{"order.go", "		if req.Op == api.Add {", "		if false {"},
+		{"order.ts", " || isAdd(w.request))", ")"},
+		{"Order.cs", "if (call.Asked.IsAdd) sightings", "if (false) sightings"},
+	}},
+	{"an event waits for a read between merged writes", [3]mutation{
+		{"order.go", " || w.req.Op == api.Get && n > 1", ""},
+		{"order.ts", "w.request.op === Op.Get || isAdd", "isAdd"},
+		{"Order.cs", " || count > 1 && line.Group.Exists(call => !call.Asked.IsWrite)", ""},
+	}},
 	{"a write's tags follow an unknown one's", [3]mutation{
 		{"unsettled.go", "return w.tries.from, nil", "return 0, nil"},
 		{"retry.ts", "return attempts.end;", "return 0;"},
@@ -339,9 +349,9 @@ var mutations = []struct {
 		{"Order.cs", " || error is ConditionFailedException", ""},
 	}},
 	{"a watch is resumed, and repeats nothing", [3]mutation{
-		{"watch.go", "case w.last != nil &&", "case false &&"},
-		{"watch.ts", "=== this.delivered)", "=== undefined)"},
-		{"ObjectWatch.cs", "== shown)", "== null)"},
+		{"watch.go", "return w.last != nil &&", "return false &&"},
+		{"watch.ts", "=== this.delivered;", "=== undefined;"},
+		{"ObjectWatch.cs", "== shown;", "== null;"},
 	}},
 	{"a watch is resumed, and repeats nothing", [3]mutation{
 		{"feed.go", "check(pb.Op_OP_GET, res)", "check(pb.Op_OP_WATCH, res)"},

@@ -82,6 +82,9 @@ func TestRules(t *testing.T) {
 			"an owner swaps only under its lock":       ownerIsFenced,
 			"an owner that can't renew hears of it":    unrenewedOwner,
 
+			"a read between merged writes ends with them":         mergedReadIsPrompt,
+			"an event waits for an add's total":                   eventWaitsForAdd,
+			"an event waits for a read between merged writes":     eventWaitsForMergedRead,
 			"a write's tags follow an unknown one's":              writeFollowsUnknown,
 			"an update finishes an unknown put first":             updateFinishesUnknown,
 			"merged adds come with their bounds":                  addsHaveBounds,

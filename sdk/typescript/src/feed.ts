@@ -4,11 +4,11 @@ import { failure } from "./failure.js";
 import { Reader, Record, View } from "./record.js";
 import { MAX_WATCH_PAUSE_MS, MIN_WATCH_PAUSE_MS } from "./rules.js";
 import type { Steering } from "./steering.js";
-import { backoff, Bell, jitter, sleep } from "./time.js";
+import { backoff, Bell, jitter, onAbort, sleep } from "./time.js";
 import type { Request, Response } from "./wire.js";
 
 /** A series of subscriptions, each on one connection. Each starts with a fresh read, so nothing is missed between them. */
-export abstract class Feed {
+export abstract class Feed<T> {
   /** The server's latest refusal, unless something has been received since. */
   refusal?: Error;
 
@@ -29,9 +29,29 @@ export abstract class Feed {
   /** Is called before each subscription. */
   protected abstract begin(): void;
   protected abstract receive(event: Response): void;
+  /** Sets what has arrived aside for `take`. Returns which names that concerns, or undefined if there is nothing. */
+  protected abstract gather(): ((name: string) => boolean) | undefined;
+  /** Returns what may be delivered at this instant, if anything. */
+  abstract take(): T | undefined;
 
   get over(): boolean {
     return this.signal.aborted || this.steering.stopped;
+  }
+
+  async *yieldAll(): AsyncGenerator<T, void, void> {
+    const ignore = onAbort(this.signal, () => this.cancel());
+    try {
+      while (!this.over) {
+        const concerns = this.gather();
+        await (concerns ? this.view.settled(this.signal, concerns) : this.wait());
+        const item = concerns && !this.over ? this.take() : undefined;
+        if (item !== undefined) yield item;
+      }
+    } finally {
+      ignore();
+      this.cancel();
+      this.view.close();
+    }
   }
 
   /** Waits until there may be something new to take. */

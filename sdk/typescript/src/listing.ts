@@ -7,6 +7,7 @@ export async function* listing(
   view: View,
   ask: (cursor?: Uint8Array) => Promise<Response>,
   exists: (name: string) => Promise<boolean>,
+  signal?: AbortSignal,
 ): AsyncGenerator<string, void, void> {
   /** The names so far, unless they are too many. */
   let listed: Set<string> | undefined = new Set();
@@ -17,6 +18,7 @@ export async function* listing(
       view.restart();
     }
     const page = await ask(cursor);
+    await view.settled(signal);
     cursor = page.cursor;
     const found = new Set(page.names);
     const leftOut = cursor?.length ? [] : [...view.seen.keys()].filter((name) => listed && !listed.has(name) && !found.has(name));

@@ -11,17 +11,20 @@ import type { PlaceEntry, Response } from "./wire.js";
 /** Objects by name, with null for one that has been deleted. */
 export type Changes = Map<string, Entry | null>;
 
-export class PlaceWatch extends Feed {
+export class PlaceWatch extends Feed<Changes> {
   /** The subscription's state, while it is arriving. */
   private state?: Map<string, PlaceEntry>;
   /** The latest of each object that hasn't been taken, so a slow loop costs little memory. Undefined until the subscription's state has come. */
   private pending?: Map<string, State>;
+  private gathered?: Map<string, State>;
   /** The version of each object that the application knows as present. Undefined until the first state is taken. */
   private shown?: Map<string, Version>;
 
   /** Returns what is news to the application. Only the first result can be empty. A change that is in doubt is left out, but the first state is shown whole or not at all. */
   take(): Changes | undefined {
-    const { pending, view } = this;
+    if (!this.gathered) this.gather();
+    const { gathered: pending, view } = this;
+    this.gathered = undefined;
     if (!pending) return;
     const first = !this.shown;
     const shown = this.shown ?? new Map<string, Version>();
@@ -35,8 +38,7 @@ export class PlaceWatch extends Feed {
       if (unusable || !isNews(name, state)) pending.delete(name);
       else pending.set(name, state);
     }
-    this.pending = again || doubt ? undefined : new Map();
-    if (again || doubt) this.cancel();
+    if (again || doubt) this.pending = void this.cancel();
     if (first && doubt) return;
     this.shown = shown;
     const changes: Changes = new Map();
@@ -48,6 +50,13 @@ export class PlaceWatch extends Feed {
     }
     if (first) view.showRest(shown);
     return first || changes.size > 0 ? changes : undefined;
+  }
+
+  protected gather() {
+    const { pending, shown } = this;
+    if (!pending || (shown && pending.size === 0)) return;
+    [this.gathered, this.pending] = [pending, new Map()];
+    return (name: string) => !shown || pending.has(name);
   }
 
   protected begin(): void {
@@ -65,7 +74,7 @@ export class PlaceWatch extends Feed {
       this.state = undefined;
     }
     for (const { name, deleted, value, version } of entries) {
-      if (deleted && !this.shown?.has(name)) this.pending?.delete(name);
+      if (deleted && !this.shown?.has(name) && !this.gathered?.has(name)) this.pending?.delete(name);
       else this.pending?.set(name, { version, entry: deleted ? null : new Entry(value, version) });
     }
   }

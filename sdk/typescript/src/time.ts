@@ -31,6 +31,17 @@ export function sleep(ms: number, signal: AbortSignal): Promise<void> {
   });
 }
 
+/** Resumes in a task of its own, by when every promise that has been settled has reached the application. A timer would be slowed in a hidden tab. */
+export function ownTask(): Promise<void> {
+  return new Promise((resolve) => {
+    if (typeof setImmediate === "function") return void setImmediate(resolve);
+    const { port1, port2 } = new MessageChannel();
+    port1.addEventListener("message", () => (port1.close(), resolve()));
+    port1.start();
+    port2.postMessage(0);
+  });
+}
+
 /** Waits for the application's own code, which may never finish, until `signal` aborts. */
 export function within<T>(signal: AbortSignal, work: T | Promise<T>): Promise<T> {
   return new Promise((resolve, reject) => {
@@ -46,6 +57,8 @@ const LONGEST_TIMER_MS = 2 ** 31 - 1;
 export class Deadline {
   readonly signal: AbortSignal;
   readonly release: () => void;
+  /** Ends the time early. */
+  readonly expire: () => void;
   private readonly at: number;
 
   constructor(ms: number, outer?: AbortSignal) {
@@ -55,6 +68,7 @@ export class Deadline {
     const ignore = onAbort(outer, () => controller.abort(outer?.reason));
     this.at = performance.now() + ms;
     this.signal = controller.signal;
+    this.expire = expire;
     this.release = () => (clearTimeout(timer), ignore());
   }
 

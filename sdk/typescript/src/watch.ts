@@ -7,32 +7,43 @@
 import { Entry } from "./entry.js";
 import { Feed } from "./feed.js";
 import type { Version } from "./options.js";
+import { isAbsent, Verdict } from "./record.js";
+import type { State } from "./state.js";
 import { Code, type Response } from "./wire.js";
 
-export class Watch extends Feed {
+export class Watch extends Feed<Entry | null> {
   /** Only the latest event is kept, so a slow loop costs no memory. */
-  private pending?: Response;
+  private pending?: State;
+  private gathered?: State;
   /** The version of what was last delivered, or null for an absence. */
   private delivered?: Version | null;
 
-  /** Returns an update if there is one that may be delivered at this instant. */
-  take(): { entry: Entry | null; version: Version } | undefined {
-    const event = this.pending;
-    this.pending = undefined;
-    if (!event) return;
-    const { version } = event;
-    const entry = event.code === Code.OK ? new Entry(event.value, version) : null;
-    if ((entry && version) === this.delivered) return;
-    if (!this.view.admit({ version, entry })) return void this.cancel();
-    this.delivered = entry && version;
-    return { entry, version };
+  take(): Entry | null | undefined {
+    const { view } = this;
+    const [state, verdict] = view.judge(view.name, this.gathered!);
+    this.gathered = undefined;
+    const usable = verdict === Verdict.InOrder || (verdict === Verdict.Replaced && view.keeps && (!state.partial || this.repeats(state)));
+    if (!usable) this.pending = void this.cancel();
+    if (!usable || this.repeats(state)) return;
+    view.show(view.name, state);
+    this.delivered = state.entry && state.version;
+    return state.entry;
+  }
+
+  protected gather() {
+    [this.gathered, this.pending] = [this.pending, undefined];
+    return this.gathered && !this.repeats(this.gathered) ? () => true : undefined;
   }
 
   protected begin(): void {
     this.pending = undefined;
   }
 
-  protected receive(event: Response): void {
-    this.pending = event;
+  protected receive({ code, value, version }: Response): void {
+    this.pending = { version, entry: code === Code.OK ? new Entry(value, version) : null };
+  }
+
+  private repeats(state: State): boolean {
+    return (isAbsent(state) ? null : state.version) === this.delivered;
   }
 }

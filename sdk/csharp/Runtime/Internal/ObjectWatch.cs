@@ -18,19 +18,33 @@ namespace Theseus.Internal
             try
             {
                 string shown = null; // the version of the last event, or "" for an absence
+                var state = default(State);
+                var usable = true;
+                Func<bool> repeats = () => (state.IsAbsent ? "" : state.Version) == shown;
+                Func<bool, bool> check = queued =>
+                {
+                    lock (sightings)
+                    {
+                        var verdict = view.Judge(name, ref state);
+                        usable = verdict == Verdict.InOrder || verdict == Verdict.Replaced && view.Keeps && (!state.Partial || repeats());
+                        if (!usable || repeats()) return false;
+                        sightings.Note(view, name, state, view.Began, queued);
+                        return true;
+                    }
+                };
+                Action deliver = () =>
+                {
+                    if (!check(false)) return;
+                    shown = state.IsAbsent ? "" : state.Version;
+                    changed(state.ToEntry());
+                };
                 for (Response pushed; (pushed = await feed.Next(stop)) != null;)
                 {
-                    var state = new State { Version = pushed.Version, Value = pushed.Code == Code.NotFound ? null : pushed.Value };
-                    var entry = state.ToEntry();
-                    if ((entry?.Version ?? "") == shown) continue;
-                    var admitted = false;
-                    Action deliver = () =>
-                    {
-                        if (admitted = view.Admit(state)) changed(entry);
-                    };
-                    if (view.Admit(state, true)) await loop.CallBack(deliver, stop);
-                    if (admitted) shown = entry?.Version ?? "";
-                    else feed.Dispose();
+                    state = new State { Version = pushed.Version, Value = pushed.Code == Code.NotFound ? null : pushed.Value };
+                    if (repeats()) continue;
+                    await sightings.AwaitPins(view, pinned => pinned == name, stop);
+                    if (check(true)) await loop.CallBack(deliver, stop);
+                    if (!usable) feed.Dispose();
                 }
             }
             finally

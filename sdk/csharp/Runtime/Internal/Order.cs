@@ -49,6 +49,7 @@ namespace Theseus.Internal
             {
                 turns.Add(call.Name, call);
                 call.Phase = Phase.HasTurn;
+                if (call.Asked.IsAdd) sightings.Pin(call.Name);
                 call.Send(call.Asked);
                 return;
             }
@@ -75,6 +76,7 @@ namespace Theseus.Internal
             else if (line == null)
             {
                 turns.Remove(call.Name);
+                sightings.Unpin(call.Name);
                 Answer(call, state, error);
             }
             else if (call.Phase != Phase.HasTurn && error != null) Leave(call, error);
@@ -133,6 +135,7 @@ namespace Theseus.Internal
             }
             if (sender is MergedWrite) sender.Phase = Phase.Over;
             group.Clear();
+            sightings.Unpin(sender.Name);
             Advance(line, sender.Name);
         }
 
@@ -165,6 +168,7 @@ namespace Theseus.Internal
                 var sender = line.Group[count - 1];
                 if (count > 1 && !sender.Over) calls.Add(sender = new MergedWrite(line));
                 turns[name] = sender;
+                if (sender.Asked.IsAdd || count > 1 && line.Group.Exists(call => !call.Asked.IsWrite)) sightings.Pin(name);
                 sender.Phase = Phase.HasTurn;
                 if (sender.Asked.IsWrite) sender.Send(Merge.RequestFor(line.Group));
                 else if (sender.Found.Version != null) Check(sender, sender.Found);

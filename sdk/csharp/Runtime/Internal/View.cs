@@ -32,16 +32,18 @@ namespace Theseus.Internal
         readonly Sightings sightings;
         Dictionary<string, Sighting> seen;
         Dictionary<string, Sighting> swept; // by prefix: it stands for each name there that seen lacks
-        int bytes; // of values, which only a place keeps
+        int bytes; // of values
 
         public readonly Reader Kind;
         public string Name;
+        public bool Keeps; // values, to show in place of what they have overtaken
         public View Previous, Next; // of the same name
 
         public View(Sightings sightings, Reader kind)
         {
             this.sightings = sightings;
             Kind = kind;
+            Keeps = kind >= Reader.Place;
         }
 
         public long Began { get; private set; }
@@ -65,15 +67,10 @@ namespace Theseus.Internal
             }
         }
 
-        /// <summary>Returns whether a result is certainly no older than anything shown, and if so notes it. A call is noted as it returns.</summary>
-        public bool Admit(State state, bool queued = false)
+        /// <summary>Returns whether a call's answer is certainly no older than anything shown. It is noted as the call returns.</summary>
+        public bool Admit(State state)
         {
-            lock (sightings)
-            {
-                if (Judge(Name, ref state) != Verdict.InOrder) return false;
-                if (Kind != Reader.Call) sightings.Note(this, Name, state, Began, queued);
-                return true;
-            }
+            lock (sightings) return Judge(Name, ref state) == Verdict.InOrder;
         }
 
         public void Note(string name, State state, long began)
@@ -144,7 +141,7 @@ namespace Theseus.Internal
         {
             bytes -= g.State.Value?.Length ?? 0;
             g.State = new State { Version = state.Version, Partial = !state.IsAbsent };
-            if (Kind < Reader.Place || state.Value == null || state.Partial || bytes + state.Value.Length > Rules.MaxSightedBytes) return;
+            if (!Keeps || state.Value == null || state.Partial || bytes + state.Value.Length > Rules.MaxSightedBytes) return;
             g.State = new State { Version = state.Version, Value = (byte[])state.Value.Clone() };
             bytes += state.Value.Length;
         }

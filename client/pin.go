@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"slices"
+)
+
+// A pin stands for calls under way whose answers can't be asked for again: adds, and reads between
+// merged writes. An event could be newer than those answers, so it waits for them.
+type pin struct {
+	name  string
+	calls int // that haven't returned. The record's mutex guards it
+	done  chan struct{}
+}
+
+// pin adds a call to p, or to a new pin if p is nil.
+func (r *record) pin(p *pin, name string) *pin {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p == nil {
+		if p = (&pin{name: name, done: make(chan struct{})}); r.pins == nil {
+			r.pins = map[string][]*pin{}
+		}
+		r.pins[name] = append(r.pins[name], p)
+	}
+	p.calls++
+	return p
+}
+
+func (r *record) unpin(p *pin) {
+	if p == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p.calls--; p.calls > 0 {
+		return
+	}
+	close(p.done)
+	if r.pins[p.name] = slices.DeleteFunc(r.pins[p.name], func(other *pin) bool { return other == p }); len(r.pins[p.name]) == 0 {
+		delete(r.pins, p.name)
+	}
+}
+
+// awaitPins waits for the pins that there are now. A later one's request is sent after the reader's result has
+// arrived, and so can't be behind it. For a prefix, concerns says which names matter.
+func (v *view) awaitPins(ctx context.Context, concerns func(name string) bool) error {
+	var pins []*pin
+	v.record.mu.Lock()
+	if concerns == nil {
+		pins = slices.Clone(v.record.pins[v.name])
+	} else {
+		for name, ofName := range v.record.pins {
+			if v.covers(name) && concerns(name) {
+				pins = append(pins, ofName...)
+			}
+		}
+	}
+	// Those calls will often overtake the event. A watch that then always asked again might never show anything.
+	v.keeps = v.keeps || v.kind == aWatch && len(pins) > 0
+	v.record.mu.Unlock()
+	for _, p := range pins {
+		select {
+		case <-p.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
