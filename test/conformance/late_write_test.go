@@ -66,6 +66,30 @@ func TestALateWriteUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+// TestAnUpdateOlderThanTheRecordsIsWithdrawn requires that such an update doesn't block its name.
+func TestAnUpdateOlderThanTheRecordsIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	c := startBehindProxies(t)
+	var network holdUp
+	for _, s := range c.Servers() {
+		network.proxy(t, s.Address)
+	}
+	l := languages[0]
+	l.prepare(t)
+	other := must(c.Servers()[0].Dial(t.Context()))(t)
+	defer other.Close()
+	d := l.start(t).connect(viaProxy(l.target("http", c.Servers()...)))
+	network.hold()
+	add := d.send("add", "name=score", "delta=1")
+	eventually(t, "the add is on its way", func() bool { return network.holds(1) || len(add.lines) > 0 })
+	d.do("cancel", "id="+add.id)
+	for range 13 {
+		time.Sleep(time.Second)
+		must(other.Add(t.Context(), "score", 1))(t)
+	}
+	d.do("delete", "name=score")
+}
+
 // holdUp is a network that can keep back what its open connections send. New ones get through.
 type holdUp struct {
 	mu    sync.Mutex

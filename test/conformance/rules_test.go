@@ -85,6 +85,8 @@ func TestRules(t *testing.T) {
 			"a read between merged writes ends with them":         mergedReadIsPrompt,
 			"an event waits for an add's total":                   eventWaitsForAdd,
 			"an event waits for a read between merged writes":     eventWaitsForMergedRead,
+			"new subscriptions don't keep a silent server":        silentServerIsLeftBy("watch_place", "name={p}"),
+			"hasty calls don't keep a silent server":              silentServerIsLeftBy("put", "name=hasty"),
 			"a write's tags follow an unknown one's":              writeFollowsUnknown,
 			"an update finishes an unknown put first":             updateFinishesUnknown,
 			"merged adds come with their bounds":                  addsHaveBounds,

@@ -83,9 +83,9 @@ export class Watchdog {
     private readonly pace: Pace,
   ) {}
 
-  /** Notes that a request has been made. */
+  /** Notes that a request has been made. That starts the watchdog or hurries it, but never puts it off. */
   expect(): void {
-    if (!this.urgent) this.heard();
+    if (!this.urgent && (this.timer === undefined || this.connection.awaits() === "answers")) this.heard();
   }
 
   /**
@@ -102,6 +102,7 @@ export class Watchdog {
 
   stop(): void {
     clearTimeout(this.timer);
+    this.timer = undefined;
   }
 
   private checkStall(): void {
