@@ -60,4 +60,4 @@ These are all the exemptions that it needed:
 | `olddisks.go`, `avoidDamage` | seeds with old disks damage no values or records | one disk that forgets and one that is damaged are a majority. Five seeds in six have damage as before |
 | `olddisks.go`, `actAsOperator` | after the storm, a server that is lost, kept down or has amnesia is excused | only if an unproven server reports that it waits for that very server. Proven disks get no help |
 
-A stale server is as before in two cases of three, with a witness that was copied along with it. In the third it must wait for every member, which is stricter.
+A stale server is as before in fifteen cases of sixteen, with a witness that was copied along with it. Otherwise it must wait for every member, which is stricter.

@@ -14,8 +14,10 @@ import (
 // witnessed reports whether a start on m finds a witness that vouches for its disk. A stale server that
 // has one stands for a machine that was copied with its memory, against which there are only the ledgers.
 func (w *world) witnessed(m *machine, boot uint64) bool {
-	rebooted := w.stormy && quorum.Mix(w.seed+boot)%3 == 0
+	draw := quorum.Mix(w.seed + boot)
+	rebooted := w.stormy && draw%3 == 0
 	if m.stale != nil {
+		rebooted = draw%16 == 0 // seldom, as the rules for a proven disk are the harder ones to reach
 		m.stale.witnessed, m.proven = !rebooted, true
 	}
 	if m.proven && !rebooted {
@@ -31,7 +33,7 @@ func (w *world) witnessed(m *machine, boot uint64) bool {
 func (w *world) actAsOperator(m *machine, boot uint64) {
 	w.after(time.Second, func() {
 		p := m.proc
-		if p == nil || p.lineage.Running().Boot != boot || m.stale != nil || p.node.DiskProven() {
+		if p == nil || p.lineage.Running().Boot != boot || m.stale != nil || p.node.DiskProven() && p.node.Behind() == 0 {
 			return
 		}
 		for _, wait := range p.node.Waits() {
