@@ -25,3 +25,7 @@ func TestAmnesia(t *testing.T) {
 		{defines: "-DENDS_WHEN_NAMED", bug: true},
 	})
 }
+
+func TestDoubt(t *testing.T) {
+	check(t, "doubt.pml", []search{{}, {defines: "-DVOUCHES", bug: true}, {defines: "-DNO_WITNESS", bug: true}, {defines: "-DOWN_FALLBACK", bug: true}})
+}

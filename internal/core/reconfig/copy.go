@@ -16,7 +16,8 @@ type Copy struct {
 	Updates *update.Member
 	Expiry  *expiry.Schedule
 
-	self quorum.ServerID
+	self  quorum.ServerID
+	shard *Shard
 }
 
 func newCopy(self quorum.ServerID, host Host, owner register.Owner) *Copy {
@@ -34,6 +35,9 @@ func (c *Copy) Indexed(e register.Entry) {
 		e.Expires = 1 // its tag came alone, long after it was written, and it may be retired at any time
 	}
 	c.Expiry.Set(e.Name, e.Expires)
+	if c.shard != nil {
+		c.shard.endDoubt(e)
+	}
 }
 
 func (c *Copy) Synced(e register.Entry) { c.Feed.Synced(e) }

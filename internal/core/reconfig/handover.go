@@ -115,6 +115,7 @@ func (s *Shard) countFilled(from quorum.ServerID) {
 func (s *Shard) confirmInstalled(to quorum.ServerID) {
 	if s.Serves() {
 		m := s.InstalledMessage(0)
+		m.More = s.needsWitness(to) || m.More
 		s.afterSync(func() { s.tell(to, m) })
 	}
 }
