@@ -41,7 +41,7 @@ const (
 
 // Damage.
 const (
-	// AwaitValue is how long a handover hopes for an unreadable value. Taking the tag alone overwrites the older version, and so rules out a retraction.
+	// AwaitValue is how long a handover hopes for an unreadable value. Once the tag is taken alone, the older version comes back only with the absent member.
 	AwaitValue = Notice
 	// Retraction is how long a retraction may make no progress. Its objects can then be written again.
 	Retraction = 2 * CollectStep

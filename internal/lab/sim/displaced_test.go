@@ -86,7 +86,7 @@ func (s scene) keepReading(until time.Duration) {
 }
 
 // The absent member and the damaged one acknowledged a write that the third missed.
-func TestADoubterGoesBackOnlyToTheWitnesssVersion(t *testing.T) {
+func TestADoubterGoesBackOnlyAsFarAsItsWitness(t *testing.T) {
 	playWith(t, withServers(4), func(s scene) {
 		laggard := s.member(0).machine
 		s.do(laggard.id, opWrite)
