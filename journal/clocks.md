@@ -22,7 +22,7 @@ A *quorum* is a majority of the members of most shards. The code is `internal/me
 2. A peer whose clock is set sets it, if the reading is good to a second. Failing that, a quorum of wall clocks that agree within a second does. If that means a step, a new process first looks for the other members for 2 s.
    A cluster that has never had the time has nothing to lose, and takes the middle of all its members' clocks.
 3. A set clock follows the median of the set clocks, and takes a large step only with a majority of some shard. Of two, neither takes the other far. Wall clocks move it only forward: a quorum by under a second, and further only all members together.
-4. It is confirmed while no set clock disputes it, or more agree with it and are a majority of some shard. Otherwise it links to every member, saves no time, and dates and deletes nothing.
+4. It is confirmed while no set clock disputes it, or more agree with it and are a majority of some shard. Otherwise it opens more links, saves no time, and dates and deletes nothing.
 5. A gap of 3 s in the timer unsets it, and so does a wall clock that leaps forward past the timer. A freeze looks just like a leap, so the clock resumes from before the gap, and the timer's time becomes its vote.
    Servers that were frozen together thus resume their own time, whatever their wall clocks say.
 6. A member objects to a sweep that is 5 s ahead of its clock. A timer can drift behind a cut with no gap, and the sweep may wait there for the link.
@@ -39,6 +39,21 @@ Such a server counts as a set clock, so the rule holds once the last has been up
 
 With every clock right, a restart, a freeze, a drain and a death fail no call. A write that arrives just after a start or a freeze waits a round trip.
 After every server has stopped, updates and objects with a time to live are unavailable until most shards have a majority whose clocks agree.
+With one of three servers down, one wrong clock then stops those calls until it is set right or the third returns. That took 0.3 s from the third's start.
+
+These are the seconds from a cold start of all processes until the last server took a put, without and with a time to live. There were 512 shards, the regions were 40 to 120 ms apart, and
+all shared four cores of a busy machine. Each is one run. Plain puts wait for the time too, for 2 s at most.
+
+| servers | all clocks right | one region 2 h fast | one region dark |
+| --- | --- | --- | --- |
+| 3 | 1.0, 1.0 | 1.0, 1.0 | 2.5, 2.5 |
+| 9 | 1.2, 1.2 | 1.3, 1.4 | 2.6, 2.6 |
+| 60 | 10.4, 11.1 | 11.5, 12.8 | 5.2, 5.2 |
+
+A call that had waited in a server's socket through a freeze of 4 s was answered within 50 ms of its waking.
+
+At first every server in doubt linked to every member. With sixty on four cores and one region fast, no put then succeeded at most of them for a minute, probably because of the pings.
+Now three servers gather the clocks and pass the time on (`internal/mesh/clocklinks.go`).
 
 ## What no rule can do
 
