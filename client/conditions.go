@@ -12,6 +12,7 @@ import (
 // such a write, so it can take a round trip more than a plain one. A write has at most
 // one condition. A token must grant reading as well as writing for it.
 type WriteOption struct {
+	expiresBy uint64
 	condition api.Condition
 	match     Version
 	ttl       time.Duration
@@ -33,6 +34,12 @@ func IfPresent() WriteOption { return WriteOption{condition: api.IfPresent} }
 // The object goes within a second of its time, and can be read until it does.
 func TTL(ttl time.Duration) WriteOption { return WriteOption{ttl: ttl, hasTTL: true} }
 
+// TTLUntil is TTL for a restore, which knows the cluster clock. The time to live
+// ends when that reads clock at the latest, however long the write takes.
+func TTLUntil(ttl time.Duration, clock uint64) WriteOption {
+	return WriteOption{ttl: ttl, hasTTL: true, expiresBy: clock}
+}
+
 // KeepTTL makes a Put leave the object's expiry as it is.
 func KeepTTL() WriteOption { return WriteOption{keepTTL: true} }
 
@@ -47,7 +54,7 @@ func withOptions(req api.Request, opts []WriteOption) (api.Request, error) {
 		case opt.hasTTL && opt.ttl <= 0:
 			return req, fmt.Errorf("%w: a time to live must be positive, not %v", ErrInvalid, opt.ttl)
 		case opt.hasTTL:
-			req.TTL = opt.ttl
+			req.TTL, req.ExpiresBy = opt.ttl, opt.expiresBy
 		case opt.keepTTL:
 			req.KeepTTL = true
 		}

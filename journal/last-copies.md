@@ -17,3 +17,6 @@ Whoever took its seats has since copied every value, checking each, and keeps a 
 **A set-aside disk whose cluster can't be read** counts as this cluster's, as it does for `recover`. No `init` takes it in, so only a wrong `--join` beside that damage could misjudge it.
 
 **What can't be promised.** A verdict is about the moment at which it is given. A server that somebody starts afterwards takes shards again, as a pod must.
+
+**A suspicion that was dismissed.** A founder that is drained before it hears that the cluster has started exits 0, though shards name it. It has never voted, so every acknowledged write is on a majority of the others, and nothing depends on its disk.
+Its seats are filled as after a death.

@@ -66,6 +66,7 @@ type Raise struct {
 	Begun bool   `json:"begun"`
 	Left  int    `json:"left"`  // shards that have yet to be raised
 	Early uint64 `json:"early"` // nothing is raised until the clock has gone this much further
+	Now   uint64 `json:"now"`   // when the step began
 }
 
 // InitOptions shape a new cluster. Only Replicas can be changed later. Zero means the default.

@@ -32,7 +32,7 @@ func (s *Server) RaiseVersions(ctx context.Context, r api.Raise) (api.Raise, err
 		return r, fmt.Errorf("%w: the cluster clock is in doubt; see 'theseus status'", api.ErrUnavailable)
 	}
 	now := s.mesh.Now()
-	if !r.Begun {
+	if r.Now = now; !r.Begun {
 		r.Floor, r.Begun = max(r.Floor, now-uint64(gcAge.Microseconds())), true
 	}
 	if latest := now - uint64(floorLag.Microseconds()); r.Floor > latest {

@@ -116,3 +116,30 @@ func TestARestoreFromAFastClusterLowersNoVersion(t *testing.T) {
 		t.Errorf("the restore did %+v, and ended with %v", out, err)
 	}
 }
+
+// stalled is a cluster whose puts take two seconds to arrive.
+type stalled struct{ *client.Client }
+
+func (c stalled) Put(ctx context.Context, name string, value []byte, opts ...client.WriteOption) (client.Version, error) {
+	time.Sleep(2 * time.Second)
+	return c.Client.Put(ctx, name, value, opts...)
+}
+
+func TestAStallInARestoreStretchesNoExpiry(t *testing.T) {
+	t.Parallel()
+	db := dial(t, start(t, cluster.Options{Shards: 2}).Target())
+	earliest := time.Now().Add(time.Hour)
+	_, err := db.Put(bounded(t), "login", nil, client.TTL(time.Hour))
+	must(t, err)
+	b := backedUp(t, db)
+	latest := time.Now().Add(time.Hour)
+	must(t, db.Delete(bounded(t), "login"))
+	_, err = b.Restore(bounded(t), stalled{db}, backup.Refuse, restoreOptions)
+	must(t, err)
+	asked := time.Now()
+	o, err := db.Get(bounded(t), "login")
+	must(t, err)
+	if late := o.Expires.Sub(latest) - time.Since(asked); late > 1500*time.Millisecond || earliest.Sub(o.Expires) > expirySlack {
+		t.Errorf("it expires %v late", late)
+	}
+}

@@ -25,6 +25,7 @@ func EncodeUpdate(req api.Request) *pb.Update {
 	return &pb.Update{
 		Action: actions[req.Op], Condition: conditions[req.If], Match: req.Match,
 		Delta: req.Delta, TtlMs: Milliseconds(req.TTL), KeepTtl: req.KeepTTL, Lowest: req.Lowest, Highest: req.Highest,
+		ExpiresBy: req.ExpiresBy,
 	}
 }
 
@@ -37,6 +38,7 @@ func DecodeUpdate(u *pb.Update, req *api.Request) error {
 	}
 	req.Op, req.If, req.Match, req.Delta, req.KeepTTL = api.Op(op), api.Condition(condition), bytes.Clone(u.Match), u.Delta, u.KeepTtl
 	req.Lowest, req.Highest = u.Lowest, u.Highest
+	req.ExpiresBy = u.ExpiresBy
 	req.TTL = time.Duration(min(u.TtlMs, Milliseconds(api.MaxTTL)+1)) * time.Millisecond
 	return nil
 }

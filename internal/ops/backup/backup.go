@@ -14,6 +14,8 @@ package backup
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,13 +87,22 @@ func (o Options) list(ctx context.Context, c Cluster, prefix string, visit func(
 	}
 }
 
-// read returns those of the objects that exist.
-func (o Options) read(ctx context.Context, c Cluster, names ...string) (objects map[string]client.Object, err error) {
-	err = o.retry(ctx, func(ctx context.Context) (err error) {
-		objects, err = c.GetMany(ctx, names...)
-		return err
-	})
-	return objects, err
+// read returns those of the objects that exist. It asks again only for those that it
+// hasn't got, or a token's rate of bytes could be used up for ever on the same few.
+func (o Options) read(ctx context.Context, c Cluster, names ...string) (map[string]client.Object, error) {
+	objects, names := map[string]client.Object{}, slices.Clone(names)
+	for {
+		before := len(objects)
+		err := o.retry(ctx, func(ctx context.Context) error {
+			found, err := c.GetMany(ctx, names...)
+			maps.Copy(objects, found)
+			names = slices.DeleteFunc(names, func(name string) bool { _, ok := found[name]; return ok })
+			return err
+		})
+		if !errors.Is(err, client.ErrUnavailable) || len(objects) == before {
+			return objects, err
+		}
+	}
 }
 
 // meter counts objects and bytes, and reports them to Options.Progress once a second.

@@ -202,3 +202,21 @@ func TestAnUnknownOverwriteIsNamedThoughTheBytesAreThere(t *testing.T) {
 		t.Errorf("%+v, %v", out, err)
 	}
 }
+
+// rationed is a cluster that gives only two objects in a call, as a token's rate of bytes may.
+type rationed struct{ *fake }
+
+func (r rationed) GetMany(ctx context.Context, names ...string) (map[string]client.Object, error) {
+	found, err := r.fake.GetMany(ctx, names[:min(2, len(names))]...)
+	if len(names) > 2 {
+		err = client.ErrUnavailable
+	}
+	return found, err
+}
+
+func TestABackupKeepsWhatABatchDidRead(t *testing.T) {
+	m, err := Take(t.Context(), rationed{holding(sample(6, 1))}, t.TempDir(), "", Options{Parallel: 64, Timeout: 5 * time.Second})
+	if err != nil || m.Objects != 6 {
+		t.Errorf("%d objects, %v", m.Objects, err)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
@@ -40,33 +41,37 @@ func (m Manifest) floor() uint64 {
 
 // raiseVersions makes every object that the cluster creates from now on get a version above the floor, whether or not
 // the backup has its name. It waits for as long as shards are being raised, and for Timeout without that.
-func (o Options) raiseVersions(ctx context.Context, c versioned, floor uint64) error {
+//
+// It returns the most by which the cluster clock can be ahead of this machine's.
+func (o Options) raiseVersions(ctx context.Context, c versioned, floor uint64) (lead time.Duration, err error) {
+	lead = math.MaxInt64
 	r, fewest, progressAt := client.Raise{Floor: floor}, 0, time.Now()
 	for {
 		limited, cancel := context.WithTimeout(ctx, time.Minute)
+		asked := time.Now()
 		next, err := c.RaiseVersions(limited, r)
 		if cancel(); err == nil {
-			r = next
+			r, lead = next, min(lead, time.UnixMicro(int64(next.Now)).Sub(asked))
 		}
 		early := time.Duration(r.Early) * time.Microsecond
 		switch {
 		case err != nil && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnknown):
-			return fmt.Errorf("%w: %w", ErrLowerVersions, err)
+			return 0, fmt.Errorf("%w: %w", ErrLowerVersions, err)
 		case err != nil:
 		case r.Left == 0:
-			return nil
+			return lead, nil
 		case early > max(o.Timeout, time.Second):
-			return fmt.Errorf("%w: its clock is %v behind the backup's newest version", ErrLowerVersions, early.Round(time.Second))
+			return 0, fmt.Errorf("%w: its clock is %v behind the backup's newest version", ErrLowerVersions, early.Round(time.Second))
 		case early > 0 || fewest == 0 || r.Left < fewest:
 			fewest, progressAt = r.Left, time.Now()
 		default:
 			err = fmt.Errorf("%d shards have a member that is down or still copying", r.Left)
 		}
 		if err != nil && time.Since(progressAt) > o.Timeout {
-			return fmt.Errorf("%w: %w: %v", ErrLowerVersions, client.ErrUnavailable, err)
+			return 0, fmt.Errorf("%w: %w: %v", ErrLowerVersions, client.ErrUnavailable, err)
 		}
 		if !wait.Sleep(ctx, raiseEvery) {
-			return context.Cause(ctx)
+			return 0, context.Cause(ctx)
 		}
 	}
 }

@@ -565,8 +565,10 @@ type Update struct {
 	KeepTtl bool   `protobuf:"varint,6,opt,name=keep_ttl,json=keepTtl,proto3" json:"keep_ttl,omitempty"`
 	// For an add that stands for several: the lowest and highest of their partial sums.
 	// It overflows if an add of either would.
-	Lowest        int64 `protobuf:"zigzag64,7,opt,name=lowest,proto3" json:"lowest,omitempty"`
-	Highest       int64 `protobuf:"zigzag64,8,opt,name=highest,proto3" json:"highest,omitempty"`
+	Lowest  int64 `protobuf:"zigzag64,7,opt,name=lowest,proto3" json:"lowest,omitempty"`
+	Highest int64 `protobuf:"zigzag64,8,opt,name=highest,proto3" json:"highest,omitempty"`
+	// Beside `ttl_ms`: a reading of the cluster clock by which that ends, however long the write takes.
+	ExpiresBy     uint64 `protobuf:"fixed64,9,opt,name=expires_by,json=expiresBy,proto3" json:"expires_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +655,13 @@ func (x *Update) GetLowest() int64 {
 func (x *Update) GetHighest() int64 {
 	if x != nil {
 		return x.Highest
+	}
+	return 0
+}
+
+func (x *Update) GetExpiresBy() uint64 {
+	if x != nil {
+		return x.ExpiresBy
 	}
 	return 0
 }
@@ -1424,7 +1433,7 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"connection\x18\x05 \x01(\fR\n" +
 	"connection\x12\x1a\n" +
-	"\bwithdraw\x18\x06 \x01(\bR\bwithdraw\"\x81\x02\n" +
+	"\bwithdraw\x18\x06 \x01(\bR\bwithdraw\"\xa0\x02\n" +
 	"\x06Update\x12.\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x16.theseus.client.ActionR\x06action\x127\n" +
 	"\tcondition\x18\x02 \x01(\x0e2\x19.theseus.client.ConditionR\tcondition\x12\x14\n" +
@@ -1433,7 +1442,9 @@ const file_client_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x05 \x01(\x04R\x05ttlMs\x12\x19\n" +
 	"\bkeep_ttl\x18\x06 \x01(\bR\akeepTtl\x12\x16\n" +
 	"\x06lowest\x18\a \x01(\x12R\x06lowest\x12\x18\n" +
-	"\ahighest\x18\b \x01(\x12R\ahighest\"\xfe\x01\n" +
+	"\ahighest\x18\b \x01(\x12R\ahighest\x12\x1d\n" +
+	"\n" +
+	"expires_by\x18\t \x01(\x06R\texpiresBy\"\xfe\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x16\n" +

@@ -244,6 +244,12 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiresBy != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpiresBy))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.Highest != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Highest)<<1)^uint64((m.Highest>>63))))
 		i--
@@ -1118,6 +1124,9 @@ func (m *Update) SizeVT() (n int) {
 	}
 	if m.Highest != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Highest))
+	}
+	if m.ExpiresBy != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2146,6 +2155,16 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.Highest = int64(v)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresBy", wireType)
+			}
+			m.ExpiresBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiresBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4698,6 +4717,16 @@ func (m *Update) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.Highest = int64(v)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresBy", wireType)
+			}
+			m.ExpiresBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiresBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
