@@ -68,3 +68,20 @@ func TestARecoveryKeepsWhatAnOrphanHasGainedSinceTheLastTry(t *testing.T) {
 		s.recoverFromEverything(heir.proc)
 	})
 }
+
+// The surviving member has yet to notice that it can't read a value. A set-aside disk has the same version.
+func TestARecoveryKeepsTheOnlyValueThatCanBeRead(t *testing.T) {
+	play(t, func(s scene) {
+		survivor, spoilt := s.machines[0], s.machines[1]
+		s.do(survivor.id, opWrite)
+		s.runFor(10 * time.Second)
+		s.destroy(spoilt.id, s.machines[2].id)
+		s.restartWithDiskSetAside(spoilt)
+		s.runFor(time.Minute)
+		survivor.disk.damaged[0] = survivor.disk.objects[0].Tag
+		s.hearEveryone(survivor.proc)
+		s.awaitSalvage(survivor.proc, quorum.Set{2, 3})
+		s.runFor(time.Minute) // as for other shards' merges, by when the value has left memory
+		s.recoverFromEverything(survivor.proc)
+	})
+}
