@@ -8,4 +8,4 @@
 
 **Fix.** They are no longer passed as arguments. The queue is also a set now: as an array, it froze the page for 45 s while those calls timed out one by one.
 
-**Test.** `TestARefusedBurstLeavesItsNameUsableInTypeScript`.
+**Test.** "the refusal of more merged writes than fit on the stack leaves their name usable" in `sdk/typescript/test/rules.test.js`.

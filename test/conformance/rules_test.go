@@ -87,6 +87,7 @@ func TestRules(t *testing.T) {
 			"an event waits for a read between merged writes":     eventWaitsForMergedRead,
 			"new subscriptions don't keep a silent server":        silentServerIsLeftBy("watch_place", "name={p}"),
 			"hasty calls don't keep a silent server":              silentServerIsLeftBy("put", "name=hasty"),
+			"an old reading of the clock is ignored":              oldReadingIsIgnored,
 			"a write's tags follow an unknown one's":              writeFollowsUnknown,
 			"an update finishes an unknown put first":             updateFinishesUnknown,
 			"merged adds come with their bounds":                  addsHaveBounds,

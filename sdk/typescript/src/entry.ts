@@ -16,11 +16,11 @@ export class Entry {
 
   /** The value, read as UTF-8. */
   text(): string {
-    return new TextDecoder().decode(this.value);
+    return new TextDecoder("utf-8", { ignoreBOM: true }).decode(this.value); // which keeps a leading U+FEFF
   }
 
   /** The value, parsed as JSON. */
   json<T = unknown>(): T {
-    return JSON.parse(this.text()) as T;
+    return JSON.parse(new TextDecoder().decode(this.value)) as T;
   }
 }

@@ -251,3 +251,25 @@ test("merged writes are tried until the latest of their deadlines", async () => 
   await Promise.all(deadlines.map((deadline) => order.run("x", { op: Op.Delete }, deadline).finally(deadline.release)));
   assert.deepEqual(limits, [1, 4]);
 });
+
+test("a value's text keeps a leading byte-order mark", async () => {
+  const { Entry } = await import("../dist/entry.js");
+  const entry = new Entry(new TextEncoder().encode("\ufeff1"), "01");
+  assert.equal(entry.text(), "\ufeff1");
+  assert.equal(entry.json(), 1);
+});
+
+test("the refusal of more merged writes than fit on the stack leaves their name usable", async () => {
+  const refused = { version: "", entry: null, partial: true, verdict: new Error("not a number") };
+  const [burst, later] = [new Deadline(600000), new Deadline(600000)];
+  let requests = 0;
+  const order = new Order(async ({ update }) => {
+    if (++requests === 3) burst.expire(); // the group has been split, and the rest needn't be tried
+    return update ? refused : { version: "01", entry: null };
+  });
+  const adds = Array.from({ length: 150000 }, () => order.run("total", { op: Op.Update, update: { action: 3, delta: 1n } }, burst));
+  const ends = await Promise.allSettled(adds);
+  assert.equal(ends.find(({ reason }) => reason instanceof RangeError), undefined);
+  assert.equal((await order.run("total", { op: Op.Delete }, later)).version, "01");
+  [burst, later].forEach((deadline) => deadline.release());
+});
