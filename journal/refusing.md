@@ -8,11 +8,11 @@ makes another request: a listing of everything, a write with no condition, or a 
 | HTTP | now |
 | --- | --- |
 | a query that doesn't parse; a parameter that is unknown, misplaced or repeated | 400, for objects, listings, places and watches. That also catches a name with a bare `?` |
-| on a write: `Content-Range`, `Range`, conditions on a date, digests, `Idempotency-Key`, a method override, `Theseus-TTL`; a body on a `DELETE` | 400 |
+| on a write: `Content-Range`, `Range`, conditions on a date, digests, `Idempotency-Key`, a method override, `Theseus-TTL` | 400 |
 | `Content-Encoding` on a write, which readers would never be told of | 415 |
 | a `PUT` in HTTP/1.0 with no length, whose body net/http drops | 411 |
 | `If-Match` on a read | honoured for one object, and otherwise 400 |
-| `Range` and dates on a read; `Content-Type` on a write | still ignored. The answer is the whole current value and says so, and a body is raw bytes |
+| `Range` and dates on a read; `Content-Type` on a write; a body on a `GET` or `DELETE` | still ignored. The answer is the whole current value and says so, a value is raw bytes, and HTTP gives such a body no meaning |
 
 Headers can't be refused merely for being unknown, as proxies add their own. So `web/refusals.go` lists those that have a meaning.
 

@@ -95,8 +95,6 @@ func checkWrite(r *http.Request, known ...string) error {
 		return errEncoded
 	case r.Method == http.MethodPut && !r.ProtoAtLeast(1, 1) && r.Header.Get("Content-Length") == "":
 		return errNoLength // net/http would take the body, chunked or not, for empty
-	case r.Method == http.MethodDelete && r.ContentLength > 0:
-		return fmt.Errorf("%w: a DELETE has no body", api.ErrInvalid)
 	}
 	return checkQuery(r, known...)
 }

@@ -38,7 +38,6 @@ func TestAWriteThatCannotBeHonouredChangesNothing(t *testing.T) {
 		s.want("DELETE /v1/objects/x?"+query, "", 400, "invalid")
 		s.want("POST /v1/objects/x?add=1&"+query, "", 400, "invalid")
 	}
-	s.want("DELETE /v1/objects/x", `{"if":"empty"}`, 400, "no body")
 	if answer := s.sendRaw("PUT /v1/objects/x HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n89\r\n0\r\n\r\n"); !strings.Contains(answer, " 411 ") {
 		t.Errorf("a chunked PUT in HTTP/1.0: %q", answer)
 	}
