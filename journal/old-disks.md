@@ -23,7 +23,7 @@ Listings are asked for 64 to 256 shards at a time, and values go through the bac
 - Copying promises isn't enough. A newcomer may hold one that no disk remembers (`spec/recall.pml`).
 - One pull from each member isn't enough with five copies. Spin found a coordinator that counts a forgotten acknowledgement, finishes the write at a member that has been pulled from, and then goes back itself. A catch-up now begins again when a member restarts.
 - The witness was first part of the vote file, which any server removes after 30 s and none makes in a small tmpfs. It now has a page of its own, named after the data folder, so that a twin can't take it.
-- Taking the tags of unreadable values blocked retraction, so those are skipped. If the old disk had acknowledged such a value, a majority of its copies is gone.
+- Skipping a version that no member can read [gave a stale read](bug-tdisks-catch-up-ignores-unreadable-tag.md).
 
 ## What it costs
 
@@ -37,17 +37,19 @@ The first two had 187,500 objects in 128 shards, on three servers with emulated 
 
 - With three copies, a reboot beside a member that is down and not yet replaced stops their shards until it returns or an operator names it. With five, the other three serve and replace it.
 - A power cut that costs a disk needs an operator, even with five copies. So does a reboot while a region is dark.
+- A reboot beside a write that never finished, and whose only copy is damaged, keeps that write from being retracted.
 - Losing the witness counts as a reboot: a new container or pod, or a moved folder. The chart's `nodeMemory` keeps it on the node, and is off because it is a hostPath.
 - A server that is killed and never returns leaves one page in the tmpfs until the machine reboots.
 
 **Upgrades.** The formats only gain fields. A greeting says whether its build knows steps 1 and 2. An older member is only pulled from, so until the upgrade ends a forgotten Paxos vote has only the ledgers' protection.
 The first start of this build counts as proven if the older build's vote file names the disk's last start. Otherwise an upgrade beside a dead server would need an operator.
 
-**What is left.** A machine that is [resumed with its memory](bug-resumed-snapshot.md) has its witness too. By reasoning, a member that has just been removed could count a forgotten acknowledgement, if the disk went back, restarted and caught up within the 2 s in which that member finishes its last writes.
+**What is left.** A copy that is no longer a member pulls nothing, so if its disk has gone back unnoticed, it can wrongly bear witness that a damaged write never finished. That takes two bad disks of three.
+A machine that is [resumed with its memory](bug-resumed-snapshot.md) has its witness too. By reasoning, a member that has just been removed could count a forgotten acknowledgement, if the disk went back, restarted and caught up within the 2 s in which that member finishes its last writes.
 
 ## The simulator
 
-In the storm a third of all starts are reboots. In one seed in six, disks also go back, mostly in a power cut and wiped from every ledger, and then vote (`sim/olddisks.go`). Seven bugs are planted (`planted/olddisks_test.go`).
+In the storms of five seeds in eight, a third of all starts are reboots. In one seed in six, disks also go back, mostly in a power cut and wiped from every ledger, and then vote (`sim/olddisks.go`). Seven bugs are planted (`planted/olddisks_test.go`).
 These are all the exemptions that it needed:
 
 | where | what | why it hides nothing |
@@ -58,6 +60,8 @@ These are all the exemptions that it needed:
 | `standins.go`, `checkStandInRecord` | such a disk's mark as a stand-in is not compared with the view | the mark may be from its past |
 | `faults.go`, `canLose` | such a disk counts as lost for the rest of the seed, when further losses are chosen | it may yet be refused |
 | `olddisks.go`, `avoidDamage` | seeds with old disks damage no values or records | one disk that forgets and one that is damaged are a majority. Five seeds in six have damage as before |
+| `olddisks.go`, `witnessed` | seeds that damage lone writes have no reboots | those seeds still require every such write to be retracted, which beside a reboot nobody can |
+| `disk.go`, `Put`; `awaitCatchUps` | a record of an update whose tag a catch-up took alone counts as lost, so its object is written before updates must succeed. The checks of progress first wait for catch-ups | no member could read that record, which is the promised exception. A catch-up that takes over a minute fails the seed |
 | `olddisks.go`, `actAsOperator` | after the storm, a server that is lost, kept down or has amnesia is excused | only if an unproven server reports that it waits for that very server. Proven disks get no help |
 
 A stale server is as before in fifteen cases of sixteen, with a witness that was copied along with it. Otherwise it must wait for every member, which is stricter.

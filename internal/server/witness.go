@@ -58,7 +58,8 @@ func publicWaits(waits []node.Wait) (public []api.Wait) {
 // logWait is for each survey. It repeats itself when this server has come to wait for other servers than before.
 func (s *Server) logWait(before, now api.Status) {
 	w := now.WaitOf(s.self.ID)
-	if len(w.For) > 0 && !slices.Equal(w.For, before.WaitOf(s.self.ID).For) {
+	news := before.Self.State == api.Waiting || !slices.Equal(w.For, before.WaitOf(s.self.ID).For)
+	if len(w.For) > 0 && now.Self.State != api.Waiting && news { // at first it has yet to meet its peers
 		ids := strings.Join(w.For, ",")
 		s.log.Error("copies can't catch up, and don't vote, until these servers answer; start them, or if they are gone for good run the command",
 			"shards", len(w.Shards), "first_shards", w.Shards[:min(len(w.Shards), 20)], "waiting_for", ids, "command", "theseus recover --accept-data-loss "+ids)

@@ -26,6 +26,7 @@ const (
 // their directories, to find what the rumours missed.
 type directory struct {
 	*env
+	waits *waits
 
 	rumours    []quorum.Shard // whose views have changed since the last tick
 	sum        uint64         // see checksum; zero if it must be worked out again
@@ -130,6 +131,7 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 	}
 	if behind || g.Sum != 0 && len(g.Epochs) > 0 {
 		reply.Epochs, reply.Strays, reply.Amnesia = d.epochs(), rescue.Strays(d.shards.rescue), d.shards.amnesia()
+		reply.Wait = d.waits.own()
 	}
 	if len(reply.Epochs)+len(reply.Views) > 0 {
 		d.send(from, reply)
@@ -139,7 +141,7 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 
 // askForViews asks a peer for its newer views, and for its epochs as proof that there are no more.
 func (d *directory) askForViews(peer quorum.ServerID) {
-	d.send(peer, &Gossip{Sum: d.checksum(), Epochs: d.epochs(), Strays: rescue.Strays(d.shards.rescue), Amnesia: d.shards.amnesia()})
+	d.send(peer, &Gossip{Sum: d.checksum(), Epochs: d.epochs(), Strays: rescue.Strays(d.shards.rescue), Amnesia: d.shards.amnesia(), Wait: d.waits.own()})
 }
 
 // askForCluster is for a server that has no directory yet. It asks a server that

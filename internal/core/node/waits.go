@@ -33,7 +33,7 @@ type heardWait struct {
 // announce repeats this server's report, or ends it with an empty one, and drops those that are no longer repeated.
 func (w *waits) announce() {
 	_, reported := w.reports[w.id]
-	if c := w.diskCheck; c.unopposed && c.unproven && !c.allWorking && w.Now() >= w.announceAt || reported && c.allWorking {
+	if c := w.diskCheck; c.unproven && !c.allWorking && w.Now() >= w.announceAt || reported && c.allWorking {
 		own := c.ownWait()
 		w.announceAt = w.Now() + timing.Retry
 		w.receive(w.id, own)
@@ -48,6 +48,14 @@ func (w *waits) announce() {
 			w.receive(id, Wait{})
 		}
 	}
+}
+
+// own is this server's last report, or nil. It goes with each answer to a census, so that no recovery can miss it.
+func (w *waits) own() *Wait {
+	if r, ok := w.reports[w.id]; ok {
+		return &r.Wait
+	}
+	return nil
 }
 
 func (w *waits) receive(from quorum.ServerID, report Wait) {
