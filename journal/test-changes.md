@@ -91,7 +91,7 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | `8b4ca95` has the outside check of order and ownership use all three clients; `383ce79` runs the test of two deaths again with clocks an hour apart | more cases | **Read only afterwards.** The assertions are the same. With all three clients, Go makes a third of that test's calls, where it made all |
 | `TestAStandInRemembersThatItsCopyIsIncomplete` reads from the log whether the server died as a stand-in, and sets up a new cluster if it didn't | [it sometimes tested a server that had never stood in](bug-ci-stand-in-never-stood-in.md) | REVIEW-PENDING |
 | `forget` in `test/faults` opens the store with its witness | a start that the witness hasn't seen is a rollback to it, and the server would wait for the member that these tests keep down. No assertion changes | REVIEW-PENDING |
-| The simulator has reboots and disks that go back, with [seven exemptions](old-disks.md#the-simulator) | a disk that has gone back may now vote, once it has caught up | REVIEW-PENDING |
+| The simulator has reboots and disks that go back, with [nine exemptions](old-disks.md#the-simulator) | a disk that has gone back may now vote, once it has caught up | REVIEW-PENDING |
 
 ## An id that nobody remembers is not cleared for wiping
 

@@ -141,6 +141,7 @@ func (w *world) noteDoubleDamage(p *process, o *object) {
 
 // overwriteLost writes each object that is promised to be readable only after a write.
 func (w *world) overwriteLost() {
+	w.awaitCatchUps()
 	if w.recordLost {
 		w.epoch += 2*w.mix.Skew + 10*time.Second // a lost record yields only to a write that is later by the clock
 		for _, o := range append(w.counters, w.forged) {

@@ -5,17 +5,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
-// Machines reboot in every seed, and lose their witnesses. In some seeds disks also go back in time, mostly in a
+// Machines reboot in most seeds, and lose their witnesses. In some seeds disks also go back in time, mostly in a
 // power cut and unknown to every ledger. Unlike a stale server, such a disk goes on to vote, so what it answers is checked.
 
 // witnessed reports whether a start on m finds a witness that vouches for its disk. A stale server that
 // has one stands for a machine that was copied with its memory, against which there are only the ledgers.
 func (w *world) witnessed(m *machine, boot uint64) bool {
 	draw := quorum.Mix(w.seed + boot)
-	rebooted := w.stormy && draw%3 == 0
+	// Beside a reboot, nobody can show that a lone damaged write never finished.
+	rebooted := w.stormy && draw%3 == 0 && w.mix.LoneDamage == 0
 	if m.stale != nil {
 		rebooted = draw%16 == 0 // seldom, as the rules for a proven disk are the harder ones to reach
 		m.stale.witnessed, m.proven = !rebooted, true
@@ -91,4 +93,19 @@ func (w *world) rewindLater(first *process) {
 			*p.disk, p.proven, p.backup = *snapshots[i], false, nil
 		}
 	})
+}
+
+// catchesUp reports whether p's copy of a shard is catching up, as p last said.
+func (p *process) catchesUp(s quorum.Shard) bool {
+	return slices.ContainsFunc(p.node.Waits(), func(w node.Wait) bool { return w.Server == p.id && slices.Contains(w.Shards, s) })
+}
+
+// awaitCatchUps requires that they all end. One may take the tag of a record that no member can read, which loses that record.
+func (w *world) awaitCatchUps() {
+	waits := func(p *process) bool { return !p.node.DiskProven() && p.node.Behind() > 0 }
+	for end := w.now + handoverLimit; slices.ContainsFunc(w.running(), waits); w.runFor(100 * ms) {
+		if w.now >= end {
+			w.failf("no progress: after %v, a disk has not caught up", handoverLimit)
+		}
+	}
 }
