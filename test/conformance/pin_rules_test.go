@@ -1,6 +1,10 @@
 package conformance
 
-import pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+import (
+	"time"
+
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+)
 
 // watchBoth watches the ball and its place. The first function gives both a new state. The second requires what both show next.
 func (s scene) watchBoth() (push func(text string, version byte), want func(text string)) {
@@ -70,5 +74,7 @@ func mergedReadIsPrompt(s scene) {
 	s.nothingElse()
 	held.reply(applied(2))
 	s.first.next(pb.Op_OP_PUT).reply(applied(9))
-	between.want("ok", value("1"))
+	if began := time.Now(); between.want("ok", value("1")).at.Sub(began) > waitLimit/4 {
+		s.t.Error("the read ended only at its deadline")
+	}
 }
