@@ -52,6 +52,11 @@ func (s *Schedule) Due(key uint64, limit int) (b Batch, more bool) {
 	}
 	for ; limit > 0 && q.next() <= until; limit-- {
 		e := (*q)[0]
+		if e.expires > now { // it was hastened by a clock that has since been set back
+			e.moveTo(q, e.expires)
+			s.feed.Wake(e.name)
+			continue
+		}
 		ballot, open := s.updates.LastBallot(e.name)
 		if open {
 			s.contend(e)

@@ -97,6 +97,16 @@ func TestDoubtComesTooLateToRecallASweep(t *testing.T) {
 	})
 }
 
+// A read finds the object overdue by a clock that is in doubt, and puts it first in line for a sweep. Then the clock is set right.
+func TestDoubtThatHastensASweepDeletesNothing(t *testing.T) {
+	leased(t, 3*time.Second, func(s scene, o *counter) {
+		p := s.listener(1)
+		p.doubt = doubt{s.now + 100*ms, time.Hour}
+		s.require(s.succeedsAt(p, s.newCounterCall(o, readCounter)), "the read failed")
+		s.runFor(5 * time.Second)
+	})
+}
+
 func TestDoubtThatIsBriefFailsNoCall(t *testing.T) {
 	leased(t, time.Hour, func(s scene, o *counter) {
 		for _, op := range []counterOp{addTo, readCounter, addTo} {
