@@ -89,7 +89,9 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | A server inside the test process waits for its port, and a leaver is paused while its disk is destroyed | [a child may hold the old listener](ci.md#address-already-in-use); the leaver moved its files before the test had cut them all | Checked before the commits. No assertion changes |
 | `TestStuckClientsHurtNobodyElse` of the native frontend adds clients until the budget is under strain | on slow cores the first were cut off before the last had connected | Checked before the commit. The same threshold, and never fewer clients |
 | `8b4ca95` has the outside check of order and ownership use all three clients; `383ce79` runs the test of two deaths again with clocks an hour apart | more cases | **Read only afterwards.** The assertions are the same. With all three clients, Go makes a third of that test's calls, where it made all |
-| `TestAStandInRemembersThatItsCopyIsIncomplete` reads from the log whether the server died as a stand-in, and sets up a new cluster if it didn't | [it sometimes tested a server that had never stood in](bug-ci-stand-in-never-stood-in.md) | REVIEW-PENDING |
+| `TestAStandInRemembersThatItsCopyIsIncomplete` reads from the log whether the server died as a stand-in, and sets up a new cluster if it didn't | [it sometimes tested a server that had never stood in](bug-ci-stand-in-never-stood-in.md) | Checked by someone else, and accepted. No pass is possible without a run that makes the old assertion. It is looser in one way: two clusters of three may now pass the neighbour over, which is legal |
+| In the simulator, half of the offers that are lost at random now reach a server with no room, which declines them | [that path was never simulated](bug-overload-leaves-unknown.md) | Checked by someone else, and accepted. No check changes. Targeted losses and cuts stay silent |
+| `TestTheLossOfTheOnlyPeerIsPassedOn` also forbids a dormant loss | [every loss is now passed on](bug-known-sleepers-unfound.md), so the old assertion alone would always pass | Checked by someone else. As strict |
 | `forget` in `test/faults` opens the store with its witness | a start that the witness hasn't seen is a rollback to it, and the server would wait for the member that these tests keep down. No assertion changes | REVIEW-PENDING |
 | The simulator has reboots and disks that go back, with [nine exemptions](old-disks.md#the-simulator) | a disk that has gone back may now vote, once it has caught up | REVIEW-PENDING |
 

@@ -35,6 +35,10 @@ func (r Retry) validate() error {
 func (r Request) WriteID() (high, low uint64) {
 	h := sha256.New()
 	head := append(append(make([]byte, 0, 64), r.Retry.ID[:]...), byte(r.Op))
+	if r.ExpiresBy != 0 { // without one, the id is what older builds make it
+		head[len(head)-1] |= 0x80
+		head = binary.BigEndian.AppendUint64(head, r.ExpiresBy)
+	}
 	head = binary.BigEndian.AppendUint64(head, r.Retry.Born)
 	head = binary.BigEndian.AppendUint64(head, uint64(r.TTL))
 	h.Write(binary.BigEndian.AppendUint32(head, uint32(len(r.Name))))

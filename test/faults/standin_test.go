@@ -119,6 +119,7 @@ func TestAStandInRemembersThatItsCopyIsIncomplete(t *testing.T) {
 		if !t.Run("", func(t *testing.T) { stoodIn = killAStandIn(t) }) || stoodIn {
 			return
 		}
+		t.Log("the victim's neighbour did not stand in for it")
 	}
 	t.Error("in three clusters, the victim's neighbour never stood in for it")
 }
