@@ -10,7 +10,7 @@ We chose safety, and made the case rare: a restart of the process can prove itse
 2. **Otherwise each copy stays muted** until every other member of one view, muted or not, has taken part in three steps (`reconfig/catchup.go`).
    Each shows its promise and its horizon; each promises a far higher ballot and shows its acceptance, which the copy adopts; and the copy pulls from each.
 3. A copy whose floor is under a member's collected tombstones can't catch up. Its disk is set aside, and nobody pulls from it. The ledger is also saved before any tombstone goes.
-4. An unproven disk takes no new seat before a quorum has told it the view.
+4. An unproven disk takes no new seat before a quorum has told it the view. If it has a copy without a seat, it needs that word from all members but one.
 5. Only `recover --accept-data-loss` excuses a member. It first merges set-aside disks and orphans into the waiting shards, and forces no view on them.
 
 A waiting server tells the others each second (`node/waits.go`), so that `status`, restarts and drains don't count its copies. It calls itself ready only when it has caught up, or after 5 s.
@@ -23,6 +23,7 @@ Listings are asked for 64 to 256 shards at a time, and values go through the bac
 - Copying promises isn't enough. A newcomer may hold one that no disk remembers (`spec/recall.pml`).
 - One pull from each member isn't enough with five copies. Spin found a coordinator that counts a forgotten acknowledgement, finishes the write at a member that has been pulled from, and then goes back itself. A catch-up now begins again when a member restarts.
 - The witness was first part of the vote file, which any server removes after 30 s and none makes in a small tmpfs. It now has a page of its own, named after the data folder, so that a twin can't take it.
+- A copy without a seat first waited for every member too, and so could not replace a dead one. The simulator found that once its operator stopped helping shards that have a majority and a spare.
 - Skipping a version that no member can read [gave a stale read](bug-tdisks-catch-up-ignores-unreadable-tag.md).
 
 ## What it costs
@@ -35,9 +36,10 @@ Listings are asked for 64 to 256 shards at a time, and values go through the bac
 
 The first two had 187,500 objects in 128 shards, on three servers with emulated regions and their disks in memory. All shared six busy cores.
 
-- With three copies, a reboot beside a member that is down and not yet replaced stops their shards until it returns or an operator names it. With five, the other three serve and replace it.
+- With three copies, a reboot beside a member that is down and not yet replaced stops their shards until it returns or an operator names it. With five, the other three serve, and replace it if there is a spare server.
 - A power cut that costs a disk needs an operator, even with five copies. So does a reboot while a region is dark.
 - A reboot beside a write that never finished, and whose only copy is damaged, keeps that write from being retracted.
+- While any shard of the cluster has no majority, a rebooted server can't learn that shard's view. Its copies vote, but its disk stays unproven, so its next restart catches up again.
 - Losing the witness counts as a reboot: a new container or pod, or a moved folder. The chart's `nodeMemory` keeps it on the node, and is off because it is a hostPath.
 - A server that is killed and never returns leaves one page in the tmpfs until the machine reboots.
 
@@ -55,13 +57,12 @@ These are all the exemptions that it needed:
 | where | what | why it hides nothing |
 | --- | --- | --- |
 | `oracle.go`, `backedBy` | a catch-up's listing is not taken for a vote | muted copies must answer it. It has the id of a pull that counts towards no quorum |
-| `tombstones.go`, `tagOn` | a disk that has gone back counts as having what it had before, until its server says that it has caught up | the check that a majority has each write would fail at the fault itself. From then on only the real disk counts, and the clients' history is checked throughout |
+| `tombstones.go`, `tagOn` | a disk that has gone back counts as having what it had before, until its server says that it has caught up | the check that a majority has each write would fail at the fault itself. A copy that votes must have those versions on its real disk (`checkCaughtUp`), and the clients' history is checked throughout |
 | `stale.go`, `admit`; `process.go`, `Reached` | a disk that has gone back may be refused, or find that it has missed deletes, and is then replaced | both are right for it. For any other disk they still fail the seed |
-| `standins.go`, `checkStandInRecord` | such a disk's mark as a stand-in is not compared with the view | the mark may be from its past |
+| `standins.go`, `checkStandInRecord` | such a disk's mark as a stand-in is not compared with the view, until it has caught up | the mark may be from its past |
 | `faults.go`, `canLose` | such a disk counts as lost for the rest of the seed, when further losses are chosen | it may yet be refused |
-| `olddisks.go`, `avoidDamage` | seeds with old disks damage no values or records | one disk that forgets and one that is damaged are a majority. Five seeds in six have damage as before |
 | `olddisks.go`, `witnessed` | seeds that damage lone writes have no reboots | those seeds still require every such write to be retracted, which beside a reboot nobody can |
-| `disk.go`, `Put`; `awaitCatchUps` | a record of an update whose tag a catch-up took alone counts as lost, so its object is written before updates must succeed. The checks of progress first wait for catch-ups | no member could read that record, which is the promised exception. A catch-up that takes over a minute fails the seed |
-| `olddisks.go`, `actAsOperator` | after the storm, a server that is lost, kept down or has amnesia is excused | only if an unproven server reports that it waits for that very server. Proven disks get no help |
+| `disk.go`, `Put`; `awaitCatchUps` | a record of an update, or a lone damaged write, whose tag a catch-up took alone counts as lost, so its object is written before calls must succeed. The checks of progress first wait for catch-ups | no member could read it, which is the promised exception. A catch-up that takes over a minute fails the seed |
+| `olddisks.go`, `actAsOperator` | after the storm, a server that is lost, kept down or has amnesia is excused | only if an unproven server reports that it waits for that very server, and the shard has no other majority or no spare. Proven disks get no help |
 
 A stale server is as before in fifteen cases of sixteen, with a witness that was copied along with it. Otherwise it must wait for every member, which is stricter.

@@ -49,3 +49,21 @@ func TestAHastyRecoveryStillMergesTheSetAsideDisk(t *testing.T) {
 	})
 	c.awaitKey(laggard, "new")
 }
+
+// A member with amnesia can't take part in the others' catch-up, and they are no majority without it.
+func TestAmnesiaAfterAPowerCutWaitsForAnOperator(t *testing.T) {
+	c, reboot := threeToReboot(t, 1)
+	damaged, other := c.Servers()[0], c.Servers()[1]
+	id := damaged.ID()
+	_, err := c.pinned(damaged).Put(bounded(t), "a name to spoil", []byte("x"))
+	must(t, err)
+	reboot(c.Servers()...)
+	forget(t, damaged, "a name to spoil")
+	c.boot(c.Servers()...)
+	c.requireKeyUnavailable(other)
+	eventually(t, "the recovery", func() error {
+		_, err := c.pinned(other).Recover(bounded(t), []string{id})
+		return err
+	})
+	c.awaitKey(damaged, "old")
+}
