@@ -31,7 +31,7 @@ func (w *world) witnessed(m *machine, boot uint64) bool {
 }
 
 // actAsOperator waits for the storm to end. It then names as lost the servers that m says it
-// is waiting for, if they are gone, are kept down, or have amnesia.
+// is waiting for, if they are gone, are kept down, or have amnesia, and some shard can't replace them.
 func (w *world) actAsOperator(m *machine, boot uint64) {
 	w.after(time.Second, func() {
 		p := m.proc
@@ -43,7 +43,8 @@ func (w *world) actAsOperator(m *machine, boot uint64) {
 				d := w.disks[id]
 				return !d.lost && len(d.forgotten) == 0 && !slices.ContainsFunc(w.machines, func(x *machine) bool { return x.disk == d && x.keptDown })
 			})
-			if wait.Server == m.id && !w.stormy && len(lost) > 0 {
+			stuck := func(s quorum.Shard) bool { return !w.mendsItself(p, s) }
+			if wait.Server == m.id && !w.stormy && len(lost) > 0 && slices.ContainsFunc(wait.Shards, stuck) {
 				w.mark("an operator ends a wait")
 				p.run(func() { p.node.Excuse(lost) })
 			}
@@ -54,16 +55,6 @@ func (w *world) actAsOperator(m *machine, boot uint64) {
 
 // hasOldDisks chooses the seeds in which disks go back.
 func hasOldDisks(seed uint64) bool { return seed%6 == 0 }
-
-// avoidDamage is for those seeds. A disk that forgets, beside one that is damaged, may cost the only sound copy.
-func (w *world) avoidDamage() {
-	w.mix.DamageOnRead, w.mix.LoneDamage = 0, 0
-	for i, f := range faults {
-		if f.name == "damaged values" || f.name == "damaged record" {
-			w.mix.Faults[i] = 0
-		}
-	}
-}
 
 // rewindLater takes snapshots of one or two disks. They go back to those later, if the cluster could lose them altogether.
 func (w *world) rewindLater(first *process) {
@@ -105,7 +96,44 @@ func (w *world) awaitCatchUps() {
 	waits := func(p *process) bool { return !p.node.DiskProven() && p.node.Behind() > 0 }
 	for end := w.now + handoverLimit; slices.ContainsFunc(w.running(), waits); w.runFor(100 * ms) {
 		if w.now >= end {
-			w.failf("no progress: after %v, a disk has not caught up", handoverLimit)
+			p := w.running()[slices.IndexFunc(w.running(), waits)]
+			w.failf("no progress: after %v, %v has not caught up: %v", handoverLimit, p, p.node.Waits())
 		}
 	}
+}
+
+// checkCaughtUp is for a copy that votes. It must have each latest version that its disk had before it went back.
+func (w *world) checkCaughtUp(p *process, s quorum.Shard) {
+	old := p.disk.unwound
+	if old == nil || !p.node.View(s).Has(p.id) || w.chains[s].leap != 0 || old.records[s].Since != p.disk.records[s].Since {
+		return
+	}
+	now := *p.disk
+	now.unwound = nil
+	for _, o := range w.objects {
+		if had, has := o.tagOn(old), o.tagOn(&now); o.shard == s && had == o.told && has.Less(had) {
+			w.failf("%v votes without %s at %v, which it had before it went back", p, o.name, had)
+		}
+	}
+}
+
+// mendsItself reports whether the other members of a shard can replace those that are absent, with no help from waiter.
+func (w *world) mendsItself(waiter *process, s quorum.Shard) bool {
+	view := waiter.node.View(s)
+	find := func(match func(*process) bool) bool { return slices.ContainsFunc(w.running(), match) }
+	votes := func(id quorum.ServerID) bool {
+		return find(func(p *process) bool { return p.id == id && p.node.DiskProven() && len(p.disk.forgotten) == 0 })
+	}
+	for _, id := range view.Members() {
+		if id == waiter.id || votes(id) {
+			continue
+		}
+		spare := func(p *process) bool {
+			return !view.Has(p.id) && !p.draining && p.node.DiskProven() && len(p.disk.forgotten) == 0 && p.region == w.disks[id].region
+		}
+		if !find(spare) {
+			return false
+		}
+	}
+	return view.Quorum(votes)
 }

@@ -35,9 +35,6 @@ type Outcome struct {
 func Run(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
 	w.mix = drawMix(w.dice)
-	if hasOldDisks(seed) {
-		w.avoidDamage()
-	}
 	w.logf(nil, "seed %d: %+v", seed, w.mix)
 	err := w.try(func() {
 		w.createCounters()
