@@ -21,7 +21,7 @@ A *quorum* is a majority of the members of most shards. The code is `internal/me
 1. An unset clock shows the latest saved time that it has heard of. Its wall clock would date plain writes ahead.
 2. A peer whose clock is set sets it, if the reading is good to a second. Failing that, a quorum of wall clocks that agree within a second does. If that means a step, a new process first looks for the other members for 2 s.
    A cluster that has never had the time has nothing to lose, and takes the middle of all its members' clocks.
-3. A set clock follows the median of the set clocks, and takes a large step only with a majority of some shard. Of two, neither takes the other far. Wall clocks move it only forward: a quorum by under a second, and further only all members together.
+3. A set clock follows the median of the set clocks, and takes a large step only with a majority of some shard. Of two, neither takes the other far. Wall clocks move it only forward: a quorum by under a second, at a millisecond a second, and further only all members together.
 4. It is confirmed while no set clock disputes it, or more agree with it and are a majority of some shard. Otherwise it opens more links, saves no time, and dates and deletes nothing.
 5. A gap of 3 s in the timer unsets it, and so does a wall clock that leaps forward past the timer. A freeze looks just like a leap, so the clock resumes from before the gap, and the timer's time becomes its vote.
    Servers that were frozen together thus resume their own time, whatever their wall clocks say.
@@ -39,7 +39,9 @@ Such a server counts as a set clock, so the rule holds once the last has been up
 
 With every clock right, a restart, a freeze, a drain and a death fail no call. A write that arrives just after a start or a freeze waits a round trip.
 After every server has stopped, updates and objects with a time to live are unavailable until most shards have a majority whose clocks agree.
-With one of three servers down, one wrong clock then stops those calls until it is set right or the third returns. That took 0.3 s from the third's start.
+With one of three servers down, one wrong clock then stops those calls until it is set right or the third returns. Shards that have their majority wait too, while most shards don't, and so does a cluster whose clocks are all over a second from each other.
+Refusing updates that date nothing is a choice: their ids and ballots are dated too, and a wrong date blocks an object for as long.
+With the third, the doubt ended 0.3 s from the third's start.
 
 These are the seconds from a cold start of all processes until the last server took a put, without and with a time to live. There were 512 shards, the regions were 40 to 120 ms apart, and
 all shared four cores of a busy machine. Each is one run. Plain puts wait for the time too, for 2 s at most.

@@ -262,9 +262,26 @@ func TestAnEarlierSavedTimeTurnsNoClockBack(t *testing.T) {
 			t.Errorf("the cluster clock of %s is %.0f s behind", s.Name, behind)
 		}
 	}
+	_, err := db.Put(bounded(t), "count", []byte("100"))
+	must(t, err)
+	rdb := redis.NewClient(&redis.Options{Addr: a.RESP, ReadTimeout: waitLimit, MaxRetries: -1})
+	defer rdb.Close()
+	if total, err := rdb.Incr(bounded(t), "count").Result(); err == nil {
+		t.Errorf("with the time in doubt, an add made %d", total)
+	}
 	slow.Kill()
 	c.bootWith(0, slow) // which must be enough
 	c.awaitRightTime()
+	_, err = db.Put(bounded(t), "visitors", []byte("100"), client.TTL(10*time.Minute))
+	must(t, err)
+	for _, name := range []string{"count", "visitors"} {
+		if total, err := db.Add(bounded(t), name, 1); err != nil || total != 101 {
+			t.Errorf("an add of 1 to 100 made %d: %v", total, err)
+		}
+		if _, err := db.Put(bounded(t), name, nil, client.IfAbsent()); !errors.Is(err, client.ErrConditionFailed) {
+			t.Errorf("a create of an object that exists: %v", err)
+		}
+	}
 }
 
 // The largest region stays dark, so no majority of the servers returns. Every shard has one.

@@ -8,7 +8,7 @@ import (
 )
 
 // In most seeds every clock counts as confirmed, however wrong it is, and only the order of what clients see is
-// checked. With mix.Doubts a confirmed clock is nearly right, as package mesh ensures, and any number of
+// checked. With mix.Doubts a confirmed clock is taken to be nearly right, and any number of
 // others are in doubt and far out. The oracle then also checks when objects expire, by the true time.
 
 // confirmedSkew is the most that a confirmed clock is out, with mix.Doubts.
