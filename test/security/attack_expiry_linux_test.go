@@ -12,14 +12,15 @@ import (
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // One token with the default limits writes 400 values of 1 MiB under its own prefix, and then keeps
 // changing their time to live, at less than its 2,000 requests a second. The Helm chart gives a server 2 GiB.
 func TestChangesOfExpiryCannotExhaustMemory(t *testing.T) {
-	bug := openbug.Expect(t, "security-expire-exhausts-memory")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const objects, limitMB = 400, 2 << 30 / 1_000_000
 	c := clustertest.Start(t, options())
 	s := visit(t, c)
@@ -63,7 +64,7 @@ func TestChangesOfExpiryCannotExhaustMemory(t *testing.T) {
 			for began := time.Now(); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 				if peak = max(peak, s.memory("RssAnon")); peak > limitMB {
 					s.Kill() // as the kernel would
-					bug.Errorf("%s went from %d MB to over 2 GiB in %v", s.Name, before, time.Since(began).Round(100*time.Millisecond))
+					t.Errorf("%s went from %d MB to over 2 GiB in %v", s.Name, before, time.Since(began).Round(100*time.Millisecond))
 					return
 				}
 			}

@@ -17,14 +17,15 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A client with an ordinary token gives its objects a time to live, all at once, as a pipeline
 // of EXPIREs would. The disks are 60% full and refuse nothing. The calls may be refused,
 // but no server may stop, and a server that is full must be able to start.
 func TestChangesOfExpiryFillNoDisk(t *testing.T) {
-	bug := openbug.Expect(t, "store-expire-fills-disks")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const diskMB, objects = 768, 460
 	opts := cluster.Options{Secure: true, Shards: 16, Cores: 2, RTT: cluster.ThreeRegions, Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}}
 	s := startEach(t, opts, "abc", func(int, *cluster.Spec) string {
@@ -83,14 +84,14 @@ func TestChangesOfExpiryFillNoDisk(t *testing.T) {
 		if server.Running() {
 			continue
 		}
-		bug.Errorf("%s stopped: %s", server.Name, lastLine(server))
+		t.Errorf("%s stopped: %s", server.Name, lastLine(server))
 		if server.Start(bounded(t)) != nil {
-			bug.Errorf("%s can't be started again: %s", server.Name, lastLine(server))
+			t.Errorf("%s can't be started again: %s", server.Name, lastLine(server))
 		}
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	if _, err := db.Get(ctx, name(0)); err != nil {
-		bug.Errorf("a read afterwards: %.120v", err)
+		t.Errorf("a read afterwards: %.120v", err)
 	}
 }

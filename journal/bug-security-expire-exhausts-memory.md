@@ -1,0 +1,11 @@
+# One token took every server past 2 GiB with changes of expiry
+
+**Fixed.** Security. Found by the outside review.
+
+**How it showed.** A token wrote 400 values of 1 MiB, and kept changing their expiry, within its rate of requests. Every server passed 2 GiB in seconds.
+
+**Cause, fix and cost.** As for [the disks](bug-store-expire-fills-disks.md): each change counted as zero bytes, and is now charged for its value at its coordinator. In the same attack, no server passed 420 MB.
+
+The token itself is still charged only for its requests and answers. So it can keep that queue full, and other callers' large updates then wait, or are refused.
+
+**Test.** `TestChangesOfExpiryCannotExhaustMemory` in `test/security`, with `-full`.
