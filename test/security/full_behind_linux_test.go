@@ -10,13 +10,14 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A server is restarted while objects are written, and its disk is too small to catch up.
 // The cluster is then full, and a client of that server deletes objects to make room.
 func TestAFullServerThatIsBehindDeletes(t *testing.T) {
-	bug := openbug.Expect(t, "store-full-refuses-deletes")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const objects = 200 // of 1 MiB
 	opts := cluster.Options{Shards: 16, Cores: 2, Secure: true, RTT: "a-b=4,b-c=10,a-c=10", Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}}
 	s := startEach(t, opts, "abc", func(i int, _ *cluster.Spec) string {
@@ -52,6 +53,6 @@ func TestAFullServerThatIsBehindDeletes(t *testing.T) {
 		}
 	}
 	if refused > 0 {
-		bug.Errorf("%d of %d deletes of objects that exist, but that it lacks, were refused: %v", refused, tried, last)
+		t.Errorf("%d of %d deletes of objects that exist, but that it lacks, were refused: %v", refused, tried, last)
 	}
 }
