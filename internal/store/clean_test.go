@@ -179,3 +179,31 @@ func TestCleaningComesToAnEnd(t *testing.T) {
 		}
 	}
 }
+
+// One commit can make a segment far larger than the usual size.
+func TestTheCleanerWaitsForRoomToEmptyALargeSegment(t *testing.T) {
+	const objects = 40 // of 1 MiB
+	disk := smallDisk{vfs.NewMem(), new(atomic.Uint64)}
+	disk.free.Store(1 << 30)
+	r, v := mustOpen(t, Options{FS: disk, tick: time.Hour}), version(1, 1<<20)
+	var seq uint64
+	for n := range objects {
+		seq = r.Put(0, fmt.Sprint(n), v)
+	}
+	must(t, r.sync(seq))
+	must(t, r.sync(r.Remove(0, "0")))
+	r.ReclaimEagerly(1)
+	cleanWith := func(free int64) (written uint64) {
+		disk.free.Store(uint64(free))
+		r.RefreshSpace()
+		before := r.Stats().BytesWritten
+		must(t, r.clean(false))
+		return r.Stats().BytesWritten - before
+	}
+	if written := cleanWith(minFreeBytes + objects<<20/2); written > 0 {
+		t.Errorf("the cleaner wrote %d bytes of a segment that doesn't fit", written)
+	}
+	if cleanWith(r.Space().Reserve) == 0 {
+		t.Error("the reserve is too small to clean the segment")
+	}
+}

@@ -40,6 +40,18 @@ func diskError(err error) error {
 
 func isBadValue(err error) bool { return errors.Is(err, ErrBadValue) }
 
+// isBadSector is for the result of retryRead. Some file systems also report a failed checksum as EIO.
+func isBadSector(err error) bool { return errors.Is(err, syscall.EIO) }
+
+// retryRead repeats a read that gives EIO, so that a passing error isn't taken for a bad sector.
+func retryRead(read func() error) error {
+	err := read()
+	for try := 1; try < readTries && isBadSector(err); try++ {
+		err = read()
+	}
+	return err
+}
+
 // health remembers a disk's first failure.
 type health struct {
 	once   sync.Once

@@ -15,6 +15,9 @@ const (
 	// changeOverhead is what a queued change counts for besides its name and value.
 	changeOverhead = 128
 
+	// A read that gives EIO so many times in a row has met a bad sector.
+	readTries = 3
+
 	// Free space is looked at after this many bytes of commits.
 	spaceCheckBytes = 4 << 20
 

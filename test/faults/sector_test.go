@@ -15,14 +15,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // One server is dead, and another has one sector that gives EIO whenever it is read, as a worn disk's
 // does. All that the sector held is also on the third server, or in the other copy of the checkpoint.
 func TestABadSectorCostsNoVote(t *testing.T) {
-	bug := openbug.Expect(t, "store-bad-sector-crash-loop")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	for _, where := range []string{"a value", "one copy of the checkpoint"} {
 		t.Run(where, func(t *testing.T) {
 			h := hoard{100, 16 << 10}
@@ -73,7 +73,7 @@ func TestABadSectorCostsNoVote(t *testing.T) {
 			}
 			if exits > 1 {
 				why := fmt.Sprint(last)
-				bug.Errorf("the server exited %d times in 20 s, and %d of %d reads of another object failed; last: ...%s", exits, failed, reads, why[max(0, len(why)-45):])
+				t.Errorf("the server exited %d times in 20 s, and %d of %d reads of another object failed; last: ...%s", exits, failed, reads, why[max(0, len(why)-45):])
 			}
 		})
 	}

@@ -16,13 +16,14 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // While data is loaded, each server in turn has one slow sync. The disks then fill up gently,
 // and the operator does what the runbook says: deletes some objects. That must stop no server.
 func TestDeletingFromFullServersStopsNone(t *testing.T) {
-	bug := openbug.Expect(t, "store-cleaner-fills-disk")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const diskMB = 512
 	opts := cluster.Options{Shards: 16, Cores: 2, Secure: true, Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}}
 	s := startEach(t, opts, "abc", func(int, *cluster.Spec) string {
@@ -101,9 +102,9 @@ func TestDeletingFromFullServersStopsNone(t *testing.T) {
 		if server.Running() {
 			continue
 		}
-		bug.Errorf("%s stopped: %s", server.Name, lastLine(server))
+		t.Errorf("%s stopped: %s", server.Name, lastLine(server))
 		if server.Start(bounded(t)) != nil {
-			bug.Errorf("%s can't be started again: %s", server.Name, lastLine(server))
+			t.Errorf("%s can't be started again: %s", server.Name, lastLine(server))
 		}
 	}
 }
