@@ -56,11 +56,12 @@ func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int)
 type listing struct {
 	client *Client
 	view   *view
+	whole  bool              // it began at the first page. If not, the caller alone knows what it has left out
 	listed map[string]string // the names so far; nil if they aren't known, or are too many
 }
 
 func (c *Client) newListing(prefix string, fromTheStart bool) *listing {
-	l := &listing{client: c, view: c.record.open(aListing, prefix)}
+	l := &listing{client: c, view: c.record.open(aListing, prefix), whole: fromTheStart}
 	if fromTheStart {
 		l.listed = map[string]string{}
 	}
@@ -101,7 +102,7 @@ func (l *listing) page(ctx context.Context, cursor string, limit int, yield func
 			return "", err
 		}
 	}
-	if last {
+	if last && l.whole {
 		l.client.record.mu.Lock()
 		defer l.client.record.mu.Unlock()
 		l.view.showRest(l.listed)

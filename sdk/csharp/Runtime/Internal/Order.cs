@@ -71,8 +71,8 @@ namespace Theseus.Internal
         public void Ended(Call call, State state, Exception error)
         {
             var line = call.Line;
-            var reads = call.Asked.IsWrite ? error is ConditionFailedException : error == null && (line == null || call.ReadAgain);
-            if (reads && call.View?.Admit(state) == false) AskAgain(call);
+            var reads = call.Asked.IsWrite ? error is ConditionFailedException : error == null && line == null;
+            if (reads && !call.ReadAgain && call.View?.Admit(state) == false) AskAgain(call);
             else if (line == null)
             {
                 turns.Remove(call.Name);
@@ -104,10 +104,10 @@ namespace Theseus.Internal
         }
 
         /// <summary>Repeats, in its turn, a call that has changed nothing. Its answer was out of order, or a watch or a place had overtaken it.</summary>
-        static void AskAgain(Call call)
+        void AskAgain(Call call)
         {
             call.ReadAgain = true;
-            call.View.Restart();
+            sightings.Pin(call.Name); // or events might overtake it again for ever
             call.Send(call.Asked);
         }
 

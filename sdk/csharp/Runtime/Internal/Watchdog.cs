@@ -43,7 +43,7 @@ namespace Theseus.Internal
 
         public void Answered(ulong id)
         {
-            if (id != 0 && id == pingId) pace.RoundTrip = Time.Now - pingedAt;
+            if (id != 0 && id == pingId) pace.RoundTrip = Math.Min(Time.Now - pingedAt, Rules.MaxRangeMs); // a longer one may have spanned a nap
         }
 
         /// <summary>Learns from the answer to a read or write. A server that is cut off from its peers fails them slowly.</summary>
