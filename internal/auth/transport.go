@@ -82,18 +82,20 @@ func (k *Keys) Trusts(conn net.Conn) bool {
 
 // SecureRedis puts TLS on the Redis frontend.
 func (r *Keyring) SecureRedis(l net.Listener) net.Listener {
-	return corkedListener{l, r.frontendConfig(func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &r.Current().certificate, nil })}
+	config := r.frontendConfig(func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &r.Current().certificate, nil })
+	return securedListener{l, func(conn net.Conn) net.Conn { return tlsconn.Server(conn, config) }}
 }
 
 // SecureHTTP puts TLS on the HTTP frontend. It shows the public certificate, if
 // there is one, except to Theseus's own tools, which ask for the cluster's by name.
 func (r *Keyring) SecureHTTP(l net.Listener) net.Listener {
-	return tls.NewListener(l, r.frontendConfig(func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	config := r.frontendConfig(func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		if public := r.public.Load(); public != nil && hello.ServerName != tlsconn.ServerName {
 			return public, nil
 		}
 		return &r.Current().certificate, nil
-	}))
+	})
+	return securedListener{l, func(conn net.Conn) net.Conn { return tlsconn.Uncorked(conn, config) }}
 }
 
 // frontendConfig admits TLS 1.2 as well, for the sake of stock clients.
@@ -107,17 +109,17 @@ func (r *Keyring) frontendConfig(choose func(*tls.ClientHelloInfo) (*tls.Certifi
 	}}
 }
 
-type corkedListener struct {
+type securedListener struct {
 	net.Listener
-	config *tls.Config
+	secure func(net.Conn) net.Conn
 }
 
-func (l corkedListener) Accept() (net.Conn, error) {
+func (l securedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return tlsconn.Server(conn, l.config), nil
+	return l.secure(conn), nil
 }
 
 // SecureGossip seals every packet, and drops those that no gossip key opens.

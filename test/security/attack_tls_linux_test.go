@@ -22,7 +22,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -87,7 +86,9 @@ func prepareKeyUpdates(s site, token string, size int) (socket net.Conn, records
 
 // A token with no rights at all, on the 16 connections that it may have at each of two servers.
 func TestKeyUpdatesStallNoServer(t *testing.T) {
-	bug := openbug.Expect(t, "security-key-updates-stall")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	c := clustertest.Start(t, options())
 	s := visit(t, c)
 	token := s.token(auth.Grant{})
@@ -130,6 +131,6 @@ func TestKeyUpdatesStallNoServer(t *testing.T) {
 	all.Wait()
 	t.Logf("%d MB were sent on each of %d connections; of a bystander's %d puts %d failed, and the slowest took %v", len(floods[0].records)>>20, len(floods), calls, failed, slowest.Round(time.Millisecond))
 	if failed > 0 || slowest > 2*time.Second {
-		bug.Errorf("a token with no rights stopped the cluster: %v", example)
+		t.Errorf("a token with no rights stopped the cluster: %v", example)
 	}
 }
