@@ -22,6 +22,7 @@ type Gate struct {
 	tokens    map[string]*verified
 	subjects  map[string]*usage
 	connected map[*Pass]func(error)
+	seated    map[*Seat]func()
 }
 
 // NewGate returns nil if keys is nil. Otherwise Review must be called every ReviewEvery.
@@ -29,7 +30,7 @@ func NewGate(keys *Keyring) *Gate {
 	if keys == nil {
 		return nil
 	}
-	return &Gate{keys: keys, tokens: map[string]*verified{}, subjects: map[string]*usage{}, connected: map[*Pass]func(error){}}
+	return &Gate{keys: keys, tokens: map[string]*verified{}, subjects: map[string]*usage{}, connected: map[*Pass]func(error){}, seated: map[*Seat]func(){}}
 }
 
 // Enter admits the holder of a token for one request. The pass must be closed.
@@ -86,8 +87,13 @@ func (g *Gate) Review() {
 	now := time.Now()
 	g.mu.Lock()
 	maps.DeleteFunc(g.subjects, func(_ string, u *usage) bool { return u.idle(now) })
-	connected := maps.Clone(g.connected)
+	connected, seated := maps.Clone(g.connected), maps.Clone(g.seated)
 	g.mu.Unlock()
+	for s, lapsed := range seated {
+		if s.lapsed(now) {
+			lapsed()
+		}
+	}
 	for p, lapsed := range connected {
 		if err := p.Valid(); err != nil {
 			lapsed(err)

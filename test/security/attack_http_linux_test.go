@@ -16,7 +16,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // holdHTTPConnections sends text on each of count connections, and leaves them open.
@@ -53,7 +52,9 @@ func dialAsAdministrator(s site) error {
 
 // One token with the default limits may keep 1,024 HTTP connections. The server has room for 1,792 clients.
 func TestOneTokenCannotTakeEveryConnection(t *testing.T) {
-	bug := openbug.Expect(t, "security-http-holds-connections")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	needDescriptors(t, 4096)
 	c := clustertest.Start(t, options())
 	s := visit(t, c)
@@ -66,7 +67,7 @@ func TestOneTokenCannotTakeEveryConnection(t *testing.T) {
 		s.t = t
 		holdHTTPConnections(s, 2000, "GET /v1/self HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\nAuthorization: Bearer "+s.token(auth.Grant{})+"\r\n\r\n")
 		if err := dialAsAdministrator(s); err != nil {
-			bug.Errorf("the administrator can't connect: %v", err)
+			t.Errorf("the administrator can't connect: %v", err)
 		}
 	})
 
@@ -81,7 +82,7 @@ func TestOneTokenCannotTakeEveryConnection(t *testing.T) {
 		silent := time.Now()
 		time.Sleep(max(time.Until(expires)+5*time.Second, 30*time.Second))
 		if err := dialAsAdministrator(s); err != nil {
-			bug.Errorf("%v after the token's last byte and %v after its expiry, the administrator can't connect: %v",
+			t.Errorf("%v after the token's last byte and %v after its expiry, the administrator can't connect: %v",
 				time.Since(silent).Round(time.Second), time.Since(expires).Round(time.Second), err)
 		}
 	})

@@ -64,6 +64,8 @@ func admit(w http.ResponseWriter, r *http.Request, pass *auth.Pass) error {
 	keepAlive, err := connOf(r).admit(pass)
 	if keepAlive {
 		w.Header().Del("Connection") // which ServeHTTP has set to close
+	} else {
+		w.Header().Set("Connection", "close")
 	}
 	return err
 }
