@@ -10,14 +10,15 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // Headsets each watch the same 100 objects, which never change. They read all that they are sent, and ask for
 // nothing more. The server has next to nothing to do, so other calls must succeed. It may refuse further watches.
 func TestQuietWatchesLeaveRoomForCalls(t *testing.T) {
-	bug := openbug.Expect(t, "loop-watch-budget")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const watches = 100
 	c := start(t, cluster.Options{Shards: 8})
 	s := c.Servers()[0]
@@ -35,7 +36,7 @@ func TestQuietWatchesLeaveRoomForCalls(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
 		if err := call(ctx); err != nil {
-			bug.Errorf("  %s: %v", what, err)
+			t.Errorf("  %s: %v", what, err)
 		}
 	}
 	connected := 0

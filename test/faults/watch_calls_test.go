@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // A server watches the 50,000 objects that it has room for, and none of them changes. Another client makes 100 puts a second.
 func TestAFullHubLeavesRoomForCalls(t *testing.T) {
-	bug := openbug.Expect(t, "loop-watch-calls")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const puts = 1000
 	c := start(t, cluster.Options{Shards: 8, RTT: cluster.ThreeRegions})
 	s := c.Servers()[0]
@@ -51,7 +52,7 @@ func TestAFullHubLeavesRoomForCalls(t *testing.T) {
 	report := fmt.Sprintf("the server watches %v objects and has %v requests in flight; %d of %d puts failed",
 		c.metric(s, "theseus_watched"), c.metric(s, "theseus_requests_in_flight"), len(failures), puts)
 	if len(failures) > 0 {
-		bug.Errorf("%s: %v", report, <-failures)
+		t.Errorf("%s: %v", report, <-failures)
 	} else {
 		t.Log(report)
 	}

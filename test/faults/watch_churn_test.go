@@ -13,7 +13,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/ops/credentials"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -21,7 +20,9 @@ import (
 // One headset has a token that can only read, with the default 32 MiB and 2,000 requests a second. It asks for
 // objects of 1 MiB 1,600 times a second: first by gets, and then by watches that it drops before their first event.
 func TestDroppedWatchesAreChargedForTheirReads(t *testing.T) {
-	bug := openbug.Expect(t, "loop-watch-churn")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const objects, burst, gap, each = 128, 32, 20 * time.Millisecond, 12 * time.Second
 	c := start(t, cluster.Options{Servers: 4, Shards: 8, Secure: true, RTT: cluster.ThreeRegions})
 	s := c.in("a")[0]
@@ -87,7 +88,7 @@ func TestDroppedWatchesAreChargedForTheirReads(t *testing.T) {
 		report := fmt.Sprintf("%v: the servers sent each other %.0f MiB a second; the server grew to %.0f MB; %d of another client's %d gets failed, and the slowest took %v",
 			op, rate, peak/1e6, failed, calls, slowest.Round(time.Millisecond))
 		if rate > 2*32 || failed > 0 {
-			bug.Error(report)
+			t.Error(report)
 		} else {
 			t.Log(report)
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/ops/credentials"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -18,7 +17,9 @@ import (
 // One headset has a token that can only read, with the default limits: 16 MiB of unsent answers, and 40 MiB of watched values.
 // It reads its 16 connections slowly, and keeps watching and unwatching objects of 64 KB, at under its 32 MiB a second.
 func TestUnwatchedEventsAreFreed(t *testing.T) {
-	bug := openbug.Expect(t, "loop-unwatch-memory")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const connections, objects, size, round = 16, 96, 64 << 10, 200 * time.Millisecond
 	const allowed, lethal = 500 << 20, 2 << 30
 	c := start(t, cluster.Options{Shards: 8, Secure: true})
@@ -74,7 +75,7 @@ func TestUnwatchedEventsAreFreed(t *testing.T) {
 	report := fmt.Sprintf("in %v one token took the server from %.0f MB to %.0f MB; it counts %.0f bytes for clients, %v watched objects and %v refusals",
 		time.Since(began).Round(time.Second), before/1e6, peak/1e6, c.metric(s, "theseus_client_buffer_bytes"), c.metric(s, "theseus_watched"), c.metric(s, "theseus_client_refusals_total"))
 	if peak-before > allowed {
-		bug.Error(report)
+		t.Error(report)
 	} else {
 		t.Log(report)
 	}

@@ -11,14 +11,15 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // 3,000 clients watch one object, and read all that they are sent. The object is then given a value of 1 MiB.
 // A server has 2 GB, of which requests and unsent replies may take 256 MiB.
 func TestOneLargeWriteToAWatchedObjectFitsInMemory(t *testing.T) {
-	bug := openbug.Expect(t, "loop-watch-memory")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const watchers, limit = 3000, 1 << 30
 	c := start(t, cluster.Options{Shards: 8})
 	s := c.Servers()[0]
@@ -58,7 +59,7 @@ func TestOneLargeWriteToAWatchedObjectFitsInMemory(t *testing.T) {
 	report := fmt.Sprintf("one write took the server from %.0f MB to %.0f MB; %d of %d watchers had it after %v; the server counted %v false alarms",
 		before/1e6, peak/1e6, received.Load(), watchers, time.Since(began).Round(time.Millisecond), c.metric(c.Servers()[1], "theseus_false_alarms_total"))
 	if peak > limit {
-		bug.Error(report)
+		t.Error(report)
 	} else {
 		t.Log(report)
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // narrowLink is a connection whose downlink carries so many bytes a second.
@@ -29,7 +28,9 @@ func (l narrowLink) Read(b []byte) (int, error) {
 // A client keeps 32 reads of 64 KB objects under way, over a link of 100 Mbit/s. They all succeed, in under half a second.
 // It also watches an object and a place, each of which is written once. Nothing fails anywhere.
 func TestWatchesGoOnBesideReads(t *testing.T) {
-	bug := openbug.Expect(t, "loop-watch-starved")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const readers, size, rate, patience = 32, 64 << 10, 100e6 / 8, 20 * time.Second
 	c := start(t, cluster.Options{Shards: 8})
 	ctx, cancel := context.WithCancel(bounded(t))
@@ -109,5 +110,5 @@ func TestWatchesGoOnBesideReads(t *testing.T) {
 	brief, stop := context.WithTimeout(ctx, 5*time.Second)
 	defer stop()
 	_, err = headset.GetPlace(brief, "{hall}/")
-	bug.Errorf("%s; GetPlace returns: %v", report, err)
+	t.Errorf("%s; GetPlace returns: %v", report, err)
 }

@@ -14,16 +14,23 @@ func (s *session) sendBatch(sub *subscription) {
 	if sub.ended.Load() {
 		return
 	}
-	batch, err := sub.place.Next()
+	var err error
+	batch := sub.batch.Swap(nil)
+	if batch == nil {
+		batch, err = sub.place.Next()
+	}
 	switch {
 	case errors.Is(err, api.ErrUnauthenticated):
 		s.out.finish(err)
 	case err != nil:
 		s.noteEnded(sub)
 		s.refuse(sub.id, err)
-	case batch != nil:
-		s.out.send(&pb.Response{Id: sub.id}, batch.Encoded(watch.Protobuf, encodeEntries)...)
+	case batch == nil:
+	case s.out.sendBatch(sub.id, batch):
 		s.out.schedule(sub)
+	default:
+		sub.batch.Store(batch)
+		s.putOff(sub)
 	}
 }
 

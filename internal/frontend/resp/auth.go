@@ -102,6 +102,7 @@ func (s *session) admit(token string) error {
 	}
 	s.pass, s.objects = pass, pass.Objects(s.frontend.backend)
 	s.account.Bill(pass)
+	s.watching.Bill(pass)
 	return nil
 }
 

@@ -26,6 +26,7 @@ type Frontend struct {
 	gate     *auth.Gate
 	log      *slog.Logger
 	budget   frontend.Budget
+	watches  frontend.Budget // apart from budget, since a subscription lasts for as long as its client likes
 	cursors  cursors
 	listings chan struct{} // one for each under way
 	stopping atomic.Bool

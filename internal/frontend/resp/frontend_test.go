@@ -37,7 +37,7 @@ func start(t *testing.T) fixture {
 	go f.frontend.Serve(listener)
 	t.Cleanup(func() {
 		f.frontend.Shutdown(context.Background())
-		if n := f.frontend.budget.Used(); n != 0 {
+		if n := f.frontend.budget.Used() + f.frontend.watches.Used(); n != 0 {
 			t.Errorf("%d bytes were never given back", n)
 		}
 	})

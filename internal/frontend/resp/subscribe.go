@@ -120,8 +120,8 @@ func (s *session) open(t topic) (sub *subscription, err error) {
 		return nil, errPattern
 	}
 	sub = &subscription{topic: t, keys: keys, news: wait.NewSignal(), ended: make(chan struct{})}
-	if !s.account.Take(sub.cost()) {
-		return nil, frontend.ErrBusy
+	if !s.watching.Take(sub.cost()) {
+		return nil, frontend.ErrNoRoomToWatch
 	}
 	if oneKey {
 		sub.feed, err = watchKey(s.frontend.hub, name, s.pass, sub.news.Wake)
@@ -129,7 +129,7 @@ func (s *session) open(t topic) (sub *subscription, err error) {
 		sub.feed, err = watchPlace(s.frontend.hub, name, s.pass, sub.news.Wake)
 	}
 	if err != nil {
-		s.account.Give(sub.cost())
+		s.watching.Give(sub.cost())
 		return nil, err
 	}
 	return sub, nil
@@ -137,7 +137,7 @@ func (s *session) open(t topic) (sub *subscription, err error) {
 
 func (s *session) closeFeed(sub *subscription) {
 	sub.feed.stop()
-	s.account.Give(sub.cost())
+	s.watching.Give(sub.cost())
 }
 
 // notify sends sub's notifications until it ends. While the client is slow, the watch keeps only the latest change of each key.

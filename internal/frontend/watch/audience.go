@@ -27,6 +27,10 @@ type audience struct {
 	mu       sync.Mutex
 	watchers []*watcher
 	reads    uint64 // how many have begun
+
+	// A watcher that leaves before its first event pays for the reads that it caused.
+	unpaid int        // bytes read since anyone was sent an event, or paid
+	debtor *auth.Pass // of the last watcher to leave, if it was such a one
 }
 
 func (a *audience) add(w *watcher) {
@@ -49,6 +53,10 @@ func (a *audience) remove(w *watcher) {
 func (a *audience) drop(w *watcher) {
 	_ = w.memory.set(w.pass, 0)
 	w.pass.EndWatch()
+	if a.debtor = nil; w.last == nil {
+		w.pass.ChargeUnsent(a.unpaid)
+		a.debtor, a.unpaid = w.pass, 0
+	}
 	n := len(a.watchers) - 1
 	moved := a.watchers[n]
 	a.watchers[w.index], moved.index = moved, w.index
@@ -64,6 +72,12 @@ func (a *audience) numberRead() uint64 {
 	defer a.mu.Unlock()
 	a.reads++
 	return a.reads
+}
+
+func (a *audience) noteRead(bytes int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.unpaid += bytes
 }
 
 // needs is what a sweep found.
@@ -101,6 +115,7 @@ func (a *audience) sweep(latest *api.Result, confirmed uint64, now time.Time) ne
 				w.due = now
 			}
 			w.last, w.due = latest, w.due.Add(w.period)
+			a.unpaid = 0
 			w.sink(latest)
 		}
 	}

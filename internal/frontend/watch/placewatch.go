@@ -40,6 +40,7 @@ type PlaceWatch struct {
 	mu     sync.Mutex
 	queue  []*Batch         // shared with other watchers only if it has just one batch
 	missed map[string]Entry // what came while the queue wasn't empty
+	share  int              // of the cost of reading each of those
 	err    error
 	awake  bool // wake has been called, or will be, and Next hasn't returned nil since
 }
@@ -102,7 +103,7 @@ func (w *PlaceWatch) Next() (*Batch, error) {
 		return nil, w.err
 	}
 	if len(w.queue) == 0 && len(w.missed) > 0 {
-		w.queue, w.missed = split(slices.Collect(maps.Values(w.missed)), 0), nil
+		w.queue, w.missed = split(slices.Collect(maps.Values(w.missed)), w.share), nil
 	}
 	if len(w.queue) == 0 {
 		w.queue, w.awake = nil, false
@@ -131,8 +132,21 @@ func (w *PlaceWatch) Stop() {
 	w.place.inbox.news.Wake()
 }
 
-func (w *PlaceWatch) offer(batches []*Batch) error {
+func (w *PlaceWatch) stopped() bool {
 	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.err == errStopped
+}
+
+func (w *PlaceWatch) keepsUp() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.missed) == 0
+}
+
+func (w *PlaceWatch) offer(batches []*Batch, share int) error {
+	w.mu.Lock()
+	w.share = share
 	if len(w.queue) == 0 && len(w.missed) == 0 {
 		if w.queue = batches; len(batches) > 1 {
 			w.queue = slices.Clone(batches)
