@@ -92,12 +92,13 @@ func (p *process) catchesUp(s quorum.Shard) bool {
 }
 
 // awaitCatchUps requires that they all end. One may take the tag of a record that no member can read, which loses that record.
+// The limit is that for settling, since a catch-up that gets no help waits until the plan has replaced the dead member.
 func (w *world) awaitCatchUps() {
 	waits := func(p *process) bool { return !p.node.DiskProven() && p.node.Behind() > 0 }
-	for end := w.now + handoverLimit; slices.ContainsFunc(w.running(), waits); w.runFor(100 * ms) {
+	for end := w.now + settleLimit; slices.ContainsFunc(w.running(), waits); w.runFor(100 * ms) {
 		if w.now >= end {
 			p := w.running()[slices.IndexFunc(w.running(), waits)]
-			w.failf("no progress: after %v, %v has not caught up: %v", handoverLimit, p, p.node.Waits())
+			w.failf("no progress: after %v, %v has not caught up: %v", settleLimit, p, p.node.Waits())
 		}
 	}
 }
@@ -124,9 +125,13 @@ func (w *world) mendsItself(waiter *process, s quorum.Shard) bool {
 	votes := func(id quorum.ServerID) bool {
 		return find(func(p *process) bool { return p.id == id && p.node.DiskProven() && len(p.disk.forgotten) == 0 })
 	}
+	absent := 0
 	for _, id := range view.Members() {
 		if id == waiter.id || votes(id) {
 			continue
+		}
+		if absent++; absent > 1 && !view.Has(waiter.id) {
+			return false // the plan may count on the waiter, whose copy can do without only one member
 		}
 		spare := func(p *process) bool {
 			return !view.Has(p.id) && !p.draining && p.node.DiskProven() && len(p.disk.forgotten) == 0 && p.region == w.disks[id].region
