@@ -102,3 +102,8 @@ A TypeScript test that read the name of its own stuck put reads another name.
 
 `TestWipe`, in `internal/ops/operate`, required that an id which the cluster had never heard of could be wiped. That was [the bug](bug-ops-wipe-unknown-id.md).
 In each of its cases of a server that is gone, a running server now remembers the id, so each still turns on the objection that it names. The old case is kept, and must be refused.
+
+## Two clocks that disagree may refuse to date anything
+
+The first tests of [a slow clock after a power cut](bug-clock-one-slow-expires-early.md) and of [one that turned the clock back](bug-clock-one-slow-turns-clock-back.md) required calls to succeed while only a right clock and a slow one were up.
+[No date is safe then](clocks.md#what-no-rule-can-do). Their successors require a refusal, and right answers once the third server is up or the clock is set right.
