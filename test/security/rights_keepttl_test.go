@@ -1,12 +1,9 @@
 package security
 
 import (
-	"encoding/hex"
-	"strings"
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/auth"
-	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
 )
 
@@ -21,8 +18,7 @@ func TestAWriteOnlyTokenLearnsNothingOfTheOldValue(t *testing.T) {
 		t.Fatalf("a read: %d", status)
 	}
 	res := s.call("PUT", "/v1/objects/poll/yes?ttl=keep", token)
-	version, _ := hex.DecodeString(strings.Trim(res.Header.Get("ETag"), `"`))
-	if tag, _ := tags.Parse(version); tag.RMW == votes+1 {
-		t.Errorf("the counter was %d, and a token that may not read it was told %d+1: %s, ETag %s", votes, tag.RMW-1, res.Status, res.Header.Get("ETag"))
+	if etag := res.Header.Values("ETag"); res.StatusCode != 204 || len(etag) > 0 { // a version would give the count away
+		t.Errorf("a token that may not read the counter was told %s, ETag %q", res.Status, etag)
 	}
 }

@@ -61,8 +61,15 @@ func FuzzInline(f *testing.F) {
 				quoted = append(quoted, c)
 			}
 		}
-		if got, err := splitInline(append(quoted, '"'), maxArgs); err != nil || len(got) != 1 || string(got[0]) != text {
-			t.Errorf("%q came back as %q, %v", text, got, err)
+		line, want := "SET "+string(quoted)+`"`, []string{"SET", text}
+		if !strings.HasSuffix(text, `\`) { // which would escape the closing quote
+			line, want = line+" '"+strings.ReplaceAll(text, "'", `\'`)+"'", append(want, text)
+		}
+		if text != "" && !strings.ContainsAny(text, blanks+`"'`) {
+			line, want = line+"  "+text, append(want, text)
+		}
+		if got, err := splitInline([]byte(line), maxArgs); err != nil || fmt.Sprintf("%q", got) != fmt.Sprintf("%q", want) {
+			t.Errorf("%q came back as %q, %v", line, got, err)
 		}
 	})
 }

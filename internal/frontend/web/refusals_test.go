@@ -77,3 +77,10 @@ func TestARequestThatIsCutAnywhereIsNotApplied(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBodyOfADeleteIsIgnored(t *testing.T) {
+	s := start(t)
+	s.want("PUT /v1/objects/x", "0123456789", 204, "")
+	s.want("DELETE /v1/objects/x", "{}", 204, "")
+	s.want("GET /v1/objects/x", "", 404, "")
+}
