@@ -104,6 +104,8 @@ type Result struct {
 	Void  bool
 	Found bool          // with ErrConditionFailed: the object exists, and this is its value
 	TTL   time.Duration // what is left of the time to live of the value that was found, or zero
+	// Expires is when that ends, by the cluster clock. It is not sent to clients.
+	Expires uint64
 }
 
 // Page is part of a listing, in no particular order.

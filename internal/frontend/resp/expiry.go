@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"cmp"
+	"math"
 	"strings"
 	"time"
 
@@ -54,17 +56,29 @@ func (u timeUnit) parse(c *call, arg []byte) (time.Duration, error) {
 		return 0, badExpiry(c.name)
 	}
 	if u.absolute {
-		c.date = c.session.frontend.backend.Clock() + uint64(millis-origin)*1000
+		c.date = uint64(millis*1000 + c.lead())
 	}
 	return time.Duration(millis-origin) * time.Millisecond, nil
 }
 
-// left is what remains now of a time to live that parse has returned.
-func (c *call) left(ttl time.Duration) time.Duration {
-	if c.date == 0 || ttl < 0 {
-		return ttl
+// lead is how many microseconds the cluster clock is ahead of this machine's, or zero. It takes
+// the least of a few readings, since a pause between the two clocks adds to one.
+func (c *call) lead() int64 {
+	least := int64(math.MaxInt64)
+	for range 3 {
+		here := time.Now().UnixMicro()
+		least = min(least, int64(c.session.frontend.backend.Clock())-here)
 	}
-	return time.Duration(int64(c.date-c.session.frontend.backend.Clock())) * time.Microsecond
+	return max(least, 0)
+}
+
+// compare says whether a time to live that parse has returned ends after an object's (+1), before it (-1) or with it.
+// Dates are given in whole milliseconds, so two that are under half of one apart are the same.
+func (c *call) compare(ttl time.Duration, old object) int {
+	if c.date == 0 || ttl < 0 {
+		return cmp.Compare(ttl, old.ttl)
+	}
+	return cmp.Compare(int64(c.date-old.date)/500, 0)
 }
 
 func (u timeUnit) parsePositive(c *call, arg []byte) (time.Duration, error) {
@@ -108,8 +122,8 @@ func expire(c *call) any {
 		return c.write(expireAfter(ttl), 1, 0)
 	}
 	return c.modify(func(old object) (*api.Request, any) {
-		expires, left := old.ttl != 0, c.left(ttl)
-		if !old.exists || nx && expires || xx && !expires || gt && (!expires || left <= old.ttl) || lt && expires && left >= old.ttl {
+		expires, order := old.ttl != 0, c.compare(ttl, old)
+		if !old.exists || nx && expires || xx && !expires || gt && (!expires || order <= 0) || lt && expires && order >= 0 {
 			return nil, 0
 		}
 		return expireAfter(ttl), 1
@@ -156,7 +170,9 @@ func ttl(c *call) any {
 			return -2
 		case o.ttl == 0:
 			return -1
+		case u.absolute:
+			return (int64(o.date) - c.lead() + u.millis*500) / (u.millis * 1000)
 		}
-		return (u.origin(c) + o.ttl.Milliseconds() + u.millis/2) / u.millis
+		return (o.ttl.Milliseconds() + u.millis/2) / u.millis
 	})
 }
