@@ -120,6 +120,7 @@ type Folder struct {
 	ID       string
 	Cluster  string // empty if it was in none, or that can't be read
 	SetAside int    // disks
+	Orphans  int    // copies that it keeps for shards that had lost their majority
 }
 
 // Wait is one server's copies that are catching up. Each needs every other member of its shard.

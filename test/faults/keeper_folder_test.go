@@ -1,0 +1,46 @@
+package faults
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/theseus-mem/theseus/internal/lab/cluster"
+)
+
+// The server that keeps the last copies is down during a recovery, which starts the shards empty.
+func TestAKeeperThatMissedARecoveryIsNotClearedForWiping(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full, as it waits for a recovery and two drains")
+	}
+	t.Parallel()
+	d := newDisaster(t, cluster.Options{Shards: 8})
+	survivor := d.Servers()[0]
+	d.strike(d.Servers()[1:]...)
+	d.awaitNamed(survivor, d.objects)
+	keeper := d.add(survivor.Region)
+	survivor.Signal(syscall.SIGTERM)
+	d.awaitHandedOn(survivor)
+	other := d.add("b")
+	d.add("c")
+	d.lost = append(d.lost, survivor.ID())
+	must(t, survivor.Remove())
+	d.awaitNamed(other, d.objects)
+	d.strike(keeper)
+	eventually(t, "the recovery", func() error {
+		if out, code := theseus(t, "", "recover", "--addr", other.Address, "--accept-data-loss", strings.Join(d.lost, ",")); code != 0 {
+			return fmt.Errorf("it exits %d: %s", code, out)
+		}
+		return nil
+	})
+	d.add("a")
+	if code := awaitVerdict(t, other, keeper.DataDir, "holds rescued copies"); code != exitKeepDisk {
+		t.Errorf("status exits %d", code)
+	}
+
+	d.boot(keeper)
+	d.settle()
+	d.operate(0, "drain", keeper.Address)
+	awaitVerdict(t, other, keeper.DataDir, "can be wiped")
+}
