@@ -1,0 +1,32 @@
+package faults
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+	"github.com/theseus-mem/theseus/internal/ops/backup"
+)
+
+// Applications have updated and deleted the backup's names in the new cluster, just before the restore.
+func TestARestoreLowersNoVersionOfANameThatWasJustUsed(t *testing.T) {
+	bug := openbug.Expect(t, "restore-lowers-used-names")
+	from := dial(t, start(t, cluster.Options{Shards: 2}).Target())
+	before := versionsBeforeABackup(t, from)
+	b := backedUp(t, from)
+	db := dial(t, start(t, cluster.Options{Shards: 2, Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}}).Target())
+	for name := range before {
+		_, err := db.Add(bounded(t), name, 1)
+		must(t, err)
+		must(t, db.Delete(bounded(t), name, client.IfPresent()))
+	}
+	_, err := b.Restore(bounded(t), db, backup.Refuse, restoreOptions)
+	must(t, err)
+	for name, old := range before {
+		if o, err := db.Get(bounded(t), name); err == nil && bytes.Compare(o.Version, old) <= 0 {
+			bug.Errorf("the version of %s fell from %x to %x", name, old, o.Version)
+		}
+	}
+}
