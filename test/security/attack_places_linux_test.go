@@ -12,15 +12,14 @@ import (
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // One token with the default limits watches {m}/, {m}/a, {m}/aa and so on, and makes 500 empty
 // writes a second to 25 names that all of those cover. A bystander of the same server must see no error.
 func TestNestedPlacesFailNobodyElse(t *testing.T) {
-	if !*full {
-		t.Skip("needs -full")
-	}
+	bug := openbug.Expect(t, "security-nested-places")
 	const places, names = 900, 25
 	s := visit(t, clustertest.Start(t, options()))
 	token := s.token(auth.Grant{Read: under("{m}/"), Write: under("{m}/")})
@@ -66,6 +65,6 @@ func TestNestedPlacesFailNobodyElse(t *testing.T) {
 		time.Sleep(20 * time.Millisecond)
 	}
 	if all.Wait(); failed > 0 {
-		t.Errorf("%d of the bystander's %d puts failed: %v", failed, calls, example)
+		bug.Errorf("%d of the bystander's %d puts failed: %v", failed, calls, example)
 	}
 }
