@@ -160,22 +160,31 @@ namespace Theseus
         /// include a whole {tag}, as "{plaza}/" does. Each value, and the absence of each other name, is what a get
         /// during the call could have returned; together they are no snapshot. Expiry times are left out.
         /// </summary>
-        public async Task<IReadOnlyDictionary<string, Entry>> GetPlaceAsync(string prefix, CancellationToken cancel = default(CancellationToken))
+        public Task<IReadOnlyDictionary<string, Entry>> GetPlaceAsync(string prefix, CancellationToken cancel = default(CancellationToken))
         {
-            var place = new PlaceWatch(steering, sightings, Reader.Place, prefix);
-            return await loop.Run(async () =>
+            // It completes in the step of the loop that takes the state, as a get does, so that no later answer reaches the caller first.
+            IReadOnlyDictionary<string, Entry> state = null;
+            var call = new Call<IReadOnlyDictionary<string, Entry>> { Result = _ => state, Cancel = cancel };
+            loop.Run(async () =>
             {
-                using (place)
-                using (var deadline = new Deadline(timeoutMs, cancel))
+                Exception error = null;
+                try
                 {
-                    while (await place.Wait(deadline.Token))
+                    using (var place = new PlaceWatch(steering, sightings, Reader.Place, prefix))
+                    using (var deadline = new Deadline(timeoutMs, cancel))
                     {
-                        var state = place.Take();
-                        if (state != null) return state;
+                        while (state == null && await place.Wait(deadline.Token)) state = place.Take();
+                        if (state == null) error = deadline.GaveUp(place.Trouble);
                     }
-                    throw deadline.GaveUp(place.Trouble);
                 }
-            }).ConfigureAwait(false);
+                catch (Exception e)
+                {
+                    error = e;
+                }
+                call.Complete(default(State), error);
+                return true;
+            });
+            return call.Done.Task;
         }
 
         /// <summary>

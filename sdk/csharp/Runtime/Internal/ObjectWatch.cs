@@ -25,7 +25,7 @@ namespace Theseus.Internal
                 {
                     lock (sightings)
                     {
-                        var verdict = view.Judge(name, ref state);
+                        var verdict = view.JudgeEvent(name, ref state, queued);
                         usable = verdict == Verdict.InOrder || verdict == Verdict.Replaced && view.Keeps && (!state.Partial || repeats());
                         if (!usable || repeats()) return false;
                         sightings.Note(view, name, state, view.Began, queued);

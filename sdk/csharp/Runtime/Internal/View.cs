@@ -25,6 +25,7 @@ namespace Theseus.Internal
             public State State = State.Absent; // with the highest version, if any
             public long Gone, There; // when the object was last shown as absent or as present with no version, which orders nothing; or 0
             public bool Fresh; // some of it came from a call that began after the view, and so is new enough for the view's reader
+            public long Noted, OtherNoted; // when any state was last noted, and when one other than State was; or 0
         }
 
         static readonly Sighting nothing = new Sighting();
@@ -33,6 +34,7 @@ namespace Theseus.Internal
         Dictionary<string, Sighting> seen;
         Dictionary<string, Sighting> swept; // by prefix: it stands for each name there that seen lacks
         int bytes; // of values
+        long queuedAt; // when the reader last judged a result on the loop
 
         public readonly Reader Kind;
         public string Name;
@@ -79,6 +81,10 @@ namespace Theseus.Internal
             var g = Find(name);
             if (g == nothing) g = new Sighting();
             (seen = seen ?? new Dictionary<string, Sighting>())[name] = g;
+            var order = string.CompareOrdinal(state.Version, g.State.Version);
+            if (order > 0) g.OtherNoted = g.Noted;
+            g.Noted = sightings.Now();
+            if (order < 0 || state.Version == "") g.OtherNoted = g.Noted;
             if (state.Version == "" && !state.IsAbsent)
             {
                 g.There = sightings.Now();
@@ -86,7 +92,6 @@ namespace Theseus.Internal
             }
             if (state.Version == "") g.Gone = sightings.Now();
             else if (began > Math.Max(g.Gone, g.There)) g.Gone = g.There = 0;
-            var order = string.CompareOrdinal(state.Version, g.State.Version);
             if (order > 0 || order == 0 && g.State.Partial) Keep(g, state);
             g.Fresh |= began > Began;
         }
@@ -99,8 +104,19 @@ namespace Theseus.Internal
             (swept = swept ?? new Dictionary<string, Sighting>())[source.Name] = new Sighting { Gone = sightings.Now(), Fresh = source.Began > Began };
         }
 
+        /// <summary>
+        /// Checks an event, on the loop as it is queued, and again in its callback. Answers that were noted in between may be
+        /// queued behind the callback, on the same thread. So the callback may take one's state only if none of them is older.
+        /// </summary>
+        public Verdict JudgeEvent(string name, ref State state, bool queued)
+        {
+            if (queued) queuedAt = sightings.Now();
+            var verdict = Judge(name, ref state);
+            return verdict != Verdict.InOrder && Kind != Reader.Place && Find(name).OtherNoted > queuedAt ? Verdict.Doubtful : verdict;
+        }
+
         /// <summary>Checks a reader's result, and may replace it.</summary>
-        public Verdict Judge(string name, ref State state)
+        Verdict Judge(string name, ref State state)
         {
             if (Full) return Verdict.Doubtful;
             var g = Find(name);

@@ -1,0 +1,44 @@
+package conformance
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
+)
+
+// The driver's awaits run on the thread pool. A game's share one thread with its callbacks, and wait there in line.
+func TestACounterNeverFallsOnAGamesThread(t *testing.T) {
+	csharp := languages[2]
+	csharp.prepare(t)
+	dir := filepath.Dir(csharp.command[1])
+	check(t, run(".", "mcs", "-out:"+dir+"/Game.exe", "-r:"+dir+"/Theseus.dll", "testdata/Game.cs"))
+	opts := options(3)
+	opts.RTT = "a-b=40,b-c=80,a-c=120"
+	c := clustertest.Start(t, opts)
+	writer := must(client.Dial(t.Context(), c.Target(), client.WithRegion("b"), client.Unordered()))(t)
+	defer writer.Close()
+	for i, ways := range []string{"place+get", "getplace+get", "watch+get"} {
+		prefix := fmt.Sprintf("{game%d}/", i)
+		must(writer.Put(t.Context(), prefix+"score", []byte("0")))(t)
+		ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+		var adds sync.WaitGroup
+		adds.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				adds.Go(func() { writer.Add(ctx, prefix+"score", 1) })
+			}
+		})
+		out, err := exec.CommandContext(ctx, "mono", dir+"/Game.exe", c.Servers()[2].Address, prefix, ways).CombinedOutput()
+		stop()
+		adds.Wait()
+		if t.Logf("%s", out); err != nil {
+			t.Errorf("%s: %v", ways, err)
+		}
+	}
+}
