@@ -102,6 +102,8 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | `8d96afe7`: `FuzzInline` no longer compares with redcon | redcon's escapes were the bug | Checked afterwards, by someone else. Justified, but **narrower**: an arbitrary line must only not panic. The round trip had one double-quoted word, and now has bare and single-quoted ones too |
 | `ce6c3d7d`: the `ghost` in the tests of tombstone GC has an update's version | a plain write is now also kept out in another way, so it no longer tested the fence | **Read only afterwards,** by someone else. No assertion changes. These tests no longer try a plain write |
 | `TestAWriteOnlyTokenLearnsNothingOfTheOldValue` requires 204 and no `ETag` | it also passed if the put was refused, or gave the count away in another form | Asked for by a reviewer. Stricter |
+| `7ef07ddf` replaces `TestARefusedBurstLeavesItsNameUsableInTypeScript` with a unit test in `rules.test.js` | it shows the same wedge without a server | Checked afterwards, by someone else. Acceptable, but narrower: it fails on the old code with the same `RangeError`, but uses no real server, and has no time limit of its own for the freeze of 45 s |
+| `6bc1a046`, `dec95335` and `11d415da` move rows of `mutations_test.go` with the code | the clients changed | Checked afterwards, by someone else. As strict: no row is dropped or emptied |
 
 ## An id that nobody remembers is not cleared for wiping
 
