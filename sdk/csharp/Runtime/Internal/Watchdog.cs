@@ -43,7 +43,7 @@ namespace Theseus.Internal
 
         public void Answered(ulong id)
         {
-            if (id != 0 && id == pingId) pace.RoundTrip = Math.Min(Time.Now - pingedAt, Rules.MaxRangeMs); // a longer one may have spanned a nap
+            if (id != 0 && id == pingId) pace.Echoed(Time.Now - pingedAt);
         }
 
         /// <summary>Learns from the answer to a read or write. A server that is cut off from its peers fails them slowly.</summary>
@@ -95,13 +95,18 @@ namespace Theseus.Internal
         int hops; // servers left for failing calls, since a call last succeeded
 
         /// <summary>Of the latest hello or ping.</summary>
-        public double RoundTrip;
+        public double RoundTrip { get; private set; }
 
         public double Overdue => Math.Min(Math.Max(Math.Max(mean + 4 * deviation, mean * 1.5), Rules.MinOverdueMs), Rules.MaxOverdueMs);
         public double PingWait => Time.Backoff(Rules.MinPingWaitMs + 3 * RoundTrip, RecentAlarms, Rules.MaxPingWaitMs);
         public double Stall => Time.Backoff(Math.Max(Rules.MinStallMs, 4 * mean), RecentAlarms, Rules.MaxStallMs);
 
         int RecentAlarms => Time.Now - lastAlarm > Rules.AlarmMemoryMs ? 0 : alarms;
+
+        public void Echoed(double took)
+        {
+            if (took <= Rules.MaxPingWaitMs) RoundTrip = Math.Min(took, Rules.MaxRangeMs); // a longer one has spanned a nap
+        }
 
         /// <summary>Smooths the time of a read or write as TCP does.</summary>
         public void Answered(double took)

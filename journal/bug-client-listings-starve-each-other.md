@@ -6,3 +6,6 @@
 
 **Fix.** The mark leaves out the names that were listed. If those are not known, other listings are not told.
 The last of several calls of `ListPage` marks nothing, as it starved gets, places and watches too. So a watch can still be older than an absence that only such a series showed.
+
+**Tests.** In `client`: `TestAListingDoubtsNoNameThatAnEarlierOneGave`, `TestAListingTooLongToRememberCastsNoDoubtOnAnother` and `TestTheLastOfSeveralPagesOvertakesNoGet`.
+TypeScript has the same change, but no test of its own.
