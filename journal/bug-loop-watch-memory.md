@@ -6,7 +6,7 @@
 
 **Cause.** One turn of the loop copied the event to every connection, and no budget counted the copies.
 
-**Fix.** The copies of objects' events and places' batches count against a budget for events until they are sent (`native/events.go`). An event that doesn't fit is tried again a tick later, and may be replaced by a newer one meanwhile. While that budget is short, a connection that holds some of it and takes in less than a batch in a second is closed.
+**Fix.** The copies of objects' events and places' batches count against a budget for events until they are sent (`native/events.go`). An event that doesn't fit is tried again a tick later, and may be replaced by a newer one meanwhile. A first form also closed slow readers, which [starved them](bug-slow-crowd-never-served.md).
 
 **Cost.** A large event reaches a large crowd in waves of 128 MiB.
 

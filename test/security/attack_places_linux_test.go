@@ -17,7 +17,8 @@ import (
 )
 
 // One token with the default limits watches {m}/, {m}/a, {m}/aa and so on, and makes 500 empty
-// writes a second to 25 names that all of those cover. A bystander of the same server must see no error.
+// writes a second to 25 names that all of those cover, and as many deletes of fresh names.
+// A bystander of the same server must see no error.
 func TestNestedPlacesFailNobodyElse(t *testing.T) {
 	bug := openbug.Expect(t, "security-nested-places")
 	const places, names = 900, 25
@@ -40,7 +41,8 @@ func TestNestedPlacesFailNobodyElse(t *testing.T) {
 			batch := frame.NewBatch()
 			for range 5 {
 				batch.Add(&pb.Request{Id: id, Op: put, Name: fmt.Append(nil, stem, id%names)}, nil)
-				id++
+				batch.Add(&pb.Request{Id: id + 1, Op: pb.Op_OP_DELETE, Name: fmt.Append(nil, stem, "/", id)}, nil)
+				id += 2
 			}
 			if batch.Send(writer.Conn) != nil {
 				return
