@@ -11,7 +11,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 3. [retrying-writes](retrying-writes.md): how a write survives its coordinator, and still takes effect once.
 4. [stand-ins](stand-ins.md): why a dead server's vote is restored before its data.
 5. [event-loop](event-loop.md) and [log](log.md): the two changes that cut the cost of an operation.
-6. [simulator](simulator.md): how the protocol is tested. Then dip into [bugs](bugs.md), which has every bug that lost data, gave a wrong answer or stopped progress.
+6. [simulator](simulator.md): how the protocol is tested. Then dip into the bugs: [the index](index-of-bugs.md) lists each recent one with its state, and [bugs](bugs.md) has the earlier ones.
 
 ## The present design
 
@@ -22,7 +22,10 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [protocol](protocol.md) | three corrections to the first plan ("the starting design"), found by working traces by hand |
 | [read-modify-write](read-modify-write.md) | compare-and-swap and add, by Paxos on each object |
 | [expiry](expiry.md) | deleting 100,000 objects at one instant |
-| [clocks](clocks.md) | why the cluster clock is a median |
+| [clocks](clocks.md) | the cluster clock, and why only confirmed time deletes anything |
+| [old-disks](old-disks.md) | a disk that may have gone back catches up before it votes |
+| [digests](digests.md) | hashes that let work be skipped, and that no client can steer |
+| [last-copies](last-copies.md) | when a disk may be deleted or wiped |
 | [tombstones](tombstones.md) | dropping them without a clock |
 | [narrow-placement](narrow-placement.md) | few replica sets for each server |
 | [balance](balance.md) | even load with five copies; copying once after a death |
@@ -54,6 +57,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [routing](routing.md) | places, the shard map, and headsets that follow advice |
 | [watching](watching.md), [watching-places](watching-places.md) | watches as repeated reads; one watch for a whole place |
 | [redis](redis.md) | pipelines, commands that need the old value, and notifications |
+| [refusing](refusing.md) | what HTTP and Redis refuse, since they can't honour it |
 | [client-cost](client-cost.md) | attempts to make the Go client cheaper |
 | [dashboard](dashboard.md) | the page at `/` |
 

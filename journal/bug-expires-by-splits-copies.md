@@ -4,7 +4,7 @@
 
 **How it showed.** A forged retry named another `expires_by` than its first attempt. Two servers then gave the object an hour to live, and the third two hours, under one version. Our own clients never do that.
 
-**Cause.** The field came with [the fix of restored expiries](bug-tops-restore-stretches-expiry.md), and was left out of the hash that makes a write's id.
+**Cause.** The field came with [the fix of restored expiries](bug-restore-stretches-expiry.md), and was left out of the hash that makes a write's id.
 
 **Fix.** The id covers it, so the two requests are two writes.
 

@@ -1,6 +1,7 @@
 # Bugs
 
-Every bug that lost data, gave a wrong answer or stopped progress: what it was, how it was found, and the fix.
+The bugs up to `0160ef0` and just after it that lost data, gave a wrong answer or stopped progress: what each was, how it was found, and the fix.
+Later ones have [a file each](index-of-bugs.md), and some of them overturn a "not fixed" below.
 
 ## A repair that each server left to another
 
@@ -927,8 +928,3 @@ In fact one slice of 20 KB had run while urgent work was waiting, when routine w
 Behind it, the same shard's comparison was queued again and again. At real rates the error is a tenth of a second.
 
 **Fix** (`b55e576`). What is still owed is paid at the present rate (`TestASliceIsPaidForAtTheRateOfTheMoment`). With that alone the seed took the same course until 29 s, and passed. A shard's comparison is now also queued only once.
-
-## Open: what the last runs of CI found
-
-After two wrong clocks were set right, one cluster went on refusing updates. A call can fail at the instant that its token's key is retired.
-[The results](../results/ci.md#failures-that-are-open) have these two and five lesser ones. None is fixed.

@@ -24,7 +24,7 @@ Listings are asked for 64 to 256 shards at a time, and values go through the bac
 - One pull from each member isn't enough with five copies. Spin found a coordinator that counts a forgotten acknowledgement, finishes the write at a member that has been pulled from, and then goes back itself. A catch-up now begins again when a member restarts.
 - The witness was first part of the vote file, which any server removes after 30 s and none makes in a small tmpfs. It now has a page of its own, named after the data folder, so that a twin can't take it.
 - A copy without a seat first waited for every member too, and so could not replace a dead one. The simulator found that once its operator stopped helping shards that have a majority and a spare.
-- Skipping a version that no member can read [gave a stale read](bug-tdisks-catch-up-ignores-unreadable-tag.md).
+- Skipping a version that no member can read [gave a stale read](bug-catch-up-ignores-unreadable-tag.md).
 
 ## What it costs
 

@@ -11,7 +11,7 @@ import (
 
 // One server of six is cut off from its peers. Its client must move, though it only lists.
 func TestAClientThatOnlyListsLeavesACutOffServer(t *testing.T) {
-	bug := openbug.Expect(t, "tclients-lister-stays-at-cut-off-server")
+	bug := openbug.Expect(t, "lister-stays-at-cut-off-server")
 	c := start(t, cluster.Options{Shards: 8, Servers: 6})
 	db, err := client.Dial(bounded(t), c.Target(), client.WithRegion("a"))
 	must(t, err)
