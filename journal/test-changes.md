@@ -114,3 +114,8 @@ In each of its cases of a server that is gone, a running server now remembers th
 
 The first tests of [a slow clock after a power cut](bug-clock-one-slow-expires-early.md) and of [one that turned the clock back](bug-clock-one-slow-turns-clock-back.md) required calls to succeed while only a right clock and a slow one were up.
 [No date is safe then](clocks.md#what-no-rule-can-do). Their successors require a refusal, and right answers once the third server is up or the clock is set right.
+
+## A read error stops the store again
+
+[Part of a fix was undone](bug-passing-eio-drain-loses-data.md), and its tests follow. `TestABadSectorCostsNoVote` is now two tests with the same body, and the one for a value is an expected failure again.
+`TestAPageThatCannotBeReadForAWhileLosesNothing` lets the cleaner stop the store with `ErrFailing`. It still requires the same starts, and every value afterwards.

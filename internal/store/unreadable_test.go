@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
@@ -67,8 +70,9 @@ func TestAPageThatCannotBeReadForAWhileLosesNothing(t *testing.T) {
 		if r, err := tryOpen(opts); err == nil {
 			starts++
 			r.ReclaimEagerly(1)
-			must(t, r.clean(false))
-			must(t, r.Close())
+			if err := cmp.Or(r.clean(false), r.Close()); err != nil && !errors.Is(err, ErrFailing) {
+				t.Fatalf("offset %d: the cleaner said %v", offset, err)
+			}
 		} else if !errors.Is(err, ErrFailing) {
 			t.Fatalf("offset %d: the start said %v", offset, err)
 		}
@@ -84,6 +88,38 @@ func TestAPageThatCannotBeReadForAWhileLosesNothing(t *testing.T) {
 	// Every commit but the last has three pages with nothing but its value.
 	if want := 3 * objects; starts != want {
 		t.Errorf("%d starts got past the page, want %d", starts, want)
+	}
+}
+
+// A leaver drops a value that it believes to be damaged. So a store that is refused a read
+// must stop, and acknowledge no such drop, rather than call the value damaged.
+func TestAReadErrorIsNotTakenForDamage(t *testing.T) {
+	for name, read := range map[string]func(*rig) error{
+		"a get":       func(r *rig) error { _, err := r.Get(0, "kept"); return err },
+		"the scrub":   func(r *rig) error { return new(scrubber).step(r.Store) },
+		"the cleaner": func(r *rig) error { r.ReclaimEagerly(1); return r.clean(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := wornDisk{vfs.NewMem(), new(atomic.Pointer[wornSpot])}
+			opts, kept := Options{FS: disk, tick: time.Hour}, version(1, 4*pageSize)
+			r := mustOpen(t, opts)
+			must(t, r.sync(r.Put(0, "kept", kept)))
+			must(t, r.Close())
+
+			r = mustOpen(t, opts)
+			r.opts.BadValue = func(quorum.Shard, string, register.Tag) { t.Error("the value was reported as damaged") }
+			disk.spot.Store(&wornSpot{r.segmentPath(1), int64(r.index.get(object{0, "kept"}).at.offset)})
+			if err := read(r); !errors.Is(err, ErrFailing) {
+				t.Errorf("the read said %v", err)
+			}
+			r.DropShard(0)
+			if err := r.Close(); !errors.Is(err, ErrFailing) {
+				t.Errorf("the store carried on, and its close said %v", err)
+			}
+
+			disk.spot.Store(nil)
+			mustOpen(t, opts).mustHold(t, kept)
+		})
 	}
 }
 
