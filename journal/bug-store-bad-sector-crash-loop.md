@@ -1,17 +1,16 @@
-# One unreadable sector made its server exit at every start
+# An unreadable sector under a value makes its server exit after every start
 
-**Fixed.** Crash or hang. Found by the outside review.
+**Open.** Crash or hang. Found by the outside review.
 
-**How it showed.** One place in a value, or in one copy of the checkpoint, always gave EIO. The server exited soon after each start, although a sound copy existed.
+**How it shows.** One place in a value always gives EIO. The server exits soon after each start, when the scrub or a read gets there, although its peers have sound copies. It keeps its data.
 
-**Cause.** Any error of a read failed the whole disk.
+**Cause.** An error in reading a value fails the whole disk.
 
-**Fix.** A read that gives EIO three times has met a bad sector. The error may still pass, so the store carries on only where that gives nothing up:
+**What is fixed.** A read is tried three times. One copy of the checkpoint is done without, if the other has the rest.
+A start reads the tail of the log around the sector, if that can't hide a commit ([the other case](bug-store-bad-sector-in-tail.md)).
 
-- A value is reported as damaged, and fetched from a peer. The cleaner leaves it in place until then.
-- One copy of the checkpoint is done without, if the other has the rest.
-- A start reads the tail of the log around the sector, if that can't hide a commit. [The other case is open](bug-store-bad-sector-in-tail.md).
+**The attempt.** Such a value was reported as damaged, and fetched from a peer. That ended the loop, but [lost confirmed data](bug-passing-eio-drain-loses-data.md) when the errors passed, so it was undone.
+A fix needs a third state in the core, beside sound and damaged: a value that is fetched again, but that no drain or retraction may give up.
 
-**Cost.** A device that has failed altogether is noticed at its next commit, and not at its next read.
-
-**Tests.** `TestABadSectorCostsNoVote` in `test/faults`, with `-full`, and `TestAPageThatCannotBeReadForAWhileLosesNothing` in `internal/store`.
+**Tests.** `TestABadSectorInAValueCostsNoVote` in `test/faults`, an expected failure. For the fixed parts, `TestABadSectorInACheckpointCostsNoVote` there, with `-full`,
+and `TestAPageThatCannotBeReadForAWhileLosesNothing` in `internal/store`.

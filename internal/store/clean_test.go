@@ -14,6 +14,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The shards share every file, so the space comes back only if files are rewritten.
@@ -205,5 +206,48 @@ func TestTheCleanerWaitsForRoomToEmptyALargeSegment(t *testing.T) {
 	}
 	if cleanWith(r.Space().Reserve) == 0 {
 		t.Error("the reserve is too small to clean the segment")
+	}
+}
+
+// cramped returns a store whose disk has room to clean segments of the usual size, but not its first.
+// That is one commit of 40 MiB, of which 10 have been deleted.
+func cramped(t *testing.T) *rig {
+	disk := smallDisk{vfs.NewMem(), new(atomic.Uint64)}
+	disk.free.Store(1 << 30)
+	r, v := mustOpen(t, Options{FS: disk, tick: time.Hour}), version(1, 1<<20)
+	for n := range 60 {
+		if seq := r.Put(0, fmt.Sprint(n), v); n >= 39 {
+			must(t, r.sync(seq))
+		}
+	}
+	for n := range 10 {
+		must(t, r.sync(r.Remove(0, fmt.Sprint(n))))
+	}
+	disk.free.Store(minFreeBytes + 20<<20)
+	r.RefreshSpace()
+	r.ReclaimEagerly(1)
+	return r
+}
+
+func TestGarbageThatIsOutOfReachCausesNoRewriting(t *testing.T) {
+	r := cramped(t)
+	before := r.Stats().BytesWritten
+	for range 3 {
+		must(t, r.clean(false))
+	}
+	if written := r.Stats().BytesWritten - before; written > 0 {
+		t.Errorf("the cleaner rewrote %d MiB of segments that have no garbage", written>>20)
+	}
+}
+
+func TestDeletesFromALargeSegmentGiveRoomBackOnAFullDisk(t *testing.T) {
+	bug := openbug.Expect(t, "store-large-segment-stays-full")
+	r := cramped(t)
+	before := r.Stats().DiskBytes
+	for range 3 {
+		must(t, r.clean(false))
+	}
+	if freed := before - r.Stats().DiskBytes; freed < 5<<20 {
+		bug.Errorf("deleting 10 MiB gave back %d MiB", freed>>20)
 	}
 }

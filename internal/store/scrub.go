@@ -16,7 +16,7 @@ func (c *scrubber) step(s *Store) error {
 	}
 	for budget := scrubBytesPerTick; budget > 0; {
 		if len(c.left) > 0 {
-			h, data, _, err := s.readInBackground(c.left[0].object)
+			h, data, err := s.readInBackground(c.left[0].object)
 			if err != nil {
 				return err
 			}
