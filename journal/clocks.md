@@ -21,11 +21,12 @@ A *quorum* is a majority of the members of most shards. The code is `internal/me
 1. An unset clock shows the latest saved time that it has heard of. Its wall clock would date plain writes ahead.
 2. A peer whose clock is set sets it, if the reading is good to a second. Failing that, a quorum of wall clocks that agree within a second does. If that means a step, a new process first looks for the other members for 2 s.
    A cluster that has never had the time has nothing to lose, and takes the middle of all its members' clocks.
-3. A set clock follows the median of the set clocks, and takes a large step only with a majority of some shard. Of two, neither takes the other far. Wall clocks move it only forward: a quorum by under a second, at a millisecond a second, and further only all members together.
+3. A set clock follows the median of the set clocks, and takes a large step only with a majority of some shard. Of two, neither takes the other far, unless a quorum of wall clocks is on its side. Wall clocks move it only forward: a quorum by under a second, at a millisecond a second, and further only all members together.
 4. It is confirmed while no set clock disputes it, or more agree with it and are a majority of some shard. Otherwise it opens more links, saves no time, and dates and deletes nothing.
 5. A gap of 3 s in the timer unsets it, and so does a wall clock that leaps forward past the timer. A freeze looks just like a leap, so the clock resumes from before the gap, and the timer's time becomes its vote.
    Servers that were frozen together thus resume their own time, whatever their wall clocks say.
 6. A member objects to a sweep that is 5 s ahead of its clock. A timer can drift behind a cut with no gap, and the sweep may wait there for the link.
+7. A server saves the time only while it hears [a majority of some shard](bug-lead-cold-start-takes-latest-floor.md), and saves [a lag of under a second](bug-slow-lag-jumps-at-restart.md) with it.
 
 A reading is an interval, as in NTP, and a clock moves only when it is outside the median's. So clocks that are right never move.
 
@@ -60,7 +61,7 @@ Now three servers gather the clocks and pass the time on (`internal/mesh/clockli
 ## What no rule can do
 
 - **Wrong clocks that agree, and are a quorum at a cold start.** That state is the same as a long outage with right clocks. Refusing it would refuse every long outage.
-- **Every member's clock ahead.** That is the same as a suspension of all the machines, or the repair of clocks that were all slow. The lead is kept afterwards, and a time to live still lasts as long as it says.
+- **Every member's clock ahead.** That is the same as a suspension of all the machines, or the repair of clocks that were all slow. The lead is kept afterwards, and a time to live still lasts as long as it says, but for [an open bug](bug-clock-lead-survivor-steps-time.md).
 - **Two clocks that disagree at a cold start** could be a long outage with a slow clock, or a short one with a fast clock. Any date risks being early or days late, so none is given.
 - **A timer that is a little wrong.** A leap of under 3 s is believed until the next pong, as it can't be told from scheduling. Links that are much slower one way put half the difference into a reading.
 

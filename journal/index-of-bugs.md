@@ -6,6 +6,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [With a lead, servers that restart twice take the later time of one that ran on alone](bug-clock-lead-survivor-steps-time.md) | a tester of the fixes |
+| **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](bug-lone-damaged-write-after-power-cut.md) | a tester of the fixes |
 | fixed | [Two fast servers of nine that started first set the clock of all](bug-clock-fast-pair-takes-cluster.md) | the outside review |
 | fixed | [With two servers up, the later cluster clock won](bug-clock-later-of-two-wins.md) | the outside review |
 | fixed | [A fast region that was cut off deleted everything with a time to live](bug-clock-minority-cut-expires-early.md) | the outside review |
@@ -19,6 +21,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One flipped bit in an unacknowledged write displaced the acknowledged value for good](bug-known-lone-damaged-write.md) | the outside review |
 | fixed | [An old disk beside a paused peer lost an acknowledged write](bug-known-old-disk-paused-peer.md) | the outside review |
 | fixed | [`recover` started shards empty while the server with their last copies was paused, and that server then deleted them](bug-known-recover-drops-orphan.md) | the outside review |
+| fixed | [With a lead, a cold start stepped to the time that a lone survivor had saved](bug-lead-cold-start-takes-latest-floor.md) | a tester of the fixes |
+| fixed | [With a lead, a server that ran on behind a cut disputed the time, and could win](bug-lead-cut-splits-clocks.md) | a tester of the fixes |
 | fixed | [A later saved time split a cluster clock that had a lead](bug-lead-splits-saved-times.md) | a tester of the fixes |
 | fixed | [Without persistence, a plain `helm upgrade` lost data](bug-ops-helm-rollout-loses-data.md) | the outside review |
 | fixed | [A resumed HTTP upload replaced the value with its last part](bug-ops-http-partial-put.md) | the outside review |
@@ -37,6 +41,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A headset's writes under its own prefix made handovers drop other users' objects](bug-security-digest-cancels.md) | the outside review |
 | fixed | [A set-aside disk was deleted with the only readable copy of a value](bug-set-aside-last-value.md) | the outside review |
 | fixed | [A clock that was 0.9 s slow gave a lock two holders](bug-slightly-slow-clock-expires-early.md) | a tester of the fixes |
+| fixed | [A cold start made up the cluster clock's lag in one step](bug-slow-lag-jumps-at-restart.md) | a tester of the fixes |
 | fixed | [After an interrupted first start, a power cut made a server delete its data](bug-store-identity-not-synced.md) | the outside review |
 | fixed | [A torn page could destroy a commit that had been acknowledged](bug-store-torn-page.md) | the outside review |
 | fixed | [A stopped server with the last copies was cleared for wiping after a recovery](bug-wipe-clears-stopped-keeper.md) | a tester of the fixes |

@@ -31,6 +31,10 @@ func startTimed(t *testing.T, regions string) timedCluster {
 		t.Skip("needs -full; package mesh and the simulator have quick tests of the same rules")
 	}
 	t.Parallel()
+	return newTimed(t, regions)
+}
+
+func newTimed(t *testing.T, regions string) timedCluster {
 	c := timedCluster{
 		testCluster: empty(t, cluster.Options{Shards: 16, RTT: nearRegions, Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}}),
 		flags:       map[*cluster.Server][]string{}, wrong: map[*cluster.Server]time.Duration{},
