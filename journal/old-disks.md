@@ -64,7 +64,7 @@ These are all the exemptions that it needed:
 | `standins.go`, `checkStandInRecord` | such a disk's mark as a stand-in is not compared with the view, until it has caught up | the mark may be from its past |
 | `faults.go`, `canLose` | such a disk counts as lost for the rest of the seed, when further losses are chosen | it may yet be refused |
 | `olddisks.go`, `witnessed` | seeds that damage lone writes have no reboots | those seeds still require every such write to be retracted, which beside a reboot nobody can |
-| `disk.go`, `Put`; `awaitCatchUps` | a record of an update, or a lone damaged write, whose tag a catch-up took alone counts as lost, so its object is written before calls must succeed. The checks of progress first wait for catch-ups | no member could read it, which is the promised exception. A catch-up that outlasts the limit for settling fails the seed. With a minute, 6 seeds of 9,513 failed while a dead member of five awaited its replacement |
+| `disk.go`, `Put`; `awaitCatchUps` | a record of an update, or a lone damaged write, whose tag a catch-up took alone counts as lost, so its object is written before calls must succeed. The checks of progress first wait for catch-ups | no member could read it, which is the promised exception. A catch-up that takes over a minute fails the seed. That minute begins again while it waits for a member that is down, up to the limit for settling |
 | `olddisks.go`, `actAsOperator` | after the storm, a server that is lost, kept down or has amnesia is excused | only if an unproven server reports that it waits for that very server, and the shard has no other majority or no spare, or is in the case of two dead members above. Proven disks get no help |
 
 A stale server is as before in fifteen cases of sixteen, with a witness that was copied along with it. Otherwise it must wait for every member, which is stricter.

@@ -92,12 +92,8 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | `TestAStandInRemembersThatItsCopyIsIncomplete` reads from the log whether the server died as a stand-in, and sets up a new cluster if it didn't | [it sometimes tested a server that had never stood in](bug-ci-stand-in-never-stood-in.md) | Checked by someone else, and accepted. No pass is possible without a run that makes the old assertion. It is looser in one way: two clusters of three may now pass the neighbour over, which is legal |
 | In the simulator, half of the offers that are lost at random now reach a server with no room, which declines them | [that path was never simulated](bug-overload-leaves-unknown.md) | Checked by someone else, and accepted. No check changes. Targeted losses and cuts stay silent |
 | `TestTheLossOfTheOnlyPeerIsPassedOn` also forbids a dormant loss | [every loss is now passed on](bug-known-sleepers-unfound.md), so the old assertion alone would always pass | Checked by someone else. As strict |
-| `forget` in `test/faults` opens the store with its witness | a start that the witness hasn't seen is a rollback to it, and the server would wait for the member that these tests keep down. No assertion changes | REVIEW-PENDING |
-| The simulator has reboots and disks that go back, with [nine exemptions](old-disks.md#the-simulator) | a disk that has gone back may now vote, once it has caught up | REVIEW-PENDING |
-| `TestAStandInRemembersThatItsCopyIsIncomplete` reads from the log whether the server died as a stand-in, and sets up a new cluster if it didn't | [it sometimes tested a server that had never stood in](bug-ci-stand-in-never-stood-in.md) | REVIEW-PENDING |
 | `forget` in `test/faults` opens the store with its witness | a start that the witness hasn't seen is a rollback to it, and the server would wait for the member that these tests keep down. No assertion changes | Checked afterwards, by someone else. The same assertions. Those tests now cover damage without a reboot, and `TestAmnesiaAfterAPowerCutWaitsForAnOperator` covers it with one |
-| The simulator has reboots and disks that go back, with [nine exemptions](old-disks.md#the-simulator), and a start counts as a commit | a disk that has gone back may now vote, once it has caught up. After a reboot a majority is no longer enough, so an operator may excuse a server that is only kept down | Checked afterwards, by someone else. One more exemption was **refused** and removed, and four were narrowed, which found a bug. The storm's operator still runs no salvage. The three exemptions for lone damaged writes, lost records and synced views, and the exact conditions of the narrowed operator, came after the review: REVIEW-PENDING |
-| The simulator has reboots and disks that go back, with [eight exemptions](old-disks.md#the-simulator), and a start counts as a commit | a disk that has gone back may now vote, once it has caught up. After a reboot a majority is no longer enough, so an operator may excuse a server that is only kept down | Checked afterwards, by someone else. One more exemption was **refused** and removed, and four were narrowed, which found a bug. The storm's operator still runs no salvage. The two exemptions for lone damaged writes and lost records, and the exact conditions of the narrowed operator, came after the review: REVIEW-PENDING |
+| The simulator has reboots and disks that go back, with [nine exemptions](old-disks.md#the-simulator), and a start counts as a commit | a disk that has gone back may now vote, once it has caught up. After a reboot a majority is no longer enough, so an operator may excuse a server that is only kept down | Checked afterwards, by someone else. One more exemption was **refused** and removed, and four were narrowed, which found a bug. The storm's operator still runs no salvage. A second reviewer read the later ones. A flat 20 minutes for every catch-up was **refused**, and now applies only while one waits for a member that is down. The others are justified, but **could be narrower**: keep some reboots in seeds with lone damage; look at the members' disks before a record counts as lost; excuse only the waiter that the plan picks; and compare views in `checkCaughtUp` |
 | `eb46d02d`: `TestAWriteThatCannotBeHonouredChangesNothing` no longer requires 400 for a DELETE with a body | that refusal was new, and [the body is now ignored](refusing.md) | Checked afterwards, by someone else. Justified, but **weaker**, as nothing tested the new behaviour. `TestTheBodyOfADeleteIsIgnored` now does |
 | `8d96afe7`: `FuzzInline` no longer compares with redcon | redcon's escapes were the bug | Checked afterwards, by someone else. Justified, but **narrower**: an arbitrary line must only not panic. The round trip had one double-quoted word, and now has bare and single-quoted ones too |
 | `ce6c3d7d`: the `ghost` in the tests of tombstone GC has an update's version | a plain write is now also kept out in another way, so it no longer tested the fence | **Read only afterwards,** by someone else. No assertion changes. These tests no longer try a plain write |

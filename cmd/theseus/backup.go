@@ -67,7 +67,7 @@ other's old.`,
 }
 
 func backupFlags(f *pflag.FlagSet, opts *backup.Options) {
-	f.IntVar(&opts.Parallel, "parallel", 256, "objects under way at once; lower it to spare a busy cluster")
+	f.IntVar(&opts.Parallel, "parallel", 256, "objects for each round trip; lower it to spare a busy cluster")
 	f.DurationVar(&opts.Timeout, "wait", 2*time.Minute, "how long to keep trying an object that is unavailable")
 }
 

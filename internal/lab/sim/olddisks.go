@@ -92,13 +92,22 @@ func (p *process) catchesUp(s quorum.Shard) bool {
 }
 
 // awaitCatchUps requires that they all end. One may take the tag of a record that no member can read, which loses that record.
-// The limit is that for settling, since a catch-up that gets no help waits until the plan has replaced the dead member.
+// Each has the time of a handover, which begins again for as long as it waits for a member that is down: the plan must first replace that one.
 func (w *world) awaitCatchUps() {
 	waits := func(p *process) bool { return !p.node.DiskProven() && p.node.Behind() > 0 }
-	for end := w.now + settleLimit; slices.ContainsFunc(w.running(), waits); w.runFor(100 * ms) {
+	down := func(id quorum.ServerID) bool {
+		return !slices.ContainsFunc(w.running(), func(p *process) bool { return p.id == id })
+	}
+	began := w.now
+	for end := began + handoverLimit; slices.ContainsFunc(w.running(), waits); w.runFor(100 * ms) {
+		p := w.running()[slices.IndexFunc(w.running(), waits)]
+		for _, wait := range p.node.Waits() {
+			if slices.ContainsFunc(wait.For, down) {
+				end = min(w.now+handoverLimit, began+settleLimit)
+			}
+		}
 		if w.now >= end {
-			p := w.running()[slices.IndexFunc(w.running(), waits)]
-			w.failf("no progress: after %v, %v has not caught up: %v", settleLimit, p, p.node.Waits())
+			w.failf("no progress: after %v, %v has not caught up: %v", w.now-began, p, p.node.Waits())
 		}
 	}
 }

@@ -32,7 +32,7 @@ type Cluster interface {
 
 // Options are shared by Take and Restore.
 type Options struct {
-	Parallel int           // objects under way at once
+	Parallel int           // objects for each round trip
 	Timeout  time.Duration // for which one call is retried while the cluster refuses it
 	Progress func(Tally)   // called about once a second, never twice at once
 
