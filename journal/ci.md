@@ -25,6 +25,10 @@ Jobs that only compute keep to three eighths of the cores. The default sample of
 `./test.sh` runs the simulator, Spin and placement at the lowest priority while the real clusters wait, and runs `test/faults` beside `test/outside`.
 [The results](../results/ci.md) have every run.
 
+## Open bugs
+
+Their tests run last, each on four cores of its own (`test/open.sh`), since many overload their servers. Each job of the schedule has a mount namespace of its own, so that none keeps another's volume alive.
+
 ## What failed
 
 - **Computing at idle priority on all cores** (`6f1a5a0`). We expected that to be free. Two tests with deadlines failed within four minutes.
