@@ -4,7 +4,7 @@
 
 **How it shows.** Both fail with the core of `2fb6ed3b`. Neither failed a check of the clients' answers before it stopped.
 
-- **930021876:** after disks have gone back in time, a configuration doesn't mark a member whose disk says that it is a stand-in. Quorums ignore the mark, but it tells others whom not to copy from. So this needs tracing before it can be called harmless.
+- **930021876:** a configuration doesn't mark a member whose disk says that it is a stand-in. That member had finished its backfill, and its disk then went back in time, so the check may only be too strict. That is not proven.
 - **930047460:** with clocks an hour apart, a write ends as unknown although a majority is healthy.
 
 **Test.** `TestTheSeedsThatFailedInTheLastSoak`, which is expected to fail.

@@ -32,6 +32,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`status` cleared for wiping the only readable copy of a write](bug-ops-wipe-last-value.md) | the outside review |
 | fixed | [`status` cleared for wiping any id that it had never heard of](bug-ops-wipe-unknown-id.md) | the outside review |
 | fixed | [A dead server's clock still voted, so one fast clock deleted objects](bug-outside-dead-clock-votes.md) | the outside review |
+| fixed | [Read errors that passed, during a drain, lost confirmed data](bug-passing-eio-drain-loses-data.md) | a tester of the fixes |
 | fixed | [A server that was paused dated locks up to a second early](bug-pause-dates-locks-early.md) | a tester of the fixes |
 | fixed | [`recover` threw away the only readable copy of a value](bug-recover-drops-readable-copy.md) | a tester of the operator's tools |
 | fixed | [An early `recover` ended a wait without merging the set-aside disk](bug-recover-early-skips-set-aside.md) | a tester of the fixes |
@@ -96,6 +97,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [One server that reaches only its own region blocks that region's drains](bug-core-half-cut-newcomer-blocks-drain.md) | the outside review |
 | **open** | [In a Kubernetes upgrade, one damaged disk leaves shards without a majority at the next restart](bug-known-restart-new-address.md) | the outside review |
 | **open** | [A large pipeline from a blocking Redis client hangs, and is then half applied](bug-ops-redis-long-pipeline.md) | the outside review |
+| **open** | [An unreadable sector under a value makes its server exit after every start](bug-store-bad-sector-crash-loop.md) | the outside review |
 | **open** | [A bad sector that may hide a commit keeps its server from starting](bug-store-bad-sector-in-tail.md) | the outside review |
 | **open** | [On half-full disks, one set-aside disk stops every put in the cluster for good](bug-store-set-aside-blocks-writes.md) | the outside review |
 | **open** | [With slow disks, rival updates of one object never end](bug-updates-duel-on-slow-disks.md) | a tester of the core |
@@ -113,7 +115,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One write to a much-watched object took a server to 3 GB](bug-loop-watch-memory.md) | the outside review |
 | fixed | [A client that kept reading got no watch events](bug-loop-watch-starved.md) | the outside review |
 | fixed | [A crowd of slow watchers was cut off again and again, and never got a large value](bug-slow-crowd-never-served.md) | a tester of the fixes |
-| fixed | [One unreadable sector made its server exit at every start](bug-store-bad-sector-crash-loop.md) | the outside review |
 | fixed | [Deleting from full servers killed them, and they could not start again](bug-store-cleaner-fills-disk.md) | the outside review |
 | fixed | [A burst of changes of expiry filled the disks, and those servers could not start again](bug-store-expire-fills-disks.md) | the outside review |
 
@@ -140,9 +141,13 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A client that only lists never leaves a cut-off server](bug-lister-stays-at-cut-off-server.md) | a tester of the clients |
 | **open** | [One server with a very slow disk fails calls](bug-one-slow-disk-fails-calls.md) | a tester of the core |
 | **open** | [A client strands its calls at a cut-off server that it has just left](bug-outside-routing-into-cut-off-server.md) | the outside review |
+| **open** | [A full server gets no room back from a segment that is too large to move](bug-store-large-segment-stays-full.md) | a tester of the fixes |
+| **open** | [Two simulated seeds of 70,000 fail, and have not been traced](bug-two-seeds-fail.md) | a soak of the simulator |
 | fixed | [With the documented token, a backup of large values never finished](bug-backup-token-livelock.md) | a tester of the operator's tools |
 | fixed | [A place's watch read a sweep's first deletions one by one](bug-ci-mass-expiry-reads.md) | CI |
 | fixed | [An operator's change ended as unknown, though its server was about to refuse it](bug-ci-refusal-ends-unknown.md) | CI |
+| fixed | [A restore ran at under half of its earlier pace](bug-ci-restore-at-half-pace.md) | CI |
+| fixed | [An idle server with a full disk rewrote its data without end](bug-cleaner-spins-and-stays-full.md) | a tester of the fixes |
 | fixed | [One listing made another of the same client read its names one by one](bug-client-listings-starve-each-other.md) | a tester of the fixes |
 | fixed | [A ping that spanned a client's nap let one unknown put block its name as long](bug-client-nap-blocks-writes.md) | a tester of the fixes |
 | fixed | [A client that had stood still took an old reading for the cluster clock](bug-client-old-clock-reading.md) | a tester of the fixes |
