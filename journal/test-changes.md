@@ -116,3 +116,7 @@ The first tests of [a slow clock after a power cut](bug-clock-one-slow-expires-e
 [Part of a fix was undone](bug-passing-eio-drain-loses-data.md), and its tests follow. `TestABadSectorCostsNoVote` is now two tests with the same body, and the one for a value is an expected failure again.
 `TestAPageThatCannotBeReadForAWhileLosesNothing` lets the cleaner stop the store with `ErrFailing`. It still requires the same starts, and every value afterwards.
 Checked afterwards, by someone else. The second is looser, as it must be once the error stops the store, and `TestAReadErrorIsNotTakenForDamage` now requires that it does.
+
+## The simulated clocks save their time as a server does
+
+In `internal/mesh/clocksim_test.go`, a server now saves through the production rule and gets its lag back at a start. Read afterwards by someone else: no assertion changes.
