@@ -6,6 +6,7 @@
 
 **Cause.** [A restore now writes conditionally](bug-ops-restore-keep-overwrites.md), which takes two round trips, with as many objects under way as before.
 
-**Fix.** `--parallel` now counts objects for each round trip, so a restore that writes conditionally has twice as many under way. The bound on its bytes is the same.
+**Fix.** `--parallel` now counts objects for each round trip, so a restore that writes conditionally has three times as many under way. The bound on its bytes is the same.
+In a later run the backup took 81 s of its 90, probably from the far region. It had one batch under way, which waits for its slowest read, and now has one more.
 
 **Test.** The same one, unchanged.
