@@ -95,6 +95,34 @@ func TestAWatchNeverGoesBehindWhatItsClientHasSeen(t *testing.T) {
 	}
 }
 
+func TestAnAbsenceNeverHasAnOlderVersionThanItsClientHasSeen(t *testing.T) {
+	for _, forgotten := range []bool{false, true} {
+		cluster := frontendtest.NewCluster(t)
+		s := cluster.Add("a")
+		c, other := dial(t, s.Address), dial(t, s.Address)
+		put(t, other, "x", "1")
+		next, stop := iter.Pull2(c.Watch(withDeadline(t), "x"))
+		defer stop()
+		next()
+		before := c.Stats().BytesReceived
+		other.Delete(withDeadline(t), "x")
+		frontendtest.Eventually(t, "the first delete is waiting", func() bool { return c.Stats().BytesReceived > before })
+		seen, err := c.Put(withDeadline(t), "x", []byte("2"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		other.Delete(withDeadline(t), "x")
+		if forgotten {
+			cluster.Store.Forget("x")
+		}
+		_, err = c.Get(withDeadline(t), "x")
+		wantKind(t, err, client.ErrNotFound)
+		if e, err, _ := next(); err != nil || !e.Absent || len(e.Version) > 0 && string(e.Version) < string(seen) {
+			t.Errorf("forgotten=%v: after version %x, the watch gave %+v, %v", forgotten, seen, e, err)
+		}
+	}
+}
+
 func TestASlowWatcherSkipsToTheLast(t *testing.T) {
 	s := frontendtest.NewCluster(t).Add("a")
 	c, writer := dial(t, s.Address), dial(t, s.Address)
