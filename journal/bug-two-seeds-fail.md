@@ -1,10 +1,15 @@
-# Two simulated seeds of 70,000 fail, and have not been traced
+# A disk that went back to before its backfill still called itself a stand-in after it had caught up
 
-**Open.** Failed calls. Found by a soak of the simulator.
+**Fixed.** Failed calls. Found by a soak of the simulator.
 
-**How it shows.** Both fail with the core of `2fb6ed3b`. Neither failed a check of the clients' answers before it stopped.
+**How it showed.** Two seeds of 70,000 failed at `3debda7f`. This entry is about 930021876, in which a configuration didn't mark a member whose disk said that it was a stand-in.
+The other, 930047460, has to do with [clocks](clocks.md).
 
-- **930021876:** a configuration doesn't mark a member whose disk says that it is a stand-in. That member had finished its backfill, and its disk then went back in time, so the check may only be too strict. That is not proven.
-- **930047460:** with clocks an hour apart, a write ends as unknown although a majority is healthy.
+**Cause.** The member had finished its backfill, and had had its mark removed. Its disk then went back to before the backfill. The catch-up gave it every value again, but left `StandsInFor` in its record.
+So the others took it for a complete copy, while it refused to be one until it had made a second backfill: no newcomer could warm from it, and it ran no scan. No answer was at risk.
 
-**Test.** `TestTheSeedsThatFailedInTheLastSoak`, which is expected to fail.
+**Fix.** A catch-up that has pulled from a majority has done all that a backfill does, and ends it. The simulator's check is unchanged, and the seed passes with this change alone.
+
+**Cost.** None. A stand-in that reboots now compares its copy once, and not twice.
+
+**Test.** `TestACatchUpEndsABackfillThatTheDiskHasForgotten`. The test that replayed both seeds is gone, since any change to the core sends them another way.
