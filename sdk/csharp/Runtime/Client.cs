@@ -209,8 +209,12 @@ namespace Theseus
             });
         }
 
-        /// <summary>Ends every call and watch. A write that had been sent fails with Error.Unknown.</summary>
-        public void Dispose() => steering.Stop();
+        /// <summary>Ends every call and watch. A write that had been sent fails with Error.Unknown. It waits for the client's threads to end, for a second at most.</summary>
+        public void Dispose()
+        {
+            steering.Stop();
+            loop.AwaitThreads(1000);
+        }
 
         /// <summary>An update without a verb is a get.</summary>
         Task<T> Call<T>(string name, Update update, TimeSpan? ttl, byte[] value, Func<State, T> result, CancellationToken cancel)
