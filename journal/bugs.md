@@ -437,7 +437,7 @@ is made again with a new tag. A retry that can't rule out the old tag ends as un
 
 **Found** by reading, and then reproduced. Each watched prefix is listed by every member every 1.5 s, and a listing went through all the names of the shard, in the engine.
 With 100,000 names in one place and 1,000 watches of empty prefixes within it, the p99 of an unrelated put went from 4 ms to its timeout of 5 s. A default token allows that many watches.
-**Fix:** a shard with over 2,048 names keeps a sorted index (`TestALargeShardIsListedThroughItsSortedIndex`). The same run then had a p99 of 3 ms, against 5 ms with no watches.
+**Fix:** a shard with over 2,048 names keeps a sorted index. The same run then had a p99 of 3 ms, against 5 ms with no watches.
 Each figure is from one run of three servers on a busy machine.
 
 `List` had the same fault, which is older: it sorted all of a shard's matching names for each page. Sixteen pages a second of that place raised the same p99 to 435 ms.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
@@ -56,5 +57,38 @@ func TestASearchForDifferencesIsBounded(t *testing.T) {
 	}
 	if len(want) > 0 || pages < s.Names()/(limit*len(theirs)) {
 		t.Errorf("%d pages missed %d differences", pages, len(want))
+	}
+}
+
+// A page that went through the whole shard once let one token's watches freeze a server.
+// This compares the fastest of many tries, which a busy machine can't spoil.
+func TestAPageOfALargeShardLooksOnlyAtItsOwnRange(t *testing.T) {
+	shards := map[int]*index{}
+	for _, names := range []int{1000, 100_000} {
+		shards[names] = &newStage(quorum.View{Current: config(1, 1, 2, 3)}).index
+		for i := range names {
+			shards[names].set(Entry{Name: fmt.Sprint(i), Tag: Tag{Time: 1}})
+			shards[names].set(Entry{Name: fmt.Sprint(InternalPrefix, i), Tag: Tag{Time: 1}})
+		}
+	}
+	fastest := func(names int, prefix, after string, want int) time.Duration {
+		s, best := shards[names], time.Hour
+		for i := range 200 {
+			s.set(Entry{Name: fmt.Sprint("1new", prefix, after, i), Tag: Tag{Time: 1}}) // so that no search can reuse the last one's work
+			began := time.Now()
+			page, _ := s.Page(prefix, after, 100)
+			if best = min(best, time.Since(began)); len(page) != want {
+				t.Fatalf("%d entries under %q after %q, want %d", len(page), prefix, after, want)
+			}
+		}
+		return max(best, time.Microsecond)
+	}
+	for _, c := range []struct {
+		prefix, after string
+		want          int
+	}{{"", "", 100}, {"", "5", 100}, {"7", "", 100}, {"5none", "", 0}} {
+		if small, large := fastest(1000, c.prefix, c.after, c.want), fastest(100_000, c.prefix, c.after, c.want); large > 10*small {
+			t.Errorf("a page under %q after %q takes %v of 100,000 names, and %v of 1,000", c.prefix, c.after, large, small)
+		}
 	}
 }
