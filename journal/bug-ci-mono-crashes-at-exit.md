@@ -3,7 +3,7 @@
 **Fixed.** Crash or hang. Found by CI.
 
 **How it showed.** `TestACounterNeverFallsOnAGamesThread` failed because Mono aborted at the program's exit, in the client's reader thread.
-A program that disposes of a busy client and exits then crashed or hung in 2 runs of 500, on busy cores.
+A program that disposes of a busy client and exits then crashed or hung in 8 runs of 2,500, on busy cores.
 
 **Cause.** `Dispose` only asked the client's threads to stop. Mono aborts the threads that still run at exit, and isn't safe against that.
 
