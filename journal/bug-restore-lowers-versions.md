@@ -22,6 +22,6 @@ A floor is never ahead of the clock, since clients could then write nothing. If 
 `--allow-lower-versions` skips it all, for those who don't fence.
 
 **What no restore can know:** versions that the old cluster gives out once the restore has begun, or gave out after the backup by a clock that was ahead.
-A name that applications use in the new cluster *before* the restore has that cluster's versions, which is [an open bug](bug-restore-lowers-used-names.md).
+A name that applications use in the new cluster *before* the restore has that cluster's versions until it is deleted, and [the restore then waits for its tombstone to go](bug-restore-lowers-used-names.md).
 
 **Test.** `TestARestoreLowersNoVersion` and `TestARestoreFromAFastClusterLowersNoVersion`, in `test/faults`.

@@ -8,6 +8,6 @@
 
 **Fix.** Each put also carries its date by the cluster clock, [as a Redis command does](bug-redis-date-outlived.md). The restore reads that clock while it raises the floors, and errs on the late side, by half a second and a trip.
 
-**Cost.** A new field for clients, which older servers ignore. With `--allow-lower-versions` the clock isn't read, and a time to live counts from its write, as any put's does.
+**Cost.** A new field for clients, which older servers ignore. `--allow-lower-versions` [at first went without this](bug-lower-versions-stretches-expiry.md).
 
 **Test.** `TestAStallInARestoreStretchesNoExpiry`, in `test/faults`.

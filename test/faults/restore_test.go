@@ -127,6 +127,17 @@ func (c stalled) Put(ctx context.Context, name string, value []byte, opts ...cli
 
 func TestAStallInARestoreStretchesNoExpiry(t *testing.T) {
 	t.Parallel()
+	restoreThroughAStall(t, restoreOptions)
+}
+
+func TestAStallStretchesNoExpiryThoughVersionsMayFall(t *testing.T) {
+	t.Parallel()
+	opts := restoreOptions
+	opts.LowerVersions = true
+	restoreThroughAStall(t, opts)
+}
+
+func restoreThroughAStall(t *testing.T, opts backup.Options) {
 	db := dial(t, start(t, cluster.Options{Shards: 2}).Target())
 	earliest := time.Now().Add(time.Hour)
 	_, err := db.Put(bounded(t), "login", nil, client.TTL(time.Hour))
@@ -134,7 +145,7 @@ func TestAStallInARestoreStretchesNoExpiry(t *testing.T) {
 	b := backedUp(t, db)
 	latest := time.Now().Add(time.Hour)
 	must(t, db.Delete(bounded(t), "login"))
-	_, err = b.Restore(bounded(t), stalled{db}, backup.Refuse, restoreOptions)
+	_, err = b.Restore(bounded(t), stalled{db}, backup.Refuse, opts)
 	must(t, err)
 	asked := time.Now()
 	o, err := db.Get(bounded(t), "login")

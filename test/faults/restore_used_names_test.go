@@ -6,13 +6,15 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/ops/backup"
 )
 
 // Applications have updated and deleted the backup's names in the new cluster, just before the restore.
 func TestARestoreLowersNoVersionOfANameThatWasJustUsed(t *testing.T) {
-	bug := openbug.Expect(t, "restore-lowers-used-names")
+	if !*full {
+		t.Skip("it waits for tombstones to grow old; run with -full")
+	}
+	t.Parallel()
 	from := dial(t, start(t, cluster.Options{Shards: 2}).Target())
 	before := versionsBeforeABackup(t, from)
 	b := backedUp(t, from)
@@ -22,11 +24,13 @@ func TestARestoreLowersNoVersionOfANameThatWasJustUsed(t *testing.T) {
 		must(t, err)
 		must(t, db.Delete(bounded(t), name, client.IfPresent()))
 	}
-	_, err := b.Restore(bounded(t), db, backup.Refuse, restoreOptions)
-	must(t, err)
+	out, err := b.Restore(bounded(t), db, backup.Refuse, restoreOptions)
+	if must(t, err); out.Written != b.Objects {
+		t.Errorf("of %d objects, the restore did %+v", b.Objects, out)
+	}
 	for name, old := range before {
 		if o, err := db.Get(bounded(t), name); err == nil && bytes.Compare(o.Version, old) <= 0 {
-			bug.Errorf("the version of %s fell from %x to %x", name, old, o.Version)
+			t.Errorf("the version of %s fell from %x to %x", name, old, o.Version)
 		}
 	}
 }

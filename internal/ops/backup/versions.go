@@ -19,11 +19,15 @@ var ErrLowerVersions = errors.New("the cluster can't be made to give out version
 type versioned interface {
 	Clock() uint64
 	RaiseVersions(ctx context.Context, r client.Raise) (client.Raise, error)
+	LatestVersion(ctx context.Context, name string) (v client.Version, exists bool, err error)
 }
 
 var _ versioned = (*client.Client)(nil)
 
-const raiseEvery = 250 * time.Millisecond
+const (
+	raiseEvery      = 250 * time.Millisecond
+	readClockWithin = 5 * time.Second
+)
 
 // timeOf is the time in a version, in microseconds of the cluster clock.
 func timeOf(v client.Version) uint64 {
@@ -42,8 +46,8 @@ func (m Manifest) floor() uint64 {
 // raiseVersions makes every object that the cluster creates from now on get a version above the floor, whether or not
 // the backup has its name. It waits for as long as shards are being raised, and for Timeout without that.
 //
-// It returns the most by which the cluster clock can be ahead of this machine's.
-func (o Options) raiseVersions(ctx context.Context, c versioned, floor uint64) (lead time.Duration, err error) {
+// It returns the floor, which may be later than was asked for, and the most by which the cluster clock can be ahead of this machine's.
+func (o Options) raiseVersions(ctx context.Context, c versioned, floor uint64) (raised uint64, lead time.Duration, err error) {
 	lead = math.MaxInt64
 	r, fewest, progressAt := client.Raise{Floor: floor}, 0, time.Now()
 	for {
@@ -56,22 +60,35 @@ func (o Options) raiseVersions(ctx context.Context, c versioned, floor uint64) (
 		early := time.Duration(r.Early) * time.Microsecond
 		switch {
 		case err != nil && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnknown):
-			return 0, fmt.Errorf("%w: %w", ErrLowerVersions, err)
+			return 0, 0, fmt.Errorf("%w: %w", ErrLowerVersions, err)
 		case err != nil:
 		case r.Left == 0:
-			return lead, nil
+			return r.Floor, lead, nil
 		case early > max(o.Timeout, time.Second):
-			return 0, fmt.Errorf("%w: its clock is %v behind the backup's newest version", ErrLowerVersions, early.Round(time.Second))
+			return 0, 0, fmt.Errorf("%w: its clock is %v behind the backup's newest version", ErrLowerVersions, early.Round(time.Second))
 		case early > 0 || fewest == 0 || r.Left < fewest:
 			fewest, progressAt = r.Left, time.Now()
 		default:
 			err = fmt.Errorf("%d shards have a member that is down or still copying", r.Left)
 		}
 		if err != nil && time.Since(progressAt) > o.Timeout {
-			return 0, fmt.Errorf("%w: %w: %v", ErrLowerVersions, client.ErrUnavailable, err)
+			return 0, 0, fmt.Errorf("%w: %w: %v", ErrLowerVersions, client.ErrUnavailable, err)
 		}
 		if !wait.Sleep(ctx, raiseEvery) {
-			return 0, context.Cause(ctx)
+			return 0, 0, context.Cause(ctx)
 		}
 	}
+}
+
+// clockLead is the lead that raiseVersions returns, for a restore that raises nothing. It is nil unless the
+// token is an administrator's and the clock is confirmed: by any other reading, objects might expire early.
+func (o Options) clockLead(ctx context.Context, c versioned) *time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, min(o.Timeout, readClockWithin))
+	defer cancel()
+	asked := time.Now()
+	r, err := c.RaiseVersions(ctx, client.Raise{Floor: math.MaxInt64}) // a floor that is still to come only reads the clock
+	if err != nil {
+		return nil
+	}
+	return new(time.UnixMicro(int64(r.Now)).Sub(asked))
 }
