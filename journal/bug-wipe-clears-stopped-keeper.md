@@ -10,6 +10,6 @@
 
 **Cost.** One more start for such a server, even if its copies turn out to add nothing.
 
-**What it doesn't cover.** `status ID` can't see the disk, and takes the word of the operator who named that server as lost. Nor is a member's own copy counted, if that member was named as lost.
+**What it doesn't cover.** A member's own copy isn't counted, if that member was named as lost. `status ID` had [a fix of its own](bug-status-id-clears-stopped-keeper.md).
 
 **Test.** `TestAKeeperThatMissedARecoveryIsNotClearedForWiping`, in `test/faults`, with `-full`.

@@ -59,3 +59,8 @@ The promise excuses only what the lost servers alone knew, so this [broke it](bu
 
 **What is left.** Such a created object is dropped if every whole copy missed it and its only copy has shared an orphan with an old disk.
 A stand-in that is the heir remembers only in memory that it has taken in a whole copy. If it restarts in the middle of a recovery, unnoticed by gossip, an old disk can still bring objects back.
+
+## A merge that takes over a minute
+
+A server gives any request one minute, and `recover` allows fifteen, so it was suspected that a long merge could never finish. It can. At the minute's end the server answers "unavailable", which the client
+repeats on the same connection for as long as its caller waits. The heir has gone on merging meanwhile, and [keeps its place](bug-recover-retry-skips-merge.md) for the same requester and an unchanged source. Only the census is taken again.

@@ -56,7 +56,9 @@ other's old.`,
 		Short: "Read a whole backup and check it; needs no cluster",
 		Args:  operands(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			b, err := backup.Open(cmd.Context(), args[0], showProgress("checked", 0))
+			ctx, stop := untilSignal(cmd.Context()) // so that the copy of a pipe is removed
+			defer stop()
+			b, err := backup.Open(ctx, args[0], showProgress("checked", 0))
 			if err != nil {
 				return err
 			}

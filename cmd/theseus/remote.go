@@ -58,7 +58,7 @@ func (r *remote) verb(cmd *cobra.Command, run action) {
 	}
 	cmd.ValidArgsFunction = r.complete
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+		ctx, stop := untilSignal(cmd.Context())
 		defer stop()
 		c, err := r.dial(ctx)
 		if err != nil {
@@ -68,6 +68,13 @@ func (r *remote) verb(cmd *cobra.Command, run action) {
 		return withAdvice(run(ctx, c, args))
 	}
 	root.AddCommand(cmd)
+}
+
+// untilSignal ends the context at the first signal. A second kills the process, which may be stuck writing to a pipe.
+func untilSignal(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, stop := signal.NotifyContext(parent, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx, stop
 }
 
 // call registers a verb that makes one call, which --timeout bounds.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,9 +46,20 @@ The next goes only when it has caught up and every shard has all its copies.`,
 		if err != nil {
 			return err
 		}
-		if err := r.operator(c).Roll(ctx, ids, wait, func(news string) { fmt.Fprintln(os.Stderr, news) }); err != nil {
+		err = r.operator(c).Roll(ctx, ids, wait, func(news string) { fmt.Fprintln(os.Stderr, news) })
+		skipped, finished := errors.AsType[operate.Skipped](err)
+		if err != nil && !finished {
 			return plainly(err)
 		}
+		for _, server := range status.Servers {
+			if all && server.State != api.Live {
+				skipped = append(skipped, server.ID)
+			}
+		}
+		if len(skipped) > 0 {
+			warn(fmt.Sprintf("not restarted, because gone or not live: %s. If any comes back, see its release in 'theseus status'", strings.Join(skipped, ", ")))
+		}
+		ids = slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(skipped, id) })
 		return r.report(ids, "Restarted %s.\n", count(len(ids), "server"))
 	})
 }

@@ -111,6 +111,8 @@ type Status struct {
 
 	// Former has the ids of the latest servers that the answering one has seen leave the cluster.
 	Former []string `json:"former,omitempty"`
+	// MissedRecovery has those of them that were down during a recovery, and may have copies that it went without.
+	MissedRecovery []string `json:"missed_recovery,omitempty"`
 
 	Self Report `json:"self"`
 }

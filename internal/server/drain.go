@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const drainEvery = 5 * time.Second // progress reports
@@ -22,11 +23,15 @@ func (s *Server) drain() error {
 	})
 	notice := cmp.Or(s.cfg.Notice, timing.Notice)
 	clientsTold, timeout := false, min(timing.Start, notice/3)
-	stranded := false
+	stranded, expectsKill := false, false
 	for reported := began; ; {
 		var shards, handedOn, disks int
 		var bytes int64
 		if !s.event(func() {
+			if !expectsKill && wait.Closed(s.asked.killed) {
+				expectsKill = true
+				s.node.ExpectKill(s.asked.noticeLeft(notice))
+			}
 			_, bytes = s.node.Holding()
 			if shards, handedOn = s.node.Outstanding(); shards > 0 {
 				return

@@ -27,8 +27,6 @@ func (s *Server) Restart(context.Context) error {
 // restart sends clients and peers elsewhere, and keeps the shards.
 func (s *Server) restart() error {
 	began := time.Now()
-	s.asked.restarting.Store(true)
-	s.awaitTurn()
 	s.event(func() {
 		s.node.Restart()
 		s.announce(s.node.State())
@@ -39,10 +37,15 @@ func (s *Server) restart() error {
 	if s.life.Err() != nil {
 		return context.Cause(s.life)
 	}
+	if s.asked.drain.Err() != nil {
+		s.log.Info("told to drain during a restart; starting again to do so")
+		return ErrRestart
+	}
 	s.log.Info(ErrRestart.Error(), "within", timing.Restart, "took", time.Since(began).Round(time.Millisecond))
 	return ErrRestart
 }
 
+// awaitTurn puts a restart off while a majority needs this server, or until a drain is asked for instead.
 func (s *Server) awaitTurn() {
 	var needed int
 	isNeeded := func() bool { return s.event(func() { needed = s.node.Needed() }) && needed > 0 }
@@ -50,7 +53,7 @@ func (s *Server) awaitTurn() {
 		return
 	}
 	s.log.Warn("putting off the restart: some shards have no majority without this server", "shards", needed, "at_most", timing.RestartTurn)
-	for began := time.Now(); s.sleep(timing.Tick) && isNeeded(); {
+	for began := time.Now(); s.sleep(timing.Tick) && s.asked.drain.Err() == nil && isNeeded(); {
 		if time.Since(began) > timing.RestartTurn {
 			s.log.Warn("restarting all the same; those shards will refuse until a server is back", "shards", needed)
 			return

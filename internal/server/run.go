@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh"
@@ -16,18 +17,40 @@ import (
 type orders struct {
 	drain      context.Context // done once a drain has been asked for
 	askDrain   context.CancelFunc
+	killed     chan struct{} // closed once a signal has asked for it, after which the platform kills the process
+	killAt     time.Time     // set before that
 	restarting atomic.Bool
 }
 
 func newOrders() *orders {
-	o := &orders{}
+	o := &orders{killed: make(chan struct{})}
 	o.drain, o.askDrain = context.WithCancel(context.Background())
 	return o
 }
 
+// awaitSignal notes a signal to drain, whatever the process is doing by then. `theseus drain` has no such deadline.
+func (o *orders) awaitSignal(ctx context.Context, signal <-chan struct{}, notice time.Duration) {
+	select {
+	case <-signal:
+		o.killAt = time.Now().Add(notice)
+		close(o.killed)
+		o.askDrain()
+	case <-ctx.Done():
+	}
+}
+
+// noticeLeft is the time until the kill. If that is overdue the notice was wrong, and all of it is allowed again.
+func (o *orders) noticeLeft(notice time.Duration) time.Duration {
+	if left := time.Until(o.killAt); left > 0 {
+		return left
+	}
+	return notice
+}
+
 // Run serves until it is told to drain and nothing depends on its disk any more,
 // which is the only way in which it returns nil. Ending ctx stops it at once, like
-// a crash. After an announced restart it returns ErrRestart.
+// a crash. After an announced restart it returns ErrRestart, unless it
+// has been told to drain meanwhile: nothing might start it again, so it does that itself.
 //
 // Trouble with the disk costs as little as is safe:
 //
@@ -45,15 +68,19 @@ func Run(ctx context.Context, cfg Config, drain <-chan struct{}) error {
 	}
 	asked := newOrders()
 	defer asked.askDrain()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go asked.awaitSignal(ctx, drain, cmp.Or(cfg.Notice, timing.Notice))
 	for {
-		err := runOnce(ctx, cfg, asked, drain)
-		if !untrusted(err) {
+		err := runOnce(ctx, cfg, asked)
+		if untrusted(err) {
+			if err := setAside(cfg, err); err != nil {
+				return err
+			}
+		} else if !errors.Is(err, ErrRestart) {
 			return err
 		}
-		if err := setAside(cfg, err); err != nil {
-			return err
-		}
-		if asked.restarting.Load() {
+		if asked.restarting.Swap(false) && asked.drain.Err() == nil {
 			return ErrRestart
 		}
 	}
@@ -64,7 +91,7 @@ func untrusted(err error) bool {
 	return errors.Is(err, mesh.ErrForgotten) || errors.Is(err, store.ErrDamaged)
 }
 
-func runOnce(ctx context.Context, cfg Config, asked *orders, drain <-chan struct{}) (err error) {
+func runOnce(ctx context.Context, cfg Config, asked *orders) (err error) {
 	// The ports come first, so that a wrong flag leaves no folder behind.
 	socks, err := listen(cfg)
 	if err != nil {
@@ -82,20 +109,18 @@ func runOnce(ctx context.Context, cfg Config, asked *orders, drain <-chan struct
 	s.start(socks)
 
 	select {
-	case <-drain:
-		asked.askDrain()
 	case <-asked.drain.Done():
 	case <-cfg.Restart:
-		return s.restart()
 	case <-s.restartAsked:
-		return s.restart()
 	case <-s.life.Done():
 		return context.Cause(s.life)
 	}
-	select {
-	case <-drain: // a signal, after which the platform kills the process; `theseus drain` has no deadline
-		s.event(func() { s.node.ExpectKill(cmp.Or(cfg.Notice, timing.Notice)) })
-	default:
+	if asked.drain.Err() == nil {
+		asked.restarting.Store(true)
+		s.awaitTurn()
+	}
+	if asked.drain.Err() == nil {
+		return s.restart()
 	}
 	return s.drain()
 }

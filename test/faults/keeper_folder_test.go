@@ -27,6 +27,7 @@ func TestAKeeperThatMissedARecoveryIsNotClearedForWiping(t *testing.T) {
 	d.lost = append(d.lost, survivor.ID())
 	must(t, survivor.Remove())
 	d.awaitNamed(other, d.objects)
+	id := keeper.ID()
 	d.strike(keeper)
 	eventually(t, "the recovery", func() error {
 		if out, code := theseus(t, "", "recover", "--addr", other.Address, "--accept-data-loss", strings.Join(d.lost, ",")); code != 0 {
@@ -38,9 +39,13 @@ func TestAKeeperThatMissedARecoveryIsNotClearedForWiping(t *testing.T) {
 	if code := awaitVerdict(t, other, keeper.DataDir, "holds rescued copies"); code != exitKeepDisk {
 		t.Errorf("status exits %d", code)
 	}
+	if code := awaitVerdict(t, other, id, "down during a recovery"); code != exitKeepDisk {
+		t.Errorf("status of its id exits %d", code)
+	}
 
 	d.boot(keeper)
 	d.settle()
 	d.operate(0, "drain", keeper.Address)
 	awaitVerdict(t, other, keeper.DataDir, "can be wiped")
+	awaitVerdict(t, other, id, "can be wiped")
 }

@@ -95,7 +95,7 @@ func Open(ctx context.Context, where string, progress func(Tally)) (_ *Backup, e
 	if where != Pipe {
 		b.from, err = locate(where)
 	} else if b.spool, err = os.MkdirTemp("", "theseus-backup-"); err == nil {
-		b.from, err = folder(b.spool), unpack(ctx, os.Stdin, folder(b.spool))
+		b.from, err = folder(b.spool), unpack(ctx, pipe{ctx, os.Stdin}, folder(b.spool))
 	}
 	if err == nil {
 		err = b.verify(ctx, progress)
@@ -160,6 +160,9 @@ func (b *Backup) read(ctx context.Context, file string) ([]byte, error) {
 // each visits every object. It checks the parts anew, as they may have changed since Open.
 func (b *Backup) each(ctx context.Context, visit func(name string, object client.Object) error) error {
 	for i := range b.Parts {
+		if ctx.Err() != nil { // a folder's reads don't look
+			return context.Cause(ctx)
+		}
 		part, err := b.read(ctx, partFile(i))
 		for err == nil && len(part) > 0 {
 			name, object, rest, ok := cutObject(part, b.Format)

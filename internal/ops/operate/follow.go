@@ -40,7 +40,7 @@ type follower struct {
 
 func (f *follower) look(ctx context.Context) (v Verdict, over bool) {
 	v, err := f.wipe(ctx, f.id, true)
-	if err != nil {
+	if v = v.unseen(); err != nil {
 		v = Verdict{ID: f.id, Reason: err.Error(), stopped: f.last.CanBe}
 	}
 	if v.Self == nil && f.last.Self != nil {

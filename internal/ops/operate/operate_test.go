@@ -59,6 +59,7 @@ func TestWipe(t *testing.T) {
 		{"gone, but another server's views name it", idGone, func(p *pictures) {
 			p.at["b:1"].Servers = append(p.at["b:1"].Servers, api.ServerStatus{Member: api.Member{ID: idGone}, State: api.Dead, Shards: 1})
 		}, false},
+		{"gone, and down during a recovery", idGone, func(p *pictures) { p.at["b:1"].MissedRecovery = []string{idGone} }, false},
 		{"gone, while a shard is short", idGone, func(p *pictures) { p.at["b:1"].Degraded = []int{3} }, false},
 		{"gone, and not everyone answers", idGone, func(p *pictures) { delete(p.at, "b:1") }, false},
 	} {

@@ -4,24 +4,47 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/api"
 )
 
+// Skipped ends a Roll that has restarted all servers but these, which had left the cluster or were draining.
+type Skipped []string
+
+func (s Skipped) Error() string {
+	return "not restarted, because gone or draining: " + strings.Join(s, ", ")
+}
+
+var errSkipped = errors.New("skipped")
+
 // Roll restarts servers in place, one at a time, and gives each up to timeout. It stops
 // at the first that doesn't come back, so a bad release costs one server.
+//
+// A server that seems to have left may only have been paused, so it gets a second turn at the end.
 func (o Operator) Roll(ctx context.Context, ids []string, timeout time.Duration, tell func(string)) error {
-	for i, id := range ids {
-		step, cancel := context.WithTimeout(ctx, timeout)
-		err := o.restart(step, id, func(news string) { tell(fmt.Sprintf("[%d/%d] %s: %s", i+1, len(ids), id, news)) })
-		cancel()
-		if err != nil {
-			return fmt.Errorf("stopped at server %s, after %d of %d: %w", id, i, len(ids), err)
+	left, done := ids, 0
+	for range 2 {
+		var skipped []string
+		for _, id := range left {
+			step, cancel := context.WithTimeout(ctx, timeout)
+			err := o.restart(step, id, func(news string) { tell(fmt.Sprintf("[%d/%d] %s: %s", done+1, len(ids), id, news)) })
+			switch cancel(); {
+			case errors.Is(err, errSkipped):
+				skipped = append(skipped, id)
+			case err != nil:
+				return fmt.Errorf("stopped at server %s, after %d of %d: %w", id, done, len(ids), err)
+			default:
+				done++
+			}
+		}
+		if left = skipped; len(left) == 0 {
+			return nil
 		}
 	}
-	return nil
+	return Skipped(left)
 }
 
 func (o Operator) restart(ctx context.Context, id string, tell func(string)) error {
@@ -35,7 +58,7 @@ func (o Operator) restart(ctx context.Context, id string, tell func(string)) err
 	server, err := client.FindServer(known, id)
 	if err != nil {
 		tell("it has left the cluster meanwhile")
-		return nil
+		return errSkipped
 	}
 	before, err := o.ask(ctx, server.Member)
 	if err != nil {
@@ -43,7 +66,7 @@ func (o Operator) restart(ctx context.Context, id string, tell func(string)) err
 	}
 	if before.Self.State == api.Leaving {
 		tell("it is draining, and is left to finish")
-		return nil
+		return errSkipped
 	}
 	began := time.Now()
 	asking, cancel := context.WithTimeout(ctx, o.Timeout)
