@@ -35,6 +35,8 @@ const (
 	listCost = 20
 	// The page is also charged for what it took: so many requests for each shard, and one for so many names.
 	scanCost, namesPerRequest = 3, 10
+	// backlogFactor times Limits.Bytes may be read ahead of a subject's Redis commands.
+	backlogFactor = 4
 	// renewalsPerSecond is apart from the limit on requests: checking a signature costs more than a read.
 	renewalsPerSecond = 100
 	// remembered bounds the tokens whose signatures needn't be checked again.
@@ -71,6 +73,7 @@ type usage struct {
 	mu                                           sync.Mutex
 	connections, watches, requests, lists, bytes int
 	keptAlive                                    int // HTTP connections
+	backlog                                      int // bytes, divided by backlogFactor
 	watched                                      int // bytes
 	listRate                                     meter
 	requestRate, byteRate, renewalRate, nameRate meter
@@ -116,7 +119,7 @@ func (u *usage) charge(m *meter, n, perSecond int) {
 func (u *usage) idle(now time.Time) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.passes+u.keptAlive+u.requests+u.bytes+u.watched == 0 && now.After(u.listRate.paidAt) &&
+	return u.passes+u.keptAlive+u.requests+u.bytes+u.backlog+u.watched == 0 && now.After(u.listRate.paidAt) &&
 		now.After(u.requestRate.paidAt) && now.After(u.byteRate.paidAt) && now.After(u.renewalRate.paidAt) && now.After(u.nameRate.paidAt)
 }
 

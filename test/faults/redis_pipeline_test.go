@@ -9,12 +9,11 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // redis-py, like other blocking clients, writes a whole pipeline before it reads any reply.
 func TestAPipelineThatIsWrittenBeforeItIsReadEnds(t *testing.T) {
-	bug := openbug.Expect(t, "ops-redis-long-pipeline")
+	t.Parallel()
 	const commands = 200
 	c := start(t, cluster.Options{Shards: 4})
 	db, value := dial(t, c.Target()), bytes.Repeat([]byte("x"), 100_000)
@@ -42,6 +41,6 @@ func TestAPipelineThatIsWrittenBeforeItIsReadEnds(t *testing.T) {
 				applied++
 			}
 		}
-		bug.Errorf("the pipeline hung for %v, and %d of its %d commands took effect: %v", took, applied, commands, err)
+		t.Errorf("the pipeline hung for %v, and %d of its %d commands took effect: %v", took, applied, commands, err)
 	}
 }

@@ -27,6 +27,7 @@ type Frontend struct {
 	log      *slog.Logger
 	budget   frontend.Budget
 	watches  frontend.Budget // apart from budget, since a subscription lasts for as long as its client likes
+	backlogs atomic.Int64    // bytes
 	cursors  cursors
 	listings chan struct{} // one for each under way
 	stopping atomic.Bool

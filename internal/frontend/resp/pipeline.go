@@ -15,7 +15,7 @@ import (
 )
 
 // The window bounds what one connection has read and not yet answered. While it is
-// full, the connection is not read.
+// full, the connection is not read, except into its backlog.
 const (
 	windowKeys       = 128
 	windowArgBytes   = 4 << 20
