@@ -8,7 +8,7 @@ One died, and the cut healed. Updates stopped. When the dead one started, the lo
 **Cause.** Nothing settled a dispute of two clocks, and the third server took the time of whichever it heard first.
 
 **Fix.** The later of two steps back to the earlier, if a quorum of wall clocks agree and have not passed that. So nothing will take the clock forward again.
-If the others restart before the survivor has heard their time, they still take its own: that is [open](bug-clock-lead-survivor-steps-time.md).
+If the others restart before the survivor has heard their time, they still took its own: that was [another bug](bug-clock-lead-survivor-steps-time.md).
 
 **Cost.** That server's clock goes back, as it would when outvoted.
 

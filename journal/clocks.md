@@ -27,14 +27,32 @@ A *quorum* is a majority of the members of most shards. The code is `internal/me
    Servers that were frozen together thus resume their own time, whatever their wall clocks say.
 6. A member objects to a sweep that is 5 s ahead of its clock. A timer can drift behind a cut with no gap, and the sweep may wait there for the link.
 7. A server saves the time only while it hears [a majority of some shard](bug-lead-cold-start-takes-latest-floor.md), and saves [a lag of under a second](bug-slow-lag-jumps-at-restart.md) with it.
+8. Each time that wall clocks set the time, [a new line of time](#lines-of-time) begins. No time on an older line takes a clock forward.
 
 A reading is an interval, as in NTP, and a clock moves only when it is outside the median's. So clocks that are right never move.
 
 Members first *ignored* such a sweep. It was then repeated for ever in the simulator, where clocks stay apart, and 27 seeds of 30,000 never went idle. An objection leaves the objects to updates.
 The sweeper starts those only if its time is still confirmed, and the handshake has told it the member's time by then. So no check of the simulator had to change.
 
-**Older releases.** The saved time travels in a new field of the handshake, and the doubt in a new byte of gossip. Both are ignored by a release that lacks them, and a pong is as it was.
+**Older releases.** The saved time travels in a new field of the handshake, and the doubt in a new byte of gossip. Both are ignored by a release that lacks them, and which is sent pongs as they were.
 Such a server counts as a set clock, so the rule holds once the last has been upgraded.
+
+## Lines of time
+
+With a lead, the wall clocks don't say how long an outage was. So a cold start resumes from the saved time, and the lead shrinks. A server that ran on keeps the old lead, in its memory and perhaps on its disk.
+Four bugs were ways for that later time to come back. What they all broke is one invariant: *the lead by which objects are dated never grows.*
+
+So the lines are numbered (`internal/mesh/clockline.go`). An unset clock takes a time or a floor only from the newest line that it has heard of, and a set clock that is ahead of a newer line gives way to it.
+A newer line that is far *ahead* gets no such right, and is judged by rules 3 and 4 as before. So a number never takes a running clock forward.
+
+The number must reach every later start, which is Paxos's problem. A new line is odd, and confirms nothing until a quorum has saved it and shows its time. It then becomes even.
+Spin found that each of these is needed: that wait; a server vouching for only one time under an odd number; and the earliest of rival times winning.
+
+That costs a sync and two pongs, so a start waits only if it has a sign of a lead: its saved time is ahead of the wall clocks, or was ahead of its own when it was saved.
+Otherwise the new line is even at once, and is saved in the same turn. That leaves one gap. If every wall clock was ahead until the outage, and is set right during it, no server has a sign of the lead.
+The old time can then come back if a member stops again within a ping of the start, before it has heard the new number.
+
+The number travels in a longer pong, which is sent only to a peer whose handshake had a number. On disk it is a new field of the ledger, which an older release ignores.
 
 ## What it costs
 
@@ -61,7 +79,7 @@ Now three servers gather the clocks and pass the time on (`internal/mesh/clockli
 ## What no rule can do
 
 - **Wrong clocks that agree, and are a quorum at a cold start.** That state is the same as a long outage with right clocks. Refusing it would refuse every long outage.
-- **Every member's clock ahead.** That is the same as a suspension of all the machines, or the repair of clocks that were all slow. The lead is kept afterwards, and a time to live still lasts as long as it says, but for [an open bug](bug-clock-lead-survivor-steps-time.md).
+- **Every member's clock ahead.** That is the same as a suspension of all the machines, or the repair of clocks that were all slow. The lead is kept afterwards, and a time to live still lasts as long as it says.
 - **Two clocks that disagree at a cold start** could be a long outage with a slow clock, or a short one with a fast clock. Any date risks being early or days late, so none is given.
 - **A timer that is a little wrong.** A leap of under 3 s is believed until the next pong, as it can't be told from scheduling. Links that are much slower one way put half the difference into a reading.
 
@@ -76,6 +94,7 @@ and its page is dropped early only if 256 more fill within that second. The refu
 | what | where |
 | --- | --- |
 | who may set a clock, on every schedule | `spec/clock.pml` |
+| that a lead never grows | `spec/timeline.pml`, and `internal/mesh/clocklead_test.go` |
 | the production clock on 3 to 60 simulated servers with few links each: wrong regions, cuts, restarts, freezes, leaps and drift | `internal/mesh/clocksim_test.go` |
 | the core beside clocks in doubt, with expiry checked by the true time | `internal/lab/sim/doubt.go` and `doubt_test.go` |
 | the old bugs and others, planted in both | `internal/lab/sim/planted/clock_test.go` |

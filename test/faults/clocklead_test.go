@@ -7,7 +7,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // awaitLock takes the lock, and returns when the call that got it began and ended.
@@ -24,9 +23,8 @@ func (c timedCluster) awaitLock(ttl time.Duration) (began, ended time.Time) {
 // Every clock is right, and the cluster clock leads them by an hour. Two servers stop, and the third runs on behind a cut.
 // The two resume from their saved time and grant a lock. When they start again, the cut has healed.
 func TestALockOutlivesTheTimeOfAServerThatRanOnAlone(t *testing.T) {
-	bug := openbug.Expect(t, "clock-lead-survivor-steps-time")
 	const ttl = 20 * time.Second
-	c := newTimed(t, "abc")
+	c := startTimed(t, "abc")
 	pair, survivor := c.all[:2], c.all[2]
 	c.killAll()
 	c.bootWith(time.Hour, c.all...)
@@ -51,6 +49,6 @@ func TestALockOutlivesTheTimeOfAServerThatRanOnAlone(t *testing.T) {
 	must(t, cluster.Heal(bounded(t), survivor))
 	c.boot(pair...)
 	if _, second := c.awaitLock(ttl); second.Sub(first) < ttl-50*time.Millisecond {
-		bug.Errorf("a lock of %v had a second holder after %v", ttl, second.Sub(first))
+		t.Errorf("a lock of %v had a second holder after %v", ttl, second.Sub(first))
 	}
 }

@@ -1,0 +1,151 @@
+package mesh
+
+import "time"
+
+// A cluster clock can lead the wall clocks, because those were once ahead. They then don't say how long an outage was,
+// so servers that set the clock among themselves resume from their saved time, and leave the outage out. A server that
+// ran on has a later time, and would expire early whatever they date. This is rule 6 of clock.go, which prevents that.
+//
+// Each such start begins a new line of time, with a higher number. Every reading and every saved time has its line's
+// number, and no time on an older line takes a clock forward. As with ballots, the number must reach every later start:
+//
+//   - A new line has an odd number, and confirms nothing.
+//   - Once a quorum has saved that number and shows the same time, the line is settled, and takes the next even one.
+//   - Rivals may pick the same odd number, so a server vouches for only one time under it. If it loses that time,
+//     the next line begins from the earliest of theirs.
+//
+// Where there is no sign of a lead, a new line is settled at once. So most clusters never wait for this.
+//
+// spec/timeline.pml is a model. The rules in this file need clock.mu.
+
+// FirstLine is the line of a cluster that has never lost the time. A reading with line zero is from a release that has no lines.
+const FirstLine = 2
+
+// leastLead is the least by which the cluster clock counts as leading a wall clock.
+const leastLead = clockTolerance / 10
+
+func settled(line uint64) bool { return line%2 == 0 }
+
+// saved reports whether the line's number is on disk.
+func (c *clock) saved() bool { return c.onDisk == 0 || c.onDisk == c.line }
+
+// lineOf takes a release that has no lines to be on this one.
+func (c *clock) lineOf(p peerClock) uint64 {
+	if p.line == 0 {
+		return c.line
+	}
+	return p.line
+}
+
+// hearLine moves on to a peer's line, if that is newer. An unset clock also takes what the peer says of the floor.
+func (c *clock) hearLine(p peerClock, floor interval, hasFloor bool) {
+	own, set, line := c.at(0), c.isSet.Load(), c.lineOf(p)
+	switch newer := line > c.line; {
+	case newer && hasFloor:
+		c.giveWay(floor.from)
+		c.line = line
+	case newer && set && p.isSet && own > p.cluster.to+clockJump:
+		c.giveWay(p.cluster.from)
+	case newer && set && p.isSet && p.cluster.within(own, clockTolerance) && p.cluster.to-p.cluster.from <= clockTolerance:
+		c.line = line
+	case line != c.line || set: // a newer line that is far ahead is no excuse for a step: rule 3 decides
+	case settled(line) && hasFloor:
+		c.floor.Store(max(c.floor.Load(), int64(floor.from)))
+	case hasFloor:
+		c.floor.Store(min(c.floor.Load(), int64(floor.to)))
+	case !settled(line) && p.isSet:
+		c.floor.Store(min(c.floor.Load(), int64(p.cluster.to)))
+	}
+}
+
+// giveWay forgets a time that may be ahead of a newer line's.
+func (c *clock) giveWay(floor time.Duration) {
+	c.confirmed.Store(false)
+	c.isSet.Store(false)
+	c.floor.Store(int64(floor))
+	c.kept, c.led = 0, true
+}
+
+// newestLine is the one from which an unset clock may be set.
+func (c *clock) newestLine() uint64 {
+	line := c.line
+	for _, p := range c.peers {
+		if p.isSet {
+			line = max(line, p.line)
+		}
+	}
+	return line
+}
+
+// counts reports whether a peer's set clock may move or dispute this one. newest is newestLine.
+func (c *clock) counts(p peerClock, newest uint64) bool {
+	line := c.lineOf(p)
+	if c.isSet.Load() {
+		return line >= c.line || p.cluster.from <= c.at(0)+clockJump
+	}
+	vouched := line == c.line && !settled(line) && c.saved()
+	return line == newest && !vouched
+}
+
+// savedByQuorum reports whether a quorum has this line's number on disk, counting only the peers that pass a test.
+func (c *clock) savedByQuorum(test func(peerClock) bool) bool {
+	have := clocks{}
+	for id, p := range c.peers {
+		if (p.line == 0 || p.line == c.line && p.saved) && test(p) {
+			have[id] = interval{}
+		}
+	}
+	if c.saved() {
+		have[c.voters.selfID()] = interval{}
+	}
+	return c.voters.quorum(have, func(interval) bool { return true })
+}
+
+// beginLine reports false if the clock must stay unset for now, because a rival to the last line could still be settled unheard.
+func (c *clock) beginLine(passed time.Duration) bool {
+	if !settled(c.line) && !c.savedByQuorum(func(peerClock) bool { return true }) {
+		return false
+	}
+	switch floor := time.Duration(c.floor.Load()); {
+	case floor <= 0: // there is no earlier time
+	case settled(c.line) && !c.led && floor <= passed+leastLead:
+		c.line += 2
+	default:
+		c.line, c.led = (c.line+1)|1, true
+	}
+	return true
+}
+
+// settle reports whether the line of a set clock is settled.
+func (c *clock) settle() bool {
+	own := c.at(0)
+	if !settled(c.line) && c.savedByQuorum(func(p peerClock) bool { return p.isSet && p.cluster.within(own, clockTolerance) }) {
+		c.line++
+	}
+	return settled(c.line)
+}
+
+// SavedTime is what a server keeps of the cluster clock for its next process.
+type SavedTime struct {
+	Time time.Duration // since 1970
+	Lag  time.Duration // by which that was behind the wall clock, if under a second
+	Led  bool          // it was ahead of the wall clock, or may have been
+	Line uint64
+}
+
+// ClockToSave reports what to save, and whether it may be saved even if its Line has been already.
+func (m *Mesh) ClockToSave() (SavedTime, bool) { return m.clock.record(m.now()) }
+
+// ClockLine changes when there is a new line to save, which must not wait.
+func (m *Mesh) ClockLine() uint64 { return m.clock.shownLine.Load() }
+
+// ClockSaved says that a SavedTime with this Line has been synced.
+func (m *Mesh) ClockSaved(line uint64) { m.clock.noteSaved(line, m.now()) }
+
+func (c *clock) noteSaved(line uint64, now time.Duration) {
+	c.checkGap(now)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.onDisk = line
+	c.adjust(now)
+}
