@@ -8,8 +8,8 @@ No byte was bad, yet up to 20 of 50 objects were never readable again.
 **Cause.** A fix for [the crash loop on a bad sector](bug-store-bad-sector-crash-loop.md) reported a value that gave EIO as damaged.
 A newcomer takes the tag alone if a majority can't read the value, and a leaver doesn't keep its copy for a value that it believes to be damaged.
 
-**Fix.** That part is undone. Only bytes that were read and are wrong, or are missing, count as damage. An error in reading a value stops the store, which then commits nothing more.
+**Fix.** That part is undone. Only bytes that were read and are wrong, or are missing, count as damage. Whatever needs a value that gives an error [waits for it](bug-store-bad-sector-crash-loop.md).
 
-**Cost.** The crash loop is back for a sector under a value.
+**Cost.** A drain lasts as long as the errors do.
 
-**Test.** `TestAReadErrorIsNotTakenForDamage` in `internal/store`.
+**Test.** `TestAReadErrorIsNotTakenForDamage` in `internal/store`, and `TestDrainsOutlastReadErrorsOnEveryMember` in `test/faults`.

@@ -17,6 +17,10 @@ const (
 
 	// A read that gives EIO so many times in a row has met a bad sector.
 	readTries = 3
+	// A disk that refuses more places than this in one run is failing.
+	maxBadPages = 256
+	// A bad sector that has stopped so many starts in a row is damage.
+	badSectorStarts = 5
 
 	// Free space is looked at after this many bytes of commits.
 	spaceCheckBytes = 4 << 20
@@ -46,6 +50,7 @@ const (
 // process that was frozen for a minute doesn't wake up and blame its disk.
 const (
 	stallTicks      = 10  // a file operation that takes this long fails the disk
+	lastingTicks    = 10  // an I/O error that goes on for so long is unlikely to pass
 	spareTicks      = 5   // spare segments are deleted if none has been wanted for this long
 	checkpointTicks = 600 // nothing reads a checkpoint until the next start, so it is renewed before damage can gather
 	scrubRestTicks  = 600 // between passes of the scrub

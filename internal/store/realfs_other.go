@@ -8,3 +8,5 @@ var realFS = vfs.Default
 
 // readCached reads nothing, since only Linux can read without the risk of waiting.
 func readCached(vfs.File, []byte, int64) int { return 0 }
+
+func dropCached(vfs.File) {}

@@ -36,6 +36,9 @@ func (s *Store) loadRemains() error {
 	if s.health.refused(err) != nil {
 		return s.health.err()
 	}
+	if starts, pages := s.readBadSectors(); starts >= badSectorStarts {
+		s.lostPages = pages
+	}
 	l, damage := s.loadCheckpoint()
 	s.marker = l.logMarker
 	// Without a checkpoint, every commit counts. With one, so does each commit beyond a gap in its tail.

@@ -17,7 +17,7 @@ func (c *scrubber) step(s *Store) error {
 	for budget := scrubBytesPerTick; budget > 0; {
 		if len(c.left) > 0 {
 			h, data, err := s.readInBackground(c.left[0].object)
-			if err != nil {
+			if err != nil && !isUnreadable(err) {
 				return err
 			}
 			bufpool.Put(data)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // wornDisk gives EIO for each read that covers one byte of one file, while that is set.
@@ -125,7 +124,6 @@ func TestAReadErrorIsNotTakenForDamage(t *testing.T) {
 
 // The store should either start, or call itself damaged so that its server rejoins as a new one.
 func TestABadSectorUnderACommitsHeaderIsNotForEver(t *testing.T) {
-	bug := openbug.Expect(t, "store-bad-sector-in-tail")
 	disk := wornDisk{vfs.NewMem(), new(atomic.Pointer[wornSpot])}
 	r := mustOpen(t, Options{FS: disk})
 	for n := range uint64(3) {
@@ -135,12 +133,12 @@ func TestABadSectorUnderACommitsHeaderIsNotForEver(t *testing.T) {
 	disk.spot.Store(&wornSpot{r.segmentPath(1), 0})
 	var err error
 	for range 5 {
-		if r, err = tryOpen(Options{FS: disk}); err == nil {
+		if r, err = tryOpen(Options{FS: disk, tick: 100 * time.Millisecond}); err == nil {
 			must(t, r.Close())
 		}
 		if !errors.Is(err, ErrFailing) {
 			return
 		}
 	}
-	bug.Errorf("five starts in a row said: %v", err)
+	t.Errorf("five starts in a row said: %v", err)
 }

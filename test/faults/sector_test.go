@@ -15,8 +15,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func TestABadSectorInACheckpointCostsNoVote(t *testing.T) {
@@ -27,8 +25,10 @@ func TestABadSectorInACheckpointCostsNoVote(t *testing.T) {
 }
 
 func TestABadSectorInAValueCostsNoVote(t *testing.T) {
-	bug := openbug.Expect(t, "store-bad-sector-crash-loop")
-	runOnBadSector(t, true, bug.Errorf)
+	if !*full {
+		t.Skip("needs -full")
+	}
+	runOnBadSector(t, true, t.Errorf)
 }
 
 // One server is dead, and another has one sector that gives EIO whenever it is read, as a worn disk's

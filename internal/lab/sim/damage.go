@@ -205,7 +205,7 @@ func (d *disk) read(o *object) register.Version {
 // put stores v, which replaces any damaged value.
 func (w *world) put(d *disk, o *object, v register.Version) {
 	w.markIf(d.unreadable(o.index) && v.Tag == d.damaged[o.index], "damaged value repaired")
-	d.objects[o.index], d.damaged[o.index] = v, register.Tag{}
+	d.objects[o.index], d.damaged[o.index], d.refused[o.index] = v, register.Tag{}, refusal{}
 }
 
 // latestIsUnreadable reports whether the version of o that p has last written is damaged on its disk.
@@ -243,11 +243,11 @@ func (p *process) removeUnreadable(o *object) uint64 {
 
 // putTagAlone is Put for a version without its value, which some disk must have held.
 func (p *process) putTagAlone(o *object, v register.Version) uint64 {
-	if _, ok := o.stored[v.Tag]; !p.dead && (!ok || !p.latest(o).Tag.Less(v.Tag)) {
+	if _, ok := o.stored[v.Tag]; !p.dead && !p.givesUp(o, v.Tag) && (!ok || !p.latest(o).Tag.Less(v.Tag)) {
 		p.w.failf("%v keeps the tag %v of %s, which nobody has stored or is no newer than its own", p, v.Tag, o.name)
 	}
 	return p.write(change{what: o.name, object: o, version: v, apply: func() {
-		p.disk.objects[o.index], p.disk.damaged[o.index] = v, v.Tag
+		p.disk.objects[o.index], p.disk.damaged[o.index], p.disk.refused[o.index] = v, v.Tag, refusal{}
 	}})
 }
 

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+var refusalSeeds = flag.Uint64("refusals", 100, "how many seeds TestRefusedReadsInAStorm runs")
+
+func TestARefusedValueIsFetchedAgain(t *testing.T) {
+	playWith(t, plain, func(s scene) {
+		worn := s.member(0)
+		s.do(worn.id, opWrite)
+		s.runFor(time.Minute) // so that the value is only on the disks
+		s.stop(s.member(2).machine)
+		s.refuseValues(worn.machine, 1000*time.Hour)
+		s.do(worn.id, opRead)
+		s.runFor(time.Second)
+		s.require(s.marks["load put off"] > 0 && !worn.refuses(s.objects[0]), "the value was not written again")
+	})
+}
+
+// The third member missed the write, and the second is down. That is no proof that the write never finished.
+func TestTheLastCopyOfAValueOutlastsARefusal(t *testing.T) {
+	playWith(t, plain, func(s scene) {
+		worn, holder, laggard := s.member(0).machine, s.member(1).machine, s.member(2).machine
+		s.do(worn.id, opWrite)
+		s.loses = func(k *packet) bool { return k.to == laggard.id }
+		s.stop(laggard)
+		s.do(worn.id, opWrite)
+		s.runFor(time.Minute)
+		s.loses = nil
+		s.stop(holder)
+		s.refuseValues(worn, 3*time.Minute)
+		s.start(laggard)
+		s.runFor(30 * time.Second)
+		s.require(s.read(laggard) != register.OK, "the object was read without its value")
+		s.runFor(4 * time.Minute)
+		s.do(laggard.id, opRead)
+	})
+}
+
+func TestDrainsWaitForValuesThatEveryDiskRefuses(t *testing.T) {
+	playWith(t, plain, func(s scene) {
+		s.do(s.member(0).id, opWrite)
+		s.runFor(time.Minute)
+		old := slices.Clone(s.machines)
+		for _, m := range old {
+			s.refuseValues(m, 3*time.Minute)
+			s.addServer(m.region)
+			s.drain(m)
+		}
+		s.runFor(6 * time.Minute)
+		s.require(!slices.ContainsFunc(old, func(m *machine) bool { return !m.gone }), "a drain has not ended")
+		s.do(s.installed().Members[0], opRead)
+	})
+}
+
+func TestARefusedWriteThatNobodyElseHadIsRetracted(t *testing.T) {
+	playWith(t, plain, func(s scene) {
+		s.do(s.member(0).id, opWrite)
+		acknowledged := s.objects[0].told
+		worn := s.loseLoneWrite()
+		worn.disk.damaged[0] = register.Tag{}
+		s.refuseValues(worn, 1000*time.Hour)
+		s.start(worn)
+		s.keepReading(s.now + 5*time.Second)
+		s.runFor(2 * time.Minute)
+		s.require(worn.disk.objects[0].Tag == acknowledged, "the copy lacks the acknowledged version")
+		s.requireVersion(acknowledged)
+	})
+}
+
+// These are usual seeds in which one disk, or every disk, also refuses its values now and then.
+func TestRefusedReadsInAStorm(t *testing.T) {
+	t.Parallel()
+	for seed := range *refusalSeeds {
+		w := newWorld(seed, nil)
+		w.mix = drawMix(w.dice)
+		err := w.try(func() {
+			w.createCounters()
+			w.bootstrap()
+			w.repeat(2*w.mix.FaultGap, func(p *process) {
+				everywhere, d := w.chance(300), w.upTo(2*refusalLasts)
+				for _, m := range w.machines {
+					if everywhere || m == p.machine {
+						w.refuseValues(m, d)
+					}
+				}
+			})
+			w.storm()
+			for _, m := range w.machines {
+				clear(m.disk.refused[:])
+			}
+			w.healMajorities()
+			w.healAll()
+			w.checkHistory()
+			w.checkCounters()
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
