@@ -74,9 +74,9 @@ It was left out of the order at first, on the grounds that the name would be blo
 All of it is done when the next write comes, so a client that gives up in an overload adds nothing to the load. The cost falls on that write: up to 2 s of waiting, or two more round trips.
 A stream of puts whose deadline is shorter than their round trip now lands two a second. A server of an older build can't withdraw, and then an unknown update stays outside the order.
 
-**One case is left.** A plain write can be retried for only 10 s, since the members forget their votes. If its only copy is on a member that stays cut off for longer, and the client's next write is an update,
-the plain write can still surface above that update. The history is linearizable. To close it, the update would have to lift the object's tag, and could then pass over another client's plain write unseen.
-Or it would have to wait for every member, which would fail calls whenever one is dead.
+**The last case.** A plain write can be retried for only 10 s, since the members forget their votes. If its only copy is on a member that stays cut off for longer, and the client's next write is an update,
+the plain write could still surface above that update. The history is linearizable. To close it, the update would have to lift the object's tag, and could then pass over another client's plain write unseen.
+So [it waits for every member](bug-client-lost-put-undoes-update.md), unless a read shows that the write is settled.
 
 ## Ownership
 

@@ -18,7 +18,7 @@ type Retry struct {
 	From  uint64            // the Until of the latest attempt that may have been applied, or zero
 	Until uint64            // the end of this attempt's tag range; zero if the write is not retried
 
-	// Withdraw asks that an update be applied by no attempt, unless it has been. It succeeds in either case.
+	// Withdraw asks that a write be applied by no attempt, unless it has been. It succeeds in either case.
 	Withdraw bool
 }
 

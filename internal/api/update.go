@@ -45,8 +45,8 @@ func (r Request) validateUpdate() error {
 		return fmt.Errorf("%w: names that start with %q are reserved", ErrInvalid, ReservedPrefix)
 	case r.Op == Get && (r.IsUpdate() || r.TTL != 0):
 		return fmt.Errorf("%w: a get has no condition or time to live", ErrInvalid)
-	case r.Retry.Withdraw && !r.IsUpdate():
-		return fmt.Errorf("%w: only an update can be withdrawn", ErrInvalid)
+	case r.Retry.Withdraw && !r.IsUpdate() && r.Retry.From == 0:
+		return fmt.Errorf("%w: to withdraw a plain write needs the end of its attempt in doubt", ErrInvalid)
 	case r.If > IfPresent:
 		return fmt.Errorf("%w: unknown condition %d", ErrInvalid, r.If)
 	case (r.If == IfVersion) != (len(r.Match) > 0):

@@ -22,17 +22,18 @@ import (
 // fake is a scripted server, over TCP and WebSocket. It answers hellos and pings
 // by itself, and hands the test every other request.
 type fake struct {
-	t        *testing.T
-	self     *pb.Server
-	scheme   string
-	ranking  atomic.Pointer[[]*pb.Server] // what a hello is advised
-	silent   atomic.Bool                  // it answers nothing
-	old      atomic.Bool                  // it gives no clock, and so offers no retries
-	foreign  atomic.Bool                  // it is of another cluster
-	plain    atomic.Bool                  // its frames have no checksums
-	ignored  atomic.Pointer[time.Time]    // when the first request came while it was silent
-	hellos   chan request
-	requests chan request
+	t         *testing.T
+	self      *pb.Server
+	scheme    string
+	ranking   atomic.Pointer[[]*pb.Server] // what a hello is advised
+	silent    atomic.Bool                  // it answers nothing
+	old       atomic.Bool                  // it gives no clock, and so offers no retries
+	foreign   atomic.Bool                  // it is of another cluster
+	plain     atomic.Bool                  // its frames have no checksums
+	withdraws atomic.Bool                  // it knows Retry.withdraw
+	ignored   atomic.Pointer[time.Time]    // when the first request came while it was silent
+	hellos    chan request
+	requests  chan request
 }
 
 // request is one that a fake has received.
@@ -119,7 +120,7 @@ func (f *fake) serve(conn net.Conn) {
 		case f.silent.Load():
 			f.ignored.CompareAndSwap(nil, new(time.Now()))
 		case r.Op == pb.Op_OP_HELLO:
-			r.reply(&pb.Response{Advice: f.advice(), FrameChecksums: true, TokenLifeMs: tokenLife(r.Hello), Connection: []byte(f.self.Id)})
+			r.reply(&pb.Response{Advice: f.advice(), FrameChecksums: true, TokenLifeMs: tokenLife(r.Hello), Connection: []byte(f.self.Id), Withdraws: f.withdraws.Load()})
 			f.hellos <- r
 		case r.Op == pb.Op_OP_PING:
 			r.reply(&pb.Response{})

@@ -113,6 +113,7 @@ func TestRules(t *testing.T) {
 			"a greeting without checksums is refused":                plainGreeting,
 			"slow handshakes are not multiplied":                     slowHandshakes,
 			"Own and an owner's put keep their deadlines":            ownerHasDeadlines,
+			"an update withdraws a put that is too old to finish":    updateWithdrawsOldUnknown,
 			"a TLS session is resumed at the next server":            resumption,
 		} {
 			t.Run(name, func(t *testing.T) { t.Parallel(); rule(t, l) })

@@ -3,6 +3,7 @@ package conformance
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -46,6 +47,24 @@ func updateFinishesUnknown(s scene) {
 	c.want("ok", "total=1")
 	s.send("add", ball, "delta=2")
 	s.nextAdd(2)
+}
+
+func updateWithdrawsOldUnknown(t *testing.T, l *language) {
+	server := newFakes(t, nil, "a")[0]
+	server.withdraws.Store(true)
+	s := scene{driver: l.start(t).connect(server.target(l)), first: server}
+	put := s.cancelledPut()
+	time.Sleep(10100 * time.Millisecond)
+	c := s.send("add", ball, "delta=1")
+	for _, answer := range []*pb.Response{unavailable(), {}} {
+		again := s.first.next(pb.Op_OP_PUT)
+		if r := again.Retry; !r.Withdraw || !bytes.Equal(r.Id, put.Retry.Id) || r.From != put.Retry.Until || r.Until <= r.From {
+			s.t.Errorf("after %v was left unknown came %v", put.Request, again.Request)
+		}
+		again.reply(answer)
+	}
+	s.nextAdd(1).reply(found("1", 2))
+	c.want("ok", "total=1")
 }
 
 func addsHaveBounds(s scene) {

@@ -470,8 +470,8 @@ type Retry struct {
 	// The `connection` in the answer to the hello. The attempt is applied on no other connection,
 	// and only if its request id is above those of the connection's earlier attempts.
 	Connection []byte `protobuf:"bytes,5,opt,name=connection,proto3" json:"connection,omitempty"`
-	// For an update that has ended as unknown, and only to a server that `withdraws`: don't apply it.
-	// CODE_OK says that it has been applied already or never will be. `from` is 0, however old it is.
+	// For a write that has ended as unknown, however long ago, and only to a server that `withdraws`. CODE_OK says that
+	// it has been applied already or never will be. `from` is 0 for an update, and as in a retry for a plain write.
 	Withdraw      bool `protobuf:"varint,6,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
