@@ -120,3 +120,10 @@ Checked afterwards, by someone else. The second is looser, as it must be once th
 ## The simulated clocks save their time as a server does
 
 In `internal/mesh/clocksim_test.go`, a server now saves through the production rule and gets its lag back at a start. Read afterwards by someone else: no assertion changes.
+
+
+## An add may wait for the member that has its client's lost put
+
+`TestALongLostPutUndoesNoLaterAdd` required the add to succeed while the put's only holder was cut off. [No safe way to that was found](bug-client-lost-put-undoes-update.md).
+The add may now be unavailable until the holder is back, and must then succeed. Whatever total it gives must last, where only a total of 1 was checked before.
+An add whose unknown put has been overwritten must still succeed during the cut.
