@@ -38,10 +38,19 @@ func watchKey(hub *watch.Hub, key string, pass *auth.Pass, wake func()) (feed, e
 	f := &keyFeed{key: key, pass: pass}
 	var err error
 	f.unwatch, err = hub.Watch(key, 0, pass, func(event *api.Result) {
-		f.unseen.Store(event)
+		f.note(event)
 		wake()
 	})
 	return f, err
+}
+
+// note replaces the event that hasn't been taken. An absence without a version is no change
+// by itself, so it takes over the version of an event that it replaces.
+func (f *keyFeed) note(event *api.Result) {
+	earlier := f.unseen.Load()
+	if earlier == nil || len(event.Version) > 0 || !f.unseen.CompareAndSwap(earlier, &api.Result{Err: event.Err, Version: earlier.Version}) {
+		f.unseen.Store(event)
+	}
 }
 
 func (f *keyFeed) next() ([]change, error) {

@@ -194,3 +194,24 @@ func TestWatchersAreToldOnlyOfLastingFailure(t *testing.T) {
 		s.want(events, "absent", "v", "ended")
 	})
 }
+
+// A write and a delete in the pause would have left no trace either.
+func TestAWatchEndsIfATombstoneWentDuringALongPause(t *testing.T) {
+	play(t, always(time.Millisecond), func(s scene) {
+		setDelay := func(d time.Duration) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.delay = always(d)
+		}
+		s.put("v")
+		s.Apply(api.Request{Op: api.Delete, Name: "x"})
+		events := s.watch(0)
+		s.want(events, "absent")
+		setDelay(20 * time.Second)
+		time.Sleep(10 * time.Second)
+		setDelay(time.Millisecond)
+		s.Forget("x")
+		time.Sleep(20 * time.Second)
+		s.want(events, "absent", "ended")
+	})
+}
