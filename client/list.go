@@ -45,12 +45,25 @@ func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int)
 	l := c.newListing(prefix, cursor == "")
 	defer l.view.close()
 	var names []string
-	cursor, err := l.page(ctx, cursor, limit, func(name string) bool { names = append(names, name); return true })
+	add := func(name string) bool { names = append(names, name); return true }
+	next, err := l.page(ctx, cursor, limit, add)
+	if err == errOverfull {
+		var cancel context.CancelFunc
+		ctx, cancel = bounded(ctx)
+		defer cancel()
+	}
+	for err == errOverfull {
+		l.view.restart()
+		next, err = l.page(ctx, cursor, limit, add)
+	}
 	if err != nil {
 		return Page{}, err
 	}
-	return Page{names, cursor}, nil
+	return Page{names, next}, nil
 }
+
+// errOverfull says that a last page has no room for the names that other calls have shown since it was asked for.
+var errOverfull = errors.New("the page must be asked for again")
 
 // listing passes the pages of a listing through the client's record.
 type listing struct {
@@ -94,7 +107,7 @@ func (l *listing) page(ctx context.Context, cursor string, limit int, yield func
 		names = append(names, l.leftOut(names)...)
 	}
 	if limit > 0 && len(names) > max(limit, found) {
-		names = names[:max(limit, found)]
+		return "", errOverfull
 	}
 	for i, name := range names {
 		exists, err := l.admit(ctx, name, i < found)
@@ -116,7 +129,7 @@ func (l *listing) crowded() bool {
 	return l.view.full || max(len(l.view.seen), len(l.listed)) > maxSightings/2
 }
 
-// leftOut returns the names that other calls have shown, and that neither the last page nor an earlier one has.
+// leftOut returns the names that other calls may have shown to exist, and that neither the last page nor an earlier one has.
 func (l *listing) leftOut(page []string) (names []string) {
 	if l.listed == nil || l.client.opts.unordered {
 		return nil
@@ -126,7 +139,10 @@ func (l *listing) leftOut(page []string) (names []string) {
 	defer l.client.record.mu.Unlock()
 	for name := range l.view.seen {
 		_, earlier := l.listed[name]
-		if _, last := slices.BinarySearch(page, name); !earlier && !last {
+		if _, last := slices.BinarySearch(page, name); earlier || last {
+			continue
+		}
+		if _, verdict := l.view.judge(name, state{absent: true}); verdict != inOrder {
 			names = append(names, name)
 		}
 	}
