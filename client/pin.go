@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// A pin stands for calls under way whose answers can't be asked for again: adds, and reads between
-// merged writes. An event could be newer than those answers, so it waits for them.
+// A pin stands for calls under way whose answers can't be asked for again: adds, reads between
+// merged writes, and those of a GetMany. An event could be newer than those answers, so it waits for them.
 type pin struct {
 	name  string
 	calls int // that haven't returned. The record's mutex guards it

@@ -49,6 +49,28 @@ func eventWaitsForAdd(s scene) {
 	s.nothingElse()
 }
 
+func eventWaitsForGetMany(s scene) {
+	if s.language.name == "csharp" {
+		s.t.Skip("it has no GetMany")
+	}
+	watch := s.send("watch", "name=a")
+	subscription := s.first.next(pb.Op_OP_WATCH)
+	many := s.send("get_many", "name=a,b")
+	a, b := s.first.next(pb.Op_OP_GET), s.first.next(pb.Op_OP_GET)
+	if string(a.Name) != "a" {
+		a, b = b, a
+	}
+	a.reply(found("1", 1))
+	s.nothingElse()
+	subscription.reply(found("2", 2))
+	if s.nothingElse(); len(watch.lines) > 0 {
+		s.t.Error("a watch showed 2 while a GetMany was yet to show 1")
+	}
+	b.reply(found("1", 1))
+	many.want("ok")
+	watch.want("event", value("2"))
+}
+
 func eventWaitsForMergedRead(s scene) {
 	push, want := s.watchBoth()
 	held := s.hold()

@@ -90,6 +90,7 @@ func TestRules(t *testing.T) {
 			"an old reading of the clock is ignored":              oldReadingIsIgnored,
 			"a write's tags follow an unknown one's":              writeFollowsUnknown,
 			"an update finishes an unknown put first":             updateFinishesUnknown,
+			"an event waits for a GetMany":                        eventWaitsForGetMany,
 			"merged adds come with their bounds":                  addsHaveBounds,
 			"an add without a total is unknown":                   addWithoutTotal,
 			"an unknown swap makes Own unknown":                   unknownSwap,
