@@ -38,6 +38,9 @@ The partition failed at first because the news was already in flight when it fel
 by seeds. For the config range I tried making a server rejoin at once, and leaving a write half done: 0 in 10,000 both
 times. Those three are played by hand in `register/script_test.go`, and the planted test requires that to catch them.
 
+Two bugs had become so rare that a change to the core could have hidden them from all 20,000 seeds: the old majority accepting an offer (1 in 8,000), and a restarted server
+voting without a quorum's word (2 in 8,000). The oracle now counts both quorums itself (`quorums.go`), and no longer waits for the harm. They are caught in 17 seeds of 100, and in 6 of 600.
+
 | planted bug | first seed to catch it | mean seeds for a catch |
 | --- | --- | --- |
 | a read skips its propagation | 1 | 2 |

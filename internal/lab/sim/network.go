@@ -223,6 +223,7 @@ func (w *world) handshake(a, b *process) bool {
 			p.met = append(p.met, peer)
 		}
 		p.noteDiskCheck(peer.id)
+		p.noteAdmission(peer.id)
 		p.node.DiskCheckedBy(peer.id)
 	}
 	return true

@@ -263,7 +263,7 @@ var rareBugs = []bug{
 		"len(withheld) > 0 {", "len(withheld) < 0 {"},
 	{"a former member drops a value that a member needs", "reconfig/handover.go",
 		" || s.Supply(from, m)", ""},
-	// The seeds catch these two as well, but need thousands.
+	// The seeds catch these two as well.
 	{"the old majority alone accepts an offer in a joint view", "register/offer.go",
 		"votes.Carry(span)", "votes.Carry(quorum.View{Current: span.Current})"},
 	{"a proposer counts replies to an old ballot", "reconfig/agree.go",
