@@ -192,3 +192,18 @@ func TestAShardMovesHomeBeforeAnyRebalancing(t *testing.T) {
 		t.Fatalf("beside the drain there are %d moves, beginning with %+v", len(others), others[:min(len(others), 1)])
 	}
 }
+
+// A shard has more members than it should, and one is dead. Its proposer would remove that one, unless it
+// expects a newcomer to replace it. So the two must agree, though only one of them may have seen it alive.
+func TestAFallInCopiesPlansAlikeForADeadServerThatSomeNeverSaw(t *testing.T) {
+	for regions := 1; regions <= 3; regions++ {
+		m := newModel(t, 9, regions, 5, 16)
+		m.Replicas = 3
+		m.Servers[0].State, m.Servers[0].For = Absent, 2*time.Minute
+		knowing := Plan(m.Cluster)
+		m.Servers[0].Region = ""
+		if ignorant := Plan(m.Cluster); !slices.Equal(knowing, ignorant) {
+			t.Errorf("in %d regions, a server that saw it plans\n%v\nand one that didn't\n%v", regions, knowing, ignorant)
+		}
+	}
+}
