@@ -32,6 +32,7 @@ type deadlines struct {
 
 	adjustedAt time.Duration
 	shardBytes int // the mean of the complete copies here. Shards are hash ranges, so others are alike
+	shardCost  int // likewise, with what their objects cost beside their bytes
 	// concentrated counts the copies here that the plan is spreading to another region. The sources of
 	// other moves for balance have no deadline, but the loss of one region would stop these shards.
 	concentrated int
@@ -70,19 +71,21 @@ func (d *deadlines) adjust(moves ...[]intent) {
 		}
 		for _, s := range d.shards.all {
 			if left := d.timeLeft(s); left != never && s.Complete() {
-				need(background.Urgent, int(s.Copy().Bytes()), left)
+				need(background.Urgent, d.cost(s), left)
 			} else if left != never {
-				need(background.Urgent, max(d.shardBytes-int(s.Copy().Bytes()), d.shardBytes/8), left)
+				need(background.Urgent, max(d.shardCost-d.cost(s), max(d.shardCost, d.cost(s))/8), left)
 			}
 		}
 		for _, m := range slices.Concat(moves...) {
-			switch s := d.shards.all[m.Shard]; {
+			s := d.shards.all[m.Shard]
+			cost := max(d.shardCost, d.cost(s)) // a place may be far above the mean, and is then taken to be half copied
+			switch {
 			case m.Relief && s.shortSince != 0:
-				need(background.Urgent, d.shardBytes, d.backfillTimeLeft(s))
+				need(background.Urgent, cost, d.backfillTimeLeft(s))
 			case m.Reason == placement.Drain:
-				need(background.Urgent, d.shardBytes, d.drainTimeLeft(d.members.notLiveFor(m.Out)))
+				need(background.Urgent, cost, d.drainTimeLeft(d.members.notLiveFor(m.Out)))
 			case m.Reason == placement.Rereplicate:
-				need(background.Urgent, d.shardBytes, timing.Rereplicate-d.members.notLiveFor(m.Out))
+				need(background.Urgent, cost, timing.Rereplicate-d.members.notLiveFor(m.Out))
 			case m.Out != 0 && !m.Narrowing:
 				need(background.Routine, d.shardBytes, timing.Balance)
 			}
@@ -91,15 +94,23 @@ func (d *deadlines) adjust(moves ...[]intent) {
 	d.background.Adjust(d.host.Pressure(), needed)
 }
 
+// cost is that of copying what this server has of a shard. With small objects, their number matters more than their bytes.
+func (d *deadlines) cost(s *shard) int {
+	if c := s.Copy(); c != nil {
+		return d.background.Cost(background.Work{Bytes: int(c.Bytes()), Objects: c.Names()})
+	}
+	return 0
+}
+
 func (d *deadlines) measureShards() {
-	held, bytes := 0, 0
+	held, bytes, cost := 0, 0, 0
 	for _, s := range d.shards.all {
 		if s.Serves() && s.Complete() {
-			held, bytes = held+1, bytes+int(s.Copy().Bytes())
+			held, bytes, cost = held+1, bytes+int(s.Copy().Bytes()), cost+d.cost(s)
 		}
 	}
-	if d.shardBytes = unknownShardBytes; held > 0 {
-		d.shardBytes = bytes / held
+	if d.shardBytes, d.shardCost = unknownShardBytes, unknownShardBytes; held > 0 {
+		d.shardBytes, d.shardCost = bytes/held, cost/held
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +10,9 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 type healthyPeers struct{ clockOnly }
@@ -78,5 +81,44 @@ func TestADrainDoesNotSprintWhileALongNoticeRuns(t *testing.T) {
 	const notice = 2 * time.Minute
 	if took, peak := drainTakes(notice, 20, 0.7); took > notice-timing.Notice+time.Second || peak > 40<<20 {
 		t.Errorf("took %v, at up to %.0f MB a second", took, peak/(1<<20))
+	}
+}
+
+type busyHost struct{ healthyPeers }
+
+func (*busyHost) Pressure() background.Pressure              { return background.Pressure{Busy: 1} }
+func (*busyHost) KeepLogRecord(quorum.Shard, votelog.Record) {}
+
+// Clients leave no rate to spare, and one shard is a place of 100,000 objects of a few bytes each.
+func TestADrainsPaceCountsItsObjects(t *testing.T) {
+	const objects = 100_000
+	for _, self := range []quorum.ServerID{1, 4} { // the leaver, and the newcomer, which is part of the way through
+		h := &busyHost{healthyPeers{clockOnly{now: time.Second}}}
+		n := New(Config{ID: self, Region: "a", Boot: 7}, h)
+		n.leaving = self == 1
+		n.members.update([]Member{{ID: 1, State: placement.Leaving}, {ID: 2, State: placement.Live}, {ID: 3, State: placement.Live}, {ID: 4, State: placement.Live}})
+		for _, members := range [][]quorum.ServerID{{1, 2, 3}, {2, 3, 4}} {
+			s := &shard{node: n}
+			s.Shard = reconfig.NewShard(self, s, reconfig.Record{View: quorum.View{Current: quorum.Config{Number: 1, Members: members}}, Since: 1})
+			if n.shards.all = append(n.shards.all, s); s.View().Has(self) {
+				s.Wake()
+			}
+		}
+		for i := range objects {
+			n.shards.all[0].Copy().Restore(register.Entry{Name: fmt.Sprint(i), Tag: register.Tag{Time: 1}, Size: 4})
+		}
+		var moves []intent
+		if self == 4 {
+			moves = []intent{{Move: placement.Move{Out: 1, In: 4, Reason: placement.Drain}}}
+		}
+		n.background.Submit(background.Urgent, nil)
+		for range 10 {
+			h.now += timing.Adjust
+			n.deadlines.adjust(moves)
+		}
+		cost := float64(n.background.Cost(background.Work{Objects: objects}))
+		if takes, left := cost/n.background.Rate(background.Urgent), n.deadlines.drainTimeLeft(n.members.notLiveFor(1)); takes > left.Seconds() {
+			t.Errorf("server %d copies them in %.0f s, and has %v", self, takes, left)
+		}
 	}
 }
