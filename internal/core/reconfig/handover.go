@@ -26,7 +26,9 @@ func (s *Shard) advance() {
 	case rec.Consent != nil:
 		s.insist(s.successor(rec.Consent))
 	case !rec.View.Has(s.self):
-		s.tellAll(rec.View.Current.Members, &Message{Kind: CheckView})
+		if !s.bequest.syncing { // the question follows the log, so that the answer can say whether that has come
+			s.tellAll(rec.View.Current.Members, &Message{Kind: CheckView})
+		}
 	case rec.Proposal != nil:
 		s.insist(quorum.Config{Number: rec.View.Current.Number + 1, Members: rec.Proposal, StandIns: rec.ProposalStandIns})
 	case s.hasStaleMark() && s.proposal == nil && s.awaitsSwap(rec.View.Current.Members):
@@ -116,7 +118,10 @@ func (s *Shard) confirmInstalled(to quorum.ServerID) {
 	if s.Serves() {
 		m := s.InstalledMessage(0)
 		m.More = s.needsWitness(to) || m.More
-		s.afterSync(func() { s.tell(to, m) })
+		s.afterSync(func() {
+			m.Partial = s.copy.Log.Awaits(to)
+			s.tell(to, m)
+		})
 	}
 }
 
@@ -127,6 +132,9 @@ func (s *Shard) confirmInstalled(to quorum.ServerID) {
 func (s *Shard) countInstalled(from quorum.ServerID, m *Message) {
 	rec := s.record
 	if rec.Since == 0 || rec.Consent != nil || rec.View.Has(s.self) || s.retiring || s.Supply(from, m) || s.VotedOut() || s.Overruled() {
+		return
+	}
+	if m.Partial && s.resendLog(from) {
 		return
 	}
 	s.installed.Add(from)
@@ -154,20 +162,5 @@ func (s *Shard) dropWhenIdle(giveUpAt time.Duration) {
 		}
 		s.drop()
 		s.host.Reached(Dropped)
-	})
-}
-
-// handOnLog gives a removed member's vote log to the members, for the sake of writes that
-// they may have to retry. It waits for the sync, after which no restart can add to the log.
-func (s *Shard) handOnLog(lastConfig uint64) {
-	replica := s.copy
-	s.host.AfterSync(func() {
-		if s.copy != replica {
-			return
-		}
-		m := &Message{Kind: HandOnLog, Log: replica.Log.Final(lastConfig), Seen: replica.Log.Seen()}
-		for id := range s.record.View.Others(s.self) {
-			s.host.Tell(id, m)
-		}
 	})
 }

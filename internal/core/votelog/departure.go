@@ -112,6 +112,16 @@ func (l *Log) Inherit(from quorum.ServerID, final *Final) {
 	l.noteHandedOn(from, final.Config, final.Forgotten) // last, in case the process is killed
 }
 
+// Awaits reports whether a server has lately left, and its log has not been handed on.
+func (l *Log) Awaits(id quorum.ServerID) bool {
+	for _, d := range slices.Backward(l.departures) {
+		if d.ID == id {
+			return !d.HandedOn
+		}
+	}
+	return false
+}
+
 // awaited returns the index of a departure whose log has not been handed on, or -1.
 func (l *Log) awaited(id quorum.ServerID, config uint64) int {
 	return slices.IndexFunc(l.departures, func(d departure) bool { return d.Departure == Departure{ID: id, Config: config} })
