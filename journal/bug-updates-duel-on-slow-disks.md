@@ -1,12 +1,14 @@
-# With slow disks, rival updates of one object never end
+# With slow disks, rival updates of one object never ended
 
-**Open.** Crash or hang. Found by a tester of the core.
+**Fixed.** Crash or hang. Found by a tester of the core.
 
-**How it shows.** Every disk syncs in 0.7 s or 1 s, and a client in each region adds to one counter. No add succeeds in 40 s, though plain puts do. At 0.4 s all succeed.
-Once, at 2.5 s, most puts ended as unknown too, and a drain had not ended after two minutes.
+**How it showed.** Every disk synced in 0.7 s or 1 s, and a client in each region added to one counter. No add succeeded in 40 s, though plain puts did.
 
-**Cause, by reading.** `watchSubmission` in `core/update/submit.go` takes over from a sequencer that has been silent for a time that counts no sync, and stops doubling at a second. A sequencer is silent while its proposal syncs, so it is always outbid first.
+**Cause.** A member took over from a sequencer that had been silent for a time that counted no sync, and stopped doubling at a second. A sequencer is silent while it syncs, so it was always outbid first.
 
-**To try.** Let that time go on doubling with each takeover, and add the members' sync times. Nothing has been tried yet.
+**Fix.** That patience now includes six of the member's own syncs. It goes by the member's own disk so that one slow sequencer is still replaced at once.
+It also doubles, up to five seconds, with each ballot after the second since a proposal was last chosen. A sequencer allows for a sync before it repeats a phase, too.
 
-**Test.** `TestRivalAddsEndThoughEveryDiskIsSlow`, which is expected to fail.
+**Cost.** A sequencer that is silent, and not a suspect, is replaced six syncs later. With syncs of a second an add takes up to nine, so callers need a timeout to match.
+
+**Tests.** `TestRivalUpdatesEndOnSlowDisks`, with syncs of up to 2.5 s, and on real servers `TestRivalAddsEndThoughEveryDiskIsSlow`.

@@ -16,7 +16,9 @@ import (
 
 // Every sync takes a second, and a client in each region adds to one counter.
 func TestRivalAddsEndThoughEveryDiskIsSlow(t *testing.T) {
-	bug := openbug.Expect(t, "updates-duel-on-slow-disks")
+	if !*full {
+		t.Skip("needs -full; the simulator has a quick test of the same rule")
+	}
 	c := start(t, cluster.Options{Shards: 4, RTT: cluster.ThreeRegions})
 	for _, s := range c.Servers() {
 		must(t, s.SlowDisk(bounded(t), time.Second))
@@ -28,7 +30,7 @@ func TestRivalAddsEndThoughEveryDiskIsSlow(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
 			if _, err := db.Add(ctx, "score", 1); err != nil {
-				bug.Errorf("an add at %s: %v", s.Name, err)
+				t.Errorf("an add at %s: %v", s.Name, err)
 			}
 		})
 	}

@@ -24,6 +24,7 @@ type Peer struct {
 	RTT     time.Duration
 	Lag     time.Duration // what any answer is likely to take beyond RTT
 	SyncLag time.Duration // what an answer that waits for the server's disk is likely to take beyond that
+	Sync    time.Duration // only for this server itself: how long its syncs are taking
 	Timeout time.Duration // an answer later than this is overdue
 	Suspect bool          // it is unreachable, or hasn't answered a ping in time
 	Down    bool          // a suspect that is not merely late: it has been silent for a while, or gossip doesn't list it as up

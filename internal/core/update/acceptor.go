@@ -79,6 +79,7 @@ func (o *object) countVote(epoch quorum.Epoch, by quorum.ServerID, tag register.
 	if !chosen {
 		return
 	}
+	o.ballots = 0
 	if !p.version.Tag.IsZero() {
 		o.reg.KeepChosen(o.name, p.version, ownerOf(p.tag))
 	}

@@ -10,6 +10,10 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
+// syncsInSilence is how many syncs in series a new sequencer may wait for, between its Prepare and its first Propose.
+// Each of the two or three that it needs may begin by waiting for another.
+const syncsInSilence = 6
+
 // following is the sequencer that a member last heard from.
 type following struct {
 	ballot  register.Tag
@@ -28,6 +32,7 @@ type submission struct {
 	ballot   register.Tag // of the sequencer that it last went to
 	sent     int
 	timeout  time.Duration
+	sync     time.Duration // the longest that this member's syncs have been seen to take meanwhile
 	lastSent time.Duration
 }
 
@@ -40,7 +45,7 @@ func (m *Member) Update(name string, u *Update, deadline time.Duration, done fun
 	o.recallSequencer()
 	// Take over from a sequencer that is much further from the other members than this one is.
 	nearer := m.reach() < o.following.reach*4/5 && m.reg.View().Newest().Has(m.self)
-	if now := m.host.Now(); o.sequencer == nil && nearer && now-o.tookOverAt > timing.Sequencer {
+	if now := m.host.Now(); o.sequencer == nil && nearer && !o.yields() && now-o.tookOverAt > timing.Sequencer {
 		o.tookOverAt = now
 		o.startSequencer()
 	}
@@ -60,6 +65,14 @@ func (o *object) otherSequencer() quorum.ServerID {
 	return owner
 }
 
+// yields reports whether this member has just been outbid by one that it can't reach. Some third member
+// reaches both, and can take the updates to the winner. To take over again would only prolong the duel.
+func (o *object) yields() bool {
+	return o.host.Now() < o.yieldUntil && o.sequencer == nil && o.outOfReach(ownerOf(o.following.ballot))
+}
+
+func (o *object) outOfReach(id quorum.ServerID) bool { return o.inView(id) && o.host.Peer(id).Suspect }
+
 // recallSequencer lets a member that has heard no proposal itself, such as a newcomer,
 // find the sequencer from a fresh one that it has copied.
 func (o *object) recallSequencer() {
@@ -73,7 +86,7 @@ func (o *object) recallSequencer() {
 // The message says what this copy holds, and was sent after the update began. It is
 // therefore a vote in the sequencer's read, which then often needs no other.
 func (o *object) submit(sub *submission) {
-	if !o.inView(o.self) {
+	if !o.inView(o.self) || o.yields() {
 		o.endSubmission(sub, ended(register.Moved)) // the router tries another member
 		return
 	}
@@ -92,6 +105,9 @@ func (o *object) submit(sub *submission) {
 // would make every member submit all its updates again, and so cause more such messages.
 func (o *object) receiveSubmission(m received) {
 	from, owner := m.sender.By, o.otherSequencer()
+	if o.yields() {
+		owner = ownerOf(o.following.ballot)
+	}
 	if owner != 0 && (owner != from || m.Tag.Less(o.following.ballot)) && o.inView(from) {
 		o.send(from, register.Version{Tag: o.following.ballot}, Message{Kind: Outbid})
 	} else if m.Update != nil && m.Update.Valid() {
@@ -110,7 +126,11 @@ func (o *object) follow(ballot register.Tag, reach time.Duration) {
 		if s := o.sequencer; s != nil && len(s.unchosen) > 0 {
 			o.replaced = s
 		}
+		if o.sequencer != nil && o.outOfReach(ownerOf(ballot)) {
+			o.yieldUntil = o.host.Now() + timing.Sequencer
+		}
 		*f, o.sequencer = following{ballot: ballot}, nil
+		o.ballots++
 		o.later(0, o.reroute)
 	}
 	f.heardAt, f.reach = o.host.Now(), cmp.Or(reach, f.reach)
@@ -125,8 +145,15 @@ func (o *object) reroute() {
 	}
 }
 
-// watchSubmission repeats an update that is overdue, and takes over from a sequencer
-// that has been silent for as long.
+// patience is how long the sequencer may be silent before this member takes over. It says nothing while it
+// waits for disks, which are judged by this member's own: if only the sequencer's is slow, it should be replaced.
+// Whatever else makes a round take longer than expected, rivals that keep outbidding each other wait ever longer.
+func (o *object) patience(sub *submission) time.Duration {
+	backedOff := min(sub.timeout<<min(max(o.ballots-2, 0), 8), timing.Gossip)
+	return max(sub.timeout, backedOff) + syncsInSilence*sub.sync
+}
+
+// watchSubmission repeats an update that is overdue, and takes over from a sequencer that has been silent for too long.
 func (o *object) watchSubmission(sub *submission) {
 	if sub.done == nil {
 		return
@@ -140,7 +167,7 @@ func (o *object) watchSubmission(sub *submission) {
 		case now >= sub.deadline:
 			o.endSubmission(sub, ended(register.Unavailable))
 		case now >= sub.lastSent+sub.timeout:
-			if now-o.following.heardAt >= sub.timeout {
+			if sub.sync = max(sub.sync, o.host.Peer(o.self).Sync); now-o.following.heardAt >= o.patience(sub) {
 				o.following.heardAt = 0
 			}
 			sub.timeout = max(sub.timeout, min(2*sub.timeout, timing.Retry))

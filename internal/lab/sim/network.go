@@ -19,6 +19,7 @@ type route struct {
 	latency         time.Duration // zero until it is first used
 	cutUntil        time.Duration
 	dropValuesUntil time.Duration // it loses only messages that could carry a value, and so looks healthy
+	suspect         bool          // if a scene sets it, pings on this route go unanswered
 	holds           bool          // the cut keeps messages for later, as TCP would, instead of losing them
 }
 

@@ -41,6 +41,7 @@ type world struct {
 	grain         time.Duration // timers run only at multiples of this, which makes long waits cheap
 	shardMessages int           // messages about shards so far
 	valuesSent    int
+	calmSync      time.Duration      // if a scene sets it, how long every sync takes
 	loses         func(*packet) bool // if a scene sets it, the packets that the network loses
 
 	gcAt              time.Duration // when a round of tombstone GC last asked for anything
