@@ -1,11 +1,14 @@
-# One server that reaches only its own region blocks that region's drains
+# One server that reached only its own region blocked that region's drains
 
-**Open.** Crash or hang. Found by the outside review.
+**Fixed.** Crash or hang. Found by the outside review.
 
-**How it shows.** A new server that reaches only its own region blocks that region's drains.
+**How it showed.** A new server reached its neighbours and no other region. Gossip kept it live through them, so the plan gave it shards. A drain stopped half-way, beside a healthy server with room.
 
-**Cause,** with lines as of `0160ef0`. The plan fixes one destination from gossip alone (internal/core/placement/destination.go:47), and only that server may make the move (internal/core/node/mover.go:79). It waits without limit for links to a majority (internal/core/reconfig/warm.go:108).
+**Cause.** The plan fixes one destination from gossip alone, and only that server may make the move. It waited without limit for links to a majority.
 
-**To try.** A server that can't join must say so in gossip, so that plans pass it over. Its own flag would be better: `waiting` costs it its other seats.  No fix has been attempted here yet.
+**Fix.** A newcomer that has had no working links to a majority of a shard for five seconds, while gossip takes that majority to be up, says in gossip that it is *stranded* (`core/node/reach.go`), and logs a warning.
+Plans then give it nothing. It keeps the seats that it has, and goes on dialling that shard's members. Once it reaches them it is given its share.
 
-**Test.** `TestAHalfCutNewcomerStopsNoDrain`, which is expected to fail.
+**Cost.** A byte of gossip, which older builds ignore. A stranded server also takes none of the shards that it could reach. If it is its region's only spare server, a drain goes to another region.
+
+**Tests.** `TestANewcomerThatCannotJoinIsPassedOverUntilItCan` and, on real servers, `TestAHalfCutNewcomerStopsNoDrain`.

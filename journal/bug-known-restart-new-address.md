@@ -1,11 +1,16 @@
-# In a Kubernetes upgrade, one damaged disk leaves shards without a majority at the next restart
+# In a Kubernetes upgrade, one damaged disk left shards without a majority at the next restart
 
-**Open.** Crash or hang. Found by the outside review.
+**Fixed.** Crash or hang. Found by the outside review.
 
-**How it shows.** A server that restarts with a damaged disk and a new address is awaited for three minutes.
+**How it showed.** A server announced a restart, found its disk damaged, and came back with a new id and a new address. Peers kept the old id's seats for three minutes, and the chart stopped the next pod after 20 s.
 
-**Cause,** with lines as of `0160ef0`. `internal/core/node/membership.go:77` ends the wait only for another id at the same address. The chart's `minReadySeconds` doesn't wait for all copies, as `theseus restart --all` does.
+**Cause.** Only another id at the same address ended the wait for an announced restart.
 
-**To try.** Have a server gossip the id of the disk that it set aside, and end the wait on that. A twin's id must not count. Also make the chart wait until no shard is short of a copy.  No fix has been attempted here yet.
+**Fix.** A server gossips the id of the disk that it last set aside, and that ends the wait too. It counts only from a server that appeared after the restart was announced, since an earlier one had a twin of that disk.
 
-**Test.** `TestADamagedDiskAtANewAddressFailsNoCallOfAnUpgrade`, which is expected to fail.
+**Cost.** Up to ten bytes of gossip, which older builds ignore.
+
+**What is left.** A volume that comes back empty, or without its identity, at a new address has nothing to name. Its old id is waited for like any server that doesn't come back.
+The chart still goes by `minReadySeconds`, and not by the shards' copies as `theseus restart --all` does. The next server waits up to 20 s more while a majority needs it.
+
+**Tests.** `TestARestartEndsWhenASuccessorNamesItsDisk` and, on real servers, `TestADamagedDiskAtANewAddressFailsNoCallOfAnUpgrade`.

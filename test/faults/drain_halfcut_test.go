@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A new server reaches its own region and no other, as with a wrong firewall rule or route. Every
 // other link works, and its region has a second, healthy, empty server. A drain there must finish.
 func TestAHalfCutNewcomerStopsNoDrain(t *testing.T) {
-	bug := openbug.Expect(t, "core-half-cut-newcomer-blocks-drain")
+	if !*full {
+		t.Skip("needs -full; the simulator has a quick test of the same rule")
+	}
 	c := start(t, cluster.Options{Shards: 32, RTT: nearRegions})
 	leaver, observer := c.in("a")[0], c.in("b")[0]
 	db := dial(t, c.Target())
@@ -54,6 +55,6 @@ func TestAHalfCutNewcomerStopsNoDrain(t *testing.T) {
 	must(t, halfCut.Remove())
 	removed := time.Now()
 	c.awaitExit(leaver)
-	bug.Errorf("after 60 s %s has not drained, though the healthy %s could take all its shards:%s\nit drained %v after %s was killed",
+	t.Errorf("after 60 s %s has not drained, though the healthy %s could take all its shards:%s\nit drained %v after %s was killed",
 		leaver.Name, healthy.Name, stuck, time.Since(removed).Round(time.Second), halfCut.Name)
 }

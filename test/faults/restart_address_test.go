@@ -11,13 +11,14 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A rolling upgrade as the Helm chart makes it: each pod gets SIGUSR1, and comes back with its volume
 // at a new address. The next goes 20 s after that one is ready. The first finds its disk damaged.
 func TestADamagedDiskAtANewAddressFailsNoCallOfAnUpgrade(t *testing.T) {
-	bug := openbug.Expect(t, "known-restart-new-address")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const shards = 64
 	c := start(t, cluster.Options{Servers: 6, Shards: shards})
 	first := c.Servers()[0]
@@ -35,7 +36,7 @@ func TestADamagedDiskAtANewAddressFailsNoCallOfAnUpgrade(t *testing.T) {
 	if len(status.Exposed) == 0 {
 		return
 	}
-	bug.Errorf("20 s after the first server was ready again, %d of %d shards can't lose another", len(status.Exposed), shards)
+	t.Errorf("20 s after the first server was ready again, %d of %d shards can't lose another", len(status.Exposed), shards)
 
 	name := "k"
 	for i := 0; !slices.Contains(status.Exposed, int(quorum.ShardOf(name, shards))); i++ {

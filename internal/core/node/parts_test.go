@@ -99,3 +99,16 @@ func TestMembershipTellsARestartFromADeath(t *testing.T) {
 		t.Errorf("%v came up", cameUp)
 	}
 }
+
+func TestARestartEndsWhenASuccessorNamesItsDisk(t *testing.T) {
+	e, h := newTestEnv()
+	m := &membership{env: e, servers: map[quorum.ServerID]*server{}}
+	self, onceATwin := Member{ID: 1, State: placement.Live}, Member{ID: 4, State: placement.Live, Replaces: 3}
+	m.update([]Member{self, {ID: 2, State: placement.Live}, {ID: 3, State: placement.Live}, onceATwin})
+	h.now += time.Second
+	m.update([]Member{self, {ID: 2, State: placement.Restarting}, {ID: 3, State: placement.Restarting}, onceATwin})
+	m.update([]Member{self, onceATwin, {ID: 5, State: placement.Waiting, Replaces: 2}})
+	if a, b := m.server(2).State(), m.server(3).State(); a != placement.Absent || b != placement.Restarting {
+		t.Errorf("the states are %v and %v", a, b)
+	}
+}

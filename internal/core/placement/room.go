@@ -14,7 +14,7 @@ const (
 
 // takes reports whether the server may be the destination of a move.
 func (s Server) takes(why Reason) bool {
-	return s.Room == Roomy || s.Room == NearlyFull && why != Balance
+	return !s.Stranded && (s.Room == Roomy || s.Room == NearlyFull && why != Balance)
 }
 
 // shed moves one bundle off each full server of r that isn't already losing one, whatever

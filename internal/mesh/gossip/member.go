@@ -25,6 +25,8 @@ type Member struct {
 	ClockError int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
 	ClockDoubt uint8  // a mesh.ClockDoubt
 	Unreadable bool   // it has damaged values that no peer has yet replaced
+	Stranded   bool   // see node.Member, as for the next
+	Replaces   quorum.ServerID
 	Capacity
 }
 
@@ -89,10 +91,15 @@ func (m Member) meta() []byte {
 	for _, field := range m.Public.fields() {
 		b = append(append(b, byte(len(*field))), *field...)
 	}
-	if b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt); m.Unreadable {
-		return append(b, 1)
+	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable), flag(m.Stranded))
+	return binary.AppendUvarint(b, uint64(m.Replaces))
+}
+
+func flag(set bool) byte {
+	if set {
+		return 1
 	}
-	return append(b, 0)
+	return 0
 }
 
 // parseNode ignores bytes after those it knows, which leaves room for more.
@@ -118,6 +125,10 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	var size int
 	if m.ClockError, size = binary.Varint(b); size > 0 && len(b) > size {
 		m.ClockDoubt, m.Unreadable = b[size], len(b) > size+1 && b[size+1] == 1
+		if len(b) > size+2 {
+			replaces, _ := binary.Uvarint(b[size+3:])
+			m.Stranded, m.Replaces = b[size+2] == 1, quorum.ServerID(replaces)
+		}
 	}
 	m.Address = n.Address()
 	return m, nil

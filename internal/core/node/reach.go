@@ -1,0 +1,53 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// reach finds out that this server can't join a shard, because it has no links to a majority that
+// gossip takes to be up. A wrong route or firewall rule does that. Every plan would go on sending
+// the shard here, and nobody else would take it, so the server says so in gossip (Member.Stranded).
+type reach struct {
+	*env
+	arriving []*shard // begun, and neither joined nor given up
+	beyond   *shard   // one of those that is out of reach. It is watched until it no longer is, wherever the plan sends it
+	since    time.Duration
+	stranded bool
+}
+
+func (r *reach) begun(s *shard) {
+	if !slices.Contains(r.arriving, s) {
+		r.arriving = append(r.arriving, s)
+	}
+}
+
+// review runs at each tick.
+func (r *reach) review(stalled bool) {
+	r.arriving = slices.DeleteFunc(r.arriving, func(s *shard) bool { return s.Copy() == nil || s.View().Has(r.id) })
+	if r.beyond == nil && len(r.arriving) == 0 {
+		return
+	}
+	linked := quorum.Set(r.host.Linked())
+	answers := func(id quorum.ServerID) bool { return linked.Has(id) && !r.host.Peer(id).Suspect }
+	outOfReach := func(s *shard) bool {
+		return !s.View().Has(r.id) && !s.View().Current.Majority(answers) && r.members.hasQuorum(s)
+	}
+	if r.beyond != nil && outOfReach(r.beyond) && (!stalled || r.stranded) {
+		r.stranded = r.Now()-r.since >= timing.Gossip // by when gossip would have given up members that are dead
+		for _, id := range r.beyond.View().Current.Members {
+			r.host.Connect(id)
+		}
+		return
+	}
+	r.beyond, r.stranded = nil, false
+	if i := slices.IndexFunc(r.arriving, outOfReach); i >= 0 {
+		r.beyond, r.since = r.arriving[i], r.Now()
+	}
+}
+
+// Stranded is what the node wants gossip to say of it in Member.Stranded.
+func (n *Node) Stranded() bool { return n.mover.reach.stranded }
