@@ -131,3 +131,9 @@ An add whose unknown put has been overwritten must still succeed during the cut.
 
 Two checks were added in `internal/lab/sim/quorums.go`, and none was changed: an offer is accepted only with a quorum's votes, and a restarted copy votes only once a quorum has checked its disk.
 They make [two planted bugs](simulator.md) common. The test that replayed two failing seeds was removed, as [they no longer replay](bug-two-seeds-fail.md).
+
+## An old disk that a peer will refuse counts as lost in the shards that it joins
+
+The simulator makes a disk go back only if its shards could lose it, since a peer that remembers it further on has it [set aside](../docs/promises.md#disks). It didn't ask the same of shards that the disk joined later.
+In one seed such a disk caught up, joined a shard that had a dead member, and only then met a peer that refused it. That is two losses of three, after which the seed required progress, which is not promised.
+Now that refusal comes as the disk consents, but only if there is such a peer and the proposed members couldn't spare it (`refuseInTime`). Twins were treated so already. No check changes.

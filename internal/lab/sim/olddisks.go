@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/rollback"
 )
 
 // Machines reboot in most seeds, and lose their witnesses. In some seeds disks also go back in time, mostly in a
@@ -84,6 +85,24 @@ func (w *world) rewindLater(first *process) {
 			*p.disk, p.proven, p.backup = *snapshots[i], false, nil
 		}
 	})
+}
+
+// refuseInTime is for an old disk that consents to join. If some peer still remembers it further on, it is lost when the two meet.
+// canLose allowed for that only in the shards that it had. So if these members couldn't spare it, that peer meets it now.
+func (w *world) refuseInTime(p *process, members []quorum.ServerID) {
+	if (quorum.Config{Members: members}).Majority(func(id quorum.ServerID) bool { return w.disks[id].sound() }) {
+		return
+	}
+	for _, m := range w.machines {
+		ledger := m.disk.ledger
+		if m.proc != nil {
+			ledger = m.proc.seen
+		}
+		if seen, known := ledger[p.id]; known && m.id != p.id && !(rollback.Ledger{p.id: seen}).Admit(p.id, p.lineage) {
+			w.replace(p.machine, "is refused by "+m.String()+" at the last moment")
+			return
+		}
+	}
 }
 
 // catchesUp reports whether p's copy of a shard is catching up, as p last said.
