@@ -111,8 +111,11 @@ build() {
 		cp -R sdk/typescript "$work/sdk"
 }
 
+# These fault tests are also run with the default client: handovers, power cuts and damage.
+ordered='HandoversSurvive|UpdatesAreAtomic|EveryOriginal|DeathsBefore|WholeClusterLosesPower|FlippedBit|LostTags|ValuesDamagedOnTheWay'
+
 add_clusters() {
-	local package
+	local package test seed
 	add units run "${units[@]}" $(packages no | grep -Ev "$computing")
 	add units/race race_units
 	add e2e/race race_clusters
@@ -120,6 +123,8 @@ add_clusters() {
 	add faults/overload long_overload
 	for package in $(packages yes | grep -vxF "$(go list "${split[@]}")"); do add "${package##*/}" run "${clusters[@]}" "$package"; done
 	add_each short ./test/faults
+	for test in $(tests_of ./test/faults | grep -E "$ordered"); do add "faults/ordered/$test" one_test ./test/faults "$test" -ordered; done
+	for seed in 1 2 6; do add "storm/$seed" env BINARY="$THESEUS_TEST_BINARY" test/storm/run $seed 1 -for 20s; done
 	add_each short ./test/security
 	add_each short ./test/outside -binary "$THESEUS_TEST_BINARY"
 	add_each long ./test/outside -binary "$THESEUS_TEST_BINARY" -long -typescript -sdk "$work/sdk" -seeds 2

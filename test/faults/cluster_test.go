@@ -15,6 +15,8 @@ import (
 
 var full = flag.Bool("full", false, "run the tests at full size")
 
+var ordered = flag.Bool("ordered", false, "use the default client, which orders and merges each object's calls")
+
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // waitLimit bounds every wait. Reaching it means stuck, not slow.
@@ -152,9 +154,13 @@ func (c testCluster) awaitEqualCopies(names []string) {
 }
 
 // dial makes a client that merges no calls, so that the servers get every one that a test makes at once.
+// With -ordered it makes the client that users get. CI runs handovers, power cuts and damage both ways.
 func dial(t *testing.T, target string, opts ...client.Option) *client.Client {
 	t.Helper()
-	db, err := client.Dial(bounded(t), target, append(slices.Clip(opts), client.Unordered())...)
+	if !*ordered {
+		opts = append(slices.Clip(opts), client.Unordered())
+	}
+	db, err := client.Dial(bounded(t), target, opts...)
 	must(t, err)
 	t.Cleanup(func() { db.Close() })
 	return db
