@@ -22,6 +22,7 @@ var faults = map[string]fault{
 	"kill": (*chaos).crash, "reboot": (*chaos).reboot, "pause": (*chaos).pause, "restart": (*chaos).restart,
 	"power": (*chaos).power, "wipe": (*chaos).wipe, "replace": (*chaos).replace, "rollout": (*chaos).rollout,
 	"cut": (*chaos).cut, "flap": (*chaos).flap, "slowdisk": (*chaos).slowDisk, "clock": (*chaos).wrongClock, "copies": (*chaos).copies,
+	"strand": (*chaos).strand, "sever": (*chaos).sever,
 }
 
 // Each of these cuts leaves every shard a majority. Regions a, b and c are 10.77.1, 10.77.2 and 10.77.3.
@@ -35,14 +36,15 @@ var lasting = map[string]string{
 
 type chaos struct {
 	*cluster
+	load                 *load
 	tables, backupsBegun atomic.Int32
 	losses               chan struct{} // a slot for each disk that may be lost before the copies are complete again
 	skewed               chan struct{} // a slot for each clock that may be wrong
 }
 
 // storm makes faults until calmAt, and returns when all are undone.
-func (c *cluster) storm(r *rand.Rand) {
-	ch := &chaos{cluster: c, losses: make(chan struct{}, c.Copies/2), skewed: make(chan struct{}, c.Clocks)}
+func (c *cluster) storm(r *rand.Rand, l *load) {
+	ch := &chaos{cluster: c, load: l, losses: make(chan struct{}, c.Copies/2), skewed: make(chan struct{}, c.Clocks)}
 	if slices.Contains(c.Faults, "copies") {
 		ch.losses = make(chan struct{}, 1)
 	}

@@ -159,7 +159,7 @@ func (r *run) play(dice *rand.Rand) {
 	operating, dismiss := context.WithCancel(context.Background())
 	defer dismiss()
 	go c.operate(operating)
-	c.storm(dice)
+	c.storm(dice, l)
 	heals := func(after string) bool {
 		r.note("waiting to settle after %s", after)
 		if r.count("heals", 1); !r.isBroken("drain") && !await(*patience, c.settled) {

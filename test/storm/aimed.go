@@ -1,0 +1,74 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// These faults leave one member behind at the step where that matters most. Random cuts seldom do.
+
+// strand replaces a server while another can reach only that one. The two are a majority of the old members, but of no successor.
+func (c *chaos) strand(r *rand.Rand) {
+	all := c.all()
+	r.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	leaving, stranded := all[0], all[1]
+	if !c.claim(leaving) {
+		return
+	}
+	c.add(leaving.region, false)
+	time.Sleep(between(r, 1500, 3000))
+	others := " != { " + leaving.ip + ", " + stranded.ip + ", " + checkerIP + " } drop"
+	in, out := c.block([]rule{{stranded.machine, "ip saddr" + others}}, "input"), c.block([]rule{{stranded.machine, "ip daddr" + others}}, "output")
+	stop := c.probe(func(key string) {
+		if c.load.call(c.through(stranded), &op{Key: key, Kind: put, Value: c.load.ids.Add(1)*10 + 2}).Outcome == ok {
+			time.Sleep(time.Second)
+			c.load.call(c.through(all[2]), &op{Key: key, Kind: get})
+		}
+	})
+	defer stop()
+	go c.drain(leaving)
+	c.during(r, "strand", "%s reaches only %s, which is leaving,", stranded.name, leaving.name)
+	in()
+	out()
+	c.drain(leaving)
+}
+
+// sever cuts one server off from the one with the lowest id, which collects tombstones.
+func (c *chaos) sever(r *rand.Rand) {
+	all, ids := c.all(), map[*server]string{}
+	for _, s := range all {
+		ids[s] = c.status(s).Self.ID
+	}
+	slices.SortFunc(all, func(a, b *server) int { return cmp.Compare(ids[a], ids[b]) })
+	first, other := all[0], pick(r, all[1:])
+	keys := names(fmt.Sprint("probe/", c.load.ids.Add(1), "."), 200)
+	parallel(keys, func(key string) {
+		c.load.call(c.through(other), &op{Key: key, Kind: put, Value: c.load.ids.Add(1)*10 + 2})
+	})
+	heal := c.block([]rule{{first.machine, "ip saddr " + other.ip + " drop"}, {other.machine, "ip saddr " + first.ip + " drop"}}, "input")
+	parallel(keys, func(key string) { c.load.call(c.through(first), &op{Key: key, Kind: del}) })
+	c.during(r, "sever", "%s <-> %s", first.name, other.name)
+	parallel(keys, func(key string) { c.load.call(c.through(other), &op{Key: key, Kind: get}) })
+	heal()
+}
+
+func (c *chaos) through(s *server) driver { return &web{c.run, func() *server { return s }} }
+
+// probe calls f on a new object every 5 ms. Nothing else writes those, so nothing covers up a lost write.
+func (c *chaos) probe(f func(key string)) (stop func()) {
+	var stopped atomic.Bool
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		for ; !stopped.Load(); time.Sleep(5 * time.Millisecond) {
+			calls.Go(func() { f(fmt.Sprint("probe/", c.load.ids.Add(1))) })
+		}
+	})
+	return func() { stopped.Store(true); calls.Wait() }
+}
