@@ -181,7 +181,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} doubts the time, and refuses updates and objects with a time to live."
+          summary: "{{ $labels.instance }} doubts the time, and refuses objects with a time to live."
           runbook: docs/runbook.md#the-time-is-in-doubt
 
       - alert: TheseusCertificateExpiring

@@ -270,7 +270,7 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: {job: c, instance: s, severity: critical}
-            exp_annotations: {summary: "s doubts the time, and refuses updates and objects with a time to live.", runbook: "docs/runbook.md#the-time-is-in-doubt"}
+            exp_annotations: {summary: "s doubts the time, and refuses objects with a time to live.", runbook: "docs/runbook.md#the-time-is-in-doubt"}
 
   - interval: 1m
     input_series:

@@ -57,9 +57,9 @@ The number travels in a longer pong, which is sent only to a peer whose handshak
 ## What it costs
 
 With every clock right, a restart, a freeze, a drain and a death fail no call. A write that arrives just after a start or a freeze waits a round trip.
-After every server has stopped, updates and objects with a time to live are unavailable until most shards have a majority whose clocks agree.
+After every server has stopped, objects with a time to live are unavailable until most shards have a majority whose clocks agree, or an operator confirms the time.
 With one of three servers down, one wrong clock then stops those calls until it is set right or the third returns. Shards that have their majority wait too, while most shards don't, and so does a cluster whose clocks are all over a second from each other.
-Refusing updates that date nothing is a choice: their ids and ballots are dated too, and a wrong date blocks an object for as long.
+Updates that meet no expiry [wait for only 4 s](bug-clock-doubt-stops-healthy-shards.md).
 With the third, the doubt ended 0.3 s from the third's start.
 
 These are the seconds from a cold start of all processes until the last server took a put, without and with a time to live. There were 512 shards, the regions were 40 to 120 ms apart, and
@@ -86,7 +86,7 @@ Now three servers gather the clocks and pass the time on (`internal/mesh/clockli
 ## A suspicion that was dismissed
 
 *One id that is dated ahead stops an object's pages of outcomes from being forgotten, and then `forgotten` leaps* (`core/update/outcomes.go`). That is what [the fast pair](bug-clock-fast-pair-blocks-updates.md) did, and it
-refuses updates but never repeats one. It needs such an id. An id is now dated by a confirmed clock, or by a client whose attempt waits until a confirmed clock has reached it. So it is a second ahead at most,
+refuses updates but never repeats one. It needs such an id. An id is now dated by a confirmed clock, or by a client whose attempt waits until a confirmed clock has reached it. In a long doubt the saved time takes that clock's place. So it is a second ahead at most,
 and its page is dropped early only if 256 more fill within that second. The refusal then ends with that second.
 
 ## The tests

@@ -1,6 +1,9 @@
 package api
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // State is where a server is in its life, as the answering server sees it.
 type State string
@@ -57,6 +60,8 @@ type Admin interface {
 	Recover(ctx context.Context, lostServers []string) ([]int, error)
 	// RaiseVersions takes a step of a Raise. It is repeated with its own result until no shard is Left.
 	RaiseVersions(ctx context.Context, r Raise) (Raise, error)
+	// ConfirmTime ends a doubt about the time with this server's wall clock, if that agrees with the caller's.
+	ConfirmTime(ctx context.Context, witness time.Time) error
 }
 
 // Raise makes every object that is created afterwards get a version dated at Floor or later.

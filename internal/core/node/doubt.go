@@ -4,6 +4,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // Only time that the cluster has confirmed (Host.TimeConfirmed) dates or deletes anything. While a server's is in doubt:
@@ -13,9 +14,31 @@ import (
 //   - It expires nothing.
 //
 // Other reads, writes and listings go on. They need no more than a guess at the time.
+//
+// So does an update that neither gives an expiry nor finds one, if the guess is not ahead (Host.TimeIsFloor).
+// Its id and its ballot are dated, and a date in the future would block the object until then.
 
 // NeedsTime reports whether the request may date or judge an expiry. A read or a listing does only if it finds one.
 func (r *Request) NeedsTime() bool { return r.Op == Update || r.Attempt.TTL > 0 }
+
+// undated returns a copy of u that a clock in doubt may apply, or nil if there can be none.
+func (e *env) undated(u *update.Update) *update.Update {
+	if u == nil || u.TTL > 0 || !e.host.TimeIsFloor() {
+		return nil
+	}
+	u = u.Clone()
+	u.Undated = true
+	return u
+}
+
+// doWithoutTime reports whether a request that NeedsTime may go on in doubt all the same, and if so marks its update.
+func (e *env) doWithoutTime(req *Request) bool {
+	u := e.undated(req.Update)
+	if u != nil {
+		req.Update = u
+	}
+	return u != nil
+}
 
 // awaitTime begins a write that has arrived while the time is in doubt.
 //
@@ -37,7 +60,7 @@ func (r *router) awaitTime(s *shard, only quorum.ServerID, req Request, done fun
 		switch {
 		case !confirmed && r.Now() < until:
 			r.After(timing.FastPoll, poll)
-		case !confirmed && req.NeedsTime(), early, r.Now()-since >= req.Timeout:
+		case !confirmed && req.NeedsTime() && !r.doWithoutTime(&req), early, r.Now()-since >= req.Timeout:
 			req.Value.Free()
 			done(failure(req.Attempt.IsRetry(), 0))
 		default:

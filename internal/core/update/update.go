@@ -28,6 +28,9 @@ type Update struct {
 	TTL        time.Duration
 	KeepExpiry bool
 	ExpiresBy  uint64 // if set, the TTL is shortened so that it ends by then
+
+	// Undated says that this server's time is in doubt, so the update must leave alone an object that has an expiry. It isn't sent.
+	Undated bool
 }
 
 // Action is what an Update does. The numbers are part of the wire format.

@@ -18,6 +18,7 @@ const (
 	AdminReplicas = "replicas" // the number of copies; nothing
 	AdminRecover  = "recover"  // the ids of lost servers; the shards recovered
 	AdminRaise    = "raise"    // api.Raise; api.Raise
+	AdminTime     = "time"     // the caller's wall clock; nothing
 )
 
 // codes has each kind of error. ErrFull is missing: it travels as ErrInvalid, with a flag.

@@ -193,6 +193,8 @@ func (s *Server) Restart(ctx context.Context) error { return s.Drain(ctx) }
 
 func (s *Server) SetReplicas(context.Context, int) error { return nil }
 
+func (s *Server) ConfirmTime(context.Context, time.Time) error { return nil }
+
 func (s *Server) Recover(context.Context, []string) ([]int, error) { return nil, nil }
 
 func (s *Server) RaiseVersions(context.Context, api.Raise) (api.Raise, error) {

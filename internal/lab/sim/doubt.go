@@ -22,6 +22,9 @@ type doubt struct {
 
 func (p *process) TimeConfirmed() bool { return p.w.now >= p.doubt.until }
 
+// TimeIsFloor doesn't wait for the doubt to last, so that seeds often have updates by such a clock beside confirmed ones.
+func (p *process) TimeIsFloor() bool { return p.doubtError() < 0 }
+
 func (p *process) doubtError() time.Duration {
 	if p.TimeConfirmed() {
 		return 0

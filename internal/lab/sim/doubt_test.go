@@ -186,3 +186,17 @@ func TestAStaleRoundTripStretchesNoTimeToLive(t *testing.T) {
 		}
 	})
 }
+
+// Every clock stays in doubt, and an hour behind.
+func TestDoubtThatLastsStopsOnlyTheUpdatesThatMeetAnExpiry(t *testing.T) {
+	leased(t, time.Minute, func(s scene, timed *counter) {
+		untimed := s.newCounter("u1")
+		s.counters = append(s.counters, untimed)
+		for _, p := range s.running() {
+			p.doubt = doubt{s.now + time.Minute, -time.Hour}
+		}
+		s.require(s.succeedsAt(s.listener(1), s.newCounterCall(untimed, addTo)), "an add failed")
+		s.require(!s.succeedsAt(s.listener(1), s.newCounterCall(timed, addTo)), "an add to an object with an expiry succeeded")
+		s.require(!s.succeedsAt(s.listener(1), s.newCounterCall(untimed, putWithTTL)), "an update gave an expiry")
+	})
+}
