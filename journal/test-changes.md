@@ -137,3 +137,10 @@ They make [two planted bugs](simulator.md) common. The test that replayed two fa
 The simulator makes a disk go back only if its shards could lose it, since a peer that remembers it further on has it [set aside](../docs/promises.md#disks). It didn't ask the same of shards that the disk joined later.
 In one seed such a disk caught up, joined a shard that had a dead member, and only then met a peer that refused it. That is two losses of three, after which the seed required progress, which is not promised.
 Now that refusal comes as the disk consents, but only if there is such a peer and the proposed members couldn't spare it (`refuseInTime`). Twins were treated so already. No check changes.
+## An add that meets no expiry is no longer refused in doubt
+
+`TestTwoClocksThatDisagreeAtAColdStartDateNothing` and `TestAnEarlierSavedTimeTurnsNoClockBack` each required that an add to an object with no time to live be refused while the time is in doubt.
+That refusal was [a bug](bug-clock-doubt-stops-healthy-shards.md). They now require that such an add succeeds, and the second that its total is right. In its place they require the refusal of an add to an object that has
+a time to live, of `EXPIRE`, and of a lock.
+
+In `internal/mesh/clocksim_test.go`, a server also saves its [line of time](clocks.md#lines-of-time). No assertion or limit changes.

@@ -234,11 +234,12 @@ func TestTwoClocksThatDisagreeAtAColdStartDateNothing(t *testing.T) {
 	}
 	rdb := redis.NewClient(&redis.Options{Addr: a.RESP, ReadTimeout: waitLimit, MaxRetries: -1})
 	defer rdb.Close()
-	for _, command := range [][]any{{"SET", "lock", "", "NX", "EX", 10}, {"SET", "session", "", "EX", 10}, {"INCR", "score"}, {"GET", "lease/0"}} {
+	for _, command := range [][]any{{"SET", "lock", "", "NX", "EX", 10}, {"SET", "session", "", "EX", 10}, {"INCR", "lease/1"}, {"EXPIRE", "plain/0", 10}, {"GET", "lease/0"}} {
 		if err := rdb.Do(bounded(t), command...).Err(); err == nil || !strings.Contains(err.Error(), "agree on the time") {
 			t.Errorf("with the time in doubt, %v gives %v", command, err)
 		}
 	}
+	eventually(t, "an add that needs no time", func() error { return rdb.IncrBy(bounded(t), "score", 0).Err() })
 
 	c.boot(b)
 	t.Logf("the third server ended the doubt in %v", c.awaitRightTime())
@@ -270,8 +271,15 @@ func TestAnEarlierSavedTimeTurnsNoClockBack(t *testing.T) {
 	must(t, err)
 	rdb := redis.NewClient(&redis.Options{Addr: a.RESP, ReadTimeout: waitLimit, MaxRetries: -1})
 	defer rdb.Close()
-	if total, err := rdb.Incr(bounded(t), "count").Result(); err == nil {
-		t.Errorf("with the time in doubt, an add made %d", total)
+	eventually(t, "an add that needs no time", func() error {
+		total, err := rdb.IncrBy(bounded(t), "count", 0).Result()
+		if err == nil && total != 100 {
+			t.Errorf("with the time in doubt, an add of 0 to 100 made %d", total)
+		}
+		return err
+	})
+	if err := rdb.SetNX(bounded(t), "lock", "", time.Minute).Err(); err == nil {
+		t.Error("with the time in doubt, a lock was granted")
 	}
 	slow.Kill()
 	c.bootWith(0, slow) // which must be enough
