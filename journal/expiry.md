@@ -22,7 +22,7 @@ Paxos needs its second phase because a later ballot might adopt a proposal that 
 And every later ballot is bound to make the same delete under the same tag. The clocks choose only the time up to which that binds.
 
 Closing costs a write with a time to live one more small record on each member. It comes 250 ms after the last update, so that a busy object keeps its sequencer.
-An object that falls due while its ballot is open gets an update of its own, as before.
+Any other ballot is closed [when its object is idle](bug-expiry-late-after-update.md). An object that falls due while its ballot is open gets an update of its own, as before.
 
 ## What went wrong on the way
 

@@ -9,12 +9,13 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // Objects are created by updates, and then put again with a time to live. All fall due together.
 func TestObjectsThatWereOnceUpdatedExpireOnTime(t *testing.T) {
-	bug := openbug.Expect(t, "expiry-late-after-update")
+	if !*full {
+		t.Skip("needs -full; the simulator has a quick test of the same rule")
+	}
 	const objects = 5000
 	c := start(t, cluster.Options{Shards: 16, RTT: cluster.ThreeRegions, Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}})
 	db := dial(t, c.Target(), client.WithRegion("a"))
@@ -44,6 +45,6 @@ func TestObjectsThatWereOnceUpdatedExpireOnTime(t *testing.T) {
 		}
 	}
 	if late := time.Since(due); late > 1200*time.Millisecond {
-		bug.Errorf("the last object went %v after its time", late)
+		t.Errorf("the last object went %v after its time", late)
 	}
 }
