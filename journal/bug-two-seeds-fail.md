@@ -3,7 +3,7 @@
 **Fixed.** Failed calls. Found by a soak of the simulator.
 
 **How it showed.** Two seeds of 70,000 failed at `3debda7f`. This entry is about 930021876, in which a configuration didn't mark a member whose disk said that it was a stand-in.
-The other, 930047460, has to do with [clocks](clocks.md).
+The other, 930047460, was [a mistake of the check](bug-seed-calls-a-doomed-server.md).
 
 **Cause.** The member had finished its backfill, and had had its mark removed. Its disk then went back to before the backfill. The catch-up gave it every value again, but left `StandsInFor` in its record.
 So the others took it for a complete copy, while it refused to be one until it had made a second backfill: no newcomer could warm from it, and it ran no scan. No answer was at risk.

@@ -144,3 +144,8 @@ That refusal was [a bug](bug-clock-doubt-stops-healthy-shards.md). They now requ
 a time to live, of `EXPIRE`, and of a lock.
 
 In `internal/mesh/clocksim_test.go`, a server also saves its [line of time](clocks.md#lines-of-time). No assertion or limit changes.
+
+## A server that is about to be refused is not healthy
+
+After a storm, the simulator requires calls to succeed at any ready server. It now first has each disk that went back meet every running server, since [a refusal stops its server](bug-seed-calls-a-doomed-server.md).
+That is done only where the shards keep their majorities without those disks. Every call must still succeed.

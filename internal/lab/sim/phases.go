@@ -73,11 +73,9 @@ func (w *world) healMajorities() {
 		}
 	}
 	w.grain = 50 * ms
-	w.runFor(200 * ms) // a write sent to a server that has just gone is rightly unknown
-	for end := w.now + handoverLimit; w.unfinishedHandover() != ""; w.runFor(100 * ms) {
-		if w.now >= end+time.Duration(len(w.waitedForValue))*valueLimit {
-			w.failf("no progress: after %v, %s", handoverLimit, w.unfinishedHandover())
-		}
+	w.awaitHandovers()
+	if w.canLose(keptDown...) && w.exposeOldDisks() {
+		w.awaitHandovers()
 	}
 	for _, p := range w.running() { // a server isn't healthy while its disk is still in a stall of the storm's
 		if p.syncEnds > w.now+ms {
@@ -89,6 +87,29 @@ func (w *world) healMajorities() {
 	w.updateEverywhere()
 	w.useForgedObject()
 	w.indexEverywhere()
+}
+
+func (w *world) awaitHandovers() {
+	w.runFor(200 * ms) // a write sent to a server that has just gone is rightly unknown
+	for end := w.now + handoverLimit; w.unfinishedHandover() != ""; w.runFor(100 * ms) {
+		if w.now >= end+time.Duration(len(w.waitedForValue))*valueLimit {
+			w.failf("no progress: after %v, %s", handoverLimit, w.unfinishedHandover())
+		}
+	}
+}
+
+// exposeOldDisks has each disk that has gone back meet every server, and reports whether one was refused.
+// That stops its server, which is therefore not healthy, even if it has caught up and no member objects to it.
+func (w *world) exposeOldDisks() (refused bool) {
+	for _, p := range w.running() {
+		for _, peer := range w.running() {
+			if p.disk.old && peer != p && !p.dead && !slices.Contains(p.met, peer) {
+				w.handshake(peer, p)
+				refused = refused || p.dead || peer.dead
+			}
+		}
+	}
+	return refused
 }
 
 func (w *world) heal(m *machine) {
