@@ -13,7 +13,7 @@ open_names=$(. test/open.sh && open_tests | cut -d' ' -f3) # these run afterward
 split=(./test/faults ./test/outside ./test/security) # each of their tests is a job
 
 # These get a higher priority. The first is the longest job by far, and the others have short deadlines.
-urgent='full/Test(HandoversSurvive|ShortLived|StuckClients|Sleepers|AnOperatorsDay|TenThousand|TheNumberOfCopies)|long/TestLimits|HeadsetsGetIn|ThreeTimes|overload|e2e'
+urgent='full/Test(HandoversSurvive|ShortLived|StuckClients|Sleepers|AnOperatorsDay|TenThousand|TheNumberOfCopies|ObjectsThatWereOnceUpdated)|long/TestLimits|HeadsetsGetIn|ThreeTimes|overload|e2e'
 
 # add NAME COMMAND... queues a job, if its name matches the pattern.
 add() {
