@@ -149,3 +149,7 @@ In `internal/mesh/clocksim_test.go`, a server also saves its [line of time](cloc
 
 After a storm, the simulator requires calls to succeed at any ready server. It now first has each disk that went back meet every running server, since [a refusal stops its server](bug-seed-calls-a-doomed-server.md).
 That is done only where the shards keep their majorities without those disks. Every call must still succeed.
+
+## A scan must list durably
+
+The simulator's check of what a scan leaves out now also applies to what it lists. It is only stricter.

@@ -132,20 +132,23 @@ func (w *world) checkScan(c *call, r node.Reply) {
 		if !justified {
 			w.failf("%v returns %q, which is wrong about %s", c, r.Names, o.name)
 		}
-		if inRange && !listed {
-			w.checkOmission(c, o)
+		if inRange {
+			w.checkListedDurably(c, o, listed)
 		}
 	}
 }
 
-// checkOmission requires that a name which a scan leaves out cannot come back
-// without a new write: the delete behind it must be durable on a majority.
-func (w *world) checkOmission(c *call, o *object) {
+// checkListedDurably requires that what a scan says of a name cannot be taken back
+// without a new write: the put or delete behind it must be durable on a majority.
+func (w *world) checkListedDurably(c *call, o *object, listed bool) {
 	for tag, v := range o.stored {
 		holds := func(id quorum.ServerID) bool { return !o.tagOn(w.disks[id]).Less(tag) }
-		if v.Deleted && !tag.Less(c.told[o.index]) && w.chains[o.shard].installed.Majority(holds) {
+		if v.Deleted != listed && !tag.Less(c.told[o.index]) && w.chains[o.shard].installed.Majority(holds) {
 			return
 		}
+	}
+	if listed {
+		w.failf("%v lists %s, on the strength of a put that no majority has synced", c, o.name)
 	}
 	w.failf("%v leaves out %s, on the strength of a tombstone that no majority has synced", c, o.name)
 }

@@ -29,7 +29,9 @@ var bugs = []bug{
 	{"a scan trusts its own copy", "node/scan.go",
 		"		var doubtful []string\n", "		var doubtful []string\n		page.Entries, page.Agreed = own, make([]bool, len(own))\n"},
 	{"a scan trusts a tombstone that no quorum holds", "node/scan.go",
-		"e.Deleted && !page.Agreed[i]", "e.Deleted && i < 0"},
+		"case !page.Agreed[i], e.Deleted && page.Doubted,", "case !page.Agreed[i] && !e.Deleted,"},
+	{"a scan trusts a put that no quorum holds", "node/scan.go",
+		"case !page.Agreed[i],", "case !page.Agreed[i] && e.Deleted,"},
 
 	{"a read joins a query that has been sent", "register/batch.go",
 		"	first := b.next == nil\n", `	if n := len(o.open); n > 0 && b == &o.reads && o.open[n-1].write == nil {
