@@ -1,13 +1,16 @@
-# A full server gets no room back from a segment that is too large to move
+# A full server got no room back from a segment that was too large to move
 
-**Open.** Failed calls. Found by a tester of the fixes.
+**Fixed.** Failed calls. Found by a tester of the fixes.
 
-**How it shows.** This is what is left of [the endless rewriting](bug-cleaner-spins-and-stays-full.md). A disk of 512 MiB holds 330, and one sync takes 3 s while 105 more are put. That leaves a segment of 110 MiB, and 75 free.
-Deleting 20 of its objects frees nothing, and every put stays refused. The cleaner moves the segment only once its live bytes and 28 MiB more are free.
+**How it showed.** This was left of [the endless rewriting](bug-cleaner-spins-and-stays-full.md). A disk of 512 MiB held 330, and one sync took 3 s while 105 more were put. That left a segment of 110 MiB, and 75 free.
+Deleting 20 of its objects freed nothing, and every put stayed refused.
 
-**Cause.** A segment ends only between commits, and is freed only as a whole. The reserve grows by a large commit only after that has been written.
+**Cause.** A segment ended only between commits, and is freed only as a whole.
 
-**Why it is open.** No fix has been tried. One is to end segments within a commit, which changes the disk format. Another is to count the backlog twice against the reserve, in `outrunsRoom` and in `overflows`,
-with free space and the fullest segment measured after each commit. That makes servers drop their peers' writes sooner, and needs testing under load.
+**Fix.** A commit's values are written in frames of about 8 MiB, each synced before the next, and a segment may end between any two (`store/writer.go`).
+Only the last frame has the commit's number and its changes, so the commit is atomic as before. Older builds pass over the other frames, so the format's version is the same.
 
-**Test.** `TestDeletesFromALargeSegmentGiveRoomBackOnAFullDisk` in `internal/store`, an expected failure.
+**Cost.** One more sync for each 8 MiB of a commit. If both copies of the checkpoint are lost, `recover` finds such a value only while the segment with its commit's last frame is still there.
+A large segment that an older build wrote is still cleaned only when there is room for it.
+
+**Tests.** `TestDeletesFromALargeSegmentGiveRoomBackOnAFullDisk` and `TestALargeCommitIsAtomic` in `internal/store`.

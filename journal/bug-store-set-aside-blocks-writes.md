@@ -1,11 +1,14 @@
-# On half-full disks, one set-aside disk stops every put in the cluster for good
+# On half-full disks, one set-aside disk stopped every put in the cluster for good
 
-**Open.** Crash or hang. Found by the outside review.
+**Fixed.** Crash or hang. Found by the outside review.
 
-**How it shows.** On half-full disks, one disk that is set aside stops every put.
+**How it showed.** Three disks were half full, and one server set its disk aside. It took every seat again, and filled its disk before it had the data. Every put was then refused.
 
-**Cause,** with lines as of `0160ef0`. server/setaside.go:57 and :76 ignore the space that the folder takes. The backfill ignores fullness until the reserve (server/capacity.go:129), and one exhausted member refuses all its shards' puts (core/node/capacity.go:67).
+**Cause.** The set-aside disk was deleted only when the copies were complete, and they could not be until it was. And [the backfill used up the margin](bug-stand-in-fills-its-disk.md).
 
-**To try.** That gives up a last resort for `recover`. Better to free its segments gradually, and to stop a backfill before it blocks puts.  No fix has been attempted here yet.
+**Fix.** A server whose disk is nearly full doesn't wait for the third copies. It has another member read each object of the set-aside disk, which leaves that version or a newer one on a majority.
+If all reads succeed, and every shard has a majority, the disk goes at once (`server/vouch.go`). One object that can't be read still keeps it.
 
-**Test.** `TestASetAsideDiskStopsNoWrites`, which is expected to fail.
+**Cost.** Until the copies are complete, `recover` has one source fewer. Growth may be refused while the objects are read, at the pace of background work.
+
+**Test.** `TestASetAsideDiskStopsNoWrites` in `test/security`, with `-full`.

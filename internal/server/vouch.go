@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"slices"
 
@@ -18,10 +19,13 @@ import (
 // A shard can have all its copies although none can read some value (reconfig/unreadable.go). So the
 // cluster must vouch for a set-aside disk before that is given up: each object on it is read, as a client
 // would. A read that succeeds shows that the cluster has the last acknowledged write, or a newer one.
+//
+// That is done once the shard has all its copies. But the disk may itself take the room that those need. A server
+// that is short of disk therefore makes do with a majority: a read that succeeds has left its version on one.
 
 // runVoucher ends when no set-aside disk is left.
 func (s *Server) runVoucher() {
-	for len(s.keptDisks()) > 0 && s.pulse(timing.IdleTick) {
+	for round := 0; len(s.keptDisks()) > 0 && s.pulse(timing.IdleTick); round++ {
 		for _, d := range s.keptDisks() {
 			if _, err := os.Stat(d.Dir); errors.Is(err, fs.ErrNotExist) && s.cfg.FS == nil {
 				d.release() // an operator has taken it away
@@ -30,10 +34,17 @@ func (s *Server) runVoucher() {
 				s.vouchFor(d)
 			}
 		}
+		var cramped bool
+		if s.event(func() { cramped = s.cramped() }); cramped || round%60 == 59 {
+			s.discardSetAside()
+		}
 	}
 }
 
-// vouchFor goes through those of the disk's shards that have all their copies.
+// cramped runs in a turn of the engine.
+func (s *Server) cramped() bool { return node.Fullness(s.capacity.Fullness).Has(node.DiskNearlyFull) }
+
+// vouchFor goes through those of the disk's shards that have enough copies.
 func (s *Server) vouchFor(d *setAsideDisk) {
 	var due []quorum.Shard
 	s.event(func() {
@@ -46,7 +57,7 @@ func (s *Server) vouchFor(d *setAsideDisk) {
 		}
 		h := s.node.Health()
 		due = slices.DeleteFunc(slices.Clone(d.unvouched), func(shard quorum.Shard) bool {
-			return slices.Contains(h.Lost, shard) || slices.Contains(h.Degraded, shard)
+			return slices.Contains(h.Lost, shard) || slices.Contains(h.Degraded, shard) && !s.cramped()
 		})
 	})
 	for _, shard := range due {
@@ -83,8 +94,9 @@ func (s *Server) readOrHandBack(d *setAsideDisk, shard quorum.Shard, objects []r
 		s.pace(bytes)
 	}
 	s.event(func() {
+		at := s.reader(shard)
 		for _, o := range objects {
-			s.node.DoInShard(shard, node.Request{Op: node.Read, Name: o.Name, Timeout: api.DefaultTimeout}, func(r node.Reply) {
+			s.node.DoAt(at, shard, node.Request{Op: node.Read, Name: o.Name, Timeout: api.DefaultTimeout}, func(r node.Reply) {
 				if results <- r.Status == register.OK; r.Status != register.OK {
 					d.warn(s, "the cluster can't read an object that a set-aside disk has, so that disk is kept for now", "object", o.Name)
 					s.post(func() { s.node.HandBack(shard, o) })
@@ -98,6 +110,19 @@ func (s *Server) readOrHandBack(d *setAsideDisk, shard quorum.Shard, objects []r
 		all = all && ok
 	}
 	return all
+}
+
+// reader is the member that should coordinate those reads, or zero for any. A stand-in
+// that does so stores each value, for which a cramped one has no room.
+func (s *Server) reader(shard quorum.Shard) quorum.ServerID {
+	config := s.node.View(shard).Current
+	others := slices.DeleteFunc(slices.Clone(config.Members), func(id quorum.ServerID) bool {
+		return id == s.store.ID() || config.IsStandIn(id) || s.mesh.Peer(id).Suspect
+	})
+	if len(others) == 0 || !s.cramped() {
+		return 0
+	}
+	return others[rand.IntN(len(others))]
 }
 
 // warn logs once for each disk. It runs in a turn of the engine.

@@ -332,3 +332,51 @@ func TestNearlyFullDiskStopsEarly(t *testing.T) {
 		t.Fatalf("with room again: tag %v, error %v", got.Tag, err)
 	}
 }
+
+// Each write is well within the limit, but the commit's together take twice as long.
+func TestALargeCommitOnASlowDiskIsNoStall(t *testing.T) {
+	const tick, values = 100 * time.Millisecond, 2 * stallTicks
+	var slow atomic.Bool
+	r := mustOpen(t, Options{tick: tick, FS: before(vfs.NewMem(), func(op errorfs.Op) error {
+		if slow.Load() && op.Kind == errorfs.OpFileWriteAt {
+			time.Sleep(tick)
+		}
+		return nil
+	}), leastSegment: writeBytes / 2})
+	slow.Store(true)
+	var seq uint64
+	for n := range 2 * values {
+		seq = r.Put(0, fmt.Sprint(n), version(1, writeBytes/2-pageSize))
+	}
+	must(t, r.sync(seq))
+}
+
+// The power is cut before each write of one commit that spans several segments.
+func TestALargeCommitIsAtomic(t *testing.T) {
+	const values = 8
+	mem, value := vfs.NewCrashableMem(), version(1, smallSegment)
+	var cuts []*vfs.MemFS
+	var cutting atomic.Bool
+	r := mustOpen(t, small(before(mem, func(op errorfs.Op) error {
+		if cutting.Load() && isWrite(op) {
+			cuts = append(cuts, powerCut(mem, uint64(len(cuts))))
+		}
+		return nil
+	})))
+	cutting.Store(true)
+	var seq uint64
+	for n := range values {
+		seq = r.Put(0, fmt.Sprint("object-", n), value)
+	}
+	must(t, r.sync(seq))
+	cutting.Store(false)
+	for i, disk := range append(cuts, powerCut(mem, 0)) {
+		remains, err := OpenRemains(small(disk))
+		must(t, err)
+		remains.Close()
+		got, err := readAll(t, mustOpen(t, small(disk)).Store)
+		if n := len(got.objects); err != nil || n != values && (n != 0 || i == len(cuts)) || remains.store.index.objects != int64(n) {
+			t.Fatalf("cut %d of %d left %d objects, of which a recovery finds %d: %v", i, len(cuts), n, remains.store.index.objects, err)
+		}
+	}
+}

@@ -23,7 +23,7 @@ var (
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
-// frame is the unit of both the log and the checkpoint. In the log it is one commit.
+// frame is the unit of both the log and the checkpoint. In the log it is one commit, or some values of a large one.
 //
 //	marker, owner, progress, body's length, changes' length, body's CRC, CRC | body | changes
 //

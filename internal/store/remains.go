@@ -89,15 +89,28 @@ func (s *Store) readCommits(segments []*segment, found func(frame), wanted func(
 			}
 			found(f)
 			_ = parseChanges(f.changes, func(c *change) { // what comes before a senseless change is still good
-				value := reader{rest: data}
-				value.bytes(c.head.at.offset)
-				if wanted(f, c) && (c.head.at == place{} || checksum(value.bytes(c.head.size)) == c.head.sum) {
+				if wanted(f, c) && (c.head.at == place{} || s.isSound(c.head, seg, data)) {
 					s.index.apply(c)
 				}
 			})
 		}
 	}
 	return s.health.err()
+}
+
+// isSound checks a value that a frame of seg names. That of a large commit may lie in an earlier segment.
+func (s *Store) isSound(h head, seg *segment, data []byte) bool {
+	if h.at.segment == seg.number {
+		value := reader{rest: data}
+		value.bytes(h.at.offset)
+		return checksum(value.bytes(h.size)) == h.sum
+	}
+	if seg = s.index.segments[h.at.segment]; seg == nil || int64(h.at.offset)+int64(h.size) > seg.size || s.writtenOff(h.at, h.size) {
+		return false
+	}
+	value := make([]byte, h.size)
+	_, err := seg.file.ReadAt(value, int64(h.at.offset))
+	return s.health.refused(err) == nil && checksum(value) == h.sum
 }
 
 // owner is the shard that a change belongs to, or noShard.

@@ -1,6 +1,10 @@
 package placement
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
 
 // Room is whether a server has space for more shards. The plan balances counts of
 // shards, so this is all that it knows of disks and memory.
@@ -26,8 +30,14 @@ func (p *planner) shed(r *region) {
 			continue
 		}
 		for _, b := range out.bundles {
+			move := Move{Reason: Balance}
+			if slices.ContainsFunc(b.standIns, func(mark quorum.StandIn) bool { return mark.ID == out.ID }) {
+				move = Move{Reason: Rereplicate, Relief: true} // it has no room to complete its copy
+			} else if len(b.standIns) > 0 {
+				continue // a move for balance would wait for them
+			}
 			if in := p.pick(r, b, out, Balance); in != nil && b.idle() {
-				p.move(b, out, in, Move{Reason: Balance})
+				p.move(b, out, in, move)
 				break
 			}
 		}

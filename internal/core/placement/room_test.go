@@ -65,3 +65,18 @@ func TestAFullServerShedsShardsUntilItHasRoom(t *testing.T) {
 		}
 	}
 }
+
+// Its backfill has paused, and a move for balance would wait for that.
+func TestAFullStandInIsRelieved(t *testing.T) {
+	m := newModel(t, 6, 3, 3, 64)
+	full := &m.Servers[m.inRegion("a")[0]]
+	full.Room = Full
+	for i, v := range m.Views {
+		if v.Has(full.ID) {
+			m.Views[i].Current.StandIns = []quorum.StandIn{{ID: full.ID, For: 999}}
+		}
+	}
+	if moves := Plan(m.Cluster); !slices.ContainsFunc(moves, func(m Move) bool { return m.Out == full.ID && m.Reason != Balance }) {
+		t.Errorf("the plan is %v", moves)
+	}
+}
