@@ -153,3 +153,9 @@ That is done only where the shards keep their majorities without those disks. Ev
 ## A scan must list durably
 
 The simulator's check of what a scan leaves out now also applies to what it lists. It is only stricter.
+## One commit no longer makes a large segment
+
+[A commit now spans segments](bug-store-large-segment-stays-full.md). `TestTheCleanerWaitsForRoomToEmptyALargeSegment` and `TestGarbageThatIsOutOfReachCausesNoRewriting` need a large one,
+so they make it with a larger segment size, and reopen the store. Their assertions are the same.
+
+`TestASetAsideDiskStopsNoWrites` is no longer an expected failure. It ends its wait of 75 s early once the new server has every copy, and now also requires that it has.

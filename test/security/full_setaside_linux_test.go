@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,13 +13,14 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // Three servers' disks are half full. One bit flips in the tail of one server's log, so it sets its
 // disk aside. The other two are sound and have every object, so the cluster must go on taking writes.
 func TestASetAsideDiskStopsNoWrites(t *testing.T) {
-	bug := openbug.Expect(t, "store-set-aside-blocks-writes")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const diskMB, objects = 400, 3400 // of 64 KiB
 	opts := cluster.Options{Shards: 32, Cores: 2, Secure: true, RTT: "a-b=4,b-c=4,a-c=8", Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}}
 	s := startEach(t, opts, "abc", func(int, *cluster.Spec) string {
@@ -34,6 +36,7 @@ func TestASetAsideDiskStopsNoWrites(t *testing.T) {
 	time.Sleep(3 * time.Second)
 
 	damaged := s.cluster.Servers()[2]
+	former := damaged.ID()
 	damaged.Kill()
 	// The newest segment with several commits. Each commit begins as the file does.
 	files := must(filepath.Glob(filepath.Join(damaged.DataDir, "theseus.db", "*.log")))(t)
@@ -47,7 +50,15 @@ func TestASetAsideDiskStopsNoWrites(t *testing.T) {
 	}
 	check(t, damaged.Start(bounded(t)))
 
-	time.Sleep(75 * time.Second) // a set-aside disk is looked at once a minute
+	for end := time.Now().Add(75 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+		st := must(s.Status(bounded(t)))(t)
+		refilled := func(row api.ServerStatus) bool {
+			return row.Region == "c" && row.ID != former && row.Shards == st.Shards
+		}
+		if st.Settled && slices.ContainsFunc(st.Servers, refilled) {
+			break // the new server has a whole copy, and will take no more room
+		}
+	}
 	refused, last := 0, error(nil)
 	for i := range 100 {
 		if _, err := s.admin.Put(bounded(t), name(i), []byte("x")); err != nil {
@@ -62,7 +73,10 @@ func TestASetAsideDiskStopsNoWrites(t *testing.T) {
 			t.Logf("region %s: %d MiB of objects, disk %d%%, refusing=%q", row.Region, row.Bytes>>20, row.DiskPercent, row.Refusing)
 		}
 	}
+	if !status.Settled {
+		t.Error("the new server has not made its copies")
+	}
 	if refused > 0 {
-		bug.Errorf("%d of 100 overwrites with one byte were refused: %.60v", refused, last)
+		t.Errorf("%d of 100 overwrites with one byte were refused: %.60v", refused, last)
 	}
 }
