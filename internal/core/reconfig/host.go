@@ -41,6 +41,17 @@ type Host interface {
 	Reached(Step)
 }
 
+// FiniteDisk is implemented by a Host whose disk can fill up.
+type FiniteDisk interface {
+	// DiskFull reports whether the disk has only its margin left. It is a hint.
+	DiskFull() bool
+}
+
+func (s *Shard) diskFull() bool {
+	disk, finite := s.host.(FiniteDisk)
+	return finite && disk.DiskFull()
+}
+
 // Step is a point in a handover, as one server passes it.
 type Step string
 
