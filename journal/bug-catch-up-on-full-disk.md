@@ -1,6 +1,6 @@
 # A server on a nearly full disk never caught up, though the data fitted
 
-**Fixed.** Crash or hang. Found by a tester of the fixes.
+**Fixed.** Crash or hang. Found by a tester of the core.
 
 **How it showed.** While a server rebooted, its 150 MiB of objects were deleted and as many others written. On a disk of 256 MiB it never caught up, and the cluster refused every put.
 

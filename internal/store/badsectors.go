@@ -25,7 +25,7 @@ type badSectors struct {
 // readAroundBadSectors reads a whole segment, with zeros for the pages that can't be read. It adds those to bad.
 func (s *Store) readAroundBadSectors(seg *segment, bad *badSectors) ([]byte, error) {
 	data := make([]byte, seg.size)
-	n, err := seg.file.ReadAt(data, 0)
+	n, err := seg.readAt(data, 0)
 	if !isBadSector(err) {
 		bad.sound += n / pageSize
 		return data[:n], s.health.refused(err)
@@ -34,7 +34,7 @@ func (s *Store) readAroundBadSectors(seg *segment, bad *badSectors) ([]byte, err
 		page := data[offset:min(offset+pageSize, len(data))]
 		clear(page)
 		err := retryRead(func() error {
-			_, err := seg.file.ReadAt(page, int64(offset))
+			_, err := seg.readAt(page, int64(offset))
 			return err
 		})
 		if isBadSector(err) {

@@ -153,3 +153,27 @@ func TestAWitnessLetsAStartPassABadSectorInTheLastCommit(t *testing.T) {
 		t.Errorf("the last object has the tag %v and the error %v", got.Tag, err)
 	}
 }
+
+// Some network file systems say that a file is absent while it is open. Its bytes may come back.
+func TestAnOpenFileThatSeemsAbsentIsNoDamage(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileRead, errorfs.OpFileReadAt} {
+		var absent atomic.Bool
+		opts := Options{tick: time.Hour, FS: before(vfs.NewMem(), func(op errorfs.Op) error {
+			if absent.Load() && op.Kind == kind && strings.Contains(op.Path, storeDir) {
+				return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.ENOENT}
+			}
+			return nil
+		})}
+		threeCommits(t, opts)
+		absent.Store(true)
+		if _, err := tryOpen(opts); !errors.Is(err, ErrFailing) {
+			t.Fatalf("the start said %v", err)
+		}
+		absent.Store(false)
+		r := mustOpen(t, opts)
+		absent.Store(true)
+		if _, err := r.Get(0, "0"); kind == errorfs.OpFileReadAt && !errors.Is(err, ErrFailing) {
+			t.Errorf("the read said %v", err)
+		}
+	}
+}

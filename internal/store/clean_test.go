@@ -259,3 +259,20 @@ func TestDeletesFromALargeSegmentGiveRoomBackOnAFullDisk(t *testing.T) {
 		t.Errorf("deleting 10 MiB gave back %d MiB", freed>>20)
 	}
 }
+
+// Each of the cleaner's own commits ends in padding, which is garbage too.
+func TestCleaningAFullDiskComesToAnEnd(t *testing.T) {
+	for _, size := range []int{64 << 10, 32 << 10, 60_000} {
+		r, v := mustOpen(t, Options{FS: vfs.NewMem(), tick: time.Hour}), version(1, size)
+		for n := range 3 * leastSegment / size {
+			must(t, r.sync(r.Put(0, fmt.Sprint(n), v)))
+		}
+		r.ReclaimEagerly(1)
+		for round, before := 0, uint64(0); r.Progress() != before; round++ {
+			before = r.Progress()
+			if must(t, r.clean(false)); round == 10 {
+				t.Fatalf("it goes on moving values of %d bytes", size)
+			}
+		}
+	}
+}

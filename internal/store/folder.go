@@ -154,7 +154,8 @@ func (f folder) read(name string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(file)
+	b, err := io.ReadAll(file)
+	return b, ofOpenFile(err)
 }
 
 // beginServer clears away any half-made server and starts on another.

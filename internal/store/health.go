@@ -43,6 +43,14 @@ func isBadValue(err error) bool { return errors.Is(err, ErrBadValue) }
 // isBadSector is for the result of retryRead. Some file systems also report a failed checksum as EIO.
 func isBadSector(err error) bool { return errors.Is(err, syscall.EIO) }
 
+// ofOpenFile makes a refusal of a read's claim that its file is absent, which some network file systems make in passing.
+func ofOpenFile(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.New(err.Error())
+	}
+	return err
+}
+
 // retryRead repeats a read that gives EIO, so that a passing error isn't taken for a bad sector.
 func retryRead(read func() error) error {
 	err := read()

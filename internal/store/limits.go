@@ -38,6 +38,10 @@ const (
 
 	// A commit carries this much for the cleaner, or as much as it does for clients if that is more.
 	cleanSliceBytes = 256 << 10
+	// On a disk that is filling it carries this much, so that its padding is under half of leastGarbage.
+	eagerSliceBytes = 1 << 20
+	// A segment is never worth cleaning unless one part in so many is garbage.
+	leastGarbage = 120
 	// One scan of the index finds the values of so many segments. That is over a second of writes for any disk.
 	maxVictims = 64
 	// A scan of the index lets the writer in after so many objects.

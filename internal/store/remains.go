@@ -109,7 +109,7 @@ func (s *Store) isSound(h head, seg *segment, data []byte) bool {
 		return false
 	}
 	value := make([]byte, h.size)
-	_, err := seg.file.ReadAt(value, int64(h.at.offset))
+	_, err := seg.readAt(value, int64(h.at.offset))
 	return s.health.refused(err) == nil && checksum(value) == h.sum
 }
 

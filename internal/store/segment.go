@@ -20,6 +20,11 @@ type segment struct {
 	readers sync.WaitGroup // added to under the index's lock
 }
 
+func (seg *segment) readAt(b []byte, offset int64) (int, error) {
+	n, err := seg.file.ReadAt(b, offset)
+	return n, ofOpenFile(err)
+}
+
 const segmentSuffix = ".log"
 
 func (f folder) segmentPath(number uint32) string {

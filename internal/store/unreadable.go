@@ -136,7 +136,7 @@ func (s *Store) stillRefuses(h head) bool {
 	defer seg.readers.Done()
 	data := bufpool.Get(int(h.size))
 	defer bufpool.Put(data)
-	_, err := seg.file.ReadAt(data, int64(h.at.offset))
+	_, err := seg.readAt(data, int64(h.at.offset))
 	return isBadSector(err)
 }
 
