@@ -159,3 +159,10 @@ The simulator's check of what a scan leaves out now also applies to what it list
 so they make it with a larger segment size, and reopen the store. Their assertions are the same.
 
 `TestASetAsideDiskStopsNoWrites` is no longer an expected failure. It ends its wait of 75 s early once the new server has every copy, and now also requires that it has.
+
+## A backlog is played against scripted servers
+
+`TestAFrozenServerFailsNoCallOfABusyClient` was an expected failure, and needed 5,000 calls a second from each client in turn, on cores of its own. The rule that replaces it freezes a scripted server under 1,500 calls.
+The next one refuses whatever is beyond the real limit, and no call may fail.
+
+The scripted server of `pairs_test.go` now answers [a slow listing's probe](bug-lister-stays-at-cut-off-server.md) by itself, rather than take it for the next call's request. No assertion changes.

@@ -87,7 +87,7 @@ func (p *puppet) serve(t *testing.T) {
 		case r := <-p.requests:
 			p.mu.Lock()
 			prefix, _, _ := strings.Cut(string(r.Name), "/")
-			if s := p.places[prefix+"/"]; s == nil {
+			if s := p.places[prefix+"/"]; s == nil || strings.HasSuffix(string(r.Name), "?") { // a slow listing's probe
 				r.reply(applied(1))
 			} else if s.hold != nil {
 				s.hold <- r
