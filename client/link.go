@@ -41,15 +41,25 @@ func (l *link) usable() *conn {
 }
 
 func (l *link) keep(ctx context.Context) {
-	for failures := 0; ctx.Err() == nil; failures++ {
+	for failures, missed := 0, 0; ctx.Err() == nil; failures++ {
+		// A client that is away from its region gets no map, and so wouldn't hear that the server has retired.
+		for missed >= maxStrikes && l.router.client.isAway() {
+			if !wait.Sleep(ctx, minRelink) {
+				return
+			}
+		}
+		missed++
 		if cn := l.connect(ctx); cn != nil {
+			missed = 0
 			began := time.Now()
 			select {
 			case <-l.broke:
 			case <-ctx.Done():
 				l.conn.Store(nil)
 			}
-			cn.retire()
+			if cn.retire(); cn.hasStalled.Load() { // the server would welcome it back, and hold more calls
+				wait.Sleep(ctx, avoidFor)
+			}
 			if time.Since(began) > maxRelink {
 				failures = 0
 			}

@@ -36,6 +36,12 @@ func (c *Client) warnIfAway() {
 	}
 }
 
+func (c *Client) isAway() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.current != nil && c.current.server.Region != c.dir.region
+}
+
 // noteRegion returns a warning if the client has left its region since the last call.
 func (c *Client) noteRegion() string {
 	c.mu.Lock()

@@ -200,3 +200,18 @@ func TestACrowdSpillsToRelays(t *testing.T) {
 		t.Errorf("a crowd of %d made %d connections to the holder", len(crowd), dials-before)
 	}
 }
+
+func TestARoutingClientInAnotherRegionStopsDiallingItsOldServers(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1)
+	old, abroad := r.servers[0], r.Add("b")
+	c := r.routing(client.WithWarnings(func(string) {}))
+	old.Drain(withDeadline(t))
+	old.Kill()
+	frontendtest.Eventually(t, "the client has moved", func() bool { return c.Stats().Server.ID == abroad.ID })
+	before := c.Stats().Attempts[old.Address]
+	time.Sleep(5 * time.Second)
+	if n := c.Stats().Attempts[old.Address] - before; n > 2 {
+		t.Errorf("it made %d more attempts on a retired server", n)
+	}
+}

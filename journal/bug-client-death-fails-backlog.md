@@ -1,11 +1,13 @@
-# One frozen server fails hundreds of a busy client's calls
+# One frozen server failed hundreds of a busy client's calls
 
-**Open.** Failed calls. Found by the outside review.
+**Fixed.** Failed calls. Found by the outside review.
 
-**How it shows.** One frozen server fails hundreds of calls of a client that makes 5,000 a second.
+**How it showed.** A client made 5,000 calls a second, and its server froze. It moved, and 700 to 1,000 calls failed.
 
-**Cause,** with lines as of `0160ef0`. No client keeps to the limit of a connection (internal/frontend/frontend.go:20). Each refusal then draws on the budget: client/retry.go:79, sdk/typescript/src/retry.ts:57, sdk/csharp/Runtime/Internal/Exchange.cs:124.
+**Cause.** It sent all that had piled up at once. The next server refused what was beyond 1,024 requests, and the retry budget allows ten retries.
 
-**To try.** Hold calls in the client while a connection has 1,000 under way. By reading, the limit of 16 MiB and a token's rate need the same. Rebuild `examples/plaza/theseus.js`.  No fix has been attempted here yet.
+**Fix.** For 5 s after it has left a silent server, each client keeps to 1,000 requests on a connection, and the rest wait. At other times the excess is still refused at once, which is how an application learns of an overload.
 
-**Test.** `TestAFrozenServerFailsNoCallOfABusyClient`, which is expected to fail.
+**What it costs.** In those seconds, a client that really has too many calls hears so later. A backlog of over 16 MiB, or over a token's rate, is still refused in part.
+
+**Test.** "a backlog keeps to the next server's limit" in `TestRules`.

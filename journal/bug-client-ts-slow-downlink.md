@@ -1,11 +1,13 @@
-# On a thin link, the TypeScript client never gets a place's state
+# On a thin link, the TypeScript client never got a place's state
 
-**Open.** Crash or hang. Found by the outside review.
+**Fixed.** Crash or hang. Found by the outside review.
 
-**How it shows.** On a thin link, TypeScript never gets a large place's state.
+**How it showed.** At 40 KB/s, TypeScript kept taking its server for dead, and started the download of a place of 512 KB again and again.
 
-**Cause,** with lines as of `0160ef0`. A WebSocket shows nothing of a message until it is whole, and only a message calms the watchdog (sdk/typescript/src/connection.ts:225). The server sends 256 KiB in one message (internal/loop/conn.go:17, internal/frontend/native/websocket.go). The watchdog waits about 5 s at most.
+**Cause.** A WebSocket shows nothing of a message until it is whole, and the server sent 256 KiB in one. All three clients also took a server for stalled if a read's answer was arriving for over 1.5 s.
 
-**To try.** Send short messages. That costs more system calls for large values.  No fix has been attempted here yet.
+**Fix.** A message is at most 4 KiB. A connection hasn't stalled while a frame is arriving.
 
-**Test.** `TestAPlaceArrivesOverASlowDownlink`, which is expected to fail.
+**What it costs.** More system calls for large values over WebSocket, in both directions. That has not been measured.
+
+**Tests.** `TestAPlaceArrivesOverASlowDownlink`, and "an answer that is arriving is waited for" in `TestRules`.

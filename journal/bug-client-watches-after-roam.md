@@ -1,11 +1,14 @@
-# After a headset changes networks, many of its watches are silent for 15 minutes
+# After a headset changed networks, many of its watches were silent for 15 minutes
 
-**Open.** Crash or hang. Found by the outside review.
+**Fixed.** Crash or hang. Found by the outside review.
 
-**How it shows.** After a client changes networks, watches beyond half its limit are silent for 15 minutes.
+**How it showed.** A client with 700 watches, of the 1,024 that its token allows, lost its connection without a packet and came back. Only 324 of the watches went on.
 
-**Cause,** with lines as of `0160ef0`. A vanished client's session lasts until the kernel stops retransmitting. `cutOffIfStuck` (internal/frontend/native/input.go:115) doesn't see bytes that the socket has taken. The session keeps its share of the subject's limit (internal/auth/watches.go:18), and client/feed.go:55 hides the refusal.
+**Cause.** The old session lasted until the kernel stopped retransmitting, and kept its share of the subject's limit.
 
-**To try.** It also covers peers' connections, which share that listener. Better, let a hello end an earlier session with the same subject and key.  No fix has been attempted here yet.
+**Fix.** On Linux, a server gives up a connection on any port once its bytes or keep-alive probes have gone unacknowledged for 20 s. That is the time that a client already had to read what it was sent.
+A hello could have ended an earlier session with the same key. But a routing client has two with one server, and an application that restarts has a new key.
 
-**Test.** `TestWatchesSurviveAChangeOfNetwork`, which is expected to fail.
+**What it costs.** The watches beyond the limit still wait for about half a minute. A connection no longer outlasts a cut of over 20 s, and is made again.
+
+**Test.** `TestWatchesSurviveAChangeOfNetwork`.

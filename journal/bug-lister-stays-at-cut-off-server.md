@@ -1,11 +1,13 @@
-# A client that only lists never leaves a cut-off server
+# A client that only listed never left a cut-off server
 
-**Open.** Failed calls. Found by a tester of the clients.
+**Fixed.** Failed calls. Found by a tester of the clients.
 
-**How it shows.** One server of six is cut off from its peers, and still answers pings. Every listing of its Go client fails at its deadline. By reading, TypeScript does the same.
+**How it showed.** One server of six was cut off from its peers, and still answered pings. Every listing of its client failed at its deadline.
 
-**Cause.** Only reads and writes count when a client judges whether its server has stalled.
+**Cause.** Only reads and writes count when a client judges whether its server has stalled, since a page may just be slow.
 
-**A way to a fix.** Count listings too, with a longer allowance. It must not make a client give up a page that is only slow, and start it again with less time.
+**Fix.** While a page is outstanding, Go and TypeScript read a name under its prefix once a second. If that read stalls, they move as usual. A page that is only slow is never given up. C# has no listings.
 
-**Test.** `TestAClientThatOnlyListsLeavesACutOffServer` in `test/faults`, which is expected to fail.
+**What it costs.** One read for each second that a page takes.
+
+**Tests.** `TestAClientThatOnlyListsLeavesACutOffServer` in `test/faults`, and "a server that holds a listing and a read is left" in `TestRules`.

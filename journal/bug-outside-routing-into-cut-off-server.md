@@ -1,11 +1,16 @@
-# A client strands its calls at a cut-off server that it has just left
+# A client stranded its calls at a cut-off server that it had just left
 
-**Open.** Failed calls. Found by the outside review.
+**Fixed.** Failed calls. Found by the outside review.
 
-**How it shows.** A routing client's calls fail at a server that is cut off from its peers.
+**How it showed.** One server of six lost its peers, but not its clients. Routing clients' calls waited there until their deadlines.
 
-**Cause,** with lines as of `0160ef0`. When the shard map drops a server, its connection is retired (client/link.go:52). A retired connection is never judged stalled (client/watchdog.go:127), and pings are still answered. The server also welcomes clients back, as its advice ignores `CutOff` (internal/frontend/native/advice.go:58). By reading, TypeScript has the same test (connection.ts:170).
+**Cause.** A connection that had been retired, as when the shard map drops its server, was never judged stalled. A link that had stalled was also made again at once, and each alarm doubled the wait for the next, until that was longer than a call's deadline.
 
-**To try.** Watch retired connections too, and advise a move when cut off. The client's half alone left 0 and 1 failures.  No fix has been attempted here yet.
+**Fix.** All three clients watch retired connections too. A routing client stays away from a server that has stalled for 8 s. And alarms don't lengthen the wait for a stall while another connection is serving calls.
+With the first part alone, six runs of nine on starved cores failed one to eight calls. With all three, none did.
 
-**Test.** `TestAServerThatIsCutOffFromItsPeersFailsNoCall`, which is expected to fail.
+Advice from the server was tried too, but a server takes too long to conclude that it is cut off.
+
+**What it costs.** For 8 s after a stall, that server's share of a routing client's calls is relayed.
+
+**Tests.** `TestAServerThatIsCutOffFromItsPeersFailsNoCall` in `test/faults`, and "calls don't stay at a server that has been left" in `TestRules`.

@@ -75,6 +75,7 @@ type Request struct {
 	Borrow  bool          // the result's Value and Version need last only until done returns
 	Retry   Retry         // Put, Delete
 	Timeout time.Duration // zero is DefaultTimeout
+	Upload  time.Duration // how long a slow link has held the request up
 
 	// These make the request an update (update.go).
 	If      Condition

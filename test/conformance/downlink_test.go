@@ -6,8 +6,6 @@ import (
 	"net"
 	"testing"
 	"time"
-
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // thinLinkRate is that of the thin link in journal/order-of-calls.md, in bytes a second.
@@ -15,7 +13,7 @@ const thinLinkRate = 40_000
 
 // TestAPlaceArrivesOverASlowDownlink watches a place of 512 KB, which takes 13 s to arrive. The cluster is healthy, and the link loses nothing.
 func TestAPlaceArrivesOverASlowDownlink(t *testing.T) {
-	bug := openbug.Expect(t, "client-ts-slow-downlink")
+	t.Parallel()
 	c := startBehindProxies(t)
 	direct := must(c.Servers()[0].Dial(t.Context()))(t)
 	defer direct.Close()
@@ -41,7 +39,7 @@ func TestAPlaceArrivesOverASlowDownlink(t *testing.T) {
 	for i, d := range drivers {
 		a, report := watches[i].next(), t.Logf
 		if a.status != "event" {
-			report = bug.Errorf
+			report = t.Errorf
 		}
 		report("%s: %s, with %d objects, after %.0f s and %d lost connections", d.language.name, a.status, len(a.Values), a.at.Sub(began).Seconds(), len(d.connection.lines)/2)
 	}

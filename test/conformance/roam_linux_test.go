@@ -16,14 +16,13 @@ import (
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/ops/credentials"
 )
 
 // TestWatchesSurviveAChangeOfNetwork has a headset with an ordinary token watch 700 objects, of the 1,024 that it may.
 // It then changes networks, so its connection is gone without a word. Every watch must carry on.
 func TestWatchesSurviveAChangeOfNetwork(t *testing.T) {
-	bug := openbug.Expect(t, "client-watches-after-roam")
+	t.Parallel()
 	const watches = 700
 	c := clustertest.Start(t, cluster.Options{Shards: 16, Cores: 2, Secure: true})
 	admin := must(client.Dial(t.Context(), c.Target(), c.Login(client.WithRegion("b"))...))(t)
@@ -85,7 +84,7 @@ func TestWatchesSurviveAChangeOfNetwork(t *testing.T) {
 	summary := fmt.Sprintf("%.0f s after the writes, %d of %d watches have shown them, and %d have ended with an error. Connected: %t. A read works: %t",
 		time.Since(written).Seconds(), current.Load(), watches, ended.Load(), headset.Connected(), err == nil)
 	if current.Load() < watches {
-		bug.Error(summary)
+		t.Error(summary)
 	} else {
 		t.Log(summary)
 	}

@@ -2,9 +2,12 @@ package conformance
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/frontend"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -53,4 +56,90 @@ func oldReadingIsIgnored(s scene) {
 			return
 		}
 	}
+}
+
+// More calls pile up behind a frozen server than a connection may have under way. The next server refuses any excess.
+func backlogKeepsToTheLimit(s scene) {
+	const calls = 1500
+	s.nothingElse()
+	s.first.silent.Store(true)
+	s.second.silent.Store(true)
+	ended := make(chan string, calls)
+	for i := range calls {
+		c := s.send("get", fmt.Sprint("name=", i))
+		go func() { ended <- c.next().status }()
+	}
+	s.do("server") // so the driver has made them all
+	s.second.silent.Store(false)
+	var underWay []request
+	for left := calls; left > 0; {
+		select {
+		case r := <-s.second.requests:
+			if len(underWay) >= frontend.MaxRequests {
+				r.reply(unavailable())
+			} else {
+				underWay = append(underWay, r)
+			}
+		case status := <-ended:
+			if left--; status != "ok" {
+				s.t.Fatalf("a call ended as %s", status)
+			}
+		case <-time.After(100 * time.Millisecond):
+			for _, r := range underWay {
+				r.reply(found("1", 1))
+			}
+			underWay = nil
+		}
+	}
+}
+
+// A server asks its client to move, and then answers nothing but pings.
+func stalledServerThatWasLeft(s scene) {
+	c, read := s.get()
+	advice := s.first.advice()
+	advice.Move = true
+	read.push(&pb.Response{Advice: advice})
+	s.second.next(pb.Op_OP_GET).reply(found("1", 1))
+	c.want("ok")
+}
+
+func slowUpload(s scene) {
+	c := s.send("put", ball, value("1"))
+	put := s.first.next(pb.Op_OP_PUT)
+	for range 60 {
+		put.push(&pb.Response{Receiving: put.Id})
+		time.Sleep(50 * time.Millisecond)
+	}
+	put.reply(unavailable())
+	again := s.first.next(pb.Op_OP_PUT)
+	if r := again.Retry; r.Until-r.Born < 3e6 {
+		s.t.Errorf("after an upload of 3 s came %v", r)
+	}
+	again.reply(applied(1))
+	c.want("ok")
+}
+
+func slowDownload(s scene) {
+	c, read := s.get()
+	answer := found(strings.Repeat("x", 6000), 1)
+	answer.Id = read.Id
+	s.first.silent.Store(true) // the answer to a ping would land in the middle
+	for part := range slices.Chunk(read.encode(answer), 100) {
+		time.Sleep(50 * time.Millisecond)
+		read.conn.Write(part)
+	}
+	c.want("ok")
+}
+
+func stalledListing(s scene) {
+	if s.language.name == "csharp" {
+		s.t.Skip("it has no listings")
+	}
+	c := s.send("list", "name=p")
+	s.first.next(pb.Op_OP_LIST)
+	for range 2 { // so far the page is only slow
+		s.first.next(pb.Op_OP_GET).reply(&pb.Response{Code: pb.Code_CODE_NOT_FOUND})
+	}
+	s.second.next(pb.Op_OP_LIST).reply(&pb.Response{})
+	c.want("ok")
 }

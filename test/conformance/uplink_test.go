@@ -15,13 +15,12 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // TestALargePutGetsThroughASlowUplink puts one value through a link that is slow but loses nothing, to a healthy cluster.
 // Each connection gets the whole rate, so abandoned attempts don't even compete with the next.
 func TestALargePutGetsThroughASlowUplink(t *testing.T) {
-	bug := openbug.Expect(t, "client-slow-uplink")
+	t.Parallel()
 	c := startBehindProxies(t)
 	direct := must(c.Servers()[0].Dial(t.Context()))(t)
 	t.Cleanup(func() { direct.Close() })
@@ -61,7 +60,7 @@ func TestALargePutGetsThroughASlowUplink(t *testing.T) {
 			_, err := direct.Get(t.Context(), fmt.Sprint(l.name, row))
 			report := t.Logf
 			if a.status != "ok" {
-				report = bug.Errorf
+				report = t.Errorf
 			}
 			report("%s: %d bytes take %.1f s at %d bytes/s, and the put had %v. It ended %q after %.1f s. Stored: %t",
 				l.name, link.size, float64(link.size)/float64(link.rate), link.rate, link.deadline, a.status, a.at.Sub(began[i]).Seconds(), err == nil)

@@ -10,12 +10,13 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // One server of six loses its links to the others, but not to its clients. Every shard keeps its majority.
 func TestAServerThatIsCutOffFromItsPeersFailsNoCall(t *testing.T) {
-	bug := openbug.Expect(t, "outside-routing-into-cut-off-server")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	c := start(t, cluster.Options{Servers: 6, Shards: 16, RTT: cluster.ThreeRegions})
 	var mu sync.Mutex
 	var failures []string
@@ -65,6 +66,6 @@ func TestAServerThatIsCutOffFromItsPeersFailsNoCall(t *testing.T) {
 		for i := 0; i < len(failures); i += 1 + len(failures)/12 {
 			t.Log(failures[i])
 		}
-		bug.Errorf("%d of %d calls failed, %d of them from routing clients, though every shard had a majority", len(failures), made, routed)
+		t.Errorf("%d of %d calls failed, %d of them from routing clients, though every shard had a majority", len(failures), made, routed)
 	}
 }

@@ -6,12 +6,13 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // One server of six is cut off from its peers. Its client must move, though it only lists.
 func TestAClientThatOnlyListsLeavesACutOffServer(t *testing.T) {
-	bug := openbug.Expect(t, "lister-stays-at-cut-off-server")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	c := start(t, cluster.Options{Shards: 8, Servers: 6})
 	db, err := client.Dial(bounded(t), c.Target(), client.WithRegion("a"))
 	must(t, err)
@@ -21,7 +22,7 @@ func TestAClientThatOnlyListsLeavesACutOffServer(t *testing.T) {
 	must(t, cluster.Isolate(bounded(t), c.ByID(db.LastServer().ID)))
 	for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(200 * time.Millisecond) {
 		if _, err := db.ListPage(t.Context(), "", "", 0); err != nil {
-			bug.Errorf("every shard has a quorum, but a listing failed: %v", err)
+			t.Errorf("every shard has a quorum, but a listing failed: %v", err)
 		}
 	}
 }

@@ -687,7 +687,9 @@ type Hello struct {
 	// From the latest advice that the client has followed, if any.
 	Cookie []byte `protobuf:"bytes,21,opt,name=cookie,proto3" json:"cookie,omitempty"`
 	// Send the shard map of the client's region, and then its changes.
-	ShardMap      bool `protobuf:"varint,22,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
+	ShardMap bool `protobuf:"varint,22,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
+	// Send Response.receiving while a request is slow to arrive.
+	UploadNotes   bool `protobuf:"varint,23,opt,name=upload_notes,json=uploadNotes,proto3" json:"upload_notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +787,13 @@ func (x *Hello) GetShardMap() bool {
 	return false
 }
 
+func (x *Hello) GetUploadNotes() bool {
+	if x != nil {
+		return x.UploadNotes
+	}
+	return false
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request's, or 0 when the server speaks first: advice or goodbye.
@@ -824,6 +833,8 @@ type Response struct {
 	Connection []byte `protobuf:"bytes,17,opt,name=connection,proto3" json:"connection,omitempty"`
 	// HELLO: the server knows Retry.withdraw.
 	Withdraws bool `protobuf:"varint,50,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
+	// With id 0, for a client that asked in its hello: more of the request with this id has arrived, but not all.
+	Receiving uint64 `protobuf:"varint,51,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	// With CODE_UNAVAILABLE: no attempt with this retry id is ever applied, so the write
 	// is no longer in doubt. Go on with a new id.
 	Void bool `protobuf:"varint,32,opt,name=void,proto3" json:"void,omitempty"`
@@ -995,6 +1006,13 @@ func (x *Response) GetWithdraws() bool {
 		return x.Withdraws
 	}
 	return false
+}
+
+func (x *Response) GetReceiving() uint64 {
+	if x != nil {
+		return x.Receiving
+	}
+	return 0
 }
 
 func (x *Response) GetVoid() bool {
@@ -1444,7 +1462,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06lowest\x18\a \x01(\x12R\x06lowest\x12\x18\n" +
 	"\ahighest\x18\b \x01(\x12R\ahighest\x12\x1d\n" +
 	"\n" +
-	"expires_by\x18\t \x01(\x06R\texpiresBy\"\xfe\x01\n" +
+	"expires_by\x18\t \x01(\x06R\texpiresBy\"\xa1\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x16\n" +
@@ -1454,7 +1472,8 @@ const file_client_proto_rawDesc = "" +
 	"\x0fframe_checksums\x18\x06 \x01(\bR\x0eframeChecksums\x12#\n" +
 	"\rfollow_places\x18\x14 \x01(\bR\ffollowPlaces\x12\x16\n" +
 	"\x06cookie\x18\x15 \x01(\fR\x06cookie\x12\x1b\n" +
-	"\tshard_map\x18\x16 \x01(\bR\bshardMap\"\xbf\x05\n" +
+	"\tshard_map\x18\x16 \x01(\bR\bshardMap\x12!\n" +
+	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\"\xdd\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -1476,7 +1495,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"connection\x18\x11 \x01(\fR\n" +
 	"connection\x12\x1c\n" +
-	"\twithdraws\x182 \x01(\bR\twithdraws\x12\x12\n" +
+	"\twithdraws\x182 \x01(\bR\twithdraws\x12\x1c\n" +
+	"\treceiving\x183 \x01(\x04R\treceiving\x12\x12\n" +
 	"\x04void\x18  \x01(\bR\x04void\x12\x1b\n" +
 	"\tnot_ready\x18! \x01(\bR\bnotReady\x125\n" +
 	"\tshard_map\x18\x14 \x01(\v2\x18.theseus.client.ShardMapR\bshardMap\x12/\n" +

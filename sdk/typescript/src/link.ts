@@ -1,6 +1,6 @@
 import type { Connection, Owner } from "./connection.js";
 import type { Server } from "./options.js";
-import { LINK_SPREAD_MS, MAX_RELINK_MS, MIN_RELINK_MS } from "./rules.js";
+import { AVOID_FOR_MS, LINK_SPREAD_MS, MAX_RELINK_MS, MAX_STRIKES, MIN_RELINK_MS } from "./rules.js";
 import { backoff, Bell, jitter, sleep } from "./time.js";
 import type { Advice } from "./wire.js";
 
@@ -9,6 +9,8 @@ export interface LinkHost extends Pick<Owner, "pace" | "stats" | "closed"> {
   /** Connects and exchanges hellos, or returns nothing. */
   openLink(server: Server, owner: Owner, signal: AbortSignal): Promise<Connection | undefined>;
   linkFailed(server: Server): void;
+  /** Whether the main connection is in another region. */
+  readonly abroad: boolean;
 }
 
 /** A routing client's way to one server. It reconnects until it is dropped. */
@@ -59,15 +61,19 @@ export class Link implements Owner {
   private async keep(spread: boolean): Promise<void> {
     const { signal } = this.life;
     if (spread) await sleep(jitter(LINK_SPREAD_MS), signal);
-    for (let failures = 0; !signal.aborted; failures++) {
+    for (let failures = 0, missed = 0; !signal.aborted; failures++) {
+      // A client that is away from its region gets no map, and so wouldn't hear that the server has retired.
+      while (missed >= MAX_STRIKES && this.host.abroad && !signal.aborted) await sleep(MIN_RELINK_MS, signal);
+      missed++;
       const connection = await this.host.openLink(this.server, this, signal);
       if (connection && !signal.aborted && !connection.retired && !connection.advice.move && !connection.advice.impaired && connection.server.id === this.server.id) {
         const began = performance.now();
-        this.connection = connection;
+        [this.connection, missed] = [connection, 0];
         await this.broke.wait(signal);
         if (performance.now() - began > MAX_RELINK_MS) failures = 0;
       }
       connection?.retire("the client no longer routes to this server");
+      if (connection?.hasStalled) await sleep(AVOID_FOR_MS, signal); // the server would welcome it back, and hold more calls
       const wait = backoff(MIN_RELINK_MS, failures, MAX_RELINK_MS);
       await sleep(wait / 2 + jitter(wait / 2), signal);
     }

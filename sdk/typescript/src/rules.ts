@@ -33,6 +33,9 @@ export const CLOCK_MEMORY_MS = 10000;
 // Beyond this reserve, a client retries refusals once a second, plus once for so many successes.
 export const RETRY_RESERVE = 10;
 export const SUCCESSES_PER_RETRY = 10;
+// For this long after leaving a silent server, a client keeps to so many requests under way on a connection.
+export const CATCH_UP_MS = 5000;
+export const MAX_UNDER_WAY = 1000;
 // The backoff after a refusal.
 export const MIN_RETRY_PAUSE_MS = 20;
 export const MAX_RETRY_PAUSE_MS = 1000;
@@ -97,6 +100,8 @@ export const MAX_STALL_MS = 30000;
 // or when so many calls in a row have each taken this long to fail.
 export const MAX_SLOW_FAILURES = 3;
 export const SLOW_FAILURE_MS = 500;
+// A page of a listing may just be slow, so it doesn't count. A read is made beside it this often instead.
+export const LIST_PROBE_MS = 1000;
 // Every routing client hears of a new server at the same moment, and waits for a random part of this.
 export const LINK_SPREAD_MS = 250;
 // The backoff after a link has failed, and the time for an attempt to make one.

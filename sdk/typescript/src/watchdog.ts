@@ -3,7 +3,7 @@
 // moves. A false alarm costs only a connection and a retry of the calls under way,
 // which is why these times can be short.
 import {
-  ALARM_MEMORY_MS, FREE_HOPS, HOP_EVERY_MS, MAX_OVERDUE_MS, MAX_PING_WAIT_MS, MAX_STALL_MS, MIN_OVERDUE_MS, MIN_PING_WAIT_MS, MIN_STALL_MS,
+  ALARM_MEMORY_MS, CATCH_UP_MS, FREE_HOPS, HOP_EVERY_MS, MAX_OVERDUE_MS, MAX_PING_WAIT_MS, MAX_STALL_MS, MIN_OVERDUE_MS, MIN_PING_WAIT_MS, MIN_STALL_MS,
   WATCH_QUIET_MS,
 } from "./rules.js";
 import { backoff } from "./time.js";
@@ -17,6 +17,8 @@ export class Pace {
   roundTrip = 0;
   private mean = 0;
   private deviation = 0;
+  /** Of the latest read or write, on any connection. */
+  private answeredAt = -Infinity;
   private alarms = 0;
   private lastAlarm = -Infinity;
   /** Servers left for failing calls, since a call last succeeded. */
@@ -26,6 +28,7 @@ export class Pace {
   /** Smooths the time of a read or write as TCP does. */
   answered(took: number): void {
     this.served();
+    this.answeredAt = performance.now();
     if (this.mean === 0) [this.mean, this.deviation] = [took, took / 4];
     this.deviation += (Math.abs(took - this.mean) - this.deviation) / 4;
     this.mean += (took - this.mean) / 8;
@@ -48,6 +51,10 @@ export class Pace {
     this.lastAlarm = performance.now();
   }
 
+  catchingUp(): boolean {
+    return performance.now() - this.lastAlarm < CATCH_UP_MS;
+  }
+
   overdue(): number {
     return Math.min(Math.max(this.mean + 4 * this.deviation, this.mean * 1.5, MIN_OVERDUE_MS), MAX_OVERDUE_MS);
   }
@@ -56,8 +63,12 @@ export class Pace {
     return backoff(MIN_PING_WAIT_MS + 3 * this.roundTrip, this.recentAlarms(), MAX_PING_WAIT_MS);
   }
 
-  stall(): number {
-    return backoff(Math.max(MIN_STALL_MS, 4 * this.mean), this.recentAlarms(), MAX_STALL_MS);
+  /**
+   * For a connection that was opened, or last served a call, at the given time. If another has served
+   * one since, it isn't the cluster that is slow, and alarms are no reason to wait longer.
+   */
+  stall(servedAt: number): number {
+    return backoff(Math.max(MIN_STALL_MS, 4 * this.mean), this.answeredAt > servedAt ? 0 : this.recentAlarms(), MAX_STALL_MS);
   }
 
   private recentAlarms(): number {
@@ -67,8 +78,8 @@ export class Pace {
 
 export interface Guarded {
   awaits(): "answers" | "events" | "nothing";
-  /** Whether a read or write has waited for this long, while none has succeeded. */
-  stalled(ms: number): boolean;
+  /** Whether a read or write has waited for too long, while none has succeeded. */
+  stalled(): boolean;
   ping(): void;
   silent(): void;
 }
@@ -77,6 +88,8 @@ export class Watchdog {
   private timer?: ReturnType<typeof setTimeout>;
   private stallCheck?: ReturnType<typeof setTimeout>;
   private urgent = false;
+  /** It has given the server up although that answered pings. */
+  hasStalled = false;
 
   constructor(
     private readonly connection: Guarded,
@@ -97,7 +110,7 @@ export class Watchdog {
     this.stop();
     this.urgent = awaits === "answers";
     if (awaits !== "nothing") this.after(this.urgent ? this.pace.overdue() : WATCH_QUIET_MS, () => this.probe());
-    if (this.connection.stalled(this.pace.stall())) this.stallCheck ??= setTimeout(() => this.checkStall(), LAST_LOOK_MS);
+    if (this.connection.stalled()) this.stallCheck ??= setTimeout(() => this.checkStall(), LAST_LOOK_MS);
   }
 
   stop(): void {
@@ -107,7 +120,8 @@ export class Watchdog {
 
   private checkStall(): void {
     this.stallCheck = undefined;
-    if (!this.connection.stalled(this.pace.stall()) || !this.pace.mayHop()) return;
+    if (!this.connection.stalled() || !this.pace.mayHop()) return;
+    this.hasStalled = true;
     this.pace.alarm();
     this.connection.silent();
   }

@@ -113,6 +113,7 @@ export interface Response {
   earliest?: number;
   connection?: Uint8Array;
   withdraws?: boolean;
+  receiving?: number;
   void?: boolean;
   notReady?: boolean;
   ttlMs?: number;
@@ -143,6 +144,7 @@ export function encode(id: number, r: Request, checksummed = false): Uint8Array 
     if (r.hello.followPlaces) w.tag(20, Varint).bool(true);
     if (r.hello.cookie) w.tag(21, LengthDelimited).bytes(r.hello.cookie);
     if (r.hello.shardMap) w.tag(22, Varint).bool(true);
+    w.tag(23, Varint).bool(true); // upload_notes
     w.join();
   }
   if (r.cursor) w.tag(8, LengthDelimited).bytes(r.cursor);
@@ -244,6 +246,7 @@ const responseFields: Fields<Response> = {
   40: (m, r) => (m.entries ??= []).push(decode(r.bytes(), entryFields, { name: "", version: "", sum: 0, deleted: false, value: new Uint8Array() })),
   41: (m, r) => (m.more = r.bool()),
   50: (m, r) => (m.withdraws = r.bool()),
+  51: (m, r) => (m.receiving = Number(r.uint64())),
 };
 
 /** Cuts the byte stream into responses: a WebSocket message may hold several, or part of one. */

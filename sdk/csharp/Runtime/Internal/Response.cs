@@ -13,7 +13,7 @@ namespace Theseus.Internal
 
     sealed class Response
     {
-        public readonly ulong Id, TokenLifeMs, TtlMs, Clock, Earliest, Sum;
+        public readonly ulong Id, TokenLifeMs, TtlMs, Clock, Earliest, Sum, Receiving;
         public readonly Code Code;
         public readonly string Error = "", Version = "";
         public readonly byte[] Value = Array.Empty<byte>(), Connection;
@@ -48,6 +48,7 @@ namespace Theseus.Internal
                     case 40: (Entries = Entries ?? new List<PlaceEntry>()).Add(new PlaceEntry(r.Message())); break;
                     case 41: More = r.Flag; break;
                     case 50: Withdraws = r.Flag; break;
+                    case 51: Receiving = r.Number; break;
                 }
             }
         }

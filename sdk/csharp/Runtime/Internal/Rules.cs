@@ -37,6 +37,9 @@ namespace Theseus.Internal
         // Beyond this reserve, a client retries refusals once a second, plus once for so many successes.
         public const int RetryReserve = 10;
         public const int SuccessesPerRetry = 10;
+        // For this long after leaving a silent server, a client keeps to so many requests under way on a connection.
+        public const double CatchUpMs = 5000;
+        public const int MaxUnderWay = 1000;
         // The backoff after a refusal.
         public const double MinRetryPauseMs = 20;
         public const double MaxRetryPauseMs = 1000;
@@ -101,6 +104,8 @@ namespace Theseus.Internal
         // or when so many calls in a row have each taken this long to fail.
         public const int MaxSlowFailures = 3;
         public const double SlowFailureMs = 500;
+        // A page of a listing may just be slow, so it doesn't count. A read is made beside it this often instead.
+        public const double ListProbeMs = 1000;
         // Every routing client hears of a new server at the same moment, and waits for a random part of this.
         public const double LinkSpreadMs = 250;
         // The backoff after a link has failed, and the time for an attempt to make one.

@@ -18,6 +18,8 @@ namespace Theseus.Internal
         // up sooner than the watchdog does mustn't keep a client on a frozen server.
         bool asked;
         bool pinged;
+        bool midFrame; // bytes have come since the last whole frame
+        double movingAt; // when more of an unfinished frame last came. Answers may be behind that frame
         ulong pingId;
         double quietSince, pingedAt, succeededAt, tickedAt = Time.Now, judgeFrom;
         int slowFailures;
@@ -37,12 +39,20 @@ namespace Theseus.Internal
 
         public void Heard()
         {
+            if (midFrame) movingAt = Time.Now;
+            midFrame = true;
             asked = pinged = false;
             quietSince = Time.Now;
         }
 
+        public void Uploading(ulong first)
+        {
+            if (pingId >= first) pingedAt = Time.Now;
+        }
+
         public void Answered(ulong id)
         {
+            midFrame = false;
             if (id != 0 && id == pingId) pace.Echoed(Time.Now - pingedAt);
         }
 
@@ -75,7 +85,7 @@ namespace Theseus.Internal
             if (pinged) return now - pingedAt > pace.PingWait;
             // A server that is cut off from its peers answers pings, but holds requests until they time out.
             var cutoff = now - pace.Stall;
-            if (!connection.Retired && succeededAt < cutoff && connection.HasWaitedSince(cutoff) && pace.MayHop()) return true;
+            if (succeededAt < cutoff && movingAt < cutoff && connection.HasWaitedSince(cutoff) && pace.MayHop()) return true;
             var urgent = asked || connection.AwaitsAnswers;
             if (urgent ? now - quietSince > pace.Overdue : connection.AwaitsEvents && now - quietSince >= Rules.WatchQuietMs)
             {
@@ -100,6 +110,8 @@ namespace Theseus.Internal
         public double Overdue => Math.Min(Math.Max(Math.Max(mean + 4 * deviation, mean * 1.5), Rules.MinOverdueMs), Rules.MaxOverdueMs);
         public double PingWait => Time.Backoff(Rules.MinPingWaitMs + 3 * RoundTrip, RecentAlarms, Rules.MaxPingWaitMs);
         public double Stall => Time.Backoff(Math.Max(Rules.MinStallMs, 4 * mean), RecentAlarms, Rules.MaxStallMs);
+
+        public bool CatchingUp => alarms > 0 && Time.Now - lastAlarm < Rules.CatchUpMs;
 
         int RecentAlarms => Time.Now - lastAlarm > Rules.AlarmMemoryMs ? 0 : alarms;
 
