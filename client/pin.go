@@ -68,3 +68,35 @@ func (v *view) awaitPins(ctx context.Context, concerns func(name string) bool) e
 	}
 	return nil
 }
+
+// holdWrites is for a place whose first state has been overtaken. A busy client's writes would overtake the next one too,
+// for ever. So their answers wait until it has been shown, which they may, as they show no value. It needs the record's mutex.
+func (v *view) holdWrites() {
+	v.releaseWrites()
+	v.hold, v.release = context.WithTimeout(context.Background(), placeHold)
+}
+
+func (v *view) releaseWrites() {
+	if v.hold != nil {
+		v.release()
+		v.hold = nil
+	}
+}
+
+// awaitHolds is called before a successful write is noted.
+func (r *record) awaitHolds(ctx context.Context, name string) {
+	var holds []context.Context
+	r.mu.Lock()
+	for v := range r.byPrefix {
+		if v.hold != nil && v.covers(name) {
+			holds = append(holds, v.hold)
+		}
+	}
+	r.mu.Unlock()
+	for _, hold := range holds {
+		select {
+		case <-hold.Done():
+		case <-ctx.Done():
+		}
+	}
+}

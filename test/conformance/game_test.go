@@ -42,3 +42,19 @@ func TestACounterNeverFallsOnAGamesThread(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingGoesBackwardAfterALongFrame(t *testing.T) {
+	t.Parallel()
+	csharp := languages[2]
+	csharp.prepare(t)
+	dir := filepath.Dir(csharp.command[1])
+	check(t, run(".", "mcs", "-out:"+dir+"/LongFrame.exe", "-r:"+dir+"/Theseus.dll", "testdata/LongFrame.cs"))
+	c := clustertest.Start(t, options(3))
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer stop()
+	for _, lines := range []string{"shared", "queue"} {
+		if out, err := exec.CommandContext(ctx, "mono", dir+"/LongFrame.exe", c.Servers()[0].Address, "{"+lines+"}/", lines).CombinedOutput(); err != nil {
+			t.Errorf("%s: %v: %s", lines, err, out)
+		}
+	}
+}

@@ -71,6 +71,32 @@ func eventWaitsForGetMany(s scene) {
 	watch.want("event", value("2"))
 }
 
+// Each state of a place is overtaken by a renewal, whose answer has no value to show instead.
+func busyClientGetsItsPlace(s scene) {
+	place := s.send("get_place", "name={plaza}/")
+	for version := byte(1); version < 20; version++ {
+		var subscription request
+		select {
+		case subscription = <-s.first.requests:
+		case a := <-place.lines:
+			if a.status != "ok" {
+				s.t.Errorf("the place gave %v", a)
+			}
+			return
+		}
+		renewal := s.send("expire", ball, "ttl=60000")
+		s.first.next(pb.Op_OP_UPDATE).reply(applied(version + 1))
+		select {
+		case a := <-renewal.lines:
+			renewal.lines <- a
+		case <-time.After(200 * time.Millisecond):
+		}
+		subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{plaza}/ball", "1", version)}})
+		renewal.want("ok")
+	}
+	s.t.Error("the place's state is overtaken for ever")
+}
+
 func eventWaitsForMergedRead(s scene) {
 	push, want := s.watchBoth()
 	held := s.hold()

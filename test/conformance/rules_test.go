@@ -96,6 +96,7 @@ func TestRules(t *testing.T) {
 			"a slow upload lengthens the next tag range":          slowUpload,
 			"an answer that is arriving is waited for":            slowDownload,
 			"a server that holds a listing and a read is left":    stalledListing,
+			"a client's own writes don't keep a place from it":    busyClientGetsItsPlace,
 			"merged adds come with their bounds":                  addsHaveBounds,
 			"an add without a total is unknown":                   addWithoutTotal,
 			"an unknown swap makes Own unknown":                   unknownSwap,

@@ -6,6 +6,7 @@ import { Feed } from "./feed.js";
 import type { Version } from "./options.js";
 import { ABSENT, isAbsent, Verdict } from "./record.js";
 import type { State } from "./state.js";
+import { ownTask } from "./time.js";
 import type { PlaceEntry, Response } from "./wire.js";
 
 /** Objects by name, with null for one that has been deleted. */
@@ -39,7 +40,8 @@ export class PlaceWatch extends Feed<Changes> {
       else pending.set(name, state);
     }
     if (again || doubt) this.pending = void this.cancel();
-    if (first && doubt) return;
+    if (first && doubt) return void view.holdWrites();
+    if (first) void ownTask().then(() => view.releaseWrites()); // once the application has the state
     this.shown = shown;
     const changes: Changes = new Map();
     for (const [name, state] of pending) {

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { ClusterClock } from "../dist/attempts.js";
 import { checksum } from "../dist/checksum.js";
 import { connect, InvalidError, UnavailableError, UnknownOutcomeError } from "../dist/index.js";
 import { PlaceWatch } from "../dist/place.js";
@@ -272,4 +273,13 @@ test("the refusal of more merged writes than fit on the stack leaves their name 
   assert.equal(ends.find(({ reason }) => reason instanceof RangeError), undefined);
   assert.equal((await order.run("total", { op: Op.Delete }, later)).version, "01");
   [burst, later].forEach((deadline) => deadline.release());
+});
+
+test("a wall clock that is set forward doesn't move the estimate of the cluster clock", (t) => {
+  const [clock, start, wall] = [new ClusterClock(), 1e15, Date.now];
+  clock.note({ clock: start });
+  t.mock.method(Date, "now", () => wall() + 3_600_000);
+  assert.ok(clock.unsure, "a write would not ping first");
+  clock.note({ clock: start + 1000 });
+  assert.ok(clock.now() < start + 60e6);
 });

@@ -53,7 +53,7 @@ namespace Theseus.Internal
         public bool ReadAgain; // it was sent in its turn
         public long Began; // by Sightings.Now
         public View View; // if it may read the object
-        public State Found; // by a read that is waiting for its turn
+        public State Found; // by a read that is waiting for its turn, or left by a write that is held
 
         public abstract void Complete(State state, Exception error);
 

@@ -30,6 +30,7 @@ namespace Theseus.Internal
         readonly Sightings sightings;
         readonly Dictionary<string, Call> turns = new Dictionary<string, Call>();
         readonly List<Call> calls = new List<Call>(); // all that aren't over, and some that have just ended
+        readonly List<Call> held = new List<Call>(); // writes that have succeeded, and wait for a place
         readonly Func<bool> tick;
 
         public Order(Loop loop, Sightings sightings)
@@ -41,7 +42,7 @@ namespace Theseus.Internal
 
         public void Join(Call call)
         {
-            if (calls.Count == 0) loop.Every(tick);
+            if (calls.Count + held.Count == 0) loop.Every(tick);
             calls.Add(call);
             if (!call.Asked.IsWrite || call.Asked.Update.Condition != null || call.Asked.Update.Verb == Verb.Expire) call.View = sightings.Open(Reader.Call, call.Name);
             Call ahead;
@@ -184,6 +185,16 @@ namespace Theseus.Internal
             call.Withdraw();
             if (call.View != null) sightings.Close(call.View);
             call.View = null;
+            if (error == null && call.Asked.IsWrite && !call.Asked.IsAdd && sightings.HoldsWritesOf(call.Name))
+            {
+                call.Found = state;
+                held.Add(call);
+            }
+            else Show(call, state, error);
+        }
+
+        void Show(Call call, State state, Exception error)
+        {
             if (error == null || error is ConditionFailedException) sightings.NoteCall(call.Name, state, call.Began);
             call.Complete(state, error);
         }
@@ -193,7 +204,15 @@ namespace Theseus.Internal
             for (var i = 0; i < calls.Count; i++) // a tick can add a call
                 if (calls[i].Phase != Phase.Over) calls[i].Tick();
             calls.RemoveAll(call => call.Phase == Phase.Over);
-            return calls.Count > 0;
+            if (held.Count > 0) held.RemoveAll(Release);
+            return calls.Count + held.Count > 0;
+        }
+
+        bool Release(Call call)
+        {
+            if (!call.Over && sightings.HoldsWritesOf(call.Name)) return false;
+            Show(call, call.Found, null);
+            return true;
         }
     }
 }

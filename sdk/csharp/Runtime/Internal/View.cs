@@ -39,6 +39,9 @@ namespace Theseus.Internal
         public readonly Reader Kind;
         public string Name;
         public bool Keeps; // values, to show in place of what they have overtaken
+        // A place's first state has been overtaken. A busy client's writes would overtake the next one too, for ever.
+        // So until this time their answers wait, which they may, as they show no value.
+        public double HoldsWritesUntil;
         public View Previous, Next; // of the same name
 
         public View(Sightings sightings, Reader kind)
@@ -147,7 +150,7 @@ namespace Theseus.Internal
             foreach (var prefix in swept)
             {
                 if (!name.StartsWith(prefix.Key, StringComparison.Ordinal)) continue;
-                g.Gone = Math.Max(g.Gone, prefix.Value.Gone);
+                g.Noted = g.Gone = Math.Max(g.Gone, prefix.Value.Gone);
                 g.Fresh |= prefix.Value.Fresh;
             }
             return g;
