@@ -112,7 +112,7 @@ func slowUpload(s scene) {
 	}
 	put.reply(unavailable())
 	again := s.first.next(pb.Op_OP_PUT)
-	if r := again.Retry; r.Until-r.Born < 3e6 {
+	if r := again.Retry; r.From != 0 || r.Until-r.Born < 3e6 {
 		s.t.Errorf("after an upload of 3 s came %v", r)
 	}
 	again.reply(applied(1))
