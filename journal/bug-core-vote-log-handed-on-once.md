@@ -5,16 +5,16 @@
 **How it showed.** In 1 simulated seed of 3,732, a write ended as unknown with no death.
 
 **Cause.** A retry counts a former member as missing unless its [vote log has been handed on](retrying-writes.md). That was one message, which could be lost.
-And a member that was voted out during a slow restart sent none, since it was muted when it heard. One that had missed an install would have named the wrong configuration as its last.
+And a member that was voted out during a slow restart sent none, since it was muted when it heard. One that had slept through a handover would have named the wrong configuration as its last.
 
-**Fix.** A leaver already asks the members whether they have installed the new configuration, until a majority has. That question now follows the log, and the answer says whether the log is still awaited. If so it is sent again, a bounded number of times.
+**Fix.** A leaver already asks the members whether they have installed the new configuration, until a majority has. That question now follows the log, and the answer says whether the log is still awaited, and of which configuration. If so it is sent again, a bounded number of times.
 A muted leaver sends its log when it is woken, unless its disk was unproven: an old disk can't say how much it has forgotten.
 
 **Cost.** A leaver drops its copy one sync later. The answer uses a field that the message had, so older builds are only not sent the log again.
 
 **The test that failed once.** `TestRestartsCloseTogetherFailNoOperation` once left three writes unknown under heavy load, and that run was not kept. This is the likely cause, but it is not proven.
-Load stretches the gaps between its kills until a member is voted out before the next one stops. A simulated form of the test, with gaps of up to 1.5 s and restarts of up to 2.5 s, left a write unknown in 6 runs of 600 if muted leavers sent no log, and in 5 of 4,000 now.
-In the two of those that were traced, all three members were voted out within four seconds, and one slept through several handovers, after which its log can't vouch for the write. That is [what is left](retrying-writes.md#what-is-left).
+Load stretches the gaps between its kills until a member is voted out before the next one stops. A simulated form of the test, with gaps of up to 1.5 s and restarts of up to 2.5 s, left a write unknown in 6 runs of 600 if muted leavers sent no log, and in 4 of 4,000 now.
+The one of those that was traced is [still open](bug-core-sleeper-forgets-its-votes.md).
 On real servers and the older code, about 75 runs under load left no write unknown, except with three whole clusters on one core. One, beside ten busy loops on one core, failed two reads because the restarts took over nine seconds.
 
-**Tests.** `TestALeaverThatMissedAnInstallNamesItsLastConfiguration`, `TestALeaverWhoseLogIsLostSendsItAgain` and `TestAMemberThatIsVotedOutWhileItRestartsHandsOnItsLog`.
+**Tests.** `TestAMemberThatSleptThroughTwoHandoversHandsOnItsLog`, `TestALeaverThatMissedAnInstallNamesItsLastConfiguration`, `TestALeaverWhoseLogIsLostSendsItAgain` and `TestAMemberThatIsVotedOutWhileItRestartsHandsOnItsLog`.

@@ -2,13 +2,13 @@ package reconfig
 
 import "github.com/theseus-mem/theseus/internal/core/quorum"
 
-// maxLogResends bounds how often a leaver sends its log again, to all members together. A member
-// may be waiting for the log of an earlier departure, which will never come.
+// maxLogResends bounds how often a leaver sends its log again, to all members together.
 const maxLogResends = 12
 
 // bequest is a removed member's vote log on its way to the members, for the sake of writes that they may have to retry.
 type bequest struct {
 	owed    uint64 // the copy's last configuration, if it was muted when it left that
+	outBy   uint64 // the configuration in which it heard that it had left
 	syncing bool
 	message *Message
 	resends int
@@ -16,7 +16,7 @@ type bequest struct {
 
 // leave is for a copy that has just learnt that lastConfig was its last.
 func (s *Shard) leave(lastConfig uint64) {
-	if s.bequest = (bequest{}); s.votes() {
+	if s.bequest = (bequest{outBy: s.record.View.Current.Number}); s.votes() {
 		s.handOnLog(lastConfig)
 	} else if s.record.Since != 0 {
 		s.bequest.owed = lastConfig
@@ -27,7 +27,7 @@ func (s *Shard) leave(lastConfig uint64) {
 // A disk that had to catch up may be old, and can't even say how much it has forgotten.
 func (s *Shard) handOnOwedLog() {
 	if s.bequest.owed != 0 && !s.caughtUp && s.votes() && !s.record.View.Has(s.self) {
-		s.leave(s.bequest.owed)
+		s.handOnLog(s.bequest.owed)
 	}
 }
 
@@ -40,7 +40,7 @@ func (s *Shard) handOnLog(lastConfig uint64) {
 			return
 		}
 		m := &Message{Kind: HandOnLog, Log: replica.Log.Final(lastConfig), Seen: replica.Log.Seen()}
-		s.bequest = bequest{message: m}
+		s.bequest = bequest{message: m, outBy: s.bequest.outBy}
 		for id := range s.record.View.Others(s.self) {
 			s.host.Tell(id, m)
 		}
@@ -50,13 +50,19 @@ func (s *Shard) handOnLog(lastConfig uint64) {
 	})
 }
 
-// resendLog is for a member that still awaits the log. It reports whether the member will answer again.
-func (s *Shard) resendLog(to quorum.ServerID) bool {
-	if s.bequest.message == nil || s.bequest.resends == maxLogResends {
+// resendLog is for a member that awaits the log of the given configuration. It reports whether the member will answer again.
+//
+// A copy that slept may have stayed a member for longer than it knows. It has done nothing since, and
+// can't have joined again without hearing that it had left. So its log serves for any of the configurations that it missed.
+func (s *Shard) resendLog(to quorum.ServerID, config uint64) bool {
+	b := &s.bequest
+	if b.message == nil || b.resends == maxLogResends || config < b.message.Log.Config || config >= b.outBy {
 		return false
 	}
-	s.bequest.resends++
-	s.host.Tell(to, s.bequest.message)
+	b.resends++
+	m, log := *b.message, *b.message.Log
+	m.Log, log.Config = &log, config
+	s.host.Tell(to, &m)
 	s.host.Tell(to, &Message{Kind: CheckView})
 	return true
 }

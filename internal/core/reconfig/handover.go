@@ -119,7 +119,7 @@ func (s *Shard) confirmInstalled(to quorum.ServerID) {
 		m := s.InstalledMessage(0)
 		m.More = s.needsWitness(to) || m.More
 		s.afterSync(func() {
-			m.Partial = s.copy.Log.Awaits(to)
+			m.AsOf = s.copy.Log.Awaits(to)
 			s.tell(to, m)
 		})
 	}
@@ -134,7 +134,7 @@ func (s *Shard) countInstalled(from quorum.ServerID, m *Message) {
 	if rec.Since == 0 || rec.Consent != nil || rec.View.Has(s.self) || s.retiring || s.Supply(from, m) || s.VotedOut() || s.Overruled() {
 		return
 	}
-	if m.Partial && s.resendLog(from) {
+	if s.resendLog(from, m.AsOf) {
 		return
 	}
 	s.installed.Add(from)

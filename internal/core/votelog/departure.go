@@ -112,14 +112,16 @@ func (l *Log) Inherit(from quorum.ServerID, final *Final) {
 	l.noteHandedOn(from, final.Config, final.Forgotten) // last, in case the process is killed
 }
 
-// Awaits reports whether a server has lately left, and its log has not been handed on.
-func (l *Log) Awaits(id quorum.ServerID) bool {
-	for _, d := range slices.Backward(l.departures) {
-		if d.ID == id {
-			return !d.HandedOn
+// Awaits is the last configuration of a server that has lately left, if its log has not been handed on, or else zero.
+func (l *Log) Awaits(id quorum.ServerID) (config uint64) {
+	for _, d := range l.departures {
+		if d.ID == id && d.HandedOn {
+			config = 0
+		} else if d.ID == id {
+			config = d.Config
 		}
 	}
-	return false
+	return config
 }
 
 // awaited returns the index of a departure whose log has not been handed on, or -1.

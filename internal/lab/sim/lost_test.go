@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // outsider is a server that has no seat in the shard.
@@ -33,11 +34,9 @@ func TestAReadThatIsLostAtEveryMemberIsSentAgain(t *testing.T) {
 	})
 }
 
-// requireLogOf requires that a member which stays has the vote log of one that has left.
-func (s scene) requireLogOf(leaver quorum.ServerID, stayer *process) {
-	s.require(slices.ContainsFunc(stayer.votes.records, func(r shardRecord) bool {
-		return r.Departure.ID == leaver && r.Departure.HandedOn
-	}), "a member lacks the leaver's votes")
+// hasLogOf reports whether a member which stays has the vote log of one that has left.
+func (s scene) hasLogOf(leaver quorum.ServerID, stayer *process) bool {
+	return slices.ContainsFunc(stayer.votes.records, func(r shardRecord) bool { return r.Departure.ID == leaver && r.Departure.HandedOn })
 }
 
 func TestALeaverWhoseLogIsLostSendsItAgain(t *testing.T) {
@@ -56,7 +55,7 @@ func TestALeaverWhoseLogIsLostSendsItAgain(t *testing.T) {
 			return false
 		}
 		s.swapOut(leaver.machine)
-		s.requireLogOf(leaver.id, stayer)
+		s.require(s.hasLogOf(leaver.id, stayer), "a member lacks the leaver's votes")
 	})
 }
 
@@ -71,6 +70,42 @@ func TestAMemberThatIsVotedOutWhileItRestartsHandsOnItsLog(t *testing.T) {
 		s.stop(slow.machine)
 		s.start(slow.machine)
 		s.runFor(3 * time.Second)
-		s.requireLogOf(slow.id, stayer)
+		s.require(s.hasLogOf(slow.id, stayer), "a member lacks the leaver's votes")
+	})
+}
+
+// sleepThroughTwoHandovers has a member vote for a write, and stop. One handover keeps it and the next removes it, and then it is back.
+func sleepThroughTwoHandovers(t *testing.T, check func(s scene, sleeper, stayer *process, born uint64)) {
+	m := plain
+	m.KeptVotes = 1000
+	playWith(t, m, func(s scene) {
+		sleeper, leaver, stayer := s.member(0), s.member(1), s.member(2)
+		born := sleeper.Time()
+		s.do(sleeper.id, opWrite)
+		sleeper.pause(time.Hour) // gossip goes on listing it, so it keeps its seat
+		s.swapOut(leaver.machine)
+		s.stop(sleeper.machine)
+		s.addServer(sleeper.region)
+		s.awaitDone(5*time.Second, "its replacement", func() bool { return !s.installed().Has(sleeper.id) })
+		s.start(sleeper.machine)
+		s.runFor(3 * time.Second)
+		check(s, sleeper, stayer, born)
+	})
+}
+
+func TestAMemberThatSleptThroughTwoHandoversHandsOnItsLog(t *testing.T) {
+	sleepThroughTwoHandovers(t, func(s scene, sleeper, stayer *process, _ uint64) {
+		s.require(s.hasLogOf(sleeper.id, stayer), "a member lacks the leaver's votes")
+	})
+}
+
+func TestAMemberThatSleptThroughTwoHandoversVouchesForItsVotes(t *testing.T) {
+	bug := openbug.Expect(t, "core-sleeper-forgets-its-votes")
+	sleepThroughTwoHandovers(t, func(s scene, sleeper, stayer *process, born uint64) {
+		if !slices.ContainsFunc(stayer.votes.records, func(r shardRecord) bool {
+			return r.Departure.ID == sleeper.id && r.Departure.HandedOn && r.Time < born
+		}) {
+			bug.Errorf("a retry would count %v as missing, though it is back with its memory", sleeper)
+		}
 	})
 }
