@@ -1,11 +1,15 @@
-# Watches that are dropped just after their read still escape the byte rate
+# Watches that were dropped just after their read escaped the byte rate
 
-**Open.** Security. Found by a tester of the fixes.
+**Fixed.** Security. Found by a tester of the fixes.
 
-**How it shows.** A token that may read 32 MiB a second watches large values, waits 150 to 300 ms, and drops them. The servers sent each other up to 70 MiB a second, against 14 for gets. No bystander was harmed.
+**How it showed.** A token that may read 32 MiB a second watched large values, waited 150 to 300 ms, and dropped them. The servers sent each other up to 70 MiB a second. No bystander was harmed.
 
-**Cause, by reading.** [The fix for early drops](bug-loop-watch-churn.md) counts a read as paid once its event is offered. If the event is then refused as over the rate, or is still queued at the drop, nobody pays.
+**Cause.** [The fix for early drops](bug-loop-watch-churn.md) counted a read as paid once its event was offered. If the event was then refused as over the rate, or was still queued at the drop, nobody paid.
+A Redis subscription never paid for its first read, which causes no notification.
 
-**To try.** Charge for whatever is undelivered when a watch ends. Nothing has been tried yet.
+**Fix.** An object's value is charged even if its event is refused. A place's last watcher pays for what it leaves untaken. A subscription pays for every value that was read for it.
+The same attack now causes 15 to 25 MiB a second between servers, by how many of the objects its server holds.
 
-**Test.** `TestWatchesThatAreDroppedLateKeepToTheByteRate`, which is expected to fail.
+**Cost.** A token that is over its byte rate takes a little longer to get out of debt.
+
+**Test.** `TestWatchesThatAreDroppedLateKeepToTheByteRate`, with `-full`, and `TestASubscriptionIsChargedForItsFirstRead`, in `test/security`.

@@ -6,6 +6,6 @@
 
 **Cause, fix and cost.** As for [the disks](bug-store-expire-fills-disks.md): each change counted as zero bytes, and is now charged for its value at its coordinator. In the same attack, no server passed 420 MB.
 
-The token itself is still charged only for its requests and answers. So it can keep that queue full, and other callers' large updates then wait, or are refused.
+The token itself [is charged too](bug-expiry-escapes-byte-rate.md).
 
 **Test.** `TestChangesOfExpiryCannotExhaustMemory` in `test/security`, with `-full`.

@@ -107,6 +107,8 @@ type Result struct {
 	TTL   time.Duration // what is left of the time to live of the value that was found, or zero
 	// Expires is when that ends, by the cluster clock. It is not sent to clients.
 	Expires uint64
+	// Rewritten is the size of the value that a change of expiry has stored again, or may have. Nor is this sent.
+	Rewritten int
 }
 
 // Page is part of a listing, in no particular order.

@@ -35,6 +35,8 @@ const (
 	listCost = 20
 	// The page is also charged for what it took: so many requests for each shard, and one for so many names.
 	scanCost, namesPerRequest = 3, 10
+	// A subject's places may cost placeReadsPerRequest times its rate of requests, and have maxPlacePages pages of names under way.
+	placeReadsPerRequest, maxPlacePages = 8, 32
 	// backlogFactor times Limits.Bytes may be read ahead of a subject's Redis commands.
 	backlogFactor = 4
 	// renewalsPerSecond is apart from the limit on requests: checking a signature costs more than a read.
@@ -75,7 +77,8 @@ type usage struct {
 	keptAlive                                    int // HTTP connections
 	backlog                                      int // bytes, divided by backlogFactor
 	watched                                      int // bytes
-	listRate                                     meter
+	placePages                                   int // under way
+	listRate, placeRate                          meter
 	requestRate, byteRate, renewalRate, nameRate meter
 	knownNames                                   map[uint64]struct{} // hashes of names that are not new
 }
@@ -119,7 +122,7 @@ func (u *usage) charge(m *meter, n, perSecond int) {
 func (u *usage) idle(now time.Time) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.passes+u.keptAlive+u.requests+u.bytes+u.backlog+u.watched == 0 && now.After(u.listRate.paidAt) &&
+	return u.passes+u.keptAlive+u.requests+u.bytes+u.backlog+u.watched == 0 && now.After(u.listRate.paidAt) && now.After(u.placeRate.paidAt) &&
 		now.After(u.requestRate.paidAt) && now.After(u.byteRate.paidAt) && now.After(u.renewalRate.paidAt) && now.After(u.nameRate.paidAt)
 }
 

@@ -12,13 +12,14 @@ import (
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // A token that may read 32 MiB a second drops each watch just after its read, and before it has taken the event.
 func TestWatchesThatAreDroppedLateKeepToTheByteRate(t *testing.T) {
-	bug := openbug.Expect(t, "late-drops-escape-byte-rate")
+	if !*full {
+		t.Skip("needs -full, as it measures two rates over seconds")
+	}
 	const objects = 32
 	opts := options()
 	opts.Servers, opts.Shards, opts.RTT = 4, 8, cluster.ThreeRegions
@@ -49,8 +50,9 @@ func TestWatchesThatAreDroppedLateKeepToTheByteRate(t *testing.T) {
 			send(op, id, 150*time.Millisecond)
 			send(pb.Op_OP_UNWATCH, id, 40*time.Millisecond)
 		}
-		if rate := (betweenServers() - before) / time.Since(began).Seconds(); rate > 32 {
-			bug.Errorf("%v: the servers sent each other %.0f MiB a second", op, rate)
+		rate := (betweenServers() - before) / time.Since(began).Seconds()
+		if t.Logf("%v: the servers sent each other %.0f MiB a second", op, rate); rate > 32 {
+			t.Errorf("%v: that is over the token's rate", op)
 		}
 		conn.Close()
 	}

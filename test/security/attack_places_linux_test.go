@@ -12,7 +12,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -20,7 +19,9 @@ import (
 // writes a second to 25 names that all of those cover, and as many deletes of fresh names.
 // A bystander of the same server must see no error.
 func TestNestedPlacesFailNobodyElse(t *testing.T) {
-	bug := openbug.Expect(t, "security-nested-places")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	const places, names = 900, 25
 	s := visit(t, clustertest.Start(t, options()))
 	token := s.token(auth.Grant{Read: under("{m}/"), Write: under("{m}/")})
@@ -67,6 +68,6 @@ func TestNestedPlacesFailNobodyElse(t *testing.T) {
 		time.Sleep(20 * time.Millisecond)
 	}
 	if all.Wait(); failed > 0 {
-		bug.Errorf("%d of the bystander's %d puts failed: %v", failed, calls, example)
+		t.Errorf("%d of the bystander's %d puts failed: %v", failed, calls, example)
 	}
 }

@@ -65,14 +65,21 @@ func (f *keyFeed) next() ([]change, error) {
 	// An absent key's version becomes empty when its tombstone is collected.
 	isChange := f.began && (f.existed || len(event.Version) > 0)
 	if f.began, f.existed = true, !deleted; !isChange {
+		f.pass.ChargeUnsent(len(event.Value))
 		return []change{}, nil
 	}
 	// The server reads the value for this watch, though it doesn't send it.
-	return []change{{f.key, deleted}}, f.pass.Deliver(f.key, frontend.RequestCost+len(event.Value))
+	return []change{{f.key, deleted}}, f.pass.DeliverValue(f.key, frontend.RequestCost+len(event.Value))
 }
 
 func (f *keyFeed) hasState() bool { return f.began }
-func (f *keyFeed) stop()          { f.unwatch() }
+
+func (f *keyFeed) stop() {
+	f.unwatch()
+	if event := f.unseen.Swap(nil); event != nil {
+		f.pass.ChargeUnsent(len(event.Value))
+	}
+}
 
 type placeFeed struct {
 	watch *watch.PlaceWatch

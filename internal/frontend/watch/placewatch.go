@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"container/list"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,6 +34,7 @@ type PlaceWatch struct {
 	needsAll atomic.Bool // see NeedEveryChange
 
 	// The crowd's mutex guards these.
+	inLine   *list.Element // nil once it has left
 	joined   moment
 	hasState bool
 	memory   memory
@@ -132,10 +134,17 @@ func (w *PlaceWatch) Stop() {
 	w.place.inbox.news.Wake()
 }
 
-func (w *PlaceWatch) stopped() bool {
+// unsent is the bytes of the values that the watcher has yet to take.
+func (w *PlaceWatch) unsent() (bytes int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.err == errStopped
+	for _, b := range w.queue {
+		bytes += b.bytes
+	}
+	for _, e := range w.missed {
+		bytes += len(e.Value)
+	}
+	return bytes
 }
 
 func (w *PlaceWatch) keepsUp() bool {

@@ -162,7 +162,7 @@ func (s *stream) sendObject(event *api.Result) error {
 	if !absent && api.Checksum(event.Value) != event.Sum {
 		return errDamaged
 	}
-	if err := passOf(s.r).Deliver(s.name, frontend.RequestCost+len(event.Value)); err != nil {
+	if err := passOf(s.r).DeliverValue(s.name, frontend.RequestCost+len(event.Value)); err != nil {
 		return err
 	}
 	e := watch.Entry{Name: s.name, Version: event.Version, Value: event.Value, Deleted: absent}
