@@ -13,7 +13,7 @@ If the old cluster's clock was ahead, so had every restored object.
 | set the floor at `init` | It misses `recover`, and a wrong clock at `init` would stop every write |
 | **raise every shard's floor before the first write** | Chosen |
 
-**Fix.** A backup records the cluster clock at its end. The restore has every member of every shard raise its floor to that time, or to 12 s ago if that is later,
+**Fix.** A backup records the cluster clock at its end. The restore has every member of every shard raise its floor to that time, or to [the present](bug-restore-soon-after-stop-lowers-versions.md) if that is later,
 which covers what a cluster with a right clock gave out after the backup. There is no new protocol: each shard makes one tombstone of that time, and [collects it](tombstones.md) (`reconfig/floor.go`).
 
 A floor is never ahead of the clock, since clients could then write nothing. If the new cluster's clock is behind the backup, the restore waits for up to `--wait`, or else writes nothing and says why.

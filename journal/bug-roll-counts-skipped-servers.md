@@ -6,9 +6,9 @@
 
 **Cause.** The count was of the servers that it had set out to restart.
 
-**Fix.** A skipped server gets a second turn at the end. The count and the JSON have only those that were restarted, and a warning names the rest, with any that weren't live at the start.
-The exit status is still 0, since in a cluster with steady churn some server always leaves.
+**Fix.** A skipped server gets a second turn at the end. The count and the JSON have only those that were restarted, and the rest are named, with any that weren't live at the start.
+If one vanished without being seen to drain, the command exits 1.
 
-**Cost.** None.
+**Cost.** It exits 1 too for a server that drained and left before its turn, since nothing tells the two apart.
 
 **Test.** `TestARollRestartsOrNamesAServerThatSeemedToHaveLeft`, in `internal/ops/operate`.

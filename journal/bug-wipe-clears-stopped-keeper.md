@@ -10,6 +10,6 @@
 
 **Cost.** One more start for such a server, even if its copies turn out to add nothing.
 
-**What it doesn't cover.** A member's own copy isn't counted, if that member was named as lost. `status ID` had [a fix of its own](bug-status-id-clears-stopped-keeper.md).
+[A former member's own copies](bug-wipe-clears-former-member.md) and [`status ID`](bug-status-id-clears-stopped-keeper.md) had fixes of their own.
 
 **Test.** `TestAKeeperThatMissedARecoveryIsNotClearedForWiping`, in `test/faults`, with `-full`.

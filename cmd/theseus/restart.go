@@ -51,16 +51,20 @@ The next goes only when it has caught up and every shard has all its copies.`,
 		if err != nil && !finished {
 			return plainly(err)
 		}
+		notLive := skipped.Draining
 		for _, server := range status.Servers {
 			if all && server.State != api.Live {
-				skipped = append(skipped, server.ID)
+				notLive = append(notLive, server.ID)
 			}
 		}
-		if len(skipped) > 0 {
-			warn(fmt.Sprintf("not restarted, because gone or not live: %s. If any comes back, see its release in 'theseus status'", strings.Join(skipped, ", ")))
+		if len(notLive) > 0 {
+			warn("not restarted, because draining or not live: " + strings.Join(notLive, ", "))
 		}
-		ids = slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(skipped, id) })
-		return r.report(ids, "Restarted %s.\n", count(len(ids), "server"))
+		ids = slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(notLive, id) || slices.Contains(skipped.Gone, id) })
+		if err := r.report(ids, "Restarted %s.\n", count(len(ids), "server")); err != nil || len(skipped.Gone) == 0 {
+			return err
+		}
+		return fmt.Errorf("not restarted, because they left meanwhile: %s\nOne that was only paused or cut off will come back as it was. See 'theseus status', and restart it then", strings.Join(skipped.Gone, ", "))
 	})
 }
 

@@ -67,7 +67,7 @@ type Admin interface {
 // Raise makes every object that is created afterwards get a version dated at Floor or later.
 // Times are in microseconds of the cluster clock.
 type Raise struct {
-	Floor uint64 `json:"floor"` // the first step brings it up to a few seconds ago
+	Floor uint64 `json:"floor"` // the first step brings it up to a moment from now
 	Begun bool   `json:"begun"`
 	Left  int    `json:"left"`  // shards that have yet to be raised
 	Early uint64 `json:"early"` // nothing is raised until the clock has gone this much further
@@ -118,6 +118,8 @@ type Status struct {
 	Former []string `json:"former,omitempty"`
 	// MissedRecovery has those of them that were down during a recovery, and may have copies that it went without.
 	MissedRecovery []string `json:"missed_recovery,omitempty"`
+	// Recovered has the number of the newest configuration of each shard that has ever been recovered.
+	Recovered map[int]uint64 `json:"recovered,omitempty"`
 
 	Self Report `json:"self"`
 }
@@ -125,9 +127,10 @@ type Status struct {
 // Folder is what a data folder says of itself.
 type Folder struct {
 	ID       string
-	Cluster  string // empty if it was in none, or that can't be read
-	SetAside int    // disks
-	Orphans  int    // copies that it keeps for shards that had lost their majority
+	Cluster  string         // empty if it was in none, or that can't be read
+	SetAside int            // disks
+	Ages     map[int]uint64 // of its other copies, by shard, as numbers of configurations
+	Orphans  int            // copies that it keeps for shards that had lost their majority
 }
 
 // Wait is one server's copies that are catching up. Each needs every other member of its shard.

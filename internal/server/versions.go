@@ -17,6 +17,8 @@ const (
 	gcAge = timing.RetryWindow + 2*time.Second
 	// floorLag is how long ago a floor must be at least, so that it is behind calm writes that are under way.
 	floorLag = 500 * time.Millisecond
+	// floorLead allows for the clock of the old cluster, which may have given out versions until a moment ago.
+	floorLead = time.Second
 	// raisedAtOnce is how many shards are asked together. Each then makes a handover to the same members.
 	raisedAtOnce = 64
 )
@@ -33,7 +35,7 @@ func (s *Server) RaiseVersions(ctx context.Context, r api.Raise) (api.Raise, err
 	}
 	now := s.mesh.Now()
 	if r.Now = now; !r.Begun {
-		r.Floor, r.Begun = max(r.Floor, now-uint64(gcAge.Microseconds())), true
+		r.Floor, r.Begun = max(r.Floor, now+uint64(floorLead.Microseconds())), true
 	}
 	if latest := now - uint64(floorLag.Microseconds()); r.Floor > latest {
 		r.Left, r.Early = shards, r.Floor-latest

@@ -154,3 +154,21 @@ func restoreThroughAStall(t *testing.T, opts backup.Options) {
 		t.Errorf("it expires %v late", late)
 	}
 }
+
+// The old cluster serves until the moment at which the restore begins.
+func TestARestoreLowersNoVersionFromAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	from := dial(t, start(t, cluster.Options{Shards: 2}).Target())
+	to := dial(t, start(t, cluster.Options{Shards: 2}).Target())
+	versionsBeforeABackup(t, from)
+	b := backedUp(t, from)
+	after := map[string]client.Version{}
+	for _, name := range []string{"plain/0", "lock/0"} {
+		v, err := from.Put(bounded(t), name, nil)
+		must(t, err)
+		after[name] = v
+	}
+	_, err := b.Restore(bounded(t), to, backup.Refuse, restoreOptions)
+	must(t, err)
+	requireHigherVersions(t, to, after)
+}

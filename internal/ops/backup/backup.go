@@ -56,15 +56,15 @@ const (
 	maxPause    = 2 * time.Second
 )
 
-// retry repeats a call with exponential backoff while it fails as unavailable. That
-// error means that the call had no effect, so even a write is safe to repeat.
+// retry repeats a call with exponential backoff while it fails as unavailable or full. Those errors mean that the call had no
+// effect, so even a write is safe to repeat. A restore can itself fill a cluster for a while, with the records of its updates.
 func (o Options) retry(ctx context.Context, call func(context.Context) error) error {
 	began := time.Now()
 	for pause := firstPause; ; pause = min(2*pause, maxPause) {
 		limited, cancel := context.WithTimeout(ctx, callTimeout)
 		err := call(limited)
 		cancel()
-		if !errors.Is(err, client.ErrUnavailable) || time.Since(began) > o.Timeout {
+		if !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrFull) || time.Since(began) > o.Timeout {
 			return err
 		}
 		if !wait.Sleep(ctx, pause) {

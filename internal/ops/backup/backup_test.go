@@ -220,3 +220,12 @@ func TestABackupKeepsWhatABatchDidRead(t *testing.T) {
 		t.Errorf("%d objects, %v", m.Objects, err)
 	}
 }
+
+func TestARestoreWaitsForRoom(t *testing.T) {
+	b, _ := taken(t, sample(1, 1), "")
+	target := holding(map[string][]byte{})
+	target.put = func(string, []byte) error { target.put = nil; return client.ErrFull }
+	if out, err := b.Restore(t.Context(), target, Refuse, options); err != nil || out.Written != 1 || len(target.objects) != 1 {
+		t.Errorf("%+v, %v", out, err)
+	}
+}

@@ -65,7 +65,7 @@ func (k *floorKeeper) collect(ctx context.Context, looked time.Time) error {
 	if !wait.Sleep(ctx, collectEvery) {
 		return context.Cause(ctx)
 	}
-	raised, _, err := k.raiseVersions(ctx, k.cluster, max(k.floor, k.raised)+1)
+	raised, _, err := k.raiseVersions(ctx, k.cluster, client.Raise{Floor: max(k.floor, k.raised) + 1, Begun: true})
 	if err != nil {
 		return fmt.Errorf("%w: %v", errOldTombstone, err) // not ErrLowerVersions, which says that nothing was written
 	}

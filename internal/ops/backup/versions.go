@@ -47,9 +47,9 @@ func (m Manifest) floor() uint64 {
 // the backup has its name. It waits for as long as shards are being raised, and for Timeout without that.
 //
 // It returns the floor, which may be later than was asked for, and the most by which the cluster clock can be ahead of this machine's.
-func (o Options) raiseVersions(ctx context.Context, c versioned, floor uint64) (raised uint64, lead time.Duration, err error) {
+func (o Options) raiseVersions(ctx context.Context, c versioned, r client.Raise) (raised uint64, lead time.Duration, err error) {
 	lead = math.MaxInt64
-	r, fewest, progressAt := client.Raise{Floor: floor}, 0, time.Now()
+	fewest, progressAt := 0, time.Now()
 	for {
 		limited, cancel := context.WithTimeout(ctx, time.Minute)
 		asked := time.Now()
@@ -64,7 +64,7 @@ func (o Options) raiseVersions(ctx context.Context, c versioned, floor uint64) (
 		case err != nil:
 		case r.Left == 0:
 			return r.Floor, lead, nil
-		case early > max(o.Timeout, time.Second):
+		case early > max(o.Timeout, 2*time.Second):
 			return 0, 0, fmt.Errorf("%w: its clock is %v behind the backup's newest version", ErrLowerVersions, early.Round(time.Second))
 		case early > 0 || fewest == 0 || r.Left < fewest:
 			fewest, progressAt = r.Left, time.Now()

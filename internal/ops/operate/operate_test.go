@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
 // pictures is a cluster in which each address gives a fixed answer. The operator is connected to "a:1".
@@ -99,5 +100,15 @@ func TestRollStops(t *testing.T) {
 	p.at["b:1"].Degraded = []int{3}
 	if err := roll(p); err == nil || !strings.Contains(err.Error(), "all its copies") || len(p.restarted) != 0 {
 		t.Errorf("with a shard short of a copy: restarted %v, %v", p.restarted, err)
+	}
+}
+
+func TestAFolderFromBeforeARecoveryIsKept(t *testing.T) {
+	p := pair()
+	p.at["a:1"].Recovered = map[int]uint64{3: quorum.RecoveryLeap + 9}
+	for can, ages := range map[bool]map[int]uint64{false: {2: 7, 3: 7}, true: {2: 7, 3: quorum.RecoveryLeap + 8}} {
+		if v, err := (Operator{p, time.Minute}).WipeFolder(t.Context(), api.Folder{ID: idGone, Cluster: "1", Ages: ages}); err != nil || v.CanBe != can {
+			t.Errorf("with copies as of %v: %+v, %v", ages, v, err)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,40 +12,46 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 )
 
-// Skipped ends a Roll that has restarted all servers but these, which had left the cluster or were draining.
-type Skipped []string
-
-func (s Skipped) Error() string {
-	return "not restarted, because gone or draining: " + strings.Join(s, ", ")
+// Skipped ends a Roll that has restarted all servers but these.
+type Skipped struct {
+	Draining []string
+	Gone     []string // unlisted, which a server that is only paused soon is
 }
 
-var errSkipped = errors.New("skipped")
+func (s Skipped) Error() string {
+	return "not restarted: " + strings.Join(slices.Concat(s.Gone, s.Draining), ", ")
+}
+
+var errGone, errDraining = errors.New("gone"), errors.New("draining")
 
 // Roll restarts servers in place, one at a time, and gives each up to timeout. It stops
 // at the first that doesn't come back, so a bad release costs one server.
 //
 // A server that seems to have left may only have been paused, so it gets a second turn at the end.
 func (o Operator) Roll(ctx context.Context, ids []string, timeout time.Duration, tell func(string)) error {
-	left, done := ids, 0
+	skipped, done := Skipped{Gone: ids}, 0
 	for range 2 {
-		var skipped []string
+		left := skipped.Gone
+		skipped.Gone = nil
 		for _, id := range left {
 			step, cancel := context.WithTimeout(ctx, timeout)
 			err := o.restart(step, id, func(news string) { tell(fmt.Sprintf("[%d/%d] %s: %s", done+1, len(ids), id, news)) })
 			switch cancel(); {
-			case errors.Is(err, errSkipped):
-				skipped = append(skipped, id)
+			case errors.Is(err, errGone):
+				skipped.Gone = append(skipped.Gone, id)
+			case errors.Is(err, errDraining):
+				skipped.Draining = append(skipped.Draining, id)
 			case err != nil:
 				return fmt.Errorf("stopped at server %s, after %d of %d: %w", id, done, len(ids), err)
 			default:
 				done++
 			}
 		}
-		if left = skipped; len(left) == 0 {
-			return nil
-		}
 	}
-	return Skipped(left)
+	if done == len(ids) {
+		return nil
+	}
+	return skipped
 }
 
 func (o Operator) restart(ctx context.Context, id string, tell func(string)) error {
@@ -58,7 +65,7 @@ func (o Operator) restart(ctx context.Context, id string, tell func(string)) err
 	server, err := client.FindServer(known, id)
 	if err != nil {
 		tell("it has left the cluster meanwhile")
-		return errSkipped
+		return errGone
 	}
 	before, err := o.ask(ctx, server.Member)
 	if err != nil {
@@ -66,7 +73,7 @@ func (o Operator) restart(ctx context.Context, id string, tell func(string)) err
 	}
 	if before.Self.State == api.Leaving {
 		tell("it is draining, and is left to finish")
-		return errSkipped
+		return errDraining
 	}
 	began := time.Now()
 	asking, cancel := context.WithTimeout(ctx, o.Timeout)

@@ -32,7 +32,7 @@ func TestARollRestartsOrNamesAServerThatSeemedToHaveLeft(t *testing.T) {
 		p.at["a:1"].Servers = p.at["a:1"].Servers[:1]
 		err := Operator{napping{p, wakes}, time.Minute}.Roll(t.Context(), []string{idB, idA}, time.Minute, func(string) {})
 		skipped, _ := errors.AsType[Skipped](err)
-		if !slices.Equal(append(p.restarted, skipped...), []string{idA, idB}) || wakes != (err == nil) {
+		if !slices.Equal(append(p.restarted, skipped.Gone...), []string{idA, idB}) || wakes != (err == nil) {
 			t.Errorf("wakes=%v: restarted %v, %v", wakes, p.restarted, err)
 		}
 	}
