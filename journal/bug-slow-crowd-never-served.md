@@ -8,6 +8,6 @@
 
 **Fix.** Nobody is closed for that. The budget bounds memory by itself, and a reader that takes nothing for 20 s is still cut off.
 
-**Cost.** Stalled watchers can delay other watchers' large events for those 20 s. Half of the budget is kept for small ones.
+**Cost.** Stalled watchers can delay other watchers' large events for those 20 s, [unless those watchers speak](bug-dark-crowd-starves-watchers.md). Part of the budget is kept for small ones.
 
 **Test.** `TestALargeValueReachesACrowdOnThinLinks`.

@@ -74,6 +74,9 @@ func (a *Account) TakeForReply(n int) bool {
 	return a.take(n, TotalBytes*3/4)
 }
 
+// TakeForLive is Take for a client that is known to be there. It has some room that those who may have vanished can't fill.
+func (a *Account) TakeForLive(n int) bool { return a.take(n, TotalBytes*3/4) }
+
 // take has a limit of its own for connections that aren't modest.
 func (a *Account) take(n int, greedyLimit int64) bool {
 	if a.payer != nil && !a.payer.Hold(n) {

@@ -1,7 +1,10 @@
 package native
 
 import (
+	"time"
+
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/frontend/watch"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -12,6 +15,19 @@ import (
 // eventOverhead is about what an event or an entry takes beside its name and value.
 const eventOverhead = 64
 
+// takeForEvent needs the mutex. A crowd that has lost its network holds its room until it is cut off, one
+// wave after another. So a client that has spoken since it was first refused may go ahead of the others.
+func (o *outbox) takeForEvent(size int) bool {
+	if o.events.Take(size) {
+		return true
+	}
+	if time.Since(o.refusedAt) > timing.Recent { // it tries again far sooner
+		o.heard.Store(false)
+	}
+	o.refusedAt = time.Now()
+	return o.heard.Load() && o.events.TakeForLive(size)
+}
+
 // sendEvent writes an object's event, unless the server has no room for it.
 func (o *outbox) sendEvent(id uint64, event *api.Result) bool {
 	o.mu.Lock()
@@ -20,7 +36,7 @@ func (o *outbox) sendEvent(id uint64, event *api.Result) bool {
 		return true
 	}
 	size := eventOverhead + len(event.Value)
-	if !o.events.Take(size) {
+	if !o.takeForEvent(size) {
 		return false
 	}
 	o.writeResult(id, event, 0)
@@ -34,7 +50,10 @@ func (o *outbox) sendBatch(id uint64, batch *watch.Batch) bool {
 	for i := range batch.Entries {
 		size += eventOverhead + len(batch.Entries[i].Name) + len(batch.Entries[i].Value)
 	}
-	if !o.events.Take(size) {
+	o.mu.Lock()
+	taken := o.takeForEvent(size)
+	o.mu.Unlock()
+	if !taken {
 		return false
 	}
 	fields := batch.Encoded(watch.Protobuf, encodeEntries)
