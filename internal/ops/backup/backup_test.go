@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
@@ -228,4 +229,16 @@ func TestARestoreWaitsForRoom(t *testing.T) {
 	if out, err := b.Restore(t.Context(), target, Refuse, options); err != nil || out.Written != 1 || len(target.objects) != 1 {
 		t.Errorf("%+v, %v", out, err)
 	}
+}
+
+func TestAnObjectThatExpiresBetweenTriesOverwritesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target := holding(map[string][]byte{"login": []byte("live")})
+		target.put = func(string, []byte) error { target.put = nil; time.Sleep(time.Minute); return client.ErrUnavailable }
+		r := &restorer{Options: Options{Timeout: time.Hour}, cluster: target, existing: Overwrite}
+		err := r.restore(t.Context(), "login", client.Object{Value: []byte("old"), Expires: time.Now().Add(time.Second)})
+		if err != nil || r.outcome.Expired != 1 || string(target.objects["login"]) != "live" {
+			t.Errorf("%+v, %v, and it left %q", r.outcome, err, target.objects["login"])
+		}
+	})
 }
