@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
+
+// sweptByALostTime has a counter fall due for the given servers, whose clocks are then set back by an hour.
+// It returns another counter, which has since been given a minute to live.
+func (s scene) sweptByALostTime(ahead ...quorum.ServerID) *counter {
+	fast := quorum.Set(ahead)
+	s.loses = func(k *packet) bool { return fast.Has(k.from.id) != fast.Has(k.to) }
+	for _, id := range ahead {
+		s.listener(id).skew = time.Hour
+	}
+	s.runFor(10 * time.Second)
+	for _, id := range ahead {
+		s.listener(id).skew = 0
+	}
+	s.runFor(5 * time.Second)
+	s.loses = nil
+	s.runFor(10 * time.Second)
+	o := s.newCounter("u1")
+	s.counters = append(s.counters, o)
+	put := s.newCounterCall(o, writeCounter)
+	put.req.Attempt.TTL = time.Minute
+	s.require(s.succeedsAt(s.listener(1), put), "the put failed")
+	return o
+}
+
+// The oracle fails the run if the counter goes early.
+func TestALoneServersSweepBindsNobody(t *testing.T) {
+	leased(t, 10*time.Minute, func(s scene, _ *counter) {
+		o := s.sweptByALostTime(1)
+		s.require(s.succeedsAt(s.listener(1), s.newCounterCall(o, addTo)), "an add failed")
+	})
+}
+
+// A majority has swept, so that binds. The add can't be made, but it must not end the counter's life.
+func TestAHorizonThatIsAheadDeletesNothingEarly(t *testing.T) {
+	leased(t, 10*time.Minute, func(s scene, _ *counter) {
+		s.mix.Doubts = false // the first counter does go early, by the true time
+		o := s.sweptByALostTime(1, 2)
+		s.require(!s.succeedsAt(s.listener(1), s.newCounterCall(o, addTo)), "an add took the counter for expired")
+		s.runFor(time.Minute)
+		s.require(s.succeedsAt(s.listener(1), s.newCounterCall(o, addTo)), "an add failed after the counter's time")
+	})
+}
