@@ -6,7 +6,7 @@
 
 **Cause.** A cold start takes the time from the wall clocks, and nothing saved said that the cluster clock had been behind them.
 
-**Fix.** With the time, a server saves how far that is behind its wall clock, if by 10 ms to a second. At its next start it votes for its wall clock less that lag.
+**Fix.** With the time, a server saves how far that is behind its wall clock, if by 10 ms to a second. The next cold start [keeps that lag](bug-saved-lag-steps.md).
 The lag takes the last three digits of the saved microseconds, which were zero, so older releases read the record as before.
 
 **Cost.** A clock that was under a second fast, and is set right while its server is down, counts as that much slow for one start.

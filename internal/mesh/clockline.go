@@ -128,7 +128,7 @@ func (c *clock) settle() bool {
 // SavedTime is what a server keeps of the cluster clock for its next process.
 type SavedTime struct {
 	Time time.Duration // since 1970
-	Lag  time.Duration // by which that was behind the wall clock, if under a second
+	Lag  time.Duration // by which that was behind the wall clock, if under a second; or if negative, behind a peer's (clocklag.go)
 	Led  bool          // it was ahead of the wall clock, or may have been
 	Line uint64
 }
