@@ -91,9 +91,6 @@ func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Mes
 	}
 	record, most := d.record(shard), limits.Default
 	page.AsOf, page.Horizon = record.AsOf(d.ID), record.Horizon
-	if d.remains.Patchy(shard) { // its objects may be of any age, so any whole copy's fence must be applied to them
-		page.AsOf = reconfig.Record{}.AsOf(d.ID)
-	}
 	next, found := slices.BinarySearchFunc(d.names[shard], after, strings.Compare)
 	if found {
 		next++

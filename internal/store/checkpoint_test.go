@@ -195,28 +195,6 @@ func TestALossThatAnyShardMayShareCostsTheDisk(t *testing.T) {
 	}
 }
 
-func TestRemainsKnowWhenTheyHaveGaps(t *testing.T) {
-	d := newLayered(t)
-	for what, tc := range map[string]struct {
-		disk   vfs.FS
-		patchy bool
-	}{
-		"nothing":               {d.with(t, "", nil), false},
-		"another shard":         {d.withCopies(t, d.without(8), d.without(8)), false},
-		"the shard":             {d.withCopies(t, d.without(9), d.without(9)), true},
-		"the checkpoint":        {d.withCopies(t, nil, nil), true},
-		"a commit of the tail":  {d.with(t, d.tail, flipped(d.files[d.tail], 0)), true},
-		"a segment of the tail": {d.with(t, d.tail, nil), true},
-	} {
-		remains, err := OpenRemains(small(tc.disk))
-		must(t, err)
-		if remains.Patchy(9) != tc.patchy {
-			t.Errorf("without %s, patchy is %v", what, !tc.patchy)
-		}
-		remains.Close()
-	}
-}
-
 // Each operation of a start on a damaged disk is refused in turn, and the power
 // is then cut or not. A refusal must not pass for more damage, and so cost votes or values.
 func TestARefusalCostsNoShard(t *testing.T) {

@@ -13,24 +13,21 @@ import (
 // version that it returns was really stored and passes its checksum, but objects
 // and records may be missing or old. It never writes to the disk.
 type Remains struct {
-	store     *Store                // never started
-	gaps      bool                  // commits are missing before the last that was found
-	scavenged map[quorum.Shard]bool // the shards that the checkpoint has lost
+	store *Store // never started
 }
 
 // OpenRemains reads the heads and records of the closed server in opts.Dir. It
 // returns ErrDamaged if nothing can be read, and ErrFailing if the system refuses.
 func OpenRemains(opts Options) (*Remains, error) {
-	r := &Remains{store: newStore(opts)}
-	if err := r.load(); err != nil {
+	r := &Remains{newStore(opts)}
+	if err := r.store.loadRemains(); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("data folder %s: %w", opts.Dir, err)
 	}
 	return r, nil
 }
 
-func (r *Remains) load() error {
-	s := r.store
+func (s *Store) loadRemains() error {
 	who, _, err := s.identity()
 	if s.id = who.id; err != nil && !errors.Is(err, ErrDamaged) {
 		return err
@@ -45,14 +42,9 @@ func (r *Remains) load() error {
 	l, damage := s.loadCheckpoint()
 	s.marker = l.logMarker
 	// Without a checkpoint, every commit counts. With one, so does each commit beyond a gap in its tail.
-	inTail := func(f frame) bool { return f.marker == l.logMarker && f.progress > l.from.progress }
-	last := l.from.progress
-	err = s.readCommits(segments, func(f frame) {
-		if inTail(f) {
-			r.gaps, last = r.gaps || f.progress != last+1, f.progress
-		}
-	}, func(f frame, c *change) bool { return damage != nil || l.missing[c.owner()] || inTail(f) })
-	r.gaps, r.scavenged = r.gaps || damage != nil || last < l.newest, l.missing
+	err = s.readCommits(segments, func(f frame, c *change) bool {
+		return damage != nil || l.missing[c.owner()] || f.marker == l.logMarker && f.progress > l.from.progress
+	})
 	if err == nil && s.index.objects == 0 && len(s.index.records) == 0 {
 		return damage
 	}
@@ -65,12 +57,12 @@ func (s *Store) scavenge(segments []*segment, shards map[quorum.Shard]bool) erro
 	if len(shards) == 0 {
 		return nil
 	}
-	return s.readCommits(segments, func(frame) {}, func(_ frame, c *change) bool { return shards[c.owner()] })
+	return s.readCommits(segments, func(_ frame, c *change) bool { return shards[c.owner()] })
 }
 
 // readCommits goes through every sound frame of the log in order, and applies the changes that are wanted.
 // It leaves out a put whose value is bad, which may be torn and would hide the version before it.
-func (s *Store) readCommits(segments []*segment, found func(frame), wanted func(frame, *change) bool) error {
+func (s *Store) readCommits(segments []*segment, wanted func(frame, *change) bool) error {
 	for _, seg := range segments {
 		data, err := s.readSegment(seg)
 		if err != nil {
@@ -84,12 +76,8 @@ func (s *Store) readCommits(segments []*segment, found func(frame), wanted func(
 			continue
 		}
 		for f := range frames(data, marker) {
-			if f.owner != seg.number {
-				continue
-			}
-			found(f)
 			_ = parseChanges(f.changes, func(c *change) { // what comes before a senseless change is still good
-				if wanted(f, c) && (c.head.at == place{} || s.isSound(c.head, seg, data)) {
+				if f.owner == seg.number && wanted(f, c) && (c.head.at == place{} || s.isSound(c.head, seg, data)) {
 					s.index.apply(c)
 				}
 			})
@@ -126,10 +114,6 @@ func (c *change) owner() quorum.Shard {
 
 // ID names the server that the disk was, or is zero if that can't be read.
 func (r *Remains) ID() quorum.ServerID { return r.store.id }
-
-// Patchy reports whether a shard was pieced together from a log with gaps. It may then have
-// objects that were removed long before its record was written.
-func (r *Remains) Patchy(shard quorum.Shard) bool { return r.gaps || r.scavenged[shard] }
 
 // Records returns the readable ones of those that SetRecord stored.
 func (r *Remains) Records() map[string][]byte { return r.store.index.records }
