@@ -245,6 +245,8 @@ var rareBugs = []bug{
 		"m.Kind == Store || m.Kind == Accept", "m.Kind == Accept"},
 	{"a late verdict stores a value under a create", "register/horizon.go",
 		"m.Kind == Store || m.Kind == Accept", "m.Kind == Store"},
+	{"a former member brings back a flushed write", "register/replica.go",
+		"if r.fromFormerMember(m) {", "if false {"},
 	{"an interrupted reclaim turns off the next one's checks", "reconfig/reclaim.go",
 		"case s.era != began:", "case s.era < began:"},
 	{"an offer under the floor creates an object", "register/offer.go",
