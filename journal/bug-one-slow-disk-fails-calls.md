@@ -1,12 +1,15 @@
-# One server with a very slow disk fails calls
+# One server with a very slow disk failed calls
 
-**Open.** Failed calls. Found by a tester of the core.
+**Fixed.** Failed calls. Found by a tester of the core.
 
-**How it shows.** One server syncs in 3 s or 7 s, which is under the 10 s at which it exits. Its region's puts and adds end as unknown for as long as that lasts. At 7 s, reads of expired objects, listings and `GetPlace` fail in every region. At 1.5 s nothing fails.
+**How it showed.** One server synced in 3 s or 7 s, which is under the 10 s at which it exits. Its region's puts and adds ended as unknown for as long as that lasted. At 7 s, reads of expired objects, listings and `GetPlace` failed in every region.
 
-**Cause, by reading.** Its synced time bound falls behind, so it defers most messages and every write (`core/node/timebound.go`). It never counts itself as slow, so it coordinates its clients' writes, which stay since pings are answered.
-As a sequencer it repeats `Prepare` without hearing the promises, and each repeat keeps the others from taking over.
+**Cause.** Its synced time bound fell behind, so it deferred most messages and every write (`core/node/timebound.go`). It never counted itself as slow, so it coordinated its clients' calls.
+As a sequencer it repeated `Prepare` without hearing the promises, and each repeat kept the others from taking over.
 
-**To try.** Count the server's own sync time when it picks a coordinator or a sequencer. Nothing has been tried yet.
+**Fix.** A server *hardly hears* if its syncs take a second, and a peer's are far quicker (`core/node/slowdisk.go`). It then ranks itself behind the other members, and starts no update for an expiry.
+The others rank it last for reads too, take over its ballots, and don't wait for it in a sweep. All of that is hints, so no answer depends on it. If every disk is slow, nothing changes.
 
-**Test.** `TestOneVerySlowDiskFailsNoCall`, which is expected to fail.
+**Cost.** That server's clients pay a hop to another member, often in another region.
+
+**Test.** `TestOneVerySlowDiskFailsNoCall` in `test/faults`, with `-full`.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // Every sync takes a second, and a client in each region adds to one counter.
@@ -39,7 +38,9 @@ func TestRivalAddsEndThoughEveryDiskIsSlow(t *testing.T) {
 
 // One server's syncs take three seconds, which is not long enough for it to exit. The other two are a healthy majority.
 func TestOneVerySlowDiskFailsNoCall(t *testing.T) {
-	bug := openbug.Expect(t, "one-slow-disk-fails-calls")
+	if !*full {
+		t.Skip("needs -full")
+	}
 	c := start(t, cluster.Options{Shards: 16, RTT: cluster.ThreeRegions})
 	var calls sync.WaitGroup
 	var failed atomic.Int64
@@ -66,6 +67,6 @@ func TestOneVerySlowDiskFailsNoCall(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	must(t, c.in("b")[0].SlowDisk(bounded(t), 3*time.Second))
 	if calls.Wait(); failed.Load() > 0 {
-		bug.Errorf("%d calls failed", failed.Load())
+		t.Errorf("%d calls failed", failed.Load())
 	}
 }

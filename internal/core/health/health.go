@@ -43,6 +43,9 @@ func (p Peer) Delay(write bool) time.Duration {
 	return p.RTT + p.Lag
 }
 
+// HardlyHears reports whether the server's disk is so slow that even reads wait for it (node/slowdisk.go).
+func (p Peer) HardlyHears() bool { return p.SyncLag >= timing.SlowSync }
+
 // Rank appends ids to buf, those with the least delay first.
 func Rank(buf, ids []quorum.ServerID, delay func(quorum.ServerID) time.Duration) []quorum.ServerID {
 	// An insertion sort, which looks each peer up once. It runs several times for each operation.
@@ -102,6 +105,8 @@ func (r *Record) Estimate(p Peer, now time.Duration) Peer {
 	if r.late {
 		p.Lag += timing.LateLag
 	}
-	p.SyncLag = time.Duration(float64(r.load.Sync) * left)
+	if p.SyncLag = time.Duration(float64(r.load.Sync) * left); p.HardlyHears() {
+		p.Lag += timing.SlowSync
+	}
 	return p
 }

@@ -141,7 +141,7 @@ func (a *admitter) advance() (queued int) {
 // load is this server's report of itself. It leaves out requests that wait
 // for a limit, since a slow peer can cause that as well as this server can.
 func (a *admitter) load() health.Load {
-	load := health.Load{Sync: a.syncTime()}
+	load := health.Load{Sync: a.reportedSync()}
 	for _, l := range a.all() {
 		if arrived, ok := l.Admissible(a.Now()); ok {
 			load.Wait = max(load.Wait, a.Now()-arrived)

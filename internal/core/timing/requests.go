@@ -64,6 +64,8 @@ const (
 	// BoundLead is how far the time bound is kept ahead of the tags in use: at least this, and at most twice this.
 	// A longer lead needs fewer syncs, but a server that has lost its vote log can't help retries for longer.
 	BoundLead = MaxTagRange
+	// SlowSync is the sync that is in danger of using up that lead. A server whose peers are far quicker then leaves its work to them.
+	SlowSync = BoundLead / 2
 )
 
 // Updates, expiry and watches.

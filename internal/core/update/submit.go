@@ -45,7 +45,7 @@ func (m *Member) Update(name string, u *Update, deadline time.Duration, done fun
 	o.recallSequencer()
 	// Take over from a sequencer that is much further from the other members than this one is.
 	nearer := m.reach() < o.following.reach*4/5 && m.reg.View().Newest().Has(m.self)
-	if now := m.host.Now(); o.sequencer == nil && nearer && !o.yields() && now-o.tookOverAt > timing.Sequencer {
+	if now := m.host.Now(); o.sequencer == nil && nearer && !o.yields() && !m.host.Peer(m.self).HardlyHears() && now-o.tookOverAt > timing.Sequencer {
 		o.tookOverAt = now
 		o.startSequencer()
 	}
@@ -58,6 +58,9 @@ func (o *object) otherSequencer() quorum.ServerID {
 	owner := ownerOf(o.following.ballot)
 	if o.sequencer != nil || o.following.heardAt == 0 || owner == o.self || !o.inView(owner) || o.host.Peer(owner).Suspect {
 		return 0
+	}
+	if o.host.Peer(owner).HardlyHears() {
+		return 0 // it would repeat its Prepare for ever
 	}
 	if newest := o.reg.View().Newest(); !newest.Has(owner) && newest.Has(o.self) && o.reach() <= o.following.reach*5/4 {
 		return 0 // it is leaving, and this member is as well placed, so the others leave it to this one
