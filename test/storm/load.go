@@ -129,6 +129,9 @@ func startLoad(watching context.Context, c *cluster) *load {
 	})
 	l.spawn(20, 100*time.Millisecond, l.counters)
 	l.spawn(10, 500*time.Millisecond, l.inOrder)
+	l.readMany()
+	l.changeExpiry()
+	l.own()
 	l.spawn(3, time.Second, func(r *rand.Rand, _ driver, _ int) {
 		n := pick(r, l.natives)
 		l.list(n, "mix/", names("mix/", mixKeys))

@@ -25,6 +25,8 @@ var checks = []struct{ name, promises, unit string }{
 	{"ttl", "P19", "times to live after healing"},
 	{"watch", "B2 P21 P22 P24", "events"},
 	{"listing", "P25", "listings"},
+	{"keepttl", "P17", "changes of expiry"},
+	{"own", "P8", "owners' puts"},
 	{"backup", "P64 P66", "restored objects, each checked as a read"},
 	{"deadline", "P33", "calls ended in time"},
 	{"onefault", "P38", "Go calls beside one fault"},
