@@ -40,6 +40,7 @@ times. Those three are played by hand in `register/script_test.go`, and the plan
 
 Two bugs had become so rare that a change to the core could have hidden them from all 20,000 seeds: the old majority accepting an offer (1 in 8,000), and a restarted server
 voting without a quorum's word (2 in 8,000). The oracle now counts both quorums itself (`quorums.go`), and no longer waits for the harm. They are caught in 17 seeds of 100, and in 6 of 600.
+It counts the promises of a ballot too, so a proposer that counts replies to an old one, which had needed 6,875 seeds, is caught in 6 of 600.
 
 | planted bug | first seed to catch it | mean seeds for a catch |
 | --- | --- | --- |

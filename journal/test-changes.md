@@ -127,10 +127,10 @@ In `internal/mesh/clocksim_test.go`, a server now saves through the production r
 `TestALongLostPutUndoesNoLaterAdd` required the add to succeed while the put's only holder was cut off. [No safe way to that was found](bug-client-lost-put-undoes-update.md).
 The add may now be unavailable until the holder is back, and must then succeed. Whatever total it gives must last, where only a total of 1 was checked before.
 An add whose unknown put has been overwritten must still succeed during the cut.
-## The oracle counts two quorums itself
+## The oracle counts three quorums itself
 
-Two checks were added in `internal/lab/sim/quorums.go`, and none was changed: an offer is accepted only with a quorum's votes, and a restarted copy votes only once a quorum has checked its disk.
-They make [two planted bugs](simulator.md) common. The test that replayed two failing seeds was removed, as [they no longer replay](bug-two-seeds-fail.md).
+Three checks were added in `internal/lab/sim/quorums.go`, and none was changed: an offer is accepted only with a quorum's votes, a successor is proposed only with a majority's promises, and a restarted copy votes only once a quorum has checked its disk.
+They make [three planted bugs](simulator.md) common. The test that replayed two failing seeds was removed, as [they no longer replay](bug-two-seeds-fail.md).
 
 ## An old disk that a peer will refuse counts as lost in the shards that it joins
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -20,6 +22,26 @@ func (w *world) checkVerdict(p *process, writer quorum.ServerID, s quorum.Shard,
 	}
 	if view := p.node.View(s); !view.Quorum(voters.Has) {
 		w.failf("%v accepts an offer with the votes of %v, which are no quorum of %v", p, short(voters), view)
+	}
+}
+
+type ballotIn struct {
+	shard  quorum.Shard
+	epoch  quorum.Epoch
+	ballot paxos.Ballot
+}
+
+// checkBallot requires that a proposer asks for acceptances only once a majority has promised that very ballot.
+func (w *world) checkBallot(p *process, e node.Envelope, m *reconfig.Message) {
+	key := ballotIn{e.Shard, e.Epoch, m.Ballot}
+	switch m.Kind {
+	case reconfig.Promise:
+		w.promises[key] = append(w.promises[key], p.id)
+	case reconfig.Accept:
+		promised := func(id quorum.ServerID) bool { return id == p.id || w.promises[key].Has(id) } // its own promise is no message
+		if view := p.node.View(e.Shard); !view.Current.Majority(promised) {
+			w.failf("%v proposes a successor of %v under %v, which only %v have promised", p, view, m.Ballot, short(w.promises[key]))
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		dice: newDice(seed), seed: seed, trace: trace, marks: Marks{}, disks: []*disk{nil}, grain: 1, epoch: 24 * time.Hour,
 		clients:  clients{inquired: map[tags.WriteID]bool{}, versions: map[register.Tag]register.Tag{}},
 		updaters: updaters{waitedForValue: map[[2]uint64]bool{}},
-		oracle:   oracle{seats: map[seatKey]*seat{}},
+		oracle:   oracle{seats: map[seatKey]*seat{}, promises: map[ballotIn]quorum.Set{}},
 	}
 }
 
