@@ -351,7 +351,8 @@ func TestALargeCommitOnASlowDiskIsNoStall(t *testing.T) {
 	must(t, r.sync(seq))
 }
 
-// The power is cut before each write of one commit that spans several segments.
+// The power is cut before each write of one commit that spans several segments. A start finds all of it or none.
+// A recovery finds no less, and may find more: it takes the sound values of a torn commit, which a start drops.
 func TestALargeCommitIsAtomic(t *testing.T) {
 	const values = 8
 	mem, value := vfs.NewCrashableMem(), version(1, smallSegment)
@@ -375,7 +376,7 @@ func TestALargeCommitIsAtomic(t *testing.T) {
 		must(t, err)
 		remains.Close()
 		got, err := readAll(t, mustOpen(t, small(disk)).Store)
-		if n := len(got.objects); err != nil || n != values && (n != 0 || i == len(cuts)) || remains.store.index.objects != int64(n) {
+		if n := len(got.objects); err != nil || n != values && (n != 0 || i == len(cuts)) || remains.store.index.objects < int64(n) {
 			t.Fatalf("cut %d of %d left %d objects, of which a recovery finds %d: %v", i, len(cuts), n, remains.store.index.objects, err)
 		}
 	}
