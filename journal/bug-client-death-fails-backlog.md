@@ -6,7 +6,7 @@
 
 **Cause.** It sent all that had piled up at once. The next server refused what was beyond 1,024 requests, and the retry budget allows ten retries.
 
-**Fix.** For 5 s after it has left a silent server, each client keeps to 1,000 requests on a connection, and the rest wait. At other times the excess is still refused at once, which is how an application learns of an overload.
+**Fix.** For 5 s after it has left a silent server, or has found the next, each client keeps to 1,000 requests on a connection, and the rest wait. At other times the excess is still refused at once, which is how an application learns of an overload.
 
 **What it costs.** In those seconds, a client that really has too many calls hears so later. A backlog of over 16 MiB, or over a token's rate, is still refused in part.
 

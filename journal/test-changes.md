@@ -164,5 +164,6 @@ so they make it with a larger segment size, and reopen the store. Their assertio
 
 `TestAFrozenServerFailsNoCallOfABusyClient` was an expected failure, and needed 5,000 calls a second from each client in turn, on cores of its own. The rule that replaces it freezes a scripted server under 1,500 calls.
 The next one refuses whatever is beyond the real limit, and no call may fail.
+Its first form silenced the next server too for a moment, and counted its requests across connections. It failed once under load. It now does neither, and the clients count their 5 s from finding the next server.
 
 The scripted server of `pairs_test.go` now answers [a slow listing's probe](bug-lister-stays-at-cut-off-server.md) by itself, rather than take it for the next call's request. No assertion changes.

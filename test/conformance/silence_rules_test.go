@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"syscall"
@@ -63,32 +64,31 @@ func backlogKeepsToTheLimit(s scene) {
 	const calls = 1500
 	s.nothingElse()
 	s.first.silent.Store(true)
-	s.second.silent.Store(true)
 	ended := make(chan string, calls)
 	for i := range calls {
 		c := s.send("get", fmt.Sprint("name=", i))
 		go func() { ended <- c.next().status }()
 	}
-	s.do("server") // so the driver has made them all
-	s.second.silent.Store(false)
-	var underWay []request
+	underWay := map[net.Conn][]request{}
 	for left := calls; left > 0; {
 		select {
 		case r := <-s.second.requests:
-			if len(underWay) >= frontend.MaxRequests {
+			if len(underWay[r.conn]) >= frontend.MaxRequests {
 				r.reply(unavailable())
 			} else {
-				underWay = append(underWay, r)
+				underWay[r.conn] = append(underWay[r.conn], r)
 			}
 		case status := <-ended:
 			if left--; status != "ok" {
 				s.t.Fatalf("a call ended as %s", status)
 			}
 		case <-time.After(100 * time.Millisecond):
-			for _, r := range underWay {
-				r.reply(found("1", 1))
+			for _, requests := range underWay {
+				for _, r := range requests {
+					r.reply(found("1", 1))
+				}
 			}
-			underWay = nil
+			clear(underWay)
 		}
 	}
 }

@@ -51,8 +51,9 @@ export class Pace {
     this.lastAlarm = performance.now();
   }
 
-  catchingUp(): boolean {
-    return performance.now() - this.lastAlarm < CATCH_UP_MS;
+  /** For a connection that was opened at the given time. Finding it may have taken a while. */
+  catchingUp(openedAt: number): boolean {
+    return this.recentAlarms() > 0 && performance.now() - Math.max(this.lastAlarm, openedAt) < CATCH_UP_MS;
   }
 
   overdue(): number {

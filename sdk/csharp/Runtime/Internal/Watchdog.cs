@@ -111,7 +111,8 @@ namespace Theseus.Internal
         public double PingWait => Time.Backoff(Rules.MinPingWaitMs + 3 * RoundTrip, RecentAlarms, Rules.MaxPingWaitMs);
         public double Stall => Time.Backoff(Math.Max(Rules.MinStallMs, 4 * mean), RecentAlarms, Rules.MaxStallMs);
 
-        public bool CatchingUp => alarms > 0 && Time.Now - lastAlarm < Rules.CatchUpMs;
+        /// <summary>For a connection that was opened at the given time. Finding it may have taken a while.</summary>
+        public bool CatchingUp(double openedAt) => RecentAlarms > 0 && Time.Now - Math.Max(lastAlarm, openedAt) < Rules.CatchUpMs;
 
         int RecentAlarms => Time.Now - lastAlarm > Rules.AlarmMemoryMs ? 0 : alarms;
 
