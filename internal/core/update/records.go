@@ -73,8 +73,9 @@ func (o *object) promised() register.Tag {
 // Undecided reports whether this member has a proposal for the named object. Until the
 // proposal is retired, a later sequencer may store its version. So the object's
 // tombstone must not be collected, or that version could bring the object back.
+// Nor is its promise collected, which says whether the proposal's ballot has been closed.
 func (m *Member) Undecided(name string) bool {
-	e := m.reg.Entry(proposalPrefix + name)
+	e := m.reg.Entry(proposalPrefix + strings.TrimPrefix(name, promisePrefix))
 	return !e.Tag.IsZero() && !e.Deleted
 }
 

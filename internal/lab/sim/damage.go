@@ -260,3 +260,5 @@ func (w *world) unrepaired() string {
 	}
 	return ""
 }
+
+func proposalOf(o *counter) string { return register.InternalPrefix + "a" + o.name }

@@ -274,7 +274,7 @@ var rareBugs = []bug{
 		"	earlier := quorum", "	if p != nil && m.Kind != Outbid {\n m = &Message{Kind: m.Kind, Ballot: p.Ballot, Accepted: m.Accepted, Members: m.Members, StandIns: m.StandIns}\n}\n	earlier := quorum"},
 
 	{"a lost proposal's version is overlooked", "update/prepare.go",
-		"if s.current.Tag.Time < m.Tag.RMW {", "if false {"},
+		"if s.current.Tag.Time < m.Tag.RMW && !s.outlivesLoss(m) {", "if false {"},
 	{"a lost proposal's updates may be applied again", "update/prepare.go",
 		"&outcomes{forgotten: m.Tag.RMW}", "&outcomes{}"},
 	{"a proposal's number doesn't cover its version", "update/sequencer.go",
