@@ -145,7 +145,8 @@ func (w *world) overwriteLost() {
 	if w.recordLost {
 		w.epoch += 2*w.mix.Skew + 10*time.Second // a lost record yields only to a write that is later by the clock
 		for _, o := range append(w.counters, w.forged) {
-			if w.recordLost = false; o != nil {
+			if w.recordLost = false; o != nil && w.lostOpenProposal(o) {
+				w.mark("overwritten for a lost record")
 				w.requireSuccess(o, writeCounter, 0, 1)
 			}
 		}
@@ -259,6 +260,23 @@ func (w *world) unrepaired() string {
 		}
 	}
 	return ""
+}
+
+// lostOpenProposal reports whether a running member has a proposal for o that no running
+// member can read or has replaced, and whose ballot they don't all know to be closed.
+func (w *world) lostOpenProposal(o *counter) bool {
+	members := slices.DeleteFunc(w.running(), func(p *process) bool { return !p.node.View(o.shard).Has(p.id) })
+	return slices.ContainsFunc(members, func(p *process) bool {
+		lost := p.disk.others[proposalOf(o)]
+		closed := lost.Tag
+		closed.RMW = 1
+		readable := func(q *process) bool {
+			r := q.disk.others[proposalOf(o)]
+			return !r.damaged && !r.Tag.Less(lost.Tag)
+		}
+		open := func(q *process) bool { return q.disk.others[register.InternalPrefix+"p"+o.name].Tag != closed }
+		return lost.damaged && !slices.ContainsFunc(members, readable) && slices.ContainsFunc(members, open)
+	})
 }
 
 func proposalOf(o *counter) string { return register.InternalPrefix + "a" + o.name }

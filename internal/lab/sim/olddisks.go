@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
 )
@@ -17,8 +18,8 @@ import (
 // has one stands for a machine that was copied with its memory, against which there are only the ledgers.
 func (w *world) witnessed(m *machine, boot uint64) bool {
 	draw := quorum.Mix(w.seed + boot)
-	// Beside a reboot, nobody can show that a lone damaged write never finished.
-	rebooted := w.stormy && draw%3 == 0 && w.mix.LoneDamage == 0
+	// Beside a reboot, nobody can show that a lone damaged write never finished. So most seeds that damage those have none.
+	rebooted := w.stormy && draw%3 == 0 && (w.mix.LoneDamage == 0 || w.seed%4 == 1)
 	if m.stale != nil {
 		rebooted = draw%16 == 0 // seldom, as the rules for a proven disk are the harder ones to reach
 		m.stale.witnessed, m.proven = !rebooted, true
@@ -111,22 +112,22 @@ func (p *process) catchesUp(s quorum.Shard) bool {
 }
 
 // awaitCatchUps requires that they all end. One may take the tag of a record that no member can read, which loses that record.
-// Each has the time of a handover, which begins again for as long as it waits for a member that is down: the plan must first replace that one.
+// Each has the time of a handover, which begins again for as long as it itself waits for a member that is down: the plan must first replace that one.
 func (w *world) awaitCatchUps() {
 	waits := func(p *process) bool { return !p.node.DiskProven() && p.node.Behind() > 0 }
 	down := func(id quorum.ServerID) bool {
 		return !slices.ContainsFunc(w.running(), func(p *process) bool { return p.id == id })
 	}
-	began := w.now
-	for end := began + handoverLimit; slices.ContainsFunc(w.running(), waits); w.runFor(100 * ms) {
-		p := w.running()[slices.IndexFunc(w.running(), waits)]
-		for _, wait := range p.node.Waits() {
-			if slices.ContainsFunc(wait.For, down) {
-				end = min(w.now+handoverLimit, began+settleLimit)
+	began, since := w.now, map[*process]time.Duration{}
+	for ; slices.ContainsFunc(w.running(), waits); w.runFor(100 * ms) {
+		for _, p := range w.running() {
+			forDown := func(wait node.Wait) bool { return wait.Server == p.id && slices.ContainsFunc(wait.For, down) }
+			if slices.ContainsFunc(p.node.Waits(), forDown) {
+				since[p] = w.now
 			}
-		}
-		if w.now >= end {
-			w.failf("no progress: after %v, %v has not caught up: %v", w.now-began, p, p.node.Waits())
+			if waits(p) && w.now >= min(max(since[p], began)+handoverLimit, began+settleLimit) {
+				w.failf("no progress: after %v, %v has not caught up: %v", w.now-began, p, p.node.Waits())
+			}
 		}
 	}
 }
@@ -136,6 +137,9 @@ func (w *world) checkCaughtUp(p *process, s quorum.Shard) {
 	old := p.disk.unwound
 	if old == nil || !p.node.View(s).Has(p.id) || w.chains[s].leap != 0 || old.records[s].Since != p.disk.records[s].Since {
 		return
+	}
+	if knew, knows := old.records[s].View.Current.Number, p.node.View(s).Current.Number; knows < knew {
+		w.failf("%v votes in configuration %d of shard %d, and knew of %d before it went back", p, knows, s, knew)
 	}
 	now := *p.disk
 	now.unwound = nil
@@ -153,13 +157,16 @@ func (w *world) mendsItself(waiter *process, s quorum.Shard) bool {
 	votes := func(id quorum.ServerID) bool {
 		return find(func(p *process) bool { return p.id == id && p.node.DiskProven() && len(p.disk.forgotten) == 0 })
 	}
+	picksWaiter := func(p *process) bool {
+		return slices.ContainsFunc(p.node.Health().Moves, func(m placement.Move) bool { return m.Shard == s && m.In == waiter.id })
+	}
 	absent := 0
 	for _, id := range view.Members() {
 		if id == waiter.id || votes(id) {
 			continue
 		}
-		if absent++; absent > 1 && !view.Has(waiter.id) {
-			return false // the plan may count on the waiter, whose copy can do without only one member
+		if absent++; absent > 1 && !view.Has(waiter.id) && find(picksWaiter) {
+			return false // the plan counts on the waiter, whose copy can do without only one member
 		}
 		spare := func(p *process) bool {
 			return !view.Has(p.id) && !p.draining && p.node.DiskProven() && len(p.disk.forgotten) == 0 && p.region == w.disks[id].region

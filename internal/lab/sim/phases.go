@@ -77,8 +77,8 @@ func (w *world) healMajorities() {
 	if w.canLose(keptDown...) && w.exposeOldDisks() {
 		w.awaitHandovers()
 	}
-	for _, p := range w.running() { // a server isn't healthy while its disk is still in a stall of the storm's
-		if p.syncEnds > w.now+ms {
+	for _, p := range w.running() { // if clocks are seconds apart, a write that waits out a stall of the storm's may end unknown
+		if p.syncEnds > w.now+ms && (w.mix.Skew >= time.Second || w.mix.WildClock) {
 			w.runFor(p.syncEnds - w.now)
 		}
 	}
