@@ -138,3 +138,39 @@ func TestSweepsYieldOnlyForAWhile(t *testing.T) {
 		s.require(p.disk.others["mass/0"].Value.Deleted, "the sweep has yielded for too long")
 	})
 }
+
+// These are the ways in which a client could tell that an overdue object is still stored.
+func TestSweepsDoNotYieldOnceAClientCouldTell(t *testing.T) {
+	ask := func(req node.Request) func(scene, *process) {
+		return func(_ scene, p *process) { p.run(func() { p.do(req, func(node.Reply) {}) }) }
+	}
+	fill := func(f node.Fullness) func(scene, *process) {
+		return func(s scene, p *process) {
+			p.fullness = f
+			for _, q := range s.running() {
+				q.tell(s.reachableMembers(nil, q))
+			}
+		}
+	}
+	for name, notice := range map[string]func(scene, *process){
+		"read":    ask(node.Request{Op: node.Read, Name: "mass/0", Timeout: time.Second}),
+		"listing": ask(node.Request{Op: node.Scan, Name: "mass/", Limit: 10, Timeout: time.Second}),
+		"watch":   ask(node.Request{Op: node.Follow, Name: "mass/", Timeout: time.Second}),
+		"disk":    fill(node.DiskNearlyFull),
+		"names":   fill(node.NamesNearlyFull),
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s scene) {
+				p := s.listener(1)
+				ask(node.Request{Op: node.Update, Name: "mass/0", Update: &update.Update{Action: update.Add, TTL: time.Second}, Timeout: time.Second})(s, p)
+				for _, p := range s.running() {
+					p.run(func() { p.node.Background(1<<40, func() {}) })
+				}
+				s.runFor(3 * time.Second)
+				notice(s, s.listener(2))
+				s.runFor(900 * ms)
+				s.require(p.disk.others["mass/0"].Value.Deleted, "the sweep has yielded")
+			})
+		})
+	}
+}
