@@ -73,7 +73,7 @@ func TestADiskNeverVotesWithWhatItHasForgotten(t *testing.T) {
 		{name: "log truncated", spoil: damage(truncate, segments)},
 		{name: "log flipped", spoil: damage(flipFrames, segments)},
 		{name: "log's values flipped", spoil: damage(flipBits, segments), repairable: true},
-		{name: "all files truncated", spoil: damage(truncate, checkpoints, segments), checkpointed: true, repairable: true},
+		{name: "all files truncated", spoil: damage(truncate, checkpoints, segments), checkpointed: true},
 		{name: "all files flipped", spoil: damage(flipBits, checkpoints, segments), checkpointed: true, repairable: true},
 		{name: "checkpoints truncated", spoil: damage(func(b []byte) []byte { return b[:100] }, checkpoints), checkpointed: true},
 	} {
