@@ -59,12 +59,12 @@ These are all the exemptions that it needed:
 | --- | --- | --- |
 | `oracle.go`, `backedBy` | a catch-up's listing is not taken for a vote | muted copies must answer it. It has the id of a pull that counts towards no quorum |
 | `tombstones.go`, `tagOn` | a disk that has gone back counts as having what it had before, until its server says that it has caught up | the check that a majority has each write would fail at the fault itself. A copy that votes must have those versions on its real disk (`checkCaughtUp`), and the clients' history is checked throughout |
-| `oracle.go`, `knows` | likewise for the view that it had synced | a leaver may drop its copy on the word of a disk that then goes back, as of one that is then lost. That disk learns the view again before it votes |
+| `oracle.go`, `knows` | likewise for the view that it had synced | a leaver may drop its copy on the word of a disk that then goes back, as of one that is then lost. That disk must know that configuration again before it votes (`checkCaughtUp`) |
 | `stale.go`, `admit`; `process.go`, `Reached` | a disk that has gone back may be refused, or find that it has missed deletes, and is then replaced | both are right for it. For any other disk they still fail the seed |
 | `standins.go`, `checkStandInRecord` | such a disk's mark as a stand-in is not compared with the view, until it has caught up | the mark may be from its past |
 | `faults.go`, `canLose` | such a disk counts as lost for the rest of the seed, when further losses are chosen | it may yet be refused |
-| `olddisks.go`, `witnessed` | seeds that damage lone writes have no reboots | those seeds still require every such write to be retracted, which beside a reboot nobody can |
-| `disk.go`, `Put`; `awaitCatchUps` | a record of an update, or a lone damaged write, whose tag a catch-up took alone counts as lost, so its object is written before calls must succeed. The checks of progress first wait for catch-ups | no member could read it, which is the promised exception. A catch-up that takes over a minute fails the seed. That minute begins again while it waits for a member that is down, up to the limit for settling |
-| `olddisks.go`, `actAsOperator` | after the storm, a server that is lost, kept down or has amnesia is excused | only if an unproven server reports that it waits for that very server, and the shard has no other majority or no spare, or is in the case of two dead members above. Proven disks get no help |
+| `olddisks.go`, `witnessed` | three in four of the seeds that damage lone writes have no reboots | those seeds still require every such write to be retracted, which beside a reboot nobody can |
+| `disk.go`, `Put`; `awaitCatchUps` | a record of an update, or a lone damaged write, whose tag a catch-up took alone may count as lost, so its object is written before calls must succeed. A record does only if no running member can read it, and its ballot is open. The checks of progress first wait for catch-ups | no member could read it, which is the promised exception. A catch-up that takes over a minute fails the seed. That minute begins again while it itself waits for a member that is down, up to the limit for settling |
+| `olddisks.go`, `actAsOperator` | after the storm, a server that is lost, kept down or has amnesia is excused | only if an unproven server reports that it waits for that very server, and the shard has no other majority or no spare, or the plan has picked that server in the case of two dead members above. Proven disks get no help |
 
 A stale server is as before in fifteen cases of sixteen, with a witness that was copied along with it. Otherwise it must wait for every member, which is stricter.

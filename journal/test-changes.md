@@ -167,3 +167,7 @@ The next one refuses whatever is beyond the real limit, and no call may fail.
 Its first form silenced the next server too for a moment, and counted its requests across connections. It failed once under load. It now does neither, and the clients count their 5 s from finding the next server.
 
 The scripted server of `pairs_test.go` now answers [a slow listing's probe](bug-lister-stays-at-cut-off-server.md) by itself, rather than take it for the next call's request. No assertion changes.
+
+## Exemptions that were narrowed again
+
+[Each is listed with its outcome](given-up.md#tests). All these changes are stricter, and none has yet been checked by someone else.
