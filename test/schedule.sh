@@ -8,7 +8,7 @@
 # eighths of the cores, because even at idle priority they slow the servers beside them.
 
 declare -A command_of cores_of name_of
-queue=() busy=0 planted=./internal/lab/sim/planted
+queue=() computing_jobs=() busy=0 planted=./internal/lab/sim/planted
 open_names=$(. test/open.sh && open_tests | cut -d' ' -f3) # these run afterwards
 split=(./test/faults ./test/outside ./test/security) # each of their tests is a job
 
@@ -101,7 +101,23 @@ start_computing() {
 		[[ ${queue[0]} != */$delicate || $name = */$delicate ]] || command_of[$name]="after ${queue[0]}; ${command_of[$name]}"
 		start "$name"
 	done
-	queue=()
+	computing_jobs=("${queue[@]}") queue=()
+}
+
+# These assert on speed with little to spare. Each gets four of the computing jobs' cores once those have ended.
+quiet='full/Test(ObjectsThatWereOnceUpdated|NestedPlaces|WatchesThatAreDroppedLate|AServerThatIsCutOffFromItsPeers|OneVerySlowDisk)|long/TestLimits'
+
+start_quiet() {
+	local name job lane lanes=$((cores < 22 ? 1 : cores * 3 / 32)) n=0 last=() rest=()
+	for name in "${queue[@]}"; do
+		[[ $name =~ $quiet ]] || { rest+=("$name") && continue; }
+		lane=$((n++ % lanes))
+		command_of[$name]="pin \$BASHPID ${cpus[*]:4*lane:4} && ${command_of[$name]}"
+		for job in "${computing_jobs[@]}" ${last[lane]:-}; do command_of[$name]="after $job; ${command_of[$name]}"; done
+		last[lane]=$name
+		start "$name"
+	done
+	queue=("${rest[@]}")
 }
 
 # The TypeScript client's tests rebuild it in place, so test/outside gets a copy.
@@ -142,6 +158,7 @@ side_by_side() {
 	start_computing
 	pin $$ "${serving[@]}"
 	add_clusters
+	start_quiet
 	run_queue
 	wait
 	pin $$ "${cpus[@]}"
