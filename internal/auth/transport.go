@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"net"
 	"slices"
 
@@ -57,7 +59,8 @@ func (r *Keyring) Accept(ctx context.Context, conn net.Conn) (secured net.Conn, 
 		keys := r.Current()
 		config := keys.config()
 		if slices.Contains(hello.SupportedProtos, peerProtocol) {
-			config.ClientAuth, config.ClientCAs, config.NextProtos = tls.RequireAndVerifyClientCert, keys.authorities, []string{peerProtocol}
+			config.ClientAuth, config.ClientCAs, config.NextProtos = tls.RequireAnyClientCert, keys.authorities, []string{peerProtocol}
+			config.VerifyConnection = keys.verifyCaller
 		} else {
 			config.MinVersion, config.CipherSuites = tls.VersionTLS12, clientSuites
 			keys.allowResumption(config, hello)
@@ -67,7 +70,17 @@ func (r *Keyring) Accept(ctx context.Context, conn net.Conn) (secured net.Conn, 
 	if err := c.HandshakeContext(ctx); err != nil {
 		return nil, false, err
 	}
-	return c, len(c.ConnectionState().VerifiedChains) > 0, nil
+	return c, len(c.ConnectionState().PeerCertificates) > 0, nil // only a server is asked for one
+}
+
+// verifyCaller checks a server's certificate against the cluster's authorities alone. crypto/tls would also
+// try every other certificate that a stranger shows, with up to 100 signatures by keys of their choice.
+func (k *Keys) verifyCaller(state tls.ConnectionState) error {
+	if len(state.PeerCertificates) == 0 {
+		return errors.New("the caller showed no certificate")
+	}
+	_, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: k.authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	return err
 }
 
 // Trusts reports whether these keys still accept the server at the other end of conn.
