@@ -35,9 +35,9 @@ func (s *session) awaitToken() {
 // parse takes the next command from in, within the bounds for a client that has or hasn't authenticated.
 func (s *session) parse(in []byte) (args [][]byte, rest []byte, err error) {
 	if s.objects != nil {
-		return parse(in, maxArgs)
+		return s.arrival.parse(in, maxArgs)
 	}
-	if args, rest, err = parse(in, maxArgsBeforeAuth); len(args) > 0 {
+	if args, rest, err = s.arrival.parse(in, maxArgsBeforeAuth); len(args) > 0 {
 		s.early++
 	}
 	if err == errTooManyArgs || s.early > maxCommandsBeforeAuth {
