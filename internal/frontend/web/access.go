@@ -38,6 +38,8 @@ func (d *Frontend) require(right auth.Right, next http.Handler) http.Handler {
 		if err == nil {
 			defer pass.Close()
 			err = admit(w, r, pass)
+		} else if token != "" { // checking it was costly, so the next try waits its turn for a handshake
+			w.Header().Set("Connection", "close")
 		}
 		if err == nil {
 			err = pass.Permit(right, "")
