@@ -109,6 +109,8 @@ type Result struct {
 	Expires uint64
 	// Rewritten is the size of the value that a change of expiry has stored again, or may have. Nor is this sent.
 	Rewritten int
+	// Unsent is the size of a value that a withdrawal has read, and has no use for. Nor is this sent.
+	Unsent int
 }
 
 // Page is part of a listing, in no particular order.

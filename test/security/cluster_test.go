@@ -115,6 +115,7 @@ func TestAttacks(t *testing.T) {
 	c := clustertest.Start(t, options("--allow-origin", "*.example.com", "--http-cert", public, "--http-key", public))
 	for name, attack := range map[string]func(site){
 		"bad tokens":         badTokens,
+		"forged on HTTP":     forgedAfterAdmission,
 		"rights":             rights,
 		"rights to update":   rightsToUpdate,
 		"operators' pages":   operatorsPages,

@@ -29,6 +29,11 @@ func (r *router) flush(s *shard, req Request, done func(Reply)) {
 		return
 	}
 	r.admit(s, 0, Request{Op: Read, Name: req.Name, Timeout: req.Timeout}, func(read Reply) {
+		size := len(read.Version.Value.Data)
+		done := func(reply Reply) {
+			reply.Size = size // for the client's limit on bytes
+			done(reply)
+		}
 		switch found := read.Version.Tag; {
 		case read.Status != register.OK:
 			done(status(register.Unavailable))
