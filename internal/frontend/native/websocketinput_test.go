@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/frontend"
+	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // upgradedSocket returns a raw WebSocket, which has sent early along with its request.
@@ -69,11 +71,26 @@ func TestWebSocketFramesWithNoDataAreBounded(t *testing.T) {
 	}
 }
 
+func TestAHelloInThousandsOfMessagesIsRefused(t *testing.T) {
+	s := frontendtest.NewCluster(t).Add("a")
+	conn, in := upgradedSocket(t, s, "")
+	long := &pb.Request{Id: 1, Op: pb.Op_OP_HELLO, Hello: &pb.Hello{Version: frame.Version, Token: strings.Repeat("t", 3000)}}
+	var messages []byte
+	for _, c := range encode(long) {
+		messages = append(messages, masked([]byte{c})...)
+	}
+	conn.Write(messages)
+	conn.CloseWrite()
+	if io.Copy(io.Discard, in); s.Frontend.Hellos() > 0 {
+		t.Error("the server read them all")
+	}
+}
+
 // Each byte is a message that ends in an empty fragment, and the frames' headers come in pieces.
 func TestAWebSocketMayPingAndEndMessagesWithEmptyFragments(t *testing.T) {
 	s := frontendtest.NewCluster(t).Add("a")
 	conn, in := upgradedSocket(t, s, strings.Repeat("\x89\x80"+zeroMask, 20))
-	for _, c := range encode(hello, putRequest("a", make([]byte, 200))) {
+	for _, c := range encode(hello, putRequest("a", make([]byte, 2000))) {
 		io.WriteString(conn, "\x02")
 		io.WriteString(conn, "\x81"+zeroMask+string([]byte{c})+"\x80\x80"+zeroMask)
 	}
