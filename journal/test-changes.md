@@ -143,6 +143,9 @@ Now that refusal comes as the disk consents, but only if there is such a peer an
 That refusal was [a bug](bug-clock-doubt-stops-healthy-shards.md). They now require that such an add succeeds, and the second that its total is right. In its place they require the refusal of an add to an object that has
 a time to live, of `EXPIRE`, and of a lock.
 
+A review found that an add of 0 can't show that it was lost or repeated, and that nothing checked the refused calls afterwards. So each test now adds 1 in doubt, after at most 10 s, and expects later totals one higher.
+Once the time is confirmed, the refused lock and put must be absent, and the refused `EXPIRE` must have given no time to live.
+
 In `internal/mesh/clocksim_test.go`, a server also saves its [line of time](clocks.md#lines-of-time). No assertion or limit changes.
 
 ## A server that is about to be refused is not healthy

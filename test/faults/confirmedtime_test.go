@@ -207,6 +207,32 @@ func TestADeadServerAndItsSuccessorAreNoMajorityOfClocks(t *testing.T) {
 	leasesAreThere()
 }
 
+// addOneInDoubt is for a server that has taken a plain put, and so has been in doubt for a while. Updates are promised after 4 s.
+// Only adds of 0 are repeated, because one that fails may have been applied.
+func addOneInDoubt(t *testing.T, rdb *redis.Client, name string, was int64) {
+	t.Helper()
+	for end := time.Now().Add(10 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+		late := time.Now().After(end)
+		if err := rdb.IncrBy(bounded(t), name, 0).Err(); err == nil {
+			break
+		} else if late {
+			t.Fatalf("an add that needs no time still fails after 10 s: %v", err)
+		}
+	}
+	if total, err := rdb.Incr(bounded(t), name).Result(); err != nil || total != was+1 {
+		t.Errorf("with the time in doubt, an add of 1 to %d made %d: %v", was, total, err)
+	}
+}
+
+func requireAbsent(t *testing.T, db *client.Client, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		if _, err := db.Get(bounded(t), name); !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("the put of %s was refused, but a read gives %v", name, err)
+		}
+	}
+}
+
 // After a power cut two servers come back, and one has lost its time. Nothing can say how long the outage was.
 func TestTwoClocksThatDisagreeAtAColdStartDateNothing(t *testing.T) {
 	c := startTimed(t, "abc")
@@ -239,14 +265,18 @@ func TestTwoClocksThatDisagreeAtAColdStartDateNothing(t *testing.T) {
 			t.Errorf("with the time in doubt, %v gives %v", command, err)
 		}
 	}
-	eventually(t, "an add that needs no time", func() error { return rdb.IncrBy(bounded(t), "score", 0).Err() })
+	addOneInDoubt(t, rdb, "score", 0)
 
 	c.boot(b)
 	t.Logf("the third server ended the doubt in %v", c.awaitRightTime())
 	leasesAreThere()
+	requireAbsent(t, db, "lock", "session")
+	if o, err := db.Get(bounded(t), "plain/0"); err != nil || o.TTL() != 0 {
+		t.Errorf("after an EXPIRE that was refused, the object has %v to live: %v", o.TTL(), err)
+	}
 	must(t, rdb.Set(bounded(t), "session", "", 10*time.Minute).Err())
-	if total, err := db.Add(bounded(t), "score", 1); err != nil || total != 1 {
-		t.Errorf("the first add that was taken made %d: %v", total, err)
+	if total, err := db.Add(bounded(t), "score", 1); err != nil || total != 2 {
+		t.Errorf("the second add of 1 made %d: %v", total, err)
 	}
 }
 
@@ -271,24 +301,19 @@ func TestAnEarlierSavedTimeTurnsNoClockBack(t *testing.T) {
 	must(t, err)
 	rdb := redis.NewClient(&redis.Options{Addr: a.RESP, ReadTimeout: waitLimit, MaxRetries: -1})
 	defer rdb.Close()
-	eventually(t, "an add that needs no time", func() error {
-		total, err := rdb.IncrBy(bounded(t), "count", 0).Result()
-		if err == nil && total != 100 {
-			t.Errorf("with the time in doubt, an add of 0 to 100 made %d", total)
-		}
-		return err
-	})
+	addOneInDoubt(t, rdb, "count", 100)
 	if err := rdb.SetNX(bounded(t), "lock", "", time.Minute).Err(); err == nil {
 		t.Error("with the time in doubt, a lock was granted")
 	}
 	slow.Kill()
 	c.bootWith(0, slow) // which must be enough
 	c.awaitRightTime()
-	_, err = db.Put(bounded(t), "visitors", []byte("100"), client.TTL(10*time.Minute))
+	requireAbsent(t, db, "lock")
+	_, err = db.Put(bounded(t), "visitors", []byte("101"), client.TTL(10*time.Minute))
 	must(t, err)
 	for _, name := range []string{"count", "visitors"} {
-		if total, err := db.Add(bounded(t), name, 1); err != nil || total != 101 {
-			t.Errorf("an add of 1 to 100 made %d: %v", total, err)
+		if total, err := db.Add(bounded(t), name, 1); err != nil || total != 102 {
+			t.Errorf("an add of 1 to 101 made %d: %v", total, err)
 		}
 		if _, err := db.Put(bounded(t), name, nil, client.IfAbsent()); !errors.Is(err, client.ErrConditionFailed) {
 			t.Errorf("a create of an object that exists: %v", err)
