@@ -76,7 +76,7 @@ active proctype world() {
 			restarts--; set[i] = false; line[i] = diskLine[i]; lead[i] = diskLead[i];
 			heard[i] = nothing;
 			if :: lead[i] > 0 -> lead[i]--; diskLead[i]-- :: true fi
-		:: !SAVED(i) || set[i] && !ODD(line[i]) -> diskLine[i] = line[i]; diskLead[i] = lead[i]
+		:: !SAVED(i) || !set[i] || !ODD(line[i]) -> diskLine[i] = line[i]; diskLead[i] = lead[i]
 		:: line[i] < LAST_LINE && (heard[i] == wall || heard[i] == saved && SAVED(i)) -> begin(i)
 		:: heard[i] == savedAndSame && SAVED(i) -> line[i]++; heard[i] = nothing
 		:: true ->

@@ -18,7 +18,10 @@ servers then take the time from it. This machine's clock must agree within a sec
 
 Check first that this machine's clock is right: if both are fast, objects expire early, and
 if both are slow, those that are written afterwards do. The servers that are missing must be
-stopped, and not just cut off. If the time is not in doubt, nothing changes.`,
+stopped, and not just cut off. If the time is not in doubt, nothing changes.
+
+Name a server that ran until the cluster stopped. It refuses if the cluster clock was ahead of
+its machine's, because no machine's clock can then vouch for the time.`,
 		Args: operands(0, 0),
 	}
 	r.call(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
