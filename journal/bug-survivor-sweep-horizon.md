@@ -9,8 +9,8 @@ An add of 1 to a counter of 100 that had just been given 20 s made 1, and a lock
 
 **Fix.** A sweeper asks itself only when the rest of a quorum has agreed, to this sweep or to one in the last half second. Another member ignores a sweep while it suspects too many to make a quorum.
 A horizon can still get ahead: a shard's majority may have run on, or two of five may not yet have noticed silent deaths. A sweep may then have deleted the version, so nothing else may follow it.
-So a sequencer now refuses to update a version that is due only by the horizon, if that is over 5 s ahead of its clock. Reads, plain writes and the expiry itself go on.
-A horizon within 5 s is believed, as a sweep is. It looks just like a sequencer whose own timer is slow, and `TestSweepsBindTheNextSequencer` requires an update to succeed then.
+So a sequencer now refuses to update a version that is due only by the horizon, until its own clock agrees. Reads, plain writes and the expiry itself go on.
+A horizon within 5 s looks just like a sequencer whose own timer is slow, and is [a case of its own](bug-horizon-seconds-ahead-expires-early.md).
 
 **Cost.** A shard's first sweep after a rest waits for two syncs in a row, and not for one. In the remaining cases, updates of an object that is due by the horizon fail until it expires or is overwritten.
 

@@ -25,6 +25,8 @@ func (p *process) TimeConfirmed() bool { return p.w.now >= p.doubt.until }
 // TimeIsFloor doesn't wait for the doubt to last, so that seeds often have updates by such a clock beside confirmed ones.
 func (p *process) TimeIsFloor() bool { return p.doubtError() < 0 }
 
+func (p *process) TimeWasLost() bool { return p.w.timeWasLost }
+
 func (p *process) doubtError() time.Duration {
 	if p.TimeConfirmed() {
 		return 0

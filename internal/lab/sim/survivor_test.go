@@ -48,3 +48,27 @@ func TestAHorizonThatIsAheadDeletesNothingEarly(t *testing.T) {
 		s.require(s.succeedsAt(s.listener(1), s.newCounterCall(o, addTo)), "an add failed after the counter's time")
 	})
 }
+
+// The same, but the horizon is only seconds ahead. That is no excuse in a cluster that has given up a time.
+func TestAHorizonThatIsAheadBySecondsDeletesNothingEarly(t *testing.T) {
+	leased(t, 10*time.Minute, func(s scene, _ *counter) {
+		s.mix.Doubts, s.timeWasLost = false, true
+		s.sweptByALostTime(1, 2)
+		untilHorizon := func() time.Duration {
+			return time.Duration(s.disks[1].records[0].Horizon.Expired-s.trueTime()) * time.Microsecond
+		}
+		s.runFor(untilHorizon() - 4*time.Second)
+		o := s.newCounter("u2")
+		s.counters = append(s.counters, o)
+		put := s.newCounterCall(o, writeCounter)
+		put.req.Attempt.TTL = 3 * time.Second
+		s.require(s.succeedsAt(s.listener(1), put), "the put failed")
+		add := s.newCounterCall(o, addTo)
+		s.attemptAt(s.listener(1), add, time.Second)
+		s.runFor(time.Second)
+		s.require(untilHorizon() > time.Second, "the counter's time is over")
+		s.require(!add.succeeded, "an add took the counter for expired")
+		s.runFor(5 * time.Second)
+		s.require(s.succeedsAt(s.listener(1), s.newCounterCall(o, addTo)), "an add failed after the counter's time")
+	})
+}

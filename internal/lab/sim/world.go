@@ -53,6 +53,8 @@ type world struct {
 	forger
 	indexers       []*indexer
 	replicaChanges replicaChanges
+
+	timeWasLost bool // only in scenes
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
