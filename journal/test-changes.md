@@ -124,20 +124,28 @@ In `internal/mesh/clocksim_test.go`, a server now saves through the production r
 
 ## An add may wait for the member that has its client's lost put
 
+*Checked by someone else: stricter on the answer, and looser on availability. It isn't proven that no design with quorums alone is safe. The test now needs `-full`.*
+
 `TestALongLostPutUndoesNoLaterAdd` required the add to succeed while the put's only holder was cut off. [No safe way to that was found](bug-client-lost-put-undoes-update.md).
 The add may now be unavailable until the holder is back, and must then succeed. Whatever total it gives must last, where only a total of 1 was checked before.
 An add whose unknown put has been overwritten must still succeed during the cut.
 ## The oracle counts three quorums itself
+
+*Checked by someone else: it only adds checks.*
 
 Three checks were added in `internal/lab/sim/quorums.go`, and none was changed: an offer is accepted only with a quorum's votes, a successor is proposed only with a majority's promises, and a restarted copy votes only once a quorum has checked its disk.
 They make [three planted bugs](simulator.md) common. The test that replayed two failing seeds was removed, as [they no longer replay](bug-two-seeds-fail.md).
 
 ## An old disk that a peer will refuse counts as lost in the shards that it joins
 
+*Checked by someone else: it hides no loss. Of 4,249 seeds with old disks it would have changed only 2724, which failed for lack of progress. It does take that outage out of the simulation.*
+
 The simulator makes a disk go back only if its shards could lose it, since a peer that remembers it further on has it [set aside](../docs/promises.md#disks). It didn't ask the same of shards that the disk joined later.
 In one seed such a disk caught up, joined a shard that had a dead member, and only then met a peer that refused it. That is two losses of three, after which the seed required progress, which is not promised.
 Now that refusal comes as the disk consents, but only if there is such a peer and the proposed members couldn't spare it (`refuseInTime`). Twins were treated so already. No check changes.
 ## An add that meets no expiry is no longer refused in doubt
+
+*Checked by someone else, who found the first form a little weaker. `d74edc40` makes the repairs that they asked for.*
 
 `TestTwoClocksThatDisagreeAtAColdStartDateNothing` and `TestAnEarlierSavedTimeTurnsNoClockBack` each required that an add to an object with no time to live be refused while the time is in doubt.
 That refusal was [a bug](bug-clock-doubt-stops-healthy-shards.md). They now require that such an add succeeds, and the second that its total is right. In its place they require the refusal of an add to an object that has
@@ -150,6 +158,8 @@ In `internal/mesh/clocksim_test.go`, a server also saves its [line of time](cloc
 
 ## A server that is about to be refused is not healthy
 
+*Checked by someone else: as strict in what it asserts, with two small losses of coverage.*
+
 After a storm, the simulator requires calls to succeed at any ready server. It now first has each disk that went back meet every running server, since [a refusal stops its server](bug-seed-calls-a-doomed-server.md).
 That is done only where the shards keep their majorities without those disks. Every call must still succeed.
 
@@ -157,6 +167,8 @@ That is done only where the shards keep their majorities without those disks. Ev
 
 The simulator's check of what a scan leaves out now also applies to what it lists. It is only stricter.
 ## One commit no longer makes a large segment
+
+*Checked by someone else: as strict, or stricter.*
 
 [A commit now spans segments](bug-store-large-segment-stays-full.md). `TestTheCleanerWaitsForRoomToEmptyALargeSegment` and `TestGarbageThatIsOutOfReachCausesNoRewriting` need a large one,
 so they make it with a larger segment size, and reopen the store. Their assertions are the same.
