@@ -186,3 +186,8 @@ The scripted server of `pairs_test.go` now answers [a slow listing's probe](bug-
 ## Exemptions that were narrowed again
 
 [Each is listed with its outcome](given-up.md#tests). All these changes are stricter, and none has yet been checked by someone else.
+
+## A planted bug has a scene of its own
+
+"A clock in doubt updates an object that has an expiry" was left to 1,000 random seeds, and a change of the core reshuffled them so that none caught it.
+`TestDoubtThatLastsStopsAnUpdateAtACopyThatLacksTheExpiry` now must. The seeds still run.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/socket/connlimit"
@@ -51,7 +52,7 @@ func listen(cfg Config) (_ *sockets, err error) {
 		if !addr.IP.IsLoopback() && s.keys == nil && !cfg.Insecure {
 			return nil, fmt.Errorf("--%s %s is open beyond this machine, and anyone who reaches it could read and write: give --credentials (see 'theseus credentials new'), or --insecure if that is meant", port.flag, port.addr)
 		}
-		tcp, err := (&net.ListenConfig{Control: limitUnsent}).Listen(context.Background(), "tcp", addr.String())
+		tcp, err := listenConfig.Listen(context.Background(), "tcp", addr.String())
 		if err != nil {
 			return nil, fmt.Errorf("--%s: %w", port.flag, err)
 		}
@@ -109,4 +110,11 @@ func (s *sockets) close() {
 			c.Close()
 		}
 	}
+}
+
+// An idle connection ends once it has answered no probe for frontend.Timeout (see limitUnsent).
+// So several probes must fit in that time, or one lost packet would end it.
+var listenConfig = net.ListenConfig{
+	Control:         limitUnsent,
+	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 2 * time.Second},
 }

@@ -200,3 +200,23 @@ func TestDoubtThatLastsStopsOnlyTheUpdatesThatMeetAnExpiry(t *testing.T) {
 		s.require(!s.succeedsAt(s.listener(1), s.newCounterCall(untimed, putWithTTL)), "an update gave an expiry")
 	})
 }
+
+// The coordinator's own copy has missed the put that gave the expiry, so only the sequencer can find it.
+func TestDoubtThatLastsStopsAnUpdateAtACopyThatLacksTheExpiry(t *testing.T) {
+	leased(t, time.Minute, func(s scene, _ *counter) {
+		o, behind := s.newCounter("u1"), s.listener(1)
+		s.counters = append(s.counters, o)
+		s.loses = func(k *packet) bool { return k.to == behind.id }
+		put := s.newCounterCall(o, writeCounter)
+		put.req.Attempt.TTL = time.Minute
+		s.require(s.succeedsAt(s.listener(2), put), "the put failed")
+		s.require(behind.disk.others[o.name].Tag.IsZero(), "the copy is not behind")
+		s.loses = nil
+		for _, p := range s.running() {
+			p.doubt = doubt{s.now + time.Minute, -time.Hour}
+		}
+		before := s.listener(2).disk.others[o.name].Tag
+		s.succeedsAt(behind, s.newCounterCall(o, addTo))
+		s.require(s.listener(2).disk.others[o.name].Tag == before, "an add to an object with an expiry was applied")
+	})
+}
