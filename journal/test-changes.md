@@ -191,3 +191,8 @@ The scripted server of `pairs_test.go` now answers [a slow listing's probe](bug-
 
 "A clock in doubt updates an object that has an expiry" was left to 1,000 random seeds, and a change of the core reshuffled them so that none caught it.
 `TestDoubtThatLastsStopsAnUpdateAtACopyThatLacksTheExpiry` now must. The seeds still run.
+## A recovery may find more of a torn commit than a start does
+
+`TestALargeCommitIsAtomic` required a recovery to find just the objects that a start finds. That was wrong, and failed 33 of 200 runs: a start drops a torn commit, and a recovery takes its sound values.
+Its first replacement asked only for no fewer, and so passed even if a recovery took torn values. It now also requires none, all, or all but the last, and that each can be read.
+It makes 30 cuts before each write, not one. Without the checksum of a value in its frame's own segment, it fails 20 of 20 runs. What a start must find is unchanged.

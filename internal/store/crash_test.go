@@ -360,7 +360,9 @@ func TestALargeCommitIsAtomic(t *testing.T) {
 	var cutting atomic.Bool
 	r := mustOpen(t, small(before(mem, func(op errorfs.Op) error {
 		if cutting.Load() && isWrite(op) {
-			cuts = append(cuts, powerCut(mem, uint64(len(cuts))))
+			for range 30 { // few cuts tear a value and leave its frame whole
+				cuts = append(cuts, powerCut(mem, uint64(len(cuts))))
+			}
 		}
 		return nil
 	})))
@@ -374,6 +376,15 @@ func TestALargeCommitIsAtomic(t *testing.T) {
 	for i, disk := range append(cuts, powerCut(mem, 0)) {
 		remains, err := OpenRemains(small(disk))
 		must(t, err)
+		found := remains.store.index.objects
+		if found != 0 && found < values-1 { // only the last frame's value can be torn
+			t.Fatalf("cut %d: a recovery finds %d objects", i, found)
+		}
+		for n := range values {
+			if _, err := remains.Get(0, fmt.Sprint("object-", n)); err != nil {
+				t.Fatalf("cut %d: a recovery finds a torn value: %v", i, err)
+			}
+		}
 		remains.Close()
 		got, err := readAll(t, mustOpen(t, small(disk)).Store)
 		if n := len(got.objects); err != nil || n != values && (n != 0 || i == len(cuts)) || remains.store.index.objects < int64(n) {
