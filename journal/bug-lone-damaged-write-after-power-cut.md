@@ -23,6 +23,7 @@ and in the second it is [a wrong answer that we once gave](bug-catch-up-ignores-
 | Q noting that it has answered | It has in both |
 | **Q noting, before W is acknowledged or read, that P has synced it** | This one does. But it is a second sync after the first, and another round trip, for every write. Reads, updates, retries and handovers would all have to carry the note. That is another protocol, and it has not been built |
 
-So the choice is left to whoever knows that no disk was restored: the log names the shard and the object, and putting the value back from `lost+found/` ends the refusal.
+So the choice is left to whoever knows that no disk was restored: the log names the shard and the object, and putting the value back from `lost+found/` ends the refusal. That is a new write, with a new version.
 
-**Tests.** `TestADamagedWriteThatNobodyElseHadIsRetractedAfterAPowerCut` is the first run, and is expected to fail. `TestACatchUpTakesATagThatNobodyCanRead` is the second.
+**Tests.** `TestADamagedWriteThatNobodyElseHadIsRetractedAfterAPowerCut` is the first run, and is expected to fail. `TestADamagedWriteThatItsWriterHasForgottenIsNotRetracted`, in the simulator, is the second.
+In `TestACatchUpTakesATagThatNobodyCanRead` the roles are the other way round: the old disk is the acceptor's.
