@@ -2,6 +2,7 @@ package reconfig
 
 import (
 	"slices"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -11,6 +12,10 @@ import (
 // every load of the value, as a slow disk would. So nothing that needs it goes ahead without it, be it a fill,
 // a drain or a recovery. The copy asks the other members for their versions meanwhile.
 //
+// Only a catch-up can't wait for that, since those members answer once they have caught up. After a lasting
+// refusal it is told that the value is unreadable, and takes the tag alone. This copy doesn't call the value
+// damaged. So it supplies it if the error passes, and doesn't leave before it has (unreadable.go).
+//
 // Invariant: the bytes on this disk are replaced only by the same version or a newer one, or given
 // up because every majority has a member with an older one. The write has then not finished.
 
@@ -19,6 +24,9 @@ const maxRefetches = 8
 
 // ValueUnreadable says that the disk refuses to read a version's value. Only if that is lasting may the value be given up.
 func (s *Shard) ValueUnreadable(name string, tag register.Tag, lasting bool) {
+	if lasting {
+		s.noteRefusal(name, tag)
+	}
 	if !s.Serves() || s.copy.Entry(name).Tag != tag || len(s.refetching) >= maxRefetches || slices.Contains(s.refetching, name) {
 		return
 	}
@@ -41,5 +49,49 @@ func (s *Shard) ValueUnreadable(name string, tag register.Tag, lasting bool) {
 		if ok && !found && lasting && !view.Joint() {
 			s.copy.GiveUp(name, tag) // so that it is retracted
 		}
+	})
+}
+
+// refusal is the host's latest report of a lasting error.
+type refusal struct {
+	tag register.Tag
+	at  time.Duration
+}
+
+// refusalLapses ends a refusal that the host has stopped reporting.
+const refusalLapses = 5 * time.Second
+
+func (s *Shard) noteRefusal(name string, tag register.Tag) {
+	if s.refused == nil {
+		s.refused = map[string]refusal{}
+	}
+	r := refusal{tag, s.host.Now()}
+	s.refused[name] = r
+	s.after(refusalLapses, func() {
+		if s.refused[name] == r {
+			delete(s.refused, name)
+		}
+	})
+}
+
+// loadForFetch is LoadInEra, but does not keep a catch-up waiting for values that have long been refused.
+// Those come as if they were damaged, and are listed in refused.
+func (s *Shard) loadForFetch(m *Message, names []string, done func(versions []register.Version, refused []string)) {
+	var wanted, refused []string
+	versions := make([]register.Version, len(names))
+	for i, name := range names {
+		if r, ok := s.refused[name]; ok && m.Purpose == ForCatchUp && r.tag == s.copy.Entry(name).Tag {
+			versions[i], refused = register.Version{Tag: r.tag, Value: register.Value{Damaged: true}}, append(refused, name)
+		} else {
+			wanted = append(wanted, name)
+		}
+	}
+	s.LoadInEra(wanted, func(loaded []register.Version) {
+		for i := range versions {
+			if !versions[i].Value.Damaged {
+				versions[i], loaded = loaded[0], loaded[1:]
+			}
+		}
+		done(versions, refused)
 	})
 }

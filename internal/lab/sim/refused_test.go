@@ -75,6 +75,55 @@ func TestARefusedWriteThatNobodyElseHadIsRetracted(t *testing.T) {
 	})
 }
 
+// The others vote only once they have pulled from the worn disk, which can't give the value up until they vote.
+func TestARefusedLoneWriteStopsNoCatchUp(t *testing.T) {
+	m := plain
+	m.Objects = 2
+	playWith(t, m, func(s scene) {
+		s.do(s.member(0).id, opWrite)
+		s.doTo(s.objects[1], s.member(0).id, opWrite)
+		worn := s.loseLoneWrite()
+		worn.disk.damaged[0] = register.Tag{}
+		s.refuseValues(worn, 1000*time.Hour)
+		worn.disk.refused[1] = refusal{}
+		s.rebootAll()
+		s.awaitCatchUps()
+		for _, p := range s.running() {
+			s.doTo(s.objects[1], p.id, opRead)
+		}
+		s.require(s.read(s.others(worn)[0]) != register.OK, "the object was read without its value")
+		s.do(worn.id, opWrite)
+		s.do(worn.id, opRead)
+	})
+}
+
+// The value's other disk has gone back, so a majority takes its tag alone. Every member may be drained before the error passes.
+func TestAValueThatWasRefusedToACatchUpIsKept(t *testing.T) {
+	for _, drained := range []bool{false, true} {
+		playWith(t, plain, func(s scene) {
+			old := slices.Clone(s.machines)
+			worn := s.forgetWrite()
+			acknowledged := s.objects[0].told
+			s.refuseValues(worn, 6*time.Minute)
+			s.rebootAll()
+			s.awaitCatchUps()
+			for _, m := range s.others(worn) {
+				s.require(m.disk.unreadable(0), "a member has not taken the tag alone")
+			}
+			if drained {
+				for _, m := range old {
+					s.addServer(m.region)
+					s.drain(m)
+				}
+			}
+			s.runFor(10 * time.Minute)
+			s.require(!slices.ContainsFunc(old, func(m *machine) bool { return m.gone != drained }), "a drain has not ended")
+			s.require(s.unrepaired() == "", "a copy still lacks the value")
+			s.requireVersion(acknowledged)
+		})
+	}
+}
+
 // These are usual seeds in which one disk, or every disk, also refuses its values now and then.
 func TestRefusedReadsInAStorm(t *testing.T) {
 	t.Parallel()
