@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // spoilProposal makes the record of a counter's last update unreadable on every disk.
@@ -61,4 +62,36 @@ func TestALostRecordOfAFinishedUpdateStopsNothing(t *testing.T) {
 			}
 		}
 	}
+}
+
+// lists reports whether a listing that begins at o succeeds.
+func (s scene) lists(o *counter) (ok bool) {
+	p := s.listener(1)
+	p.run(func() {
+		p.do(node.Request{Op: node.Scan, Name: o.name, Limit: 10, Timeout: 5 * time.Second}, func(r node.Reply) { ok = r.Status == register.OK })
+	})
+	s.runFor(6 * time.Second)
+	return ok
+}
+
+// Every server is killed once the update is acknowledged, before its ballot is closed. All of them come back.
+func TestALostRecordOfAnOpenBallotStopsNoListing(t *testing.T) {
+	bug := openbug.Expect(t, "lost-open-record-stops-listings")
+	play(t, func(s scene) {
+		o := s.mortal(20 * time.Second)
+		s.awaitDone(time.Second, "the update", func() bool {
+			return !o.told.IsZero() && !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.disk.others[proposalOf(o)].Tag.IsZero() })
+		})
+		for _, m := range s.machines {
+			s.stop(m)
+		}
+		s.spoilProposal(o)
+		s.require(s.lostOpenProposal(o), "the ballot has been closed")
+		s.runFor(5 * time.Minute)
+		if !s.lists(o) {
+			bug.Errorf("a listing fails, minutes after the object fell due and with every member up")
+		}
+		s.require(s.succeedsAt(s.listener(1), s.newCounterCall(o, writeCounter)), "a plain write has failed")
+		s.require(s.lists(o), "a listing fails after a plain write")
+	})
 }
