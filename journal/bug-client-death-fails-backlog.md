@@ -10,4 +10,5 @@
 
 **What it costs.** In those seconds, a client that really has too many calls hears so later. A backlog of over 16 MiB, or over a token's rate, is still refused in part.
 
-**Test.** "a backlog keeps to the next server's limit" in `TestRules`.
+**Test.** "a backlog keeps to the next server's limit" in `TestRules`, `TestTheTimeToCatchUpCountsFromFindingTheNextServer` in `client`, and its twin in TypeScript.
+Two more need idle cores, so CI leaves them out: `go test ./test/conformance -run 'Frozen|FoundLate' -backlog`. One has real servers and writes. Only the other checks C# with a server that is found late.

@@ -128,7 +128,8 @@ In `internal/mesh/clocksim_test.go`, a server now saves through the production r
 
 `TestALongLostPutUndoesNoLaterAdd` required the add to succeed while the put's only holder was cut off. [No safe way to that was found](bug-client-lost-put-undoes-update.md).
 The add may now be unavailable until the holder is back, and must then succeed. Whatever total it gives must last, where only a total of 1 was checked before.
-An add whose unknown put has been overwritten must still succeed during the cut.
+An add whose unknown put has been overwritten must still succeed during the cut. The test now skips without `-full`.
+
 ## The oracle counts three quorums itself
 
 *Checked by someone else: it only adds checks.*
@@ -180,6 +181,7 @@ so they make it with a larger segment size, and reopen the store. Their assertio
 `TestAFrozenServerFailsNoCallOfABusyClient` was an expected failure, and needed 5,000 calls a second from each client in turn, on cores of its own. The rule that replaces it freezes a scripted server under 1,500 calls.
 The next one refuses whatever is beyond the real limit, and no call may fail.
 Its first form silenced the next server too for a moment, and counted its requests across connections. It failed once under load. It now does neither, and the clients count their 5 s from finding the next server.
+A review found the rule narrower, as it has no writes and no server that is found late. So the old test is back with a plain assertion, beside one with a late server. Both run only with `-backlog`, and not in CI.
 
 The scripted server of `pairs_test.go` now answers [a slow listing's probe](bug-lister-stays-at-cut-off-server.md) by itself, rather than take it for the next call's request. No assertion changes.
 

@@ -8,6 +8,7 @@ import { connect, InvalidError, UnavailableError, UnknownOutcomeError } from "..
 import { PlaceWatch } from "../dist/place.js";
 import { Order } from "../dist/order.js";
 import { Deadline } from "../dist/time.js";
+import { Pace } from "../dist/watchdog.js";
 import { Code, Op } from "../dist/wire.js";
 import { fakeServer } from "./fake.js";
 
@@ -282,4 +283,15 @@ test("a wall clock that is set forward doesn't move the estimate of the cluster 
   assert.ok(clock.unsure, "a write would not ping first");
   clock.note({ clock: start + 1000 });
   assert.ok(clock.now() < start + 60e6);
+});
+
+test("the time to catch up counts from finding the next server", (t) => {
+  let now = 1000;
+  t.mock.method(performance, "now", () => now);
+  const pace = new Pace();
+  pace.alarm();
+  const found = (now += 6000);
+  assert.ok(pace.catchingUp(found));
+  now += 6000;
+  assert.ok(!pace.catchingUp(found));
 });
