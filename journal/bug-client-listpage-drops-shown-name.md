@@ -10,7 +10,7 @@
 
 **What it costs.** A second request, in that race.
 
-**What can't be fixed.** A listing of over 10,000 names, or one taken by several calls of `ListPage`, may still lack a name that was created after it began.
+**[What remains](bug-client-long-listing-lacks-new-name.md).** A listing of over 10,000 names, or one taken by several calls of `ListPage`, may still lack a name that was created after it began.
 To add that name at the end, and yet give no name twice, the client must know whether an earlier page had it. A put doesn't say whether it created its object, so that takes memory for every name listed, and a cursor may go to another client.
 To fail instead would keep a busy client from ever listing. Such a listing shows no value, and lacks no name that existed from its start to its end.
 

@@ -318,6 +318,26 @@ var mutations = []struct {
 		{"order.ts", "w.request.op === Op.Get || isAdd", "isAdd"},
 		{"Order.cs", " || count > 1 && line.Group.Exists(call => !call.Asked.IsWrite)", ""},
 	}},
+	{"new counters don't keep a place from their client", [3]mutation{
+		{"place.go", "w.view.keepEarlier()", ""},
+		{"place.ts", "view.keepEarlier();", ""},
+		{"PlaceWatch.cs", "view.KeepEarlier();", "{ }"},
+	}},
+	{"a late answer to a put doesn't set a place back", [3]mutation{
+		{"view.go", "seen: v.seen, ", ""},
+		{"record.ts", "earlier.seen.set(name, g)", "[name, g]"},
+		{"View.cs", "Earlier.seen = seen;", ""},
+	}},
+	{"a write waits for a place only once", [3]mutation{
+		{},
+		{},
+		{"Order.cs", " && Time.Now < call.HeldUntil", ""},
+	}},
+	{"a backlog keeps to the next server's limit", [3]mutation{
+		{"watchdog.go", "> maxUnderWay &&", "> 100*maxUnderWay &&"},
+		{"connection.ts", ">= MAX_UNDER_WAY", ">= 100 * MAX_UNDER_WAY"},
+		{"Connection.cs", ">= Rules.MaxUnderWay", ">= 100 * Rules.MaxUnderWay"},
+	}},
 	{"a write's tags follow an unknown one's", [3]mutation{
 		{"unsettled.go", "return w.tries.from, nil", "return 0, nil"},
 		{"retry.ts", "return attempts.end;", "return 0;"},

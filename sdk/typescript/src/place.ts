@@ -40,7 +40,11 @@ export class PlaceWatch extends Feed<Changes> {
       else pending.set(name, state);
     }
     if (again || doubt) this.pending = void this.cancel();
-    if (first && doubt) return void view.holdWrites();
+    if (first && doubt) {
+      view.keepEarlier();
+      return void view.holdWrites();
+    }
+    view.dropEarlier();
     if (first) void ownTask().then(() => view.releaseWrites()); // once the application has the state
     this.shown = shown;
     const changes: Changes = new Map();

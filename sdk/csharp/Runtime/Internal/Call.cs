@@ -54,6 +54,7 @@ namespace Theseus.Internal
         public long Began; // by Sightings.Now
         public View View; // if it may read the object
         public State Found; // by a read that is waiting for its turn, or left by a write that is held
+        public double HeldUntil; // at the latest, however often the place's state is overtaken
 
         public abstract void Complete(State state, Exception error);
 

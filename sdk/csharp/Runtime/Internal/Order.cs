@@ -188,6 +188,7 @@ namespace Theseus.Internal
             if (error == null && call.Asked.IsWrite && !call.Asked.IsAdd && sightings.HoldsWritesOf(call.Name))
             {
                 call.Found = state;
+                call.HeldUntil = Time.Now + Rules.PlaceHoldMs;
                 held.Add(call);
             }
             else Show(call, state, error);
@@ -210,7 +211,7 @@ namespace Theseus.Internal
 
         bool Release(Call call)
         {
-            if (!call.Over && sightings.HoldsWritesOf(call.Name)) return false;
+            if (!call.Over && Time.Now < call.HeldUntil && sightings.HoldsWritesOf(call.Name)) return false;
             Show(call, call.Found, null);
             return true;
         }

@@ -42,6 +42,7 @@ namespace Theseus.Internal
         // A place's first state has been overtaken. A busy client's writes would overtake the next one too, for ever.
         // So until this time their answers wait, which they may, as they show no value.
         public double HoldsWritesUntil;
+        public View Earlier; // see KeepEarlier
         public View Previous, Next; // of the same name
 
         public View(Sightings sightings, Reader kind)
@@ -52,6 +53,9 @@ namespace Theseus.Internal
         }
 
         public long Began { get; private set; }
+
+        /// <summary>What its reader shows is as fresh as a call that began then.</summary>
+        public long AsOf { get; private set; }
 
         /// <summary>It has had to forget, so everything is in doubt.</summary>
         public bool Full { get; private set; }
@@ -68,8 +72,33 @@ namespace Theseus.Internal
                 seen = swept = null;
                 bytes = 0;
                 Full = false;
-                Began = sightings.Now();
+                AsOf = Began = sightings.Now();
             }
+        }
+
+        /// <summary>
+        /// For a place whose first state has been overtaken. A call that spans a restart isn't fresh, and a busy client always has one.
+        /// So what the view has collected goes on in another, which doesn't restart. To that one, a later state is just a slow answer.
+        /// The view must restart before it is used again.
+        /// </summary>
+        public void KeepEarlier()
+        {
+            if (Earlier != null && !Earlier.Full) return;
+            DropEarlier();
+            Earlier = sightings.Open(Kind, Name);
+            Earlier.Began = Began;
+            Earlier.seen = seen;
+            Earlier.swept = swept;
+            Earlier.bytes = bytes;
+            Earlier.Full = Full;
+            seen = swept = null;
+            Full = true;
+        }
+
+        public void DropEarlier()
+        {
+            if (Earlier != null) sightings.Close(Earlier);
+            Earlier = null;
         }
 
         /// <summary>Returns whether a call's answer is certainly no older than anything shown. It is noted as the call returns.</summary>
@@ -103,8 +132,8 @@ namespace Theseus.Internal
         public void Sweep(View source, ICollection<string> shown)
         {
             if (!HasRoom()) return;
-            foreach (var name in Names.Where(n => source.Covers(n) && !shown.Contains(n)).ToList()) Note(name, State.Absent, source.Began);
-            (swept = swept ?? new Dictionary<string, Sighting>())[source.Name] = new Sighting { Gone = sightings.Now(), Fresh = source.Began > Began };
+            foreach (var name in Names.Where(n => source.Covers(n) && !shown.Contains(n)).ToList()) Note(name, State.Absent, source.AsOf);
+            (swept = swept ?? new Dictionary<string, Sighting>())[source.Name] = new Sighting { Gone = sightings.Now(), Fresh = source.AsOf > Began };
         }
 
         /// <summary>
@@ -115,6 +144,13 @@ namespace Theseus.Internal
         {
             if (queued) queuedAt = sightings.Now();
             var verdict = Judge(name, ref state);
+            var other = state;
+            if (queued && verdict == Verdict.Doubtful && Earlier?.Judge(name, ref other) == Verdict.Unrelated)
+            {
+                state = other;
+                AsOf = Earlier.Began;
+                return Verdict.Unrelated;
+            }
             return verdict != Verdict.InOrder && Kind != Reader.Place && Find(name).OtherNoted > queuedAt ? Verdict.Doubtful : verdict;
         }
 

@@ -1,0 +1,144 @@
+package conformance
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+)
+
+// An add is answered only once the next has come. So one spans the start of each subscription, and creates a name that its state lacks.
+func newCountersLeaveThePlace(s scene) {
+	for _, verb := range []string{"get_place", "watch_place"} {
+		prefix := "{" + verb + "}/"
+		s.send("add", "name="+prefix+"0", "delta=1")
+		add := s.nextAdd(1)
+		for string(add.Name) != prefix+"0" { // left over from the round before
+			add.reply(found("1", 1))
+			add = s.nextAdd(1)
+		}
+		place := s.send(verb, "name="+prefix)
+		var created []*pb.Entry
+		for sent, states, shown := 0, 0, false; !shown; {
+			select {
+			case r := <-s.first.requests:
+				if r.Op == pb.Op_OP_UPDATE {
+					add.reply(found("1", 1))
+					created, add = append(created, entry(string(add.Name), "1", 1)), r
+				} else if states++; states > 10 {
+					s.t.Fatalf("%s: the state is overtaken for ever", verb)
+				} else {
+					r.reply(&pb.Response{Entries: created})
+				}
+			case <-time.After(50 * time.Millisecond):
+				if sent++; sent > 1000 {
+					s.t.Fatalf("%s: nothing came", verb)
+				}
+				s.send("add", fmt.Sprint("name=", prefix, sent), "delta=1")
+			case a := <-place.lines:
+				if shown = true; a.Get("@"+prefix+"0") != hexOf("1") {
+					s.t.Errorf("%s: after a total of 1 the place gave %v", verb, a)
+				}
+			}
+		}
+		add.reply(found("1", 1))
+	}
+}
+
+// watchAhead watches the plaza. Its function has that watch show a new name, and then gives a subscription a state that lacks it.
+func (s scene) watchAhead() (overtake func(subscription request)) {
+	watch := s.send("watch_place", "name={plaza}/")
+	ahead := s.first.next(pb.Op_OP_WATCH_PLACE)
+	ahead.reply(&pb.Response{})
+	watch.want("event")
+	var created []*pb.Entry
+	return func(subscription request) {
+		next := entry(fmt.Sprint("{plaza}/", len(created)), "1", 1)
+		ahead.reply(&pb.Response{Entries: []*pb.Entry{next}})
+		watch.want("event")
+		subscription.reply(&pb.Response{Entries: created})
+		created = append(created, next)
+	}
+}
+
+// A put begins after the first subscription. Its object is seen to be deleted before the second, and only then is the put answered.
+func latePutLeavesThePlace(s scene) {
+	watch := s.send("watch", ball)
+	ofBall := s.first.next(pb.Op_OP_WATCH)
+	ofBall.reply(found("1", 1))
+	watch.want("event", value("1"))
+	place := s.send("get_place", "name={plaza}/")
+	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+	c := s.send("put", ball, value("2"))
+	put := s.first.next(pb.Op_OP_PUT)
+	ofBall.reply(&pb.Response{Code: pb.Code_CODE_NOT_FOUND, Version: []byte{3}})
+	watch.want("event", "-value")
+	renewal := s.send("expire", "name={plaza}/lock", "ttl=60000")
+	s.first.next(pb.Op_OP_UPDATE).reply(applied(2))
+	renewal.want("ok")
+	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{plaza}/lock", "1", 1)}})
+
+	subscription = s.first.next(pb.Op_OP_WATCH_PLACE)
+	put.reply(applied(2))
+	c.want("ok")
+	for {
+		subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{plaza}/lock", "1", 2)}})
+		select {
+		case subscription = <-s.first.requests:
+		case a := <-place.lines:
+			if a.status != "ok" || a.Has("@{plaza}/ball") {
+				s.t.Errorf("after the ball was seen to be deleted, the place gave %v", a)
+			}
+			return
+		}
+	}
+}
+
+// The place's first state is overtaken again and again.
+func heldWriteIsReleased(s scene) {
+	overtake := s.watchAhead()
+	s.send("watch_place", "name={plaza}/")
+	overtake(s.first.next(pb.Op_OP_WATCH_PLACE))
+	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+	put := s.send("put", ball, value("1"))
+	s.first.next(pb.Op_OP_PUT).reply(applied(1))
+	for began := time.Now(); time.Since(began) < waitLimit/4; {
+		overtake(subscription)
+		select {
+		case subscription = <-s.first.requests:
+			time.Sleep(50 * time.Millisecond)
+		case <-time.After(waitLimit / 4):
+		case a := <-put.lines:
+			put.lines <- a
+		}
+		if len(put.lines) > 0 {
+			put.want("ok")
+			return
+		}
+	}
+	s.t.Error("the put's answer is held for as long as the place is overtaken")
+}
+
+func TestAWatchOfAPlaceDoesNotKeepItFromItsClient(t *testing.T) {
+	bug := openbug.Expect(t, "client-watch-starves-place")
+	each(t, func(t *testing.T, l *language) {
+		server := newFakes(t, nil, "a")[0]
+		s := scene{driver: l.start(t).connect(server.target(l)), first: server}
+		overtake := s.watchAhead()
+		place := s.send("get_place", "name={plaza}/")
+		for range 20 {
+			select {
+			case subscription := <-server.requests:
+				overtake(subscription)
+			case a := <-place.lines:
+				if a.status != "ok" {
+					t.Errorf("the place gave %v", a)
+				}
+				return
+			}
+		}
+		bug.Errorf("%s: twenty states in a row were dropped", l.name)
+	})
+}
