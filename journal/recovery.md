@@ -57,8 +57,14 @@ The promise excuses only what the lost servers alone knew, so this [broke it](bu
 | Keep an age for each object | Exact, but it needs a new field on the disk. Not built |
 | **Keep the age of the oldest source, until a whole copy's fence has vouched for the orphan** (`c25c806`) | Chosen. `spec/salvage.pml` has the old rule as a planted bug |
 
-**What is left.** Such a created object is dropped if every whole copy missed it and its only copy has shared an orphan with an old disk.
+**What is left.** Such a created object is [told by its update's ballot](bug-recover-drops-created-object.md) where ages can't tell.
 A stand-in that is the heir remembers only in memory that it has taken in a whole copy. If it restarts in the middle of a recovery, unnoticed by gossip, an old disk can still bring objects back.
+
+**A whole copy's fence outlives a partial copy's collection.** An orphan that took in a newer partial copy first used to refuse the whole copy's fence, so a later, older disk could undelete.
+It now takes the fence with that copy's `Collected`, as it does in the other order (`TestAFenceIsNeverPairedWithAPartialSourcesCollection`).
+
+**What a merge takes for deleted still goes to `lost+found/`,** if it is on a set-aside disk of a recovered shard. That is meant. The merge only infers the delete, and the folder is what is left if it is wrong.
+The promises say that the folder may get deleted objects, and the runbook says it where they would be put back.
 
 ## A merge that takes over a minute
 

@@ -12,5 +12,5 @@ func TestOrphan(t *testing.T) {
 }
 
 func TestSalvage(t *testing.T) {
-	check(t, "salvage.pml", []search{{}, {defines: "-DNEWEST_SOURCE", bug: true}})
+	check(t, "salvage.pml", []search{{}, {defines: "-DNEWEST_SOURCE", bug: true}, {defines: "-DAGE_ALONE", bug: true}})
 }

@@ -4,10 +4,11 @@
  *
  * One object was deleted, and its tombstone was collected under FENCE. The old copy still has its
  * value. A second object was created by an update on top of its own tombstone, just as that was
- * collected. So its tag is as low, and only the new partial copy has it.
+ * collected. So its tag is as low, and only the new partial copy has it. That copy may be a
+ * set-aside disk, which counts as old. But it has raised its floor, and has the update's ballot.
  *
- * Checked: a copy that has taken in all of the whole copy never has the deleted object. And it keeps
- * the created one, unless that has shared an orphan with the old copy, where nothing tells the two apart.
+ * Checked: a copy that has taken in all of the whole copy never has the deleted object. And one that has
+ * taken in all of the partial copy keeps the created one. The deleted object has no ballot above the floor.
  */
 
 #define FENCE 2
@@ -18,19 +19,25 @@
 
 byte age[COPIES], fence[COPIES];
 bool deleted[COPIES], created[COPIES];
-bool informed[COPIES], given[COPIES], mixed; /* for the checks alone */
+bool floored[COPIES];
+bool informed[COPIES], given[COPIES]; /* for the checks alone */
 
 #define asOf(c) (age[c] > fence[c] -> age[c] : fence[c] + 1)
 
+#ifdef AGE_ALONE
+#define createdSince(c) false
+#else
+#define createdSince(c) floored[c]
+#endif
+
 inline merge(from, to) {
 	if
-	:: to != WHOLE && asOf(to) <= fence[from] -> deleted[to] = deleted[to] && deleted[from]; created[to] = created[to] && created[from]
+	:: to != WHOLE && asOf(to) <= fence[from] -> deleted[to] = deleted[to] && deleted[from]; created[to] = created[to] && (created[from] || createdSince(to))
 	:: else
 	fi;
 	outdated = asOf(from) <= fence[to];
 	deleted[to] = deleted[to] || deleted[from] && !outdated;
-	created[to] = created[to] || created[from] && !outdated;
-	given[to] = given[to] || given[from];
+	created[to] = created[to] || created[from] && (!outdated || createdSince(from));
 	if
 #ifdef NEWEST_SOURCE
 	:: to != WHOLE && asOf(from) > age[to] -> age[to] = asOf(from)
@@ -39,21 +46,25 @@ inline merge(from, to) {
 #endif
 	:: else
 	fi;
-	mixed = mixed || to != WHOLE && given[to] && asOf(to) <= FENCE;
 	if
-	:: fence[to] = (fence[from] > fence[to] -> fence[from] : fence[to]); informed[to] = informed[to] || informed[from]
+	:: fence[to] = (fence[from] > fence[to] -> fence[from] : fence[to]); informed[to] = informed[to] || informed[from];
+	   floored[to] = floored[to] || floored[from]; given[to] = given[to] || given[from]
 	:: skip /* it stalls */
 	fi;
 	assert(!informed[to] || !deleted[to]);
-	assert(!given[to] || created[to] || mixed)
+	assert(!given[to] || created[to])
 }
 
 active proctype world() {
 	byte source, target;
 	bool outdated;
 	atomic {
-		age[OLD] = FENCE; age[PARTIAL] = FENCE + 1; age[WHOLE] = FENCE + 1; age[3] = FENCE + 1; age[4] = FENCE + 1;
-		fence[WHOLE] = FENCE; informed[WHOLE] = true;
+		age[OLD] = FENCE; age[WHOLE] = FENCE + 1; age[3] = FENCE + 1; age[4] = FENCE + 1;
+		fence[WHOLE] = FENCE; informed[WHOLE] = true; floored[WHOLE] = true; floored[PARTIAL] = true;
+		if
+		:: age[PARTIAL] = FENCE
+		:: age[PARTIAL] = FENCE + 1
+		fi;
 		deleted[OLD] = true; created[PARTIAL] = true; given[PARTIAL] = true
 	}
 	do
