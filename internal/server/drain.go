@@ -81,6 +81,14 @@ func (s *Server) depart() {
 			break
 		}
 	}
+	var announced time.Time
+	s.event(func() {
+		s.announceSaved()
+		announced = s.roll.announcedAt
+	})
+	if age := time.Since(announced); age < time.Second { // the farewell would overtake that news
+		s.sleep(time.Second - age)
+	}
 	leave, cancelLeave := context.WithTimeout(s.life, time.Second)
 	defer cancelLeave()
 	s.mesh.Leave(leave)

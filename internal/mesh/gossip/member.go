@@ -27,6 +27,7 @@ type Member struct {
 	Unreadable bool   // it has damaged values that no peer has yet replaced
 	Stranded   bool   // see node.Member, as for the next
 	Replaces   quorum.ServerID
+	Recoveries uint64 // a count of those that it knows of; zero while it has a copy to go through that one of them left out
 	Capacity
 }
 
@@ -92,7 +93,7 @@ func (m Member) meta() []byte {
 		b = append(append(b, byte(len(*field))), *field...)
 	}
 	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable), flag(m.Stranded))
-	return binary.AppendUvarint(b, uint64(m.Replaces))
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
 }
 
 func flag(set bool) byte {
@@ -126,8 +127,11 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	if m.ClockError, size = binary.Varint(b); size > 0 && len(b) > size {
 		m.ClockDoubt, m.Unreadable = b[size], len(b) > size+1 && b[size+1] == 1
 		if len(b) > size+2 {
-			replaces, _ := binary.Uvarint(b[size+3:])
+			replaces, length := binary.Uvarint(b[size+3:])
 			m.Stranded, m.Replaces = b[size+2] == 1, quorum.ServerID(replaces)
+			if length > 0 {
+				m.Recoveries, _ = binary.Uvarint(b[size+3+length:])
+			}
 		}
 	}
 	m.Address = n.Address()
