@@ -198,3 +198,6 @@ The scripted server of `pairs_test.go` now answers [a slow listing's probe](bug-
 `TestALargeCommitIsAtomic` required a recovery to find just the objects that a start finds. That was wrong, and failed 33 of 200 runs: a start drops a torn commit, and a recovery takes its sound values.
 Its first replacement asked only for no fewer, and so passed even if a recovery took torn values. It now also requires none, all, or all but the last, and that each can be read.
 It makes 30 cuts before each write, not one. Without the checksum of a value in its frame's own segment, it fails 20 of 20 runs. What a start must find is unchanged.
+## A lower limit for changes of expiry
+
+With its bug put back, `TestChangesOfExpiryCannotExhaustMemory` reached 2 GiB only 3 s before the attack's end, so a slower machine might have missed it. The limit is now 1 GiB, which is only stricter. A sound server peaks under 400 MB.

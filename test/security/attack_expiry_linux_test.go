@@ -17,11 +17,12 @@ import (
 
 // One token with the default limits writes 400 values of 1 MiB under its own prefix, and then keeps
 // changing their time to live, at less than its 2,000 requests a second. The Helm chart gives a server 2 GiB.
+// The limit is half of that, so that a slow machine too would reach it within the attack's time.
 func TestChangesOfExpiryCannotExhaustMemory(t *testing.T) {
 	if !*full {
 		t.Skip("needs -full")
 	}
-	const objects, limitMB = 400, 2 << 30 / 1_000_000
+	const objects, limitMB = 400, 1 << 30 / 1_000_000
 	c := clustertest.Start(t, options())
 	s := visit(t, c)
 	grant := auth.Grant{Read: under("mine/"), Write: under("mine/")}
@@ -64,7 +65,7 @@ func TestChangesOfExpiryCannotExhaustMemory(t *testing.T) {
 			for began := time.Now(); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 				if peak = max(peak, s.memory("RssAnon")); peak > limitMB {
 					s.Kill() // as the kernel would
-					t.Errorf("%s went from %d MB to over 2 GiB in %v", s.Name, before, time.Since(began).Round(100*time.Millisecond))
+					t.Errorf("%s went from %d MB to over 1 GiB in %v", s.Name, before, time.Since(began).Round(100*time.Millisecond))
 					return
 				}
 			}
