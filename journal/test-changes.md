@@ -200,4 +200,4 @@ Its first replacement asked only for no fewer, and so passed even if a recovery 
 It makes 30 cuts before each write, not one. Without the checksum of a value in its frame's own segment, it fails 20 of 20 runs. What a start must find is unchanged.
 ## A lower limit for changes of expiry
 
-With its bug put back, `TestChangesOfExpiryCannotExhaustMemory` reached 2 GiB only 3 s before the attack's end, so a slower machine might have missed it. The limit is now 1 GiB, which is only stricter. A sound server peaks under 400 MB.
+With its bug put back, `TestChangesOfExpiryCannotExhaustMemory` reached 2 GiB only 3 s before the attack's end, so a slower machine might have missed it. The limit is now 1 GiB, which is only stricter. A sound server peaked at 425 MB.
