@@ -12,3 +12,6 @@ so with a mere majority, to list the object and to leave it out could each be a 
 It needs a new round which fences every learner, former members included. That has not been tried.
 
 **Test.** `TestALostRecordOfAnOpenBallotStopsNoListing` in the simulator, an expected failure. It also requires that a plain write ends the failures.
+
+**A ballot can also stay open by mistake.** On slow disks a proposal is repeated with no answers, `reply` in `core/update/sequencer.go` returns early, and `Release` then never closes the ballot.
+With the record lost on every disk, adds kept failing in 5 runs of 8. Without that early return they failed so in 0 of 4, but that change has had no other test, and is not made.

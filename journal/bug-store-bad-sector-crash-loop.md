@@ -20,7 +20,7 @@ So no fill, drain or recovery can go on without it, and none of them had to chan
 A checkpoint follows, which takes the sector out of [the tail](bug-store-bad-sector-in-tail.md), and the file is never used again. One copy of the checkpoint is done without, if the other has the rest.
 There is no new message, and the only step that gives anything up leads into the retraction that `spec/retract.pml` models.
 
-**Cost.** If the sector has the only copy of a value that can be reached, a handover that needs it waits until the error passes, a holder returns, or the object is written or deleted. [A catch-up does not](bug-vstore-bad-sector-deadlocks-catch-up.md). A flipped bit costs a handover only 30 s.
+**Cost.** If the sector has the only copy of a value that can be reached, a handover that needs it waits until the error passes, a holder returns, or the object is written or deleted. [A catch-up does not](bug-bad-sector-deadlocks-catch-up.md). A flipped bit costs a handover only 30 s.
 A server still exits if over 256 places are refused in one run, or 16,384 loads are waiting. A copy without a vote fetches nothing.
 
 **Tests.** `TestABadSectorInAValueCostsNoVote`, `TestABadSectorInACheckpointCostsNoVote` and `TestDrainsOutlastReadErrorsOnEveryMember` in `test/faults`, with `-full`.

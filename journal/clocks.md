@@ -26,7 +26,7 @@ A *quorum* is a majority of the members of most shards. The code is `internal/me
 5. A gap of 3 s in the timer unsets it, and so does a wall clock that leaps forward past the timer. A freeze looks just like a leap, so the clock resumes from before the gap, and the timer's time becomes its vote.
    Servers that were frozen together thus resume their own time, whatever their wall clocks say.
 6. A member objects to a sweep that is 5 s ahead of its clock. A timer can drift behind a cut with no gap, and the sweep may wait there for the link.
-7. A server saves the time, [even in a long doubt](bug-vclock-restart-in-doubt-blocks-updates.md), but only while it hears [a majority of some shard](bug-lead-cold-start-takes-latest-floor.md), and saves [a lag of under a second](bug-slow-lag-jumps-at-restart.md) with it.
+7. A server saves the time, [even in a long doubt](bug-restart-in-doubt-blocks-updates.md), but only while it hears [a majority of some shard](bug-lead-cold-start-takes-latest-floor.md), and saves [a lag of under a second](bug-slow-lag-jumps-at-restart.md) with it.
 8. Each time that wall clocks set the time, [a new line of time](#lines-of-time) begins. No time on an older line takes a clock forward.
 
 A reading is an interval, as in NTP, and a clock moves only when it is outside the median's. So clocks that are right never move.
@@ -35,7 +35,7 @@ Members first *ignored* such a sweep. It was then repeated for ever in the simul
 The sweeper starts those only if its time is still confirmed, and the handshake has told it the member's time by then. So no check of the simulator had to change.
 
 **Older releases.** The saved time travels in a new field of the handshake, and the doubt in a new byte of gossip. Both are ignored by a release that lacks them, and which is sent pongs as they were.
-Such a server counts as a set clock, so the rule holds once the last has been upgraded. It is [told the saved time as a wall clock](bug-vclock-half-upgraded-loses-lead.md), as it expects.
+Such a server counts as a set clock, so the rule holds once the last has been upgraded. It is [told the saved time as a wall clock](bug-half-upgraded-loses-lead.md), as it expects.
 
 ## Lines of time
 

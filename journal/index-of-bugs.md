@@ -14,17 +14,21 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One slow clock after a power cut expired objects early, and gave a lock two holders](bug-clock-one-slow-expires-early.md) | the outside review |
 | fixed | [One slow clock turned the cluster clock back, and an add of 1 to 100 gave 1](bug-clock-one-slow-turns-clock-back.md) | the outside review |
 | fixed | [Retiring a server let one region's fast clocks delete objects](bug-clock-region-gains-seats.md) | the outside review |
+| fixed | [With a lead, `confirm-time` brought back a time that the cluster had given up](bug-confirm-time-steps-forward.md) | a tester of the fixes |
 | fixed | [Objects that a headset created made clean drains lose other people's](bug-core-digest-cancelled-loses-objects.md) | the outside review |
 | fixed | [`drain` said "can be wiped" of a server that had started again](bug-drain-clears-restarted-server.md) | the outside review |
 | fixed | [A read that said "no such file" was taken for damage](bug-enoent-read-is-damage.md) | a tester of the core |
+| fixed | [In a half-upgraded cluster, a cold start turned the clock back by its lead, or by one slow clock](bug-half-upgraded-loses-lead.md) | a tester of the fixes |
 | fixed | [A sweep that a wrong clock had hastened went ahead after the clock was set right](bug-hastened-sweep-outlives-doubt.md) | a tester of the fixes |
 | fixed | [Lowering the chart's `servers` stopped all the surplus pods at once](bug-helm-scales-down-at-once.md) | the outside review |
+| fixed | [With a lead, a horizon that was seconds ahead let an update end an object's life early](bug-horizon-seconds-ahead-expires-early.md) | a tester of the core |
 | fixed | [One flipped bit in an unacknowledged write displaced the acknowledged value for good](bug-known-lone-damaged-write.md) | the outside review |
 | fixed | [An old disk beside a paused peer lost an acknowledged write](bug-known-old-disk-paused-peer.md) | the outside review |
 | fixed | [`recover` started shards empty while the server with their last copies was paused, and that server then deleted them](bug-known-recover-drops-orphan.md) | the outside review |
 | fixed | [With a lead, a cold start stepped to the time that a lone survivor had saved](bug-lead-cold-start-takes-latest-floor.md) | a tester of the fixes |
 | fixed | [With a lead, a server that ran on behind a cut disputed the time, and could win](bug-lead-cut-splits-clocks.md) | a tester of the fixes |
 | fixed | [A later saved time split a cluster clock that had a lead](bug-lead-splits-saved-times.md) | a tester of the fixes |
+| fixed | [An old version's expiry deleted the renewed object](bug-old-expiry-deletes-renewed-object.md) | a tester of the fixes |
 | fixed | [Without persistence, a plain `helm upgrade` lost data](bug-ops-helm-rollout-loses-data.md) | the outside review |
 | fixed | [A resumed HTTP upload replaced the value with its last part](bug-ops-http-partial-put.md) | the outside review |
 | fixed | [The `init` that `status` advised deleted the last copy of the data](bug-ops-init-deletes-set-aside.md) | the outside review |
@@ -35,6 +39,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A dead server's clock still voted, so one fast clock deleted objects](bug-outside-dead-clock-votes.md) | the outside review |
 | fixed | [Read errors that passed, during a drain, lost confirmed data](bug-passing-eio-drain-loses-data.md) | a tester of the fixes |
 | fixed | [A server that was paused dated locks up to a second early](bug-pause-dates-locks-early.md) | a tester of the fixes |
+| fixed | [`recover` dropped acknowledged objects that a set-aside disk had](bug-recover-drops-created-object.md) | a tester of the fixes |
 | fixed | [`recover` threw away the only readable copy of a value](bug-recover-drops-readable-copy.md) | a tester of the operator's tools |
 | fixed | [An early `recover` ended a wait without merging the set-aside disk](bug-recover-early-skips-set-aside.md) | a tester of the fixes |
 | fixed | [A second `recover` skipped data that a drain had handed on since the first](bug-recover-retry-skips-merge.md) | a tester of the operator's tools |
@@ -45,6 +50,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A set-aside disk was deleted with the only readable copy of a value](bug-set-aside-last-value.md) | the outside review |
 | fixed | [A clock that was 0.9 s slow gave a lock two holders](bug-slightly-slow-clock-expires-early.md) | a tester of the fixes |
 | fixed | [A cold start made up the cluster clock's lag in one step](bug-slow-lag-jumps-at-restart.md) | a tester of the fixes |
+| fixed | [`status ID` cleared a disk with the last copies, once its server had run for a moment](bug-status-id-clears-after-brief-run.md) | a tester of the fixes |
 | fixed | [`status ID` cleared a stopped server with the last copies for wiping](bug-status-id-clears-stopped-keeper.md) | a tester of the fixes |
 | fixed | [After an interrupted first start, a power cut made a server delete its data](bug-store-identity-not-synced.md) | the outside review |
 | fixed | [A torn page could destroy a commit that had been acknowledged](bug-store-torn-page.md) | the outside review |
@@ -56,6 +62,10 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [GetMany can show an object older than a later call has returned](bug-client-getmany-behind-later-call.md) | a tester of the fixes |
+| **open** | [A long or paged listing can lack a name that its client has just created](bug-client-long-listing-lacks-new-name.md) | a tester of the fixes |
+| **open** | [With a lead, the clock goes back past times that a shard has used](bug-lead-clock-goes-back.md) | a tester of the fixes |
+| **open** | [`recover` can bring back an object that was updated around the last collection](bug-recover-undeletes-just-updated.md) | a tester of the fixes |
 | fixed | [An old disk overlooked a version that no member could read](bug-catch-up-ignores-unreadable-tag.md) | a tester of the fixes |
 | fixed | [A watch reported a deletion with an older version than its client had seen](bug-ci-absence-with-an-old-version.md) | CI |
 | fixed | [GetMany could show an object older than a watch had just shown it](bug-client-getmany-behind-watch.md) | a tester of the fixes |
@@ -88,6 +98,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In Go, an owner's cancelled put overwrote its client's later put](bug-owner-cancelled-put-undoes-later.md) | a tester of the clients |
 | fixed | [A place of 9,900 objects was refused as over 10,000](bug-place-count-overshoots.md) | a tester of the clients |
 | fixed | [After a long pause, a Redis subscriber missed changes and stayed connected](bug-psubscribe-misses-changes.md) | a tester of the clients |
+| fixed | [A stand-in took deleted objects from a set-aside disk](bug-recover-undeletes-into-stand-in.md) | a tester of the fixes |
 | fixed | [Ending a rebooted server's wait brought deleted objects back](bug-recover-undeletes.md) | a tester of the core |
 | fixed | [A Redis key outlived its date by as long as its write had stalled](bug-redis-date-outlived.md) | a tester of the clients |
 | fixed | [An inline Redis command stored other bytes than Redis would](bug-redis-inline-escapes.md) | the outside review |
@@ -108,6 +119,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [One shard that is out of reach blocks the drains of healthy servers](bug-one-shard-strands-every-server.md) | a tester of the fixes |
+| fixed | [After a power cut, a bad sector under an unacknowledged write stopped its whole shard](bug-bad-sector-deadlocks-catch-up.md) | a tester of the fixes |
 | fixed | [A server on a nearly full disk never caught up, though the data fitted](bug-catch-up-on-full-disk.md) | a tester of the core |
 | fixed | [A member that died during a catch-up held up shards that it was not in](bug-catch-up-starved-by-dead-member.md) | a tester of the fixes |
 | fixed | [A C# program could crash or hang as it exited, just after `Dispose`](bug-ci-mono-crashes-at-exit.md) | CI |
@@ -132,6 +145,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Quiet watches used up the budget for calls](bug-loop-watch-budget.md) | the outside review |
 | fixed | [One write to a much-watched object took a server to 3 GB](bug-loop-watch-memory.md) | the outside review |
 | fixed | [A client that kept reading got no watch events](bug-loop-watch-starved.md) | the outside review |
+| fixed | [A client that kept creating counters never got its place, and in C# its puts hung](bug-new-counters-starve-place.md) | a tester of the fixes |
 | fixed | [A large pipeline from a blocking Redis client hung, and was then half applied](bug-ops-redis-long-pipeline.md) | the outside review |
 | fixed | [`backup -` and `restore -` ignored signals while their pipe blocked](bug-pipe-ignores-signals.md) | the outside review |
 | fixed | [A crowd of slow watchers was cut off again and again, and never got a large value](bug-slow-crowd-never-served.md) | a tester of the fixes |
@@ -149,23 +163,35 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | fixed | [A token wasn't charged for the values that its changes of expiry stored](bug-expiry-escapes-byte-rate.md) | a tester of the fixes |
+| fixed | [A withdrawal read the whole value, and nobody was charged](bug-flush-escapes-byte-rate.md) | a tester of security |
+| fixed | [An admitted HTTP connection could have any number of forged tokens checked](bug-http-forged-tokens.md) | a tester of security |
+| fixed | [16 KB of HTTP header still took about 400 KB](bug-http-headers-memory.md) | a tester of security |
+| fixed | [An HTTP connection that didn't read its pages outlived its token](bug-http-unread-pages-outlive-token.md) | a tester of security |
 | fixed | [Watches that were dropped just after their read escaped the byte rate](bug-late-drops-escape-byte-rate.md) | a tester of the fixes |
 | fixed | [Dropped watches filled a server's memory](bug-loop-unwatch-memory.md) | the outside review |
 | fixed | [Watches that were dropped at once escaped a token's byte rate](bug-loop-watch-churn.md) | the outside review |
+| fixed | [A Redis command was parsed again for every byte that arrived](bug-redis-parses-again.md) | a tester of security |
 | fixed | [One token took every server past 2 GiB with changes of expiry](bug-security-expire-exhausts-memory.md) | the outside review |
 | fixed | [One token held all of a server's connections over HTTP, even after it expired](bug-security-http-holds-connections.md) | the outside review |
 | fixed | [A write-only token learnt a counter's value from a version](bug-security-keep-ttl-leaks.md) | the outside review |
 | fixed | [TLS key updates froze a server](bug-security-key-updates-stall.md) | the outside review |
 | fixed | [One token's nested place watches made a server refuse everyone else](bug-security-nested-places.md) | the outside review |
+| fixed | [A stranger's certificate chain cost 250 ms of CPU, and a few a second stopped the cluster](bug-tokenless-cert-chain-stops-cluster.md) | a tester of security |
+| fixed | [WebSocket pings before the hello made honest calls fail](bug-tokenless-websocket-pings.md) | a tester of security |
+| fixed | [Half a text message kept a WebSocket open, beyond its token's limit and life](bug-websocket-text-leaks-connections.md) | a tester of security |
 
 ## Failed calls
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A client's watch of a place can keep a second reading of it from ending](bug-client-watch-starves-place.md) | a tester of the fixes |
 | **open** | [A member that restarts two handovers late can't vouch for its votes](bug-core-sleeper-forgets-its-votes.md) | a tester of the core |
+| **open** | [A lost record of an update whose ballot was never closed stops its shard's listings](bug-lost-open-record-stops-listings.md) | the outside review |
+| **open** | [Conditions that fail on a deleted name keep a restore from finishing](bug-restore-blocked-by-failing-conditions.md) | a tester of the fixes |
 | fixed | [With the documented token, a backup of large values never finished](bug-backup-token-livelock.md) | a tester of the operator's tools |
 | fixed | [A client that kept writing in a place could not read that place](bug-busy-client-never-gets-place.md) | a tester of the clients |
 | fixed | [A place's watch read a sweep's first deletions one by one](bug-ci-mass-expiry-reads.md) | CI |
+| fixed | [One lost packet ended an idle client's connection](bug-ci-one-lost-probe-ends-a-connection.md) | CI |
 | fixed | [An operator's change ended as unknown, though its server was about to refuse it](bug-ci-refusal-ends-unknown.md) | CI |
 | fixed | [A restore ran at under half of its earlier pace](bug-ci-restore-at-half-pace.md) | CI |
 | fixed | [An idle server with a full disk rewrote its data without end](bug-cleaner-spins-and-stays-full.md) | a tester of the fixes |
@@ -187,11 +213,15 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A Go client with a watch and short deadlines never left a frozen server](bug-go-stays-on-frozen-server.md) | a tester of the clients |
 | fixed | [Cancelling one merged write left the others unknown](bug-known-cancel-merged-write.md) | the outside review |
 | fixed | [A client that only listed never left a cut-off server](bug-lister-stays-at-cut-off-server.md) | a tester of the clients |
+| fixed | [A listing beside a member that was behind read every value that it lacked, all at once](bug-listing-reads-all-values.md) | a tester of the fixes |
 | fixed | [A server that watched 50,000 objects refused other calls](bug-loop-watch-calls.md) | the outside review |
+| fixed | [A lost record of a finished update stopped its shard's listings for good](bug-lost-record-stops-listings.md) | the outside review |
 | fixed | [One server with a very slow disk failed calls](bug-one-slow-disk-fails-calls.md) | a tester of the core |
 | fixed | [An orderly restart threw away the answers to Redis commands that it had applied](bug-ops-redis-owed-answers.md) | the outside review |
 | fixed | [A client stranded its calls at a cut-off server that it had just left](bug-outside-routing-into-cut-off-server.md) | the outside review |
+| fixed | [Overdue objects kept their room on a full server for ten seconds](bug-overdue-objects-keep-room.md) | the outside review |
 | fixed | [An overloaded server dropped offers in silence, and their writes ended as unknown](bug-overload-leaves-unknown.md) | CI |
+| fixed | [A restart during a doubt turned the clock back, and blocked the objects that were updated in it](bug-restart-in-doubt-blocks-updates.md) | a tester of the fixes |
 | fixed | [SIGTERM during a restart was swallowed](bug-restart-swallows-sigterm.md) | the outside review |
 | fixed | [A restore failed as "full" in a cluster with twice the room that it needed](bug-restore-fills-names.md) | a tester of the operator's tools |
 | fixed | [A call failed when its token lapsed between the server's two checks](bug-security-lapse-fails-a-get.md) | CI |

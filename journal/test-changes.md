@@ -201,3 +201,12 @@ It makes 30 cuts before each write, not one. Without the checksum of a value in 
 ## A lower limit for changes of expiry
 
 With its bug put back, `TestChangesOfExpiryCannotExhaustMemory` reached 2 GiB only 3 s before the attack's end, so a slower machine might have missed it. The limit is now 1 GiB, which is only stricter. A sound server peaked at 425 MB.
+
+## A fence's test uses a real orphan
+
+`TestAFenceIsNeverPairedWithAPartialSourcesCollection` had no orphan, so its check of the fence was empty. It is only stricter.
+
+## Notes of a later review
+
+`d38b49a0` is stricter. So is `f154bdc4`, but for one trade: in the quarter of its seeds that now have reboots, a lone damaged write may be overwritten where it had to be retracted.
+`d74edc40` is stricter, but its check that the refused lock and session are absent can hardly fail, as their 10 s are over by then.

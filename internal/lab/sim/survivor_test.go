@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // sweptByALostTime has a counter fall due for the given servers, whose clocks are then set back by an hour.
@@ -70,5 +73,19 @@ func TestAHorizonThatIsAheadBySecondsDeletesNothingEarly(t *testing.T) {
 		s.require(!add.succeeded, "an add took the counter for expired")
 		s.runFor(5 * time.Second)
 		s.require(s.succeedsAt(s.listener(1), s.newCounterCall(o, addTo)), "an add failed after the counter's time")
+	})
+}
+
+// A member that still has the version before a renewal asks for that one's expiry.
+func TestAHorizonThatIsAheadLetsNoOldExpiryDeleteARenewal(t *testing.T) {
+	leased(t, 10*time.Minute, func(s scene, _ *counter) {
+		s.mix.Doubts = false
+		o, p := s.sweptByALostTime(1, 2), s.listener(1)
+		stale := &update.Update{Action: update.Delete, Condition: update.IfExpiresAt, Version: register.Tag{Time: s.trueTime()}}
+		p.run(func() {
+			p.node.Do(node.Request{Op: node.Update, Name: o.name, Update: stale, Timeout: time.Second}, func(node.Reply) {})
+		})
+		s.runFor(2 * time.Second)
+		s.require(!p.disk.others[o.name].Value.Deleted, "the renewed counter was deleted")
 	})
 }

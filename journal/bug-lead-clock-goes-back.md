@@ -11,11 +11,11 @@ Nothing expires early.
 **What was considered.** None of these was built.
 
 - *The four take the later time when they hear it.* That ends early whatever they have dated, which is [the worse bug](bug-clock-lead-survivor-steps-time.md) that lines of time fixed.
-- *With a lead, a cold start waits for a member of every majority of every shard.* Then a few dead servers stop every call that meets an expiry, and [no operator can end that](bug-vclock-confirm-time-steps-forward.md).
+- *With a lead, a cold start waits for a member of every majority of every shard.* Then a few dead servers stop every call that meets an expiry, and [no operator can end that](bug-confirm-time-steps-forward.md).
 - *With a lead, a clock is confirmed only while a quorum is known to run.* This is the likely fix. But a server has links to few others, so it needs a lease that gossip renews,
   and updates in doubt need a date that stands still. A mistake there would put healthy clusters in doubt.
 
-**What is fixed.** `confirm-time` could turn the clock back in the same way, and [now refuses](bug-vclock-confirm-time-steps-forward.md).
+**What is fixed.** `confirm-time` could turn the clock back in the same way, and [now refuses](bug-confirm-time-steps-forward.md).
 
 **A lesser case.** With a lead and one server of three dead, one that was frozen and one that has restarted stay in doubt, as one votes for its lead and the other for its wall clock. Restarting the frozen one ends that, as the runbook says.
 
