@@ -52,10 +52,27 @@ start() {
 	name_of[$!]=$1
 }
 
+# A virtual machine's host may take its cores away, and the more so the busier they are. Jobs then miss their deadlines.
+# So for two minutes after a twentieth of the time has been stolen, little more than half as many cores are handed out.
+stolen=0 ticks=0 sampled=-5 crowded_until=0
+
+note_steal() {
+	local user nice system idle wait irq soft steal all
+	((SECONDS >= sampled + 5)) || return 0
+	read -r _ user nice system idle wait irq soft steal _ </proc/stat
+	all=$((user + nice + system + idle + wait + irq + soft + steal))
+	if ((ticks > 0 && 20 * (steal - stolen) > all - ticks)); then
+		((SECONDS < crowded_until)) || echo "The host is taking this machine's cores away: starting fewer jobs, from $SECONDS s."
+		crowded_until=$((SECONDS + 120))
+	fi
+	stolen=$steal ticks=$all sampled=$SECONDS
+}
+
 # await_one waits for a job with real servers to end, and frees its cores.
 await_one() {
 	local pid
 	while sleep 0.2; do
+		note_steal
 		for pid in "${!cores_of[@]}"; do
 			kill -0 "$pid" 2>/dev/null && continue
 			busy=$((busy - cores_of[$pid]))
@@ -69,7 +86,8 @@ await_one() {
 run_queue() {
 	local tenths name
 	while read -r _ tenths name; do
-		while ((busy > 0 && busy + tenths > 11 * ${#serving[@]})); do await_one; done
+		note_steal
+		while ((busy > 0 && busy + tenths > (SECONDS < crowded_until ? 6 : 11) * ${#serving[@]})); do await_one; done
 		start "$name"
 		cores_of[$!]=$tenths busy=$((busy + tenths))
 		sleep 0.2 # servers are at their busiest when they start
@@ -153,6 +171,7 @@ side_by_side() {
 	serving=("${cpus[@]:cores*3/8}")
 	work=$(mktemp -d -t theseus-ci-XXXXXX)
 	export THESEUS_TEST_BINARY=$work/theseus
+	note_steal
 	GOMAXPROCS=$cores step build build
 	[ ${#failed[@]} = 0 ] || return
 	start_computing
