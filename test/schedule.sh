@@ -53,8 +53,22 @@ start() {
 }
 
 # A virtual machine's host may take its cores away, and the more so the busier they are. Jobs then miss their deadlines.
-# So for two minutes after a twentieth of the time has been stolen, little more than half as many cores are handed out.
-stolen=0 ticks=0 sampled=-5 crowded_until=0
+# So for two minutes after a twentieth of the time has been stolen, little more than half as many cores are handed out,
+# and the computing jobs are paused. Pauses end for good after half an hour, so that no job outlasts its time limit.
+stolen=0 ticks=0 sampled=-5 crowded_until=0 computing_pids=() paused=
+
+pause_computing() {
+	[ -z "$paused" ] || return 0
+	paused=$(ps -eo pid=,ppid= | awk -v roots="${computing_pids[*]}" '
+		{ parent[$1] = $2 }
+		END { n = split(roots, r); for (i = 1; i <= n; i++) root[r[i]] = 1
+			for (p in parent) for (q = p; q + 0 > 1; q = parent[q]) if (q in root) { print p; break } }')
+	# shellcheck disable=SC2086
+	[ -z "$paused" ] || kill -STOP $paused 2>/dev/null
+}
+
+# shellcheck disable=SC2086
+resume_computing() { [ -z "$paused" ] || kill -CONT $paused 2>/dev/null; paused=; }
 
 note_steal() {
 	local user nice system idle wait irq soft steal all
@@ -62,9 +76,11 @@ note_steal() {
 	read -r _ user nice system idle wait irq soft steal _ </proc/stat
 	all=$((user + nice + system + idle + wait + irq + soft + steal))
 	if ((ticks > 0 && 20 * (steal - stolen) > all - ticks)); then
-		((SECONDS < crowded_until)) || echo "The host is taking this machine's cores away: starting fewer jobs, from $SECONDS s."
+		[ -n "$paused" ] || ((SECONDS >= 1800)) || echo "The host is taking this machine's cores away: starting fewer jobs, from $SECONDS s."
 		crowded_until=$((SECONDS + 120))
+		((SECONDS >= 1800)) || pause_computing
 	fi
+	((SECONDS < crowded_until && SECONDS < 1800)) || resume_computing
 	stolen=$steal ticks=$all sampled=$SECONDS
 }
 
@@ -100,10 +116,11 @@ pin() { taskset -pc "$(IFS=, && echo "${*:2}")" "$1" >/dev/null; }
 
 compute() { pin $BASHPID "${cpus[@]:0:cores*3/8}" && chrt --idle -p 0 $BASHPID && GOMAXPROCS=12 GOFLAGS="${GOFLAGS:-} -timeout=60m" limit=60m "$@"; }
 
-# This test fails if a busy server falls half a second behind. It has the computing jobs' cores before they start.
+# This test fails if a busy server falls half a second behind. It has the computing jobs' cores before they start,
+# and fewer other jobs run meanwhile.
 delicate=TestShortLivedObjectsDoNotPileUp
 
-undisturbed() { pin $BASHPID "${cpus[@]:cores*3/8-4:4}" && "$@"; }
+undisturbed() { pin $BASHPID "${cpus[@]:0:cores*3/8}" && "$@"; }
 
 after() { until [ -s "$work/${1//\//-}.log.time" ]; do sleep 1; done; }
 
@@ -118,6 +135,7 @@ start_computing() {
 	for name in "${queue[@]}"; do
 		[[ ${queue[0]} != */$delicate || $name = */$delicate ]] || command_of[$name]="after ${queue[0]}; ${command_of[$name]}"
 		start "$name"
+		[[ $name = */$delicate ]] && crowded_until=$((SECONDS + 130)) || computing_pids+=($!)
 	done
 	computing_jobs=("${queue[@]}") queue=()
 }
@@ -179,6 +197,8 @@ side_by_side() {
 	add_clusters
 	start_quiet
 	run_queue
+	while ((busy > 0)); do await_one; done
+	resume_computing
 	wait
 	pin $$ "${cpus[@]}"
 	[ ${#name_of[@]} -gt 0 ] || failed+=("no job matches $pattern")
