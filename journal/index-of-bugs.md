@@ -66,6 +66,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A long or paged listing can lack a name that its client has just created](bug-client-long-listing-lacks-new-name.md) | a tester of the fixes |
 | **open** | [With a lead, the clock goes back past times that a shard has used](bug-lead-clock-goes-back.md) | a tester of the fixes |
 | **open** | [`recover` can bring back an object that was updated around the last collection](bug-recover-undeletes-just-updated.md) | a tester of the fixes |
+| **open** | [Three simulated seeds of 100,000 fail, one of them perhaps on an answer](bug-three-seeds-fail.md) | a soak of the simulator |
 | fixed | [An old disk overlooked a version that no member could read](bug-catch-up-ignores-unreadable-tag.md) | a tester of the fixes |
 | fixed | [A watch reported a deletion with an older version than its client had seen](bug-ci-absence-with-an-old-version.md) | CI |
 | fixed | [GetMany could show an object older than a watch had just shown it](bug-client-getmany-behind-watch.md) | a tester of the fixes |
