@@ -177,6 +177,7 @@ add_clusters() {
 	add_each short ./test/faults
 	for test in $(tests_of ./test/faults | grep -E "$ordered"); do add "faults/ordered/$test" one_test ./test/faults "$test" -ordered; done
 	for seed in 1 2 6; do add "storm/$seed" env BINARY="$THESEUS_TEST_BINARY" test/storm/run $seed 1 -for 20s; done
+	add storm/lag env BINARY="$THESEUS_TEST_BINARY" test/storm/lag 1 1
 	add_each short ./test/security
 	add_each short ./test/outside -binary "$THESEUS_TEST_BINARY"
 	add_each long ./test/outside -binary "$THESEUS_TEST_BINARY" -long -typescript -sdk "$work/sdk" -seeds 2

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,34 @@ import (
 )
 
 // These faults leave one member behind at the step where that matters most. Random cuts seldom do.
+
+// lag replaces a server while the newcomer and all but one of the others sync slowly.
+// The two quick disks are a majority of the old members, but of no successor.
+func (c *chaos) lag(r *rand.Rand) {
+	all := c.all()
+	r.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	leaving, quick := all[0], all[1]
+	if !c.claim(leaving) {
+		return
+	}
+	delay := between(r, 300, 600)
+	c.strike("lag", "%s leaves, and all but it and %s sync in %v", leaving.name, quick.name, delay)
+	slow := append(all[2:], c.add(leaving.region, false))
+	await(*patience, func() bool { return c.status(slow[len(slow)-1]).Cluster != "" })
+	parallel(slow, func(s *server) { c.syncIn(s, delay) })
+	stop := c.probe(func(key string) {
+		if c.load.call(c.through(quick), &op{Key: key, Kind: put, Value: c.load.ids.Add(1)*10 + 2}).Outcome == ok {
+			parallel(slow, func(s *server) { c.load.call(c.through(s), &op{Key: key, Kind: get}) })
+		}
+	})
+	c.drain(leaving)
+	stop()
+	parallel(slow, func(s *server) { c.syncIn(s, 0) })
+}
+
+func (c *chaos) syncIn(s *server, delay time.Duration) {
+	c.admin(s, http.MethodPost, "/debug/slow-disk?sync="+delay.String())
+}
 
 // strand replaces a server while another can reach only that one. The two are a majority of the old members, but of no successor.
 func (c *chaos) strand(r *rand.Rand) {

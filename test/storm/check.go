@@ -70,7 +70,7 @@ func (h *history) calls() {
 		if h.count("deadline", 1); o.Outcome == invalid || native && o.End-o.Start > timeout+2*time.Second {
 			h.fail("deadline", "a call outlived its deadline, or ended in an error that says nothing true", o)
 		}
-		if native && h.Overlap == 1 {
+		if native && h.Overlap == 1 && !slices.Contains(h.Faults, "lag") { // that slows a majority
 			if h.count("onefault", 1); o.Outcome == refused || o.Outcome == unknown {
 				h.fail("onefault", "a call failed with only one server at fault", o)
 			}

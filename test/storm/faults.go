@@ -25,6 +25,9 @@ var faults = map[string]fault{
 	"strand": (*chaos).strand, "sever": (*chaos).sever,
 }
 
+// No seed's plan has these: -plan names them.
+var aimedFaults = map[string]fault{"lag": (*chaos).lag}
+
 // Each of these cuts leaves every shard a majority. Regions a, b and c are 10.77.1, 10.77.2 and 10.77.3.
 var lasting = map[string]string{
 	"a-c":     "ip saddr . ip daddr { 10.77.1.0/24 . 10.77.3.0/24, 10.77.3.0/24 . 10.77.1.0/24 } drop;",
@@ -59,6 +62,8 @@ func (c *cluster) storm(r *rand.Rand, l *load) {
 				if name == "backup" {
 					ch.backUp()
 				} else if f := diskFaults[name]; f != nil {
+					f(ch, own)
+				} else if f := aimedFaults[name]; f != nil {
 					f(ch, own)
 				} else {
 					faults[name](ch, own)
