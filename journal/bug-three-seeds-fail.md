@@ -1,13 +1,14 @@
-# Three simulated seeds of 100,000 fail, one of them perhaps on an answer
+# The simulator took an overwritten delete for one that was not applied
 
-**Open.** Wrong answer. Found by a soak of the simulator.
+**Fixed.** Failed calls. Found by a soak of the simulator.
 
-**How it shows.** At `5e4d4095`, from 1300000000. None has been traced, so each may be a fault of the system or of the check. Any change to the core reshuffles seeds, so replay them at that commit.
+**How it showed.** Three seeds of 100,000 failed at `5e4d4095`. All three were mistakes of the simulator. This entry is about 1300060620, in which a delete "succeeds without a version, and has not been overwritten".
+The others were [1300062840](bug-seed-never-scrubs-old-disk.md) and [1300036228](bug-seed-asks-joining-server.md).
 
-| seed | what the simulator says |
-| --- | --- |
-| 1300060620 | A plain delete, whose retry made inquiries, succeeds without a version, and has not been overwritten. **If the check is right, an acknowledged delete was not applied.** |
-| 1300062840 | A server still has a damaged value after 20 minutes |
-| 1300036228 | The simulator's own `lostOpenProposal` panics, as it asks a node with no shards for a view |
+**Cause.** The answer was right. The delete ran from 2.134 s to 2.535 s. A put of the same object began at 2.233 s, was synced by three members of five, and was acknowledged at 2.360 s.
+So the delete takes effect just before the put. One of those three disks then went back in time, and the check found the put on only two.
+For a plain object the oracle counts what such a disk had, since it casts no vote until it has caught up. For an object that gets updates, it didn't.
 
-**Test.** `internal/lab/sim/failing_seeds_test.go`, which is expected to fail.
+**Fix.** It now does. The system is unchanged, and the seed passes at that commit with the simulator's fixes alone.
+
+**Test.** `TestAWriteStaysOverwrittenWhenADiskGoesBack`. It also requires that the check still refuses a delete which no write, an earlier write, or a write on one disk has overwritten.

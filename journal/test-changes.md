@@ -210,3 +210,9 @@ With its bug put back, `TestChangesOfExpiryCannotExhaustMemory` reached 2 GiB on
 
 `d38b49a0` is stricter. So is `f154bdc4`, but for one trade: in the quarter of its seeds that now have reboots, a lone damaged write may be overwritten where it had to be retracted.
 `d74edc40` is stricter, but its check that the refused lock and session are absent can hardly fail, as their 10 s are over by then.
+
+## Three mistakes of the simulator
+
+The check of a write that succeeds without a version [now counts what a disk had before it went back](bug-three-seeds-fail.md) for objects that get updates, as it did for plain ones.
+An old disk's damage [is scrubbed again](bug-seed-never-scrubs-old-disk.md), and `lostOpenProposal` [passes over a server with no shards](bug-seed-asks-joining-server.md).
+`checks_test.go` has a scene for each, in place of the test that replayed the three seeds. No limit changes.

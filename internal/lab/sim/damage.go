@@ -174,6 +174,20 @@ func (w *world) scrubLater(m *machine, s quorum.Shard, name string, tag register
 	})
 }
 
+// scrubAgain is for a disk that has gone back, perhaps to before a repair at which its scrubs had ended.
+func (w *world) scrubAgain(m *machine) {
+	for _, o := range w.objects {
+		if m.disk.unreadable(o.index) {
+			w.scrubLater(m, o.shard, o.name, m.disk.damaged[o.index], scrubEvery)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.disk.others)) {
+		if o := m.disk.others[name]; o.damaged {
+			w.scrubLater(m, o.shard, name, o.Tag, scrubEvery)
+		}
+	}
+}
+
 func (d *disk) unreadable(index int) bool {
 	return !d.damaged[index].IsZero() && d.damaged[index] == d.objects[index].Tag
 }
@@ -265,7 +279,7 @@ func (w *world) unrepaired() string {
 // lostOpenProposal reports whether a running member has a proposal for o that no running
 // member can read or has replaced, and whose ballot they don't all know to be closed.
 func (w *world) lostOpenProposal(o *counter) bool {
-	members := slices.DeleteFunc(w.running(), func(p *process) bool { return !p.node.View(o.shard).Has(p.id) })
+	members := slices.DeleteFunc(w.running(), func(p *process) bool { return p.node.Shards() == 0 || !p.node.View(o.shard).Has(p.id) })
 	return slices.ContainsFunc(members, func(p *process) bool {
 		lost := p.disk.others[proposalOf(o)]
 		closed := lost.Tag

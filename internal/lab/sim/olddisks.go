@@ -82,10 +82,16 @@ func (w *world) rewindLater(first *process) {
 					delete(m.disk.ledger, p.id)
 				}
 			}
-			snapshots[i].unwound, snapshots[i].old = p.disk.clone(), true
-			*p.disk, p.proven, p.backup = *snapshots[i], false, nil
+			w.rewind(p.machine, snapshots[i])
 		}
 	})
+}
+
+// rewind gives a machine that is down an earlier state of its disk.
+func (w *world) rewind(m *machine, snapshot *disk) {
+	snapshot.unwound, snapshot.old = m.disk.clone(), true
+	*m.disk, m.proven, m.backup = *snapshot, false, nil
+	w.scrubAgain(m)
 }
 
 // refuseInTime is for an old disk that consents to join. If some peer still remembers it further on, it is lost when the two meet.

@@ -77,6 +77,18 @@ func (p *process) restoreOthers() {
 	}
 }
 
+// tagOn is the version that a disk answers for, as for a plain object.
+func (o *counter) tagOn(d *disk) register.Tag {
+	tag := d.promised(o.shard).others[o.name].Tag
+	if tag.IsZero() {
+		tag = o.collected
+	}
+	if d.unwound != nil {
+		return tag.Max(o.tagOn(d.unwound))
+	}
+	return tag
+}
+
 // syncedTag is the tag of any object on a disk.
 func (w *world) syncedTag(d *disk, name string) register.Tag {
 	if isPlain(name) {

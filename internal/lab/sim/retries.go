@@ -196,14 +196,7 @@ func (w *world) checkOverwritten(c *call) {
 // overwritten it must be a plain write too, because an update would have had to see it.
 func (w *world) checkCounterOverwritten(c *counterCall) {
 	o := c.counter
-	later := func(id quorum.ServerID) bool {
-		tag := w.syncedTag(w.disks[id].promised(o.shard), o.name)
-		if tag.IsZero() {
-			tag = o.collected
-		}
-		tag.RMW = 0
-		return c.told.Less(tag)
-	}
+	later := func(id quorum.ServerID) bool { return c.told.Less(plainOf(o.tagOn(w.disks[id]))) }
 	if !w.chains[o.shard].installed.Majority(later) {
 		w.failf("%v succeeds without a version, and has not been overwritten", c)
 	}

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// These scenes test the simulator itself, where it once failed a sound run.
+
+// addCounter gives the scene an object for updates.
+func (s scene) addCounter() *counter {
+	s.counters = append(s.counters, s.newCounter("u0"))
+	return s.counters[0]
+}
+
+// A write is on a bare majority, and then one of those disks goes back.
+func TestAWriteStaysOverwrittenWhenADiskGoesBack(t *testing.T) {
+	play(t, func(s scene) {
+		o, writer, other := s.addCounter(), s.member(0), s.member(1).machine
+		judge := func(c *counterCall) error { return s.try(func() { s.checkCounterOverwritten(c) }) }
+		refuses := func(c *counterCall) bool {
+			err := judge(c)
+			return err != nil && strings.Contains(err.Error(), "has not been overwritten")
+		}
+		s.stop(s.member(2).machine)
+		snapshot, earlier := other.disk.clone(), s.newCounterCall(o, deleteCounter)
+		s.require(refuses(earlier), "a delete counts as overwritten by nothing")
+		s.require(s.succeedsAt(writer, s.newCounterCall(o, writeCounter)), "the write has failed")
+		s.stop(other)
+		s.rewind(other, snapshot)
+		s.require(judge(earlier) == nil, "an acknowledged write doesn't count, since a disk has gone back")
+		s.require(refuses(s.newCounterCall(o, deleteCounter)), "a delete counts as overwritten by an earlier write")
+		other.disk.unwound = nil
+		s.require(refuses(earlier), "a delete counts as overwritten by a write that one disk has")
+	})
+}
+
+// The value is repaired, and the disk then goes back to when it was damaged. Nobody reads it.
+func TestDamageThatComesBackWithAnOldDiskIsScrubbed(t *testing.T) {
+	play(t, func(s scene) {
+		o, m := s.objects[0], s.member(0).machine
+		s.do(m.id, opWrite)
+		s.runFor(5 * time.Second)
+		m.disk.damaged[0] = o.told
+		snapshot := m.disk.clone()
+		s.scrubLater(m, o.shard, o.name, o.told, 0)
+		s.runFor(2 * scrubEvery)
+		s.require(s.unrepaired() == "", "the value has not been repaired")
+		for _, peer := range s.machines {
+			s.stop(peer)
+			delete(peer.disk.ledger, m.id)
+		}
+		s.rewind(m, snapshot)
+		s.rebootAll()
+		s.await(2*scrubEvery, s.unrepaired)
+		s.require(!m.gone, "the old disk was refused")
+	})
+}
+
+func TestLookingForALostProposalPassesOverAServerThatIsJoining(t *testing.T) {
+	play(t, func(s scene) {
+		s.addServer("a")
+		s.require(s.listener(4).node.Shards() == 0, "the server has joined already")
+		s.require(!s.lostOpenProposal(s.addCounter()), "a proposal is lost")
+	})
+}
