@@ -45,15 +45,15 @@ func replay(seed uint64) bool {
 }
 
 func soak(first uint64, seeds, failures int, marks bool) bool {
-	began := time.Now()
+	began, printed := time.Now(), 0
 	s := sim.Soak(first, seeds, failures, func(s sim.Summary) {
+		for ; printed < len(s.Failures); printed++ {
+			fmt.Printf("seed %d %v\n", s.Failures[printed].Seed, s.Failures[printed].Err)
+		}
 		if s.Seeds%10_000 == 0 {
 			fmt.Printf("after %v: %d seeds, %d failures\n", time.Since(began).Round(time.Second), s.Seeds, len(s.Failures))
 		}
 	})
-	for _, f := range s.Failures {
-		fmt.Printf("seed %d %v\n", f.Seed, f.Err)
-	}
 	if marks {
 		for _, mark := range slices.Sorted(maps.Keys(s.Marks)) {
 			fmt.Printf("%9d  %s\n", s.Marks[mark], mark)
