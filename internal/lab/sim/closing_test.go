@@ -33,3 +33,32 @@ func TestAnObjectThatWasOnceUpdatedIsLeftToASweep(t *testing.T) {
 		})
 	}
 }
+
+// On slow disks a sequencer repeats its proposal, with no update in it. The first is then chosen, and answered, before the repeat.
+func TestABallotIsClosedAfterARepeatedProposal(t *testing.T) {
+	repeats := 0
+	for sync := 50 * ms; sync <= 300*ms; sync += 50 * ms {
+		play(t, func(s scene) {
+			o, proposals := s.addCounter(), map[register.Tag]bool{}
+			s.loses = func(k *packet) bool {
+				if m, ok := k.Body.(*register.Message); ok {
+					if u, ok := m.Payload.(*update.Message); ok && u.Kind == update.Promise {
+						s.calmSync = sync
+					} else if ok && u.Kind == update.Propose {
+						proposals[m.Tag] = true
+					}
+				}
+				return false
+			}
+			s.require(s.succeedsAt(s.listener(1), s.newCounterCall(o, addTo)), "the add failed")
+			s.runFor(6 * time.Second)
+			repeats += len(proposals) - 1
+			for _, m := range s.machines {
+				s.require(m.disk.others[register.InternalPrefix+"p"+o.name].Tag.RMW == 1, "the ballot of an idle object is open")
+			}
+		})
+	}
+	if repeats == 0 {
+		t.Error("no proposal was repeated")
+	}
+}
