@@ -59,7 +59,7 @@ These are all the exemptions that it needed:
 | --- | --- | --- |
 | `oracle.go`, `backedBy` | a catch-up's listing is not taken for a vote | muted copies must answer it. It has the id of a pull that counts towards no quorum |
 | `tombstones.go`, `tagOn` | a disk that has gone back counts as having what it had before, until its server says that it has caught up | the check that a majority has each write would fail at the fault itself. A copy that votes must have those versions on its real disk (`checkCaughtUp`), and the clients' history is checked throughout |
-| `oracle.go`, `knows` | likewise for the view that it had synced | a leaver may drop its copy on the word of a disk that then goes back, as of one that is then lost. That disk must know that configuration again before it votes (`checkCaughtUp`) |
+| `oracle.go`, `knows` | likewise for the view that it had synced | a leaver may drop its copy on the word of a disk that then goes back, as of one that is then lost. That disk must know that configuration again before it votes (`checkCaughtUp`), unless [no other member had known it](bug-old-disk-forgets-promise-after-install.md) |
 | `stale.go`, `admit`; `process.go`, `Reached` | a disk that has gone back may be refused, or find that it has missed deletes, and is then replaced | both are right for it. For any other disk they still fail the seed |
 | `standins.go`, `checkStandInRecord` | such a disk's mark as a stand-in is not compared with the view, until it has caught up | the mark may be from its past |
 | `faults.go`, `canLose` | such a disk counts as lost for the rest of the seed, when further losses are chosen | it may yet be refused |

@@ -216,3 +216,8 @@ With its bug put back, `TestChangesOfExpiryCannotExhaustMemory` reached 2 GiB on
 The check of a write that succeeds without a version [now counts what a disk had before it went back](bug-three-seeds-fail.md) for objects that get updates, as it did for plain ones.
 An old disk's damage [is scrubbed again](bug-seed-never-scrubs-old-disk.md), and `lostOpenProposal` [passes over a server with no shards](bug-seed-asks-joining-server.md).
 `checks_test.go` has a scene for each, in place of the test that replayed the three seeds. No limit changes.
+
+## An old disk may forget an install that no other member knew
+
+`checkCaughtUp` required a disk that had gone back to know its old configuration before it voted, even if [no other member had synced it](bug-old-disk-forgets-promise-after-install.md).
+In that case alone it may now vote in the joint view before, if it had accepted nothing, and has promised a higher ballot than it ever did. The other members count unless their disks have gone back or been lost too.

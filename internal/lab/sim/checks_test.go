@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 )
 
 // These scenes test the simulator itself, where it once failed a sound run.
@@ -55,6 +57,44 @@ func TestDamageThatComesBackWithAnOldDiskIsScrubbed(t *testing.T) {
 		s.rebootAll()
 		s.await(2*scrubEvery, s.unrepaired)
 		s.require(!m.gone, "the old disk was refused")
+	})
+}
+
+// One member installs a configuration, and tells nobody. Its disk then goes back to the joint view.
+func TestAnOldDiskMayForgetAnInstallThatNoOtherMemberKnew(t *testing.T) {
+	play(t, func(s scene) {
+		first := s.member(0)
+		var snapshot *disk
+		s.loses = func(k *packet) bool {
+			m, ok := k.Body.(*reconfig.Message)
+			if !ok || m.Kind != reconfig.IsFilled {
+				return k.from == first && first.node.View(0).Current.Number > 1
+			}
+			if snapshot == nil && first.disk.records[0].View.Joint() {
+				snapshot = first.disk.clone()
+			}
+			return k.to != first.id
+		}
+		s.swap(s.member(1))
+		for first.disk.records[0].View.Current.Number == 1 {
+			s.runFor(ms)
+		}
+		for _, peer := range s.machines {
+			s.stop(peer)
+			delete(peer.disk.ledger, first.id)
+			s.require(peer == first.machine || peer.disk.records[0].View.Current.Number == 1, "another server knows of the install")
+		}
+		s.loses = func(k *packet) bool {
+			m, ok := k.Body.(*reconfig.Message)
+			return ok && m.Kind == reconfig.IsFilled
+		}
+		s.rewind(first.machine, snapshot)
+		s.rebootAll()
+		s.runFor(10 * time.Second)
+		s.require(!first.gone && first.disk.unwound == nil && first.disk.records[0].View.Joint(), "the old disk has not caught up in the joint view")
+		s.loses = nil
+		s.awaitHandovers()
+		s.do(first.id, opWrite)
 	})
 }
 

@@ -89,7 +89,14 @@ func (w *world) rewindLater(first *process) {
 
 // rewind gives a machine that is down an earlier state of its disk.
 func (w *world) rewind(m *machine, snapshot *disk) {
-	snapshot.unwound, snapshot.old = m.disk.clone(), true
+	snapshot.unwound, snapshot.old, snapshot.alsoKnew = m.disk.clone(), true, make([]quorum.Set, len(m.disk.records))
+	for s, r := range m.disk.records {
+		for _, other := range w.machines {
+			if other != m && other.disk.records[s].View.Current.Number >= r.View.Current.Number {
+				snapshot.alsoKnew[s].Add(other.id)
+			}
+		}
+	}
 	*m.disk, m.proven, m.backup = *snapshot, false, nil
 	w.scrubAgain(m)
 }
@@ -144,7 +151,7 @@ func (w *world) checkCaughtUp(p *process, s quorum.Shard) {
 	if old == nil || !p.node.View(s).Has(p.id) || w.chains[s].leap != 0 || old.records[s].Since != p.disk.records[s].Since {
 		return
 	}
-	if knew, knows := old.records[s].View.Current.Number, p.node.View(s).Current.Number; knows < knew {
+	if knew, knows := old.records[s].View.Current.Number, p.node.View(s).Current.Number; knows < knew && !w.forgotInstallAlone(p, s) {
 		w.failf("%v votes in configuration %d of shard %d, and knew of %d before it went back", p, knows, s, knew)
 	}
 	now := *p.disk
@@ -154,6 +161,15 @@ func (w *world) checkCaughtUp(p *process, s quorum.Shard) {
 			w.failf("%v votes without %s at %v, which it had before it went back", p, o.name, had)
 		}
 	}
+}
+
+// forgotInstallAlone reports whether p is back in the joint view of an install of which no other member
+// could have told it. It must then have made a promise that stands in for any that it gave after the install.
+func (w *world) forgotInstallAlone(p *process, s quorum.Shard) bool {
+	had, has := p.disk.unwound.records[s], p.disk.records[s]
+	couldTell := func(id quorum.ServerID) bool { return has.View.Has(id) && !w.disks[id].old && !w.disks[id].lost }
+	return p.disk.alsoKnew != nil && !slices.ContainsFunc(p.disk.alsoKnew[s], couldTell) && !had.View.Joint() &&
+		has.View.Next.Number == had.View.Current.Number && had.Proposal == nil && had.Promised.Less(has.Promised)
 }
 
 // mendsItself reports whether the other members of a shard can replace those that are absent, with no help from waiter.
