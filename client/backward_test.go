@@ -13,7 +13,6 @@ import (
 )
 
 func TestGetManyShowsNothingOlderThanALaterGetHasReturned(t *testing.T) {
-	bug := openbug.Expect(t, "client-getmany-behind-later-call")
 	s := frontendtest.NewCluster(t).Add("a")
 	c, other := dial(t, s.Address), dial(t, s.Address)
 	put(t, other, "ball", "1")
@@ -39,7 +38,7 @@ func TestGetManyShowsNothingOlderThanALaterGetHasReturned(t *testing.T) {
 	wantValue(t, c, "ball", "2")
 	close(release)
 	if got := string((<-many)["ball"].Value); got != "2" {
-		bug.Errorf("after a get had returned 2, GetMany returned %q", got)
+		t.Errorf("after a get had returned 2, GetMany returned %q", got)
 	}
 }
 

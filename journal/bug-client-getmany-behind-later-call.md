@@ -1,13 +1,18 @@
-# GetMany can show an object older than a later call has returned
+# GetMany could show an object older than a later call had returned
 
-**Open.** Wrong answer. Found by a tester of the fixes.
+**Fixed.** Wrong answer. Found by a tester of the fixes.
 
-**How it shows.** One read of a `GetMany` finds 1, and waits for the others. A later get of that object returns 2. `GetMany` then returns 1. This is so in Go and TypeScript; C# has no such call.
+**How it showed.** One read of a `GetMany` found 1, and waited for the others. A later get of that object returned 2. `GetMany` then returned 1. This was so in Go and TypeScript; C# has no such call.
 
-**Cause.** Each read passes its object's turn on when it is answered, but the caller sees it only when the slowest has been.
+**Cause.** Each read passed its object's turn on when it was answered, but the caller saw it only when the slowest had been.
 
-**Tried.** [Watches, places and listings now wait for a `GetMany`](bug-client-getmany-behind-watch.md). It can't show the later call's state instead, as [the order of calls](bug-getmany-overtaken.md) requires the state before a later write.
+**Fix.** A later get gives the `GetMany` its own answer, and returns at once. A later write can't, as [the order of calls](bug-getmany-overtaken.md) requires the state before it.
+So the write is sent as usual, but its answer waits for the `GetMany`, as do those of the calls behind it. A call whose deadline comes first returns all the same, and the `GetMany` is then *unavailable* for that object.
+To keep the turn instead would have let one object with no quorum fail the writes of all the others.
 
-**To try.** Keep each object's turn until the `GetMany` returns. A call would then wait for reads of other objects, which the promises rule out, and one object with no quorum would fail the calls on all the others.
+In Go, all the reads take their places at one instant, and a later call starts the read that is ahead of it. Otherwise two calls of `GetMany` could each be behind the other, and neither could return first.
 
-**Test.** `TestGetManyShowsNothingOlderThanALaterGetHasReturned` in `client`, which is expected to fail.
+**What it costs.** Those answers wait for the slowest read, and so until a deadline if one object has no quorum. So does a `GetIfChanged`, which may bring no value to give. A write that is cancelled while it waits fails the `GetMany`.
+
+**Tests.** In `TestRules`: "a GetMany shows what a later get has", "later writes return after a GetMany" and "a GetMany fails rather than go back".
+In `client`: `TestGetManyShowsNothingOlderThanALaterGetHasReturned` and `TestOverlappingGetManysKeepTheirPlacesAndAllEnd`.

@@ -10,7 +10,6 @@
 
 **What it costs.** Those wait for the slowest of its reads, and so until its deadline if one of its objects has no quorum.
 
-**What remains.** [A later call on one of its objects may return first](bug-client-getmany-behind-later-call.md). The order of calls requires `GetMany` to show the state before that call, as `TestGetManyKeepsItsPlaceInTheOrder` checks.
-So the later call could only wait for reads of other objects, and a put that had succeeded might then miss its deadline. Await the `GetMany` if that matters.
+[Later calls on its objects](bug-client-getmany-behind-later-call.md) could overtake it too.
 
 **Test.** "an event waits for a GetMany" in `TestRules`.

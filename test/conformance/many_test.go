@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // TestGetManyKeepsItsPlaceInTheOrder reads more objects than a client asks for at once, and deletes them without awaiting the read.
@@ -34,4 +35,67 @@ func TestGetManyKeepsItsPlaceInTheOrder(t *testing.T) {
 			t.Errorf("%d of %d objects were read after their later deletes", len(names)-got, len(names))
 		}
 	})
+}
+
+// slowGetMany starts a GetMany that has read the ball as 1. Its function answers the other read.
+func (s scene) slowGetMany() (many *call, finish func()) {
+	if s.language.name == "csharp" {
+		s.t.Skip("it has no GetMany")
+	}
+	many = s.send("get_many", ball+",slow")
+	quick, slow := s.first.next(pb.Op_OP_GET), s.first.next(pb.Op_OP_GET)
+	if string(quick.Name) == "slow" {
+		quick, slow = slow, quick
+	}
+	quick.reply(found("1", 1))
+	return many, func() { slow.reply(found("1", 1)) }
+}
+
+func getManyTakesLaterAnswer(s scene) {
+	many, finish := s.slowGetMany()
+	get, read := s.get()
+	read.reply(found("2", 2))
+	get.want("ok", value("2"))
+	finish()
+	many.want("ok", "@{plaza}/ball="+hexOf("2"))
+
+	many, finish = s.slowGetMany()
+	other := s.send("get_many", ball)
+	s.first.next(pb.Op_OP_GET).reply(&pb.Response{Code: pb.Code_CODE_NOT_FOUND, Version: []byte{3}})
+	other.want("ok", "-@{plaza}/ball")
+	finish()
+	many.want("ok", "-@{plaza}/ball")
+}
+
+// The write is sent at once. Only its answer waits, and those of the calls after it.
+func writeWaitsForGetMany(s scene) {
+	many, finish := s.slowGetMany()
+	put := s.send("put", ball, value("2"))
+	s.first.next(pb.Op_OP_PUT).reply(applied(2))
+	get, read := s.get()
+	read.reply(found("2", 2))
+	other := s.send("get_many", ball)
+	s.first.next(pb.Op_OP_GET).reply(found("2", 2))
+	if s.nothingElse(); len(put.lines)+len(get.lines)+len(other.lines) > 0 {
+		s.t.Error("a call showed 2 while a GetMany was yet to show 1")
+	}
+	finish()
+	first := many.want("ok", "@{plaza}/ball="+hexOf("1"))
+	for _, later := range []answer{put.want("ok"), get.want("ok", value("2")), other.want("ok", "@{plaza}/ball="+hexOf("2"))} {
+		if s.language.name != "go" && later.at.Before(first.at) { // goroutines print in any order
+			s.t.Errorf("%v came before the GetMany's answer", later)
+		}
+	}
+}
+
+func impatientWriteFailsGetMany(s scene) {
+	many, finish := s.slowGetMany()
+	put := s.send("put", ball, value("2"))
+	s.first.next(pb.Op_OP_PUT).reply(applied(2))
+	s.send("delete", ball)
+	s.first.next(pb.Op_OP_DELETE) // so the put has been answered
+	s.do("cancel", "id="+put.id)
+	put.want("ok")
+	finish()
+	many.want("unavailable", "-@{plaza}/ball")
 }

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
+)
+
+// A GetMany shows each of its answers only when the last has come, so later calls on its objects could overtake it.
+// A later get gives the GetMany its own answer. A later write can't, since the GetMany must show the state before it.
+// So from then on the calls on that object take effect as usual, but return after the GetMany.
+
+var errOvertaken = fmt.Errorf("%w: a later call on the object couldn't wait for the other reads", ErrUnavailable)
+
+// batchRead is a GetMany's read of one object. The order's mutex guards what changes.
+type batchRead struct {
+	name  string
+	start func()        // makes the read unless it has been made, and returns once it has its place in the order
+	over  chan struct{} // closed when later calls needn't wait any more
+
+	joined    bool
+	followers int  // calls that have joined since
+	closed    bool // to later calls' answers, as one of those calls may change the object, or bring no value
+	ended     bool // over is closed
+
+	object Object
+	err    error
+	from   int // the follower whose answer that is, or 0
+}
+
+type batchReadKey struct{}
+
+// ticket is what a call on an object keeps beside its request.
+type ticket struct {
+	cached   Object // the value of the version that the request knows, if the client has it
+	pin      *pin
+	deadline time.Time
+
+	ahead   []claim
+	heldPin *pin // events wait for an answer that waits for a GetMany
+}
+
+// claim is a call's place behind a GetMany that hasn't returned.
+type claim struct {
+	read   *batchRead
+	number int
+	waits  bool
+}
+
+// addBatch gives all the reads their places at one instant. So two calls of GetMany never wait for each other.
+func (o *order) addBatch(reads []*batchRead) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.batches == nil {
+		o.batches = map[string][]*batchRead{}
+	}
+	for _, r := range reads {
+		o.batches[r.name] = append(o.batches[r.name], r)
+	}
+}
+
+func (o *order) removeBatch(reads []*batchRead) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, r := range reads {
+		r.end()
+		if o.batches[r.name] = slices.DeleteFunc(o.batches[r.name], func(other *batchRead) bool { return other == r }); len(o.batches[r.name]) == 0 {
+			delete(o.batches, r.name)
+		}
+	}
+}
+
+func (r *batchRead) end() {
+	if !r.ended {
+		r.ended = true
+		close(r.over)
+	}
+}
+
+// followBatches is for a call that is about to join. It needs the mutex, but lets go of it to start a read that is due first.
+func (o *order) followBatches(ctx context.Context, req api.Request, k *ticket) {
+	own, _ := ctx.Value(batchReadKey{}).(*batchRead)
+	ahead := func() []*batchRead {
+		reads := o.batches[req.Name]
+		if i := slices.Index(reads, own); i >= 0 {
+			return reads[:i]
+		}
+		return reads
+	}
+	for reads := ahead(); len(reads) > 0 && !reads[len(reads)-1].joined; reads = ahead() {
+		last := reads[len(reads)-1]
+		o.mu.Unlock()
+		last.start()
+		o.mu.Lock()
+		last.joined = true // even if its name is invalid
+	}
+	if own != nil {
+		own.joined = true
+	}
+	for _, r := range ahead() {
+		r.followers++
+		r.closed = r.closed || req.Op != api.Get || len(req.Known) > 0 && len(k.cached.Version) == 0
+		k.ahead = append(k.ahead, claim{r, r.followers, r.closed})
+		if r.closed && k.heldPin == nil && (mayRead(req) || req.Op == api.Add) {
+			k.heldPin = o.record.pin(nil, req.Name)
+		}
+	}
+	k.deadline, _ = ctx.Deadline()
+}
+
+// showAfterBatches is called before a call shows a state. If it can't wait any longer, the GetMany gives that object up.
+func (o *order) showAfterBatches(ctx context.Context, k *ticket, s state) {
+	ctx, cancel := context.WithDeadline(ctx, k.deadline)
+	defer cancel()
+	for _, c := range k.ahead {
+		if c.waits {
+			select {
+			case <-c.read.over:
+			case <-ctx.Done():
+			}
+		}
+	}
+	if s.partial {
+		s.Object = k.cached
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, c := range k.ahead {
+		switch r := c.read; {
+		case r.ended:
+		case c.waits:
+			r.object, r.err, r.from = Object{}, errOvertaken, c.number
+			r.end()
+		case c.number > r.from && s.absent:
+			r.object, r.err, r.from = Object{}, ErrNotFound, c.number
+		case c.number > r.from:
+			r.object, r.err, r.from = s.Object.clone(), nil, c.number
+		}
+	}
+}
