@@ -9,7 +9,6 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func TestGetManyShowsNothingOlderThanALaterGetHasReturned(t *testing.T) {
@@ -44,7 +43,6 @@ func TestGetManyShowsNothingOlderThanALaterGetHasReturned(t *testing.T) {
 
 // The new name sorts before the cursor.
 func TestALongOrPagedListingLacksNoNameThatItsClientHasCreated(t *testing.T) {
-	bug := openbug.Expect(t, "client-long-listing-lacks-new-name")
 	s := frontendtest.NewCluster(t).Add("a")
 	c := dial(t, s.Address)
 
@@ -62,7 +60,7 @@ func TestALongOrPagedListingLacksNoNameThatItsClientHasCreated(t *testing.T) {
 		names, cursor = append(names, page.Names...), page.Cursor
 	}
 	if !slices.Contains(names, "paged/a") {
-		bug.Errorf("after paged/a was created, the pages ended with %v", names)
+		t.Errorf("after paged/a was created, the pages ended with %v", names)
 	}
 
 	for i := range 12000 {
@@ -78,6 +76,6 @@ func TestALongOrPagedListingLacksNoNameThatItsClientHasCreated(t *testing.T) {
 		}
 	}
 	if !slices.Contains(names, "long/a") {
-		bug.Errorf("after long/a was created, a listing of %d names ended without it", len(names))
+		t.Errorf("after long/a was created, a listing of %d names ended without it", len(names))
 	}
 }

@@ -3,172 +3,231 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"hash/maphash"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/frontend"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
-// Page is part of a listing.
-type Page struct {
-	Names []string // in no particular order; may be empty though more pages follow
-	// Cursor asks for the next page, from any server. It is empty after the last.
-	Cursor string
-}
-
 // List yields the names that start with prefix, in no particular order. An error
 // ends it.
 //
 // A listing is not a snapshot. A name that exists from its start to its end comes
-// exactly once. One that is written or deleted meanwhile may or may not,
-// but it doesn't come if this Client has just seen by another call that it is gone.
+// exactly once. One that is written or deleted meanwhile may or may not, but the listing
+// agrees with what this Client has seen by other calls. For that it keeps a digest of each name.
 func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		l := c.newListing(prefix, true)
+		l := c.newListing(prefix, "")
 		defer l.view.close()
-		for cursor := ""; ; {
+		l.mayHurry = true
+		for more := true; more; {
 			var err error
-			if cursor, err = l.page(ctx, cursor, 0, func(name string) bool { return yield(name, nil) }); err != nil {
+			if more, err = l.page(ctx, frontend.MaxPage, func(name string) bool { return yield(name, nil) }); err != nil {
 				yield("", err)
-			}
-			if cursor == "" {
-				return
 			}
 		}
 	}
 }
 
-// ListPage is one step of List: up to limit names, or 1,000 if that is zero or
-// more. The first page has an empty cursor.
-func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int) (Page, error) {
-	l := c.newListing(prefix, cursor == "")
-	defer l.view.close()
-	var names []string
-	add := func(name string) bool { names = append(names, name); return true }
-	next, err := l.page(ctx, cursor, limit, add)
-	if err == errOverfull {
-		var cancel context.CancelFunc
-		ctx, cancel = bounded(ctx)
-		defer cancel()
-	}
-	for err == errOverfull {
-		l.view.restart()
-		next, err = l.page(ctx, cursor, limit, add)
-	}
-	if err != nil {
-		return Page{}, err
-	}
-	return Page{names, next}, nil
-}
-
-// errOverfull says that a last page has no room for the names that other calls have shown since it was asked for.
-var errOverfull = errors.New("the page must be asked for again")
+var errTooBusy = fmt.Errorf("%w: this client creates names faster than its listing can take them in; list with another", ErrUnavailable)
 
 // listing passes the pages of a listing through the client's record.
+//
+// Its view collects the names that other calls show, and that it hasn't given. Those come after the server's last page,
+// or sooner if they are many. If the view overflows all the same, the listing makes another pass through the server's pages.
 type listing struct {
 	client *Client
 	view   *view
-	whole  bool              // it began at the first page. If not, the caller alone knows what it has left out
-	listed map[string]string // the names so far; nil if they aren't known, or are too many
+	began  moment
+	whole  bool // it began at the first page. If not, the caller alone knows what it has left out
+	// mayHurry lets it give a name before that name's page. A cursor that went to another client would then give it twice.
+	mayHurry, hurried bool
+
+	cursor  string // the server's
+	repeats int    // passes before this one
+	forgot  bool   // the view has lost names during this pass
+	scanned bool   // only the rest is left
+	rest    []string
 }
 
-func (c *Client) newListing(prefix string, fromTheStart bool) *listing {
-	l := &listing{client: c, view: c.record.open(aListing, prefix), whole: fromTheStart}
-	if fromTheStart {
-		l.listed = map[string]string{}
+// digests is a set of names. A false match, one in 2^64 for each pair, can leave out a name only if its client was busy under the prefix.
+type digests map[uint64]struct{}
+
+var digestSeed = maphash.MakeSeed()
+
+func (d digests) add(name string)    { d[maphash.String(digestSeed, name)] = struct{}{} }
+func (d digests) remove(name string) { delete(d, maphash.String(digestSeed, name)) }
+
+func (d digests) has(name string) bool {
+	if len(d) == 0 {
+		return false
+	}
+	_, has := d[maphash.String(digestSeed, name)]
+	return has
+}
+
+func (c *Client) newListing(prefix, cursor string) *listing {
+	l := &listing{client: c, view: c.record.open(aListing, prefix), cursor: cursor, whole: cursor == ""}
+	c.record.mu.Lock()
+	defer c.record.mu.Unlock()
+	if l.began = l.view.began; l.whole {
+		l.view.listed = digests{}
 	}
 	return l
 }
 
-// page yields one page's names. It returns the next cursor, which is empty if the listing ends for any reason.
-func (l *listing) page(ctx context.Context, cursor string, limit int, yield func(string) bool) (string, error) {
-	if err := frontend.ValidateList(l.view.name, cursor); err != nil {
-		return "", err
+// makesUp reports whether the listing adds the names that its client has seen meanwhile.
+func (l *listing) makesUp() bool { return l.whole && !l.client.opts.unordered }
+
+// page yields up to limit names. It returns false if the listing ends for any reason.
+func (l *listing) page(ctx context.Context, limit int, yield func(string) bool) (more bool, err error) {
+	give := func(names []string, found bool) bool {
+		for _, name := range names {
+			var exists bool
+			if exists, err = l.admit(ctx, name, found); err != nil || exists && !yield(name) {
+				return false
+			}
+		}
+		return true
 	}
-	if l.crowded() {
-		l.listed = nil
-		l.view.restart()
+	if !l.scanned {
+		if !give(l.hurry(), false) {
+			return false, err
+		}
+		var names []string
+		if names, err = l.ask(ctx, limit); err != nil || !give(names, true) {
+			return false, err
+		}
+		if l.cursor == "" {
+			err = l.endPass()
+		}
+		if limit -= len(names); !l.scanned {
+			return err == nil, err
+		}
 	}
-	req := &pb.Request{Op: pb.Op_OP_LIST, Name: []byte(l.view.name), Cursor: []byte(cursor), Limit: uint32(min(max(limit, 0), frontend.MaxPage))}
-	res, err := l.client.do(ctx, req, false)
+	n := min(max(limit, 0), len(l.rest))
+	if !give(l.rest[:n], false) {
+		return false, err
+	}
+	if l.rest = l.rest[n:]; len(l.rest) == 0 && l.whole {
+		l.showRest()
+	}
+	return len(l.rest) > 0, nil
+}
+
+// ask returns the server's next page, without the names that have been given.
+func (l *listing) ask(ctx context.Context, limit int) (names []string, err error) {
+	if err := frontend.ValidateList(l.view.name, l.cursor); err != nil {
+		return nil, err
+	}
+	l.makeRoom()
+	res, err := l.client.do(ctx, &pb.Request{Op: pb.Op_OP_LIST, Name: []byte(l.view.name), Cursor: []byte(l.cursor), Limit: uint32(limit)}, false)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	if l.view.awaitPins(ctx, func(string) bool { return true }) != nil {
-		return "", gaveUp(ctx, nil)
+		return nil, gaveUp(ctx, nil)
 	}
-	var names []string
 	for _, name := range res.Names {
-		names = append(names, string(name))
-	}
-	last, found := len(res.Cursor) == 0, len(names)
-	if last {
-		names = append(names, l.leftOut(names)...)
-	}
-	if limit > 0 && len(names) > max(limit, found) {
-		return "", errOverfull
-	}
-	for i, name := range names {
-		exists, err := l.admit(ctx, name, i < found)
-		if err != nil || exists && !yield(name) {
-			return "", err
+		if l.repeats == 0 && !l.hurried || !l.view.listed.has(string(name)) {
+			names = append(names, string(name))
 		}
 	}
-	if last && l.whole {
-		l.client.record.mu.Lock()
-		defer l.client.record.mu.Unlock()
-		l.view.showRest(l.listed)
-	}
-	return string(res.Cursor), nil
+	l.cursor = string(res.Cursor)
+	return names, nil
 }
 
-func (l *listing) crowded() bool {
+// hurry returns the names of a crowded view that certainly belong in the listing.
+func (l *listing) hurry() (names []string) {
 	l.client.record.mu.Lock()
 	defer l.client.record.mu.Unlock()
-	return l.view.full || max(len(l.view.seen), len(l.listed)) > maxSightings/2
-}
-
-// leftOut returns the names that other calls may have shown to exist, and that neither the last page nor an earlier one has.
-func (l *listing) leftOut(page []string) (names []string) {
-	if l.listed == nil || l.client.opts.unordered {
+	if !l.mayHurry || !l.makesUp() || len(l.view.seen) <= maxSightings/2 {
 		return nil
 	}
-	page = slices.Sorted(slices.Values(page))
-	l.client.record.mu.Lock()
-	defer l.client.record.mu.Unlock()
 	for name := range l.view.seen {
-		_, earlier := l.listed[name]
-		if _, last := slices.BinarySearch(page, name); earlier || last {
-			continue
-		}
-		if _, verdict := l.view.judge(name, state{absent: true}); verdict != inOrder {
-			names = append(names, name)
+		if s, verdict := l.view.judge(name, state{absent: true}); verdict != doubtful && !s.absent {
+			names, l.hurried = append(names, name), true
 		}
 	}
 	return names
+}
+
+// makeRoom drops from the view what the next page will be no older than, unless the listing needs it at its end.
+func (l *listing) makeRoom() {
+	r, v := &l.client.record, l.view
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !l.makesUp() && len(v.listed) > maxSightings/2 {
+		v.listed = nil
+	}
+	if l.forgot = l.forgot || v.full; l.forgot || !l.makesUp() {
+		v.reset()
+	} else if len(v.seen)+len(v.swept) > maxSightings/2 {
+		maps.DeleteFunc(v.seen, func(name string, _ *sighting) bool { return !l.mayExist(name) })
+		v.began, v.swept = r.now(), nil
+	}
+}
+
+func (l *listing) mayExist(name string) bool {
+	s, verdict := l.view.judge(name, state{absent: true})
+	return verdict == doubtful || !s.absent
+}
+
+// endPass finds the names that other calls may have shown to exist, and that no page has had.
+func (l *listing) endPass() error {
+	l.client.record.mu.Lock()
+	defer l.client.record.mu.Unlock()
+	switch {
+	case !l.makesUp():
+		l.scanned = true
+	case !l.forgot && !l.view.full:
+		l.scanned = true
+		l.rest = slices.DeleteFunc(slices.Collect(maps.Keys(l.view.seen)), func(name string) bool { return !l.mayExist(name) })
+	case l.repeats+1 == maxListPasses:
+		return errTooBusy
+	default:
+		l.repeats, l.forgot = l.repeats+1, false
+		l.view.reset()
+	}
+	return nil
+}
+
+func (l *listing) showRest() {
+	l.client.record.mu.Lock()
+	defer l.client.record.mu.Unlock()
+	if l.view.began = l.began; l.view.listed == nil {
+		l.view.showRest(nil)
+	} else {
+		l.view.sweep(l.view.listed.has, true)
+	}
 }
 
 // admit reports whether a name belongs in the listing, and if so notes it. A read settles any doubt.
 func (l *listing) admit(ctx context.Context, name string, found bool) (bool, error) {
 	r := &l.client.record
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	s, verdict := state{absent: !found}, inOrder
 	if !l.client.opts.unordered {
 		s, verdict = l.view.judge(name, s)
 	}
-	if verdict != doubtful && !s.absent {
-		l.view.show(name, state{partial: true})
-	}
-	r.mu.Unlock()
 	if verdict == doubtful {
+		r.mu.Unlock()
 		_, err := l.client.Get(ctx, name)
+		r.mu.Lock()
 		if s.absent = errors.Is(err, ErrNotFound); ignoreAbsence(err) != nil {
 			return false, err
 		}
+	} else if !s.absent {
+		l.view.show(name, state{partial: true})
 	}
-	if !s.absent && l.listed != nil {
-		l.listed[name] = ""
+	if !s.absent && l.view.listed != nil {
+		l.view.listed.add(name)
+		delete(l.view.seen, name)
 	}
 	return !s.absent, nil
 }

@@ -6,12 +6,8 @@
 
 **Cause.** The client adds such names to the last page, and then cut the page down to its limit.
 
-**Fix.** It asks for the page again. The server then has the name too, and gives a cursor. Only Go has `ListPage`.
+**Fix.** The page has a cursor, and the name comes on the next, as [the client keeps a listing between its pages](bug-client-long-listing-lacks-new-name.md). Only Go has `ListPage`.
 
-**What it costs.** A second request, in that race.
-
-**[What remains](bug-client-long-listing-lacks-new-name.md).** A listing of over 10,000 names, or one taken by several calls of `ListPage`, may still lack a name that was created after it began.
-To add that name at the end, and yet give no name twice, the client must know whether an earlier page had it. A put doesn't say whether it created its object, so that takes memory for every name listed, and a cursor may go to another client.
-To fail instead would keep a busy client from ever listing. Such a listing shows no value, and lacks no name that existed from its start to its end.
+**What it costs.** One more call, in that race.
 
 **Test.** `TestAFullLastPageLeavesOutNoNameThatItsClientHasWritten` in `client`.

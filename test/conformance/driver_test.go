@@ -71,7 +71,13 @@ func (d *driver) read(output io.Reader) {
 		at := time.Now()
 		id, rest, _ := strings.Cut(lines.Text(), " ")
 		status, fields, _ := strings.Cut(rest, " ")
-		values, _ := url.ParseQuery(strings.ReplaceAll(fields, " ", "&"))
+		values := url.Values{}
+		for field := range strings.FieldsSeq(fields) { // ParseQuery takes no more than 10,000
+			one, _ := url.ParseQuery(field)
+			for key, value := range one {
+				values[key] = append(values[key], value...)
+			}
+		}
 		d.mu.Lock()
 		c := d.calls[id]
 		d.mu.Unlock()

@@ -94,6 +94,7 @@ func TestRules(t *testing.T) {
 			"a GetMany shows what a later get has":                getManyTakesLaterAnswer,
 			"later writes return after a GetMany":                 writeWaitsForGetMany,
 			"a GetMany fails rather than go back":                 impatientWriteFailsGetMany,
+			"a long listing has a name that its client created":   longListingHasNewName,
 			"a backlog keeps to the next server's limit":          backlogKeepsToTheLimit,
 			"calls don't stay at a server that has been left":     stalledServerThatWasLeft,
 			"a slow upload lengthens the next tag range":          slowUpload,

@@ -1,6 +1,11 @@
 // Passes the pages of a listing through the client's record.
+//
+// Its view collects the names that other calls show, and that it hasn't given. Those come after the server's last page,
+// or sooner if they are many. If the view overflows all the same, the listing makes another pass through the server's pages.
+import { UnavailableError } from "./errors.js";
 import { ABSENT, isAbsent, PRESENT, Verdict, type View } from "./record.js";
-import { MAX_SIGHTINGS } from "./rules.js";
+import { MAX_LIST_PASSES, MAX_SIGHTINGS } from "./rules.js";
+import type { State } from "./state.js";
 import type { Response } from "./wire.js";
 
 export async function* listing(
@@ -9,26 +14,71 @@ export async function* listing(
   exists: (name: string) => Promise<boolean>,
   signal?: AbortSignal,
 ): AsyncGenerator<string, void, void> {
-  /** The names so far, unless they are too many. */
-  let listed: Set<string> | undefined = new Set();
-  let cursor: Uint8Array | undefined;
-  do {
-    if (view.full || Math.max(view.seen.size, listed?.size ?? 0) > MAX_SIGHTINGS / 2) {
-      listed = undefined;
-      view.restart();
-    }
-    const page = await ask(cursor);
-    await view.settled(signal);
-    cursor = page.cursor;
-    const found = new Set(page.names);
-    const leftOut = cursor?.length ? [] : [...view.seen.keys()].filter((name) => listed && !listed.has(name) && !found.has(name));
-    for (const name of [...page.names, ...leftOut]) {
-      const [state, verdict] = view.judge(name, found.has(name) ? PRESENT : ABSENT);
+  const [listed, began] = [(view.listed = new Digests()), view.began];
+  /** Yields those of the names that belong in the listing. A read settles any doubt. */
+  async function* give(names: string[], found: State) {
+    for (const name of names) {
+      const [state, verdict] = view.judge(name, found);
       if (verdict === Verdict.Doubtful ? !(await exists(name)) : isAbsent(state)) continue;
       if (verdict !== Verdict.Doubtful) view.show(name, PRESENT);
-      listed?.add(name);
+      listed.add(name);
+      view.seen.delete(name);
       yield name;
     }
-  } while (cursor?.length);
+  }
+  for (let pass = 1, forgot = true, hurried = false; forgot; pass++) {
+    if (pass > MAX_LIST_PASSES) throw new UnavailableError("this client creates names faster than its listing can take them in; list with another");
+    if (pass > 1) view.restart();
+    forgot = false;
+    let cursor: Uint8Array | undefined;
+    do {
+      const certain = view.seen.size > MAX_SIGHTINGS / 2 ? [...view.seen.keys()].filter((name) => view.judge(name, ABSENT)[1] === Verdict.Unrelated) : [];
+      hurried ||= certain.length > 0;
+      yield* give(certain, ABSENT);
+      if ((forgot ||= view.full)) view.restart();
+      else view.dropAbsences();
+      const page = await ask(cursor);
+      await view.settled(signal);
+      cursor = page.cursor;
+      yield* give(pass > 1 || hurried ? page.names.filter((name) => !listed.has(name)) : page.names, PRESENT);
+    } while (cursor?.length);
+    forgot ||= view.full;
+  }
+  yield* give([...view.seen.keys()], ABSENT);
+  view.began = began;
   view.showRest(listed);
+}
+
+/** A set of names. A false match, about one in 2^60 for each pair, can leave out a name only if its client was busy under the prefix. */
+class Digests {
+  private readonly seeds = [Math.random() * 2 ** 32, Math.random() * 2 ** 32];
+  /** One set would take no more than 2^24. */
+  private readonly sets: Set<number>[] = [];
+
+  add(name: string): void {
+    const [set, digest] = this.digest(name);
+    (this.sets[set] ??= new Set()).add(digest);
+  }
+
+  has(name: string): boolean {
+    const [set, digest] = this.digest(name);
+    return !!this.sets[set]?.has(digest);
+  }
+
+  private digest(name: string): [number, number] {
+    let [a, b] = this.seeds;
+    for (let i = 0; i < name.length; i++) {
+      a = mix(a ^ name.charCodeAt(i));
+      b = mix(b + a);
+      a ^= b;
+    }
+    return [a & 0xff, (a >>> 11) * 2 ** 32 + (b >>> 0)];
+  }
+}
+
+/** MurmurHash3's last step. */
+function mix(n: number): number {
+  n = Math.imul(n ^ (n >>> 16), 0x85ebca6b);
+  n = Math.imul(n ^ (n >>> 13), 0xc2b2ae35);
+  return n ^ (n >>> 16);
 }

@@ -17,6 +17,8 @@ export const PLACE_HOLD_MS = 1000;
 // The names, and the bytes of values, that a place or a listing remembers of what other calls have shown.
 export const MAX_SIGHTINGS = 20000;
 export const MAX_SIGHTED_BYTES = 33554432;
+// How often a listing goes through its pages, if in each pass other calls show more new names than that.
+export const MAX_LIST_PASSES = 3;
 // How long one attempt at a write has to itself. Within its tag range the server can get
 // round a dead peer. The client's next attempt waits the range out.
 export const MIN_RANGE_MS = 500;

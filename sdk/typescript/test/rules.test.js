@@ -6,7 +6,9 @@ import { ClusterClock } from "../dist/attempts.js";
 import { checksum } from "../dist/checksum.js";
 import { connect, InvalidError, UnavailableError, UnknownOutcomeError } from "../dist/index.js";
 import { PlaceWatch } from "../dist/place.js";
+import { listing } from "../dist/listing.js";
 import { Order } from "../dist/order.js";
+import { Reader, Record, View } from "../dist/record.js";
 import { Deadline } from "../dist/time.js";
 import { Pace } from "../dist/watchdog.js";
 import { Code, Op } from "../dist/wire.js";
@@ -294,4 +296,21 @@ test("the time to catch up counts from finding the next server", (t) => {
   assert.ok(pace.catchingUp(found));
   now += 6000;
   assert.ok(!pace.catchingUp(found));
+});
+
+test("a listing takes in more new names than its view holds", async () => {
+  for (const [created, passes] of [[11_000, 1], [21_000, 2]]) {
+    const record = new Record();
+    const stored = ["m", "n"];
+    let [names, begun] = [[], 0];
+    const ask = async (cursor) => (cursor ? { names: stored.filter((name) => name > "m") } : (begun++, { names: stored.filter((name) => name <= "m"), cursor: [1] }));
+    for await (const name of listing(new View(record, Reader.Listing, ""), ask, assert.fail)) {
+      if (names.push(name) > 1) continue;
+      for (let i = 0; i < created; i++) {
+        stored.push((i % 2 ? "a" : "z") + i);
+        record.noteCall(stored.at(-1), { version: "01", entry: null, partial: true }, record.now());
+      }
+    }
+    assert.deepEqual([names.sort(), begun], [stored.sort(), passes]);
+  }
 });

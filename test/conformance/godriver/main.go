@@ -91,12 +91,14 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 		}
 		return fields, err
 	case "list":
+		var names strings.Builder
 		for name, err := range db.List(ctx, name) {
 			if err != nil {
 				return "", err
 			}
-			fields += field("@"+name, "")
+			names.WriteString(field("@"+name, ""))
 		}
+		return names.String(), nil
 	case "watch", "watch_place":
 		if err = watch(id, verb, name); errors.Is(err, context.Canceled) {
 			return "", nil

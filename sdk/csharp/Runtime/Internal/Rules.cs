@@ -21,6 +21,8 @@ namespace Theseus.Internal
         // The names, and the bytes of values, that a place or a listing remembers of what other calls have shown.
         public const int MaxSightings = 20000;
         public const int MaxSightedBytes = 33554432;
+        // How often a listing goes through its pages, if in each pass other calls show more new names than that.
+        public const int MaxListPasses = 3;
         // How long one attempt at a write has to itself. Within its tag range the server can get
         // round a dead peer. The client's next attempt waits the range out.
         public const double MinRangeMs = 500;

@@ -1,0 +1,145 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
+)
+
+// pagesFrom takes the rest of a listing, and returns its names sorted.
+func pagesFrom(t *testing.T, c *client.Client, page client.Page, limit int) []string {
+	t.Helper()
+	names := slices.Clone(page.Names)
+	for page.Cursor != "" {
+		var err error
+		if page, err = c.ListPage(withDeadline(t), "", page.Cursor, limit); err != nil || len(page.Names) > limit {
+			t.Fatalf("a page of %d had %d names, and %v", limit, len(page.Names), err)
+		}
+		names = append(names, page.Names...)
+	}
+	slices.Sort(names)
+	return names
+}
+
+func firstOfTwoPages(t *testing.T, c *client.Client) client.Page {
+	t.Helper()
+	put(t, c, "m", "1")
+	put(t, c, "n", "1")
+	page, err := c.ListPage(withDeadline(t), "", "", 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return page
+}
+
+func TestPagesGiveNoNameTwiceAndACursorWorksAnywhere(t *testing.T) {
+	s := frontendtest.NewCluster(t).Add("a")
+	c := dial(t, s.Address)
+	first := firstOfTwoPages(t, c)
+	for _, name := range []string{"a", "b", "gone", "m", "z"} {
+		put(t, c, name, "2")
+	}
+	if err := c.Delete(withDeadline(t), "gone"); err != nil {
+		t.Fatal(err)
+	}
+	if got := pagesFrom(t, c, first, 1); fmt.Sprint(got) != "[a b m n z]" {
+		t.Errorf("the pages had %v", got)
+	}
+	for _, again := range []*client.Client{c, dial(t, s.Address), dial(t, s.Address, client.Unordered())} {
+		if got := pagesFrom(t, again, first, 1); fmt.Sprint(got) != "[m n z]" {
+			t.Errorf("the same cursor then gave %v", got)
+		}
+	}
+}
+
+func createMany(t *testing.T, c *client.Client, prefix string, n int) {
+	const writers = 20
+	var all sync.WaitGroup
+	defer all.Wait()
+	for writer := range writers {
+		all.Go(func() {
+			for i := writer; i < n; i += writers {
+				if _, err := c.Put(t.Context(), fmt.Sprint(prefix, i), nil); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+}
+
+func wantDistinct(t *testing.T, names []string, want int) {
+	t.Helper()
+	if distinct := len(slices.Compact(slices.Sorted(slices.Values(names)))); len(names) != want || distinct != want {
+		t.Errorf("the listing had %d names, of which %d differ, want %d", len(names), distinct, want)
+	}
+}
+
+// The new names are ahead of the cursor, so their own pages have them too.
+func TestNamesThatAListingGivesEarlyComeOnce(t *testing.T) {
+	c := dial(t, frontendtest.NewCluster(t).Add("a").Address)
+	createMany(t, c, "m", 1500)
+	var names []string
+	for name, err := range c.List(t.Context(), "") {
+		if names = append(names, name); err != nil {
+			t.Fatal(err)
+		} else if len(names) == 1 {
+			createMany(t, c, "z", 11000)
+		}
+	}
+	wantDistinct(t, names, 12500)
+}
+
+func TestAListingTakesInMoreNewNamesThanItCanRemember(t *testing.T) {
+	c := dial(t, frontendtest.NewCluster(t).Add("a").Address)
+	first := firstOfTwoPages(t, c)
+	createMany(t, c, "a", 21000)
+	wantDistinct(t, pagesFrom(t, c, first, 1000), 21002)
+}
+
+func TestAListingHasANameThatWasCreatedDuringItsLastPage(t *testing.T) {
+	c := dial(t, frontendtest.NewCluster(t).Add("a").Address)
+	put(t, c, "m", "1")
+	var names []string
+	for name, err := range c.List(withDeadline(t), "") {
+		if names = append(names, name); err != nil {
+			t.Fatal(err)
+		}
+		put(t, c, "a", "1")
+	}
+	if fmt.Sprint(names) != "[m a]" {
+		t.Errorf("the listing had %v", names)
+	}
+}
+
+// Another listing shows a name that was created behind the cursor. The last page must read it, and that fails.
+func TestAPageThatHasFailedCanBeTakenAgain(t *testing.T) {
+	s := frontendtest.NewCluster(t).Add("a")
+	c := dial(t, s.Address)
+	first := firstOfTwoPages(t, c)
+	s.Store.Apply(api.Request{Op: api.Put, Name: "a"})
+	if _, err := c.ListPage(withDeadline(t), "a", "", 0); err != nil {
+		t.Fatal(err)
+	}
+	var healed atomic.Bool
+	s.Intercept(func(req api.Request, done func(api.Result)) {
+		if healed.Load() {
+			s.Store.Do(req, done)
+		} else {
+			done(api.Result{Err: api.ErrInvalid})
+		}
+	})
+	if _, err := c.ListPage(withDeadline(t), "", first.Cursor, 10); !errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("the page ended with %v", err)
+	}
+	healed.Store(true)
+	if got := pagesFrom(t, c, first, 10); fmt.Sprint(got) != "[a m n]" {
+		t.Errorf("the pages had %v", got)
+	}
+}
