@@ -129,6 +129,7 @@ func (l *listing) ask(ctx context.Context, limit int) (names []string, err error
 	if err != nil {
 		return nil, err
 	}
+	l.client.record.awaitHolds(ctx, l.view.name, true)
 	if l.view.awaitPins(ctx, func(string) bool { return true }) != nil {
 		return nil, gaveUp(ctx, nil)
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"slices"
+	"strings"
+	"time"
 )
 
 // A pin stands for calls under way whose answers can't be asked for again: adds, reads between
@@ -69,33 +71,42 @@ func (v *view) awaitPins(ctx context.Context, concerns func(name string) bool) e
 	return nil
 }
 
-// holdWrites is for a place whose first state has been overtaken. A busy client's writes would overtake the next one too,
-// for ever. So their answers wait until it has been shown, which they may, as they show no value. It needs the record's mutex.
-func (v *view) holdWrites() {
-	v.releaseWrites()
-	v.hold, v.release = context.WithTimeout(context.Background(), placeHold)
+// hold keeps back what could overtake a place's first state again.
+type hold struct {
+	over  chan struct{} // closed once the state has been shown
+	until time.Time     // for whatever begins to wait now
 }
 
-func (v *view) releaseWrites() {
-	if v.hold != nil {
-		v.release()
-		v.hold = nil
+// holdOthers is for a place whose first state has been overtaken. A busy client's writes, events and listings would overtake the next one too,
+// for ever. So they wait until it has been shown. Writes may, as they show no value, and the others are checked afterwards. It needs the record's mutex.
+func (v *view) holdOthers(took time.Duration) {
+	if v.hold.over == nil {
+		v.hold.over = make(chan struct{})
+	}
+	v.hold.until = time.Now().Add(min(max(2*took, placeHold), maxPlaceHold))
+}
+
+func (v *view) releaseOthers() {
+	if v.hold.over != nil {
+		close(v.hold.over)
+		v.hold = hold{}
 	}
 }
 
-// awaitHolds is called before a successful write is noted.
-func (r *record) awaitHolds(ctx context.Context, name string) {
-	var holds []context.Context
+// awaitHolds is called before a successful write is noted, or an event or a page is checked. A prefix concerns the places within it too.
+func (r *record) awaitHolds(ctx context.Context, name string, isPrefix bool) {
+	var holds []hold
 	r.mu.Lock()
 	for v := range r.byPrefix {
-		if v.hold != nil && v.covers(name) {
+		if v.hold.over != nil && (v.covers(name) || isPrefix && strings.HasPrefix(v.name, name)) {
 			holds = append(holds, v.hold)
 		}
 	}
 	r.mu.Unlock()
 	for _, hold := range holds {
 		select {
-		case <-hold.Done():
+		case <-hold.over:
+		case <-time.After(time.Until(hold.until)):
 		case <-ctx.Done():
 		}
 	}

@@ -8,6 +8,9 @@
 
 **Fix.** Once a first state has been overtaken, the answers to puts, deletes and changes of expiry in that place wait until the next has been shown, in all three clients. They show no value, so they may come late.
 
-**What it costs.** Those writes return up to a second later, though they take effect as soon as before. A state that takes over a second to arrive can still be overtaken again.
+**What it costs.** Those writes return up to a second later, though they take effect as soon as before. On a slow link [they wait longer](bug-client-watch-starves-place.md).
+
+A put was once seen to return 22 ms before a `GetPlace` that lacked it. The state is checked, and the write noted, under one lock, and a held write is let go only as the call returns.
+What is left in Go and C# is the order in which two threads run, which no library controls. TypeScript has one thread, and "a held write returns after its place" checks the order there.
 
 **Test.** "a client's own writes don't keep a place from it" in `TestRules`.

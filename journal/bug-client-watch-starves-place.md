@@ -1,15 +1,18 @@
-# A client's watch of a place can keep a second reading of it from ending
+# A client's watch of a place could keep a second reading of it from ending
 
-**Open.** Failed calls. Found by a tester of the fixes.
+**Fixed.** Failed calls. Found by a tester of the fixes.
 
-**How it shows.** A client watches a place, and calls `GetPlace` on it too. A scripted server gives the watch a new name just before each state, which lacks it. Every state is dropped, in all three clients. No answer is wrong.
+**How it showed.** A client watched a place, and called `GetPlace` on it too. A scripted server gave the watch a new name just before each state, which lacked it. Every state was dropped, in all three clients. No answer was wrong.
 
 **Cause.** An event may be of any age, and an absence has no version. So the client can't tell whether the name was created after the state was read, or deleted before.
-By the same reasoning, though no test shows them, these can overtake every state too: a listing, an add that follows an unawaited get of each new name, and renewals while a state takes over a second to arrive.
+[Holding back the answers to writes](bug-busy-client-never-gets-place.md) and [keeping the first view](bug-new-counters-starve-place.md) covered only the client's own calls.
 
-**Tried.** [Holding back the answers to writes](bug-busy-client-never-gets-place.md), and [keeping the first view](bug-new-counters-starve-place.md). Both cover only the client's own calls.
+**Fix.** Once a first state has been dropped, events and listings' pages in that place wait for the next too, in all three clients. They are checked afterwards as usual, so the wait can change no answer.
+Each waits only until a time that is fixed when it arrives, so a loop of `GetPlace` can't starve a watch. That time is now twice what the dropped state took, from 1 to 20 s, so a slow link is covered, for writes too.
 
-**To try.** Hold back events and listings as well. That wasn't built, as a loop of `GetPlace` might then starve the watches instead, and a hold of a second bounds nothing on a slow link.
-A sure bound needs the server to give each state a version below which all that it lacks is absent.
+**What it costs.** After such a drop, those events come about a round trip late. A watch whose event the state then contradicts subscribes afresh.
 
-**Test.** `TestAWatchOfAPlaceDoesNotKeepItFromItsClient` in `test/conformance`, which is expected to fail.
+**The first test asked too much.** Its server sent no state until the client had shown the event. The client then holds a name that may have been deleted before the call began, and a state that may be older than the name.
+To return either is wrong in one of two histories that it can't tell apart.
+
+**Tests.** In `TestRules`: "a watch doesn't keep a place from its client", "nor does a watch on a slow link" and "a held write has a limit of its own".

@@ -15,6 +15,6 @@ The same load now gets its place in 0.6 s, and the slowest put takes 0.4 s.
 
 **What it costs.** A second view, of up to 20,000 names and 32 MiB, from a dropped state until the first that is shown. No call waits longer.
 
-**What remains.** [Other things can still overtake every state](bug-client-watch-starves-place.md).
+[Watches and listings](bug-client-watch-starves-place.md) could overtake every state too.
 
 **Tests.** In `TestRules`: "new counters don't keep a place from their client", "a late answer to a put doesn't set a place back" and "a write waits for a place only once".

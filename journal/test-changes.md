@@ -221,3 +221,8 @@ An old disk's damage [is scrubbed again](bug-seed-never-scrubs-old-disk.md), and
 
 `checkCaughtUp` required a disk that had gone back to know its old configuration before it voted, even if [no other member had synced it](bug-old-disk-forgets-promise-after-install.md).
 In that case alone it may now vote in the joint view before, if it had accepted nothing, and has promised a higher ballot than it ever did. The other members count unless their disks have gone back or been lost too.
+## A watch's event may wait for a place
+
+`TestAWatchOfAPlaceDoesNotKeepItFromItsClient` was expected to fail, and [no safe client could pass it](bug-client-watch-starves-place.md). "a watch doesn't keep a place from its client" in `TestRules` replaces it.
+Its server waits 200 ms for each later event to be shown, where it waited for ever. It has the same limit of twenty states, and now also checks the state, and that the watch goes on.
+"a write waits for a place only once" is unchanged, but its events now wait too, so its mutation has moved to "a held write has a limit of its own".

@@ -328,7 +328,22 @@ var mutations = []struct {
 		{"record.ts", "earlier.seen.set(name, g)", "[name, g]"},
 		{"View.cs", "Earlier.seen = seen;", ""},
 	}},
-	{"a write waits for a place only once", [3]mutation{
+	{"a watch doesn't keep a place from its client", [3]mutation{
+		{"place.go", "w.client.record.awaitHolds(ctx, w.name, true)", ""},
+		{"place.ts", "return !!this.shown;", "return false;"},
+		{"PlaceWatch.cs", "if (started) await", "if (false) await"},
+	}},
+	{"a GetMany shows what a later get has", [3]mutation{
+		{"batch.go", "case c.number > r.from:", "case false:"},
+		{"client.ts", "if (instead) return", "if (false) return"},
+		{},
+	}},
+	{"later writes return after a GetMany", [3]mutation{
+		{"batch.go", "r.closed || req.Op != api.Get ||", "r.closed ||"},
+		{"client.ts", "request.op !== Op.Get || (!!request.known", "(!!request.known"},
+		{},
+	}},
+	{"a held write has a limit of its own", [3]mutation{
 		{},
 		{},
 		{"Order.cs", " && Time.Now < call.HeldUntil", ""},

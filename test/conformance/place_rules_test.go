@@ -2,10 +2,8 @@ package conformance
 
 import (
 	"fmt"
-	"testing"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -121,24 +119,92 @@ func heldWriteIsReleased(s scene) {
 	s.t.Error("the put's answer is held for as long as the place is overtaken")
 }
 
-func TestAWatchOfAPlaceDoesNotKeepItFromItsClient(t *testing.T) {
-	bug := openbug.Expect(t, "client-watch-starves-place")
-	each(t, func(t *testing.T, l *language) {
-		server := newFakes(t, nil, "a")[0]
-		s := scene{driver: l.start(t).connect(server.target(l)), first: server}
-		overtake := s.watchAhead()
+// Each state is overtaken by a put that has no version, and that waits for nothing because it is cancelled.
+func heldWriteOutlastsNoHold(s scene) {
+	s.send("watch_place", "name={plaza}/")
+	var held *call
+	for round, began := 0, time.Now(); held == nil || len(held.lines) == 0; round++ {
+		if time.Since(began) > waitLimit/3 {
+			s.t.Fatal("the put's answer is held for as long as the place is overtaken")
+		}
+		subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+		if round == 1 {
+			held = s.send("put", ball, value("1"))
+			s.first.next(pb.Op_OP_PUT).reply(applied(1))
+		}
+		hasty := s.send("put", fmt.Sprint("name={plaza}/", round), value("1"))
+		s.first.next(pb.Op_OP_PUT).reply(&pb.Response{})
+		s.nothingElse()
+		s.do("cancel", "id="+hasty.id)
+		hasty.want("ok")
+		subscription.reply(&pb.Response{})
+	}
+	held.want("ok")
+}
+
+// A watch is sent a new name before each state, which lacks it. The state comes once the client has shown the name, or has held it back for a while.
+func watchLeavesThePlace(delay time.Duration) func(scene) {
+	return func(s scene) {
+		watch := s.send("watch_place", "name={plaza}/")
+		ahead := s.first.next(pb.Op_OP_WATCH_PLACE)
+		ahead.reply(&pb.Response{})
+		watch.want("event")
 		place := s.send("get_place", "name={plaza}/")
-		for range 20 {
-			select {
-			case subscription := <-server.requests:
-				overtake(subscription)
-			case a := <-place.lines:
-				if a.status != "ok" {
-					t.Errorf("the place gave %v", a)
-				}
-				return
+		var created []*pb.Entry
+		var got answer
+		shown := map[string]bool{}
+		note := func(a answer) {
+			for name := range a.Values {
+				shown[name] = true
 			}
 		}
-		bug.Errorf("%s: twenty states in a row were dropped", l.name)
-	})
+		for patience := waitLimit; got.status == ""; patience = 200 * time.Millisecond {
+			select {
+			case subscription := <-s.first.requests:
+				if len(created) == 20 {
+					s.t.Fatal("twenty states in a row were dropped")
+				}
+				next := entry(fmt.Sprint("{plaza}/", len(created)), "1", 1)
+				ahead.reply(&pb.Response{Entries: []*pb.Entry{next}})
+				time.Sleep(delay)
+				select {
+				case a := <-watch.lines:
+					note(a)
+				case <-time.After(patience):
+				}
+				subscription.reply(&pb.Response{Entries: created})
+				created = append(created, next)
+			case got = <-place.lines:
+			}
+		}
+		if got.status != "ok" || !got.Has("@{plaza}/0") {
+			s.t.Fatalf("after the watch had shown {plaza}/0, the place gave %v", got)
+		}
+		for timeout := time.After(waitLimit); !shown["@{plaza}/1"]; {
+			select {
+			case subscription := <-s.first.requests:
+				subscription.reply(&pb.Response{Entries: created})
+			case a := <-watch.lines:
+				note(a)
+			case <-timeout:
+				s.t.Fatal("the watch never showed the name that it had held back")
+			}
+		}
+	}
+}
+
+// The answer to a put is held for a place's state, which lacks the object.
+func heldWriteFollowsThePlace(s scene) {
+	overtake := s.watchAhead()
+	place := s.send("get_place", "name={plaza}/")
+	overtake(s.first.next(pb.Op_OP_WATCH_PLACE))
+	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+	put := s.send("put", ball, value("1"))
+	s.first.next(pb.Op_OP_PUT).reply(applied(1))
+	s.nothingElse()
+	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{plaza}/0", "1", 1)}})
+	// In the other clients, threads print these in any order.
+	if state, written := place.want("ok"), put.want("ok"); s.language.name == "typescript" && !state.Has("@{plaza}/ball") && written.at.Before(state.at) {
+		s.t.Error("the put returned before a state that lacked it")
+	}
 }

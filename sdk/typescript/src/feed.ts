@@ -34,6 +34,11 @@ export abstract class Feed<T> {
   /** Returns what may be delivered at this instant, if anything. */
   abstract take(): T | undefined;
 
+  /** Whether the next result waits for another place's first state. */
+  protected get yields(): boolean {
+    return true;
+  }
+
   get over(): boolean {
     return this.signal.aborted || this.steering.stopped;
   }
@@ -43,7 +48,7 @@ export abstract class Feed<T> {
     try {
       while (!this.over) {
         const concerns = this.gather();
-        await (concerns ? this.view.settled(this.signal, concerns) : this.wait());
+        await (concerns ? this.view.settled(this.signal, concerns, this.yields) : this.wait());
         const item = concerns && !this.over ? this.take() : undefined;
         if (item !== undefined) yield item;
       }

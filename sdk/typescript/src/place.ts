@@ -42,10 +42,10 @@ export class PlaceWatch extends Feed<Changes> {
     if (again || doubt) this.pending = void this.cancel();
     if (first && doubt) {
       view.keepEarlier();
-      return void view.holdWrites();
+      return void view.holdOthers();
     }
     view.dropEarlier();
-    if (first) void ownTask().then(() => view.releaseWrites()); // once the application has the state
+    if (first) void ownTask().then(() => view.releaseOthers()); // once the application has the state
     this.shown = shown;
     const changes: Changes = new Map();
     for (const [name, state] of pending) {
@@ -56,6 +56,10 @@ export class PlaceWatch extends Feed<Changes> {
     }
     if (first) view.showRest(shown);
     return first || changes.size > 0 ? changes : undefined;
+  }
+
+  protected override get yields(): boolean {
+    return !!this.shown;
   }
 
   protected gather() {

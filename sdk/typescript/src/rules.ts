@@ -12,8 +12,9 @@ export const MAX_TIMEOUT_MS = 60000;
 export const MAX_TTL_MS = 3153600000000;
 // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
 export const MAX_UNTAKEN = 20000;
-// How long the answers to writes may wait for a place's first state, once other calls have overtaken that.
+// The bounds on how long writes, events and listings may wait for a place's first state, once that has been overtaken.
 export const PLACE_HOLD_MS = 1000;
+export const MAX_PLACE_HOLD_MS = 20000;
 // The names, and the bytes of values, that a place or a listing remembers of what other calls have shown.
 export const MAX_SIGHTINGS = 20000;
 export const MAX_SIGHTED_BYTES = 33554432;

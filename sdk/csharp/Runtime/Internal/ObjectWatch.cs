@@ -42,6 +42,7 @@ namespace Theseus.Internal
                 {
                     state = new State { Version = pushed.Version, Value = pushed.Code == Code.NotFound ? null : pushed.Value };
                     if (repeats()) continue;
+                    await sightings.AwaitHolds(name, false, stop);
                     await sightings.AwaitPins(view, pinned => pinned == name, stop);
                     if (check(true)) await loop.CallBack(deliver, stop);
                     if (!usable) feed.Dispose();

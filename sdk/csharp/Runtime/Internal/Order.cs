@@ -185,10 +185,9 @@ namespace Theseus.Internal
             call.Withdraw();
             if (call.View != null) sightings.Close(call.View);
             call.View = null;
-            if (error == null && call.Asked.IsWrite && !call.Asked.IsAdd && sightings.HoldsWritesOf(call.Name))
+            if (error == null && call.Asked.IsWrite && !call.Asked.IsAdd && (call.HeldUntil = sightings.HeldUntil(call.Name)) > 0)
             {
                 call.Found = state;
-                call.HeldUntil = Time.Now + Rules.PlaceHoldMs;
                 held.Add(call);
             }
             else Show(call, state, error);
@@ -211,7 +210,7 @@ namespace Theseus.Internal
 
         bool Release(Call call)
         {
-            if (!call.Over && Time.Now < call.HeldUntil && sightings.HoldsWritesOf(call.Name)) return false;
+            if (!call.Over && Time.Now < call.HeldUntil && sightings.HeldUntil(call.Name) > 0) return false;
             Show(call, call.Found, null);
             return true;
         }

@@ -16,8 +16,9 @@ namespace Theseus.Internal
         public const double MaxTtlMs = 3153600000000;
         // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
         public const int MaxUntaken = 20000;
-        // How long the answers to writes may wait for a place's first state, once other calls have overtaken that.
+        // The bounds on how long writes, events and listings may wait for a place's first state, once that has been overtaken.
         public const double PlaceHoldMs = 1000;
+        public const double MaxPlaceHoldMs = 20000;
         // The names, and the bytes of values, that a place or a listing remembers of what other calls have shown.
         public const int MaxSightings = 20000;
         public const int MaxSightedBytes = 33554432;

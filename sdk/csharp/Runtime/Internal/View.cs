@@ -39,9 +39,9 @@ namespace Theseus.Internal
         public readonly Reader Kind;
         public string Name;
         public bool Keeps; // values, to show in place of what they have overtaken
-        // A place's first state has been overtaken. A busy client's writes would overtake the next one too, for ever.
-        // So until this time their answers wait, which they may, as they show no value.
-        public double HoldsWritesUntil;
+        // A place's first state has been overtaken. A busy client's writes and events would overtake the next one too, for ever.
+        // So until this time they wait. Writes may, as they show no value, and events are checked afterwards.
+        public double HoldsUntil;
         public View Earlier; // see KeepEarlier
         public View Previous, Next; // of the same name
 
