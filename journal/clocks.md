@@ -48,9 +48,8 @@ A newer line that is far *ahead* gets no such right, and is judged by rules 3 an
 The number must reach every later start, which is Paxos's problem. A new line is odd, and confirms nothing until a quorum has saved it and shows its time. It then becomes even.
 Spin found that each of these is needed: that wait; a server vouching for only one time under an odd number; and the earliest of rival times winning.
 
-That costs a sync and two pongs, so a start waits only if it has a sign of a lead: its saved time is ahead of the wall clocks, or was ahead of its own when it was saved.
-Otherwise the new line is even at once, and is saved in the same turn. That leaves one gap. If every wall clock was ahead until the outage, and is set right during it, no server has a sign of the lead.
-The old time can then come back if a member stops again within a ping of the start, before it has heard the new number.
+That costs a sync and two pongs. At first a start waited only if it had a *sign of a lead*: its saved time is ahead of the wall clocks, or was ahead of its own when it was saved.
+But [a lead can leave no sign](bug-old-time-returns.md). So a new line is now even at once only if it continues the time from before a freeze, with no lead.
 
 The number travels in a longer pong, which is sent only to a peer whose handshake had a number. On disk it is a new field of the ledger, which an older release ignores.
 

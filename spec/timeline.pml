@@ -5,7 +5,7 @@
  * A time is only its lead. A restart may lower it, since nothing tells how long the server was down. A server dates
  * an object when its line is settled and a peer has no newer one. The lead by which that is done must never grow.
  *
- * Left out: wrong wall clocks (clock.pml), lines with no sign of a lead, the intervals, and disputes between set clocks.
+ * Left out: wrong wall clocks (clock.pml), lines that continue after a freeze, the intervals, and disputes between set clocks.
  */
 #define N 3
 #ifndef RESTARTS

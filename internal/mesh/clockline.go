@@ -14,7 +14,8 @@ import "time"
 //   - Rivals may pick the same odd number, so a server vouches for only one time under it. If it loses that time,
 //     the next line begins from the earliest of theirs.
 //
-// Where there is no sign of a lead, a new line is settled at once. So most clusters never wait for this.
+// That goes for a start with no sign of a lead too: if every wall clock was ahead, and is set right during the outage, there is none.
+// Only a line that continues the time from before a freeze is settled at once.
 //
 // spec/timeline.pml is a model. The rules in this file need clock.mu.
 
@@ -106,14 +107,24 @@ func (c *clock) beginLine(passed time.Duration) bool {
 	if !settled(c.line) && !c.savedByQuorum(func(peerClock) bool { return true }) {
 		return false
 	}
-	switch floor := time.Duration(c.floor.Load()); {
-	case floor <= 0: // there is no earlier time
-	case settled(c.line) && !c.led && floor <= passed+leastLead:
+	switch leads := c.mayLead(passed); {
+	case c.floor.Load() <= 0: // there is no earlier time
+	case settled(c.line) && !leads && c.continues(passed):
 		c.line += 2
 	default:
-		c.line, c.led = (c.line+1)|1, true
+		c.line, c.led = (c.line+1)|1, leads
 	}
 	return true
+}
+
+// mayLead reports whether there is a sign that the cluster clock is ahead of wall clocks with this offset.
+func (c *clock) mayLead(wall time.Duration) bool {
+	return c.led || time.Duration(c.floor.Load()) > wall+leastLead || c.isSet.Load() && c.at(0) > wall+leastLead
+}
+
+// continues reports whether an offset is the one that this clock had before a gap.
+func (c *clock) continues(offset time.Duration) bool {
+	return c.kept != 0 && (offset-c.kept).Abs() <= clockTolerance
 }
 
 // settle reports whether the line of a set clock is settled.

@@ -1,0 +1,76 @@
+package mesh
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+// runUntil fails the test unless done holds within a minute.
+func (w *timeWorld) runUntil(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for end := w.now + time.Minute; !done(); w.step(noCheck) {
+		if w.now > end {
+			t.Fatalf("waited a minute for %s", what)
+		}
+	}
+}
+
+// Every clock is 30 s ahead until two servers stop for a minute, and is then set right. So the two have no sign that the
+// third, behind a cut, has a later time. They stop again as soon as one can date an object, and the other has a slow disk.
+func TestATimeWithNoSignOfALeadDoesNotReturn(t *testing.T) {
+	for seed := range *clockSeeds {
+		w := newTimeWorld(seed, 3)
+		dater, slow := w.servers[0], w.servers[1]
+		for _, s := range w.servers {
+			s.wrong = 30 * time.Second
+			w.boot(s)
+		}
+		w.runFor(5*time.Second, noCheck)
+		w.cut = 2
+		w.outlive()
+		for _, s := range w.servers {
+			s.wrong = 0
+		}
+		slow.syncsIn = 10
+		w.boot(dater)
+		w.boot(slow)
+		w.runUntil(t, "the time", dater.confirmed.Load)
+		was := w.lead(dater)
+		w.stop(dater)
+		w.cut, slow.syncsIn = -1, 0
+		w.boot(slow)
+		w.runFor(5*time.Second, noCheck)
+		w.requireNoGain(t, was)
+		w.boot(dater)
+		w.requireNoGain(t, was)
+	}
+}
+
+// Nine servers start, and six stop again before their disks have the new line. Every clock is right.
+func TestAColdStartThatIsCutShortLeavesAWayOut(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		w := newTimeWorld(1, 9)
+		w.requireConfirmed(t, 5*time.Second)
+		w.stopAll()
+		few, most := w.servers[:3], w.servers[3:]
+		for _, s := range most {
+			s.syncsIn = math.MaxInt
+		}
+		w.coldStart(w.servers...)
+		for _, s := range most {
+			w.stop(s)
+		}
+		if restart {
+			w.coldStart(few...)
+		}
+		w.runFor(time.Minute, w.rightIfConfirmed(t))
+		for _, s := range few {
+			if _, saves := s.record(w.timer(s)); s.confirmed.Load() || !s.isFloor(w.timer(s)) || !saves {
+				t.Errorf("server %d is confirmed: %t; dates updates: %t; saves their time: %t", s.id, s.confirmed.Load(), s.isFloor(w.timer(s)), saves)
+			}
+		}
+		succeed(t, few[0].confirm(fleetTime+w.now, w.timer(few[0])))
+		w.requireConfirmed(t, 10*time.Second)
+	}
+}
