@@ -155,6 +155,9 @@ a time to live, of `EXPIRE`, and of a lock.
 A review found that an add of 0 can't show that it was lost or repeated, and that nothing checked the refused calls afterwards. So each test now adds 1 in doubt, after at most 10 s, and expects later totals one higher.
 Once the time is confirmed, the refused lock and put must be absent, and the refused `EXPIRE` must have given no time to live.
 
+A second review found that the first test's check of absence couldn't fail. Its lock and put had 10 s to live, and its outage is 12 s, so either would have expired even if it had been stored.
+Both now have an hour. Nothing else changes. *Not yet checked by someone else.*
+
 In `internal/mesh/clocksim_test.go`, a server also saves its [line of time](clocks.md#lines-of-time). No assertion or limit changes.
 
 ## A server that is about to be refused is not healthy

@@ -260,7 +260,7 @@ func TestTwoClocksThatDisagreeAtAColdStartDateNothing(t *testing.T) {
 	}
 	rdb := redis.NewClient(&redis.Options{Addr: a.RESP, ReadTimeout: waitLimit, MaxRetries: -1})
 	defer rdb.Close()
-	for _, command := range [][]any{{"SET", "lock", "", "NX", "EX", 10}, {"SET", "session", "", "EX", 10}, {"INCR", "lease/1"}, {"EXPIRE", "plain/0", 10}, {"GET", "lease/0"}} {
+	for _, command := range [][]any{{"SET", "lock", "", "NX", "EX", 3600}, {"SET", "session", "", "EX", 3600}, {"INCR", "lease/1"}, {"EXPIRE", "plain/0", 10}, {"GET", "lease/0"}} {
 		if err := rdb.Do(bounded(t), command...).Err(); err == nil || !strings.Contains(err.Error(), "agree on the time") {
 			t.Errorf("with the time in doubt, %v gives %v", command, err)
 		}
