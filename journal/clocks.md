@@ -51,6 +51,8 @@ Spin found that each of these is needed: that wait; a server vouching for only o
 That costs a sync and two pongs. At first a start waited only if it had a *sign of a lead*: its saved time is ahead of the wall clocks, or was ahead of its own when it was saved.
 But [a lead can leave no sign](bug-old-time-returns.md). So a new line is now even at once only if it continues the time from before a freeze, with no lead.
 
+Only a quorum of the [newest views](bug-replaced-servers-begin-line.md) may begin a line.
+
 The number travels in a longer pong, which is sent only to a peer whose handshake had a number. On disk it is a new field of the ledger, which an older release ignores.
 
 ## What it costs

@@ -1,6 +1,11 @@
 package mesh
 
-import "time"
+import (
+	"maps"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
 
 // A cluster clock can lead the wall clocks, because those were once ahead. They then don't say how long an outage was,
 // so servers that set the clock among themselves resume from their saved time, and leave the outage out. A server that
@@ -102,13 +107,24 @@ func (c *clock) savedByQuorum(test func(peerClock) bool) bool {
 	return c.voters.quorum(have, func(interval) bool { return true })
 }
 
-// beginLine reports false if the clock must stay unset for now, because a rival to the last line could still be settled unheard.
+// hearsQuorum leaves out the peers whose views this server has yet to learn. Of any majority that has been
+// replaced, one member knows it. So servers that have been replaced never take themselves for a quorum.
+func (c *clock) hearsQuorum() bool {
+	heard := c.walls()
+	maps.DeleteFunc(heard, func(id quorum.ServerID, _ interval) bool { return c.epochs[id] > c.voters.epochSum() })
+	return c.voters.quorum(heard, func(interval) bool { return true })
+}
+
+// beginLine reports false if the clock must stay unset for now, because a rival to the last line could still be settled
+// unheard, or because the views are old.
 func (c *clock) beginLine(passed time.Duration) bool {
 	if !settled(c.line) && !c.savedByQuorum(func(peerClock) bool { return true }) {
 		return false
 	}
 	switch leads := c.mayLead(passed); {
 	case c.floor.Load() <= 0: // there is no earlier time
+	case !c.hearsQuorum():
+		return false
 	case settled(c.line) && !leads && c.continues(passed):
 		c.line += 2
 	default:
@@ -134,6 +150,21 @@ func (c *clock) settle() bool {
 		c.line++
 	}
 	return settled(c.line)
+}
+
+// recoveryLines is more lines than lost servers will ever begin among themselves. It is even.
+const recoveryLines = 1 << 20
+
+// OutbidLostClocks follows a recovery. The servers that it gave up know nothing of it, so if they come back they may be a
+// quorum of their own views, and begin lines. This moves the cluster's time, once it is confirmed, to a number beyond those.
+func (m *Mesh) OutbidLostClocks() { m.clock.outbid(m.now()) }
+
+func (c *clock) outbid(now time.Duration) {
+	c.checkGap(now)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.outbids = true
+	c.adjust(now)
 }
 
 // SavedTime is what a server keeps of the cluster clock for its next process.

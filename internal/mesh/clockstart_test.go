@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
 // runUntil fails the test unless done holds within a minute.
@@ -72,5 +74,60 @@ func TestAColdStartThatIsCutShortLeavesAWayOut(t *testing.T) {
 		}
 		succeed(t, few[0].confirm(fleetTime+w.now, w.timer(few[0])))
 		w.requireConfirmed(t, 10*time.Second)
+	}
+}
+
+// moveTo gives every shard the same members, in a configuration with this number.
+func (w *timeWorld) moveTo(number uint64, members ...*timeServer) {
+	view := quorum.View{Current: quorum.Config{Number: number}}
+	for _, s := range members {
+		view.Current.Members = append(view.Current.Members, s.id)
+	}
+	w.views = []quorum.View{view}
+	for _, s := range w.servers {
+		if w.runs(s) {
+			s.voters = newVoters(s.id, w.views)
+		}
+	}
+}
+
+// Two servers stop, and others take their seats. They come back behind a cut, with slow clocks and the views that they had.
+// Whatever the cluster dated by their time would go early, as it steps forward to its members' wall clocks again.
+func TestServersThatLostTheirSeatsBeginNoNewerLine(t *testing.T) {
+	for seed := range 2 * *clockSeeds {
+		w, recovery := newTimeWorld(seed, 6), seed%2 == 1
+		first, second, stays, heirs := w.servers[0], w.servers[3], w.servers[1], []*timeServer{w.servers[2], w.servers[4]}
+		for _, s := range w.servers {
+			s.near = quorum.Set{1, 2, 3, 4, 5, 6}
+		}
+		w.moveTo(1, first, second, stays)
+		w.requireConfirmed(t, 5*time.Second)
+		known := map[*timeServer][]quorum.View{first: w.views, second: w.views}
+		if w.stop(first); !recovery {
+			w.moveTo(2, heirs[0], second, stays)
+			known[second] = w.views
+		}
+		w.stop(second)
+		if w.moveTo(3, heirs[0], heirs[1], stays); recovery {
+			stays.outbid(w.timer(stays))
+		}
+		w.requireConfirmed(t, time.Minute)
+
+		check := func(s *timeServer) {
+			if known[s] == nil {
+				w.rightIfConfirmed(t)(s)
+			}
+		}
+		w.cut = first.region()
+		for _, s := range []*timeServer{first, second, first, second} {
+			s.wrong = -time.Hour
+			w.boot(s)
+			s.voters = newVoters(s.id, known[s])
+			w.runFor(10*time.Second, check)
+		}
+		w.cut = -1
+		w.moveTo(3, heirs[0], heirs[1], stays)
+		w.runFor(10*time.Second, check)
+		w.requireConfirmed(t, time.Second)
 	}
 }

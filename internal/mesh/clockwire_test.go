@@ -5,6 +5,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
 // The server has started a day slow. A release that has no lines of time would take that wall clock for the time.
@@ -34,5 +36,19 @@ func TestAnOlderReleaseIsToldNoWallClockBelowTheFloor(t *testing.T) {
 				t.Errorf("a %s to a peer on line %d gives a wall clock %v from the floor", in, line, r.Wall-saved)
 			}
 		}
+	}
+}
+
+func TestAHandshakeSaysHowNewTheViewsAre(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.SetViews([]quorum.View{{Current: quorum.Config{Number: 3}}, {Current: quorum.Config{Number: 4}}})
+	b := start(t, join(a))
+	converge(t, a, b)
+	linkUp(t, a, b)
+	b.clock.mu.Lock()
+	defer b.clock.mu.Unlock()
+	if sum := b.clock.epochs[a.cfg.Self.ID]; sum != 6+8 {
+		t.Errorf("epochs 6 and 8 arrived as %d", sum)
 	}
 }

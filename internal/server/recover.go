@@ -36,6 +36,7 @@ func (s *Server) Recover(ctx context.Context, lostServers []string) ([]int, erro
 			return nil, errNotReady
 		case err == nil:
 			s.log.Warn("an operator accepted the loss of servers", "lost", lostServers, "shards", len(shards))
+			s.mesh.OutbidLostClocks()
 			s.excuse(ctx, lost)
 			return shardNumbers(shards), nil
 		case !errors.Is(err, node.ErrSalvaging):
