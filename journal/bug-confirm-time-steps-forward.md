@@ -10,7 +10,7 @@ An operator confirmed the time at the first. When the two started, the lock had 
 **Fix.** A server that has any sign of a lead refuses the command: its saved time is ahead of its wall clock, or was when it was saved, or its line isn't settled, or it has had to give way to a newer one.
 Only a quorum can know which time was last in use.
 
-**Cost.** With a lead, a doubt ends only when a quorum starts, or by a recovery. A server whose own clock was slow before the stop refuses too, so the operator must ask another.
+**Cost.** With a lead, a doubt ends only when a quorum starts, or by a recovery. [With a quorum up](bug-confirm-time-refuses-quorum.md), the command now works. A server whose own clock was slow before the stop refuses too, so the operator must ask another.
 A server that stopped before the cluster gained its lead can have no sign of it. So the runbook says to name one that ran until the end.
 
 **Test.** `TestAnOperatorsWordBringsBackNoTimeThatWasGivenUp` and `TestAnOperatorsWordTurnsNoLeadBack`.

@@ -1,22 +1,26 @@
-# With a lead, the clock goes back past times that a shard has used
+# With a lead, the clock went back past times that a shard had used
 
-**Open.** Wrong answer. Found by a tester of the fixes.
+**Fixed.** Wrong answer. Found by a tester of the fixes.
 
-**How it shows.** The cluster clock leads the wall clocks, because those were once ahead. Four servers of six stop, and two that share a shard serve it for 40 s more. They stop too. The four start, and then the two.
-A lease of 3 s that the two gave is then read with 35 s to live. Adds fail for 22 s, both to a counter that they had updated and to a new object with a short time to live. Both effects grow with how long the two ran on.
-Nothing expires early.
+**How it showed.** The cluster clock led the wall clocks, because those were once ahead. Four servers of six stopped, and two that shared a shard served it for 40 s more. They stopped too. The four started, and then the two.
+A lease of 3 s that the two had given was then read with 35 s to live, and adds failed for 22 s. Both effects grew with how long the two had run on. Nothing expired early.
 
-**Cause.** With a lead, the four can only resume from their saved time, and the two [give way](clocks.md#lines-of-time). But the two have dated expiries, outcomes and a horizon by their later time.
+**Cause.** With a lead, the four could only resume from their saved time, and the two [gave way](clocks.md#lines-of-time). But the two had dated expiries, outcomes and a horizon by their later time.
 
-**What was considered.** None of these was built.
+**Fix.** With a sign of a lead, a cold start waits until it hears a majority of *every* shard, and not just of most. One of those has saved the last time that the shard used, and the latest saved time wins.
+That was first rejected, because no operator could have ended the wait. Now [`confirm-time` can](bug-confirm-time-refuses-quorum.md).
 
-- *The four take the later time when they hear it.* That ends early whatever they have dated, which is [the worse bug](bug-clock-lead-survivor-steps-time.md) that lines of time fixed.
-- *With a lead, a cold start waits for a member of every majority of every shard.* Then a few dead servers stop every call that meets an expiry, and [no operator can end that](bug-confirm-time-steps-forward.md).
-- *With a lead, a clock is confirmed only while a quorum is known to run.* This is the likely fix. But a server has links to few others, so it needs a lease that gossip renews,
-  and updates in doubt need a date that stands still. A mistake there would put healthy clusters in doubt.
+| option | why not |
+| --- | --- |
+| the four take the later time when they hear it | It ends early whatever they have dated, which is [the worse bug](bug-clock-lead-survivor-steps-time.md) |
+| with a lead, a clock is confirmed only while a quorum is known to run | It needs a lease that gossip renews, and would stop a shard that has its majority in a cluster that never stopped |
 
-**What is fixed.** `confirm-time` could turn the clock back in the same way, and [now refuses](bug-confirm-time-steps-forward.md).
+**A lesser case.** With a lead and one server of three dead, one that was frozen and one that had restarted stayed in doubt, as one voted for its lead and the other for its wall clock.
+After 4 s the first now votes for its wall clock too, if that is the earlier and a peer agrees with it. That is what restarting it did.
 
-**A lesser case.** With a lead and one server of three dead, one that was frozen and one that has restarted stay in doubt, as one votes for its lead and the other for its wall clock. Restarting the frozen one ends that, as the runbook says.
+**Cost.** With a lead, after every server has stopped, one shard without a majority keeps all objects with a time to live unavailable, until it has one or an operator confirms the time.
 
-**Test.** `TestTheClockGoesBackPastNoTimeThatAShardHasUsed`, which is expected to fail.
+**What no rule can do.** With a lead, the outage itself isn't counted, so an object outlives its time by that long. The first test of this bug, on real processes, still sees its lease with 0.3 s left for that reason.
+And if every clock was ahead and is set right during an outage that outlasts their error, the servers that stopped first have no sign of a lead. The clock can then go back by that error at most.
+
+**Test.** `TestTheClockGoesBackPastNoTimeThatAShardHasUsed` and `TestWithALeadFrozenAndRestartedServersFindATime`.

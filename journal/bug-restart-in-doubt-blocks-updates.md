@@ -11,4 +11,4 @@ After the restart, the object's `outcomes.forgotten` was in the future.
 
 **Cost.** A small write each second in doubt, as at other times.
 
-**Test.** `TestARestartInDoubtKeepsTheFloor`.
+**Test.** `TestARestartInDoubtKeepsTheFloor` for the rule, and `TestAFloorThatHasDatedAnUpdateIsOnDisk` for the server's part.

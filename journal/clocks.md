@@ -51,7 +51,7 @@ Spin found that each of these is needed: that wait; a server vouching for only o
 That costs a sync and two pongs. At first a start waited only if it had a *sign of a lead*: its saved time is ahead of the wall clocks, or was ahead of its own when it was saved.
 But [a lead can leave no sign](bug-old-time-returns.md). So a new line is now even at once only if it continues the time from before a freeze, with no lead.
 
-Only a quorum of the [newest views](bug-replaced-servers-begin-line.md) may begin a line.
+Only a quorum of the [newest views](bug-replaced-servers-begin-line.md) may begin a line. With a sign of a lead, it takes [a majority of every shard](bug-lead-clock-goes-back.md).
 
 The number travels in a longer pong, which is sent only to a peer whose handshake had a number. On disk it is a new field of the ledger, which an older release ignores.
 
@@ -84,7 +84,10 @@ Now three servers gather the clocks and pass the time on (`internal/mesh/clockli
 - **Two clocks that disagree at a cold start** could be a long outage with a slow clock, or a short one with a fast clock. Any date risks being early or days late, so none is given.
 - **A timer that is a little wrong.** A leap of under 3 s is believed until the next pong, as it can't be told from scheduling. Links that are much slower one way put half the difference into a reading.
 
-## A suspicion that was dismissed
+## Suspicions that were dismissed
+
+*An operator can't get rid of expired objects that the servers still count.* A shard is swept as urgent once it is ten seconds behind, or short of room (`core/node/expirer.go`), so the lag ends by itself.
+It lasts longer only in doubt, and [every doubt has a way out](bug-confirm-time-refuses-quorum.md).
 
 *One id that is dated ahead stops an object's pages of outcomes from being forgotten, and then `forgotten` leaps* (`core/update/outcomes.go`). That is what [the fast pair](bug-clock-fast-pair-blocks-updates.md) did, and it
 refuses updates but never repeats one. It needs such an id. An id is now dated by a confirmed clock, or by a client whose attempt waits until a confirmed clock has reached it. In a long doubt the saved time takes that clock's place. So it is a second ahead at most,

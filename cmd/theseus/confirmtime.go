@@ -20,8 +20,8 @@ Check first that this machine's clock is right: if both are fast, objects expire
 if both are slow, those that are written afterwards do. The servers that are missing must be
 stopped, and not just cut off. If the time is not in doubt, nothing changes.
 
-Name a server that ran until the cluster stopped. It refuses if the cluster clock was ahead of
-its machine's, because no machine's clock can then vouch for the time.`,
+Name a server that ran until the cluster stopped. If the cluster clock was ahead of its
+machine's, no machine's clock can vouch for the time, and most shards must have a majority running.`,
 		Args: operands(0, 0),
 	}
 	r.call(cmd, func(ctx context.Context, c *client.Client, _ []string) error {

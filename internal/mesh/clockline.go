@@ -133,6 +133,13 @@ func (c *clock) beginLine(passed time.Duration) bool {
 	return true
 }
 
+// awaitsEveryShard reports whether a new line needs more than a quorum. With a lead it begins from the latest saved time,
+// and the majority of any shard may have run on and used a later one. Only an operator may take that risk (ConfirmClock).
+func (c *clock) awaitsEveryShard(passed time.Duration) bool {
+	_, unheard := c.voters.count(c.walls(), func(interval) bool { return true })
+	return unheard > 0 && c.floor.Load() > 0 && c.mayLead(passed) && !c.continues(passed)
+}
+
 // mayLead reports whether there is a sign that the cluster clock is ahead of wall clocks with this offset.
 func (c *clock) mayLead(wall time.Duration) bool {
 	return c.led || time.Duration(c.floor.Load()) > wall+leastLead || c.isSet.Load() && c.at(0) > wall+leastLead
