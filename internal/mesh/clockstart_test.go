@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // runUntil fails the test unless done holds within a minute.
@@ -129,5 +130,42 @@ func TestServersThatLostTheirSeatsBeginNoNewerLine(t *testing.T) {
 		w.moveTo(3, heirs[0], heirs[1], stays)
 		w.runFor(10*time.Second, check)
 		w.requireConfirmed(t, time.Second)
+	}
+}
+
+// With a lead, a server restarts in the midst of a cold start, begins a line, and dies before anybody has heard of that.
+// The other two settle the line before it, and run for ten minutes. Then the first comes back.
+func TestALineThatWasNeverSettledTurnsNoClockBack(t *testing.T) {
+	bug := openbug.Expect(t, "lead-unsettled-line-turns-clock-back")
+	w := worldWithALead(1)
+	lone, other := w.servers[0], w.servers[1]
+	hear := func(s, peer *timeServer) {
+		s.observe(peer.id, peer.read(w.timer(peer)), w.timer(s), 0, 0)
+		saved, _ := s.record(w.timer(s))
+		s.saved, s.savedLed, s.savedLine = saved.Time, saved.Led, saved.Line
+		s.noteSaved(saved.Line, w.timer(s))
+	}
+	restart := func(servers ...*timeServer) { // and wait out the search for other members
+		for _, s := range servers {
+			w.boot(s)
+		}
+		w.now += time.Second
+	}
+	w.stopAll()
+	restart(lone, other)
+	hear(other, lone)
+	lone.observe(other.id, other.read(w.timer(other)), w.timer(lone), 0, 0)
+	lone.savedLine = lone.line // it stops before it learns that this has been synced
+	restart(lone)
+	hear(lone, other)
+	w.stop(lone)
+	w.boot(w.servers[2])
+	w.runFor(10*time.Minute, noCheck)
+	was := w.lead(other)
+	w.requireNoGain(t, was)
+	w.boot(lone)
+	w.runFor(10*time.Second, noCheck)
+	if w.requireNoGain(t, was); was-w.lead(other) > clockTolerance {
+		bug.Errorf("the cluster clock went back by %v", was-w.lead(other))
 	}
 }
