@@ -7,7 +7,7 @@ A was lost and C's disk was set aside. After a recovery at B, all 100 were absen
 
 **Cause.** A create on top of a tombstone keeps that tombstone's time, which was under B's `Collected`. Since [every set-aside disk counts as the oldest copy](bug-recover-undeletes.md), the merge took those versions for deleted ones.
 
-**Fix.** The age of such a disk can't be trusted, so the merge asks the object's own history (`mayBeCreatedSince`). It keeps a version that a whole copy lacks if all of these hold:
+**Fix.** The age of such a disk can't be trusted, so the merge asks the object's own history (`rescue/fate.go`). It keeps a version that a whole copy lacks if all of these hold:
 
 - An update made it. No plain write under `Collected` can have missed a member.
 - Its holder's floor has reached that `Collected`. Otherwise the disk is from before the collection.
@@ -17,7 +17,6 @@ The same holds for an orphan, which used to lose such an object once it had take
 
 Trusting the record of a disk whose log has no gaps was not enough: it leaves the loss for disks with gaps, and for orphans.
 
-**Cost.** In doubt the merge keeps, so [a few deleted objects can come back](bug-recover-undeletes-just-updated.md).
-A disk that has the value, but has lost the shard's record or every record of the ballot, still passes for old. Its value goes to `lost+found/`.
+**Cost.** At first the merge kept in doubt, and took a disk that had lost its records for an old one. [Both now count as doubt](bug-recover-undeletes-just-updated.md), which `recover` reports.
 
 **Tests.** `TestAMergeTellsACreationFromADeletedObject`. `spec/salvage.pml` has the old rule as a planted bug.

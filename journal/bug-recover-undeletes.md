@@ -12,6 +12,6 @@ The fence now decides more, so it must be exact: a copy never pairs its fence wi
 
 **Cost.** After a recovery that had only an outdated whole copy and newer partial ones, a name whose tombstone had been collected may be created again with a lower version.
 
-Age alone then [dropped live objects](bug-recover-drops-created-object.md), and the exception for those leaves [one case open](bug-recover-undeletes-just-updated.md).
+Age alone then [dropped live objects](bug-recover-drops-created-object.md), and the exception for those left [one more case](bug-recover-undeletes-just-updated.md).
 
 **Tests.** `TestEndingAWaitUndeletesNothing`, `TestAnOldDiskWithANewRecordBringsNoDeletedObjectBack`, `TestAFenceIsNeverPairedWithAPartialSourcesCollection`.

@@ -229,3 +229,7 @@ In that case alone it may now vote in the joint view before, if it had accepted 
 `TestAWatchOfAPlaceDoesNotKeepItFromItsClient` was expected to fail, and [no safe client could pass it](bug-client-watch-starves-place.md). "a watch doesn't keep a place from its client" in `TestRules` replaces it.
 Its server waits 200 ms for each later event to be shown, where it waited for ever. It has the same limit of twenty states, and now also checks the state, and that the watch goes on.
 "a write waits for a place only once" is unchanged, but its events now wait too, so its mutation has moved to "a held write has a limit of its own".
+## A disk without checkpoints says so
+
+`TestAMergeDropsAnObjectThatAnUpdateHadJustDeleted` describes a disk that has lost its checkpoints, but its page was that of a sound disk, on which the object is live. The page now says that the disk has gaps, as a real one does.
+The test also requires that the value is saved and the operator told, and has one more route. `TestARecoveryNamesWhatIsInDoubt` does the same with real disks.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
 )
 
 // salvageFor is how long the cluster is given to merge the surviving copies.
@@ -49,8 +50,40 @@ Without --accept-data-loss, this explains what would be lost and changes nothing
 		if len(awaited(status)) > 0 {
 			excused = "Copies that are catching up no longer wait for those servers.\n"
 		}
-		return r.report(map[string][]int{"recovered": shards}, "Recovered %s.\n%s", shardList(shards), excused)
+		doubts, advice := findDoubts(ctx, c)
+		return r.report(struct {
+			Recovered []int    `json:"recovered"`
+			InDoubt   []string `json:"in_doubt,omitempty"`
+		}{shards, doubts}, "Recovered %s.\n%s%s", shardList(shards), excused, advice)
 	})
+}
+
+// findDoubts lists the first of the values that a recovery has left in doubt, and says what to do about them.
+func findDoubts(ctx context.Context, c *client.Client) (names []string, advice string) {
+	const most = 20
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	for name, err := range c.List(ctx, rescue.InDoubt) {
+		if err != nil && len(names) == 0 {
+			return nil, fmt.Sprintf("Objects may have been left in doubt. Once every shard serves, run 'theseus list %s'.\n", rescue.InDoubt)
+		}
+		if err != nil || len(names) == most {
+			advice += "  ...\n"
+			break
+		}
+		names, advice = append(names, name), advice+fmt.Sprintf("  %q\n", name)
+	}
+	if len(names) == 0 {
+		return nil, ""
+	}
+	return names, fmt.Sprintf(`
+The surviving disks don't show whether some objects had been deleted. Those are now absent,
+and each one's value is saved as %[1]sNAME.VERSION.N:
+
+%[2]s
+'theseus list %[1]s' lists them all. Put back those that should
+exist, and delete the saved values. If one is a lock, its holder may still be at work.
+`, rescue.InDoubt, advice)
 }
 
 func explainRecovery(s client.Status) string {

@@ -91,6 +91,7 @@ func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Mes
 	}
 	record, most := d.record(shard), limits.Default
 	page.AsOf, page.Horizon = record.AsOf(d.ID), record.Horizon
+	page.Partial = d.remains.HasGaps(shard) || record.View.Epoch() == 0
 	next, found := slices.BinarySearchFunc(d.names[shard], after, strings.Compare)
 	if found {
 		next++
@@ -105,6 +106,9 @@ func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Mes
 			return page, err
 		default:
 			page.Objects, bytes = append(page.Objects, reconfig.Object{Name: page.After, Version: v}), bytes+len(v.Value.Data)
+			if page.Partial && d.remains.IsCurrent(shard, page.After) {
+				page.Entries = append(page.Entries, register.Entry{Name: page.After, Tag: v.Tag})
+			}
 		}
 	}
 	page.More = len(names) > 0

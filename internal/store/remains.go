@@ -14,20 +14,25 @@ import (
 // and records may be missing or old. It never writes to the disk.
 type Remains struct {
 	store *Store // never started
+
+	afterGap position              // the first commit of the log's last run without a gap; zero if it has none
+	gaps     bool                  // commits are missing that no checkpoint makes up for
+	missing  map[quorum.Shard]bool // shards that the checkpoint has lost
 }
 
 // OpenRemains reads the heads and records of the closed server in opts.Dir. It
 // returns ErrDamaged if nothing can be read, and ErrFailing if the system refuses.
 func OpenRemains(opts Options) (*Remains, error) {
-	r := &Remains{newStore(opts)}
-	if err := r.store.loadRemains(); err != nil {
+	r := &Remains{store: newStore(opts)}
+	if err := r.load(); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("data folder %s: %w", opts.Dir, err)
 	}
 	return r, nil
 }
 
-func (s *Store) loadRemains() error {
+func (r *Remains) load() error {
+	s := r.store
 	who, _, err := s.identity()
 	if s.id = who.id; err != nil && !errors.Is(err, ErrDamaged) {
 		return err
@@ -42,9 +47,17 @@ func (s *Store) loadRemains() error {
 	l, damage := s.loadCheckpoint()
 	s.marker = l.logMarker
 	// Without a checkpoint, every commit counts. With one, so does each commit beyond a gap in its tail.
+	var last frame
 	err = s.readCommits(segments, func(f frame, c *change) bool {
 		return damage != nil || l.missing[c.owner()] || f.marker == l.logMarker && f.progress > l.from.progress
+	}, func(f frame) {
+		restarted := f.marker != last.marker && f.progress == last.progress+2 // a start counts as a commit
+		if f.progress != last.progress+1 && !restarted {
+			r.afterGap = position{place{f.owner, uint32(f.offset)}, f.progress}
+		}
+		last = f
 	})
+	r.missing, r.gaps = l.missing, r.afterGap.progress > l.from.progress+1 || damage != nil && r.afterGap.progress != 0
 	if err == nil && s.index.objects == 0 && len(s.index.records) == 0 {
 		return damage
 	}
@@ -57,12 +70,12 @@ func (s *Store) scavenge(segments []*segment, shards map[quorum.Shard]bool) erro
 	if len(shards) == 0 {
 		return nil
 	}
-	return s.readCommits(segments, func(_ frame, c *change) bool { return shards[c.owner()] })
+	return s.readCommits(segments, func(_ frame, c *change) bool { return shards[c.owner()] }, func(frame) {})
 }
 
 // readCommits goes through every sound frame of the log in order, and applies the changes that are wanted.
-// It leaves out a put whose value is bad, which may be torn and would hide the version before it.
-func (s *Store) readCommits(segments []*segment, wanted func(frame, *change) bool) error {
+// It leaves out a put whose value is bad, which may be torn and would hide the version before it. It calls met for each commit.
+func (s *Store) readCommits(segments []*segment, wanted func(frame, *change) bool, met func(frame)) error {
 	for _, seg := range segments {
 		data, err := s.readSegment(seg)
 		if err != nil {
@@ -76,6 +89,9 @@ func (s *Store) readCommits(segments []*segment, wanted func(frame, *change) boo
 			continue
 		}
 		for f := range frames(data, marker) {
+			if f.owner == seg.number && f.progress != 0 {
+				met(f)
+			}
 			_ = parseChanges(f.changes, func(c *change) { // what comes before a senseless change is still good
 				if f.owner == seg.number && wanted(f, c) && (c.head.at == place{} || s.isSound(c.head, seg, data)) {
 					s.index.apply(c)
@@ -120,6 +136,18 @@ func (r *Remains) Records() map[string][]byte { return r.store.index.records }
 
 // Entries lists the objects whose heads can be read, by shard and name.
 func (r *Remains) Entries(visit func(quorum.Shard, register.Entry)) { r.store.Entries(visit) }
+
+// HasGaps reports whether the shard has been pieced together from a log that lacks commits. It may then
+// have objects that had been removed, and lack others. If not, it is as it was at one moment.
+func (r *Remains) HasGaps(shard quorum.Shard) bool {
+	return r.gaps || r.missing[shard] && r.afterGap.progress != 0
+}
+
+// IsCurrent reports whether no commit is missing since the object's value was written.
+func (r *Remains) IsCurrent(shard quorum.Shard, name string) bool {
+	at, from := r.store.index.get(object{shard, name}).at, r.afterGap.place
+	return !r.HasGaps(shard) || at.segment > from.segment || at.segment == from.segment && at.offset >= from.offset
+}
 
 // Get is like Store.Get.
 func (r *Remains) Get(shard quorum.Shard, name string) (register.Version, error) {

@@ -76,6 +76,7 @@ const (
 	Orphaned Step = "orphaned" // an orphan was made; it ends as Abandoned, unless a recovery takes it
 
 	SavedOverruled Step = "saved overruled values" // a copy that a recovery left out had values that the shard lacks
+	LeftInDoubt    Step = "left in doubt"          // a merge could not tell whether an object had been deleted
 
 	Withdrew Step = "withdrew" // a server with amnesia is no longer counted on, and has an ordinary orphan
 

@@ -63,6 +63,14 @@ func (m *Member) LastBallot(name string) (ballot register.Tag, open bool) {
 	return ballot, !ballot.IsZero() && ballot != closed(ballot)
 }
 
+// BallotRecord reports whether the named record is the promise or the proposal of an object, and of which.
+func BallotRecord(record string) (name string, is bool) {
+	if name, is = strings.CutPrefix(record, promisePrefix); is {
+		return name, true
+	}
+	return strings.CutPrefix(record, proposalPrefix)
+}
+
 // promised is the lowest ballot that this member may accept. A promise is stored as a
 // tombstone, and so may have been collected. Horizon.Floor is above every such promise.
 func (o *object) promised() register.Tag {

@@ -1,0 +1,160 @@
+package rescue
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
+)
+
+// fate is what a merge makes of a version that one copy, its holder, has under the Collected of a whole copy
+// which has no record of the name. Usually the object was deleted, and its tombstone collected.
+//
+// But an update creates an object on top of a tombstone that its quorum still has, or at that quorum's Collected. So
+// a live version can be that low too, and the whole copy can have missed it. Such an update comes after every member
+// has raised its floor. Its ballot is above that floor, and the ballot's records stay until a later collection.
+//
+// Invariant: a version is kept, or dropped, only on evidence. Without any, the object is left out, its
+// value is saved under InDoubt, and the operator is told. See journal/bug-recover-undeletes-just-updated.md.
+type fate uint8
+
+const (
+	deleted fate = iota
+	live
+	inDoubt
+)
+
+// InDoubt is the prefix of the values of objects that may or may not have been deleted.
+const InDoubt = "lost+found/" + inDoubtFolder
+
+const inDoubtFolder = "in-doubt/"
+
+// piecedMarker is in an orphan that was pieced together while it had no fence to judge by. As an
+// object, it is durable and is handed on. It is a tombstone, so a shard that inherits it collects it.
+var piecedMarker = reconfig.Object{
+	Name:    register.InternalPrefix + "-pieced",
+	Version: register.Version{Tag: register.Tag{Time: 1, Seq: 1}, Value: register.Value{Deleted: true}},
+}
+
+// evidence is what the two copies show of one version.
+type evidence struct {
+	horizon register.Horizon // the holder's
+	// A holder that is pieced together is not as any copy was at one moment. Its records may be missing, or
+	// be newer than its values. The version is current if the holder has lost nothing since it stored that.
+	pieced, current bool
+
+	holderBallot, wholeBallot uint64 // the times of the object's latest
+	undecided                 bool
+}
+
+func (e evidence) judge(whole register.Horizon, name string, tag register.Tag) fate {
+	recent := e.holderBallot >= whole.Collected || e.undecided
+	// A whole copy that has collected the object's tombstone knows of every ballot up to the delete's.
+	missed := recent && e.holderBallot > e.wholeBallot || e.horizon.Collected > whole.Collected
+	floored := e.horizon.Floor >= whole.Collected
+	switch {
+	case strings.HasPrefix(name, InDoubt):
+		return live // it has the tag of the version that it saves
+	case tag.RMW == 0 || register.Internal(name):
+		return deleted // no plain write under Collected can have missed a member
+	case floored && missed && (!e.pieced || e.current):
+		return live
+	case e.pieced:
+		return inDoubt
+	case floored && (recent || name < register.InternalPrefix): // the records of such a name come after it
+		return inDoubt
+	}
+	return deleted
+}
+
+// ballots has the times of an object's latest ballots in the source, and in this copy before the merge.
+type ballots struct{ source, own uint64 }
+
+// noteEvidence is called before any of a page is taken in.
+func (s *Shard) noteEvidence(j *merge, page *reconfig.Message) {
+	j.pieced = j.pieced || page.Partial || lostRecord(page.AsOf, page.Horizon)
+	for _, o := range page.Objects {
+		j.pieced = j.pieced || o.Name == piecedMarker.Name
+		if name, is := update.BallotRecord(o.Name); is {
+			if j.ballots == nil {
+				j.ballots = map[string]ballots{}
+			}
+			b := s.ballotsOf(j, name)
+			j.ballots[name] = ballots{max(b.source, o.Version.Tag.Time), b.own}
+		}
+	}
+}
+
+func (s *Shard) ballotsOf(j *merge, name string) ballots {
+	if b, ok := j.ballots[name]; ok {
+		return b
+	}
+	own, _ := s.shard.Copy().Updates.LastBallot(name)
+	return ballots{own: own.Time}
+}
+
+// lostRecord reports whether a copy's horizon may be gone with its record, as after amnesia.
+func lostRecord(asOf uint64, h register.Horizon) bool { return asOf == reconfig.Oldest && h.Floor == 0 }
+
+// mixes reports whether the page is the first to bring this orphan a second copy, with no fence to judge the first by.
+func (s *Shard) mixes(j *merge, page *reconfig.Message) bool {
+	return j.after == "" && page.Horizon.Fence == 0 && s.shard.Copy().Names() > 0
+}
+
+// ofSource is for a version in the page, if this copy is the whole one.
+func (s *Shard) ofSource(j *merge, page *reconfig.Message, name string) evidence {
+	b := s.ballotsOf(j, name)
+	return evidence{
+		horizon: page.Horizon, pieced: j.pieced, current: slices.ContainsFunc(page.Entries, func(e register.Entry) bool { return e.Name == name }),
+		holderBallot: b.source, wholeBallot: b.own, undecided: s.shard.Copy().Updates.Undecided(name),
+	}
+}
+
+// ofOrphan is for a version in this copy, if the source is the whole one.
+func (s *Shard) ofOrphan(j *merge, name string) evidence {
+	b, own, record := s.ballotsOf(j, name), s.shard.Copy(), s.shard.Record()
+	return evidence{
+		horizon: record.Horizon, pieced: !own.Entry(piecedMarker.Name).Tag.IsZero() || lostRecord(record.Orphan, record.Horizon),
+		holderBallot: b.own, wholeBallot: b.source, undecided: own.Updates.Undecided(name),
+	}
+}
+
+func (s *Shard) inDoubtName(name string, tag register.Tag) string {
+	return s.host.LostAndFound(inDoubtFolder + versionedName(name, tag))
+}
+
+func (s *Shard) saveInDoubt(j *merge, o reconfig.Object) {
+	if o.Version.Value.Deleted {
+		return
+	}
+	s.shard.Copy().Keep(s.inDoubtName(o.Name, o.Version.Tag), o.Version)
+	if !j.doubted {
+		j.doubted = true
+		s.host.Reached(reconfig.LeftInDoubt)
+	}
+}
+
+// saveOwnInDoubt saves some of these versions of this copy's, and then takes the page up again.
+func (s *Shard) saveOwnInDoubt(j *merge, entries []register.Entry, page *reconfig.Message) {
+	var names []string
+	for bytes := 0; len(names) < len(entries) && bytes < s.host.Limits().FetchBytes; {
+		e := entries[len(names)]
+		names, bytes = append(names, e.Name), bytes+e.Size
+	}
+	page = clonePage(page)
+	s.shard.LoadInEra(names, func(versions []register.Version) {
+		for i, v := range versions {
+			switch {
+			case v.Tag != entries[i].Tag:
+				return // the page is asked for again
+			case v.Value.Damaged:
+				s.shard.Copy().MarkDamaged(names[i], v.Tag)
+			default:
+				s.saveInDoubt(j, reconfig.Object{Name: names[i], Version: v})
+			}
+		}
+		s.mergePage(j.source.Server, page)
+	})
+}
