@@ -155,3 +155,60 @@ func TestRefusedReadsInAStorm(t *testing.T) {
 		}
 	}
 }
+
+// One disk refuses a lone write, and another the version before it, which it would save before it takes that write's tag.
+func TestRefusalsOnTwoDisksStopNoCatchUp(t *testing.T) {
+	for _, tc := range []struct {
+		others  int // that refuse the older version
+		lasting time.Duration
+	}{{1, 1000 * time.Hour}, {2, 1000 * time.Hour}, {2, 6 * time.Minute}} {
+		m := plain
+		m.Objects = 2
+		playWith(t, m, func(s scene) {
+			s.do(s.member(0).id, opWrite)
+			s.doTo(s.objects[1], s.member(0).id, opWrite)
+			acknowledged := s.objects[0].told
+			worn := s.loseLoneWrite()
+			worn.disk.damaged[0] = register.Tag{}
+			others := s.others(worn)
+			for _, m := range append(others[:tc.others:tc.others], worn) {
+				s.refuseValues(m, tc.lasting)
+				m.disk.refused[1] = refusal{}
+			}
+			s.rebootAll()
+			s.awaitCatchUps()
+			for _, p := range s.running() {
+				s.doTo(s.objects[1], p.id, opRead)
+				s.require(s.read(p.machine) != register.OK, "the object was read without its value")
+			}
+			s.require(tc.others == 2 || others[1].disk.others["lost+found/k0.0"].Tag == acknowledged, "the sound disk has not saved the older version")
+			if s.runFor(10 * time.Minute); tc.lasting > 10*time.Minute {
+				s.do(worn.id, opWrite)
+			}
+			s.do(others[0].id, opRead)
+		})
+	}
+}
+
+// Both disks that have the acknowledged write refuse it.
+func TestOneVersionRefusedOnTwoDisksStopsNoCatchUp(t *testing.T) {
+	m := plain
+	m.Objects = 2
+	playWith(t, m, func(s scene) {
+		writer, laggard := s.member(0).machine, s.member(2).machine
+		s.do(writer.id, opWrite)
+		s.doTo(s.objects[1], writer.id, opWrite)
+		s.stop(laggard)
+		s.do(writer.id, opWrite)
+		acknowledged := s.objects[0].told
+		for _, m := range s.machines {
+			s.refuseValues(m, 6*time.Minute)
+			m.disk.refused[1] = refusal{}
+		}
+		s.rebootAll()
+		s.awaitCatchUps()
+		s.doTo(s.objects[1], laggard.id, opRead)
+		s.runFor(10 * time.Minute)
+		s.requireVersion(acknowledged)
+	})
+}
