@@ -11,4 +11,4 @@ With 1,500 objects, the tester's case then listed in 0.3 s, at 241 MB and with n
 
 **Cost.** Such an index takes a round trip to the farthest member. If one member is behind and another is down, a listing must still copy the values, and may time out until that is done.
 
-**Test.** `TestAListingAtAMemberThatIsBehindReadsNoValues`. The bound on bytes has no test of its own.
+**Test.** `TestAListingAtAMemberThatIsBehindReadsNoValues`. `TestScansReadABoundedNumberOfBytesAtOnce` has the bound on bytes.

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
@@ -29,5 +32,53 @@ func TestAListingAtAMemberThatIsBehindReadsNoValues(t *testing.T) {
 		s.stepUntil(func() bool { return reply != nil })
 		s.require(reply.Status == register.OK && len(reply.Names) == len(s.objects), "the listing is incomplete")
 		s.require(reply.Cost == 0, "the listing has read values")
+	})
+}
+
+// One member is behind and another is down, so listings must read what the first lacks. They share one budget.
+func TestScansReadABoundedNumberOfBytesAtOnce(t *testing.T) {
+	const objects, size, budget = 48, 1 << 20, 16 << 20
+	play(t, func(s scene) {
+		behind, holder, down := s.machines[0], s.machines[1], s.machines[2]
+		s.stop(behind)
+		stored := 0
+		for i := range objects {
+			holder.proc.run(func() {
+				req := node.Request{Op: node.Write, Name: fmt.Sprint("mass/", i%2, "/", i), Value: register.Value{Data: make([]byte, size)}, Timeout: 5 * time.Second}
+				holder.proc.do(req, func(r node.Reply) {
+					s.require(r.Status == register.OK, "a write failed")
+					stored++
+				})
+			})
+			s.stepUntil(func() bool { return stored > i })
+		}
+		s.stop(down)
+		reading, most := map[string]bool{}, 0
+		s.loses = func(k *packet) bool {
+			switch m := k.Body.(type) {
+			case *reconfig.Message:
+				return m.Kind == reconfig.Values // so that only the scans copy anything
+			case *register.Message:
+				if k.to == behind.id && len(m.Value.Data) == size {
+					reading[m.Name] = true
+					maps.DeleteFunc(reading, func(name string, _ bool) bool { return !behind.disk.others[name].Tag.IsZero() })
+					most = max(most, len(reading))
+				}
+			}
+			return false
+		}
+		s.start(behind)
+		s.runFor(5 * time.Second)
+		ended, listed := 0, 0
+		for _, prefix := range []string{"mass/0", "mass/1"} {
+			behind.proc.run(func() {
+				behind.proc.node.DoInShard(0, node.Request{Op: node.Scan, Name: prefix, Limit: 100, Timeout: 5 * time.Second}, func(r node.Reply) {
+					ended, listed = ended+1, listed+len(r.Names)
+				})
+			})
+		}
+		s.stepUntil(func() bool { return ended == 2 })
+		s.require(listed == objects, "the listings are incomplete")
+		s.require(most > 0 && most*size <= budget, fmt.Sprint(most, " values were being read at once"))
 	})
 }
