@@ -40,3 +40,25 @@ func TestRemainsKnowTheirGaps(t *testing.T) {
 		remains.Close()
 	}
 }
+
+func TestRemainsHaveEveryValueOfALargeCommit(t *testing.T) {
+	const values = 8
+	opts := small(nil)
+	opts.Dir = t.TempDir()
+	r := mustOpen(t, opts)
+	var seq uint64
+	for n := range uint64(values) {
+		seq = r.Put(0, fmt.Sprint(n), version(n+1, smallSegment))
+	}
+	must(t, r.sync(seq))
+	must(t, r.Close())
+	for _, name := range checkpointFiles {
+		must(t, os.Truncate(filepath.Join(opts.Dir, storeDir, name), 0))
+	}
+	remains, err := OpenRemains(opts)
+	must(t, err)
+	defer remains.Close()
+	if found := remains.store.index.objects; found != values || remains.HasGaps(0) {
+		t.Errorf("a recovery finds %d objects, and gaps is %v", found, remains.HasGaps(0))
+	}
+}
