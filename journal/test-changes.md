@@ -233,3 +233,8 @@ Its server waits 200 ms for each later event to be shown, where it waited for ev
 
 `TestAMergeDropsAnObjectThatAnUpdateHadJustDeleted` describes a disk that has lost its checkpoints, but its page was that of a sound disk, on which the object is live. The page now says that the disk has gaps, as a real one does.
 The test also requires that the value is saved and the operator told, and has one more route. `TestARecoveryNamesWhatIsInDoubt` does the same with real disks.
+
+## A tombstone need only leave the floor behind
+
+`TestFailingConditionsDoNotKeepATombstone` required a tombstone that is in use to vanish within two minutes, with no restore. What a restore needs is that none stays under its floor.
+The test now raises the floor as a restore does, and requires that within 28 s, at three paces of updates and of reads. It also requires that no call fails, and that a create is then above the floor.

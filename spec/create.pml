@@ -7,6 +7,8 @@
  * It may also have been stored where the GC doesn't look: by a former member, or by a member that then lost it
  * in a crash. That server's value or verdict may arrive at any time.
  *
+ * With REDATE the tombstone may stay, and the update moves it up as if it had found no record (update/redate.go).
+ *
  * Checked: the put is not acknowledged if such an add, which is ordered after it, has not seen it. */
 
 /* Tags, in their order. */
@@ -65,8 +67,20 @@ bool found, created;
 #define HOLD(s) d_step { !IN(s, floor) -> floor = floor | BIT(s); held[s] = MAX(held[s], deleted * TOMBSTONE); pulled[s] = BIT(s) }
 #define PULL(s, t) d_step { floor == 7 && !IN(t, pulled[s]) -> pulled[s] = pulled[s] | BIT(t); held[s] = MAX(held[s], held[t]) }
 #define FORGET(s) d_step { CAUGHT_UP && !IN(s, collected) -> collected = collected | BIT(s); held[s] = (held[s] == TOMBSTONE -> 0 : held[s]) }
+#define IN_USE(s) d_step { CAUGHT_UP -> collected = collected | BIT(s) }
 
-#define ANSWER(s) d_step { MAY_READ && !IN(s, answered) -> answered = answered | BIT(s); found = found || held[s] != 0 }
+#ifdef REDATE
+#define NOTHING TOMBSTONE
+#else
+#define NOTHING 0
+#endif
+#ifdef EARLY_LEAP
+#define MAY_LEAP (floor != 0)
+#else
+#define MAY_LEAP (collected != 0)
+#endif
+
+#define ANSWER(s) d_step { MAY_READ && !IN(s, answered) -> answered = answered | BIT(s); found = found || held[s] > NOTHING }
 #define SPREAD(s) d_step { created -> held[s] = CREATE }
 
 init {
@@ -81,7 +95,10 @@ end:	do
 	EACH(HOLD)
 	PAIRS(PULL)
 	EACH(FORGET)
-	:: d_step { collected != 0 -> promised = true }
+#ifdef REDATE
+	EACH(IN_USE)
+#endif
+	:: d_step { MAY_LEAP -> promised = true }
 	EACH(ANSWER)
 	:: d_step { promised && !found && (answered & (answered - 1)) != 0 -> created = true; assert(!acknowledged) }
 	EACH(SPREAD)

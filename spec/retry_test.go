@@ -22,7 +22,9 @@ func TestCreate(t *testing.T) {
 		{defines: "-DCREATE_OVERWRITES", bug: true}, // the create counts as overwriting the put
 		{defines: "-DNO_CATCH_UP", bug: true},       // the GC leaves the put on one member
 		{defines: "-DTRUSTS_ANY_SENDER", bug: true}, // a value is taken from a server whose disk the GC didn't look at
-		{defines: "-DREAD_FIRST", bug: true},        // the add reads before it learns of the GC
+		{defines: "-DREDATE"},
+		{defines: "-DREDATE -DEARLY_LEAP", bug: true}, // a tombstone is moved up before its collection has ended
+		{defines: "-DREAD_FIRST", bug: true},          // the add reads before it learns of the GC
 	})
 }
 

@@ -1,9 +1,11 @@
 package reconfig
 
 import (
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // floorMarker is an object that is never written, only deleted.
@@ -20,11 +22,25 @@ func (s *Shard) RaiseFloor(t uint64) bool {
 	if !s.Serves() || t >= now {
 		return raised
 	}
-	if !raised {
+	if s.copy.Updates.NoteRestore(t); !raised {
 		s.copy.Publish(floorMarker, register.Version{Tag: register.Tag{Time: t - 1, Seq: 1}, Value: register.Value{Deleted: true}})
 	}
 	if s.copy.Entry(floorMarker).Deleted { // perhaps from a member that missed the end of the last collection
 		s.CollectTombstones(1, time.Duration(now-t)*time.Microsecond)
 	}
 	return raised
+}
+
+// redate is for tombstones that a collection has had to leave (update/redate.go). The members take turns, so as not to duel.
+func (s *Shard) redate(left []register.Entry) {
+	if len(left) == 0 {
+		return
+	}
+	s.after(time.Duration(slices.Index(s.record.View.Current.Members, s.self))*timing.Retire, func() {
+		for _, e := range left {
+			if s.Serves() {
+				s.copy.Updates.Redate(e, timing.Stall)
+			}
+		}
+	})
 }

@@ -56,6 +56,7 @@ func (o *object) accept(m received) {
 // voteFor saves a proposal. Once that is durable, it sends the other members a Propose or an Accepted.
 func (o *object) voteFor(proposal, version register.Version, kind Kind) {
 	o.reg.Keep(proposalPrefix+o.name, proposal)
+	o.noteProposal(proposal.Tag, version)
 	o.learner.add(acceptedProposal{proposal.Tag, version}, o.limits.Unchosen)
 	if kind == Accepted {
 		proposal.Value = register.Value{}

@@ -45,6 +45,8 @@ const (
 	// retire is not a client's. It deletes the consensus state of an object whose
 	// last update is too old to be sent again.
 	retire
+	// redate is not a client's either. It moves the tombstone Version up to the time ExpiresBy (redate.go).
+	redate
 )
 
 // Condition is what an Update requires. The numbers are part of the wire format.
