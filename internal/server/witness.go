@@ -37,6 +37,7 @@ func (s *Server) unproven(restarted bool) bool {
 
 // vouch runs in each turn.
 func (s *Server) vouch() {
+	s.mesh.SetCaughtUpIn(s.node.CaughtUpIn())
 	if !s.proven && s.node.DiskProven() {
 		s.proven = true
 		s.witness.Vouch()

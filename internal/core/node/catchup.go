@@ -101,6 +101,21 @@ func (c *diskCheck) receive(from quorum.ServerID, m *reconfig.Message) {
 	}
 }
 
+// noteCaughtUp comes before an unproven disk's first vote, from when shards rely on it. Its other copies vote only
+// once they have caught up too. A catch-up that left a member out is not complete, so then the peers' marks still count.
+func (c *diskCheck) noteCaughtUp() {
+	if c.unproven && len(c.excused)+len(c.older) == 0 && c.ledger[c.id].Number < c.start {
+		c.ledger[c.id] = rollback.Mark{Number: c.start}
+		c.saveLedgerNow()
+	}
+}
+
+// CaughtUpIn is the latest start in which the disk has caught up, or zero. The host tells peers in each handshake.
+func (n *Node) CaughtUpIn() uint64 { return n.diskCheck.ledger[n.id].Number }
+
+// NoteCaughtUp takes a peer's CaughtUpIn, just before Admit.
+func (n *Node) NoteCaughtUp(id quorum.ServerID, start uint64) { n.diskCheck.ledger.Forgive(id, start) }
+
 func (c *diskCheck) saveLedgerNow() {
 	c.saveAt = 0
 	c.saveLedger()

@@ -21,6 +21,8 @@
 //   - When two servers connect, each presents its lineage, and the other checks
 //     that the lineage passes through its mark. A server that is refused sets its
 //     disk aside, and joins again under a new id.
+//   - A disk that has caught up from the members of its shards says in which start it
+//     did. Marks from before that start no longer count against it.
 //
 // The counter alone would not do, since an old disk counts up again after its
 // restart. The lineage records where each start ended, so a loss stays visible. The

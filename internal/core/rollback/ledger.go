@@ -3,6 +3,7 @@ package rollback
 import "github.com/theseus-mem/theseus/internal/core/quorum"
 
 // Ledger is one server's high-water mark for each of its peers' disks.
+// Under its own id is the start in which its own disk last caught up (see Forgive).
 type Ledger map[quorum.ServerID]Mark
 
 // Admit reports whether a peer's lineage passes through this server's mark for it.
@@ -31,4 +32,14 @@ func (l Ledger) Saw(id quorum.ServerID, boot, progress uint64) bool {
 		l[id] = seen
 	}
 	return true
+}
+
+// Forgive drops a mark from before the start in which the peer's disk last caught up. Whatever the disk
+// had lost by then, it has been given back. To refuse it now would take away a vote that shards have come to rely on.
+//
+// That is as safe as a ledger that was lost in a power cut, which a catch-up must survive anyway.
+func (l Ledger) Forgive(id quorum.ServerID, caughtUpIn uint64) {
+	if l[id].Number < caughtUpIn {
+		delete(l, id)
+	}
 }
