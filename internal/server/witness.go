@@ -27,9 +27,10 @@ func (s *Server) openWitness(id quorum.ServerID) rollback.Witness {
 }
 
 // unproven reports whether the disk may have gone back in time. The first start after
-// an upgrade has only the older build's evidence, which is a vote file that names the disk's last start.
-func (s *Server) unproven(restarted bool) bool {
-	if s.proven = !restarted || s.witness.Vouches() || s.votes.Upgraded(); s.proven {
+// an upgrade has only the older build's evidence, which is a vote file that names the disk's last start,
+// and has no write that is too late for this disk.
+func (s *Server) unproven(saved node.Config) bool {
+	if s.proven = !saved.Restarted || s.witness.Vouches() || s.votes.Upgraded() && !saved.VotesOutrunDisk(); s.proven {
 		s.witness.Vouch()
 	}
 	return !s.proven

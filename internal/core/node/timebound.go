@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
 // timeBound is a durable upper bound on the time of every tag that this server has
@@ -78,6 +79,23 @@ func (b *timeBound) admits(s *shard, from quorum.ServerID, e Envelope) bool {
 		b.later(func() { s.receive(from, kept) })
 	} else if m, ok := e.Body.(*register.Message); ok {
 		s.Drop(from, m)
+	}
+	return false
+}
+
+// VotesOutrunDisk reports whether the last process handled a write that is later than the disk's time bound.
+// The disk has then gone back in time. Only a copy that is warming may take in a version before the bound covers it.
+func (cfg Config) VotesOutrunDisk() bool {
+	if cfg.VoteLogs == nil {
+		return false
+	}
+	for shard, records := range cfg.VoteLogs.Records {
+		member := cfg.Records[shard].View.Has(cfg.ID)
+		for _, r := range records {
+			if r.Time > cfg.TimeBound && (r.Kind == votelog.Voted || r.Kind == votelog.Stored && member) {
+				return true
+			}
+		}
 	}
 	return false
 }

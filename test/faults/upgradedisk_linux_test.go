@@ -1,0 +1,85 @@
+package faults
+
+import (
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+)
+
+// unwitness leaves of a stopped server's memory what a build without witnesses would: a vote file of format 1.
+func unwitness(t *testing.T, dir string, s *cluster.Server) {
+	files, _ := filepath.Glob(filepath.Join(dir, "*"+s.ID()+"*"))
+	if len(files) != 2 {
+		t.Fatalf("the server has left %v", files)
+	}
+	for _, file := range files {
+		if strings.Contains(filepath.Base(file), "witness") {
+			must(t, os.Remove(file))
+			continue
+		}
+		b, err := os.ReadFile(file)
+		must(t, err)
+		binary.NativeEndian.PutUint64(b, 1)
+		must(t, os.WriteFile(file, b, 0o600))
+	}
+}
+
+// upgradeBesideADeadObserver has a write reach two members, some time after a snapshot of one. Both are killed.
+// That one starts as if it had just been upgraded, beside the member that missed the write.
+func upgradeBesideADeadObserver(t *testing.T, age time.Duration, rollBack bool) (c testCluster, observer, laggard *cluster.Server) {
+	t.Parallel()
+	dir := t.TempDir()
+	c = start(t, cluster.Options{Shards: 1, RTT: nearRegions, Env: []string{"RUNTIME_DIRECTORY=" + dir}})
+	observer, suspect, laggard := c.Servers()[0], c.Servers()[1], c.Servers()[2]
+	c.putKeyAt(observer, "old")
+	c.awaitEqualCopies([]string{"k"})
+	time.Sleep(2500 * time.Millisecond) // so that each disk has its peers' addresses
+	laggard.Kill()
+	c.putKeyAt(suspect, "old")
+	must(t, suspect.Snapshot())
+	time.Sleep(age)
+	c.putKeyAt(suspect, "new")
+	observer.Kill()
+	suspect.Kill()
+	if unwitness(t, dir, suspect); rollBack {
+		must(t, suspect.Rollback())
+	}
+	c.boot(suspect, laggard)
+	return c, observer, laggard
+}
+
+func TestAnUpgradeDoesNotProveAnOldDisk(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	c, observer, laggard := upgradeBesideADeadObserver(t, 2*timing.BoundLead+3*time.Second, true)
+	c.requireKeyUnavailable(laggard)
+	c.boot(observer)
+	c.awaitKey(laggard, "new")
+}
+
+func TestAnUpgradedServerServesBesideADeadOne(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	c, _, laggard := upgradeBesideADeadObserver(t, 0, false)
+	c.awaitKey(laggard, "new")
+}
+
+func TestAnUpgradeDoesNotProveADiskOfAMomentBefore(t *testing.T) {
+	bug := openbug.Expect(t, "upgrade-trusts-slightly-old-disk")
+	c, _, laggard := upgradeBesideADeadObserver(t, 0, true)
+	for began := time.Now(); time.Since(began) < 12*time.Second; time.Sleep(50 * time.Millisecond) {
+		if got, err := c.readKeyAt(laggard); err == nil && got != "new" {
+			bug.Errorf("read %q, which had been overwritten", got)
+			return
+		}
+	}
+}
