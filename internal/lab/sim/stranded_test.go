@@ -20,13 +20,22 @@ func TestOneShardOutOfReachStopsNoOtherDrain(t *testing.T) {
 		s.loses = func(k *packet) bool {
 			return cut(k.from.id) && !members.Has(k.to) || cut(k.to) && !members.Has(k.from.id)
 		}
+		s.closeLostLinks()
 		first := s.listener(members[0]).machine
 		s.drain(first)
 		s.runFor(45 * time.Second)
+		s.require(slices.ContainsFunc(s.running(), func(p *process) bool { return p.node.Stranded() }), "no server is stranded")
 		second := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return !members.Has(m.id) && m.region != first.region })]
 		s.drain(second)
 		if s.runFor(45 * time.Second); !second.gone {
 			bug.Errorf("%v has not drained, though it reaches a majority of each of its shards", second)
 		}
 	})
+}
+
+// closeLostLinks closes the links that lose every message, as the mesh does when its pings go unanswered.
+func (s scene) closeLostLinks() {
+	for _, p := range s.running() {
+		p.met = slices.DeleteFunc(p.met, func(peer *process) bool { return s.loses(&packet{from: peer, to: p.id}) })
+	}
 }
