@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
@@ -11,12 +12,16 @@ import (
 // reach finds out that this server can't join a shard, because it has no links to a majority that
 // gossip takes to be up. A wrong route or firewall rule does that. Every plan would go on sending
 // the shard here, and nobody else would take it, so the server says so in gossip (Member.Stranded).
+//
+// The fault may be the members', and then strands each server in turn. So a stranded server
+// also says whom it can't reach, and is still given the drains and repairs of other shards.
 type reach struct {
 	*env
-	arriving []*shard // begun, and neither joined nor given up
-	beyond   *shard   // one of those that is out of reach. It is watched until it no longer is, wherever the plan sends it
-	since    time.Duration
-	stranded bool
+	arriving  []*shard // begun, and neither joined nor given up
+	beyond    *shard   // one of those that is out of reach. It is watched until it no longer is, wherever the plan sends it
+	since     time.Duration
+	stranded  bool
+	unreached placement.Unreached
 }
 
 func (r *reach) begun(s *shard) {
@@ -41,13 +46,32 @@ func (r *reach) review(stalled bool) {
 		for _, id := range r.beyond.View().Current.Members {
 			r.host.Connect(id)
 		}
+		if r.stranded {
+			r.survey(answers)
+		}
 		return
 	}
-	r.beyond, r.stranded = nil, false
+	r.beyond, r.stranded, r.unreached = nil, false, 0
 	if i := slices.IndexFunc(r.arriving, outOfReach); i >= 0 {
 		r.beyond, r.since = r.arriving[i], r.Now()
 	}
 }
+
+// survey dials every server, and notes those that have yet to answer.
+func (r *reach) survey(answers func(quorum.ServerID) bool) {
+	r.unreached = 0
+	for _, m := range r.members.running {
+		if m.ID == r.id {
+			continue
+		}
+		if r.host.Connect(m.ID); !answers(m.ID) {
+			r.unreached = r.unreached.With(r.id, m.ID)
+		}
+	}
+}
+
+// Unreached is what the node wants gossip to say of it in Member.Unreached.
+func (n *Node) Unreached() placement.Unreached { return n.mover.reach.unreached }
 
 // Stranded is what the node wants gossip to say of it in Member.Stranded.
 func (n *Node) Stranded() bool { return n.mover.reach.stranded }

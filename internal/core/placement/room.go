@@ -18,7 +18,10 @@ const (
 
 // takes reports whether the server may be the destination of a move.
 func (s Server) takes(why Reason) bool {
-	return !s.Stranded && (s.Room == Roomy || s.Room == NearlyFull && why != Balance)
+	if why == Balance {
+		return s.Room == Roomy && !s.Stranded
+	}
+	return s.Room != Full
 }
 
 // shed moves one bundle off each full server of r that isn't already losing one, whatever

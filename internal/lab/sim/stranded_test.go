@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
-// Two members of a shard have links only to its third, which drains, and can't finish. Gossip lists all as live.
-func TestOneShardOutOfReachStopsNoOtherDrain(t *testing.T) {
-	bug := openbug.Expect(t, "one-shard-strands-every-server")
+// strandEveryServer leaves two members of a shard with links only to its third, which drains, and can't finish.
+// Gossip lists all as live. It then picks a healthy server in another region.
+func strandEveryServer(t *testing.T, then func(s scene, healthy *machine, cut func(quorum.ServerID) bool)) {
 	m := plain
 	m.Servers, m.Regions, m.Shards = 9, 3, 32
 	playWith(t, m, func(s scene) {
@@ -25,10 +24,29 @@ func TestOneShardOutOfReachStopsNoOtherDrain(t *testing.T) {
 		s.drain(first)
 		s.runFor(45 * time.Second)
 		s.require(slices.ContainsFunc(s.running(), func(p *process) bool { return p.node.Stranded() }), "no server is stranded")
-		second := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return !members.Has(m.id) && m.region != first.region })]
+		then(s, s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return !members.Has(m.id) && m.region != first.region })], cut)
+	})
+}
+
+func TestOneShardOutOfReachStopsNoOtherDrain(t *testing.T) {
+	strandEveryServer(t, func(s scene, second *machine, _ func(quorum.ServerID) bool) {
 		s.drain(second)
 		if s.runFor(45 * time.Second); !second.gone {
-			bug.Errorf("%v has not drained, though it reaches a majority of each of its shards", second)
+			t.Errorf("%v has not drained, though it reaches a majority of each of its shards", second)
+		}
+	})
+}
+
+func TestOneShardOutOfReachStopsNoOtherRepair(t *testing.T) {
+	strandEveryServer(t, func(s scene, dead *machine, cut func(quorum.ServerID) bool) {
+		s.remove(dead, "dies")
+		s.runFor(45 * time.Second)
+		for _, p := range s.readyServers() {
+			for _, v := range p.node.Views() {
+				if !cut(p.id) && v.Has(dead.id) && !slices.ContainsFunc(v.Members(), cut) {
+					t.Fatalf("%v still has %v", v, dead)
+				}
+			}
 		}
 	})
 }
@@ -38,4 +56,22 @@ func (s scene) closeLostLinks() {
 	for _, p := range s.running() {
 		p.met = slices.DeleteFunc(p.met, func(peer *process) bool { return s.loses(&packet{from: peer, to: p.id}) })
 	}
+}
+
+// A server that has offered to join may yet be chosen, so it keeps its copy while it can't ask a majority. No view names it meanwhile.
+func TestADrainWithNoSeatEndsOnceItsOfferToJoinIsSettled(t *testing.T) {
+	play(t, func(s scene) {
+		s.do(s.member(0).id, opWrite)
+		s.addServer("a")
+		newcomer := s.machines[3]
+		s.loses = func(k *packet) bool { return k.from.id == newcomer.id && newcomer.disk.records[0].Consent != nil }
+		s.drain(s.member(0).machine)
+		s.runFor(5 * time.Second)
+		s.drain(newcomer)
+		s.runFor(time.Minute)
+		s.require(!s.installed().Has(newcomer.id) && !newcomer.gone, "the newcomer should be waiting without a seat")
+		s.loses = nil
+		s.addServer("a")
+		s.awaitDone(30*time.Second, "the drain", func() bool { return newcomer.gone })
+	})
 }

@@ -25,7 +25,8 @@ type Member struct {
 	ClockError int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
 	ClockDoubt uint8  // a mesh.ClockDoubt
 	Unreadable bool   // it has damaged values that no peer has yet replaced
-	Stranded   bool   // see node.Member, as for the next
+	Stranded   bool   // see node.Member, as for the next two
+	Unreached  placement.Unreached
 	Replaces   quorum.ServerID
 	Recoveries uint64 // a count of those that it knows of; zero while it has a copy to go through that one of them left out
 	Capacity
@@ -93,7 +94,11 @@ func (m Member) meta() []byte {
 		b = append(append(b, byte(len(*field))), *field...)
 	}
 	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable), flag(m.Stranded))
-	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
+	if len(b)+8 > memberlist.MetaMaxSize { // only with the longest addresses
+		return b
+	}
+	return binary.BigEndian.AppendUint64(b, uint64(m.Unreached))
 }
 
 func flag(set bool) byte {
@@ -130,7 +135,10 @@ func parseNode(n *memberlist.Node) (Member, error) {
 			replaces, length := binary.Uvarint(b[size+3:])
 			m.Stranded, m.Replaces = b[size+2] == 1, quorum.ServerID(replaces)
 			if length > 0 {
-				m.Recoveries, _ = binary.Uvarint(b[size+3+length:])
+				b = b[size+3+length:]
+				if m.Recoveries, length = binary.Uvarint(b); length > 0 && len(b) >= length+8 {
+					m.Unreached = placement.Unreached(binary.BigEndian.Uint64(b[length:]))
+				}
 			}
 		}
 	}
