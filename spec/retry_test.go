@@ -36,3 +36,12 @@ func TestVoteFile(t *testing.T) {
 		{defines: "-DSENDS_FIRST", bug: true},      // a vote leaves before its record is kept
 	})
 }
+
+func TestDeparture(t *testing.T) {
+	check(t, "departure.pml", []search{
+		{},
+		{defines: "-DCOARSE", long: true},
+		{defines: "-DTRUSTS_JOINT", bug: true}, // a sleeper vouches for its log though it may have been filled
+		{defines: "-DCOARSE -DDROPS_DEPARTURES", bug: true}, // a leaver says nothing of earlier departures
+	})
+}

@@ -44,10 +44,20 @@ const nobody quorum.ServerID = 0
 // ViewChanged notes who has left between two views.
 func (l *Log) ViewChanged(self quorum.ServerID, before, after quorum.View) {
 	was, is := len(before.Current.Members)/2+1, len(after.Current.Members)/2+1
+	skips := after.Current.Number > before.Current.Number+1
+	if after.Has(self) {
+		l.ForgotUntil(l.disowned)
+	}
 	switch {
 	case before.Current.Number == 0:
 		return
-	case after.Current.Number > before.Current.Number+1, is > was && (was != 2 || is != 3):
+	case skips && !after.Has(self) && !(before.Joint() && before.Has(self)):
+		// This copy was filled in none of the handovers that it has missed. So it is not one of the majority
+		// that answers for their departures, and its log is still good to hand on (spec/departure.pml).
+		l.disowned = l.seen
+		l.recordForgotten(l.seen)
+		return
+	case skips, is > was && (was != 2 || is != 3):
 		// This copy can't say who took part in the writes so far, or how many made a quorum.
 		l.ForgotUntil(l.seen)
 		return
@@ -141,7 +151,7 @@ func (l *Log) noteHandedOn(id quorum.ServerID, config, forgotten uint64) {
 func (l *Log) departedSince(born uint64) (departed []Departure) {
 	for _, d := range l.departures {
 		if d.seen >= born {
-			d.HandedOn = d.HandedOn && max(d.forgotten, l.forgotten) < born
+			d.HandedOn = d.HandedOn && max(d.forgotten, l.forgotten, l.disowned) < born
 			departed = append(departed, d.Departure)
 		}
 	}

@@ -59,6 +59,7 @@ type Log struct {
 	entries    []datedEntry // oldest first
 	departures []departure
 	forgotten  uint64
+	disowned   uint64 // like forgotten, except to Final; see ViewChanged
 	recorded   uint64 // the latest forgotten that the host has been told of
 	seen       uint64
 	trimming   bool // a timer is set
@@ -91,11 +92,15 @@ func (l *Log) Stale(t tags.Tag) bool {
 
 // ForgotUntil notes that the log may lack tags up to this time.
 func (l *Log) ForgotUntil(time uint64) {
+	l.recordForgotten(time)
+	l.forget(time)
+}
+
+func (l *Log) recordForgotten(time uint64) {
 	if time > l.recorded {
 		l.recorded = time
 		l.host.KeepLogRecord(Record{Kind: Forgotten, Time: time})
 	}
-	l.forget(time)
 }
 
 func (l *Log) forget(time uint64) { l.forgotten, l.seen = max(l.forgotten, time), max(l.seen, time) }

@@ -17,7 +17,7 @@ type Report struct {
 
 // Report is about the write with this id, none of whose tags is earlier than born.
 func (l *Log) Report(id tags.WriteID, born uint64) *Report {
-	report := &Report{Complete: l.forgotten < born, Departed: l.departedSince(born)}
+	report := &Report{Complete: max(l.forgotten, l.disowned) < born, Departed: l.departedSince(born)}
 	for i := range l.entries {
 		switch e := &l.entries[i]; {
 		case e.Tag.WriteID() != id:

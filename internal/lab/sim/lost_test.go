@@ -8,7 +8,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // outsider is a server that has no seat in the shard.
@@ -100,12 +99,11 @@ func TestAMemberThatSleptThroughTwoHandoversHandsOnItsLog(t *testing.T) {
 }
 
 func TestAMemberThatSleptThroughTwoHandoversVouchesForItsVotes(t *testing.T) {
-	bug := openbug.Expect(t, "core-sleeper-forgets-its-votes")
 	sleepThroughTwoHandovers(t, func(s scene, sleeper, stayer *process, born uint64) {
 		if !slices.ContainsFunc(stayer.votes.records, func(r shardRecord) bool {
 			return r.Departure.ID == sleeper.id && r.Departure.HandedOn && r.Time < born
 		}) {
-			bug.Errorf("a retry would count %v as missing, though it is back with its memory", sleeper)
+			t.Errorf("a retry would count %v as missing, though it is back with its memory", sleeper)
 		}
 	})
 }

@@ -106,7 +106,7 @@ var bugs = []bug{
 	{"a second tag is stored before a quorum has voted for it", "register/write.go",
 		"	w.state = confirming\n", "	if w.state = confirming; true {\n r.commit(op)\n return\n }\n"},
 	{"a member that has forgotten its votes makes a complete report", "votelog/report.go",
-		"Complete: l.forgotten < born", "Complete: true"},
+		"Complete: max(l.forgotten, l.disowned) < born", "Complete: true"},
 	{"a retry overlooks the members that have left", "votelog/departure.go",
 		"d.seen >= born", "false"},
 	{"a member that leaves hands on an empty log", "votelog/departure.go",
