@@ -112,3 +112,20 @@ func TestARestartEndsWhenASuccessorNamesItsDisk(t *testing.T) {
 		t.Errorf("the states are %v and %v", a, b)
 	}
 }
+
+func TestAnOverdueRestartEndsWhenItsRegionHasANewcomer(t *testing.T) {
+	e, h := newTestEnv()
+	m := &membership{env: e, servers: map[quorum.ServerID]*server{}}
+	self, neighbour := Member{ID: 1, Region: "a", State: placement.Live}, Member{ID: 4, Region: "c", State: placement.Live}
+	m.update([]Member{self, {ID: 2, Region: "b", State: placement.Restarting}, {ID: 3, Region: "c", State: placement.Restarting}, neighbour})
+	h.now += time.Second
+	m.update([]Member{self, neighbour, {ID: 5, Region: "b", State: placement.Live}})
+	if m.endsAWait() || m.server(2).State() != placement.Restarting {
+		t.Error("a newcomer has cut a brief restart short")
+	}
+	h.now += 10 * time.Second
+	ended := m.endsAWait()
+	if a, b := m.server(2).State(), m.server(3).State(); !ended || m.endsAWait() || a != placement.Absent || b != placement.Restarting {
+		t.Errorf("the states are %v and %v", a, b)
+	}
+}
