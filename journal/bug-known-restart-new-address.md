@@ -10,7 +10,7 @@
 
 **Cost.** Up to ten bytes of gossip, which older builds ignore.
 
-**What is left.** A volume that comes back empty, or without its identity, at a new address has nothing to name. Its old id is waited for like any server that doesn't come back.
+**What is left.** A volume that comes back empty, or without its identity, at a new address has nothing to name. Its old id is [waited for ten seconds](bug-empty-volume-at-new-address.md).
 The chart still goes by `minReadySeconds`, and not by the shards' copies as `theseus restart --all` does. The next server waits up to 20 s more while a majority needs it.
 
 **Tests.** `TestARestartEndsWhenASuccessorNamesItsDisk` and, on real servers, `TestADamagedDiskAtANewAddressFailsNoCallOfAnUpgrade`.

@@ -242,3 +242,7 @@ The test now raises the floor as a restore does, and requires that within 28 s, 
 
 `TestOneShardOutOfReachStopsNoOtherDrain` lost the cut's messages, but left the links across it open for 90 s. The real mesh gives a link up within seconds of its last answer, which is how a server finds that it is stranded.
 So no server ever was, and the test failed for a reason that real servers don't have. The links across the cut are now closed, and the test also requires that some server is stranded. Its cut, times and assertion are as before, and it still failed before [the fix](bug-one-shard-strands-every-server.md).
+
+## Fewer old disks are refused in time
+
+A disk is [no longer refused](bug-caught-up-disk-refused-late.md) for a mark from before its catch-up. So `refuseInTime` no longer takes such a disk away either, and it goes on to vote and be checked. No check changes.

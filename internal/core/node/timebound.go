@@ -84,7 +84,7 @@ func (b *timeBound) admits(s *shard, from quorum.ServerID, e Envelope) bool {
 }
 
 // VotesOutrunDisk reports whether the last process handled a write that is later than the disk's time bound.
-// The disk has then gone back in time. Only a copy that is warming may take in a version before the bound covers it.
+// The disk has then almost surely gone back in time. The bound doesn't cover what a warm-up copies, or a tombstone from a GC.
 func (cfg Config) VotesOutrunDisk() bool {
 	if cfg.VoteLogs == nil {
 		return false

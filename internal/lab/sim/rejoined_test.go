@@ -25,8 +25,7 @@ func TestADiskThatHasCaughtUpIsNotRefusedForItsPast(t *testing.T) {
 					s.stop(m)
 				}
 				s.require(relay.disk.ledger[old.id].Progress > snapshot.progress, "the relay has no evidence")
-				snapshot.unwound, snapshot.old = old.disk.clone(), true
-				*old.disk, old.proven = *snapshot, false
+				s.rewind(old, snapshot)
 				for _, m := range []*machine{leaver, stayer, old} {
 					m.disk.ledger = maps.Clone(m.disk.ledger)
 					delete(m.disk.ledger, old.id)
@@ -65,8 +64,7 @@ func TestADiskThatGoesBackAfterItsCatchUpIsRefused(t *testing.T) {
 		s.do(old.id, opWrite)
 		s.do(old.id, opWrite)
 		s.stop(old)
-		snapshot.unwound, snapshot.old = old.disk.clone(), true
-		*old.disk, old.proven = *snapshot, false
+		s.rewind(old, snapshot)
 		s.start(old)
 		s.runFor(5 * time.Second)
 		s.require(old.gone, "the disk was admitted")

@@ -8,6 +8,8 @@ func init() {
 			"|| terms.Excused.Has(id) ||", "|| terms.Excused.Has(id) || s.host.Peer(id).Down ||"},
 		{"an old disk votes without pulling", "reconfig/catchup.go",
 			"c.step < 3 && terms.Older.Has(id)", "c.step == 3"},
+		{"one catch-up excuses every later rollback", "rollback/ledger.go",
+			"l[id].Number < caughtUpIn", "caughtUpIn > 0"},
 		{"a disk is proven by its second start", "node/catchup.go",
 			"return !n.diskCheck.unproven || n.diskCheck.allWorking", "return true"},
 	}...)
