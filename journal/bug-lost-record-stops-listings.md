@@ -11,8 +11,8 @@ It does so only when no quorum can read the record. The mark of the close is a t
 
 **Cost.** A retry of an update in the lost record ends as unknown, as it did. No format changes. This rule is not in the Spin model. It rests on the fact that sweeps rest on.
 
-**[What is left](bug-lost-open-record-stops-listings.md).** The ballot may never have been closed, or the next may be interrupted, and that overwrites the mark. The object then needs a plain write or delete, as before.
+**[What is left](bug-lost-open-record-stops-listings.md).** The ballot may never have been closed, or the next may be interrupted, and that overwrites the mark.
 The lost update may be a renewal that one absent member has stored. To list the object or to leave it out could then each be a wrong answer, so no system that serves with a majority can do either.
-With every member present it may be possible. That needs a new round which fences every learner, former members included, and has not been tried.
+With every member present, the record is now written off.
 
 **Tests.** `TestALostRecordOfAFinishedUpdateStopsNothing`. `TestALostProposalBlocksUpdatesOnlyUntilAPlainWrite` shows what is left.

@@ -27,7 +27,7 @@ The outside review of `0160ef0` listed the tests that had been loosened, and the
 | commit | what was given up | now |
 | --- | --- | --- |
 | `25f594b`, `909898d` | a lone damaged write displaces the older version | [Restored](bug-known-lone-damaged-write.md): the object gets its value back when the absent member returns. [Open](bug-lone-damaged-write-after-power-cut.md) after a power cut |
-| `0ec07d5` | a lost record fails reads and listings | Restored for a finished update. [Open](bug-lost-open-record-stops-listings.md) for an interrupted one |
+| `0ec07d5` | a lost record fails reads and listings | Restored for a finished update, and for [an interrupted one](bug-lost-open-record-stops-listings.md) once every member is up |
 | `754b55c`, `b9e5a16` | `recover` drops a newcomer's or an orphan's data | [Restored](bug-known-recover-drops-orphan.md): no copy is thrown away. Values that come back late go to `lost+found/` |
 | `df8b511` | an old disk votes once its peers seem unreachable | [Restored](old-disks.md): no timeout ends its wait. Stands for a machine that is resumed with its memory behind a cut, which nobody can tell from a pause |
 | `d0803b2`, `bb80673` | the empty version, and clocks that are wrong by seconds | Stands. No answer is wrong. After reboots it would cost [a third sync in every write](retrying-writes.md) |

@@ -17,6 +17,16 @@ func TestUpdate(t *testing.T) {
 	})
 }
 
+func TestLostRecord(t *testing.T) {
+	check(t, "lostrecord.pml", []search{
+		{},
+		{defines: "-DNO_FENCE", bug: true},
+		{defines: "-DANY_START", bug: true},
+		{defines: "-DMAJORITY", bug: true},
+		{defines: "-DSTILL_LEARNING", bug: true},
+	})
+}
+
 func TestOutcomes(t *testing.T) {
 	check(t, "outcomes.pml", []search{
 		{},

@@ -30,6 +30,9 @@ func (o *object) promise(m received) {
 	if !o.admitBallot(m) {
 		return
 	}
+	if m.Damaged {
+		o.helpStuck(m)
+	}
 	o.reg.Keep(promisePrefix+o.name, tombstone(m.Tag))
 	record, epoch := proposalPrefix+o.name, o.epoch()
 	o.reg.Load(record, func(proposal register.Version) {
@@ -38,7 +41,9 @@ func (o *object) promise(m received) {
 			if proposal.Value = proposal.Value.Clone(); promise.Damaged {
 				proposal.Value = register.Value{}
 			}
-			o.open(o.name).send(m.sender.By, proposal, promise)
+			o := o.open(o.name)
+			promise.Fenced = o.settled()
+			o.send(m.sender.By, proposal, promise)
 		}
 	})
 }

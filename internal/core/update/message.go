@@ -44,8 +44,9 @@ type Message struct {
 	Verdict Verdict         // Outcome
 
 	Reach     time.Duration // Prepare, Propose: see Member.reach
-	Ballot    register.Tag  // Promise
-	Damaged   bool          // Promise: the sender can read only the tag of its proposal
+	Ballot    register.Tag  // Promise. A stuck Prepare: the highest proposal, if no quorum can read
+	Damaged   bool          // Promise: the sender can read only the tag of its proposal. Prepare: the sender is stuck
+	Fenced    bool          // Promise: see lost.go
 	Collected uint64        // Promise: the sender's Horizon.Collected
 	Expired   uint64        // Promise: the sender's Horizon.Expired
 }

@@ -72,6 +72,6 @@ func (m *Member) Redate(e register.Entry, timeout time.Duration) {
 // redate applies an update that Redate has made.
 func (s *sequencer) redate(u *Update) {
 	if s.current.Tag == u.Version && u.Version.Time < u.ExpiresBy {
-		s.current, s.produced = tombstone(register.Tag{Time: u.ExpiresBy, RMW: s.leastRMW() + 1}), true
+		s.current, s.produced = tombstone(register.Tag{Time: u.ExpiresBy, RMW: s.leastNextRMW() + 1}), true
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // spoilProposal makes the record of a counter's last update unreadable on every disk.
@@ -76,7 +75,6 @@ func (s scene) lists(o *counter) (ok bool) {
 
 // Every server is killed once the update is acknowledged, before its ballot is closed. All of them come back.
 func TestALostRecordOfAnOpenBallotStopsNoListing(t *testing.T) {
-	bug := openbug.Expect(t, "lost-open-record-stops-listings")
 	play(t, func(s scene) {
 		o := s.mortal(20 * time.Second)
 		s.awaitDone(time.Second, "the update", func() bool {
@@ -88,9 +86,7 @@ func TestALostRecordOfAnOpenBallotStopsNoListing(t *testing.T) {
 		s.spoilProposal(o)
 		s.require(s.lostOpenProposal(o), "the ballot has been closed")
 		s.runFor(5 * time.Minute)
-		if !s.lists(o) {
-			bug.Errorf("a listing fails, minutes after the object fell due and with every member up")
-		}
+		s.require(s.lists(o), "a listing fails, minutes after the object fell due and with every member up")
 		s.require(s.succeedsAt(s.listener(1), s.newCounterCall(o, writeCounter)), "a plain write has failed")
 		s.require(s.lists(o), "a listing fails after a plain write")
 	})
