@@ -246,3 +246,8 @@ So no server ever was, and the test failed for a reason that real servers don't 
 ## Fewer old disks are refused in time
 
 A disk is [no longer refused](bug-caught-up-disk-refused-late.md) for a mark from before its catch-up. So `refuseInTime` no longer takes such a disk away either, and it goes on to vote and be checked. No check changes.
+
+## A version may leap over a lost proposal
+
+`checkCounters` takes a version's base to be the tag just before it. [A write-off](bug-lost-open-record-stops-listings.md) leaps, so for a counter whose proposal has been damaged, a tag just above a multiple of `LossLeap` has its base looked up.
+The search stops at the highest version that a client has seen, so a leap that passes over one still fails. The step is then checked like any other.

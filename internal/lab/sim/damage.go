@@ -52,6 +52,11 @@ func (w *world) damageRecord(p *process) {
 	}
 	name, everywhere := oneOf(w.dice, names...), w.chance(500)
 	w.markIf(everywhere, "record damaged on every disk")
+	for _, o := range append(w.counters, w.forged) {
+		if o != nil && name == proposalOf(o) {
+			o.recordDamaged = true
+		}
+	}
 	for _, m := range w.machines {
 		if o := m.disk.others[name]; o.Tag == p.disk.others[name].Tag && (everywhere || m == p.machine) {
 			w.logf(m, "can't read %q at %v", name, o.Tag)

@@ -23,6 +23,8 @@ type counter struct {
 	told      register.Tag // the newest that any client has been told of
 	versions  map[register.Tag]*counterVersion
 	collected register.Tag // the newest tombstone that any copy has dropped
+
+	recordDamaged bool // one of its proposals has been, on some disk
 }
 
 // counterVersion is one version of a counter.
@@ -134,7 +136,10 @@ func (w *world) checkCounters() {
 		gaps, written := uint64(0), map[int64]register.Tag{}
 		for _, tag := range slices.SortedFunc(maps.Keys(o.versions), register.Tag.Compare) {
 			s, before := o.versions[tag], tag
-			if before.RMW--; tag.RMW > 0 {
+			if before.RMW--; tag.RMW > 0 && o.leapt(before) {
+				before = w.baseOfLeap(o, tag, s)
+			}
+			if tag.RMW > 0 {
 				base := o.versions[before]
 				if before == (register.Tag{Time: tag.Time}) { // it was made from no record
 					if base = (&counterVersion{deleted: true}); last != nil && !last.deleted {
@@ -166,6 +171,35 @@ func (w *world) checkCounters() {
 			w.failf("%s has %d more versions than its updates can explain", o.name, gaps)
 		}
 	}
+}
+
+// leapt reports whether the version after this tag has leapt over those of a lost proposal.
+func (o *counter) leapt(before register.Tag) bool {
+	return o.recordDamaged && before.RMW != 0 && before.RMW%update.LossLeap == 0
+}
+
+// baseOfLeap is the highest version that may explain such a version. The leap may pass over none that a client has seen.
+func (w *world) baseOfLeap(o *counter, tag register.Tag, s *counterVersion) register.Tag {
+	w.mark("lost proposal written off")
+	for _, t := range slices.Backward(slices.SortedFunc(maps.Keys(o.versions), register.Tag.Compare)) {
+		base := o.versions[t]
+		explains := func(c *counterCall) bool {
+			switch {
+			case c.counter != o || s.by != nil && s.by != c || c.refused || !c.tag.IsZero() && c.tag != tag:
+				return false
+			case c.op == addTo:
+				return !s.deleted && s.total == base.total+c.amount()
+			case c.op == deleteIfVersion:
+				return s.deleted && c.req.Update.Version == t
+			}
+			return s.total == c.amount() && (c.op == putIfAbsent && base.deleted || c.op == putIfVersion && c.req.Update.Version == t)
+		}
+		expired := s.deleted && s.by == nil && base.expires != 0
+		if plainOf(t) == plainOf(tag) && t.Less(tag) && (base.told || expired || slices.ContainsFunc(w.updates, explains)) {
+			return t
+		}
+	}
+	return plainOf(tag)
 }
 
 // plainOf is the tag of the plain write that a version descends from.
