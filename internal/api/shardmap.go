@@ -4,6 +4,17 @@ package api
 // relay. It is a hint, and may be out of date. It never changes once it is made.
 type ShardMap struct {
 	Holders [][]*Member // by shard, in order of id; empty if the region has none
+	// Relays has the map's own server for each shard that is known to be held only in other regions. It may be nil.
+	Relays []*Member
+}
+
+// Route is where a client that routes is sent for a shard, or nil. Without a relay it would keep its
+// last route, and go on dialling that server after it had retired.
+func (m *ShardMap) Route(shard int) *Member {
+	if holder := m.Holder(shard); holder != nil || m.Relays == nil {
+		return holder
+	}
+	return m.Relays[shard]
 }
 
 // Holder is the one server to which the region's clients are sent for a shard, or nil.

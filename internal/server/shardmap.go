@@ -16,6 +16,7 @@ type shardMapper struct {
 	mu      sync.Mutex
 	latest  *api.ShardMap
 	servers map[quorum.ServerID]api.Member
+	abroad  map[quorum.ServerID]bool
 	views   uint64 // the node's ViewsEntered
 }
 
@@ -25,18 +26,20 @@ func (s *Server) ShardMap() *api.ShardMap {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	// A server that is leaving is still the best way to the shards that it hasn't handed over.
-	servers := map[quorum.ServerID]api.Member{}
+	servers, abroad := map[quorum.ServerID]api.Member{}, map[quorum.ServerID]bool{}
 	for _, member := range s.mesh.Members() {
-		if member.Region == s.cfg.Region && (member.State == placement.Live || member.State == placement.Leaving) {
+		if member.Region != s.cfg.Region {
+			abroad[member.ID] = true
+		} else if member.State == placement.Live || member.State == placement.Leaving {
 			servers[member.ID] = publicMember(member)
 		}
 	}
 	var views []quorum.View
 	s.event(func() {
-		if m.latest != nil && m.views == s.node.ViewsEntered() && maps.Equal(m.servers, servers) {
+		if m.latest != nil && m.views == s.node.ViewsEntered() && maps.Equal(m.servers, servers) && maps.Equal(m.abroad, abroad) {
 			return
 		}
-		m.views, m.servers = s.node.ViewsEntered(), servers
+		m.views, m.servers, m.abroad = s.node.ViewsEntered(), servers, abroad
 		views = make([]quorum.View, s.node.Shards())
 		for i := range views {
 			views[i] = s.node.View(quorum.Shard(i))
@@ -44,6 +47,9 @@ func (s *Server) ShardMap() *api.ShardMap {
 	})
 	if len(views) > 0 {
 		m.latest = mapShards(views, servers)
+		if self, listed := servers[s.store.ID()]; listed {
+			m.latest.Relays = relays(views, abroad, &self)
+		}
 	}
 	return m.latest
 }
@@ -61,6 +67,18 @@ func mapShards(views []quorum.View, servers map[quorum.ServerID]api.Member) *api
 		}
 	}
 	return m
+}
+
+// relays goes by the configurations, and not by who seems alive, so a server that is cut off draws no client to itself.
+func relays(views []quorum.View, abroad map[quorum.ServerID]bool, self *api.Member) []*api.Member {
+	mayBeHere := func(id quorum.ServerID) bool { return !abroad[id] }
+	relays := make([]*api.Member, len(views))
+	for i, view := range views {
+		if len(view.Current.Members) > 0 && !slices.ContainsFunc(view.Current.Members, mayBeHere) && !slices.ContainsFunc(view.Next.Members, mayBeHere) {
+			relays[i] = self
+		}
+	}
+	return relays
 }
 
 // holders lists the members of c that are among servers. Stand-ins are listed only

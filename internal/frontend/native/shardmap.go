@@ -47,8 +47,8 @@ func mapDelta(old, m *api.ShardMap) *pb.ShardMap {
 	delta := &pb.ShardMap{Shards: uint32(len(m.Holders)), Places: true}
 	routes := map[*api.Member]*pb.Route{}
 	for shard := range m.Holders {
-		holder := m.Holder(shard)
-		if holder == nil || old != nil && sameMember(holder, old.Holder(shard)) {
+		holder := m.Route(shard)
+		if holder == nil || old != nil && sameMember(holder, old.Route(shard)) {
 			continue
 		}
 		if routes[holder] == nil {
