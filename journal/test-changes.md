@@ -251,3 +251,6 @@ A disk is [no longer refused](bug-caught-up-disk-refused-late.md) for a mark fro
 
 `checkCounters` takes a version's base to be the tag just before it. [A write-off](bug-lost-open-record-stops-listings.md) leaps, so for a counter whose proposal has been damaged, a tag just above a multiple of `LossLeap` has its base looked up.
 The search stops at the highest version that a client has seen, so a leap that passes over one still fails. The step is then checked like any other.
+## A paused owner must answer
+
+`TestOwnership` let the late write pass if it was never answered. It is only stricter, and after a failure it logs the state and the stacks of the paused client.

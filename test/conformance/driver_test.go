@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -86,6 +87,15 @@ func (d *driver) read(output io.Reader) {
 			continue
 		}
 		c.lines <- answer{status, values, at}
+	}
+}
+
+// explainFailure tells a driver that is stuck from one that is stopped or dead. Go and Mono also print their stacks.
+func (d *driver) explainFailure() {
+	if d.t.Failed() {
+		status, err := exec.Command("ps", "-o", "stat,time,wchan", "-p", fmt.Sprint(d.process.Pid)).CombinedOutput()
+		d.t.Logf("the driver's process: %s %v; asking for its stacks: %v", status, err, d.process.Signal(syscall.SIGQUIT))
+		time.Sleep(time.Second)
 	}
 }
 

@@ -43,7 +43,8 @@ func TestOwnership(t *testing.T) {
 			return taken.status == "event"
 		})
 		check(t, ada.process.Signal(syscall.SIGCONT))
-		if a := late.next(); a.status == "ok" || taken.Get("value") != hexOf("29") {
+		defer ada.explainFailure()
+		if a := late.next(); a.status == "ok" || a.status == "no answer" || taken.Get("value") != hexOf("29") {
 			t.Errorf("Bo took the ball with %v, and Ada's late write ended with %v", taken, a)
 		}
 		hers.want("ok")
