@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/frontend"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
@@ -85,6 +88,7 @@ func (l *listing) makesUp() bool { return l.whole && !l.client.opts.unordered }
 
 // page yields up to limit names. It returns false if the listing ends for any reason.
 func (l *listing) page(ctx context.Context, limit int, yield func(string) bool) (more bool, err error) {
+	defer l.release()
 	give := func(names []string, found bool) bool {
 		for _, name := range names {
 			var exists bool
@@ -103,7 +107,9 @@ func (l *listing) page(ctx context.Context, limit int, yield func(string) bool) 
 			return false, err
 		}
 		if l.cursor == "" {
-			err = l.endPass()
+			if err = l.settleDoubts(ctx); err == nil {
+				err = l.endPass()
+			}
 		}
 		if limit -= len(names); !l.scanned {
 			return err == nil, err
@@ -124,6 +130,8 @@ func (l *listing) ask(ctx context.Context, limit int) (names []string, err error
 	if err := frontend.ValidateList(l.view.name, l.cursor); err != nil {
 		return nil, err
 	}
+	ctx, cancel := bounded(ctx)
+	defer cancel()
 	l.makeRoom()
 	res, err := l.client.do(ctx, &pb.Request{Op: pb.Op_OP_LIST, Name: []byte(l.view.name), Cursor: []byte(l.cursor), Limit: uint32(limit)}, false)
 	if err != nil {
@@ -176,6 +184,69 @@ func (l *listing) makeRoom() {
 func (l *listing) mayExist(name string) bool {
 	s, verdict := l.view.judge(name, state{absent: true})
 	return verdict == doubtful || !s.absent
+}
+
+// settleDoubts reads the names that may belong at the listing's end. More may be shown meanwhile, so it goes on until none is in doubt.
+func (l *listing) settleDoubts(ctx context.Context) error {
+	var took time.Duration
+	for round := 0; ; round++ {
+		began, doubts := time.Now(), l.takeDoubts(took)
+		if len(doubts) == 0 {
+			return nil
+		}
+		err := errTooBusy
+		if round < maxListRounds {
+			err = l.read(ctx, doubts)
+		}
+		if err != nil {
+			l.forgot = true
+			return err
+		}
+		took = max(time.Since(began), 1)
+	}
+}
+
+// takeDoubts removes from the view what a read must replace. If a round of reads has taken place, the next holds back what would cause another.
+func (l *listing) takeDoubts(took time.Duration) (names []string) {
+	l.client.record.mu.Lock()
+	defer l.client.record.mu.Unlock()
+	if !l.makesUp() || l.forgot {
+		return nil
+	}
+	for name := range l.view.seen {
+		if _, verdict := l.view.judge(name, state{absent: true}); verdict == doubtful {
+			names = append(names, name)
+			delete(l.view.seen, name)
+		}
+	}
+	if len(names) > 0 && took > 0 {
+		l.view.holdOthers(took)
+	}
+	return names
+}
+
+// read leaves its answers in the view, as any call does.
+func (l *listing) read(ctx context.Context, names []string) error {
+	for some := range slices.Chunk(names, narrow) {
+		errs := make([]error, len(some))
+		var all sync.WaitGroup
+		for i, name := range some {
+			all.Go(func() {
+				_, err := l.client.Get(ctx, name)
+				errs[i] = ignoreAbsence(err)
+			})
+		}
+		if all.Wait(); cmp.Or(errs...) != nil {
+			return cmp.Or(errs...)
+		}
+	}
+	return nil
+}
+
+func (l *listing) release() {
+	l.client.record.mu.Lock()
+	defer l.client.record.mu.Unlock()
+	l.view.releaseOthers()
 }
 
 // endPass finds the names that other calls may have shown to exist, and that no page has had.

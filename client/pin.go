@@ -77,7 +77,7 @@ type hold struct {
 	until time.Time     // for whatever begins to wait now
 }
 
-// holdOthers is for a place whose first state has been overtaken. A busy client's writes, events and listings would overtake the next one too,
+// holdOthers is for a place whose first state has been overtaken, or a listing whose end has. A busy client's writes, events and listings would overtake the next one too,
 // for ever. So they wait until it has been shown. Writes may, as they show no value, and the others are checked afterwards. It needs the record's mutex.
 func (v *view) holdOthers(took time.Duration) {
 	if v.hold.over == nil {

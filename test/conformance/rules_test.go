@@ -95,6 +95,7 @@ func TestRules(t *testing.T) {
 			"later writes return after a GetMany":                 writeWaitsForGetMany,
 			"a GetMany fails rather than go back":                 impatientWriteFailsGetMany,
 			"a long listing has a name that its client created":   longListingHasNewName,
+			"a listing has a name that is shown during its reads": listingOutlastsItsDoubts,
 			"a backlog keeps to the next server's limit":          backlogKeepsToTheLimit,
 			"calls don't stay at a server that has been left":     stalledServerThatWasLeft,
 			"a slow upload lengthens the next tag range":          slowUpload,

@@ -4,15 +4,20 @@
 // or sooner if they are many. If the view overflows all the same, the listing makes another pass through the server's pages.
 import { UnavailableError } from "./errors.js";
 import { ABSENT, isAbsent, PRESENT, Verdict, type View } from "./record.js";
-import { MAX_LIST_PASSES, MAX_SIGHTINGS } from "./rules.js";
+import { MAX_LIST_PASSES, MAX_LIST_ROUNDS, MAX_SIGHTINGS } from "./rules.js";
 import type { State } from "./state.js";
 import type { Response } from "./wire.js";
 
+/** How many doubts are read at once. That fits a connection's allowance even if every value is as large as can be. */
+const AT_ONCE = 8;
+
+const tooBusy = () => new UnavailableError("this client creates names faster than its listing can take them in; list with another");
+
+/** `ask` returns a page once the view is `settled`. */
 export async function* listing(
   view: View,
   ask: (cursor?: Uint8Array) => Promise<Response>,
   exists: (name: string) => Promise<boolean>,
-  signal?: AbortSignal,
 ): AsyncGenerator<string, void, void> {
   const [listed, began] = [(view.listed = new Digests()), view.began];
   /** Yields those of the names that belong in the listing. A read settles any doubt. */
@@ -27,8 +32,8 @@ export async function* listing(
     }
   }
   for (let pass = 1, forgot = true, hurried = false; forgot; pass++) {
-    if (pass > MAX_LIST_PASSES) throw new UnavailableError("this client creates names faster than its listing can take them in; list with another");
-    if (pass > 1) view.restart();
+    if (pass > MAX_LIST_PASSES) throw tooBusy();
+    if (pass > 1) (view.restart(), view.releaseOthers());
     forgot = false;
     let cursor: Uint8Array | undefined;
     do {
@@ -38,15 +43,32 @@ export async function* listing(
       if ((forgot ||= view.full)) view.restart();
       else view.dropAbsences();
       const page = await ask(cursor);
-      await view.settled(signal);
       cursor = page.cursor;
       yield* give(pass > 1 || hurried ? page.names.filter((name) => !listed.has(name)) : page.names, PRESENT);
     } while (cursor?.length);
+    if (!forgot) await settleDoubts(view, exists);
     forgot ||= view.full;
   }
   yield* give([...view.seen.keys()], ABSENT);
   view.began = began;
   view.showRest(listed);
+}
+
+/**
+ * Reads the names that may belong at the listing's end, which leaves their states in the view. More may be shown meanwhile,
+ * so it goes on until none is in doubt. From the second round on, it holds back what would cause another.
+ */
+async function settleDoubts(view: View, read: (name: string) => Promise<unknown>): Promise<void> {
+  for (let round = 0, took = 0; ; round++) {
+    const doubts = [...view.seen.keys()].filter((name) => view.judge(name, ABSENT)[1] === Verdict.Doubtful);
+    if (doubts.length === 0) return;
+    if (round === MAX_LIST_ROUNDS) throw tooBusy();
+    if (round > 0) view.holdOthers(took);
+    for (const name of doubts) view.seen.delete(name);
+    const began = performance.now();
+    for (let i = 0; i < doubts.length; i += AT_ONCE) await Promise.all(doubts.slice(i, i + AT_ONCE).map(read));
+    took = performance.now() - began;
+  }
 }
 
 /** A set of names. A false match, about one in 2^60 for each pair, can leave out a name only if its client was busy under the prefix. */

@@ -314,3 +314,11 @@ test("a listing takes in more new names than its view holds", async () => {
     assert.deepEqual([names.sort(), begun], [stored.sort(), passes]);
   }
 });
+
+scripted("a listing that waits for another call keeps its time limit", async (db, fake) => {
+  const many = db.getMany(["room/ball"]).catch(() => {});
+  await fake.next();
+  const page = assert.rejects(db.list("room/", { timeoutMs: 500 }).next(), UnavailableError);
+  void fake.next().then((request) => request.answer({}));
+  assert.equal(await Promise.race([page, many.then(() => "the getMany ended first")]), undefined);
+});

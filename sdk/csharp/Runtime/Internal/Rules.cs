@@ -24,6 +24,8 @@ namespace Theseus.Internal
         public const int MaxSightedBytes = 33554432;
         // How often a listing goes through its pages, if in each pass other calls show more new names than that.
         public const int MaxListPasses = 3;
+        // How often it reads, at its end, the names that other calls have left in doubt.
+        public const int MaxListRounds = 10;
         // How long one attempt at a write has to itself. Within its tag range the server can get
         // round a dead peer. The client's next attempt waits the range out.
         public const double MinRangeMs = 500;
