@@ -70,3 +70,8 @@ The promises say that the folder may get deleted objects, and the runbook says i
 
 A server gives any request one minute, and `recover` allows fifteen, so it was suspected that a long merge could never finish. It can. At the minute's end the server answers "unavailable", which the client
 repeats on the same connection for as long as its caller waits. The heir has gone on merging meanwhile, and [keeps its place](bug-recover-retry-skips-merge.md) for the same requester and an unchanged source. Only the census is taken again.
+
+## A disk that a later build wrote
+
+A large commit may now spread its values over several segments. `0160ef0` reads a set-aside disk's values only from the segment of the commit's last frame. So its `recover` does skip the others, if no checkpoint covers that commit.
+That takes a server that was put back to that build, which no upgrade does, and can't be mended from here. Run `recover` with the newer build. `TestRemainsHaveEveryValueOfALargeCommit` finds one value of eight with the old check.

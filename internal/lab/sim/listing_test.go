@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,5 +81,48 @@ func TestScansReadABoundedNumberOfBytesAtOnce(t *testing.T) {
 		s.stepUntil(func() bool { return ended == 2 })
 		s.require(listed == objects, "the listings are incomplete")
 		s.require(most > 0 && most*size <= budget, fmt.Sprint(most, " values were being read at once"))
+	})
+}
+
+// One member alone has a write, and can't read it. A listing waits for its retraction, and never guesses.
+func TestAListingOutlastsAnEntryThatIsDamagedAndNotAgreed(t *testing.T) {
+	for _, existed := range []bool{false, true} {
+		play(t, func(s scene) {
+			if existed {
+				s.do(1, opWrite)
+			}
+			damaged := s.writeToOne()
+			for began, ok := s.now, false; !ok; {
+				s.require(s.now < began+20*time.Second, "listings keep failing")
+				var reply *node.Reply
+				damaged.proc.run(func() {
+					damaged.proc.node.DoInShard(0, node.Request{Op: node.Scan, Name: "k", Limit: 100, Timeout: 5 * time.Second}, func(r node.Reply) { reply = &r })
+				})
+				s.stepUntil(func() bool { return reply != nil })
+				ok = reply.Status == register.OK
+				s.require(!ok || (len(reply.Names) == 1) == existed, "the listing is wrong")
+			}
+		})
+	}
+}
+
+// A member whose disk is full drops the values that it lacks, so a read there would stall however small they are.
+func TestAListingAtAFullMemberReadsNoValues(t *testing.T) {
+	play(t, func(s scene) {
+		full := s.machines[0]
+		members := slices.Clone(full.proc.members)
+		members[slices.IndexFunc(members, func(m node.Member) bool { return m.ID == full.id })].Fullness = node.DiskFull
+		full.proc.liedUntil = s.now + time.Minute
+		full.proc.tell(members)
+		s.loses = func(k *packet) bool { return k.to == full.id && carriesValues(k.Envelope) }
+		s.do(s.machines[1].id, opWrite)
+		s.require(full.disk.objects[0].Tag.IsZero(), "the member is not behind")
+		var reply *node.Reply
+		full.proc.run(func() {
+			full.proc.node.DoInShard(0, node.Request{Op: node.Scan, Name: "k", Limit: 100, Timeout: time.Second}, func(r node.Reply) { reply = &r })
+		})
+		began := s.now
+		s.stepUntil(func() bool { return reply != nil })
+		s.require(reply.Status == register.OK && len(reply.Names) == 1 && s.now < began+50*ms, "the listing has stalled")
 	})
 }
