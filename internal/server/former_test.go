@@ -36,3 +36,19 @@ func TestAServerHasMissedARecoveryUntilItHasSavedWhatThatLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatIsFirstMetAfterARecoveryMayHaveMissedIt(t *testing.T) {
+	for said, want := range map[uint64]bool{0: true, 3: false} {
+		var r roll
+		alone, both := quorum.Set{1}, quorum.Set{1, 2}
+		r.update(alone)
+		r.noteRecoveries(3, alone.Has)
+		r.noteSaved([]mesh.Member{{ID: 2, Recoveries: said}})
+		r.update(both)
+		r.noteRecoveries(3, both.Has)
+		r.update(alone)
+		if missed := r.noteRecoveries(3, alone.Has); len(missed) > 0 != want {
+			t.Errorf("it has saved for %d recoveries of 3 and stopped, and these have missed one: %v", said, missed)
+		}
+	}
+}
