@@ -22,9 +22,10 @@ type batchRead struct {
 	over  chan struct{} // closed when later calls needn't wait any more
 
 	joined    bool
-	followers int  // calls that have joined since
-	closed    bool // to later calls' answers, as one of those calls may change the object, or bring no value
-	ended     bool // over is closed
+	followers int           // calls that have joined since
+	closed    bool          // to later calls' answers, as one of those calls may change the object, or bring no value
+	ended     bool          // over is closed
+	lastHeld  chan struct{} // the gone of the latest call that waits for it
 
 	object Object
 	err    error
@@ -41,6 +42,16 @@ type ticket struct {
 
 	ahead   []claim
 	heldPin *pin // events wait for an answer that waits for a GetMany
+	// Calls that have waited leave one by one, or they would all be woken at once, in any order.
+	before, gone chan struct{}
+}
+
+// leave lets the next call that has waited go on.
+func (k *ticket) leave() {
+	if k.gone != nil {
+		close(k.gone)
+		k.gone = nil
+	}
 }
 
 // claim is a call's place behind a GetMany that hasn't returned.
@@ -104,9 +115,15 @@ func (o *order) followBatches(ctx context.Context, req api.Request, k *ticket) {
 		r.followers++
 		r.closed = r.closed || req.Op != api.Get || len(req.Known) > 0 && len(k.cached.Version) == 0
 		k.ahead = append(k.ahead, claim{r, r.followers, r.closed})
-		if r.closed && k.heldPin == nil && (mayRead(req) || req.Op == api.Add) {
-			k.heldPin = o.record.pin(nil, req.Name)
+		if r.closed && k.gone == nil {
+			k.before, k.gone = r.lastHeld, make(chan struct{})
 		}
+		if r.closed {
+			r.lastHeld = k.gone
+		}
+	}
+	if k.gone != nil && (mayRead(req) || req.Op == api.Add) {
+		k.heldPin = o.record.pin(nil, req.Name)
 	}
 	k.deadline, _ = ctx.Deadline()
 }
@@ -121,6 +138,12 @@ func (o *order) showAfterBatches(ctx context.Context, k *ticket, s state) {
 			case <-c.read.over:
 			case <-ctx.Done():
 			}
+		}
+	}
+	if k.before != nil {
+		select {
+		case <-k.before:
+		case <-ctx.Done():
 		}
 	}
 	if s.partial {

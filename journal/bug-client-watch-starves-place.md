@@ -11,6 +11,7 @@
 Each waits only until a time that is fixed when it arrives, so a loop of `GetPlace` can't starve a watch. That time is now twice what the dropped state took, from 1 to 20 s, so a slow link is covered, for writes too.
 
 **What it costs.** After such a drop, those events come about a round trip late. A watch whose event the state then contradicts subscribes afresh.
+Beside three calls of `GetPlace` or `List` a second, and a `GetMany` in nearly every frame, a watch of a place with short-lived names gave 22 batches in 15 s, where it had given 45.
 
 **The first test asked too much.** Its server sent no state until the client had shown the event. The client then holds a name that may have been deleted before the call began, and a state that may be older than the name.
 To return either is wrong in one of two histories that it can't tell apart.
