@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,13 +14,11 @@ import (
 // A later get gives the GetMany its own answer. A later write can't, since the GetMany must show the state before it.
 // So from then on the calls on that object take effect as usual, but return after the GetMany.
 
-var errOvertaken = fmt.Errorf("%w: a later call on the object couldn't wait for the other reads", ErrUnavailable)
-
 // batchRead is a GetMany's read of one object. The order's mutex guards what changes.
 type batchRead struct {
 	name  string
 	start func()        // makes the read unless it has been made, and returns once it has its place in the order
-	over  chan struct{} // closed when later calls needn't wait any more
+	over  chan struct{} // closed once the GetMany has returned
 
 	joined    bool
 	followers int           // calls that have joined since
@@ -77,17 +76,11 @@ func (o *order) removeBatch(reads []*batchRead) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, r := range reads {
-		r.end()
+		r.ended = true
+		close(r.over)
 		if o.batches[r.name] = slices.DeleteFunc(o.batches[r.name], func(other *batchRead) bool { return other == r }); len(o.batches[r.name]) == 0 {
 			delete(o.batches, r.name)
 		}
-	}
-}
-
-func (r *batchRead) end() {
-	if !r.ended {
-		r.ended = true
-		close(r.over)
 	}
 }
 
@@ -128,8 +121,8 @@ func (o *order) followBatches(ctx context.Context, req api.Request, k *ticket) {
 	k.deadline, _ = ctx.Deadline()
 }
 
-// showAfterBatches is called before a call shows a state. If it can't wait any longer, the GetMany gives that object up.
-func (o *order) showAfterBatches(ctx context.Context, k *ticket, s state) {
+// showAfterBatches is called before a call shows a state. It returns false if the call's time is up first. The call must then show nothing.
+func (o *order) showAfterBatches(ctx context.Context, k *ticket, s state) bool {
 	ctx, cancel := context.WithDeadline(ctx, k.deadline)
 	defer cancel()
 	for _, c := range k.ahead {
@@ -151,16 +144,26 @@ func (o *order) showAfterBatches(ctx context.Context, k *ticket, s state) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if slices.ContainsFunc(k.ahead, func(c claim) bool { return c.waits && !c.read.ended }) {
+		return false
+	}
 	for _, c := range k.ahead {
 		switch r := c.read; {
 		case r.ended:
-		case c.waits:
-			r.object, r.err, r.from = Object{}, errOvertaken, c.number
-			r.end()
 		case c.number > r.from && s.absent:
 			r.object, r.err, r.from = Object{}, ErrNotFound, c.number
 		case c.number > r.from:
 			r.object, r.err, r.from = s.Object.clone(), nil, c.number
 		}
 	}
+	return true
+}
+
+// behindBatch is the error of a call that couldn't wait for a GetMany.
+func behindBatch(ctx context.Context, wrote bool) error {
+	kind := ErrUnavailable
+	if wrote {
+		kind = ErrUnknown
+	}
+	return fmt.Errorf("%w: an earlier GetMany of the object was still under way: %w", kind, cmp.Or(ctx.Err(), context.DeadlineExceeded))
 }

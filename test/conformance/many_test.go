@@ -88,14 +88,14 @@ func writeWaitsForGetMany(s scene) {
 	}
 }
 
-func impatientWriteFailsGetMany(s scene) {
+func impatientWriteSparesGetMany(s scene) {
 	many, finish := s.slowGetMany()
 	put := s.send("put", ball, value("2"))
 	s.first.next(pb.Op_OP_PUT).reply(applied(2))
 	s.send("delete", ball)
 	s.first.next(pb.Op_OP_DELETE) // so the put has been answered
 	s.do("cancel", "id="+put.id)
-	put.want("ok")
+	put.want("unknown")
 	finish()
-	many.want("unavailable", "-@{plaza}/ball")
+	many.want("ok", "@{plaza}/ball="+hexOf("1"))
 }

@@ -93,7 +93,7 @@ func TestRules(t *testing.T) {
 			"an event waits for a GetMany":                        eventWaitsForGetMany,
 			"a GetMany shows what a later get has":                getManyTakesLaterAnswer,
 			"later writes return after a GetMany":                 writeWaitsForGetMany,
-			"a GetMany fails rather than go back":                 impatientWriteFailsGetMany,
+			"a write that can't wait fails no GetMany":            impatientWriteSparesGetMany,
 			"a long listing has a name that its client created":   longListingHasNewName,
 			"a listing has a name that is shown during its reads": listingOutlastsItsDoubts,
 			"a backlog keeps to the next server's limit":          backlogKeepsToTheLimit,

@@ -2,8 +2,8 @@
 // A later get gives the `getMany` its own answer. A later write can't, since the `getMany` must show the state before it.
 // So from then on the calls on that object take effect as usual, but return after the `getMany`.
 import { Entry } from "./entry.js";
-import { UnavailableError } from "./errors.js";
-import { type Deadline, onAbort } from "./time.js";
+import { UnavailableError, UnknownOutcomeError } from "./errors.js";
+import { type Deadline, within } from "./time.js";
 
 /** A `getMany`'s read of one object. */
 export class BatchRead {
@@ -12,7 +12,7 @@ export class BatchRead {
   /** To later calls' answers, as one of those calls may change the object, or bring no value. */
   closed = false;
   /** What to show in place of the read's own answer, and the follower that gave it. */
-  instead?: { answer: Entry | null | Error; from: number };
+  instead?: { answer: Entry | null; from: number };
   /** Lets the later calls go on. */
   release!: () => void;
   readonly over = new Promise<void>((resolve) => (this.release = resolve));
@@ -46,18 +46,15 @@ export class Batches {
   }
 }
 
-/** Waits for each `getMany` that the call must not overtake. If it can't wait any longer, those fail. */
-export async function awaitBatches(claims: Claim[], deadline: Deadline): Promise<void> {
-  const reads = claims.filter(({ waits }) => waits).map(({ read }) => read);
-  const ignore = onAbort(deadline.signal, () => {
-    for (const read of reads) {
-      read.instead = { answer: new UnavailableError("a later call on one of the objects couldn't wait for the other reads"), from: Infinity };
-      read.release();
-    }
-  });
-  await Promise.all(reads.map((read) => read.over));
-  ignore();
-  deadline.release();
+/** Waits for each `getMany` that the call must not overtake. If its time is up first, it throws, and so shows nothing. */
+export async function awaitBatches(claims: Claim[], deadline: Deadline, wrote: boolean): Promise<void> {
+  try {
+    await within(deadline.signal, Promise.all(claims.filter(({ waits }) => waits).map(({ read }) => read.over)));
+  } catch (cause) {
+    throw new (wrote ? UnknownOutcomeError : UnavailableError)("an earlier getMany of the object was still under way", { cause });
+  } finally {
+    deadline.release();
+  }
 }
 
 /** Gives a get's answer to the reads that it has overtaken. */
