@@ -18,6 +18,9 @@ type Copy struct {
 
 	self  quorum.ServerID
 	shard *Shard
+
+	missedDeletes bool // see noteMissedDeletes
+	rereading     bool // see shrink.go
 }
 
 func newCopy(self quorum.ServerID, host Host, owner register.Owner) *Copy {
