@@ -254,3 +254,8 @@ The search stops at the highest version that a client has seen, so a leap that p
 ## A paused owner must answer
 
 `TestOwnership` let the late write pass if it was never answered. It is only stricter, and after a failure it logs the state and the stacks of the paused client.
+
+## A disk that goes back may forget its consent
+
+`checkDrop` forbade a server to drop a copy while its proposal to join might be chosen, even if [its disk had since gone back to before that consent](bug-old-disk-forgets-its-consent.md).
+Such a disk is now excused from that one proposal. It counts as lost already, and is replaced if the proposal is chosen.
