@@ -45,7 +45,7 @@ func WithTokenFile(path string) Option {
 	})
 }
 
-// WithTokenSource asks for a token at each attempt to connect, and again when
+// WithTokenSource asks for a token before each round of attempts to connect, and again when
 // about half of a token's time has gone. The connection and its watches carry on
 // under the new one. The source may be called concurrently.
 func WithTokenSource(source func(context.Context) (string, error)) Option {

@@ -2,13 +2,15 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/wait"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
+
+// probationHellos is how many a server must answer before its link is used again, if the watchdog gave the last one up.
+const probationHellos = 3
 
 // link is a routing client's way to one server. It reconnects until it is dropped.
 type link struct {
@@ -41,6 +43,7 @@ func (l *link) usable() *conn {
 }
 
 func (l *link) keep(ctx context.Context) {
+	suspect := false
 	for failures, missed := 0, 0; ctx.Err() == nil; failures++ {
 		// A client that is away from its region gets no map, and so wouldn't hear that the server has retired.
 		for missed >= maxStrikes && l.router.client.isAway() {
@@ -49,7 +52,7 @@ func (l *link) keep(ctx context.Context) {
 			}
 		}
 		missed++
-		if cn := l.connect(ctx); cn != nil {
+		if cn := l.connect(ctx, suspect); cn != nil {
 			missed = 0
 			began := time.Now()
 			select {
@@ -57,6 +60,7 @@ func (l *link) keep(ctx context.Context) {
 			case <-ctx.Done():
 				l.conn.Store(nil)
 			}
+			suspect = cn.givenUp.Load()
 			if cn.retire(); cn.hasStalled.Load() { // the server would welcome it back, and hold more calls
 				wait.Sleep(ctx, avoidFor)
 			}
@@ -69,28 +73,51 @@ func (l *link) keep(ctx context.Context) {
 	}
 }
 
-func (l *link) connect(ctx context.Context) *conn {
-	c, address := l.router.client, l.server.Address
-	limited, cancel := context.WithTimeout(ctx, linkTimeout)
-	defer cancel()
-	c.attempting(address, false)
-	cn, err := c.open(limited, address, l)
-	if err == nil && (cn.advice.Move || cn.advice.Impaired || cn.server.Id != l.server.Id) {
-		cn.socket.Close()
-		err = fmt.Errorf("%s: %w", address, errUnwelcome)
-	}
-	c.mu.Lock()
+// connect makes a suspect server answer several hellos in a row, each promptly. One that runs in fits
+// and starts would answer a single hello in its next waking moment, and then hold up the calls again.
+func (l *link) connect(ctx context.Context, suspect bool) *conn {
+	c := l.router.client
+	token, err := c.token(ctx)
 	if err != nil {
-		c.stats.Failures[address]++
-		c.mu.Unlock()
 		return nil
 	}
+	for i := 0; suspect && i < probationHellos; i++ {
+		cn := l.greet(ctx, token, minPingWait+3*c.pace.overdue())
+		if cn == nil {
+			return nil
+		}
+		cn.socket.Close()
+		wait.Sleep(ctx, minOverdue)
+	}
+	cn := l.greet(ctx, token, linkTimeout)
+	if cn == nil {
+		return nil
+	}
+	c.mu.Lock()
 	c.conns[cn] = struct{}{}
 	c.mu.Unlock()
 	l.conn.Store(cn)
 	go cn.read()
 	cn.renewLater()
 	return cn
+}
+
+func (l *link) greet(ctx context.Context, token string, limit time.Duration) *conn {
+	c, address := l.router.client, l.server.Address
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	c.attempting(address, false)
+	cn, err := c.open(ctx, address, token, l)
+	if err == nil && !cn.advice.Move && !cn.advice.Impaired && cn.server.Id == l.server.Id {
+		return cn
+	}
+	if err == nil {
+		cn.socket.Close()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stats.Failures[address]++
+	return nil
 }
 
 // lost stops new requests from going to cn. It reports whether they still did.

@@ -126,6 +126,8 @@ func TestRules(t *testing.T) {
 			"a fallback to another region is reported":               fallback,
 			"a watcher leaves a dead server in about a second":       watcherOfDeadServer,
 			"an application that stops reading holds bounded memory": busyApplication,
+			"alarms leave a call time to finish elsewhere":           alarmsLeaveTimeForACall,
+			"one slow hello is forgotten":                            slowHelloIsForgotten,
 			"a token is renewed on its connection":                   renewal,
 			"a client of a region that is cut off settles down":      cutOffRegion,
 			"the stable name is used again":                          stableName,

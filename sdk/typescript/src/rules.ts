@@ -96,6 +96,8 @@ export const MAX_PING_WAIT_MS = 5000;
 export const WATCH_QUIET_MS = 700;
 // Each alarm within this time of the last doubles the waits, so that a slow cluster isn't also swamped by moves.
 export const ALARM_MEMORY_MS = 15000;
+// Alarms lengthen no wait beyond this, which leaves a call time to finish at another server.
+export const MAX_ALARM_WAIT_MS = 2000;
 // How long a connection may be silent before a write waits for a ping: without a reading of the cluster clock, and with one.
 export const QUIET_AFTER_MS = 2000;
 export const STALE_CLOCK_AFTER_MS = 60000;

@@ -3,8 +3,8 @@
 // moves. A false alarm costs only a connection and a retry of the calls under way,
 // which is why these times can be short.
 import {
-  ALARM_MEMORY_MS, CATCH_UP_MS, FREE_HOPS, HOP_EVERY_MS, MAX_OVERDUE_MS, MAX_PING_WAIT_MS, MAX_STALL_MS, MIN_OVERDUE_MS, MIN_PING_WAIT_MS, MIN_STALL_MS,
-  WATCH_QUIET_MS,
+  ALARM_MEMORY_MS, CATCH_UP_MS, FREE_HOPS, HOP_EVERY_MS, MAX_ALARM_WAIT_MS, MAX_OVERDUE_MS, MAX_PING_WAIT_MS, MAX_STALL_MS, MIN_OVERDUE_MS, MIN_PING_WAIT_MS,
+  MIN_STALL_MS, WATCH_QUIET_MS,
 } from "./rules.js";
 import { backoff } from "./time.js";
 
@@ -32,6 +32,7 @@ export class Pace {
     if (this.mean === 0) [this.mean, this.deviation] = [took, took / 4];
     this.deviation += (Math.abs(took - this.mean) - this.deviation) / 4;
     this.mean += (took - this.mean) / 8;
+    this.roundTrip = Math.min(this.roundTrip, this.mean + 4 * this.deviation); // a slower hello or ping was held up by its server
   }
 
   /** Notes an answer or a watch's event. */
@@ -61,7 +62,7 @@ export class Pace {
   }
 
   pingWait(): number {
-    return backoff(MIN_PING_WAIT_MS + 3 * this.roundTrip, this.recentAlarms(), MAX_PING_WAIT_MS);
+    return Math.min(this.afterAlarms(MIN_PING_WAIT_MS + 3 * this.roundTrip), MAX_PING_WAIT_MS);
   }
 
   /**
@@ -69,7 +70,12 @@ export class Pace {
    * one since, it isn't the cluster that is slow, and alarms are no reason to wait longer.
    */
   stall(servedAt: number): number {
-    return backoff(Math.max(MIN_STALL_MS, 4 * this.mean), this.answeredAt > servedAt ? 0 : this.recentAlarms(), MAX_STALL_MS);
+    const wait = Math.max(MIN_STALL_MS, 4 * this.mean);
+    return Math.min(this.answeredAt > servedAt ? wait : this.afterAlarms(wait), MAX_STALL_MS);
+  }
+
+  private afterAlarms(wait: number): number {
+    return Math.max(wait, backoff(wait, this.recentAlarms(), MAX_ALARM_WAIT_MS));
   }
 
   private recentAlarms(): number {

@@ -100,6 +100,8 @@ namespace Theseus.Internal
         public const double WatchQuietMs = 700;
         // Each alarm within this time of the last doubles the waits, so that a slow cluster isn't also swamped by moves.
         public const double AlarmMemoryMs = 15000;
+        // Alarms lengthen no wait beyond this, which leaves a call time to finish at another server.
+        public const double MaxAlarmWaitMs = 2000;
         // How long a connection may be silent before a write waits for a ping: without a reading of the cluster clock, and with one.
         public const double QuietAfterMs = 2000;
         public const double StaleClockAfterMs = 60000;

@@ -108,13 +108,15 @@ namespace Theseus.Internal
         public double RoundTrip { get; private set; }
 
         public double Overdue => Math.Min(Math.Max(Math.Max(mean + 4 * deviation, mean * 1.5), Rules.MinOverdueMs), Rules.MaxOverdueMs);
-        public double PingWait => Time.Backoff(Rules.MinPingWaitMs + 3 * RoundTrip, RecentAlarms, Rules.MaxPingWaitMs);
-        public double Stall => Time.Backoff(Math.Max(Rules.MinStallMs, 4 * mean), RecentAlarms, Rules.MaxStallMs);
+        public double PingWait => Math.Min(AfterAlarms(Rules.MinPingWaitMs + 3 * RoundTrip), Rules.MaxPingWaitMs);
+        public double Stall => Math.Min(AfterAlarms(Math.Max(Rules.MinStallMs, 4 * mean)), Rules.MaxStallMs);
 
         /// <summary>For a connection that was opened at the given time. Finding it may have taken a while.</summary>
         public bool CatchingUp(double openedAt) => RecentAlarms > 0 && Time.Now - Math.Max(lastAlarm, openedAt) < Rules.CatchUpMs;
 
         int RecentAlarms => Time.Now - lastAlarm > Rules.AlarmMemoryMs ? 0 : alarms;
+
+        double AfterAlarms(double wait) => Math.Max(wait, Time.Backoff(wait, RecentAlarms, Rules.MaxAlarmWaitMs));
 
         public void Echoed(double took)
         {
@@ -132,6 +134,7 @@ namespace Theseus.Internal
             }
             deviation += (Math.Abs(took - mean) - deviation) / 4;
             mean += (took - mean) / 8;
+            RoundTrip = Math.Min(RoundTrip, mean + 4 * deviation); // a slower hello or ping was held up by its server
         }
 
         /// <summary>Notes an answer or a watch's event.</summary>
