@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/wait"
+)
+
+// window bounds a backup's reads under way to what the link carries well within callTimeout. A listing
+// has no sizes, so it goes by how long reads take. The answer to one that times out crosses the link for nothing.
+type window struct {
+	mu                sync.Mutex
+	freed             sync.Cond
+	limit, most, used int
+	readAt            time.Time // when any reader last got on
+}
+
+const (
+	firstWindow = 8
+	quickRead   = callTimeout / 10
+	slowRead    = callTimeout / 4
+)
+
+func newWindow(most int) *window {
+	w := &window{limit: min(firstWindow, most), most: most, readAt: time.Now()}
+	w.freed.L = &w.mu
+	return w
+}
+
+// take waits for room, and returns how many names may be read. Every read ends, so it needs no context.
+func (w *window) take(wanted int) (n, limit int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for w.used >= w.limit {
+		w.freed.Wait()
+	}
+	n = min(wanted, w.limit-w.used)
+	w.used += n
+	return n, w.limit
+}
+
+// give ends what take began, and returns for how long no reader has got on.
+func (w *window) give(n, limit int, took time.Duration, gotOn bool) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch w.used -= n; {
+	case took > slowRead:
+		w.limit = max(1, min(w.limit, limit/int(2*took/slowRead)))
+	case took < quickRead && gotOn:
+		w.limit = min(w.most, w.limit+n)
+	}
+	if gotOn {
+		w.readAt = time.Now()
+	}
+	w.freed.Broadcast()
+	return time.Since(w.readAt)
+}
+
+// readWithin is read for a backup, whose every attempt waits for room in the window. That wait counts
+// towards Timeout only while no other reader gets on either.
+func (o Options) readWithin(ctx context.Context, c Cluster, w *window, names []string, add func(map[string]client.Object) error) error {
+	names = slices.Clone(names)
+	for failed, pause := time.Duration(0), firstPause; len(names) > 0; {
+		n, limit := w.take(len(names))
+		began := time.Now()
+		limited, cancel := context.WithTimeout(ctx, callTimeout)
+		found, err := c.GetMany(limited, names[:n]...)
+		cancel()
+		took, gotOn := time.Since(began), err == nil || len(found) > 0
+		stalled := w.give(n, limit, took, gotOn)
+		if gotOn {
+			failed, pause = 0, firstPause
+		} else {
+			failed += took
+		}
+		if err != nil && (!errors.Is(err, client.ErrUnavailable) || failed > o.Timeout || failed > took && stalled > o.Timeout) {
+			return err
+		}
+		if err := add(found); err != nil {
+			return err
+		}
+		if err == nil {
+			names = names[n:]
+			continue
+		}
+		names = slices.DeleteFunc(names, func(name string) bool { _, ok := found[name]; return ok })
+		if !wait.Sleep(ctx, pause) {
+			return context.Cause(ctx)
+		}
+		failed, pause = failed+pause, min(2*pause, maxPause)
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/theseus-mem/theseus/client"
+)
+
+// thinLink carries a large value in 0.8 s. As from a real server, answers keep coming for a while after their calls have ended.
+type thinLink struct {
+	Cluster
+	small, large int
+
+	mu     sync.Mutex
+	freeAt time.Time
+}
+
+func (l *thinLink) ListPage(context.Context, string, string, int) (page client.Page, err error) {
+	for i := range l.small {
+		page.Names = append(page.Names, fmt.Sprint("small/", i))
+	}
+	for i := range l.large {
+		page.Names = append(page.Names, fmt.Sprint("large/", i))
+	}
+	return page, nil
+}
+
+func (l *thinLink) GetMany(ctx context.Context, names ...string) (map[string]client.Object, error) {
+	arrivals, found := make([]time.Time, len(names)), map[string]client.Object{}
+	l.mu.Lock()
+	for i, name := range names {
+		if l.freeAt.Before(time.Now()) {
+			l.freeAt = time.Now()
+		}
+		if name[0] == 'l' && time.Until(l.freeAt) < time.Minute { // the server refuses what is beyond that
+			l.freeAt = l.freeAt.Add(800 * time.Millisecond)
+		}
+		arrivals[i] = l.freeAt
+	}
+	l.mu.Unlock()
+	for i, name := range names {
+		select {
+		case <-time.After(time.Until(arrivals[i])):
+			found[name] = client.Object{Value: []byte("x"), Version: client.Version("v")}
+		case <-ctx.Done():
+			return found, client.ErrUnavailable
+		}
+	}
+	return found, nil
+}
+
+func TestABackupFitsItsReadsToASlowLink(t *testing.T) {
+	for _, small := range []int{0, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			link, began := &thinLink{small: small, large: 300}, time.Now()
+			m, err := Take(t.Context(), link, t.TempDir(), "", Options{Parallel: 256, Timeout: 2 * time.Minute})
+			if took := time.Since(began); err != nil || m.Objects != int64(small+300) || took > 6*time.Minute {
+				t.Errorf("after %d small values, it has %d objects after %v, where the link needs 4m: %v", small, m.Objects, took, err)
+			}
+		})
+	}
+}
