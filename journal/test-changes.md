@@ -259,3 +259,8 @@ The search stops at the highest version that a client has seen, so a leap that p
 
 `checkDrop` forbade a server to drop a copy while its proposal to join might be chosen, even if [its disk had since gone back to before that consent](bug-old-disk-forgets-its-consent.md).
 Such a disk is now excused from that one proposal. It counts as lost already, and is replaced if the proposal is chosen.
+
+## A stale disk that has caught up may be admitted
+
+Since peers forgive a rollback from which a disk has caught up (`Ledger.Forgive`), three seeds in 20,000 failed the check that no peer admits a stale disk which it saw further on: 1400212045, 1400214042 and 1400216184 at `e948d530`.
+The check now passes over a stale server that has no witness, and has caught up in its present start, if the peer's mark is from an earlier start. A stale server that votes still fails the run.
