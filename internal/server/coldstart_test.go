@@ -71,8 +71,8 @@ func (c stoppedCluster) stop(servers ...*inProcess) {
 	}
 }
 
-// saved reads a copy of the disk. To open the disk itself would count as a start that its server knows nothing of.
-func (c stoppedCluster) saved(stopped *inProcess) mesh.SavedTime {
+// records reads a copy of the disk. To open the disk itself would count as a start that its server knows nothing of.
+func (c stoppedCluster) records(stopped *inProcess) map[string][]byte {
 	dir := c.t.TempDir()
 	if err := os.CopyFS(dir, os.DirFS(stopped.cfg.DataDir)); err != nil {
 		c.t.Fatal(err)
@@ -82,7 +82,11 @@ func (c stoppedCluster) saved(stopped *inProcess) mesh.SavedTime {
 		c.t.Fatal(err)
 	}
 	defer disk.Close()
-	records := disk.Records()
+	return disk.Records()
+}
+
+func (c stoppedCluster) saved(stopped *inProcess) mesh.SavedTime {
+	records := c.records(stopped)
 	clock, _ := strconv.ParseUint(string(records[clockKey]), 10, 64) // zero if there is none
 	return unpackTime(clock, wire.TimeLineOf(records[ledgerKey]))
 }
@@ -140,5 +144,31 @@ func TestWithALeadAnOperatorHasAWayOutOfEveryDoubt(t *testing.T) {
 	c.stop(survivor, heir)
 	if saved := c.saved(survivor); saved.Line < 1000 || saved.Time < time.Duration(time.Now().Add(50*time.Minute).UnixNano()) {
 		t.Errorf("after the recovery, the lost servers could begin a newer line, or the lead is gone: %+v", saved)
+	}
+}
+
+// A server that has taken no write yet, and so has no time bound, reboots with a fast clock.
+func TestAFastClockGetsIntoNoTimeBound(t *testing.T) {
+	t.Setenv("RUNTIME_DIRECTORY", t.TempDir())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	c := stoppedCluster{ctx: ctx, t: t}
+	c.servers, _ = found(ctx, t, "a", "b", "c")
+	eventually(ctx, t, "a saved time", func() error {
+		time.Sleep(2 * time.Second)
+		if c.stop(c.servers[2]); c.saved(c.servers[2]).Time == 0 {
+			c.start(2, 0)
+			return errors.New("there is none")
+		}
+		return nil
+	})
+	t.Setenv("RUNTIME_DIRECTORY", t.TempDir())
+	c.awaitLease(c.start(2, time.Hour))
+	c.stop(c.servers...)
+	for _, s := range c.servers {
+		bound, _ := strconv.ParseInt(string(c.records(s)[timeBoundKey]), 10, 64) // zero if there is none
+		if ahead := time.Until(time.UnixMicro(bound)); ahead > time.Minute {
+			t.Errorf("the time bound in region %s is %v ahead", s.cfg.Region, ahead)
+		}
 	}
 }

@@ -60,6 +60,9 @@ func (b *timeBound) admits(s *shard, from quorum.ServerID, e Envelope) bool {
 			t = max(t, m.TagProposal.Tag.Time)
 		}
 	case *reconfig.Message:
+		if m.Seen <= b.atStart {
+			return true // it may be this server's own bound come back, which must not raise the next
+		}
 		if !b.covers(m.Seen) && len(m.Objects) > 0 && !s.Serves() {
 			return true // a warm-up syncs all that it has copied before it votes
 		}
