@@ -156,7 +156,7 @@ A review found that an add of 0 can't show that it was lost or repeated, and tha
 Once the time is confirmed, the refused lock and put must be absent, and the refused `EXPIRE` must have given no time to live.
 
 A second review found that the first test's check of absence couldn't fail. Its lock and put had 10 s to live, and its outage is 12 s, so either would have expired even if it had been stored.
-Both now have an hour. Nothing else changes. *Not yet checked by someone else.*
+Both now have an hour. Nothing else changes. *Checked by someone else (`68709081`): stricter.*
 
 In `internal/mesh/clocksim_test.go`, a server also saves its [line of time](clocks.md#lines-of-time). No assertion or limit changes.
 
@@ -169,7 +169,8 @@ That is done only where the shards keep their majorities without those disks. Ev
 
 ## A scan must list durably
 
-The simulator's check of what a scan leaves out now also applies to what it lists. It is only stricter.
+The simulator's check of what a scan leaves out now also applies to what it lists. It is only stricter. *Checked by someone else (`2e8a774d`): the condition for a name that is left out is the same.*
+
 ## One commit no longer makes a large segment
 
 *Checked by someone else: as strict, or stricter.*
@@ -186,28 +187,40 @@ The next one refuses whatever is beyond the real limit, and no call may fail.
 Its first form silenced the next server too for a moment, and counted its requests across connections. It failed once under load. It now does neither, and the clients count their 5 s from finding the next server.
 A review found the rule narrower, as it has no writes and no server that is found late. So the old test is back with a plain assertion, beside one with a late server. Both run only with `-backlog`, and not in CI.
 
+*Checked by someone else: as strict.* The old test's rate, times, cluster and condition are unchanged, and its failure now counts, where it was expected. Both tests passed in all three languages, in one run on three cores.
+But CI no longer runs the old one at all, so nothing there covers a backlog of writes, or C# with a late server. The flag stays, since 5,000 calls a second on shared cores would fail by chance.
+
 The scripted server of `pairs_test.go` now answers [a slow listing's probe](bug-lister-stays-at-cut-off-server.md) by itself, rather than take it for the next call's request. No assertion changes.
 
 ## Exemptions that were narrowed again
 
-[Each is listed with its outcome](given-up.md#tests). All these changes are stricter, and none has yet been checked by someone else.
+[Each is listed with its outcome](given-up.md#tests). *Checked by someone else, who read `f154bdc4` and `d38b49a0`: stricter, but for the one trade in [the notes below](#notes-of-a-later-review).*
+The rows that keep an exemption change no test. The two that add a test or a flag were not read.
 
 ## A planted bug has a scene of its own
 
 "A clock in doubt updates an object that has an expiry" was left to 1,000 random seeds, and a change of the core reshuffled them so that none caught it.
 `TestDoubtThatLastsStopsAnUpdateAtACopyThatLacksTheExpiry` now must. The seeds still run.
+
+*Checked by someone else (`82e833cd`): the same bug must still be caught, and no check of the system changes. It is looser in one way: nothing now shows that random seeds reach this bug.* To require that again would fail CI by chance.
+
 ## A recovery may find more of a torn commit than a start does
 
 `TestALargeCommitIsAtomic` required a recovery to find just the objects that a start finds. That was wrong, and failed 33 of 200 runs: a start drops a torn commit, and a recovery takes its sound values.
 Its first replacement asked only for no fewer, and so passed even if a recovery took torn values. It now also requires none, all, or all but the last, and that each can be read.
 It makes 30 cuts before each write, not one. Without the checksum of a value in its frame's own segment, it fails 20 of 20 runs. What a start must find is unchanged.
+
+*Checked by someone else (`9bc0e244`): it only adds cuts and assertions, and passed 20 runs of 20.* Unlike the first form, it lets a recovery find a commit that a start drops, which is right, as every value that it finds must be sound.
+
 ## A lower limit for changes of expiry
 
 With its bug put back, `TestChangesOfExpiryCannotExhaustMemory` reached 2 GiB only 3 s before the attack's end, so a slower machine might have missed it. The limit is now 1 GiB, which is only stricter. A sound server peaked at 425 MB.
 
+*Checked by someone else (`6c19d3dd`): stricter. Only the limit changes, and the attack is the same.*
+
 ## A fence's test uses a real orphan
 
-`TestAFenceIsNeverPairedWithAPartialSourcesCollection` had no orphan, so its check of the fence was empty. It is only stricter.
+`TestAFenceIsNeverPairedWithAPartialSourcesCollection` had no orphan, so its check of the fence was empty. It is only stricter. *Checked by someone else: it now sets up the orphan, and compares the fence exactly.*
 
 ## Notes of a later review
 
