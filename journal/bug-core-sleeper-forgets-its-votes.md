@@ -14,6 +14,6 @@ The copy still forgets if it fell asleep in a joint view, as it may be one of th
 
 **Model.** `spec/departure.pml` has sleepers and late or lost logs through three handovers. It finds the hidden vote if a sleeper in a joint view is trusted too.
 
-**Cost.** None. The 4,000 runs were not made again, and one in which the member sleeps in a joint view, or wakes while it still has its seat, can still end as unknown if a second member is missing too.
+**Cost.** None. The 4,000 runs were not made again, and one in which the member sleeps in a joint view, or wakes while it still has its seat, can still end as unknown if a second member is missing too. That is [still open](bug-sleeper-with-seat-forgets-votes.md).
 
 **Test.** `TestAMemberThatSleptThroughTwoHandoversVouchesForItsVotes`.

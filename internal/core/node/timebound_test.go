@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 type boundHost struct {
@@ -29,5 +31,20 @@ func TestABoundThatComesBackRaisesNoBound(t *testing.T) {
 	}
 	if b.admits(nil, 2, Envelope{Body: &reconfig.Message{Seen: bound + 1}}) || h.saved <= bound {
 		t.Errorf("a later time was admitted at once, or left the bound at %d", h.saved)
+	}
+}
+
+// Two servers restart in turn without their votes, and each tells the other its bound. Here the clock stands still,
+// which is the worst case. A vote log takes no write once it has seen a time that is a retry window ahead.
+func TestRestartsInTurnRaiseNoBoundsIntoTheFuture(t *testing.T) {
+	bug := openbug.Expect(t, "restarts-in-turn-raise-bounds")
+	hosts := []*boundHost{{saved: 104e6}, {saved: 103e6}}
+	for turn := range 6 {
+		restarted, h := hosts[turn%2], hosts[1-turn%2]
+		b := &timeBound{env: newEnv(Config{ID: 1, Region: "a", Boot: 7}, h), atStart: h.saved, written: h.saved, synced: h.saved}
+		b.admits(nil, 2, Envelope{Body: &reconfig.Message{Seen: restarted.saved}})
+	}
+	if ahead := hosts[0].saved - hosts[0].Time(); ahead > micros(timing.RetryWindow) {
+		bug.Errorf("with no write, a bound is %d s ahead of the clock", ahead/1e6)
 	}
 }

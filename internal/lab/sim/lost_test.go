@@ -8,6 +8,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/votelog"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // outsider is a server that has no seat in the shard.
@@ -106,4 +108,29 @@ func TestAMemberThatSleptThroughTwoHandoversVouchesForItsVotes(t *testing.T) {
 			t.Errorf("a retry would count %v as missing, though it is back with its memory", sleeper)
 		}
 	})
+}
+
+// The member restarts with its vote file, and the handovers keep it. One handover costs it nothing.
+func TestAMemberThatKeptItsSeatThroughTwoHandoversVouchesForItsVotes(t *testing.T) {
+	bug := openbug.Expect(t, "sleeper-with-seat-forgets-votes")
+	m := plain
+	m.KeptVotes = 1000
+	for handovers := 1; handovers <= 2; handovers++ {
+		playWith(t, m, func(s scene) {
+			sleeper, leavers := s.member(0).machine, []*machine{s.member(1).machine, s.member(2).machine}
+			born := sleeper.proc.Time()
+			s.do(sleeper.id, opWrite)
+			s.stop(sleeper)
+			for _, leaver := range leavers[:handovers] {
+				s.swapOut(leaver)
+			}
+			s.start(sleeper)
+			s.runFor(time.Second)
+			s.require(s.installed().Has(sleeper.id), "the member has lost its seat")
+			forgot := slices.ContainsFunc(sleeper.proc.votes.records, func(r shardRecord) bool { return r.Kind == votelog.Forgotten && r.Time >= born })
+			if s.require(!forgot || handovers == 2, "one handover makes the member forget"); forgot {
+				bug.Errorf("a retry would count %v as missing, though it is back with its memory", sleeper)
+			}
+		})
+	}
 }

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The first run only finds out which members stay. In the second, those have damage that nobody has noticed.
@@ -28,6 +30,41 @@ func TestFewerCopiesDoNotLoseTheLastReadableValue(t *testing.T) {
 			staying = s.installed().Members
 			s.runFor(5 * time.Second)
 			s.do(staying[0], opRead)
+		})
+	}
+}
+
+// As above, but each member that stays is killed and started again as soon as it has synced a smaller view.
+func TestFewerCopiesDoNotLoseTheLastReadableValueAcrossRestarts(t *testing.T) {
+	bug := openbug.Expect(t, "shrink-restart-skips-reread")
+	m := plain
+	m.Replicas, m.Servers = 5, 5
+	var staying []quorum.ServerID
+	for range 2 {
+		playWith(t, m, func(s scene) {
+			s.do(1, opWrite)
+			s.runFor(time.Second)
+			sizes := map[quorum.ServerID]int{}
+			for _, id := range staying {
+				s.disks[id].damaged[0], sizes[id] = s.objects[0].told, 5
+			}
+			s.askReplicas(s.member(0), 3)
+			for end := s.now + 30*time.Second; s.now < end; s.runFor(ms / 10) {
+				for _, id := range staying {
+					if n := len(s.disks[id].records[0].View.Newest().Members); n < sizes[id] {
+						stayer := s.listener(id).machine
+						s.stop(stayer)
+						s.start(stayer)
+						sizes[id] = n
+					}
+				}
+			}
+			staying = s.installed().Members
+			s.require(len(staying) == 3, "the change has not ended")
+			readable := func(m *machine) bool { return m.disk.objects[0].Tag == s.objects[0].told && !m.disk.unreadable(0) }
+			if !slices.ContainsFunc(s.machines, readable) {
+				bug.Error("two servers could read an acknowledged value, and have dropped it. No disk has it now")
+			}
 		})
 	}
 }
