@@ -49,7 +49,7 @@ var bugs = []bug{
 	{"a majority is enough to drop a tombstone", "reconfig/tombstones.go",
 		"len(b.holding) == len(b.config.Members)", "len(b.holding) == len(b.config.Members)/2+1"},
 	{"a newcomer doesn't inherit the horizon", "reconfig/pull.go",
-		"s.raiseHorizon(m.Horizon)", ""},
+		"s.raiseHorizon(horizon)", ""},
 
 	// Damaged values.
 	{"a damaged value is left out of a copy", "reconfig/pull.go",
