@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+)
+
+// The last member drains, the operator recovers, and no newcomer finishes copying before the notice runs out.
+func TestARecoveryKeepsACopyOffADrainingServer(t *testing.T) {
+	for _, after := range []time.Duration{300 * ms, 10 * time.Second} {
+		for _, atLeaver := range []bool{false, true} {
+			t.Run(fmt.Sprint(after, " into the drain, at the leaver: ", atLeaver), func(t *testing.T) {
+				play(t, func(s scene) { s.recoverBesideALeaver(after, atLeaver) })
+			})
+		}
+	}
+}
+
+func (s scene) recoverBesideALeaver(after time.Duration, atLeaver bool) {
+	leaver := s.machines[0]
+	s.do(leaver.id, opWrite)
+	acknowledged := leaver.disk.objects[0]
+	s.destroy(s.machines[1].id, s.machines[2].id)
+	for range 3 {
+		s.addServer(leaver.region)
+	}
+	s.runFor(10 * time.Second)
+	s.drain(leaver)
+	s.runFor(after)
+	s.loses = func(k *packet) bool {
+		m, ok := k.Body.(*reconfig.Message)
+		return ok && m.Kind == reconfig.Values
+	}
+	at := s.other(leaver)
+	if atLeaver {
+		at = leaver.proc
+	}
+	s.recoverFromEverything(at)
+	s.runFor(10 * time.Second)
+	if !leaver.gone {
+		s.remove(leaver, "runs out of notice")
+	}
+	s.require(s.newestOnAnyDisk(s.objects[0]).Tag == acknowledged.Tag, "the acknowledged value has gone with the leaver")
+	s.loses = nil
+	s.runFor(time.Minute)
+	s.do(s.anyReady().id, opRead)
+}
