@@ -16,20 +16,23 @@ const floorMarker = register.InternalPrefix + "floor"
 //
 // A restore needs this, since the shard has no record of the versions that another cluster gave
 // out. There is no protocol of its own: a tombstone from just before t is made and collected,
-// which leaves Horizon.Floor and Horizon.Collected above it.
+// which leaves Horizon.Floor and Horizon.Collected above it. The other tombstones
+// under t must have gone with it (leftovers.go).
 func (s *Shard) RaiseFloor(t uint64) bool {
 	raised, now := s.record.Horizon.Collected >= t, s.host.Time()
 	if !s.Serves() || t >= now {
-		return raised
+		return false
 	}
 	if s.copy.Updates.NoteRestore(t); !raised {
-		s.copy.Publish(floorMarker, register.Version{Tag: register.Tag{Time: t - 1, Seq: 1}, Value: register.Value{Deleted: true}})
+		s.copy.Publish(floorMarker, register.Version{Tag: markerTag(t), Value: register.Value{Deleted: true}})
 	}
 	if s.copy.Entry(floorMarker).Deleted { // perhaps from a member that missed the end of the last collection
 		s.CollectTombstones(1, time.Duration(now-t)*time.Microsecond)
 	}
-	return raised
+	return raised && s.clearLeftovers(t)
 }
+
+func markerTag(floor uint64) register.Tag { return register.Tag{Time: floor - 1, Seq: 1} }
 
 // redate is for tombstones that a collection has had to leave (update/redate.go). The members take turns, so as not to duel.
 func (s *Shard) redate(left []register.Entry) {

@@ -1,0 +1,89 @@
+package reconfig
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// leftovers are the tombstones that a copy still had under a restore's floor, when it first found its Collected there.
+// A create would follow on from such a tombstone, and so get a version under the floor. The copy may have missed the
+// collection's last step, and have its Collected from a peer. Or the object's last update was still on record.
+//
+// They are listed once, since objects from before the restore may go on being deleted for ever.
+// A restart lists them afresh. See journal/bug-restore-lowers-versions-after-kill.md.
+type leftovers struct {
+	floor   uint64
+	entries []register.Entry
+	listed  bool
+}
+
+// leftoversLapse frees the list of a restore that has been given up.
+const leftoversLapse = time.Minute
+
+// clearLeftovers reports whether none is left under t, and otherwise takes a step towards that.
+// It doesn't wait for an object that has had an update since t. That is an application's, and may never be idle.
+func (s *Shard) clearLeftovers(t uint64) bool {
+	if s.leftovers == nil || s.leftovers.floor < t {
+		s.leftovers = &leftovers{floor: t}
+		s.listLeftovers(s.leftovers, "")
+	}
+	l, marker := s.leftovers, s.copy.Entry(floorMarker)
+	if !l.listed {
+		return false
+	}
+	marked := marker.Deleted && marker.Tag.Time < t && !s.toldToForget // otherwise it is only in use
+	awaited := func(e register.Entry) bool {
+		return e.Tag.Time < t && s.copy.Entry(e.Name).Tag == e.Tag && !s.copy.Updates.ProposedSince(e.Name, t)
+	}
+	if marked || slices.ContainsFunc(l.entries, func(e register.Entry) bool { return awaited(e) && !s.undecided(e) }) {
+		s.askForCollection(t)
+	}
+	return !marked && !slices.ContainsFunc(l.entries, awaited)
+}
+
+func (s *Shard) listLeftovers(l *leftovers, after string) {
+	size := s.host.Limits().GCBatch
+	entries, more := s.copy.Entries(after, size, func(register.Entry) bool { return true })
+	for _, e := range entries {
+		if after = e.Name; e.Deleted && e.Tag.Time < l.floor && !register.Internal(e.Name) {
+			l.entries = append(l.entries, e)
+		}
+	}
+	if l.listed = !more || s.copy.Tombstones() == 0; !l.listed {
+		s.host.Pace(func() background.Work {
+			s.host.After(0, func() {
+				if s.leftovers == l {
+					s.listLeftovers(l, after)
+				}
+			})
+			return background.Work{Objects: size / namesPerObject}
+		})
+	} else if len(l.entries) > 0 {
+		s.host.After(leftoversLapse, func() { s.freeLeftovers(l) })
+	}
+}
+
+// freeLeftovers remembers only whether they have all gone.
+func (s *Shard) freeLeftovers(l *leftovers) {
+	remains := func(e register.Entry) bool { return s.copy.Entry(e.Name).Tag == e.Tag }
+	if s.leftovers == l && slices.ContainsFunc(l.entries, remains) {
+		s.leftovers = nil
+	}
+	l.entries = nil
+}
+
+// askForCollection gives the marker to the member that collects. If that member lacks the leftovers, it pulls them
+// in this collection, and drops them in the next. The first wait in a view is for the last step of the one that made it.
+func (s *Shard) askForCollection(t uint64) {
+	now := s.host.Now()
+	if s.collectAskAt = cmp.Or(s.collectAskAt, now+timing.Stall); now >= s.collectAskAt {
+		s.collectAskAt = now + timing.Stall
+		marker := register.Entry{Name: floorMarker, Tag: markerTag(t), Deleted: true}
+		s.tell(slices.Min(s.record.View.Current.Members), &Message{Kind: Hold, Entries: []register.Entry{marker}, Partial: true})
+	}
+}
