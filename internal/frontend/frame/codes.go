@@ -11,7 +11,7 @@ import (
 // The verbs of OP_ADMIN, with their arguments and answers.
 const (
 	AdminInit     = "init"     // api.InitOptions; nothing
-	AdminStatus   = "status"   // nothing; api.Status
+	AdminStatus   = "status"   // nothing; api.Status, by EncodeStatus
 	AdminInspect  = "inspect"  // the name, as bytes; api.Inspection
 	AdminDrain    = "drain"    // the id of the server that is being asked; nothing
 	AdminRestart  = "restart"  // as for drain
