@@ -10,6 +10,19 @@ selector="app.kubernetes.io/name=theseus,app.kubernetes.io/instance=$release"
 k() { kubectl -n "$namespace" "$@"; }
 
 pods=$(k get pods -l "$selector" -o name)
+
+# While a shard is short of a copy, as beside a dark region, a restart can cost it its majority. A pod
+# that has lost its witness then doesn't vote again until every other member is back.
+# shellcheck disable=SC2016 # the pod's shell expands it
+whole='scheme=https; [ "${THESEUS_INSECURE:-}" != true ] || scheme=http
+wget -q -T 10 -O /dev/null --no-check-certificate "$scheme://127.0.0.1:7480/readyz?whole=now"'
+for pod in $pods; do
+	k exec "$pod" -- sh -c "$whole" || {
+		echo "$pod doesn't report that every shard has all its copies; see 'theseus status'. Nothing was changed." >&2
+		exit 1
+	}
+done
+
 minutes=$((5 * $(wc -l <<<"$pods")))
 mark=$(($(date +%s) + 60 * minutes))
 

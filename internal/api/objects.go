@@ -162,6 +162,8 @@ type Backend interface {
 	// Whole reports whether every shard has all its copies, on servers that are staying. Once that has
 	// lasted a while it stays true, since it is for the start of a server that replaces another.
 	Whole() bool
+	// WholeNow is Whole by the latest survey alone.
+	WholeNow() bool
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -47,6 +47,13 @@ func (s *Server) Whole() bool {
 	return s.monitor.wasWhole || !s.monitor.wholeAt.IsZero()
 }
 
+// WholeNow implements api.Backend.
+func (s *Server) WholeNow() bool {
+	s.monitor.mu.Lock()
+	defer s.monitor.mu.Unlock()
+	return !s.monitor.wholeAt.IsZero()
+}
+
 // progress notes a survey. It returns how long the cluster has been unsettled,
 // and how much longer the moves would take at their pace so far, in seconds.
 func (v *monitor) progress(st api.Status) (since, left float64) {

@@ -23,6 +23,9 @@ func TestAServerIsWholeOnceItsPredecessorsCopiesAreMadeAgain(t *testing.T) {
 	} {
 		now = now.Add(step.after)
 		s.monitor.note(api.Status{CopiesComplete: step.complete, Servers: []api.ServerStatus{{State: step.other, Shards: 1}}}, now)
+		if !s.monitor.latest.CopiesComplete && s.WholeNow() {
+			t.Errorf("step %d: whole now, with a copy missing", i)
+		}
 		if s.Whole() != step.want {
 			t.Errorf("step %d: whole is %v", i, s.Whole())
 		}

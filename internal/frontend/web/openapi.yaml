@@ -215,7 +215,7 @@ paths:
       parameters:
         - name: whole
           in: query
-          description: Also answer 503 until this server has seen every shard with all its copies. For a rollout that takes disks away.
+          description: Also answer 503 until this server has seen every shard with all its copies. For a rollout that takes disks away. With the value `now`, do so whenever a copy is missing.
           schema: {type: string}
       responses:
         "200": {description: It can serve them.}
