@@ -92,7 +92,13 @@ func (l *listing) page(ctx context.Context, limit int, yield func(string) bool) 
 	give := func(names []string, found bool) bool {
 		for _, name := range names {
 			var exists bool
-			if exists, err = l.admit(ctx, name, found); err != nil || exists && !yield(name) {
+			if exists, err = l.admit(ctx, name, found); err != nil {
+				return false
+			}
+			if exists && l.scanned && l.mayHurry {
+				l.release() // the application's loop may write, or take its time
+			}
+			if exists && !yield(name) {
 				return false
 			}
 		}
@@ -186,11 +192,17 @@ func (l *listing) mayExist(name string) bool {
 	return verdict == doubtful || !s.absent
 }
 
-// settleDoubts reads the names that may belong at the listing's end. More may be shown meanwhile, so it goes on until none is in doubt.
+// doubt is a name that may belong at the listing's end, with any version in which it was shown.
+type doubt struct {
+	name  string
+	known Version
+}
+
+// settleDoubts reads the doubts. More may be shown meanwhile, so it goes on until none is left.
 func (l *listing) settleDoubts(ctx context.Context) error {
 	var took time.Duration
 	for round := 0; ; round++ {
-		began, doubts := time.Now(), l.takeDoubts(took)
+		began, doubts := time.Now(), l.takeDoubts(round, took)
 		if len(doubts) == 0 {
 			return nil
 		}
@@ -202,37 +214,42 @@ func (l *listing) settleDoubts(ctx context.Context) error {
 			l.forgot = true
 			return err
 		}
-		took = max(time.Since(began), 1)
+		took = time.Since(began)
 	}
 }
 
-// takeDoubts removes from the view what a read must replace. If a round of reads has taken place, the next holds back what would cause another.
-func (l *listing) takeDoubts(took time.Duration) (names []string) {
+// takeDoubts removes from the view what a read must replace. A later round holds back what
+// would cause another, but only if it will be quick, or if the rounds aren't getting any shorter.
+func (l *listing) takeDoubts(round int, took time.Duration) (doubts []doubt) {
 	l.client.record.mu.Lock()
 	defer l.client.record.mu.Unlock()
 	if !l.makesUp() || l.forgot {
 		return nil
 	}
-	for name := range l.view.seen {
+	for name, g := range l.view.seen {
 		if _, verdict := l.view.judge(name, state{absent: true}); verdict == doubtful {
-			names = append(names, name)
+			doubts = append(doubts, doubt{name, g.Version})
 			delete(l.view.seen, name)
 		}
 	}
-	if len(names) > 0 && took > 0 {
+	if len(doubts) > 0 && round > 0 && (len(doubts) <= doubtsAtOnce || round >= maxListRounds/2) {
 		l.view.holdOthers(took)
 	}
-	return names
+	return doubts
 }
 
 // read leaves its answers in the view, as any call does.
-func (l *listing) read(ctx context.Context, names []string) error {
-	for some := range slices.Chunk(names, narrow) {
+func (l *listing) read(ctx context.Context, doubts []doubt) error {
+	width := doubtsAtOnce
+	if slices.ContainsFunc(doubts, func(d doubt) bool { return len(d.known) == 0 }) {
+		width = narrow
+	}
+	for some := range slices.Chunk(doubts, width) {
 		errs := make([]error, len(some))
 		var all sync.WaitGroup
-		for i, name := range some {
+		for i, d := range some {
 			all.Go(func() {
-				_, err := l.client.Get(ctx, name)
+				_, _, err := l.client.GetIfChanged(ctx, d.name, d.known)
 				errs[i] = ignoreAbsence(err)
 			})
 		}

@@ -125,3 +125,25 @@ func TestAListingThatWaitsForAnotherCallKeepsItsDeadline(t *testing.T) {
 		t.Errorf("the page ended with %v, and the GetMany's time with %v", err, ctx.Err())
 	}
 }
+
+// The add is made before the get has returned, but is sent after it. So its state is the later, and the listing needn't ask.
+func addAfterAbsenceIsNoDoubt(s scene) {
+	if s.language.name == "csharp" {
+		s.t.Skip("it has no listings")
+	}
+	list := s.send("list", "name={plaza}/")
+	page := s.nextPage()
+	get := s.send("get", ball)
+	read := s.first.next(pb.Op_OP_GET)
+	for string(read.Name) != "{plaza}/ball" { // or a probe
+		read = s.first.next(pb.Op_OP_GET)
+	}
+	add := s.send("add", ball, "delta=1")
+	s.do("server") // by now the add has been made
+	read.reply(&pb.Response{Code: pb.Code_CODE_NOT_FOUND})
+	s.skipProbes(pb.Op_OP_UPDATE).reply(found("1", 1))
+	get.next()
+	add.want("ok")
+	page.reply(&pb.Response{})
+	list.want("ok", "@{plaza}/ball=")
+}

@@ -99,3 +99,30 @@ func impatientWriteSparesGetMany(s scene) {
 	finish()
 	many.want("ok", "@{plaza}/ball="+hexOf("1"))
 }
+
+// An add and a get that were made behind a GetMany are merged with an add that was made after it had returned.
+func TestTotalsAfterAGetManyOnlyRiseInTypeScript(t *testing.T) {
+	t.Parallel()
+	each(t, func(t *testing.T, l *language) {
+		if l.name != "typescript" {
+			t.Skip("only its driver prints answers in the order in which the application gets them")
+		}
+		server := newFakes(t, nil, "a")[0]
+		d := l.start(t).connect(server.target(l))
+		many := d.send("get_many", ball)
+		read := server.next(pb.Op_OP_GET)
+		d.send("put", ball, value("1"))
+		earlier := d.send("add", ball, "delta=1")
+		d.do("server")
+		read.reply(found("0", 1))
+		many.want("ok")
+		put := server.next(pb.Op_OP_PUT)
+		later := d.send("add", ball, "delta=1")
+		d.do("server")
+		put.reply(applied(2))
+		server.next(pb.Op_OP_UPDATE).reply(found("3", 3))
+		if two, three := earlier.want("ok", "total=2"), later.want("ok", "total=3"); two.at.After(three.at) {
+			t.Error("the total went from 3 to 2")
+		}
+	})
+}

@@ -239,8 +239,8 @@ var mutations = []struct {
 		{"View.cs", " && order >= 0)", ")"},
 	}},
 	{"an absence without a version orders no event", [3]mutation{
-		{"view.go", "g.gone = v.record.now()", ""},
-		{"record.ts", "g.gone = this.record.now()", ""},
+		{"view.go", "g.gone = max(g.gone, cmp.Or(s.answered, v.record.now()))", "_ = cmp.Or(0)"},
+		{"record.ts", "g.gone = Math.max(g.gone, state.answered ?? this.record.now())", ""},
 		{"View.cs", "g.Gone = sightings.Now();", "{ }"},
 	}},
 	{"a new state of a place shows only what's new", [3]mutation{

@@ -96,6 +96,7 @@ func TestRules(t *testing.T) {
 			"a write that can't wait fails no GetMany":            impatientWriteSparesGetMany,
 			"a long listing has a name that its client created":   longListingHasNewName,
 			"a listing has a name that is shown during its reads": listingOutlastsItsDoubts,
+			"an add after an absence leaves a listing no doubt":   addAfterAbsenceIsNoDoubt,
 			"a backlog keeps to the next server's limit":          backlogKeepsToTheLimit,
 			"calls don't stay at a server that has been left":     stalledServerThatWasLeft,
 			"a slow upload lengthens the next tag range":          slowUpload,

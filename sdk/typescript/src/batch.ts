@@ -13,9 +13,16 @@ export class BatchRead {
   closed = false;
   /** What to show in place of the read's own answer, and the follower that gave it. */
   instead?: { answer: Entry | null; from: number };
+  /** From then on its followers must not await even a microtask, or a call that never had to wait could overtake them. */
+  released = false;
+  private resolve!: () => void;
+  readonly over = new Promise<void>((resolve) => (this.resolve = resolve));
+
   /** Lets the later calls go on. */
-  release!: () => void;
-  readonly over = new Promise<void>((resolve) => (this.release = resolve));
+  release(): void {
+    this.released = true;
+    this.resolve();
+  }
 }
 
 /** A call's place behind a `getMany` that hasn't returned. */

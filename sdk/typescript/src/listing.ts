@@ -4,11 +4,12 @@
 // or sooner if they are many. If the view overflows all the same, the listing makes another pass through the server's pages.
 import { UnavailableError } from "./errors.js";
 import { ABSENT, isAbsent, PRESENT, Verdict, type View } from "./record.js";
-import { MAX_LIST_PASSES, MAX_LIST_ROUNDS, MAX_SIGHTINGS } from "./rules.js";
+import type { Version } from "./options.js";
+import { DOUBTS_AT_ONCE, MAX_LIST_PASSES, MAX_LIST_ROUNDS, MAX_SIGHTINGS } from "./rules.js";
 import type { State } from "./state.js";
 import type { Response } from "./wire.js";
 
-/** How many doubts are read at once. That fits a connection's allowance even if every value is as large as can be. */
+/** How many doubts are read at once if their values may come. That fits a connection's allowance even if every value is as large as can be. */
 const AT_ONCE = 8;
 
 const tooBusy = () => new UnavailableError("this client creates names faster than its listing can take them in; list with another");
@@ -17,7 +18,7 @@ const tooBusy = () => new UnavailableError("this client creates names faster tha
 export async function* listing(
   view: View,
   ask: (cursor?: Uint8Array) => Promise<Response>,
-  exists: (name: string) => Promise<boolean>,
+  exists: (name: string, known?: Version) => Promise<boolean>,
 ): AsyncGenerator<string, void, void> {
   const [listed, began] = [(view.listed = new Digests()), view.began];
   /** Yields those of the names that belong in the listing. A read settles any doubt. */
@@ -28,6 +29,7 @@ export async function* listing(
       if (verdict !== Verdict.Doubtful) view.show(name, PRESENT);
       listed.add(name);
       view.seen.delete(name);
+      view.releaseOthers(); // the application's loop may write, or take its time
       yield name;
     }
   }
@@ -56,17 +58,19 @@ export async function* listing(
 
 /**
  * Reads the names that may belong at the listing's end, which leaves their states in the view. More may be shown meanwhile,
- * so it goes on until none is in doubt. From the second round on, it holds back what would cause another.
+ * so it goes on until none is in doubt. A later round holds back what would cause another, but only if it will be quick,
+ * or if the rounds aren't getting any shorter.
  */
-async function settleDoubts(view: View, read: (name: string) => Promise<unknown>): Promise<void> {
+async function settleDoubts(view: View, read: (name: string, known: Version) => Promise<unknown>): Promise<void> {
   for (let round = 0, took = 0; ; round++) {
-    const doubts = [...view.seen.keys()].filter((name) => view.judge(name, ABSENT)[1] === Verdict.Doubtful);
+    const doubts = [...view.seen].filter(([name]) => view.judge(name, ABSENT)[1] === Verdict.Doubtful);
     if (doubts.length === 0) return;
     if (round === MAX_LIST_ROUNDS) throw tooBusy();
-    if (round > 0) view.holdOthers(took);
-    for (const name of doubts) view.seen.delete(name);
+    if (round > 0 && (doubts.length <= DOUBTS_AT_ONCE || round >= MAX_LIST_ROUNDS / 2)) view.holdOthers(took);
+    for (const [name] of doubts) view.seen.delete(name);
     const began = performance.now();
-    for (let i = 0; i < doubts.length; i += AT_ONCE) await Promise.all(doubts.slice(i, i + AT_ONCE).map(read));
+    const width = doubts.every(([, { state }]) => state.version) ? DOUBTS_AT_ONCE : AT_ONCE;
+    for (let i = 0; i < doubts.length; i += width) await Promise.all(doubts.slice(i, i + width).map(([name, { state }]) => read(name, state.version)));
     took = performance.now() - began;
   }
 }

@@ -11,6 +11,9 @@ export interface State {
   partial?: boolean;
   /** The servers decided that the update changes nothing. */
   verdict?: TheseusError;
+  /** When its request was sent and answered, if it is a server's own answer. The call may have waited before and after. */
+  asked?: number;
+  answered?: number;
 }
 
 const expiry = (ttlMs?: number) => (ttlMs ? Date.now() + ttlMs : null);
