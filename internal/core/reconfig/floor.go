@@ -34,6 +34,14 @@ func (s *Shard) RaiseFloor(t uint64) bool {
 
 func markerTag(floor uint64) register.Tag { return register.Tag{Time: floor - 1, Seq: 1} }
 
+// hasOnlyFloorMarker reports whether a restore is waiting for this shard, and no client is known to use it.
+func (s *Shard) hasOnlyFloorMarker() bool {
+	if s.copy == nil || !s.copy.Entry(floorMarker).Deleted {
+		return false
+	}
+	return s.copy.Names() == 1 || s.copy.Names() == 2 && s.copy.Entry(floorCarrier).Deleted
+}
+
 // redate is for tombstones that a collection has had to leave (update/redate.go). The members take turns, so as not to duel.
 func (s *Shard) redate(left []register.Entry) {
 	if len(left) == 0 {

@@ -25,6 +25,8 @@ type versioned interface {
 var _ versioned = (*client.Client)(nil)
 
 const (
+	// A floor takes a few steps, each begun by a call. They are quick in a small cluster, so the pauses start short.
+	raiseSoonest    = 20 * time.Millisecond
 	raiseEvery      = 250 * time.Millisecond
 	readClockWithin = 5 * time.Second
 )
@@ -49,7 +51,7 @@ func (m Manifest) floor() uint64 {
 // It returns the floor, which may be later than was asked for, and the most by which the cluster clock can be ahead of this machine's.
 func (o Options) raiseVersions(ctx context.Context, c versioned, r client.Raise) (raised uint64, lead time.Duration, err error) {
 	lead = math.MaxInt64
-	fewest, progressAt := 0, time.Now()
+	fewest, progressAt, pause := 0, time.Now(), raiseSoonest
 	for {
 		limited, cancel := context.WithTimeout(ctx, time.Minute)
 		asked := time.Now()
@@ -74,7 +76,13 @@ func (o Options) raiseVersions(ctx context.Context, c versioned, r client.Raise)
 		if err != nil && time.Since(progressAt) > o.Timeout {
 			return 0, 0, fmt.Errorf("%w: %w: %v", ErrLowerVersions, client.ErrUnavailable, err)
 		}
-		if !wait.Sleep(ctx, raiseEvery) {
+		sleep := pause
+		if err == nil && early > 0 {
+			sleep = min(early, raiseEvery)
+		} else {
+			pause = min(pause*3/2, raiseEvery)
+		}
+		if !wait.Sleep(ctx, sleep) {
 			return 0, 0, context.Cause(ctx)
 		}
 	}
