@@ -8,7 +8,7 @@
 
 **Fix.** If a member's disk is full, the index waits for the other members whenever a value isn't agreed, and so needs no read.
 
-**Cost.** A round trip to the farthest member. If another member is down too, no majority can hold those objects. Their reads and listings then fail, until it is back or the disk has room.
+**Cost.** A round trip to the farthest member. If another member is down too, no majority can hold those objects. Their reads and listings [then fail](bug-full-and-behind-beside-dead-member.md), until it is back or the disk has room.
 
 **Test.** `TestAListingAtAFullMemberReadsNoValues`.
 

@@ -1,0 +1,38 @@
+package update
+
+import (
+	"strings"
+
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// Footprint is what the bytes of a message's value leave on its receiver's disk. A full server takes or drops the message by that.
+type Footprint uint8
+
+const (
+	StoresNothing   Footprint = iota
+	LeadsToProposal           // a promise: its receiver stores what it then proposes
+	StoresDelete              // a proposal to delete the object
+	StoresOutcomes            // a page, or a proposal that changes nothing, as when a condition has failed
+	StoresValue               // a client's value
+)
+
+// FootprintOf judges any message of a register, whether or not it serves an update.
+func FootprintOf(m *register.Message) Footprint {
+	payload, carried := m.Payload.(*Message)
+	switch {
+	case len(m.Value.Data) == 0, carried && payload.Kind == Outcome:
+		return StoresNothing
+	case carried && payload.Kind == Promise:
+		return LeadsToProposal
+	case m.Kind == register.Store && strings.HasPrefix(m.Name, pagePrefix):
+		return StoresOutcomes
+	case carried && payload.Kind == Propose:
+		if v, ok := proposedVersion(m.Value); ok && v.Tag.IsZero() {
+			return StoresOutcomes
+		} else if ok && v.Value.Deleted {
+			return StoresDelete
+		}
+	}
+	return StoresValue
+}
