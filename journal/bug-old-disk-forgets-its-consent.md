@@ -11,6 +11,6 @@ But by reasoning from the seed, the proposal may be chosen before the drop. The 
 **Fix.** A copy without a seat notes in its catch-up whether it has missed such deletes. If a view then names it without its consent, the disk is retired, as a member's would be.
 The check no longer expects a disk to honour a consent that it has lost by going back.
 
-**What is left.** The note is kept in memory, so a second restart before the copy is dropped loses it. That is [still open](bug-leftover-copy-restart-takes-seat.md).
+**Later.** The note was kept in memory, so a second restart lost it. [Now it is saved](bug-leftover-copy-restart-takes-seat.md).
 
 **Test.** `TestALeftoverCopyThatMissedDeletesTakesNoSeat`.

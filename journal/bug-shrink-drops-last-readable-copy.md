@@ -10,6 +10,6 @@
 
 **Cost.** A change to fewer copies reads each remaining copy once or twice, and frees the leavers' space that much later. The handovers themselves are not delayed.
 
-**What is left.** A member that restarts meanwhile doesn't begin again, and leaves the rest to its scrub. That is [still open](bug-shrink-restart-skips-reread.md).
+**Later.** A member that restarted meanwhile didn't begin again. [Now it does](bug-shrink-restart-skips-reread.md).
 
 **Test.** `TestFewerCopiesDoNotLoseTheLastReadableValue`, in the simulator.

@@ -19,7 +19,7 @@ func EncodeRecord(r reconfig.Record) []byte {
 		Cutoff: r.Horizon.Cutoff, Expired: r.Horizon.Expired, Floor: r.Horizon.Floor, Fence: r.Horizon.Fence, Collected: r.Horizon.Collected,
 		Promised: encodeBallot(r.Promised), Accepted: encodeBallot(r.Accepted), Proposal: convert[uint64](r.Proposal),
 		StandsInFor: uint64(r.StandsInFor), LastMember: r.LastMember, ProposalStandIns: encodeStandIns(r.ProposalStandIns),
-		Doubts: encodeDoubts(r.Doubts),
+		Doubts: encodeDoubts(r.Doubts), OwesReread: r.OwesReread, MissedDeletes: r.MissedDeletes,
 	})
 }
 
@@ -33,7 +33,7 @@ func DecodeRecord(b []byte) (reconfig.Record, error) {
 		Horizon:  register.Horizon{Cutoff: p.Cutoff, Expired: p.Expired, Floor: p.Floor, Fence: p.Fence, Collected: p.Collected},
 		Acceptor: paxos.Acceptor{Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted)}, Proposal: d.members(p.Proposal),
 		StandsInFor: quorum.ServerID(p.StandsInFor), LastMember: p.LastMember, ProposalStandIns: d.standIns(p.ProposalStandIns, p.Proposal),
-		Doubts: d.doubts(p.Doubts),
+		Doubts: d.doubts(p.Doubts), OwesReread: p.OwesReread, MissedDeletes: p.MissedDeletes,
 	}
 	return r, d.err
 }

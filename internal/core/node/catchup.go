@@ -52,6 +52,19 @@ func (r *catchUpRound) catchUp(s *shard) bool {
 	return done
 }
 
+// catchUpIsSynced is asked once every shard is awake. A copy without a seat has only learnt a view, or that it has
+// missed deletes. If a crash undid that on a disk that is proven, the next start would trust the old copy.
+func (c *diskCheck) catchUpIsSynced() bool {
+	if !c.syncingCatchUp {
+		c.syncingCatchUp = true
+		c.AfterSync(func() {
+			c.syncedCatchUp = true
+			c.wakeShards()
+		})
+	}
+	return c.syncedCatchUp
+}
+
 // knowsView reports whether a quorum of a shard has told this server of its views.
 // A disk that has forgotten a seat must learn of it before it can take the same seat anew.
 func (r *catchUpRound) knowsView(s *shard) bool {

@@ -19,8 +19,7 @@ type Copy struct {
 	self  quorum.ServerID
 	shard *Shard
 
-	missedDeletes bool // see noteMissedDeletes
-	rereading     bool // see shrink.go
+	reread rereadState // see shrink.go
 }
 
 func newCopy(self quorum.ServerID, host Host, owner register.Owner) *Copy {

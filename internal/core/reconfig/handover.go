@@ -117,7 +117,7 @@ func (s *Shard) countFilled(from quorum.ServerID) {
 func (s *Shard) confirmInstalled(to quorum.ServerID) {
 	if s.Serves() {
 		m := s.InstalledMessage(0)
-		m.More = s.needsWitness(to) || m.More || s.copy.rereading
+		m.More = s.needsWitness(to) || m.More || s.mustReread()
 		s.afterSync(func() {
 			m.AsOf = s.copy.Log.Awaits(to)
 			s.tell(to, m)

@@ -8,14 +8,51 @@ import (
 
 // A newcomer copies every value, so a swap leaves a copy that has just been read. A removal doesn't, and those who stay
 // may have damage that nobody has noticed. So they read their values, and until then don't let a leaver drop its copy.
+//
+// The duty is saved with the view that brings it. What the reading finds is known only in memory, so the
+// duty ends only once all damage is repaired. Until then each start reads the copy again.
 
-// noteShrink is told of the view before the current one.
-func (s *Shard) noteShrink(before quorum.View) {
-	view := s.record.View
-	shrinks := len(view.Newest().Members) < len(before.Newest().Members) && !Overrules(view, before.Newest().Number)
-	if shrinks && s.copy != nil && view.Newest().Has(s.self) && !s.copy.rereading {
-		s.copy.rereading = true
+// rereadState is how far this process has got with Record.OwesReread.
+type rereadState int
+
+const (
+	rereadNotBegun rereadState = iota
+	rereadUnderWay
+	rereadDone
+)
+
+// noteShrink is told of the view that is about to be entered, and returns its Record.OwesReread.
+func (s *Shard) noteShrink(view quorum.View) bool {
+	if s.copy == nil {
+		return false
+	}
+	before := s.record.View.Newest()
+	if len(view.Newest().Members) >= len(before.Members) || Overrules(view, before.Number) || !view.Newest().Has(s.self) {
+		return s.record.OwesReread && !s.readClean()
+	}
+	if s.copy.reread == rereadDone {
+		s.copy.reread = rereadNotBegun
+	}
+	return true
+}
+
+// mustReread reports whether the copy may have damage that a leaver has yet to hear of.
+func (s *Shard) mustReread() bool { return s.record.OwesReread && s.copy.reread != rereadDone }
+
+func (s *Shard) readClean() bool { return s.copy.reread == rereadDone && s.copy.Damaged() == 0 }
+
+func (s *Shard) beginReread() {
+	if s.record.OwesReread && s.votes() && s.copy.reread == rereadNotBegun {
+		s.copy.reread = rereadUnderWay
 		s.reread(s.copy, "")
+	}
+}
+
+// endReread leaves a copy with damage to the next change of view, or the next start.
+func (s *Shard) endReread() {
+	if s.copy.reread = rereadDone; s.readClean() {
+		s.record.OwesReread = false
+		s.host.SaveRecord(s.record) // which follows the repairs to the disk
 	}
 }
 
@@ -44,8 +81,10 @@ func (s *Shard) reread(c *Copy, after string) {
 					s.ValueDamaged(names[i], v.Tag)
 				}
 			}
-			if c.rereading = more; more {
+			if more {
 				s.reread(c, after)
+			} else if c == s.copy {
+				s.endReread()
 			}
 		}
 		if len(names) == 0 {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The first run only finds out which members stay. In the second, those have damage that nobody has noticed.
@@ -36,7 +35,6 @@ func TestFewerCopiesDoNotLoseTheLastReadableValue(t *testing.T) {
 
 // As above, but each member that stays is killed and started again as soon as it has synced a smaller view.
 func TestFewerCopiesDoNotLoseTheLastReadableValueAcrossRestarts(t *testing.T) {
-	bug := openbug.Expect(t, "shrink-restart-skips-reread")
 	m := plain
 	m.Replicas, m.Servers = 5, 5
 	var staying []quorum.ServerID
@@ -63,7 +61,7 @@ func TestFewerCopiesDoNotLoseTheLastReadableValueAcrossRestarts(t *testing.T) {
 			s.require(len(staying) == 3, "the change has not ended")
 			readable := func(m *machine) bool { return m.disk.objects[0].Tag == s.objects[0].told && !m.disk.unreadable(0) }
 			if !slices.ContainsFunc(s.machines, readable) {
-				bug.Error("two servers could read an acknowledged value, and have dropped it. No disk has it now")
+				t.Error("two servers could read an acknowledged value, and have dropped it. No disk has it now")
 			}
 		})
 	}

@@ -1,0 +1,62 @@
+package reconfig
+
+import (
+	"testing"
+
+	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// rereader is a stage that keeps its record, and reads only when it is told to.
+type rereader struct {
+	*stage
+	saved   Record
+	damaged bool
+	paced   []func() background.Work
+}
+
+func (r *rereader) SaveRecord(rec Record)         { r.saved = rec }
+func (r *rereader) Pace(f func() background.Work) { r.paced = append(r.paced, f) }
+
+func (r *rereader) LoadMany(_ []string, done func([]register.Version)) {
+	done([]register.Version{{Tag: ghost.Tag, Value: register.Value{Damaged: r.damaged}}})
+}
+
+func (r *rereader) restart() {
+	r.stage, r.paced = &stage{}, nil
+	r.Shard = NewShard(1, r, r.saved)
+	r.Copy().Keep("k", ghost)
+	r.runFor(0)
+	r.Copy().Evict("k") // or it is repaired from memory
+	r.Wake()
+}
+
+// holdsLeaver reads if it is asked to, and reports whether a leaver is then told to keep its copy.
+func (r *rereader) holdsLeaver(read bool) bool {
+	for ; read && len(r.paced) > 0; r.paced = r.paced[1:] {
+		r.paced[0]()
+	}
+	r.hear(4, Message{Kind: CheckView})
+	m := r.last(IsInstalled)
+	return m.More || len(m.Entries) > 0
+}
+
+// A restart forgets the damage that the reading has found, so the duty must last until the repair.
+func TestTheDutyToRereadLastsUntilNoDamageIsLeft(t *testing.T) {
+	r := &rereader{saved: Record{View: stable(1, 1, 2, 3, 4), Since: 1}, damaged: true}
+	r.restart()
+	r.Learn(stable(2, 1, 2, 3))
+	for config := uint64(3); config < 6; config++ {
+		if !r.holdsLeaver(false) || !r.holdsLeaver(true) {
+			t.Fatalf("before configuration %d, a leaver may drop the only readable value", config)
+		}
+		r.Learn(stable(config, 1, 2, 3))
+		r.restart()
+	}
+	if r.damaged = false; r.holdsLeaver(true) {
+		t.Error("a sound copy holds a leaver back")
+	}
+	if r.restart(); r.holdsLeaver(false) {
+		t.Error("a sound copy is read again")
+	}
+}
