@@ -22,17 +22,37 @@ type timeBound struct {
 	atStart         uint64 // what earlier processes left on the disk
 	written, synced uint64
 	deferred        int
+	matchedSeen     bool // see coversSeen
 }
 
 // covers reports whether the durable bound has reached t, and raises the bound if it is near.
 func (b *timeBound) covers(t uint64) bool {
 	if t != 0 && t+micros(timing.BoundLead) > b.written {
-		bound := max(t, b.host.Time()) + 2*micros(timing.BoundLead)
-		b.written = bound
-		b.wrote(b.host.SaveTimeBound(bound))
-		b.AfterSync(func() { b.synced = bound })
+		b.raise(max(t, b.host.Time()) + 2*micros(timing.BoundLead))
 	}
 	return t <= b.synced
+}
+
+// coversSeen is covers for a time that a peer has only seen. If that is in the future, it is probably the bound of a server
+// that has restarted. To lead it would take the bounds further ahead at each restart, so the first such time is only matched.
+// Later ones are led, or a time that keeps rising would never be covered when it arrives.
+func (b *timeBound) coversSeen(t uint64) bool {
+	b.covers(min(t, b.host.Time()))
+	switch {
+	case t <= b.written:
+	case b.matchedSeen:
+		b.covers(t)
+	default:
+		b.matchedSeen = true
+		b.raise(t)
+	}
+	return t <= b.synced
+}
+
+func (b *timeBound) raise(bound uint64) {
+	b.written = bound
+	b.wrote(b.host.SaveTimeBound(bound))
+	b.AfterSync(func() { b.synced = bound })
 }
 
 // later runs f once the bound that covers has asked for is durable. It reports false,
@@ -52,24 +72,26 @@ func (b *timeBound) later(f func()) bool {
 // admits reports whether a message may be handled now. If not, it is
 // delayed or dropped, as the network might have done.
 func (b *timeBound) admits(s *shard, from quorum.ServerID, e Envelope) bool {
-	var t uint64
 	deferrable := true
 	switch m := e.Body.(type) {
 	case *register.Message:
-		if t = max(m.Tag.Time, m.Held.Time); m.TagProposal != nil {
+		t := max(m.Tag.Time, m.Held.Time)
+		if m.TagProposal != nil {
 			t = max(t, m.TagProposal.Tag.Time)
+		}
+		if b.covers(t) {
+			return true
 		}
 	case *reconfig.Message:
 		if m.Seen <= b.atStart {
 			return true // it may be this server's own bound come back, which must not raise the next
 		}
-		if !b.covers(m.Seen) && len(m.Objects) > 0 && !s.Serves() {
+		if b.coversSeen(m.Seen) || len(m.Objects) > 0 && !s.Serves() {
 			return true // a warm-up syncs all that it has copied before it votes
 		}
 		// Copied values are too large to keep, and are fetched again.
-		t, deferrable = m.Seen, len(m.Objects) == 0
-	}
-	if b.covers(t) {
+		deferrable = len(m.Objects) == 0
+	default:
 		return true
 	}
 	// Messages may take only half of the room: one that is dropped is sent again, but a write would fail.

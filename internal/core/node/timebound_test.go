@@ -5,7 +5,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/timing"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 type boundHost struct {
@@ -37,7 +36,6 @@ func TestABoundThatComesBackRaisesNoBound(t *testing.T) {
 // Two servers restart in turn without their votes, and each tells the other its bound. Here the clock stands still,
 // which is the worst case. A vote log takes no write once it has seen a time that is a retry window ahead.
 func TestRestartsInTurnRaiseNoBoundsIntoTheFuture(t *testing.T) {
-	bug := openbug.Expect(t, "restarts-in-turn-raise-bounds")
 	hosts := []*boundHost{{saved: 104e6}, {saved: 103e6}}
 	for turn := range 6 {
 		restarted, h := hosts[turn%2], hosts[1-turn%2]
@@ -45,6 +43,20 @@ func TestRestartsInTurnRaiseNoBoundsIntoTheFuture(t *testing.T) {
 		b.admits(nil, 2, Envelope{Body: &reconfig.Message{Seen: restarted.saved}})
 	}
 	if ahead := hosts[0].saved - hosts[0].Time(); ahead > micros(timing.RetryWindow) {
-		bug.Errorf("with no write, a bound is %d s ahead of the clock", ahead/1e6)
+		t.Errorf("with no write, a bound is %d s ahead of the clock", ahead/1e6)
+	}
+}
+
+// A peer with a fast clock has seen a later time in each message. Values that arrive uncovered are dropped, so the bound must get ahead.
+func TestABoundGetsAheadOfASeenTimeThatKeepsRising(t *testing.T) {
+	h := &boundHost{}
+	b := &timeBound{env: newEnv(Config{ID: 1, Region: "a", Boot: 7}, h)}
+	for seen := uint64(200e6); seen < 200e6+2; seen++ {
+		if b.coversSeen(seen); h.saved < seen {
+			t.Fatalf("a bound of %d does not cover %d", h.saved, seen)
+		}
+	}
+	if h.saved < 200e6+micros(timing.BoundLead) {
+		t.Errorf("the bound is only %d", h.saved)
 	}
 }
