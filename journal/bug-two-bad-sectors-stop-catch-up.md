@@ -1,13 +1,13 @@
-# Read errors under one object on two disks kept a rebooted server from voting
+# Read errors under one object on two disks keep a rebooted server from voting
 
-**Fixed.** Crash or hang. Found by a tester of the fixes.
+**Open.** Crash or hang. Found by a tester of the fixes.
 
-**How it showed.** In the simulator. One disk refused an object's latest version, another refused the version before, and the servers rebooted. The second never caught up. With a third such disk, the whole shard stayed down.
+**How it shows.** In the simulator. One disk refuses an object's latest version, another refuses the version before, and the servers reboot. The second doesn't catch up while its error lasts. With a third such disk, the whole shard stays down as long.
 
-**Cause.** A catch-up [takes the tag alone](bug-bad-sector-deadlocks-catch-up.md) of a version that nobody can supply. It first loads its own older version, to save it under `lost+found/`, and that load was put off for as long as the error lasted.
+**Cause.** A catch-up [takes the tag alone](bug-bad-sector-deadlocks-catch-up.md) of a version that nobody can supply. It first loads its own older version, to save it under `lost+found/`, and that load is put off for as long as the error lasts.
 
-**Fix.** Once its own disk's error has lasted 10 s, it goes on without that copy (`loadUnlessRefused`). Only that object fails. The newer version's bytes stay on their disk, and are supplied if the error passes.
+**Tried.** Going on without that copy once the error had lasted 10 s. That [lost acknowledged values](bug-catch-up-drops-refused-value.md), and was undone. A longer limit would only make the loss rarer.
 
-**Cost.** That server saves no older version, though any other that can read one does. So the older value is lost only if no disk could read it, and it would be missed only if the newer one never finished and never becomes readable.
+**To try.** Let the store move a value to another name without reading it. Or go on once another member has saved the same version, which helps only where the shard has a quorum anyway.
 
-**Tests.** `TestRefusalsOnTwoDisksStopNoCatchUp` and `TestOneVersionRefusedOnTwoDisksStopsNoCatchUp`, in the simulator.
+**Tests.** `TestRefusalsOnTwoDisksStopNoCatchUp` and `TestOneVersionRefusedOnTwoDisksStopsNoCatchUp`, which are expected to fail.

@@ -277,3 +277,8 @@ Such a disk is now excused from that one proposal. It counts as lost already, an
 
 Since peers forgive a rollback from which a disk has caught up (`Ledger.Forgive`), three seeds in 20,000 failed the check that no peer admits a stale disk which it saw further on: 1400212045, 1400214042 and 1400216184 at `e948d530`.
 The check now passes over a stale server that has no witness, and has caught up in its present start, if the peer's mark is from an earlier start. A stale server that votes still fails the run.
+
+## A catch-up waits for its own disk again
+
+The fix that `TestRefusalsOnTwoDisksStopNoCatchUp` and `TestOneVersionRefusedOnTwoDisksStopsNoCatchUp` showed [lost data](bug-catch-up-drops-refused-value.md), and is undone.
+Both are now expected to fail, at the same limit of one minute. Where the first has to wait, it requires that every server catches up once the errors pass.

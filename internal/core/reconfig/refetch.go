@@ -6,7 +6,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // A disk may refuse to read a value, with an error that may pass. That is not damage: the host puts off
@@ -95,26 +94,4 @@ func (s *Shard) loadForFetch(m *Message, names []string, done func(versions []re
 		}
 		done(versions, refused)
 	})
-}
-
-// loadUnlessRefused is for a catch-up that is about to replace the version by the tag of a newer one. Once the
-// disk's refusal is lasting, the value comes as if it were damaged. Only the copy under lost+found/ is lost by that.
-func (s *Shard) loadUnlessRefused(name string, done func(register.Version)) {
-	waiting := true
-	end := func(v register.Version) {
-		if waiting {
-			waiting = false
-			done(v)
-		}
-	}
-	var look func()
-	look = func() {
-		if r, ok := s.refused[name]; ok && r.tag == s.copy.Entry(name).Tag {
-			end(register.Version{Tag: r.tag, Value: register.Value{Damaged: true}})
-		} else if waiting {
-			s.after(timing.Retry, look)
-		}
-	}
-	s.LoadInEra([]string{name}, func(loaded []register.Version) { end(loaded[0]) })
-	s.after(timing.Retry, look)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 var refusalSeeds = flag.Uint64("refusals", 100, "how many seeds TestRefusedReadsInAStorm runs")
@@ -156,8 +157,15 @@ func TestRefusedReadsInAStorm(t *testing.T) {
 	}
 }
 
+// stillCatchesUp waits as long as awaitCatchUps would, and reports whether a server has not caught up.
+func (s scene) stillCatchesUp() bool {
+	s.runFor(handoverLimit)
+	return slices.ContainsFunc(s.running(), func(p *process) bool { return !p.node.DiskProven() && p.node.Behind() > 0 })
+}
+
 // One disk refuses a lone write, and another the version before it, which it would save before it takes that write's tag.
 func TestRefusalsOnTwoDisksStopNoCatchUp(t *testing.T) {
+	bug := openbug.Expect(t, "two-bad-sectors-stop-catch-up")
 	for _, tc := range []struct {
 		others  int // that refuse the older version
 		lasting time.Duration
@@ -176,7 +184,14 @@ func TestRefusalsOnTwoDisksStopNoCatchUp(t *testing.T) {
 				m.disk.refused[1] = refusal{}
 			}
 			s.rebootAll()
-			s.awaitCatchUps()
+			if s.stillCatchesUp() {
+				bug.Errorf("%+v: a server has not caught up", tc)
+				for _, m := range s.machines {
+					clear(m.disk.refused[:])
+				}
+				s.awaitCatchUps()
+				return
+			}
 			for _, p := range s.running() {
 				s.doTo(s.objects[1], p.id, opRead)
 				s.require(s.read(p.machine) != register.OK, "the object was read without its value")
@@ -192,6 +207,7 @@ func TestRefusalsOnTwoDisksStopNoCatchUp(t *testing.T) {
 
 // Both disks that have the acknowledged write refuse it.
 func TestOneVersionRefusedOnTwoDisksStopsNoCatchUp(t *testing.T) {
+	bug := openbug.Expect(t, "two-bad-sectors-stop-catch-up")
 	m := plain
 	m.Objects = 2
 	playWith(t, m, func(s scene) {
@@ -206,9 +222,32 @@ func TestOneVersionRefusedOnTwoDisksStopsNoCatchUp(t *testing.T) {
 			m.disk.refused[1] = refusal{}
 		}
 		s.rebootAll()
-		s.awaitCatchUps()
+		if s.stillCatchesUp() {
+			bug.Error("a server has not caught up")
+		}
 		s.doTo(s.objects[1], laggard.id, opRead)
 		s.runFor(10 * time.Minute)
 		s.requireVersion(acknowledged)
+	})
+}
+
+// The lone write is never read again. The acknowledged version is only on two disks, whose errors pass.
+func TestAnOlderVersionOutlastsARefusalInACatchUp(t *testing.T) {
+	playWith(t, plain, func(s scene) {
+		s.do(s.member(0).id, opWrite)
+		acknowledged := s.objects[0].told
+		worn := s.loseLoneWrite()
+		worn.disk.damaged[0] = register.Tag{}
+		s.refuseValues(worn, 1000*time.Hour)
+		for _, m := range s.others(worn) {
+			s.refuseValues(m, 3*time.Minute)
+		}
+		s.rebootAll()
+		s.runFor(5 * time.Minute)
+		s.awaitCatchUps()
+		s.require(slices.ContainsFunc(s.others(worn), func(m *machine) bool {
+			return m.disk.others["lost+found/k0.0"].Tag == acknowledged
+		}), "no disk has the acknowledged value")
+		s.do(worn.id, opWrite)
 	})
 }
