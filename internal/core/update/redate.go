@@ -55,7 +55,11 @@ func (o *object) noteProposal(proposal register.Tag, version register.Version) {
 
 // KeepsTombstone is Undecided, but for a proposal that is known to have no version.
 func (m *Member) KeepsTombstone(name string) bool {
-	return m.Undecided(name) && !(m.isRestoring() && m.restoring.idle[name] == m.reg.Entry(proposalPrefix+name).Tag)
+	if !m.Undecided(name) {
+		return false
+	}
+	idle, is := m.restoring.idle[name] // never a promise, which stays as long as its object's proposal
+	return !is || !m.isRestoring() || idle != m.reg.Entry(proposalPrefix+name).Tag
 }
 
 // ProposedSince reports whether the object has a proposal on record that was made at this time or later.
