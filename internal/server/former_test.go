@@ -52,3 +52,16 @@ func TestAServerThatIsFirstMetAfterARecoveryMayHaveMissedIt(t *testing.T) {
 		}
 	}
 }
+
+// It may be handed an old orphan, or be started again with another set-aside disk.
+func TestAServerThatGainsAnOverruledCopyHasMissedARecoveryAgain(t *testing.T) {
+	var r roll
+	alone := quorum.Set{1}
+	r.update(quorum.Set{1, 2})
+	r.noteSaved([]mesh.Member{{ID: 2, Recoveries: 3}})
+	r.noteSaved([]mesh.Member{{ID: 2}})
+	r.update(alone)
+	if len(r.noteRecoveries(3, alone.Has)) == 0 {
+		t.Error("it stopped while it had a copy to go through, and is cleared")
+	}
+}
