@@ -251,6 +251,7 @@ The test also requires that the value is saved and the operator told, and has on
 
 `TestFailingConditionsDoNotKeepATombstone` required a tombstone that is in use to vanish within two minutes, with no restore. What a restore needs is that none stays under its floor.
 The test now raises the floor as a restore does, and requires that within 28 s, at three paces of updates and of reads. It also requires that no call fails, and that a create is then above the floor.
+The rewrite dropped the old test's last check, that the tombstone goes within two minutes once the conditions stop. `TestATombstoneGoesOnceConditionsStopFailing` has it again, unchanged.
 ## The test of one shard out of reach now shows its cause
 
 `TestOneShardOutOfReachStopsNoOtherDrain` lost the cut's messages, but left the links across it open for 90 s. The real mesh gives a link up within seconds of its last answer, which is how a server finds that it is stranded.

@@ -34,6 +34,29 @@ func TestFailingConditionsDoNotKeepATombstone(t *testing.T) {
 	}
 }
 
+// With no restore, a tombstone goes once the conditions that kept it have stopped.
+func TestATombstoneGoesOnceConditionsStopFailing(t *testing.T) {
+	play(t, func(s scene) {
+		const name = "mass/0"
+		p := s.listener(1)
+		try := func(u update.Update) {
+			p.run(func() {
+				p.do(node.Request{Op: node.Update, Name: name, Update: &u, Timeout: time.Second}, func(node.Reply) {})
+			})
+			s.runFor(500 * ms)
+		}
+		buried := func() bool { return p.disk.others[name].Value.Deleted }
+		try(update.Update{Action: update.Add})
+		try(update.Update{Action: update.Delete})
+		s.require(buried(), "there is no tombstone")
+		for range 240 {
+			try(update.Update{Action: update.Delete, Condition: update.IfPresent})
+		}
+		s.runFor(2 * time.Minute)
+		s.require(!buried(), "the tombstone stays even without the conditions")
+	})
+}
+
 func (s scene) restoreBeside(req node.Request, gap time.Duration) {
 	const name = "mass/0"
 	p := s.listener(1)
