@@ -12,9 +12,9 @@ The other side of the same doubt was that [a live object was left out](bug-recov
 
 | the holder | the version |
 | --- | --- |
-| has raised its floor, and has a recent ballot that the whole copy never heard of, or has collected further | is live |
+| has raised its floor, and has a recent ballot that is later than the whole copy's last proposal, or has collected further | is live |
 | has no such floor, or no recent ballot | was deleted |
-| has a recent ballot, but so has the whole copy | is in doubt |
+| has a recent ballot, but the whole copy has as late a proposal | is in doubt |
 | is *pieced together*: its log has gaps that no checkpoint covers, it has lost its record, or it is an orphan of several copies with no fence | is in doubt, unless the first row holds and no commit is missing since the value's |
 
 An object in doubt is left out. Its value is saved as `lost+found/in-doubt/NAME.VERSION.N` before the shard restarts, the server logs that, and `recover` prints the names and what to do.
@@ -30,5 +30,8 @@ An object in doubt is left out. Its value is saved as `lost+found/in-doubt/NAME.
 
 **Cost.** Some live objects that the merge used to keep by luck must now be put back by hand. A disk with gaps may fill that folder with released locks. A page from an older build doesn't say that its disk has gaps.
 There is no new message or record: a page uses two fields that it left empty, and an orphan that is pieced together has one more tombstone.
+
+A saved value that the operator has deleted can return under `lost+found/`, if a second recovery merges a disk that still has it. That is meant. It has the old version's tag, so it looks just like
+one that an orphan saved a moment ago, which may be a last copy. The object itself doesn't return.
 
 **Tests.** `TestAMergeDropsAnObjectThatAnUpdateHadJustDeleted`, `TestAMergeReportsAnObjectWhoseDiskHasLostItsRecords` and their neighbours, `TestRemainsKnowTheirGaps`, and `TestARecoveryNamesWhatIsInDoubt` in `test/faults`, with `-full`.

@@ -45,13 +45,14 @@ type evidence struct {
 	// be newer than its values. The version is current if the holder has lost nothing since it stored that.
 	pieced, current bool
 
-	holderBallot, wholeBallot uint64 // the times of the object's latest
+	holderBallot, wholeBallot uint64 // the times of the holder's latest ballot for the object, and of the whole copy's proposal
 	undecided                 bool
 }
 
 func (e evidence) judge(whole register.Horizon, name string, tag register.Tag) fate {
 	recent := e.holderBallot >= whole.Collected || e.undecided
-	// A whole copy that has collected the object's tombstone knows of every ballot up to the delete's.
+	// A whole copy that has collected the object's tombstone caught up with every member first, so it has the delete's
+	// proposal or a later one. A promise shows nothing: a server that is cut off makes those to itself.
 	missed := recent && e.holderBallot > e.wholeBallot || e.horizon.Collected > whole.Collected
 	floored := e.horizon.Floor >= whole.Collected
 	switch {
@@ -70,19 +71,29 @@ func (e evidence) judge(whole register.Horizon, name string, tag register.Tag) f
 }
 
 // ballots has the times of an object's latest ballots in the source, and in this copy before the merge.
-type ballots struct{ source, own uint64 }
+type ballots struct{ source, own lastBallots }
+
+// lastBallots are the times of the latest ballot of any kind, and of the latest with a proposal.
+type lastBallots struct{ known, proposed uint64 }
+
+func (a lastBallots) max(b lastBallots) lastBallots {
+	return lastBallots{max(a.known, b.known), max(a.proposed, b.proposed)}
+}
 
 // noteEvidence is called before any of a page is taken in.
 func (s *Shard) noteEvidence(j *merge, page *reconfig.Message) {
 	j.pieced = j.pieced || page.Partial || lostRecord(page.AsOf, page.Horizon)
 	for _, o := range page.Objects {
 		j.pieced = j.pieced || o.Name == piecedMarker.Name
-		if name, is := update.BallotRecord(o.Name); is {
+		if name, isPromise, isProposal := update.BallotRecord(o.Name); isPromise || isProposal {
 			if j.ballots == nil {
 				j.ballots = map[string]ballots{}
 			}
-			b := s.ballotsOf(j, name)
-			j.ballots[name] = ballots{max(b.source, o.Version.Tag.Time), b.own}
+			b, seen := s.ballotsOf(j, name), lastBallots{known: o.Version.Tag.Time}
+			if isProposal {
+				seen.proposed = seen.known
+			}
+			j.ballots[name] = ballots{b.source.max(seen), b.own}
 		}
 	}
 }
@@ -91,8 +102,31 @@ func (s *Shard) ballotsOf(j *merge, name string) ballots {
 	if b, ok := j.ballots[name]; ok {
 		return b
 	}
-	own, _ := s.shard.Copy().Updates.LastBallot(name)
-	return ballots{own: own.Time}
+	own := s.ownBallots(name)
+	if b, ok := j.earlier[name]; ok && own.proposed <= max(b.source.proposed, b.own.proposed) {
+		own = b.own // whatever else this copy has, it took from the same source
+	}
+	return ballots{own: own}
+}
+
+// inherit is for a merge that follows another from the same source. That may have taken in the source's ballots,
+// which come first, and ended before their objects.
+func (j *merge) inherit(last *merge) {
+	if last.source != j.source {
+		return
+	}
+	if j.earlier = last.earlier; j.earlier == nil {
+		j.earlier = map[string]ballots{}
+	}
+	for name, b := range last.ballots {
+		j.earlier[name] = ballots{b.source.max(j.earlier[name].source), b.own}
+	}
+}
+
+func (s *Shard) ownBallots(name string) lastBallots {
+	updates := s.shard.Copy().Updates
+	last, _ := updates.LastBallot(name)
+	return lastBallots{last.Time, updates.LastProposal(name).Time}
 }
 
 // lostRecord reports whether a copy's horizon may be gone with its record, as after amnesia.
@@ -108,7 +142,7 @@ func (s *Shard) ofSource(j *merge, page *reconfig.Message, name string) evidence
 	b := s.ballotsOf(j, name)
 	return evidence{
 		horizon: page.Horizon, pieced: j.pieced, current: slices.ContainsFunc(page.Entries, func(e register.Entry) bool { return e.Name == name }),
-		holderBallot: b.source, wholeBallot: b.own, undecided: s.shard.Copy().Updates.Undecided(name),
+		holderBallot: b.source.known, wholeBallot: b.own.proposed, undecided: s.shard.Copy().Updates.Undecided(name),
 	}
 }
 
@@ -117,7 +151,7 @@ func (s *Shard) ofOrphan(j *merge, name string) evidence {
 	b, own, record := s.ballotsOf(j, name), s.shard.Copy(), s.shard.Record()
 	return evidence{
 		horizon: record.Horizon, pieced: !own.Entry(piecedMarker.Name).Tag.IsZero() || lostRecord(record.Orphan, record.Horizon),
-		holderBallot: b.own, wholeBallot: b.source, undecided: own.Updates.Undecided(name),
+		holderBallot: b.own.known, wholeBallot: b.source.proposed, undecided: own.Updates.Undecided(name),
 	}
 }
 

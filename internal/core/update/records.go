@@ -63,12 +63,17 @@ func (m *Member) LastBallot(name string) (ballot register.Tag, open bool) {
 	return ballot, !ballot.IsZero() && ballot != closed(ballot)
 }
 
+// LastProposal is the ballot of the named object's proposal, even if that is retired, or zero.
+func (m *Member) LastProposal(name string) register.Tag {
+	return ballotOf(m.reg.Entry(proposalPrefix + name).Tag)
+}
+
 // BallotRecord reports whether the named record is the promise or the proposal of an object, and of which.
-func BallotRecord(record string) (name string, is bool) {
-	if name, is = strings.CutPrefix(record, promisePrefix); is {
-		return name, true
+func BallotRecord(record string) (name string, isPromise, isProposal bool) {
+	if name, isPromise = strings.CutPrefix(record, promisePrefix); !isPromise {
+		name, isProposal = strings.CutPrefix(record, proposalPrefix)
 	}
-	return strings.CutPrefix(record, proposalPrefix)
+	return name, isPromise, isProposal
 }
 
 // promised is the lowest ballot that this member may accept. A promise is stored as a
