@@ -112,3 +112,13 @@ func TestAFolderFromBeforeARecoveryIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatNobodyRemembersMayHaveMissedARecovery(t *testing.T) {
+	for _, recovered := range []map[int]uint64{nil, {3: quorum.RecoveryLeap + 9}} {
+		p := pair()
+		p.at["a:1"].Recovered = recovered
+		if v := (Operator{p, time.Minute}).judgeStopped(t.Context(), *p.at["a:1"], idGone, true); v.missed != (recovered != nil) {
+			t.Errorf("after the recoveries %v: %+v", recovered, v)
+		}
+	}
+}
