@@ -89,3 +89,14 @@ func (s *sequencer) leastNextRMW() uint64 {
 	}
 	return least
 }
+
+// tellTooOld answers the updates that would have made a version but for the times of their ids. The lost proposal may be dated
+// ahead of every clock, and then none could leap without being told a time that would do. No proposal backs these answers, so they
+// say only that this attempt did nothing. A withdrawal would take one for more than that, but its condition never holds.
+func (s *sequencer) tellTooOld(answers []answer) {
+	for _, a := range answers {
+		if a.result.Status == OutOfWindow && a.update.holdsFor(s.current) {
+			s.send(a.origin, a.result.Version, Message{Kind: Outcome, Round: a.round, Status: OutOfWindow})
+		}
+	}
+}

@@ -183,3 +183,25 @@ func TestAFailedConditionDoesNotReplaceALostProposal(t *testing.T) {
 		s.require(o.told.RMW > update.LossLeap, "the add has not leapt")
 	})
 }
+
+// The lost proposal is dated an hour ahead, so every new id is older than the outcomes that it may have held.
+func TestALostProposalThatIsDatedAheadStopsNoUpdate(t *testing.T) {
+	play(t, func(s scene) {
+		o, _, _ := s.loseAdd(3)
+		for _, m := range s.machines {
+			lost := m.disk.others[proposalOf(o)]
+			lost.Tag.RMW += uint64(time.Hour.Microseconds())
+			m.disk.others[proposalOf(o)], s.latestTime = lost, lost.Tag.RMW
+		}
+		s.healEveryServer()
+		s.succeedsAt(s.member(0), s.newCounterCall(o, putIfAbsent)) // which has the fence raised
+		s.runFor(time.Minute)
+
+		withdrawal := s.newCounterCall(o, deleteIfVersion)
+		withdrawal.req.Update.Version = register.Tag{}
+		s.require(!s.succeedsAt(s.member(0), withdrawal) && withdrawal.timeHint == 0, "a withdrawal is answered, though no proposal backs that")
+		s.requireSuccess(o, addTo, 0, 2)
+		s.require(o.told.RMW > update.LossLeap, "the add has not leapt")
+		s.checkCounters()
+	})
+}

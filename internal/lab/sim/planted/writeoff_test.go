@@ -17,6 +17,10 @@ var writeOffBugs = []bug{
 		"/LossLeap + 2) * LossLeap", ")"},
 	{"a lost proposal is replaced without a version", "update/sequencer.go",
 		"if s.mustLeap() { // no update", "if false { // no update"},
+	{"a write-off tells no time that would do", "update/sequencer.go",
+		"s.tellTooOld(answers)", ""},
+	{"a write-off answers a withdrawal", "update/lost.go",
+		" && a.update.holdsFor(s.current)", ""},
 }
 
 func TestWriteOffBugsAreCaught(t *testing.T) {
