@@ -126,8 +126,13 @@ func (c *diskCheck) noteCaughtUp() {
 // CaughtUpIn is the latest start in which the disk has caught up, or zero. The host tells peers in each handshake.
 func (n *Node) CaughtUpIn() uint64 { return n.diskCheck.ledger[n.id].Number }
 
-// NoteCaughtUp takes a peer's CaughtUpIn, just before Admit.
-func (n *Node) NoteCaughtUp(id quorum.ServerID, start uint64) { n.diskCheck.ledger.Forgive(id, start) }
+// NoteCaughtUp takes a peer's CaughtUpIn, just before Admit. A server with a seat forgives nothing: its mark may be of
+// a twin that is still running, and that has consented to join a shard because this server had admitted it.
+func (n *Node) NoteCaughtUp(id quorum.ServerID, start uint64) {
+	if !slices.ContainsFunc(n.shards.all, func(s *shard) bool { return s.Record().Since != 0 || s.View().Has(n.id) }) {
+		n.diskCheck.ledger.Forgive(id, start)
+	}
+}
 
 func (c *diskCheck) saveLedgerNow() {
 	c.saveAt = 0

@@ -37,7 +37,8 @@ func (l Ledger) Saw(id quorum.ServerID, boot, progress uint64) bool {
 // Forgive drops a mark from before the start in which the peer's disk last caught up. Whatever the disk
 // had lost by then, it has been given back. To refuse it now would take away a vote that shards have come to rely on.
 //
-// That is as safe as a ledger that was lost in a power cut, which a catch-up must survive anyway.
+// Only a server that has no seat may do so. It is then like a new server, whose ledger is empty. A member's mark
+// is what keeps twins from both joining its shard, and a catch-up in some other shard says nothing about that.
 func (l Ledger) Forgive(id quorum.ServerID, caughtUpIn uint64) {
 	if l[id].Number < caughtUpIn {
 		delete(l, id)

@@ -1,5 +1,10 @@
 package planted
 
+import (
+	"strings"
+	"testing"
+)
+
 func init() {
 	bugs = append(bugs, []bug{
 		{"an old disk votes without catching up", "node/diskcheck.go",
@@ -8,8 +13,6 @@ func init() {
 			"|| terms.Excused.Has(id) ||", "|| terms.Excused.Has(id) || s.host.Peer(id).Down ||"},
 		{"an old disk votes without pulling", "reconfig/catchup.go",
 			"c.step < 3 && terms.Older.Has(id)", "c.step == 3"},
-		{"one catch-up excuses every later rollback", "rollback/ledger.go",
-			"l[id].Number < caughtUpIn", "caughtUpIn > 0"},
 		{"a disk is proven by its second start", "node/catchup.go",
 			"return !n.diskCheck.unproven || n.diskCheck.allWorking", "return true"},
 	}...)
@@ -23,4 +26,27 @@ func init() {
 		{"a disk that has missed deletes catches up", "reconfig/catchup.go",
 			"s.record.Horizon.Floor >= collected", "true"},
 	}...)
+}
+
+// forgivingBugs must be caught by the simulator's scenes of a disk that has caught up.
+var forgivingBugs = []bug{
+	{"one catch-up excuses every later rollback", "rollback/ledger.go",
+		"l[id].Number < caughtUpIn", "caughtUpIn > 0"},
+	{"a member forgives a twin", "node/catchup.go",
+		"return s.Record().Since != 0 || s.View().Has(n.id)", "return false"},
+}
+
+func TestForgivingBugsAreCaught(t *testing.T) {
+	for _, b := range forgivingBugs {
+		t.Run(b.name, func(t *testing.T) {
+			if b.apply(t); !*full {
+				t.Skip("needs -full")
+			}
+			t.Parallel()
+			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "ForgiveATwin|AfterItsCatchUp").CombinedOutput()
+			if !strings.Contains(string(out), "--- FAIL") {
+				t.Fatalf("not caught: %s", out)
+			}
+		})
+	}
 }
