@@ -274,6 +274,9 @@ The search stops at the highest version that a client has seen, so a leap that p
 `checkDrop` forbade a server to drop a copy while its proposal to join might be chosen, even if [its disk had since gone back to before that consent](bug-old-disk-forgets-its-consent.md).
 Such a disk is now excused from that one proposal. It counts as lost already, and is replaced if the proposal is chosen.
 
+**Reviewed: right, and otherwise as strict.** No disk can honour a consent that it doesn't have. The excuse needs a consent on the lost disk and none on the snapshot, and ends if the server is put forward again.
+A drop that a chosen configuration may need still fails.
+
 ## A stale disk that has caught up may be admitted
 
 Since peers forgive a rollback from which a disk has caught up (`Ledger.Forgive`), three seeds in 20,000 failed the check that no peer admits a stale disk which it saw further on: 1400212045, 1400214042 and 1400216184 at `e948d530`.
@@ -283,3 +286,5 @@ The check now passes over a stale server that has no witness, and has caught up 
 
 The fix that `TestRefusalsOnTwoDisksStopNoCatchUp` and `TestOneVersionRefusedOnTwoDisksStopsNoCatchUp` showed [lost data](bug-catch-up-drops-refused-value.md), and is undone.
 Both are now expected to fail, at the same limit of one minute. Where the first has to wait, it requires that every server catches up once the errors pass.
+**Reviewed: too loose, and narrowed.** The old check was right for a peer with a seat, since [forgiving there was unsafe](bug-member-forgives-twin.md). The check now passes over such a server only if the peer is in no view.
+For the same reason `refuseInTime` is again as it was before any disk was forgiven. The three seeds pass.

@@ -104,7 +104,7 @@ func (w *world) rewind(m *machine, snapshot *disk) {
 	w.scrubAgain(m)
 }
 
-// refuseInTime is for an old disk that consents to join. If some peer remembers it further on, and not from before its catch-up, it is lost when the two meet.
+// refuseInTime is for an old disk that consents to join. If some peer remembers it further on, it may be lost when the two meet.
 // canLose allowed for that only in the shards that it had. So if these members couldn't spare it, that peer meets it now.
 func (w *world) refuseInTime(p *process, members []quorum.ServerID) {
 	if (quorum.Config{Members: members}).Majority(func(id quorum.ServerID) bool { return w.disks[id].sound() }) {
@@ -115,7 +115,7 @@ func (w *world) refuseInTime(p *process, members []quorum.ServerID) {
 		if m.proc != nil {
 			ledger = m.proc.seen
 		}
-		if seen, known := ledger[p.id]; known && m.id != p.id && seen.Number >= p.node.CaughtUpIn() && !(rollback.Ledger{p.id: seen}).Admit(p.id, p.lineage) {
+		if seen, known := ledger[p.id]; known && m.id != p.id && !(rollback.Ledger{p.id: seen}).Admit(p.id, p.lineage) {
 			w.replace(p.machine, "is refused by "+m.String()+" at the last moment")
 			return
 		}
