@@ -288,3 +288,8 @@ The fix that `TestRefusalsOnTwoDisksStopNoCatchUp` and `TestOneVersionRefusedOnT
 Both are now expected to fail, at the same limit of one minute. Where the first has to wait, it requires that every server catches up once the errors pass.
 **Reviewed: too loose, and narrowed.** The old check was right for a peer with a seat, since [forgiving there was unsafe](bug-member-forgives-twin.md). The check now passes over such a server only if the peer is in no view.
 For the same reason `refuseInTime` is again as it was before any disk was forgiven. The three seeds pass.
+## Every copy of an old disk is checked when it has caught up
+
+`checkCaughtUp` ran only when a copy sent a vote before its whole disk was proven, so it hardly ever saw the last shard to catch up. It now also runs for every shard at that moment.
+It covers counters too, and fails a copy that has a value whose tombstone has been collected. A stale server is left out of the new call: its witness is made up, and any vote of its own fails the run.
+This is only stricter. `TestAnOldDiskMayForgetAnInstallThatNoOtherMemberKnew` now fails without its exemption, and without its fix.

@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
 )
 
@@ -148,10 +149,14 @@ func (w *world) awaitCatchUps() {
 	}
 }
 
-// checkCaughtUp is for a copy that votes. It must have each latest version that its disk had before it went back.
+// checkCaughtUp is for a copy that votes, or now may. It must have each latest version
+// that its disk had before it went back, and no value whose tombstone has been collected.
 func (w *world) checkCaughtUp(p *process, s quorum.Shard) {
 	old := p.disk.unwound
-	if old == nil || !p.node.View(s).Has(p.id) || w.chains[s].leap != 0 || old.records[s].Since != p.disk.records[s].Since {
+	if old == nil || !p.node.View(s).Has(p.id) || w.chains[s].leap != 0 {
+		return
+	}
+	if w.checkNothingUndeleted(p, s); old.records[s].Since != p.disk.records[s].Since {
 		return
 	}
 	if knew, knows := old.records[s].View.Current.Number, p.node.View(s).Current.Number; knows < knew && !w.forgotInstallAlone(p, s) {
@@ -163,6 +168,28 @@ func (w *world) checkCaughtUp(p *process, s quorum.Shard) {
 		if had, has := o.tagOn(old), o.tagOn(&now); o.shard == s && had == o.told && has.Less(had) {
 			w.failf("%v votes without %s at %v, which it had before it went back", p, o.name, had)
 		}
+	}
+	for _, o := range w.counters {
+		if had, has := o.tagOn(old), o.tagOn(&now); o.shard == s && had == o.told && has.Less(had) {
+			w.failf("%v votes without %s at %v, which it had before it went back", p, o.name, had)
+		}
+	}
+}
+
+func (w *world) checkNothingUndeleted(p *process, s quorum.Shard) {
+	check := func(name string, v register.Version, collected register.Tag) {
+		if quorum.ShardOf(name, w.mix.Shards) == s && !v.Tag.IsZero() && !v.Value.Deleted && v.Tag.Less(collected) {
+			w.failf("%v votes with %s at %v, though its tombstone at %v has been collected", p, name, v.Tag, collected)
+		}
+	}
+	if p.disk.records[s].Since == 0 || p.amnesia[s] != nil {
+		return // it has no copy that votes
+	}
+	for _, o := range w.objects {
+		check(o.name, p.disk.objects[o.index], o.collected)
+	}
+	for _, o := range w.counters {
+		check(o.name, p.disk.others[o.name].Version, o.collected)
 	}
 }
 
