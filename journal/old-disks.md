@@ -9,7 +9,7 @@ We chose safety, and made the case rare: a restart of the process can prove itse
 1. **A witness** in a tmpfs notes each synced commit before it is acknowledged (`store/votefile/witness.go`). A disk is *proven* if it matches, and has caught up since it last didn't. It votes as before.
 2. **Otherwise each copy stays muted** until every other member of one view, muted or not, has taken part in three steps (`reconfig/catchup.go`).
    Each shows its promise and its horizon; each promises a far higher ballot and shows its acceptance, which the copy adopts; and the copy pulls from each.
-3. A copy whose floor is under a member's collected tombstones can't catch up. Its disk is set aside, and nobody pulls from it. The ledger is also saved before any tombstone goes.
+3. A copy whose floor is under a member's collected tombstones, or [that was no member when they went](bug-old-disk-has-floor-of-failed-round.md), can't catch up. Its disk is set aside, and nobody pulls from it. The ledger is also saved before any tombstone goes.
 4. An unproven disk takes no new seat before a quorum has told it the view. If it has a copy without a seat, it needs that word from all members but one.
 5. Only `recover --accept-data-loss` excuses a member. It first merges set-aside disks and orphans into the waiting shards, and forces a view only on [those with no quorum of proven disks](bug-ended-wait-drops-named-servers-write.md).
 

@@ -23,3 +23,12 @@ func TestRecall(t *testing.T) {
 		{defines: "-DONE_PEER", bug: true},
 	})
 }
+
+func TestUndelete(t *testing.T) {
+	check(t, "undelete.pml", []search{
+		{},
+		{defines: "-DFLOOR_OF_TAGS", bug: true},
+		{defines: "-DRECLAIM_BY_FENCE", bug: true},
+		{defines: "-DFLOOR_ALONE", bug: true},
+	})
+}

@@ -60,3 +60,19 @@ func TestACatchUpTakesNoFloorBeforeItsTombstones(t *testing.T) {
 		t.Fatal("the copy has not taken the floor at the end")
 	}
 }
+
+// The first source had missed the end of a round, and the reclaim is cut short. The next source has dropped the tombstones.
+func TestAReclaimTakesNoFloorBeforeItsTombstones(t *testing.T) {
+	s := &stage{}
+	s.Shard = NewShard(3, willing{s}, Record{View: swapped(), Since: 1})
+	s.Wake()
+	s.Reclaim(func() {})
+	id := s.last(List).ID
+	s.hear(1, Message{Kind: Listing, ID: id, More: true, Entries: []register.Entry{{Name: "a"}}, Horizon: register.Horizon{Floor: 9}})
+	if !s.missedDeletes(9) {
+		t.Fatal("the first page of a listing makes the disk pass for whole")
+	}
+	if s.hear(1, Message{Kind: Listing, ID: id, Horizon: register.Horizon{Floor: 9}}); s.missedDeletes(9) {
+		t.Fatal("the copy has not taken the floor at the end")
+	}
+}

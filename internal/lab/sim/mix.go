@@ -28,6 +28,7 @@ type mix struct {
 
 	QuietAfterDelete perMille        // deletes after which clients leave the object alone, so that its tombstone is collected
 	MissesDeletes    quorum.ServerID // a server that receives no delete during the storm
+	GCAge            time.Duration   // that a tombstone's tag must have; only scenes set it
 
 	Latency      time.Duration // the most that a route usually takes
 	Loss         perMille

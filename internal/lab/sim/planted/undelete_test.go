@@ -1,0 +1,32 @@
+package planted
+
+import (
+	"strings"
+	"testing"
+)
+
+// undeleteBugs need two collections and a disk that goes back, which few storms have time for. The simulator's scenes must catch them.
+var undeleteBugs = []bug{
+	{"a round's floor is just above its tombstones", "reconfig/tombstones.go",
+		"if b.floor == 0 {", "if true {"},
+	{"an old disk takes its seat back from a stand-in", "reconfig/reclaim.go",
+		"s.missedDeletes(m.Horizon.Collected)", "false"},
+	{"a floor vouches for a round without its disk", "reconfig/catchup.go",
+		"!s.muted || !now.View.Has(s.self)", "true"},
+}
+
+func TestUndeleteBugsAreCaught(t *testing.T) {
+	for _, b := range undeleteBugs {
+		t.Run(b.name, func(t *testing.T) {
+			if b.apply(t); !*full {
+				t.Skip("needs -full")
+			}
+			t.Parallel()
+			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "FromBeforeA").CombinedOutput()
+			if !strings.Contains(string(out), "--- FAIL") {
+				t.Fatalf("not caught: %.2000s", out)
+			}
+			t.Logf("%.300s", out)
+		})
+	}
+}
