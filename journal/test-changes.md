@@ -293,3 +293,13 @@ For the same reason `refuseInTime` is again as it was before any disk was forgiv
 `checkCaughtUp` ran only when a copy sent a vote before its whole disk was proven, so it hardly ever saw the last shard to catch up. It now also runs for every shard at that moment.
 It covers counters too, and fails a copy that has a value whose tombstone has been collected. A stale server is left out of the new call: its witness is made up, and any vote of its own fails the run.
 This is only stricter. `TestAnOldDiskMayForgetAnInstallThatNoOtherMemberKnew` now fails without its exemption, and without its fix.
+
+## A call that can't wait for a `GetMany` is the one that fails
+
+`528361f6` reverses what one rule of `TestRules` expects, an hour after `366dab73` had added it: the impatient later call fails, and the `GetMany` doesn't. The first form failed `TestUpgrade`.
+
+## Who checked the changes since `203ea8e5`
+
+Testers who hadn't written them read all those above from "Three mistakes of the simulator" on, up to `f7c62a19`. They found that one assertion had been dropped (restored in `c05cc49c`),
+and that the scene for a forgotten install tested nothing. The check of a write-off would accept a needless one after damage on a single disk, and has not been tightened.
+Nobody else has checked the two tests that `6836fe47` marks as expected to fail again, along with the fix that it undoes.
