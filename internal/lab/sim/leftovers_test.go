@@ -49,6 +49,29 @@ func TestAFloorIsNotRaisedOverALockThatWasJustReleased(t *testing.T) {
 	})
 }
 
+func TestAFloorIsNotRaisedOverALockWhoseRenewalsFail(t *testing.T) {
+	play(t, func(s scene) {
+		s.takeAndReleaseOldLock()
+		p := s.anyReady()
+		var renew func()
+		renew = func() {
+			if !p.disk.others[oldLock].Value.Deleted {
+				return
+			}
+			p.run(func() {
+				u := &update.Update{Action: update.Add, Condition: update.IfPresent}
+				p.do(node.Request{Op: node.Update, Name: oldLock, Update: u, Timeout: time.Second}, func(node.Reply) {})
+			})
+			s.after(300*ms, renew)
+		}
+		s.runFor(time.Second)
+		renew()
+		s.runFor(time.Second)
+		floor := s.raiseFloorAsARestore()
+		s.require(s.updateOldLock(update.Update{Action: update.Add, Condition: update.IfAbsent}).Time >= floor, "the lock was taken under the floor")
+	})
+}
+
 func (s scene) updateOldLock(u update.Update) (tag register.Tag) {
 	p := s.anyReady()
 	p.run(func() {
@@ -66,9 +89,9 @@ func (s scene) takeAndReleaseOldLock() {
 	s.updateOldLock(update.Update{Action: update.Delete})
 }
 
-// raiseFloorAndTakeOldLock asks as a restore does, until every member agrees in one round.
-func (s scene) raiseFloorAndTakeOldLock() {
-	floor := s.anyReady().Time() - 1000
+// raiseFloorAsARestore asks until every member agrees in one round.
+func (s scene) raiseFloorAsARestore() (floor uint64) {
+	floor = s.anyReady().Time() - 1000
 	for began, agreed := s.now, new(0); *agreed < 3; {
 		s.require(s.now-began < 2*time.Minute, "the floor is never raised")
 		p, round := s.anyReady(), new(0)
@@ -84,6 +107,11 @@ func (s scene) raiseFloorAndTakeOldLock() {
 		s.runFor(400 * ms)
 		agreed = round
 	}
+	return floor
+}
+
+func (s scene) raiseFloorAndTakeOldLock() {
+	floor := s.raiseFloorAsARestore()
 	for _, m := range s.machines {
 		s.require(m.disk.others[oldLock].Tag.IsZero(), "a member still has the tombstone")
 	}
