@@ -7,8 +7,11 @@
 **Cause.** [The fix that merges a drainer's copy](bug-recover-drops-orphan-of-drainer.md). A server gives a call a minute, so a long recovery is a series of calls. Each began that merge again, since a member's copy has no sum to name it by.
 The drainer's own handoff gave way to the merge all the while.
 
-**Fix.** A call that follows another within seconds keeps its merges of members' copies (`resumeRecovery`). It costs nothing.
+**Fix.** A call that follows another within seconds keeps its merges of members' copies (`resumeRecovery`). That alone was too slow, since on that link each page was asked for twice.
+So a merge now waits longer for a page, by as long as the last one took.
+
+**Cost.** A page that is lost is asked for again up to 4 s later.
 
 **Not followed.** In one run, on the build before too, `recover` had not ended after 190 s beside a slow handoff, probably since the orphan's sum kept changing.
 
-**Test.** `TestTheNextCallOfALongRecoveryResumesAMembersMerge`.
+**Tests.** `TestTheNextCallOfALongRecoveryResumesAMembersMerge` and `TestAMergeOnASlowLinkAsksForEachPageOnce`.

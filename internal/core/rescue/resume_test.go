@@ -28,3 +28,16 @@ func TestTheNextCallOfALongRecoveryResumesAMembersMerge(t *testing.T) {
 type nobodyGone struct{ Fleet }
 
 func (nobodyGone) Gone(quorum.ServerID) bool { return false }
+
+func TestAMergeOnASlowLinkAsksForEachPageOnce(t *testing.T) {
+	s := merged(reconfig.Record{View: stable(1, 2, 3, 4)})
+	repeat := &reconfig.Message{Kind: reconfig.Merge, ID: 1, Purpose: reconfig.ForRecovery, Source: reconfig.Source{Server: 2}}
+	s.rescue.merge(2, repeat)
+	s.runFor(2 * timing.Stall)
+	s.rescue.mergePage(2, &reconfig.Message{ID: s.last(reconfig.ReadPage).ID, More: true, After: "a"})
+	s.runFor(2 * timing.Stall)
+	s.told = nil
+	if s.rescue.merge(2, repeat); s.last(reconfig.ReadPage) != nil {
+		t.Fatal("it asked again for a page that has taken no longer than the last")
+	}
+}
