@@ -12,6 +12,6 @@ The models of a catch-up need no ledger, but they have one server for each disk.
 
 A disk that goes back twice was never at risk. A witness vouches for no disk that has gone back, so it catches up each time, and a mark from the start of its catch-up or later still counts.
 
-**Cost.** A server with a seat again sets aside a disk that it saw further on, even if that disk has caught up since. To the disk's shards that is a death, and beside another it needs `recover`. Nothing is lost.
+**Cost.** A server with a seat [again sets aside](bug-caught-up-disk-refused-late.md) a disk that it saw further on, even if that disk has caught up since. To the disk's shards that is a death, and beside another it needs `recover`. Nothing is lost.
 
 **Tests.** `TestAMemberDoesNotForgiveATwin` and `TestARelayRefusesADiskThatGoesBackAfterItsCatchUp`, which catch two planted bugs.

@@ -9,7 +9,7 @@
 **Fix.** A message is judged by what it leaves on the disk (`update/footprint.go`). A proposal to delete may use the reserve, down to 8 MiB above where the store stops.
 A delete whose condition fails needs a proposal too, and frees nothing. When those were let in freely, 3,200 of them took the cleaner's room, and deletes then freed no space. So they share an allowance of 1 MiB, which is renewed when the reserve is whole.
 
-**Cost.** Once some 250 conditions have failed in the reserve, further failures end unknown, as do conditional deletes of objects that have had an update lately. In the last 8 MiB all conditional deletes do. Plain deletes work throughout.
+**Cost.** Once some 250 conditions have failed in the reserve, further failures end unknown, as do conditional deletes of objects that have had an update lately. In the last 8 MiB all conditional deletes do. Plain deletes work throughout. That is [an open bug](bug-reserve-allowance-stops-conditions.md).
 
 **Test.** `TestDisksInTheirReserveTakeConditionalDeletes` in `test/security`, with `-full`.
 

@@ -10,4 +10,4 @@ although restarts are promised to fail none. So it is for a member that fell asl
 **Attempts.** A copy that the jump removes [now hands on its log](bug-core-sleeper-forgets-its-votes.md). To trust a sleeper in a joint view too hides a vote, as `spec/departure.pml` shows.
 It would have to learn the departures that it missed from the other members, which hasn't been built.
 
-**Test.** `TestAMemberThatKeptItsSeatThroughTwoHandoversVouchesForItsVotes` in the simulator, an expected failure. It looks at the member's log, and makes no retry. The joint view has no test.
+**Test.** `TestAMemberThatKeptItsSeatThroughTwoHandoversVouchesForItsVotes` in the simulator, an expected failure. It looks at the member's log, and makes no retry. The joint view has [its own entry](bug-sleeper-in-joint-view-forgets-votes.md).
