@@ -282,24 +282,53 @@ A drop that a chosen configuration may need still fails.
 Since peers forgive a rollback from which a disk has caught up (`Ledger.Forgive`), three seeds in 20,000 failed the check that no peer admits a stale disk which it saw further on: 1400212045, 1400214042 and 1400216184 at `e948d530`.
 The check now passes over a stale server that has no witness, and has caught up in its present start, if the peer's mark is from an earlier start. A stale server that votes still fails the run.
 
+**Reviewed: too loose, and narrowed.** The old check was right for a peer with a seat, since [forgiving there was unsafe](bug-member-forgives-twin.md). The check now passes over such a server only if the peer is in no view.
+For the same reason `refuseInTime` is again as it was before any disk was forgiven. The three seeds pass.
+
+**That narrowing (`4e4834c2`) was reviewed too: right, with two gaps.** The check is stricter than the one that it replaces. Its exemption is a little wider than the rule, which also forbids forgiving by a peer that has a copy but is in no view.
+And `refuseInTime` again takes away disks that a peer with no seat would forgive. It checks no less than before any disk was forgiven, but it keeps seeds from [the late refusal](bug-caught-up-disk-refused-late.md), which only a scene shows.
+
 ## A catch-up waits for its own disk again
 
 The fix that `TestRefusalsOnTwoDisksStopNoCatchUp` and `TestOneVersionRefusedOnTwoDisksStopsNoCatchUp` showed [lost data](bug-catch-up-drops-refused-value.md), and is undone.
 Both are now expected to fail, at the same limit of one minute. Where the first has to wait, it requires that every server catches up once the errors pass.
-**Reviewed: too loose, and narrowed.** The old check was right for a peer with a seat, since [forgiving there was unsafe](bug-member-forgives-twin.md). The check now passes over such a server only if the peer is in no view.
-For the same reason `refuseInTime` is again as it was before any disk was forgiven. The three seeds pass.
+
+**Reviewed: weaker only by the bug.** The limit and the condition are those of `awaitCatchUps`. The second test keeps all its other assertions. The first skips its later ones in a case where the bug shows,
+and `TestAnOlderVersionOutlastsARefusalInACatchUp` covers the saved value. Neither runs outside `./test.sh open` and the full CI now.
+
 ## Every copy of an old disk is checked when it has caught up
 
 `checkCaughtUp` ran only when a copy sent a vote before its whole disk was proven, so it hardly ever saw the last shard to catch up. It now also runs for every shard at that moment.
 It covers counters too, and fails a copy that has a value whose tombstone has been collected. A stale server is left out of the new call: its witness is made up, and any vote of its own fails the run.
 This is only stricter. `TestAnOldDiskMayForgetAnInstallThatNoOtherMemberKnew` now fails without its exemption, and without its fix.
 
+**Reviewed: only stricter.** The earlier call and its conditions are unchanged, and the exemption for a stale server applies to the new call alone.
+
 ## A call that can't wait for a `GetMany` is the one that fails
 
 `528361f6` reverses what one rule of `TestRules` expects, an hour after `366dab73` had added it: the impatient later call fails, and the `GetMany` doesn't. The first form failed `TestUpgrade`.
+
+## A planted bug is left to scenes
+
+`13de4684` moved "one catch-up excuses every later rollback" from the bugs that random seeds must catch to `TestForgivingBugsAreCaught`.
+
+**Reviewed: the same bug must still be caught, but by less.** The mutation is unchanged, CI runs the new test with `-full`, and a build that fails doesn't count as a catch.
+`TestARelayRefusesADiskThatGoesBackAfterItsCatchUp` asserts just what the mutation breaks. Nothing shows any longer that random seeds would find it.
+
+## Two mutations follow their source
+
+`f7c62a19` changed the line that "an absence without a version orders no event" removes, in Go and TypeScript.
+
+**Reviewed: as strict.** Each still removes the whole assignment and nothing else, and the same rule must catch it. Go's replacement only keeps an import in use.
+
+## Calls may fail in the outside check's `lag` plan
+
+Since `c61ce08f`, the check that no call fails with one server at fault passes over a plan that names `lag`.
+
+**Reviewed: right, and no earlier run is affected.** That fault slows a majority's disks, and no seed's plan has it. Deadlines and answers are still checked in such a run, but nothing there limits how many calls fail.
 
 ## Who checked the changes since `203ea8e5`
 
 Testers who hadn't written them read all those above from "Three mistakes of the simulator" on, up to `f7c62a19`. They found that one assertion had been dropped (restored in `c05cc49c`),
 and that the scene for a forgotten install tested nothing. The check of a write-off would accept a needless one after damage on a single disk, and has not been tightened.
-Nobody else has checked the two tests that `6836fe47` marks as expected to fail again, along with the fix that it undoes.
+Someone else who had written none of them then read `6836fe47`, `4e4834c2`, `f4d19a6f` and the three changes just above. Those verdicts are from reading alone.
