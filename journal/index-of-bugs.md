@@ -7,6 +7,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](bug-lone-damaged-write-after-power-cut.md) | a tester of the fixes |
+| **open** | [`recover` still makes a draining server the only copy, if the safe one counts as older](bug-recover-drops-older-orphan.md) | a tester of the fixes |
 | fixed | [A read error that passed could cost the last copies of an acknowledged value](bug-catch-up-drops-refused-value.md) | a tester of the fixes |
 | fixed | [Two fast servers of nine that started first set the clock of all](bug-clock-fast-pair-takes-cluster.md) | the outside review |
 | fixed | [With two servers up, the later cluster clock won](bug-clock-later-of-two-wins.md) | the outside review |
@@ -77,6 +78,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** | [With a lead, a line of time that was never settled can turn the clock back](bug-lead-unsettled-line-turns-clock-back.md) | a tester of the fixes |
 | **open** | [With a lead, a lone survivor of a recovery goes back to the clock of the servers that it gave up](bug-lone-survivor-follows-lost-clock.md) | a tester of the fixes |
+| **open** | [An old disk with the floor of a failed round passes if it is started twice](bug-old-disk-passes-at-second-start.md) | a tester of the fixes |
 | **open** | [An upgrade takes a disk of a moment before for proven](bug-upgrade-trusts-slightly-old-disk.md) | a tester of the core |
 | fixed | [A backup over a slow link, or one that was paused, recorded late expiries](bug-backup-stretches-expiry.md) | a tester of the operator's tools |
 | fixed | [An old disk overlooked a version that no member could read](bug-catch-up-ignores-unreadable-tag.md) | a tester of the fixes |
@@ -149,11 +151,11 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A disk that has caught up can still be set aside for its past](bug-caught-up-disk-refused-late.md) | a tester of the core |
 | **open** | [Read errors under one object on two disks keep a rebooted server from voting](bug-two-bad-sectors-stop-catch-up.md) | a tester of the fixes |
 | fixed | [After a power cut, a bad sector under an unacknowledged write stopped its whole shard](bug-bad-sector-deadlocks-catch-up.md) | a tester of the fixes |
 | fixed | [A server on a nearly full disk never caught up, though the data fitted](bug-catch-up-on-full-disk.md) | a tester of the core |
 | fixed | [A member that died during a catch-up held up shards that it was not in](bug-catch-up-starved-by-dead-member.md) | a tester of the fixes |
-| fixed | [A disk that had caught up was still set aside for its past](bug-caught-up-disk-refused-late.md) | a tester of the core |
 | fixed | [A C# program could crash or hang as it exited, just after `Dispose`](bug-ci-mono-crashes-at-exit.md) | CI |
 | fixed | [On a slow uplink, a large put never succeeded, whatever its deadline](bug-client-slow-uplink.md) | the outside review |
 | fixed | [In TypeScript, one refusal of a large merged group blocked its name for good](bug-client-ts-queue-wedge.md) | the outside review |
@@ -216,9 +218,14 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](bug-backlog-over-bytes-or-rate-refused.md) | the outside review |
 | **open** | [Objects expire seconds late if the quorum's other member missed their puts](bug-expiry-slow-beside-lagging-member.md) | a tester of the core |
+| **open** | [After a server with a fast clock and no saved time has rebooted, a death fails writes](bug-fast-clock-no-saved-time-fails-retries.md) | a tester of the core |
 | **open** | [Objects that a full member has missed can't be read while another member is dead](bug-full-and-behind-beside-dead-member.md) | a tester of the fixes |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](bug-given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
+| **open** | [After a fast clock has raised one member's horizon, updates of expiring objects are refused](bug-horizon-ahead-refuses-updates.md) | a soak of the simulator |
+| **open** | [After some 250 failed conditions, a disk in its reserve stops taking many conditional deletes](bug-reserve-allowance-stops-conditions.md) | a tester of the core |
+| **open** | [A member that falls asleep during a handover, and misses the next, can't vouch for its votes](bug-sleeper-in-joint-view-forgets-votes.md) | a tester of the core |
 | **open** | [A member that misses two handovers, and keeps its seat, can't vouch for its votes](bug-sleeper-with-seat-forgets-votes.md) | a tester of the core |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](bug-backup-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [With the documented token, a backup of large values never finished](bug-backup-token-livelock.md) | a tester of the operator's tools |
