@@ -9,4 +9,6 @@
 **Fix.** The hold ends before a name is given. Doubts of known version are read 64 at a time, without their values, and a round holds others back only if it fits in one such batch, or after five rounds.
 The tester's slowest put then took 0.14 s.
 
+**Cost.** A name that is created while the loop takes the last names can be missing, as [the limits of a listing](bug-client-long-listing-lacks-new-name.md) say. Up to 64 changed values can now be asked for at once.
+
 **Tests.** `TestAListingHoldsNothingBackWhileItsLoopRuns` and `TestALongRoundOfReadsHoldsNothingBack`, for Go. TypeScript was checked only with the tester's script.

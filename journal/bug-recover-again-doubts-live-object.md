@@ -10,4 +10,6 @@
 
 **What is left.** That is kept in memory. If the target restarts in the middle of a merge, or another source has brought the same ballot without the value, the object is still in doubt: it is saved, and `recover` names it.
 
+**Cost.** None was measured.
+
 **Test.** `TestAMergeThatBeginsAgainJudgesAsItWouldHave`.
