@@ -11,4 +11,4 @@ The tester's slowest put then took 0.14 s.
 
 **Cost.** A name that is created while the loop takes the last names can be missing, as [the limits of a listing](bug-client-long-listing-lacks-new-name.md) say. Up to 64 changed values can now be asked for at once.
 
-**Tests.** `TestAListingHoldsNothingBackWhileItsLoopRuns` and `TestALongRoundOfReadsHoldsNothingBack`, for Go. TypeScript was checked only with the tester's script.
+**Tests.** `TestAListingHoldsNothingBackWhileItsLoopRuns` and `TestALongRoundOfReadsHoldsNothingBack`, and their twins in TypeScript.

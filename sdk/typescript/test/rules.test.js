@@ -9,6 +9,7 @@ import { PlaceWatch } from "../dist/place.js";
 import { listing } from "../dist/listing.js";
 import { Order } from "../dist/order.js";
 import { Reader, Record, View } from "../dist/record.js";
+import { DOUBTS_AT_ONCE } from "../dist/rules.js";
 import { Deadline } from "../dist/time.js";
 import { Pace } from "../dist/watchdog.js";
 import { Code, Op } from "../dist/wire.js";
@@ -313,6 +314,39 @@ test("a listing takes in more new names than its view holds", async () => {
     }
     assert.deepEqual([names.sort(), begun], [stored.sort(), passes]);
   }
+});
+
+test("a listing holds nothing back while its loop runs", async () => {
+  const record = new Record();
+  const view = new View(record, Reader.Listing, "p/");
+  const ask = async () => {
+    record.noteCall("p/new", { version: "01", entry: null, partial: true }, record.now());
+    view.holdOthers(60_000);
+    return { names: [] };
+  };
+  const names = [];
+  for await (const name of listing(view, ask, assert.fail)) {
+    names.push(name);
+    assert.equal(record.holdOn(name), undefined, "a write in the loop would wait for the listing, which waits for the loop");
+  }
+  assert.deepEqual(names, ["p/new"]);
+});
+
+test("a listing's long round of reads holds nothing back", async () => {
+  const record = new Record();
+  const before = record.now();
+  const view = new View(record, Reader.Listing, "");
+  // A call that began before the listing leaves its name in doubt.
+  const doubt = (name) => record.noteCall(name, { version: "01", entry: null, partial: true }, before);
+  const ask = async () => (doubt("first"), { names: [] });
+  let reads = 0;
+  const exists = async () => {
+    assert.equal(record.holdOn("any"), undefined);
+    if (reads++ === 0) for (let i = 0; i <= DOUBTS_AT_ONCE; i++) doubt(`name${i}`);
+    return false;
+  };
+  for await (const name of listing(view, ask, exists)) assert.fail(name);
+  assert.equal(reads, DOUBTS_AT_ONCE + 2);
 });
 
 scripted("a listing that waits for another call keeps its time limit", async (db, fake) => {
