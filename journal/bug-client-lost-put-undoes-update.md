@@ -17,6 +17,6 @@ Otherwise every member of a view without stand-ins raises its cutoff, and has a 
 - The coordinator goes on with a write after its deadline. That only narrows the case, since the coordinator may die too.
 
 **What it costs.** Such an update waits for every member, so it is unavailable while one is away and not yet replaced by a complete copy. Other clients' calls, and the client's own reads and plain writes, don't wait.
-The protocol gains a request between servers. An older server refuses the withdrawal, and the client goes on as it used to. An older member makes the update wait until it is upgraded. The flush has no Spin model.
+The protocol gains a request between servers. An older server refuses the withdrawal, and the client goes on as it used to. An older member makes the update wait until it is upgraded. `spec/flush.pml` models the flush.
 
 **Tests.** `TestAFlushedWriteNeverSurfaces` in the simulator, "an update withdraws a put that is too old to finish" in `TestRules`, and `TestALongLostPutUndoesNoLaterAdd` in `test/faults`.
