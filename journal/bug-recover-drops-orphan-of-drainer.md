@@ -12,6 +12,6 @@ That is the course that a recovery takes had the leaver been killed just before.
 To keep the orphan instead would keep its server out of the shard. To let it join with the orphan could bring deleted objects back.
 
 **Cost.** Such a recovery reads the leaver's copies once more before the shards serve. The leaver then goes through them as through any [overruled copy](bug-known-recover-drops-orphan.md), before its drain ends.
-A leaver is still the heir if every other live server has an older copy of the shard, from which no merge could remove deleted objects, or has amnesia in it. Where that copy is an orphan, [the loss is still possible](bug-recover-drops-older-orphan.md).
+A leaver is still the heir if every other live server has a former member's older copy of the shard, from which no merge could remove deleted objects, or has amnesia in it. [An older orphan will do](bug-recover-drops-older-orphan.md).
 
 **Test.** `TestARecoveryKeepsACopyOffADrainingServer` in the simulator, with a planted bug.

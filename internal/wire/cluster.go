@@ -22,7 +22,7 @@ func encodeGossip(m *node.Gossip) message {
 		}
 	}
 	for _, c := range m.Strays {
-		p.Strays = append(p.Strays, &peerpb.StrayCopy{Shard: uint32(c.Shard), Disk: c.Disk, AsOf: c.AsOf, Sum: c.Sum})
+		p.Strays = append(p.Strays, &peerpb.StrayCopy{Shard: uint32(c.Shard), Disk: c.Disk, AsOf: c.AsOf, Sum: c.Sum, Orphan: c.Orphan})
 	}
 	return p
 }
@@ -39,7 +39,7 @@ func (d *decoder) gossip(b []byte) node.Envelope {
 		}
 	}
 	for _, c := range p.Strays {
-		m.Strays = append(m.Strays, rescue.StrayCopy{Shard: quorum.Shard(c.Shard), Source: reconfig.Source{Disk: c.Disk}, AsOf: c.AsOf, Sum: c.Sum})
+		m.Strays = append(m.Strays, rescue.StrayCopy{Shard: quorum.Shard(c.Shard), Source: reconfig.Source{Disk: c.Disk}, AsOf: c.AsOf, Sum: c.Sum, Orphan: c.Orphan})
 	}
 	return node.Envelope{Body: m}
 }
