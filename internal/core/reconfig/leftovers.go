@@ -26,7 +26,7 @@ type leftovers struct {
 const leftoversLapse = time.Minute
 
 // clearLeftovers reports whether none is left under t, and otherwise takes a step towards that.
-// It doesn't wait for an object that has had an update since t. That is an application's, and may never be idle.
+// Whatever applications do with such an object, its tombstone is overwritten, collected or moved up (update/redate.go).
 func (s *Shard) clearLeftovers(t uint64) bool {
 	if s.leftovers == nil || s.leftovers.floor < t {
 		s.leftovers = &leftovers{floor: t}
@@ -37,9 +37,7 @@ func (s *Shard) clearLeftovers(t uint64) bool {
 		return false
 	}
 	marked := marker.Deleted && marker.Tag.Time < t && !s.toldToForget // otherwise it is only in use
-	awaited := func(e register.Entry) bool {
-		return e.Tag.Time < t && s.copy.Entry(e.Name).Tag == e.Tag && !s.copy.Updates.ProposedSince(e.Name, t)
-	}
+	awaited := func(e register.Entry) bool { return e.Tag.Time < t && s.copy.Entry(e.Name).Tag == e.Tag }
 	if marked || slices.ContainsFunc(l.entries, func(e register.Entry) bool { return awaited(e) && !s.undecided(e) }) {
 		s.askForCollection(t)
 	}

@@ -62,11 +62,6 @@ func (m *Member) KeepsTombstone(name string) bool {
 	return !is || !m.isRestoring() || idle != m.reg.Entry(proposalPrefix+name).Tag
 }
 
-// ProposedSince reports whether the object has a proposal on record that was made at this time or later, and may have a version.
-func (m *Member) ProposedSince(name string, t uint64) bool {
-	return m.KeepsTombstone(name) && m.reg.Entry(proposalPrefix+name).Tag.Time >= t
-}
-
 // Redate tries to move up a tombstone that this member has been told to drop, and could not.
 func (m *Member) Redate(e register.Entry, timeout time.Duration) {
 	collected := m.reg.Horizon().Collected

@@ -72,6 +72,24 @@ func TestAFloorIsNotRaisedOverALockWhoseRenewalsFail(t *testing.T) {
 	})
 }
 
+// The members first hear of a floor some time after it has passed.
+func TestAFloorIsNotRaisedOverALockThatWasAskedForJustAfterIt(t *testing.T) {
+	play(t, func(s scene) {
+		s.takeAndReleaseOldLock()
+		s.runFor(3 * time.Second)
+		p := s.anyReady()
+		floor := p.Time()
+		s.runFor(100 * ms)
+		p.run(func() {
+			u := &update.Update{Action: update.Add, Condition: update.IfPresent}
+			p.do(node.Request{Op: node.Update, Name: oldLock, Update: u, Timeout: time.Second}, func(node.Reply) {})
+		})
+		s.runFor(time.Second)
+		s.raiseFloorTo(floor)
+		s.require(s.updateOldLock(update.Update{Action: update.Add, Condition: update.IfAbsent}).Time >= floor, "the lock was taken under the floor")
+	})
+}
+
 func (s scene) updateOldLock(u update.Update) (tag register.Tag) {
 	p := s.anyReady()
 	p.run(func() {
@@ -89,9 +107,14 @@ func (s scene) takeAndReleaseOldLock() {
 	s.updateOldLock(update.Update{Action: update.Delete})
 }
 
-// raiseFloorAsARestore asks until every member agrees in one round.
 func (s scene) raiseFloorAsARestore() (floor uint64) {
 	floor = s.anyReady().Time() - 1000
+	s.raiseFloorTo(floor)
+	return floor
+}
+
+// raiseFloorTo asks until every member agrees in one round.
+func (s scene) raiseFloorTo(floor uint64) {
 	for began, agreed := s.now, new(0); *agreed < 3; {
 		s.require(s.now-began < 2*time.Minute, "the floor is never raised")
 		p, round := s.anyReady(), new(0)
@@ -107,7 +130,6 @@ func (s scene) raiseFloorAsARestore() (floor uint64) {
 		s.runFor(400 * ms)
 		agreed = round
 	}
-	return floor
 }
 
 func (s scene) raiseFloorAndTakeOldLock() {
