@@ -1,17 +1,22 @@
 # With a lead, a lone survivor of a recovery goes back to the clock of the servers that it gave up
 
-**Open.** Wrong answer. Found by a tester of the fixes.
+**Fixed.** Wrong answer. Found by a tester of the fixes.
 
-**How it shows.** The cluster clock leads the wall clocks. Two servers of three die, and `recover` runs at the third. Before any replacement has joined, the two are started behind a cut, against the advice of `recover`.
+**How it showed.** The cluster clock leads the wall clocks. Two servers of three die, and `recover` runs at the third. Before any replacement has joined, the two are started behind a cut, against the advice of `recover`.
 When the cut heals, the clock goes back by as long as they were down. A lease of 3 s was then read with 38 s to live. Nothing expired early. With no cut, no lead, or one replacement, the clock held.
 
-**Cause.** A recovery gives the survivor a higher [line of time](clocks.md#lines-of-time). But `counts` lets a clock of an older line count if it is behind, and `followOne` steps back to it, as the survivor's wall clock is a quorum by itself.
+**Cause.** A recovery gives the survivor a higher [line of time](clocks.md#lines-of-time). But `counts` let a clock of an older line count if it was behind, and `followOne` stepped back to it, as the survivor's wall clock is a quorum by itself.
 
-**What was tried.** *A clock from before a recovery doesn't count, if its server has no seat.* That held in the simulation while the two stayed without seats. With real processes the clock still went back by 36 s, in 2 runs of 2.
-The shards lack copies, so the two are given seats within a second of the heal, and count again. The change was undone.
+**Fix.** A recovery's lines are an *era* (`internal/mesh/clockrecovery.go`). Once a majority of every shard has saved it, the era is *firm*, and readings say so.
+A clock of an earlier era then moves no other, with a seat or without. When it hears of the firm era it is unset, and takes the time as a restarted server would. Until then it still disputes the time.
 
-**What was considered.** *Ignore them even with seats.* They are then a majority that confirms its own time, and the survivor would expire early what they date.
-*Make them step forward to the recovery's line.* A server that is cut off just after it ran a recovery could then take the whole cluster forward, after a cold start. Both would lose data, where this bug keeps it too long.
-A safe fix must have a server unset its clock when it learns that it was given up, and give it no seat until then. That wasn't built.
+| option | why not |
+| --- | --- |
+| a clock from before a recovery doesn't count, if its server has no seat | Tried. The shards lack copies, so the two have seats within a second. With real processes the clock still went back by 36 s |
+| ignore them even with seats | They are then a majority that confirms its own time, and the survivor would expire early what they date |
+| they step to any recovery's line, firm or not | A server that is cut off just after it ran a recovery could take the whole cluster forward, after a cold start |
 
-**Test.** `TestAfterARecoveryNoLoneClockGoesBack`, which is expected to fail.
+**Cost.** A new field in the handshake and a new value of a pong's last byte, which an older release takes for the old one. If the servers that were given up run such a release,
+the survivor stays in doubt until they are stopped or restarted. Spin's model has no views, so only the simulation of the clocks checks this rule.
+
+**Test.** `TestAfterARecoveryNoLoneClockGoesBack`, `TestServersThatWereGivenUpTakeTheSurvivorsTime` and `TestAnEraThatNoMajorityHasSavedTakesNoClockForward`. With real processes, `TestServersThatWereGivenUpTurnNoClockBack`.

@@ -43,7 +43,7 @@ With a lead, the wall clocks don't say how long an outage was. So a cold start r
 Four bugs were ways for that later time to come back. What they all broke is one invariant: *the lead by which objects are dated never grows.*
 
 So the lines are numbered (`internal/mesh/clockline.go`). An unset clock takes a time or a floor only from the newest line that it has heard of, and a set clock that is ahead of a newer line gives way to it.
-A newer line that is far *ahead* gets no such right, and is judged by rules 3 and 4 as before. So a number never takes a running clock forward.
+A newer line that is far *ahead* gets no such right, and is judged by rules 3 and 4 as before. So a number never takes a running clock forward, unless [a recovery has given that clock up](bug-lone-survivor-follows-lost-clock.md).
 
 The number must reach every later start, which is Paxos's problem. A new line is odd, and confirms nothing until a quorum has saved it and shows its time. It then becomes even.
 Spin found that each of these is needed: that wait; a server vouching for only one time under an odd number; and the earliest of rival times winning.

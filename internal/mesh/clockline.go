@@ -54,6 +54,8 @@ func (c *clock) hearLine(p peerClock, floor interval, hasFloor bool) {
 		c.giveWay(p.cluster.from)
 	case newer && set && p.isSet && p.cluster.within(own, clockTolerance) && p.cluster.to-p.cluster.from <= clockTolerance:
 		c.line = line
+	case newer && set && p.isSet && c.givenUp(c.line) && !c.givenUp(line) && !p.cluster.within(own, clockTolerance):
+		c.giveWay(min(own, p.cluster.from))
 	case line != c.line || set: // a newer line that is far ahead is no excuse for a step: rule 3 decides
 	case settled(line) && hasFloor:
 		c.floor.Store(max(c.floor.Load(), int64(floor.from)))
@@ -157,21 +159,6 @@ func (c *clock) settle() bool {
 		c.line++
 	}
 	return settled(c.line)
-}
-
-// recoveryLines is more lines than lost servers will ever begin among themselves. It is even.
-const recoveryLines = 1 << 20
-
-// OutbidLostClocks follows a recovery. The servers that it gave up know nothing of it, so if they come back they may be a
-// quorum of their own views, and begin lines. This moves the cluster's time, once it is confirmed, to a number beyond those.
-func (m *Mesh) OutbidLostClocks() { m.clock.outbid(m.now()) }
-
-func (c *clock) outbid(now time.Duration) {
-	c.checkGap(now)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.outbids = true
-	c.adjust(now)
 }
 
 // SavedTime is what a server keeps of the cluster clock for its next process.

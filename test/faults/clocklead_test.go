@@ -1,11 +1,14 @@
 package faults
 
 import (
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 )
 
@@ -51,4 +54,40 @@ func TestALockOutlivesTheTimeOfAServerThatRanOnAlone(t *testing.T) {
 	if _, second := c.awaitLock(ttl); second.Sub(first) < ttl-50*time.Millisecond {
 		t.Errorf("a lock of %v had a second holder after %v", ttl, second.Sub(first))
 	}
+}
+
+// With a lead, two servers are given up. They start behind a cut all the same, and resume from their saved time. Then the cut heals.
+func TestServersThatWereGivenUpTurnNoClockBack(t *testing.T) {
+	c := startTimed(t, "abc")
+	pair, survivor := c.all[:2], c.all[2]
+	lost := []string{pair[0].ID(), pair[1].ID()}
+	c.killAll()
+	c.bootWith(time.Hour, c.all...)
+	c.settle()
+	for _, s := range c.all {
+		s.Kill()
+		c.bootWith(0, s)
+		c.settle()
+	}
+	for _, s := range pair {
+		s.Kill()
+	}
+	eventually(t, "the recovery", func() error { _, err := c.pinned(survivor).Recover(bounded(t), lost); return err })
+	must(t, cluster.Isolate(bounded(t), survivor))
+	time.Sleep(5 * time.Second) // the least by which the two will be behind
+	was := c.lead(survivor)
+	c.boot(pair...)
+	eventually(t, "a time behind the cut", func() error {
+		_, err := c.pinned(pair[0]).Put(bounded(t), "lease", nil, client.TTL(time.Hour))
+		return err
+	})
+	must(t, cluster.Heal(bounded(t), survivor))
+	eventually(t, "every server to have the survivor's time", func() error {
+		for _, s := range c.all {
+			if doubt, back := c.metric(s, "theseus_clock_in_doubt"), was-c.lead(s); doubt != 0 || math.Abs(back) > 2 {
+				return fmt.Errorf("the cluster clock of %s is %.1f s behind it; in doubt: %v", s.Name, back, doubt)
+			}
+		}
+		return nil
+	})
 }
