@@ -12,7 +12,7 @@ The second step of a catch-up tells the fence to the other muted members, so tha
 
 **Cost.** `Recall` and `Recalled` use a field that they had left empty. Older builds don't tell their fence.
 
-**What is left.** Such a disk [still passes if it is started once more](bug-old-disk-passes-at-second-start.md) before it has heard from every member, and by then has saved two views that name it, or the very view of that round.
+Such a disk at first [still passed if it was started once more](bug-old-disk-passes-at-second-start.md).
 
 **Tests.** The simulator's `TestADiskFromBeforeACollectionWithoutItIsSetAside`, with a planted bug, and `spec/undelete.pml`.
 

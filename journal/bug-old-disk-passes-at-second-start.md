@@ -1,24 +1,22 @@
-# An old disk with the floor of a failed round passes if it is started twice
+# An old disk with the floor of a failed round passed if it was started twice
 
-**Open.** Wrong answer. Found by a tester of the fixes.
+**Fixed.** Wrong answer. Found by a tester of the fixes.
 
-**How it shows.** A disk goes back to [a moment when its floor alone was high](bug-old-disk-has-floor-of-failed-round.md), and no ledger refuses it. Since then the others have collected a tombstone without it, and its server has joined again.
-It starts, saves two views that name it, and is started again before every member has answered its catch-up. It then catches up, and votes with the deleted value. Without the second start it is set aside.
+**How it showed.** A disk went back to [a moment when its floor alone was high](bug-old-disk-has-floor-of-failed-round.md), and no ledger refused it. Since then the others had collected a tombstone without it, and its server had joined again.
+It started, saved two views that named it, and was started again before every member had answered its catch-up. It then caught up, and voted with the deleted value.
 
-**Cause.** `missedRound` in `reconfig/catchup.go` judges the disk by its view and its `LastMember` as this start found them (`atStart`). But a muted copy saves each view that it learns, and `Learn` moves `LastMember` on.
-So the next start takes hearsay for the disk's own past. By reading, it is also enough to have saved the view in which the round began.
+**Cause.** `missedRound` in `reconfig/catchup.go` judged the disk by its view and its `LastMember` as this start found them. But a muted copy saves each view that it learns, and that moves `LastMember` on.
+So the next start took hearsay for the disk's own past. Unit tests then showed three more ways through:
 
-**Attempts.** No fix has been tried yet.
+- The disk had saved the view in which the round began, before or after it went back. That counted as having been in the round, though the view didn't name it.
+- The copy had no seat when it caught up, and was then judged by its floor alone. A consent that it had forgotten could give it one.
+- Such a copy could also take its seat back from a stand-in, on the strength of a `LastMember` that was hearsay.
 
-**Design of a fix.** Save `atStart`, so that several starts are judged as one long one.
+**Fix.** A muted copy saves what it knew at its first start (`Record.Past`) with each view that it learns, so several starts are judged as one. Only a configuration that named it counts.
+A copy without a seat meets the same test. If it fails, it is marked as having missed deletes, and its `LastMember` goes back to what it knew itself.
 
-1. Give `reconfig.Record` a field `Muted`, with the two numbers of `atStart`. It is zero if there is no such note, as in the record of an older build (`wire/records.go`).
-2. `Learn` sets it from `atStart` if the copy is muted and has a `Since`, in the record that it saves anyway. So no learnt view is on the disk without it.
-3. `NewShard` takes `atStart` from that field if it is set.
-4. `Wake` clears it, and saves the record. That needs no sync of its own. Changes apply in order, and a round needs a synced answer from this copy, so no disk has both the note and a part in a later round.
-5. Add to `spec/undelete.pml` steps in which the old disk learns a view or restarts, and plant the old rule.
+`Wake` clears the note. That needs no sync of its own: a round needs a synced answer from this copy, so no disk has both the note and a part in a later round.
 
-A sound disk gets the verdict that it would have had without the restart.
-By reading, `noteMissedDeletes` has a like gap: a copy that catches up without a seat is judged by its floor alone. It should apply the test of the fence too, before `Wake` clears the note. No test shows that.
+**Cost.** Two more fields in a shard's record, which older builds ignore, and one more write of it if the view changed while the copy was muted.
 
-**Test.** `TestAnOldDiskIsSetAsideThoughItStartsTwice` in the simulator, an expected failure. It stops at the copy that votes. A read that was added by hand returned the deleted version.
+**Tests.** The simulator's `TestAnOldDiskIsSetAsideThoughItStartsTwice`, with a planted bug, the three tests of `reconfig/past_test.go`, and `spec/undelete.pml`.

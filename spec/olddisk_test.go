@@ -30,5 +30,6 @@ func TestUndelete(t *testing.T) {
 		{defines: "-DFLOOR_OF_TAGS", bug: true},
 		{defines: "-DRECLAIM_BY_FENCE", bug: true},
 		{defines: "-DFLOOR_ALONE", bug: true},
+		{defines: "-DHEARSAY", bug: true},
 	})
 }

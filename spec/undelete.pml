@@ -2,6 +2,8 @@
  * One object is deleted by an update, so its tombstone has the old time of its value. Rounds of tombstone GC run, while
  * server X may lose its seat and join again. X's disk then goes back to any earlier moment, and no ledger notices.
  *
+ * X may have saved views while it was muted, and have started again.
+ *
  * The other members act as one. X either catches up as a member, or takes its seat back from a stand-in.
  *
  * Checked: X never passes with the value once the tombstone has gone, and its latest disk always passes.
@@ -10,11 +12,12 @@
  *   FLOOR_OF_TAGS    a round's floor is just above its tombstones
  *   RECLAIM_BY_FENCE a reclaim looks only at the fence
  *   FLOOR_ALONE      a catch-up looks only at the floor
+ *   HEARSAY          a start judges the disk by views that it saved while muted
  */
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define CONFIGS 8
 
-typedef Disk { bool value; byte floor, config } /* config is the last that is known to have had the copy */
+typedef Disk { bool value; byte floor, config, past } /* config is the last that is known to have had the copy, and past is Record.Past */
 Disk x, snapshot;
 
 byte config = 1, floor, fence, collected, rounds; /* the other members' */
@@ -27,7 +30,11 @@ bool member = true, votedOut, deleted, dropped;
 #endif
 
 #define hasFloor(d) (d.floor >= collected)
+#ifdef HEARSAY
 #define wasMember(d) (fence <= d.config + 1)
+#else
+#define wasMember(d) (fence <= (d.past -> d.past : d.config) + 1)
+#endif
 #if defined(RECLAIM_BY_FENCE)
 #define passes(d) (wasMember(d) && (votedOut || hasFloor(d)))
 #elif defined(FLOOR_ALONE)
@@ -46,7 +53,9 @@ active proctype cluster() {
 end:	do
 	:: atomic {
 		if
-		:: snapshot.value = x.value; snapshot.floor = x.floor; snapshot.config = x.config
+		:: snapshot.value = x.value; snapshot.floor = x.floor; snapshot.config = x.config; snapshot.past = 0
+		:: member -> /* the old disk starts, and saves a view that names X */
+			snapshot.past = (snapshot.past -> snapshot.past : snapshot.config); snapshot.config = config
 		:: deleted = true
 		:: member && rounds < 3 -> rounds++; x.floor++ /* a round fails, and only X has heard of it */
 		:: !votedOut && rounds < 3 && config < CONFIGS ->

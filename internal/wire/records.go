@@ -20,6 +20,7 @@ func EncodeRecord(r reconfig.Record) []byte {
 		Promised: encodeBallot(r.Promised), Accepted: encodeBallot(r.Accepted), Proposal: convert[uint64](r.Proposal),
 		StandsInFor: uint64(r.StandsInFor), LastMember: r.LastMember, ProposalStandIns: encodeStandIns(r.ProposalStandIns),
 		Doubts: encodeDoubts(r.Doubts), OwesReread: r.OwesReread, MissedDeletes: r.MissedDeletes,
+		PastConfig: r.Past.Config, PastLastMember: r.Past.LastMember,
 	})
 }
 
@@ -34,6 +35,7 @@ func DecodeRecord(b []byte) (reconfig.Record, error) {
 		Acceptor: paxos.Acceptor{Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted)}, Proposal: d.members(p.Proposal),
 		StandsInFor: quorum.ServerID(p.StandsInFor), LastMember: p.LastMember, ProposalStandIns: d.standIns(p.ProposalStandIns, p.Proposal),
 		Doubts: d.doubts(p.Doubts), OwesReread: p.OwesReread, MissedDeletes: p.MissedDeletes,
+		Past: reconfig.Past{Config: p.PastConfig, LastMember: p.PastLastMember},
 	}
 	return r, d.err
 }

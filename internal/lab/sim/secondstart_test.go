@@ -6,13 +6,11 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/timing"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The disk of TestADiskFromBeforeACollectionWithoutItIsSetAside saves both views of
 // the handover that names it, before any member has answered its catch-up. It is then started again.
 func TestAnOldDiskIsSetAsideThoughItStartsTwice(t *testing.T) {
-	bug := openbug.Expect(t, "old-disk-passes-at-second-start")
 	for _, again := range []bool{false, true} {
 		playWith(t, withAge(withHeartbeats(4, 1)), func(s scene) {
 			o := s.counterUnderFloor()
@@ -31,7 +29,7 @@ func TestAnOldDiskIsSetAsideThoughItStartsTwice(t *testing.T) {
 			}
 			s.require(again, "the old disk passes at its first start")
 			if v := m.disk.others[o.name]; m.proc.node.View(0).Has(m.id) && !v.Tag.IsZero() && !v.Value.Deleted {
-				bug.Errorf("%v votes with %s at %v, though its tombstone at %v has been collected", m, o.name, v.Tag, o.collected)
+				t.Errorf("%v votes with %s at %v, though its tombstone at %v has been collected", m, o.name, v.Tag, o.collected)
 			}
 		})
 	}

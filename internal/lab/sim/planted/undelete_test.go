@@ -12,7 +12,9 @@ var undeleteBugs = []bug{
 	{"an old disk takes its seat back from a stand-in", "reconfig/reclaim.go",
 		"s.missedDeletes(m.Horizon.Collected)", "false"},
 	{"a floor vouches for a round without its disk", "reconfig/catchup.go",
-		"!s.muted || !now.View.Has(s.self)", "true"},
+		"!s.record.View.Has(s.self) || !s.predates(fence)", "true"},
+	{"a second start takes hearsay for the disk's past", "reconfig/shard.go",
+		"cmp.Or(record.Past, ", "cmp.Or("},
 }
 
 func TestUndeleteBugsAreCaught(t *testing.T) {
@@ -22,7 +24,7 @@ func TestUndeleteBugsAreCaught(t *testing.T) {
 				t.Skip("needs -full")
 			}
 			t.Parallel()
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "FromBeforeA").CombinedOutput()
+			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "FromBeforeA|StartsTwice").CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Fatalf("not caught: %.2000s", out)
 			}
