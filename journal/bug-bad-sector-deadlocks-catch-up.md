@@ -13,6 +13,6 @@ Two shorter ways are wrong. If the copy called the value damaged, a drain would 
 And a copy that is catching up may have forgotten the write, so its lack of it is no ground for giving it up.
 
 **Cost.** The shard was back about 20 s after the start, in the one run with real processes. If the error never passes, the object is as in [the open bug with a flipped bit](bug-lone-damaged-write-after-power-cut.md): it needs a write, and its older value is under `lost+found/`.
-A catch-up [still waits](bug-two-bad-sectors-stop-catch-up.md) if its own disk also refuses the older version.
+A catch-up whose own disk also refuses the older version [needed another fix](bug-two-bad-sectors-stop-catch-up.md).
 
 **Tests.** `TestARefusedLoneWriteStopsNoCatchUp` and `TestAValueThatWasRefusedToACatchUpIsKept`, in the simulator.

@@ -8,6 +8,6 @@
 
 **Fix.** That change is undone. The catch-up waits until it has saved the older version under `lost+found/`.
 
-**Cost.** The wait is back, as an open bug.
+**Cost.** The wait was back, until the store could [save a version unread](bug-two-bad-sectors-stop-catch-up.md).
 
 **Test.** `TestAnOlderVersionOutlastsARefusalInACatchUp`.

@@ -140,6 +140,8 @@ type change struct {
 	object
 	head head
 	data []byte // a record, or a value that has no place yet
+
+	aliasOf string // see Alias. The writer resolves it, and the log has an ordinary put
 }
 
 const (

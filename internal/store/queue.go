@@ -16,6 +16,12 @@ func (s *Store) Put(shard quorum.Shard, name string, v register.Version) uint64 
 	return s.queue.add(change{kind: putObject, object: object{shard, name}, head: h, data: bufpool.Clone(v.Value.Data)})
 }
 
+// Alias is a Put of the version that another object of the shard has now, which must exist.
+// It doesn't read the value: both names point to the same bytes of the log.
+func (s *Store) Alias(shard quorum.Shard, name, of string) uint64 {
+	return s.queue.add(change{kind: putObject, object: object{shard, name}, aliasOf: of})
+}
+
 // Remove forgets an object or its tombstone.
 func (s *Store) Remove(shard quorum.Shard, name string) uint64 {
 	return s.queue.add(change{kind: removeObject, object: object{shard, name}})

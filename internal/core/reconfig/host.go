@@ -20,6 +20,8 @@ type Host interface {
 
 	SaveRecord(Record)
 	DropObjects()
+	// Alias saves the version that another object has now, without reading its value.
+	Alias(name, of string)
 	// LoadMany is Load for a bulk copy, and keeps out of Load's way.
 	LoadMany(names []string, done func([]register.Version))
 	// ForFill may replace a damaged version from the disk by one that a fill can be given instead.

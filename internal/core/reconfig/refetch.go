@@ -2,10 +2,12 @@ package reconfig
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // A disk may refuse to read a value, with an error that may pass. That is not damage: the host puts off
@@ -15,6 +17,7 @@ import (
 // Only a catch-up can't wait for that, since those members answer once they have caught up. After a lasting
 // refusal it is told that the value is unreadable, and takes the tag alone. This copy doesn't call the value
 // damaged. So it supplies it if the error passes, and doesn't leave before it has (unreadable.go).
+// If the refused value is the one that such a tag displaces, its bytes go under "lost+found/" unread.
 //
 // Invariant: the bytes on this disk are replaced only by the same version or a newer one, or given
 // up because every majority has a member with an older one. The write has then not finished.
@@ -46,7 +49,8 @@ func (s *Shard) ValueUnreadable(name string, tag register.Tag, lasting bool) {
 	}
 	s.Survey([]register.Entry{s.copy.Entry(name)}, enough, take, func(ok bool) {
 		era.refetching = slices.DeleteFunc(era.refetching, func(other string) bool { return other == name })
-		if ok && !found && lasting && !view.Joint() {
+		// No write has put a displaced version on a majority, so the others' lack of it shows nothing.
+		if ok && !found && lasting && !view.Joint() && !strings.HasPrefix(name, LostAndFoundFolder) {
 			s.copy.GiveUp(name, tag) // so that it is retracted
 		}
 	})
@@ -74,14 +78,52 @@ func (s *Shard) noteRefusal(name string, tag register.Tag) {
 	})
 }
 
+// longRefused reports whether the disk has long been refusing the named object's latest value.
+func (s *Shard) longRefused(name string) bool {
+	r, ok := s.refused[name]
+	return ok && r.tag == s.copy.Entry(name).Tag
+}
+
+// loadToDisplace calls done once, with the tag of a version of the named object and a way to save that version
+// under "lost+found/" at once. It doesn't wait for a value that has long been refused, which is saved unread.
+func (s *Shard) loadToDisplace(name string, done func(tag register.Tag, save func())) {
+	ended := false
+	s.LoadInEra([]string{name}, func(versions []register.Version) {
+		if v := versions[0]; !ended {
+			ended = true
+			done(v.Tag, func() { s.saveDisplaced(name, v) })
+		}
+	})
+	var poll func()
+	poll = func() {
+		switch {
+		case ended:
+		case s.longRefused(name):
+			ended = true
+			done(s.copy.Entry(name).Tag, func() { s.saveUnread(name) })
+		default:
+			s.after(timing.Retry, poll)
+		}
+	}
+	poll()
+}
+
+// saveUnread is saveDisplaced for the named object's latest version, whose bytes stay where they are.
+func (s *Shard) saveUnread(name string) {
+	if e := s.copy.Entry(name); !register.Internal(name) {
+		e.Name = s.host.LostAndFound(name)
+		s.copy.KeepUnread(e, func() { s.host.Alias(e.Name, name) })
+	}
+}
+
 // loadForFetch is LoadInEra, but does not keep a catch-up waiting for values that have long been refused.
 // Those come as if they were damaged, and are listed in refused.
 func (s *Shard) loadForFetch(m *Message, names []string, done func(versions []register.Version, refused []string)) {
 	var wanted, refused []string
 	versions := make([]register.Version, len(names))
 	for i, name := range names {
-		if r, ok := s.refused[name]; ok && m.Purpose == ForCatchUp && r.tag == s.copy.Entry(name).Tag {
-			versions[i], refused = register.Version{Tag: r.tag, Value: register.Value{Damaged: true}}, append(refused, name)
+		if m.Purpose == ForCatchUp && s.longRefused(name) {
+			versions[i], refused = register.Version{Tag: s.copy.Entry(name).Tag, Value: register.Value{Damaged: true}}, append(refused, name)
 		} else {
 			wanted = append(wanted, name)
 		}

@@ -14,6 +14,7 @@ type otherObject struct {
 	register.Version
 	shard   quorum.Shard
 	damaged bool // its value can't be read
+	refused refusal
 }
 
 func isPlain(name string) bool { return name[0] == 'k' }
@@ -40,7 +41,7 @@ func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint
 			p.w.failf("%v stores %s at %v after dropping its tombstone at %v", p, name, v.Tag, tombstone)
 		}
 	}
-	return p.write(change{what: name, name: name, version: v, apply: func() { p.disk.others[name] = otherObject{v, s, v.Value.Damaged} }})
+	return p.write(change{what: name, name: name, version: v, apply: func() { p.disk.others[name] = otherObject{Version: v, shard: s, damaged: v.Value.Damaged} }})
 }
 
 func (p *process) removeOther(s quorum.Shard, name string) uint64 {

@@ -1,9 +1,9 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
@@ -31,20 +31,45 @@ func (p *process) refuses(o *object) bool {
 	return p.w.now < r.until && r.tag == p.disk.objects[o.index].Tag
 }
 
-// putOff reports whether a load must wait. If so, it tells the node why, and calls again later.
-func (p *process) putOff(names []string, again func()) bool {
-	i := slices.IndexFunc(names, func(name string) bool { return isPlain(name) && p.refuses(p.w.object(name)) })
-	if i < 0 {
-		return false
+// refusalOf returns the refusal that the named object's value is under now, if there is one.
+func (p *process) refusalOf(name string) (refusal, bool) {
+	if isPlain(name) {
+		o := p.w.object(name)
+		return p.disk.refused[o.index], p.refuses(o)
 	}
-	o := p.w.object(names[i])
-	r := p.disk.refused[o.index]
-	p.w.mark("load put off")
-	p.w.after(0, func() {
-		p.run(func() { p.node.ValueUnreadable(o.shard, o.name, r.tag, p.w.now-r.since >= refusalLasts) })
-	})
-	p.w.after(time.Second, func() { p.run(again) })
-	return true
+	r := p.disk.others[name].refused
+	return r, p.w.now < r.until
+}
+
+// putOff reports whether a load must wait. If so, it tells the node why, and calls again later.
+func (p *process) putOff(s quorum.Shard, names []string, again func()) bool {
+	for _, name := range names {
+		if r, refused := p.refusalOf(name); refused {
+			p.w.mark("load put off")
+			p.w.after(0, func() {
+				p.run(func() { p.node.ValueUnreadable(s, name, r.tag, p.w.now-r.since >= refusalLasts) })
+			})
+			p.w.after(time.Second, func() { p.run(again) })
+			return true
+		}
+	}
+	return false
+}
+
+// Alias gives the new name the same bytes, and so the same refusal.
+func (p *process) Alias(s quorum.Shard, name, of string) uint64 {
+	v := p.readOther(of, p.unsynced)
+	if isPlain(of) {
+		v = p.latest(p.w.object(of))
+	}
+	p.w.mark("saved unread")
+	return p.write(change{what: name, name: name, version: v, apply: func() {
+		saved := otherObject{Version: v, shard: s, damaged: v.Value.Damaged}
+		if r, refused := p.refusalOf(of); refused {
+			saved.refused = refusal{r.tag, p.w.now, r.until}
+		}
+		p.disk.others[name] = saved
+	}})
 }
 
 // givesUp reports whether a tag that is stored alone is that of a refused value. No client may have been told of it.

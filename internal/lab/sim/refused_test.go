@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 var refusalSeeds = flag.Uint64("refusals", 100, "how many seeds TestRefusedReadsInAStorm runs")
@@ -165,7 +164,6 @@ func (s scene) stillCatchesUp() bool {
 
 // One disk refuses a lone write, and another the version before it, which it would save before it takes that write's tag.
 func TestRefusalsOnTwoDisksStopNoCatchUp(t *testing.T) {
-	bug := openbug.Expect(t, "two-bad-sectors-stop-catch-up")
 	for _, tc := range []struct {
 		others  int // that refuse the older version
 		lasting time.Duration
@@ -185,11 +183,7 @@ func TestRefusalsOnTwoDisksStopNoCatchUp(t *testing.T) {
 			}
 			s.rebootAll()
 			if s.stillCatchesUp() {
-				bug.Errorf("%+v: a server has not caught up", tc)
-				for _, m := range s.machines {
-					clear(m.disk.refused[:])
-				}
-				s.awaitCatchUps()
+				t.Errorf("%+v: a server has not caught up", tc)
 				return
 			}
 			for _, p := range s.running() {
@@ -207,7 +201,6 @@ func TestRefusalsOnTwoDisksStopNoCatchUp(t *testing.T) {
 
 // Both disks that have the acknowledged write refuse it.
 func TestOneVersionRefusedOnTwoDisksStopsNoCatchUp(t *testing.T) {
-	bug := openbug.Expect(t, "two-bad-sectors-stop-catch-up")
 	m := plain
 	m.Objects = 2
 	playWith(t, m, func(s scene) {
@@ -223,7 +216,7 @@ func TestOneVersionRefusedOnTwoDisksStopsNoCatchUp(t *testing.T) {
 		}
 		s.rebootAll()
 		if s.stillCatchesUp() {
-			bug.Error("a server has not caught up")
+			t.Error("a server has not caught up")
 		}
 		s.doTo(s.objects[1], laggard.id, opRead)
 		s.runFor(10 * time.Minute)
@@ -250,4 +243,39 @@ func TestAnOlderVersionOutlastsARefusalInACatchUp(t *testing.T) {
 		}), "no disk has the acknowledged value")
 		s.do(worn.id, opWrite)
 	})
+}
+
+// The acknowledged version is saved unread, on one disk or on two. It must reach every member once the errors pass, even new ones.
+func TestAVersionThatWasSavedUnreadIsKept(t *testing.T) {
+	for _, tc := range []struct{ missed, drained bool }{{false, false}, {false, true}, {true, false}} {
+		playWith(t, plain, func(s scene) {
+			old := slices.Clone(s.machines)
+			s.do(s.member(0).id, opWrite)
+			acknowledged := s.objects[0].told
+			worn := s.loseLoneWrite()
+			others := s.others(worn)
+			for _, m := range others {
+				s.stop(m)
+				s.refuseValues(m, 6*time.Minute)
+			}
+			if tc.missed {
+				others[1].disk.objects[0] = register.Version{}
+			}
+			s.rebootAll()
+			s.awaitCatchUps()
+			s.require(s.marks["saved unread"] > 0, "no version was saved unread")
+			if tc.drained {
+				for _, m := range old {
+					s.addServer(m.region)
+					s.drain(m)
+				}
+			}
+			s.runFor(20 * time.Minute)
+			s.require(!slices.ContainsFunc(old, func(m *machine) bool { return m.gone != tc.drained }), "a drain has not ended")
+			for _, m := range s.machines {
+				saved := m.disk.others["lost+found/k0.0"]
+				s.require(m.gone || saved.Tag == acknowledged && !saved.damaged && len(saved.Value.Data) > 0, "a member lacks the acknowledged value")
+			}
+		})
+	}
 }
