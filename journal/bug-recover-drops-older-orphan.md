@@ -8,8 +8,8 @@ The operator recovered. The leaver became the only member, and the keeper droppe
 **Cause.** [A recovery looks for an heir in the leaver's place](bug-recover-drops-orphan-of-drainer.md), but `successor` in `rescue/leavers.go` passed over every server with an older copy, since a merge takes no deleted objects out of a former member's.
 It does take them out of an orphan, but the census didn't say which copies were orphans. And an orphan is as old as its oldest source (`Backdate`), though it has all that the leaver has.
 
-**Fix.** The census says so (`StrayCopy.Orphan`), and an older orphan's server can be the heir. It is the second choice, after one with no older copy, since a mixed orphan may leave objects [in doubt](bug-recover-undeletes-just-updated.md).
-The leaver's copy is merged first, and its fence takes deleted objects out of the orphan.
+**Fix.** The census says so (`StrayCopy.Orphan`), and an older orphan's server can be the heir. The leaver's copy is merged first, and its fence takes deleted objects out of the orphan.
+Such a server is no worse a choice than an empty one, which would take the orphan in and judge it [by the same evidence](bug-recover-undeletes-just-updated.md). To prefer an empty one [made a long recovery change its heir](bug-recover-never-ends-beside-handoff.md).
 
 The leaver is still the heir if every other live server has a former member's copy, or amnesia. Those refuse a handoff too, so by reading the leaver has not said that its data is safe.
 

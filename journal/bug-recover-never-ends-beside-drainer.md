@@ -12,6 +12,6 @@ So a merge now waits longer for a page, by as long as the last one took.
 
 **Cost.** A page that is lost is asked for again up to 4 s later.
 
-**Not followed.** In one run, on the build before too, `recover` had not ended after 190 s beside a slow handoff, probably since the orphan's sum kept changing.
+[Two more causes](bug-recover-never-ends-beside-handoff.md) were found later.
 
 **Tests.** `TestTheNextCallOfALongRecoveryResumesAMembersMerge` and `TestAMergeOnASlowLinkAsksForEachPageOnce`.

@@ -6,7 +6,7 @@
 
 **Cause.** Every recovery's merges had one id, so that a second attempt could take up where the first had stopped. The heir had merged the new orphan while that had only a part of the shard, and never read it again.
 
-**Fix.** The census carries a sum of each copy, which is the id of its merge. A copy that has changed is read afresh. The sum comes from the [keyed digest](digests.md).
+**Fix.** The census carries a sum of each copy, which is the id of its merge. A copy that has changed is read afresh, [except within one long recovery](bug-recover-never-ends-beside-handoff.md). The sum comes from the [keyed digest](digests.md).
 
 **Cost.** One more field in the census. A server of an older build sends none, and its copies are merged afresh at each attempt.
 

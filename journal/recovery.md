@@ -69,7 +69,7 @@ The promises say that the folder may get deleted objects, and the runbook says i
 ## A merge that takes over a minute
 
 A server gives any request one minute, and `recover` allows fifteen, so it was suspected that a long merge could never finish. It can. At the minute's end the server answers "unavailable", which the client
-repeats on the same connection for as long as its caller waits. The heir has gone on merging meanwhile, and [keeps its place](bug-recover-retry-skips-merge.md) for the same requester and an unchanged source. Only the census is taken again.
+repeats on the same connection for as long as its caller waits. The heir has gone on merging meanwhile, and [keeps its place](bug-recover-retry-skips-merge.md) for the same requester, [even in a source that changes](bug-recover-never-ends-beside-handoff.md). Only the census is taken again.
 
 ## A disk that a later build wrote
 

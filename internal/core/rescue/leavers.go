@@ -33,21 +33,17 @@ func (r *Recovery) withoutLeavers(s *Shard, survivors []quorum.ServerID, isLost 
 	return nil
 }
 
-// successor chooses an heir in place of a leaver, as the leaver's own handoff would. A copy from before asOf may have
-// deleted objects, which a merge takes only out of an orphan. Even that is the second choice, since an orphan that
-// is pieced together leaves more objects in doubt.
-func (r *Recovery) successor(s *Shard, leaver quorum.ServerID, asOf uint64) (second []quorum.ServerID) {
+// successor chooses an heir in place of a leaver, as the leaver's own handoff would. A server with a
+// copy from before asOf won't do, unless that is an orphan: no merge takes deleted objects out of any other.
+// An orphan's age must not count, since the merges lower the heir's, and each call of a recovery chooses again.
+func (r *Recovery) successor(s *Shard, leaver quorum.ServerID, asOf uint64) []quorum.ServerID {
 	for _, id := range s.keepersFor(leaver, r.fleet.Region(leaver), r.fleet) {
-		older := slices.IndexFunc(r.census[s.id], func(c StrayCopy) bool { return c.Source == reconfig.Source{Server: id} && c.AsOf < asOf })
-		switch {
-		case s.ForgottenBy(id):
-		case older < 0:
+		older := func(c StrayCopy) bool { return c.Source == reconfig.Source{Server: id} && c.AsOf < asOf && !c.Orphan }
+		if !s.ForgottenBy(id) && !slices.ContainsFunc(r.census[s.id], older) {
 			return []quorum.ServerID{id}
-		case second == nil && r.census[s.id][older].Orphan:
-			second = []quorum.ServerID{id}
 		}
 	}
-	return second
+	return nil
 }
 
 // sources lists the copies that the first heir takes in: those of the surviving members

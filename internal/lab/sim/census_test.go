@@ -69,6 +69,35 @@ func TestARecoveryKeepsWhatAnOrphanHasGainedSinceTheLastTry(t *testing.T) {
 	})
 }
 
+// A leaver hands its disk on to a server that has answered the census, and exits before its own answer has arrived.
+func TestARecoveryKeepsWhatIsHandedOnDuringItsCensus(t *testing.T) {
+	play(t, func(s scene) {
+		heir, spoilt, lost := s.machines[0], s.machines[1], quorum.Set{s.machines[1].id, s.machines[2].id}
+		s.stop(heir)
+		s.do(spoilt.id, opWrite)
+		acknowledged := spoilt.disk.objects[0].Tag
+		s.destroy(lost...)
+		s.restartWithDiskSetAside(spoilt)
+		s.addServer(heir.region)
+		leaver := s.machines[1]
+		s.heal(heir)
+		s.runFor(time.Minute)
+
+		handsOnAt := s.now + 3*time.Second
+		s.loses = func(k *packet) bool {
+			_, isGossip := k.Body.(*node.Gossip)
+			m, ok := k.Body.(*reconfig.Message)
+			return k.from.id == leaver.id && (isGossip || ok && m.Kind == reconfig.Merge && s.now < handsOnAt)
+		}
+		s.drain(leaver)
+		s.runFor(2 * time.Second)
+		s.hearEveryone(heir.proc)
+		s.require(leaver.gone, "the leaver has answered")
+		s.awaitSalvage(heir.proc, lost)
+		s.require(heir.disk.objects[0].Tag == acknowledged, "the recovery would go ahead without the acknowledged value")
+	})
+}
+
 // The surviving member has yet to notice that it can't read a value. A set-aside disk has the same version.
 func TestARecoveryKeepsTheOnlyValueThatCanBeRead(t *testing.T) {
 	play(t, func(s scene) {
