@@ -8,8 +8,12 @@
 
 **Fix.** A merge that follows another from the same source inherits what the copy had before that, unless the copy has had a later proposal since.
 
-**What is left.** That is kept in memory. If the target restarts in the middle of a merge, or another source has brought the same ballot without the value, the object is still in doubt: it is saved, and `recover` names it.
+That is kept in memory, so it didn't help if the target restarted between the two pages. A whole copy therefore stores the source's proposal for an object that it lacks only with that object's page (`putOffBallot`).
+[An orphan does the same with a promise](bug-recover-again-undeletes.md).
 
-**Cost.** None was measured.
+**What is left.** A merge puts off at most 1 MiB of proposals' values, and stores the rest at once. After a restart, those objects are still in doubt: they are saved, and `recover` names them.
+So is an object for which another source has the same proposal without the value, as a copy that has seen its delete would.
 
-**Test.** `TestAMergeThatBeginsAgainJudgesAsItWouldHave`.
+**Cost.** That memory, for each merge under way.
+
+**Tests.** `TestAMergeThatBeginsAgainJudgesAsItWouldHave`, `TestAMergeThatARestartInterruptsJudgesAsItWouldHave` and `TestAMergeEndsWithEveryProposal`.

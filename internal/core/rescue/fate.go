@@ -123,6 +123,40 @@ func (j *merge) inherit(last *merge) {
 	}
 }
 
+// putOffFetches bounds the values that one merge puts off, in units of Limits.FetchBytes.
+const putOffFetches = 4
+
+// putOffBallot holds back the source's record of a ballot until its object's page, if the object may be judged there.
+// Were the record stored first, it would pass for this copy's own after a restart. In a whole copy, a proposal would
+// then look like a delete's. In an orphan, a promise would look like an update that the whole copy has missed.
+func (s *Shard) putOffBallot(j *merge, page *reconfig.Message, known register.Horizon, o reconfig.Object) bool {
+	name, isPromise, isProposal := update.BallotRecord(o.Name)
+	misleads := isProposal && page.AsOf <= known.Fence && s.shard.Copy().Entry(name).Tag.IsZero() ||
+		isPromise && s.shard.Orphaned() && s.shard.AsOf() <= page.Horizon.Fence && !s.shard.Copy().Entry(name).Tag.IsZero()
+	bytes := j.putOffBytes + len(o.Version.Value.Data)
+	if !misleads || reaches(page, name) || o.Version.Tag.Time < known.Collected || bytes > putOffFetches*s.host.Limits().FetchBytes {
+		return false
+	}
+	o.Version.Value = o.Version.Value.Clone()
+	j.putOff, j.putOffBytes = append(j.putOff, o), bytes
+	return true
+}
+
+// takeDueBallots stores the records that have waited for this page. The last page takes all.
+func (s *Shard) takeDueBallots(j *merge, page *reconfig.Message) {
+	j.putOff = slices.DeleteFunc(j.putOff, func(o reconfig.Object) bool {
+		name, _, _ := update.BallotRecord(o.Name)
+		due := reaches(page, name)
+		if due {
+			s.shard.Copy().Keep(o.Name, o.Version)
+		}
+		return due
+	})
+}
+
+// reaches reports whether the source has been read as far as name, with this page.
+func reaches(page *reconfig.Message, name string) bool { return !page.More || name <= page.After }
+
 func (s *Shard) ownBallots(name string) lastBallots {
 	updates := s.shard.Copy().Updates
 	last, _ := updates.LastBallot(name)
