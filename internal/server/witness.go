@@ -26,11 +26,11 @@ func (s *Server) openWitness(id quorum.ServerID) rollback.Witness {
 	return w
 }
 
-// unproven reports whether the disk may have gone back in time. The first start after
-// an upgrade has only the older build's evidence, which is a vote file that names the disk's last start,
-// and has no write that is too late for this disk.
+// unproven reports whether the disk may have gone back in time. A build without a witness leaves no proof that it hasn't.
+// The operator's word stands in for that, unless the older build's vote file is of another start, or has a write that is too late for this disk.
 func (s *Server) unproven(saved node.Config) bool {
-	if s.proven = !saved.Restarted || s.witness.Vouches() || s.votes.Upgraded() && !saved.VotesOutrunDisk(); s.proven {
+	trusted := s.cfg.UpgradeTrustsDisk && s.votes.Upgraded() && !saved.VotesOutrunDisk()
+	if s.proven = !saved.Restarted || s.witness.Vouches() || trusted; s.proven {
 		s.witness.Vouch()
 	}
 	return !s.proven
