@@ -327,6 +327,14 @@ Since `c61ce08f`, the check that no call fails with one server at fault passes o
 
 **Reviewed: right, and no earlier run is affected.** That fault slows a majority's disks, and no seed's plan has it. Deadlines and answers are still checked in such a run, but nothing there limits how many calls fail.
 
+## Upgrades beside a dead member have the operator's word
+
+An upgraded disk [is no longer trusted](bug-upgrade-trusts-slightly-old-disk.md) without `--upgrade-trusts-disk`. `TestAnUpgradedServerServesBesideADeadOne` and the storm of `TestUpgrade` require such a disk to vote beside a dead member,
+which no safe rule can allow unaided: the first leaves the same evidence as `TestAnUpgradeDoesNotProveADiskOfAMomentBefore`, where it must not vote. Both now give the flag.
+So does `TestAnUpgradeDoesNotProveAnOldDisk`, which would otherwise pass without the check that it is for.
+
+With the flag, a server does just what it did before. No assertion, limit, fault or seed has changed. The rolling upgrade that ends `TestUpgrade` has no flag, so it must now fail no call though each server catches up.
+
 ## Who checked the changes since `203ea8e5`
 
 Testers who hadn't written them read all those above from "Three mistakes of the simulator" on, up to `f7c62a19`. They found that one assertion had been dropped (restored in `c05cc49c`),

@@ -10,7 +10,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // unwitness leaves of a stopped server's memory what a build without witnesses would: a vote file of format 1.
@@ -33,10 +32,10 @@ func unwitness(t *testing.T, dir string, s *cluster.Server) {
 
 // upgradeBesideADeadObserver has a write reach two members, some time after a snapshot of one. Both are killed.
 // That one starts as if it had just been upgraded, beside the member that missed the write.
-func upgradeBesideADeadObserver(t *testing.T, age time.Duration, rollBack bool) (c testCluster, observer, laggard *cluster.Server) {
+func upgradeBesideADeadObserver(t *testing.T, age time.Duration, rollBack bool, flags ...string) (c testCluster, observer, laggard *cluster.Server) {
 	t.Parallel()
 	dir := t.TempDir()
-	c = start(t, cluster.Options{Shards: 1, RTT: nearRegions, Env: []string{"RUNTIME_DIRECTORY=" + dir}})
+	c = start(t, cluster.Options{Shards: 1, RTT: nearRegions, Flags: flags, Env: []string{"RUNTIME_DIRECTORY=" + dir}})
 	observer, suspect, laggard := c.Servers()[0], c.Servers()[1], c.Servers()[2]
 	c.putKeyAt(observer, "old")
 	c.awaitEqualCopies([]string{"k"})
@@ -59,7 +58,7 @@ func TestAnUpgradeDoesNotProveAnOldDisk(t *testing.T) {
 	if !*full {
 		t.Skip("needs -full")
 	}
-	c, observer, laggard := upgradeBesideADeadObserver(t, 2*timing.BoundLead+3*time.Second, true)
+	c, observer, laggard := upgradeBesideADeadObserver(t, 2*timing.BoundLead+3*time.Second, true, "--upgrade-trusts-disk")
 	c.requireKeyUnavailable(laggard)
 	c.boot(observer)
 	c.awaitKey(laggard, "new")
@@ -69,17 +68,16 @@ func TestAnUpgradedServerServesBesideADeadOne(t *testing.T) {
 	if !*full {
 		t.Skip("needs -full")
 	}
-	c, _, laggard := upgradeBesideADeadObserver(t, 0, false)
+	c, _, laggard := upgradeBesideADeadObserver(t, 0, false, "--upgrade-trusts-disk")
 	c.awaitKey(laggard, "new")
 }
 
 func TestAnUpgradeDoesNotProveADiskOfAMomentBefore(t *testing.T) {
-	bug := openbug.Expect(t, "upgrade-trusts-slightly-old-disk")
-	c, _, laggard := upgradeBesideADeadObserver(t, 0, true)
-	for began := time.Now(); time.Since(began) < 12*time.Second; time.Sleep(50 * time.Millisecond) {
-		if got, err := c.readKeyAt(laggard); err == nil && got != "new" {
-			bug.Errorf("read %q, which had been overwritten", got)
-			return
-		}
+	if !*full {
+		t.Skip("needs -full")
 	}
+	c, observer, laggard := upgradeBesideADeadObserver(t, 0, true)
+	c.requireKeyUnavailable(laggard)
+	c.boot(observer)
+	c.awaitKey(laggard, "new")
 }

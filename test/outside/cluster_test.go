@@ -214,6 +214,9 @@ func (s *server) start() {
 	if cmd.Env = append(cmd.Env, s.env...); *shippedGC {
 		cmd.Env = append(cmd.Env, lazyGC)
 	}
+	if s.vouches() {
+		cmd.Env = append(cmd.Env, "THESEUS_UPGRADE_TRUSTS_DISK=true") // which an older build ignores
+	}
 	cmd.SysProcAttr = serverAttributes
 	if err := cmd.Start(); err != nil {
 		s.check(err)

@@ -9,7 +9,7 @@ import (
 )
 
 // TestUpgrade founds a cluster with an older build. For odd seeds, faults then
-// strike while servers come up as either build. Last, the rest are upgraded as
+// strike while servers come up as either build, and the operator vouches for their disks. Last, the rest are upgraded as
 // docs/operating.md says, which Theseus's own clients must not notice.
 func TestUpgrade(t *testing.T) {
 	if *older == "" {
@@ -48,6 +48,9 @@ func (s *server) program() string {
 	}
 	return s.older
 }
+
+// vouches is for an upgrade among faults. A member may be gone for good, and without the operator's word the others would wait for it.
+func (s *server) vouches() bool { return s.older != "" && s.upgrading.Load() < 100 }
 
 // restartAll stands in for systemd.
 func (c *chaos) restartAll() {
