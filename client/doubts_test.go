@@ -32,3 +32,24 @@ func TestALongRoundOfReadsHoldsNothingBack(t *testing.T) {
 		t.Errorf("with %d doubts, the hold is %v", len(doubts), l.view.hold)
 	}
 }
+
+func TestADoubtIsNotSettledWithTheVersionOfADelete(t *testing.T) {
+	c := &Client{}
+	before := c.record.now()
+	l := c.newListing("", "")
+	c.record.noteCall("ball", state{Object: Object{Version: Version{2}}, absent: true}, before)
+	c.newListing("", "").view.show("ball", state{partial: true})
+	if doubts := l.takeDoubts(0, 0); len(doubts) != 1 || len(doubts[0].known) != 0 {
+		t.Errorf("the doubts are %v", doubts)
+	}
+}
+
+func TestAFailedPageLeavesInDoubtOnlyWhatItsRetryWillNotHave(t *testing.T) {
+	l := (&Client{}).newListing("", "")
+	before := *l
+	l.served, l.scanned = []string{"paged"}, true
+	l.undo(before, []string{"paged", "added"})
+	if doubts := l.takeDoubts(0, 0); len(doubts) != 1 || doubts[0].name != "added" {
+		t.Errorf("the doubts are %v", doubts)
+	}
+}

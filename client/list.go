@@ -55,6 +55,7 @@ type listing struct {
 	forgot  bool   // the view has lost names during this pass
 	scanned bool   // only the rest is left
 	rest    []string
+	served  []string // the server's latest page
 }
 
 // digests is a set of names. A false match, one in 2^64 for each pair, can leave out a name only if its client was busy under the prefix.
@@ -152,7 +153,7 @@ func (l *listing) ask(ctx context.Context, limit int) (names []string, err error
 			names = append(names, string(name))
 		}
 	}
-	l.cursor = string(res.Cursor)
+	l.cursor, l.served = string(res.Cursor), names
 	return names, nil
 }
 
@@ -181,7 +182,7 @@ func (l *listing) makeRoom() {
 	}
 	if l.forgot = l.forgot || v.full; l.forgot || !l.makesUp() {
 		v.reset()
-	} else if len(v.seen)+len(v.swept) > maxSightings/2 {
+	} else if len(v.seen) > maxSightings/2 || len(v.swept) > 0 { // a sweep would put every newer name in doubt
 		maps.DeleteFunc(v.seen, func(name string, _ *sighting) bool { return !l.mayExist(name) })
 		v.began, v.swept = r.now(), nil
 	}
@@ -228,7 +229,11 @@ func (l *listing) takeDoubts(round int, took time.Duration) (doubts []doubt) {
 	}
 	for name, g := range l.view.seen {
 		if _, verdict := l.view.judge(name, state{absent: true}); verdict == doubtful {
-			doubts = append(doubts, doubt{name, g.Version})
+			d := doubt{name: name}
+			if !g.absent { // an older server would call a delete unchanged, which looks present
+				d.known = g.Version
+			}
+			doubts = append(doubts, d)
 			delete(l.view.seen, name)
 		}
 	}

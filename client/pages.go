@@ -79,9 +79,15 @@ func (l *listing) undo(before listing, names []string) {
 	l.client.record.mu.Lock()
 	defer l.client.record.mu.Unlock()
 	before.forgot = before.forgot || l.forgot
+	askedAgain := map[string]bool{} // the next try's page will be newer than anything shown of these
+	for _, name := range l.served {
+		askedAgain[name] = !before.scanned
+	}
 	*l = before
 	for _, name := range names {
-		l.view.listed.remove(name)
+		if l.view.listed.remove(name); askedAgain[name] {
+			continue
+		}
 		l.view.note(name, state{absent: true}, 0) // with the next, a doubt: the view no longer knows what was shown of it
 		l.view.note(name, state{partial: true}, 0)
 	}

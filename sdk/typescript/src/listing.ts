@@ -69,8 +69,9 @@ async function settleDoubts(view: View, read: (name: string, known: Version) => 
     if (round > 0 && (doubts.length <= DOUBTS_AT_ONCE || round >= MAX_LIST_ROUNDS / 2)) view.holdOthers(took);
     for (const [name] of doubts) view.seen.delete(name);
     const began = performance.now();
-    const width = doubts.every(([, { state }]) => state.version) ? DOUBTS_AT_ONCE : AT_ONCE;
-    for (let i = 0; i < doubts.length; i += width) await Promise.all(doubts.slice(i, i + width).map(([name, { state }]) => read(name, state.version)));
+    const known = (state: State) => (isAbsent(state) ? "" : state.version); // an older server would call a delete unchanged, which looks present
+    const width = doubts.every(([, { state }]) => known(state)) ? DOUBTS_AT_ONCE : AT_ONCE;
+    for (let i = 0; i < doubts.length; i += width) await Promise.all(doubts.slice(i, i + width).map(([name, { state }]) => read(name, known(state))));
     took = performance.now() - began;
   }
 }

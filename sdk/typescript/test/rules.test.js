@@ -8,7 +8,7 @@ import { connect, InvalidError, UnavailableError, UnknownOutcomeError } from "..
 import { PlaceWatch } from "../dist/place.js";
 import { listing } from "../dist/listing.js";
 import { Order } from "../dist/order.js";
-import { Reader, Record, View } from "../dist/record.js";
+import { PRESENT, Reader, Record, View } from "../dist/record.js";
 import { DOUBTS_AT_ONCE } from "../dist/rules.js";
 import { Deadline } from "../dist/time.js";
 import { Pace } from "../dist/watchdog.js";
@@ -347,6 +347,39 @@ test("a listing's long round of reads holds nothing back", async () => {
   };
   for await (const name of listing(view, ask, exists)) assert.fail(name);
   assert.equal(reads, DOUBTS_AT_ONCE + 2);
+});
+
+test("a listing doesn't settle a doubt with the version of a delete", async () => {
+  const record = new Record();
+  const before = record.now();
+  const view = new View(record, Reader.Listing, "");
+  const ask = async () => {
+    record.noteCall("ball", { version: "02", entry: null }, before);
+    new View(record, Reader.Listing, "").show("ball", PRESENT);
+    return { names: [] };
+  };
+  const asked = [];
+  for await (const name of listing(view, ask, async (...read) => (asked.push(read), false))) assert.fail(name);
+  assert.deepEqual(asked, [["ball", ""]]);
+});
+
+test("a page is not in doubt for what an older listing lacked", async () => {
+  const record = new Record();
+  const older = new View(record, Reader.Listing, "");
+  const ask = async (cursor) => (cursor ? { names: ["new"] } : (older.showRest(new Set()), { names: [], cursor: [1] }));
+  const names = [];
+  for await (const name of listing(new View(record, Reader.Listing, ""), ask, assert.fail)) names.push(name);
+  assert.deepEqual(names, ["new"]);
+});
+
+scripted("getMany reads a name once, however often it is given", async (db, fake) => {
+  let reads = 0;
+  const serve = () => fake.next().then((request) => (request.answer({ version: ++reads, value: `${reads}` }), serve()));
+  void serve();
+  // The second would be sent after the first had been answered.
+  const entries = await db.getMany(["ball", ...Array.from({ length: 200 }, (_, i) => `other${i}`), "ball"]);
+  assert.deepEqual([reads, entries.length, entries.at(-1).text()], [201, 202, entries[0].text()]);
+  assert.notEqual(entries.at(-1).value, entries[0].value);
 });
 
 scripted("a listing that waits for another call keeps its time limit", async (db, fake) => {
