@@ -9,6 +9,6 @@ And a failed page left all its names in doubt, so a retry had as much to do.
 
 **Fix.** A view drops those absences before it asks for a page. A failed page leaves in doubt only the names that didn't come from the server. The page now takes one round trip.
 
-**Cost.** None that was measured. A page that is already under way when the older listing ends is still read name by name, once.
+**Cost.** None that was measured. A page that is already under way or in hand when the older listing ends is still read name by name, once. So the tester's TypeScript listing now takes 4.7 s.
 
 **Tests.** `TestAPageArrivesThoughAnOlderListingHasEnded` in `test/faults`, `TestAFailedPageLeavesInDoubtOnlyWhatItsRetryWillNotHave`, and "a page is not in doubt for what an older listing lacked" in TypeScript.
