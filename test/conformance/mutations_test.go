@@ -335,7 +335,7 @@ var mutations = []struct {
 	}},
 	{"a GetMany shows what a later get has", [3]mutation{
 		{"batch.go", "case c.number > r.from:", "case false:"},
-		{"client.ts", "if (instead) return", "if (false) return"},
+		{"client.ts", "if (instead) found.set", "if (false) found.set"},
 		{},
 	}},
 	{"later writes return after a GetMany", [3]mutation{
