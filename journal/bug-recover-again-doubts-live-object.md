@@ -8,8 +8,7 @@
 
 **Fix.** A merge that follows another from the same source inherits what the copy had before that, unless the copy has had a later proposal since.
 
-That is kept in memory, so it didn't help if the target restarted between the two pages. A whole copy therefore stores the source's proposal for an object that it lacks only with that object's page (`putOffBallot`).
-[An orphan does the same with a promise](bug-recover-again-undeletes.md).
+That is kept in memory, so it didn't help if the target restarted between the two pages. A whole copy therefore stores the source's proposal for an object that it lacks only with that object's page (`putOffProposal`).
 
 **What is left.** A merge puts off at most 1 MiB of proposals' values, and stores the rest at once. [Those objects can still be left in doubt](bug-recover-restart-doubts-large-updates.md).
 An object is rightly in doubt if another source has the same proposal without the value, as a copy that has seen its delete would.

@@ -6,8 +6,8 @@
 
 **Cause.** The promise passed for the orphan's own, and so for [an update that the whole copy had missed](bug-recover-undeletes-just-updated.md).
 
-**Fix.** The orphan stores that promise only with the object's page, as [a whole copy does with a proposal](bug-recover-again-doubts-live-object.md).
+**Fix.** [A promise no longer shows that an object is live](bug-recover-undeletes-from-cut-off-collector.md). The object is left in doubt, as it is without the restart.
 
-**Cost.** Those promises wait in memory. They have no values.
+**Cost.** None beyond that rule's.
 
 **Test.** `TestAnOrphanThatRestartsInAMergeUndeletesNothing`.

@@ -12,9 +12,9 @@ The other side of the same doubt was that [a live object was left out](bug-recov
 
 | the holder | the version |
 | --- | --- |
-| has raised its floor, and has a recent ballot that is later than the whole copy's last proposal, or has collected further | is live |
+| has raised its floor, and has a recent [proposal](bug-recover-undeletes-from-cut-off-collector.md) that is later than the whole copy's last, or has collected further | is live |
 | has no such floor, or no recent ballot | was deleted |
-| has a recent ballot, but the whole copy has as late a proposal | is in doubt |
+| has a recent ballot, but that is only a promise, or the whole copy has as late a proposal | is in doubt |
 | is *pieced together*: its log has gaps that no checkpoint covers, it has lost its record, or it is an orphan of several copies with no fence | is in doubt, unless the first row holds and no commit is missing since the value's |
 
 An object in doubt is left out. Its value is saved as `lost+found/in-doubt/NAME.VERSION.N` before the shard restarts, the server logs that, and `recover` prints the names and what to do.

@@ -45,15 +45,17 @@ type evidence struct {
 	// be newer than its values. The version is current if the holder has lost nothing since it stored that.
 	pieced, current bool
 
-	holderBallot, wholeBallot uint64 // the times of the holder's latest ballot for the object, and of the whole copy's proposal
-	undecided                 bool
+	holder      lastBallots // for the object
+	wholeBallot uint64      // the time of the whole copy's proposal
+	undecided   bool
 }
 
 func (e evidence) judge(whole register.Horizon, name string, tag register.Tag) fate {
-	recent := e.holderBallot >= whole.Collected || e.undecided
+	recent := e.holder.known >= whole.Collected || e.undecided
 	// A whole copy that has collected the object's tombstone caught up with every member first, so it has the delete's
-	// proposal or a later one. A promise shows nothing: a server that is cut off makes those to itself.
-	missed := recent && e.holderBallot > e.wholeBallot || e.horizon.Collected > whole.Collected
+	// proposal or a later one. A promise shows nothing, in either copy: a server that is cut off makes those
+	// to itself, and can raise its own floor too. Only a proposal needs a quorum.
+	missed := e.holder.proposed >= whole.Collected && e.holder.proposed > e.wholeBallot || e.horizon.Collected > whole.Collected
 	floored := e.horizon.Floor >= whole.Collected
 	switch {
 	case strings.HasPrefix(name, InDoubt):
@@ -126,15 +128,13 @@ func (j *merge) inherit(last *merge) {
 // putOffFetches bounds the values that one merge puts off, in units of Limits.FetchBytes.
 const putOffFetches = 4
 
-// putOffBallot holds back the source's record of a ballot until its object's page, if the object may be judged there.
-// Were the record stored first, it would pass for this copy's own after a restart. In a whole copy, a proposal would
-// then look like a delete's. In an orphan, a promise would look like an update that the whole copy has missed.
-func (s *Shard) putOffBallot(j *merge, page *reconfig.Message, known register.Horizon, o reconfig.Object) bool {
-	name, isPromise, isProposal := update.BallotRecord(o.Name)
-	misleads := isProposal && page.AsOf <= known.Fence && s.shard.Copy().Entry(name).Tag.IsZero() ||
-		isPromise && s.shard.Orphaned() && s.shard.AsOf() <= page.Horizon.Fence && !s.shard.Copy().Entry(name).Tag.IsZero()
+// putOffProposal holds back the source's proposal until its object's page, if the object may be judged there.
+// Were the proposal stored first, it would pass for this copy's own after a restart, and so for a delete's.
+func (s *Shard) putOffProposal(j *merge, page *reconfig.Message, known register.Horizon, o reconfig.Object) bool {
+	name, _, isProposal := update.BallotRecord(o.Name)
+	misleads := isProposal && page.AsOf <= known.Fence && o.Version.Tag.Time >= known.Collected && s.shard.Copy().Entry(name).Tag.IsZero()
 	bytes := j.putOffBytes + len(o.Version.Value.Data)
-	if !misleads || reaches(page, name) || o.Version.Tag.Time < known.Collected || bytes > putOffFetches*s.host.Limits().FetchBytes {
+	if !misleads || reaches(page, name) || bytes > putOffFetches*s.host.Limits().FetchBytes {
 		return false
 	}
 	o.Version.Value = o.Version.Value.Clone()
@@ -142,8 +142,8 @@ func (s *Shard) putOffBallot(j *merge, page *reconfig.Message, known register.Ho
 	return true
 }
 
-// takeDueBallots stores the records that have waited for this page. The last page takes all.
-func (s *Shard) takeDueBallots(j *merge, page *reconfig.Message) {
+// takeDueProposals stores those that have waited for this page. The last page takes all.
+func (s *Shard) takeDueProposals(j *merge, page *reconfig.Message) {
 	j.putOff = slices.DeleteFunc(j.putOff, func(o reconfig.Object) bool {
 		name, _, _ := update.BallotRecord(o.Name)
 		due := reaches(page, name)
@@ -176,7 +176,7 @@ func (s *Shard) ofSource(j *merge, page *reconfig.Message, name string) evidence
 	b := s.ballotsOf(j, name)
 	return evidence{
 		horizon: page.Horizon, pieced: j.pieced, current: slices.ContainsFunc(page.Entries, func(e register.Entry) bool { return e.Name == name }),
-		holderBallot: b.source.known, wholeBallot: b.own.proposed, undecided: s.shard.Copy().Updates.Undecided(name),
+		holder: b.source, wholeBallot: b.own.proposed, undecided: s.shard.Copy().Updates.Undecided(name),
 	}
 }
 
@@ -185,7 +185,7 @@ func (s *Shard) ofOrphan(j *merge, name string) evidence {
 	b, own, record := s.ballotsOf(j, name), s.shard.Copy(), s.shard.Record()
 	return evidence{
 		horizon: record.Horizon, pieced: !own.Entry(piecedMarker.Name).Tag.IsZero() || lostRecord(record.Orphan, record.Horizon),
-		holderBallot: b.own.known, wholeBallot: b.source.proposed, undecided: own.Updates.Undecided(name),
+		holder: b.own, wholeBallot: b.source.proposed, undecided: own.Updates.Undecided(name),
 	}
 }
 
