@@ -7,7 +7,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](bug-lone-damaged-write-after-power-cut.md) | a tester of the fixes |
-| **open** | [`recover` still makes a draining server the only copy, if the safe one counts as older](bug-recover-drops-older-orphan.md) | a tester of the fixes |
+| **open** | [A restart in a merge leaves live objects in doubt, beyond the first MiB of open proposals](bug-recover-restart-doubts-large-updates.md) | a tester of the fixes |
 | fixed | [A read error that passed could cost the last copies of an acknowledged value](bug-catch-up-drops-refused-value.md) | a tester of the fixes |
 | fixed | [Two fast servers of nine that started first set the clock of all](bug-clock-fast-pair-takes-cluster.md) | the outside review |
 | fixed | [With two servers up, the later cluster clock won](bug-clock-later-of-two-wins.md) | the outside review |
@@ -45,8 +45,10 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Read errors that passed, during a drain, lost confirmed data](bug-passing-eio-drain-loses-data.md) | a tester of the fixes |
 | fixed | [A server that was paused dated locks up to a second early](bug-pause-dates-locks-early.md) | a tester of the fixes |
 | fixed | [A merge that began again left live objects in doubt](bug-recover-again-doubts-live-object.md) | a tester of the fixes |
+| fixed | [`recover` missed a copy that was handed on during its census](bug-recover-census-misses-handoff.md) | a tester of the fixes |
 | fixed | [`recover` left out a live object if a client had tried to update it at the cut-off survivor](bug-recover-doubts-contended-object.md) | a tester of the fixes |
 | fixed | [`recover` dropped acknowledged objects that a set-aside disk had](bug-recover-drops-created-object.md) | a tester of the fixes |
+| fixed | [`recover` still made a draining server the only copy, if the safe one counted as older](bug-recover-drops-older-orphan.md) | a tester of the fixes |
 | fixed | [`recover` made a draining server the only copy, and the safe one was dropped](bug-recover-drops-orphan-of-drainer.md) | a tester of the operator's tools |
 | fixed | [`recover` threw away the only readable copy of a value](bug-recover-drops-readable-copy.md) | a tester of the operator's tools |
 | fixed | [An early `recover` ended a wait without merging the set-aside disk](bug-recover-early-skips-set-aside.md) | a tester of the fixes |
@@ -77,9 +79,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [With a lead, a line of time that was never settled can turn the clock back](bug-lead-unsettled-line-turns-clock-back.md) | a tester of the fixes |
-| **open** | [With a lead, a lone survivor of a recovery goes back to the clock of the servers that it gave up](bug-lone-survivor-follows-lost-clock.md) | a tester of the fixes |
-| **open** | [An old disk with the floor of a failed round passes if it is started twice](bug-old-disk-passes-at-second-start.md) | a tester of the fixes |
-| **open** | [An upgrade takes a disk of a moment before for proven](bug-upgrade-trusts-slightly-old-disk.md) | a tester of the core |
 | fixed | [A backup over a slow link, or one that was paused, recorded late expiries](bug-backup-stretches-expiry.md) | a tester of the operator's tools |
 | fixed | [An old disk overlooked a version that no member could read](bug-catch-up-ignores-unreadable-tag.md) | a tester of the fixes |
 | fixed | [A watch reported a deletion with an older version than its client had seen](bug-ci-absence-with-an-old-version.md) | CI |
@@ -109,12 +108,15 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [With a lead, the clock went back past times that a shard had used](bug-lead-clock-goes-back.md) | a tester of the fixes |
 | fixed | [After one more restart, a leftover copy that missed deletes can take a seat](bug-leftover-copy-restart-takes-seat.md) | a tester of the fixes |
 | fixed | [A get didn't find a name that its own client's listing had just shown](bug-listed-then-not-found.md) | a tester of the clients |
+| fixed | [A listing gave a name that had been deleted before it began](bug-listing-gives-deleted-name.md) | a tester of the clients |
+| fixed | [With a lead, a lone survivor of a recovery goes back to the clock of the servers that it gave up](bug-lone-survivor-follows-lost-clock.md) | a tester of the fixes |
 | fixed | [A place of 20 MiB was refused as over 32, and its watch ended](bug-loop-place-too-large.md) | the outside review |
 | fixed | [A WebSocket that broke in mid-message applied an add that nobody sent](bug-loop-websocket-cut.md) | the outside review |
 | fixed | [With `--allow-lower-versions`, a stall still made restored objects expire late](bug-lower-versions-stretches-expiry.md) | a tester of the operator's tools |
 | fixed | [A member that forgave a disk could let two twins take one seat](bug-member-forgives-twin.md) | a tester of the fixes |
 | fixed | [A disk that went back to a leftover copy could take a seat with it](bug-old-disk-forgets-its-consent.md) | a soak of the simulator |
 | fixed | [An old disk with the floor of a failed round brought back deleted objects](bug-old-disk-has-floor-of-failed-round.md) | a tester of the fixes |
+| fixed | [An old disk with the floor of a failed round passed if it was started twice](bug-old-disk-passes-at-second-start.md) | a tester of the fixes |
 | fixed | [An old disk caught up, and brought back objects that updates had deleted](bug-old-disk-undeletes-conditional-deletes.md) | a tester of the fixes |
 | fixed | [An HTTP listing whose prefix had a semicolon listed every name](bug-ops-http-prefix-dropped.md) | the outside review |
 | fixed | [After a slow spell of the network, objects outlived their time by over a second](bug-outside-ttl-stretched.md) | the outside review |
@@ -122,6 +124,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A place of 9,900 objects was refused as over 10,000](bug-place-count-overshoots.md) | a tester of the clients |
 | fixed | [A disk counted as proven before it had synced what its catch-up had learnt](bug-proven-before-catch-up-is-synced.md) | a tester of the fixes |
 | fixed | [After a long pause, a Redis subscriber missed changes and stayed connected](bug-psubscribe-misses-changes.md) | a tester of the clients |
+| fixed | [An orphan that restarted in a merge could bring a deleted object back](bug-recover-again-undeletes.md) | a tester of the fixes |
 | fixed | [A stand-in took deleted objects from a set-aside disk](bug-recover-undeletes-into-stand-in.md) | a tester of the fixes |
 | fixed | [`recover` could bring back an object that was updated around the last collection](bug-recover-undeletes-just-updated.md) | a tester of the fixes |
 | fixed | [Ending a rebooted server's wait brought deleted objects back](bug-recover-undeletes.md) | a tester of the core |
@@ -133,6 +136,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A restore lowered the versions of names that were just used in the new cluster](bug-restore-lowers-used-names.md) | a tester of the fixes |
 | fixed | [A restore lowered versions if a member missed the end of its collection](bug-restore-lowers-versions-after-kill.md) | a tester of the operator's tools |
 | fixed | [A restore lowered versions, which users fence with](bug-restore-lowers-versions.md) | the outside review |
+| fixed | [A condition that failed as a restore began kept a deleted lock under its floor](bug-restore-misses-early-renewal.md) | a tester of the fixes |
 | fixed | [Failing conditions kept deleted locks under a restore's floor](bug-restore-skips-asked-for-locks.md) | a tester of the fixes |
 | fixed | [A restore that began within 12 s of the old cluster's stop lowered versions](bug-restore-soon-after-stop-lowers-versions.md) | a tester of the operator's tools |
 | fixed | [A stall during a restore made objects expire late](bug-restore-stretches-expiry.md) | a tester of the operator's tools |
@@ -143,8 +147,10 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A listing lacked a name that its client had created while it read another](bug-short-listing-goes-back.md) | a tester of the clients |
 | fixed | [One flipped bit dropped the last commit, and a read was stale](bug-store-last-commit-flip.md) | the outside review |
 | fixed | [A Redis subscription to a deleted key could miss a write and a delete](bug-subscribe-misses-collected-change.md) | a tester of the fixes |
+| fixed | [In TypeScript, a `getMany` with a name twice showed it older than a watch had](bug-ts-getmany-repeated-name.md) | a tester of the clients |
 | fixed | [In TypeScript, totals went backward after a `getMany` had returned](bug-ts-totals-go-back-after-getmany.md) | a tester of the fixes |
 | fixed | [An upgrade took an old disk for proven](bug-upgrade-proves-old-disk.md) | a tester of the core |
+| fixed | [An upgrade took a disk of a moment before for proven](bug-upgrade-trusts-slightly-old-disk.md) | a tester of the core |
 | fixed | [An old disk took its seat back from a stand-in, and brought back deleted objects](bug-voted-out-old-disk-undeletes.md) | a tester of the fixes |
 
 ## Crash or hang
@@ -152,7 +158,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [A disk that has caught up can still be set aside for its past](bug-caught-up-disk-refused-late.md) | a tester of the core |
-| **open** | [Read errors under one object on two disks keep a rebooted server from voting](bug-two-bad-sectors-stop-catch-up.md) | a tester of the fixes |
 | fixed | [After a power cut, a bad sector under an unacknowledged write stopped its whole shard](bug-bad-sector-deadlocks-catch-up.md) | a tester of the fixes |
 | fixed | [A server on a nearly full disk never caught up, though the data fitted](bug-catch-up-on-full-disk.md) | a tester of the core |
 | fixed | [A member that died during a catch-up held up shards that it was not in](bug-catch-up-starved-by-dead-member.md) | a tester of the fixes |
@@ -182,6 +187,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One shard that is out of reach blocks the drains of healthy servers](bug-one-shard-strands-every-server.md) | a tester of the fixes |
 | fixed | [A large pipeline from a blocking Redis client hung, and was then half applied](bug-ops-redis-long-pipeline.md) | the outside review |
 | fixed | [`backup -` and `restore -` ignored signals while their pipe blocked](bug-pipe-ignores-signals.md) | the outside review |
+| fixed | [Beside a handoff, a `recover` of over a minute began its merges again and again](bug-recover-never-ends-beside-handoff.md) | a tester of the fixes |
 | fixed | [A crowd of slow watchers was cut off again and again, and never got a large value](bug-slow-crowd-never-served.md) | a tester of the fixes |
 | fixed | [A stand-in filled its disk with a backfill, and every put was refused](bug-stand-in-fills-its-disk.md) | the outside review |
 | fixed | [An unreadable sector under a value made its server exit after every start](bug-store-bad-sector-crash-loop.md) | the outside review |
@@ -189,6 +195,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Deleting from full servers killed them, and they could not start again](bug-store-cleaner-fills-disk.md) | the outside review |
 | fixed | [A burst of changes of expiry filled the disks, and those servers could not start again](bug-store-expire-fills-disks.md) | the outside review |
 | fixed | [On half-full disks, one set-aside disk stopped every put in the cluster for good](bug-store-set-aside-blocks-writes.md) | the outside review |
+| fixed | [Read errors under one object on two disks kept a rebooted server from voting](bug-two-bad-sectors-stop-catch-up.md) | a tester of the fixes |
 | fixed | [Across a partial cut, rival sequencers starved each other](bug-updates-duel-across-a-cut.md) | the outside review |
 | fixed | [With slow disks, rival updates of one object never ended](bug-updates-duel-on-slow-disks.md) | a tester of the core |
 
@@ -222,6 +229,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Objects expire seconds late if the quorum's other member missed their puts](bug-expiry-slow-beside-lagging-member.md) | a tester of the core |
 | **open** | [After a server with a fast clock and no saved time has rebooted, a death fails writes](bug-fast-clock-no-saved-time-fails-retries.md) | a tester of the core |
 | **open** | [Objects that a full member has missed can't be read while another member is dead](bug-full-and-behind-beside-dead-member.md) | a tester of the fixes |
+| **open** | [One client's concurrent reads of a place starve each other](bug-getplace-calls-starve-each-other.md) | a tester of the clients |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](bug-given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
 | **open** | [After a fast clock has raised one member's horizon, updates of expiring objects are refused](bug-horizon-ahead-refuses-updates.md) | a soak of the simulator |
 | **open** | [After some 250 failed conditions, a disk in its reserve stops taking many conditional deletes](bug-reserve-allowance-stops-conditions.md) | a tester of the core |
@@ -278,6 +286,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A client stranded its calls at a cut-off server that it had just left](bug-outside-routing-into-cut-off-server.md) | the outside review |
 | fixed | [Overdue objects kept their room on a full server for ten seconds](bug-overdue-objects-keep-room.md) | the outside review |
 | fixed | [An overloaded server dropped offers in silence, and their writes ended as unknown](bug-overload-leaves-unknown.md) | CI |
+| fixed | [After an older listing had ended, a page was read name by name, and never came](bug-page-never-comes-after-older-listing.md) | a tester of the clients |
 | fixed | [Records of updates were never retired while background sweeps stayed behind](bug-records-starve-behind-sweeps.md) | a tester of the core |
 | fixed | [After a recovery, an object with a damaged value could not be overwritten for 20 s](bug-recovered-damage-refuses-puts.md) | a tester of the fixes |
 | fixed | [Disks in their reserve took no conditional deletes](bug-reserve-stops-conditional-deletes.md) | a tester of the core |
