@@ -18,6 +18,7 @@ import (
 //   - Once a quorum has saved that number and shows the same time, the line is settled, and takes the next even one.
 //   - Rivals may pick the same odd number, so a server vouches for only one time under it. If it loses that time,
 //     the next line begins from the earliest of theirs.
+//   - A rival that has lost moves no clock, and takes the time from the newer line.
 //
 // That goes for a start with no sign of a lead too: if every wall clock was ahead, and is set right during the outage, there is none.
 // Only a line that continues the time from before a freeze is settled at once.
@@ -54,7 +55,7 @@ func (c *clock) hearLine(p peerClock, floor interval, hasFloor bool) {
 		c.giveWay(p.cluster.from)
 	case newer && set && p.isSet && p.cluster.within(own, clockTolerance) && p.cluster.to-p.cluster.from <= clockTolerance:
 		c.line = line
-	case newer && set && p.isSet && c.givenUp(c.line) && !c.givenUp(line) && !p.cluster.within(own, clockTolerance):
+	case newer && set && p.isSet && !p.cluster.within(own, clockTolerance) && (!settled(c.line) || c.givenUp(c.line) && !c.givenUp(line)):
 		c.giveWay(min(own, p.cluster.from))
 	case line != c.line || set: // a newer line that is far ahead is no excuse for a step: rule 3 decides
 	case settled(line) && hasFloor:
@@ -74,6 +75,14 @@ func (c *clock) giveWay(floor time.Duration) {
 	c.kept, c.led = 0, true
 }
 
+// vouchOnce unsets a clock that would step to a rival's time on an unsettled line. A peer may have settled the line on its word.
+func (c *clock) vouchOnce(target time.Duration) {
+	if own, led := c.at(0), c.led; !settled(c.line) && (target-own).Abs() > clockTolerance {
+		c.giveWay(min(own, target))
+		c.led = led
+	}
+}
+
 // newestLine is the one from which an unset clock may be set.
 func (c *clock) newestLine() uint64 {
 	line := c.line
@@ -89,7 +98,7 @@ func (c *clock) newestLine() uint64 {
 func (c *clock) counts(p peerClock, newest uint64) bool {
 	line := c.lineOf(p)
 	if c.isSet.Load() {
-		return line >= c.line || p.cluster.from <= c.at(0)+clockJump
+		return line >= c.line || settled(line) && p.cluster.from <= c.at(0)+clockJump
 	}
 	vouched := line == c.line && !settled(line) && c.saved()
 	return line == newest && !vouched
