@@ -22,5 +22,6 @@ func TestTimeLines(t *testing.T) {
 		{defines: "-DUNSETTLED", bug: true},
 		{defines: "-DVOUCH_TWICE", bug: true},
 		{defines: "-DLATEST_RIVAL", bug: true},
+		{defines: "-DCONTEST_ANY", bug: true},
 	})
 }

@@ -30,6 +30,11 @@ byte restarts = RESTARTS, dated = 1;
 
 inline hear(i, j) {
 	if
+#ifdef CONTEST_ANY
+	:: line[j] > line[i] && ODD(line[j]) && set[i] -> line[i] = line[j]
+#else
+	:: line[j] == line[i] + 1 && ODD(line[j]) && set[i] -> line[i] = line[j] /* it may become a rival (clockstray.go) */
+#endif
 	:: line[j] > line[i] && !set[j] -> set[i] = false; line[i] = line[j]; lead[i] = lead[j]
 	:: line[j] > line[i] && set[j] && (!set[i] || lead[i] >= lead[j]) -> set[i] = true; line[i] = line[j]; lead[i] = lead[j]
 	:: line[j] == line[i] && !set[i] ->

@@ -79,7 +79,9 @@ func (c *clock) giveWay(floor time.Duration) {
 func (c *clock) vouchOnce(target time.Duration) {
 	if own, led := c.at(0), c.led; !settled(c.line) && (target-own).Abs() > clockTolerance {
 		c.giveWay(min(own, target))
-		c.led = led
+		if c.led = led; target > own {
+			clear(c.peers) // or it would begin the next line before its rivals have settled this one (putsOff)
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // runUntil fails the test unless done holds within a minute.
@@ -136,7 +135,6 @@ func TestServersThatLostTheirSeatsBeginNoNewerLine(t *testing.T) {
 // With a lead, a server restarts in the midst of a cold start, begins a line, and dies before anybody has heard of that.
 // The other two settle the line before it, and run for ten minutes. Then the first comes back.
 func TestALineThatWasNeverSettledTurnsNoClockBack(t *testing.T) {
-	bug := openbug.Expect(t, "lead-unsettled-line-turns-clock-back")
 	w := worldWithALead(1)
 	lone, other := w.servers[0], w.servers[1]
 	hear := func(s, peer *timeServer) {
@@ -166,6 +164,6 @@ func TestALineThatWasNeverSettledTurnsNoClockBack(t *testing.T) {
 	w.boot(lone)
 	w.runFor(10*time.Second, noCheck)
 	if w.requireNoGain(t, was); was-w.lead(other) > clockTolerance {
-		bug.Errorf("the cluster clock went back by %v", was-w.lead(other))
+		t.Errorf("the cluster clock went back by %v", was-w.lead(other))
 	}
 }
