@@ -10,6 +10,6 @@ It got ahead in two ways. A server's own bound came back from its peers, and rai
 
 **Fix.** A time that the last process's bound already covers raises no bound. While the node is restored, the time is the saved cluster clock, from which the mesh's starts too.
 
-**Cost.** None. The wall clock is still used by a server that stopped before it had saved any time, which is [an open bug](bug-fast-clock-no-saved-time-fails-retries.md). Servers that take turns to restart without their votes, less than 4 s apart, could still raise each other's bounds by the difference. That was [fixed later](bug-restarts-in-turn-raise-bounds.md).
+**Cost.** None. The wall clock was still used by a server that stopped before it had saved any time, which was [fixed later](bug-fast-clock-no-saved-time-fails-retries.md). Servers that take turns to restart without their votes, less than 4 s apart, could still raise each other's bounds by the difference. That was [fixed later](bug-restarts-in-turn-raise-bounds.md).
 
 **Test.** `TestABoundThatComesBackRaisesNoBound` and `TestAFastClockGetsIntoNoTimeBound`.

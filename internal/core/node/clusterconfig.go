@@ -117,8 +117,8 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 		if s.Copy() != nil && logs != nil {
 			s.Copy().Log.Restore(logs.Records[s.id], logs.Forgotten)
 		} else if s.Copy() != nil && n.diskCheck.restarted {
-			// A server that stopped before it had saved a bound has only the clock to go by.
-			s.Copy().Log.ForgotUntil(cmp.Or(n.timeBound.atStart, n.host.Time()))
+			// With no bound it has cast no vote, unless the disk has gone back, and then the catch-up makes up for that.
+			s.Copy().Log.ForgotUntil(n.timeBound.atStart)
 		}
 		s.rescue = rescue.NewShard(s.id, n.id, s, s.Shard, n.setAside[s.id], n.Cluster())
 		n.shards.all[i], n.shards.rescue, n.shards.views = s, append(n.shards.rescue, s.rescue), append(n.shards.views, s.View())

@@ -55,7 +55,6 @@ func (s scene) retriedAt(p *process) register.Status {
 
 // A server that has saved no time reboots, and its clock is fast until it has met its peers. After some calm, another dies with a write.
 func TestAFastClockAtAFirstRebootFailsNoRetry(t *testing.T) {
-	bug := openbug.Expect(t, "fast-clock-no-saved-time-fails-retries")
 	m := plain
 	m.Latency, m.TagRange = 5*ms, 500*ms
 	for _, fast := range []time.Duration{0, time.Hour} {
@@ -73,7 +72,7 @@ func TestAFastClockAtAFirstRebootFailsNoRetry(t *testing.T) {
 			s.stop(dying)
 			if status := s.retriedAt(stayer); status != register.OK {
 				s.require(fast > 0, "a retry fails although the clock was right")
-				bug.Errorf("a quorum is up and has lost none of the write's votes, but the write ends as %s", statusNames[status])
+				t.Errorf("a quorum is up and has lost none of the write's votes, but the write ends as %s", statusNames[status])
 			}
 		})
 	}

@@ -122,7 +122,7 @@ var bugs = []bug{
 	{"an attempt is applied twice on its own connection", "replay/replay.go",
 		"id <= g.spent", "id < g.spent"},
 	{"a restart forgets the time bound", "node/clusterconfig.go",
-		"cmp.Or(n.timeBound.atStart, n.host.Time())", "cmp.Or[uint64](0)"},
+		"ForgotUntil(n.timeBound.atStart)", "ForgotUntil(0)"},
 
 	// Updates.
 	{"an update is not read for", "update/sequencer.go",
