@@ -77,12 +77,24 @@ func (c *clock) giveWay(floor time.Duration) {
 
 // vouchOnce unsets a clock that would step to a rival's time on an unsettled line. A peer may have settled the line on its word.
 func (c *clock) vouchOnce(target time.Duration) {
-	if own, led := c.at(0), c.led; !settled(c.line) && (target-own).Abs() > clockTolerance {
-		c.giveWay(min(own, target))
-		if c.led = led; target > own {
-			clear(c.peers) // or it would begin the next line before its rivals have settled this one (putsOff)
+	own, led := c.at(0), c.led
+	if settled(c.line) || (target-own).Abs() <= clockTolerance || !c.hearsRival() {
+		return
+	}
+	c.giveWay(min(own, target))
+	if c.led = led; target > own {
+		clear(c.peers) // or it would begin the next line before its rivals have settled this one (putsOff)
+	}
+}
+
+// hearsRival leaves out a release that has no lines. That would never give way to the next one, so its time must be followed.
+func (c *clock) hearsRival() bool {
+	for _, p := range c.peers {
+		if p.isSet && p.line == c.line && !p.cluster.within(c.at(0), clockTolerance) {
+			return true
 		}
 	}
+	return false
 }
 
 // newestLine is the one from which an unset clock may be set.

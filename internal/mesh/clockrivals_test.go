@@ -3,6 +3,8 @@ package mesh
 import (
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
 // hearAndSave gives a server one reading of a peer's, and then syncs its disk.
@@ -38,5 +40,26 @@ func TestRivalsSettleOneTime(t *testing.T) {
 		}
 		w.stop(w.servers[1-listener])
 		w.requireNoGain(t, was)
+	}
+}
+
+// With a lead, a server begins a line. Its peers run a release that has no lines, and then show a later time.
+func TestAnOlderReleaseIsNoRival(t *testing.T) {
+	w := worldWithALead(1)
+	s := w.servers[0]
+	w.stopAll()
+	w.boot(s)
+	w.now += time.Second // the search for other members is over
+	hear := func(id quorum.ServerID, cluster time.Duration) {
+		s.observe(id, clockReading{Wall: fleetTime + w.now, Cluster: cluster}, w.timer(s), 0, 0)
+	}
+	hear(2, 0)
+	theirs := s.at(w.timer(s)) + 30*time.Second
+	for i := range 10 {
+		s.noteSaved(s.line, w.timer(s))
+		hear(quorum.ServerID(2+i%2), theirs)
+	}
+	if behind := theirs - s.at(w.timer(s)); !s.confirmed.Load() || behind.Abs() > clockTolerance {
+		t.Errorf("it is %v behind them, on line %d; confirmed: %t", behind, s.line, s.confirmed.Load())
 	}
 }
