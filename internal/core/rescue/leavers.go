@@ -13,20 +13,21 @@ import (
 // Invariant: a recovery makes no draining server an heir if another server can be. A draining
 // member's copy is merged like a stray one. It is then overruled, and so is kept until it has been gone through.
 
-// withoutLeavers returns the heirs that a lost shard has without its draining servers, given its
+// withoutLeavers returns the heirs that a lost shard has without the servers that drain or have run out of room, given its
 // surviving members. It returns none if the shard is not lost, or if there is no better choice.
 func (r *Recovery) withoutLeavers(s *Shard, survivors []quorum.ServerID, isLost func(quorum.ServerID) bool) []quorum.ServerID {
 	if s.shard.View().Quorum(func(id quorum.ServerID) bool { return !isLost(id) }) {
 		return nil
 	}
-	if staying := slices.DeleteFunc(slices.Clone(survivors), r.fleet.Draining); len(staying) > 0 {
+	unfit := func(id quorum.ServerID) bool { return r.fleet.Draining(id) || r.ranOutOfRoom(s, id) }
+	if staying := slices.DeleteFunc(slices.Clone(survivors), unfit); len(staying) > 0 {
 		return staying
 	}
 	if len(survivors) > 0 {
 		return r.successor(s, survivors[0], s.shard.View().Current.Number+1)
 	}
 	if strays := r.census[s.id]; len(strays) > 0 {
-		if heir := r.soleHeir(s, strays); len(heir) > 0 && r.fleet.Draining(heir[0]) {
+		if heir := r.soleHeir(s, strays); len(heir) > 0 && unfit(heir[0]) {
 			return r.successor(s, heir[0], strays[0].AsOf)
 		}
 	}
@@ -37,7 +38,8 @@ func (r *Recovery) withoutLeavers(s *Shard, survivors []quorum.ServerID, isLost 
 // copy from before asOf won't do, unless that is an orphan: no merge takes deleted objects out of any other.
 // An orphan's age must not count, since the merges lower the heir's, and each call of a recovery chooses again.
 func (r *Recovery) successor(s *Shard, leaver quorum.ServerID, asOf uint64) []quorum.ServerID {
-	for _, id := range s.keepersFor(leaver, r.fleet.Region(leaver), r.fleet) {
+	cramped := func(id quorum.ServerID) bool { return r.ranOutOfRoom(s, id) }
+	for _, id := range fullLast(s.keepersFor(leaver, r.fleet.Region(leaver), r.fleet), cramped) {
 		older := func(c StrayCopy) bool { return c.Source == reconfig.Source{Server: id} && c.AsOf < asOf && !c.Orphan }
 		if !s.ForgottenBy(id) && !slices.ContainsFunc(r.census[s.id], older) {
 			return []quorum.ServerID{id}

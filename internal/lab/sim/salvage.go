@@ -51,3 +51,6 @@ func (p *process) LoadSetAside(_ uint64, s quorum.Shard, after string, done func
 	}
 	p.w.after(p.diskDelay(), func() { p.run(func() { p.node.Run(func() { done(page) }) }) })
 }
+
+// OutOfRoom implements rescue.Reserve.
+func (p *process) OutOfRoom() bool { return p.outOfRoom }
