@@ -18,4 +18,4 @@ What is merged, and in what order, is unchanged, so the models are too.
 **Cost.** No format or message changes. A target may fill to its reserve, and refuses puts until the recovery has let its partial orphans go. Passing it over takes about 2 s for each 32 shards.
 Room for names is not considered, since a lack of it stops no merge.
 
-**Tests.** `TestSalvageLeavesAKeeperThatRunsOutOfRoom`, `TestSalvagePassesOverASuccessorWithNoRoom` and `TestSalvageSaysSoWhenNoServerHasRoom` in the simulator, and two planted bugs.
+**Tests.** `TestSalvageLeavesAKeeperThatRunsOutOfRoom`, `TestSalvagePassesOverASuccessorWithNoRoom`, `TestSalvagePassesOverAMemberWithNoRoom` and `TestSalvageSaysSoWhenNoServerHasRoom` in the simulator, and two planted bugs.

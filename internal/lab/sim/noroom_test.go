@@ -118,3 +118,23 @@ func TestSalvageSaysSoWhenNoServerHasRoom(t *testing.T) {
 		s.do(at.id, opRead)
 	})
 }
+
+// The last member has no room for a newer version that a set-aside disk has.
+func TestSalvagePassesOverAMemberWithNoRoom(t *testing.T) {
+	play(t, func(s scene) {
+		s.do(s.machines[0].id, opWrite)
+		first, second, member := s.writeToTwo()
+		s.destroy(first.id, second.id)
+		s.start(member)
+		s.fillToReserve(member)
+		s.restartWithDiskSetAside(first)
+		s.runFor(20 * time.Second)
+		s.require(member.disk.objects[0].Tag.Less(first.disk.objects[0].Tag), "the member is not behind")
+		at := s.other(member)
+		s.recoverFromEverything(at)
+		s.do(at.id, opRead)
+		member.fullness, member.outOfRoom = 0, false
+		s.runFor(time.Minute)
+		s.do(member.id, opRead)
+	})
+}
