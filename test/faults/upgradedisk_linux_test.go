@@ -81,3 +81,35 @@ func TestAnUpgradeDoesNotProveADiskOfAMomentBefore(t *testing.T) {
 	c.boot(observer)
 	c.awaitKey(laggard, "new")
 }
+
+// The witness is from before a downgrade, and so is the disk. The write in between is in neither.
+func TestAWitnessFromBeforeADowngradeProvesNoDisk(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	c := start(t, cluster.Options{Shards: 1, RTT: nearRegions, Env: []string{"RUNTIME_DIRECTORY=" + dir}})
+	observer, suspect, laggard := c.Servers()[0], c.Servers()[1], c.Servers()[2]
+	c.putKeyAt(observer, "old")
+	c.awaitEqualCopies([]string{"k"})
+	time.Sleep(2500 * time.Millisecond) // so that each disk has its peers' addresses
+	laggard.Kill()
+	suspect.Kill()
+	must(t, suspect.Snapshot())
+	files, _ := filepath.Glob(filepath.Join(dir, "*witness*"+suspect.ID()+"*"))
+	witness, err := os.ReadFile(files[0])
+	must(t, err)
+	c.boot(suspect)
+	c.awaitKey(suspect, "old")
+	c.putKeyAt(suspect, "new")
+	observer.Kill()
+	suspect.Kill()
+	unwitness(t, dir, suspect)
+	must(t, os.WriteFile(files[0], witness, 0o600))
+	must(t, suspect.Rollback())
+	c.boot(suspect, laggard)
+	c.requireKeyUnavailable(laggard)
+	c.boot(observer)
+	c.awaitKey(laggard, "new")
+}

@@ -1,6 +1,7 @@
 package votefile
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -68,7 +69,22 @@ func OpenWitness(dir string, id quorum.ServerID, dataDir string) (*Witness, erro
 	}
 	w := &Witness{page: (*page)(memory), close: unmap}
 	w.page.adopt(kernel)
+	if ranUnwitnessed(dir, id) {
+		w.page.forget()
+	}
 	return w, nil
+}
+
+// ranUnwitnessed reports whether the server's latest start here was of a build that keeps no witness, as after a downgrade.
+// A witness from before that start has missed its commits. Open erases the evidence, so it must come later.
+func ranUnwitnessed(dir string, id quorum.ServerID) bool {
+	file, err := os.OpenFile(filepath.Join(dir, prefix+id.String()), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var wrote uint64
+	return binary.Read(file, binary.NativeEndian, &wrote) == nil && wrote == unwitnessedFormat
 }
 
 // kernelID changes with every reboot.

@@ -27,10 +27,14 @@ const witnessFormat = 1
 // adopt empties a page that this build didn't write on this kernel.
 func (p *page) adopt(kernel [40]byte) {
 	if p.format != witnessFormat || p.kernel != kernel {
-		p.vouches.Store(false)
-		p.progress.Store(0)
+		p.forget()
 		p.format, p.kernel = witnessFormat, kernel
 	}
+}
+
+func (p *page) forget() {
+	p.vouches.Store(false)
+	p.progress.Store(0)
 }
 
 // Saw implements rollback.Witness, as do the next two.
@@ -43,8 +47,7 @@ func (w *Witness) Saw(boot uint64) uint64 {
 
 func (w *Witness) Begin(previous, boot uint64, intact bool) {
 	if !intact {
-		w.page.vouches.Store(false)
-		w.page.progress.Store(0)
+		w.page.forget()
 	}
 	w.page.boot.Store(previous)
 	w.page.nextBoot.Store(boot)

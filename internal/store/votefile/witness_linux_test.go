@@ -80,3 +80,22 @@ func TestOnlyAnOlderBuildsVoteFileStandsInForAWitness(t *testing.T) {
 		}
 	}
 }
+
+func TestAWitnessIsVoidOnceAnOlderBuildHasRun(t *testing.T) {
+	for _, wrote := range []uint64{unwitnessedFormat, format} {
+		dir := t.TempDir()
+		vouchedWitness(t, dir).Close(false)
+		f, _ := open(t, dir, 1, 7)
+		f.Claim(8)
+		f.ring.format = wrote
+		f.Close(false)
+		w, err := OpenWitness(dir, 1, "data")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if valid := wrote == format; w.Vouches() != valid || (w.Saw(7) != 0) != valid {
+			t.Errorf("beside a vote file of format %d, the witness saw %d commits and vouches: %v", wrote, w.Saw(7), w.Vouches())
+		}
+		w.Close(true)
+	}
+}
