@@ -119,11 +119,17 @@ func (l *listing) page(ctx context.Context, limit int, yield func(string) bool) 
 			}
 		}
 		if limit -= len(names); !l.scanned {
+			if err == nil {
+				err = l.review(ctx)
+			}
 			return err == nil, err
 		}
 	}
 	n := min(max(limit, 0), len(l.rest))
 	if !give(l.rest[:n], false) {
+		return false, err
+	}
+	if err = l.review(ctx); err != nil {
 		return false, err
 	}
 	if l.rest = l.rest[n:]; len(l.rest) == 0 && l.whole {
@@ -309,6 +315,9 @@ func (l *listing) admit(ctx context.Context, name string, found bool) (bool, err
 	if !l.client.opts.unordered {
 		s, verdict = l.view.judge(name, s)
 	}
+	if l.view.draft != nil {
+		l.view.draft[name] = &drafted{}
+	}
 	if verdict == doubtful {
 		r.mu.Unlock()
 		_, err := l.client.Get(ctx, name)
@@ -319,7 +328,9 @@ func (l *listing) admit(ctx context.Context, name string, found bool) (bool, err
 	} else if !s.absent {
 		l.view.show(name, state{partial: true})
 	}
-	if !s.absent && l.view.listed != nil {
+	if s.absent {
+		delete(l.view.draft, name)
+	} else if l.view.listed != nil {
 		l.view.listed.add(name)
 		delete(l.view.seen, name)
 	}

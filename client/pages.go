@@ -42,7 +42,7 @@ func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int)
 		}
 		l = c.newListing(prefix, servers)
 	}
-	before := *l
+	before, draft := *l, l.openDraft()
 	var page Page
 	more, err := l.page(ctx, limit, func(name string) bool { page.Names = append(page.Names, name); return true })
 	switch {
@@ -61,6 +61,7 @@ func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int)
 	if err != nil {
 		return Page{}, err
 	}
+	page.Names = slices.DeleteFunc(page.Names, draft.lacks)
 	return page, nil
 }
 
@@ -83,7 +84,7 @@ func (l *listing) undo(before listing, names []string) {
 	for _, name := range l.served {
 		askedAgain[name] = !before.scanned
 	}
-	*l = before
+	*l, l.view.draft = before, nil
 	for _, name := range names {
 		if l.view.listed.remove(name); askedAgain[name] {
 			continue

@@ -143,3 +143,35 @@ func TestAPageThatHasFailedCanBeTakenAgain(t *testing.T) {
 		t.Errorf("the pages had %v", got)
 	}
 }
+
+// The last page has had "n", and then waits for the read of a name that another listing has shown.
+func TestAPageLeavesOutANameThatItsClientDeletesWhileItWaits(t *testing.T) {
+	for want, putAgain := range map[string]bool{"[a m]": false, "[a m n]": true} {
+		s := frontendtest.NewCluster(t).Add("a")
+		c := dial(t, s.Address)
+		first := firstOfTwoPages(t, c)
+		s.Store.Apply(api.Request{Op: api.Put, Name: "a"})
+		if _, err := c.ListPage(withDeadline(t), "a", "", 0); err != nil {
+			t.Fatal(err)
+		}
+		var once atomic.Bool
+		s.Intercept(func(req api.Request, done func(api.Result)) {
+			if req.Name != "a" || once.Swap(true) {
+				s.Store.Do(req, done)
+				return
+			}
+			go func() {
+				if err := c.Delete(withDeadline(t), "n"); err != nil {
+					t.Error(err)
+				}
+				if putAgain {
+					s.Store.Apply(api.Request{Op: api.Put, Name: "n"})
+				}
+				s.Store.Do(req, done)
+			}()
+		})
+		if got := pagesFrom(t, c, first, 10); fmt.Sprint(got) != want {
+			t.Errorf("the pages had %v, want %s", got, want)
+		}
+	}
+}

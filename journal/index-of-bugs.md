@@ -28,6 +28,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One flipped bit in an unacknowledged write displaced the acknowledged value for good](bug-known-lone-damaged-write.md) | the outside review |
 | fixed | [An old disk beside a paused peer lost an acknowledged write](bug-known-old-disk-paused-peer.md) | the outside review |
 | fixed | [`recover` started shards empty while the server with their last copies was paused, and that server then deleted them](bug-known-recover-drops-orphan.md) | the outside review |
+| fixed | [A draining survivor sent its last copies to a neighbour with no room, and `recover` then never ended](bug-last-copies-sent-to-full-server.md) | a tester of the operator's tools |
 | fixed | [With a lead, a cold start stepped to the time that a lone survivor had saved](bug-lead-cold-start-takes-latest-floor.md) | a tester of the fixes |
 | fixed | [With a lead, a server that ran on behind a cut disputed the time, and could win](bug-lead-cut-splits-clocks.md) | a tester of the fixes |
 | fixed | [A later saved time split a cluster clock that had a lead](bug-lead-splits-saved-times.md) | a tester of the fixes |
@@ -57,6 +58,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`recover` started shards empty beside a running server that had all their data](bug-recover-stale-census.md) | a tester of the operator's tools |
 | fixed | [Servers that had been replaced could turn the cluster's clock back](bug-replaced-servers-begin-line.md) | a tester of the fixes |
 | fixed | [`restore --existing overwrite` counted writes that never happened](bug-restore-hides-unknown.md) | a tester of the operator's tools |
+| fixed | [With a lead, two rivals at a cold start could both have their time confirmed](bug-rivals-settle-two-times.md) | a tester of the fixes |
 | fixed | [One slow clock could double the saved lag, and a lag that few had saved went in one step](bug-saved-lag-steps.md) | a tester of the core |
 | fixed | [A headset's writes under its own prefix made handovers drop other users' objects](bug-security-digest-cancels.md) | the outside review |
 | fixed | [A set-aside disk was deleted with the only readable copy of a value](bug-set-aside-last-value.md) | the outside review |
@@ -109,6 +111,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After one more restart, a leftover copy that missed deletes can take a seat](bug-leftover-copy-restart-takes-seat.md) | a tester of the fixes |
 | fixed | [A get didn't find a name that its own client's listing had just shown](bug-listed-then-not-found.md) | a tester of the clients |
 | fixed | [A listing gave a name that had been deleted before it began](bug-listing-gives-deleted-name.md) | a tester of the clients |
+| fixed | [A listing gave a name after its client's delete had returned](bug-listing-gives-name-after-own-delete.md) | a tester of the fixes for clients |
 | fixed | [With a lead, a lone survivor of a recovery goes back to the clock of the servers that it gave up](bug-lone-survivor-follows-lost-clock.md) | a tester of the fixes |
 | fixed | [A place of 20 MiB was refused as over 32, and its watch ended](bug-loop-place-too-large.md) | the outside review |
 | fixed | [A WebSocket that broke in mid-message applied an add that nobody sent](bug-loop-websocket-cut.md) | the outside review |
@@ -125,6 +128,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A disk counted as proven before it had synced what its catch-up had learnt](bug-proven-before-catch-up-is-synced.md) | a tester of the fixes |
 | fixed | [After a long pause, a Redis subscriber missed changes and stayed connected](bug-psubscribe-misses-changes.md) | a tester of the clients |
 | fixed | [An orphan that restarted in a merge could bring a deleted object back](bug-recover-again-undeletes.md) | a tester of the fixes |
+| fixed | [`recover` brought back released locks from a replaced member that was cut off](bug-recover-undeletes-from-cut-off-collector.md) | a tester of the fixes |
 | fixed | [A stand-in took deleted objects from a set-aside disk](bug-recover-undeletes-into-stand-in.md) | a tester of the fixes |
 | fixed | [`recover` could bring back an object that was updated around the last collection](bug-recover-undeletes-just-updated.md) | a tester of the fixes |
 | fixed | [Ending a rebooted server's wait brought deleted objects back](bug-recover-undeletes.md) | a tester of the core |
@@ -145,6 +149,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`restart --all` counted a server that it had skipped as restarted](bug-roll-counts-skipped-servers.md) | a tester of the operator's tools |
 | fixed | [A headset's writes made everyone's read of its place come back empty](bug-security-place-sum-cancels.md) | the outside review |
 | fixed | [A listing lacked a name that its client had created while it read another](bug-short-listing-goes-back.md) | a tester of the clients |
+| fixed | [A witness from before a downgrade vouched for an old disk](bug-stale-witness-after-downgrade.md) | a tester of the fixes for upgrades |
 | fixed | [One flipped bit dropped the last commit, and a read was stale](bug-store-last-commit-flip.md) | the outside review |
 | fixed | [A Redis subscription to a deleted key could miss a write and a delete](bug-subscribe-misses-collected-change.md) | a tester of the fixes |
 | fixed | [In TypeScript, a `getMany` with a name twice showed it older than a watch had](bug-ts-getmany-repeated-name.md) | a tester of the clients |
@@ -187,6 +192,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One shard that is out of reach blocks the drains of healthy servers](bug-one-shard-strands-every-server.md) | a tester of the fixes |
 | fixed | [A large pipeline from a blocking Redis client hung, and was then half applied](bug-ops-redis-long-pipeline.md) | the outside review |
 | fixed | [`backup -` and `restore -` ignored signals while their pipe blocked](bug-pipe-ignores-signals.md) | the outside review |
+| fixed | [`recover` copied a set-aside disk onto the same disk until its server died](bug-recover-fills-own-disk.md) | a tester of the operator's tools |
 | fixed | [Beside a handoff, a `recover` of over a minute began its merges again and again](bug-recover-never-ends-beside-handoff.md) | a tester of the fixes |
 | fixed | [A crowd of slow watchers was cut off again and again, and never got a large value](bug-slow-crowd-never-served.md) | a tester of the fixes |
 | fixed | [A stand-in filled its disk with a backfill, and every put was refused](bug-stand-in-fills-its-disk.md) | the outside review |
@@ -227,7 +233,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](bug-backlog-over-bytes-or-rate-refused.md) | the outside review |
 | **open** | [Objects expire seconds late if the quorum's other member missed their puts](bug-expiry-slow-beside-lagging-member.md) | a tester of the core |
-| **open** | [After a server with a fast clock and no saved time has rebooted, a death fails writes](bug-fast-clock-no-saved-time-fails-retries.md) | a tester of the core |
 | **open** | [Objects that a full member has missed can't be read while another member is dead](bug-full-and-behind-beside-dead-member.md) | a tester of the fixes |
 | **open** | [One client's concurrent reads of a place starve each other](bug-getplace-calls-starve-each-other.md) | a tester of the clients |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](bug-given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
@@ -267,6 +272,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Watchers that lost their network held up others' large events for minutes](bug-dark-crowd-starves-watchers.md) | a tester of the operator's tools |
 | fixed | [A volume that came back empty at a new address was awaited for three minutes](bug-empty-volume-at-new-address.md) | the outside review |
 | fixed | [Objects whose name once had an update expired seconds late](bug-expiry-late-after-update.md) | a tester of the core |
+| fixed | [After a server with a fast clock and no saved time has rebooted, a death fails writes](bug-fast-clock-no-saved-time-fails-retries.md) | a tester of the core |
 | fixed | [A time in the future got into every vote log, and a later death failed writes](bug-future-seen-breaks-retries.md) | a tester of the core |
 | fixed | [A Go client with a watch and short deadlines never left a frozen server](bug-go-stays-on-frozen-server.md) | a tester of the clients |
 | fixed | [After a repeated proposal, an idle object's ballot was never closed](bug-idle-ballot-never-closed.md) | a tester of the fixes |

@@ -330,10 +330,12 @@ Since `c61ce08f`, the check that no call fails with one server at fault passes o
 ## Upgrades beside a dead member have the operator's word
 
 An upgraded disk [is no longer trusted](bug-upgrade-trusts-slightly-old-disk.md) without `--upgrade-trusts-disk`. `TestAnUpgradedServerServesBesideADeadOne` and the storm of `TestUpgrade` require such a disk to vote beside a dead member,
-which no safe rule can allow unaided: the first leaves the same evidence as `TestAnUpgradeDoesNotProveADiskOfAMomentBefore`, where it must not vote. Both now give the flag.
+which no safe rule can allow unaided: the older build's vote file notes no updates, so it can't tell such a disk from one that has lost some. Both now give the flag.
 So does `TestAnUpgradeDoesNotProveAnOldDisk`, which would otherwise pass without the check that it is for.
 
 With the flag, a server does just what it did before. No assertion, limit, fault or seed has changed. The rolling upgrade that ends `TestUpgrade` has no flag, so it must now fail no call though each server catches up.
+
+**Reviewed: no assertion is weaker.** But all of `TestUpgrade`'s faults now meet servers with the flag, and none without. `TestAnUpgradeDoesNotProveADiskOfAMomentBefore`, no longer an expected failure, runs with `-full`, as in CI.
 
 ## Who checked the changes since `203ea8e5`
 

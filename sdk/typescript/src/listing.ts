@@ -7,6 +7,7 @@ import { ABSENT, isAbsent, PRESENT, Verdict, type View } from "./record.js";
 import type { Version } from "./options.js";
 import { DOUBTS_AT_ONCE, MAX_LIST_PASSES, MAX_LIST_ROUNDS, MAX_SIGHTINGS } from "./rules.js";
 import type { State } from "./state.js";
+import { ownTask } from "./time.js";
 import type { Response } from "./wire.js";
 
 /** How many doubts are read at once if their values may come. That fits a connection's allowance even if every value is as large as can be. */
@@ -21,11 +22,18 @@ export async function* listing(
   exists: (name: string, known?: Version) => Promise<boolean>,
 ): AsyncGenerator<string, void, void> {
   const [listed, began] = [(view.listed = new Digests()), view.began];
+  /** A later call on the name may be answered together with the read, and reach the application first. */
+  async function stillExists(name: string): Promise<boolean> {
+    const reading: View["reading"] = (view.reading = { name });
+    const found = await exists(name);
+    await ownTask();
+    return !(reading.absent ?? !found);
+  }
   /** Yields those of the names that belong in the listing. A read settles any doubt. */
   async function* give(names: string[], found: State) {
     for (const name of names) {
       const [state, verdict] = view.judge(name, found);
-      if (verdict === Verdict.Doubtful ? !(await exists(name)) : isAbsent(state)) continue;
+      if (verdict === Verdict.Doubtful ? !(await stillExists(name)) : isAbsent(state)) continue;
       if (verdict !== Verdict.Doubtful) view.show(name, PRESENT);
       listed.add(name);
       view.seen.delete(name);

@@ -382,6 +382,19 @@ scripted("getMany reads a name once, however often it is given", async (db, fake
   assert.notEqual(entries.at(-1).value, entries[0].value);
 });
 
+test("a listing leaves out a name whose delete is answered together with its read", async () => {
+  const record = new Record();
+  const view = new View(record, Reader.Listing, "");
+  // An absence from a call that began before the listing leaves the page's name in doubt.
+  const ask = async () => (record.noteCall("x", { version: "", entry: null }, 0), { names: ["x"] });
+  const exists = async (name) => {
+    record.noteCall(name, { version: "01", entry: null, partial: true }, record.now());
+    queueMicrotask(() => record.noteCall(name, { version: "02", entry: null }, record.now()));
+    return true;
+  };
+  for await (const name of listing(view, ask, exists)) assert.fail(`${name} was listed after its delete`);
+});
+
 scripted("a listing that waits for another call keeps its time limit", async (db, fake) => {
   const many = db.getMany(["room/ball"]).catch(() => {});
   await fake.next();

@@ -6,7 +6,7 @@
 
 **Cause.** The only guard of the reserve looked at messages from the network. The pages of a server's own set-aside disk don't pass there.
 
-**Fix.** `mergePage` drops any page with values while the disk is at its reserve. The recovery then chooses another heir, by [the same rule as for any target with no room](bug-aops-last-copies-sent-to-full-server.md).
+**Fix.** `mergePage` drops any page with values while the disk is at its reserve. The recovery then chooses another heir, by [the same rule as for any target with no room](bug-last-copies-sent-to-full-server.md).
 
 **Cost.** A recovery that would just have fitted in the reserve now needs another server, or a larger disk.
 
