@@ -10,7 +10,7 @@
 
 That is kept in memory, so it didn't help if the target restarted between the two pages. A whole copy therefore stores the source's proposal for an object that it lacks only with that object's page (`putOffProposal`).
 
-**What is left.** A merge puts off at most 1 MiB of proposals' values, and stores the rest at once. [Those objects can still be left in doubt](bug-recover-restart-doubts-large-updates.md).
+A merge puts off at most 1 MiB of proposals' values. [The rest are stored at once, with a marker](bug-recover-restart-doubts-large-updates.md).
 An object is rightly in doubt if another source has the same proposal without the value, as a copy that has seen its delete would.
 
 **Cost.** That memory, for each merge under way.

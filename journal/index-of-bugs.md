@@ -7,7 +7,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](bug-lone-damaged-write-after-power-cut.md) | a tester of the fixes |
-| **open** | [A restart in a merge leaves live objects in doubt, beyond the first MiB of open proposals](bug-recover-restart-doubts-large-updates.md) | a tester of the fixes |
 | fixed | [A read error that passed could cost the last copies of an acknowledged value](bug-catch-up-drops-refused-value.md) | a tester of the fixes |
 | fixed | [Two fast servers of nine that started first set the clock of all](bug-clock-fast-pair-takes-cluster.md) | the outside review |
 | fixed | [With two servers up, the later cluster clock won](bug-clock-later-of-two-wins.md) | the outside review |
@@ -54,6 +53,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`recover` threw away the only readable copy of a value](bug-recover-drops-readable-copy.md) | a tester of the operator's tools |
 | fixed | [An early `recover` ended a wait without merging the set-aside disk](bug-recover-early-skips-set-aside.md) | a tester of the fixes |
 | fixed | [Beside a draining survivor, a `recover` of over a minute never ended](bug-recover-never-ends-beside-drainer.md) | a tester of the fixes |
+| fixed | [A restart in a merge left live objects in doubt, beyond the first MiB of open proposals](bug-recover-restart-doubts-large-updates.md) | a tester of the fixes |
 | fixed | [A second `recover` skipped data that a drain had handed on since the first](bug-recover-retry-skips-merge.md) | a tester of the operator's tools |
 | fixed | [`recover` started shards empty beside a running server that had all their data](bug-recover-stale-census.md) | a tester of the operator's tools |
 | fixed | [Servers that had been replaced could turn the cluster's clock back](bug-replaced-servers-begin-line.md) | a tester of the fixes |

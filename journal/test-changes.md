@@ -342,3 +342,7 @@ With the flag, a server does just what it did before. No assertion, limit, fault
 Testers who hadn't written them read all those above from "Three mistakes of the simulator" on, up to `f7c62a19`. They found that one assertion had been dropped (restored in `c05cc49c`),
 and that the scene for a forgotten install tested nothing. The check of a write-off would accept a needless one after damage on a single disk, and has not been tightened.
 Someone else who had written none of them then read `6836fe47`, `4e4834c2`, `f4d19a6f` and the three changes just above. Those verdicts are from reading alone.
+
+## A merge may leave markers
+
+`TestAMergeEndsWithEveryProposal` counted all names, which now include [a marker](bug-recover-restart-doubts-large-updates.md). It counts values instead, and checks each proposal's tag.

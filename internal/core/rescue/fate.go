@@ -1,9 +1,11 @@
 package rescue
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
@@ -105,6 +107,9 @@ func (s *Shard) ballotsOf(j *merge, name string) ballots {
 		return b
 	}
 	own := s.ownBallots(name)
+	if own.proposed != 0 && !s.shard.Copy().Entry(s.takenMarker(j, name, own.proposed)).Tag.IsZero() {
+		own.proposed-- // its own was earlier, and no more matters beside this source's
+	}
 	if b, ok := j.earlier[name]; ok && own.proposed <= max(b.source.proposed, b.own.proposed) {
 		own = b.own // whatever else this copy has, it took from the same source
 	}
@@ -134,12 +139,25 @@ func (s *Shard) putOffProposal(j *merge, page *reconfig.Message, known register.
 	name, _, isProposal := update.BallotRecord(o.Name)
 	misleads := isProposal && page.AsOf <= known.Fence && o.Version.Tag.Time >= known.Collected && s.shard.Copy().Entry(name).Tag.IsZero()
 	bytes := j.putOffBytes + len(o.Version.Value.Data)
-	if !misleads || reaches(page, name) || bytes > putOffFetches*s.host.Limits().FetchBytes {
+	if !misleads || reaches(page, name) {
+		return false
+	}
+	if at := o.Version.Tag.Time; bytes > putOffFetches*s.host.Limits().FetchBytes {
+		if s.ownBallots(name).proposed < at {
+			s.shard.Copy().Keep(s.takenMarker(j, name, at), register.Version{Tag: register.Tag{Time: at, Seq: 1}, Value: register.Value{Deleted: true}})
+		}
 		return false
 	}
 	o.Version.Value = o.Version.Value.Clone()
 	j.putOff, j.putOffBytes = append(j.putOff, o), bytes
 	return true
+}
+
+// takenMarker names a tombstone that is stored before a proposal which there is no room to put off. It says that this copy
+// lacked the proposal until that source brought it. That counts only here, in this view, and until the next collection.
+func (s *Shard) takenMarker(j *merge, name string, at uint64) string {
+	return fmt.Sprintf("%s-taken %d %d %d %d %d %d %d %.100x", register.InternalPrefix,
+		s.self, j.source.Server, j.source.Disk, s.shard.Record().View.Epoch(), s.vouchedFor().Fence, at, quorum.HashName(name), name)
 }
 
 // takeDueProposals stores those that have waited for this page. The last page takes all.
