@@ -10,7 +10,7 @@ In the simulation it needs no lead, if the two have slow clocks. The cluster the
 **Fix.** A handshake gives the sum of the sender's epochs. A peer counts towards the quorum for a new line only once this server's sum has reached that. Of any majority that has been replaced, one member knows it.
 The sum is taken once, so moves that go on meanwhile hold nobody up. It can hide a newer view only if this server has as many others that the peer lacks, and those spread within a second or so.
 
-Servers that a recovery gave up know nothing of it, and may be a true quorum of their views. So a recovery raises the number of the cluster's line by a million.
+Servers that a recovery gave up know nothing of it, and may be a true quorum of their views. So a recovery [raises the number of the cluster's line](bug-earlier-recovery-takes-clock-forward.md) by a million or more.
 
 **Cost.** A new field in the handshake, which older releases ignore. At a cold start, a server that has missed moves takes its time from a peer, or waits up to a second more.
 

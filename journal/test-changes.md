@@ -337,6 +337,11 @@ With the flag, a server does just what it did before. No assertion, limit, fault
 
 **Reviewed: no assertion is weaker.** But all of `TestUpgrade`'s faults now meet servers with the flag, and none without. `TestAnUpgradeDoesNotProveADiskOfAMomentBefore`, no longer an expected failure, runs with `-full`, as in CI.
 
+## A planted bug of the clock follows its source
+
+"Servers that a recovery gave up begin the newest line of time" now changes `beginEra`, [to which the line has moved](bug-earlier-recovery-takes-clock-forward.md). It still leaves the number as it was.
+The tests that may catch the clock's planted bugs now include those with `Recovery` in their names, for three new ones.
+
 ## Who checked the changes since `203ea8e5`
 
 Testers who hadn't written them read all those above from "Three mistakes of the simulator" on, up to `f7c62a19`. They found that one assertion had been dropped (restored in `c05cc49c`),

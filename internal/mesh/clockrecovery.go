@@ -3,7 +3,7 @@ package mesh
 import "time"
 
 // Servers that a recovery gave up may come back with a time of their own, by which nothing that counts was dated.
-// So a recovery begins a new era, which is a range of lines (clockline.go).
+// So a recovery of half the shards or more begins a new era, which is a range of lines (clockline.go).
 //
 // At first one server alone may know of that, and the others may yet resume the time in the old era. But once a majority of
 // every shard has saved the new era, it is firm: only servers that were given up can begin a line without hearing of it.
@@ -13,9 +13,25 @@ import "time"
 // recoveryLines is more lines than lost servers will ever begin among themselves. It is even.
 const recoveryLines = 1 << 20
 
-// OutbidLostClocks follows a recovery. The servers that it gave up know nothing of it, so if they come back they may be a
-// quorum of their own views, and begin lines. This moves the cluster's time, once it is confirmed, to a number beyond those.
-func (m *Mesh) OutbidLostClocks() { m.clock.outbid(m.now()) }
+// NoteRecovery follows a recovery that has restarted some of the shards, and SetViews must follow it. The servers that it gave up
+// know nothing of it, so if they come back they may be a quorum of their own views, and begin lines. The new era is beyond those.
+func (m *Mesh) NoteRecovery(restarted, shards int) { m.clock.noteRecovery(restarted, shards, m.now()) }
+
+// noteRecovery begins no era if the survivors were a quorum anyway. The lost servers are then none, and the survivors could
+// begin a line without hearing of the era, which would later overrule that line with an older time.
+func (c *clock) noteRecovery(restarted, shards int, now time.Duration) {
+	if 2*restarted >= shards {
+		c.outbid(now)
+	}
+}
+
+// ClockEraPending reports whether a recovery's era has yet to become firm.
+func (m *Mesh) ClockEraPending() bool {
+	c := &m.clock
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.outbids || era(c.line) > c.firmEra()
+}
 
 func (c *clock) outbid(now time.Duration) {
 	c.checkGap(now)
@@ -23,6 +39,20 @@ func (c *clock) outbid(now time.Duration) {
 	defer c.mu.Unlock()
 	c.outbids = true
 	c.adjust(now)
+}
+
+// hasSurvivorsFloor reports whether an unset clock knows as much of the time as the survivors do. It then begins the era
+// without waiting for the time, which may take a restart. It needs clock.mu.
+func (c *clock) hasSurvivorsFloor() bool {
+	_, unheard := c.voters.count(c.walls(), func(interval) bool { return true })
+	return unheard == 0 && c.floor.Load() > 0 && len(c.setClocks()) == 0
+}
+
+// beginEra numbers the era by the wall clock's seconds, if that is higher than the next number. The lost servers may
+// have run recoveries of their own, of which no survivor has heard, and nothing else says which came later. It needs clock.mu.
+func (c *clock) beginEra(now time.Duration) {
+	next := max(era(c.line)+1, uint64(max(now+c.wall(), 0)/time.Second))
+	c.line, c.outbids = next*recoveryLines+c.line%recoveryLines, false
 }
 
 func era(line uint64) uint64 { return line / recoveryLines }

@@ -3,6 +3,9 @@ package mesh
 import (
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // With a lead, two servers of three are lost, and the third is recovered as the only member. The two start behind
@@ -79,5 +82,120 @@ func TestAPongSaysThatAnEraIsFirm(t *testing.T) {
 		if got := parseReading(r.appendTo(nil, true)); got != r {
 			t.Errorf("%+v arrived as %+v", r, got)
 		}
+	}
+}
+
+// recoverAt is a recovery that restarts every shard with these members. The first of them runs it.
+func (w *timeWorld) recoverAt(heirs ...*timeServer) {
+	s := heirs[0]
+	s.noteRecovery(len(w.views), len(w.views), w.timer(s))
+	w.moveTo(w.views[0].Current.Number+quorum.RecoveryLeap, heirs...)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.adjust(w.timer(s)) // as SetViews does
+}
+
+// With a lead, the survivor was down for a minute, in which another server ran recoveries. So that one has the later time, and an era.
+func TestAServerWithAnEarlierRecoveryTakesNoClockForward(t *testing.T) {
+	for earlier := range 4 {
+		w := worldWithALead(1)
+		lost, survivor, old := w.servers[0], w.servers[2], w.views
+		w.stop(w.servers[1])
+		w.stop(survivor)
+		for range earlier {
+			w.recoverAt(lost)
+			w.runFor(time.Second, noCheck)
+		}
+		w.runFor(time.Minute, noCheck)
+		w.stop(lost)
+
+		w.views = old
+		w.boot(survivor)
+		w.recoverAt(survivor)
+		w.runUntil(t, "the survivor's time", survivor.confirmed.Load)
+		was := w.lead(survivor)
+		w.boot(lost)
+		w.requireNoGain(t, was)
+	}
+}
+
+// With a lead, a server runs a recovery that leaves the others their quorum, and is cut off at once. The others stop, and
+// resume from their saved time. When the cut has healed they restart.
+func TestARecoveryOfFewShardsTakesNoClockForward(t *testing.T) {
+	for seed := range *clockSeeds {
+		w := worldWithALead(seed)
+		w.cut = 2
+		w.servers[2].noteRecovery(int(seed%2), len(w.views), w.timer(w.servers[2]))
+		w.outlive()
+		w.boot(w.servers[0])
+		w.boot(w.servers[1])
+		w.runFor(10*time.Second, noCheck)
+		was := w.lead(w.servers[0])
+		w.cut = -1
+		w.boot(w.servers[0])
+		w.boot(w.servers[1])
+		w.requireNoGain(t, was)
+	}
+}
+
+// worldWithTwoSurvivors has a lead. Two servers of five stopped two minutes before the rest, which began two lines in that time.
+// Only those two are running again.
+func worldWithTwoSurvivors(seed uint64) (w *timeWorld, survivors, lost []*timeServer) {
+	w = newTimeWorld(seed, 5)
+	w.moveTo(1, w.servers...)
+	for _, s := range w.servers {
+		s.saved, s.near = s.saved+time.Hour, quorum.Set{1, 2, 3, 4, 5}
+		w.boot(s)
+	}
+	w.runFor(10*time.Second, noCheck)
+	survivors, lost = w.servers[:2], w.servers[2:]
+	for _, group := range [][]*timeServer{lost, lost, survivors} {
+		w.stopAll()
+		for _, s := range group {
+			w.boot(s)
+		}
+		w.runFor(time.Minute, noCheck)
+	}
+	return w, survivors, lost
+}
+
+// The survivors' wall clocks disagree, so the recovery leaves the time in doubt. The wrong one is set right, and they restart.
+func TestARecoveryInDoubtOutlivesARestart(t *testing.T) {
+	for seed := range *clockSeeds {
+		w, survivors, lost := worldWithTwoSurvivors(seed)
+		survivors[0].wrong = -time.Minute
+		w.runFor(5*time.Second, noCheck)
+		w.recoverAt(survivors...)
+		if w.runFor(time.Second, noCheck); survivors[0].confirmed.Load() {
+			t.Fatal("two wall clocks that disagree have confirmed the time")
+		}
+		survivors[0].wrong = 0
+		w.stopAll()
+		w.runFor(time.Minute, noCheck)
+		w.boot(survivors[0])
+		w.boot(survivors[1])
+		w.runUntil(t, "the survivors' time", survivors[0].confirmed.Load)
+		was := w.lead(survivors[0])
+		w.boot(lost[0])
+		w.requireNoGain(t, was)
+	}
+}
+
+// The server that runs the recovery stops when the only heir has the forced views, and before that has read its clock.
+func TestARecoveryWhoseServerStopsAtOnceTakesNoClockForward(t *testing.T) {
+	bug := openbug.Expect(t, "recovery-era-dies-with-its-server")
+	w, survivors, lost := worldWithTwoSurvivors(1)
+	heir := survivors[1]
+	survivors[0].noteRecovery(1, 1, w.timer(survivors[0]))
+	w.stop(survivors[0])
+	w.moveTo(1+quorum.RecoveryLeap, heir)
+	heir.forget(survivors[0].id)
+	w.boot(heir)
+	heir.noteSaved(heir.line, w.timer(heir))
+	w.runUntil(t, "the heir's time", heir.confirmed.Load)
+	was := w.lead(heir)
+	w.boot(lost[0])
+	if w.runFor(5*time.Second, noCheck); w.lead(heir)-was > clockTolerance {
+		bug.Errorf("the cluster clock has gained %v", w.lead(heir)-was)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
@@ -32,18 +33,38 @@ func (s *Server) Recover(ctx context.Context, lostServers []string) ([]int, erro
 		var shards []quorum.Shard
 		var err error
 		switch {
-		case !s.event(func() { shards, err = s.node.Recover(lost) }):
+		case !s.event(func() { shards, err = s.recoverShards(lost) }):
 			return nil, errNotReady
 		case err == nil:
 			s.log.Warn("an operator accepted the loss of servers", "lost", lostServers, "shards", len(shards))
-			s.mesh.OutbidLostClocks()
 			s.excuse(ctx, lost)
+			if len(shards) > 0 {
+				s.awaitEra(ctx)
+			}
 			return shardNumbers(shards), nil
 		case !errors.Is(err, node.ErrSalvaging):
 			return nil, fmt.Errorf("%w: %w", api.ErrInvalid, err)
 		case !wait.Sleep(ctx, timing.ShortPoll):
 			return nil, fmt.Errorf("%w: %w; run it again to go on", api.ErrUnavailable, err)
 		}
+	}
+}
+
+// recoverShards is one event, so that the clock's new era is saved together with the forced views.
+func (s *Server) recoverShards(lost quorum.Set) ([]quorum.Shard, error) {
+	shards, err := s.node.Recover(lost)
+	if len(shards) > 0 {
+		s.mesh.NoteRecovery(len(shards), s.node.Shards())
+		s.mesh.SetViews(s.node.Views())
+		s.saveLine()
+	}
+	return shards, err
+}
+
+// awaitEra gives the survivors a while to save the clock's new era, so that it doesn't rest on this server alone.
+func (s *Server) awaitEra(ctx context.Context) {
+	began := time.Now()
+	for s.mesh.ClockEraPending() && time.Since(began) < timing.Stall && wait.Sleep(ctx, timing.ShortPoll) {
 	}
 }
 

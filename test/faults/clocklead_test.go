@@ -91,3 +91,54 @@ func TestServersThatWereGivenUpTurnNoClockBack(t *testing.T) {
 		return nil
 	})
 }
+
+// With a lead, one server dies, and `recover` is run at the other two, twice. They die later, the first comes back, and a
+// recovery gives them up. One of them is there at the next cold start.
+func TestAServerWithAnEarlierRecoveryTakesNoClockForward(t *testing.T) {
+	c := startTimed(t, "abc")
+	pair, survivor := c.all[:2], c.all[2]
+	first, lost := []string{survivor.ID()}, []string{pair[0].ID(), pair[1].ID()}
+	c.gainALead()
+	survivor.Kill()
+	for range 2 {
+		eventually(t, "an earlier recovery", func() error { _, err := c.pinned(pair[0]).Recover(bounded(t), first); return err })
+	}
+	time.Sleep(25 * time.Second) // the least by which the two get ahead
+	c.killAll()
+
+	var newcomer *cluster.Server // a restarted server must reach one other before it can run a recovery
+	joined := make(chan error)
+	go func() {
+		var err error
+		newcomer, err = c.AddSpec(bounded(t), cluster.Spec{Region: "a", Flags: []string{"--join=" + survivor.Address}})
+		joined <- err
+	}()
+	c.boot(survivor)
+	must(t, <-joined)
+	eventually(t, "the recovery", func() error { _, err := c.pinned(survivor).Recover(bounded(t), lost); return err })
+	lease := func() error {
+		_, err := c.pinned(survivor).Put(bounded(t), "lease", nil, client.TTL(time.Hour))
+		return err
+	}
+	eventually(t, "the survivor's time", lease)
+	was := c.lead(survivor)
+
+	c.killAll()
+	c.boot(pair[0], survivor, newcomer)
+	eventually(t, "the time after a cold start", lease)
+	if gain := c.lead(survivor) - was; gain > 2 {
+		t.Errorf("the cluster clock has gained %.1f s", gain)
+	}
+}
+
+// gainALead leaves the cluster clock an hour ahead of wall clocks that are right.
+func (c timedCluster) gainALead() {
+	c.killAll()
+	c.bootWith(time.Hour, c.all...)
+	c.settle()
+	for _, s := range c.all {
+		s.Kill()
+		c.bootWith(0, s)
+		c.settle()
+	}
+}
