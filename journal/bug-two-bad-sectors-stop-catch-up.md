@@ -13,7 +13,7 @@ They are then a refused value like any other: the cleaner leaves them, the copy 
 
 A refused value under `lost+found/` is never given up. No write has put it on a majority, so the others' lack of it doesn't show that it was never acknowledged.
 
-**Cost.** While the error lasts and no other disk can read that version, the saved object can't be read, and it holds up the shard's handovers as any refused value does. Writing the object itself doesn't end that: delete the saved one, which the log names.
+**Cost.** While the error lasts and no other disk can read that version, the saved object can't be read, and it holds up the handovers that pull from that disk, and [its drain](bug-saved-version-dropped-with-seat.md). Writing the object itself doesn't end that: delete the saved one, which the log names.
 A client's own unfinished write under `lost+found/` is not retracted if its disk refuses it. In one run with real servers and stores, the copy voted about 20 s after its start, and both versions were read once the errors had passed.
 
 **Tests.** `TestRefusalsOnTwoDisksStopNoCatchUp`, `TestOneVersionRefusedOnTwoDisksStopsNoCatchUp` and `TestAVersionThatWasSavedUnreadIsKept` in the simulator; `TestAnAliasKeepsAValueThatCannotBeRead` and `TestAnAliasSeesAPutOfTheSameCommit` in the store.

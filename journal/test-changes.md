@@ -351,3 +351,10 @@ Someone else who had written none of them then read `6836fe47`, `4e4834c2`, `f4d
 ## A merge may leave markers
 
 `TestAMergeEndsWithEveryProposal` counted all names, which now include [a marker](bug-recover-restart-doubts-large-updates.md). It counts values instead, and checks each proposal's tag.
+## Versions that are saved under `lost+found/`
+
+`490f0d61` made ordinary failures of the expected ones in `TestRefusalsOnTwoDisksStopNoCatchUp` and `TestOneVersionRefusedOnTwoDisksStopsNoCatchUp`. The first no longer ends the errors and waits again after it has failed.
+The simulator's disk learnt to refuse a saved version, and reports a refusal in the shard of the load. Read afterwards by someone who didn't write it: stricter, with no limit, fault or seed changed.
+
+A saved version's name [now has its tag in it](bug-deleted-saved-name-hides-next.md). `TestRefusalsOnTwoDisksStopNoCatchUp`, `TestAnOlderVersionOutlastsARefusalInACatchUp`, `TestAVersionThatWasSavedUnreadIsKept`
+and `TestAnUnreadableVersionDisplacesTheAcknowledgedOneToLostAndFound` looked under `lost+found/k0.0`. They now look for the same tag under `lost+found/k0.`, and assert the same of it.

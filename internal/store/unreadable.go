@@ -90,7 +90,7 @@ func (s *Store) noteUnreadable(o object, h head, why error) error {
 	first := !u.pages[page]
 	u.values[o], u.pages[page], u.fresh = unreadable{h, u.ticks, v.over}, true, u.fresh || first
 	u.Unlock()
-	if first {
+	if first || !known { // an operator may need the name, even if it is only another for the same bytes
 		s.opts.Logger.Warn("the disk can't read a value; fetching it from another copy", "shard", o.shard, "name", o.name, "reason", why)
 	}
 	s.endReplaced() // by a commit during the read

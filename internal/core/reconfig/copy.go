@@ -19,7 +19,8 @@ type Copy struct {
 	self  quorum.ServerID
 	shard *Shard
 
-	reread rereadState // see shrink.go
+	reread   rereadState // see shrink.go
+	handedOn string      // no saved version up to this name needs the copy (saved.go)
 }
 
 func newCopy(self quorum.ServerID, host Host, owner register.Owner) *Copy {
@@ -37,6 +38,9 @@ func (c *Copy) Indexed(e register.Entry) {
 		e.Expires = 1 // its tag came alone, long after it was written, and it may be retired at any time
 	}
 	c.Expiry.Set(e.Name, e.Expires)
+	if e.Name <= c.handedOn && IsSaved(e.Name, e.Tag) {
+		c.handedOn = ""
+	}
 	if c.shard != nil {
 		c.shard.endDoubt(e)
 	}

@@ -131,7 +131,7 @@ func (s *Shard) confirmInstalled(to quorum.ServerID) {
 // of the copy's values is counted only once it has that value.
 func (s *Shard) countInstalled(from quorum.ServerID, m *Message) {
 	rec := s.record
-	if rec.Since == 0 || rec.Consent != nil || rec.View.Has(s.self) || s.retiring || s.Supply(from, m) || s.VotedOut() || s.Overruled() {
+	if rec.Since == 0 || rec.Consent != nil || rec.View.Has(s.self) || s.retiring || s.Supply(from, m) || s.VotedOut() || s.Overruled() || s.OwesSaved() {
 		return
 	}
 	if s.resendLog(from, m.AsOf) {

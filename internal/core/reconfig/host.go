@@ -28,7 +28,7 @@ type Host interface {
 	ForFill(name string, v register.Version) register.Version
 	// Pace runs a slice of the shard's background work in its turn.
 	Pace(f func() background.Work)
-	// LostAndFound is the name in this shard under which to save a displaced version of the named object.
+	// LostAndFound puts a name under LostAndFoundFolder, and makes it one of this shard's (see SavedName).
 	LostAndFound(name string) string
 	// MayStandIn reports whether this server may take a seat before it has the data.
 	MayStandIn() bool

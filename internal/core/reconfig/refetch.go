@@ -108,15 +108,15 @@ func (s *Shard) loadToDisplace(name string, done func(tag register.Tag, save fun
 	poll()
 }
 
-// saveUnread is saveDisplaced for the named object's latest version, whose bytes stay where they are.
-func (s *Shard) saveUnread(name string) {
-	if e := s.copy.Entry(name); !register.Internal(name) {
-		e.Name = s.host.LostAndFound(name)
-		s.copy.KeepUnread(e, func() { s.host.Alias(e.Name, name) })
+// LoadUnlessRefused is LoadInEra for a request that its sender repeats. It does nothing while one of the
+// values has long been refused, since the host keeps every load that it puts off, and stops when they are too many.
+func (s *Shard) LoadUnlessRefused(names []string, done func([]register.Version)) {
+	if !slices.ContainsFunc(names, s.longRefused) {
+		s.LoadInEra(names, done)
 	}
 }
 
-// loadForFetch is LoadInEra, but does not keep a catch-up waiting for values that have long been refused.
+// loadForFetch is LoadUnlessRefused, but does not keep a catch-up waiting for values that have long been refused.
 // Those come as if they were damaged, and are listed in refused.
 func (s *Shard) loadForFetch(m *Message, names []string, done func(versions []register.Version, refused []string)) {
 	var wanted, refused []string
@@ -128,7 +128,7 @@ func (s *Shard) loadForFetch(m *Message, names []string, done func(versions []re
 			wanted = append(wanted, name)
 		}
 	}
-	s.LoadInEra(wanted, func(loaded []register.Version) {
+	s.LoadUnlessRefused(wanted, func(loaded []register.Version) {
 		for i := range versions {
 			if !versions[i].Value.Damaged {
 				versions[i], loaded = loaded[0], loaded[1:]

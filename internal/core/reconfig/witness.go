@@ -49,7 +49,11 @@ type unableWitness struct {
 // unless this copy has an older version that it can read, or doubts the tag too.
 func (s *Shard) testify(to quorum.ServerID, asked Doubt) {
 	s.afterSync(func() {
-		s.LoadInEra([]string{asked.Name, s.host.LostAndFound(asked.Name)}, func(versions []register.Version) {
+		names := []string{asked.Name}
+		if own, doubts := findDoubt(s.record.Doubts, asked.entry()); doubts {
+			names = append(names, s.findSaved(asked.Name, own.Fallback))
+		}
+		s.LoadUnlessRefused(names, func(versions []register.Version) {
 			v, reply := versions[0], &Message{Kind: Testimony, Doubts: []Doubt{{Name: asked.Name, Tag: asked.Tag}}}
 			own, doubts := findDoubt(s.record.Doubts, asked.entry())
 			switch {
@@ -58,7 +62,7 @@ func (s *Shard) testify(to quorum.ServerID, asked Doubt) {
 			case v.Tag.Less(asked.Tag) && !v.Value.Damaged:
 				own = own.with(Doubt{Fallback: v.Tag, FallbackDeleted: v.Value.Deleted})
 			case doubts:
-				v = versions[1]
+				v = versions[len(versions)-1]
 			default:
 				s.host.Tell(to, reply)
 				return
@@ -105,7 +109,7 @@ func (s *Shard) goBackIfProven(d Doubt, atHand register.Version) {
 	case d.FallbackDeleted:
 		s.goBack(d.entry(), register.Version{Tag: d.Fallback, Value: register.Value{Deleted: true}})
 	default:
-		s.LoadInEra([]string{s.host.LostAndFound(d.Name)}, func(saved []register.Version) { s.goBack(d.entry(), saved[0]) })
+		s.LoadUnlessRefused([]string{s.findSaved(d.Name, d.Fallback)}, func(saved []register.Version) { s.goBack(d.entry(), saved[0]) })
 	}
 }
 

@@ -60,7 +60,7 @@ func (e evidence) judge(whole register.Horizon, name string, tag register.Tag) f
 	missed := e.holder.proposed >= whole.Collected && e.holder.proposed > e.wholeBallot || e.horizon.Collected > whole.Collected
 	floored := e.horizon.Floor >= whole.Collected
 	switch {
-	case strings.HasPrefix(name, InDoubt):
+	case strings.HasPrefix(name, InDoubt) || reconfig.IsSaved(name, tag):
 		return live // it has the tag of the version that it saves
 	case tag.RMW == 0 || register.Internal(name):
 		return deleted // no plain write under Collected can have missed a member
@@ -208,7 +208,7 @@ func (s *Shard) ofOrphan(j *merge, name string) evidence {
 }
 
 func (s *Shard) inDoubtName(name string, tag register.Tag) string {
-	return s.host.LostAndFound(inDoubtFolder + versionedName(name, tag))
+	return s.shard.SavedName(inDoubtFolder+reconfig.VersionedName(name, tag), tag)
 }
 
 func (s *Shard) saveInDoubt(j *merge, o reconfig.Object) {

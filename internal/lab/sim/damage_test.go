@@ -249,7 +249,7 @@ func TestAnUnreadableVersionDisplacesTheAcknowledgedOneToLostAndFound(t *testing
 		s.runFor(3 * time.Minute)
 		s.swapOut(others[1])
 		s.require(s.installed().Majority(func(id quorum.ServerID) bool {
-			return bytes.Equal(s.disks[id].others["lost+found/k0.0"].Value.Data, acknowledged.Value.Data)
+			return bytes.Equal(s.disks[id].saved(acknowledged.Tag).Value.Data, acknowledged.Value.Data)
 		}), "the acknowledged value is gone")
 	})
 }

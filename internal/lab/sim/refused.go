@@ -49,7 +49,8 @@ func (p *process) putOff(s quorum.Shard, names []string, again func()) bool {
 			p.w.after(0, func() {
 				p.run(func() { p.node.ValueUnreadable(s, name, r.tag, p.w.now-r.since >= refusalLasts) })
 			})
-			p.w.after(time.Second, func() { p.run(again) })
+			p.loadsPutOff++
+			p.w.after(time.Second, func() { p.loadsPutOff--; p.run(again) })
 			return true
 		}
 	}

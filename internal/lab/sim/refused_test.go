@@ -190,7 +190,7 @@ func TestRefusalsOnTwoDisksStopNoCatchUp(t *testing.T) {
 				s.doTo(s.objects[1], p.id, opRead)
 				s.require(s.read(p.machine) != register.OK, "the object was read without its value")
 			}
-			s.require(tc.others == 2 || others[1].disk.others["lost+found/k0.0"].Tag == acknowledged, "the sound disk has not saved the older version")
+			s.require(tc.others == 2 || others[1].disk.saved(acknowledged).Tag == acknowledged, "the sound disk has not saved the older version")
 			if s.runFor(10 * time.Minute); tc.lasting > 10*time.Minute {
 				s.do(worn.id, opWrite)
 			}
@@ -239,7 +239,7 @@ func TestAnOlderVersionOutlastsARefusalInACatchUp(t *testing.T) {
 		s.runFor(5 * time.Minute)
 		s.awaitCatchUps()
 		s.require(slices.ContainsFunc(s.others(worn), func(m *machine) bool {
-			return m.disk.others["lost+found/k0.0"].Tag == acknowledged
+			return m.disk.saved(acknowledged).Tag == acknowledged
 		}), "no disk has the acknowledged value")
 		s.do(worn.id, opWrite)
 	})
@@ -273,7 +273,7 @@ func TestAVersionThatWasSavedUnreadIsKept(t *testing.T) {
 			s.runFor(20 * time.Minute)
 			s.require(!slices.ContainsFunc(old, func(m *machine) bool { return m.gone != tc.drained }), "a drain has not ended")
 			for _, m := range s.machines {
-				saved := m.disk.others["lost+found/k0.0"]
+				saved := m.disk.saved(acknowledged)
 				s.require(m.gone || saved.Tag == acknowledged && !saved.damaged && len(saved.Value.Data) > 0, "a member lacks the acknowledged value")
 			}
 		})
