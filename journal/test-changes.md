@@ -358,3 +358,5 @@ The simulator's disk learnt to refuse a saved version, and reports a refusal in 
 
 A saved version's name [now has its tag in it](bug-deleted-saved-name-hides-next.md). `TestRefusalsOnTwoDisksStopNoCatchUp`, `TestAnOlderVersionOutlastsARefusalInACatchUp`, `TestAVersionThatWasSavedUnreadIsKept`
 and `TestAnUnreadableVersionDisplacesTheAcknowledgedOneToLostAndFound` looked under `lost+found/k0.0`. They now look for the same tag under `lost+found/k0.`, and assert the same of it.
+
+`TestEnvelopesSurviveTheWire` has one more sample, for [the expiry of a tag alone](bug-tag-alone-never-expires.md).

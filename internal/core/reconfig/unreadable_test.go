@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -70,3 +71,35 @@ func TestATagTravelsAloneOnlyAfterAStartingMemberHasHadItsSay(t *testing.T) {
 		}
 	}
 }
+
+// The copy that had the value may be replaced before the object's time is over.
+func TestATagThatTravelsAloneKeepsItsExpiry(t *testing.T) {
+	source, lost := newDiskStage(stable(1, 1, 2, 3), true), register.Entry{Name: "k", Tag: version(9).Tag, Damaged: true, Expires: 99}
+	source.Copy().Restore(lost)
+	source.sendValues(2, &Message{Entries: []register.Entry{{Name: "k", Tag: lost.Tag}}}, 1, 0)
+	source.runFor(0)
+	for how, take := range map[string]func(diskStage, []register.Entry){
+		"a fill": func(s diskStage, entries []register.Entry) {
+			s.keepTags(&pull{gather: &gather{}, ended: true}, entries)
+		},
+		"a catch-up": func(s diskStage, entries []register.Entry) { s.keepUnread(entries, func() {}) },
+	} {
+		s := diskStage{&stage{}}
+		s.Shard = NewShard(2, quietStage{s}, Record{View: stable(1, 1, 2, 3), Since: 1})
+		take(s, slices.Clone(source.last(Unreadable).Entries))
+		if s.runFor(0); s.Copy().Entry("k") != lost {
+			t.Errorf("after %s, the copy has %+v", how, s.Copy().Entry("k"))
+		}
+	}
+}
+
+// quietStage is a stage with an empty disk, which makes no repairs.
+type quietStage struct{ diskStage }
+
+func (quietStage) Unrepaired(string, bool) {}
+
+func (s quietStage) LoadMany(names []string, done func([]register.Version)) {
+	s.After(0, func() { done(make([]register.Version, len(names))) })
+}
+
+func (diskStage) ForFill(_ string, v register.Version) register.Version { return v }

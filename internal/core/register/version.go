@@ -67,5 +67,5 @@ type Entry struct {
 	Size    int
 	Deleted bool
 	Damaged bool   // this copy can't read the value; never sent to a peer
-	Expires uint64 // never sent to a peer
+	Expires uint64 // not in a pull's listing
 }
