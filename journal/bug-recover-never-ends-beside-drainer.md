@@ -12,6 +12,6 @@ So a merge now waits longer for a page, by as long as the last one took.
 
 **Cost.** A page that is lost is asked for again up to 4 s later.
 
-[Two more causes](bug-recover-never-ends-beside-handoff.md) were found later.
+[Two more causes](bug-recover-never-ends-beside-handoff.md) were found later, and [one of lost data](bug-recover-still-starves-handoff.md).
 
 **Tests.** `TestTheNextCallOfALongRecoveryResumesAMembersMerge` and `TestAMergeOnASlowLinkAsksForEachPageOnce`.

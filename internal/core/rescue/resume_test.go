@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
@@ -39,5 +40,30 @@ func TestAMergeOnASlowLinkAsksForEachPageOnce(t *testing.T) {
 	s.told = nil
 	if s.rescue.merge(2, repeat); s.last(reconfig.ReadPage) != nil {
 		t.Fatal("it asked again for a page that has taken no longer than the last")
+	}
+}
+
+func TestAHandoffEndsWithARecoverysMergeOnlyIfItsCopyIsTheSame(t *testing.T) {
+	source, none := reconfig.Source{Server: 2}, register.Digest{}
+	for _, tc := range []struct {
+		read, handedOn register.Digest
+		shared         bool
+	}{{register.Digest{1}, register.Digest{1}, true}, {register.Digest{1}, register.Digest{2}, false}, {none, none, false}} {
+		s := merged(reconfig.Record{View: stable(1, 2, 3, 4)})
+		handOn := func() (asked, ended bool) {
+			s.told = nil
+			s.rescue.merge(2, &reconfig.Message{Kind: reconfig.Merge, ID: 7, Purpose: reconfig.ForHandoff, Source: source, Digest: tc.handedOn})
+			s.runFor(0)
+			return s.last(reconfig.ReadPage) != nil, s.last(reconfig.Merged) != nil && s.last(reconfig.Merged).ID == 7
+		}
+		s.readFrom(source, reconfig.Message{Digest: tc.read, More: true, After: "a"})
+		s.runFor(2 * timing.PacedPull) // the next page is lost, and the recovery is given up
+		if asked, ended := handOn(); !asked || ended || s.last(reconfig.ReadPage).After != "a" {
+			t.Fatal("the handoff doesn't take the merge up where it has stalled")
+		}
+		s.rescue.mergePage(2, &reconfig.Message{ID: s.last(reconfig.ReadPage).ID})
+		if asked, ended := handOn(); ended != tc.shared || asked == tc.shared {
+			t.Errorf("%+v: it has ended: %v, and reads again: %v", tc, ended, asked)
+		}
 	}
 }

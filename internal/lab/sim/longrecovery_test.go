@@ -101,6 +101,32 @@ func TestALongRecoveryKeepsItsHeir(t *testing.T) {
 	})
 }
 
+// The last member's copy is slow to read. Its handoff gives way to the recovery's merge, and must not send it all to another server meanwhile.
+func TestARecoveryKeepsALeaversLinkToItself(t *testing.T) {
+	m := plain
+	m.Objects, m.Limits.FetchNames = 6, 1
+	playWith(t, m, func(s scene) {
+		leaver := s.machines[0]
+		for _, o := range s.objects {
+			s.doTo(o, leaver.id, opWrite)
+		}
+		s.destroy(s.machines[1].id, s.machines[2].id)
+		for range 3 {
+			s.addServer(leaver.region)
+		}
+		s.runFor(time.Minute)
+		slowUntil := s.now + 7*time.Second
+		s.loses = func(k *packet) bool {
+			m, ok := k.Body.(*reconfig.Message)
+			return ok && m.Kind == reconfig.Page && s.now < slowUntil
+		}
+		s.drain(leaver)
+		heir := s.awaitMachine(func(m *machine) bool { return m.disk.records[0].Orphan != 0 })
+		s.recoverFromEverything(heir.proc)
+		s.require(!slices.ContainsFunc(s.machines, func(m *machine) bool { return m != heir && m.disk.records[0].Orphan != 0 }), "the copy was sent twice at once")
+	})
+}
+
 // salvagesWithin is one call of a recovery, up to the point at which it would force a view.
 func (s scene) salvagesWithin(d time.Duration, p *process, lost quorum.Set) (done bool) {
 	s.hearEveryone(p)
