@@ -341,6 +341,10 @@ With the flag, a server does just what it did before. No assertion, limit, fault
 
 "Servers that a recovery gave up begin the newest line of time" now changes `beginEra`, [to which the line has moved](bug-earlier-recovery-takes-clock-forward.md). It still leaves the number as it was.
 The tests that may catch the clock's planted bugs now include those with `Recovery` in their names, for three new ones.
+## The stage of the tests of `rescue` has two more methods
+
+`PageTimes` and `Leaving`, which a merge now calls. No assertion has changed.
+The planted bug "a stalled salvage keeps its target" is spelt differently, so that it still builds.
 
 ## Who checked the changes since `203ea8e5`
 

@@ -22,6 +22,7 @@ type stage struct {
 	now    time.Duration
 	timers []timer
 	seq    uint64
+	pages  PageTimes
 }
 
 type timer struct {
@@ -43,6 +44,7 @@ func (s *stage) Jitter(d time.Duration) time.Duration        { return d }
 func (s *stage) Unique() (boot, seq uint64)                  { s.seq++; return 1, s.seq }
 func (s *stage) SinceClockJump() time.Duration               { return time.Hour }
 func (s *stage) HedgeBudget() *register.HedgeBudget          { return new(register.HedgeBudget) }
+func (s *stage) PageTimes() *PageTimes                       { return &s.pages }
 func (s *stage) KeepLogRecord(votelog.Record)                {}
 func (s *stage) Limits() *limits.Limits                      { return &limits.Default }
 func (s *stage) SaveRecord(reconfig.Record)                  {}

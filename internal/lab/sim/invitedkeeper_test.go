@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // requireOutlived gives the last member time to hand its copy on, and then recovers without it.
@@ -25,7 +26,7 @@ func (s scene) resign(p *process) {
 }
 
 // The other members are frozen. Their links stay open, so whoever is invited consents, and can keep no orphan.
-func TestTheLastMemberInvitesNoStandIn(t *testing.T) {
+func TestAShardThatNeedsSalvageInvitesNoStandIn(t *testing.T) {
 	playWith(t, withHeartbeats(4, 1), func(s scene) {
 		leaver, frozen := s.member(0), []*process{s.member(1), s.member(2)}
 		s.do(leaver.id, opWrite)
@@ -42,7 +43,7 @@ func TestTheLastMemberInvitesNoStandIn(t *testing.T) {
 }
 
 // The majority is lost just as the invitation is sent. The only other server then waits for good to have its disk checked.
-func TestAnInvitedServerKeepsTheLastCopy(t *testing.T) {
+func TestAnInvitedServerKeepsAnOrphan(t *testing.T) {
 	playWith(t, withHeartbeats(4, 1), func(s scene) {
 		leaver, lost := s.member(0), []*process{s.member(1), s.member(2)}
 		s.do(leaver.id, opWrite)
@@ -56,6 +57,25 @@ func TestAnInvitedServerKeepsTheLastCopy(t *testing.T) {
 		s.stepUntil(func() bool { return invited })
 		s.destroy(lost[0].id, lost[1].id)
 		s.stepUntil(func() bool { return s.standIns() > 0 })
+		s.requireOutlived(leaver.machine)
+	})
+}
+
+// A second member dies between a stand-in's consent and its choice, and there is no other server.
+func TestAStandInThatWasNeverChosenKeepsTheLastCopy(t *testing.T) {
+	bug := openbug.Expect(t, "consent-refuses-last-copy")
+	playWith(t, withHeartbeats(4, 1), func(s scene) {
+		leaver, first, second := s.member(0), s.member(1), s.member(2)
+		s.do(leaver.id, opWrite)
+		first.pause(time.Hour)
+		spare := s.awaitMachine(func(m *machine) bool { return m.disk.records[0].Consent != nil })
+		s.destroy(first.id, second.id)
+		s.drain(leaver.machine)
+		s.runFor(30 * time.Second)
+		if spare.disk.objects[0].Tag != leaver.disk.objects[0].Tag {
+			bug.Error("the acknowledged value is on the leaver alone")
+		}
+		s.addServer(leaver.region)
 		s.requireOutlived(leaver.machine)
 	})
 }

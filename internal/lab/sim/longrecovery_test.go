@@ -101,7 +101,7 @@ func TestALongRecoveryKeepsItsHeir(t *testing.T) {
 	})
 }
 
-// The last member's copy is slow to read. Its handoff gives way to the recovery's merge, and must not send it all to another server meanwhile.
+// The last member's copy is slow to read. Its handoff comes after the recovery's merge, and must not send it all to another server meanwhile.
 func TestARecoveryKeepsALeaversLinkToItself(t *testing.T) {
 	m := plain
 	m.Objects, m.Limits.FetchNames = 6, 1
@@ -115,15 +115,19 @@ func TestARecoveryKeepsALeaversLinkToItself(t *testing.T) {
 			s.addServer(leaver.region)
 		}
 		s.runFor(time.Minute)
-		slowUntil := s.now + 7*time.Second
+		slowUntil, readers := s.now+7*time.Second, quorum.Set{}
 		s.loses = func(k *packet) bool {
 			m, ok := k.Body.(*reconfig.Message)
-			return ok && m.Kind == reconfig.Page && s.now < slowUntil
+			if ok && m.Kind == reconfig.ReadPage {
+				readers.Add(k.from.id)
+			}
+			tooSoon := ok && m.Kind == reconfig.Merge && m.Purpose == reconfig.ForHandoff && len(readers) == 0
+			return tooSoon || ok && m.Kind == reconfig.Page && s.now < slowUntil
 		}
 		s.drain(leaver)
-		heir := s.awaitMachine(func(m *machine) bool { return m.disk.records[0].Orphan != 0 })
-		s.recoverFromEverything(heir.proc)
-		s.require(!slices.ContainsFunc(s.machines, func(m *machine) bool { return m != heir && m.disk.records[0].Orphan != 0 }), "the copy was sent twice at once")
+		s.runFor(time.Second)
+		s.recoverFromEverything(s.other(leaver))
+		s.require(len(readers) == 1, "the copy was sent twice at once")
 	})
 }
 
