@@ -5,7 +5,7 @@
 **How it shows.** All three servers have a value. A later write reaches one disk, is never acknowledged, and is damaged there. All three reboot, and no disk goes back.
 Reads of the object then fail until it is written. The acknowledged value is under `lost+found/`. No answer is wrong, and after mere kills [the write is retracted](bug-known-lone-damaged-write.md).
 
-**Cause.** A rebooted server [may have forgotten](old-disks.md) the write, so its lack of it proves nothing. `keepUnread` (`reconfig/catchup.go`) takes the tag at both healthy copies, and nothing can retract it.
+**Cause.** A rebooted server [may have forgotten](old-disks.md) the write, so its lack of it proves nothing. `KeepUnread` (`reconfig/catchup.go`) takes the tag at both healthy copies, and nothing can retract it.
 
 **No rule for recovery can fix it.** Take two runs in which P offers W to Q, and Q syncs it and answers.
 

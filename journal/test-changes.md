@@ -346,6 +346,10 @@ The tests that may catch the clock's planted bugs now include those with `Recove
 `PageTimes` and `Leaving`, which a merge now calls. No assertion has changed.
 The planted bug "a stalled salvage keeps its target" is spelt differently, so that it still builds.
 
+## A salvage takes tags alone
+
+One test in `reconfig/unreadable_test.go` calls `keepUnread` by its new name, since [a salvage uses it too](bug-bad-sector-stops-rescue.md). No assertion has changed.
+
 ## Who checked the changes since `203ea8e5`
 
 Testers who hadn't written them read all those above from "Three mistakes of the simulator" on, up to `f7c62a19`. They found that one assertion had been dropped (restored in `c05cc49c`),

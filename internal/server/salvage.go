@@ -2,8 +2,10 @@ package server
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/node"
@@ -58,7 +60,7 @@ func (d *setAsideDisk) open() (err error) {
 	if d.remains, err = store.OpenRemains(d.opts); err != nil {
 		return err
 	}
-	d.names = map[quorum.Shard][]string{}
+	d.names, d.openedAt = map[quorum.Shard][]string{}, time.Now()
 	d.remains.Entries(func(shard quorum.Shard, e register.Entry) { d.names[shard] = append(d.names[shard], e.Name) })
 	return nil
 }
@@ -79,15 +81,38 @@ func (d *setAsideDisk) record(shard quorum.Shard) reconfig.Record {
 	return r
 }
 
-// page reads the objects beyond after, leaving out the damaged ones.
+// errMayPass is for I/O errors that have only just begun.
+var errMayPass = errors.New("it gives an I/O error, which may pass")
+
+// outlasted is told of an I/O error, and reports whether the disk's first was so long ago that readers should wait no more.
+func (d *setAsideDisk) outlasted() bool {
+	if d.refusedAt.IsZero() {
+		d.refusedAt = time.Now()
+	}
+	return time.Since(d.refusedAt) >= awaitSetAside
+}
+
+const (
+	awaitSetAside  = 10 * time.Second // for an I/O error to pass
+	reopenSetAside = time.Minute      // to look for commits that one has hidden
+)
+
+// page reads the objects beyond after. Those that it can't read are the page's Unread.
 func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Message, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.released {
 		return page, nil
 	}
+	if d.remains != nil && d.remains.MayHideCommits() && after == "" && time.Since(d.openedAt) > reopenSetAside {
+		d.close()
+	}
 	if err := d.open(); err != nil {
 		return page, err
+	}
+	if d.remains.MayHideCommits() && !d.outlasted() {
+		d.close()
+		return page, errMayPass
 	}
 	record, most := d.record(shard), limits.Default
 	page.AsOf, page.Horizon = record.AsOf(d.ID), record.Horizon
@@ -99,8 +124,14 @@ func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Mes
 	names := d.names[shard][next:]
 	for bytes := 0; len(names) > 0 && len(page.Objects) < most.FetchNames && bytes < most.FetchBytes; names = names[1:] {
 		page.After = names[0]
-		switch v, err := d.remains.Get(shard, page.After); {
-		case errors.Is(err, store.ErrBadValue):
+		v, err := d.remains.Get(shard, page.After)
+		switch _, refused := errors.AsType[*store.UnreadableError](err); {
+		case refused && !d.outlasted():
+			return page, fmt.Errorf("object %q: %w", page.After, errMayPass)
+		case refused || errors.Is(err, store.ErrBadValue):
+			if page.Entries = append(page.Entries, register.Entry{Name: page.After, Tag: v.Tag, Damaged: !refused}); len(page.Entries) >= most.FetchNames {
+				bytes = most.FetchBytes // the page is full
+			}
 		case err != nil:
 			d.close() // a refusal by the system sticks until the disk is opened again
 			return page, err
@@ -111,7 +142,9 @@ func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Mes
 			}
 		}
 	}
-	page.More = len(names) > 0
+	if page.More = len(names) > 0; !page.More && d.remains.MayHideCommits() {
+		page.Entries = append(page.Entries, reconfig.Hidden)
+	}
 	return page, nil
 }
 

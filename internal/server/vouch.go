@@ -78,7 +78,18 @@ func (s *Server) vouchForShard(d *setAsideDisk, shard quorum.Shard) (vouched boo
 		} else if err != nil || s.life.Err() != nil {
 			return false
 		}
-		objects := slices.DeleteFunc(page.Objects, func(o reconfig.Object) bool { return register.Internal(o.Name) })
+		objects := page.Objects
+		for _, e := range page.Unread() {
+			if e == reconfig.Hidden {
+				s.event(func() {
+					d.warn(s, "a bad sector may hide writes on a disk that was set aside, so that disk is kept until it can be read or you move it away")
+				})
+				vouched = false
+			} else if !e.Damaged { // the disk refuses it, and that may pass
+				objects = append(objects, reconfig.Object{Name: e.Name, Version: register.Version{Tag: e.Tag, Value: register.Value{Damaged: true}}})
+			}
+		}
+		objects = slices.DeleteFunc(objects, func(o reconfig.Object) bool { return register.Internal(o.Name) })
 		vouched = s.readOrHandBack(d, shard, objects) && vouched
 	}
 	return vouched
@@ -99,7 +110,9 @@ func (s *Server) readOrHandBack(d *setAsideDisk, shard quorum.Shard, objects []r
 			s.node.DoAt(at, shard, node.Request{Op: node.Read, Name: o.Name, Timeout: api.DefaultTimeout}, func(r node.Reply) {
 				if results <- r.Status == register.OK; r.Status != register.OK {
 					d.warn(s, "the cluster can't read an object that a set-aside disk has, so that disk is kept for now", "object", o.Name)
-					s.post(func() { s.node.HandBack(shard, o) })
+					if !o.Version.Value.Damaged {
+						s.post(func() { s.node.HandBack(shard, o) })
+					}
 				}
 			})
 		}

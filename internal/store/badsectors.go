@@ -111,16 +111,23 @@ func (f folder) forgetBadSectors() { _ = f.fs.Remove(f.path(storeDir, badSectors
 
 // writtenOff reports whether some bytes of a set-aside disk lie on a page for which it was set aside.
 func (s *Store) writtenOff(at place, size uint32) bool {
-	return slices.ContainsFunc(s.lostPages, func(page place) bool {
+	return badSectors{pages: s.lostPages}.covers(at, size)
+}
+
+// covers reports whether some of these bytes lie on a bad page.
+func (b badSectors) covers(at place, size uint32) bool {
+	return slices.ContainsFunc(b.pages, func(page place) bool {
 		return page.segment == at.segment && page.offset < at.offset+size && at.offset < page.offset+pageSize
 	})
 }
 
-// readSegment is for scavenging. Only the pages that are written off may be unreadable.
+// readSegment is for scavenging. Only the pages that are written off may be unreadable, or any few of a set-aside disk.
 func (s *Store) readSegment(seg *segment) ([]byte, error) {
 	var bad badSectors
 	data, err := s.readAroundBadSectors(seg, &bad)
-	if err == nil && slices.ContainsFunc(bad.pages, func(page place) bool { return !s.writtenOff(page, pageSize) }) {
+	if s.readAround != nil && len(s.readAround.pages)+len(bad.pages) <= maxBadPages {
+		s.readAround.pages, s.readAround.err = append(s.readAround.pages, bad.pages...), cmp.Or(bad.err, s.readAround.err)
+	} else if err == nil && slices.ContainsFunc(bad.pages, func(page place) bool { return !s.writtenOff(page, pageSize) }) {
 		err = s.health.refused(bad.err)
 	}
 	return data, err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -18,6 +19,7 @@ type Remains struct {
 	afterGap position              // the first commit of the log's last run without a gap; zero if it has none
 	gaps     bool                  // commits are missing that no checkpoint makes up for
 	missing  map[quorum.Shard]bool // shards that the checkpoint has lost
+	hides    bool                  // see MayHideCommits
 }
 
 // OpenRemains reads the heads and records of the closed server in opts.Dir. It
@@ -33,6 +35,7 @@ func OpenRemains(opts Options) (*Remains, error) {
 
 func (r *Remains) load() error {
 	s := r.store
+	s.readAround = new(badSectors)
 	who, _, err := s.identity()
 	if s.id = who.id; err != nil && !errors.Is(err, ErrDamaged) {
 		return err
@@ -58,6 +61,15 @@ func (r *Remains) load() error {
 		last = f
 	})
 	r.missing, r.gaps = l.missing, r.afterGap.progress > l.from.progress+1 || damage != nil && r.afterGap.progress != 0
+	bad := *s.readAround
+	bad.pages = slices.DeleteFunc(slices.Clone(bad.pages), func(page place) bool { return s.writtenOff(page, pageSize) })
+	if damage == nil && len(l.missing) == 0 { // then only the tail counts
+		bad.pages = slices.DeleteFunc(bad.pages, func(page place) bool { return !(badSectors{pages: []place{page}}).reach(l.from.place) })
+	}
+	r.hides = len(bad.pages) > 0 && (r.gaps || damage != nil || len(l.missing) > 0 || bad.reach(place{last.owner, uint32(last.offset)}))
+	if err == nil && s.index.objects == 0 && r.hides {
+		return s.health.refused(bad.err)
+	}
 	if err == nil && s.index.objects == 0 && len(s.index.records) == 0 {
 		return damage
 	}
@@ -103,7 +115,11 @@ func (s *Store) readCommits(segments []*segment, wanted func(frame, *change) boo
 }
 
 // isSound checks a value that a frame of seg names. That of a large commit may lie in an earlier segment.
+// One on a bad sector of a set-aside disk passes, so that Get reports it, and tries it again.
 func (s *Store) isSound(h head, seg *segment, data []byte) bool {
+	if s.readAround != nil && s.readAround.covers(h.at, h.size) {
+		return true
+	}
 	if h.at.segment == seg.number {
 		value := reader{rest: data}
 		value.bytes(h.at.offset)
@@ -149,9 +165,16 @@ func (r *Remains) IsCurrent(shard quorum.Shard, name string) bool {
 	return !r.HasGaps(shard) || at.segment > from.segment || at.segment == from.segment && at.offset >= from.offset
 }
 
-// Get is like Store.Get.
+// MayHideCommits reports whether a part of the log that gave an I/O error, which may pass, could hold commits that count.
+func (r *Remains) MayHideCommits() bool { return r.hides }
+
+// Get is like Store.Get, but gives the version's tag with an UnreadableError too. That error's Over is nil.
 func (r *Remains) Get(shard quorum.Shard, name string) (register.Version, error) {
-	return r.store.Get(shard, name)
+	v, err := r.store.Get(shard, name)
+	if isUnreadable(err) {
+		v.Tag = r.store.index.get(object{shard, name}).tag
+	}
+	return v, err
 }
 
 // Close releases the disk's files.

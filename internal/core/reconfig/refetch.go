@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -11,11 +12,11 @@ import (
 )
 
 // A disk may refuse to read a value, with an error that may pass. That is not damage: the host puts off
-// every load of the value, as a slow disk would. So nothing that needs it goes ahead without it, be it a fill,
-// a drain or a recovery. The copy asks the other members for their versions meanwhile.
+// every load of the value, as a slow disk would. So nothing that needs it goes ahead without it, be it a fill
+// or a drain. The copy asks the other members for their versions meanwhile.
 //
-// Only a catch-up can't wait for that, since those members answer once they have caught up. After a lasting
-// refusal it is told that the value is unreadable, and takes the tag alone. This copy doesn't call the value
+// A catch-up can't wait for that, since those members answer once they have caught up. Nor can a salvage, since they are gone.
+// After a lasting refusal it is told that the value is unreadable, and takes the tag alone. This copy doesn't call the value
 // damaged. So it supplies it if the error passes, and doesn't leave before it has (unreadable.go).
 // If the refused value is the one that such a tag displaces, its bytes go under "lost+found/" unread.
 //
@@ -27,9 +28,7 @@ const maxRefetches = 8
 
 // ValueUnreadable says that the disk refuses to read a version's value. Only if that is lasting may the value be given up.
 func (s *Shard) ValueUnreadable(name string, tag register.Tag, lasting bool) {
-	if lasting {
-		s.noteRefusal(name, tag)
-	}
+	s.noteRefusal(name, tag, lasting)
 	if !s.Serves() || s.copy.Entry(name).Tag != tag || len(s.refetching) >= maxRefetches || slices.Contains(s.refetching, name) {
 		return
 	}
@@ -56,20 +55,21 @@ func (s *Shard) ValueUnreadable(name string, tag register.Tag, lasting bool) {
 	})
 }
 
-// refusal is the host's latest report of a lasting error.
+// refusal is the host's latest report of an error.
 type refusal struct {
-	tag register.Tag
-	at  time.Duration
+	tag     register.Tag
+	at      time.Duration
+	lasting bool
 }
 
 // refusalLapses ends a refusal that the host has stopped reporting.
 const refusalLapses = 5 * time.Second
 
-func (s *Shard) noteRefusal(name string, tag register.Tag) {
+func (s *Shard) noteRefusal(name string, tag register.Tag, lasting bool) {
 	if s.refused == nil {
 		s.refused = map[string]refusal{}
 	}
-	r := refusal{tag, s.host.Now()}
+	r := refusal{tag, s.host.Now(), lasting}
 	s.refused[name] = r
 	s.after(refusalLapses, func() {
 		if s.refused[name] == r {
@@ -78,10 +78,17 @@ func (s *Shard) noteRefusal(name string, tag register.Tag) {
 	})
 }
 
-// longRefused reports whether the disk has long been refusing the named object's latest value.
-func (s *Shard) longRefused(name string) bool {
+// Refuses reports whether the disk is refusing the named object's latest value.
+func (s *Shard) Refuses(name string) bool {
 	r, ok := s.refused[name]
-	return ok && r.tag == s.copy.Entry(name).Tag
+	return ok && s.copy != nil && r.tag == s.copy.Entry(name).Tag
+}
+
+func (s *Shard) longRefused(name string) bool { return s.Refuses(name) && s.refused[name].lasting }
+
+// anyLongRefused reports whether some error has lasted.
+func (s *Shard) anyLongRefused() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(s.refused)), s.longRefused)
 }
 
 // loadToDisplace calls done once, with the tag of a version of the named object and a way to save that version
@@ -91,7 +98,7 @@ func (s *Shard) loadToDisplace(name string, done func(tag register.Tag, save fun
 	s.LoadInEra([]string{name}, func(versions []register.Version) {
 		if v := versions[0]; !ended {
 			ended = true
-			done(v.Tag, func() { s.saveDisplaced(name, v) })
+			done(v.Tag, func() { s.SaveDisplaced(name, v) })
 		}
 	})
 	var poll func()
@@ -119,10 +126,43 @@ func (s *Shard) LoadUnlessRefused(names []string, done func([]register.Version))
 // loadForFetch is LoadUnlessRefused, but does not keep a catch-up waiting for values that have long been refused.
 // Those come as if they were damaged, and are listed in refused.
 func (s *Shard) loadForFetch(m *Message, names []string, done func(versions []register.Version, refused []string)) {
+	s.loadWithout(names, func(name string) bool { return m.Purpose == ForCatchUp && s.longRefused(name) }, done)
+}
+
+// LoadForSalvage is the same for a salvage, and gives up on a value even while it is being loaded. A salvage may
+// have little time, so the wait for one value will do for the rest. It calls done at most once.
+func (s *Shard) LoadForSalvage(names []string, done func(versions []register.Version, refused []string)) {
+	ended, passed := false, map[string]bool{}
+	passesOver := func(name string) bool { return !passed[name] && s.Refuses(name) && s.anyLongRefused() }
+	load := func() {
+		for _, name := range names {
+			passed[name] = passed[name] || passesOver(name)
+		}
+		s.loadWithout(names, func(name string) bool { return passed[name] && s.Refuses(name) }, func(versions []register.Version, refused []string) {
+			if !ended {
+				ended = true
+				done(versions, refused)
+			}
+		})
+	}
+	var poll func()
+	poll = func() {
+		if !ended && slices.ContainsFunc(names, passesOver) {
+			load()
+		}
+		if !ended {
+			s.after(timing.Retry, poll)
+		}
+	}
+	load()
+	s.after(timing.Retry, poll)
+}
+
+func (s *Shard) loadWithout(names []string, skip func(name string) bool, done func(versions []register.Version, refused []string)) {
 	var wanted, refused []string
 	versions := make([]register.Version, len(names))
 	for i, name := range names {
-		if m.Purpose == ForCatchUp && s.longRefused(name) {
+		if skip(name) {
 			versions[i], refused = register.Version{Tag: s.copy.Entry(name).Tag, Value: register.Value{Damaged: true}}, append(refused, name)
 		} else {
 			wanted = append(wanted, name)

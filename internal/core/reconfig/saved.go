@@ -45,13 +45,14 @@ func (s *Shard) SavedName(versioned string, tag register.Tag) string {
 	return name
 }
 
-func (s *Shard) saveDisplaced(name string, v register.Version) {
+// SaveDisplaced saves a version that is older than a tag without a value.
+func (s *Shard) SaveDisplaced(name string, v register.Version) {
 	if !v.Tag.IsZero() && !v.Value.Damaged && !v.Value.Deleted && !register.Internal(name) {
 		s.copy.Keep(s.SavedName(VersionedName(name, v.Tag), v.Tag), v)
 	}
 }
 
-// saveUnread is saveDisplaced for the named object's latest version, whose bytes stay where they are.
+// saveUnread is SaveDisplaced for the named object's latest version, whose bytes stay where they are.
 func (s *Shard) saveUnread(name string) {
 	if e := s.copy.Entry(name); !register.Internal(name) {
 		e.Name = s.SavedName(VersionedName(name, e.Tag), e.Tag)

@@ -82,7 +82,7 @@ func TestATagThatTravelsAloneKeepsItsExpiry(t *testing.T) {
 		"a fill": func(s diskStage, entries []register.Entry) {
 			s.keepTags(&pull{gather: &gather{}, ended: true}, entries)
 		},
-		"a catch-up": func(s diskStage, entries []register.Entry) { s.keepUnread(entries, func() {}) },
+		"a catch-up": func(s diskStage, entries []register.Entry) { s.KeepUnread(entries, func() {}) },
 	} {
 		s := diskStage{&stage{}}
 		s.Shard = NewShard(2, quietStage{s}, Record{View: stable(1, 1, 2, 3), Since: 1})

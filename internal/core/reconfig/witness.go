@@ -92,7 +92,7 @@ func (s *Shard) hearTestimony(from quorum.ServerID, m *Message) {
 		var v register.Version
 		if len(m.Objects) > 0 {
 			v = m.Objects[0].Version
-			s.saveDisplaced(d.Name, v)
+			s.SaveDisplaced(d.Name, v)
 		}
 		d = s.witnessed(d.with(said))
 		s.keepDoubt(d)

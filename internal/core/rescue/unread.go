@@ -1,0 +1,83 @@
+package rescue
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// A value that its source can't read holds up no salvage for long. The page names it, and the target takes the
+// tag alone, as a fill does (reconfig/unreadable.go). So reads of that object fail, and give no older answer.
+//
+// If the source's disk refused the read, the error may pass. The source then hands its copy on again, or
+// after a recovery supplies the value to the members.
+//
+// Invariant: a copy with a refused value never counts as handed on, or as gone through (overruled.go).
+
+// keepUnread takes the tags of the page's unread versions, except those that may have been deleted.
+func (s *Shard) keepUnread(j *merge, page *reconfig.Message, known register.Horizon, done func()) {
+	unread := page.Unread()
+	j.unread = j.unread || len(unread) > 0
+	unread = slices.DeleteFunc(unread, func(e register.Entry) bool {
+		collected := page.AsOf <= known.Fence && e.Tag.Time < known.Collected && s.shard.Copy().Entry(e.Name).Tag.IsZero()
+		evidence := s.ofSource(j, page, e.Name)
+		evidence.current = false
+		return e == reconfig.Hidden || register.Internal(e.Name) || collected && evidence.judge(known, e.Name, e.Tag) == deleted
+	})
+	if len(unread) > 0 {
+		s.shard.Backdate(page.AsOf)
+	}
+	s.shard.KeepUnread(unread, func() {
+		if slices.Contains(s.era().merges, j) {
+			done()
+		}
+	})
+}
+
+// refusedIn lists the clients' values that a page of this server's own lacks, and whose bytes may be sound.
+func refusedIn(page *reconfig.Message) []register.Entry {
+	return slices.DeleteFunc(page.Unread(), func(e register.Entry) bool { return e.Damaged || register.Internal(e.Name) })
+}
+
+// shortfall is a page's first refused value, which a handoff has passed over.
+type shortfall struct {
+	name string
+	at   time.Duration
+}
+
+// rereadSetAside is how often a set-aside disk is gone through again, in case an error has passed.
+const rereadSetAside = 4 * timing.PacedPull
+
+// maxShortfalls bounds those that one handoff remembers.
+const maxShortfalls = 64
+
+// noteShortfall is told of each page that this server sends.
+func (s *Shard) noteShortfall(source reconfig.Source, page *reconfig.Message) {
+	refused := refusedIn(page)
+	if v := s.findSalvage(reconfig.ForHandoff, source); v != nil && !v.done && len(refused) > 0 {
+		v.shortfalls = append(v.shortfalls[:min(len(v.shortfalls), maxShortfalls-1)], shortfall{refused[0].Name, s.host.Now()})
+	}
+}
+
+// fellShort reports whether a handoff of one of this server's copies has passed over a refused value.
+func (s *Shard) fellShort() bool {
+	return slices.ContainsFunc(s.era().salvages, func(v *salvage) bool {
+		return len(v.shortfalls) > 0 && v == s.findSalvage(reconfig.ForHandoff, v.source)
+	})
+}
+
+// makeUpShortfalls repeats such a handoff once an error has passed. Only a read shows that of a set-aside disk.
+func (s *Shard) makeUpShortfalls() {
+	for _, v := range slices.Clone(s.era().salvages) {
+		passed := func(f shortfall) bool {
+			return v.source.Disk == 0 && !s.shard.Refuses(f.name) || v.source.Disk != 0 && s.host.Now()-f.at > rereadSetAside
+		}
+		if v.done && v == s.findSalvage(reconfig.ForHandoff, v.source) && slices.ContainsFunc(v.shortfalls, passed) {
+			s.forgetSalvage(v.purpose, v.source)
+			s.salvage(v.purpose, v.source, v.target, 0)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/store"
+)
+
+// wornLog gives EIO for each read of the log that includes one offset, unless that is negative.
+type wornLog struct {
+	vfs.FS
+	offset *atomic.Int64
+}
+
+type wornLogFile struct {
+	vfs.File
+	offset *atomic.Int64
+}
+
+func (d wornLog) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(path, opts...)
+	if err != nil || filepath.Base(path) != "00000001.log" {
+		return file, err
+	}
+	return wornLogFile{file, d.offset}, nil
+}
+
+func (f wornLogFile) ReadAt(b []byte, from int64) (int, error) {
+	if at := f.offset.Load(); from <= at && at < from+int64(len(b)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, from)
+}
+
+// wornSetAside has the objects "0" to "2", each from a commit of its own, and a bad sector so far into the value of "1".
+func wornSetAside(t *testing.T, into int) (*setAsideDisk, *atomic.Int64) {
+	synced := make(chan uint64, 16)
+	opts := store.Options{Dir: t.TempDir(), Region: "a", Synced: func(seq uint64) { synced <- seq }}
+	s, err := store.Open(opts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	value := func(i int) []byte { return bytes.Repeat([]byte{byte('a' + i)}, 20<<10) }
+	for i := range 3 {
+		seq := s.Put(0, fmt.Sprint(i), register.Version{Tag: register.Tag{Time: 7, Seq: 1}, Value: register.Value{Data: value(i), Sum: api.Checksum(value(i))}})
+		s.Flush()
+		for <-synced < seq {
+		}
+	}
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	log, err := os.ReadFile(filepath.Join(opts.Dir, "theseus.db", "00000001.log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	offset := new(atomic.Int64)
+	offset.Store(int64(bytes.Index(log, value(1)) + into))
+	opts.FS = wornLog{vfs.Default, offset}
+	d := &setAsideDisk{opts: opts}
+	t.Cleanup(d.release)
+	return d, offset
+}
+
+func requirePage(t *testing.T, d *setAsideDisk, objects int, unread ...register.Entry) {
+	t.Helper()
+	if page, err := d.page(0, ""); err != nil || len(page.Objects) != objects || !slices.Equal(page.Unread(), unread) {
+		t.Fatalf("the page has %d objects and lacks %v, with the error %v", len(page.Objects), page.Unread(), err)
+	}
+}
+
+func TestABadSectorCostsASetAsideDiskOneValue(t *testing.T) {
+	d, offset := wornSetAside(t, 10<<10)
+	if _, err := d.page(0, ""); err == nil {
+		t.Fatal("an error that has only just begun is not waited for")
+	}
+	d.refusedAt = time.Now().Add(-awaitSetAside)
+	requirePage(t, d, 2, register.Entry{Name: "1", Tag: register.Tag{Time: 7, Seq: 1}})
+	offset.Store(-1)
+	requirePage(t, d, 3)
+}
+
+func TestASetAsideDiskSaysThatABadSectorMayHideACommit(t *testing.T) {
+	d, offset := wornSetAside(t, -1)
+	d.refusedAt = time.Now().Add(-awaitSetAside)
+	requirePage(t, d, 2, reconfig.Hidden)
+	offset.Store(-1)
+	d.openedAt = time.Now().Add(-2 * reopenSetAside)
+	requirePage(t, d, 3)
+}
