@@ -7,11 +7,13 @@ It voted at once. Beside a member that had missed the write, a read gave the old
 
 **Cause.** The older build leaves the witness file alone. So the file still matched the restored disk, and still vouched for it.
 
-**Fix.** The older build does leave a vote file, in its own format. A witness that is opened beside one is emptied (`ranUnwitnessed` in `votefile/open_linux.go`), and the start catches up like any other first start after such a build.
+**Fix.** The older build leaves a vote file in its own format, or removes the file. A witness that is opened beside such a file, or beside none, is emptied (`ranUnwitnessed` in `votefile/open_linux.go`),
+and the start catches up like any other first start after such a build. So this build no longer removes a vote file whose server has a witness. It empties it instead.
 
-**Limit.** That file is the only trace of the older build outside the disk. A build from before vote files leaves none, and servers that share a runtime folder remove each other's vote files after 30 s.
-In those cases, delete the witness when you downgrade.
+The first fix looked only at the format. A second tester got past it by stopping the older build with two SIGTERMs, which makes it remove the file.
 
-**Cost.** One more small read at each start.
+**Limit.** A build from before vote files leaves no trace outside the disk. So the operator is still told to delete the witness in a downgrade.
 
-**Tests.** `TestAWitnessIsVoidOnceAnOlderBuildHasRun`, and `TestAWitnessFromBeforeADowngradeProvesNoDisk` (`-full`), which read the old value without the fix.
+**Cost.** An empty file stays beside each witness. A server whose vote file an earlier build or an operator has removed catches up from every member, once.
+
+**Tests.** `TestAWitnessIsVoidOnceAnOlderBuildHasRun`, `TestOnlyAnOlderBuildLeavesAWitnessWithoutAVoteFile`, and `TestAWitnessFromBeforeADowngradeProvesNoDisk` (`-full`), which read the old value without the fix.

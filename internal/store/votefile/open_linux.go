@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 	"unsafe"
@@ -67,24 +68,56 @@ func OpenWitness(dir string, id quorum.ServerID, dataDir string) (*Witness, erro
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{page: (*page)(memory), close: unmap}
+	w := &Witness{page: (*page)(memory)}
 	w.page.adopt(kernel)
-	if ranUnwitnessed(dir, id) {
+	votes := filepath.Join(dir, prefix+id.String())
+	if ranUnwitnessed(votes) { // Open erases the evidence, so it must come later
 		w.page.forget()
+	}
+	w.close = func(remove bool) {
+		if unmap(remove); !remove {
+			return
+		}
+		if file, err := lock(votes, 0); err == nil {
+			discard(file, witnesses(dir))
+			file.Close()
+		}
 	}
 	return w, nil
 }
 
-// ranUnwitnessed reports whether the server's latest start here was of a build that keeps no witness, as after a downgrade.
-// A witness from before that start has missed its commits. Open erases the evidence, so it must come later.
-func ranUnwitnessed(dir string, id quorum.ServerID) bool {
-	file, err := os.OpenFile(filepath.Join(dir, prefix+id.String()), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+// ranUnwitnessed reports whether a build that keeps no witness may have run since the last that does, as after a downgrade.
+// Such a build leaves a vote file of its own format, or removes the file. This one never removes it beside a witness (see discard).
+func ranUnwitnessed(votes string) bool {
+	file, err := os.OpenFile(votes, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	if err != nil {
-		return false
+		return true
 	}
 	defer file.Close()
 	var wrote uint64
 	return binary.Read(file, binary.NativeEndian, &wrote) == nil && wrote == unwitnessedFormat
+}
+
+// discard frees a file that the caller has locked. A vote file stays, empty, for as long as its server has a witness.
+func discard(file *os.File, witnesses []string) {
+	if isWitnessed(file.Name(), witnesses) && !ranUnwitnessed(file.Name()) {
+		file.Truncate(0)
+	} else {
+		os.Remove(file.Name())
+	}
+}
+
+func witnesses(dir string) []string {
+	paths, _ := filepath.Glob(filepath.Join(dir, witnessPrefix+"*"))
+	return paths
+}
+
+// isWitnessed reports whether path is the vote file of a server that has one of these witnesses, which are sorted.
+func isWitnessed(path string, witnesses []string) bool {
+	id, isVotes := strings.CutPrefix(filepath.Base(path), prefix)
+	own := filepath.Join(filepath.Dir(path), witnessPrefix+id+"-")
+	i, _ := slices.BinarySearch(witnesses, own)
+	return isVotes && i < len(witnesses) && strings.HasPrefix(witnesses[i], own)
 }
 
 // kernelID changes with every reboot.
@@ -109,15 +142,14 @@ func mapFile(path string, size int, prepare func(*os.File) error) (_ unsafe.Poin
 		memory, err = syscall.Mmap(int(file.Fd()), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
 	}
 	if err != nil {
-		os.Remove(path)
+		discard(file, witnesses(filepath.Dir(path)))
 		file.Close()
 		return nil, nil, err
 	}
 	return unsafe.Pointer(&memory[0]), func(remove bool) {
-		if remove {
-			os.Remove(path)
+		if syscall.Munmap(memory); remove {
+			discard(file, witnesses(filepath.Dir(path)))
 		}
-		syscall.Munmap(memory)
 		file.Close()
 	}, nil
 }
@@ -160,9 +192,10 @@ func allocate(file *os.File) error {
 // mapped file has no useful time, so the first to find one unused marks it, with the owner's execute bit.
 func removeAbandoned(dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, prefix+"*"))
+	witnesses := witnesses(dir)
 	for _, path := range paths {
 		info, err := os.Stat(path)
-		if err != nil || info.Mode()&0o100 != 0 && time.Since(info.ModTime()) < keepFor {
+		if err != nil || info.Size() == 0 && isWitnessed(path, witnesses) || info.Mode()&0o100 != 0 && time.Since(info.ModTime()) < keepFor {
 			continue
 		}
 		file, err := lock(path, 0)
@@ -170,7 +203,7 @@ func removeAbandoned(dir string) {
 			continue
 		}
 		if info.Mode()&0o100 != 0 {
-			os.Remove(path)
+			discard(file, witnesses)
 		} else if os.Chtimes(path, time.Time{}, time.Now()) == nil {
 			file.Chmod(0o700)
 		}
@@ -180,7 +213,7 @@ func removeAbandoned(dir string) {
 
 // removeOldestWitness is the last resort of a full file system. Of the witnesses that no process has open, it removes the one that was started first.
 func removeOldestWitness(dir string) {
-	paths, _ := filepath.Glob(filepath.Join(dir, witnessPrefix+"*"))
+	paths := witnesses(dir)
 	started := map[string]time.Time{}
 	for _, path := range paths {
 		if info, err := os.Stat(path); err == nil {

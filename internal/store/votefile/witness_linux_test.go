@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
 // vouchedWitness leaves a witness that has seen start 7 get to 100 commits.
@@ -13,6 +15,8 @@ func vouchedWitness(t *testing.T, dir string) *Witness {
 	if err != nil {
 		t.Fatal(err)
 	}
+	votes, _ := open(t, dir, 1, 0)
+	votes.Close(false)
 	w.Begin(0, 7, false)
 	w.Note(7, 100)
 	w.Vouch()
@@ -55,7 +59,7 @@ func TestOnlyTheSameDiskOnTheSameKernelIsVouchedFor(t *testing.T) {
 func TestNoOtherServerRemovesAWitness(t *testing.T) {
 	dir := t.TempDir()
 	vouchedWitness(t, dir).Close(false)
-	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	paths := witnesses(dir)
 	for range 2 {
 		if err := os.Chtimes(paths[0], time.Time{}, time.Now().Add(-time.Hour)); err != nil {
 			t.Fatal(err)
@@ -97,5 +101,44 @@ func TestAWitnessIsVoidOnceAnOlderBuildHasRun(t *testing.T) {
 			t.Errorf("beside a vote file of format %d, the witness saw %d commits and vouches: %v", wrote, w.Saw(7), w.Vouches())
 		}
 		w.Close(true)
+	}
+}
+
+// An older build removes its vote file when it is asked to drain, and those of others when they have lain unused.
+func TestOnlyAnOlderBuildLeavesAWitnessWithoutAVoteFile(t *testing.T) {
+	for name, tc := range map[string]struct {
+		lose func(dir, votes string)
+		want bool
+	}{
+		"an older build": {func(_, votes string) { os.Remove(votes) }, false},
+		"a drain that was stopped": {func(dir, _ string) {
+			f, _ := open(t, dir, 1, 7)
+			f.Close(true)
+		}, true},
+		"another server": {func(dir, votes string) {
+			for range 4 {
+				os.Chtimes(votes, time.Time{}, time.Now().Add(-time.Hour))
+				removeAbandoned(dir)
+			}
+		}, true},
+	} {
+		dir := t.TempDir()
+		votes := filepath.Join(dir, prefix+quorum.ServerID(1).String())
+		vouchedWitness(t, dir).Close(false)
+		tc.lose(dir, votes)
+		if info, err := os.Stat(votes); err == nil && info.Size() > 0 {
+			t.Errorf("%s has not freed the vote file", name)
+		}
+		w, err := OpenWitness(dir, 1, "data")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if w.Vouches() != tc.want {
+			t.Errorf("after %s, vouches is not %v", name, tc.want)
+		}
+		w.Close(true)
+		if left, _ := os.ReadDir(dir); len(left) > 0 {
+			t.Errorf("after %s, a server that has retired leaves %v", name, left)
+		}
 	}
 }
