@@ -153,7 +153,9 @@ func (cn *conn) noteTokenLife(res *pb.Response) {
 func (c *Client) noteRejection() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.current == nil {
+	if c.current == nil && c.roundRejection != nil && c.excuse {
+		c.excuse = false
+	} else if c.current == nil {
 		c.rejected = c.roundRejection
 	}
 	if c.roundRejection = nil; c.rejected != nil {

@@ -44,6 +44,7 @@ namespace Theseus.Internal
         double fledAt = -Rules.FleeEveryMs;
         // A refusal that trying again won't change: in the round under way, and in the last if that found no server.
         TheseusException roundRefusal, refusal;
+        bool excuse; // the first refusal after a connection doesn't count: the token may have lapsed while the device slept in mid-round
 
         public readonly Pace Pace = new Pace();
         public readonly RetryBudget Budget = new RetryBudget();
@@ -215,7 +216,8 @@ namespace Theseus.Internal
             roundRefusal = null;
             var found = await dialer.Race(await Candidates(reason, round, stop), Time.Backoff(Rules.MinDialTimeoutMs, round, Rules.MaxDialTimeoutMs), stop);
             var moved = found != null && Adopt(found);
-            refusal = current == null ? roundRefusal : null;
+            refusal = current == null && !excuse ? roundRefusal : null;
+            if (moved || current == null && roundRefusal != null) excuse = moved;
             changed.Ring();
             return moved;
         }
