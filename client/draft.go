@@ -26,6 +26,16 @@ func (d draft) hear(name string, s state) {
 	}
 }
 
+// sweep takes in the absences that a place's state or another listing has shown. One that isn't
+// fresh may be from before the name was created, so review must read that name again.
+func (d draft) sweep(lacks func(string) bool, fresh bool) {
+	for name, n := range d {
+		if lacks(name) {
+			n.absent, n.read = true, n.read && fresh
+		}
+	}
+}
+
 func (d draft) lacks(name string) bool { return d[name] != nil && d[name].absent }
 
 // review is the last step of a page that may wait. It settles which of the draft's names are left out.

@@ -175,3 +175,31 @@ func TestAPageLeavesOutANameThatItsClientDeletesWhileItWaits(t *testing.T) {
 		}
 	}
 }
+
+// The same, but another client deletes the name, and a third listing shows that it is gone.
+func TestAPageLeavesOutANameThatAnotherListingLacksWhileItWaits(t *testing.T) {
+	s := frontendtest.NewCluster(t).Add("a")
+	c := dial(t, s.Address)
+	first := firstOfTwoPages(t, c)
+	s.Store.Apply(api.Request{Op: api.Put, Name: "a"})
+	if _, err := c.ListPage(withDeadline(t), "a", "", 0); err != nil {
+		t.Fatal(err)
+	}
+	var once atomic.Bool
+	s.Intercept(func(req api.Request, done func(api.Result)) {
+		if req.Name != "a" || once.Swap(true) {
+			s.Store.Do(req, done)
+			return
+		}
+		go func() {
+			s.Store.Apply(api.Request{Op: api.Delete, Name: "n"})
+			if page, err := c.ListPage(withDeadline(t), "n", "", 0); err != nil || len(page.Names) > 0 {
+				t.Errorf("the other listing had %v: %v", page.Names, err)
+			}
+			s.Store.Do(req, done)
+		}()
+	})
+	if got := pagesFrom(t, c, first, 10); fmt.Sprint(got) != "[a m]" {
+		t.Errorf("the pages had %v", got)
+	}
+}

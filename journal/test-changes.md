@@ -358,7 +358,9 @@ Someone else who had written none of them then read `6836fe47`, `4e4834c2`, `f4d
 
 ## A merge may leave markers
 
-`TestAMergeEndsWithEveryProposal` counted all names, which now include [a marker](bug-recover-restart-doubts-large-updates.md). It counts values instead, and checks each proposal's tag.
+`TestAMergeEndsWithEveryProposal` counted all names, which now include [a marker](bug-recover-restart-doubts-large-updates.md). It checks each proposal's tag too.
+
+**Reviewed: stricter on tags, but it took any number of tombstones.** It now requires exactly one. Of a marker's name, the tests check only that it depends on the source's disk.
 ## Versions that are saved under `lost+found/`
 
 `490f0d61` made ordinary failures of the expected ones in `TestRefusalsOnTwoDisksStopNoCatchUp` and `TestOneVersionRefusedOnTwoDisksStopsNoCatchUp`. The first no longer ends the errors and waits again after it has failed.

@@ -154,3 +154,54 @@ func TestADeletedObjectIsNeverUnchanged(t *testing.T) {
 		return
 	}
 }
+
+// No fault. A listing that gave a name long ago ends. Another must not forget that the client has since seen that name gone.
+func TestAnOlderListingsEndBringsNoNameBack(t *testing.T) {
+	t.Parallel()
+	c := start(t, cluster.Options{Shards: 1})
+	for _, overlap := range []bool{false, true} { // false is the control
+		t.Run(fmt.Sprint("overlap=", overlap), func(t *testing.T) {
+			ctx := t.Context()
+			db, err := client.Dial(ctx, c.Target())
+			must(t, err)
+			defer db.Close()
+			other, err := client.Dial(ctx, c.Target())
+			must(t, err)
+			defer other.Close()
+			prefix := fmt.Sprintf("{room-%v}/", overlap)
+			for _, name := range []string{"a", "x", "z"} {
+				_, err = other.Put(ctx, prefix+name, nil)
+				must(t, err)
+			}
+			take := func(n int) (rest func() []string) {
+				next, stop := iter.Pull2(db.List(ctx, prefix))
+				t.Cleanup(stop)
+				for range n {
+					_, err, _ := next()
+					must(t, err)
+				}
+				return func() (names []string) {
+					for name, err, more := next(); more; name, err, more = next() {
+						must(t, err)
+						names = append(names, name)
+					}
+					return names
+				}
+			}
+
+			older := take(2) // a and x
+			newer := take(1)
+			must(t, other.Delete(ctx, prefix+"x"))
+			place, err := db.GetPlace(ctx, prefix)
+			if must(t, err); len(place) != 2 {
+				t.Fatalf("the place is %v", place)
+			}
+			if overlap {
+				older()
+			}
+			if slices.Contains(newer(), prefix+"x") {
+				t.Error("a listing gave x after GetPlace had shown it gone")
+			}
+		})
+	}
+}

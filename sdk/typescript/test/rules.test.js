@@ -8,7 +8,7 @@ import { connect, InvalidError, UnavailableError, UnknownOutcomeError } from "..
 import { PlaceWatch } from "../dist/place.js";
 import { listing } from "../dist/listing.js";
 import { Order } from "../dist/order.js";
-import { PRESENT, Reader, Record, View } from "../dist/record.js";
+import { PRESENT, Reader, Record, Verdict, View } from "../dist/record.js";
 import { DOUBTS_AT_ONCE } from "../dist/rules.js";
 import { Deadline } from "../dist/time.js";
 import { Pace } from "../dist/watchdog.js";
@@ -393,6 +393,14 @@ test("a listing leaves out a name whose delete is answered together with its rea
     return true;
   };
   for await (const name of listing(view, ask, exists)) assert.fail(`${name} was listed after its delete`);
+});
+
+test("an older listing's end brings no name back", () => {
+  const record = new Record();
+  const [older, newer, place] = [Reader.Listing, Reader.Listing, Reader.Place].map((kind) => new View(record, kind, "p/"));
+  place.showRest(new Set());
+  older.showRest(new Set(["p/x"]));
+  assert.notEqual(newer.judge("p/x", PRESENT)[1], Verdict.InOrder);
 });
 
 scripted("a listing that waits for another call keeps its time limit", async (db, fake) => {
