@@ -6,7 +6,10 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A newcomer that was never chosen can't keep a lost shard's last copy](bug-consent-refuses-last-copy.md) | a developer |
 | **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](bug-lone-damaged-write-after-power-cut.md) | a tester of the fixes |
+| **open** | [With a lead, a recovery whose server stops at once leaves the lost servers' time in force](bug-recovery-era-dies-with-its-server.md) | a developer |
+| fixed | [One bad sector stopped the rescue of a last copy](bug-bad-sector-stops-rescue.md) | a tester of the operator's tools |
 | fixed | [A read error that passed could cost the last copies of an acknowledged value](bug-catch-up-drops-refused-value.md) | a tester of the fixes |
 | fixed | [Two fast servers of nine that started first set the clock of all](bug-clock-fast-pair-takes-cluster.md) | the outside review |
 | fixed | [With two servers up, the later cluster clock won](bug-clock-later-of-two-wins.md) | the outside review |
@@ -17,13 +20,16 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Retiring a server let one region's fast clocks delete objects](bug-clock-region-gains-seats.md) | the outside review |
 | fixed | [With a lead, `confirm-time` brought back a time that the cluster had given up](bug-confirm-time-steps-forward.md) | a tester of the fixes |
 | fixed | [Objects that a headset created made clean drains lose other people's](bug-core-digest-cancelled-loses-objects.md) | the outside review |
+| fixed | [The delete of one saved version destroyed the next](bug-deleted-saved-name-hides-next.md) | a tester of the fixes |
 | fixed | [`drain` said "can be wiped" of a server that had started again](bug-drain-clears-restarted-server.md) | the outside review |
+| fixed | [With a lead, a recovery's era could take the cluster clock forward](bug-earlier-recovery-takes-clock-forward.md) | a tester of the fixes |
 | fixed | [After a `recover` that only ended a wait, a named server that returned threw its copy away](bug-ended-wait-drops-named-servers-write.md) | a tester of the operator's tools |
 | fixed | [A read that said "no such file" was taken for damage](bug-enoent-read-is-damage.md) | a tester of the core |
 | fixed | [In a half-upgraded cluster, a cold start turned the clock back by its lead, or by one slow clock](bug-half-upgraded-loses-lead.md) | a tester of the fixes |
 | fixed | [A sweep that a wrong clock had hastened went ahead after the clock was set right](bug-hastened-sweep-outlives-doubt.md) | a tester of the fixes |
 | fixed | [Lowering the chart's `servers` stopped all the surplus pods at once](bug-helm-scales-down-at-once.md) | the outside review |
 | fixed | [With a lead, a horizon that was seconds ahead let an update end an object's life early](bug-horizon-seconds-ahead-expires-early.md) | a tester of the core |
+| fixed | [A draining last member's own invitations stopped its handoff](bug-invitations-stop-handoff.md) | a developer |
 | fixed | [One flipped bit in an unacknowledged write displaced the acknowledged value for good](bug-known-lone-damaged-write.md) | the outside review |
 | fixed | [An old disk beside a paused peer lost an acknowledged write](bug-known-old-disk-paused-peer.md) | the outside review |
 | fixed | [`recover` started shards empty while the server with their last copies was paused, and that server then deleted them](bug-known-recover-drops-orphan.md) | the outside review |
@@ -56,10 +62,12 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A restart in a merge left live objects in doubt, beyond the first MiB of open proposals](bug-recover-restart-doubts-large-updates.md) | a tester of the fixes |
 | fixed | [A second `recover` skipped data that a drain had handed on since the first](bug-recover-retry-skips-merge.md) | a tester of the operator's tools |
 | fixed | [`recover` started shards empty beside a running server that had all their data](bug-recover-stale-census.md) | a tester of the operator's tools |
+| fixed | [`recover` made a draining survivor send its data several times over](bug-recover-still-starves-handoff.md) | a tester of the fixes |
 | fixed | [Servers that had been replaced could turn the cluster's clock back](bug-replaced-servers-begin-line.md) | a tester of the fixes |
 | fixed | [`restore --existing overwrite` counted writes that never happened](bug-restore-hides-unknown.md) | a tester of the operator's tools |
 | fixed | [With a lead, two rivals at a cold start could both have their time confirmed](bug-rivals-settle-two-times.md) | a tester of the fixes |
 | fixed | [One slow clock could double the saved lag, and a lag that few had saved went in one step](bug-saved-lag-steps.md) | a tester of the core |
+| fixed | [A version that was saved under `lost+found/` was dropped with its server's seat](bug-saved-version-dropped-with-seat.md) | a tester of the fixes |
 | fixed | [A headset's writes under its own prefix made handovers drop other users' objects](bug-security-digest-cancels.md) | the outside review |
 | fixed | [A set-aside disk was deleted with the only readable copy of a value](bug-set-aside-last-value.md) | the outside review |
 | fixed | [Going from five copies to three could drop the last readable copies of a value](bug-shrink-drops-last-readable-copy.md) | a soak of the simulator |
@@ -110,6 +118,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [With a lead, the clock went back past times that a shard had used](bug-lead-clock-goes-back.md) | a tester of the fixes |
 | fixed | [After one more restart, a leftover copy that missed deletes can take a seat](bug-leftover-copy-restart-takes-seat.md) | a tester of the fixes |
 | fixed | [A get didn't find a name that its own client's listing had just shown](bug-listed-then-not-found.md) | a tester of the clients |
+| fixed | [A listing gave a name that another listing or a place had shown to be gone](bug-listing-forgets-absence-of-a-sweep.md) | a tester of the clients |
 | fixed | [A listing gave a name that had been deleted before it began](bug-listing-gives-deleted-name.md) | a tester of the clients |
 | fixed | [A listing gave a name after its client's delete had returned](bug-listing-gives-name-after-own-delete.md) | a tester of the fixes for clients |
 | fixed | [With a lead, a lone survivor of a recovery goes back to the clock of the servers that it gave up](bug-lone-survivor-follows-lost-clock.md) | a tester of the fixes |
@@ -144,6 +153,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Failing conditions kept deleted locks under a restore's floor](bug-restore-skips-asked-for-locks.md) | a tester of the fixes |
 | fixed | [A restore that began within 12 s of the old cluster's stop lowered versions](bug-restore-soon-after-stop-lowers-versions.md) | a tester of the operator's tools |
 | fixed | [A stall during a restore made objects expire late](bug-restore-stretches-expiry.md) | a tester of the operator's tools |
+| fixed | [Reads during a restore brought a tombstone back, and a lock then got a lower version](bug-restore-tombstone-comes-back.md) | a tester of the operator's tools |
+| fixed | [A member that was voted out during a restore came back with its tombstones, and locks got lower versions](bug-restore-voted-out-member-returns.md) | a tester of the operator's tools |
 | fixed | [A restore wrote an object that had expired while it waited](bug-restore-writes-expired-object.md) | a tester of the operator's tools |
 | fixed | [A machine that was resumed from a snapshot passed every check](bug-resumed-snapshot.md) | the outside review |
 | fixed | [`restart --all` counted a server that it had skipped as restarted](bug-roll-counts-skipped-servers.md) | a tester of the operator's tools |
@@ -152,6 +163,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A witness from before a downgrade vouched for an old disk](bug-stale-witness-after-downgrade.md) | a tester of the fixes for upgrades |
 | fixed | [One flipped bit dropped the last commit, and a read was stale](bug-store-last-commit-flip.md) | the outside review |
 | fixed | [A Redis subscription to a deleted key could miss a write and a delete](bug-subscribe-misses-collected-change.md) | a tester of the fixes |
+| fixed | [A sweep could count an agreement that a catch-up had not restored](bug-sweep-counts-forgotten-horizon.md) | a developer, by reading |
+| fixed | [An object whose tag had travelled alone never expired](bug-tag-alone-never-expires.md) | a tester of the fixes |
 | fixed | [In TypeScript, a `getMany` with a name twice showed it older than a watch had](bug-ts-getmany-repeated-name.md) | a tester of the clients |
 | fixed | [In TypeScript, totals went backward after a `getMany` had returned](bug-ts-totals-go-back-after-getmany.md) | a tester of the fixes |
 | fixed | [An upgrade took an old disk for proven](bug-upgrade-proves-old-disk.md) | a tester of the core |
@@ -261,6 +274,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A server that ran in fits and starts failed a routing client's calls](bug-client-routing-returns-to-fitful-server.md) | a tester of the core |
 | fixed | [After one slow hello, a frozen server failed calls long afterwards](bug-client-slow-hello-is-remembered.md) | a tester of the clients |
 | fixed | [With a slow token source, one death failed the Go client's calls](bug-client-slow-token-fails-calls.md) | a tester of the clients |
+| fixed | [A device that lost its network and slept past its token lost its watches](bug-client-stale-token-ends-watches.md) | a tester of the clients |
 | fixed | [A watch of a busy object starved a failed condition on it](bug-client-watch-starves-failed-condition.md) | a tester of the fixes |
 | fixed | [A client's watch of a place could keep a second reading of it from ending](bug-client-watch-starves-place.md) | a tester of the fixes |
 | fixed | [After a full stop, doubt about the time stopped updates in shards that had their majority](bug-clock-doubt-stops-healthy-shards.md) | a tester of the fixes |

@@ -29,7 +29,8 @@ func (s *Shard) RaiseFloor(t uint64) bool {
 	if s.copy.Entry(floorMarker).Deleted { // perhaps from a member that missed the end of the last collection
 		s.CollectTombstones(1, time.Duration(now-t)*time.Microsecond)
 	}
-	return raised && s.clearLeftovers(t)
+	// The member that a stand-in replaced may have missed the collection's last step, and may take its seat back with its tombstones.
+	return raised && s.clearLeftovers(t) && len(s.record.View.Newest().StandIns) == 0
 }
 
 func markerTag(floor uint64) register.Tag { return register.Tag{Time: floor - 1, Seq: 1} }

@@ -15,11 +15,13 @@ import (
 // collection's last step, and have its Collected from a peer. Or the object's last update was still on record.
 //
 // They are listed once, since objects from before the restore may go on being deleted for ever.
-// A restart lists them afresh. See journal/bug-restore-lowers-versions-after-kill.md.
+// A restart lists them afresh, and so does a dropped tombstone's return from a member that still had it.
+// See journal/bug-restore-lowers-versions-after-kill.md.
 type leftovers struct {
-	floor   uint64
-	entries []register.Entry
-	listed  bool
+	floor    uint64
+	entries  []register.Entry
+	listed   bool
+	returned uint64 // the copy's count when the listing began
 }
 
 // leftoversLapse frees the list of a restore that has been given up.
@@ -28,8 +30,8 @@ const leftoversLapse = time.Minute
 // clearLeftovers reports whether none is left under t, and otherwise takes a step towards that.
 // Whatever applications do with such an object, its tombstone is overwritten, collected or moved up (update/redate.go).
 func (s *Shard) clearLeftovers(t uint64) bool {
-	if s.leftovers == nil || s.leftovers.floor < t {
-		s.leftovers = &leftovers{floor: t}
+	if s.leftovers == nil || s.leftovers.floor < t || s.leftovers.listed && s.leftovers.returned != s.copy.Returned {
+		s.leftovers = &leftovers{floor: t, returned: s.copy.Returned}
 		s.listLeftovers(s.leftovers, "")
 	}
 	l, marker := s.leftovers, s.copy.Entry(floorMarker)

@@ -139,3 +139,68 @@ func (s scene) raiseFloorAndTakeOldLock() {
 	}
 	s.require(s.updateOldLock(update.Update{Action: update.Add, Condition: update.IfAbsent}).Time >= floor, "the lock was taken under the floor")
 }
+
+// One member drops the tombstone and finds no leftover. A read then gives it back, and the others drop theirs.
+func TestAFloorIsNotRaisedOverATombstoneThatHasComeBack(t *testing.T) {
+	for early := range quorum.ServerID(3) {
+		t.Run(fmt.Sprint("member ", early+1), func(t *testing.T) {
+			play(t, func(s scene) {
+				s.takeAndReleaseOldLock()
+				s.runFor(20 * time.Second)
+				first, reader := s.listener(early+1), s.listener((early+1)%3+1)
+				has := func() bool { return !first.disk.others[oldLock].Tag.IsZero() }
+				read := func(p *process) {
+					p.run(func() { p.do(node.Request{Op: node.Read, Name: oldLock, Timeout: time.Second}, func(node.Reply) {}) })
+				}
+				s.loses = func(k *packet) bool { // so that only the other two use the tombstone
+					_, ok := k.Body.(*register.Message)
+					return ok && has() && k.to == first.id
+				}
+				var step func()
+				step = func() {
+					if has() {
+						read(reader)
+						s.after(20*ms, step)
+						return
+					}
+					s.loses = nil
+					s.after(450*ms, func() { read(first) })
+				}
+				step()
+				floor := s.raiseFloorAsARestore()
+				for _, m := range s.machines {
+					tag := m.disk.others[oldLock].Tag
+					s.require(tag.IsZero() || tag.Time >= floor, "a member has a tombstone under the floor")
+				}
+			})
+		})
+	}
+}
+
+// A member that was voted out may have missed the collection's last step, and may take its seat back with its tombstones.
+func TestAFloorIsNotRaisedWhileASeatCanBeTakenBack(t *testing.T) {
+	playWith(t, withHeartbeats(4, 1), func(s scene) {
+		victim, p := s.member(0), s.member(1)
+		s.do(p.id, opWrite)
+		floor := s.raiseFloorAsARestore()
+		s.runFor(5 * time.Second)
+		standIn := s.voteOut(victim, time.Hour)
+		s.loses = func(k *packet) bool { // its backfill takes a while, as that of a large shard does
+			m, ok := k.Body.(*reconfig.Message)
+			return ok && k.to == standIn.id && m.Kind == reconfig.Values
+		}
+		s.runFor(time.Second)
+		raised := 0
+		p.run(func() {
+			for _, id := range p.node.View(0).Members() {
+				p.node.DoAt(id, 0, node.Request{Op: node.RaiseFloor, Known: register.Tag{Time: floor}, Timeout: time.Second}, func(r node.Reply) {
+					if r.Status == register.OK {
+						raised++
+					}
+				})
+			}
+		})
+		s.runFor(time.Second)
+		s.require(raised < 3, "the floor counts as raised beside a stand-in")
+	})
+}
