@@ -59,6 +59,16 @@ func TestObjects(t *testing.T) {
 	s.want("HEAD /v1/objects/a//b/../c", "", 404, "")
 }
 
+// A redirect to the cleaned path would name another object.
+func TestAnUncleanPathToANameIsRefused(t *testing.T) {
+	s := start(t)
+	for _, path := range []string{"//v1/objects/a//b", "//v1/objects/caf%C3%A9", "/v1//objects/a", "/./v1/objects/a%2F..%2F..%2Fb", "//v1/objects/a/.."} {
+		s.want("PUT "+path, "v", 400, "must begin with")
+	}
+	s.want("GET //v1/places/%7Byard%7D", "", 400, "must begin with")
+	s.want("GET /v1/objects?prefix=/objects/", "", 200, "")
+}
+
 func TestErrors(t *testing.T) {
 	s := start(t)
 	s.want("PUT /v1/objects/", "v", 400, "a name is")
