@@ -349,6 +349,9 @@ The planted bug "a stalled salvage keeps its target" is spelt differently, so th
 ## A salvage takes tags alone
 
 One test in `reconfig/unreadable_test.go` calls `keepUnread` by its new name, since [a salvage uses it too](bug-bad-sector-stops-rescue.md). No assertion has changed.
+## A planted bug of the handoff follows its source
+
+"A survivor leaves before its copy has arrived" matches the [new text of `handedOn`](bug-updates-restart-handoff.md). It plants the same mistake.
 
 ## Who checked the changes since `203ea8e5`
 

@@ -1,0 +1,93 @@
+package rescue
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+)
+
+// besideAKeeper is a lastMember whose one keeper stays.
+type besideAKeeper struct{ lastMember }
+
+func (besideAKeeper) Gone(id quorum.ServerID) bool { return id != 1 && id != 4 }
+
+// busyLeaver is a last member whose copies keep changing.
+type busyLeaver struct {
+	Handoff
+	stages  []diskStage
+	changes uint64
+}
+
+func newBusyLeaver(shards int) *busyLeaver {
+	l := &busyLeaver{Handoff: Handoff{Self: 1, Fleet: besideAKeeper{}}}
+	for range shards {
+		s := newDiskStage(stable(1, 1, 2, 3), false)
+		l.stages, l.Shards = append(l.stages, s), append(l.Shards, s.rescue)
+	}
+	return l
+}
+
+// tick lets a Merge fall due, and returns those that are sent, by shard.
+func (l *busyLeaver) tick() map[int]*reconfig.Message {
+	for _, s := range l.stages {
+		s.now, s.told = s.now+time.Second, nil
+	}
+	l.Tick(true)
+	sent := map[int]*reconfig.Message{}
+	for i, s := range l.stages {
+		if m := s.last(reconfig.Merge); m != nil {
+			sent[i] = m
+		}
+	}
+	return sent
+}
+
+func (l *busyLeaver) change() {
+	l.changes++
+	for _, s := range l.stages {
+		s.Copy().Keep("changing", version(l.changes))
+	}
+}
+
+func (l *busyLeaver) answer(shard int, m *reconfig.Message, kind reconfig.Kind) {
+	l.Shards[shard].Receive(4, &reconfig.Message{Kind: kind, ID: m.ID, Source: m.Source})
+}
+
+func TestAHandoffRunsToItsEndThoughItsCopyChanges(t *testing.T) {
+	l := newBusyLeaver(1)
+	first := l.tick()[0]
+	l.answer(0, first, reconfig.Merging)
+	l.change()
+	if l.tick()[0].ID != first.ID {
+		t.Fatal("the handoff has begun again from its first page")
+	}
+	l.answer(0, first, reconfig.Merged)
+	if _, handedOn := l.Outstanding(); handedOn != 0 {
+		t.Fatal("the copy counts as safe without its change")
+	}
+	second := l.tick()[0]
+	if second == nil || second.ID == first.ID {
+		t.Fatal("the change is not handed on")
+	}
+	l.answer(0, second, reconfig.Merged)
+	if _, handedOn := l.Outstanding(); handedOn != 1 {
+		t.Fatal("the copy doesn't count as safe")
+	}
+}
+
+func TestCopiesThatKeepChangingAreHandedOnInTurn(t *testing.T) {
+	l := newBusyLeaver(2 * maxSalvages)
+	times := make([]int, len(l.Shards))
+	for round := 1; slices.Min(times) < 3; round++ {
+		for shard, m := range l.tick() {
+			times[shard]++
+			l.answer(shard, m, reconfig.Merged)
+		}
+		if l.change(); slices.Max(times) > slices.Min(times)+1 || round > 3*len(times) {
+			t.Fatalf("after %d rounds, the shards have been handed on %v times", round, times)
+		}
+	}
+}
