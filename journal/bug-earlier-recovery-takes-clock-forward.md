@@ -19,7 +19,7 @@ When one of the two was started again, the clock stepped forward to its time, an
 
 **Cost.** `recover` can take 2 s longer. No format changes: to an older release the number is just a large one.
 
-**What is left.** [The era can still be lost](bug-recovery-era-dies-with-its-server.md) before the survivors have it. And of two recoveries that each restarted most shards and know nothing of each other,
-the earlier wins if it was run with a wall clock that was ahead of the later one's. Nothing but wall clocks can order those two.
+**What is left.** The era could still be lost before the survivors had it, which [has been fixed since](bug-recovery-era-dies-with-its-server.md). Of two recoveries that each restarted most shards and know nothing of each other,
+[the earlier wins](bug-recovery-by-fast-clock-wins.md) if it was run with a wall clock that was ahead of the later one's. Nothing but wall clocks can order those two.
 
 **Test.** `TestAServerWithAnEarlierRecoveryTakesNoClockForward`, both in the simulation of the clocks and with real processes, `TestARecoveryOfFewShardsTakesNoClockForward` and `TestARecoveryInDoubtOutlivesARestart`.

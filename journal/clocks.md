@@ -54,6 +54,7 @@ But [a lead can leave no sign](bug-old-time-returns.md). So a new line is now ev
 Only a quorum of the [newest views](bug-replaced-servers-begin-line.md) may begin a line. With a sign of a lead, it takes [a majority of every shard](bug-lead-clock-goes-back.md).
 
 A recovery that restarts half of the shards or more begins [an era](bug-earlier-recovery-takes-clock-forward.md), whose lines are beyond those of the servers that it gave up.
+On every link, news of an era [goes ahead of the views](bug-recovery-era-dies-with-its-server.md).
 
 The number travels in a longer pong, which is sent only to a peer whose handshake had a number. On disk it is a new field of the ledger, which an older release ignores.
 

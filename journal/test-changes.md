@@ -341,6 +341,13 @@ With the flag, a server does just what it did before. No assertion, limit, fault
 
 "Servers that a recovery gave up begin the newest line of time" now changes `beginEra`, [to which the line has moved](bug-earlier-recovery-takes-clock-forward.md). It still leaves the number as it was.
 The tests that may catch the clock's planted bugs now include those with `Recovery` in their names, for three new ones.
+
+**Reviewed by someone who didn't write it: as strict.** The planted bug still takes away just the step of the number, and is still caught. The wider pattern only adds tests that may catch a bug, and each must still be caught. No other existing test changed.
+
+## The test of a recovery whose server stops is no longer expected to fail
+
+`TestARecoveryWhoseServerStopsAtOnceTakesNoClockForward` [now passes](bug-recovery-era-dies-with-its-server.md). Its heir gets the reading that links now send ahead of the views, and the server that runs the recovery has those views itself, as a real one does.
+It runs on every seed, also with survivors that have the time, and allows a gain of 0.1 s where it allowed 1 s. Nobody else has reviewed this change.
 ## The stage of the tests of `rescue` has two more methods
 
 `PageTimes` and `Leaving`, which a merge now calls. No assertion has changed.

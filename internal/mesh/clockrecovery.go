@@ -55,6 +55,25 @@ func (c *clock) beginEra(now time.Duration) {
 	c.line, c.outbids = next*recoveryLines+c.line%recoveryLines, false
 }
 
+// hearEra takes a reading that a peer sent ahead of its data, which may be the forced views. The peer may stop before
+// it answers a ping. How long this reading took is unknown, so it gives a floor, and sets no clock.
+func (c *clock) hearEra(r clockReading, now time.Duration) {
+	c.checkGap(now)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	theirs := max(r.Cluster, r.Floor)
+	switch {
+	case era(r.Line) <= era(c.line) || theirs <= 0:
+		return
+	case !c.isSet.Load() || r.Cluster == 0:
+		c.giveWay(theirs - now)
+	case (theirs - c.at(now)).Abs() > clockTolerance:
+		return // nothing shows that the era goes on with this server's time
+	}
+	c.line = r.Line
+	c.adjust(now)
+}
+
 func era(line uint64) uint64 { return line / recoveryLines }
 
 // firmEra is the latest that is known to be firm. It is not saved, but found again. It needs clock.mu.

@@ -138,16 +138,21 @@ func TestARecoveryOfFewShardsTakesNoClockForward(t *testing.T) {
 	}
 }
 
-// worldWithTwoSurvivors has a lead. Two servers of five stopped two minutes before the rest, which began two lines in that time.
-// Only those two are running again.
-func worldWithTwoSurvivors(seed uint64) (w *timeWorld, survivors, lost []*timeServer) {
-	w = newTimeWorld(seed, 5)
+func worldOfFiveWithALead(seed uint64) *timeWorld {
+	w := newTimeWorld(seed, 5)
 	w.moveTo(1, w.servers...)
 	for _, s := range w.servers {
 		s.saved, s.near = s.saved+time.Hour, quorum.Set{1, 2, 3, 4, 5}
 		w.boot(s)
 	}
 	w.runFor(10*time.Second, noCheck)
+	return w
+}
+
+// worldWithTwoSurvivors has a lead. Two servers of five stopped two minutes before the rest, which began two lines in that time.
+// Only those two are running again.
+func worldWithTwoSurvivors(seed uint64) (w *timeWorld, survivors, lost []*timeServer) {
+	w = worldOfFiveWithALead(seed)
 	survivors, lost = w.servers[:2], w.servers[2:]
 	for _, group := range [][]*timeServer{lost, lost, survivors} {
 		w.stopAll()
@@ -181,21 +186,115 @@ func TestARecoveryInDoubtOutlivesARestart(t *testing.T) {
 	}
 }
 
-// The server that runs the recovery stops when the only heir has the forced views, and before that has read its clock.
-func TestARecoveryWhoseServerStopsAtOnceTakesNoClockForward(t *testing.T) {
-	bug := openbug.Expect(t, "recovery-era-dies-with-its-server")
-	w, survivors, lost := worldWithTwoSurvivors(1)
-	heir := survivors[1]
-	survivors[0].noteRecovery(1, 1, w.timer(survivors[0]))
-	w.stop(survivors[0])
+// recoverAndStop is a recovery whose server stops when it has sent the only heir the forced views. It has answered no ping since.
+func (w *timeWorld) recoverAndStop(s, heir *timeServer) {
+	s.noteRecovery(1, 1, w.timer(s))
 	w.moveTo(1+quorum.RecoveryLeap, heir)
-	heir.forget(survivors[0].id)
-	w.boot(heir)
-	heir.noteSaved(heir.line, w.timer(heir))
-	w.runUntil(t, "the heir's time", heir.confirmed.Load)
-	was := w.lead(heir)
-	w.boot(lost[0])
-	if w.runFor(5*time.Second, noCheck); w.lead(heir)-was > clockTolerance {
-		bug.Errorf("the cluster clock has gained %v", w.lead(heir)-was)
+	s.mu.Lock()
+	s.adjust(w.timer(s)) // as SetViews does
+	s.mu.Unlock()
+	heir.hearEra(s.read(w.timer(s)), w.timer(heir))
+	saved, _ := heir.record(w.timer(heir))
+	heir.saved, heir.savedLed, heir.savedLine = saved.Time, saved.Led, saved.Line
+	w.stop(s)
+	heir.forget(s.id)
+}
+
+// The survivors have restarted and lack the time, or have run on behind a cut while the others began two lines.
+func TestARecoveryWhoseServerStopsAtOnceTakesNoClockForward(t *testing.T) {
+	for seed := range *clockSeeds {
+		w, survivors, lost := worldWithTwoSurvivors(seed)
+		if seed%2 == 0 {
+			w, survivors, lost = worldWithTwoRunningSurvivors(seed)
+		}
+		heir := survivors[1]
+		w.recoverAndStop(survivors[0], heir)
+		w.stop(heir)
+		w.runFor(time.Minute, noCheck)
+		w.stopAll()
+		w.cut = -1
+		w.boot(heir)
+		heir.noteSaved(heir.line, w.timer(heir))
+		w.runUntil(t, "the heir's time", heir.confirmed.Load)
+		was := w.lead(heir)
+		w.boot(lost[0])
+		w.hearAndSave(heir, lost[0])
+		w.runUntil(t, "the lost server to have a time", lost[0].confirmed.Load)
+		w.requireNoGain(t, was)
+	}
+}
+
+// worldWithTwoRunningSurvivors has a lead. Two servers of five are cut off, and the rest have restarted twice.
+func worldWithTwoRunningSurvivors(seed uint64) (w *timeWorld, survivors, lost []*timeServer) {
+	w = worldOfFiveWithALead(seed)
+	survivors, lost = []*timeServer{w.servers[0], w.servers[3]}, []*timeServer{w.servers[1], w.servers[2], w.servers[4]}
+	w.cut = 0
+	for range 2 {
+		for _, s := range lost {
+			w.boot(s)
+		}
+		w.runFor(10*time.Second, noCheck)
+	}
+	return w, survivors, lost
+}
+
+// Two servers that were given up had one time. One of them has since taken the survivor's, which is earlier or later.
+func TestNewsOfAnEraRenamesNoOtherTime(t *testing.T) {
+	for _, step := range []time.Duration{time.Minute, -time.Minute} {
+		w := worldWithALead(1)
+		s, peer := w.servers[0], w.servers[1]
+		was, news := s.line, peer.read(w.timer(peer))
+		news.Cluster, news.Line = news.Cluster+step, news.Line+recoveryLines
+		if s.hearEra(news, w.timer(s)); s.line != was {
+			t.Errorf("a time that is %v from an era's has moved from line %d to %d", step, was, s.line)
+		}
+	}
+}
+
+func TestAnEraArrivesBeforeTheDataThatFollowsIt(t *testing.T) {
+	t.Parallel()
+	for _, lane := range []Lane{LaneTag, LaneValue} {
+		a, lines := start(t), make(chan uint64, 1)
+		b := prepare(t, join(a))
+		b.onFrame = func(quorum.ServerID, []byte) { lines <- b.ClockLine() }
+		b.Start()
+		converge(t, a, b)
+		linkUp(t, a, b)
+		eventually(t, "both clocks are confirmed", func() bool { return a.ClockConfirmed() && b.ClockConfirmed() })
+		a.clock.mu.Lock()
+		a.clock.giveWay(a.clock.at(0))
+		a.clock.beginEra(a.now())
+		a.clock.shownLine.Store(a.clock.line)
+		a.clock.mu.Unlock()
+		a.Send(b.id, lane, numbered(0), nil)
+		eventually(t, "the frame arrives", func() bool { return len(lines) > 0 })
+		if line := <-lines; era(line) == 0 {
+			t.Errorf("a frame on lane %d arrived while the clock was on line %d", lane, line)
+		}
+	}
+}
+
+// As in TestAServerWithAnEarlierRecoveryTakesNoClockForward, but that server's wall clock was ten minutes ahead.
+func TestAnEarlierRecoveryByAFastClockTakesNoClockForward(t *testing.T) {
+	bug := openbug.Expect(t, "recovery-by-fast-clock-wins")
+	w := worldWithALead(1)
+	lost, survivor, old := w.servers[0], w.servers[2], w.views
+	w.stop(w.servers[1])
+	w.stop(survivor)
+	lost.wrong = 10 * time.Minute
+	w.boot(lost)
+	w.recoverAt(lost)
+	w.runFor(time.Minute, noCheck)
+	w.stop(lost)
+
+	w.views, lost.wrong = old, 0
+	w.boot(survivor)
+	w.recoverAt(survivor)
+	w.runUntil(t, "the survivor's time", survivor.confirmed.Load)
+	was := w.lead(survivor)
+	w.boot(lost)
+	w.hearAndSave(survivor, lost)
+	if w.runFor(5*time.Second, noCheck); w.lead(survivor)-was > clockTolerance {
+		bug.Errorf("the cluster clock has gained %v", w.lead(survivor)-was)
 	}
 }

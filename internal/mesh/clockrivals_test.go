@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // hearAndSave gives a server one reading of a peer's, and then syncs its disk.
@@ -62,4 +63,31 @@ func TestAnOlderReleaseIsNoRival(t *testing.T) {
 	if behind := theirs - s.at(w.timer(s)); !s.confirmed.Load() || behind.Abs() > clockTolerance {
 		t.Errorf("it is %v behind them, on line %d; confirmed: %t", behind, s.line, s.confirmed.Load())
 	}
+}
+
+// With a lead, one member of three is down. At a cold start the other two begin the same line 30 s apart,
+// because only one has heard a server that has no seat, and a later saved time.
+func TestRivalsBesideASpareFindATime(t *testing.T) {
+	bug := openbug.Expect(t, "rivals-beside-spare-stay-in-doubt")
+	w := worldOfFiveWithALead(1)
+	later, earlier, spare := w.servers[0], w.servers[1], w.servers[3]
+	w.stopAll()
+	w.moveTo(2, w.servers[:3]...)
+	spare.saved += 30 * time.Second
+	for _, s := range []*timeServer{later, earlier, spare} {
+		w.boot(s)
+	}
+	w.now += time.Second // the search for other members is over
+	onItsWay := earlier.read(w.timer(earlier))
+	w.hearAndSave(earlier, later)
+	w.hearAndSave(later, spare)
+	later.observe(earlier.id, onItsWay, w.timer(later), 0, 0)
+	w.hearAndSave(spare, later)
+	w.hearAndSave(earlier, spare)
+	w.hearAndSave(later, spare)
+	if w.runFor(time.Minute, noCheck); !later.confirmed.Load() {
+		bug.Errorf("after a minute, two clocks on line %d are %v apart", later.line, w.lead(later)-w.lead(earlier))
+	}
+	w.boot(earlier)
+	w.runUntil(t, "a restart to end the doubt", func() bool { return later.confirmed.Load() && earlier.confirmed.Load() })
 }
