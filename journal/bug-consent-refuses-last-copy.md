@@ -2,7 +2,7 @@
 
 **Open.** Lost data, after three members of three are gone. Found by a developer, while fixing [another bug](bug-invitations-stop-handoff.md).
 
-**How it shows.** A shard loses its majority in the few round trips between a newcomer's consent and its choice. The last member drains, and there is no other server. The handoff is refused, so the leaver never logs that its data is safe, and that goes when it is killed.
+**How it shows.** A shard loses its majority in the few round trips between a newcomer's consent and its choice, or [falls silent just before the consent](bug-consent-after-silent-loss.md). The last member drains, and there is no other server. The handoff is refused, so the leaver never logs that its data is safe, and that goes when it is killed.
 Any other server takes the copy at once, also one that is started later.
 
 **Cause.** A server has one copy of a shard. After its consent that may have a vote, since the members may only be cut off, and may have chosen it. So it can't become an orphan. The same goes for a former member's copy that has not been released.

@@ -27,11 +27,24 @@ func (s *Shard) Join(out quorum.ServerID) bool {
 		enough: func(pulled quorum.Set) bool { return len(pulled) > 0 },
 		done: func(ok bool) {
 			if ok {
-				s.yieldToSwap(members, func() { s.afterDiskCheck(func() { s.consent(members) }) })
+				s.yieldToSwap(members, func() {
+					s.whenMajorityAnswers(func() { s.afterDiskCheck(func() { s.consent(members) }) })
+				})
 			}
 		},
 	})
 	return true
+}
+
+// whenMajorityAnswers runs f once a majority of the members seems to answer. Without one, a newcomer would
+// consent in vain, and its copy could then take in none of the last member's later writes (rescue/handoff.go).
+func (s *Shard) whenMajorityAnswers(f func()) {
+	answers := func(id quorum.ServerID) bool { return !s.host.Peer(id).Suspect }
+	if s.record.View.Current.Majority(answers) {
+		f()
+		return
+	}
+	s.after(timing.FastPoll, func() { s.whenMajorityAnswers(f) })
 }
 
 // yieldToSwap runs f, which proposes members, once none of those is failing. A shard has one

@@ -79,3 +79,30 @@ func TestAStandInThatWasNeverChosenKeepsTheLastCopy(t *testing.T) {
 		s.requireOutlived(leaver.machine)
 	})
 }
+
+// The other members freeze while the leaver's successor is copying. Their links stay open, and the copying ends.
+func TestANewcomerOfASilentMajorityKeepsAnOrphan(t *testing.T) {
+	play(t, func(s scene) {
+		leaver, frozen := s.member(0), []*process{s.member(1), s.member(2)}
+		s.do(leaver.id, opWrite)
+		var newcomer *process
+		s.loses = func(k *packet) bool {
+			if m, ok := k.Body.(*reconfig.Message); ok && m.Kind == reconfig.IsWarming {
+				newcomer = k.from
+			}
+			return false
+		}
+		s.drain(leaver.machine)
+		s.addServer(leaver.region)
+		s.stepUntil(func() bool { return newcomer != nil })
+		for _, p := range frozen {
+			p.pause(time.Hour)
+			newcomer.route(p.id).suspect = true
+		}
+		s.runFor(time.Second)
+		s.require(newcomer.disk.objects[0].Tag == leaver.disk.objects[0].Tag, "the copying hasn't ended")
+		s.require(newcomer.disk.records[0].Consent == nil, "it has consented, and so will refuse the leaver's copy")
+		s.destroy(frozen[0].id, frozen[1].id)
+		s.requireOutlived(leaver.machine)
+	})
+}
