@@ -380,3 +380,10 @@ A saved version's name [now has its tag in it](bug-deleted-saved-name-hides-next
 and `TestAnUnreadableVersionDisplacesTheAcknowledgedOneToLostAndFound` looked under `lost+found/k0.0`. They now look for the same tag under `lost+found/k0.`, and assert the same of it.
 
 `TestEnvelopesSurviveTheWire` has one more sample, for [the expiry of a tag alone](bug-tag-alone-never-expires.md).
+
+A tester who had written none of `490f0d61`, `ee2cc188` and `5d8d3e9a` read their changes to existing tests, and found them as strict, with no limit, fault or seed changed.
+The four tests that look for a saved version all fail if nothing is saved. The last of them now checks the tag as well as the bytes.
+
+That tester added a sample to `TestEnvelopesSurviveTheWire`, for [the same in a `Page`](bug-rescued-tag-never-expires.md), and mended the simulator, which failed seed 1740014525 without cause.
+An orphan stored a version, was dropped, and began again with that version's tag alone, all before its disk had synced. The oracle's `latest` counted the unsynced write but not the unsynced drop, so it
+took the tag for one that the copy had already. It now counts both. No check was removed. Nobody else has read this change yet.

@@ -129,7 +129,8 @@ func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Mes
 		case refused && !d.outlasted():
 			return page, fmt.Errorf("object %q: %w", page.After, errMayPass)
 		case refused || errors.Is(err, store.ErrBadValue):
-			if page.Entries = append(page.Entries, register.Entry{Name: page.After, Tag: v.Tag, Damaged: !refused}); len(page.Entries) >= most.FetchNames {
+			unread := register.Entry{Name: page.After, Tag: v.Tag, Damaged: !refused, Expires: v.Value.Expires}
+			if page.Entries = append(page.Entries, unread); len(page.Entries) >= most.FetchNames {
 				bytes = most.FetchBytes // the page is full
 			}
 		case err != nil:

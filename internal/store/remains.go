@@ -168,11 +168,12 @@ func (r *Remains) IsCurrent(shard quorum.Shard, name string) bool {
 // MayHideCommits reports whether a part of the log that gave an I/O error, which may pass, could hold commits that count.
 func (r *Remains) MayHideCommits() bool { return r.hides }
 
-// Get is like Store.Get, but gives the version's tag with an UnreadableError too. That error's Over is nil.
+// Get is like Store.Get, but gives the tag and the expiry of any version that it can't read. An UnreadableError's Over is nil.
 func (r *Remains) Get(shard quorum.Shard, name string) (register.Version, error) {
 	v, err := r.store.Get(shard, name)
-	if isUnreadable(err) {
-		v.Tag = r.store.index.get(object{shard, name}).tag
+	if isUnreadable(err) || v.Value.Damaged {
+		h := r.store.index.get(object{shard, name})
+		v.Tag, v.Value.Expires = h.tag, h.expires
 	}
 	return v, err
 }

@@ -52,6 +52,7 @@ func samples() []node.Envelope {
 		about(&reconfig.Message{Kind: reconfig.Sweep, Entries: []register.Entry{{Name: "m", Tag: tag}, {Name: "n", Tag: tag}}, Ballots: []register.Tag{{}, tag}}),
 		about(&reconfig.Message{Kind: reconfig.Testimony, Doubts: doubts}),
 		about(&reconfig.Message{Kind: reconfig.Unreadable, Entries: []register.Entry{{Name: "n", Tag: tag, Expires: 5}}}),
+		about(&reconfig.Message{Kind: reconfig.Page, Entries: []register.Entry{{Name: "n", Tag: tag, Expires: 5}}}),
 		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Attempt: attempt}),
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Expired, Chosen: true, Earliest: 5}}),
 		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Value: value, Known: tag, Timeout: time.Second, After: "a", Limit: 2}),
