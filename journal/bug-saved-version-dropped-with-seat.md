@@ -20,6 +20,6 @@ Two related mistakes:
 **Cost.** No format or message changes. A drain takes a read more for each saved version, and doesn't end while the only copy of one is refused. A server that slept through the delete of a saved version,
 and through the collection of that tombstone, saves it again. A version that is handed on by a write has a new tag, so a doubt can no longer go back to it unaided.
 
-What an earlier release has saved, as `lost+found/NAME.N`, can't be told from a client's object, and is left to anti-entropy. A release that can't save unread takes such a value for an unfinished write and retracts it, if it is started on that disk while the error lasts.
+What an earlier release has saved, as `lost+found/NAME.N`, can't be told from a client's object, and is left to anti-entropy. A release that can't save unread would retract such a value, and so [is kept off that disk](bug-downgrade-retracts-saved-version.md).
 
 **Tests.** `TestTheOnlyCopyOfASavedVersionOutlastsItsSeat`, `TestADeleteEndsTheWaitForASavedVersion` and `TestLoadsOfARefusedValueDoNotPileUp` in the simulator; `TestAMergeKeepsADisplacedVersionWithAnOldTag`.

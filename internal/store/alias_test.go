@@ -62,3 +62,33 @@ func TestAnAliasSeesAPutOfTheSameCommit(t *testing.T) {
 	must(t, r.Close())
 	mustOpen(t, opts).mustHold(t, kept)
 }
+
+// An older build would give the value up. It refuses a disk with any record that it doesn't know.
+func TestAnAliasKeepsOlderBuildsOffTheDisk(t *testing.T) {
+	for how, end := range map[string]func(*Store) uint64{
+		"replaced": func(s *Store) uint64 { return s.Put(3, "kept: 1", version(10, 0)) },
+		"removed":  func(s *Store) uint64 { return s.Remove(3, "kept: 1") },
+		"dropped":  func(s *Store) uint64 { return s.DropShard(3) },
+	} {
+		t.Run(how, func(t *testing.T) {
+			opts := Options{FS: vfs.NewMem(), tick: time.Hour}
+			r := mustOpen(t, opts)
+			restartWith := func(records int) {
+				t.Helper()
+				for range 2 { // from the log, and then from a checkpoint
+					must(t, r.Close())
+					if r = mustOpen(t, opts); len(r.index.records) != records || len(r.Records()) != 0 {
+						t.Fatalf("an older build sees the records %q, and this one %q", r.index.records, r.Records())
+					}
+				}
+			}
+			must(t, r.sync(r.Put(3, "first", version(1, 100))))
+			r.Alias(3, "kept: 1", "first")
+			r.DropShard(4)
+			must(t, r.sync(r.Put(3, "first", tagAlone)))
+			restartWith(1)
+			must(t, r.sync(end(r.Store)))
+			restartWith(0)
+		})
+	}
+}

@@ -17,7 +17,7 @@ func (s *Store) Put(shard quorum.Shard, name string, v register.Version) uint64 
 }
 
 // Alias is a Put of the version that another object of the shard has now, which must exist.
-// It doesn't read the value: both names point to the same bytes of the log.
+// It doesn't read the value: both names point to the same bytes of the log. Older builds refuse the disk meanwhile (alias.go).
 func (s *Store) Alias(shard quorum.Shard, name, of string) uint64 {
 	return s.queue.add(change{kind: putObject, object: object{shard, name}, aliasOf: of})
 }

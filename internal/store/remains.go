@@ -148,7 +148,7 @@ func (c *change) owner() quorum.Shard {
 func (r *Remains) ID() quorum.ServerID { return r.store.id }
 
 // Records returns the readable ones of those that SetRecord stored.
-func (r *Remains) Records() map[string][]byte { return r.store.index.records }
+func (r *Remains) Records() map[string][]byte { return withoutAliases(r.store.index.records) }
 
 // Entries lists the objects whose heads can be read, by shard and name.
 func (r *Remains) Entries(visit func(quorum.Shard, register.Entry)) { r.store.Entries(visit) }
