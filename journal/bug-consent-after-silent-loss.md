@@ -9,7 +9,7 @@ After `recover`, 390 to 464 of the names had gone back, in five runs of five. If
 
 **Fix.** A newcomer consents only while a majority of the members is not suspect (`whenMajorityAnswers`). Until then its copy is a warm-up, which becomes the orphan.
 
-**What is left.** A consent that comes just before the loss, or before the members are suspect, is [still an open bug](bug-consent-refuses-last-copy.md). In three runs with the fix, 0, 28 and 32 names went back, about one shard's worth.
+**What is left.** A consent that comes just before the loss, or before the members are suspect, was [another bug](bug-consent-refuses-last-copy.md). In three runs with the fix, 0, 28 and 32 names went back, about one shard's worth.
 
 **Cost.** A handover waits while a majority is wrongly suspected.
 

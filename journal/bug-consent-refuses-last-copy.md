@@ -1,13 +1,15 @@
-# A newcomer that was never chosen can't keep a lost shard's last copy
+# A newcomer that was never chosen couldn't keep a lost shard's last copy
 
-**Open.** Lost data, after three members of three are gone. Found by a developer, while fixing [another bug](bug-invitations-stop-handoff.md).
+**Fixed.** Lost data, after three members of three are gone. Found by a developer, while fixing [another bug](bug-invitations-stop-handoff.md).
 
-**How it shows.** A shard loses its majority in the few round trips between a newcomer's consent and its choice, or [falls silent just before the consent](bug-consent-after-silent-loss.md). The last member drains, and there is no other server. The handoff is refused, so the leaver never logs that its data is safe, and that goes when it is killed.
-Any other server takes the copy at once, also one that is started later.
+**How it showed.** A shard lost its majority in the few round trips between a newcomer's consent and its choice, or [fell silent just before the consent](bug-consent-after-silent-loss.md). The last member drained, and there was no other server. The handoff was refused, and the data went when the leaver was killed.
 
-**Cause.** A server has one copy of a shard. After its consent that may have a vote, since the members may only be cut off, and may have chosen it. So it can't become an orphan. The same goes for a former member's copy that has not been released.
+**Cause.** A server has one copy of a shard. After its consent that may have a vote, since the members may only be cut off, and may have chosen it. So it can't become an orphan.
 
-**What was considered, and not built.** The consent can't be withdrawn without a quorum. A serving member's copy could be merged into the newcomer's as it is, much like a warm-up. But a cut would then put salvaged values into a copy that votes, with no operator's word,
-and that copy is dropped when the view changes, with no proof that the shard works. A full fix needs a second copy of the shard on that server.
+**Fix.** While a member asks it to keep its copy, such a newcomer pulls from that member (`reconfig/shelter.go`). That is the pull of a warm-up, in the same view, so it brings nothing that the newcomer might not have had when it consented.
+It is no salvage: the copy keeps its consent, and a stand-in's stays incomplete. `recover` takes it in as it does any newcomer's.
 
-**Test.** `TestAStandInThatWasNeverChosenKeepsTheLastCopy` in the simulator.
+**Cost.** No format or message changes. The copy is not an orphan, and is dropped if the members turn out to have chosen another. So the leaver still doesn't log that its data is safe, and goes on looking for a server that can keep one.
+The pull ends two seconds after the leaver has turned to another server. It doesn't get past a value that the leaver can't read, and a former member doesn't pull at all: [those are open](bug-former-member-refuses-last-copy.md).
+
+**Tests.** `TestAStandInThatWasNeverChosenKeepsTheLastCopy` and `TestAStandInThatHasPulledGivesNoOldAnswer` in the simulator.

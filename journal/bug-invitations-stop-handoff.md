@@ -8,7 +8,7 @@
 A server with any copy but an orphan refused a handoff, so soon every server did.
 
 **Fix.** A warm-up has no vote, and now becomes the orphan, as it does for a recovery (`mayKeepOrphan`). And no invitation is sent while the members that answer and can vote are no quorum (`canChoose`).
-A server that had consented before the loss [still refuses](bug-consent-refuses-last-copy.md).
+A server that had consented before the loss keeps no orphan, but [pulls the data](bug-consent-refuses-last-copy.md).
 
 **Cost.** A leaver that wrongly takes its shard for lost can end one warm-up, which then begins again. One that hears no other member finds itself no stand-in.
 

@@ -387,3 +387,4 @@ The four tests that look for a saved version all fail if nothing is saved. The l
 That tester added a sample to `TestEnvelopesSurviveTheWire`, for [the same in a `Page`](bug-rescued-tag-never-expires.md), and mended the simulator, which failed seed 1740014525 without cause.
 An orphan stored a version, was dropped, and began again with that version's tag alone, all before its disk had synced. The oracle's `latest` counted the unsynced write but not the unsynced drop, so it
 took the tag for one that the copy had already. It now counts both. No check was removed. Nobody else has read this change yet.
+`TestAStandInThatWasNeverChosenKeepsTheLastCopy` is [no longer expected to fail](bug-consent-refuses-last-copy.md). It no longer adds a server before the leaver is killed, so the recovery has only the stand-in's copy.

@@ -63,16 +63,30 @@ func TestAnInvitedServerKeepsAnOrphan(t *testing.T) {
 
 // A second member dies between a stand-in's consent and its choice, and there is no other server.
 func TestAStandInThatWasNeverChosenKeepsTheLastCopy(t *testing.T) {
-	bug := openbug.Expect(t, "consent-refuses-last-copy")
 	playWith(t, withHeartbeats(4, 1), func(s scene) {
 		leaver, first, second := s.member(0), s.member(1), s.member(2)
 		s.do(leaver.id, opWrite)
 		first.pause(time.Hour)
-		spare := s.awaitMachine(func(m *machine) bool { return m.disk.records[0].Consent != nil })
+		s.awaitMachine(func(m *machine) bool { return m.disk.records[0].Consent != nil })
 		s.destroy(first.id, second.id)
 		s.drain(leaver.machine)
+		s.requireOutlived(leaver.machine)
+	})
+}
+
+// The only other server was replaced while it was frozen, and has not been released from its old copy.
+func TestAFormerMemberKeepsTheLastCopy(t *testing.T) {
+	bug := openbug.Expect(t, "former-member-refuses-last-copy")
+	playWith(t, withHeartbeats(4, 1), func(s scene) {
+		leaver, former, second := s.member(0), s.member(1), s.member(2)
+		former.pause(time.Minute)
+		spare := s.awaitMachine(func(m *machine) bool { return m.disk.records[0].Consent != nil })
 		s.runFor(30 * time.Second)
-		if spare.disk.objects[0].Tag != leaver.disk.objects[0].Tag {
+		s.do(leaver.id, opWrite)
+		s.destroy(spare.id, second.id)
+		s.drain(leaver.machine)
+		s.runFor(2 * time.Minute)
+		if former.disk.objects[0].Tag != leaver.disk.objects[0].Tag {
 			bug.Error("the acknowledged value is on the leaver alone")
 		}
 		s.addServer(leaver.region)
@@ -104,5 +118,28 @@ func TestANewcomerOfASilentMajorityKeepsAnOrphan(t *testing.T) {
 		s.require(newcomer.disk.records[0].Consent == nil, "it has consented, and so will refuse the leaver's copy")
 		s.destroy(frozen[0].id, frozen[1].id)
 		s.requireOutlived(leaver.machine)
+	})
+}
+
+// The majority comes back after the stand-in has pulled, and the value is overwritten.
+func TestAStandInThatHasPulledGivesNoOldAnswer(t *testing.T) {
+	playWith(t, withHeartbeats(4, 1), func(s scene) {
+		leaver, first, second := s.member(0), s.member(1), s.member(2)
+		s.do(leaver.id, opWrite)
+		first.pause(time.Hour)
+		spare := s.awaitMachine(func(m *machine) bool { return m.disk.records[0].Consent != nil })
+		s.destroy(first.id)
+		second.machine.keptDown = true
+		s.stop(second.machine)
+		s.drain(leaver.machine)
+		s.runFor(15 * time.Second)
+		s.require(spare.disk.objects[0].Tag == leaver.disk.objects[0].Tag, "the stand-in has not pulled")
+		s.require(spare.disk.records[0].StandsInFor != 0, "a pull from one member has made the stand-in complete")
+		second.machine.keptDown = false
+		s.start(second.machine)
+		s.runFor(10 * time.Second)
+		s.do(second.id, opWrite)
+		s.runFor(30 * time.Second)
+		s.do(spare.id, opRead)
 	})
 }
