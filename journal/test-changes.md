@@ -388,3 +388,8 @@ That tester added a sample to `TestEnvelopesSurviveTheWire`, for [the same in a 
 An orphan stored a version, was dropped, and began again with that version's tag alone, all before its disk had synced. The oracle's `latest` counted the unsynced write but not the unsynced drop, so it
 took the tag for one that the copy had already. It now counts both. No check was removed. Nobody else has read this change yet.
 `TestAStandInThatWasNeverChosenKeepsTheLastCopy` is [no longer expected to fail](bug-consent-refuses-last-copy.md). It no longer adds a server before the leaver is killed, so the recovery has only the stand-in's copy.
+
+## The full member misses more
+
+`TestAFullServerThatIsBehindReadsBesideADeadOne` had stopped showing [its open bug](bug-full-and-behind-beside-dead-member.md), in six runs of six. The one byte that the member had missed probably reached it before it counted as full.
+It now misses 16 MiB, all of which must be read within the same 8 s, and the bug showed in three runs of three.

@@ -1,8 +1,10 @@
 package security
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -73,13 +75,17 @@ func TestDisksInTheirReserveTakeConditionalDeletes(t *testing.T) {
 	check(t, s.cluster.Crashes())
 }
 
-// A server misses a write, and comes back to a full disk. Then one of the two that have the value dies.
+// A server misses writes, and comes back to a full disk. Then one of the two that have the values dies.
 func TestAFullServerThatIsBehindReadsBesideADeadOne(t *testing.T) {
 	bug := openbug.Expect(t, "full-and-behind-beside-dead-member")
 	s, disks := onSmallDisks(t)
 	servers := s.cluster.Servers()
 	servers[2].Kill()
-	must(s.admin.Put(bounded(t), "missed", []byte("v")))(t)
+	value := bytes.Repeat([]byte("v"), 1<<20)
+	const missed = 16 // more than it can take in before it notices that it is full
+	for i := range missed {
+		must(s.admin.Put(bounded(t), fmt.Sprint("missed", i), value))(t)
+	}
 	crowdOut(t, disks[2])
 	check(t, servers[2].Start(bounded(t)))
 	s.awaitExhausted(servers[2])
@@ -87,9 +93,12 @@ func TestAFullServerThatIsBehindReadsBesideADeadOne(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 	defer cancel()
-	if o, err := s.admin.Get(ctx, "missed"); errors.Is(err, client.ErrUnavailable) {
-		bug.Errorf("with two servers of three up, a read failed: %v", err)
-	} else if err != nil || string(o.Value) != "v" {
-		t.Errorf("the read returned %q, %v", o.Value, err)
+	for i := range missed {
+		if o, err := s.admin.Get(ctx, fmt.Sprint("missed", i)); errors.Is(err, client.ErrUnavailable) {
+			bug.Errorf("with two servers of three up, a read failed: %v", err)
+			return
+		} else if err != nil || !bytes.Equal(o.Value, value) {
+			t.Errorf("the read returned %d bytes, %v", len(o.Value), err)
+		}
 	}
 }
