@@ -2,7 +2,7 @@
 
 **Open.** Lost data. It is what the fixes of [two](bug-earlier-recovery-takes-clock-forward.md) [others](bug-recovery-era-dies-with-its-server.md) have left.
 
-**How it shows.** Only in the simulation of the clocks so far. The cluster clock leads the wall clocks. One server runs `recover` while its wall clock is ten minutes ahead, and dies. A minute later another comes back,
+**How it shows.** In the simulation of the clocks. The cluster clock leads the wall clocks. One server runs `recover` while its wall clock is ten minutes ahead, and dies. A minute later another comes back,
 knows nothing of that, and a recovery gives the first up. If the first is started again, against the advice of `recover`, the clock steps forward by that minute. Objects expire early by as much.
 
 **Cause.** Each recovery's era is numbered by a wall clock, so the earlier has the higher number. Neither side has heard of the other, and from their disks alone it can't be told which came later.
@@ -10,9 +10,12 @@ knows nothing of that, and a recovery gives the first up. If the first is starte
 **What was tried.** Eras were first counted, and then the side with more recoveries won, even with every clock right. Wall clocks narrowed it to this case. The views' numbers order two such recoveries no better.
 To refuse a server that was given up would end it, but such a server may have the only copy of values that the recovery left out.
 
-**Other ways in,** from reading the code, and without a test:
+**Other ways in,** of which the first is from reading the code, and has no test:
 
 - A server whose time is disputed begins its era only when that ends, and a survivor that disputes it doesn't take it. Nor does a running one that gets the news over a second late, until the next pong. If they restart first, the era is lost.
-- The era arrives just before the views. A server that stops between the two has an era of a recovery that may then be abandoned. If the lost servers resume without hearing it, its later time wins at the next cold start.
+- The era arrives just before the views. A server that stops between the two has an era of a recovery that may then be abandoned. If the lost servers resume without hearing it, its later time wins when it comes back.
+  The era goes with any message, and the views wait up to 100 ms for the next tick. With real processes and clients, the server that ran `recover` was killed 15 to 45 ms after it had forced the views.
+  Of the runs in which the survivor lacked them, 8 of 10 took the clock forward by 7 s, and locks of 9 s ended early. Before the era was sent ahead of data, 1 of 11 did.
+  A build that sent the rumour of the views in the event that forces them (`directory.gossip`) gave the survivor both in 10 runs of 10. That is the fix to try next. It still lacks a test that fails without it.
 
-**Test.** `TestAnEarlierRecoveryByAFastClockTakesNoClockForward` is expected to fail.
+**Test.** `TestAnEarlierRecoveryByAFastClockTakesNoClockForward` and `TestAnEraWithoutItsViewsTakesNoClockForward` are expected to fail.

@@ -347,7 +347,11 @@ The tests that may catch the clock's planted bugs now include those with `Recove
 ## The test of a recovery whose server stops is no longer expected to fail
 
 `TestARecoveryWhoseServerStopsAtOnceTakesNoClockForward` [now passes](bug-recovery-era-dies-with-its-server.md). Its heir gets the reading that links now send ahead of the views, and the server that runs the recovery has those views itself, as a real one does.
-It runs on every seed, also with survivors that have the time, and allows a gain of 0.1 s where it allowed 1 s. Nobody else has reviewed this change.
+It runs on every seed, also with survivors that have the time, and allows a gain of 0.1 s where it allowed 1 s.
+
+**Reviewed by someone who didn't write it: as strict.** Seed 1 has the old scene's servers and history, the limit is tighter, and every running server must now end up confirmed. If `hearEra` does nothing, all six odd seeds fail, with a gain of 59.7 s.
+The even seeds, whose survivors have the time, pass even then, so they show nothing about the fix. The test hands the reading over and saves it itself, so the link is checked only by `TestAnEraArrivesBeforeTheDataThatFollowsIt`, and the order of the two saves by nothing.
+
 ## The stage of the tests of `rescue` has two more methods
 
 `PageTimes` and `Leaving`, which a merge now calls. No assertion has changed.

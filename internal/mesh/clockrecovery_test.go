@@ -298,3 +298,26 @@ func TestAnEarlierRecoveryByAFastClockTakesNoClockForward(t *testing.T) {
 		bug.Errorf("the cluster clock has gained %v", w.lead(survivor)-was)
 	}
 }
+
+// A server with no seat runs a recovery, and stops for good when the survivor has its era, but not its views.
+// The lost servers come back after all, and resume from their saved time while the survivor is down.
+func TestAnEraWithoutItsViewsTakesNoClockForward(t *testing.T) {
+	bug := openbug.Expect(t, "recovery-by-fast-clock-wins")
+	w := worldWithALead(1)
+	lost, survivor := w.servers[:2], w.servers[2]
+	w.outlive()
+	news := survivor.read(w.timer(survivor))
+	news.Line += recoveryLines
+	survivor.hearEra(news, w.timer(survivor))
+	w.runFor(time.Second, noCheck)
+	w.stop(survivor)
+
+	w.boot(lost[0])
+	w.boot(lost[1])
+	w.runUntil(t, "the lost servers' time", lost[0].confirmed.Load)
+	was := w.lead(lost[0])
+	w.boot(survivor)
+	if w.runFor(5*time.Second, noCheck); w.lead(lost[0])-was > clockTolerance {
+		bug.Errorf("the cluster clock has gained %v", w.lead(lost[0])-was)
+	}
+}
