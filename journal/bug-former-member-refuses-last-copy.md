@@ -12,7 +12,6 @@ and a recovery could then take its deleted values for live ones. So the pull was
 
 A newcomer's pull also stops at a value that the leaver can't read, where a salvage goes on. That variant has no test.
 
-Nor has this one. With the newcomer's pull, [the run with a silent loss](bug-consent-after-silent-loss.md) lost nothing eight times in nine, and 30 names once, about one shard's worth. The cause is not known.
-The newcomer had a seat in half of the shards by then, and a leaver offers its copy to no server that has one, however far that is behind.
+What [the run with a silent loss](bug-consent-after-silent-loss.md) still loses is [another bug](bug-successor-behind-at-loss.md).
 
 **Test.** `TestAFormerMemberKeepsTheLastCopy` in the simulator.

@@ -392,6 +392,8 @@ That tester added a sample to `TestEnvelopesSurviveTheWire`, for [the same in a 
 An orphan stored a version, was dropped, and began again with that version's tag alone, all before its disk had synced. The oracle's `latest` counted the unsynced write but not the unsynced drop, so it
 took the tag for one that the copy had already. It now counts both. No check was removed. Nobody else has read this change yet.
 `TestAStandInThatWasNeverChosenKeepsTheLastCopy` is [no longer expected to fail](bug-consent-refuses-last-copy.md). It no longer adds a server before the leaver is killed, so the recovery has only the stand-in's copy.
+A tester who didn't write that change (`8b2d6f5e`) found it as strict, with no limit, fault or seed changed. The check that it removed is made by `requireOutlived` after the same 30 s, when only the stand-in's disk is left.
+Without the pull it fails, and with the pull the old test passes too, unmarked. It no longer shows that a later server takes an orphan beside a stand-in that has consented.
 
 ## The full member misses more
 

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+)
+
+// installBehind drains a member. Its successor misses a write after the warm-up, and the other two members install it
+// before it has filled. From then on it gets no listing, and the leaver is released only if released is set.
+func (s scene) installBehind(released bool) (leaver, successor *machine, acknowledged register.Tag) {
+	leaver = s.member(0).machine
+	s.do(leaver.id, opWrite)
+	s.drain(leaver)
+	s.addServer(leaver.region)
+	successor = s.awaitMachine(func(m *machine) bool { return m.disk.records[0].Consent != nil })
+	s.loses = func(k *packet) bool { return k.to == successor.id || k.from.id == successor.id }
+	s.do(leaver.id, opWrite)
+	acknowledged = leaver.disk.objects[0].Tag
+	s.loses = func(k *packet) bool {
+		m, ok := k.Body.(*reconfig.Message)
+		return ok && (m.Kind == reconfig.Listing && k.to == successor.id || m.Kind == reconfig.IsInstalled && !released)
+	}
+	s.stepUntil(func() bool { return !leaver.disk.records[0].View.Has(leaver.id) })
+	s.runFor(2 * timing.Retire)
+	s.require(successor.disk.records[0].View.Current.Has(successor.id), "the successor has no seat")
+	s.require(successor.disk.objects[0].Tag.Less(acknowledged), "the successor is not behind")
+	return leaver, successor, acknowledged
+}
+
+// The other two members die before they have released the leaver.
+func TestASuccessorThatIsBehindKeepsTheLastCopy(t *testing.T) {
+	bug := openbug.Expect(t, "successor-behind-at-loss")
+	play(t, func(s scene) {
+		first, second := s.member(1), s.member(2)
+		leaver, successor, acknowledged := s.installBehind(false)
+		s.destroy(first.id, second.id)
+		s.loses = nil
+		s.runFor(2 * time.Minute)
+		if successor.disk.objects[0].Tag != acknowledged {
+			bug.Error("the acknowledged value is on the leaver alone")
+		}
+		s.addServer(leaver.region)
+		s.requireOutlived(leaver)
+	})
+}
+
+// The other two members die just after they have released it.
+func TestALeaverKeepsItsCopyUntilItsSuccessorHasCaughtUp(t *testing.T) {
+	bug := openbug.Expect(t, "successor-behind-at-loss")
+	play(t, func(s scene) {
+		first, second := s.member(1), s.member(2)
+		_, _, acknowledged := s.installBehind(true)
+		s.destroy(first.id, second.id)
+		if s.newestOnAnyDisk(s.objects[0]).Tag != acknowledged {
+			bug.Error("the acknowledged value has gone with two members of three")
+		}
+	})
+}
