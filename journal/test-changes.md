@@ -399,3 +399,10 @@ Without the pull it fails, and with the pull the old test passes too, unmarked. 
 
 `TestAFullServerThatIsBehindReadsBesideADeadOne` had stopped showing [its open bug](bug-full-and-behind-beside-dead-member.md), in six runs of six. The one byte that the member had missed probably reached it before it counted as full.
 It now misses 16 MiB, all of which must be read within the same 8 s, and the bug showed in three runs of three.
+
+## A review of four changes, by a tester who wrote none of them
+
+- **`030ba227`, the oracle's `latest`: as strict.** It now gives what the disk will hold once all is synced. A tag alone is allowed only after a drop of its own shard, and a stand-in can no longer call itself complete on the strength of a dropped value. `checkRetraction` still excuses any unsynced drop, which it should no longer need to. From reading alone.
+- **`c8d87eb0`, `TestARecoveryKeepsALeaversLinkToItself`: stricter, but of another order of events.** It counts every server that asks for a page, and no longer the orphans at the end. The recovery now comes first. With the planted bug "a handoff goes to another server while a recovery reads its copy", the new scene fails and the old one passes. The old one, with the handoff first, also passes without it. That order is left to `TestARecoveryWaitsOnlyForAHandoffsFirstAttempt`.
+- **`ab737517`, the full member: as strict.** The workload is larger, the 8 s are the same, and every value is compared. Only an unavailable read is expected, though the names after it go unread. From reading alone.
+- **`63a3574a`, the witness: as strict.** `vouchedWitness` also leaves a vote file, as a real server does, so `TestNoOtherServerRemovesAWitness` picks the witness out from among the files. No assertion has changed. From reading alone.

@@ -91,3 +91,19 @@ func TestCopiesThatKeepChangingAreHandedOnInTurn(t *testing.T) {
 		}
 	}
 }
+
+// Server 4, the only other one, is a member of the later shards, and so can keep no orphan of them.
+func TestShardsWithoutAKeeperHoldUpNoOtherHandoff(t *testing.T) {
+	l := newBusyLeaver(1)
+	for range maxSalvages {
+		l.Shards = append(l.Shards, newDiskStage(stable(1, 1, 2, 3, 4, 5), false).rescue)
+	}
+	for _, what := range []string{"the copy", "its change"} {
+		m := l.tick()[0]
+		if m == nil {
+			t.Fatalf("%s is not handed on", what)
+		}
+		l.answer(0, m, reconfig.Merged)
+		l.change()
+	}
+}
