@@ -75,6 +75,15 @@ func (c Config) MeetsEveryMajority(yes func(ServerID) bool) bool {
 	return !c.Majority(func(id ServerID) bool { return !yes(id) })
 }
 
+// Disproves reports whether a write can't have finished if the members for which lack holds don't have it.
+//
+// Of the two heirs of a recovery, either may be alone in having a write that finished before it. Nothing marks that
+// configuration, so every pair since a recovery is taken for it. A handover from it puts such a write on a majority.
+func (c Config) Disproves(lack func(ServerID) bool) bool {
+	mayBeHeirs := len(c.Members) == 2 && c.Number >= RecoveryLeap
+	return !mayBeHeirs && c.MeetsEveryMajority(lack)
+}
+
 // RecoveryLeap is the least by which a recovery raises a configuration's number. That puts
 // the forced configuration beyond any that the lost servers could have agreed on unnoticed.
 const RecoveryLeap = 1 << 16

@@ -43,7 +43,7 @@ func newPoll(c quorum.Config, witnesses ...quorum.ServerID) Poll {
 	return Poll{quorum.Config{Number: c.Number, Members: c.Members}, slices.Clone(witnesses)}
 }
 
-func (p Poll) open() bool { return !p.Config.MeetsEveryMajority(p.Witnesses.Has) }
+func (p Poll) open() bool { return !p.Config.Disproves(p.Witnesses.Has) }
 
 func (d Doubt) entry() register.Entry { return register.Entry{Name: d.Name, Tag: d.Tag} }
 

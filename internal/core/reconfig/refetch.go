@@ -49,7 +49,8 @@ func (s *Shard) ValueUnreadable(name string, tag register.Tag, lasting bool) {
 	s.Survey([]register.Entry{s.copy.Entry(name)}, enough, take, func(ok bool) {
 		era.refetching = slices.DeleteFunc(era.refetching, func(other string) bool { return other == name })
 		// No write has put a displaced version on a majority, so the others' lack of it shows nothing.
-		if ok && !found && lasting && !view.Joint() && !strings.HasPrefix(name, LostAndFoundFolder) {
+		unshared := ok && !found && view.Current.Disproves(func(id quorum.ServerID) bool { return id != s.self })
+		if unshared && lasting && !view.Joint() && !strings.HasPrefix(name, LostAndFoundFolder) {
 			s.copy.GiveUp(name, tag) // so that it is retracted
 		}
 	})
