@@ -54,10 +54,16 @@ func (s *Shard) SaveDisplaced(name string, v register.Version) {
 
 // saveUnread is SaveDisplaced for the named object's latest version, whose bytes stay where they are.
 func (s *Shard) saveUnread(name string) {
-	if e := s.copy.Entry(name); !register.Internal(name) {
-		e.Name = s.SavedName(VersionedName(name, e.Tag), e.Tag)
-		s.copy.KeepUnread(e, func() { s.host.Alias(e.Name, name) })
+	if tag := s.copy.Entry(name).Tag; !register.Internal(name) {
+		s.SaveUnreadAs(s.SavedName(VersionedName(name, tag), tag), name)
 	}
+}
+
+// SaveUnreadAs gives the named object's latest version a second name, without reading its value.
+func (s *Shard) SaveUnreadAs(saved, name string) {
+	e := s.copy.Entry(name)
+	e.Name = saved
+	s.copy.KeepUnread(e, func() { s.host.Alias(saved, name) })
 }
 
 // findSaved returns the name under which this copy has saved a version, if it has. Whoever loads that must check the tag.

@@ -216,6 +216,10 @@ func (s *Shard) saveInDoubt(j *merge, o reconfig.Object) {
 		return
 	}
 	s.shard.Copy().Keep(s.inDoubtName(o.Name, o.Version.Tag), o.Version)
+	s.noteInDoubt(j)
+}
+
+func (s *Shard) noteInDoubt(j *merge) {
 	if !j.doubted {
 		j.doubted = true
 		s.host.Reached(reconfig.LeftInDoubt)
@@ -223,6 +227,7 @@ func (s *Shard) saveInDoubt(j *merge, o reconfig.Object) {
 }
 
 // saveOwnInDoubt saves some of these versions of this copy's, and then takes the page up again.
+// One that the disk refuses is saved unread, or the rest of the source's copy would wait for it.
 func (s *Shard) saveOwnInDoubt(j *merge, entries []register.Entry, page *reconfig.Message) {
 	var names []string
 	for bytes := 0; len(names) < len(entries) && bytes < s.host.Limits().FetchBytes; {
@@ -230,11 +235,16 @@ func (s *Shard) saveOwnInDoubt(j *merge, entries []register.Entry, page *reconfi
 		names, bytes = append(names, e.Name), bytes+e.Size
 	}
 	page = clonePage(page)
-	s.shard.LoadInEra(names, func(versions []register.Version) {
+	s.shard.LoadForSalvage(names, func(versions []register.Version, refused []string) {
 		for i, v := range versions {
 			switch {
 			case v.Tag != entries[i].Tag:
 				return // the page is asked for again
+			case slices.Contains(refused, names[i]):
+				if s.shard.Copy().Entry(names[i]).Tag == v.Tag {
+					s.shard.SaveUnreadAs(s.inDoubtName(names[i], v.Tag), names[i])
+					s.noteInDoubt(j)
+				}
 			case v.Value.Damaged:
 				s.shard.Copy().MarkDamaged(names[i], v.Tag)
 			default:

@@ -1,0 +1,43 @@
+package rescue
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// wornHeir is a heirStage whose disk puts off every load of "k".
+type wornHeir struct{ heirStage }
+
+func (s wornHeir) Alias(name, of string) { s.saved[name] = s.saved[of] }
+
+func (s wornHeir) LoadMany(names []string, done func([]register.Version)) {
+	if !slices.Contains(names, "k") {
+		s.heirStage.LoadMany(names, done)
+	}
+}
+
+func TestARefusedValueThatIsInDoubtStopsNoMerge(t *testing.T) {
+	s := wornHeir{heirStage{diskStage{&stage{}}, map[string]register.Version{}, new([]reconfig.Step)}}
+	s.Shard = reconfig.NewShard(1, s, reconfig.Record{View: stable(2, 2, 3, 4)})
+	s.rescue = NewShard(0, 1, s, s.Shard, nil, 0)
+	s.Wake()
+	s.OpenForSalvage()
+	disk, whole := withGaps(underCollected{rmw: 1}.page()), reconfig.Message{AsOf: 3, Horizon: afterGC}
+	for i, page := range []reconfig.Message{disk, whole} {
+		page.ID = uint64(i + 1)
+		j := &merge{requester: 2, source: reconfig.Source{Server: 2}, pageID: page.ID}
+		s.rescue.era().merges = append(s.rescue.era().merges, j)
+		s.rescue.mergePage(2, &page)
+		s.ValueUnreadable("k", s.Copy().Entry("k").Tag, true)
+		if s.runFor(5 * time.Second); !j.done {
+			t.Fatalf("merge %d has not ended", i)
+		}
+	}
+	if s.fate() != inDoubt || !slices.Contains(*s.steps, reconfig.LeftInDoubt) {
+		t.Errorf("its fate is %d, after the steps %v", s.fate(), *s.steps)
+	}
+}
