@@ -6,9 +6,10 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A newcomer that was never chosen can't keep a lost shard's last copy](bug-consent-refuses-last-copy.md) | a developer |
+| **open** | [A former member that has not been released can't keep a lost shard's last copy](bug-former-member-refuses-last-copy.md) | a developer |
 | **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](bug-lone-damaged-write-after-power-cut.md) | a tester of the fixes |
-| **open** | [With a lead, a recovery whose server stops at once leaves the lost servers' time in force](bug-recovery-era-dies-with-its-server.md) | a developer |
+| **open** | [With a lead, a server that was given up can still bring a later time back](bug-recovery-by-fast-clock-wins.md) | a developer |
+| **open** | [A successor that is behind when its shard loses its majority never gets the leaver's latest writes](bug-successor-behind-at-loss.md) | a tester |
 | fixed | [One bad sector stopped the rescue of a last copy](bug-bad-sector-stops-rescue.md) | a tester of the operator's tools |
 | fixed | [A read error that passed could cost the last copies of an acknowledged value](bug-catch-up-drops-refused-value.md) | a tester of the fixes |
 | fixed | [Two fast servers of nine that started first set the clock of all](bug-clock-fast-pair-takes-cluster.md) | the outside review |
@@ -19,8 +20,11 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One slow clock turned the cluster clock back, and an add of 1 to 100 gave 1](bug-clock-one-slow-turns-clock-back.md) | the outside review |
 | fixed | [Retiring a server let one region's fast clocks delete objects](bug-clock-region-gains-seats.md) | the outside review |
 | fixed | [With a lead, `confirm-time` brought back a time that the cluster had given up](bug-confirm-time-steps-forward.md) | a tester of the fixes |
+| fixed | [A newcomer consented after the majority had gone silent, and then refused the last copy](bug-consent-after-silent-loss.md) | a tester of the fixes |
+| fixed | [A newcomer that was never chosen couldn't keep a lost shard's last copy](bug-consent-refuses-last-copy.md) | a developer |
 | fixed | [Objects that a headset created made clean drains lose other people's](bug-core-digest-cancelled-loses-objects.md) | the outside review |
 | fixed | [The delete of one saved version destroyed the next](bug-deleted-saved-name-hides-next.md) | a tester of the fixes |
+| fixed | [After a downgrade, a version that was saved unread was retracted](bug-downgrade-retracts-saved-version.md) | a developer |
 | fixed | [`drain` said "can be wiped" of a server that had started again](bug-drain-clears-restarted-server.md) | the outside review |
 | fixed | [With a lead, a recovery's era could take the cluster clock forward](bug-earlier-recovery-takes-clock-forward.md) | a tester of the fixes |
 | fixed | [After a `recover` that only ended a wait, a named server that returned threw its copy away](bug-ended-wait-drops-named-servers-write.md) | a tester of the operator's tools |
@@ -30,6 +34,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Lowering the chart's `servers` stopped all the surplus pods at once](bug-helm-scales-down-at-once.md) | the outside review |
 | fixed | [With a lead, a horizon that was seconds ahead let an update end an object's life early](bug-horizon-seconds-ahead-expires-early.md) | a tester of the core |
 | fixed | [A draining last member's own invitations stopped its handoff](bug-invitations-stop-handoff.md) | a developer |
+| fixed | [Shards that no server could keep stopped the handoff of the others](bug-keeperless-shards-starve-handoff.md) | a tester of the fixes |
 | fixed | [One flipped bit in an unacknowledged write displaced the acknowledged value for good](bug-known-lone-damaged-write.md) | the outside review |
 | fixed | [An old disk beside a paused peer lost an acknowledged write](bug-known-old-disk-paused-peer.md) | the outside review |
 | fixed | [`recover` started shards empty while the server with their last copies was paused, and that server then deleted them](bug-known-recover-drops-orphan.md) | the outside review |
@@ -63,6 +68,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A second `recover` skipped data that a drain had handed on since the first](bug-recover-retry-skips-merge.md) | a tester of the operator's tools |
 | fixed | [`recover` started shards empty beside a running server that had all their data](bug-recover-stale-census.md) | a tester of the operator's tools |
 | fixed | [`recover` made a draining survivor send its data several times over](bug-recover-still-starves-handoff.md) | a tester of the fixes |
+| fixed | [With a lead, a recovery whose server stops at once leaves the lost servers' time in force](bug-recovery-era-dies-with-its-server.md) | a developer |
+| fixed | [A keeper's bad sector under a value in doubt stopped the handoff of a last copy](bug-refused-value-in-doubt-stops-handoff.md) | a tester of the fixes |
 | fixed | [Servers that had been replaced could turn the cluster's clock back](bug-replaced-servers-begin-line.md) | a tester of the fixes |
 | fixed | [`restore --existing overwrite` counted writes that never happened](bug-restore-hides-unknown.md) | a tester of the operator's tools |
 | fixed | [With a lead, two rivals at a cold start could both have their time confirmed](bug-rivals-settle-two-times.md) | a tester of the fixes |
@@ -79,6 +86,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After an interrupted first start, a power cut made a server delete its data](bug-store-identity-not-synced.md) | the outside review |
 | fixed | [A torn page could destroy a commit that had been acknowledged](bug-store-torn-page.md) | the outside review |
 | fixed | [With a lead, a lone survivor's sweep made later objects expire at once](bug-survivor-sweep-horizon.md) | a tester of the core |
+| fixed | [After a recovery with two heirs, an acknowledged write was retracted](bug-two-heirs-retract-acknowledged-write.md) | a tester of the fixes |
+| fixed | [Clients' failing updates kept a draining last member from handing its copy on](bug-updates-restart-handoff.md) | a tester of the fixes |
 | fixed | [After a recovery, a former member's disk with the last copies was cleared for wiping](bug-wipe-clears-former-member.md) | a tester of the operator's tools |
 | fixed | [`status ID` could clear a server that had gained an overruled copy](bug-wipe-clears-later-keeper.md) | a tester of the fixes |
 | fixed | [A stopped server with the last copies was cleared for wiping after a recovery](bug-wipe-clears-stopped-keeper.md) | a tester of the fixes |
@@ -110,8 +119,10 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An interrupted reclaim turned off the checks of the next one](bug-core-reclaim-loses-its-checks.md) | the outside review |
 | fixed | [On a game's thread, the C# client showed objects going backward](bug-csharp-frame-goes-back.md) | a tester of the fixes |
 | fixed | [Objects could still go backward on a game's thread in C#](bug-csharp-long-frames.md) | a tester of the clients |
+| fixed | [One damaged value in a rescued copy brought deleted objects back](bug-damaged-value-undeletes.md) | a tester of the fixes |
 | fixed | [A client's choice of `expires_by` gave one version two expiries](bug-expires-by-splits-copies.md) | a tester of the fixes |
 | fixed | [GetMany was overtaken by its client's later writes](bug-getmany-overtaken.md) | a tester of the clients |
+| fixed | [A doubled slash before `/v1/objects/` led to another object](bug-http-redirects-to-another-name.md) | a tester of the fixes |
 | fixed | [Failed starts hid an old disk, and deleted objects came back](bug-known-old-disk-crash-loop.md) | the outside review |
 | fixed | [An old disk voted before it had caught up](bug-known-old-disk-votes-first.md) | the outside review |
 | fixed | [A put that timed out undid its own client's acknowledged delete](bug-known-unknown-write-overtakes.md) | the outside review |
@@ -145,6 +156,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An inline Redis command stored other bytes than Redis would](bug-redis-inline-escapes.md) | the outside review |
 | fixed | [`EXPIREAT` with `GT` or `LT` answered at random for a key's own date](bug-redis-same-date-gt-lt.md) | a tester of the fixes |
 | fixed | [Refusals pushed a write's tag range far ahead of the clock](bug-refusals-push-tag-range.md) | the outside review |
+| fixed | [An object that a rescue had taken as a tag alone never expired](bug-rescued-tag-never-expires.md) | a tester of the fixes |
 | fixed | [A restore made unrelated objects expire seconds late](bug-restore-collects-closed-ballots.md) | a tester of the fixes |
 | fixed | [A restore lowered the versions of names that were just used in the new cluster](bug-restore-lowers-used-names.md) | a tester of the fixes |
 | fixed | [A restore lowered versions if a member missed the end of its collection](bug-restore-lowers-versions-after-kill.md) | a tester of the operator's tools |
@@ -251,6 +263,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](bug-given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
 | **open** | [After a fast clock has raised one member's horizon, updates of expiring objects are refused](bug-horizon-ahead-refuses-updates.md) | a soak of the simulator |
 | **open** | [After some 250 failed conditions, a disk in its reserve stops taking many conditional deletes](bug-reserve-allowance-stops-conditions.md) | a tester of the core |
+| **open** | [With a lead, two members with rival times stay in doubt beside a server that has no seat](bug-rivals-beside-spare-stay-in-doubt.md) | a random test of recoveries in the simulation of the clocks |
 | **open** | [A member that falls asleep during a handover, and misses the next, can't vouch for its votes](bug-sleeper-in-joint-view-forgets-votes.md) | a tester of the core |
 | **open** | [A member that misses two handovers, and keeps its seat, can't vouch for its votes](bug-sleeper-with-seat-forgets-votes.md) | a tester of the core |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](bug-backup-fails-on-thin-link.md) | a tester of the operator's tools |

@@ -57,6 +57,7 @@ func (s *Server) recoverShards(lost quorum.Set) ([]quorum.Shard, error) {
 		s.mesh.NoteRecovery(len(shards), s.node.Shards())
 		s.mesh.SetViews(s.node.Views())
 		s.saveLine()
+		s.node.SpreadViews() // the era goes out with the next message, and must not be left without them
 	}
 	return shards, err
 }
