@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
 )
 
 // strandedOwner owns an object through a client that has no server. With a rejection, its calls fail at once.
@@ -18,7 +19,7 @@ func strandedOwner(t *testing.T, ttl time.Duration, rejection error) *Ownership 
 }
 
 func TestAnOwnerHearsOfItsLossBeforeItsLockCanGo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		if <-strandedOwner(t, time.Minute, ErrUnauthenticated).Lost(); time.Since(began) != time.Minute {
 			t.Errorf("a lock of a minute was reported lost after %v", time.Since(began))
@@ -27,7 +28,7 @@ func TestAnOwnerHearsOfItsLossBeforeItsLockCanGo(t *testing.T) {
 }
 
 func TestAnOwnersPutHasTheDefaultDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		err := strandedOwner(t, time.Hour, nil).Put(context.Background(), nil)
 		if !errors.Is(err, ErrUnknown) && !errors.Is(err, ErrUnavailable) || time.Since(began) != defaultTimeout {

@@ -268,6 +268,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A member that misses two handovers, and keeps its seat, can't vouch for its votes](bug-sleeper-with-seat-forgets-votes.md) | a tester of the core |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](bug-backup-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [With the documented token, a backup of large values never finished](bug-backup-token-livelock.md) | a tester of the operator's tools |
+| fixed | [A backup over a slow link could time out again and again](bug-backup-window-reopens.md) | CI |
 | fixed | [A client that kept writing in a place could not read that place](bug-busy-client-never-gets-place.md) | a tester of the clients |
 | fixed | [A place's watch read a sweep's first deletions one by one](bug-ci-mass-expiry-reads.md) | CI |
 | fixed | [One lost packet ended an idle client's connection](bug-ci-one-lost-probe-ends-a-connection.md) | CI |
@@ -346,4 +347,5 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [The race detector crashed in a test that runs in virtual time](bug-ci-race-detector-crashes.md) | CI |
 | fixed | [A test looked for the backfill of a server that had never stood in](bug-ci-stand-in-never-stood-in.md) | CI |

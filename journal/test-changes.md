@@ -406,3 +406,7 @@ It now misses 16 MiB, all of which must be read within the same 8 s, and the bug
 - **`c8d87eb0`, `TestARecoveryKeepsALeaversLinkToItself`: stricter, but of another order of events.** It counts every server that asks for a page, and no longer the orphans at the end. The recovery now comes first. With the planted bug "a handoff goes to another server while a recovery reads its copy", the new scene fails and the old one passes. The old one, with the handoff first, also passes without it. That order is left to `TestARecoveryWaitsOnlyForAHandoffsFirstAttempt`.
 - **`ab737517`, the full member: as strict.** The workload is larger, the 8 s are the same, and every value is compared. Only an unavailable read is expected, though the names after it go unread. From reading alone.
 - **`63a3574a`, the witness: as strict.** `vouchedWitness` also leaves a vote file, as a real server does, so `TestNoOtherServerRemovesAWitness` picks the witness out from among the files. No assertion has changed. From reading alone.
+
+## Virtual time has one processor under the race detector
+
+The fourteen uses of `synctest.Test` now call `bubble.Test`, because [the detector crashed](bug-ci-race-detector-crashes.md). No assertion, limit or workload has changed.

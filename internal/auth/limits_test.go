@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
 )
 
 type immediate struct{ api.Objects }
@@ -49,7 +50,7 @@ func enter(t *testing.T, g *Gate, subject string, limits Limits) *Pass {
 
 func TestRatesOutlastPassesAndReviews(t *testing.T) {
 	for _, limits := range []Limits{{RequestsPerSecond: 10}, {BytesPerSecond: 1000}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			g, admitted := testGate(), 0
 			for range 300 {
 				if get(t, g, "greedy", limits, immediate{}) {
@@ -70,7 +71,7 @@ func TestRatesOutlastPassesAndReviews(t *testing.T) {
 }
 
 func TestWorkUnderWayOutlastsItsPass(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g, backend, limits := testGate(), make(stuck), Limits{Requests: 3, Lists: 1}
 		lister := enter(t, g, "a", limits).Objects(backend)
 		go lister.List(t.Context(), "", "", 0)
@@ -92,7 +93,7 @@ func TestWorkUnderWayOutlastsItsPass(t *testing.T) {
 }
 
 func TestForgedRenewalsAreRationed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		pass, checked := enter(t, testGate(), "a", Limits{}), 0
 		for range 3 * renewalsPerSecond {
 			if errors.Is(pass.Renew("forged"), api.ErrUnauthenticated) {
@@ -114,7 +115,7 @@ func (lateScans) List(ctx context.Context, _, _ string, _ int) (api.Page, error)
 }
 
 func TestAScanIsChargedThoughItOutlastsItsListing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		lister := enter(t, testGate(), "a", Limits{}).Objects(lateScans{})
 		for second, served := range []bool{true, false, false, true} {
 			if _, err := lister.List(t.Context(), "", "", 1); (err == nil) != served {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
 )
 
 // The client writes in pieces of many sizes, and reads only when it has written everything or is stuck.
@@ -16,7 +18,7 @@ func TestABacklogKeepsItsOrderAndItsBound(t *testing.T) {
 	sent := make([]byte, maxBacklog+4*backlogChunk)
 	rand.Read(sent)
 	for _, taken := range []int{len(sent), maxBacklog / 2} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			server, client := net.Pipe()
 			var all, written atomic.Int64
 			b := newBacklog(server, &all)

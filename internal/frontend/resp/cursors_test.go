@@ -3,12 +3,13 @@ package resp
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
 )
 
 func TestAClientEvictsOnlyItsOwnCursors(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var table cursors
 		kept := func(n uint64) bool {
 			_, ok := table.lookUp(fmt.Append(nil, n))

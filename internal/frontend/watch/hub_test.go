@@ -6,12 +6,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
 	"github.com/theseus-mem/theseus/internal/frontend/watch"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
 )
 
 // These tests run on synctest's clock, so their times are exact and cost nothing.
@@ -60,7 +60,7 @@ type scene struct {
 }
 
 func play(t *testing.T, delay func(n int) time.Duration, script func(scene)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store := &distant{Store: frontendtest.NewStore(), delay: delay}
 		t.Cleanup(func() {
 			if time.Sleep(5 * time.Second); store.readsDuring(5*time.Second) > 0 {

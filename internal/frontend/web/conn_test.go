@@ -10,12 +10,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
 	"github.com/theseus-mem/theseus/internal/frontend/watch"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
 )
 
 // onePipe is a listener with one connection, whose writes wait for their reader.
@@ -82,7 +82,7 @@ func TestEveryRequestHasABoundOnItsHeaders(t *testing.T) {
 func TestAPageThatIsNotReadEndsItsConnection(t *testing.T) {
 	server := frontendtest.NewCluster(t).Add("a")
 	for _, request := range []string{"GET /v1/openapi.yaml", "GET /readyz", "GET /nowhere", "no request at all"} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			conn := pipeTo(t, server)
 			io.WriteString(conn, request+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
 			time.Sleep(frontend.Timeout + time.Second)

@@ -12,10 +12,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
 )
 
 // fake is a cluster that refuses every third call.
@@ -232,7 +232,7 @@ func TestARestoreWaitsForRoom(t *testing.T) {
 }
 
 func TestAnObjectThatExpiresBetweenTriesOverwritesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		target := holding(map[string][]byte{"login": []byte("live")})
 		target.put = func(string, []byte) error { target.put = nil; time.Sleep(time.Minute); return client.ErrUnavailable }
 		r := &restorer{Options: Options{Timeout: time.Hour}, cluster: target, existing: Overwrite}

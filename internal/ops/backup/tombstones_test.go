@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
 )
 
 // buried is a cluster with one deleted object, whose version depends on how many collections there have been.
@@ -45,7 +45,7 @@ func TestNothingIsCreatedOnATombstoneUnderTheFloor(t *testing.T) {
 		{"a lock that is in use", func(n uint64) tags.Tag { return tags.Tag{Time: 1, RMW: n} }, 1, true, nil},
 		{"never collected", func(uint64) tags.Tag { return tags.Tag{Time: 1} }, uint64(time.Minute/collectEvery) + 1, false, errOldTombstone},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			cluster := &buried{tombstone: c.tombstone}
 			k := &floorKeeper{Options: Options{Timeout: time.Minute}, cluster: cluster, floor: floor}
 			taken, err := k.awaitVacancy(t.Context(), "name")

@@ -18,6 +18,7 @@ type window struct {
 	freed             sync.Cond
 	limit, most, used int
 	readAt            time.Time // when any reader last got on
+	wary              bool      // a read has timed out, so a few small values must not open the window wide again
 }
 
 const (
@@ -49,8 +50,12 @@ func (w *window) give(n, limit int, took time.Duration, gotOn bool) time.Duratio
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch w.used -= n; {
+	case took >= callTimeout: // that says only that the link needs longer, and its late answers are still to come
+		w.limit, w.wary = max(1, min(w.limit, firstWindow, limit/int(2*took/slowRead))), true
 	case took > slowRead:
 		w.limit = max(1, min(w.limit, limit/int(2*took/slowRead)))
+	case took < quickRead && gotOn && w.wary:
+		w.limit = min(w.most, w.limit+1)
 	case took < quickRead && gotOn:
 		w.limit = min(w.most, w.limit+n)
 	}

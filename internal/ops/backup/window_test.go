@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
 )
 
 // thinLink carries a large value in 0.8 s. As from a real server, answers keep coming for a while after their calls have ended.
@@ -56,12 +56,30 @@ func (l *thinLink) GetMany(ctx context.Context, names ...string) (map[string]cli
 
 func TestABackupFitsItsReadsToASlowLink(t *testing.T) {
 	for _, small := range []int{0, 1000} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			link, began := &thinLink{small: small, large: 300}, time.Now()
 			m, err := Take(t.Context(), link, t.TempDir(), "", Options{Parallel: 256, Timeout: 2 * time.Minute})
 			if took := time.Since(began); err != nil || m.Objects != int64(small+300) || took > 6*time.Minute {
 				t.Errorf("after %d small values, it has %d objects after %v, where the link needs 4m: %v", small, m.Objects, took, err)
 			}
 		})
+	}
+}
+
+func TestSmallValuesDoNotOpenTheWindowWideAfterATimeout(t *testing.T) {
+	w := newWindow(288)
+	read := func(took time.Duration) {
+		n, limit := w.take(batchSize)
+		w.give(n, limit, took, true)
+	}
+	for w.limit < w.most {
+		read(0)
+	}
+	read(callTimeout)
+	for range 8 {
+		read(0)
+	}
+	if w.limit > 2*firstWindow {
+		t.Fatalf("it lets %d reads go at once", w.limit)
 	}
 }

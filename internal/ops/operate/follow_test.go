@@ -3,11 +3,11 @@ package operate
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
 )
 
 // film is a cluster whose second server drains, and is gone after a second. It may come back later, before gossip lists it.
@@ -37,7 +37,7 @@ func (f film) StatusAt(_ context.Context, address string) (client.Status, error)
 func TestADrainedServerThatStartsAgainIsNotClearedForWiping(t *testing.T) {
 	for _, copies := range []int{0, 3} {
 		for _, backAt := range []time.Duration{0, time.Second, 2 * time.Second} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
 				v, err := Operator{film{pair(), time.Now(), copies, backAt}, time.Minute}.Follow(ctx, idB, func(Verdict) {})
