@@ -10,6 +10,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](bug-lone-damaged-write-after-power-cut.md) | a tester of the fixes |
 | **open** | [With a lead, a server that was given up can still bring a later time back](bug-recovery-by-fast-clock-wins.md) | a developer |
 | **open** | [A successor that is behind when its shard loses its majority never gets the leaver's latest writes](bug-successor-behind-at-loss.md) | a tester |
+| **open** | [After every machine was suspended at once, objects can be dated by the old time](bug-suspended-cluster-dates-by-old-time.md) | the outside check |
 | fixed | [One bad sector stopped the rescue of a last copy](bug-bad-sector-stops-rescue.md) | a tester of the operator's tools |
 | fixed | [A read error that passed could cost the last copies of an acknowledged value](bug-catch-up-drops-refused-value.md) | a tester of the fixes |
 | fixed | [Two fast servers of nine that started first set the clock of all](bug-clock-fast-pair-takes-cluster.md) | the outside review |

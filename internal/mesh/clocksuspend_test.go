@@ -1,0 +1,48 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+)
+
+// suspendAll stops every timer for a minute. It returns the most that a confirmed time is behind in the next ten seconds.
+func (w *timeWorld) suspendAll() (behind time.Duration) {
+	w.now += time.Minute
+	for _, s := range w.servers {
+		s.zero += time.Minute
+	}
+	w.runFor(10*time.Second, func(s *timeServer) {
+		if s.confirmed.Load() {
+			behind = max(behind, -w.lead(s))
+		}
+	})
+	return behind
+}
+
+// Whatever is dated by the old time expires early when the clock then steps forward.
+func TestServersThatWereSuspendedTogetherDateNothingByTheOldTime(t *testing.T) {
+	for seed := range uint64(12) {
+		w := newTimeWorld(seed, 3)
+		w.requireConfirmed(t, 5*time.Second)
+		if behind := w.suspendAll(); behind > time.Second {
+			t.Errorf("seed %d: a time was confirmed that was %v behind", seed, behind)
+		}
+		w.requireConfirmed(t, 5*time.Second)
+	}
+}
+
+// The step comes only when that member is back.
+func TestASuspensionBesideADeadMemberDatesNothingByTheOldTime(t *testing.T) {
+	bug := openbug.Expect(t, "suspended-cluster-dates-by-old-time")
+	w := newTimeWorld(1, 3)
+	w.requireConfirmed(t, 5*time.Second)
+	w.stop(w.servers[2])
+	behind := w.suspendAll()
+	w.boot(w.servers[2])
+	w.runFor(10*time.Second, func(*timeServer) {})
+	if step := behind + w.lead(w.servers[0]); step > time.Second {
+		bug.Errorf("a confirmed time stepped forward by %v", step)
+	}
+}
