@@ -14,8 +14,7 @@ To refuse a server that was given up would end it, but such a server may have th
 
 - A server whose time is disputed begins its era only when that ends, and a survivor that disputes it doesn't take it. Nor does a running one that gets the news over a second late, until the next pong. If they restart first, the era is lost.
 - The era arrives just before the views. A server that stops between the two has an era of a recovery that may then be abandoned. If the lost servers resume without hearing it, its later time wins when it comes back.
-  The era goes with any message, and the views wait up to 100 ms for the next tick. With real processes and clients, the server that ran `recover` was killed 15 to 45 ms after it had forced the views.
-  Of the runs in which the survivor lacked them, 8 of 10 took the clock forward by 7 s, and locks of 9 s ended early. Before the era was sent ahead of data, 1 of 11 did.
-  A build that sent the rumour of the views in the event that forces them (`directory.gossip`) gave the survivor both in 10 runs of 10. That is the fix to try next. It still lacks a test that fails without it.
+  The views used to wait up to 100 ms for the next tick, and [now leave in the event that begins the era](bug-recovery-era-before-views.md). That has narrowed the window, and not closed it.
+  They are still two frames and two saves, so a link that breaks or a survivor that stops can come between them. And the rumour goes to three servers at first, while the era goes with a message to any. The others wait for a later tick.
 
 **Test.** `TestAnEarlierRecoveryByAFastClockTakesNoClockForward` and `TestAnEraWithoutItsViewsTakesNoClockForward` are expected to fail.
