@@ -410,3 +410,6 @@ It now misses 16 MiB, all of which must be read within the same 8 s, and the bug
 ## Virtual time has one processor under the race detector
 
 The fourteen uses of `synctest.Test` now call `bubble.Test`, because [the detector crashed](bug-ci-race-detector-crashes.md). No assertion, limit or workload has changed.
+
+Reviewed by a tester who didn't write it, from reading alone: **as strict in what it asserts, and a little weaker in what it explores.** Only the call and the imports have changed, and without the race detector `bubble.Test` is `synctest.Test`.
+With it, goroutines no longer run side by side, so fewer orders are tried. The detector goes by synchronisation and not by overlap, so it still reports races in the orders that do run.
