@@ -6,6 +6,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A damaged record of an update in a rescued copy brings deleted objects back](bug-damaged-record-undeletes.md) | a developer |
 | **open** | [A former member that has not been released can't keep a lost shard's last copy](bug-former-member-refuses-last-copy.md) | a developer |
 | **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](bug-lone-damaged-write-after-power-cut.md) | a tester of the fixes |
 | **open** | [With a lead, a server that was given up can still bring a later time back](bug-recovery-by-fast-clock-wins.md) | a developer |
@@ -69,6 +70,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A second `recover` skipped data that a drain had handed on since the first](bug-recover-retry-skips-merge.md) | a tester of the operator's tools |
 | fixed | [`recover` started shards empty beside a running server that had all their data](bug-recover-stale-census.md) | a tester of the operator's tools |
 | fixed | [`recover` made a draining survivor send its data several times over](bug-recover-still-starves-handoff.md) | a tester of the fixes |
+| fixed | [With a lead, a survivor got a recovery's era up to a tick before its views](bug-recovery-era-before-views.md) | a tester of the fixes |
 | fixed | [With a lead, a recovery whose server stops at once leaves the lost servers' time in force](bug-recovery-era-dies-with-its-server.md) | a developer |
 | fixed | [A keeper's bad sector under a value in doubt stopped the handoff of a last copy](bug-refused-value-in-doubt-stops-handoff.md) | a tester of the fixes |
 | fixed | [Servers that had been replaced could turn the cluster's clock back](bug-replaced-servers-begin-line.md) | a tester of the fixes |
