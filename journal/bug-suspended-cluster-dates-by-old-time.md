@@ -10,7 +10,7 @@ Only afterwards do they learn that every member's clock has passed it, which [mo
 
 **What is fixed.** The case with every member up. A server whose wall clock has just leapt ahead stays in doubt until the step has come, or a peer's wall clock bears out the old time, or 4 s have passed (`awaitsStep`).
 
-**Cost.** Up to 4 s of doubt, if a server's wall clock and those of all its peers have leapt together. A step of one wall clock costs what it did. Spin's model has no suspensions.
+**Cost.** Up to 4 s of doubt, if a server's wall clock and those of all its peers have leapt together. So does a step of one wall clock while a member is down and the other's clock is a second or more fast. Spin's model has no suspensions.
 
 **What is open.** If a member is down, or isn't heard within those 4 s, the others confirm the old time, and step forward when it is back. Until then they can't tell a suspension from two wrong clocks.
 To wait for that member would make every time to live unavailable for as long as it is down, and never to step [fails at the next restart](clocks.md).

@@ -46,3 +46,19 @@ func TestASuspensionBesideADeadMemberDatesNothingByTheOldTime(t *testing.T) {
 		bug.Errorf("a confirmed time stepped forward by %v", step)
 	}
 }
+
+// The advice for a dispute is to restart a server, and none is at fault here.
+func TestAServerThatAwaitsAStepReportsNoDispute(t *testing.T) {
+	w := newTimeWorld(1, 3)
+	w.requireConfirmed(t, 5*time.Second)
+	w.stop(w.servers[2])
+	w.now += time.Minute
+	for _, s := range w.servers {
+		s.zero += time.Minute
+	}
+	w.runFor(10*time.Second, func(s *timeServer) {
+		if s.doubt() == ClockDisputed {
+			t.Fatal("it reports a dispute")
+		}
+	})
+}
