@@ -57,16 +57,26 @@ type replicationChange struct {
 
 // SetReplicas changes the number of copies of every shard. It calls done once the
 // change is durable. The copying comes afterwards, and Health shows its progress.
-func (n *Node) SetReplicas(replicas int, timeout time.Duration, done func(error)) {
+//
+// withdraw is an event that ends the change early. It is for a caller that no longer waits:
+// a change that was written after that could undo the caller's next one.
+func (n *Node) SetReplicas(replicas int, timeout time.Duration, done func(error)) (withdraw func()) {
 	defer n.finishEvent()
 	r := n.replication
 	if err := r.check(replicas); err != nil {
 		done(fmt.Errorf("%w: %w", ErrReplicasRefused, err))
-		return
+		return func() {}
 	}
-	r.change = &replicationChange{replicas: replicas, deadline: r.Now() + timeout, done: done}
+	c := &replicationChange{replicas: replicas, deadline: r.Now() + timeout, done: done}
+	r.change = c
 	r.startPhase()
-	r.persist(r.change)
+	r.persist(c)
+	return func() {
+		defer n.finishEvent()
+		if r.change == c {
+			r.giveUp()
+		}
+	}
 }
 
 func (r *replication) check(replicas int) error {
@@ -135,12 +145,18 @@ func (r *replication) persist(c *replicationChange) {
 		case r.Now() < c.deadline:
 			r.ask()
 			r.persist(c)
-		case c.written == Replication{}:
-			r.finish(fmt.Errorf("%w: too few servers answered in time", ErrReplicasRefused))
 		default:
-			r.finish(errors.New("too few servers confirmed the change in time; it may still take effect"))
+			r.giveUp()
 		}
 	})
+}
+
+func (r *replication) giveUp() {
+	if r.change.written == (Replication{}) {
+		r.finish(fmt.Errorf("%w: too few servers answered in time", ErrReplicasRefused))
+	} else {
+		r.finish(errors.New("too few servers confirmed the change in time; it may still take effect"))
+	}
 }
 
 // receive adopts a newer value, and answers a question or an older value.
@@ -175,6 +191,8 @@ func (r *replication) advance() {
 	c, held := r.change, r.shards.config.Replication
 	switch {
 	case len(r.silent()) > 0 || !r.carried(c.answered.Has):
+	case c.written == Replication{} && r.Now() > c.deadline: // this server was paused
+		r.giveUp()
 	case c.written == Replication{}:
 		c.written = Replication{Replicas: c.replicas, Version: held.Version + 1, By: r.id}
 		r.adopt(c.written)
