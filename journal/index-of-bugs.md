@@ -6,7 +6,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A damaged record of an update in a rescued copy brings deleted objects back](bug-damaged-record-undeletes.md) | a developer |
 | **open** | [A former member that has not been released can't keep a lost shard's last copy](bug-former-member-refuses-last-copy.md) | a developer |
 | **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](bug-lone-damaged-write-after-power-cut.md) | a tester of the fixes |
 | **open** | [With a lead, a server that was given up can still bring a later time back](bug-recovery-by-fast-clock-wins.md) | a developer |
@@ -100,10 +99,12 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A damaged record of an update in a rescued copy brings deleted objects back](bug-damaged-record-undeletes.md) | a developer |
 | **open** | [With a lead, a line of time that was never settled can turn the clock back](bug-lead-unsettled-line-turns-clock-back.md) | a tester of the fixes |
 | fixed | [A backup over a slow link, or one that was paused, recorded late expiries](bug-backup-stretches-expiry.md) | a tester of the operator's tools |
 | fixed | [An old disk overlooked a version that no member could read](bug-catch-up-ignores-unreadable-tag.md) | a tester of the fixes |
 | fixed | [A watch reported a deletion with an older version than its client had seen](bug-ci-absence-with-an-old-version.md) | CI |
+| fixed | [An interrupted change of the number of copies undid a later one](bug-ci-interrupted-change-of-copies.md) | CI |
 | fixed | [GetMany could show an object older than a later call had returned](bug-client-getmany-behind-later-call.md) | a tester of the fixes |
 | fixed | [GetMany could show an object older than a watch had just shown it](bug-client-getmany-behind-watch.md) | a tester of the fixes |
 | fixed | [A full last page left out a name that its client had just written](bug-client-listpage-drops-shown-name.md) | a tester of the fixes |
