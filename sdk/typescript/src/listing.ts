@@ -32,6 +32,11 @@ export async function* listing(
   /** Yields those of the names that belong in the listing. A read settles any doubt. */
   async function* give(names: string[], found: State) {
     for (const name of names) {
+      if (view.record.hasCalls(name)) {
+        // An answer that is already on its way to the application could arrive between the check and the name.
+        view.releaseOthers();
+        await ownTask();
+      }
       const [state, verdict] = view.judge(name, found);
       if (verdict === Verdict.Doubtful ? !(await stillExists(name)) : isAbsent(state)) continue;
       if (verdict !== Verdict.Doubtful) view.show(name, PRESENT);

@@ -410,3 +410,21 @@ scripted("a listing that waits for another call keeps its time limit", async (db
   void fake.next().then((request) => request.answer({}));
   assert.equal(await Promise.race([page, many.then(() => "the getMany ended first")]), undefined);
 });
+
+scripted("a listing never gives a name after its delete has returned, however closely its loop follows the answer", async (db) => {
+  for (let microtasks = 0; microtasks < 50; microtasks++) {
+    let answer;
+    const deleted = new Promise((resolve) => (answer = () => resolve({ code: Code.OK, version: "02", value: new Uint8Array() })));
+    db.retrier.run = async ({ op }) => (op === Op.List ? { names: ["a", "b"] } : deleted);
+    let [returned, deleting] = [false];
+    for await (const name of db.list()) {
+      assert.ok(!returned, `${name} was listed after its delete, with a lag of ${microtasks} microtasks`);
+      if (name !== "a") continue;
+      deleting = db.delete("b").then(() => (returned = true));
+      await sleep(0);
+      answer();
+      for (let i = 0; i < microtasks; i++) await null;
+    }
+    await deleting;
+  }
+});
