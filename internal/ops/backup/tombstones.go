@@ -22,7 +22,8 @@ var errOldTombstone = errors.New("it was deleted before the restore, and until t
 type floorKeeper struct {
 	Options
 	cluster versioned
-	floor   uint64 // that the restore raised before its first write
+	floor   uint64  // that the restore raised before its first write
+	window  *window // see look
 
 	mu          sync.Mutex // held for a collection
 	raised      uint64
@@ -35,7 +36,7 @@ func (k *floorKeeper) awaitVacancy(ctx context.Context, name string) (taken bool
 	for began := time.Now(); ; {
 		var version client.Version
 		asked := time.Now()
-		err := k.retry(ctx, func(ctx context.Context) (err error) {
+		err := k.look(ctx, k.window, name, func(ctx context.Context) (err error) {
 			version, taken, err = k.cluster.LatestVersion(ctx, name)
 			return err
 		})

@@ -11,7 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
-// window bounds a backup's reads under way to what the link carries well within callTimeout. A listing
+// window bounds the reads under way to what the link carries well within callTimeout. A listing
 // has no sizes, so it goes by how long reads take. The answer to one that times out crosses the link for nothing.
 type window struct {
 	mu                sync.Mutex
@@ -66,15 +66,18 @@ func (w *window) give(n, limit int, took time.Duration, gotOn bool) time.Duratio
 	return time.Since(w.readAt)
 }
 
-// readWithin is read for a backup, whose every attempt waits for room in the window. That wait counts
+// A getter is Cluster.GetMany, or another read that brings values over the link.
+type getter func(ctx context.Context, names ...string) (map[string]client.Object, error)
+
+// readWithin is like read, but every attempt waits for room in the window. That wait counts
 // towards Timeout only while no other reader gets on either.
-func (o Options) readWithin(ctx context.Context, c Cluster, w *window, names []string, add func(map[string]client.Object) error) error {
+func (o Options) readWithin(ctx context.Context, get getter, w *window, names []string, add func(map[string]client.Object) error) error {
 	names = slices.Clone(names)
 	for failed, pause := time.Duration(0), firstPause; len(names) > 0; {
 		n, limit := w.take(len(names))
 		began := time.Now()
 		limited, cancel := context.WithTimeout(ctx, callTimeout)
-		found, err := c.GetMany(limited, names[:n]...)
+		found, err := get(limited, names[:n]...)
 		cancel()
 		took, gotOn := time.Since(began), err == nil || len(found) > 0
 		stalled := w.give(n, limit, took, gotOn)
@@ -100,4 +103,14 @@ func (o Options) readWithin(ctx context.Context, c Cluster, w *window, names []s
 		failed, pause = failed+pause, min(2*pause, maxPause)
 	}
 	return nil
+}
+
+// look repeats a read that asks whether one object exists. The value comes too if it does,
+// so a restore that expects objects gives a window. Otherwise w is nil.
+func (o Options) look(ctx context.Context, w *window, name string, read func(context.Context) error) error {
+	if w == nil {
+		return o.retry(ctx, read)
+	}
+	get := func(ctx context.Context, _ ...string) (map[string]client.Object, error) { return nil, read(ctx) }
+	return o.readWithin(ctx, get, w, []string{name}, func(map[string]client.Object) error { return nil })
 }

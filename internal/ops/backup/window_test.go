@@ -83,3 +83,33 @@ func TestSmallValuesDoNotOpenTheWindowWideAfterATimeout(t *testing.T) {
 		t.Fatalf("it lets %d reads go at once", w.limit)
 	}
 }
+
+// datedLink is a thinLink to a cluster that has versions.
+type datedLink struct{ *thinLink }
+
+func (datedLink) Clock() uint64 { return 0 }
+
+func (datedLink) RaiseVersions(_ context.Context, r client.Raise) (client.Raise, error) {
+	return r, nil
+}
+
+func (l datedLink) LatestVersion(ctx context.Context, name string) (client.Version, bool, error) {
+	found, err := l.GetMany(ctx, name)
+	return found[name].Version, len(found) > 0, err
+}
+
+func TestARestoreThatKeepsFitsItsReadsToASlowLink(t *testing.T) {
+	objects := map[string][]byte{}
+	for i := range 300 {
+		objects[fmt.Sprint("large/", i)] = []byte("it has grown since")
+	}
+	b, _ := taken(t, objects, "")
+	for _, lower := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			opts := Options{Parallel: 256, Timeout: 2 * time.Minute, LowerVersions: lower}
+			if out, err := b.Restore(t.Context(), datedLink{&thinLink{}}, Keep, opts); err != nil || out.Kept != 300 {
+				t.Errorf("with LowerVersions=%v: %+v, %v", lower, out, err)
+			}
+		})
+	}
+}
