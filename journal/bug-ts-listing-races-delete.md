@@ -7,8 +7,9 @@
 **Cause.** A checked name takes several microtasks to reach the loop. If the loop had awaited a call, it went on in the task that also delivered other answers.
 A delete could then be noted after the check, and still reach the application first. A listing's own reads, and the writes that it had held back, could do the same. Only a page's first name had a task of its own.
 
-**Fix.** A name on which a call is under way is checked and given in a task of its own, after the listing has let go of what it holds back. C# has no listing.
+**Fix.** A name on which a call is under way is checked and given in a task of its own, if any call has returned since the listing last had one, or if it must let go of writes. The reads at its end are followed by such a task too. C# has no listing.
+A first version waited for every name with a call under way. That let events in between a busy client's last page and the listing's end, which then lacked their names.
 
 **Cost.** One task for each such name, and a count for each call.
 
-**Test.** "a listing never gives a name after its delete has returned, however closely its loop follows the answer".
+**Tests.** "a listing never gives a name after its delete has returned, however closely its loop follows the answer", and "a listing whose loop never waits ends in the task of its last page, though calls are under way".

@@ -22,6 +22,9 @@ export async function* listing(
   exists: (name: string, known?: Version) => Promise<boolean>,
 ): AsyncGenerator<string, void, void> {
   const [listed, began] = [(view.listed = new Digests()), view.began];
+  const { record } = view;
+  /** The record's count when the listing last had a task of its own. While it stays the same, no other answer is being delivered. */
+  let returned = record.returned;
   /** A later call on the name may be answered together with the read, and reach the application first. */
   async function stillExists(name: string): Promise<boolean> {
     const reading: View["reading"] = (view.reading = { name });
@@ -32,10 +35,12 @@ export async function* listing(
   /** Yields those of the names that belong in the listing. A read settles any doubt. */
   async function* give(names: string[], found: State) {
     for (const name of names) {
-      if (view.record.hasCalls(name)) {
-        // An answer that is already on its way to the application could arrive between the check and the name.
+      // An answer that is already on its way to the application could arrive between the check and the name.
+      // A needless wait would let the client be shown new names that the listing's end then lacks.
+      if (record.hasCalls(name) && (record.returned !== returned || view.hold)) {
         view.releaseOthers();
         await ownTask();
+        returned = record.returned;
       }
       const [state, verdict] = view.judge(name, found);
       if (verdict === Verdict.Doubtful ? !(await stillExists(name)) : isAbsent(state)) continue;
@@ -58,10 +63,10 @@ export async function* listing(
       if ((forgot ||= view.full)) view.restart();
       else view.dropAbsences();
       const page = await ask(cursor);
-      cursor = page.cursor;
+      [cursor, returned] = [page.cursor, record.returned];
       yield* give(pass > 1 || hurried ? page.names.filter((name) => !listed.has(name)) : page.names, PRESENT);
     } while (cursor?.length);
-    if (!forgot) await settleDoubts(view, exists);
+    if (!forgot && (await settleDoubts(view, exists))) returned = record.returned;
     forgot ||= view.full;
   }
   yield* give([...view.seen.keys()], ABSENT);
@@ -72,12 +77,12 @@ export async function* listing(
 /**
  * Reads the names that may belong at the listing's end, which leaves their states in the view. More may be shown meanwhile,
  * so it goes on until none is in doubt. A later round holds back what would cause another, but only if it will be quick,
- * or if the rounds aren't getting any shorter.
+ * or if the rounds aren't getting any shorter. Returns whether it has read any, and so ends in a task of its own.
  */
-async function settleDoubts(view: View, read: (name: string, known: Version) => Promise<unknown>): Promise<void> {
+async function settleDoubts(view: View, read: (name: string, known: Version) => Promise<unknown>): Promise<boolean> {
   for (let round = 0, took = 0; ; round++) {
     const doubts = [...view.seen].filter(([name]) => view.judge(name, ABSENT)[1] === Verdict.Doubtful);
-    if (doubts.length === 0) return;
+    if (doubts.length === 0) return round > 0;
     if (round === MAX_LIST_ROUNDS) throw tooBusy();
     if (round > 0 && (doubts.length <= DOUBTS_AT_ONCE || round >= MAX_LIST_ROUNDS / 2)) view.holdOthers(took);
     for (const [name] of doubts) view.seen.delete(name);
@@ -86,6 +91,7 @@ async function settleDoubts(view: View, read: (name: string, known: Version) => 
     const width = doubts.every(([, { state }]) => known(state)) ? DOUBTS_AT_ONCE : AT_ONCE;
     for (let i = 0; i < doubts.length; i += width) await Promise.all(doubts.slice(i, i + width).map(([name, { state }]) => read(name, known(state))));
     took = performance.now() - began;
+    await ownTask();
   }
 }
 

@@ -413,18 +413,34 @@ scripted("a listing that waits for another call keeps its time limit", async (db
 
 scripted("a listing never gives a name after its delete has returned, however closely its loop follows the answer", async (db) => {
   for (let microtasks = 0; microtasks < 50; microtasks++) {
-    let answer;
-    const deleted = new Promise((resolve) => (answer = () => resolve({ code: Code.OK, version: "02", value: new Uint8Array() })));
-    db.retrier.run = async ({ op }) => (op === Op.List ? { names: ["a", "b"] } : deleted);
+    const arrived = sleep(1);
+    db.retrier.run = async ({ op }) => {
+      if (op === Op.List) return { names: ["a", "b"] };
+      await arrived;
+      for (let i = 0; op === Op.Delete && i < microtasks; i++) await null; // as when it has been merged
+      return { code: Code.OK, version: "02", value: new Uint8Array() };
+    };
     let [returned, deleting] = [false];
     for await (const name of db.list()) {
       assert.ok(!returned, `${name} was listed after its delete, with a lag of ${microtasks} microtasks`);
       if (name !== "a") continue;
       deleting = db.delete("b").then(() => (returned = true));
-      await sleep(0);
-      answer();
-      for (let i = 0; i < microtasks; i++) await null;
+      await db.put("a", "");
     }
     await deleting;
   }
+});
+
+test("a listing whose loop never waits ends in the task of its last page, though calls are under way", async () => {
+  const record = new Record();
+  let waited = false;
+  const ask = async () => {
+    for (const name of ["old", "new"]) record.countCall(name, 1);
+    record.noteCall("new", { version: "01", entry: null, partial: true }, record.now());
+    setImmediate(() => (waited = true));
+    return { names: ["old"] };
+  };
+  const names = [];
+  for await (const name of listing(new View(record, Reader.Listing, ""), ask, assert.fail)) names.push(name);
+  assert.deepEqual([names, waited], [["old", "new"], false]);
 });
