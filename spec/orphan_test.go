@@ -12,5 +12,6 @@ func TestOrphan(t *testing.T) {
 }
 
 func TestSalvage(t *testing.T) {
-	check(t, "salvage.pml", []search{{}, {defines: "-DNEWEST_SOURCE", bug: true}, {defines: "-DAGE_ALONE", bug: true}})
+	check(t, "salvage.pml", []search{{}, {defines: "-DNEWEST_SOURCE", bug: true}, {defines: "-DAGE_ALONE", bug: true},
+		{defines: "-DFENCE_WITHOUT_TAG", bug: true}})
 }

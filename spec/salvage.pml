@@ -7,7 +7,10 @@
  * collected. So its tag is as low, and only the new partial copy has it. That copy may be a
  * set-aside disk, which counts as old. But it has raised its floor, and has the update's ballot.
  *
- * Checked: a copy that has taken in all of the whole copy never has the deleted object. And one that has
+ * The whole copy can't read its proposal for the deleted object. The old copy has an earlier one, which would store
+ * the value again. Its ballot is too late for the fence to judge. So the fence must come with the unread tag (needsRecordsTag).
+ *
+ * Checked: a copy that has taken in all of the whole copy never has the deleted object, nor that proposal. And one that has
  * taken in all of the partial copy keeps the created one. The deleted object has no ballot above the floor.
  */
 
@@ -16,8 +19,10 @@
 #define PARTIAL 1
 #define WHOLE 2
 #define COPIES 5 /* the last two are orphans, and start empty */
+#define EARLIER 1
+#define UNREAD 2
 
-byte age[COPIES], fence[COPIES];
+byte age[COPIES], fence[COPIES], proposal[COPIES];
 bool deleted[COPIES], created[COPIES];
 bool floored[COPIES];
 bool informed[COPIES], given[COPIES]; /* for the checks alone */
@@ -30,7 +35,17 @@ bool informed[COPIES], given[COPIES]; /* for the checks alone */
 #define createdSince(c) floored[c]
 #endif
 
+#ifdef FENCE_WITHOUT_TAG
+#define needsTag(from, to) false
+#else
+#define needsTag(from, to) (fence[from] > fence[to] && (proposal[to] == 0 || asOf(to) <= fence[from]))
+#endif
+
 inline merge(from, to) {
+	if
+	:: proposal[from] > proposal[to] && (proposal[from] != UNREAD || needsTag(from, to)) -> proposal[to] = proposal[from]
+	:: else
+	fi;
 	if
 	:: to != WHOLE && asOf(to) <= fence[from] -> deleted[to] = deleted[to] && deleted[from]; created[to] = created[to] && (created[from] || createdSince(to))
 	:: else
@@ -51,7 +66,7 @@ inline merge(from, to) {
 	   floored[to] = floored[to] || floored[from]; given[to] = given[to] || given[from]
 	:: skip /* it stalls */
 	fi;
-	assert(!informed[to] || !deleted[to]);
+	assert(!informed[to] || !deleted[to] && proposal[to] != EARLIER);
 	assert(!given[to] || created[to])
 }
 
@@ -65,6 +80,7 @@ active proctype world() {
 		:: age[PARTIAL] = FENCE
 		:: age[PARTIAL] = FENCE + 1
 		fi;
+		proposal[OLD] = EARLIER; proposal[WHOLE] = UNREAD;
 		deleted[OLD] = true; created[PARTIAL] = true; given[PARTIAL] = true
 	}
 	do

@@ -85,21 +85,33 @@ func (a lastBallots) max(b lastBallots) lastBallots {
 }
 
 // noteEvidence is called before any of a page is taken in.
-func (s *Shard) noteEvidence(j *merge, page *reconfig.Message) {
+func (s *Shard) noteEvidence(j *merge, page *reconfig.Message, known register.Horizon) {
 	j.pieced = j.pieced || page.Partial || lostRecord(page.AsOf, page.Horizon)
 	for _, o := range page.Objects {
 		j.pieced = j.pieced || o.Name == piecedMarker.Name
-		if name, isPromise, isProposal := update.BallotRecord(o.Name); isPromise || isProposal {
-			if j.ballots == nil {
-				j.ballots = map[string]ballots{}
-			}
-			b, seen := s.ballotsOf(j, name), lastBallots{known: o.Version.Tag.Time}
-			if isProposal {
-				seen.proposed = seen.known
-			}
-			j.ballots[name] = ballots{b.source.max(seen), b.own}
+		s.noteBallot(j, o.Name, o.Version.Tag)
+	}
+	if vouchesForMore(page.Horizon, known) { // a whole copy's proposal may follow a delete, even if it can't be read
+		for _, e := range page.Unread() {
+			s.noteBallot(j, e.Name, e.Tag)
 		}
 	}
+}
+
+// noteBallot ignores any of the source's objects that is neither a promise nor a proposal.
+func (s *Shard) noteBallot(j *merge, record string, tag register.Tag) {
+	name, isPromise, isProposal := update.BallotRecord(record)
+	if !isPromise && !isProposal {
+		return
+	}
+	if j.ballots == nil {
+		j.ballots = map[string]ballots{}
+	}
+	b, seen := s.ballotsOf(j, name), lastBallots{known: tag.Time}
+	if isProposal {
+		seen.proposed = seen.known
+	}
+	j.ballots[name] = ballots{b.source.max(seen), b.own}
 }
 
 func (s *Shard) ballotsOf(j *merge, name string) ballots {

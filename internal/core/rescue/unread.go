@@ -12,6 +12,8 @@ import (
 // A value that its source can't read holds up no salvage for long. The page names it, and the target takes the
 // tag alone, as a fill does (reconfig/unreadable.go). So reads of that object fail, and give no older answer.
 //
+// That goes for a write that the source is retracting too. Without a majority the retraction can't end, and would lapse.
+//
 // If the source's disk refused the read, the error may pass. The source then hands its copy on again, or
 // after a recovery supplies the value to the members.
 //
@@ -22,10 +24,13 @@ func (s *Shard) keepUnread(j *merge, page *reconfig.Message, known register.Hori
 	unread := page.Unread()
 	j.unread = j.unread || len(unread) > 0
 	unread = slices.DeleteFunc(unread, func(e register.Entry) bool {
+		if register.Internal(e.Name) {
+			return !s.needsRecordsTag(page, known, e.Name)
+		}
 		collected := page.AsOf <= known.Fence && e.Tag.Time < known.Collected && s.shard.Copy().Entry(e.Name).Tag.IsZero()
 		evidence := s.ofSource(j, page, e.Name)
 		evidence.current = false
-		return e == reconfig.Hidden || register.Internal(e.Name) || collected && evidence.judge(known, e.Name, e.Tag) == deleted
+		return e == reconfig.Hidden || collected && evidence.judge(known, e.Name, e.Tag) == deleted
 	})
 	if len(unread) > 0 {
 		s.shard.Backdate(page.AsOf)
@@ -35,6 +40,21 @@ func (s *Shard) keepUnread(j *merge, page *reconfig.Message, known register.Hori
 			done()
 		}
 	})
+}
+
+// needsRecordsTag reports whether this copy takes the tag of a record of an update that the page's source can't read.
+//
+// It does if the page's horizon is to become its own. That vouches for every name, so the copy must lack none. And an old
+// disk may have an earlier proposal, which would bring a deleted object back if nothing were above it. Otherwise the tag
+// would only displace a record that can be read, and hold up the object's updates until it is written off (update/lost.go).
+func (s *Shard) needsRecordsTag(page *reconfig.Message, known register.Horizon, record string) bool {
+	hasOneSinceFence := !s.shard.Copy().Entry(record).Tag.IsZero() && s.shard.AsOf() > page.Horizon.Fence
+	return vouchesForMore(page.Horizon, known) && !hasOneSinceFence
+}
+
+// vouchesForMore reports whether h is a whole copy's, and knows of deletes that known doesn't.
+func vouchesForMore(h, known register.Horizon) bool {
+	return h.Fence != 0 && (h.Fence > known.Fence || h.Collected > known.Collected)
 }
 
 // refusedIn lists the clients' values that a page of this server's own lacks, and whose bytes may be sound.
