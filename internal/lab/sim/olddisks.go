@@ -93,7 +93,7 @@ func (w *world) rewind(m *machine, snapshot *disk) {
 	snapshot.unwound, snapshot.old, snapshot.alsoKnew = m.disk.clone(), true, make([]quorum.Set, len(m.disk.records))
 	for s, r := range m.disk.records {
 		if r.Consent != nil && snapshot.records[s].Consent == nil {
-			w.chains[s].putForward = w.chains[s].putForward.Without(m.id) // if that proposal is chosen, it names a lost disk
+			w.chains[s].loseConsent(m.id, r)
 		}
 		for _, other := range w.machines {
 			if other != m && other.disk.records[s].View.Current.Number >= r.View.Current.Number {
