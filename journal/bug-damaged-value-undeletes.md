@@ -12,6 +12,6 @@ But such a page names the version, and the target [keeps its tag](bug-bad-sector
 
 **Cost.** An older release would take them for deleted, and might drop the last readable value. So on the wire such a page has its fence in the field `seen`, which those releases ignore in a page. They merge it as before.
 
-**What is left.** A copy still counts as partial if the target can't keep the tag: when the damage is in a record of an update, or in a write that is being retracted. That copy does lack a name, so it can't vouch for those that it lacks. That is [an open bug](bug-damaged-record-undeletes.md).
+**Later.** A copy still counted as partial when the damage was in a record of an update, or in a write that was being retracted. [That is fixed too](bug-damaged-record-undeletes.md).
 
 **Test.** `TestOneDamagedValueInAHandoffUndeletesNothing` with real processes, `TestAnOlderOrphanDropsOnlyWhatAPageDoesNotName` and `TestAnOlderReleaseSeesNoFenceInAPageWithAnUnreadValue`.

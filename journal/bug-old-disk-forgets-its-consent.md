@@ -9,7 +9,7 @@ It caught up as one without a seat, and dropped that copy while its proposal was
 But by reasoning from the seed, the proposal may be chosen before the drop. The old copy then took the seat, though it may have missed deletes whose tombstones are gone, and could bring those values back.
 
 **Fix.** A copy without a seat notes in its catch-up whether it has missed such deletes. If a view then names it without its consent, the disk is retired, as a member's would be.
-The check no longer expects a disk to honour a consent that it has lost by going back.
+The check no longer expects a disk to honour a consent that it has lost by going back, [even if another server finishes the proposal](test-changes.md#a-lost-consent-stays-lost-when-another-server-finishes-its-proposal).
 
 **Later.** The note was kept in memory, so a second restart lost it. [Now it is saved](bug-leftover-copy-restart-takes-seat.md).
 

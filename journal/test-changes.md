@@ -413,3 +413,17 @@ The fourteen uses of `synctest.Test` now call `bubble.Test`, because [the detect
 
 Reviewed by a tester who didn't write it, from reading alone: **as strict in what it asserts, and a little weaker in what it explores.** Only the call and the imports have changed, and without the race detector `bubble.Test` is `synctest.Test`.
 With it, goroutines no longer run side by side, so fewer orders are tried. The detector goes by synchronisation and not by overlap, so it still reports races in the orders that do run.
+
+## A lost consent stays lost when another server finishes its proposal
+
+Seed 1760039466 failed at `87c5a804`: "s5 drops shard 0 while a proposal that names it may still be chosen". s5 had proposed to join again, s1 had accepted, and s5's disk then went back to its earlier copy.
+The oracle [already excused such a disk](bug-old-disk-forgets-its-consent.md), but only until the next `Accept`. When s1 took the proposal up, the oracle held s5 to it again.
+
+The oracle was wrong. s5 has no record of the consent, and no rule could make it keep a copy for one. Nor would that copy be of use: it is the earlier one, which may have missed deletes.
+If the proposal is chosen, s5 finds that it has no copy, and is replaced. The simulator lets a disk go back only if every proposal can spare it.
+
+The oracle now remembers the lost consent (`lostConsents`). It excuses an `Accept` only if that has the same epoch and members, comes from another server, and the disk has not consented since.
+`TestADiskMayDropItsCopyWhileAnotherFinishesAProposalThatItHasForgotten` plays the case, fails with the old oracle, and goes on until the proposal is chosen and the disk replaced.
+It also requires that the check still fails for a disk that has its consent, for its own `Accept`, for other members, and after a new consent. No seed, limit or workload has changed.
+
+Not yet reviewed.
