@@ -99,7 +99,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A damaged record of an update in a rescued copy brings deleted objects back](bug-damaged-record-undeletes.md) | a developer |
 | **open** | [With a lead, a line of time that was never settled can turn the clock back](bug-lead-unsettled-line-turns-clock-back.md) | a tester of the fixes |
 | fixed | [A backup over a slow link, or one that was paused, recorded late expiries](bug-backup-stretches-expiry.md) | a tester of the operator's tools |
 | fixed | [An old disk overlooked a version that no member could read](bug-catch-up-ignores-unreadable-tag.md) | a tester of the fixes |
@@ -123,6 +122,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An interrupted reclaim turned off the checks of the next one](bug-core-reclaim-loses-its-checks.md) | the outside review |
 | fixed | [On a game's thread, the C# client showed objects going backward](bug-csharp-frame-goes-back.md) | a tester of the fixes |
 | fixed | [Objects could still go backward on a game's thread in C#](bug-csharp-long-frames.md) | a tester of the clients |
+| fixed | [A damaged record of an update in a rescued copy brought deleted objects back](bug-damaged-record-undeletes.md) | a developer |
 | fixed | [One damaged value in a rescued copy brought deleted objects back](bug-damaged-value-undeletes.md) | a tester of the fixes |
 | fixed | [A client's choice of `expires_by` gave one version two expiries](bug-expires-by-splits-copies.md) | a tester of the fixes |
 | fixed | [GetMany was overtaken by its client's later writes](bug-getmany-overtaken.md) | a tester of the clients |
@@ -182,6 +182,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A sweep could count an agreement that a catch-up had not restored](bug-sweep-counts-forgotten-horizon.md) | a developer, by reading |
 | fixed | [An object whose tag had travelled alone never expired](bug-tag-alone-never-expires.md) | a tester of the fixes |
 | fixed | [In TypeScript, a `getMany` with a name twice showed it older than a watch had](bug-ts-getmany-repeated-name.md) | a tester of the clients |
+| fixed | [In TypeScript, a listing gave a name just after its client's delete had returned](bug-ts-listing-races-delete.md) | a tester of the clients |
 | fixed | [In TypeScript, totals went backward after a `getMany` had returned](bug-ts-totals-go-back-after-getmany.md) | a tester of the fixes |
 | fixed | [An upgrade took an old disk for proven](bug-upgrade-proves-old-disk.md) | a tester of the core |
 | fixed | [An upgrade took a disk of a moment before for proven](bug-upgrade-trusts-slightly-old-disk.md) | a tester of the core |
@@ -327,12 +328,14 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After an older listing had ended, a page was read name by name, and never came](bug-page-never-comes-after-older-listing.md) | a tester of the clients |
 | fixed | [Records of updates were never retired while background sweeps stayed behind](bug-records-starve-behind-sweeps.md) | a tester of the core |
 | fixed | [After a recovery, an object with a damaged value could not be overwritten for 20 s](bug-recovered-damage-refuses-puts.md) | a tester of the fixes |
+| fixed | [An update that every member had turned away could end as unknown](bug-refused-update-ends-unknown.md) | a tester of the core |
 | fixed | [Disks in their reserve took no conditional deletes](bug-reserve-stops-conditional-deletes.md) | a tester of the core |
 | fixed | [A restart during a doubt turned the clock back, and blocked the objects that were updated in it](bug-restart-in-doubt-blocks-updates.md) | a tester of the fixes |
 | fixed | [SIGTERM during a restart was swallowed](bug-restart-swallows-sigterm.md) | the outside review |
 | fixed | [Servers that restart in turn without their votes push each other's time bounds ahead](bug-restarts-in-turn-raise-bounds.md) | a tester of the fixes |
 | fixed | [Calls that only asked for a deleted name kept a restore from finishing](bug-restore-blocked-by-failing-conditions.md) | a tester of the fixes |
 | fixed | [A restore failed as "full" in a cluster with twice the room that it needed](bug-restore-fills-names.md) | a tester of the operator's tools |
+| fixed | [`restore --existing keep` failed over a slow link, if the cluster had large values](bug-restore-keep-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [A restore into an empty cluster waited longer than it had to](bug-restore-slow-to-raise-empty-shards.md) | CI |
 | fixed | [A call failed when its token lapsed between the server's two checks](bug-security-lapse-fails-a-get.md) | CI |
 | fixed | [The simulator asked a server that had not yet joined for a shard's view](bug-seed-asks-joining-server.md) | a soak of the simulator |

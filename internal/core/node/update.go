@@ -1,7 +1,9 @@
 package node
 
 import (
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
@@ -16,6 +18,15 @@ const updateRounds = 3
 // to become overdue, and the failure detector is quicker.
 func (r *router) updateIsStranded(c *call) bool {
 	return c.req.Op == Update && len(c.pending) == 1 && c.rerouted == 0 && r.members.peer(c.pending[0].to).Suspect
+}
+
+// tooLateToAskAgain reports whether an update that every member has turned away should be left at that.
+// One more attempt could still be on its way at the deadline, and would turn a certain refusal into an unknown outcome.
+func (r *router) tooLateToAskAgain(c *call, to quorum.ServerID) bool {
+	if c.req.Op != Update || c.rerouted == 0 || c.inDoubt || len(c.pending) > 0 || to == r.id {
+		return false
+	}
+	return c.deadline-r.Now() < min(r.members.peer(to).Timeout+timing.Prompt, c.req.Timeout/4)
 }
 
 // nameUpdate gives the update its id. A client that retries by itself has chosen one.
