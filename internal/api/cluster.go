@@ -53,7 +53,7 @@ type Admin interface {
 	Drain(ctx context.Context) error
 	// Restart makes this server exit, keeping its shards for its next start. It returns at once.
 	Restart(ctx context.Context) error
-	// SetReplicas changes the number of copies, and returns once that is durable. Once ctx has ended, it writes nothing more.
+	// SetReplicas changes the number of copies, and returns once that is durable. Once it has returned, it writes nothing more.
 	SetReplicas(ctx context.Context, replicas int) error
 	// Recover restarts the shards that lost their majority with the named
 	// servers, from whatever copies survive, and returns those shards.

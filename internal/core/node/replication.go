@@ -51,6 +51,7 @@ type replicationChange struct {
 	written  Replication // zero during the query
 	round    uint64
 	answered quorum.Set
+	lookedAt time.Duration // by advance, which persist calls well within timing.Stall
 	deadline time.Duration
 	done     func(error)
 }
@@ -67,7 +68,7 @@ func (n *Node) SetReplicas(replicas int, timeout time.Duration, done func(error)
 		done(fmt.Errorf("%w: %w", ErrReplicasRefused, err))
 		return func() {}
 	}
-	c := &replicationChange{replicas: replicas, deadline: r.Now() + timeout, done: done}
+	c := &replicationChange{replicas: replicas, lookedAt: r.Now(), deadline: r.Now() + timeout, done: done}
 	r.change = c
 	r.startPhase()
 	r.persist(c)
@@ -189,7 +190,13 @@ func (r *replication) count(from quorum.ServerID, round uint64) {
 // advance ends a phase that has its quorum.
 func (r *replication) advance() {
 	c, held := r.change, r.shards.config.Replication
+	paused := r.Now()-c.lookedAt > timing.Stall
+	c.lookedAt = r.Now()
 	switch {
+	case c.written == Replication{} && paused && r.Now() < c.deadline:
+		// The caller may have gone meanwhile, and made its next change without this server.
+		// Its withdrawal waits among the answers, and a new query gives that time to come.
+		r.startPhase()
 	case len(r.silent()) > 0 || !r.carried(c.answered.Has):
 	case c.written == Replication{} && r.Now() > c.deadline: // this server was paused
 		r.giveUp()
