@@ -16,6 +16,6 @@ The messages are as they were, so no model changes.
 **Cost.** An interrupted `replicas` is no longer finished for its caller. Its outcome was unknown before too. A pause costs one more round trip.
 
 **Limit.** As with any write of unknown outcome, one that its server wrote just before it died, was paused or was cut off can take effect when that server returns.
-And a server that doesn't hear the hang-up, as when the caller is cut off, goes on for up to 15 s. `status` shows the number in force.
+And a change goes on until its server has seen the hang-up: for some milliseconds, or up to 15 s if the caller is cut off.
 
 **Test.** `TestAnInterruptedChangeOfCopiesUndoesNoLaterOne` on real processes, and `TestAChangeOfCopiesIsNotWrittenAfterItsDeadline` and `TestAChangeOfCopiesCanBeWithdrawnAfterAPause` in the simulator. Each fails without its part of the fix.

@@ -427,3 +427,10 @@ The oracle now remembers the lost consent (`lostConsents`). It excuses an `Accep
 It also requires that the check still fails for a disk that has its consent, for its own `Accept`, for other members, and after a new consent. No seed, limit or workload has changed.
 
 Not yet reviewed.
+
+## An interrupted change of copies has a second to be withdrawn
+
+`TestAnInterruptedChangeOfCopiesUndoesNoLaterOne` failed once in 25 runs on crowded cores. It healed the cut within milliseconds of the hang-up, and the stalled answer then came at once, so it could overtake the withdrawal.
+That is [a limit of the fix](bug-ci-interrupted-change-of-copies.md): no server can act on a hang-up before it has seen it. The logs of that run don't show the order, but a build that withdraws 50 ms late fails in the same way.
+
+The test now waits a second before it heals the cut. Its assertions are the same. It still fails without the fix, and passes with the late build.

@@ -24,7 +24,8 @@ func TestAnInterruptedChangeOfCopiesUndoesNoLaterOne(t *testing.T) {
 	t.Log("the interrupted change:", interrupted.SetReplicas(bounded(t), 3))
 
 	must(t, c.pinned(second).SetReplicas(bounded(t), 5))
+	time.Sleep(time.Second) // for the hang-up to be acted on, which the stalled answer could otherwise overtake
 	must(t, cluster.Heal(t.Context(), silent))
-	time.Sleep(2 * time.Second) // for the first server to ask again
+	time.Sleep(2 * time.Second) // for the first server to be answered
 	c.awaitCopies(5)
 }
