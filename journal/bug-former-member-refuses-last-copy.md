@@ -12,6 +12,6 @@ and a recovery could then take its deleted values for live ones. So the pull was
 
 A newcomer's pull also stops at a value that the leaver can't read, where a salvage goes on. That variant has no test.
 
-What [the run with a silent loss](bug-consent-after-silent-loss.md) still loses is [another bug](bug-successor-behind-at-loss.md).
+What [the run with a silent loss](bug-consent-after-silent-loss.md) still lost was [another bug](bug-successor-behind-at-loss.md).
 
 **Test.** `TestAFormerMemberKeepsTheLastCopy` in the simulator.

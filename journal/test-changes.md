@@ -434,3 +434,7 @@ Not yet reviewed.
 That is [a limit of the fix](bug-ci-interrupted-change-of-copies.md): no server can act on a hang-up before it has seen it. The logs of that run don't show the order, but a build that withdraws 50 ms late fails in the same way.
 
 The test now waits a second before it heals the cut. Its assertions are the same. It still fails without the fix, and passes with the late build.
+## A successor that is behind
+
+With [the fix](bug-successor-behind-at-loss.md), its two tests are no longer expected to fail. Their scenes and conditions are the same.
+The scenario `handover` has the successor's request, which replaces its later one for anti-entropy in the trace, and its word to the leaver that it has caught up.

@@ -22,6 +22,7 @@ const flushPatience = 5 * time.Second
 //     Whichever member stored the write first did so before its promise.
 //   - A former member may have it too. None can take its seat back unless the view has a stand-in,
 //     and the promise also refuses their late messages (Replica.fromFormerMember).
+//     A member that may still pull from one makes no promise (reconfig/successor.go).
 func (r *router) flush(s *shard, req Request, done func(Reply)) {
 	write, deadline := req.Known, r.Now()+req.Timeout
 	if write.Time > r.host.Time() { // a client must never push a cutoff into the future
@@ -73,7 +74,7 @@ func (c *coordinator) flush(s *shard, req *Request, deadline time.Duration, done
 		switch {
 		case !s.Serves() || s.View().Epoch() < epoch:
 			done(register.Result{Status: register.Moved})
-		case s.View().Epoch() > epoch || !s.Complete():
+		case s.View().Epoch() > epoch || !s.Complete() || s.Behind():
 			done(register.Result{Status: register.Unavailable})
 		default:
 			latest := register.HeadStart{Held: s.Copy().Entry(name).Tag}

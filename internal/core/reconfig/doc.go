@@ -21,7 +21,8 @@
 //     majority of the old members.
 //  5. Install (handover.go). Once a majority of the new members is filled, the
 //     new configuration stands alone. A removed member drops its copy when a
-//     majority of the new members knows that durably.
+//     majority of the new members knows that durably, and its successor has
+//     caught up (successor.go).
 //
 // Nobody leads a handover after the decision. Each member repeats its own step
 // until the view moves on, so any minority may crash at any point.

@@ -95,6 +95,7 @@ func (s *Shard) fill() {
 			if !ok {
 				return
 			}
+			s.endSuccession()
 			s.markComplete()
 			s.afterSync(func() { // syncs what it pulled, and its own seal
 				s.host.Reached(Filled)
@@ -118,6 +119,7 @@ func (s *Shard) confirmInstalled(to quorum.ServerID) {
 	if s.Serves() {
 		m := s.InstalledMessage(0)
 		m.More = s.needsWitness(to) || m.More || s.mustReread()
+		m.Partial = s.isBehind(to)
 		s.afterSync(func() {
 			m.AsOf = s.copy.Log.Awaits(to)
 			s.tell(to, m)
@@ -128,17 +130,18 @@ func (s *Shard) confirmInstalled(to quorum.ServerID) {
 // countInstalled retires a removed member's copy once a majority of the new members
 // has synced the installation. If the copy went earlier, those members could restart
 // in the joint view and find no old majority to fill from. A member that needs one
-// of the copy's values is counted only once it has that value.
+// of the copy's values is counted only once it has that value. The copy
+// also waits for a successor that is behind (successor.go).
 func (s *Shard) countInstalled(from quorum.ServerID, m *Message) {
-	rec := s.record
+	rec, behind := s.record, s.hearSuccessor(from, m)
 	if rec.Since == 0 || rec.Consent != nil || rec.View.Has(s.self) || s.retiring || s.Supply(from, m) || s.VotedOut() || s.Overruled() || s.OwesSaved() {
 		return
 	}
-	if s.resendLog(from, m.AsOf) {
+	if s.resendLog(from, m.AsOf) || behind {
 		return
 	}
 	s.installed.Add(from)
-	if rec.View.Current.Majority(s.installed.Has) {
+	if rec.View.Current.Majority(s.installed.Has) && !s.awaitsSuccessor() {
 		s.retire()
 	}
 }

@@ -33,6 +33,8 @@ const (
 	Retire = 5 * RoundTrip
 	// MaxRetire bounds that stay.
 	MaxRetire = 6 * Retire
+	// SilentSuccessor is how long a removed member keeps its copy for a successor that doesn't say whether it has caught up.
+	SilentSuccessor = 2 * Stall
 	// AwaitNeighbours is how long a draining server keeps its clients while others of its region are leaving too. Otherwise all would land on one server.
 	AwaitNeighbours = 2 * Join
 	// SendAway is the time over which a draining server sends its clients away, so that their handshakes are spread out.

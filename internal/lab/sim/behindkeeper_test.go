@@ -11,7 +11,7 @@ import (
 )
 
 // installBehind drains a member. Its successor misses a write after the warm-up, and the other two members install it
-// before it has filled. From then on it gets no listing, and the leaver is released only if released is set.
+// before it has filled. From then on it gets no listing, and the leaver hears their answers only if released is set.
 func (s scene) installBehind(released bool) (leaver, successor *machine, acknowledged register.Tag) {
 	leaver = s.member(0).machine
 	s.do(leaver.id, opWrite)
@@ -34,11 +34,66 @@ func (s scene) installBehind(released bool) (leaver, successor *machine, acknowl
 
 // The other two members die before they have released the leaver.
 func TestASuccessorThatIsBehindKeepsTheLastCopy(t *testing.T) {
-	bug := openbug.Expect(t, "successor-behind-at-loss")
 	play(t, func(s scene) {
 		first, second := s.member(1), s.member(2)
 		leaver, successor, acknowledged := s.installBehind(false)
 		s.destroy(first.id, second.id)
+		s.loses = nil
+		s.runFor(2 * time.Minute)
+		s.require(successor.disk.objects[0].Tag == acknowledged, "the acknowledged value is on the leaver alone")
+		s.addServer(leaver.region)
+		s.requireOutlived(leaver)
+	})
+}
+
+// The other two members die just after they have said that they don't need it.
+func TestALeaverKeepsItsCopyUntilItsSuccessorHasCaughtUp(t *testing.T) {
+	play(t, func(s scene) {
+		first, second := s.member(1), s.member(2)
+		_, _, acknowledged := s.installBehind(true)
+		s.destroy(first.id, second.id)
+		s.require(s.newestOnAnyDisk(s.objects[0]).Tag == acknowledged, "the acknowledged value has gone with two members of three")
+	})
+}
+
+// The same, but the leaver is then killed, and there is no other server.
+func TestARecoveryFindsTheWritesThatASuccessorHadMissed(t *testing.T) {
+	play(t, func(s scene) {
+		first, second := s.member(1), s.member(2)
+		leaver, successor, acknowledged := s.installBehind(true)
+		s.destroy(first.id, second.id)
+		s.loses = nil
+		s.runFor(20 * time.Second)
+		s.remove(leaver, "runs out of notice")
+		s.runFor(10 * time.Second)
+		s.recoverFromEverything(successor.proc)
+		s.require(successor.disk.objects[0].Tag == acknowledged, "the acknowledged value has gone with the leaver")
+		s.do(successor.id, opRead)
+	})
+}
+
+// A flush promises that no write can come from a former member any more.
+func TestAFlushAndADrainWaitUntilTheSuccessorHasCaughtUp(t *testing.T) {
+	play(t, func(s scene) {
+		member := s.member(1)
+		leaver, successor, acknowledged := s.installBehind(true)
+		s.require(!s.flush(member, acknowledged.Time+1), "the flush has succeeded, and the successor may yet pull from the leaver")
+		s.require(!leaver.gone, "the leaver has not waited")
+		s.loses = nil
+		s.runFor(10 * time.Second)
+		s.require(successor.disk.objects[0].Tag == acknowledged && leaver.gone, "the drain has not ended")
+		s.require(s.flush(member, acknowledged.Time+1), "the flush is still refused")
+	})
+}
+
+func TestARestartedSuccessorKeepsTheLastCopy(t *testing.T) {
+	bug := openbug.Expect(t, "restarted-successor-stays-behind")
+	play(t, func(s scene) {
+		first, second := s.member(1), s.member(2)
+		leaver, successor, acknowledged := s.installBehind(false)
+		s.destroy(first.id, second.id)
+		s.stop(successor)
+		s.start(successor)
 		s.loses = nil
 		s.runFor(2 * time.Minute)
 		if successor.disk.objects[0].Tag != acknowledged {
@@ -46,18 +101,5 @@ func TestASuccessorThatIsBehindKeepsTheLastCopy(t *testing.T) {
 		}
 		s.addServer(leaver.region)
 		s.requireOutlived(leaver)
-	})
-}
-
-// The other two members die just after they have released it.
-func TestALeaverKeepsItsCopyUntilItsSuccessorHasCaughtUp(t *testing.T) {
-	bug := openbug.Expect(t, "successor-behind-at-loss")
-	play(t, func(s scene) {
-		first, second := s.member(1), s.member(2)
-		_, _, acknowledged := s.installBehind(true)
-		s.destroy(first.id, second.id)
-		if s.newestOnAnyDisk(s.objects[0]).Tag != acknowledged {
-			bug.Error("the acknowledged value has gone with two members of three")
-		}
 	})
 }
