@@ -438,3 +438,8 @@ The test now waits a second before it heals the cut. Its assertions are the same
 
 With [the fix](bug-successor-behind-at-loss.md), its two tests are no longer expected to fail. Their scenes and conditions are the same.
 The scenario `handover` has the successor's request, which replaces its later one for anti-entropy in the trace, and its word to the leaver that it has caught up.
+## A newcomer that is outrun gets help
+
+`TestHandoversSurviveADeathAtEveryStep` needed a newcomer to be filled before the two members that stay, [which nothing promises](bug-ci-newcomer-outrun.md). From the third try at that one death, their word
+that they are filled is lost until the newcomer has died. The first two tries, the other ten deaths, the 13 tries, the load, the limits and every assertion are as before, and each miss is now logged.
+The death must still happen, and the handover must then finish without the newcomer. Nobody else has read this change yet.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/mesh"
@@ -20,6 +21,8 @@ import (
 type faultHooks struct {
 	fatal     fatalStep
 	syncDelay atomic.Int64 // the store's writer reads it, outside any turn
+
+	losesFilled atomic.Bool // set outside any turn
 }
 
 // serveFaults adds the endpoints that inject faults, if the configuration allows them.
@@ -28,6 +31,7 @@ func (s *Server) serveFaults(handle func(pattern string, h http.Handler)) {
 		handle("POST /debug/faults", http.HandlerFunc(s.setFaults))
 		handle("POST /debug/die-at", http.HandlerFunc(s.setFatalStep))
 		handle("POST /debug/slow-disk", http.HandlerFunc(s.setSyncDelay))
+		handle("POST /debug/lose-filled", http.HandlerFunc(s.setLosesFilled))
 	}
 }
 
@@ -36,6 +40,16 @@ func (f *faultHooks) reached(shard quorum.Shard, step reconfig.Step) {
 	if f.fatal == (fatalStep{shard, step}) {
 		die()
 	}
+}
+
+// loses reports whether a test wants this message lost on its way.
+func (f *faultHooks) loses(e node.Envelope) bool {
+	m, ok := e.Body.(*reconfig.Message)
+	return ok && m.Kind == reconfig.IsFilled && f.losesFilled.Load()
+}
+
+func (s *Server) setLosesFilled(_ http.ResponseWriter, r *http.Request) {
+	s.faults.losesFilled.Store(r.URL.Query().Get("on") == "true")
 }
 
 // synced holds up the store's writer after a sync, as a slow disk would.

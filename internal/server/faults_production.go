@@ -5,6 +5,7 @@ package server
 import (
 	"net/http"
 
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 )
@@ -13,6 +14,8 @@ import (
 type faultHooks struct{}
 
 func (faultHooks) reached(quorum.Shard, reconfig.Step) {}
+
+func (faultHooks) loses(node.Envelope) bool { return false }
 
 func (faultHooks) synced() {}
 

@@ -46,6 +46,10 @@ var deaths = []death{
 	{leaver, reconfig.Sealed}, {leaver, reconfig.Installed}, {leaver, reconfig.Dropped}, {stayer, reconfig.Sealed},
 }
 
+// The two members that stay are a majority, so a newcomer is filled in time only if it outruns one of them,
+// and on a busy machine it seldom does. After fairTries, their word is lost until it has died.
+const fairTries = 2
+
 // The cluster has one shard, so each replacement reconfigures the hot object.
 func TestHandoversSurviveADeathAtEveryStep(t *testing.T) {
 	t.Parallel()
@@ -58,10 +62,11 @@ func TestHandoversSurviveADeathAtEveryStep(t *testing.T) {
 	for round := 0; round < len(deaths) || reconfigurations() < sized(0, 200); round++ {
 		// With an odd number of deaths, each comes in turn with and without its disk.
 		d, forGood, began := deaths[round%len(deaths)], round%2 == 0, time.Now()
-		for missed := 0; !c.replaceThrough(d, forGood); missed++ {
+		for missed := 0; !c.replaceThrough(d, forGood, d.step == reconfig.Filled && missed >= fairTries); missed++ {
 			if missed == 12 {
 				t.Fatalf("the %s never reaches step %s", d.who, d.step)
 			}
+			t.Logf("the %s missed step %s", d.who, d.step)
 		}
 		l.flow()
 		t.Logf("%s died at %s (for good: %v); settled in %v", d.who, d.step, forGood, time.Since(began).Round(time.Millisecond))
@@ -72,14 +77,20 @@ func TestHandoversSurviveADeathAtEveryStep(t *testing.T) {
 
 // replaceThrough replaces the oldest of three servers, with a death on the way.
 // It reports false if the others finished before the victim got to its step.
-func (c testCluster) replaceThrough(d death, forGood bool) (died bool) {
+func (c testCluster) replaceThrough(d death, forGood, stayersUnheard bool) (died bool) {
 	c.t.Helper()
-	old, other := c.Servers()[0], c.Servers()[1]
+	old, other, stayers := c.Servers()[0], c.Servers()[1], c.Servers()[1:]
 	victim := map[string]*cluster.Server{newcomer: c.add(old.Region), leaver: old, stayer: other}[d.who]
 	must(c.t, victim.DieAt(bounded(c.t), 0, string(d.step)))
+	if stayersUnheard {
+		c.loseFilled(true, stayers)
+	}
 	old.Signal(syscall.SIGTERM)
 	c.awaitExit(victim, old)
 	died = !victim.Running() && victim.Process().ExitCode() == 128+int(syscall.SIGKILL)
+	if stayersUnheard {
+		c.loseFilled(false, stayers)
+	}
 
 	switch {
 	case !died && victim != old:
@@ -101,4 +112,11 @@ func (c testCluster) replaceThrough(d death, forGood bool) (died bool) {
 	must(c.t, old.Remove())
 	c.settle()
 	return died
+}
+
+func (c testCluster) loseFilled(on bool, servers []*cluster.Server) {
+	c.t.Helper()
+	for _, s := range servers {
+		must(c.t, s.LoseFilled(bounded(c.t), on))
+	}
 }

@@ -23,6 +23,7 @@ var testOnly = []string{
 	"/debug/faults",
 	"/debug/die-at",
 	"/debug/slow-disk",
+	"/debug/lose-filled",
 	"allow-faults",
 	"emulate-rtt",
 	"emulate-jitter",

@@ -44,6 +44,12 @@ func (s *Server) DieAt(ctx context.Context, shard int, step string) error {
 	return err
 }
 
+// LoseFilled has the network lose, or no longer lose, each message in which the server says that it is filled.
+func (s *Server) LoseFilled(ctx context.Context, on bool) error {
+	_, err := s.call(ctx, http.MethodPost, fmt.Sprint("/debug/lose-filled?on=", on), nil)
+	return err
+}
+
 // Isolate cuts a group of servers off from all others. Clients still reach them.
 func Isolate(ctx context.Context, group ...*Server) error {
 	faults := Faults{Isolated: true}
