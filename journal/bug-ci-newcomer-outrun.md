@@ -2,7 +2,7 @@
 
 **Fixed.** A fault of the test. Found by CI.
 
-**How it showed.** `TestHandoversSurviveADeathAtEveryStep -full` failed once at `87c5a804`, after about eight passes. That run's output is lost, so **it is not proven that this was its cause.** [Another](bug-ci-stand-in-discards-warm-up.md) is as likely.
+**How it showed.** `TestHandoversSurviveADeathAtEveryStep -full` failed once at `87c5a804`, after about eight passes. That run's output is lost, so **it is not proven that this was its cause.** [Another](bug-ci-stand-in-discards-warm-up.md) has been reproduced.
 
 **Cause.** One of the test's deaths is of a newcomer that has just been filled. But the two members that stay are a majority, and install the new configuration as soon as both are filled. A newcomer that is slower
 never passes that step, which is as designed. The test tried 13 times, and then failed.

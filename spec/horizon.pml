@@ -35,12 +35,18 @@ bool partial, kept, dropped;
 #ifdef NO_HORIZON
 #define INVITED(from) skip
 #else
-#define INVITED(from) fence[S] = fence[from]; floor = floor | IN(from, floor) << S
+#define INVITED(from) fence[S] = MAX(fence[S], fence[from]); floor = floor | IN(from, floor) << S
 #endif
 #ifdef NO_FENCE_CHECK /* a kept copy may rejoin, whatever was collected without it */
 #define UP_TO_DATE(from) true
 #else
 #define UP_TO_DATE(from) (fence[from] <= joined + 1) /* X was last a member of that configuration */
+#endif
+
+#ifdef WARMED_EARLIER /* a stand-in keeps what it warmed in an earlier view */
+#define END_WARM_UP skip
+#else
+#define END_WARM_UP if :: joined == 0 -> has[S] = ABSENT; fence[S] = 0; floor = floor & ~(1 << S) :: else fi
 #endif
 
 #define PULL(to, from) has[to] = MAX(has[to], has[from]); fence[to] = MAX(fence[to], fence[from]); \
@@ -53,10 +59,11 @@ end:	do
 	:: d_step { IN(me, members) && has[me] == VALUE && sentIn < number -> sentIn = number }
 	:: d_step { IN(me, members & ~holding) && !(me == S && partial) && forgetIn == 0 -> /* GC step 1 */
 		has[me] = TOMBSTONE; floor = floor | 1 << me; holding = holding | 1 << me }
-	:: d_step { holding == members -> RECONFIGURE(members); forgetIn = number } /* step 2 */
+	:: d_step { holding == members -> END_WARM_UP; RECONFIGURE(members); forgetIn = number } /* step 2 */
 	:: d_step { IN(me, members) && number == forgetIn && has[me] == TOMBSTONE -> /* step 3 */
 		fence[me] = number; has[me] = ABSENT; dropped = true }
 
+	:: d_step { IN(me, members) && joined == 0 -> PULL(S, me) } /* S warms, and keeps that if it is invited */
 	:: d_step { me < X && joined == 0 -> /* I invite S to stand in for X */
 		INVITED(me); joined = number; partial = true; kept = true; RECONFIGURE(11) }
 	:: d_step { me < X && partial && IN(S, members) -> PULL(S, me); partial = false } /* backfill */

@@ -20,5 +20,6 @@ func TestHorizon(t *testing.T) {
 		{defines: "-DNO_HORIZON", bug: true},
 		{defines: "-DNO_OWN_FENCE", bug: true},
 		{defines: "-DNO_FENCE_CHECK", bug: true},
+		{defines: "-DWARMED_EARLIER", bug: true},
 	})
 }

@@ -3,6 +3,7 @@ package reconfig
 import (
 	"testing"
 
+	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
@@ -46,6 +47,30 @@ func TestAStandInHasAFenceThoughItsInviterHadNone(t *testing.T) {
 		if !s.Serves() || s.Copy().Entry("k").Tag == ghost.Tag {
 			t.Fatal("the stand-in has no vote, or the deleted value is back")
 		}
+	}
+}
+
+// warmer is willing, and copies at once.
+type warmer struct{ willing }
+
+func (warmer) Pace(f func() background.Work) { f() }
+func (warmer) DropObjects()                  {}
+
+func TestANewcomerThatStandsInKeepsWhatItHasWarmed(t *testing.T) {
+	s := &stage{}
+	s.Shard = NewShard(4, warmer{willing{s}}, Record{View: stable(2, 1, 2, 3)})
+	s.Wake()
+	s.Join(3)
+	source, id := s.pulls[0].from, s.pulls[0].id
+	s.hear(source, Message{Kind: Listing, ID: id, More: true, Entries: []register.Entry{{Name: "k", Tag: ghost.Tag}}})
+	s.hear(source, Message{Kind: Values, ID: id, Objects: []Object{{"k", ghost}}})
+	s.hear(1, Message{Kind: Invite, Out: 3})
+	s.hear(source, Message{Kind: Listing, ID: id}) // the last page, which must not end a warm-up any more
+	if s.Complete() || s.Warming() || len(s.pulls)+len(s.gathers) > 0 {
+		t.Fatal("the newcomer has not turned into a stand-in")
+	}
+	if s.Learn(swapped()); !s.NeedsBackfill() || s.Copy().Entry("k").Tag != ghost.Tag {
+		t.Fatal("the stand-in has no backfill to do, or must begin it from nothing")
 	}
 }
 
