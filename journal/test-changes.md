@@ -426,7 +426,10 @@ The oracle now remembers the lost consent (`lostConsents`). It excuses an `Accep
 `TestADiskMayDropItsCopyWhileAnotherFinishesAProposalThatItHasForgotten` plays the case, fails with the old oracle, and goes on until the proposal is chosen and the disk replaced.
 It also requires that the check still fails for a disk that has its consent, for its own `Accept`, for other members, and after a new consent. No seed, limit or workload has changed.
 
-Not yet reviewed.
+Reviewed by a tester who didn't write it: **the oracle was wrong, and the new one is as strict, but for one corner.** The old one asked a disk to honour a consent that was no longer on it, and only if another server happened to send an `Accept` later.
+The excuse begins only when a disk goes back, and `canLose` has then counted that disk as lost to the proposal. The seed and the new test fail with the excuse taken out, and pass with it.
+Three planted bugs about consent are still caught: a newcomer that gives up after it has proposed, one that proposes before its consent is synced, and a restart that gives up the copy.
+The corner, from reading: `checkWithdrawal` uses the same set. So a disk that goes back and then gets amnesia, before the next configuration is chosen, is excused there too. Any other disk with amnesia is checked as before.
 
 ## An interrupted change of copies has a second to be withdrawn
 
