@@ -37,8 +37,7 @@ export async function* listing(
     for (const name of names) {
       // An answer that is already on its way to the application could arrive between the check and the name.
       // A needless wait would let the client be shown new names that the listing's end then lacks.
-      if (record.hasCalls(name) && (record.returned !== returned || view.hold)) {
-        view.releaseOthers();
+      if (record.hasCalls(name) && record.returned !== returned) {
         await ownTask();
         returned = record.returned;
       }
@@ -47,7 +46,6 @@ export async function* listing(
       if (verdict !== Verdict.Doubtful) view.show(name, PRESENT);
       listed.add(name);
       view.seen.delete(name);
-      view.releaseOthers(); // the application's loop may write, or take its time
       yield name;
     }
   }
@@ -69,6 +67,7 @@ export async function* listing(
     if (!forgot && (await settleDoubts(view, exists))) returned = record.returned;
     forgot ||= view.full;
   }
+  view.releaseOthersSoon(); // the application's loop may write, or take its time
   yield* give([...view.seen.keys()], ABSENT);
   view.began = began;
   view.showRest(listed);

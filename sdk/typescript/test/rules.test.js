@@ -444,3 +444,26 @@ test("a listing whose loop never waits ends in the task of its last page, though
   for await (const name of listing(new View(record, Reader.Listing, ""), ask, assert.fail)) names.push(name);
   assert.deepEqual([names, waited], [["old", "new"], false]);
 });
+
+scripted("a listing never gives a name after the return of a delete that it had held back", async (db) => {
+  for (let microtasks = 0; microtasks < 10; microtasks++) {
+    let [reads, returned, deleting] = [0, false];
+    const show = (...names) => names.forEach((name) => db.record.note(undefined, name, { version: "", entry: null, partial: true }, 0));
+    db.retrier.run = async ({ op }) => {
+      await sleep(1);
+      if (op === Op.List) return show("a"), { names: [] };
+      if (op === Op.Delete) return { code: Code.OK, version: "02", value: new Uint8Array() };
+      if (++reads === 1) show("b", "c"); // so the listing reads again, and holds back writes
+      if (reads === 3) {
+        deleting = db.delete("b").then(() => (returned = true));
+        await sleep(5);
+      }
+      return { code: Code.OK, version: "01", value: new Uint8Array() };
+    };
+    for await (const name of db.list()) {
+      assert.ok(name !== "b" || !returned, `b was listed after its delete, with a lag of ${microtasks} microtasks`);
+      for (let i = 0; i < microtasks; i++) await null;
+    }
+    await deleting;
+  }
+});
