@@ -26,6 +26,7 @@ With real servers, the successor's messages were made 300 ms late, and the two m
 
 **Cost.** A drain waits for its successors to fetch what was written while they warmed: for 30 s at most, for 4 s if one says nothing, and not at all for one that is suspect.
 That fetch is unpaced, as the fill is that it replaces. A flush is refused meanwhile, as it is in the joint view, and tombstone GC is put off.
+On a link of 90 to 130 Mbit/s that all servers and clients shared, a drain of 80 MB under writes took 13 to 26 s, against 11 to 22 s before. One run on busy cores took 49 s, against 29 s.
 No format changes. Two fields have a new use: `Out` in a `List` or `Fetch`, and `Partial` in an `IsInstalled`. Older builds ignore both, so a handover to or from one is as it was.
 
 **What is left.** Neither side's part [outlasts a restart](bug-restarted-successor-stays-behind.md). A successor whose disk is full gives up, since it may need tombstone GC, and it leaves out values that its source can't read.

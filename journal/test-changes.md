@@ -121,7 +121,6 @@ Checked afterwards, by someone else. The second is looser, as it must be once th
 
 In `internal/mesh/clocksim_test.go`, a server now saves through the production rule and gets its lag back at a start. Read afterwards by someone else: no assertion changes.
 
-
 ## An add may wait for the member that has its client's lost put
 
 *Checked by someone else: stricter on the answer, and looser on availability. It isn't proven that no design with quorums alone is safe. The test now needs `-full`.*
@@ -437,10 +436,20 @@ The corner, from reading: `checkWithdrawal` uses the same set. So a disk that go
 That is [a limit of the fix](bug-ci-interrupted-change-of-copies.md): no server can act on a hang-up before it has seen it. The logs of that run don't show the order, but a build that withdraws 50 ms late fails in the same way.
 
 The test now waits a second before it heals the cut. Its assertions are the same. It still fails without the fix, and passes with the late build.
+
+Reviewed by a tester who didn't write it: **the test was wrong, and the new one is as strict about all that a server can know.** The old one raced the hang-up against the stalled answer.
+The change's deadline is 15 s, so a second later it is still waiting, and only its withdrawal saves the later change. With the withdrawal taken out the new test fails, and with it the test passes.
+The window that the old test could hit is real, and the bug's entry states it. The caller was told that the outcome is unknown.
+
 ## A successor that is behind
 
 With [the fix](bug-successor-behind-at-loss.md), its two tests are no longer expected to fail. Their scenes and conditions are the same.
 The scenario `handover` has the successor's request, which replaces its later one for anti-entropy in the trace, and its word to the leaver that it has caught up.
+
+Reviewed by a tester who didn't write it: **the new trace is right, and as strict.** The old one described the old protocol. The commands, the filter and every line up to the installation are the same.
+The line that has gone is only hidden: without the filter, the request for anti-entropy is still there at 710. It no longer carries the view, so `hide=e4.list` now matches it.
+The leaver drops its copy at 1187 as before, because timers are rounded. So this trace doesn't show that the leaver waits, which the simulator's `behindkeeper_test.go` does.
+
 ## A newcomer that is outrun gets help
 
 `TestHandoversSurviveADeathAtEveryStep` needed a newcomer to be filled before the two members that stay, [which nothing promises](bug-ci-newcomer-outrun.md). From the third try at that one death, their word
