@@ -9,7 +9,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A former member that has not been released can't keep a lost shard's last copy](bug-former-member-refuses-last-copy.md) | a developer |
 | **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](bug-lone-damaged-write-after-power-cut.md) | a tester of the fixes |
 | **open** | [With a lead, a server that was given up can still bring a later time back](bug-recovery-by-fast-clock-wins.md) | a developer |
-| **open** | [A successor that is behind when its shard loses its majority never gets the leaver's latest writes](bug-successor-behind-at-loss.md) | a tester |
+| **open** | [A successor that restarts while it is behind never gets the leaver's latest writes](bug-restarted-successor-stays-behind.md) | a developer |
 | **open** | [After every machine was suspended at once, objects can be dated by the old time](bug-suspended-cluster-dates-by-old-time.md) | the outside check |
 | fixed | [One bad sector stopped the rescue of a last copy](bug-bad-sector-stops-rescue.md) | a tester of the operator's tools |
 | fixed | [A read error that passed could cost the last copies of an acknowledged value](bug-catch-up-drops-refused-value.md) | a tester of the fixes |
@@ -87,6 +87,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`status ID` cleared a stopped server with the last copies for wiping](bug-status-id-clears-stopped-keeper.md) | a tester of the fixes |
 | fixed | [After an interrupted first start, a power cut made a server delete its data](bug-store-identity-not-synced.md) | the outside review |
 | fixed | [A torn page could destroy a commit that had been acknowledged](bug-store-torn-page.md) | the outside review |
+| fixed | [A successor that was behind when its shard lost its majority never got the leaver's latest writes](bug-successor-behind-at-loss.md) | a tester |
 | fixed | [With a lead, a lone survivor's sweep made later objects expire at once](bug-survivor-sweep-horizon.md) | a tester of the core |
 | fixed | [After a recovery with two heirs, an acknowledged write was retracted](bug-two-heirs-retract-acknowledged-write.md) | a tester of the fixes |
 | fixed | [Clients' failing updates kept a draining last member from handing its copy on](bug-updates-restart-handoff.md) | a tester of the fixes |
@@ -193,10 +194,12 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [A disk that has caught up can still be set aside for its past](bug-caught-up-disk-refused-late.md) | a tester of the core |
+| **open** | [A dark region's copies are not made again while the other servers keep being replaced, restarted or paused](bug-dark-region-wait-starts-again.md) | a tester of the core |
 | fixed | [After a power cut, a bad sector under an unacknowledged write stopped its whole shard](bug-bad-sector-deadlocks-catch-up.md) | a tester of the fixes |
 | fixed | [A server on a nearly full disk never caught up, though the data fitted](bug-catch-up-on-full-disk.md) | a tester of the core |
 | fixed | [A member that died during a catch-up held up shards that it was not in](bug-catch-up-starved-by-dead-member.md) | a tester of the fixes |
 | fixed | [A C# program could crash or hang as it exited, just after `Dispose`](bug-ci-mono-crashes-at-exit.md) | CI |
+| fixed | [A replacement threw away half a minute of copying](bug-ci-stand-in-discards-warm-up.md) | CI |
 | fixed | [On a slow uplink, a large put never succeeded, whatever its deadline](bug-client-slow-uplink.md) | the outside review |
 | fixed | [In TypeScript, one refusal of a large merged group blocked its name for good](bug-client-ts-queue-wedge.md) | the outside review |
 | fixed | [On a thin link, the TypeScript client never got a place's state](bug-client-ts-slow-downlink.md) | the outside review |
@@ -354,5 +357,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A test needed a newcomer to win a race](bug-ci-newcomer-outrun.md) | CI |
 | fixed | [The race detector crashed in a test that runs in virtual time](bug-ci-race-detector-crashes.md) | CI |
 | fixed | [A test looked for the backfill of a server that had never stood in](bug-ci-stand-in-never-stood-in.md) | CI |
