@@ -454,4 +454,9 @@ The leaver drops its copy at 1187 as before, because timers are rounded. So this
 
 `TestHandoversSurviveADeathAtEveryStep` needed a newcomer to be filled before the two members that stay, [which nothing promises](bug-ci-newcomer-outrun.md). From the third try at that one death, their word
 that they are filled is lost until the newcomer has died. The first two tries, the other ten deaths, the 13 tries, the load, the limits and every assertion are as before, and each miss is now logged.
-The death must still happen, and the handover must then finish without the newcomer. Nobody else has read this change yet.
+The death must still happen, and the handover must then finish without the newcomer.
+
+Reviewed by a tester who didn't write it: **the test was wrong, and the new one is as strict.** A majority of the new members installs a configuration, so nothing promises that the newcomer is filled first.
+It missed the step in 5 of 14 tries as before, and in none of 14 with the word lost. The death is still required, at the same step and in the same joint view. The stayers must now also repeat their lost word.
+With the word lost, two planted bugs each fail the test: a newcomer that never fills, and an installation that waits for every new member.
+One thing is no longer noticed: a newcomer that does fill, but always later than both stayers. That is a matter of speed, and shows only in the logged misses.
