@@ -154,6 +154,9 @@ start_quiet() {
 		start "$name"
 	done
 	queue=("${rest[@]}")
+	# The overload tests measure a capacity and then rely on it. They are last in the queue, but a pause can make these end later still.
+	[ -n "${command_of[faults/overload]:-}" ] || return 0
+	for job in "${computing_jobs[@]}" "${last[@]}"; do command_of[faults/overload]="after $job; ${command_of[faults/overload]}"; done
 }
 
 # The TypeScript client's tests rebuild it in place, so test/outside gets a copy.
