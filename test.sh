@@ -6,7 +6,7 @@
 #   race   the race detector, in tests and in real servers; needs a C compiler
 #   all    those three, with the slow tests
 #   long   the tests' -full and -long forms; needs Linux, root and at least 16 cores
-#   open   the tests of the README's known issues, to see which bugs still show; needs Linux and root
+#   open   the tests of docs/known-issues.md, to see which bugs still show; needs Linux and root
 #   full   all, long and open, side by side if there are 24 cores; what CI runs. A pattern picks jobs by name
 #
 # Only Go is required. Tests that use Node, Mono, Chromium, curl, redis-cli, redis-py, promtool or Spin

@@ -11,7 +11,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 3. [retrying-writes](retrying-writes.md): how a write survives its coordinator, and still takes effect once.
 4. [stand-ins](stand-ins.md): why a dead server's vote is restored before its data.
 5. [event-loop](event-loop.md) and [log](log.md): the two changes that cut the cost of an operation.
-6. [simulator](simulator.md): how the protocol is tested. Then dip into the bugs: [the index](index-of-bugs.md) lists each recent one with its state, and [bugs](bugs.md) has the earlier ones.
+6. [simulator](simulator.md): how the protocol is tested. Then dip into the bugs: [the index](bugs/README.md) lists each recent one with its state, and [bugs](bugs/earlier.md) has the earlier ones.
 
 ## The present design
 

@@ -32,7 +32,7 @@ Then one run of each, unless two are shown. The figure is the p99 of regions a /
 | one region of three servers replaced at once | 1.46 / 1.57 / 1.25; worst 5 s 2.24 | 1.60 / 1.67 / 1.35; worst 5 s 2.26. The machine was busier |
 | about 100,000 objects expire at once: the time, and the slowest put | 6.4 s and 120 ms, just before sweeps moved | 5.1 s and 19 ms |
 
-**So the scheduler is no slower, and we have not shown that it makes copying gentler.** The gain in `rollout.json` is most likely that of [bounding the vote log](bugs.md).
+**So the scheduler is no slower, and we have not shown that it makes copying gentler.** The gain in `rollout.json` is most likely that of [bounding the vote log](bugs/earlier.md).
 
 **A death is felt for another reason.** Until the stand-in votes, region a's quorum needs region c: 120 ms instead of 40. Until its backfill ends, a read that counts on it must write the value back, in a second round trip.
 No pacing changes either, and the worst 5 s stay at 2.7 / 3.5 / 1.6 times calm. A faster backfill is thus better for clients, which is why the spare rate is used. Region c now reads around the stand-in.

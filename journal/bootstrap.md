@@ -1,7 +1,7 @@
 # Bootstrap
 
 **The problem.** At first `init` made a cluster config, every founder accepted it for life, and then it started. That is safe, but
-it is two-phase commit, and blocks like it. The soak found [both ways](bugs.md): a server bound to a cluster config that never
+it is two-phase commit, and blocks like it. The soak found [both ways](bugs/earlier.md): a server bound to a cluster config that never
 started, and a start that was lost with one disk. The remedy was to wipe servers by hand.
 
 | option | why not |

@@ -155,7 +155,7 @@ fixed writes for compactions alone, and pauses between the writes of compactions
 
 ## Slack for a stall
 
-`TestHiccupsAtHighLoadRefuseNothing` [once refused 12,144 requests](bugs.md#hiccups-at-half-of-capacity-caused-refusals) at half of capacity. With small reads, its own stalls of 300 ms kept no request for much over 0.7 s. We could provoke refusals in three ways:
+`TestHiccupsAtHighLoadRefuseNothing` [once refused 12,144 requests](bugs/earlier.md#hiccups-at-half-of-capacity-caused-refusals) at half of capacity. With small reads, its own stalls of 300 ms kept no request for much over 0.7 s. We could provoke refusals in three ways:
 with longer stalls, with a disk that freezes as well, and with busy loops on every core. There were two weaknesses.
 
 1. **Any wait of 1.25 s was taken for an overload,** though callers had 5 s and the queue was about to drain. Each refusal then shortened the wait, so thousands followed the first.

@@ -26,7 +26,7 @@ A *quorum* is a majority of the members of most shards. The code is `internal/me
 5. A gap of 3 s in the timer unsets it, and so does a wall clock that leaps forward past the timer. A freeze looks just like a leap, so the clock resumes from before the gap, and the timer's time becomes its vote.
    Servers that were frozen together thus resume their own time, whatever their wall clocks say.
 6. A member objects to a sweep that is 5 s ahead of its clock. A timer can drift behind a cut with no gap, and the sweep may wait there for the link.
-7. A server saves the time, [even in a long doubt](bug-restart-in-doubt-blocks-updates.md), but only while it hears [a majority of some shard](bug-lead-cold-start-takes-latest-floor.md), and saves [a lag of under a second](bug-slow-lag-jumps-at-restart.md) with it.
+7. A server saves the time, [even in a long doubt](bugs/restart-in-doubt-blocks-updates.md), but only while it hears [a majority of some shard](bugs/lead-cold-start-takes-latest-floor.md), and saves [a lag of under a second](bugs/slow-lag-jumps-at-restart.md) with it.
 8. Each time that wall clocks set the time, [a new line of time](#lines-of-time) begins. No time on an older line takes a clock forward.
 
 A reading is an interval, as in NTP, and a clock moves only when it is outside the median's. So clocks that are right never move.
@@ -35,7 +35,7 @@ Members first *ignored* such a sweep. It was then repeated for ever in the simul
 The sweeper starts those only if its time is still confirmed, and the handshake has told it the member's time by then. So no check of the simulator had to change.
 
 **Older releases.** The saved time travels in a new field of the handshake, and the doubt in a new byte of gossip. Both are ignored by a release that lacks them, and which is sent pongs as they were.
-Such a server counts as a set clock, so the rule holds once the last has been upgraded. It is [told the saved time as a wall clock](bug-half-upgraded-loses-lead.md), as it expects.
+Such a server counts as a set clock, so the rule holds once the last has been upgraded. It is [told the saved time as a wall clock](bugs/half-upgraded-loses-lead.md), as it expects.
 
 ## Lines of time
 
@@ -43,18 +43,18 @@ With a lead, the wall clocks don't say how long an outage was. So a cold start r
 Four bugs were ways for that later time to come back. What they all broke is one invariant: *the lead by which objects are dated never grows.*
 
 So the lines are numbered (`internal/mesh/clockline.go`). An unset clock takes a time or a floor only from the newest line that it has heard of, and a set clock that is ahead of a newer line gives way to it.
-A newer line that is far *ahead* gets no such right, and is judged by rules 3 and 4 as before. So a number never takes a running clock forward, unless [a recovery has given that clock up](bug-lone-survivor-follows-lost-clock.md).
+A newer line that is far *ahead* gets no such right, and is judged by rules 3 and 4 as before. So a number never takes a running clock forward, unless [a recovery has given that clock up](bugs/lone-survivor-follows-lost-clock.md).
 
 The number must reach every later start, which is Paxos's problem. A new line is odd, and confirms nothing until a quorum has saved it and shows its time. It then becomes even.
 Spin found that each of these is needed: that wait; a server vouching for only one time under an odd number; and the earliest of rival times winning.
 
 That costs a sync and two pongs. At first a start waited only if it had a *sign of a lead*: its saved time is ahead of the wall clocks, or was ahead of its own when it was saved.
-But [a lead can leave no sign](bug-old-time-returns.md). So a new line is now even at once only if it continues the time from before a freeze, with no lead.
+But [a lead can leave no sign](bugs/old-time-returns.md). So a new line is now even at once only if it continues the time from before a freeze, with no lead.
 
-Only a quorum of the [newest views](bug-replaced-servers-begin-line.md) may begin a line. With a sign of a lead, it takes [a majority of every shard](bug-lead-clock-goes-back.md).
+Only a quorum of the [newest views](bugs/replaced-servers-begin-line.md) may begin a line. With a sign of a lead, it takes [a majority of every shard](bugs/lead-clock-goes-back.md).
 
-A recovery that restarts half of the shards or more begins [an era](bug-earlier-recovery-takes-clock-forward.md), whose lines are beyond those of the servers that it gave up.
-On every link, news of an era [goes ahead of the views](bug-recovery-era-dies-with-its-server.md).
+A recovery that restarts half of the shards or more begins [an era](bugs/earlier-recovery-takes-clock-forward.md), whose lines are beyond those of the servers that it gave up.
+On every link, news of an era [goes ahead of the views](bugs/recovery-era-dies-with-its-server.md).
 
 The number travels in a longer pong, which is sent only to a peer whose handshake had a number. On disk it is a new field of the ledger, which an older release ignores.
 
@@ -63,7 +63,7 @@ The number travels in a longer pong, which is sent only to a peer whose handshak
 With every clock right, a restart, a freeze, a drain and a death fail no call. A write that arrives just after a start or a freeze waits a round trip.
 After every server has stopped, objects with a time to live are unavailable until most shards have a majority whose clocks agree, or an operator confirms the time.
 With one of three servers down, one wrong clock then stops those calls until it is set right or the third returns. Shards that have their majority wait too, while most shards don't, and so does a cluster whose clocks are all over a second from each other.
-Updates that meet no expiry [wait for only 4 s](bug-clock-doubt-stops-healthy-shards.md).
+Updates that meet no expiry [wait for only 4 s](bugs/clock-doubt-stops-healthy-shards.md).
 With the third, the doubt ended 0.3 s from the third's start.
 
 These are the seconds from a cold start of all processes until the last server took a put, without and with a time to live. There were 512 shards, the regions were 40 to 120 ms apart, and
@@ -90,9 +90,9 @@ Now three servers gather the clocks and pass the time on (`internal/mesh/clockli
 ## Suspicions that were dismissed
 
 *An operator can't get rid of expired objects that the servers still count.* A shard is swept as urgent once it is ten seconds behind, or short of room (`core/node/expirer.go`), so the lag ends by itself.
-It lasts longer only in doubt, and [every doubt has a way out](bug-confirm-time-refuses-quorum.md).
+It lasts longer only in doubt, and [every doubt has a way out](bugs/confirm-time-refuses-quorum.md).
 
-*One id that is dated ahead stops an object's pages of outcomes from being forgotten, and then `forgotten` leaps* (`core/update/outcomes.go`). That is what [the fast pair](bug-clock-fast-pair-blocks-updates.md) did, and it
+*One id that is dated ahead stops an object's pages of outcomes from being forgotten, and then `forgotten` leaps* (`core/update/outcomes.go`). That is what [the fast pair](bugs/clock-fast-pair-blocks-updates.md) did, and it
 refuses updates but never repeats one. It needs such an id. An id is now dated by a confirmed clock, or by a client whose attempt waits until a confirmed clock has reached it. In a long doubt the saved time takes that clock's place. So it is a second ahead at most,
 and its page is dropped early only if 256 more fill within that second. The refusal then ends with that second.
 

@@ -64,7 +64,7 @@ So after 30 s, or up to 90 s if a member is having its disk checked, a puller ta
 We had rejected that, because C may only be cut off, and would drop its copy on its return. Now the message that releases a former member names the sender's damaged values, and the former member
 sends those first. It used to drop its copy unasked if it found the shard in a later joint view, and no longer does. A repair also asks servers that were voted out.
 
-**The price.** If the write had in fact not finished, B's older version has been overwritten. [C's return now undoes that](bug-known-lone-damaged-write.md). Without it the object stays unreadable until it is written. That takes
+**The price.** If the write had in fact not finished, B's older version has been overwritten. [C's return now undoes that](bugs/known-lone-damaged-write.md). Without it the object stays unreadable until it is written. That takes
 a lone write, damage to it, and a second member down for 30 s before the retraction ends. We chose that loss of one object, which is reported, over a shard with no margin.
 
 Once a majority reports the *same version* unreadable, a puller doesn't wait. Our first rule counted reports of any version. The simulator then lost an object, whose tag
@@ -145,7 +145,7 @@ That reads every blob file once. `TestRemainsOutliveTheManifestAndALog` finds ev
 
 The first bug was one line: Pebble reports a failed fetch from `Close`, and we preferred the error from parsing the empty value. Fixing that line leaves the
 cause, which is that we guessed an error's origin after it had passed through Pebble. Now the file system wrapper records a refusal where it happens, and the
-first failure is the one that counts. The server exits with its disk untouched. Refusing each operation in turn then found the other bugs in [bugs.md](bugs.md).
+first failure is the one that counts. The server exits with its disk untouched. Refusing each operation in turn then found the other bugs in [bugs.md](bugs/earlier.md).
 
 ## What we got wrong about Pebble 2.1.7
 

@@ -22,7 +22,7 @@ Paxos needs its second phase because a later ballot might adopt a proposal that 
 And every later ballot is bound to make the same delete under the same tag. The clocks choose only the time up to which that binds.
 
 Closing costs a write with a time to live one more small record on each member. It comes 250 ms after the last update, so that a busy object keeps its sequencer.
-Any other ballot is closed [when its object is idle](bug-expiry-late-after-update.md). An object that falls due while its ballot is open gets an update of its own, as before.
+Any other ballot is closed [when its object is idle](bugs/expiry-late-after-update.md). An object that falls due while its ballot is open gets an update of its own, as before.
 
 ## What went wrong on the way
 
@@ -84,7 +84,7 @@ The bottleneck that is left is one quorum read for each watched tombstone. On on
 | --- | --- |
 | the attempt's arrival | Wrong. Two copies of one tag would expire at different times, and a renewal could then undo a sweep (`TWO_EXPIRIES` in `spec/sweep.pml`) |
 | the write's `Born` | Safe, but that is the client's estimate of the clock, which is late |
-| **the tag's time** | Chosen. The first version still let a client's range cap the tag ([bugs.md](bugs.md#a-clients-late-clock-shortened-a-time-to-live)) |
+| **the tag's time** | Chosen. The first version still let a client's range cap the tag ([bugs.md](bugs/earlier.md#a-clients-late-clock-shortened-a-time-to-live)) |
 
 One rule had to be added. An update reads its base first, so a majority has seen that version. A sweep didn't need to, since only chosen versions expired. But a retry may move a plain
 write that only a minority has seen to a new tag, and a reader must not have seen it expire before that. So **a member agrees to a sweep only if it has the version** (`UNSEEN`).

@@ -21,7 +21,7 @@ watchers and a cache. Most of that round's defects were in it.
 | --- | --- | --- |
 | How do an update's messages travel? | As the payload of a register's message. They pass the same fence, are evidence of what their sender holds, and meet every check of the simulator | A message type of their own would have needed each of those again |
 | Who drops an object's Paxos state? | The register, which asks its `Observer` first. So no tombstone is collected behind a sequencer that still has the version under it | Timers in `update` would have needed a way to pin the object, and would have dropped the sequencer of a watched object |
-| One record for the promise and the proposal? | No. Copies merge by the higher tag. Of (promised 5, accepted 1) and (promised 3, accepted 3), either order of the two loses something that Paxos needs | It would not have cured [the damaged proposal](bugs.md#a-damaged-proposal-ended-an-objects-updates-for-good) either |
+| One record for the promise and the proposal? | No. Copies merge by the higher tag. Of (promised 5, accepted 1) and (promised 3, accepted 3), either order of the two loses something that Paxos needs | It would not have cured [the damaged proposal](bugs/earlier.md#a-damaged-proposal-ended-an-objects-updates-for-good) either |
 
 ## Mechanisms that exist only for speed
 
@@ -49,7 +49,7 @@ limit on bandwidth or CPU, so the last rows rest on earlier measurements. Sizes 
 | a slow offer's value isn't sent again | 12 | no change here, and none in bytes [when it was built](retrying-writes.md#figures). The budget for hedges now bounds the same | **deleted** |
 | a cap on an object's rounds in a round trip | 2 | reached only beyond 320 ms | **deleted** |
 | the cache of values | 130 | values now come from [the page cache](log.md) | **deleted** |
-| batches (`batch.go`) | 60 | without them [a hot object never recovered from a stall](bugs.md#a-hot-object-never-recovered-from-a-stall) | kept |
+| batches (`batch.go`) | 60 | without them [a hot object never recovered from a stall](bugs/earlier.md#a-hot-object-never-recovered-from-a-stall) | kept |
 | a gateway for each region (`fanout.go`) | 65 | five copies: [1.12 times two copies between regions; 1.47](narrow-placement.md#five-copies-that-cost-less) | kept |
 | the coordinator names an offer's second hop | 50 | five copies: [5 faults of 24 over the target; 11](retrying-writes.md#who-chooses-an-offers-second-hop) | kept |
 | lists of confirmed versions on messages | 45 | five copies, hot reads: [6.5 over the floor at p99; 67](retrying-writes.md#two-of-five-missing) | kept |

@@ -1,7 +1,7 @@
 # Old disks: proven, or caught up from everyone
 
 **The problem.** A disk that has gone back in time has forgotten votes. Peers' ledgers caught it only if one that knew better could be asked within seconds, and it caught up only after it had begun to vote.
-[That lost an acknowledged write](bug-known-old-disk-paused-peer.md). An old disk beside a paused member looks just like an honest one beside a dead member, so no rule is both safe and live there.
+[That lost an acknowledged write](bugs/known-old-disk-paused-peer.md). An old disk beside a paused member looks just like an honest one beside a dead member, so no rule is both safe and live there.
 We chose safety, and made the case rare: a restart of the process can prove itself.
 
 ## The rule
@@ -9,9 +9,9 @@ We chose safety, and made the case rare: a restart of the process can prove itse
 1. **A witness** in a tmpfs notes each synced commit before it is acknowledged (`store/votefile/witness.go`). A disk is *proven* if it matches, and has caught up since it last didn't. It votes as before.
 2. **Otherwise each copy stays muted** until every other member of one view, muted or not, has taken part in three steps (`reconfig/catchup.go`).
    Each shows its promise and its horizon; each promises a far higher ballot and shows its acceptance, which the copy adopts; and the copy pulls from each.
-3. A copy whose floor is under a member's collected tombstones, or [that was no member when they went](bug-old-disk-has-floor-of-failed-round.md), can't catch up. Its disk is set aside, and nobody pulls from it. The ledger is also saved before any tombstone goes.
+3. A copy whose floor is under a member's collected tombstones, or [that was no member when they went](bugs/old-disk-has-floor-of-failed-round.md), can't catch up. Its disk is set aside, and nobody pulls from it. The ledger is also saved before any tombstone goes.
 4. An unproven disk takes no new seat before a quorum has told it the view. If it has a copy without a seat, it needs that word from all members but one.
-5. Only `recover --accept-data-loss` excuses a member. It first merges set-aside disks and orphans into the waiting shards, and forces a view only on [those with no quorum of proven disks](bug-ended-wait-drops-named-servers-write.md).
+5. Only `recover --accept-data-loss` excuses a member. It first merges set-aside disks and orphans into the waiting shards, and forces a view only on [those with no quorum of proven disks](bugs/ended-wait-drops-named-servers-write.md).
 
 A waiting server tells the others each second (`node/waits.go`), so that `status`, restarts and drains don't count its copies. It calls itself ready only when it has caught up, or after 5 s.
 Listings are asked for 64 to 256 shards at a time, and values go through the background scheduler as urgent work.
@@ -24,7 +24,7 @@ Listings are asked for 64 to 256 shards at a time, and values go through the bac
 - One pull from each member isn't enough with five copies. Spin found a coordinator that counts a forgotten acknowledgement, finishes the write at a member that has been pulled from, and then goes back itself. A catch-up now begins again when a member restarts.
 - The witness was first part of the vote file, which any server removes after 30 s and none makes in a small tmpfs. It now has a page of its own, named after the data folder, so that a twin can't take it.
 - A copy without a seat first waited for every member too, and so could not replace a dead one. The simulator found that once its operator stopped helping shards that have a majority and a spare.
-- Skipping a version that no member can read [gave a stale read](bug-catch-up-ignores-unreadable-tag.md).
+- Skipping a version that no member can read [gave a stale read](bugs/catch-up-ignores-unreadable-tag.md).
 
 ## What it costs
 
@@ -45,10 +45,10 @@ The first two had 187,500 objects in 128 shards, on three servers with emulated 
 - A server that is killed and never returns leaves one page in the tmpfs until the machine reboots.
 
 **Upgrades.** The formats only gain fields. A greeting says whether its build knows steps 1 and 2. An older member is only pulled from, so until the upgrade ends a forgotten Paxos vote has only the ledgers' protection.
-The first start of this build [catches up](bug-upgrade-trusts-slightly-old-disk.md), unless the operator vouches for the disk. Even then the older build's vote file must name the disk's last start, and have [no write that is too late for the disk](bug-upgrade-proves-old-disk.md).
+The first start of this build [catches up](bugs/upgrade-trusts-slightly-old-disk.md), unless the operator vouches for the disk. Even then the older build's vote file must name the disk's last start, and have [no write that is too late for the disk](bugs/upgrade-proves-old-disk.md).
 
 **What is left.** A copy that is no longer a member pulls nothing, so if its disk has gone back unnoticed, it can wrongly bear witness that a damaged write never finished. That takes two bad disks of three.
-A machine that is [resumed with its memory](bug-resumed-snapshot.md) has its witness too. By reasoning, a member that has just been removed could count a forgotten acknowledgement, if the disk went back, restarted and caught up within the 2 s in which that member finishes its last writes.
+A machine that is [resumed with its memory](bugs/resumed-snapshot.md) has its witness too. By reasoning, a member that has just been removed could count a forgotten acknowledgement, if the disk went back, restarted and caught up within the 2 s in which that member finishes its last writes.
 
 ## The simulator
 
@@ -59,7 +59,7 @@ These are all the exemptions that it needed:
 | --- | --- | --- |
 | `oracle.go`, `backedBy` | a catch-up's listing is not taken for a vote | muted copies must answer it. It has the id of a pull that counts towards no quorum |
 | `tombstones.go`, `tagOn` | a disk that has gone back counts as having what it had before, until its server says that it has caught up | the check that a majority has each write would fail at the fault itself. A copy that votes must have those versions on its real disk (`checkCaughtUp`), and the clients' history is checked throughout |
-| `oracle.go`, `knows` | likewise for the view that it had synced | a leaver may drop its copy on the word of a disk that then goes back, as of one that is then lost. That disk must know that configuration again before it votes (`checkCaughtUp`), unless [no other member had known it](bug-old-disk-forgets-promise-after-install.md) |
+| `oracle.go`, `knows` | likewise for the view that it had synced | a leaver may drop its copy on the word of a disk that then goes back, as of one that is then lost. That disk must know that configuration again before it votes (`checkCaughtUp`), unless [no other member had known it](bugs/old-disk-forgets-promise-after-install.md) |
 | `stale.go`, `admit`; `process.go`, `Reached` | a disk that has gone back may be refused, or find that it has missed deletes, and is then replaced | both are right for it. For any other disk they still fail the seed |
 | `standins.go`, `checkStandInRecord` | such a disk's mark as a stand-in is not compared with the view, until it has caught up | the mark may be from its past |
 | `faults.go`, `canLose` | such a disk counts as lost for the rest of the seed, when further losses are chosen | it may yet be refused |

@@ -76,7 +76,7 @@ A stream of puts whose deadline is shorter than their round trip now lands two a
 
 **The last case.** A plain write can be retried for only 10 s, since the members forget their votes. If its only copy is on a member that stays cut off for longer, and the client's next write is an update,
 the plain write could still surface above that update. The history is linearizable. To close it, the update would have to lift the object's tag, and could then pass over another client's plain write unseen.
-So [it waits for every member](bug-client-lost-put-undoes-update.md), unless a read shows that the write is settled.
+So [it waits for every member](bugs/client-lost-put-undoes-update.md), unless a read shows that the write is settled.
 
 ## Ownership
 

@@ -69,7 +69,7 @@ tombstone. It also needs one below every plain write still to come, or the write
 | --- | --- |
 | The zero tag | A leftover tombstone overwrites the new object, and versions go backward, which breaks fencing |
 | The shard's floor | A plain write that took its tag before the floor rose can land afterwards. Both it and the create find the object absent |
-| **`Horizon.Collected`** | Nothing, given two rules. Tombstone GC got a second round, in which every member catches up with all the others, before it raises this time. And no member is the first to store an absent object under its floor. We [missed that rule at first](bugs.md#a-slow-put-was-lost-under-a-create) |
+| **`Horizon.Collected`** | Nothing, given two rules. Tombstone GC got a second round, in which every member catches up with all the others, before it raises this time. And no member is the first to store an absent object under its floor. We [missed that rule at first](bugs/earlier.md#a-slow-put-was-lost-under-a-create) |
 
 A tombstone is also kept while its object has a proposal. That proposal's version may be chosen and not yet stored.
 

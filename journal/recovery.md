@@ -1,7 +1,7 @@
 # What `recover` must know before it acts
 
 **The problem.** A forced view overrules every other, and the server that is asked makes it from its own. If that one is old, the servers that
-the shard has since moved to drop their newer copies. On a real cluster, [11 objects of 20 went back](bugs.md#recover-threw-away-data-that-a-stopped-server-still-had).
+the shard has since moved to drop their newer copies. On a real cluster, [11 objects of 20 went back](bugs/earlier.md#recover-threw-away-data-that-a-stopped-server-still-had).
 
 | option | |
 | --- | --- |
@@ -14,11 +14,11 @@ the shard has since moved to drop their newer copies. On a real cluster, [11 obj
 **The cost.** An unrelated server that is down must be started, or named as lost, before any shard can be recovered. One that gossip calls
 running but that doesn't answer makes `recover` refuse, and name it.
 
-What only a stopped server has, of which no running server ever heard, is [saved under `lost+found/`](bug-known-recover-drops-orphan.md) when it returns.
+What only a stopped server has, of which no running server ever heard, is [saved under `lost+found/`](bugs/known-recover-drops-orphan.md) when it returns.
 
 ## Using everything that survives
 
-**The problem.** `recover` looked only at members. It [discarded](bugs.md#recover-discarded-the-copies-of-newcomers-and-leavers) a running newcomer's whole copy, and could not read a set-aside disk.
+**The problem.** `recover` looked only at members. It [discarded](bugs/earlier.md#recover-discarded-the-copies-of-newcomers-and-leavers) a running newcomer's whole copy, and could not read a set-aside disk.
 And a shard without a majority can't reconfigure, so a drain of its survivor waited until the notice ran out and the machine was taken away with the last copy.
 
 | option for the recovery | |
@@ -42,13 +42,13 @@ A set-aside disk has neither. The walk sends the whole shard, which an empty orp
 
 **Two traps.** An old disk holds values whose tombstones have been collected. The heir can recognise those by its horizon, but only if it had the whole shard: to a partial copy, every old
 object looks deleted. So partial copies carry no fence, and when only they and an old disk survive, deleted objects may return. The promise allows that, since only the lost servers knew of the delete.
-An old orphan that takes in a whole copy drops such values ([a bug](bugs.md#an-old-orphan-brought-deleted-objects-back-in-a-recovery) until it did). The other trap is that the survivor's own answer
+An old orphan that takes in a whole copy drops such values ([a bug](bugs/earlier.md#an-old-orphan-brought-deleted-objects-back-in-a-recovery) until it did). The other trap is that the survivor's own answer
 can complete the quorum that lets its orphan go. [The model](../spec/orphan.pml) loses the copy unless that answer cancels the handoff, and a new handoff cancels the orphan's count.
 
 ## An orphan is as old as its oldest source
 
 **The problem.** An orphan took the age of its newest source. If an old disk and a newer partial copy met in one, it passed for new, and a whole survivor then took the old disk's deleted objects from it.
-The promise excuses only what the lost servers alone knew, so this [broke it](bugs.md#a-recovery-brought-back-what-a-survivor-knew-to-be-deleted).
+The promise excuses only what the lost servers alone knew, so this [broke it](bugs/earlier.md#a-recovery-brought-back-what-a-survivor-knew-to-be-deleted).
 
 | option | |
 | --- | --- |
@@ -57,7 +57,7 @@ The promise excuses only what the lost servers alone knew, so this [broke it](bu
 | Keep an age for each object | Exact, but it needs a new field on the disk. Not built |
 | **Keep the age of the oldest source, until a whole copy's fence has vouched for the orphan** (`c25c806`) | Chosen. `spec/salvage.pml` has the old rule as a planted bug |
 
-**What is left.** Such a created object is [told by its update's ballot](bug-recover-drops-created-object.md) where ages can't tell.
+**What is left.** Such a created object is [told by its update's ballot](bugs/recover-drops-created-object.md) where ages can't tell.
 A stand-in that is the heir remembers only in memory that it has taken in a whole copy. If it restarts in the middle of a recovery, unnoticed by gossip, an old disk can still bring objects back.
 
 **A whole copy's fence outlives a partial copy's collection.** An orphan that took in a newer partial copy first used to refuse the whole copy's fence, so a later, older disk could undelete.
@@ -69,7 +69,7 @@ The promises say that the folder may get deleted objects, and the runbook says i
 ## A merge that takes over a minute
 
 A server gives any request one minute, and `recover` allows fifteen, so it was suspected that a long merge could never finish. It can. At the minute's end the server answers "unavailable", which the client
-repeats on the same connection for as long as its caller waits. The heir has gone on merging meanwhile, and [keeps its place](bug-recover-retry-skips-merge.md) for the same requester, [even in a source that changes](bug-recover-never-ends-beside-handoff.md). Only the census is taken again.
+repeats on the same connection for as long as its caller waits. The heir has gone on merging meanwhile, and [keeps its place](bugs/recover-retry-skips-merge.md) for the same requester, [even in a source that changes](bugs/recover-never-ends-beside-handoff.md). Only the census is taken again.
 
 ## A disk that a later build wrote
 

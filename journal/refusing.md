@@ -25,6 +25,6 @@ Headers can't be refused merely for being unknown, as proxies add their own. So 
 | options of `SET`, `GETEX`, `EXPIRE`, `DELEX` and `SCAN` | were honoured or refused already |
 
 **A request that is cut short** is applied on no port. Native frames and Redis's arrays have lengths, an inline command needs its newline, and net/http reports a short body.
-`TestARequestThatIsCutAnywhereIsNotApplied` and `TestACommandThatIsCutAnywhereIsNotApplied` cut at every byte. Only [WebSocket](bug-loop-websocket-cut.md) was wrong.
+`TestARequestThatIsCutAnywhereIsNotApplied` and `TestACommandThatIsCutAnywhereIsNotApplied` cut at every byte. Only [WebSocket](bugs/loop-websocket-cut.md) was wrong.
 
 **The cost.** A client that adds a parameter to get past caches is refused. It needs none, since no answer may be reused unchecked.

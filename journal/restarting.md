@@ -45,7 +45,7 @@ minutes instead of seconds.
 This rule now holds only for a disk that its witness has proven. Any other [waits for every member](old-disks.md).
 
 **The problem.** A restarted server can't know whether its disk was rolled back, and the only peer that can tell may be the one that is silent.
-Waiting 2 s for it gave [stale reads](bugs.md#a-rolled-back-disk-served-a-stale-read-while-a-peer-that-knew-better-was-up).
+Waiting 2 s for it gave [stale reads](bugs/earlier.md#a-rolled-back-disk-served-a-stale-read-while-a-peer-that-knew-better-was-up).
 
 | option | |
 | --- | --- |

@@ -115,7 +115,7 @@ their peers. It requires every peer that saw the disk get further to refuse them
 
 The first form of this check failed on any vote by a stale disk, even in a shard that it joined later. A reviewer who wrote neither form judged that to be wrong: a disk
 restored to some state and an honest disk that crashed in that state are the same bytes. If no member of the checking majority saw anything later, the two runs are
-indistinguishable, and in the honest one promise 4 requires the join to finish. What can be required is the majority's check, which the system [had lacked](bugs.md#twins-could-both-take-the-same-seat).
+indistinguishable, and in the honest one promise 4 requires the join to finish. What can be required is the majority's check, which the system [had lacked](bugs/earlier.md#twins-could-both-take-the-same-seat).
 
 **Not detected,** and so not injected: a stale disk that gets past that point because every peer that saw the disk get further is
 unreachable, dead, or crashed within 2 s of what it saw. Each rollback or twin counts as a death under promise 2.

@@ -30,7 +30,7 @@ clients were using it. That wasn't seen again, and isn't explained.
 
 **The 585 came back.** In the final runs, at `eff97fd`, the slowed row gave 581, 583 and 582, with no failed write. One run at `d9447bc` had given 395.
 The figure is about 500 ms plus a round trip, so some operation waits for the slowed server's answer. It is the stranded write of 1, which has waited 750 ms
-rather than giving up ever since [a hiccup failed one](bugs.md#a-300-ms-stall-failed-a-write). Fifteen alternating runs of each at `6ded228`:
+rather than giving up ever since [a hiccup failed one](bugs/earlier.md#a-300-ms-stall-failed-a-write). Fifteen alternating runs of each at `6ded228`:
 
 | a stranded write waits | runs with a success over 500 ms | runs with an *unknown* write |
 | --- | --- | --- |

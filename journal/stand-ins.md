@@ -35,7 +35,7 @@ Idle servers pay for the heartbeats: 0.020 of a core each instead of 0.012, with
 ## Wrong guesses
 
 - That comparison first used the kept copy's own fence. A member that had merely missed one message then threw its copy away. The simulator found it in 23,000 seeds.
-- One try at reclaiming a seat in each view seemed enough. It could leave a shard short of a copy for ever ([bugs](bugs.md)).
+- One try at reclaiming a seat in each view seemed enough. It could leave a shard short of a copy for ever ([bugs](bugs/earlier.md)).
 - The mark could be proposed away, and a listing could call itself complete, before the bit was synced. Neither could lose data, and the oracle caught both.
 - The survivors' fill first asked the dead member, if nothing else had made it a suspect, and lost a second. A silent member is now a suspect for every purpose.
 

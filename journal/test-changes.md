@@ -78,7 +78,7 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | `b670d69`: the generator of `test/faults` yields after every 32 operations | in an overload it starved its own clients' readers | **Read only afterwards.** The test at three times capacity is as strict. The test of hiccups was slightly weaker, since nothing checked how much it offered. It now fails under 95% |
 | `27e62ae` splits that generator into lanes; `f07c624` has four waits ask for `Joined` and not `Ready`; `500883b` counts refusals for lack of memory too | one goroutine could not offer the load; `/readyz` has a new condition; there is a new kind of refusal | Read afterwards. The schedule is the same, and `Joined` is what `Ready` was |
 | `afba354`: the overload tests allow 1.5 GB and not 2; `817492e`: the upgrade test starts from `6b596a3` | the value cache and the support for earlier builds are gone | Read afterwards. The first is stricter. The second shows little until the formats have aged |
-| The simulator would rewrite an object whose lone damaged write had outlasted a handover's wait, before it requires reads | seed 70979879 fails that way | **Refused.** The write was never acknowledged, so the read should succeed. The system [was fixed](bugs.md#a-lone-damaged-write-outlasted-a-handovers-wait) |
+| The simulator would rewrite an object whose lone damaged write had outlasted a handover's wait, before it requires reads | seed 70979879 fails that way | **Refused.** The write was never acknowledged, so the read should succeed. The system [was fixed](bugs/earlier.md#a-lone-damaged-write-outlasted-a-handovers-wait) |
 | `0930563` rewrites the expected trace of the `handover` scenario | a handover sends fewer messages | **Read only afterwards.** As strict: the trace is still compared exactly, and its commands are unchanged. It loses nine repeated notices and nine confirmations that nobody had asked for. The leaver still drops its copy only after all three members have confirmed. Four comparisons of copies now show, as they carry the view |
 | `awaitWhole` in `test/faults` also waits until the views name the victim in every shard | it could end while half the shards still named a wiped server, and the test then killed a second member | Checked before the commit. No limit, load or assertion changes |
 | The search of `test/outside` leaves out a read of absence that encloses another | with C# watchers too, a history was too tangled to decide in 20 s | Checked before the commit, by someone else. The outer read can take effect beside the inner one. Old and new agree on 200,000 random histories, 60,283 of them wrong |
@@ -89,9 +89,9 @@ A TypeScript test that read the name of its own stuck put reads another name.
 | A server inside the test process waits for its port, and a leaver is paused while its disk is destroyed | [a child may hold the old listener](ci.md#address-already-in-use); the leaver moved its files before the test had cut them all | Checked before the commits. No assertion changes |
 | `TestStuckClientsHurtNobodyElse` of the native frontend adds clients until the budget is under strain | on slow cores the first were cut off before the last had connected | Checked before the commit. The same threshold, and never fewer clients |
 | `8b4ca95` has the outside check of order and ownership use all three clients; `383ce79` runs the test of two deaths again with clocks an hour apart | more cases | **Read only afterwards.** The assertions are the same. With all three clients, Go makes a third of that test's calls, where it made all |
-| `TestAStandInRemembersThatItsCopyIsIncomplete` reads from the log whether the server died as a stand-in, and sets up a new cluster if it didn't | [it sometimes tested a server that had never stood in](bug-ci-stand-in-never-stood-in.md) | Checked by someone else, and accepted. No pass is possible without a run that makes the old assertion. It is looser in one way: two clusters of three may now pass the neighbour over, which is legal |
-| In the simulator, half of the offers that are lost at random now reach a server with no room, which declines them | [that path was never simulated](bug-overload-leaves-unknown.md) | Checked by someone else, and accepted. No check changes. Targeted losses and cuts stay silent |
-| `TestTheLossOfTheOnlyPeerIsPassedOn` also forbids a dormant loss | [every loss is now passed on](bug-known-sleepers-unfound.md), so the old assertion alone would always pass | Checked by someone else. As strict |
+| `TestAStandInRemembersThatItsCopyIsIncomplete` reads from the log whether the server died as a stand-in, and sets up a new cluster if it didn't | [it sometimes tested a server that had never stood in](bugs/ci-stand-in-never-stood-in.md) | Checked by someone else, and accepted. No pass is possible without a run that makes the old assertion. It is looser in one way: two clusters of three may now pass the neighbour over, which is legal |
+| In the simulator, half of the offers that are lost at random now reach a server with no room, which declines them | [that path was never simulated](bugs/overload-leaves-unknown.md) | Checked by someone else, and accepted. No check changes. Targeted losses and cuts stay silent |
+| `TestTheLossOfTheOnlyPeerIsPassedOn` also forbids a dormant loss | [every loss is now passed on](bugs/known-sleepers-unfound.md), so the old assertion alone would always pass | Checked by someone else. As strict |
 | `forget` in `test/faults` opens the store with its witness | a start that the witness hasn't seen is a rollback to it, and the server would wait for the member that these tests keep down. No assertion changes | Checked afterwards, by someone else. The same assertions. Those tests now cover damage without a reboot, and `TestAmnesiaAfterAPowerCutWaitsForAnOperator` covers it with one |
 | The simulator has reboots and disks that go back, with [nine exemptions](old-disks.md#the-simulator), and a start counts as a commit | a disk that has gone back may now vote, once it has caught up. After a reboot a majority is no longer enough, so an operator may excuse a server that is only kept down | Checked afterwards, by someone else. One more exemption was **refused** and removed, and four were narrowed, which found a bug. The storm's operator still runs no salvage. A second reviewer read the later ones. A flat 20 minutes for every catch-up was **refused**, and now applies only while one waits for a member that is down. The others are justified, but **could be narrower**: keep some reboots in seeds with lone damage; look at the members' disks before a record counts as lost; excuse only the waiter that the plan picks; and compare views in `checkCaughtUp` |
 | `eb46d02d`: `TestAWriteThatCannotBeHonouredChangesNothing` no longer requires 400 for a DELETE with a body | that refusal was new, and [the body is now ignored](refusing.md) | Checked afterwards, by someone else. Justified, but **weaker**, as nothing tested the new behaviour. `TestTheBodyOfADeleteIsIgnored` now does |
@@ -103,17 +103,17 @@ A TypeScript test that read the name of its own stuck put reads another name.
 
 ## An id that nobody remembers is not cleared for wiping
 
-`TestWipe`, in `internal/ops/operate`, required that an id which the cluster had never heard of could be wiped. That was [the bug](bug-ops-wipe-unknown-id.md).
+`TestWipe`, in `internal/ops/operate`, required that an id which the cluster had never heard of could be wiped. That was [the bug](bugs/ops-wipe-unknown-id.md).
 In each of its cases of a server that is gone, a running server now remembers the id, so each still turns on the objection that it names. The old case is kept, and must be refused.
 
 ## Two clocks that disagree may refuse to date anything
 
-The first tests of [a slow clock after a power cut](bug-clock-one-slow-expires-early.md) and of [one that turned the clock back](bug-clock-one-slow-turns-clock-back.md) required calls to succeed while only a right clock and a slow one were up.
+The first tests of [a slow clock after a power cut](bugs/clock-one-slow-expires-early.md) and of [one that turned the clock back](bugs/clock-one-slow-turns-clock-back.md) required calls to succeed while only a right clock and a slow one were up.
 [No date is safe then](clocks.md#what-no-rule-can-do). Their successors require a refusal, and right answers once the third server is up or the clock is set right.
 
 ## A read error stops the store again
 
-[Part of a fix was undone](bug-passing-eio-drain-loses-data.md), and its tests follow. `TestABadSectorCostsNoVote` is now two tests with the same body, and the one for a value is an expected failure again.
+[Part of a fix was undone](bugs/passing-eio-drain-loses-data.md), and its tests follow. `TestABadSectorCostsNoVote` is now two tests with the same body, and the one for a value is an expected failure again.
 `TestAPageThatCannotBeReadForAWhileLosesNothing` lets the cleaner stop the store with `ErrFailing`. It still requires the same starts, and every value afterwards.
 Checked afterwards, by someone else. The second is looser, as it must be once the error stops the store, and `TestAReadErrorIsNotTakenForDamage` now requires that it does.
 
@@ -125,7 +125,7 @@ In `internal/mesh/clocksim_test.go`, a server now saves through the production r
 
 *Checked by someone else: stricter on the answer, and looser on availability. It isn't proven that no design with quorums alone is safe. The test now needs `-full`.*
 
-`TestALongLostPutUndoesNoLaterAdd` required the add to succeed while the put's only holder was cut off. [No safe way to that was found](bug-client-lost-put-undoes-update.md).
+`TestALongLostPutUndoesNoLaterAdd` required the add to succeed while the put's only holder was cut off. [No safe way to that was found](bugs/client-lost-put-undoes-update.md).
 The add may now be unavailable until the holder is back, and must then succeed. Whatever total it gives must last, where only a total of 1 was checked before.
 An add whose unknown put has been overwritten must still succeed during the cut. The test now skips without `-full`.
 
@@ -134,7 +134,7 @@ An add whose unknown put has been overwritten must still succeed during the cut.
 *Checked by someone else: it only adds checks.*
 
 Three checks were added in `internal/lab/sim/quorums.go`, and none was changed: an offer is accepted only with a quorum's votes, a successor is proposed only with a majority's promises, and a restarted copy votes only once a quorum has checked its disk.
-They make [three planted bugs](simulator.md) common. The test that replayed two failing seeds was removed, as [they no longer replay](bug-two-seeds-fail.md).
+They make [three planted bugs](simulator.md) common. The test that replayed two failing seeds was removed, as [they no longer replay](bugs/two-seeds-fail.md).
 
 ## An old disk that a peer will refuse counts as lost in the shards that it joins
 
@@ -148,7 +148,7 @@ Now that refusal comes as the disk consents, but only if there is such a peer an
 *Checked by someone else, who found the first form a little weaker. `d74edc40` makes the repairs that they asked for.*
 
 `TestTwoClocksThatDisagreeAtAColdStartDateNothing` and `TestAnEarlierSavedTimeTurnsNoClockBack` each required that an add to an object with no time to live be refused while the time is in doubt.
-That refusal was [a bug](bug-clock-doubt-stops-healthy-shards.md). They now require that such an add succeeds, and the second that its total is right. In its place they require the refusal of an add to an object that has
+That refusal was [a bug](bugs/clock-doubt-stops-healthy-shards.md). They now require that such an add succeeds, and the second that its total is right. In its place they require the refusal of an add to an object that has
 a time to live, of `EXPIRE`, and of a lock.
 
 A review found that an add of 0 can't show that it was lost or repeated, and that nothing checked the refused calls afterwards. So each test now adds 1 in doubt, after at most 10 s, and expects later totals one higher.
@@ -163,7 +163,7 @@ In `internal/mesh/clocksim_test.go`, a server also saves its [line of time](cloc
 
 *Checked by someone else: as strict in what it asserts, with two small losses of coverage.*
 
-After a storm, the simulator requires calls to succeed at any ready server. It now first has each disk that went back meet every running server, since [a refusal stops its server](bug-seed-calls-a-doomed-server.md).
+After a storm, the simulator requires calls to succeed at any ready server. It now first has each disk that went back meet every running server, since [a refusal stops its server](bugs/seed-calls-a-doomed-server.md).
 That is done only where the shards keep their majorities without those disks. Every call must still succeed.
 
 ## A scan must list durably
@@ -174,7 +174,7 @@ The simulator's check of what a scan leaves out now also applies to what it list
 
 *Checked by someone else: as strict, or stricter.*
 
-[A commit now spans segments](bug-store-large-segment-stays-full.md). `TestTheCleanerWaitsForRoomToEmptyALargeSegment` and `TestGarbageThatIsOutOfReachCausesNoRewriting` need a large one,
+[A commit now spans segments](bugs/store-large-segment-stays-full.md). `TestTheCleanerWaitsForRoomToEmptyALargeSegment` and `TestGarbageThatIsOutOfReachCausesNoRewriting` need a large one,
 so they make it with a larger segment size, and reopen the store. Their assertions are the same.
 
 `TestASetAsideDiskStopsNoWrites` is no longer an expected failure. It ends its wait of 75 s early once the new server has every copy, and now also requires that it has.
@@ -189,7 +189,7 @@ A review found the rule narrower, as it has no writes and no server that is foun
 *Checked by someone else: as strict.* The old test's rate, times, cluster and condition are unchanged, and its failure now counts, where it was expected. Both tests passed in all three languages, in one run on three cores.
 But CI no longer runs the old one at all, so nothing there covers a backlog of writes, or C# with a late server. The flag stays, since 5,000 calls a second on shared cores would fail by chance.
 
-The scripted server of `pairs_test.go` now answers [a slow listing's probe](bug-lister-stays-at-cut-off-server.md) by itself, rather than take it for the next call's request. No assertion changes.
+The scripted server of `pairs_test.go` now answers [a slow listing's probe](bugs/lister-stays-at-cut-off-server.md) by itself, rather than take it for the next call's request. No assertion changes.
 
 ## Exemptions that were narrowed again
 
@@ -228,17 +228,17 @@ With its bug put back, `TestChangesOfExpiryCannotExhaustMemory` reached 2 GiB on
 
 ## Three mistakes of the simulator
 
-The check of a write that succeeds without a version [now counts what a disk had before it went back](bug-three-seeds-fail.md) for objects that get updates, as it did for plain ones.
-An old disk's damage [is scrubbed again](bug-seed-never-scrubs-old-disk.md), and `lostOpenProposal` [passes over a server with no shards](bug-seed-asks-joining-server.md).
+The check of a write that succeeds without a version [now counts what a disk had before it went back](bugs/three-seeds-fail.md) for objects that get updates, as it did for plain ones.
+An old disk's damage [is scrubbed again](bugs/seed-never-scrubs-old-disk.md), and `lostOpenProposal` [passes over a server with no shards](bugs/seed-asks-joining-server.md).
 `checks_test.go` has a scene for each, in place of the test that replayed the three seeds. No limit changes.
 
 ## An old disk may forget an install that no other member knew
 
-`checkCaughtUp` required a disk that had gone back to know its old configuration before it voted, even if [no other member had synced it](bug-old-disk-forgets-promise-after-install.md).
+`checkCaughtUp` required a disk that had gone back to know its old configuration before it voted, even if [no other member had synced it](bugs/old-disk-forgets-promise-after-install.md).
 In that case alone it may now vote in the joint view before, if it had accepted nothing, and has promised a higher ballot than it ever did. The other members count unless their disks have gone back or been lost too.
 ## A watch's event may wait for a place
 
-`TestAWatchOfAPlaceDoesNotKeepItFromItsClient` was expected to fail, and [no safe client could pass it](bug-client-watch-starves-place.md). "a watch doesn't keep a place from its client" in `TestRules` replaces it.
+`TestAWatchOfAPlaceDoesNotKeepItFromItsClient` was expected to fail, and [no safe client could pass it](bugs/client-watch-starves-place.md). "a watch doesn't keep a place from its client" in `TestRules` replaces it.
 Its server waits 200 ms for each later event to be shown, where it waited for ever. It has the same limit of twenty states, and now also checks the state, and that the watch goes on.
 "a write waits for a place only once" is unchanged, but its events now wait too, so its mutation has moved to "a held write has a limit of its own".
 ## A disk without checkpoints says so
@@ -254,15 +254,15 @@ The rewrite dropped the old test's last check, that the tombstone goes within tw
 ## The test of one shard out of reach now shows its cause
 
 `TestOneShardOutOfReachStopsNoOtherDrain` lost the cut's messages, but left the links across it open for 90 s. The real mesh gives a link up within seconds of its last answer, which is how a server finds that it is stranded.
-So no server ever was, and the test failed for a reason that real servers don't have. The links across the cut are now closed, and the test also requires that some server is stranded. Its cut, times and assertion are as before, and it still failed before [the fix](bug-one-shard-strands-every-server.md).
+So no server ever was, and the test failed for a reason that real servers don't have. The links across the cut are now closed, and the test also requires that some server is stranded. Its cut, times and assertion are as before, and it still failed before [the fix](bugs/one-shard-strands-every-server.md).
 
 ## Fewer old disks are refused in time
 
-A disk is [no longer refused](bug-caught-up-disk-refused-late.md) for a mark from before its catch-up. So `refuseInTime` no longer takes such a disk away either, and it goes on to vote and be checked. No check changes.
+A disk is [no longer refused](bugs/caught-up-disk-refused-late.md) for a mark from before its catch-up. So `refuseInTime` no longer takes such a disk away either, and it goes on to vote and be checked. No check changes.
 
 ## A version may leap over a lost proposal
 
-`checkCounters` takes a version's base to be the tag just before it. [A write-off](bug-lost-open-record-stops-listings.md) leaps, so for a counter whose proposal has been damaged, a tag just above a multiple of `LossLeap` has its base looked up.
+`checkCounters` takes a version's base to be the tag just before it. [A write-off](bugs/lost-open-record-stops-listings.md) leaps, so for a counter whose proposal has been damaged, a tag just above a multiple of `LossLeap` has its base looked up.
 The search stops at the highest version that a client has seen, so a leap that passes over one still fails. The step is then checked like any other.
 ## A paused owner must answer
 
@@ -270,7 +270,7 @@ The search stops at the highest version that a client has seen, so a leap that p
 
 ## A disk that goes back may forget its consent
 
-`checkDrop` forbade a server to drop a copy while its proposal to join might be chosen, even if [its disk had since gone back to before that consent](bug-old-disk-forgets-its-consent.md).
+`checkDrop` forbade a server to drop a copy while its proposal to join might be chosen, even if [its disk had since gone back to before that consent](bugs/old-disk-forgets-its-consent.md).
 Such a disk is now excused from that one proposal. It counts as lost already, and is replaced if the proposal is chosen.
 
 **Reviewed: right, and otherwise as strict.** No disk can honour a consent that it doesn't have. The excuse needs a consent on the lost disk and none on the snapshot, and ends if the server is put forward again.
@@ -281,15 +281,15 @@ A drop that a chosen configuration may need still fails.
 Since peers forgive a rollback from which a disk has caught up (`Ledger.Forgive`), three seeds in 20,000 failed the check that no peer admits a stale disk which it saw further on: 1400212045, 1400214042 and 1400216184 at `e948d530`.
 The check now passes over a stale server that has no witness, and has caught up in its present start, if the peer's mark is from an earlier start. A stale server that votes still fails the run.
 
-**Reviewed: too loose, and narrowed.** The old check was right for a peer with a seat, since [forgiving there was unsafe](bug-member-forgives-twin.md). The check now passes over such a server only if the peer is in no view.
+**Reviewed: too loose, and narrowed.** The old check was right for a peer with a seat, since [forgiving there was unsafe](bugs/member-forgives-twin.md). The check now passes over such a server only if the peer is in no view.
 For the same reason `refuseInTime` is again as it was before any disk was forgiven. The three seeds pass.
 
 **That narrowing (`4e4834c2`) was reviewed too: right, with two gaps.** The check is stricter than the one that it replaces. Its exemption is a little wider than the rule, which also forbids forgiving by a peer that has a copy but is in no view.
-And `refuseInTime` again takes away disks that a peer with no seat would forgive. It checks no less than before any disk was forgiven, but it keeps seeds from [the late refusal](bug-caught-up-disk-refused-late.md), which only a scene shows.
+And `refuseInTime` again takes away disks that a peer with no seat would forgive. It checks no less than before any disk was forgiven, but it keeps seeds from [the late refusal](bugs/caught-up-disk-refused-late.md), which only a scene shows.
 
 ## A catch-up waits for its own disk again
 
-The fix that `TestRefusalsOnTwoDisksStopNoCatchUp` and `TestOneVersionRefusedOnTwoDisksStopsNoCatchUp` showed [lost data](bug-catch-up-drops-refused-value.md), and is undone.
+The fix that `TestRefusalsOnTwoDisksStopNoCatchUp` and `TestOneVersionRefusedOnTwoDisksStopsNoCatchUp` showed [lost data](bugs/catch-up-drops-refused-value.md), and is undone.
 Both are now expected to fail, at the same limit of one minute. Where the first has to wait, it requires that every server catches up once the errors pass.
 
 **Reviewed: weaker only by the bug.** The limit and the condition are those of `awaitCatchUps`. The second test keeps all its other assertions. The first skips its later ones in a case where the bug shows,
@@ -328,7 +328,7 @@ Since `c61ce08f`, the check that no call fails with one server at fault passes o
 
 ## Upgrades beside a dead member have the operator's word
 
-An upgraded disk [is no longer trusted](bug-upgrade-trusts-slightly-old-disk.md) without `--upgrade-trusts-disk`. `TestAnUpgradedServerServesBesideADeadOne` and the storm of `TestUpgrade` require such a disk to vote beside a dead member,
+An upgraded disk [is no longer trusted](bugs/upgrade-trusts-slightly-old-disk.md) without `--upgrade-trusts-disk`. `TestAnUpgradedServerServesBesideADeadOne` and the storm of `TestUpgrade` require such a disk to vote beside a dead member,
 which no safe rule can allow unaided: the older build's vote file notes no updates, so it can't tell such a disk from one that has lost some. Both now give the flag.
 So does `TestAnUpgradeDoesNotProveAnOldDisk`, which would otherwise pass without the check that it is for.
 
@@ -338,14 +338,14 @@ With the flag, a server does just what it did before. No assertion, limit, fault
 
 ## A planted bug of the clock follows its source
 
-"Servers that a recovery gave up begin the newest line of time" now changes `beginEra`, [to which the line has moved](bug-earlier-recovery-takes-clock-forward.md). It still leaves the number as it was.
+"Servers that a recovery gave up begin the newest line of time" now changes `beginEra`, [to which the line has moved](bugs/earlier-recovery-takes-clock-forward.md). It still leaves the number as it was.
 The tests that may catch the clock's planted bugs now include those with `Recovery` in their names, for three new ones.
 
 **Reviewed by someone who didn't write it: as strict.** The planted bug still takes away just the step of the number, and is still caught. The wider pattern only adds tests that may catch a bug, and each must still be caught. No other existing test changed.
 
 ## The test of a recovery whose server stops is no longer expected to fail
 
-`TestARecoveryWhoseServerStopsAtOnceTakesNoClockForward` [now passes](bug-recovery-era-dies-with-its-server.md). Its heir gets the reading that links now send ahead of the views, and the server that runs the recovery has those views itself, as a real one does.
+`TestARecoveryWhoseServerStopsAtOnceTakesNoClockForward` [now passes](bugs/recovery-era-dies-with-its-server.md). Its heir gets the reading that links now send ahead of the views, and the server that runs the recovery has those views itself, as a real one does.
 It runs on every seed, also with survivors that have the time, and allows a gain of 0.1 s where it allowed 1 s.
 
 **Reviewed by someone who didn't write it: as strict.** Seed 1 has the old scene's servers and history, the limit is tighter, and every running server must now end up confirmed. If `hearEra` does nothing, all six odd seeds fail, with a gain of 59.7 s.
@@ -358,10 +358,10 @@ The planted bug "a stalled salvage keeps its target" is spelt differently, so th
 
 ## A salvage takes tags alone
 
-One test in `reconfig/unreadable_test.go` calls `keepUnread` by its new name, since [a salvage uses it too](bug-bad-sector-stops-rescue.md). No assertion has changed.
+One test in `reconfig/unreadable_test.go` calls `keepUnread` by its new name, since [a salvage uses it too](bugs/bad-sector-stops-rescue.md). No assertion has changed.
 ## A planted bug of the handoff follows its source
 
-"A survivor leaves before its copy has arrived" matches the [new text of `handedOn`](bug-updates-restart-handoff.md). It plants the same mistake.
+"A survivor leaves before its copy has arrived" matches the [new text of `handedOn`](bugs/updates-restart-handoff.md). It plants the same mistake.
 
 ## Who checked the changes since `203ea8e5`
 
@@ -371,7 +371,7 @@ Someone else who had written none of them then read `6836fe47`, `4e4834c2`, `f4d
 
 ## A merge may leave markers
 
-`TestAMergeEndsWithEveryProposal` counted all names, which now include [a marker](bug-recover-restart-doubts-large-updates.md). It checks each proposal's tag too.
+`TestAMergeEndsWithEveryProposal` counted all names, which now include [a marker](bugs/recover-restart-doubts-large-updates.md). It checks each proposal's tag too.
 
 **Reviewed: stricter on tags, but it took any number of tombstones.** It now requires exactly one. Of a marker's name, the tests check only that it depends on the source's disk.
 ## Versions that are saved under `lost+found/`
@@ -379,24 +379,24 @@ Someone else who had written none of them then read `6836fe47`, `4e4834c2`, `f4d
 `490f0d61` made ordinary failures of the expected ones in `TestRefusalsOnTwoDisksStopNoCatchUp` and `TestOneVersionRefusedOnTwoDisksStopsNoCatchUp`. The first no longer ends the errors and waits again after it has failed.
 The simulator's disk learnt to refuse a saved version, and reports a refusal in the shard of the load. Read afterwards by someone who didn't write it: stricter, with no limit, fault or seed changed.
 
-A saved version's name [now has its tag in it](bug-deleted-saved-name-hides-next.md). `TestRefusalsOnTwoDisksStopNoCatchUp`, `TestAnOlderVersionOutlastsARefusalInACatchUp`, `TestAVersionThatWasSavedUnreadIsKept`
+A saved version's name [now has its tag in it](bugs/deleted-saved-name-hides-next.md). `TestRefusalsOnTwoDisksStopNoCatchUp`, `TestAnOlderVersionOutlastsARefusalInACatchUp`, `TestAVersionThatWasSavedUnreadIsKept`
 and `TestAnUnreadableVersionDisplacesTheAcknowledgedOneToLostAndFound` looked under `lost+found/k0.0`. They now look for the same tag under `lost+found/k0.`, and assert the same of it.
 
-`TestEnvelopesSurviveTheWire` has one more sample, for [the expiry of a tag alone](bug-tag-alone-never-expires.md).
+`TestEnvelopesSurviveTheWire` has one more sample, for [the expiry of a tag alone](bugs/tag-alone-never-expires.md).
 
 A tester who had written none of `490f0d61`, `ee2cc188` and `5d8d3e9a` read their changes to existing tests, and found them as strict, with no limit, fault or seed changed.
 The four tests that look for a saved version all fail if nothing is saved. The last of them now checks the tag as well as the bytes.
 
-That tester added a sample to `TestEnvelopesSurviveTheWire`, for [the same in a `Page`](bug-rescued-tag-never-expires.md), and mended the simulator, which failed seed 1740014525 without cause.
+That tester added a sample to `TestEnvelopesSurviveTheWire`, for [the same in a `Page`](bugs/rescued-tag-never-expires.md), and mended the simulator, which failed seed 1740014525 without cause.
 An orphan stored a version, was dropped, and began again with that version's tag alone, all before its disk had synced. The oracle's `latest` counted the unsynced write but not the unsynced drop, so it
 took the tag for one that the copy had already. It now counts both. No check was removed. Nobody else has read this change yet.
-`TestAStandInThatWasNeverChosenKeepsTheLastCopy` is [no longer expected to fail](bug-consent-refuses-last-copy.md). It no longer adds a server before the leaver is killed, so the recovery has only the stand-in's copy.
+`TestAStandInThatWasNeverChosenKeepsTheLastCopy` is [no longer expected to fail](bugs/consent-refuses-last-copy.md). It no longer adds a server before the leaver is killed, so the recovery has only the stand-in's copy.
 A tester who didn't write that change (`8b2d6f5e`) found it as strict, with no limit, fault or seed changed. The check that it removed is made by `requireOutlived` after the same 30 s, when only the stand-in's disk is left.
 Without the pull it fails, and with the pull the old test passes too, unmarked. It no longer shows that a later server takes an orphan beside a stand-in that has consented.
 
 ## The full member misses more
 
-`TestAFullServerThatIsBehindReadsBesideADeadOne` had stopped showing [its open bug](bug-full-and-behind-beside-dead-member.md), in six runs of six. The one byte that the member had missed probably reached it before it counted as full.
+`TestAFullServerThatIsBehindReadsBesideADeadOne` had stopped showing [its open bug](bugs/full-and-behind-beside-dead-member.md), in six runs of six. The one byte that the member had missed probably reached it before it counted as full.
 It now misses 16 MiB, all of which must be read within the same 8 s, and the bug showed in three runs of three.
 
 ## A review of four changes, by a tester who wrote none of them
@@ -408,7 +408,7 @@ It now misses 16 MiB, all of which must be read within the same 8 s, and the bug
 
 ## Virtual time has one processor under the race detector
 
-The fourteen uses of `synctest.Test` now call `bubble.Test`, because [the detector crashed](bug-ci-race-detector-crashes.md). No assertion, limit or workload has changed.
+The fourteen uses of `synctest.Test` now call `bubble.Test`, because [the detector crashed](bugs/ci-race-detector-crashes.md). No assertion, limit or workload has changed.
 
 Reviewed by a tester who didn't write it, from reading alone: **as strict in what it asserts, and a little weaker in what it explores.** Only the call and the imports have changed, and without the race detector `bubble.Test` is `synctest.Test`.
 With it, goroutines no longer run side by side, so fewer orders are tried. The detector goes by synchronisation and not by overlap, so it still reports races in the orders that do run.
@@ -416,7 +416,7 @@ With it, goroutines no longer run side by side, so fewer orders are tried. The d
 ## A lost consent stays lost when another server finishes its proposal
 
 Seed 1760039466 failed at `87c5a804`: "s5 drops shard 0 while a proposal that names it may still be chosen". s5 had proposed to join again, s1 had accepted, and s5's disk then went back to its earlier copy.
-The oracle [already excused such a disk](bug-old-disk-forgets-its-consent.md), but only until the next `Accept`. When s1 took the proposal up, the oracle held s5 to it again.
+The oracle [already excused such a disk](bugs/old-disk-forgets-its-consent.md), but only until the next `Accept`. When s1 took the proposal up, the oracle held s5 to it again.
 
 The oracle was wrong. s5 has no record of the consent, and no rule could make it keep a copy for one. Nor would that copy be of use: it is the earlier one, which may have missed deletes.
 If the proposal is chosen, s5 finds that it has no copy, and is replaced. The simulator lets a disk go back only if every proposal can spare it.
@@ -433,7 +433,7 @@ The corner, from reading: `checkWithdrawal` uses the same set. So a disk that go
 ## An interrupted change of copies has a second to be withdrawn
 
 `TestAnInterruptedChangeOfCopiesUndoesNoLaterOne` failed once in 25 runs on crowded cores. It healed the cut within milliseconds of the hang-up, and the stalled answer then came at once, so it could overtake the withdrawal.
-That is [a limit of the fix](bug-ci-interrupted-change-of-copies.md): no server can act on a hang-up before it has seen it. The logs of that run don't show the order, but a build that withdraws 50 ms late fails in the same way.
+That is [a limit of the fix](bugs/ci-interrupted-change-of-copies.md): no server can act on a hang-up before it has seen it. The logs of that run don't show the order, but a build that withdraws 50 ms late fails in the same way.
 
 The test now waits a second before it heals the cut. Its assertions are the same. It still fails without the fix, and passes with the late build.
 
@@ -443,7 +443,7 @@ The window that the old test could hit is real, and the bug's entry states it. T
 
 ## A successor that is behind
 
-With [the fix](bug-successor-behind-at-loss.md), its two tests are no longer expected to fail. Their scenes and conditions are the same.
+With [the fix](bugs/successor-behind-at-loss.md), its two tests are no longer expected to fail. Their scenes and conditions are the same.
 The scenario `handover` has the successor's request, which replaces its later one for anti-entropy in the trace, and its word to the leaver that it has caught up.
 
 Reviewed by a tester who didn't write it: **the new trace is right, and as strict.** The old one described the old protocol. The commands, the filter and every line up to the installation are the same.
@@ -452,7 +452,7 @@ The leaver drops its copy at 1187 as before, because timers are rounded. So this
 
 ## A newcomer that is outrun gets help
 
-`TestHandoversSurviveADeathAtEveryStep` needed a newcomer to be filled before the two members that stay, [which nothing promises](bug-ci-newcomer-outrun.md). From the third try at that one death, their word
+`TestHandoversSurviveADeathAtEveryStep` needed a newcomer to be filled before the two members that stay, [which nothing promises](bugs/ci-newcomer-outrun.md). From the third try at that one death, their word
 that they are filled is lost until the newcomer has died. The first two tries, the other ten deaths, the 13 tries, the load, the limits and every assertion are as before, and each miss is now logged.
 The death must still happen, and the handover must then finish without the newcomer.
 

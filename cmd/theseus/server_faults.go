@@ -28,7 +28,7 @@ func (s *faultFlags) register(f *pflag.FlagSet, cfg *server.Config) {
 	// write that is retried may need a tombstone that has gone. Turn it on only in tests. See journal/test-changes.md.
 	f.BoolVar(&cfg.EagerGC, "eager-tombstone-gc", false, "for tests: drop tombstones without waiting out the retry window")
 	// This lets a test cut, slow or kill the server over HTTP; there is no gain to measure. It is off by default
-	// because a caller could stop the server. Turn it on only in tests. See TestEmulatedDelaysDoNotAllowFaults in journal/bugs.md.
+	// because a caller could stop the server. Turn it on only in tests. See TestEmulatedDelaysDoNotAllowFaults in journal/bugs/earlier.md.
 	f.BoolVar(&cfg.AllowFaults, "allow-faults", false, "for tests: accept POST /debug/faults, /debug/die-at, /debug/lose-filled and /debug/slow-disk")
 }
 

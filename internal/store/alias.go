@@ -12,7 +12,7 @@ import (
 // a write that never finished, and give it up. But every release refuses a disk that has a record of an unknown kind,
 // and names that record. So each alias has a record, which is set and deleted in the same commit as the alias.
 //
-// See journal/bug-downgrade-retracts-saved-version.md.
+// See journal/bugs/downgrade-retracts-saved-version.md.
 const aliasRecordPrefix = "saved unread in shard "
 
 func aliasRecord(o object) string {

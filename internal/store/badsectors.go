@@ -10,7 +10,7 @@ import (
 
 // A page of the tail that can't be read may hide a commit. If the error passes, such as an outage of storage that servers
 // share, calling that damage would cost sound disks their votes. So a start fails, until there is evidence that the error
-// lasts: the same page in several starts in a row, while the rest of the disk works. See journal/bug-store-bad-sector-in-tail.md.
+// lasts: the same page in several starts in a row, while the rest of the disk works. See journal/bugs/store-bad-sector-in-tail.md.
 
 // badSectorsFile counts the starts that have failed in a row, and lists the last one's bad pages. A start that succeeds removes it.
 const badSectorsFile = "bad-sectors"

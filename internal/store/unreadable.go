@@ -11,7 +11,7 @@ import (
 // An I/O error under a value may be a bad sector, or may pass. The value is neither returned nor called
 // damaged, since the node would then give up what may be the last copy. It is unreadable: the store
 // keeps its bytes and tries them again, and its readers wait, as they would for a slow disk. Meanwhile
-// the owner fetches the value from a peer, and puts it again. See journal/bug-store-bad-sector-crash-loop.md.
+// the owner fetches the value from a peer, and puts it again. See journal/bugs/store-bad-sector-crash-loop.md.
 
 // UnreadableError is what Get returns for such a value. It is no failure of the disk.
 type UnreadableError struct {

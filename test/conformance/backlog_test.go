@@ -10,7 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
 )
 
-// It is off because these tests can fail on a busy machine. Turn it on after a change to how a client catches up. See journal/bug-client-death-fails-backlog.md.
+// It is off because these tests can fail on a busy machine. Turn it on after a change to how a client catches up. See journal/bugs/client-death-fails-backlog.md.
 var backlog = flag.Bool("backlog", false, "run the tests of a client's backlog that need three idle cores")
 
 func needsIdleCores(t *testing.T) {

@@ -15,14 +15,12 @@ var (
 )
 
 func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
-	_, section, found := strings.Cut(string(readme), "\n## Known issues\n")
-	if !found {
-		t.Fatalf("the README has no known issues: %v", err)
+	page, err := os.ReadFile("../../docs/known-issues.md")
+	if err != nil {
+		t.Fatal(err)
 	}
-	section, _, _ = strings.Cut(section, "\n## ")
 	listed, tested := map[string]bool{}, map[string]bool{}
-	for _, match := range knownIssue.FindAllStringSubmatch(section, -1) {
+	for _, match := range knownIssue.FindAllStringSubmatch(string(page), -1) {
 		listed[match[1]] = true
 	}
 	err = filepath.WalkDir("../..", func(path string, entry fs.DirEntry, err error) error {
@@ -37,7 +35,7 @@ func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
 		source, err := os.ReadFile(path)
 		for _, match := range expectedFailure.FindAllStringSubmatch(string(source), -1) {
 			if tested[match[1]] = true; !listed[match[1]] {
-				t.Errorf("%s expects %s, which the README doesn't list", path, match[1])
+				t.Errorf("%s expects %s, which the known issues don't list", path, match[1])
 			}
 		}
 		return err
@@ -47,7 +45,7 @@ func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
 	}
 	for name := range listed {
 		if !tested[name] {
-			t.Errorf("the README lists %s, which no test expects", name)
+			t.Errorf("the known issues list %s, which no test expects", name)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // A server whose syncs take seconds can't keep its time bound ahead (timebound.go), and so hears most messages only after
 // its next sync. If its peers' disks are quicker, it relays its clients' calls to them, and leaves updates to them.
-// That is a hint, like every estimate of health. See journal/bug-one-slow-disk-fails-calls.md.
+// That is a hint, like every estimate of health. See journal/bugs/one-slow-disk-fails-calls.md.
 
 // noteQuickerDisk is told what each peer reports of its syncs.
 func (m *membership) noteQuickerDisk(theirs time.Duration) {

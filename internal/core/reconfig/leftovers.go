@@ -16,7 +16,7 @@ import (
 //
 // They are listed once, since objects from before the restore may go on being deleted for ever.
 // A restart lists them afresh, and so does a dropped tombstone's return from a member that still had it.
-// See journal/bug-restore-lowers-versions-after-kill.md.
+// See journal/bugs/restore-lowers-versions-after-kill.md.
 type leftovers struct {
 	floor    uint64
 	entries  []register.Entry

@@ -19,7 +19,7 @@ import (
 // has raised its floor. Its ballot is above that floor, and the ballot's records stay until a later collection.
 //
 // Invariant: a version is kept, or dropped, only on evidence. Without any, the object is left out, its
-// value is saved under InDoubt, and the operator is told. See journal/bug-recover-undeletes-just-updated.md.
+// value is saved under InDoubt, and the operator is told. See journal/bugs/recover-undeletes-just-updated.md.
 type fate uint8
 
 const (

@@ -14,7 +14,7 @@ import (
 //   - A tombstone that has been through a collection, and stays only because it is in use, is moved up to
 //     Horizon.Collected. That is what deleting the object again would do, had the tombstone been dropped.
 //
-// spec/create.pml models the second rule. See journal/bug-restore-blocked-by-failing-conditions.md.
+// spec/create.pml models the second rule. See journal/bugs/restore-blocked-by-failing-conditions.md.
 
 // restoring is a member's state for a while after its floor was last to be raised.
 type restoring struct {

@@ -37,7 +37,7 @@ func (s scene) forgetWrite() (acceptor *machine) {
 	return acceptor
 }
 
-// The disks are as if the write had never been acknowledged. See journal/bug-lone-damaged-write-after-power-cut.md.
+// The disks are as if the write had never been acknowledged. See journal/bugs/lone-damaged-write-after-power-cut.md.
 func TestADamagedWriteThatItsWriterHasForgottenIsNotRetracted(t *testing.T) {
 	play(t, func(s scene) {
 		acceptor := s.forgetWrite()

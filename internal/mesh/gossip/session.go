@@ -90,7 +90,7 @@ func (s *session) publish() {
 
 // hurry starts a round of gossip now, by pinging some members: memberlist adds its news to
 // every packet. A fast writer can add tens of megabytes to a full disk before the next round.
-// And memberlist can lose news that waits in its queue, if that news has replaced an earlier item (journal/bugs.md).
+// And memberlist can lose news that waits in its queue, if that news has replaced an earlier item (journal/bugs/earlier.md).
 func (s *session) hurry() {
 	g := s.g
 	g.mu.Lock()

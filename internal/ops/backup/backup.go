@@ -37,7 +37,7 @@ type Options struct {
 	Progress func(Tally)   // called about once a second, never twice at once
 
 	// LowerVersions lets a restore go ahead at once, without an administrator's token, and whatever the cluster's clock
-	// says. It is off because versions may then fall, which breaks fencing. See journal/bug-restore-lowers-versions.md.
+	// says. It is off because versions may then fall, which breaks fencing. See journal/bugs/restore-lowers-versions.md.
 	LowerVersions bool
 }
 

@@ -9,7 +9,7 @@
 //	}
 //
 // Only the assertions that go through bug may fail. A panic, or any failure on t, fails the test as usual.
-// './test.sh open' runs these tests, and the README's known issues must list their names.
+// './test.sh open' runs these tests, and docs/known-issues.md must list their names.
 // Once the bug is fixed, change bug to t and remove the call to Expect.
 package openbug
 

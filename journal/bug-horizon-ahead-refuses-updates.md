@@ -1,17 +1,0 @@
-# After a fast clock has raised one member's horizon, updates of expiring objects are refused
-
-**Open.** Failed calls. Found by a soak of the simulator.
-
-**How it shows.** In seed 1500001684 at `f7c62a19`, a fast clock raised a member's horizon past a counter's expiry, and then went back by 27 minutes. Adds to that counter are refused until the clock has caught up with the counter's expiry or the horizon, although a quorum is up.
-No answer is wrong, and objects without a time to live aren't affected.
-
-**Cause.** A member that agrees to a sweep raises `Horizon.Expired`, which is never lowered. A sequencer that has its promise must allow that the sweep has deleted any version which expires by then, so that version can have no other successor.
-By the sequencer's own clock it is too early to delete it, so it refuses the update (`sweptAhead` in `core/update/sequencer.go`).
-
-**Tried.** Nothing for the refusal itself. Before there was one, the sequencer believed the horizon, and [objects expired early](bug-survivor-sweep-horizon.md), which is worse. The refusal was [widened later](bug-horizon-seconds-ahead-expires-early.md).
-
-**Not tried.** Asking every member, since a horizon that only a minority has can have swept nothing yet. The sweep would also have to be stopped from finishing later.
-That wouldn't help where a majority has swept, and `TestAHorizonThatIsAheadDeletesNothingEarly` requires the refusal there.
-
-**Test.** `TestOneMembersHorizonThatIsAheadRefusesNoAdd` in the simulator, an expected failure. It is a scene, since changes to the core reshuffle the seeds.
-The check of progress doesn't allow for the refusal, so a soak may meet it again.

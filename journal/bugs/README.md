@@ -1,0 +1,362 @@
+# Bugs since `0160ef0`
+
+Each has a file of its own. They are in the order of harm, with the open ones first. Earlier bugs are in [bugs.md](earlier.md).
+
+## Lost data
+
+| state | bug | found by |
+| --- | --- | --- |
+| **open** | [A former member that has not been released can't keep a lost shard's last copy](former-member-refuses-last-copy.md) | a developer |
+| **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
+| **open** | [With a lead, a server that was given up can still bring a later time back](recovery-by-fast-clock-wins.md) | a developer |
+| **open** | [A successor that restarts while it is behind never gets the leaver's latest writes](restarted-successor-stays-behind.md) | a developer |
+| **open** | [After every machine was suspended at once, objects can be dated by the old time](suspended-cluster-dates-by-old-time.md) | the outside check |
+| fixed | [One bad sector stopped the rescue of a last copy](bad-sector-stops-rescue.md) | a tester of the operator's tools |
+| fixed | [A read error that passed could cost the last copies of an acknowledged value](catch-up-drops-refused-value.md) | a tester of the fixes |
+| fixed | [Two fast servers of nine that started first set the clock of all](clock-fast-pair-takes-cluster.md) | the outside review |
+| fixed | [With two servers up, the later cluster clock won](clock-later-of-two-wins.md) | the outside review |
+| fixed | [With a lead, servers that restart twice take the later time of one that ran on alone](clock-lead-survivor-steps-time.md) | a tester of the fixes |
+| fixed | [A fast region that was cut off deleted everything with a time to live](clock-minority-cut-expires-early.md) | the outside review |
+| fixed | [One slow clock after a power cut expired objects early, and gave a lock two holders](clock-one-slow-expires-early.md) | the outside review |
+| fixed | [One slow clock turned the cluster clock back, and an add of 1 to 100 gave 1](clock-one-slow-turns-clock-back.md) | the outside review |
+| fixed | [Retiring a server let one region's fast clocks delete objects](clock-region-gains-seats.md) | the outside review |
+| fixed | [With a lead, `confirm-time` brought back a time that the cluster had given up](confirm-time-steps-forward.md) | a tester of the fixes |
+| fixed | [A newcomer consented after the majority had gone silent, and then refused the last copy](consent-after-silent-loss.md) | a tester of the fixes |
+| fixed | [A newcomer that was never chosen couldn't keep a lost shard's last copy](consent-refuses-last-copy.md) | a developer |
+| fixed | [Objects that a headset created made clean drains lose other people's](core-digest-cancelled-loses-objects.md) | the outside review |
+| fixed | [The delete of one saved version destroyed the next](deleted-saved-name-hides-next.md) | a tester of the fixes |
+| fixed | [After a downgrade, a version that was saved unread was retracted](downgrade-retracts-saved-version.md) | a developer |
+| fixed | [`drain` said "can be wiped" of a server that had started again](drain-clears-restarted-server.md) | the outside review |
+| fixed | [With a lead, a recovery's era could take the cluster clock forward](earlier-recovery-takes-clock-forward.md) | a tester of the fixes |
+| fixed | [After a `recover` that only ended a wait, a named server that returned threw its copy away](ended-wait-drops-named-servers-write.md) | a tester of the operator's tools |
+| fixed | [A read that said "no such file" was taken for damage](enoent-read-is-damage.md) | a tester of the core |
+| fixed | [In a half-upgraded cluster, a cold start turned the clock back by its lead, or by one slow clock](half-upgraded-loses-lead.md) | a tester of the fixes |
+| fixed | [A sweep that a wrong clock had hastened went ahead after the clock was set right](hastened-sweep-outlives-doubt.md) | a tester of the fixes |
+| fixed | [Lowering the chart's `servers` stopped all the surplus pods at once](helm-scales-down-at-once.md) | the outside review |
+| fixed | [With a lead, a horizon that was seconds ahead let an update end an object's life early](horizon-seconds-ahead-expires-early.md) | a tester of the core |
+| fixed | [A draining last member's own invitations stopped its handoff](invitations-stop-handoff.md) | a developer |
+| fixed | [Shards that no server could keep stopped the handoff of the others](keeperless-shards-starve-handoff.md) | a tester of the fixes |
+| fixed | [One flipped bit in an unacknowledged write displaced the acknowledged value for good](known-lone-damaged-write.md) | the outside review |
+| fixed | [An old disk beside a paused peer lost an acknowledged write](known-old-disk-paused-peer.md) | the outside review |
+| fixed | [`recover` started shards empty while the server with their last copies was paused, and that server then deleted them](known-recover-drops-orphan.md) | the outside review |
+| fixed | [A draining survivor sent its last copies to a neighbour with no room, and `recover` then never ended](last-copies-sent-to-full-server.md) | a tester of the operator's tools |
+| fixed | [With a lead, a cold start stepped to the time that a lone survivor had saved](lead-cold-start-takes-latest-floor.md) | a tester of the fixes |
+| fixed | [With a lead, a server that ran on behind a cut disputed the time, and could win](lead-cut-splits-clocks.md) | a tester of the fixes |
+| fixed | [A later saved time split a cluster clock that had a lead](lead-splits-saved-times.md) | a tester of the fixes |
+| fixed | [A disk that went back to a joint view could break a promise that it gave after the install](old-disk-forgets-promise-after-install.md) | a soak of the simulator |
+| fixed | [An old version's expiry deleted the renewed object](old-expiry-deletes-renewed-object.md) | a tester of the fixes |
+| fixed | [With no sign of a lead, an old time could return](old-time-returns.md) | a tester of the fixes |
+| fixed | [Without persistence, a plain `helm upgrade` lost data](ops-helm-rollout-loses-data.md) | the outside review |
+| fixed | [A resumed HTTP upload replaced the value with its last part](ops-http-partial-put.md) | the outside review |
+| fixed | [The `init` that `status` advised deleted the last copy of the data](ops-init-deletes-set-aside.md) | the outside review |
+| fixed | [A Redis client that was set to database 1 overwrote database 0](ops-redis-select-ignored.md) | the outside review |
+| fixed | [`restore --existing keep` overwrote acknowledged writes](ops-restore-keep-overwrites.md) | the outside review |
+| fixed | [`status` cleared for wiping the only readable copy of a write](ops-wipe-last-value.md) | the outside review |
+| fixed | [`status` cleared for wiping any id that it had never heard of](ops-wipe-unknown-id.md) | the outside review |
+| fixed | [A dead server's clock still voted, so one fast clock deleted objects](outside-dead-clock-votes.md) | the outside review |
+| fixed | [Read errors that passed, during a drain, lost confirmed data](passing-eio-drain-loses-data.md) | a tester of the fixes |
+| fixed | [A server that was paused dated locks up to a second early](pause-dates-locks-early.md) | a tester of the fixes |
+| fixed | [A merge that began again left live objects in doubt](recover-again-doubts-live-object.md) | a tester of the fixes |
+| fixed | [`recover` missed a copy that was handed on during its census](recover-census-misses-handoff.md) | a tester of the fixes |
+| fixed | [`recover` left out a live object if a client had tried to update it at the cut-off survivor](recover-doubts-contended-object.md) | a tester of the fixes |
+| fixed | [`recover` dropped acknowledged objects that a set-aside disk had](recover-drops-created-object.md) | a tester of the fixes |
+| fixed | [`recover` still made a draining server the only copy, if the safe one counted as older](recover-drops-older-orphan.md) | a tester of the fixes |
+| fixed | [`recover` made a draining server the only copy, and the safe one was dropped](recover-drops-orphan-of-drainer.md) | a tester of the operator's tools |
+| fixed | [`recover` threw away the only readable copy of a value](recover-drops-readable-copy.md) | a tester of the operator's tools |
+| fixed | [An early `recover` ended a wait without merging the set-aside disk](recover-early-skips-set-aside.md) | a tester of the fixes |
+| fixed | [Beside a draining survivor, a `recover` of over a minute never ended](recover-never-ends-beside-drainer.md) | a tester of the fixes |
+| fixed | [A restart in a merge left live objects in doubt, beyond the first MiB of open proposals](recover-restart-doubts-large-updates.md) | a tester of the fixes |
+| fixed | [A second `recover` skipped data that a drain had handed on since the first](recover-retry-skips-merge.md) | a tester of the operator's tools |
+| fixed | [`recover` started shards empty beside a running server that had all their data](recover-stale-census.md) | a tester of the operator's tools |
+| fixed | [`recover` made a draining survivor send its data several times over](recover-still-starves-handoff.md) | a tester of the fixes |
+| fixed | [With a lead, a survivor got a recovery's era up to a tick before its views](recovery-era-before-views.md) | a tester of the fixes |
+| fixed | [With a lead, a recovery whose server stops at once leaves the lost servers' time in force](recovery-era-dies-with-its-server.md) | a developer |
+| fixed | [A keeper's bad sector under a value in doubt stopped the handoff of a last copy](refused-value-in-doubt-stops-handoff.md) | a tester of the fixes |
+| fixed | [Servers that had been replaced could turn the cluster's clock back](replaced-servers-begin-line.md) | a tester of the fixes |
+| fixed | [`restore --existing overwrite` counted writes that never happened](restore-hides-unknown.md) | a tester of the operator's tools |
+| fixed | [With a lead, two rivals at a cold start could both have their time confirmed](rivals-settle-two-times.md) | a tester of the fixes |
+| fixed | [One slow clock could double the saved lag, and a lag that few had saved went in one step](saved-lag-steps.md) | a tester of the core |
+| fixed | [A version that was saved under `lost+found/` was dropped with its server's seat](saved-version-dropped-with-seat.md) | a tester of the fixes |
+| fixed | [A headset's writes under its own prefix made handovers drop other users' objects](security-digest-cancels.md) | the outside review |
+| fixed | [A set-aside disk was deleted with the only readable copy of a value](set-aside-last-value.md) | the outside review |
+| fixed | [Going from five copies to three could drop the last readable copies of a value](shrink-drops-last-readable-copy.md) | a soak of the simulator |
+| fixed | [Restarts during a change to fewer copies can drop the last readable copies of a value](shrink-restart-skips-reread.md) | a tester of the fixes |
+| fixed | [A clock that was 0.9 s slow gave a lock two holders](slightly-slow-clock-expires-early.md) | a tester of the fixes |
+| fixed | [A cold start made up the cluster clock's lag in one step](slow-lag-jumps-at-restart.md) | a tester of the fixes |
+| fixed | [`status ID` cleared a disk with the last copies, once its server had run for a moment](status-id-clears-after-brief-run.md) | a tester of the fixes |
+| fixed | [`status ID` cleared a stopped server with the last copies for wiping](status-id-clears-stopped-keeper.md) | a tester of the fixes |
+| fixed | [After an interrupted first start, a power cut made a server delete its data](store-identity-not-synced.md) | the outside review |
+| fixed | [A torn page could destroy a commit that had been acknowledged](store-torn-page.md) | the outside review |
+| fixed | [A successor that was behind when its shard lost its majority never got the leaver's latest writes](successor-behind-at-loss.md) | a tester |
+| fixed | [With a lead, a lone survivor's sweep made later objects expire at once](survivor-sweep-horizon.md) | a tester of the core |
+| fixed | [After a recovery with two heirs, an acknowledged write was retracted](two-heirs-retract-acknowledged-write.md) | a tester of the fixes |
+| fixed | [Clients' failing updates kept a draining last member from handing its copy on](updates-restart-handoff.md) | a tester of the fixes |
+| fixed | [After a recovery, a former member's disk with the last copies was cleared for wiping](wipe-clears-former-member.md) | a tester of the operator's tools |
+| fixed | [`status ID` could clear a server that had gained an overruled copy](wipe-clears-later-keeper.md) | a tester of the fixes |
+| fixed | [A stopped server with the last copies was cleared for wiping after a recovery](wipe-clears-stopped-keeper.md) | a tester of the fixes |
+| fixed | [`status ID` and `drain` cleared the last copies of a server that was first met after a recovery](wipe-clears-stranger.md) | a tester of the operator's tools |
+
+## Wrong answer
+
+| state | bug | found by |
+| --- | --- | --- |
+| **open** | [With a lead, a line of time that was never settled can turn the clock back](lead-unsettled-line-turns-clock-back.md) | a tester of the fixes |
+| fixed | [A backup over a slow link, or one that was paused, recorded late expiries](backup-stretches-expiry.md) | a tester of the operator's tools |
+| fixed | [An old disk overlooked a version that no member could read](catch-up-ignores-unreadable-tag.md) | a tester of the fixes |
+| fixed | [A watch reported a deletion with an older version than its client had seen](ci-absence-with-an-old-version.md) | CI |
+| fixed | [An interrupted change of the number of copies undid a later one](ci-interrupted-change-of-copies.md) | CI |
+| fixed | [GetMany could show an object older than a later call had returned](client-getmany-behind-later-call.md) | a tester of the fixes |
+| fixed | [GetMany could show an object older than a watch had just shown it](client-getmany-behind-watch.md) | a tester of the fixes |
+| fixed | [A full last page left out a name that its client had just written](client-listpage-drops-shown-name.md) | a tester of the fixes |
+| fixed | [A long or paged listing could lack a name that its client had just created](client-long-listing-lacks-new-name.md) | a tester of the fixes |
+| fixed | [A put that was lost for over 10 s could undo its own client's later update](client-lost-put-undoes-update.md) | a tester of the fixes |
+| fixed | [Merged adds hid an overflow](client-merged-overflow.md) | the outside review |
+| fixed | [An owner's put had no deadline, and an owner heard of its loss late](client-own-deadlines.md) | the outside review |
+| fixed | [Own said "unavailable" after it had taken effect](client-own-unavailable.md) | the outside review |
+| fixed | [A place's watch showed older values than its client had read](client-place-goes-back.md) | the outside review |
+| fixed | [In TypeScript, an add that was answered without a total returned 0](client-ts-add-without-total.md) | the outside review |
+| fixed | [In TypeScript, a value's text lost a leading byte-order mark](client-ts-text-drops-bom.md) | a tester of the clients |
+| fixed | [A watch brought back an object that GetPlace had shown to be gone](client-watch-after-getplace.md) | the outside review |
+| fixed | [A watch could be older than a listing, and a listing older than a get](client-watch-after-listing.md) | the outside review |
+| fixed | [A former member's late value was read, and a create still won](core-late-store-under-a-create.md) | the outside review |
+| fixed | [A late verdict made a put's coordinator store its value under a create](core-late-verdict-under-a-create.md) | the outside review |
+| fixed | [An interrupted reclaim turned off the checks of the next one](core-reclaim-loses-its-checks.md) | the outside review |
+| fixed | [On a game's thread, the C# client showed objects going backward](csharp-frame-goes-back.md) | a tester of the fixes |
+| fixed | [Objects could still go backward on a game's thread in C#](csharp-long-frames.md) | a tester of the clients |
+| fixed | [A damaged record of an update in a rescued copy brought deleted objects back](damaged-record-undeletes.md) | a developer |
+| fixed | [One damaged value in a rescued copy brought deleted objects back](damaged-value-undeletes.md) | a tester of the fixes |
+| fixed | [A client's choice of `expires_by` gave one version two expiries](expires-by-splits-copies.md) | a tester of the fixes |
+| fixed | [GetMany was overtaken by its client's later writes](getmany-overtaken.md) | a tester of the clients |
+| fixed | [A doubled slash before `/v1/objects/` led to another object](http-redirects-to-another-name.md) | a tester of the fixes |
+| fixed | [Failed starts hid an old disk, and deleted objects came back](known-old-disk-crash-loop.md) | the outside review |
+| fixed | [An old disk voted before it had caught up](known-old-disk-votes-first.md) | the outside review |
+| fixed | [A put that timed out undid its own client's acknowledged delete](known-unknown-write-overtakes.md) | the outside review |
+| fixed | [With a lead, the clock went back past times that a shard had used](lead-clock-goes-back.md) | a tester of the fixes |
+| fixed | [After one more restart, a leftover copy that missed deletes can take a seat](leftover-copy-restart-takes-seat.md) | a tester of the fixes |
+| fixed | [A get didn't find a name that its own client's listing had just shown](listed-then-not-found.md) | a tester of the clients |
+| fixed | [A listing gave a name that another listing or a place had shown to be gone](listing-forgets-absence-of-a-sweep.md) | a tester of the clients |
+| fixed | [A listing gave a name that had been deleted before it began](listing-gives-deleted-name.md) | a tester of the clients |
+| fixed | [A listing gave a name after its client's delete had returned](listing-gives-name-after-own-delete.md) | a tester of the fixes for clients |
+| fixed | [With a lead, a lone survivor of a recovery goes back to the clock of the servers that it gave up](lone-survivor-follows-lost-clock.md) | a tester of the fixes |
+| fixed | [A place of 20 MiB was refused as over 32, and its watch ended](loop-place-too-large.md) | the outside review |
+| fixed | [A WebSocket that broke in mid-message applied an add that nobody sent](loop-websocket-cut.md) | the outside review |
+| fixed | [With `--allow-lower-versions`, a stall still made restored objects expire late](lower-versions-stretches-expiry.md) | a tester of the operator's tools |
+| fixed | [A member that forgave a disk could let two twins take one seat](member-forgives-twin.md) | a tester of the fixes |
+| fixed | [A disk that went back to a leftover copy could take a seat with it](old-disk-forgets-its-consent.md) | a soak of the simulator |
+| fixed | [An old disk with the floor of a failed round brought back deleted objects](old-disk-has-floor-of-failed-round.md) | a tester of the fixes |
+| fixed | [An old disk with the floor of a failed round passed if it was started twice](old-disk-passes-at-second-start.md) | a tester of the fixes |
+| fixed | [An old disk caught up, and brought back objects that updates had deleted](old-disk-undeletes-conditional-deletes.md) | a tester of the fixes |
+| fixed | [An HTTP listing whose prefix had a semicolon listed every name](ops-http-prefix-dropped.md) | the outside review |
+| fixed | [After a slow spell of the network, objects outlived their time by over a second](outside-ttl-stretched.md) | the outside review |
+| fixed | [In Go, an owner's cancelled put overwrote its client's later put](owner-cancelled-put-undoes-later.md) | a tester of the clients |
+| fixed | [A place of 9,900 objects was refused as over 10,000](place-count-overshoots.md) | a tester of the clients |
+| fixed | [A disk counted as proven before it had synced what its catch-up had learnt](proven-before-catch-up-is-synced.md) | a tester of the fixes |
+| fixed | [After a long pause, a Redis subscriber missed changes and stayed connected](psubscribe-misses-changes.md) | a tester of the clients |
+| fixed | [An orphan that restarted in a merge could bring a deleted object back](recover-again-undeletes.md) | a tester of the fixes |
+| fixed | [`recover` brought back released locks from a replaced member that was cut off](recover-undeletes-from-cut-off-collector.md) | a tester of the fixes |
+| fixed | [A stand-in took deleted objects from a set-aside disk](recover-undeletes-into-stand-in.md) | a tester of the fixes |
+| fixed | [`recover` could bring back an object that was updated around the last collection](recover-undeletes-just-updated.md) | a tester of the fixes |
+| fixed | [Ending a rebooted server's wait brought deleted objects back](recover-undeletes.md) | a tester of the core |
+| fixed | [A Redis key outlived its date by as long as its write had stalled](redis-date-outlived.md) | a tester of the clients |
+| fixed | [An inline Redis command stored other bytes than Redis would](redis-inline-escapes.md) | the outside review |
+| fixed | [`EXPIREAT` with `GT` or `LT` answered at random for a key's own date](redis-same-date-gt-lt.md) | a tester of the fixes |
+| fixed | [Refusals pushed a write's tag range far ahead of the clock](refusals-push-tag-range.md) | the outside review |
+| fixed | [An object that a rescue had taken as a tag alone never expired](rescued-tag-never-expires.md) | a tester of the fixes |
+| fixed | [A restore made unrelated objects expire seconds late](restore-collects-closed-ballots.md) | a tester of the fixes |
+| fixed | [A restore lowered the versions of names that were just used in the new cluster](restore-lowers-used-names.md) | a tester of the fixes |
+| fixed | [A restore lowered versions if a member missed the end of its collection](restore-lowers-versions-after-kill.md) | a tester of the operator's tools |
+| fixed | [A restore lowered versions, which users fence with](restore-lowers-versions.md) | the outside review |
+| fixed | [A condition that failed as a restore began kept a deleted lock under its floor](restore-misses-early-renewal.md) | a tester of the fixes |
+| fixed | [Failing conditions kept deleted locks under a restore's floor](restore-skips-asked-for-locks.md) | a tester of the fixes |
+| fixed | [A restore that began within 12 s of the old cluster's stop lowered versions](restore-soon-after-stop-lowers-versions.md) | a tester of the operator's tools |
+| fixed | [A stall during a restore made objects expire late](restore-stretches-expiry.md) | a tester of the operator's tools |
+| fixed | [Reads during a restore brought a tombstone back, and a lock then got a lower version](restore-tombstone-comes-back.md) | a tester of the operator's tools |
+| fixed | [A member that was voted out during a restore came back with its tombstones, and locks got lower versions](restore-voted-out-member-returns.md) | a tester of the operator's tools |
+| fixed | [A restore wrote an object that had expired while it waited](restore-writes-expired-object.md) | a tester of the operator's tools |
+| fixed | [A machine that was resumed from a snapshot passed every check](resumed-snapshot.md) | the outside review |
+| fixed | [`restart --all` counted a server that it had skipped as restarted](roll-counts-skipped-servers.md) | a tester of the operator's tools |
+| fixed | [A headset's writes made everyone's read of its place come back empty](security-place-sum-cancels.md) | the outside review |
+| fixed | [A listing lacked a name that its client had created while it read another](short-listing-goes-back.md) | a tester of the clients |
+| fixed | [A witness from before a downgrade vouched for an old disk](stale-witness-after-downgrade.md) | a tester of the fixes for upgrades |
+| fixed | [One flipped bit dropped the last commit, and a read was stale](store-last-commit-flip.md) | the outside review |
+| fixed | [A Redis subscription to a deleted key could miss a write and a delete](subscribe-misses-collected-change.md) | a tester of the fixes |
+| fixed | [A sweep could count an agreement that a catch-up had not restored](sweep-counts-forgotten-horizon.md) | a developer, by reading |
+| fixed | [An object whose tag had travelled alone never expired](tag-alone-never-expires.md) | a tester of the fixes |
+| fixed | [In TypeScript, a `getMany` with a name twice showed it older than a watch had](ts-getmany-repeated-name.md) | a tester of the clients |
+| fixed | [In TypeScript, a listing gave a name just after its client's delete had returned](ts-listing-races-delete.md) | a tester of the clients |
+| fixed | [In TypeScript, totals went backward after a `getMany` had returned](ts-totals-go-back-after-getmany.md) | a tester of the fixes |
+| fixed | [An upgrade took an old disk for proven](upgrade-proves-old-disk.md) | a tester of the core |
+| fixed | [An upgrade took a disk of a moment before for proven](upgrade-trusts-slightly-old-disk.md) | a tester of the core |
+| fixed | [An old disk took its seat back from a stand-in, and brought back deleted objects](voted-out-old-disk-undeletes.md) | a tester of the fixes |
+
+## Crash or hang
+
+| state | bug | found by |
+| --- | --- | --- |
+| **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
+| **open** | [A dark region's copies are not made again while the other servers keep being replaced, restarted or paused](dark-region-wait-starts-again.md) | a tester of the core |
+| fixed | [After a power cut, a bad sector under an unacknowledged write stopped its whole shard](bad-sector-deadlocks-catch-up.md) | a tester of the fixes |
+| fixed | [A server on a nearly full disk never caught up, though the data fitted](catch-up-on-full-disk.md) | a tester of the core |
+| fixed | [A member that died during a catch-up held up shards that it was not in](catch-up-starved-by-dead-member.md) | a tester of the fixes |
+| fixed | [A C# program could crash or hang as it exited, just after `Dispose`](ci-mono-crashes-at-exit.md) | CI |
+| fixed | [A replacement threw away half a minute of copying](ci-stand-in-discards-warm-up.md) | CI |
+| fixed | [On a slow uplink, a large put never succeeded, whatever its deadline](client-slow-uplink.md) | the outside review |
+| fixed | [In TypeScript, one refusal of a large merged group blocked its name for good](client-ts-queue-wedge.md) | the outside review |
+| fixed | [On a thin link, the TypeScript client never got a place's state](client-ts-slow-downlink.md) | the outside review |
+| fixed | [After a headset changed networks, many of its watches were silent for 15 minutes](client-watches-after-roam.md) | the outside review |
+| fixed | [After two fast clocks were set right, updates were refused for days](clock-fast-pair-blocks-updates.md) | CI |
+| fixed | [After two fast clocks were set right, new objects did not expire for days](clock-fast-pair-stops-expiry.md) | the outside review |
+| fixed | [A dead stand-in blocked the fall to three copies, and every drain after it](core-dead-stand-in-blocks-shrink.md) | the outside review |
+| fixed | [A drain's pace ignored the number of objects](core-drain-pace-ignores-objects.md) | a tester of the core |
+| fixed | [In a fall to three copies, servers disagreed about a dead one that some had never seen](core-fall-in-copies-disagrees.md) | the outside review |
+| fixed | [One server that reached only its own region blocked that region's drains](core-half-cut-newcomer-blocks-drain.md) | the outside review |
+| fixed | [With one server dead, listings and backups failed for good behind a run of tombstones](core-listing-fails-behind-tombstones.md) | the outside review |
+| fixed | [Locks in a place starved its tombstone GC](core-locks-starve-tombstone-gc.md) | the outside review |
+| fixed | [A server that stood in for its own lost copy left its shard unsettled](core-stand-in-for-itself.md) | the outside review |
+| fixed | [In a Kubernetes upgrade, one damaged disk left shards without a majority at the next restart](known-restart-new-address.md) | the outside review |
+| fixed | [A server's successor never found two peers that were paused while it was replaced](known-sleepers-unfound.md) | the outside review |
+| fixed | [A large commit made a slow but healthy disk look stalled](large-commit-looks-stalled.md) | the outside review |
+| fixed | [Servers with frequent hiccups never gave up a dead link](loop-dead-links-kept.md) | the outside review |
+| fixed | [After a firewall had rejected their traffic, servers never met again](loop-rejecting-partition.md) | the outside review |
+| fixed | [Quiet watches used up the budget for calls](loop-watch-budget.md) | the outside review |
+| fixed | [One write to a much-watched object took a server to 3 GB](loop-watch-memory.md) | the outside review |
+| fixed | [A client that kept reading got no watch events](loop-watch-starved.md) | the outside review |
+| fixed | [A client that kept creating counters never got its place, and in C# its puts hung](new-counters-starve-place.md) | a tester of the fixes |
+| fixed | [One shard that is out of reach blocks the drains of healthy servers](one-shard-strands-every-server.md) | a tester of the fixes |
+| fixed | [A large pipeline from a blocking Redis client hung, and was then half applied](ops-redis-long-pipeline.md) | the outside review |
+| fixed | [`backup -` and `restore -` ignored signals while their pipe blocked](pipe-ignores-signals.md) | the outside review |
+| fixed | [`recover` copied a set-aside disk onto the same disk until its server died](recover-fills-own-disk.md) | a tester of the operator's tools |
+| fixed | [Beside a handoff, a `recover` of over a minute began its merges again and again](recover-never-ends-beside-handoff.md) | a tester of the fixes |
+| fixed | [A crowd of slow watchers was cut off again and again, and never got a large value](slow-crowd-never-served.md) | a tester of the fixes |
+| fixed | [A stand-in filled its disk with a backfill, and every put was refused](stand-in-fills-its-disk.md) | the outside review |
+| fixed | [An unreadable sector under a value made its server exit after every start](store-bad-sector-crash-loop.md) | the outside review |
+| fixed | [A bad sector that might hide a commit kept its server from starting](store-bad-sector-in-tail.md) | the outside review |
+| fixed | [Deleting from full servers killed them, and they could not start again](store-cleaner-fills-disk.md) | the outside review |
+| fixed | [A burst of changes of expiry filled the disks, and those servers could not start again](store-expire-fills-disks.md) | the outside review |
+| fixed | [On half-full disks, one set-aside disk stopped every put in the cluster for good](store-set-aside-blocks-writes.md) | the outside review |
+| fixed | [Read errors under one object on two disks kept a rebooted server from voting](two-bad-sectors-stop-catch-up.md) | a tester of the fixes |
+| fixed | [Across a partial cut, rival sequencers starved each other](updates-duel-across-a-cut.md) | the outside review |
+| fixed | [With slow disks, rival updates of one object never ended](updates-duel-on-slow-disks.md) | a tester of the core |
+
+## Security
+
+| state | bug | found by |
+| --- | --- | --- |
+| fixed | [A token wasn't charged for the values that its changes of expiry stored](expiry-escapes-byte-rate.md) | a tester of the fixes |
+| fixed | [A withdrawal read the whole value, and nobody was charged](flush-escapes-byte-rate.md) | a tester of security |
+| fixed | [An admitted HTTP connection could have any number of forged tokens checked](http-forged-tokens.md) | a tester of security |
+| fixed | [16 KB of HTTP header still took about 400 KB](http-headers-memory.md) | a tester of security |
+| fixed | [An HTTP connection that didn't read its pages outlived its token](http-unread-pages-outlive-token.md) | a tester of security |
+| fixed | [Watches that were dropped just after their read escaped the byte rate](late-drops-escape-byte-rate.md) | a tester of the fixes |
+| fixed | [Dropped watches filled a server's memory](loop-unwatch-memory.md) | the outside review |
+| fixed | [Watches that were dropped at once escaped a token's byte rate](loop-watch-churn.md) | the outside review |
+| fixed | [A Redis command was parsed again for every byte that arrived](redis-parses-again.md) | a tester of security |
+| fixed | [One token took every server past 2 GiB with changes of expiry](security-expire-exhausts-memory.md) | the outside review |
+| fixed | [One token held all of a server's connections over HTTP, even after it expired](security-http-holds-connections.md) | the outside review |
+| fixed | [A write-only token learnt a counter's value from a version](security-keep-ttl-leaks.md) | the outside review |
+| fixed | [TLS key updates froze a server](security-key-updates-stall.md) | the outside review |
+| fixed | [One token's nested place watches made a server refuse everyone else](security-nested-places.md) | the outside review |
+| fixed | [A stranger's certificate chain cost 250 ms of CPU, and a few a second stopped the cluster](tokenless-cert-chain-stops-cluster.md) | a tester of security |
+| fixed | [WebSocket pings before the hello made honest calls fail](tokenless-websocket-pings.md) | a tester of security |
+| fixed | [Half a text message kept a WebSocket open, beyond its token's limit and life](websocket-text-leaks-connections.md) | a tester of security |
+
+## Failed calls
+
+| state | bug | found by |
+| --- | --- | --- |
+| **open** | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
+| **open** | [Objects expire seconds late if the quorum's other member missed their puts](expiry-slow-beside-lagging-member.md) | a tester of the core |
+| **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |
+| **open** | [One client's concurrent reads of a place starve each other](getplace-calls-starve-each-other.md) | a tester of the clients |
+| **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
+| **open** | [After a fast clock has raised one member's horizon, updates of expiring objects are refused](horizon-ahead-refuses-updates.md) | a soak of the simulator |
+| **open** | [After some 250 failed conditions, a disk in its reserve stops taking many conditional deletes](reserve-allowance-stops-conditions.md) | a tester of the core |
+| **open** | [With a lead, two members with rival times stay in doubt beside a server that has no seat](rivals-beside-spare-stay-in-doubt.md) | a random test of recoveries in the simulation of the clocks |
+| **open** | [A member that falls asleep during a handover, and misses the next, can't vouch for its votes](sleeper-in-joint-view-forgets-votes.md) | a tester of the core |
+| **open** | [A member that misses two handovers, and keeps its seat, can't vouch for its votes](sleeper-with-seat-forgets-votes.md) | a tester of the core |
+| fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
+| fixed | [With the documented token, a backup of large values never finished](backup-token-livelock.md) | a tester of the operator's tools |
+| fixed | [A backup over a slow link could time out again and again](backup-window-reopens.md) | CI |
+| fixed | [A client that kept writing in a place could not read that place](busy-client-never-gets-place.md) | a tester of the clients |
+| fixed | [A place's watch read a sweep's first deletions one by one](ci-mass-expiry-reads.md) | CI |
+| fixed | [One lost packet ended an idle client's connection](ci-one-lost-probe-ends-a-connection.md) | CI |
+| fixed | [An operator's change ended as unknown, though its server was about to refuse it](ci-refusal-ends-unknown.md) | CI |
+| fixed | [A restore ran at under half of its earlier pace](ci-restore-at-half-pace.md) | CI |
+| fixed | [An idle server with a full disk rewrote its data without end](cleaner-spins-and-stays-full.md) | a tester of the fixes |
+| fixed | [A full, idle server rewrote its data without end, to clean up its own padding](cleaner-spins-on-padding.md) | a tester of the core |
+| fixed | [After five alarms, a client could not leave a frozen server in time](client-alarms-outgrow-the-deadline.md) | a tester of the clients |
+| fixed | [After a client's wall clock was set forward, one frozen server blocked a name for as long as the step](client-clock-step-blocks-name.md) | a tester of the clients |
+| fixed | [One frozen server failed hundreds of a busy client's calls](client-death-fails-backlog.md) | the outside review |
+| fixed | [One listing made another of the same client read its names one by one](client-listings-starve-each-other.md) | a tester of the fixes |
+| fixed | [A ping that spanned a client's nap let one unknown put block its name as long](client-nap-blocks-writes.md) | a tester of the fixes |
+| fixed | [A client that had stood still took an old reading for the cluster clock](client-old-clock-reading.md) | a tester of the fixes |
+| fixed | [An owner took its own renewal for another's lock](client-own-lost-renewal.md) | the outside review |
+| fixed | [A routing client in another region dialled its region's retired servers for ever](client-redials-retired-servers.md) | the outside review |
+| fixed | [A routing client dialled a retired server for ever, if its shards had left the region](client-redials-when-shards-leave.md) | a tester of the fixes |
+| fixed | [A server that ran in fits and starts failed a routing client's calls](client-routing-returns-to-fitful-server.md) | a tester of the core |
+| fixed | [After one slow hello, a frozen server failed calls long afterwards](client-slow-hello-is-remembered.md) | a tester of the clients |
+| fixed | [With a slow token source, one death failed the Go client's calls](client-slow-token-fails-calls.md) | a tester of the clients |
+| fixed | [A device that lost its network and slept past its token lost its watches](client-stale-token-ends-watches.md) | a tester of the clients |
+| fixed | [A watch of a busy object starved a failed condition on it](client-watch-starves-failed-condition.md) | a tester of the fixes |
+| fixed | [A client's watch of a place could keep a second reading of it from ending](client-watch-starves-place.md) | a tester of the fixes |
+| fixed | [After a full stop, doubt about the time stopped updates in shards that had their majority](clock-doubt-stops-healthy-shards.md) | a tester of the fixes |
+| fixed | [With a lead, `confirm-time` refused even when a quorum was up](confirm-time-refuses-quorum.md) | a tester of the fixes |
+| fixed | [A read that was lost at every member was never sent again](core-lost-read-never-resent.md) | the outside review |
+| fixed | [A member that restarts two handovers late can't vouch for its votes](core-sleeper-forgets-its-votes.md) | a tester of the core |
+| fixed | [A leaver's vote log was sent once, or not at all](core-vote-log-handed-on-once.md) | the outside review |
+| fixed | [A place's watchers took quadratic time to leave, on the event loop](crowd-leaves-quadratically.md) | the outside review |
+| fixed | [Watchers that lost their network held up others' large events for minutes](dark-crowd-starves-watchers.md) | a tester of the operator's tools |
+| fixed | [A volume that came back empty at a new address was awaited for three minutes](empty-volume-at-new-address.md) | the outside review |
+| fixed | [Objects whose name once had an update expired seconds late](expiry-late-after-update.md) | a tester of the core |
+| fixed | [After a server with a fast clock and no saved time has rebooted, a death fails writes](fast-clock-no-saved-time-fails-retries.md) | a tester of the core |
+| fixed | [A time in the future got into every vote log, and a later death failed writes](future-seen-breaks-retries.md) | a tester of the core |
+| fixed | [A Go client with a watch and short deadlines never left a frozen server](go-stays-on-frozen-server.md) | a tester of the clients |
+| fixed | [After a repeated proposal, an idle object's ballot was never closed](idle-ballot-never-closed.md) | a tester of the fixes |
+| fixed | [Cancelling one merged write left the others unknown](known-cancel-merged-write.md) | the outside review |
+| fixed | [A client that only listed never left a cut-off server](lister-stays-at-cut-off-server.md) | a tester of the clients |
+| fixed | [A listing held its own client's writes and events for seconds](listing-holds-writes.md) | a tester of the fixes |
+| fixed | [A listing outlasted its time limit while it waited for another call](listing-ignores-time-limit.md) | a tester of the clients |
+| fixed | [A listing beside a member that was behind read every value that it lacked, all at once](listing-reads-all-values.md) | a tester of the fixes |
+| fixed | [A listing at a full member that was behind took seconds](listing-stalls-at-full-member.md) | a tester of the fixes |
+| fixed | [Every listing failed while its client read and added to new counters](listing-too-busy.md) | a tester of the fixes |
+| fixed | [A server that watched 50,000 objects refused other calls](loop-watch-calls.md) | the outside review |
+| fixed | [A lost record of an update whose ballot was never closed stopped its shard's listings](lost-open-record-stops-listings.md) | the outside review |
+| fixed | [A lost proposal that was dated ahead could not be written off](lost-record-dated-ahead.md) | a tester of the core |
+| fixed | [A lost record of a finished update stopped its shard's listings for good](lost-record-stops-listings.md) | the outside review |
+| fixed | [One server with a very slow disk failed calls](one-slow-disk-fails-calls.md) | a tester of the core |
+| fixed | [An orderly restart threw away the answers to Redis commands that it had applied](ops-redis-owed-answers.md) | the outside review |
+| fixed | [A client stranded its calls at a cut-off server that it had just left](outside-routing-into-cut-off-server.md) | the outside review |
+| fixed | [Overdue objects kept their room on a full server for ten seconds](overdue-objects-keep-room.md) | the outside review |
+| fixed | [An overloaded server dropped offers in silence, and their writes ended as unknown](overload-leaves-unknown.md) | CI |
+| fixed | [After an older listing had ended, a page was read name by name, and never came](page-never-comes-after-older-listing.md) | a tester of the clients |
+| fixed | [Records of updates were never retired while background sweeps stayed behind](records-starve-behind-sweeps.md) | a tester of the core |
+| fixed | [After a recovery, an object with a damaged value could not be overwritten for 20 s](recovered-damage-refuses-puts.md) | a tester of the fixes |
+| fixed | [An update that every member had turned away could end as unknown](refused-update-ends-unknown.md) | a tester of the core |
+| fixed | [Disks in their reserve took no conditional deletes](reserve-stops-conditional-deletes.md) | a tester of the core |
+| fixed | [A restart during a doubt turned the clock back, and blocked the objects that were updated in it](restart-in-doubt-blocks-updates.md) | a tester of the fixes |
+| fixed | [SIGTERM during a restart was swallowed](restart-swallows-sigterm.md) | the outside review |
+| fixed | [Servers that restart in turn without their votes push each other's time bounds ahead](restarts-in-turn-raise-bounds.md) | a tester of the fixes |
+| fixed | [Calls that only asked for a deleted name kept a restore from finishing](restore-blocked-by-failing-conditions.md) | a tester of the fixes |
+| fixed | [A restore failed as "full" in a cluster with twice the room that it needed](restore-fills-names.md) | a tester of the operator's tools |
+| fixed | [`restore --existing keep` failed over a slow link, if the cluster had large values](restore-keep-fails-on-thin-link.md) | a tester of the operator's tools |
+| fixed | [A restore into an empty cluster waited longer than it had to](restore-slow-to-raise-empty-shards.md) | CI |
+| fixed | [A call failed when its token lapsed between the server's two checks](security-lapse-fails-a-get.md) | CI |
+| fixed | [The simulator asked a server that had not yet joined for a shard's view](seed-asks-joining-server.md) | a soak of the simulator |
+| fixed | [The simulator required a call to succeed at a server that was about to be refused](seed-calls-a-doomed-server.md) | a soak of the simulator |
+| fixed | [The simulator never scrubbed damage that came back with an old disk](seed-never-scrubs-old-disk.md) | a soak of the simulator |
+| fixed | [SIGTERM after `theseus drain` didn't hurry the drain](sigterm-after-drain.md) | a tester of the operator's tools |
+| fixed | [With 65,536 shards, a status could be too large to send](status-outgrows-frame.md) | a tester of the operator's tools |
+| fixed | [A full server that was behind refused deletes of objects that exist](store-full-refuses-deletes.md) | the outside review |
+| fixed | [A full server got no room back from a segment that was too large to move](store-large-segment-stays-full.md) | a tester of the fixes |
+| fixed | [The simulator took an overwritten delete for one that was not applied](three-seeds-fail.md) | a soak of the simulator |
+| fixed | [A TypeScript client that kept reading places never left a frozen server](ts-stays-on-frozen-server.md) | a tester of the clients |
+| fixed | [A disk that went back to before its backfill still called itself a stand-in after it had caught up](two-seeds-fail.md) | a soak of the simulator |
+| fixed | [`upgrade.sh` restarted pods while shards were short of a copy](upgrade-script-ignores-missing-copies.md) | a tester of the operator's tools |
+
+## A fault of the test
+
+| state | bug | found by |
+| --- | --- | --- |
+| fixed | [A test needed a newcomer to win a race](ci-newcomer-outrun.md) | CI |
+| fixed | [The race detector crashed in a test that runs in virtual time](ci-race-detector-crashes.md) | CI |
+| fixed | [A test looked for the backfill of a server that had never stood in](ci-stand-in-never-stood-in.md) | CI |

@@ -1,0 +1,42 @@
+# After a power cut, a damaged write that was never acknowledged displaces the acknowledged value
+
+**Open.** Lost data. Found by a tester of the fixes.
+
+**How it shows.** All three servers have a value. A later write reaches one disk, is never acknowledged, and is damaged there. All three reboot, and no disk goes back.
+Reads of the object then fail until it is written. The acknowledged value is under `lost+found/`. No answer is wrong, and after mere kills [the write is retracted](known-lone-damaged-write.md).
+
+**Cause.** A rebooted server [may have forgotten](../old-disks.md) the write, so its lack of it proves nothing. `KeepUnread` (`reconfig/catchup.go`) takes the tag at both healthy copies, and nothing can retract it.
+
+**No rule for recovery can fix it.** Take two runs in which P offers W to Q, and Q syncs it and answers.
+
+1. The power fails before the answer arrives.
+2. The answer arrives, P syncs W and acknowledges it, and the power fails at once. P comes back with its disk of a moment before.
+
+In both, W's value is then damaged at Q. Every disk has the same bytes in both runs, and no memory has survived, so the servers must do the same. The older value is right in the first run,
+and in the second it is [a wrong answer that we once gave](catch-up-ignores-unreadable-tag.md). To refuse is the only thing that is right in both.
+
+| more evidence | why it doesn't tell the runs apart |
+| --- | --- |
+| a witness on the disk, or on another of the machine's | A snapshot takes it back too |
+| a mark of a clean shutdown | A power cut leaves none, and an old disk may have one |
+| the peers' ledgers | Q's is from before P's sync in both runs |
+| Q noting that it has answered | It has in both |
+| P noting, before it offers W, that it has yet to store it | In the second run P's disk may be from between that note and W's sync |
+| **Q noting, before W is acknowledged or read, that P has synced it** | This one does. But it is a second sync after the first, and another round trip, for every write. Reads, updates, retries and handovers would all have to carry the note. That is another protocol, which breaks the promise of one round trip. It has not been built |
+
+**Tried: a second copy before the offer.** The two runs look alike only because Q can have W before P has. So in a prototype P synced W's value under an internal name before it sent the offer, and removed that once it had stored W or a later version.
+A catch-up that met an unreadable tag looked for such a copy first. The first run then needs no retraction, since W can be finished. The second is refused as before: it has lost two copies. A write still takes one round trip, plus a sync, and its coordinator writes the value twice.
+
+- On real processes the object was readable again, with W's value. That is a right answer, though the test below expects the older one and fails.
+- 124 of 200 seeds failed, all on staged copies that stayed. Nothing removes the copy of an offer that was refused or cut short by a crash, and pulls spread it like any object. None of the 200 failed on an answer, but a seed ends at its first failure.
+- By reasoning, it also leaves two ways to a lone write. P may store W and remove the staged copy before Q's sync has ended. And a write whose votes P collects itself makes no offer, so nothing is staged.
+
+It was not kept. To finish it, staged copies need a place outside the shard's objects, a share of the disk's accounts and a model, and must stay until a quorum holds the tag or a higher one. A busy object would also write every version, and not one in each commit.
+That changes the path of every write, and there was no time left to test it as that deserves. It is the most promising fix that we know.
+
+A second copy or parity on Q's own disk was not built. It would cover one flipped bit, but no damage that takes both.
+
+Meanwhile the choice is left to whoever knows that no disk was restored: the log names the shard and the object, and putting the value back from `lost+found/` ends the refusal. That is a new write, with a new version.
+
+**Tests.** `TestADamagedWriteThatNobodyElseHadIsRetractedAfterAPowerCut` is the first run, and is expected to fail. `TestADamagedWriteThatItsWriterHasForgottenIsNotRetracted`, in the simulator, is the second.
+In `TestACatchUpTakesATagThatNobodyCanRead` the roles are the other way round: the old disk is the acceptor's.
