@@ -12,10 +12,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/rollback"
 )
 
-// A server speaks wireVersion, and can talk to those from oldestWireVersion on.
+// A server speaks wireVersion, and can talk to those from oldestWireVersion on. Raising the second makes an
+// upgrade stop the whole cluster, and gossip's packets must then get a new format too.
 const (
-	wireVersion       = 4
-	oldestWireVersion = 4
+	wireVersion       = 5
+	oldestWireVersion = 5
 )
 
 // step counts the three messages of a handshake.
@@ -66,11 +67,12 @@ func (m *Mesh) greeting(s step) greeting {
 }
 
 func (m *Mesh) compatible(theirs greeting) bool {
-	if theirs.Version < oldestWireVersion {
-		m.log.Warn("refused a server whose release is too old for this cluster", "peer", theirs.Hello.ID, "address", theirs.Address)
-		return false
+	ok := theirs.Version >= oldestWireVersion && theirs.Oldest <= wireVersion
+	if !ok && m.mayWarn(&m.nextReleaseWarning) {
+		m.log.Warn("refused a server whose release can't run beside this one; stop all the servers, and start them all with one release",
+			"peer", theirs.Hello.ID, "address", theirs.Address, "its_release_is_older", theirs.Version < wireVersion)
 	}
-	return theirs.Oldest <= wireVersion
+	return ok
 }
 
 // encode appends a checksum. Without it, one flipped bit in the lineage could make a

@@ -3,6 +3,7 @@ package mesh
 import (
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/auth/tlsconn"
@@ -30,10 +31,15 @@ func (h *handshake) secure(first byte) (isPeer bool, err error) {
 
 // warnOfKeys shows an operator why a server can't join, without letting strangers fill the log.
 func (m *Mesh) warnOfKeys(message, address string, err error) {
-	now, next := int64(m.now()), m.nextWarning.Load()
-	if !errors.Is(err, io.EOF) && now >= next && m.nextWarning.CompareAndSwap(next, now+int64(timing.Report)) {
+	if !errors.Is(err, io.EOF) && m.mayWarn(&m.nextKeyWarning) {
 		m.log.Warn(message, "address", address, "error", err)
 	}
+}
+
+// mayWarn lets one warning of a kind through in each timing.Report.
+func (m *Mesh) mayWarn(due *atomic.Int64) bool {
+	now, next := int64(m.now()), due.Load()
+	return now >= next && due.CompareAndSwap(next, now+int64(timing.Report))
 }
 
 // reviewTrust ends a link whose peer showed a certificate that no longer counts.

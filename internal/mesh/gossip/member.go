@@ -59,7 +59,7 @@ const (
 	maxRegion = 64
 	maxPublic = 150 // for each field, so that the metadata fits memberlist's 512 bytes
 
-	format       = 1 // first byte of metadata and of packets
+	format       = 2 // first byte of metadata and of packets; servers that refuse each other's streams must differ in it
 	metaSize     = 1 + 1 + 3*8 + 3
 	envelopeSize = 1 + 3*8 + 4
 )

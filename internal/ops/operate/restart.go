@@ -112,7 +112,7 @@ func (o Operator) requireAllCopies(ctx context.Context) error {
 // requireRestarted passes once the server runs with a new boot number, and has caught up.
 // It looks the server up afresh each time, since the server may return at another address.
 func (o Operator) requireRestarted(ctx context.Context, before api.Report) (api.Report, error) {
-	errDown := errors.New("waiting for it to be started again")
+	errDown := errors.New("waiting for it to be started again; if it exits, its log says why")
 	known, err := o.Status(ctx)
 	if err != nil {
 		return before, errDown
