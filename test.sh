@@ -46,6 +46,7 @@ packages() {
 # machine, since a virtual one may have far fewer cores than it shows.
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 all_cpus=()
+# shellcheck disable=SC2207
 for range in $(taskset -pc $$ 2>/dev/null | sed 's/.*: //; s/,/ /g'); do all_cpus+=($(seq "${range%-*}" "${range#*-}")); done
 export GOMAXPROCS=${GOMAXPROCS:-$((cores < 8 ? cores : 8))}
 units=(-p=3)
@@ -87,18 +88,9 @@ quick() {
 	echo "Left to './test.sh all': ${slow[*]}"
 }
 
-formatted() { ! gofmt -l . | grep .; }
-
 lint() {
-	step "gofmt" formatted
-	step "go vet" go vet ./...
-	step "go vet, production build" go vet -tags production ./cmd/theseus
-	step "staticcheck" go tool staticcheck ./...
-	step "build for macOS" env GOOS=darwin GOARCH=arm64 go build ./...
-	step "go vet, without epoll" go vet -tags noepoll ./internal/loop
+	step "lint" test/lint/run
 	step "the chart" go -C deploy/helm test -count=1 .
-	step "compare/etcd builds" go -C compare/etcd build -o /dev/null .
-	step "compare/etcd vets" go -C compare/etcd vet ./...
 }
 
 # A test that is built with -race builds its servers so, and fails on a report in their logs.

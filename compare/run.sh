@@ -132,6 +132,7 @@ ladder() {
 trap 'exit 130' INT TERM
 (($#)) || usage
 for tool in go jq taskset flock; do command -v $tool >/dev/null || die "$tool is needed"; done
+# shellcheck disable=SC2046 # the names have no spaces
 [[ $* != all ]] || set -- calm-handover calm-driftline clock-ahead clock-behind $(basename -s .json $(grep -L swaps_per_s "$repo"/workloads/targets/*.json))
 for row; do describe "$row"; done
 mkdir -p "$out"

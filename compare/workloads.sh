@@ -16,8 +16,9 @@ PROGRAM is the build whose servers are measured. With 32 cores, all take five mi
 END
 	exit 2
 fi
-export PROGRAM=$(realpath "$1")
-export GENERATOR=$(realpath "${GENERATOR:-$1}")
+PROGRAM=$(realpath "$1")
+GENERATOR=$(realpath "${GENERATOR:-$1}")
+export PROGRAM GENERATOR
 export WORKLOADS=${WORKLOADS:-$(dirname "$0")/../workloads}
 export CORES=${CORES:-0-$(($(nproc) - 1))}
 export OUT=${OUT:-$(mktemp -d)}
@@ -63,12 +64,13 @@ names=$(IFS='|' && echo "${*:-[a-z-]+}")
 plan=$(grep -E "^($names) " <<<"$plan")
 lanes=$(((${CORES#*-} - ${CORES%-*} + 1) / 8))
 ((lanes > 0)) || { echo "workloads.sh: eight cores are needed" >&2 && exit 1; }
+# shellcheck disable=SC2016 # the inner shell expands it
 xargs -d '\n' -n 1 -P "$lanes" --process-slot-var LANE bash -c 'run "$1"' run <<<"$plan"
 
 echo "The reports are in $OUT. Latencies are in ms, and CPU and bytes are for an operation."
 echo '| workload | p50 | p99 | failed | CPU, µs | bytes between regions | notices kept | verdict |'
 echo '| --- | --- | --- | --- | --- | --- | --- | --- |'
-for name in $(cut -d ' ' -f 1 <<<"$plan" | sort); do
+cut -d ' ' -f 1 <<<"$plan" | sort | while read -r name; do
 	jq -r --arg name "$name" '[.events[]?.drains[]?.kept_notice] as $drains
 		| [$name, (.overall.p50_ms, .overall.p99_ms, .overall.failed, .cost.cpu_us_per_operation, .cost.bytes_across_regions_per_operation
 				| if . == null then "inf" else round | tostring end),

@@ -2,7 +2,7 @@
 # Runs every fuzz test in turn.   usage: test/fuzz.sh [TIME_EACH [NAME_PATTERN]]
 # An input that fails is left in its package's testdata/fuzz, where go test repeats it.
 set -uo pipefail
-cd "$(dirname "$0")/.."
+cd "$(dirname "$0")/.." || exit
 failed=0
 while IFS=: read -r file name; do
   name=${name#func } package=./$(dirname "$file")

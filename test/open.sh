@@ -1,4 +1,4 @@
-# shellcheck shell=bash disable=SC2154 # test.sh sources this file
+# shellcheck shell=bash disable=SC2015,SC2016,SC2154 # test.sh sources this file
 #
 # Runs the tests of open bugs (internal/lab/testutil/openbug), and says which bugs still show.
 # Many of them overload their servers, so each has four cores to itself.

@@ -1,4 +1,4 @@
-# shellcheck shell=bash disable=SC2046,SC2154,SC2207 # test.sh sources this file
+# shellcheck shell=bash disable=SC2030,SC2031,SC2046,SC2154,SC2207 # test.sh sources this file
 #
 # Runs what './test.sh all' and './test.sh long' run, as many jobs side by side.
 #

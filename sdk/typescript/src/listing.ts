@@ -51,7 +51,10 @@ export async function* listing(
   }
   for (let pass = 1, forgot = true, hurried = false; forgot; pass++) {
     if (pass > MAX_LIST_PASSES) throw tooBusy();
-    if (pass > 1) (view.restart(), view.releaseOthers());
+    if (pass > 1) {
+      view.restart();
+      view.releaseOthers();
+    }
     forgot = false;
     let cursor: Uint8Array | undefined;
     do {

@@ -37,7 +37,7 @@ static class Driver
         var args = words.Skip(2).Select(pair => pair.Split('=')).ToDictionary(pair => pair[0], pair => Uri.UnescapeDataString(pair[1]));
         try
         {
-            Say(words[0], "ok", await Call(words[0], words[1], key => args.ContainsKey(key) ? args[key] : null));
+            Say(words[0], "ok", await Call(words[0], words[1], key => { string value; return args.TryGetValue(key, out value) ? value : null; }));
         }
         catch (OperationCanceledException)
         {

@@ -5,7 +5,7 @@ namespace UnityEngine
     public class Transform { public Vector3 position; }
     public struct Vector3 { public Vector3(float x, float y, float z) { } }
     public enum KeyCode { Space }
-    public static class Time { public static float deltaTime; }
+    public static class Time { public static float deltaTime => 0; }
 
     public static class Input
     {

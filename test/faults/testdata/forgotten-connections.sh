@@ -1,3 +1,4 @@
+# shellcheck shell=bash disable=SC2317 # await calls the functions
 # firewall_linux_test.go runs this in an empty folder and a network of its own.
 # It exits 0 if the cluster heals, and 3 if it doesn't.
 set -u

@@ -12,6 +12,7 @@ using Theseus;
 
 static class Driver
 {
+#pragma warning disable 649 // the JSON parser sets these fields
     class Request
     {
         public long id, ms, owner;
@@ -25,6 +26,7 @@ static class Driver
         public bool ifAbsent, ifPresent, keepTtl;
         public long ttlMs;
     }
+#pragma warning restore 649
 
     const int TimeoutMs = 10000;
 

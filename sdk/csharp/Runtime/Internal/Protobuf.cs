@@ -177,7 +177,7 @@ namespace Theseus.Internal
             throw Malformed();
         }
 
-        static Exception Malformed() => new IOException("a malformed frame");
+        static IOException Malformed() => new IOException("a malformed frame");
     }
 
     /// <summary>Versions are shown to the application in hex.</summary>

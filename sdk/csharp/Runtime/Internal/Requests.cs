@@ -7,7 +7,7 @@ namespace Theseus.Internal
     /// <summary>Checks the application's arguments, and turns them into requests.</summary>
     static class Requests
     {
-        static readonly Encoding strictUtf8 = new UTF8Encoding(false, true);
+        static readonly UTF8Encoding strictUtf8 = new UTF8Encoding(false, true);
 
         public static TheseusException Invalid(string why) => new TheseusException(Error.Invalid, why);
 

@@ -87,7 +87,7 @@ namespace Theseus.Internal
     sealed class PlaceEntry
     {
         public readonly string Name = "", Version = "";
-        public readonly byte[] Value = new byte[0];
+        public readonly byte[] Value = Array.Empty<byte>();
         public readonly ulong Sum;
         public readonly bool Deleted;
 

@@ -35,7 +35,7 @@ namespace Theseus.Internal
         }
 
         /// <summary>The error of a call that has changed nothing.</summary>
-        public static Exception GaveUp(CancellationToken cancel, string trouble)
+        public static Exception GaveUp(string trouble, CancellationToken cancel)
         {
             if (cancel.IsCancellationRequested) return new OperationCanceledException(cancel);
             return new TheseusException(Error.Unavailable, string.IsNullOrEmpty(trouble) ? "no answer came in time" : trouble);
@@ -98,7 +98,7 @@ namespace Theseus.Internal
         public CancellationToken Token { get; }
         public bool Over => Token.IsCancellationRequested;
 
-        public Exception GaveUp(string trouble) => Time.GaveUp(cancel, trouble);
+        public Exception GaveUp(string trouble) => Time.GaveUp(trouble, cancel);
 
         public void Dispose() => source.Dispose();
     }
