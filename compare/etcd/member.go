@@ -150,6 +150,15 @@ func (m *member) Restart(ctx context.Context, disk string) error {
 	return m.awaitServing(ctx)
 }
 
+// PowerOff loses no more than a kill does, since a member keeps nothing in its machine's memory.
+func (m *member) PowerOff(_ context.Context, orderly bool) error {
+	if orderly {
+		return errors.ErrUnsupported
+	}
+	m.kill()
+	return nil
+}
+
 func (m *member) Pause() {
 	m.paused.Store(true)
 	m.process.Load().Signal(syscall.SIGSTOP)

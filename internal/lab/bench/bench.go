@@ -47,6 +47,7 @@ type Options struct {
 func Run(ctx context.Context, w *workload.Workload, system System, opts Options) (*record.Run, error) {
 	log := &logger{out: opts.Progress}
 	servers := &fleet.Fleet{Workload: w, Launch: system.Launch, Log: log.printf}
+	servers.Forgetter, _ = system.(fleet.Forgetter)
 	servers.Seat(w.FirstLayout(1), nil)
 	log.printf("starting %d servers in %d regions", w.Servers, len(w.Regions))
 	bootstrap, cancel := context.WithTimeout(ctx, bootstrapTimeout)

@@ -63,10 +63,8 @@ func Host(ctx context.Context, w *workload.Workload, opts HostOptions) (_ *recor
 		running[seat] = server{s}
 	}
 	log := &logger{out: opts.Progress}
-	servers := &fleet.Fleet{Workload: w, Slot: opts.Slot, Log: log.printf, Launch: func(ctx context.Context, region string) (fleet.Server, error) {
-		s, err := processes.AddSpec(ctx, cluster.Spec{Region: region, Join: opts.Join})
-		return server{s}, err
-	}}
+	system := Theseus{Cluster: processes, Join: opts.Join}
+	servers := &fleet.Fleet{Workload: w, Slot: opts.Slot, Log: log.printf, Launch: system.Launch, Forgetter: system}
 	servers.Seat(state.Layout, running)
 	defer func() { err = errors.Join(err, keepSeated(processes, servers)) }()
 	if err := servers.Fill(ctx); err != nil {

@@ -33,6 +33,8 @@ type Server interface {
 	Remove() error // kills and wipes
 	Snapshot() error
 	Restart(ctx context.Context, disk string) error // after Terminate, with one of workload's disks
+	// PowerOff is Terminate, but the machine's memory is lost too. If it is orderly, the server is told first.
+	PowerOff(ctx context.Context, orderly bool) error
 	Pause()
 	Resume()
 	Slow(ctx context.Context, delay time.Duration) error
@@ -49,16 +51,18 @@ type Server interface {
 
 // Fleet is the servers of one slot, or of all.
 type Fleet struct {
-	Workload *workload.Workload
-	Slot     workload.Part // no region for all
-	Launch   Launch
-	Log      func(format string, args ...any)
+	Workload  *workload.Workload
+	Slot      workload.Part // no region for all
+	Launch    Launch
+	Forgetter Forgetter // nil if the system needs none
+	Log       func(format string, args ...any)
 
 	mu        sync.Mutex
 	layout    workload.Layout
 	members   []*member // those not yet wiped
 	everyone  []*member
 	unplugged []*member // to be removed when the run is over
+	destroyed []string  // the ids of the servers that are dead and wiped
 	diedAt    float64   // of the latest death, or zero
 	host      record.Host
 	timeline  workload.Timeline
@@ -121,7 +125,7 @@ func (f *Fleet) owns(seat workload.Seat) bool {
 
 func (f *Fleet) admit(server Server, seat workload.Seat, newcomer bool) {
 	m := &member{Server: server, seat: seat.ID, region: seat.Region}
-	m.series = record.Series{Name: server.Name(), Newcomer: newcomer}
+	m.series = record.Series{Name: server.Name(), ID: server.ID(), Newcomer: newcomer}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.members, f.everyone = append(f.members, m), append(f.everyone, m)

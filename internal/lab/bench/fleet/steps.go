@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +13,8 @@ import (
 )
 
 // A throttled server runs in every other time slice, as on a host that is oversold.
-const timeSlice = 5 * time.Millisecond
+// With a share, it runs for that much of each period, as under a container's quota.
+const timeSlice, quotaPeriod = 5 * time.Millisecond, 100 * time.Millisecond
 
 // perform waits for a step's time, and does this fleet's share of it.
 func (f *Fleet) perform(ctx context.Context, step workload.Step) {
@@ -85,7 +87,7 @@ func (f *Fleet) strike(ctx context.Context, step workload.Step, m *member, newco
 		err = f.replace(ctx, step, m, newcomer, &action)
 	case workload.Remove:
 		err = f.retire(ctx, step, m, &action)
-	case workload.Restart:
+	case workload.Restart, workload.Reboot:
 		err = f.restart(ctx, step, m, &action)
 		f.release(m)
 	default:
@@ -152,6 +154,7 @@ func (f *Fleet) unplug(m *member, action *record.Action) error {
 	f.unplugged, f.diedAt = append(f.unplugged, m), action.At
 	f.mu.Unlock()
 	f.Log("%s is unplugged: it answers nothing, and resets no connection", m.Name())
+	defer f.noteDestroyed(action.ID)
 	return m.Unplug()
 }
 
@@ -194,6 +197,7 @@ func (f *Fleet) retire(ctx context.Context, step workload.Step, m *member, actio
 	f.mu.Lock()
 	f.members = slices.DeleteFunc(f.members, func(other *member) bool { return other == m })
 	f.mu.Unlock()
+	defer f.noteDestroyed(action.ID)
 	return m.Remove()
 }
 
@@ -207,9 +211,14 @@ func (f *Fleet) restart(ctx context.Context, step workload.Step, m *member, acti
 	}
 	f.Log("%s: %s, down for %g s", m.Name(), step, step.For)
 	action.At = f.timeline.Now()
-	m.Terminate(0)
+	var err error
+	if step.Do == workload.Reboot {
+		err = m.PowerOff(ctx, step.Orderly)
+	} else {
+		m.Terminate(0)
+	}
 	f.hold(ctx, step)
-	err := m.Restart(ctx, step.Disk)
+	err = errors.Join(err, m.Restart(ctx, step.Disk))
 	action.Until = f.timeline.Now()
 	return err
 }
@@ -224,11 +233,7 @@ func (f *Fleet) disturb(ctx context.Context, step workload.Step, m *member) (err
 		m.Resume()
 		return nil
 	case workload.Throttle:
-		for end := min(f.timeline.Now()+step.For, f.Workload.Duration); f.timeline.Now() < end && ctx.Err() == nil; time.Sleep(timeSlice) {
-			m.Pause()
-			time.Sleep(timeSlice)
-			m.Resume()
-		}
+		f.throttle(ctx, step, m)
 		return nil
 	case workload.SlowDisk:
 		if err := m.SlowDisk(ctx, workload.Seconds(step.Delay/1000)); err != nil {
@@ -246,6 +251,19 @@ func (f *Fleet) disturb(ctx context.Context, step workload.Step, m *member) (err
 	}
 	f.hold(ctx, step)
 	return m.Heal(ctx)
+}
+
+func (f *Fleet) throttle(ctx context.Context, step workload.Step, m *member) {
+	running, frozen := timeSlice, timeSlice
+	if step.CPUShare > 0 {
+		running = time.Duration(step.CPUShare * float64(quotaPeriod))
+		frozen = quotaPeriod - running
+	}
+	for end := min(f.timeline.Now()+step.For, f.Workload.Duration); f.timeline.Now() < end && ctx.Err() == nil; time.Sleep(running) {
+		m.Pause()
+		time.Sleep(frozen)
+		m.Resume()
+	}
 }
 
 // hold waits out a fault. The end of the run cuts it short.

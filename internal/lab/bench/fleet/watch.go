@@ -53,6 +53,9 @@ func (f *Fleet) watch(ctx context.Context, wg *sync.WaitGroup) {
 			f.observe(ctx)
 		}
 	})
+	if f.playsPlatform() {
+		repeat(0, forgetEvery, func() { f.forgetDestroyed(ctx) })
+	}
 	if f.Workload.FirstHot() != "" {
 		repeat(-1, configEvery, func() { f.countConfigs(ctx) })
 	}

@@ -137,7 +137,7 @@ func (e *Event) addActions(step workload.Step, actions []record.Action, seen []r
 			e.Drains = append(e.Drains, Drain{a.Server, a.Until - a.At, a.ExitCode, !a.Killed && a.ExitCode == 0})
 		}
 		switch {
-		case step.Do == workload.Restart && (step.Disk == "" || step.Disk == workload.DiskKept):
+		case step.ComesBack() && (step.Disk == "" || step.Disk == workload.DiskKept):
 			e.Death, died, noticed = true, max(died, a.At), max(noticed, a.Until)
 		case step.Do == workload.Restart:
 			e.Death, died, noticed = true, max(died, a.At), max(noticed, a.Until, lastSeenUp(seen, a.ID))
@@ -151,7 +151,7 @@ func (e *Event) addActions(step workload.Step, actions []record.Action, seen []r
 			return m.Shards > 0 && slices.ContainsFunc(actions, func(a record.Action) bool { return a.ID == m.ID })
 		}
 		replaced := func(o record.Observation) bool { return !slices.ContainsFunc(o.Members, named) }
-		if step.Do != workload.Restart { // one that restarts may keep its seats
+		if !step.ComesBack() { // one that restarts may keep its seats
 			e.Votes = firstAfter(seen, died, died, replaced)
 		}
 		if e.Votes != nil {

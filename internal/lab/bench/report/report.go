@@ -38,6 +38,9 @@ type Report struct {
 	Survivors        int      `json:"original_servers_left"`
 	Reconfigurations uint64   `json:"hot_shard_reconfigurations"`
 	WorstBalance     float64  `json:"worst_settled_balance"` // a server's shards over its region's mean
+	Evicted          []string `json:"evicted"`               // running servers that lost their seats
+	Forgets          int      `json:"forgets"`
+	RefusedForgets   int      `json:"refused_forgets"`
 
 	Generators Generators `json:"generators"`
 	Plots      []Plot     `json:"plots"`
@@ -70,6 +73,7 @@ func New(run *record.Run) *Report {
 	r.addUpdates(run)
 	r.addServers(run)
 	r.addEvents(run)
+	r.addSeats(run)
 	r.addWarnings()
 	r.Generators = generators(run)
 	return r

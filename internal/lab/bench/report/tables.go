@@ -151,6 +151,7 @@ func (r *Report) serverFacts(t *table) {
 	t.row("relayed\t%.1f%% of the operations; clients opened %.1f connections a second", 100*c.Relayed, c.Connections)
 	t.row("copied\t%s within regions, %s across", size(c.CopiedInRegion), size(c.CopiedAcross))
 	t.row("false alarms\t%.0f running servers voted out", c.FalseAlarms)
+	r.seatFacts(t)
 	t.row("churn\t%d of the %d original servers wiped; the hot shard reconfigured %d times", r.Originals-r.Survivors, r.Originals, r.Reconfigurations)
 	if kept, total, slowest := drains(r.Events...); total > 0 {
 		t.row("drains\t%d of %d kept their notice; the slowest took %.1f s", kept, total, slowest)

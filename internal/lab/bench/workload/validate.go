@@ -72,17 +72,19 @@ func (w *Workload) validate() error {
 
 func (w *Workload) faultsOf(e Event) (c complaints) {
 	is := func(kinds ...string) bool { return slices.Contains(kinds, e.Do) }
-	if !is(Replace, Restart, Pause, Slow, Isolate, Add, Remove, Sleep, Connect, Throttle, SlowDisk) {
-		return complaints{errors.New("do must be replace, restart, pause, slow, isolate, add, remove, sleep, connect, throttle or slow-disk")}
+	if !is(Replace, Restart, Reboot, Pause, Slow, Isolate, Add, Remove, Sleep, Connect, Throttle, SlowDisk) {
+		return complaints{errors.New("do must be replace, restart, reboot, pause, slow, isolate, add, remove, sleep, connect, throttle or slow-disk")}
 	}
 	c.unless(min(e.At, e.Every, e.Notice, e.Boot, e.For, e.Delay) >= 0, "no time can be negative")
 	c.unless(e.Every == 0 || e.Every >= 0.1, "every_s must be at least 0.1")
 	c.unless(!e.Random || e.Every > 0, "random needs every_s")
 	c.unless(!e.Silent || is(Replace) && e.Notice == 0, "silent goes with a replace that gives no notice")
-	c.unless(e.For > 0 || is(Replace, Add, Remove, Restart), "for_s is needed")
+	c.unless(e.For > 0 || is(Replace, Add, Remove, Restart, Reboot), "for_s is needed")
 	c.unless(e.For == 0 || !is(Replace, Add, Remove), "for_s doesn't apply")
 	c.unless((e.Delay > 0) == is(Slow, SlowDisk), "delay_ms goes with slow and slow-disk, which need it")
 	c.unless(!e.WithClients || is(Isolate) && e.Count == All, `with_clients goes with an isolate of "all"`)
+	c.unless(!e.Orderly || is(Reboot), "orderly goes with reboot")
+	c.unless(e.CPUShare == 0 || is(Throttle) && e.CPUShare > 0 && e.CPUShare < 1, "cpu_share goes with throttle, and is between 0 and 1")
 	c.unless(e.Notice == 0 || is(Replace, Remove), "notice_s doesn't apply")
 	c.unless(e.Boot == 0 || is(Replace), "boot_s doesn't apply")
 	c.unless(e.Disk == "" || is(Restart) && slices.Contains([]string{DiskKept, DiskEmpty, DiskOld}, e.Disk), "disk goes with restart, and is kept, empty or old")

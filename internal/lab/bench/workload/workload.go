@@ -89,6 +89,7 @@ type Burst struct {
 const (
 	Replace  = "replace"
 	Restart  = "restart"
+	Reboot   = "reboot"
 	Pause    = "pause"
 	Slow     = "slow"
 	Isolate  = "isolate"
@@ -114,6 +115,8 @@ type Event struct {
 	Random      bool    `json:"random,omitempty"`       // the gaps are exponential, with a mean of Every
 	Silent      bool    `json:"silent,omitempty"`       // the victim stops answering, and resets no connection
 	WithClients bool    `json:"with_clients,omitempty"` // a region's clients are cut off with it
+	Orderly     bool    `json:"orderly,omitempty"`      // a server is told before it is rebooted
+	CPUShare    float64 `json:"cpu_share,omitempty"`    // what a throttled server keeps
 	Target      string  `json:"target,omitempty"`
 	Count       Count   `json:"count,omitempty"`
 	Notice      float64 `json:"notice_s,omitempty"`
@@ -137,6 +140,9 @@ func (w *Workload) ShortestNotice() time.Duration {
 // OfClients reports whether the event leaves the servers alone.
 func (e Event) OfClients() bool { return e.Do == Sleep || e.Do == Connect }
 
+// ComesBack reports whether the event stops a server and starts it again.
+func (e Event) ComesBack() bool { return e.Do == Restart || e.Do == Reboot }
+
 // Region is the region that the event is confined to, if any.
 func (e Event) Region() string {
 	if region, ok := strings.CutPrefix(e.Target, "region:"); ok {
@@ -150,6 +156,10 @@ func (e Event) String() string {
 	switch {
 	case e.Do == Restart:
 		return fmt.Sprintf("restart (%s disk)", cmp.Or(e.Disk, DiskKept))
+	case e.Orderly:
+		return e.Do + " (orderly)"
+	case e.CPUShare > 0:
+		return fmt.Sprintf("%s (to %.3g%%)", e.Do, 100*e.CPUShare)
 	case e.Delay > 0:
 		return fmt.Sprintf("%s (%g ms)", e.Do, e.Delay)
 	case e.Silent:
