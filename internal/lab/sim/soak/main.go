@@ -1,11 +1,13 @@
 // Soak runs the simulator over many seeds, or replays one with its trace.
 //
-//	go run ./internal/lab/sim/soak                  a million seeds on every core
-//	go run ./internal/lab/sim/soak -replay 1234     one seed, step by step
+//	go run ./internal/lab/sim/soak                       a million seeds on every core
+//	go run ./internal/lab/sim/soak -replay 1234          one seed, step by step
+//	go run ./internal/lab/sim/soak -digests -seeds 300   a hash of each seed's trace, to compare two commits
 package main
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"maps"
@@ -23,14 +25,18 @@ func main() {
 	failures := flag.Int("failures", 1, "stop after this many failures")
 	marks := flag.Bool("marks", false, "print in how many seeds each mark was reached")
 	seed := flag.Uint64("replay", 0, "print the trace of this seed, and run no other")
+	digests := flag.Bool("digests", false, "print a hash of each seed's trace, which a refactoring must not change")
 	flag.Parse()
 	// Runs are all garbage and no live heap, so the default collects constantly.
 	debug.SetGCPercent(2000)
 
 	ok := false
-	if *seed != 0 {
+	switch {
+	case *seed != 0:
 		ok = replay(*seed)
-	} else {
+	case *digests:
+		ok = digest(*first, *seeds)
+	default:
 		ok = soak(*first, *seeds, *failures, *marks)
 	}
 	if !ok {
@@ -42,6 +48,17 @@ func replay(seed uint64) bool {
 	out := bufio.NewWriter(os.Stdout)
 	err := sim.Run(seed, out).Err
 	return out.Flush() == nil && err == nil
+}
+
+func digest(first uint64, seeds int) bool {
+	ok := true
+	for seed := first; seed < first+uint64(seeds); seed++ {
+		trace := sha256.New()
+		outcome := sim.Run(seed, trace)
+		fmt.Printf("seed %d: %d events, trace %x\n", seed, outcome.Events, trace.Sum(nil)[:12])
+		ok = ok && outcome.Err == nil
+	}
+	return ok
 }
 
 func soak(first uint64, seeds, failures int, marks bool) bool {
