@@ -81,7 +81,7 @@ func (r *catchUpRound) knowsView(s *shard) bool {
 
 // excusedIn leaves out a named server that is running after all, unless it has amnesia in the shard.
 func (c *diskCheck) excusedIn(s *shard) quorum.Set {
-	return slices.DeleteFunc(slices.Clone(c.excused), func(id quorum.ServerID) bool { return !c.members.Gone(id) && !s.rescue.ForgottenBy(id) })
+	return slices.DeleteFunc(slices.Clone(c.excused[s.id]), func(id quorum.ServerID) bool { return !c.members.Gone(id) && !s.rescue.ForgottenBy(id) })
 }
 
 // ownWait describes this server's seats that have yet to catch up.
@@ -105,10 +105,10 @@ func (c *diskCheck) ownWait() (w Wait) {
 }
 
 // receive sees each message of package reconfig before its shard does.
-func (c *diskCheck) receive(from quorum.ServerID, m *reconfig.Message) {
+func (c *diskCheck) receive(from quorum.ServerID, s *shard, epoch quorum.Epoch, m *reconfig.Message) {
 	switch {
 	case m.Kind == reconfig.Excuse:
-		c.excuse(m.Members)
+		c.excuse(s, epoch, m.Members)
 	case m.Kind == reconfig.Recall && c.savedLedger[from].Boot != c.ledger[from].Boot:
 		c.saveLedgerNow() // or after a crash this server could admit the start that the sender's has replaced
 	}
@@ -139,22 +139,39 @@ func (c *diskCheck) saveLedgerNow() {
 	c.saveLedger()
 }
 
-func (c *diskCheck) excuse(lost []quorum.ServerID) {
-	for _, id := range lost {
-		if !c.allWorking {
-			c.excused.Add(id)
-		}
+// excuse holds from the view in which it was given. A disk that has gone back may still be in an older one, from before the lost
+// server left the shard. Without that server it would never hear of the handover, and could form a quorum with a member that missed it.
+func (c *diskCheck) excuse(s *shard, given quorum.Epoch, lost []quorum.ServerID) {
+	if c.allWorking || s.View().Epoch() < given {
+		return
 	}
+	excused := c.excused[s.id]
+	for _, id := range lost {
+		excused.Add(id)
+	}
+	c.excused[s.id] = excused
 }
 
-// Excuse lets the copies of all running servers catch up without the lost ones.
-// It must be repeated for as long as Waits names any of those.
+// Excuse lets the copies of all running servers catch up without the lost ones, wherever this server's views name
+// those. So it must follow a census. It must be repeated for as long as Waits names any of the lost servers.
 func (n *Node) Excuse(lost quorum.Set) {
 	defer n.finishEvent()
-	n.diskCheck.excuse(lost)
-	for _, m := range n.members.running {
-		for i := 0; i < len(lost) && m.ID != n.id && n.shards.started(); i++ {
-			n.shards.all[0].Tell(m.ID, &reconfig.Message{Kind: reconfig.Excuse, Members: []quorum.ServerID{lost[i]}})
+	n.excuse(lost)
+}
+
+func (n *Node) excuse(lost quorum.Set) {
+	for _, s := range n.shards.all {
+		for _, id := range lost {
+			if !s.View().Has(id) {
+				continue
+			}
+			m := &reconfig.Message{Kind: reconfig.Excuse, Members: []quorum.ServerID{id}}
+			n.diskCheck.excuse(s, s.View().Epoch(), m.Members)
+			for _, waiter := range s.rescue.CatchingUp() {
+				if waiter != n.id {
+					s.Tell(waiter, m)
+				}
+			}
 		}
 	}
 }

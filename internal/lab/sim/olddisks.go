@@ -47,12 +47,24 @@ func (w *world) actAsOperator(m *machine, boot uint64) {
 				return !d.lost && len(d.forgotten) == 0 && !slices.ContainsFunc(w.machines, func(x *machine) bool { return x.disk == d && x.keptDown })
 			})
 			stuck := func(s quorum.Shard) bool { return !w.mendsItself(p, s) }
-			if wait.Server == m.id && !w.stormy && len(lost) > 0 && slices.ContainsFunc(wait.Shards, stuck) {
+			if wait.Server == m.id && !w.stormy && len(lost) > 0 && slices.ContainsFunc(wait.Shards, stuck) && w.hasNewestViews(p) {
 				w.mark("an operator ends a wait")
 				p.run(func() { p.node.Excuse(lost) })
 			}
 		}
 		w.actAsOperator(m, boot)
+	})
+}
+
+// hasNewestViews reports whether p knows all that a census would tell it.
+func (w *world) hasNewestViews(p *process) bool {
+	return !slices.ContainsFunc(w.running(), func(other *process) bool {
+		for s, view := range other.node.Views() {
+			if view.Epoch() > p.node.View(quorum.Shard(s)).Epoch() {
+				return true
+			}
+		}
+		return false
 	})
 }
 

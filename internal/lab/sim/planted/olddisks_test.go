@@ -37,13 +37,29 @@ var forgivingBugs = []bug{
 }
 
 func TestForgivingBugsAreCaught(t *testing.T) {
-	for _, b := range forgivingBugs {
+	requireScenesCatch(t, forgivingBugs, "ForgiveATwin|AfterItsCatchUp")
+}
+
+// excusingBugs must be caught by the simulator's scenes of a wait that is ended.
+var excusingBugs = []bug{
+	{"an excuse doesn't restart a catch-up", "reconfig/catchup.go",
+		"s.catchUp.isOutdatedBy(terms.Excused)", "false"},
+	{"an excuse holds in every shard and view", "node/catchup.go",
+		"slices.Clone(c.excused[s.id])", "slices.Concat(c.excused[0], c.excused[1])"},
+}
+
+func TestExcusingBugsAreCaught(t *testing.T) {
+	requireScenesCatch(t, excusingBugs, "Excuse")
+}
+
+func requireScenesCatch(t *testing.T, bugs []bug, scenes string) {
+	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			if b.apply(t); !*full {
 				t.Skip("needs -full")
 			}
 			t.Parallel()
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "ForgiveATwin|AfterItsCatchUp").CombinedOutput()
+			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", scenes).CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Fatalf("not caught: %s", out)
 			}
