@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, what was chosen, and what failed.
 An entry is true of the commit that it names, and may use names that the code has since dropped.
-[Architecture](../docs/architecture.md) describes what runs today, and [results](../results/README.md) has the run logs.
+[Architecture](../docs/architecture.md) describes what runs today, and [runs](runs/README.md) has the logs that the entries cite.
 
 ## Read these first
 

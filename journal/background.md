@@ -66,7 +66,7 @@ Region a could send the value with its query, at the cost of bytes between regio
 
 ## What got worse with five copies
 
-After two deaths at once, or one during a drain, the time until another server can be lost [rose from about 2.2 s to between 3.5 and 5.1 s](../results/all-workloads.md#an-earlier-series).
+After two deaths at once, or one during a drain, the time until another server can be lost [rose from about 2.2 s to between 3.5 and 5.1 s](runs/all-workloads.md#an-earlier-series).
 We had guessed that members were waiting out a survivor's turn to invite. Traces of every shard's steps showed four causes, and that guess was only the second.
 
 | cause | cost | now |

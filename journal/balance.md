@@ -1,7 +1,7 @@
 # Balance under churn, and swaps under load
 
-**The problem.** [At full size with five copies](../results/full-size.md) a few servers were overloaded, the cluster never settled, and a swap took up to 8.5 s.
-With three copies a death took 76 to 457 s to settle, and one swap in five took 6 s. [The runs](../results/balance.md) behind this page are all from one machine.
+**The problem.** [At full size with five copies](runs/full-size-64e18f3.md) a few servers were overloaded, the cluster never settled, and a swap took up to 8.5 s.
+With three copies a death took 76 to 457 s to settle, and one swap in five took 6 s. [The runs](runs/balance.md) behind this page are all from one machine.
 
 ## Placement
 

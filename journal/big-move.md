@@ -29,7 +29,7 @@ A third run, on servers that had restarted 20 s earlier, had a first peak of 715
 
 The evidence for 3 and 4 is circumstantial: both were mended after the last run on these machines. So these runs don't show that the limit of three times is met.
 
-**At full size,** with all four mended (`fd2524b`), the worst 5 s were 2.34 / 2.17 / 1.69 times the calm p99 of about 120 ms ([log](../results/full-size.md)). That is one run, where we wanted three.
+**At full size,** with all four mended (`fd2524b`), the worst 5 s were 2.34 / 2.17 / 1.69 times the calm p99 of about 120 ms ([log](runs/full-size-64e18f3.md)). That is one run, where we wanted three.
 The whole run was 1.17 to 1.30 times, against a target of 1.15. While region b drained, its p99 stayed near 210 ms, with no peak at either end.
 
 Two more runs at `64e18f3`, on slower machines, gave 2.45 / 2.26 / 2.65 and then a miss: region a failed 22,405 operations, nearly all at two generators, while the idle echo stalled.

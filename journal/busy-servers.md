@@ -2,7 +2,7 @@
 
 **The problem.** `driftline-five.json` at full size failed 719,075 operations, and three servers at 80,000 a second collapsed in four runs of six.
 One cause was [placement](balance.md), which gave some servers twice the work of others. This page is about the rest: why a little too much work became far too much.
-[The log](../results/busy-servers.md) has every run. [overload](overload.md) has the limiter that these changes build on.
+[The log](runs/busy-servers.md) has every run. [overload](overload.md) has the limiter that these changes build on.
 
 ## What we found
 
@@ -71,12 +71,12 @@ Memory had also risen to 1,962 MB of 2,048, since the queue is no longer empty i
 
 ## At full size
 
-[With five copies](../results/full-size.md#third-series), these changes and [the even placement](balance.md) together cut the failures from 719,075 to 46,547, and the bytes between regions from 1.41 to 1.15 times two copies.
+[With five copies](runs/full-size-64e18f3.md#third-series), these changes and [the even placement](balance.md) together cut the failures from 719,075 to 46,547, and the bytes between regions from 1.41 to 1.15 times two copies.
 We can't say which change did how much. Missed notices rose from 6 to 15 of 40.
 
 ## Looking for the longer tail
 
-Near saturation, `64e18f3` has [a longer tail than `4d7cf3e`](../results/side-by-side.md#against-the-release-before). We suspected the spacing of commits (`d897e2e`) and the cycles (`4eec156`),
+Near saturation, `64e18f3` has [a longer tail than `4d7cf3e`](runs/side-by-side.md#against-the-release-before). We suspected the spacing of commits (`d897e2e`) and the cycles (`4eec156`),
 and turned off each alone. *No gap* sets `busyCommitGap` to 0 in `store/limits.go`. *No cycles* sets `leastCycle` to `1 << 50` in `admission/cycle.go`.
 
 Three servers were offered 80,000 operations a second, on a 32-core virtual machine that ran nothing else. Each round began with `4d7cf3e`, and the other three builds rotated.
@@ -137,7 +137,7 @@ The earlier series' logs were not kept, so we can't confirm that all their colla
 
 ### What is left of the tail
 
-With that fixed in both builds' generators, [this build's p99 is still 20 to 30% longer](../results/busy-servers.md#against-the-release-before-with-the-generator-fixed) near the limit, at 4% less to 7% more CPU.
+With that fixed in both builds' generators, [this build's p99 is still 20 to 30% longer](runs/busy-servers.md#against-the-release-before-with-the-generator-fixed) near the limit, at 4% less to 7% more CPU.
 The machine was shared, and the same build's p99 varied by a factor of two or more, so only large effects could show.
 
 The tail comes in spells of about 300 ms, with the data on a disk or in memory. In execution traces the longest waits for a processor came during Pebble's flushes and compactions, and during collections.
@@ -150,7 +150,7 @@ On two cores that are 70% busy, those use up the rest, so a few percent more wor
 | the SHA-256 that binds a write's id to its value | 2 to 3% | Kept. With a weaker hash, a client could store two values under one version |
 | the core's own work: vote logs, witnesses, and larger requests and messages | 28 and 32% in two profiles, against 23 and 21% before. It is spread thinly, and runs on one core at a time | One copy of each request is gone (`fab9de8`). The rest is the next thing to try |
 
-*Wrong guesses,* each [measured](../results/busy-servers.md#attempts-on-the-rest-of-the-tail) with no gain that showed above the noise: the cycles, the gap between commits, the growing writes of a flush, all three together,
+*Wrong guesses,* each [measured](runs/busy-servers.md#attempts-on-the-rest-of-the-tail) with no gain that showed above the noise: the cycles, the gap between commits, the growing writes of a flush, all three together,
 fixed writes for compactions alone, and pauses between the writes of compactions and flushes. We did not test whether cycles shrink in a spiral after a stall.
 
 ## Slack for a stall
@@ -169,7 +169,7 @@ with longer stalls, with a disk that freezes as well, and with busy loops on eve
 | the same, with shedding that always starts from 1.25 s | In the model, an overload of a tenth then refused 8,937 at once. Shedding now starts from the wait that it finds |
 | **retry a write's first two lapsed attempts outside the budget** (`ecec2e3`, in all three clients) | Chosen. The server had admitted them, so the limiter already bounds their number |
 
-[In four pairs of runs](../results/busy-servers.md#stalls-at-half-of-capacity) the build before refused 836 to 52,283 requests, and this one refused and failed none. The price is that a mild overload is shed a second later.
+[In four pairs of runs](runs/busy-servers.md#stalls-at-half-of-capacity) the build before refused 836 to 52,283 requests, and this one refused and failed none. The price is that a mild overload is shed a second later.
 
 ## Still open
 

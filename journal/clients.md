@@ -63,7 +63,7 @@ A second pass over [protocol.md](../docs/protocol.md) found twelve rules with no
 All three clients already kept those rules, but three of the new mutants lived until two tests were made stricter. Not tested: the lengths of the random waits, and so `Advice.hurry`; and routing, which C# lacks.
 
 **A wrong guess.** `TestChurn` first required that no call fails. But it ends by killing and restarting a server in each region, and those restarts came within a second of each
-other. In 2 of its first 5 runs a write then ended *unknown* after 10 s. That is the limit of [promise 5](../docs/promises.md#5-a-death-fails-no-operation): a member
+other. In 2 of its first 5 runs a write then ended *unknown* after 10 s. That is the limit of [promise 5](../docs/conditions.md#5-a-death-fails-no-operation): a member
 that has just restarted has forgotten its votes, and the cluster calls itself settled before that stops mattering. It strikes the client of the last server to be killed:
 C#, or Go when the order is reversed. The test [was changed](test-changes.md). Votes have outlived a restart since, and the test again excuses nothing.
 

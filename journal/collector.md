@@ -42,7 +42,7 @@ and a mistake would be a wrong value. It was done later, for relayed reads alone
 **The problem.** On a quiet machine, a calm tenth of Driftline had a p99 of 59 / 59 / 100 ms at `4d7cf3e`, and 69 to 79 / 72 to 82 / 108 to 116 at `df64802`, with less CPU.
 [Earlier attempts](busy-servers.md#what-is-left-of-the-tail) had run on a shared machine, whose noise hid everything.
 
-**Wrong guesses, again.** The gap between commits costs writes 2 to 3 ms at the median and nothing at p99. Turning off the cycles, or the growing writes of a flush, gained nothing either ([every run](../results/side-by-side-df64802.md#what-the-tail-of-a-calm-tenth-comes-from)).
+**Wrong guesses, again.** The gap between commits costs writes 2 to 3 ms at the median and nothing at p99. Turning off the cycles, or the growing writes of a flush, gained nothing either ([every run](runs/side-by-side-df64802.md#what-the-tail-of-a-calm-tenth-comes-from)).
 
 **What it is.** With the collector off, the same build had 57 / 57 / 95 in one run, which meets the target. The old build gained nothing from that.
 A collection comes every 4 to 5 s in both. It now scans a third more memory, and its marking takes about 53 ms instead of 36. Each operation needs two or three servers, so several in a hundred meet a collection, and its length sets p99.

@@ -55,7 +55,7 @@ Of the allocations, two are in `crypto/tls`, three are the callbacks of the fron
 
 ## The rows that are missed
 
-The latest figures are from a machine of its own, alternately, with 30,000 objects and 10 s measured. [Every run](../results/loop-and-rollout.md#the-loops-thread) is recorded. Medians of three, with the worst in brackets:
+The latest figures are from a machine of its own, alternately, with 30,000 objects and 10 s measured. [Every run](runs/loop-and-rollout.md#the-loops-thread) is recorded. Medians of three, with the worst in brackets:
 
 | | `417efe0` | `0aaeb56` | target |
 | --- | --- | --- | --- |

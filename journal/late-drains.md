@@ -1,7 +1,7 @@
 # Why drains of five copies missed their notice
 
-**The problem.** At full size, [25 of 40 drains kept their 30 s notice](../results/full-size.md#third-series) with five copies, and all 40 with three.
-[The log](../results/late-drains.md) has every drain behind this page. **Nothing here has been run at full size.**
+**The problem.** At full size, [25 of 40 drains kept their 30 s notice](runs/full-size-64e18f3.md#third-series) with five copies, and all 40 with three.
+[The log](runs/late-drains.md) has every drain behind this page. **Nothing here has been run at full size.**
 
 ## Where the 30 s go
 
@@ -54,7 +54,7 @@ In the four misses above, the leaver had stopped coordinating by 28 s.
 - **The failed operations.** We could not reproduce them: these runs failed 173 operations, all in one drain of the old build. At full size they came in nine bursts of 4 to 6 s.
   Seven tenths followed a death by 2 to 8 s, and a fifth were a leaver's own clients, 2 to 6 s into its drain. Each burst ended while the copying went on.
   So the cause may be the clients' move and the copying together, rather than the copying alone. Holding the rate down for those first seconds is the next thing to try.
-  [Twelve servers with more load](../results/late-drains.md#twelve-servers-with-no-slack) have since failed many, but they were probably beyond their capacity, and so may not show the same thing.
+  [Twelve servers with more load](runs/late-drains.md#twelve-servers-with-no-slack) have since failed many, but they were probably beyond their capacity, and so may not show the same thing.
 - **A pair that needs over 27 s still misses.** More receivers would help only if they were idle, and cheaper copying has no single hot spot: reading the values is 40% of a sender's profile.
 - The swap at 27 s probably cost two of those drains their notice, with 2 and 5 shards left, which the replacement had nearly finished. A later swap would leave too little time for the votes.
 - A leaver whose clients are slow to go waits up to 5 s for them after its last shard, even if the notice ends first.

@@ -27,7 +27,7 @@ We keep Pebble's `vfs` package, for its crashable file system and its injection 
 
 ## Figures
 
-`BenchmarkShare` offers one server's share of Driftline to the store alone. The first two cases run long enough for cleaning. [Every run](../results/log.md) of the last two is recorded.
+`BenchmarkShare` offers one server's share of Driftline to the store alone. The first two cases run long enough for cleaning. [Every run](runs/log.md) of the last two is recorded.
 
 | | | cores | write p99, ms | memory, MB | disk for a live byte | a start, s |
 | --- | --- | --- | --- | --- | --- | --- |

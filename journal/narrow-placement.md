@@ -49,7 +49,7 @@ fatal pairs or triples. Copying is the busiest server's share at 50 MB/s.
 | **five, starting at 1 and mended above 2** | 1.9 | 6.5 | 5.3 years | 1.01 | 2.00 | 40 s | 1.12 |
 
 On 15 real servers, with 155 MB each at three copies and 258 MB at five: 2,700 operations a second, a drain with 10 s of notice, and then a silent death. Three runs
-each, alternately, on a very busy machine ([log](../results/narrow-placement.md)). The later commit also has retried writes and a shorter silence timeout, so
+each, alternately, on a very busy machine ([log](runs/narrow-placement.md)). The later commit also has retried writes and a shorter silence timeout, so
 only the copying and the balance compare placements.
 
 | | drain | copies complete after the death | fullest server | p99 of the worst 5 s |
@@ -60,7 +60,7 @@ only the copying and the balance compare placements.
 | five, narrow | 5.1 to 5.8 s | 5.3 to 7.7 s | 1.05 | 108 to 177 ms |
 
 So narrowing slowed neither drains nor copying at this size. The worst window with three copies is 20 ms higher, and we could not separate placement from the retried writes,
-which now count as slow where they used to fail. [The runs at full size](../results/full-size.md) came later.
+which now count as slow where they used to fail. [The runs at full size](runs/full-size-64e18f3.md) came later.
 
 A real cluster of 15 with five copies, made by 4d7cf3e and upgraded under load, went from width 13.4 to 3.4 in two minutes, and no operation failed. Half-way through the upgrade it
 also came through two drains, a death and two joins.
@@ -93,7 +93,7 @@ On 15 local servers at 2,600 operations a second, one run each on a busy machine
 floor in every region, for reads and writes, as before. Any 2/2/1 placement allows that floor: a region has either two votes and needs one from its nearest neighbour, or one vote and a neighbour with two.
 
 **Notices.** A newcomer copied from the nearest member of its region, which with five copies is often not the leaver. Only the leaver knows the notice, so the other sent at its polite
-rate. The newcomer now asks the leaver. We found this by reading, after one drain in seven had missed its notice at full size, and it was not enough: in [a whole run at that size](../results/full-size.md), which overloaded some servers, 6 drains of 40 missed theirs, and bytes between regions were 1.41 times two copies.
+rate. The newcomer now asks the leaver. We found this by reading, after one drain in seven had missed its notice at full size, and it was not enough: in [a whole run at that size](runs/full-size-64e18f3.md), which overloaded some servers, 6 drains of 40 missed theirs, and bytes between regions were 1.41 times two copies.
 
 **Changing the number** is a last-writer-wins register that gossip carries, written as in ABD (`node/replication.go`). A Paxos instance would need a fixed set of acceptors, and the
 register only steers the plan. Members are added and removed one at a time. The simulator showed that removing a live member of five while two others were dead stops the shard, so a removal

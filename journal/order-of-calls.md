@@ -1,7 +1,7 @@
 # The order of a client's calls
 
 **The problem.** A game doesn't await its writes. Tried that way, a player who had left stayed in the room 193 times of 200, and an avatar went back 30 frames across a stall.
-The promise that cures this is in [promises.md](../docs/promises.md#the-order-of-a-clients-calls), and the rules are in [protocol.md](../docs/protocol.md#order).
+The promise that cures this is in [promises.md](../docs/conditions.md#the-order-of-a-clients-calls), and the rules are in [protocol.md](../docs/protocol.md#order).
 
 ## A stream of puts
 

@@ -4,7 +4,7 @@
 
 **The problem.** A drain moves 1.5 GB in 30 s through machines that are already sending 140 MB/s for clients. The first
 version copied at a fixed 100 MB/s, eight shards at a time. That was wrong both ways. With two servers a region, on machines
-short of CPU, it missed 32 of 40 notices and lost majorities (results/sixty-servers.md): each shard is a listing, a few
+short of CPU, it missed 32 of 40 notices and lost majorities (journal/runs/sixty-servers.md): each shard is a listing, a few
 fetches and a sync, all slow on a busy machine, so it never reached its rate. And given two minutes of notice, it would
 have hurried for no reason.
 

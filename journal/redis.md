@@ -2,7 +2,7 @@
 
 The frontend had `GET`, `SET`, `DEL` and `EXISTS`, and ran a connection's commands one at a time. Node's clients put all of a process's
 calls on one connection, so 100 concurrent `GET`s took 4.1 s. Nothing expired, which broke session stores and caches.
-The figures here are from [results/redis.md](../results/redis.md).
+The figures here are from [journal/runs/redis.md](runs/redis.md).
 
 ## Order in a pipeline
 

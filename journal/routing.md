@@ -44,7 +44,7 @@ and the older release took the config for damage and set a healthy disk aside.
 ## What it gave
 
 On one machine with fifteen servers, routing cut the relayed share from 80% to 0.3% and CPU by 14%, and had a p99 of 49 to 52 ms against a floor of 40.
-Places cut the share to 23 to 29% and CPU by 7%. Their p99 was no better there, and in two runs of three it was worse, while the generator was late. [The log](../results/routing.md) has every run.
+Places cut the share to 23 to 29% and CPU by 7%. Their p99 was no better there, and in two runs of three it was worse, while the generator was late. [The log](runs/routing.md) has every run.
 
 A move costs its new server about 1.3 ms, or 1.5% of a core at full size. So we didn't build TLS resumption [until later](reconnecting.md). It would need ticket keys that all servers share and rotate, and it saves the signature but not the key exchange.
 

@@ -1,6 +1,6 @@
 # From one machine to sixty
 
-The figures are in [results/sixty-servers.md](../results/sixty-servers.md). This is what each step showed.
+The figures are in [journal/runs/sixty-servers.md](runs/sixty-servers.md). This is what each step showed.
 
 ## Six servers
 

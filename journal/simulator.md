@@ -122,7 +122,7 @@ unreachable, dead, or crashed within 2 s of what it saw. Each rollback or twin c
 
 ## The soak
 
-A soak runs a million seeds in about 1.7 core-hours. [results/soaks.md](../results/soaks.md) has every soak and what it found.
+A soak runs a million seeds in about 1.7 core-hours. [journal/runs/soaks.md](runs/soaks.md) has every soak and what it found.
 
 ## Long copies, restarts and recovery
 

@@ -1,7 +1,7 @@
 # Chasing the speed targets
 
 One short run of each row on a quiet machine, before any tuning, met most targets. This is what was tried
-on the rest. The final figures are in [performance](../results/one-machine.md).
+on the rest. The final figures are in [performance](runs/one-machine.md).
 
 ## Other servers' clients waited up to 2 s when one failed
 

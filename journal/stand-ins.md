@@ -42,7 +42,7 @@ Idle servers pay for the heartbeats: 0.020 of a core each instead of 0.012, with
 ## Overload
 
 The first version assumed that a slow server shows it in its round trips. In an overloaded run at full size, one swap took 44.6 s, three drains missed their notice, and four shards
-lost their majority. The simulator then reproduced two causes, and reading found three more. A [later run at full size](../results/full-size.md), on less crowded machines, failed nothing, but one swap in five still took 6 s. [Later changes](balance.md#swaps) address that,
+lost their majority. The simulator then reproduced two causes, and reading found three more. A [later run at full size](runs/full-size-64e18f3.md), on less crowded machines, failed nothing, but one swap in five still took 6 s. [Later changes](balance.md#swaps) address that,
 and with five copies they let the replacement fill the seat after all.
 
 | cause | now |

@@ -90,4 +90,4 @@ So the largest single item is fresh page cache, which is probably dear because t
 | Begin a busy store's commits 3 ms apart, and look each peer up once when ranking members (`d897e2e`) | 284, 269 and 293 µs against 300, 299 and 304, at 5,000 a second on one machine. p50 was no higher, and p99 about the same in two runs. In the third the generator was late | yes |
 | Write the log in one call for each commit (`d64ae5d`) | Not timed alone. It is meant for [overload](busy-servers.md) | yes |
 
-That is 5%, and the target of 120 µs stays missed. [The log](../results/busy-servers.md) has the runs.
+That is 5%, and the target of 120 µs stays missed. [The log](runs/busy-servers.md) has the runs.

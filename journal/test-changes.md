@@ -3,7 +3,7 @@
 A fault test that fails is a reason to fix the system. A test is changed only if it was itself wrong, or by a pure refactoring.
 Someone who did not write the change then checks that the new form is as strict: no looser limit, timing, workload or seed,
 and a check that can still fail. This page has the reviews since `4d7cf3e`. Earlier ones are in
-[results/outside-check.md](../results/outside-check.md#tests-that-their-authors-changed).
+[journal/runs/outside-check.md](runs/outside-check.md#tests-that-their-authors-changed).
 
 | change | why | verdict |
 | --- | --- | --- |
@@ -140,7 +140,7 @@ They make [three planted bugs](simulator.md) common. The test that replayed two 
 
 *Checked by someone else: it hides no loss. Of 4,249 seeds with old disks it would have changed only 2724, which failed for lack of progress. It does take that outage out of the simulation.*
 
-The simulator makes a disk go back only if its shards could lose it, since a peer that remembers it further on has it [set aside](../docs/promises.md#disks). It didn't ask the same of shards that the disk joined later.
+The simulator makes a disk go back only if its shards could lose it, since a peer that remembers it further on has it [set aside](../docs/conditions.md#disks). It didn't ask the same of shards that the disk joined later.
 In one seed such a disk caught up, joined a shard that had a dead member, and only then met a peer that refused it. That is two losses of three, after which the seed required progress, which is not promised.
 Now that refusal comes as the disk consents, but only if there is such a peer and the proposed members couldn't spare it (`refuseInTime`). Twins were treated so already. No check changes.
 ## An add that meets no expiry is no longer refused in doubt

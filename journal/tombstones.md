@@ -46,7 +46,7 @@ A tombstone GC that is already under way still costs one fresh start. While a ne
 
 Two smaller things were fixed with it. A tombstone GC takes 2,048 tombstones and used to follow only a repair, about once a minute, so a shard with more
 deletes than that fell behind for good; now a full batch is followed by the next, a second later. And a member whose message is fenced off is told of the view, where it used to wait for gossip.
-That keeps up with [about 700 deletes a second in one shard](../results/outside-check.md#reading-the-protocol).
+That keeps up with [about 700 deletes a second in one shard](runs/outside-check.md#reading-the-protocol).
 
 ## A flood of deletes
 

@@ -3,7 +3,7 @@
 **Fixed.** Failed calls. Found by a tester of the core.
 
 **How it showed.** In a simulation, all three members of a shard are killed within three seconds, and each is voted out before it is back. In 4 runs of 4,000 a write then ends as unknown,
-although [restarts are promised to fail none](../../docs/promises.md#5-a-death-fails-no-operation). No answer is wrong.
+although [restarts are promised to fail none](../../docs/conditions.md#5-a-death-fails-no-operation). No answer is wrong.
 
 **Cause.** A copy that skips a configuration doesn't know who left meanwhile, so its vote log disowns all that it has seen (`ViewChanged` in `core/votelog/departure.go`). A retry counts it as missing. With a second such member the retry can't decide.
 

@@ -23,7 +23,7 @@ A retraction is not durable, and lapses without a majority. So its tag was hande
 **Cost.** No format has changed.
 
 - Updates of the object wait for the write-off, if its ballot was open. An earlier proposal that is merged after the tag is passed over. If that was chosen, and no surviving copy has stored its version, the update is lost, as it is when the member itself is the heir.
-- The write-off needs an update that takes effect, or a plain write. Until then, an update whose condition fails ends as unknown, [as promised](../../docs/promises.md#a-value-that-no-member-can-read). Before this fix it was answered.
+- The write-off needs an update that takes effect, or a plain write. Until then, an update whose condition fails ends as unknown, [as promised](../../docs/conditions.md#a-value-that-no-member-can-read). Before this fix it was answered.
 - An object whose write was being retracted can't be read until it is written, unless the recovered shard can retract it. Its older value is under `lost+found/`, if any copy had it.
 - A target from before this fix that knows the earlier one takes the fence without the record's tag. It may drop an old disk's copy of that record.
 

@@ -420,7 +420,7 @@ is made again with a new tag. A retry that can't rule out the old tag ends as un
 
 ## Six failures of progress in two million seeds
 
-[The soaks](../../results/soaks.md#retries-updates-and-stand-ins) list the seeds.
+[The soaks](../runs/soaks.md#retries-updates-and-stand-ins) list the seeds.
 
 - **A write ended unknown, though its acceptor was up.** The vote log took a version for part of a bulk copy if it was ten seconds older than another, and didn't log it. With skewed clocks that hit
   offers too, so the acceptor could not tell a retry that it had stored the guess. An accepted offer is now always logged (`TestAnAcceptorReportsAnOldTagAsStored`).

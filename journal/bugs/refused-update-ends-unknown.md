@@ -11,7 +11,7 @@
 
 **Cost.** Such an update isn't tried at another server in its last round trip and 300 ms, or its last quarter if that is shorter. A member that stalls for longer with an attempt in hand still leaves it unknown.
 
-**What it leaves.** This helps callers by HTTP and Redis. The Go client retries until its own deadline, so its first such add still ended as unknown, 40 times in 40. [The promises](../../docs/promises.md) allow that.
+**What it leaves.** This helps callers by HTTP and Redis. The Go client retries until its own deadline, so its first such add still ended as unknown, 40 times in 40. [The promises](../../docs/conditions.md) allow that.
 
 **Test.** `TestAnUpdateThatEveryMemberTurnsAwayIsNotLeftUnknown`, in the simulator.
 `TestTwoClocksThatDisagreeAtAColdStartDateNothing` has since passed 170 times running.

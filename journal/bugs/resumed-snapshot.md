@@ -9,7 +9,7 @@
 **Fix.** The comparison is made at the other end. Each greeting says how far its sender has seen the receiver get. A server that never told that peer so much has gone back, and sets its disk aside. Commits that it has made since hide nothing.
 
 **What is left.** Until then it can form a majority with peers that heard nothing from it after the snapshot. Neither it nor they can tell that from a pause, of which a resumed machine need not even know.
-To rule it out, every operation would have to hear from every member. [The promises](../../docs/promises.md#a-disk-that-has-gone-back-in-time) say so.
+To rule it out, every operation would have to hear from every member. [The promises](../../docs/conditions.md#a-disk-that-has-gone-back-in-time) say so.
 
 **Cost.** One more field in a greeting, which older builds ignore.
 

@@ -1,4 +1,4 @@
-// Package faults tests the promises of docs/promises.md on real server
+// Package faults tests the promises of docs/conditions.md on real server
 // processes, under load, and checks every history.
 //
 //	go test ./test/faults                          the short forms

@@ -15,5 +15,5 @@
 // breaking, and then waits up to -patience for it to answer again. To run it
 // where there is no Go, build it with `go test -c` and pass -binary.
 //
-// results/outside-check.md lists the promises and what was seen.
+// journal/runs/outside-check.md lists the promises and what was seen.
 package outside

@@ -14,7 +14,7 @@ import (
 
 const exitRestart = 75
 
-// chaos makes faults that overlap freely, within the conditions of docs/promises.md.
+// chaos makes faults that overlap freely, within the conditions of docs/conditions.md.
 type chaos struct {
 	*cluster
 	clock *record

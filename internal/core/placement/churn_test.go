@@ -11,7 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
-// The times of a busy cluster, from results/full-size.md.
+// The times of a busy cluster, from journal/runs/full-size-64e18f3.md.
 const (
 	churnLength = 10 * time.Minute
 	churnStep   = 500 * time.Millisecond

@@ -44,5 +44,5 @@
 // meets a peer that saw it get further, and it must meet that peer before it votes.
 // Package node arranges that after a restart (diskCheck), and package reconfig before
 // a server takes on a new shard (afterDiskCheck). If every such peer is unreachable,
-// the old disk cannot be told from an honest one. docs/promises.md lists those cases.
+// the old disk cannot be told from an honest one. docs/conditions.md lists those cases.
 package rollback

@@ -11,7 +11,7 @@ import (
 )
 
 // These scenes are failures of progress that took about a million seeds each to find
-// (results/soaks.md). In most, a clock that once ran ahead has dated something in the future.
+// (journal/runs/soaks.md). In most, a clock that once ran ahead has dated something in the future.
 
 // ahead runs f while one server's clock is an hour fast.
 func (s scene) ahead(id quorum.ServerID, f func()) {

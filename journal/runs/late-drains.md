@@ -1,6 +1,6 @@
 # Late drains with five copies
 
-The runs behind [the journal's entry](../journal/late-drains.md). There were twelve servers of one core each, with five copies, 512 shards, TLS, 4,000 clients in 2,000 places, and one hot object.
+The runs behind [the journal's entry](../late-drains.md). There were twelve servers of one core each, with five copies, 512 shards, TLS, 4,000 clients in 2,000 places, and one hot object.
 Each region was one eight-core virtual machine, which also ran its generator, so copies within a region did not cross a network. The machines were slow and differed: an operation cost 420 to 500 µs.
 
 The table has every drain in order, each with 30 s of notice. They came 36 s apart, on the same machines, from builds of `159af20` in which a setting chose the variant.

@@ -92,7 +92,7 @@ A few compilations ran on two of the generator's cores during the first nine min
 |  | `4d7cf3e` | 2 | 52 / 52 / 92 | 101 / 107 / 175 | 129 | 0 | 57 | 1.02 | 4 | 232 |
 |  | `4d7cf3e` | 3 | 125 / 129 / 79 | 509 / 563 / 604 | 517 | 2,133 | 61 | 1.08 | 94 | 1,671 |
 
-Both builds kept 27 of 27 notices. The generator was late in both of `4d7cf3e`'s bad runs. The compilations may have caused that, or its generator's [own bug](../journal/busy-servers.md#the-collapses-began-in-the-load-generator).
+Both builds kept 27 of 27 notices. The generator was late in both of `4d7cf3e`'s bad runs. The compilations may have caused that, or its generator's [own bug](../busy-servers.md#the-collapses-began-in-the-load-generator).
 
 | medians | p99 of all (target: within 3%) | CPU for an operation (target: within 5%) |
 | --- | --- | --- |
@@ -101,7 +101,7 @@ Both builds kept 27 of 27 notices. The generator was late in both of `4d7cf3e`'s
 | a calm tenth of Driftline | **8% more**, and about 20 ms more for the slowest kind from region a | 5% less |
 | three servers at 80,000 a second | **twice as long** | **9% more** |
 
-On a tenth of Driftline, `4d7cf3e` met the target of 60 / 60 / 100 in two runs of three, and `df64802` **in none**. [The cause is garbage collection](../journal/collector.md#the-longer-tail-is-the-collectors).
+On a tenth of Driftline, `4d7cf3e` met the target of 60 / 60 / 100 in two runs of three, and `df64802` **in none**. [The cause is garbage collection](../collector.md#the-longer-tail-is-the-collectors).
 
 ## The scoreboard
 
@@ -112,7 +112,7 @@ On a tenth of Driftline, `4d7cf3e` met the target of 60 / 60 / 100 in two runs o
 | 3 | 92 / 93 / 133 | **137 / 130 / 200** | 339 / 339 / 378 | 57 / 57 / 122 | 700 | 346 |
 
 Every total was exact (129,718 adds), nothing failed, and every notice was kept. The victim was in region c each time. Another server could be lost 1.4 s after its death.
-Swaps take 40 to 70 ms longer at p99 than in the earlier series, which had shorter [turns](../journal/read-modify-write.md#the-first-turns-were-fair-only-by-luck).
+Swaps take 40 to 70 ms longer at p99 than in the earlier series, which had shorter [turns](../read-modify-write.md#the-first-turns-were-fair-only-by-luck).
 
 ## What the tail of a calm tenth comes from
 

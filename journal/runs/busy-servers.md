@@ -1,6 +1,6 @@
 # Busy servers
 
-The runs behind [the journal's entry](../journal/busy-servers.md). No run gave a wrong answer in the histories that were checked: the hot objects and one in 20 of the rest.
+The runs behind [the journal's entry](../busy-servers.md). No run gave a wrong answer in the histories that were checked: the hot objects and one in 20 of the rest.
 *Bytes* are those between regions, over two copies of what was written.
 
 ## One machine, in alternation
@@ -39,11 +39,11 @@ On a third machine, whose host was quiet: the mix at 80,000 a second for 6 s. Ea
 
 **The overload tests in full,** with the code of `7bc83d0`. On ten cores of a busy machine, the hiccups refused nothing, and the two mixes of large writes passed, with 0.3% and 0.1% of their failures unknown.
 Small reads failed there, because the generator could offer only 1.8 times capacity. They passed on 32 cores, carrying 80,380 a second at three times a measured capacity of 69,726.
-Two earlier runs [failed through a bug](../journal/busy-servers.md#a-test-that-failed-on-the-way).
+Two earlier runs [failed through a bug](../busy-servers.md#a-test-that-failed-on-the-way).
 
 ## Separate machines
 
-Five copies, TLS, places and one hot object, with each server on two cores. There is one run of each. These machines were slower than those of [the runs at full size](full-size.md),
+Five copies, TLS, places and one hot object, with each server on two cores. There is one run of each. These machines were slower than those of [the runs at full size](full-size-64e18f3.md),
 at 340 µs an operation against 240, and their hosts took up to 1.2 cores from some. The read-back was skipped.
 
 | servers | build | load a server | what happened | failed | p99, ms | bytes | most memory |
@@ -60,7 +60,7 @@ Three more runs are void, because their machines did not start together. In one 
 ## Against the release before, with the generator fixed
 
 Fourteen cores of a shared 32-core virtual machine (Xeon), whose disk and host were busy with other work, so **the figures are noisy.** There is no TLS. The builds took turns, each under its own generator and client.
-`4d7cf3e`'s generator was given [the ballast in pieces](../journal/busy-servers.md#the-collapses-began-in-the-load-generator) too, and its servers were unchanged.
+`4d7cf3e`'s generator was given [the ballast in pieces](../busy-servers.md#the-collapses-began-in-the-load-generator) too, and its servers were unchanged.
 The three servers ran `targets/mix.json` for 6 s, on two pinned cores each. They need about 70 µs an operation here, so 80,000 a second was not tried. Driftline's six servers and its generator shared the cores, for 8 s.
 Latencies are in ms from a / b / c, of the slowest kind of operation. Every run passed its checks.
 

@@ -33,12 +33,12 @@ and `docs/`. `test/outside` uses only the binary, its flags and signals, and the
 | An `init` that is cut short can be run again, and makes one cluster | two rivals, while half the servers are killed or paused; a one-off | held |
 | A server's own timeout is honest; an older build leaves a newer disk alone; an open cluster can be secured, and renewed | one probe each, before `754b55c` | held |
 
-1. **Merged puts shared a version.** Fixed ([bugs.md](../journal/bugs/earlier.md)).
+1. **Merged puts shared a version.** Fixed ([bugs.md](../bugs/earlier.md)).
 2. **A put can report a later version than its readers saw,** if it was overwritten while its offer was unanswered. Only the offer's
    verdict tells whether it was taken, and waiting for that costs time, or the outcome when it is lost. So the documents were changed instead,
    and the check with them: that version must be higher, a rival write must explain it, and no read begun after the put may return the value.
 3. **A watch that the server ended still counted against its token,** unless the client unwatched it. Ours do, but the protocol doesn't ask it. Fixed.
-4. **`recover` dropped what a stopped server had** ([bugs.md](../journal/bugs/earlier.md)). The first fix refused while that server was down, but lost the same data if asked again
+4. **`recover` dropped what a stopped server had** ([bugs.md](../bugs/earlier.md)). The first fix refused while that server was down, but lost the same data if asked again
    within 0.3 s of its start. `TestRecoveryAtASleeper` fails on that fix and passes on the second.
 5. **A lone survivor that restarts can't recover,** and was told to run `init`. It must first meet any other server. The message and the runbook now say so.
 
@@ -151,7 +151,7 @@ In each of the two, one server could not start because its port was in use. Othe
 | updates stay in order while clocks jump, and resume when they are set back | 6 with other faults, and 4 without | held |
 | rotation, a full cluster, and `recover` | 5, 4 and 4 | held |
 | nobody is shown an object after its time, and a rewritten one stays | one more run each, of 50,000 and 30,000 objects | held |
-| an object goes within a second of its time | the same, and one of 58,000 | **not in a mass expiry on two cores:** watchers heard after up to 1.9 s, and the 58,000 had gone after 5.9 s. Since `c79e136` they hear [within 0.5 s](updates.md#reads-that-hasten-the-sweep) |
+| an object goes within a second of its time | the same, and one of 58,000 | **not in a mass expiry on two cores:** watchers heard after up to 1.9 s, and the 58,000 had gone after 5.9 s. Since `c79e136` they hear [within 0.5 s](../../results/updates.md#reads-that-hasten-the-sweep) |
 
 One more run each of the limits, a recovery at a sleeper, power cuts under a time to live, adds under wrong clocks, one replayed put and an upgrade with faults also passed.
 
@@ -230,7 +230,7 @@ The correction changes only how the script tells that a process runs. Someone wh
 
 **One defect was found,** in a rehearsal on one machine at `2cca8e8`. A server announced a restart, found its disk damaged, and came back under a new id. Its peers waited three minutes for the old id, and
 meanwhile four shards had no margin. A second damaged disk then cost three of them their majority. `df64802` ends that wait, and the last row above tests it.
-The rehearsal also showed that in a small store a table that is cut short costs the whole disk, where [the promises](../docs/promises.md#disks) suggested only some shards. That is still so, and they now say it.
+The rehearsal also showed that in a small store a table that is cut short costs the whole disk, where [the promises](../../docs/conditions.md#disks) suggested only some shards. That is still so, and they now say it.
 
 **Clock jumps were not run on separate machines at this build.** On one machine, `TestUpdatesHoldWhileClocksJump` held once with 3 copies and once with 5 (seeds 41002 and 41004),
 over 30 jumps, 85,169 answers and 18,102 on updated objects.
@@ -264,7 +264,7 @@ Porcupine. Two of those came from the first way of timing TypeScript's events. T
 ## On separate machines
 
 Nine three-core virtual machines, in three sites 40, 80 and 120 ms apart, each ran a server of a 3-copy and of a 5-copy cluster, with
-credentials. A tenth, which no cut touched, ran `TestRemote` twice against each (once in the last two rows). The first three rows are from before [packs](../journal/packs.md).
+credentials. A tenth, which no cut touched, ran `TestRemote` twice against each (once in the last two rows). The first three rows are from before [packs](../packs.md).
 
 | commit | shards | load | answers, 3 and 5 copies | drains, each wiped | power lost everywhere | packs seen | result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -314,7 +314,7 @@ lost outright with 3 copies and two with 5. No server exited by itself or set a 
 
 - *Three times capacity:* the generator, left four cores, could offer only 1.7 times. The servers met every other limit, with 190 of 983,200 failures *unknown*.
 - *Hiccups:* the servers counted one refusal, where none is allowed. No call of 346,813 failed. A relay's own probes could be refused in a stall, which is
-  [now fixed](../journal/bugs/earlier.md#a-stall-was-counted-as-an-overload). That they were the cause is an inference: six runs that logged each refusal, made to find out, all passed.
+  [now fixed](../bugs/earlier.md#a-stall-was-counted-as-an-overload). That they were the cause is an inference: six runs that logged each refusal, made to find out, all passed.
 
 With 22 cores left to the generator, at `4c3299f`, *three times capacity* was offered in full and passed in every mix: at most 10 failures of 726,000 were *unknown*, and
 the peak was 1,543 MB. Twenty more logged runs of the hiccups, on 8 to 24 cores, had no refusal.
@@ -323,7 +323,7 @@ The fix to the probes hides nothing. The test and the counter are unchanged, a p
 It has a price: a busy server answers a peek, so a relay learns that it is slow only from the read, after 300 ms or more. And a watch's wait or a listing is still
 refused at once while a server's queue of disk reads is long. The hiccup test makes neither.
 
-`bad-day.json --scale 0.1` once [lost data](../journal/bugs/earlier.md#repair-was-too-slow-for-a-bad-day-and-960-objects-were-lost). [Every run](sixty-servers.md#six-servers---scale-01).
+`bad-day.json --scale 0.1` once [lost data](../bugs/earlier.md#repair-was-too-slow-for-a-bad-day-and-960-objects-were-lost). [Every run](sixty-servers.md#six-servers---scale-01).
 
 ## The event loop, the log and the order of calls
 
@@ -471,7 +471,7 @@ The tests also passed with one seed at `0160ef0` (39 tests) and at `0485dac` (40
 At `644ffdd` four runs passed with the race detector and with the loop's helpers forced on. A pass at `f13d025` was given up after 29 tests had passed, because its folder was deleted by mistake.
 
 Three runs failed through the check itself. In one, the new driver took a read's version for a write's. In one, two runs built the TypeScript client in the same folder.
-In one, a history was too tangled to decide. The search [was made faster](../journal/test-changes.md), and finds that history atomic.
+In one, a history was too tangled to decide. The search [was made faster](../test-changes.md), and finds that history atomic.
 
 Most changes to the servers and the Go and C# clients since `0160ef0` were read for wrong answers, and above all for buffers that are reused too early. None was found.
 The simulator did not check two new rules on lent memory, and has since `37e64d9`.
@@ -557,13 +557,13 @@ Earlier ones:
 | simulator: a read may return a version that no disk stored | Yes: it still needs one value a tag, and a majority at or above it |
 | simulator: "absent" stands for the newest dropped tombstone | Only with the history check, which needs a read to land. Now storing a value below a dropped tombstone fails at once |
 | simulator: a passed-on message isn't held to its passer's disk | Yes, as it must repeat what was just received |
-| simulator: an init that a crash split ends in a wipe | No. Since [fixed](../journal/bootstrap.md), and the wipe is gone |
-| simulator: a twin is removed before it takes a new shard | No: it avoids an undetected case. Now it runs until it consents, and [the system is fixed](../journal/simulator.md#which-rollbacks-and-twins-are-injected) |
+| simulator: an init that a crash split ends in a wipe | No. Since [fixed](../bootstrap.md), and the wipe is gone |
+| simulator: a twin is removed before it takes a new shard | No: it avoids an undetected case. Now it runs until it consents, and [the system is fixed](../simulator.md#which-rollbacks-and-twins-are-injected) |
 | simulator: 200 ms for gossip before the last calls | Yes for answers; it excuses only an *unknown* that promise 3 allows |
 | simulator: the sleeper counts rounds | Yes: rounds are what is promised, and attempts are still counted |
 | `test/faults`: the foreign server is founded elsewhere | Yes: the same limits |
 | `TestAGateStaysOpen`: a stall of 1.2 s, not 1.5 | **No.** At 1.5 s, 1,210 are refused. Since restored, and the gate fixed |
-| the demo: 128 shards and half the rate | **No:** the same verdict on an easier task. The old demo, run once on two cores that gave it under one, again missed every notice and lost majorities, with no wrong answer. Since [restored](../journal/measuring.md#the-demo-on-two-cores) |
+| the demo: 128 shards and half the rate | **No:** the same verdict on an easier task. The old demo, run once on two cores that gave it under one, again missed every notice and lost majorities, with no wrong answer. Since [restored](../measuring.md#the-demo-on-two-cores) |
 
 The first forms of the sleeper, every-step, version and page tests were never committed, so those were judged from their authors' accounts.
 
@@ -571,7 +571,7 @@ The first forms of the sleeper, every-step, version and page tests were never co
 | --- | --- | --- |
 | `TestAGateStaysOpen`: a stall of 1.2 s, not 1.5 | No | 1.5 s again, and it passes |
 | overload: 2 GB with the default cache, not 1.5 GB with 16 MB | No. The new one is tighter once the cache is full, but the short form and the small reads never fill it | Both are run, and only a full cache may pass 1.5 GB |
-| overload: the generator stops at once when behind | Yes: it timed recovery while load was still coming. But the new one could offer less unnoticed: [one run](../journal/overload.md) offered 2.0 times capacity, not 3 | Every operation is offered, recovery is timed from the last, and the full form fails below 2.5 times |
+| overload: the generator stops at once when behind | Yes: it timed recovery while load was still coming. But the new one could offer less unnoticed: [one run](../overload.md) offered 2.0 times capacity, not 3 | Every operation is offered, recovery is timed from the last, and the full form fails below 2.5 times |
 | the sleeper test waits 7 s before reconfiguring | No: the wait hid that a woken server walks through the views that piled up in its sockets | No wait. After a freeze of over 5 s a server drops its old links unread. It entered 1 view in four runs, against 3 in three runs before (limit 4). The first failure was not reproduced |
 | the every-step test retries a step that its victim skipped | Yes: majorities may finish without the victim | As strict. Every step still needs a real death, within 13 tries, and the missed tries are checked too |
 | `TestPages`: 2,048 shards, not 64 | Yes: it asked a page that looks twice a second to show a shorter move | As strict: the same assertions on more work. It is still a race, with more margin |
@@ -587,8 +587,8 @@ Nor was one found in the changes up to `ecce1b4`: newcomers that hold burials of
 
 Since `4c3299f` a newcomer warms from its neighbour even if that one is slow. A connection that is reset in mid-handshake is logged as a question about credentials.
 
-Four things that an earlier reading found are fixed: small packs had [no bound](../journal/packs.md), a fenced message was dropped in silence, one burial a minute fell behind
-steady deletes ([tombstones.md](../journal/tombstones.md#tombstone-gc-and-newcomers)), and burials could [starve a slow newcomer](../journal/bugs/earlier.md#steady-deletes-kept-a-slow-newcomer-from-ever-finishing).
+Four things that an earlier reading found are fixed: small packs had [no bound](../packs.md), a fenced message was dropped in silence, one burial a minute fell behind
+steady deletes ([tombstones.md](../tombstones.md#tombstone-gc-and-newcomers)), and burials could [starve a slow newcomer](../bugs/earlier.md#steady-deletes-kept-a-slow-newcomer-from-ever-finishing).
 
 These still cost time. The first two were seen at `ecce1b4`, once each, on a busy machine, with one shard of 100 MB and regions 40, 80 and 120 ms apart:
 

@@ -1,6 +1,6 @@
 # Balance and swaps
 
-The runs behind [the journal's entry](../journal/balance.md). All shared one machine with much other work, so the times are noisy.
+The runs behind [the journal's entry](../balance.md). All shared one machine with much other work, so the times are noisy.
 A row has the event, the failures and slowest call of the server's own clients and of the others, and the outcome. "Copies restored" and "settled" are
 of the whole cluster, so the next event often prolongs them.
 

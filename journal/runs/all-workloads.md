@@ -33,7 +33,7 @@ None of these was traced.
 - **The tail of `three-deaths` is no better.** Its p99 was higher in two pairs of three, and its worst 5 s rose from 553 to 606 ms at the median.
 - One new run of `bad-day` had a stall of 13.7 s. The other five runs had 11.3 to 11.4 s.
 
-A calm run at a higher rate also shows [a higher p99.9 in two regions](three-servers.md#against-the-targets).
+A calm run at a higher rate also shows [a higher p99.9 in two regions](../../results/three-servers.md#against-the-targets).
 
 ## What got better, or stayed
 
@@ -52,7 +52,7 @@ GENERATOR=new/theseus compare/workloads.sh old/theseus
 GENERATOR=new/theseus compare/workloads.sh new/theseus
 ```
 
-[The script](../compare/workloads.sh) lists each workload's scale and length. It brings events forward, and halves most hot rates. All runs have TLS, emulated delays and fresh data.
+[The script](../../compare/workloads.sh) lists each workload's scale and length. It brings events forward, and halves most hot rates. All runs have TLS, emulated delays and fresh data.
 Four workloads run at a time, each on eight cores that its servers and its generator share. They all share one disk, so **compare the builds, and don't quote a latency alone.**
 CPU for an operation is high because each server has little to do. The generator was at most 7 ms late at p99.
 
@@ -148,5 +148,5 @@ One running server was voted out, in the first old run of `bad-day`.
 ## An earlier series
 
 `62bc39e` was compared with `417efe0` on eleven workloads, on noisy machines of eight cores. Its CPU was 0.85 of the old build's at the median, and its drains were up to 1.5 s slower in `handover` and `quarter`.
-It showed one real defect. With five copies, the time until another server could be lost had grown from about 2.2 s to between 3.5 and 5.1 s. That was [traced and fixed](../journal/background.md#what-got-worse-with-five-copies).
-`git show 2f22c6a:results/all-workloads.md` has all of those runs.
+It showed one real defect. With five copies, the time until another server could be lost had grown from about 2.2 s to between 3.5 and 5.1 s. That was [traced and fixed](../background.md#what-got-worse-with-five-copies).
+`git show 2f22c6a:journal/runs/all-workloads.md` has all of those runs.

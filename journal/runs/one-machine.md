@@ -2,14 +2,14 @@
 
 How Theseus compares with its first, two-phase version ([the baseline](baseline.md), commit `4202402`) and with etcd, on one machine.
 For separate machines and the full size, see [60 servers](sixty-servers.md); for long churn and large fleets, see
-[the fleet](large-fleets-and-churn.md).
+[the fleet](../../results/large-fleets-and-churn.md).
 
 ![p99 by region for Theseus, the baseline and etcd](images/p99-by-region.svg)
 
 ## Against the targets
 
 The **floor** is the round trip to the nearest majority: 40, 40 and 80 ms from regions a, b and c.
-Latencies are in ms from a / b / c, for the slowest kind of operation in the **worst** of three runs. [Here is every run](one-machine-runs.md).
+Latencies are in ms from a / b / c, for the slowest kind of operation in the **worst** of three runs. Every run is in `results/one-machine-runs.md` at `c008a149`.
 
 | what | target | Theseus | baseline | etcd | |
 | --- | --- | --- | --- | --- | --- |
@@ -38,7 +38,7 @@ Latencies are in ms from a / b / c, for the slowest kind of operation in the **w
 | the same: writers' p99 over what it is unwatched | 1.25 | 1.6 to 2.05 | | | **missed** |
 
 The rows about particular objects give those objects' latencies. The jitter is up to 20 ms, and no frame may pass another, so a
-busy link's floor is [measured with an echo](../journal/speed-targets.md#regions-240-ms-apart).
+busy link's floor is [measured with an echo](../speed-targets.md#regions-240-ms-apart).
 
 *Failed* means that the percentile fell on failed operations. etcd's three members loaded Driftline's objects, and then completed no
 measured operation in any run. It failed most of the small hot object's, and of the large one's in one run of three.
@@ -46,11 +46,11 @@ measured operation in any run. It failed most of the small hot object's, and of 
 ### The misses
 
 - **Driftline at scale 0.1.** Its six servers each take 8,600 operations a second on 1.45 of their two cores, and share one disk. With the data in
-  memory the median is met, and p99 is still about 10 ms over ([journal](../journal/speed-targets.md#driftline-at-scale-01)). The attempts are in
-  [CPU](../journal/cpu.md) and [the collector](../journal/collector.md).
+  memory the median is met, and p99 is still about 10 ms over ([journal](../speed-targets.md#driftline-at-scale-01)). The attempts are in
+  [CPU](../cpu.md) and [the collector](../collector.md).
 - **A slowed server.** A write that was offered to it just as it slowed, and was then overtaken, waits for its verdict and succeeds at about 580 ms.
-  Giving up sooner meets the target by failing that write instead, and [we chose the late success](../journal/speed-targets.md).
-- **Watchers.** Neither of [two attempts](../journal/speed-targets.md) helped. Most of the miss is the load generator's. The rest
+  Giving up sooner meets the target by failing that write instead, and [we chose the late success](../speed-targets.md).
+- **Watchers.** Neither of [two attempts](../speed-targets.md) helped. Most of the miss is the load generator's. The rest
   comes with each server's 25,000 socket writes a second, and is still over the target.
 
 ## Rising rates
@@ -97,7 +97,7 @@ server that failed and then overtaken, they end as *outcome unknown*. With three
 
 **With a slowed server the target is missed** by about 80 ms, and by more in a larger cluster. A write that has been relayed to it can go nowhere else, and succeeds after 0.5 to 1.7 s.
 Relays turn away within about 120 ms, and stay away while it is slow. With 6 or 9 servers at 4,000 operations a second, that was 3 to 14 writes in each of 18 faults;
-nothing failed, and no read took over 500 ms ([journal](../journal/speed-targets.md#writes-that-are-relayed-to-a-slow-server)).
+nothing failed, and no read took over 500 ms ([journal](../speed-targets.md#writes-that-are-relayed-to-a-slow-server)).
 
 ## While servers are replaced
 
@@ -112,7 +112,7 @@ Driftline at [full size](sixty-servers.md) and at [a tenth](sixty-servers.md#six
 
 ## The last build, beside the baseline
 
-`ecce1b4` is the last change to the servers. It and the baseline took turns, three runs each. Latencies are the worst of the three, and [here is each](one-machine-runs.md#the-last-build).
+`ecce1b4` is the last change to the servers. It and the baseline took turns, three runs each. Latencies are the worst of the three, and that file has each.
 
 | `handover.json` with its replacements, 60 s | baseline | Theseus |
 | --- | --- | --- |
@@ -144,10 +144,10 @@ That last figure is far above `eff97fd`'s at the top of this page, so the two bu
 This is for the comparisons; the runs of Driftline with replacements name their own. Theseus is `eff97fd`, except under *the last build*.
 The watchers' figures are the worst of five runs on earlier builds.
 The machine is a 32-core virtual one (AMD EPYC) that ran nothing else (though its host did), with one disk of 315 MB/s for all servers.
-Each server is a process with two pinned cores, and syncs its writes. Delays are emulated. [What etcd is given](../compare/README.md) is listed with the script.
+Each server is a process with two pinned cores, and syncs its writes. Delays are emulated. [What etcd is given](../../compare/README.md) is listed with the script.
 
 - **The runs are short,** as below. They can miss what builds up over minutes, such as compaction.
-- The systems took turns, three runs each. One cluster ran at a time, except for `warm-2` beside `warm-20`: [busy neighbours spoil the tail](../journal/speed-targets.md#a-wrong-clock-and-64-kb-writes).
+- The systems took turns, three runs each. One cluster ran at a time, except for `warm-2` beside `warm-20`: [busy neighbours spoil the tail](../speed-targets.md#a-wrong-clock-and-64-kb-writes).
 
 ```sh
 compare/run.sh -x warmup_s=2 -d 10s warm-2 warm-20 warm-200 hot-fair hot-small near far five-copies

@@ -1,6 +1,6 @@
 # Narrow placement and five copies
 
-The runs behind [the journal's entry](../journal/narrow-placement.md). All were on one shared machine that was heavily loaded, so the times are noisy.
+The runs behind [the journal's entry](../narrow-placement.md). All were on one shared machine that was heavily loaded, so the times are noisy.
 
 ## The first 330 s of `random-deaths.json`
 

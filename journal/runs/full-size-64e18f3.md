@@ -10,7 +10,7 @@ The short runs skipped the read-back, for which their reports say FAIL.
 
 ## Third series
 
-The build is `64e18f3`, with [even placement and faster swaps](../journal/balance.md) and [the changes for busy servers](../journal/busy-servers.md). The runs are in the order in which they were made.
+The build is `64e18f3`, with [even placement and faster swaps](../balance.md) and [the changes for busy servers](../busy-servers.md). The runs are in the order in which they were made.
 The machines were slow, and slowest at the end: the calm p99 before the two big moves was 196 and 267 ms, against 127 in the second series. No older build ran beside these, so we can't say how much of that is the build.
 
 | run | p50 | p99 | target | failed | µs an operation | between regions, over two copies | notices kept |
@@ -28,7 +28,7 @@ Every object was read back after each run, and memory was at most 1.8 GB. The bi
   and the fullest server held 1.06 times its region's mean. A death's shards could lose another server after 1.8 to 3.0 s.
   Half of the failures came with the three deaths between 91 and 104 s. Most of the others came during drains that missed their notice.
 - **With five copies, more notices were missed than before:** 15, against 6. A server has 2.7 GB to hand over while it uses 1.2 of its two cores for clients. Each of the 15 cost a vote for at most 0.2 s, and copies for up to 27 s.
-  [The cause was found later](../journal/late-drains.md), though not why there were more. The generators were 52 ms late at p99 in this run, which counts in its latency.
+  [The cause was found later](../late-drains.md), though not why there were more. The generators were 52 ms late at p99 in this run, which counts in its latency.
 - **A cold start with five copies fails too.** In the warm-up, which the report leaves out, 40,000 clients began at once and at least 22,000 operations failed. We saw none with three copies at the one generator that we watched.
 - **The big move held in the first run and not in the second.** The worst 5 s were 2.45 / 2.26 / 2.65 times the calm p99, and then **over 1% failed** / 2.91 / 2.50, against a limit of 3.
   All but six of the failures were at two of region a's eight generators. The idle echo stalled 49 times, longest at the worse of those two, so we suspect their machines' network. That is not proven, and the run counts as a miss.
@@ -67,7 +67,7 @@ These machines were slower, and some of their hosts took much of the CPU away.
 | [`driftline.json`, 70 s](reports/driftline-70s-4d7cf3e.txt) | `4d7cf3e` | 120 / 121 / 147 | 355 / 339 / 306 | 407 | 250 | 1.08 |
 | [`driftline-places.json`, 80 s](reports/driftline-places-80s-bd8e027.txt) | `bd8e027` | 102 / 93 / 114 | collapsed | 551,605 | 256 | 1.57 |
 
-The old build was slow there, but the new ones collapsed, and four shards lost their majority. There were three causes: [retries fed the overload](../journal/retrying-writes.md),
-[swaps didn't finish when syncs were slow](../journal/stand-ins.md#overload), and servers that were short of CPU took a slow flush for a stuck disk and exited.
+The old build was slow there, but the new ones collapsed, and four shards lost their majority. There were three causes: [retries fed the overload](../retrying-writes.md),
+[swaps didn't finish when syncs were slow](../stand-ins.md#overload), and servers that were short of CPU took a slow flush for a stuck disk and exited.
 All three were fixed before the second series. Its machines were never as slow, so the fixes are confirmed only by smaller reproductions.
 `driftline-places.json` was not run again at this size.

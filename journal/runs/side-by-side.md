@@ -5,7 +5,7 @@ The machines were 32-core virtual ones (AMD EPYC) that ran nothing else, though 
 their writes to one disk. Delays are emulated, and there is no TLS. Each build runs under its own generator and client.
 
 The systems took turns, three times over, after a few seconds of load that warmed the machine, unless stated. No run was repeated or left out, and every run passed its check of atomicity and its read-back.
-The generator then had [a bug](../journal/busy-servers.md#the-collapses-began-in-the-load-generator) that sometimes made it begin a second late, which probably explains most runs where it was that late.
+The generator then had [a bug](../busy-servers.md#the-collapses-began-in-the-load-generator) that sometimes made it begin a second late, which probably explains most runs where it was that late.
 **The runs are short,** so they can miss what builds up over minutes, such as compaction. One line of each run's JSON report was kept, [as it was printed](#the-reports).
 
 Latencies are in ms. Three together are from regions a / b / c, whose floors are 40 / 40 / 80, and are those of the slowest kind of operation.
@@ -14,7 +14,7 @@ Latencies are in ms. Three together are from regions a / b / c, whose floors are
 
 ## Three servers each: Theseus, the baseline and etcd
 
-[What etcd is given](../compare/README.md#what-etcd-is-given) is listed with the script. The host was quiet: the machine's cores waited for it for 2 to 4 s in all in each round of 270 s.
+[What etcd is given](../../compare/README.md#what-etcd-is-given) is listed with the script. The host was quiet: the machine's cores waited for it for 2 to 4 s in all in each round of 270 s.
 These commands make the same runs:
 
 ```sh
@@ -210,7 +210,7 @@ The warm-ups were 2 to 3 s, with no load before the first. The cores waited for 
 | 3 | 94 / 94 / 134 | **137 / 131 / 193** | 300 / 265 / 306 | 66 / 68 / 126 | 702 | 793 | 445 |
 
 In every run the total was exact (129,718 adds), nothing failed, every notice was kept, and there was no false alarm. After the death, another server could be lost
-in 1.4 s, and the copies were restored in 6.1 to 6.4 s. The runs share a seed, so the victim was in region c each time. [A death elsewhere costs more](updates.md#two-attempts-on-the-tail).
+in 1.4 s, and the copies were restored in 6.1 to 6.4 s. The runs share a seed, so the victim was in region c each time. [A death elsewhere costs more](../../results/updates.md#two-attempts-on-the-tail).
 
 ## The reports
 

@@ -19,7 +19,7 @@ In the later series the machine's host was busy, and the generator ran up to 77 
 
 ## The loop's thread
 
-`417efe0` and `0aaeb56`, but for that commit's last deletion, took turns on a 32-core machine of their own, with TLS and the newer generator. [The journal](../journal/event-loop.md) explains the runs. Unlike those above, some overloaded a server and failed calls.
+`417efe0` and `0aaeb56`, but for that commit's last deletion, took turns on a 32-core machine of their own, with TLS and the newer generator. [The journal](../event-loop.md) explains the runs. Unlike those above, some overloaded a server and failed calls.
 
 `three-servers.json` with 30,000 objects for 10 s, and the servers on six CPUs. Latencies are region a's, whose floor is 40. No call failed.
 

@@ -37,7 +37,7 @@ An operation takes about 5% more CPU while servers are replaced; the cause wasn'
 In the two good runs, p99 is about 6% higher than at `0160ef0`, and the worst 5 s are worse.
 Three runs at `87c5a804`, side by side on eight cores each and one disk, had a p99 of 3 to 4 s and 823 to 1,293 failed calls, and lost no write.
 
-These loads have no updates, listings, watches or reboots, where most of the fixes' costs lie. Each bug's [journal entry](../journal/bugs/README.md) has its own.
+These loads have no updates, listings, watches or reboots, where most of the fixes' costs lie. Each bug's [journal entry](../bugs/README.md) has its own.
 
 ## The third hard case
 

@@ -21,7 +21,7 @@ Sixty servers on separate machines, 2 million objects, 40,000 connections and 30
 | 15, 30 and 60 servers | the highest rate a server at 60 is 85% of that at 15 | 10,000, 7,500 and 6,250 with p99 within twice its light-load figure: 62% | **missed** |
 | | headroom above 300,000 | 375,000 within that p99; 450,000 with none failed and a p99 of 314 ms | |
 
-Six hundred servers and the hour of churn are in [large-fleets-and-churn.md](large-fleets-and-churn.md).
+Six hundred servers and the hour of churn are in [large-fleets-and-churn.md](../../results/large-fleets-and-churn.md).
 Latencies are in ms, for regions a / b / c, whose floors are 40 / 40 / 80. A failure counts as infinitely slow.
 *Calm* in a ratio is the median of the three calm runs: 127 ms over all clients, and 118 / 102 / 133.
 
@@ -40,11 +40,11 @@ ten of the others was checked, and every object was read back. Clocks are known 
 
 - A server sends 155 MB/s, as 19 requests in 20 are relayed. Its machine is 2.5 cores busy, of which the server is 0.87; the rest is mostly the tunnel.
 - The median is 14 to 16 ms over the floor at the full rate, and 5 ms at half of it. Under load an idle echo between two servers took 4 to 7 ms rather than 1 (at `ffe8922`), and an operation makes three such trips.
-- What is ours: a garbage collection every few seconds [holds requests up](../journal/collector.md) for as much as 45 ms.
+- What is ours: a garbage collection every few seconds [holds requests up](../collector.md) for as much as 45 ms.
 - Most runs have an object that waits 1 to 4.5 s. The echo stalls for up to 1.5 s in the same runs, and TCP backs off on clients' connections, but we haven't traced one.
 
-**These runs are older than [those at `4d7cf3e`](full-size-4d7cf3e.md).** In between, links between regions went back to TCP's usual [time to resend](../journal/spare-connections.md#resending-sooner),
-newcomers began to say that they are warming, and probes, burials, small packs and `recover` were [fixed](../journal/bugs/earlier.md). `ecce1b4` also had [a lighter run of sixty servers](#the-last-build-sixty-servers-on-one-machine).
+**These runs are older than those at `4d7cf3e` (`results/full-size-4d7cf3e.md` at `c008a149`).** In between, links between regions went back to TCP's usual [time to resend](../spare-connections.md#resending-sooner),
+newcomers began to say that they are warming, and probes, burials, small packs and `recover` were [fixed](../bugs/earlier.md). `ecce1b4` also had [a lighter run of sixty servers](#the-last-build-sixty-servers-on-one-machine).
 
 *Stalls* are gaps of over 200 ms in an echo that every machine sends to a neighbour 50 times a second.
 
@@ -65,7 +65,7 @@ In the order run. The last two came after the big moves, and so have their 2.2 m
 In churn 2, 76,137 of the failures were on one load machine, whose host took its CPU and whose echo stalled over and over for 30 s. Its region's seven others had none.
 The other failures are writes that were under way at a server killed with no warning, and end as *outcome unknown*. A death takes 5 to 6 s to be acted on.
 
-At `ffe8922` the same runs had a calm p99 of 145-186 / 178-254 / 179-203, missed 4 notices of 20, and took 19 to 26 s to restore copies. The [journal](../journal/scaling-up.md) says what changed.
+At `ffe8922` the same runs had a calm p99 of 145-186 / 178-254 / 179-203, missed 4 notices of 20, and took 19 to 26 s to restore copies. The [journal](../scaling-up.md) says what changed.
 
 ![Calm 3: reads' p99 by region](images/scale-calm-reads.svg)
 ![Churn 3: latency](images/scale-churn-latency.svg)
@@ -86,7 +86,7 @@ At `ffe8922` the same runs had a calm p99 of 145-186 / 178-254 / 179-203, missed
 | 2 | 223 / 292 / 269 | 55, 54, 47 | 109.0 GB, 2.7 |
 | 3 | 276 / 468 / 258 | 55, 55, 51 | 109.8 GB, 1.8 |
 
-In run 1 a region's clients all [landed on its first newcomers](../journal/pacing.md#when-a-whole-region-leaves), and the leavers had been told to expect 30 s of notice rather than 120.
+In run 1 a region's clients all [landed on its first newcomers](../pacing.md#when-a-whole-region-leaves), and the leavers had been told to expect 30 s of notice rather than 120.
 The 22 failures are out of 309 million operations. Five fell in a drain, and none was traced.
 
 **Run 2's report says FAIL, through a mistake of ours.** It followed a run with fewer objects, which stamps the hot objects' values with other numbers. So 22 reads of those values, all begun in the
@@ -137,13 +137,13 @@ Twice the p99 at a light load is 181 ms. Objects were read back only after each 
 | 60 | 7,500 | 450,081 | 82 / 81 / 113 | 258 / 221 / 417 | 314 | 345 | 0 | 1.03 | 1.27 | 5.3 | 3, to 0.2 s |
 
 A server's CPU at a given rate is the same at every size. What grows is the share that it relays, and the number of peers that its messages are split among,
-which these machines' tunnel pays for by the packet. [Two attempts](../journal/scaling-up.md#the-rate-a-server-at-sixty) to send fewer packets gained nothing.
+which these machines' tunnel pays for by the packet. [Two attempts](../scaling-up.md#the-rate-a-server-at-sixty) to send fewer packets gained nothing.
 
 ## Six servers: `--scale 0.1`
 
 This is far harsher than full size. Each server takes 8,600 operations a second, a drain moves half of its region's data, and any two
 servers in different regions share a quarter of all shards. One late drain beside a death destroys majorities, and **until `d9447bc` that happened in most runs
-on these machines,** the baseline's included. The cause was [TCP's window](../journal/spare-connections.md).
+on these machines,** the baseline's included. The cause was [TCP's window](../spare-connections.md).
 
 Each run below is the whole workload, on the same kind of machines. All were atomic, and read back all 200,004 objects, unless the row says otherwise.
 
@@ -199,7 +199,7 @@ Each time every object had been read within about 10 s of the restart. The clust
 
 ## Repeating it
 
-[benchmarking.md](../docs/benchmarking.md#on-several-machines) has the whole recipe. On every machine, `sysctl net.ipv4.tcp_congestion_control=cubic`.
+[benchmarking.md](../../docs/benchmarking.md#on-several-machines) has the whole recipe. On every machine, `sysctl net.ipv4.tcp_congestion_control=cubic`.
 With `$HOST` and `$LOAD` as there, but 21 slots, `--server-cpus 3,4` and `--sample 10`, add to both:
 
 | run | workload | flags |

@@ -22,7 +22,7 @@ read back. The hot shard was reconfigured 30 and 64 times. Three 24 s runs of `h
 Two results were bad, though neither run of the baseline gave a wrong answer:
 
 - **The baseline doesn't survive `driftline.json --scale 0.1` on two-core servers.** It kept 8 and 11 of 40 notices, and lost
-  majorities from 65 and 80 s ([figures](sixty-servers.md)). The fix came later: see [bugs](../journal/bugs/earlier.md).
+  majorities from 65 and 80 s ([figures](sixty-servers.md)). The fix came later: see [bugs](../bugs/earlier.md).
 - On a machine starved by other work (load average up to 300), `sleeper.json` missed notices and lost majorities, on the
   baseline and on a later build. The later one starved worse, and was stopped before its check. A server that gets no
   CPU can't hand over in 15 s.

@@ -1,0 +1,38 @@
+# Runs behind the decisions
+
+The journal's entries cite these. Each is true of the commit that it names. [The current results](../../results/README.md) are elsewhere.
+
+## Correctness
+
+| | |
+| --- | --- |
+| [outside-check](outside-check.md) | the promises, checked under faults through the public interfaces alone |
+| [testers](testers.md) | attacks on the system up to `c008a149`, the promises that became weaker, and the leads that were left |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | the speed of `dfe4f64f` against `0160ef0`, and the three hard cases |
+| [soaks](soaks.md) | millions of seeds in the simulator, and those that failed |
+
+## One event loop and one log
+
+`417efe0` is the last build without them.
+
+| | |
+| --- | --- |
+| [all-workloads](all-workloads.md) | the standard workloads at a small scale, against `417efe0`, and what got worse |
+| [loop-and-rollout](loop-and-rollout.md) | the cost of an operation on three servers; ten minutes of fast replacements |
+| [log](log.md) | the store alone, against Pebble |
+
+## Earlier designs
+
+These builds had goroutines for each connection, and kept their data in Pebble. Their CPU, memory and tails say little about later ones.
+
+| | |
+| --- | --- |
+| [full-size-64e18f3](full-size-64e18f3.md) | Driftline on sixty machines; the whole fleet replaced; five copies |
+| [sixty-servers](sixty-servers.md) | earlier runs at that size, before writes were retried |
+| [side-by-side-df64802](side-by-side-df64802.md), [side-by-side](side-by-side.md) | against etcd and earlier builds, on one quiet machine |
+| [one-machine](one-machine.md) | the first comparison with etcd, on each speed target |
+| [baseline](baseline.md) | the first version, whose writes took two round trips |
+| [narrow-placement](narrow-placement.md), [balance](balance.md), [late-drains](late-drains.md) | placement, random deaths, and drains of five copies |
+| [busy-servers](busy-servers.md) | bursts beyond capacity, and one slow server |
+| [routing](routing.md) | clients that are relayed, that follow a place, and that route |
+| [redis](redis.md) | pipelines, and Redis's own tests |
