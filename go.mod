@@ -2,6 +2,8 @@ module github.com/theseus-mem/theseus
 
 go 1.26.0
 
+ignore node_modules // some npm packages hold Go
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/anishathalye/porcupine v1.3.1
