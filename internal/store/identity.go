@@ -45,3 +45,9 @@ func parseIdentity(b []byte) (identity, error) {
 	}
 	return i, nil
 }
+
+// RegionOf is the region's name that a folder's server was made with, or empty if none can be read.
+func RegionOf(opts Options) string {
+	who, _, _ := newStore(opts).identity() // Open reports what is wrong
+	return who.region
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/region"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
@@ -70,18 +71,22 @@ func (b *bootstrap) draft(replicas, shards int) (ClusterConfig, error) {
 	}
 	c := ClusterConfig{Replicas: replicas, DigestKey: b.secret}
 	var founders []placement.Server
-	regions := map[string]bool{}
+	var regions []string
 	for _, m := range b.members.running {
 		if m.State == placement.Waiting {
 			c.Founders = append(c.Founders, m.ID)
 			founders = append(founders, placement.Server{ID: m.ID, Region: m.Region})
-			regions[m.Region] = true
+			regions = append(regions, m.Region)
 		}
 	}
 	if len(founders) < replicas {
 		return ClusterConfig{}, fmt.Errorf("%w: %d copies need %d servers, and %d are up; check their --join", ErrCannotBootstrap, replicas, replicas, len(founders))
 	}
-	c.ID, c.Regions, c.Layout = b.rand.Uint64()|1, len(regions), placement.Layout(founders, shards, replicas)
+	slices.Sort(regions)
+	if one, other, found := region.Clash(regions); found {
+		return ClusterConfig{}, fmt.Errorf("%w: the regions %+q and %+q differ only in case or stray characters; correct --region where it is wrong, and restart those servers", ErrCannotBootstrap, one, other)
+	}
+	c.ID, c.Regions, c.Layout = b.rand.Uint64()|1, len(slices.Compact(regions)), placement.Layout(founders, shards, replicas)
 	return c, nil
 }
 
