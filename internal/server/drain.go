@@ -58,7 +58,7 @@ func (s *Server) drain() error {
 		stranded = handedOn == shards
 		if time.Since(reported) > drainEvery {
 			reported = time.Now()
-			s.log.Info("draining; this waits for other servers to take the shards, and a second signal stops it", "shards", shards, "bytes", bytes, "set_aside_disks", disks)
+			s.log.Info("draining; this waits for other servers to take the shards, and SIGINT after a first signal stops it", "shards", shards, "bytes", bytes, "set_aside_disks", disks)
 		}
 		s.sleep(timing.Tick / 2)
 	}

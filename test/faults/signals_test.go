@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/theseus-mem/theseus/client"
@@ -18,15 +19,38 @@ func TestASignalHurriesADrainThatHadNoDeadline(t *testing.T) {
 	c := start(t, cluster.Options{Servers: 5, Shards: 8, RTT: nearRegions, Flags: []string{"--notice", "4s"}})
 	db, leaver := c.pinned(c.in("a")[0]), c.in("c")[0]
 	must(t, db.Drain(bounded(t), leaver.ID()))
-	eventually(t, "the drain to begin", func() error {
-		status, err := db.Status(bounded(t))
-		if row, _ := client.FindServer(status, leaver.ID()); err == nil && row.State != api.Leaving {
-			err = fmt.Errorf("it is %s", row.State)
-		}
-		return err
-	})
+	awaitLeaving(t, db, leaver.ID())
 	c.retire(leaver)
 	if c.total(steps, standingIn) == 0 {
 		t.Errorf("the drain found no stand-in")
 	}
+}
+
+// Three servers have nowhere to drain to, so the drain lasts until a fourth is added.
+func TestOnlyAnInterruptStopsADrain(t *testing.T) {
+	t.Parallel()
+	for second, want := range map[syscall.Signal]int{syscall.SIGTERM: 0, syscall.SIGINT: 1} {
+		c := start(t, cluster.Options{Shards: 8})
+		leaver, db := c.in("c")[0], c.pinned(c.in("a")[0])
+		id := leaver.ID()
+		leaver.Signal(syscall.SIGTERM)
+		awaitLeaving(t, db, id)
+		leaver.Signal(second)
+		if second == syscall.SIGTERM {
+			c.add("c")
+		}
+		if c.awaitExit(leaver); leaver.Process().ExitCode() != want {
+			t.Errorf("after the signal %q, it ended with %d:\n%s", second, leaver.Process().ExitCode(), leaver.LogTail())
+		}
+	}
+}
+
+func awaitLeaving(t *testing.T, db *client.Client, id string) {
+	eventually(t, "the drain to begin", func() error {
+		status, err := db.Status(bounded(t))
+		if row, _ := client.FindServer(status, id); err == nil && row.State != api.Leaving {
+			err = fmt.Errorf("it is %s", row.State)
+		}
+		return err
+	})
 }

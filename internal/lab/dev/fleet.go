@@ -124,7 +124,7 @@ func (f *fleet) start(s *cluster.Server) error {
 func (f *fleet) replace(s *cluster.Server) error {
 	n := f.note(s)
 	if n.leaving {
-		return errors.New("that server is being replaced already") // and a second signal would cut its drain short
+		return errors.New("that server is being replaced already")
 	}
 	if err := f.add(s.Region); err != nil {
 		return err
