@@ -27,5 +27,5 @@ func TestAmnesia(t *testing.T) {
 }
 
 func TestDoubt(t *testing.T) {
-	check(t, "doubt.pml", []search{{}, {defines: "-DVOUCHES", bug: true}, {defines: "-DNO_WITNESS", bug: true}, {defines: "-DOWN_FALLBACK", bug: true}})
+	check(t, "tentative.pml", []search{{}, {defines: "-DVOUCHES", bug: true}, {defines: "-DNO_WITNESS", bug: true}, {defines: "-DOWN_FALLBACK", bug: true}})
 }

@@ -90,7 +90,7 @@ func (c *Codec) encodeReply(e node.Envelope, m *node.Reply) message {
 		Chosen: m.Chosen, Earliest: m.Earliest, WaitMs: uint32(m.Load.Wait.Milliseconds()), SyncMs: uint32(m.Load.Sync.Milliseconds()),
 		More: m.More, Full: m.Full, Size: uint32(m.Size), Sum: m.Version.Value.Sum, Deleted: m.Version.Value.Deleted,
 		Expires: m.Version.Value.Expires, Verdict: uint32(m.Verdict),
-		CursorLog: m.Cursor.Log, CursorNext: m.Cursor.Next, Restarted: m.Reset, Doubted: m.Doubted, ListedIn: uint64(m.Epoch), Cost: uint32(m.Cost),
+		CursorLog: m.Cursor.Log, CursorNext: m.Cursor.Next, Restarted: m.Reset, Tentative: m.Tentative, ListedIn: uint64(m.Epoch), Cost: uint32(m.Cost),
 	}
 	for _, e := range m.Entries {
 		c.reply.Entries = append(c.reply.Entries, &peerpb.Object{Name: []byte(e.Name), Tag: e.Tag.Append(nil), Size: uint32(e.Size), Deleted: e.Deleted, Expires: e.Expires})
@@ -111,7 +111,7 @@ func (d *decoder) reply(b []byte, m *node.Reply) node.Envelope {
 	}}
 	m.Load = decodeLoad(p.WaitMs, p.SyncMs)
 	m.Cursor, m.Reset, m.Epoch = feed.Cursor{Log: p.CursorLog, Next: p.CursorNext}, p.Restarted, quorum.Epoch(p.ListedIn)
-	m.Doubted = p.Doubted
+	m.Tentative = p.Tentative
 	m.Entries = slices.Grow(m.Entries, len(p.Entries))
 	for _, e := range p.Entries {
 		m.Entries = append(m.Entries, register.Entry{Name: d.name(e.Name), Tag: d.tag(e.Tag), Size: int(e.Size), Deleted: e.Deleted, Expires: e.Expires})

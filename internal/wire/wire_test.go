@@ -28,10 +28,10 @@ var (
 	ballot        = paxos.Ballot{Round: 1, Boot: 2}
 	clusterConfig = node.ClusterConfig{ID: 7, Replicas: 3, Regions: 2, Founders: members, Layout: [][]quorum.ServerID{{3, 1, 2}, members}, Started: true,
 		DigestKey: register.DigestKey{8, 9}, Absent: members[:1], Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}}
-	record  = reconfig.Record{View: view, Since: 2, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Consent: members, Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}, Proposal: members, Doubts: doubts, OwesReread: true, MissedDeletes: true, Past: reconfig.Past{Config: 7, LastMember: 6}}
-	doubts  = []reconfig.Doubt{{Name: "n", Tag: tag, Polls: []reconfig.Poll{{Config: view.Current, Witnesses: members[:1]}}, Fallback: tag, FallbackDeleted: true}}
-	attempt = register.Attempt{ID: tags.WriteID{Boot: 1, Seq: 2}, Born: 3, From: 4, Until: 5, Prior: tag}
-	views   = []node.ShardView{{Shard: 1, View: view}}
+	record     = reconfig.Record{View: view, Since: 2, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Consent: members, Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}, Proposal: members, Tentatives: tentatives, OwesReread: true, MissedDeletes: true, Past: reconfig.Past{Config: 7, LastMember: 6}}
+	tentatives = []reconfig.Tentative{{Name: "n", Tag: tag, Polls: []reconfig.Poll{{Config: view.Current, Lacking: members[:1]}}, Fallback: tag, FallbackDeleted: true}}
+	attempt    = register.Attempt{ID: tags.WriteID{Boot: 1, Seq: 2}, Born: 3, From: 4, Until: 5, Prior: tag}
+	views      = []node.ShardView{{Shard: 1, View: view}}
 )
 
 func samples() []node.Envelope {
@@ -50,13 +50,13 @@ func samples() []node.Envelope {
 		about(&reconfig.Message{Kind: reconfig.HandOnLog, Log: &votelog.Final{Config: 1, Forgotten: 2,
 			Entries: []votelog.Entry{{Proposal: votelog.Proposal{Tag: tag, Until: 3, Valid: true}}, {Proposal: votelog.Proposal{Tag: tag}, Stored: true}}}}),
 		about(&reconfig.Message{Kind: reconfig.Sweep, Entries: []register.Entry{{Name: "m", Tag: tag}, {Name: "n", Tag: tag}}, Ballots: []register.Tag{{}, tag}}),
-		about(&reconfig.Message{Kind: reconfig.Testimony, Doubts: doubts}),
+		about(&reconfig.Message{Kind: reconfig.PollAnswer, Tentatives: tentatives}),
 		about(&reconfig.Message{Kind: reconfig.Unreadable, Entries: []register.Entry{{Name: "n", Tag: tag, Expires: 5}}}),
 		about(&reconfig.Message{Kind: reconfig.Page, Entries: []register.Entry{{Name: "n", Tag: tag, Expires: 5}}}),
 		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Attempt: attempt}),
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Expired, Chosen: true, Earliest: 5}}),
 		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Value: value, Known: tag, Timeout: time.Second, After: "a", Limit: 2}),
-		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Moved, Version: version, Unchanged: true}, Names: []string{"a"}, More: true, Doubted: true, Size: 3, Cost: 7}),
+		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Moved, Version: version, Unchanged: true}, Names: []string{"a"}, More: true, Tentative: true, Size: 3, Cost: 7}),
 		about(&reconfig.Message{Kind: reconfig.Values, Ballot: ballot, Accepted: ballot, Members: members, ID: 1, Digest: register.Digest{3: 1}, After: "a",
 			Entries: []register.Entry{{Name: "n", Tag: tag, Size: 2, Deleted: true}}, More: true, Paced: true, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Seen: 6, Objects: []reconfig.Object{{Name: "n", Version: version}}}),
 		{Body: &node.Gossip{Sum: 1, Epochs: []quorum.Epoch{2}, Views: views, DigestKey: register.DigestKey{8, 9}}},

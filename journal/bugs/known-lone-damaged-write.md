@@ -13,7 +13,7 @@ And nobody could have used its answer: the pullers had since said that they held
 | Write the older value again, just above the tag | It overwrites the write itself, if its value has come back meanwhile, and any slow write below it |
 | **Take the tag, but don't vouch for it, and go back when there is proof** | Chosen |
 
-**Fix.** A puller that takes a tag alone keeps a *doubt* in the shard's record (`reconfig/doubt.go`). It answers queries with the tag, so nothing older is read and new writes go above it.
+**Fix.** A puller that takes a tag alone keeps a *doubt* in the shard's record (`reconfig/tentative.go`). It answers queries with the tag, so nothing older is read and new writes go above it.
 But its messages are flagged, and no read, write or index counts it as a holder. The doubt lists the members of the old configuration that lacked the tag after the seal.
 A former member is asked before its copy is released, and its word completes that list. The doubters then go back to the highest version of those members, and the damaged copy retracts as it always could.
 Newcomers inherit a doubt with the tag, and each change of members adds a list of its own, so the absent server may return after all the others have been replaced.
@@ -25,4 +25,4 @@ A coordinator of an older build ignores the flag.
 That is also so beyond 64 such objects in a shard or 16 changes of its members, or if the doubters sleep through two configurations, or someone deletes the saved version.
 
 **Test.** `TestAReturningMemberUndoesADisplacement`, `TestADoubterGoesBackOnlyAsFarAsItsWitness` and `TestDisplacementsInAStorm` in the simulator, `TestNoWriteCountsADoubter`, and six planted bugs.
-`spec/doubt.pml` has three more. The storm found that an index still called a doubted tag agreed.
+`spec/tentative.pml` has three more. The storm found that an index still called a doubted tag agreed.

@@ -29,7 +29,7 @@ type Limits struct {
 	LoggedChanges  int // in one copy's log of changes
 	Followers      int // that a change wakes; any more wait out their time
 	EntryPageBytes int // of names and tags in one message
-	ScanWindow     int // doubtful names that one scan reads at once
+	ScanWindow     int // unsettled names that one scan reads at once
 
 	// Copying a shard.
 	ListingPage int // entries in one listing

@@ -42,7 +42,7 @@ func (c *Copy) Indexed(e register.Entry) {
 		c.handedOn = ""
 	}
 	if c.shard != nil {
-		c.shard.endDoubt(e)
+		c.shard.settleTentative(e)
 	}
 }
 

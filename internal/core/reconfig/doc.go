@@ -33,7 +33,7 @@
 // takes the seat back (reclaim.go).
 //
 // A value that no member can read holds up no handover for long (unreadable.go), and the version
-// that it displaces comes back if its write turns out never to have finished (doubt.go).
+// that it displaces comes back if its write turns out never to have finished (tentative.go).
 //
 // A member whose disk may have forgotten something of the shard never votes again, and
 // has itself removed (amnesia.go).

@@ -26,7 +26,7 @@ func (s *Shard) advance() {
 	case rec.Consent != nil:
 		s.insist(s.successor(rec.Consent))
 	case !rec.View.Has(s.self):
-		if !s.bequest.syncing { // the question follows the log, so that the answer can say whether that has come
+		if !s.finalLog.syncing { // the question follows the log, so that the answer can say whether that has come
 			s.tellAll(rec.View.Current.Members, &Message{Kind: CheckView})
 		}
 	case rec.Proposal != nil:
@@ -118,7 +118,7 @@ func (s *Shard) countFilled(from quorum.ServerID) {
 func (s *Shard) confirmInstalled(to quorum.ServerID) {
 	if s.Serves() {
 		m := s.InstalledMessage(0)
-		m.More = s.needsWitness(to) || m.More || s.mustReread()
+		m.More = s.needsAnswer(to) || m.More || s.mustReread()
 		m.Partial = s.isBehind(to)
 		s.afterSync(func() {
 			m.AsOf = s.copy.Log.Awaits(to)

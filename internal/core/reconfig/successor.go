@@ -30,8 +30,8 @@ type succession struct {
 	asked  bool // the leaver is waiting to hear that it has caught up
 }
 
-// legacy is the leaver's side.
-type legacy struct {
+// predecessor is the leaver's side.
+type predecessor struct {
 	open       bool          // the copy had a vote when it left, and so has missed no tombstone GC until then
 	successors quorum.Set    // that may be behind
 	answeredAt time.Duration // when a member first answered
@@ -46,12 +46,12 @@ func (s *Shard) noteSuccession(view quorum.View) {
 	before, consent := s.record.View, s.record.Consent
 	switch {
 	case !s.votes() || Overrules(view, before.Newest().Number):
-		s.succession, s.legacy = succession{}, legacy{}
+		s.succession, s.predecessor = succession{}, predecessor{}
 	case before.Has(s.self) && !view.Has(s.self):
 		joined := slices.DeleteFunc(slices.Clone(view.Current.Members), before.Current.Has)
-		s.succession, s.legacy = succession{}, legacy{open: true, successors: joined}
+		s.succession, s.predecessor = succession{}, predecessor{open: true, successors: joined}
 	case view.Has(s.self):
-		s.legacy = legacy{}
+		s.predecessor = predecessor{}
 		for _, id := range before.Current.Members {
 			if consent != nil && !slices.Contains(consent, id) && s.Complete() { // a stand-in has Backfill
 				s.succession = succession{leaver: id}
@@ -103,12 +103,14 @@ func (s *Shard) isBehind(asker quorum.ServerID) bool {
 }
 
 // owesSuccessor reports whether m is a successor's request that this former member answers.
-func (s *Shard) owesSuccessor(m *Message) bool { return s.legacy.open && m.Out == s.self && s.votes() }
+func (s *Shard) owesSuccessor(m *Message) bool {
+	return s.predecessor.open && m.Out == s.self && s.votes()
+}
 
 // hearSuccessor takes in an IsInstalled, and reports whether its sender still needs this copy.
 // The wait lasts for a notice at most, so that a successor that is stuck holds up no drain for good.
 func (s *Shard) hearSuccessor(from quorum.ServerID, m *Message) (behind bool) {
-	l, now := &s.legacy, s.host.Now()
+	l, now := &s.predecessor, s.host.Now()
 	if !l.open {
 		return false
 	}
@@ -126,6 +128,6 @@ func (s *Shard) hearSuccessor(from quorum.ServerID, m *Message) (behind bool) {
 // awaitsSuccessor reports whether a successor that is up, and stays, has yet to say that it is not behind.
 func (s *Shard) awaitsSuccessor() bool {
 	awaited := func(id quorum.ServerID) bool { return s.record.View.Newest().Has(id) && !s.host.Peer(id).Suspect }
-	l := s.legacy
+	l := s.predecessor
 	return s.host.Now()-max(l.answeredAt, l.behindAt) < timing.SilentSuccessor && slices.ContainsFunc(l.successors, awaited)
 }

@@ -46,8 +46,8 @@ const (
 	_
 	// WantConfirm, on a Probe, asks the receiver to confirm Tag (confirm.go).
 	WantConfirm
-	// Doubted says that Held is no evidence, since the sender may go back from it (doubt.go).
-	Doubted
+	// Tentative says that Held is no evidence, since the sender may go back from it (tentative.go).
+	Tentative
 
 	// Forward, on a Store, asks for it to be sent on to the other members in the receiver's region.
 	Forward Flags = 1 << 7

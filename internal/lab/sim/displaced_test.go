@@ -34,7 +34,7 @@ func (s scene) requireVersion(want register.Tag) {
 	s.await(settleLimit, s.unsettled)
 	s.runFor(3 * time.Minute)
 	for _, m := range s.machines {
-		s.require(m.disk.records[0].Doubts == nil, "a doubt is kept for ever")
+		s.require(m.disk.records[0].Tentatives == nil, "a tag is tentative for ever")
 	}
 }
 
@@ -86,7 +86,7 @@ func (s scene) keepReading(until time.Duration) {
 }
 
 // The absent member and the damaged one acknowledged a write that the third missed.
-func TestADoubterGoesBackOnlyAsFarAsItsWitness(t *testing.T) {
+func TestACopyGoesBackOnlyAsFarAsItsPoll(t *testing.T) {
 	playWith(t, withServers(4), func(s scene) {
 		laggard := s.member(0).machine
 		s.do(laggard.id, opWrite)

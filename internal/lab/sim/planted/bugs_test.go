@@ -29,7 +29,7 @@ var bugs = []bug{
 	{"a scan trusts its own copy", "node/scan.go",
 		"		var doubtful []register.Entry\n", "		var doubtful []register.Entry\n		page.Entries, page.Agreed = own, make([]bool, len(own))\n"},
 	{"a scan trusts a tombstone that no quorum holds", "node/scan.go",
-		"case !page.Agreed[i], e.Deleted && page.Doubted,", "case !page.Agreed[i] && !e.Deleted,"},
+		"case !page.Agreed[i], e.Deleted && page.Tentative,", "case !page.Agreed[i] && !e.Deleted,"},
 	{"a scan trusts a put that no quorum holds", "node/scan.go",
 		"case !page.Agreed[i],", "case !page.Agreed[i] && e.Deleted,"},
 
@@ -240,7 +240,7 @@ var rareBugs = []bug{
 	{"a write counts a peer that doubts its tag", "register/propagate.go",
 		" && p.vouches() {", " {"},
 	{"a write counts its own copy, which doubts its tag", "register/propagate.go",
-		" && !r.doubts(o.name, o.held)", ""},
+		" && !r.isTentative(o.name, o.held)", ""},
 	{"a late value is stored under a create", "register/horizon.go",
 		"m.Kind == Store || m.Kind == Accept", "m.Kind == Accept"},
 	{"a late verdict stores a value under a create", "register/horizon.go",

@@ -8,12 +8,12 @@ import (
 // displacementBugs show only after a tag has travelled alone, which takes longer than a seed's storm. The simulator's scenes must catch them.
 var displacementBugs = []bug{
 	{"a tag that was taken alone stays for good", "reconfig/unreadable.go",
-		"s.doubt(p.gather, e, v)", ""},
-	{"a doubter goes back without a witness", "reconfig/doubt.go",
+		"s.takeTentatively(p.gather, e, v)", ""},
+	{"a tentative tag is given up without a poll", "reconfig/tentative.go",
 		"!slices.ContainsFunc(d.Polls, Poll.open)", "true"},
-	{"a doubter ignores the witness's version", "reconfig/witness.go",
-		"own = own.with(Doubt{Fallback: v.Tag, FallbackDeleted: v.Value.Deleted})", ""},
-	{"a doubt ends with a change of members", "reconfig/doubt.go",
+	{"a tentative tag's fallback ignores the poll", "reconfig/poll.go",
+		"own = own.with(Tentative{Fallback: v.Tag, FallbackDeleted: v.Value.Deleted})", ""},
+	{"a tag stops being tentative with a change of members", "reconfig/tentative.go",
 		"is.Number <= was.Number+1 &&", "len(d.Polls) == 1 &&"},
 }
 

@@ -1,16 +1,16 @@
 /*
- * A tag that was taken alone, and is given up when the absent member returns (internal/core/reconfig/doubt.go).
+ * A tag that was taken alone, and is given up when the absent member returns (internal/core/reconfig/tentative.go).
  *
  * The members are A, B and C, and D replaces C. A has the write DAMAGED and can't read it. C may have it too,
  * and then it may have been acknowledged. A slow write with the lower tag SLOW may be stored anywhere at any
  * time, and counts whoever vouches for its tag or a higher one. B and D take the tag alone.
  *
- * Checked: a majority of the new members always holds what has been acknowledged, and once the doubters have gone
+ * Checked: a majority of the new members always holds what has been acknowledged, and once those copies have gone
  * back, the highest of their versions is no lower. That is the one to which A then retracts.
  *
  * Planted bugs:
- *   VOUCHES      an operation counts a doubter
- *   NO_WITNESS   a doubter goes back without C's word
+ *   VOUCHES      an operation counts a tentative tag
+ *   NO_WITNESS   a copy goes back without C's word
  *   OWN_FALLBACK it ignores C's version
  */
 #define OLD     1
@@ -23,32 +23,32 @@
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 byte held[4], fallback[4], acknowledged = OLD;
-bool doubts[4], witnessed[4], filled[4], wentBack[4];
+bool tentative[4], polled[4], filled[4], wentBack[4];
 bool sealed, installed;
 
 #ifdef VOUCHES
 #define vouches(s) (held[s] >= SLOW)
 #else
-#define vouches(s) (held[s] >= SLOW && !doubts[s])
+#define vouches(s) (held[s] >= SLOW && !tentative[s])
 #endif
 #define oldMajority (vouches(A) + vouches(B) + vouches(C) >= 2)
 #define newMajority (vouches(A) + vouches(B) + vouches(D) >= 2)
 
 #define STORE(s) d_step { held[s] < SLOW -> held[s] = SLOW }
-/* D pulls from B first, and so has B's version or B's doubt. */
-#define FILL(s) d_step { sealed && !filled[s] -> filled[s] = true; doubts[s] = true; \
-	fallback[s] = MAX(held[s], (doubts[B] && held[B] == DAMAGED -> fallback[B] : held[B])); held[s] = DAMAGED }
+/* D pulls from B first, and so has B's version or B's tentative tag. */
+#define FILL(s) d_step { sealed && !filled[s] -> filled[s] = true; tentative[s] = true; \
+	fallback[s] = MAX(held[s], (tentative[B] && held[B] == DAMAGED -> fallback[B] : held[B])); held[s] = DAMAGED }
 #ifdef OWN_FALLBACK
-#define TESTIFY(s) d_step { doubts[s] && !witnessed[s] && held[C] < DAMAGED -> witnessed[s] = true }
+#define TESTIFY(s) d_step { tentative[s] && !polled[s] && held[C] < DAMAGED -> polled[s] = true }
 #else
-#define TESTIFY(s) d_step { doubts[s] && !witnessed[s] && held[C] < DAMAGED -> witnessed[s] = true; fallback[s] = MAX(fallback[s], held[C]) }
+#define TESTIFY(s) d_step { tentative[s] && !polled[s] && held[C] < DAMAGED -> polled[s] = true; fallback[s] = MAX(fallback[s], held[C]) }
 #endif
 #ifdef NO_WITNESS
-#define PROVEN(s) doubts[s]
+#define PROVEN(s) tentative[s]
 #else
-#define PROVEN(s) (doubts[s] && witnessed[s])
+#define PROVEN(s) (tentative[s] && polled[s])
 #endif
-#define GO_BACK(s) d_step { PROVEN(s) -> doubts[s] = false; wentBack[s] = true; held[s] = fallback[s] }
+#define GO_BACK(s) d_step { PROVEN(s) -> tentative[s] = false; wentBack[s] = true; held[s] = fallback[s] }
 
 init {
 	atomic {
