@@ -40,7 +40,7 @@ func (r *catchUpRound) catchUp(s *shard) bool {
 		return s.Copy() != nil || r.knowsView(s) // an orphan never votes
 	}
 	pulled := s.PullsToCatchUp()
-	terms := reconfig.CatchUpTerms{Excused: r.excusedIn(s), Older: r.older, MayPull: r.room > 0}
+	terms := reconfig.CatchUpTerms{Excused: r.excusedIn(s), MayPull: r.room > 0}
 	if r.host.TimeConfirmed() {
 		terms.Time = r.host.Time()
 	}
@@ -117,7 +117,7 @@ func (c *diskCheck) receive(from quorum.ServerID, s *shard, epoch quorum.Epoch, 
 // noteCaughtUp comes before an unproven disk's first vote, from when shards rely on it. Its other copies vote only
 // once they have caught up too. A catch-up that left a member out is not complete, so then the peers' marks still count.
 func (c *diskCheck) noteCaughtUp() {
-	if c.unproven && len(c.excused)+len(c.older) == 0 && c.ledger[c.id].Number < c.start {
+	if c.unproven && len(c.excused) == 0 && c.ledger[c.id].Number < c.start {
 		c.ledger[c.id] = rollback.Mark{Number: c.start}
 		c.saveLedgerNow()
 	}
@@ -173,15 +173,6 @@ func (n *Node) excuse(lost quorum.Set) {
 				}
 			}
 		}
-	}
-}
-
-// NoteBuild says whether a peer that has been admitted knows how to take part in a catch-up.
-func (n *Node) NoteBuild(id quorum.ServerID, recalls bool) {
-	if c := n.diskCheck; !recalls && !c.allWorking {
-		c.older.Add(id)
-	} else {
-		c.older = c.older.Without(id)
 	}
 }
 

@@ -5,7 +5,7 @@ import "github.com/theseus-mem/theseus/internal/core/register"
 // The key of the digests (register/digest.go) is made at Init, and is part of the cluster config.
 // It is told only to servers, over the links between them.
 //
-// A cluster that an older build created has none, and an older build passes none on. A server that
+// The disks of a cluster from before there were keys have none. A server that
 // finds itself without a key takes its own Config.Secret. The directory's gossip carries its sender's
 // key, and the lowest wins. Until they agree, servers compare copies name by name.
 

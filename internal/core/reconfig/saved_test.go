@@ -39,7 +39,7 @@ func TestAVersionIsSavedAgainAfterItsDelete(t *testing.T) {
 
 func TestACatchUpRestoresThePromisesOfAHorizon(t *testing.T) {
 	s, promised := newFoundStage(stable(1, 1, 2, 3)), register.Horizon{Cutoff: 7, Expired: 8}
-	s.pullForCatchUp(&catchUp{}, 2, false)
+	s.pullForCatchUp(&catchUp{}, 2)
 	if s.hear(2, Message{Kind: Listing, ID: s.last(List).ID, Horizon: promised}); s.Record().Horizon != promised {
 		t.Fatalf("the horizon is %+v", s.Record().Horizon)
 	}

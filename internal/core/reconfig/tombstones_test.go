@@ -210,7 +210,7 @@ func TestATombstoneStaysWhileItsObjectHasAProposal(t *testing.T) {
 	member := newStage(2, stable(1, 1, 2, 3), tombstone)
 	member.Copy().Keep(register.InternalPrefix+"ak", ghost)
 	member.hear(1, Message{Kind: Hold, ID: 1, Entries: []register.Entry{member.Copy().Entry("k")}})
-	if member.last(Holding) != nil {
+	if answer := member.last(Holding); answer == nil || len(answer.Entries) != 1 {
 		t.Fatal("the member agreed to drop it")
 	}
 }
@@ -220,7 +220,7 @@ func TestAProposalKeepsOnlyItsOwnTombstone(t *testing.T) {
 	member.Copy().Keep(register.InternalPrefix+"ak", ghost)
 	busy := member.Copy().Entry("k")
 	idle := register.Entry{Name: "l", Tag: busy.Tag, Deleted: true}
-	member.hear(1, Message{Kind: Hold, ID: 1, Entries: []register.Entry{busy, idle}, Partial: true})
+	member.hear(1, Message{Kind: Hold, ID: 1, Entries: []register.Entry{busy, idle}})
 	answer := member.last(Holding)
 	if answer == nil || !slices.Equal(answer.Entries, []register.Entry{busy}) {
 		t.Fatalf("the member answered %+v", answer)

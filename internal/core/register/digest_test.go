@@ -14,7 +14,7 @@ func keyedIndex(key DigestKey) *index {
 	return x
 }
 
-// A peer with another key, or an older build with none, must be told every name.
+// A peer with another key must be told every name.
 func TestDigestsUnderDifferentKeysMatchNowhere(t *testing.T) {
 	mine, theirs := keyedIndex(DigestKey{1}).Digest(), keyedIndex(DigestKey{2}).Digest()
 	for b := range mine {

@@ -10,9 +10,9 @@ func init() {
 		{"an old disk votes without catching up", "node/diskcheck.go",
 			"c.unproven && !round.catchUp(s)", "false && !round.catchUp(s)"},
 		{"an old disk gives up on a member that is gone", "reconfig/catchup.go",
-			"|| terms.Excused.Has(id) ||", "|| terms.Excused.Has(id) || s.host.Peer(id).Down ||"},
+			"|| terms.Excused.Has(id)", "|| terms.Excused.Has(id) || s.host.Peer(id).Down"},
 		{"an old disk votes without pulling", "reconfig/catchup.go",
-			"c.step < 3 && terms.Older.Has(id)", "c.step == 3"},
+			"return c.answered.Has(id) ||", "return c.step == 3 || c.answered.Has(id) ||"},
 		{"a disk is proven by its second start", "node/catchup.go",
 			"return !n.diskCheck.unproven || n.diskCheck.allWorking", "return true"},
 	}...)
