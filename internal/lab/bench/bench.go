@@ -3,6 +3,7 @@
 //
 //	workload  reads a file, and plans its events
 //	load      plays the clients
+//	room      plays the live rooms
 //	fleet     does the events to the servers, and watches them
 //	echo      relates machines' clocks
 //	record    holds what load and fleet measure, and merges it

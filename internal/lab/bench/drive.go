@@ -32,6 +32,9 @@ func Drive(ctx context.Context, w *workload.Workload, opts DriveOptions) (*recor
 	if !opts.Preload && !opts.Play && !opts.ReadBack {
 		own.Clients = 0
 	}
+	if !opts.Play && !w.OnlyRooms() {
+		own.Rooms = nil
+	}
 	clients, err := openClients(ctx, &own, []workload.Part{opts.Part}, opts.Connect, opts.Sample, log)
 	if err != nil {
 		return nil, err

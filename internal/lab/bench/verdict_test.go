@@ -116,6 +116,7 @@ func (m *memory) Put(_ context.Context, name string, value []byte, _ time.Durati
 type absent struct{ fleet.Server }
 
 func (absent) Name() string { return "" }
+func (absent) ID() string   { return "" }
 func (absent) Crash() error { return nil }
 
 func (absent) Sample(context.Context) (record.Sample, error) {

@@ -14,7 +14,7 @@ import (
 )
 
 // header changes whenever an older file would be misread.
-const header = "theseus bench record 5\n"
+const header = "theseus bench record 6\n"
 
 // Save writes the run to path, which appears only once it is whole.
 func (r *Run) Save(path string) error {
@@ -77,6 +77,7 @@ func Merge(runs ...*Run) (*Run, error) {
 			timed, untimed = append(timed, run.Timed), append(untimed, run.Untimed)
 		}
 		all.Loads = append(all.Loads, run.Loads...)
+		all.Rooms = append(all.Rooms, run.Rooms...)
 		all.Arrivals = append(all.Arrivals, run.Arrivals...)
 		all.ReadBacks = append(all.ReadBacks, run.ReadBacks...)
 		all.Machines = append(all.Machines, run.Machines...)

@@ -31,8 +31,12 @@ type Latency struct {
 	Calm Millis `json:"calm_p99_ms,omitempty"`
 }
 
-// bySecond merges the chosen histograms of every part. With no classes given, it takes all.
+// bySecond merges the chosen histograms of every part. With no classes given, it takes all,
+// and the rooms' puts if there is nothing else.
 func bySecond(run *record.Run, region string, classes ...record.Class) []record.Histogram {
+	if run.Workload.OnlyRooms() && len(classes) == 0 {
+		return roomPuts(run, region)
+	}
 	seconds := make([]record.Histogram, int(math.Ceil(run.Workload.Duration)))
 	for _, load := range run.Loads {
 		if region != all && load.Part.Region != region {
@@ -118,6 +122,9 @@ func (r *Report) addLatencies(run *record.Run) {
 				r.Latencies = append(r.Latencies, row)
 				lines[class] = append(lines[class], quantileLine("region "+region, seconds, 0.99))
 			}
+		}
+		if row := r.summarise(region, roomWrite, floor, roomPuts(run, region)); row.Ops > 0 {
+			r.Latencies = append(r.Latencies, row)
 		}
 		r.Latencies = append(r.Latencies, r.summarise(region, all, floor, bySecond(run, region)))
 	}

@@ -17,6 +17,9 @@ import (
 func (r *Report) Print(out io.Writer) {
 	fmt.Fprintf(out, "\n%s (latencies in ms)\n\n", r.heading())
 	r.latencyTable().print(out)
+	if len(r.Rooms) > 0 {
+		r.roomTable().print(out)
+	}
 	if len(r.Events) > 0 {
 		r.eventTable().print(out)
 	}
@@ -82,7 +85,7 @@ func (r *Report) SaveHTML(path string) error {
 	var out bytes.Buffer
 	err := template.Must(template.New("page").Parse(page)).Execute(&out, map[string]any{
 		"Report": r, "Heading": r.heading(), "Plots": plots,
-		"Facts": r.facts(), "Latencies": r.latencyTable(), "Events": r.eventTable(), "Servers": r.serverTable(),
+		"Facts": r.facts(), "Latencies": r.latencyTable(), "Rooms": r.roomTable(), "Events": r.eventTable(), "Servers": r.serverTable(),
 	})
 	if err != nil {
 		return err

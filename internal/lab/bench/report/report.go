@@ -31,6 +31,8 @@ type Report struct {
 	SwapsWon     map[string]float64        `json:"swaps_won_by_region,omitempty"` // the share of that region's swaps
 	Counters     []Counter                 `json:"counters,omitempty"`
 
+	Rooms []Room `json:"rooms,omitempty"`
+
 	Cost             Cost     `json:"cost"`
 	Servers          []Server `json:"servers"`
 	Events           []Event  `json:"events"`
@@ -69,7 +71,9 @@ func millis(d time.Duration) Millis { return Millis(d.Seconds() * 1000) }
 func New(run *record.Run) *Report {
 	r := &Report{System: run.System, Start: run.Start, Workload: run.Workload, Verdict: judge(run), LongestStall: longestStall(run)}
 	r.addLatencies(run)
+	r.addRooms(run)
 	r.addTraffic(run)
+	r.addRoomFailures(run)
 	r.addUpdates(run)
 	r.addServers(run)
 	r.addEvents(run)
@@ -101,6 +105,10 @@ func generators(run *record.Run) Generators {
 		g.Clients += load.Clients
 	}
 	g.LateP50, g.LateP99, g.LateMost = Millis(late.Quantile(0.5)), Millis(late.Quantile(0.99)), Millis(late.Quantile(1))
+	for _, rooms := range run.Rooms {
+		late.Merge(rooms.Late)
+		g.Clients += rooms.Players
+	}
 	for _, m := range run.Machines {
 		g.Cores += m.CPU
 		g.Busiest = max(g.Busiest, m.CPU/float64(m.Cores))

@@ -121,7 +121,9 @@ func (r *Report) facts() (t table) {
 	for _, kind := range slices.Sorted(maps.Keys(r.Failures)) {
 		t.row("failures\t%d %s, such as %.120q", r.Failures[kind], kind, r.Examples[kind])
 	}
-	t.row("longest stall\t%v ms, of %s at %.0f s", r.LongestStall.For, r.LongestStall.Object, r.LongestStall.At)
+	if stall := r.LongestStall; stall.Object != "" {
+		t.row("longest stall\t%v ms, of %s at %.0f s", stall.For, stall.Object, stall.At)
+	}
 	if len(r.HotReadsFrom) > 0 {
 		var shares []string
 		for _, region := range r.Workload.RegionNames() {
@@ -187,6 +189,9 @@ func (v Verdict) String() string {
 		scope = fmt.Sprintf("the hot objects and one in %d of the rest", v.Sample)
 	}
 	checked := fmt.Sprintf("%d operations checked (%s), %d objects read back", v.CheckedOps, scope, v.ReadBack)
+	if v.CheckedEvents > 0 {
+		checked += fmt.Sprintf(", %d events of rooms checked", v.CheckedEvents)
+	}
 	if v.OK {
 		return "atomic, and no write lost: " + checked
 	}

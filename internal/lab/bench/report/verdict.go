@@ -16,6 +16,7 @@ type Verdict struct {
 	Violations     int      `json:"violations"`
 	CheckedOps     int      `json:"checked_operations"`
 	CheckedObjects int      `json:"checked_objects"`
+	CheckedEvents  int64    `json:"checked_room_events,omitempty"`
 	Sample         int      `json:"one_object_in"`
 	ReadBack       int64    `json:"objects_read_back"`
 	Problems       []string `json:"problems"`
@@ -30,7 +31,16 @@ func judge(run *record.Run) Verdict {
 	if err := result.Err(); err != nil {
 		v.problem("%v", err)
 	}
-	var loaded, readBack []workload.Part
+	var loaded, readBack, played []workload.Part
+	for _, rooms := range run.Rooms {
+		if played = append(played, rooms.Part); rooms.Violations > 0 {
+			v.Violations += int(rooms.Violations)
+			v.problem("the rooms of part %v had %d violations, such as that %s", rooms.Part, rooms.Violations, rooms.Violation)
+		}
+		for _, view := range rooms.Views {
+			v.CheckedEvents += view.Seen
+		}
+	}
 	for _, load := range run.Loads {
 		loaded = append(loaded, load.Part)
 		for kind, n := range load.Wrong {
@@ -51,8 +61,13 @@ func judge(run *record.Run) Verdict {
 				back.Part, back.Missing, back.Corrupt, back.Unread, back.Example)
 		}
 	}
-	v.needAll(run.Workload, "load", loaded)
-	v.needAll(run.Workload, "read-back", readBack)
+	if !run.Workload.OnlyRooms() {
+		v.needAll(run.Workload, "load", loaded)
+		v.needAll(run.Workload, "read-back", readBack)
+	}
+	if len(run.Workload.Rooms) > 0 {
+		v.needAll(run.Workload, "rooms", played)
+	}
 	for _, host := range run.Hosts {
 		v.Problems = append(v.Problems, host.Problems...)
 	}

@@ -84,6 +84,12 @@ func decode(text []byte) (*Workload, error) {
 func (w *Workload) scale(factor float64) {
 	times := func(n, least int) int { return max(least, int(math.Round(float64(n)*factor))) }
 	w.Servers = times(w.Servers, max(2*len(w.Regions), w.Replicas))
+	for i, room := range w.Rooms {
+		w.Rooms[i].Count = times(room.Count, 1)
+	}
+	if w.OnlyRooms() {
+		return
+	}
 	w.Clients = times(w.Clients, len(w.Regions))
 	w.Objects = times(w.Objects, 1)
 	w.Rate *= factor

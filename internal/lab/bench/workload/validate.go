@@ -40,11 +40,11 @@ func (w *Workload) validate() error {
 	}
 	c.unless(w.Replicas == 3 || w.Replicas == 5, "replicas must be 3 or 5")
 	c.unless(w.Servers >= max(w.Replicas, len(w.Regions)), "there must be a server for each copy and each region")
-	c.unless(w.Clients > 0 && w.Objects > 0, "clients and objects must be positive")
+	c.unless(w.OnlyRooms() || w.Clients > 0 && w.Objects > 0, "clients and objects must be positive")
 	sizes := w.ValueBytes
-	c.unless(MinValue <= sizes.Min && sizes.Min <= sizes.Max && sizes.Max <= api.MaxValue, "value_bytes needs %d <= min <= max <= %d", MinValue, api.MaxValue)
-	c.unless(sizes.Distribution == "uniform" || sizes.Distribution == "log-uniform", `value_bytes: distribution must be "uniform" or "log-uniform"`)
-	c.unless(min(w.Rate, w.Zipf, w.ShiftEvery, w.Jitter) >= 0, "ops_per_s, zipf, shift_every_s and jitter_ms can't be negative")
+	c.unless(w.OnlyRooms() || MinValue <= sizes.Min && sizes.Min <= sizes.Max && sizes.Max <= api.MaxValue, "value_bytes needs %d <= min <= max <= %d", MinValue, api.MaxValue)
+	c.unless(w.OnlyRooms() || sizes.Distribution == "uniform" || sizes.Distribution == "log-uniform", `value_bytes: distribution must be "uniform" or "log-uniform"`)
+	c.unless(min(w.Rate, w.Zipf, w.ShiftEvery, w.Jitter, w.LocalRTT) >= 0, "ops_per_s, zipf, shift_every_s, jitter_ms and local_rtt_ms can't be negative")
 	c.unless(w.TTL == 0 || w.TTL >= 1, "ttl_ms must be at least 1")
 	c.unless(w.ReadShare >= 0 && w.ReadShare <= 1, "read_share must be from 0 to 1")
 	if p := w.Places; p != nil {
@@ -58,6 +58,11 @@ func (w *Workload) validate() error {
 		isCounter := hot.Adds > 0
 		c.unless(hot.Until == 0 || hot.Until > hot.From, "hot.%d: until_s must be after from_s", i)
 		c.unless(isCounter || MinValue <= hot.ValueBytes && hot.ValueBytes <= api.MaxValue, "hot.%d: value_bytes must be from %d to %d", i, MinValue, api.MaxValue)
+	}
+	for i, room := range w.Rooms {
+		for _, err := range w.faultsOfRoom(room) {
+			c = append(c, fmt.Errorf("rooms.%d: %w", i, err))
+		}
 	}
 	for i, burst := range w.Bursts {
 		c.unless(burst.At >= 0 && burst.For > 0 && burst.Factor >= 0, "bursts.%d: for_s must be positive, and at_s and factor not negative", i)
@@ -83,6 +88,7 @@ func (w *Workload) faultsOf(e Event) (c complaints) {
 	c.unless(e.For == 0 || !is(Replace, Add, Remove), "for_s doesn't apply")
 	c.unless((e.Delay > 0) == is(Slow, SlowDisk), "delay_ms goes with slow and slow-disk, which need it")
 	c.unless(!e.WithClients || is(Isolate) && e.Count == All, `with_clients goes with an isolate of "all"`)
+	c.unless(!e.OfClients() && !e.WithClients || !w.OnlyRooms(), "it acts on clients, and there are only rooms")
 	c.unless(!e.Orderly || is(Reboot), "orderly goes with reboot")
 	c.unless(e.CPUShare == 0 || is(Throttle) && e.CPUShare > 0 && e.CPUShare < 1, "cpu_share goes with throttle, and is between 0 and 1")
 	c.unless(e.Notice == 0 || is(Replace, Remove), "notice_s doesn't apply")

@@ -24,6 +24,7 @@ type Workload struct {
 	Regions    map[string]float64 `json:"regions"`
 	RTT        map[string]float64 `json:"rtt_ms"`
 	Jitter     float64            `json:"jitter_ms,omitempty"`
+	LocalRTT   float64            `json:"local_rtt_ms,omitempty"` // between two servers of one region
 	Servers    int                `json:"servers"`
 	Replicas   int                `json:"replicas"`
 	Clients    int                `json:"clients"`
@@ -37,6 +38,7 @@ type Workload struct {
 	TTL        float64            `json:"ttl_ms,omitempty"` // of background writes
 	Places     *Places            `json:"places,omitempty"`
 	Hot        []Hot              `json:"hot,omitempty"`
+	Rooms      []Room             `json:"rooms,omitempty"`
 	Bursts     []Burst            `json:"bursts,omitempty"`
 	Events     []Event            `json:"events,omitempty"`
 }
@@ -212,6 +214,9 @@ func (w *Workload) RegionNames() []string { return slices.Sorted(maps.Keys(w.Reg
 
 // RoundTrip is in milliseconds, and zero if the file gives none.
 func (w *Workload) RoundTrip(from, to string) float64 {
+	if from == to {
+		return w.LocalRTT
+	}
 	return cmp.Or(w.RTT[from+"-"+to], w.RTT[to+"-"+from])
 }
 
@@ -220,6 +225,11 @@ func (w *Workload) RTTFlag() string {
 	var pairs []string
 	for _, pair := range slices.Sorted(maps.Keys(w.RTT)) {
 		pairs = append(pairs, fmt.Sprintf("%s=%g", pair, w.RTT[pair]))
+	}
+	for _, region := range w.RegionNames() {
+		if w.LocalRTT > 0 {
+			pairs = append(pairs, fmt.Sprintf("%s-%s=%g", region, region, w.LocalRTT))
+		}
 	}
 	return strings.Join(pairs, ",")
 }
