@@ -77,6 +77,8 @@ const (
 
 	Orphaned Step = "orphaned" // an orphan was made; it ends as Abandoned, unless a recovery takes it
 
+	TookLate       Step = "took a last copy late"  // a copy with a vote took in a version from a handoff
+	SavedLate      Step = "saved a late value"     // it could not, and has saved the value under another name
 	SavedOverruled Step = "saved overruled values" // a copy that a recovery left out had values that the shard lacks
 	LeftInDoubt    Step = "left in doubt"          // a merge could not tell whether an object had been deleted
 

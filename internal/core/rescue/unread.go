@@ -82,10 +82,10 @@ func (s *Shard) noteShortfall(source reconfig.Source, page *reconfig.Message) {
 	}
 }
 
-// fellShort reports whether a handoff of one of this server's copies has passed over a refused value.
+// fellShort reports whether a handoff of one of this server's copies has passed over a refused value, or is partial.
 func (s *Shard) fellShort() bool {
 	return slices.ContainsFunc(s.era().salvages, func(v *salvage) bool {
-		return len(v.shortfalls) > 0 && v == s.findSalvage(reconfig.ForHandoff, v.source)
+		return (len(v.shortfalls) > 0 || v.partial) && v == s.findSalvage(reconfig.ForHandoff, v.source)
 	})
 }
 
@@ -96,7 +96,7 @@ func (s *Shard) makeUpShortfalls() {
 			return v.source.Disk == 0 && !s.shard.Refuses(f.name) || v.source.Disk != 0 && s.host.Now()-f.at > rereadSetAside
 		}
 		if v.done && v == s.findSalvage(reconfig.ForHandoff, v.source) && slices.ContainsFunc(v.shortfalls, passed) {
-			s.forgetSalvage(v.purpose, v.source)
+			s.beginSalvage(v.purpose, v.source, v.target, 0).mayBeLate = v.mayBeLate
 			s.salvage(v.purpose, v.source, v.target, 0)
 		}
 	}

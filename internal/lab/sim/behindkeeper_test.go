@@ -7,7 +7,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // installBehind drains a member. Its successor misses a write after the warm-up, and the other two members install it
@@ -87,7 +86,6 @@ func TestAFlushAndADrainWaitUntilTheSuccessorHasCaughtUp(t *testing.T) {
 }
 
 func TestARestartedSuccessorKeepsTheLastCopy(t *testing.T) {
-	bug := openbug.Expect(t, "restarted-successor-stays-behind")
 	play(t, func(s scene) {
 		first, second := s.member(1), s.member(2)
 		leaver, successor, acknowledged := s.installBehind(false)
@@ -96,9 +94,7 @@ func TestARestartedSuccessorKeepsTheLastCopy(t *testing.T) {
 		s.start(successor)
 		s.loses = nil
 		s.runFor(2 * time.Minute)
-		if successor.disk.objects[0].Tag != acknowledged {
-			bug.Error("the acknowledged value is on the leaver alone")
-		}
+		s.require(successor.disk.objects[0].Tag == acknowledged, "the acknowledged value is on the leaver alone")
 		s.addServer(leaver.region)
 		s.requireOutlived(leaver)
 	})

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // requireOutlived gives the last member time to hand its copy on, and then recovers without it.
@@ -76,7 +75,6 @@ func TestAStandInThatWasNeverChosenKeepsTheLastCopy(t *testing.T) {
 
 // The only other server was replaced while it was frozen, and has not been released from its old copy.
 func TestAFormerMemberKeepsTheLastCopy(t *testing.T) {
-	bug := openbug.Expect(t, "former-member-refuses-last-copy")
 	playWith(t, withHeartbeats(4, 1), func(s scene) {
 		leaver, former, second := s.member(0), s.member(1), s.member(2)
 		former.pause(time.Minute)
@@ -86,9 +84,7 @@ func TestAFormerMemberKeepsTheLastCopy(t *testing.T) {
 		s.destroy(spare.id, second.id)
 		s.drain(leaver.machine)
 		s.runFor(2 * time.Minute)
-		if former.disk.objects[0].Tag != leaver.disk.objects[0].Tag {
-			bug.Error("the acknowledged value is on the leaver alone")
-		}
+		s.require(former.disk.objects[0].Tag == leaver.disk.objects[0].Tag, "the acknowledged value is on the leaver alone")
 		s.addServer(leaver.region)
 		s.requireOutlived(leaver.machine)
 	})

@@ -1,0 +1,49 @@
+package rescue
+
+import (
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// A forced view overrules every copy that it doesn't name, also those that the recovery has merged. Were such a
+// copy gone through (overruled.go), it would save the values that clients have deleted since the recovery.
+// So the recovery tells each source what it has merged, and which configuration it is about to force.
+//
+// Invariant: a copy is released only while it is as it was when merged, and its view descends from that configuration.
+//
+// A set-aside disk is never released, nor is a copy with a value that could not be read. Neither is one that misses
+// the message, or restarts. Those are gone through, which may save too much, and never too little.
+
+// inclusion says that a copy with this digest is part of the configuration with this number.
+type inclusion struct {
+	digest register.Digest
+	config uint64
+}
+
+// tellIncluded is called just before a view is forced.
+func (r *Recovery) tellIncluded(s *Shard, lost quorum.Set) {
+	config := s.shard.LeapTo(r.heirs(s, lost))
+	for _, c := range r.sources(s, lost) {
+		v := s.findSalvage(reconfig.ForRecovery, c.Source)
+		if c.Disk != 0 || v == nil || v.taken == (register.Digest{}) {
+			continue
+		}
+		if m := (&reconfig.Message{Kind: reconfig.Included, Digest: v.taken, AsOf: config}); c.Server == s.self {
+			s.NoteIncluded(m)
+		} else {
+			s.host.Tell(c.Server, m)
+		}
+	}
+}
+
+// NoteIncluded takes in an Included, which is true in any epoch: the forced view may overtake it.
+func (s *Shard) NoteIncluded(m *reconfig.Message) { s.included = inclusion{m.Digest, m.AsOf} }
+
+func (s *Shard) releaseIfIncluded() {
+	in, view := s.included, s.shard.View()
+	if in.config != 0 && view.Newest().Number >= in.config && !reconfig.Overrules(view, in.config) {
+		s.shard.Release(in.digest)
+		s.included = inclusion{}
+	}
+}

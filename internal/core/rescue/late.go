@@ -1,0 +1,76 @@
+package rescue
+
+import (
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// A server has one copy of a shard. One that has a seat, or may have been chosen for one, can't become an orphan: the
+// other members may only be cut off. If a leaver finds no keeper, such a copy takes the leaver's in all the same. That is a late merge.
+//
+// Invariant: a late merge puts a version in its place only if the protocol could have brought it there anyway.
+// Either this copy may pull from the source, or it would accept the version in a Store that the source sent long ago.
+// The guards against a Store are durable, so neither server has a role that must outlast a restart.
+//
+// It takes no horizon and no tag alone, and drops nothing. A value that it must refuse is saved under
+// "lost+found/", unless it is known to have been deleted. spec/successor.pml models this.
+
+func (s *Shard) hasSeatOrConsent() bool {
+	r := s.shard.Record()
+	return r.Since != 0 && (r.View.Has(s.self) || r.Consent != nil)
+}
+
+// dateForLate is the source's part. A muted disk may be old, and have heard since of views that
+// name it. An orphan may have been made from such a disk. So those go by the last fence that they have.
+func (s *Shard) dateForLate(page *reconfig.Message) {
+	r := s.shard.Record()
+	if page.Votes = r.Since != 0 && !s.shard.Muted(); !page.Votes {
+		page.AsOf = min(page.AsOf, max(r.Since, r.Horizon.Fence+1))
+	}
+}
+
+func (s *Shard) takeLate(j *merge, page *reconfig.Message, known register.Horizon) {
+	own := s.shard.Copy()
+	for _, o := range page.Objects {
+		switch have, tag := own.Entry(o.Name), o.Version.Tag; {
+		case have.Damaged && have.Tag == tag:
+			own.Keep(o.Name, o.Version)
+		case have.Damaged && tag.Less(have.Tag):
+			s.shard.SaveDisplaced(o.Name, o.Version) // as if it had come first
+		case !have.Tag.Less(tag) || o.Name == piecedMarker.Name:
+		case reconfig.IsSaved(o.Name, tag) || s.takesInPlace(j, page, o):
+			own.Keep(o.Name, o.Version)
+			s.host.Reached(reconfig.TookLate)
+		case have.Tag.IsZero() && o.Version.Value.Deleted || s.fateOf(j, page, known, o) == deleted:
+		default:
+			s.shard.SaveDisplaced(o.Name, o.Version)
+			if !j.partial {
+				s.host.Reached(reconfig.SavedLate)
+			}
+			j.partial = true
+		}
+	}
+	lacks := func(e register.Entry) bool {
+		have := own.Entry(e.Name)
+		return e == reconfig.Hidden || have.Tag.Less(e.Tag) || have.Damaged && !e.Damaged
+	}
+	j.partial = j.partial || s.mayBeOld() || slices.ContainsFunc(page.Unread(), lacks)
+	j.pageID = 0
+	s.endPage(j, &reconfig.Message{After: page.After, More: page.More})
+}
+
+// mayBeOld reports whether this copy may have forgotten a fence or a cutoff.
+func (s *Shard) mayBeOld() bool { return s.shard.Muted() && !s.host.DiskProven() }
+
+func (s *Shard) takesInPlace(j *merge, page *reconfig.Message, o reconfig.Object) bool {
+	own, view := s.shard.Copy(), s.shard.View()
+	switch {
+	case j.source.Disk != 0 || own.Withholds(o.Name):
+		return false
+	case page.Votes && (view.Has(j.source.Server) || s.shard.StandsInFor() == j.source.Server):
+		return true
+	}
+	return !s.mayBeOld() && !reconfig.Overrules(view, page.AsOf) && own.TakesLate(o.Name, o.Version.Tag, page.AsOf)
+}
