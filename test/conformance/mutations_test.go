@@ -274,7 +274,7 @@ var mutations = []struct {
 		{"Order.cs", "else if (kind == Error.Unknown || ", "else if ("},
 	}},
 	{"a group outlasts its last write", [3]mutation{
-		{"order.go", "context.WithoutCancel(ctx)", "ctx"},
+		{"order.go", "w.merger.writes == 0", "true"},
 		{"order.ts", "w.group.length === 1 ||", "true ||"},
 		{"Order.cs", "count > 1 && !sender.Over", "false"},
 	}},
@@ -297,6 +297,31 @@ var mutations = []struct {
 		{"order.go", "(w.fresh || comparable)", "true"},
 		{"order.ts", "(comparable || this.covers >= w.number)", "true"},
 		{"Order.cs", "(comparable || line.Covers >= read.Number)", "true"},
+	}},
+	{"an add that was never sent leaves its group", [3]mutation{
+		{"shared.go", "s.outdated = true", ""},
+		{"shared.ts", "this.outdated = true;", ""},
+		{"Call.cs", "Outdated = true;", ""},
+	}},
+	{"a refused group drops a write that has ended", [3]mutation{
+		{"order.go", " && err != errOutdated", ""},
+		{"order.ts", " && error !== OUTDATED", ""},
+		{"Order.cs", " && error != Exchange.OutdatedError", ""},
+	}},
+	{"a group ends with its last caller", [3]mutation{
+		{"order.go", "w.merger.writes == 0", "false"},
+		{"shared.ts", "--this.writes === 0", "false"},
+		{"Call.cs", "--writes == 0", "false"},
+	}},
+	{"calls without a server are unavailable", [3]mutation{
+		{"shared.go", "return s.sent", "return true"},
+		{"order.ts", "if (w.shared?.sent)", "if (true)"},
+		{"Call.cs", "return Sent;", "return true;"},
+	}},
+	{"an owner's put that has timed out is not sent", [3]mutation{
+		{},
+		{"own.ts", "false, until, signal).then", "false, until).then"},
+		{},
 	}},
 	{"an owner swaps only under its lock", [3]mutation{
 		{"own.go", "if err := o.renew(ctx); len(o.lock) == 0 {", "if err := ctx.Err(); len(o.lock) == 0 {"},

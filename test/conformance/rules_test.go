@@ -82,6 +82,10 @@ func TestRules(t *testing.T) {
 			"an owner swaps only under its lock":       ownerIsFenced,
 			"an owner that can't renew hears of it":    unrenewedOwner,
 
+			"an add that was never sent leaves its group":  unsentAddLeavesItsGroup,
+			"a refused group drops a write that has ended": refusedGroupDropsEndedWrite,
+			"a group ends with its last caller":            groupEndsWithItsLastCaller,
+
 			"a read between merged writes ends with them":         mergedReadIsPrompt,
 			"an event waits for an add's total":                   eventWaitsForAdd,
 			"an event waits for a read between merged writes":     eventWaitsForMergedRead,
@@ -137,6 +141,9 @@ func TestRules(t *testing.T) {
 			"Own and an owner's put keep their deadlines":            ownerHasDeadlines,
 			"an update withdraws a put that is too old to finish":    updateWithdrawsOldUnknown,
 			"a TLS session is resumed at the next server":            resumption,
+
+			"an owner's put that has timed out is not sent": ownersLatePut,
+			"calls without a server are unavailable":        offlineCalls,
 		} {
 			t.Run(name, func(t *testing.T) { t.Parallel(); rule(t, l) })
 		}

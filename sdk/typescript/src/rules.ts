@@ -57,6 +57,9 @@ export const MAX_WATCH_PAUSE_MS = 2000;
 export const MAX_UPDATE_PAUSE_MS = 4000;
 // An owner renews its lock this often in each time to live.
 export const RENEWALS_PER_TTL = 3;
+// Timers stand still while a device sleeps, so an owner looks at the wall clock this often. If that says that its lock has expired, it has this long to renew it.
+export const SLEEP_CHECK_MS = 500;
+export const WAKE_GRACE_MS = 2000;
 // Keeps a client whose source has no newer token from asking in a tight loop.
 export const MIN_RENEWAL_MS = 100;
 export const FIRST_ROUND_WIDTH = 3;

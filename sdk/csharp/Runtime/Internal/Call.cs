@@ -66,7 +66,7 @@ namespace Theseus.Internal
         {
             if (Running) Poll();
             else if (!Over) return;
-            else if (Phase == Phase.Merged && Asked.IsWrite) Order.Leave(this, new TheseusException(Error.Unknown, "the write that this one was merged into had not been answered"));
+            else if (Phase == Phase.Merged && Asked.IsWrite) Order.Leave(this, Line.Merged.Leave() ? new TheseusException(Error.Unknown, "the write that this one was merged into had not been answered") : GaveUp("no server had taken the write"));
             else Order.Leave(this, GaveUp("an earlier call on the object was still under way"));
         }
 
@@ -113,9 +113,11 @@ namespace Theseus.Internal
         }
     }
 
-    /// <summary>The request of a group. It keeps trying for as long as the most patient call would, so any of them may give up.</summary>
+    /// <summary>The request of a group. It keeps trying for as long as any write of the group waits, so any of them may give up.</summary>
     sealed class MergedWrite : Call
     {
+        int writes; // whose callers still wait
+
         public MergedWrite(Line line)
         {
             var last = line.Group[line.Group.Count - 1];
@@ -124,7 +126,19 @@ namespace Theseus.Internal
             Name = last.Name;
             Asked = last.Asked;
             Line = line;
-            foreach (var call in line.Group) Deadline = Math.Max(Deadline, call.Deadline);
+            foreach (var call in line.Group)
+            {
+                Deadline = Math.Max(Deadline, call.Deadline);
+                if (call.Asked.IsWrite) writes++;
+            }
+        }
+
+        /// <summary>Is for a write that gives up. Returns whether it may take effect all the same.</summary>
+        public bool Leave()
+        {
+            Outdated = true;
+            if (--writes == 0) Deadline = 0;
+            return Sent;
         }
 
         public override void Complete(State state, Exception error) { }

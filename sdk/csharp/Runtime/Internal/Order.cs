@@ -9,6 +9,8 @@ namespace Theseus.Internal
         public readonly List<Call> Waiting = new List<Call>();
         /// <summary>The calls that have the turn. One request stands for them all.</summary>
         public readonly List<Call> Group = new List<Call>();
+        /// <summary>That request, if they are several.</summary>
+        public MergedWrite Merged;
         /// <summary>Counts the calls so far, and those that had been made when the group got the turn.</summary>
         public int Made, MadeAtTurn;
         /// <summary>What the latest call found or left. Its request was sent after the first Covers calls had been made, so it is a valid answer to any read among those.</summary>
@@ -126,7 +128,7 @@ namespace Theseus.Internal
             {
                 var call = group[i];
                 if (kind == Error.Unknown && !call.Asked.IsWrite) Answer(call, default(State), Merge.NoState()); // its own answer may show a later write
-                else if (kind == Error.Unknown || i == group.Count - 1 && !split) Answer(call, state, error);
+                else if (kind == Error.Unknown || i == group.Count - 1 && !split && error != Exchange.OutdatedError) Answer(call, state, error);
                 else if (call.Phase != Phase.Over)
                 {
                     call.Phase = Phase.Queued;
@@ -167,7 +169,7 @@ namespace Theseus.Internal
                 line.Waiting.RemoveRange(0, count);
                 line.MadeAtTurn = line.Made;
                 var sender = line.Group[count - 1];
-                if (count > 1 && !sender.Over) calls.Add(sender = new MergedWrite(line));
+                if (count > 1 && !sender.Over) calls.Add(sender = line.Merged = new MergedWrite(line));
                 turns[name] = sender;
                 if (sender.Asked.IsAdd || count > 1 && line.Group.Exists(call => !call.Asked.IsWrite)) sightings.Pin(name);
                 sender.Phase = Phase.HasTurn;

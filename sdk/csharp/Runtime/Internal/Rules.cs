@@ -61,6 +61,9 @@ namespace Theseus.Internal
         public const double MaxUpdatePauseMs = 4000;
         // An owner renews its lock this often in each time to live.
         public const int RenewalsPerTtl = 3;
+        // Timers stand still while a device sleeps, so an owner looks at the wall clock this often. If that says that its lock has expired, it has this long to renew it.
+        public const double SleepCheckMs = 500;
+        public const double WakeGraceMs = 2000;
         // Keeps a client whose source has no newer token from asking in a tight loop.
         public const double MinRenewalMs = 100;
         public const int FirstRoundWidth = 3;
