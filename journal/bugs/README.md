@@ -149,6 +149,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An old disk caught up, and brought back objects that updates had deleted](old-disk-undeletes-conditional-deletes.md) | a tester of the fixes |
 | fixed | [An HTTP listing whose prefix had a semicolon listed every name](ops-http-prefix-dropped.md) | the outside review |
 | fixed | [After a slow spell of the network, objects outlived their time by over a second](outside-ttl-stretched.md) | the outside review |
+| fixed | [A call that had ended was sent all the same](ended-call-is-sent.md) | a tester of the clients |
+| fixed | [An owner that had slept heard late that it had lost its object](owner-sleeps-through-its-lock.md) | a check of assumptions |
 | fixed | [In Go, an owner's cancelled put overwrote its client's later put](owner-cancelled-put-undoes-later.md) | a tester of the clients |
 | fixed | [A place of 9,900 objects was refused as over 10,000](place-count-overshoots.md) | a tester of the clients |
 | fixed | [A disk counted as proven before it had synced what its catch-up had learnt](proven-before-catch-up-is-synced.md) | a tester of the fixes |
