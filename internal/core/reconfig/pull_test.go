@@ -51,3 +51,19 @@ func TestAPullDoesNotPayForWhatHasArrivedMeanwhile(t *testing.T) {
 		t.Fatalf("charged=%v done=%v, and it has asked for %v", charged, done, s.last(Fetch))
 	}
 }
+
+func TestASourceDoesNotPayForAValueThatItCannotSend(t *testing.T) {
+	s := newStage(1, stable(1, 1, 2, 3), ghost)
+	pacer := &slowStage{stage: s}
+	s.host = pacer
+	tag := register.Tag{Time: 5}
+	s.Copy().Keep("damaged", register.Version{Tag: tag, Value: register.Value{Data: make([]byte, 100)}})
+	s.Copy().Keep("sound", register.Version{Tag: tag, Value: register.Value{Data: make([]byte, 7)}})
+	s.runFor(0)
+	s.Copy().MarkDamaged("damaged", tag)
+
+	s.hear(2, Message{Kind: Fetch, Paced: true, Entries: []register.Entry{{Name: "damaged", Tag: tag}, {Name: "sound", Tag: tag}}})
+	if paid := pacer.queue[0]().Bytes; paid != 7 {
+		t.Fatalf("it pays for %d bytes, and can send 7", paid)
+	}
+}
