@@ -33,6 +33,8 @@ type slowStage struct {
 	queue []func() background.Work
 }
 
+func (s *slowStage) LoadMany([]string, func([]register.Version)) {}
+
 func (s *slowStage) Pace(f func() background.Work) { s.queue = append(s.queue, f) }
 
 // A value arrives by another way while its chunk waits for the pacer.
