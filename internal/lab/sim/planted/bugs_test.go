@@ -27,7 +27,7 @@ var bugs = []bug{
 	{"an index calls a version agreed that one member lacks", "node/index.go",
 		"inA && inB && agreed[0] && a[0].Tag == b[0].Tag", "true"},
 	{"a scan trusts its own copy", "node/scan.go",
-		"		var doubtful []register.Entry\n", "		var doubtful []register.Entry\n		page.Entries, page.Agreed = own, make([]bool, len(own))\n"},
+		"		var unsettled []register.Entry\n", "		var unsettled []register.Entry\n		page.Entries, page.Agreed = own, make([]bool, len(own))\n"},
 	{"a scan trusts a tombstone that no quorum holds", "node/scan.go",
 		"case !page.Agreed[i], e.Deleted && page.Tentative,", "case !page.Agreed[i] && !e.Deleted,"},
 	{"a scan trusts a put that no quorum holds", "node/scan.go",
