@@ -5,7 +5,7 @@
 // how often (mix.go), and every delay. A run has four phases (phases.go):
 //
 //  1. Bootstrap, with rival inits (bootstrap.go).
-//  2. The storm: clients work while faults overlap (faults.go, stale.go, olddisks.go).
+//  2. The storm: clients work while faults overlap (faults.go, stale.go, olddisks.go, falselosses.go).
 //  3. Only a majority of each configuration is healed. Every operation and
 //     every handover must finish.
 //  4. Everything is healed. The copies must converge, and the servers go quiet.
@@ -42,7 +42,12 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		if hasOldDisks(seed) {
 			w.repeat(time.Second, w.rewindLater)
 		}
-		w.storm()
+		if hasFalseLosses(seed) {
+			w.beginFalseLosses()
+		}
+		if w.storm(); hasFalseLosses(seed) {
+			w.feignLateLosses()
+		}
 		w.healMajorities()
 		w.healAll()
 		w.checkHistory()

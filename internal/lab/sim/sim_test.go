@@ -36,6 +36,8 @@ func wantedMarks() []string {
 		"changed to 3 copies", "changed to 5 copies", "a change of copies is overruled",
 		"restarted out of turn", "never came back from a restart",
 		"unproven disk", "disk went back", "old disk caught up", "an operator ends a wait",
+		"false loss", "a former member keeps an orphan", "a newcomer takes a copy late", "a member takes a copy late",
+		string(reconfig.SavedLate), "flushed a former member's write",
 	}
 	for _, f := range faults {
 		marks = append(marks, f.name)

@@ -51,6 +51,7 @@ type world struct {
 	clients
 	updaters
 	forger
+	falseLosses
 	indexers       []*indexer
 	replicaChanges replicaChanges
 
