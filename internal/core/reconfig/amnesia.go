@@ -26,14 +26,11 @@ import (
 // Amnesia returns the record of a shard whose own record is gone. Any true view will do.
 func Amnesia(view quorum.View) Record { return Record{View: view, Orphan: 1, Amnesia: true} }
 
-// HasAmnesia reports whether this server may have forgotten something of the shard, and has yet to withdraw.
-func (s *Shard) HasAmnesia() bool { return s.record.Amnesia }
-
 // withdraw is advance for a server with amnesia. A joint view is left to the other members.
 func (s *Shard) withdraw() {
 	view := s.record.View
 	others := without(view.Current, s.self)
-	if s.muted || view.Joint() || len(others) == 0 {
+	if s.Muted() || view.Joint() || len(others) == 0 {
 		return
 	}
 	if s.proposal != nil || !s.awaitsSwap(others) {
@@ -44,7 +41,7 @@ func (s *Shard) withdraw() {
 
 // notePromised is told when a majority has promised this server's ballot.
 func (s *Shard) notePromised() {
-	if s.record.Amnesia && s.lastConsent == 0 {
+	if s.HasAmnesia() && s.lastConsent == 0 {
 		s.lastConsent = s.record.View.Current.Number
 	}
 }

@@ -14,21 +14,23 @@ import (
 func (s *Shard) advance() {
 	rec := s.record
 	switch {
-	case rec.Amnesia:
+	case s.role == roleAmnesia:
 		s.withdraw()
 		return
-	case !s.votes() || s.retiring:
+	case !s.votes() || s.role == roleRetiring:
 		return
-	case rec.View.Joint() && rec.View.Has(s.self):
-		s.fill()
-	case s.VotedOut() && rec.Consent == nil:
+	case s.is(roleVotedOut, roleReclaiming):
 		return // the copy is kept until the stand-in's is complete
-	case rec.Consent != nil:
+	case s.role == roleCandidate:
 		s.insist(s.successor(rec.Consent))
-	case !rec.View.Has(s.self):
+	case s.role == roleRemoved:
 		if !s.finalLog.syncing { // the question follows the log, so that the answer can say whether that has come
 			s.tellAll(rec.View.Current.Members, &Message{Kind: CheckView})
 		}
+
+	// What is left is a member or a stand-in.
+	case rec.View.Joint():
+		s.fill()
 	case rec.Proposal != nil:
 		s.insist(quorum.Config{Number: rec.View.Current.Number + 1, Members: rec.Proposal, StandIns: rec.ProposalStandIns})
 	case s.hasStaleMark() && s.proposal == nil && s.awaitsSwap(rec.View.Current.Members):
@@ -134,7 +136,7 @@ func (s *Shard) confirmInstalled(to quorum.ServerID) {
 // also waits for a successor that is behind (successor.go).
 func (s *Shard) countInstalled(from quorum.ServerID, m *Message) {
 	rec, behind := s.record, s.hearSuccessor(from, m)
-	if rec.Since == 0 || rec.Consent != nil || rec.View.Has(s.self) || s.retiring || s.Supply(from, m) || s.VotedOut() || s.Overruled() || s.OwesSaved() {
+	if !s.is(roleRemoved, roleVotedOut, roleReclaiming) || s.Supply(from, m) || s.VotedOut() || s.Overruled() || s.OwesSaved() {
 		return
 	}
 	if s.resendLog(from, m.AsOf) || behind {
@@ -149,12 +151,12 @@ func (s *Shard) countInstalled(from quorum.ServerID, m *Message) {
 // retire drops a copy that nobody needs, once its own operations have ended. The server can
 // take no seat in the shard until then, so a write that is stuck is not left to its deadline.
 func (s *Shard) retire() {
-	s.retiring = true
+	s.beginRetiring()
 	s.dropWhenIdle(s.host.Now() + timing.MaxTagRange)
 }
 
 func (s *Shard) dropWhenIdle(giveUpAt time.Duration) {
-	invariant.Check(s.record.Consent == nil, "a copy that may yet be chosen is kept")
+	invariant.Check(s.role == roleRetiring, "a copy that may yet be needed is kept")
 	s.after(timing.Retire, func() {
 		if s.host.Now() >= giveUpAt {
 			s.copy.GiveUpWrites()

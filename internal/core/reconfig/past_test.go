@@ -75,7 +75,7 @@ func TestACopyWithoutASeatIsJudgedByTheFenceToo(t *testing.T) {
 	}
 	r = caughtUp()
 	r.Reclaim(func() {})
-	if r.hear(1, Message{Kind: Listing, ID: r.last(List).ID, Horizon: register.Horizon{Floor: 9, Collected: 9, Fence: 5}}); !r.tooOld {
+	if r.hear(1, Message{Kind: Listing, ID: r.last(List).ID, Horizon: register.Horizon{Floor: 9, Collected: 9, Fence: 5}}); r.role != roleRemoved {
 		t.Error("the copy may take its seat back from a stand-in")
 	}
 }

@@ -81,7 +81,7 @@ func (s *Shard) findSaved(name string, tag register.Tag) string {
 // NextSaved returns a saved version that may be on no member, if this server has a copy, and neither has nor seeks a seat.
 func (s *Shard) NextSaved() (register.Entry, bool) {
 	c := s.copy
-	if c == nil || s.warming || s.record.Consent != nil || s.record.View.Has(s.self) {
+	if s.is(roleNone, roleWarming, roleCandidate) || s.record.View.Has(s.self) {
 		return register.Entry{}, false
 	}
 	for more := true; more; {

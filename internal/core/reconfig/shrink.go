@@ -52,7 +52,7 @@ func (s *Shard) beginReread() {
 func (s *Shard) endReread() {
 	if s.copy.reread = rereadDone; s.readClean() {
 		s.record.OwesReread = false
-		s.host.SaveRecord(s.record) // which follows the repairs to the disk
+		s.save() // which follows the repairs to the disk
 	}
 }
 

@@ -27,7 +27,7 @@ func newLeaver() *ailing {
 
 // answerRounds has the members answer a leaver's questions for a while.
 func (s *ailing) answerRounds(d time.Duration, answers map[quorum.ServerID]Message) {
-	for end := s.now + d; s.now < end && !s.retiring; s.runFor(timing.Tick) {
+	for end := s.now + d; s.now < end && s.role != roleRetiring; s.runFor(timing.Tick) {
 		for _, id := range s.View().Members() {
 			if m, ok := answers[id]; ok {
 				s.hear(id, m)
@@ -78,10 +78,10 @@ func TestALeaversWaitForItsSuccessorIsBounded(t *testing.T) {
 		timing.Notice:          {1: saysInstalled, 2: saysInstalled, 4: saysBehind},
 	} {
 		s := newLeaver()
-		if s.answerRounds(limit-timing.Resend, answers); s.retiring {
+		if s.answerRounds(limit-timing.Resend, answers); s.role == roleRetiring {
 			t.Fatalf("it has waited only %v of %v", s.now, limit)
 		}
-		if s.answerRounds(2*timing.Resend, answers); !s.retiring {
+		if s.answerRounds(2*timing.Resend, answers); s.role != roleRetiring {
 			t.Fatalf("it waits for longer than %v", limit)
 		}
 	}
@@ -92,7 +92,7 @@ func TestALeaverIsNotReleasedByAnswersFromBeforeItsWait(t *testing.T) {
 	s := newLeaver()
 	s.answerRounds(timing.Resend, map[quorum.ServerID]Message{1: saysInstalled, 2: saysInstalled})
 	s.answerRounds(timing.Resend, map[quorum.ServerID]Message{4: saysBehind})
-	if s.hear(4, saysInstalled); s.retiring {
+	if s.hear(4, saysInstalled); s.role == roleRetiring {
 		t.Fatal("it drops what may be the last copy")
 	}
 }

@@ -135,7 +135,7 @@ func (s *Shard) setTentatives(tentatives []Tentative) {
 	if s.record.Tentatives = tentatives; len(tentatives) == 0 {
 		s.record.Tentatives = nil
 	}
-	s.host.SaveRecord(s.record)
+	s.save()
 	s.tellTentatives()
 }
 

@@ -263,6 +263,7 @@ func TestATombstoneGCEndsWithItsCopy(t *testing.T) {
 	member := newStage(1, stable(1, 1, 2, 3), tombstone)
 	member.CollectTombstones(1, 0)
 	member.Learn(quorum.View{Current: stable(2, 2, 3, 4).Current, Next: stable(3, 2, 3, 5).Current})
+	member.beginRetiring()
 	member.drop()
 	member.runFor(2 * timing.Resend) // the round's timer must not look for the copy
 }

@@ -41,10 +41,10 @@ func TestAFormerMemberKeepsAValueThatAMemberNeeds(t *testing.T) {
 	s.Learn(quorum.View{Current: stable(2, 2, 3, 4).Current, Next: stable(3, 2, 3, 5).Current})
 	s.hear(2, Message{Kind: IsInstalled})
 	s.hear(3, Message{Kind: IsInstalled, Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}})
-	if s.retiring || s.last(Repairs) == nil {
-		t.Fatalf("retiring is %v, and it has sent %v", s.retiring, s.last(Repairs))
+	if s.role == roleRetiring || s.last(Repairs) == nil {
+		t.Fatalf("retiring is %v, and it has sent %v", s.role == roleRetiring, s.last(Repairs))
 	}
-	if s.hear(3, Message{Kind: IsInstalled}); !s.retiring {
+	if s.hear(3, Message{Kind: IsInstalled}); s.role != roleRetiring {
 		t.Fatal("it keeps a copy that nobody needs")
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
@@ -13,13 +12,12 @@ import (
 // out is zero. It reports false if the shard can't take a newcomer just now.
 func (s *Shard) Join(out quorum.ServerID) bool {
 	view := s.record.View
-	if s.copy != nil || s.muted || view.Joint() || view.Has(s.self) {
+	if s.role != roleNone || s.Muted() || view.Joint() || view.Has(s.self) {
 		return false
 	}
 	members := replaced(view.Current, out, s.self)
 
-	s.openCopy()
-	s.warming = true
+	s.beginWarming()
 	s.host.Reached(Warming)
 	s.announceWarming(members)
 	s.gather(&gather{
@@ -28,7 +26,7 @@ func (s *Shard) Join(out quorum.ServerID) bool {
 		done: func(ok bool) {
 			if ok {
 				s.yieldToSwap(members, func() {
-					s.whenMajorityAnswers(func() { s.afterDiskCheck(func() { s.consent(members) }) })
+					s.whenMajorityAnswers(func() { s.afterDiskCheck(func() { s.consent(members, 0) }) })
 				})
 			}
 		},
@@ -71,7 +69,7 @@ func (s *Shard) awaitsSwap(members []quorum.ServerID) bool {
 // copying. A GC changes the view, which restarts the warm-up from nothing: the
 // newcomer may already have copied a value whose tombstone was then dropped.
 func (s *Shard) announceWarming(members []quorum.ServerID) {
-	if s.warming {
+	if s.Warming() {
 		s.tellAll(s.record.View.Current.Members, &Message{Kind: IsWarming, Members: members})
 		s.after(timing.PacedPull/4, func() { s.announceWarming(members) })
 	}
@@ -84,25 +82,11 @@ func (s *Shard) noteWarming(m *Message) {
 	}
 }
 
-// Warming reports whether a Join is still copying, and so can be abandoned.
-func (s *Shard) Warming() bool { return s.warming }
-
-// Abandon drops a copy that has no vote: a Join that is still warming, or an orphan.
-func (s *Shard) Abandon() {
-	s.drop()
-	s.host.Reached(Abandoned)
-}
-
 // consent records durably that this server will be a member if it is chosen. Once
 // it has proposed, any member may finish the proposal, so the server must keep its
 // copy until the successor is decided.
-func (s *Shard) consent(members []quorum.ServerID) {
-	invariant.Check(s.copy != nil && !s.record.View.Joint(), "a newcomer consents with a copy, in a stable view")
-	s.warming = false
-	s.record.Since = cmp.Or(s.record.Since, s.record.View.Current.Number+1) // a reclaimed copy keeps its own
-	s.record.Consent = members
-	s.copy.SetHorizon(s.copyHorizon())
-	s.host.SaveRecord(s.record)
+func (s *Shard) consent(members []quorum.ServerID, standsInFor quorum.ServerID) {
+	s.recordConsent(members, standsInFor)
 	s.afterSync(func() {
 		s.copy.SetView(s.record.View, s.configRange())
 		s.host.Reached(Consented)

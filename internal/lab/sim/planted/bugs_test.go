@@ -178,9 +178,9 @@ var bugs = []bug{
 	{"a removed member drops its copy without proof", "reconfig/handover.go",
 		"s.tellAll(rec.View.Current.Members, &Message{Kind: CheckView})", "s.retire()"},
 	{"a newcomer gives up after it has proposed", "reconfig/handover.go",
-		"	case rec.Consent != nil:\n", "	case rec.Consent != nil && s.proposal != nil:\n		s.drop()\n		s.host.Reached(Dropped)\n		return\n	case rec.Consent != nil:\n"},
-	{"objects are dropped before the record", "reconfig/shard.go",
-		"	s.host.SaveRecord(s.record)\n	s.host.DropObjects()", "	s.host.DropObjects()\n	s.host.SaveRecord(s.record)"},
+		"	case s.role == roleCandidate:\n", "	case s.role == roleCandidate && s.proposal != nil:\n		s.drop()\n		s.host.Reached(Dropped)\n		return\n	case s.role == roleCandidate:\n"},
+	{"objects are dropped before the record", "reconfig/state.go",
+		"	s.save()\n	s.host.DropObjects()", "	s.host.DropObjects()\n	s.save()"},
 	{"a newcomer proposes before its consent is synced", "reconfig/warm.go",
 		"s.afterSync(func() {", "s.after(0, func() {"},
 

@@ -19,8 +19,8 @@ func init() {
 			"if !s.Complete() && !current.Has(s.self) {", "if false {"},
 		bug{"a proposal loses its marks on being adopted", "reconfig/agree.go",
 			", StandIns: rec.ProposalStandIns", ""},
-		bug{"a voted-out server drops its copy before the backfill", "reconfig/reclaim.go",
-			"view.Newest().StandInFor(s.self) != 0", "false"},
+		bug{"a voted-out server drops its copy before the backfill", "reconfig/state.go",
+			"r.View.Newest().StandInFor(id) != 0", "false"},
 		bug{"a server that has just joined stands in", "node/backfill.go",
 			"b.established = founder ||", "b.established = true || founder ||"},
 		bug{"a stand-in is never backfilled", "node/backfill.go",
@@ -32,7 +32,7 @@ func init() {
 		bug{"a stand-in takes part in tombstone GC", "reconfig/tombstones.go",
 			" || !s.Complete()", ""},
 		bug{"a kept copy rejoins after a tombstone GC that it missed", "reconfig/pull.go",
-			" || s.missedTombstoneGC(m)", ""},
+			" || p.gather.reclaims && s.missedTombstoneGC(p.gather, m.Horizon)", ""},
 	)
 }
 
@@ -50,7 +50,7 @@ var sceneBugs = []bug{
 	{"a voted-out server never takes its seat back", "node/backfill.go",
 		"case s.CanReclaim() && b.live:", "case false:"},
 	{"a voted-out server tries only once", "reconfig/reclaim.go",
-		"s.reclaiming = false", ""},
+		"s.pauseReclaiming", "func() {}"},
 	{"a drain holds its seats until it is killed", "node/failover.go",
 		"now >= f.resignAt", "false"},
 	{"the health counts a stand-in as a copy", "node/health.go",
