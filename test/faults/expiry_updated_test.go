@@ -9,6 +9,7 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/speed"
 )
 
 // Objects are created by updates, and then put again with a time to live. All fall due together.
@@ -44,7 +45,5 @@ func TestObjectsThatWereOnceUpdatedExpireOnTime(t *testing.T) {
 			break
 		}
 	}
-	if late := time.Since(due); late > 1200*time.Millisecond {
-		t.Errorf("the last object went %v after its time", late)
-	}
+	speed.AtMost(t, "how late the last object went", time.Since(due), 1200*time.Millisecond)
 }

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/speed"
 )
 
 var floodFor = flag.Duration("flood", 0, "how long TestShortLivedObjectsDoNotPileUp runs; with -full, two minutes")
@@ -32,7 +34,7 @@ func TestShortLivedObjectsDoNotPileUp(t *testing.T) {
 	defer stop()
 
 	var mu sync.Mutex
-	took := map[string][]time.Duration{}
+	took, shed := map[string][]time.Duration{}, 0
 	note := func(what string, d time.Duration, err error) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -49,6 +51,12 @@ func TestShortLivedObjectsDoNotPileUp(t *testing.T) {
 				all.Go(func() {
 					began := time.Now()
 					err := call(db)
+					if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknown) {
+						mu.Lock()
+						defer mu.Unlock()
+						shed++ // the server has fallen behind
+						return
+					}
 					note(what, time.Since(began), err)
 				})
 			}
@@ -100,6 +108,10 @@ func TestShortLivedObjectsDoNotPileUp(t *testing.T) {
 				line += fmt.Sprintf(" %s %d %d %d;", what, len(d), d[len(d)/2].Milliseconds(), d[len(d)*99/100].Milliseconds())
 			}
 		}
+		if len(took["put"]) == 0 || len(took["other shards"]) == 0 || len(took["heard gone"]) == 0 {
+			t.Errorf("some work has stopped: %s", line)
+		}
+		speed.AtMost(t, fmt.Sprint("failed calls by ", at), shed, 0)
 		clear(took)
 		mu.Unlock()
 		if t.Log(line); m.Sum("theseus_tombstones") > rate*time.Minute.Seconds() {

@@ -50,8 +50,28 @@ var deaths = []death{
 // and on a busy machine it seldom does. After fairTries, their word is lost until it has died.
 const fairTries = 2
 
+// The long form takes 200 reconfigurations, which three clusters share. Each is a test, and so a job in CI.
+const longReconfigurations, longClusters = 200, 3
+
+func TestHandoversSurviveADeathAtEveryStep(t *testing.T) { dieAtEveryStep(t, 0) }
+
+func TestHandoversSurviveOnASecondCluster(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	dieAtEveryStep(t, 1)
+}
+
+func TestHandoversSurviveOnAThirdCluster(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	dieAtEveryStep(t, 2)
+}
+
 // The cluster has one shard, so each replacement reconfigures the hot object.
-func TestHandoversSurviveADeathAtEveryStep(t *testing.T) {
+// Each part begins with another death. In the long form, each has every death with and without its disk.
+func dieAtEveryStep(t *testing.T, part int) {
 	t.Parallel()
 	c := start(t, cluster.Options{Shards: 1, RTT: sized(nearRegions, cluster.ThreeRegions)})
 	l := startLoad(t, c.Target(), sized(
@@ -59,7 +79,8 @@ func TestHandoversSurviveADeathAtEveryStep(t *testing.T) {
 		traffic{clients: 300, size: 4096, hotWrites: 2000, fresh: 20}))
 	reconfigurations := func() int { return int(c.inspect(c.Running()[0], l.name(hotObject)).Config) - 1 }
 
-	for round := 0; round < len(deaths) || reconfigurations() < sized(0, 200); round++ {
+	first := part * 2 * len(deaths) / longClusters
+	for round := first; round < first+sized(1, 2)*len(deaths) || reconfigurations() < sized(0, (longReconfigurations+longClusters-1)/longClusters); round++ {
 		// With an odd number of deaths, each comes in turn with and without its disk.
 		d, forGood, began := deaths[round%len(deaths)], round%2 == 0, time.Now()
 		for missed := 0; !c.replaceThrough(d, forGood, d.step == reconfig.Filled && missed >= fairTries); missed++ {

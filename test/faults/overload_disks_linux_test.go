@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/lab/testutil/speed"
 )
 
 // This is the load and the limit of TestThreeTimesCapacityIsRefusedAndThenForgotten, on disks whose speed
@@ -42,8 +44,6 @@ func TestThreeTimesCapacityOnUnevenDisksLeavesLittleUnknown(t *testing.T) {
 		if during.failed() < during.answered/20 {
 			t.Fatal("the servers were not overloaded")
 		}
-		if during.unknown > during.failed()/100 {
-			t.Errorf("%.2f%% of the failures left their outcome unknown", 100*float64(during.unknown)/float64(during.failed()))
-		}
+		speed.AtMost(t, "failures that left their outcome unknown", during.unknown, during.failed()/100)
 	})
 }

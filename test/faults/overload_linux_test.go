@@ -14,6 +14,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/history"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/speed"
 )
 
 // mix is one kind of work, and the memory that a server may take for it.
@@ -180,24 +181,14 @@ func TestThreeTimesCapacityIsRefusedAndThenForgotten(t *testing.T) {
 		if after.failed() > 0 || after.answered == 0 {
 			t.Errorf("the cluster had not recovered after %v", recovery)
 		}
+		if !*full {
+			return
+		}
 		// These depend on the servers' getting the same CPU as when capacity was measured.
-		t.Run("speed", func(t *testing.T) {
-			if !*full {
-				t.Skip("needs -full, and a machine that can keep up")
-			}
-			if times < 2.5 {
-				t.Error("this machine could not offer the load, so the run shows too little")
-			}
-			if during.unknown > during.failed()/100 {
-				t.Error("more than one failure in a hundred left its outcome unknown")
-			}
-			if goodput < capacity/2 {
-				t.Error("goodput fell below half of capacity")
-			}
-			if after.p50 > 2*before.p50+10*time.Millisecond {
-				t.Errorf("latency had not recovered after %v", recovery)
-			}
-		})
+		speed.AtLeast(t, "load offered, in times capacity", times, 2.5)
+		speed.AtMost(t, "failures that left their outcome unknown", during.unknown, during.failed()/100)
+		speed.AtLeast(t, "goodput, a second", goodput, capacity/2)
+		speed.AtMost(t, "median latency after the overload", after.p50, 2*before.p50+10*time.Millisecond)
 	})
 }
 
@@ -224,11 +215,11 @@ func TestHiccupsAtHighLoadRefuseNothing(t *testing.T) {
 		due := time.Since(began).Seconds() * float64(capacity/2)
 		stop()
 		all := s.between(began, time.Now())
-		if offered := float64(all.answered+all.failed()) / due; offered < 0.95 {
-			t.Errorf("this machine offered only %.2f of the load, so the run shows too little", offered)
+		if t.Log(all); all.answered == 0 {
+			t.Error("no call was answered")
 		}
-		if refusals = s.refusals() - refusals; refusals > 0 || all.failed() > 0 {
-			t.Errorf("%d refusals; %v", refusals, all)
-		}
+		speed.AtLeast(t, "share of the load offered", float64(all.answered+all.failed())/due, 0.95)
+		speed.AtMost(t, "refusals at half of capacity", s.refusals()-refusals, 0)
+		speed.AtMost(t, "failed calls at half of capacity", all.failed(), 0)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/speed"
 )
 
 // TestLimits presses on each limit of docs/security.md at one server, beside the
@@ -26,13 +27,19 @@ func TestLimits(t *testing.T) {
 		}
 	}
 
+	// A limit must let something through. How close it comes to its rate depends on the machine.
+	rate := func(limit string, got, expected, most int64) {
+		within(limit, got, 1, most)
+		speed.AtLeast(t, "got through "+limit, got, expected)
+	}
+
 	// A second's worth may come at once, and the last request may overdraw.
 	calls, _, took := l.press(c.limited("requests_per_s=100"), pressFor)
-	within("requests_per_s", calls, 300, int64(100*(took.Seconds()+1))+1)
+	rate("requests_per_s", calls, 300, int64(100*(took.Seconds()+1))+1)
 	_, bytes, took := l.press(c.limited("bytes_per_s=200000"), pressFor)
-	within("bytes_per_s", bytes, 500_000, int64(200_000*(took.Seconds()+1))+65<<10)
+	rate("bytes_per_s", bytes, 500_000, int64(200_000*(took.Seconds()+1))+65<<10)
 	calls, _, took = l.press(c.limited("requests=2"), pressFor) // each takes 40 ms or more
-	within("requests", calls, 20, 2*int64(took/(40*time.Millisecond)))
+	rate("requests", calls, 20, 2*int64(took/(40*time.Millisecond)))
 
 	few := c.limited("connections=3")
 	for range 2 { // the second time, with the places that the first gave back

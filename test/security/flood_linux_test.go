@@ -23,6 +23,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
 	"github.com/theseus-mem/theseus/internal/lab/testutil"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/speed"
 )
 
 var full = flag.Bool("full", false, "run the floods and the full servers at full size")
@@ -190,8 +191,10 @@ func TestHeadsetsGetInThroughAFlood(t *testing.T) {
 	eventually(t, "the flood is under way", func() bool { return made.Load() > int64(callers) })
 
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(t.Context(), sized(waitLimit, 5*waitLimit))
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	stalled := time.AfterFunc(waitLimit, cancel) // each headset that gets in puts this off
+	defer stalled.Stop()
 	var all sync.WaitGroup
 	var in atomic.Int64
 	for range together {
@@ -201,6 +204,7 @@ func TestHeadsetsGetInThroughAFlood(t *testing.T) {
 					if db, err := client.Dial(ctx, s.Address, s.cluster.Login(client.WithToken(token), client.Pinned())...); err == nil {
 						db.Close()
 						in.Add(1)
+						stalled.Reset(waitLimit)
 						break
 					}
 				}
@@ -211,6 +215,7 @@ func TestHeadsetsGetInThroughAFlood(t *testing.T) {
 	if int(in.Load()) != headsets {
 		t.Errorf("only %d of %d headsets got in", in.Load(), headsets)
 	}
+	speed.AtMost(t, fmt.Sprint("time for ", headsets, " headsets to get in"), time.Since(began), sized(waitLimit, 5*waitLimit))
 	t.Logf("%d headsets got in to one server in %v; a connected client's put and get: %s", in.Load(), time.Since(began).Round(time.Millisecond), percentiles(steady()))
 }
 

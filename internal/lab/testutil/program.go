@@ -30,9 +30,17 @@ func Lacks(t testing.TB, format string, args ...any) {
 	if os.Getenv("CI") == "true" {
 		t.Fatalf("CI must provide %s", what)
 	}
-	if f, err := os.OpenFile(os.Getenv("THESEUS_SKIPPED"), os.O_WRONLY|os.O_APPEND, 0); err == nil {
-		fmt.Fprintf(f, "%s needs %s\n", t.Name(), what)
-		f.Close()
-	}
+	_ = AppendLine(os.Getenv("THESEUS_SKIPPED"), t.Name()+" needs "+what) // only test.sh sets it
 	t.Skipf("NOT TESTED: this needs %s", what)
+}
+
+// AppendLine adds a line to a report that many test processes share.
+func AppendLine(path, line string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_, err = fmt.Fprintln(f, line)
+	return err
 }

@@ -18,10 +18,12 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+
+	"github.com/theseus-mem/theseus/internal/lab/testutil"
 )
 
-// reportVariable names the file to which each test adds a line, saying whether its bug showed.
-const reportVariable = "THESEUS_OPEN_BUGS"
+// ReportVariable names the file to which each test adds a line, saying whether its bug showed.
+const ReportVariable = "THESEUS_OPEN_BUGS"
 
 // Bug takes the assertions that are expected to fail. Any goroutine or subtest may use it.
 type Bug struct {
@@ -30,16 +32,16 @@ type Bug struct {
 }
 
 // Expect must be the first call of a top-level test. Many of these tests overload their servers,
-// so they are skipped except under './test.sh open' and in CI, which give each its own cores.
+// so they are skipped except under './test.sh open' and in CI, which set cores aside for each.
 func Expect(t testing.TB, name string) *Bug {
 	t.Helper()
-	report := os.Getenv(reportVariable)
+	report := os.Getenv(ReportVariable)
 	if report == "" {
 		t.Skipf("this shows an open bug: run './test.sh open %s'", name)
 	}
 	bug := &Bug{t: t}
 	t.Cleanup(func() {
-		if err := appendLine(report, name+": "+bug.verdict()); err != nil {
+		if err := testutil.AppendLine(report, name+": "+bug.verdict()); err != nil {
 			t.Error(err)
 		}
 	})
@@ -69,14 +71,4 @@ func (b *Bug) verdict() string {
 		return "its test was skipped"
 	}
 	return "DID NOT SHOW"
-}
-
-func appendLine(path, line string) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	_, err = fmt.Fprintln(f, line)
-	return err
 }

@@ -35,7 +35,7 @@ func TestOnlyTheMarkedAssertionMayFail(t *testing.T) {
 	} {
 		report := filepath.Join(t.TempDir(), "report")
 		cmd := exec.Command(os.Args[0], "-test.run=^TestScripted$")
-		cmd.Env = append(os.Environ(), "SCRIPT="+tc.script, reportVariable+"="+report)
+		cmd.Env = append(os.Environ(), "SCRIPT="+tc.script, ReportVariable+"="+report)
 		out, err := cmd.CombinedOutput()
 		if verdict, _ := os.ReadFile(report); (err == nil) != tc.passes || !strings.Contains(string(verdict), tc.verdict) {
 			t.Errorf("%q: %v, and the report says %q\n%s", tc.script, err, verdict, out)
