@@ -1,0 +1,98 @@
+package main
+
+import "slices"
+
+const (
+	// Below this many cores, the machine is not divided, and a job that only computes takes all of it.
+	divisible = 16
+	// Costs are half as much again as jobs use, so a little more is handed out than there is.
+	usualShare, shareWhileStolen = 1.15, 0.6
+	quietCores                   = 4
+)
+
+// board decides which job starts next, and on which cores. It does no I/O.
+//
+// Jobs that only compute all start at once, on a fifth of the cores: even at idle priority they slow
+// the servers beside them. Quiet jobs take turns on the next four cores. The others start longest
+// first, as the rest of the cores allow, and those that must be alone come last.
+// Cores that one group has finished with go to the others.
+type board struct {
+	cpus             []int
+	waiting, running []job
+}
+
+func (b *board) divided() bool { return len(b.cpus) >= divisible }
+
+func (b *board) inBackground(j job) bool { return j.computes && b.divided() }
+func (b *board) inLane(j job) bool       { return j.manner == quiet && b.divided() }
+func (b *board) inCrowd(j job) bool      { return !b.inBackground(j) && !b.inLane(j) && j.manner != alone }
+func (b *board) serves(j job) bool       { return !b.inBackground(j) }
+
+func (b *board) remains(which func(job) bool) bool {
+	return slices.ContainsFunc(b.waiting, which) || slices.ContainsFunc(b.running, which)
+}
+
+// shares divides the cores between the groups that have work left.
+func (b *board) shares() (background, lane, rest []int) {
+	n := len(b.cpus) / 5
+	lane, rest = b.cpus[n:n], b.cpus[n:]
+	switch {
+	case b.remains(b.inLane):
+		lane, rest = b.cpus[n:n+quietCores], b.cpus[n+quietCores:]
+	case b.remains(b.inCrowd):
+	case b.remains(b.serves):
+		n = max(n, len(b.cpus)-divisible) // a job that is alone needs no more
+		rest = b.cpus[n:]
+	default:
+		n = len(b.cpus)
+	}
+	if !b.remains(b.inBackground) {
+		return nil, lane, slices.Concat(b.cpus[:n], rest)
+	}
+	return b.cpus[:n], lane, rest
+}
+
+func (b *board) demand(j job) float64 {
+	if j.computes {
+		return float64(len(b.cpus))
+	}
+	if j.manner == quiet {
+		return quietCores
+	}
+	return j.cores
+}
+
+// next takes a job that may start now, if there is one. share is how much to hand out for each core.
+func (b *board) next(share float64) (j job, cpus []int, ok bool) {
+	background, lane, rest := b.shares()
+	if i := slices.IndexFunc(b.waiting, b.inBackground); i >= 0 {
+		return b.take(i), background, true
+	}
+	if i := slices.IndexFunc(b.waiting, b.inLane); i >= 0 && !slices.ContainsFunc(b.running, b.inLane) {
+		return b.take(i), lane, true
+	}
+	if i := slices.IndexFunc(b.waiting, b.inCrowd); i >= 0 {
+		busy := 0.0
+		for _, j := range b.running {
+			if b.inCrowd(j) {
+				busy += b.demand(j)
+			}
+		}
+		if busy == 0 || busy+b.demand(b.waiting[i]) <= share*float64(len(rest)) {
+			return b.take(i), rest, true
+		}
+	} else if len(b.waiting) > 0 && !slices.ContainsFunc(b.running, b.serves) {
+		return b.take(0), rest, true
+	}
+	return job{}, nil, false
+}
+
+func (b *board) take(i int) job {
+	j := b.waiting[i]
+	b.waiting, b.running = slices.Delete(b.waiting, i, i+1), append(b.running, j)
+	return j
+}
+
+func (b *board) finish(name string) {
+	b.running = slices.DeleteFunc(b.running, func(j job) bool { return j.name == name })
+}

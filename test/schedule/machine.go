@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// allowedCPUs lists the cores that this process may use. Only Linux says which they are.
+func allowedCPUs() (cpus []int) {
+	status, _ := os.ReadFile("/proc/self/status")
+	list := fmt.Sprint("0-", runtime.NumCPU()-1)
+	if m := regexp.MustCompile(`Cpus_allowed_list:\s*(\S+)`).FindSubmatch(status); m != nil {
+		list = string(m[1])
+	}
+	for span := range strings.SplitSeq(list, ",") {
+		var first, last int
+		_, _ = fmt.Sscanf(span, "%d-%d", &first, &last) // a lone number has no last
+		for cpu := first; cpu <= max(first, last); cpu++ {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus
+}
+
+func cpuList(cpus []int) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(cpus), "[]"), " ", ",")
+}
+
+// works returns a prefix for commands, or nothing if it can't be used here.
+func works(prefix ...string) []string {
+	if out, err := exec.Command(prefix[0], append(prefix[1:], "true")...).CombinedOutput(); err != nil || len(out) > 0 {
+		return nil
+	}
+	return prefix
+}
+
+// repin moves a process and its descendants to other cores. One that is born meanwhile may be missed.
+func repin(pid int, cpus []int) {
+	_ = exec.Command("taskset", "-apc", cpuList(cpus), strconv.Itoa(pid)).Run() // it may have ended
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	for _, list := range lists {
+		children, _ := os.ReadFile(list)
+		for child := range strings.FieldsSeq(string(children)) {
+			if child, err := strconv.Atoi(child); err == nil {
+				repin(child, cpus)
+			}
+		}
+	}
+}
+
+// theft notices when a virtual machine's host takes its cores away, which makes jobs miss their deadlines.
+type theft struct {
+	stolen, all    int64 // ticks, at the last sample
+	sampled, until time.Time
+}
+
+// lately reports whether a twentieth of the time was stolen in any five seconds of the last two minutes.
+func (t *theft) lately() bool {
+	if time.Since(t.sampled) >= 5*time.Second {
+		stat, _ := os.ReadFile("/proc/stat")
+		var user, nice, system, idle, wait, irq, soft, stolen int64
+		_, _ = fmt.Sscanf(string(stat), "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &wait, &irq, &soft, &stolen)
+		all := user + nice + system + idle + wait + irq + soft + stolen
+		if t.all > 0 && 20*(stolen-t.stolen) > all-t.all {
+			t.until = time.Now().Add(2 * time.Minute)
+		}
+		t.stolen, t.all, t.sampled = stolen, all, time.Now()
+	}
+	return time.Now().Before(t.until)
+}
