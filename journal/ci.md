@@ -18,7 +18,7 @@ The last row is the floor. Two clusters with 100 reconfigurations each would hal
 
 ## What we chose
 
-[`test/schedule.sh`](../test/schedule.sh) makes a job of each test in `test/faults`, `test/outside` and `test/security`, and of each other package with real servers.
+`test/schedule.sh` makes a job of each test in `test/faults`, `test/outside` and `test/security`, and of each other package with real servers.
 The programs are built once. Jobs start longest first, when the cores that [`test/costs.txt`](../test/costs.txt) gives them are free. The overload goes last.
 Jobs that only compute keep to three eighths of the cores. The default sample of planted bugs is not run apart, since `-full` has the same bugs and seeds.
 

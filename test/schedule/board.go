@@ -6,9 +6,13 @@ const (
 	// Below this many cores, the machine is not divided, and a job that only computes takes all of it.
 	divisible = 16
 	// Costs are half as much again as jobs use, so a little more is handed out than there is.
-	usualShare, shareWhileStolen = 1.15, 0.6
-	quietCores                   = 4
+	usualShare = 1.15
+	quietCores = 4
 )
+
+// shareWhile is how much to hand out for each core while a share of the time is stolen.
+// The host takes more the busier the cores are, so the schedule backs off by more than it loses.
+func shareWhile(stolen float64) float64 { return max(0.6, usualShare*(1-3*stolen)) }
 
 // board decides which job starts next, and on which cores. It does no I/O.
 //

@@ -57,21 +57,22 @@ func repin(pid int, cpus []int) {
 
 // theft notices when a virtual machine's host takes its cores away, which makes jobs miss their deadlines.
 type theft struct {
-	stolen, all    int64 // ticks, at the last sample
-	sampled, until time.Time
+	stolen, all int64 // ticks, at the last sample
+	sampled     time.Time
+	peak        float64
 }
 
-// lately reports whether a twentieth of the time was stolen in any five seconds of the last two minutes.
-func (t *theft) lately() bool {
+// lately returns the share of the time that is being stolen. It rises within five seconds, and halves in half a minute.
+func (t *theft) lately() float64 {
 	if time.Since(t.sampled) >= 5*time.Second {
 		stat, _ := os.ReadFile("/proc/stat")
 		var user, nice, system, idle, wait, irq, soft, stolen int64
 		_, _ = fmt.Sscanf(string(stat), "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &wait, &irq, &soft, &stolen)
 		all := user + nice + system + idle + wait + irq + soft + stolen
-		if t.all > 0 && 20*(stolen-t.stolen) > all-t.all {
-			t.until = time.Now().Add(2 * time.Minute)
+		if t.all > 0 && all > t.all {
+			t.peak = max(0.89*t.peak, float64(stolen-t.stolen)/float64(all-t.all))
 		}
 		t.stolen, t.all, t.sampled = stolen, all, time.Now()
 	}
-	return time.Now().Before(t.until)
+	return t.peak
 }

@@ -107,15 +107,14 @@ func (r *runner) run(jobs []job) (ended []result) {
 	b := board{cpus: r.cpus, waiting: slices.Clone(jobs)}
 	results, inBackground := make(chan result), map[string]*os.Process{}
 	var host theft
-	var repinned time.Time
-	for share := usualShare; len(ended) < len(jobs); {
-		if !host.lately() {
-			share = usualShare
-		} else if share != shareWhileStolen {
-			share = shareWhileStolen
-			fmt.Fprintf(r.out, "The host is taking this machine's cores away: starting fewer jobs, from %.0f s.\n", time.Since(r.began).Seconds())
+	var repinned, warned time.Time
+	for len(ended) < len(jobs) {
+		stolen := host.lately()
+		if stolen > 0.05 && time.Since(warned) > time.Minute {
+			fmt.Fprintf(r.out, "The host is taking %.0f%% of this machine's time away: starting fewer jobs, at %.0f s.\n", 100*stolen, time.Since(r.began).Seconds())
+			warned = time.Now()
 		}
-		if j, cpus, ok := b.next(share); ok {
+		if j, cpus, ok := b.next(shareWhile(stolen)); ok {
 			if process := r.start(j, cpus, results); process != nil && b.inBackground(j) {
 				inBackground[j.name] = process
 			}
