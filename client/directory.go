@@ -45,13 +45,17 @@ func (d *directory) learn(advice *pb.Advice) {
 }
 
 // avoid keeps an address from being chosen for a while.
-func (d *directory) avoid(address string) {
-	d.strikes[address] = strike{d.strikes[address].count, time.Now().Add(avoidFor)}
+func (d *directory) avoid(address string, pause time.Duration) {
+	s := d.strikes[address]
+	s.until = time.Now().Add(max(pause, time.Until(s.until)))
+	d.strikes[address] = s
 }
 
 // strike records a failed attempt.
 func (d *directory) strike(address string) {
-	d.strikes[address] = strike{d.strikes[address].count + 1, time.Now().Add(avoidFor)}
+	s := d.strikes[address]
+	d.strikes[address] = strike{s.count + 1, s.until}
+	d.avoid(address, backoff(avoidFor, max(s.count+1-maxStrikes, 0), maxHomePause))
 }
 
 func (d *directory) usable(address string) bool {
@@ -80,12 +84,21 @@ func (d *directory) better(current *pb.Server) (server *pb.Server, later bool) {
 		if s.Id == current.Id || current.Region == d.region && s.Region != d.region {
 			break
 		}
-		if d.usable(s.Address) {
+		trouble := d.strikes[s.Address]
+		if trouble.count >= maxStrikes && (current.Region == d.region || s.Region != d.region) {
+			continue // it is taken for retired, unless it is the way home
+		}
+		if time.Now().After(trouble.until) {
 			return s, false
 		}
-		later = later || d.strikes[s.Address].count < maxStrikes
+		later = true
 	}
 	return nil, later
+}
+
+// hasNeighbour reports whether the client's region has a usable server other than current.
+func (d *directory) hasNeighbour(current *pb.Server) bool {
+	return slices.ContainsFunc(d.servers, func(s *pb.Server) bool { return s.Region == d.region && s.Id != current.Id && d.usable(s.Address) })
 }
 
 // merge orders the stable name's addresses, at random, and then the known ones,

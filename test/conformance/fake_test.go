@@ -27,6 +27,7 @@ type fake struct {
 	scheme    string
 	ranking   atomic.Pointer[[]*pb.Server] // what a hello is advised
 	silent    atomic.Bool                  // it answers nothing
+	unwell    atomic.Bool                  // its hello says to move
 	old       atomic.Bool                  // it gives no clock, and so offers no retries
 	foreign   atomic.Bool                  // it is of another cluster
 	plain     atomic.Bool                  // its frames have no checksums
@@ -147,7 +148,7 @@ func (f *fake) advice() *pb.Advice {
 	if f.foreign.Load() {
 		return &pb.Advice{Cluster: "strangers", Server: f.self}
 	}
-	return &pb.Advice{Cluster: "fakes", Server: f.self, Servers: *f.ranking.Load()}
+	return &pb.Advice{Cluster: "fakes", Server: f.self, Servers: *f.ranking.Load(), Move: f.unwell.Load()}
 }
 
 func (f *fake) take(from chan request, op pb.Op) request {

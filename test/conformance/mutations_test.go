@@ -323,6 +323,31 @@ var mutations = []struct {
 		{"own.ts", "false, until, signal).then", "false, until).then"},
 		{},
 	}},
+	{"a client goes home however often that has failed", [3]mutation{
+		{"directory.go", " && (current.Region == d.region || s.Region != d.region)", ""},
+		{"directory.ts", " && !leadsHome", ""},
+		{"Directory.cs", " || current.Region != Region && s.Region == Region", ""},
+	}},
+	{"a very slow server is left, but only one", [3]mutation{
+		{"steer.go", " && time.Since(c.leftSlowAt) > hopEvery", ""},
+		{"steering.ts", "performance.now() - this.leftSlowAt < HOP_EVERY_MS || ", ""},
+		{"Steering.cs", "leftSlowAt = Time.Now;", ""},
+	}},
+	{"a very slow server is left, but only one", [3]mutation{
+		{"steer.go", "c.dir.avoid(cn.server.Address, avoidSlowFor)", "c.avoid(cn)"},
+		{"steering.ts", ", AVOID_SLOW_FOR_MS);", ");"},
+		{"Steering.cs", ", Rules.AvoidSlowForMs", ""},
+	}},
+	{"a slow link is not blamed on the server", [3]mutation{
+		{"watchdog.go", "2*s.arriving", "0"},
+		{"watchdog.ts", "2 * this.arriving", "0"},
+		{"Watchdog.cs", "2 * arriving", "0"},
+	}},
+	{"a very slow server is not left for another region", [3]mutation{
+		{"steer.go", " && c.dir.hasNeighbour(cn.server)", ""},
+		{"steering.ts", " || !this.directory.hasNeighbour(connection.server)", ""},
+		{"Steering.cs", " || !directory.HasNeighbour(connection.Server)", ""},
+	}},
 	{"an owner swaps only under its lock", [3]mutation{
 		{"own.go", "if err := o.renew(ctx); len(o.lock) == 0 {", "if err := ctx.Err(); len(o.lock) == 0 {"},
 		{"own.ts", "await this.renew(until, signal).catch((error) => {", "await Promise.resolve().catch((error) => {"},

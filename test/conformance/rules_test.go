@@ -142,8 +142,12 @@ func TestRules(t *testing.T) {
 			"an update withdraws a put that is too old to finish":    updateWithdrawsOldUnknown,
 			"a TLS session is resumed at the next server":            resumption,
 
-			"an owner's put that has timed out is not sent": ownersLatePut,
-			"calls without a server are unavailable":        offlineCalls,
+			"a client goes home however often that has failed":  goesHome,
+			"a very slow server is left, but only one":          slowServers,
+			"a slow link is not blamed on the server":           slowLinkStays,
+			"a very slow server is not left for another region": slowServerAlone,
+			"an owner's put that has timed out is not sent":     ownersLatePut,
+			"calls without a server are unavailable":            offlineCalls,
 		} {
 			t.Run(name, func(t *testing.T) { t.Parallel(); rule(t, l) })
 		}

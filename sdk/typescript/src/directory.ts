@@ -1,6 +1,7 @@
 import { InvalidError } from "./errors.js";
 import type { ConnectOptions, Server, Target } from "./options.js";
-import { AVOID_FOR_MS, MAX_STRIKES } from "./rules.js";
+import { AVOID_FOR_MS, MAX_HOME_PAUSE_MS, MAX_STRIKES } from "./rules.js";
+import { backoff } from "./time.js";
 import type { Advice } from "./wire.js";
 
 export interface Candidate extends Server {
@@ -63,9 +64,16 @@ export class Directory {
     }
   }
 
-  /** Avoids an address for a while, after `failures` more failed attempts. */
-  shun(url: string, failures = 0): void {
-    this.strikes.set(url, { count: this.count(url) + failures, until: Date.now() + AVOID_FOR_MS });
+  /** Avoids an address for a while. */
+  shun(url: string, ms = AVOID_FOR_MS): void {
+    this.strikes.set(url, { count: this.count(url), until: Math.max(this.until(url), Date.now() + ms) });
+  }
+
+  /** Records a failed attempt. */
+  strike(url: string): void {
+    const count = this.count(url) + 1;
+    this.strikes.set(url, { count, until: this.until(url) });
+    this.shun(url, backoff(AVOID_FOR_MS, Math.max(count - MAX_STRIKES, 0), MAX_HOME_PAUSE_MS));
   }
 
   forgive(url: string): void {
@@ -85,10 +93,17 @@ export class Directory {
     let later = false;
     for (const server of this.servers) {
       if (server.id === current.id || (current.region === this.region && server.region !== this.region)) break;
-      if (this.usable(server.url)) return server;
-      later ||= this.count(server.url) < MAX_STRIKES;
+      const leadsHome = current.region !== this.region && server.region === this.region;
+      if (this.count(server.url) >= MAX_STRIKES && !leadsHome) continue; // it is taken for retired
+      if (Date.now() > this.until(server.url)) return server;
+      later = true;
     }
     return later ? "later" : "none";
+  }
+
+  /** Whether the client's region has a usable server other than `current`. */
+  hasNeighbour(current: Server): boolean {
+    return this.servers.some(({ id, region, url }) => region === this.region && id !== current.id && this.usable(url));
   }
 
   /** Drops repeats, and puts those that have failed least first. */
@@ -101,8 +116,12 @@ export class Directory {
     return this.strikes.get(url)?.count ?? 0;
   }
 
+  private until(url: string): number {
+    return this.strikes.get(url)?.until ?? 0;
+  }
+
   private usable(url: string): boolean {
-    return this.count(url) < MAX_STRIKES && Date.now() > (this.strikes.get(url)?.until ?? 0);
+    return this.count(url) < MAX_STRIKES && Date.now() > this.until(url);
   }
 }
 

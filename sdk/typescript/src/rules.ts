@@ -85,6 +85,8 @@ export const HOME_SPREAD_MS = 250;
 export const AVOID_FOR_MS = 8000;
 // How often a recommended server is tried in vain before it is taken for retired.
 export const MAX_STRIKES = 2;
+// A client that is in another region never gives up on its own, while that has a server that is recommended. It waits longer after each failure, up to this.
+export const MAX_HOME_PAUSE_MS = 30000;
 // The least time between two attempts to leave an impaired server.
 export const FLEE_EVERY_MS = 10000;
 // After leaving so many servers in a row that answered but served nothing, a client takes the fault
@@ -114,6 +116,12 @@ export const MAX_STALL_MS = 30000;
 // or when so many calls in a row have each taken this long to fail.
 export const MAX_SLOW_FAILURES = 3;
 export const SLOW_FAILURE_MS = 500;
+// A server that is very slow is left once so many answers in a row, over at least slowSpell, have each taken slowAnswer.
+export const MIN_SLOW_ANSWERS = 5;
+export const SLOW_ANSWER_MS = 1000;
+export const SLOW_SPELL_MS = 3000;
+// It is avoided for this long. The whole region may be slow, so a client leaves only one such server in each hopEvery.
+export const AVOID_SLOW_FOR_MS = 60000;
 // A page of a listing may just be slow, so it doesn't count. A read is made beside it this often instead.
 export const LIST_PROBE_MS = 1000;
 // Every routing client hears of a new server at the same moment, and waits for a random part of this.

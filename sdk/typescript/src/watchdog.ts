@@ -4,7 +4,7 @@
 // which is why these times can be short.
 import {
   ALARM_MEMORY_MS, CATCH_UP_MS, FREE_HOPS, HOP_EVERY_MS, MAX_ALARM_WAIT_MS, MAX_OVERDUE_MS, MAX_PING_WAIT_MS, MAX_STALL_MS, MIN_OVERDUE_MS, MIN_PING_WAIT_MS,
-  MIN_STALL_MS, WATCH_QUIET_MS,
+  MIN_SLOW_ANSWERS, MIN_STALL_MS, SLOW_ANSWER_MS, SLOW_SPELL_MS, WATCH_QUIET_MS,
 } from "./rules.js";
 import { backoff } from "./time.js";
 
@@ -80,6 +80,21 @@ export class Pace {
 
   private recentAlarms(): number {
     return performance.now() - this.lastAlarm > ALARM_MEMORY_MS ? 0 : this.alarms;
+  }
+}
+
+/** A run of slow answers on one connection. */
+export class Spell {
+  /** The time since it began that was spent in the middle of frames. */
+  arriving = 0;
+  private answers = 0;
+  private began = 0;
+
+  /** Learns from an answer, and returns whether the server is very slow. If frames were arriving for half of the time, then it is the client's own link that is slow. */
+  note(took: number): boolean {
+    if (took < SLOW_ANSWER_MS) this.answers = 0;
+    else if (++this.answers === 1) [this.began, this.arriving] = [performance.now(), 0];
+    return this.answers >= MIN_SLOW_ANSWERS && performance.now() - this.began > Math.max(SLOW_SPELL_MS, 2 * this.arriving);
   }
 }
 

@@ -1,3 +1,4 @@
+using System;
 using System.Collections.Generic;
 using System.Linq;
 
@@ -35,9 +36,17 @@ namespace Theseus.Internal
             foreach (var old in strikes.Where(s => Time.Wall - s.Value.Until > Rules.AvoidForMs).ToList()) strikes.Remove(old.Key);
         }
 
-        /// <summary>Avoids an address for a while, after so many more failed attempts.</summary>
-        public void Avoid(string address, int failures = 0) =>
-            strikes[address] = new Strike { Count = Of(address).Count + failures, Until = Time.Wall + Rules.AvoidForMs };
+        /// <summary>Avoids an address for a while.</summary>
+        public void Avoid(string address, double ms = Rules.AvoidForMs) =>
+            strikes[address] = new Strike { Count = Of(address).Count, Until = Math.Max(Of(address).Until, Time.Wall + ms) };
+
+        /// <summary>Records a failed attempt.</summary>
+        public void Failed(string address)
+        {
+            var count = Of(address).Count + 1;
+            strikes[address] = new Strike { Count = count, Until = Of(address).Until };
+            Avoid(address, Time.Backoff(Rules.AvoidForMs, Math.Max(count - Rules.MaxStrikes, 0), Rules.MaxHomePauseMs));
+        }
 
         public void Forgive(string address) => strikes.Remove(address);
 
@@ -45,15 +54,20 @@ namespace Theseus.Internal
         public IEnumerable<string> Known(bool all) => Servers.Select(s => s.Address).Where(address => all || Usable(address));
 
         /// <summary>A usable server that is recommended above current, or null.</summary>
-        public Server Better(Server current) => Above(current).FirstOrDefault(s => Usable(s.Address));
+        public Server Better(Server current) => Above(current).FirstOrDefault(s => Time.Wall > Of(s.Address).Until);
 
         /// <summary>Whether a better server may become usable without further advice.</summary>
-        public bool BetterLater(Server current) => Above(current).Any(s => Of(s.Address).Count < Rules.MaxStrikes);
+        public bool BetterLater(Server current) => Above(current).Any();
+
+        /// <summary>Whether the client's region has a usable server other than current.</summary>
+        public bool HasNeighbour(Server current) => Servers.Any(s => s.Region == Region && s.Id != current.Id && Usable(s.Address));
 
         /// <summary>Drops repeats, and puts those that have failed least first.</summary>
         public IEnumerable<string> Rank(IEnumerable<string> addresses) => addresses.Distinct().OrderBy(a => Of(a).Count + (Usable(a) ? 0 : 1));
 
-        IEnumerable<Server> Above(Server current) => Servers.TakeWhile(s => s.Id != current.Id && (current.Region != Region || s.Region == Region));
+        /// <summary>Leaves out those that are taken for retired, unless they are the way home.</summary>
+        IEnumerable<Server> Above(Server current) => Servers.TakeWhile(s => s.Id != current.Id && (current.Region != Region || s.Region == Region))
+            .Where(s => Of(s.Address).Count < Rules.MaxStrikes || current.Region != Region && s.Region == Region);
 
         bool Usable(string address) => Of(address).Count < Rules.MaxStrikes && Time.Wall > Of(address).Until;
 

@@ -89,6 +89,8 @@ namespace Theseus.Internal
         public const double AvoidForMs = 8000;
         // How often a recommended server is tried in vain before it is taken for retired.
         public const int MaxStrikes = 2;
+        // A client that is in another region never gives up on its own, while that has a server that is recommended. It waits longer after each failure, up to this.
+        public const double MaxHomePauseMs = 30000;
         // The least time between two attempts to leave an impaired server.
         public const double FleeEveryMs = 10000;
         // After leaving so many servers in a row that answered but served nothing, a client takes the fault
@@ -118,6 +120,12 @@ namespace Theseus.Internal
         // or when so many calls in a row have each taken this long to fail.
         public const int MaxSlowFailures = 3;
         public const double SlowFailureMs = 500;
+        // A server that is very slow is left once so many answers in a row, over at least slowSpell, have each taken slowAnswer.
+        public const int MinSlowAnswers = 5;
+        public const double SlowAnswerMs = 1000;
+        public const double SlowSpellMs = 3000;
+        // It is avoided for this long. The whole region may be slow, so a client leaves only one such server in each hopEvery.
+        public const double AvoidSlowForMs = 60000;
         // A page of a listing may just be slow, so it doesn't count. A read is made beside it this often instead.
         public const double ListProbeMs = 1000;
         // Every routing client hears of a new server at the same moment, and waits for a random part of this.

@@ -41,7 +41,7 @@ namespace Theseus.Internal
         bool told = true; // what the application has last been told of Connected
         Task telling = Task.CompletedTask;
         Advice fled; // the last that the client has tried to flee from
-        double fledAt = -Rules.FleeEveryMs;
+        double fledAt = -Rules.FleeEveryMs, leftSlowAt = -Rules.HopEveryMs;
         // A refusal that trying again won't change: in the round under way, and in the last if that found no server.
         TheseusException roundRefusal, refusal;
         bool excuse; // the first refusal after a connection doesn't count: the token may have lapsed while the device slept in mid-round
@@ -107,6 +107,15 @@ namespace Theseus.Internal
             changed.Ring();
         }
 
+        /// <summary>Returns whether to leave a server that is very slow, as it does if the client's region has another. That server is then avoided for longer.</summary>
+        public bool MayLeaveSlow(Connection connection)
+        {
+            if (connection != current || Time.Now - leftSlowAt < Rules.HopEveryMs || !directory.HasNeighbour(connection.Server)) return false;
+            leftSlowAt = Time.Now;
+            directory.Avoid(connection.Server.Address, Rules.AvoidSlowForMs);
+            return true;
+        }
+
         /// <summary>Stops new requests from going to a connection.</summary>
         public void Lost(Connection connection, string why)
         {
@@ -124,7 +133,7 @@ namespace Theseus.Internal
         {
             trouble = address + ": " + error.Message;
             if (error is TheseusException) roundRefusal = (TheseusException)error;
-            directory.Avoid(address, 1);
+            directory.Failed(address);
         }
 
         async Task Steer()
@@ -184,7 +193,8 @@ namespace Theseus.Internal
             if (current.Advice.Impaired) return current.Advice == fled ? Reason.None : Reason.Flee;
             var better = directory.Better(current.Server);
             if (better == null) return Reason.None;
-            if (better.Region == directory.Region && current.Server.Region != directory.Region) return Reason.GoHome;
+            // Those who had settled abroad all hear of their region's return at once, and spread out as for a rebalance.
+            if (better.Region == directory.Region && current.Server.Region != directory.Region && !warned) return Reason.GoHome;
             return current.Advice.Hurry ? Reason.Follow : Reason.Rebalance;
         }
 

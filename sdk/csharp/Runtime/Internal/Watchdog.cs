@@ -23,6 +23,9 @@ namespace Theseus.Internal
         ulong pingId;
         double quietSince, pingedAt, succeededAt, tickedAt = Time.Now, judgeFrom;
         int slowFailures;
+        // A run of slow answers: how many, since when, and how much of that time was spent in the middle of frames.
+        int slowAnswers;
+        double slowSince, arriving, heardAt;
 
         public Watchdog(Connection connection, Pace pace)
         {
@@ -39,7 +42,8 @@ namespace Theseus.Internal
 
         public void Heard()
         {
-            if (midFrame) movingAt = Time.Now;
+            if (midFrame) arriving += (movingAt = Time.Now) - heardAt;
+            heardAt = Time.Now;
             midFrame = true;
             asked = pinged = false;
             quietSince = Time.Now;
@@ -65,6 +69,18 @@ namespace Theseus.Internal
             succeededAt = Time.Now;
             pace.Answered(took);
             return false;
+        }
+
+        /// <summary>Learns from the answer to a read or write. If frames were arriving for half of the time, then it is the client's own link that is slow.</summary>
+        public bool IsVerySlow(double took)
+        {
+            if (took < Rules.SlowAnswerMs) slowAnswers = 0;
+            else if (++slowAnswers == 1)
+            {
+                slowSince = Time.Now;
+                arriving = 0;
+            }
+            return slowAnswers >= Rules.MinSlowAnswers && Time.Now - slowSince > Math.Max(Rules.SlowSpellMs, 2 * arriving);
         }
 
         /// <summary>Returns false once there is nothing more to watch over.</summary>
