@@ -9,3 +9,4 @@
 **Fix.** `webSocketConn` drops bytes that come with an error. It costs nothing. [The other ports](../refusing.md) were right.
 
 **Test.** `TestAWebSocketThatBreaksInMidMessageInventsNoRequest`, in `internal/frontend/native`.
+For a while it couldn't fail: reads had shrunk from 16 KiB to 4, so its cut fell in a later read than the add's end. It now cuts 100 bytes after the add, and also fails if the add arrives whole. With the fix undone it failed 30 times of 30.

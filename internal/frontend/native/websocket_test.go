@@ -25,12 +25,14 @@ func masked(payload []byte) []byte {
 	return message
 }
 
-// The server reads a message 16 KiB at a time. An add ends one byte beyond that, and the connection breaks later in the message.
+// The server reads a message in pieces, one of which ends at 16 KiB. An add ends one byte beyond that, and the connection breaks in the same piece.
 func TestAWebSocketThatBreaksInMidMessageInventsNoRequest(t *testing.T) {
 	s := frontendtest.NewCluster(t).Add("a")
 	s.Intercept(func(req api.Request, done func(api.Result)) {
 		if req.Op == api.Add && req.Delta != 1 {
 			t.Errorf("an add of 1 was applied as one of %d", req.Delta)
+		} else if req.Op == api.Add {
+			t.Error("the add arrived whole, so this test no longer cuts the piece in which it ends")
 		}
 		done(api.Result{})
 	})
@@ -63,7 +65,7 @@ func TestAWebSocketThatBreaksInMidMessageInventsNoRequest(t *testing.T) {
 	}
 	conn.Write(masked(encode(hello)))
 	in.Peek(1) // its answer
-	conn.Write(message[:24<<10])
+	conn.Write(message[:len(start)+100])
 	conn.(*net.TCPConn).CloseWrite()
 	io.Copy(io.Discard, in)
 	if <-ended; s.Requests.Load() == 0 {
