@@ -25,7 +25,7 @@ var errNoAuth = fmt.Errorf("%w: Authentication required. The password is a token
 // awaitToken admits the client at once if the server asks for none.
 func (s *session) awaitToken() {
 	if s.frontend.gate == nil {
-		s.objects = s.frontend.backend
+		s.objects = s.caller.Guard(s.frontend.backend)
 		return
 	}
 	s.admitBy = time.Now().Add(frontend.Timeout)
@@ -100,7 +100,7 @@ func (s *session) admit(token string) error {
 		pass.Close()
 		return err
 	}
-	s.pass, s.objects = pass, pass.Objects(s.frontend.backend)
+	s.pass, s.objects = pass, s.caller.Guard(pass.Objects(s.frontend.backend))
 	s.account.Bill(pass)
 	s.watching.Bill(pass)
 	return nil

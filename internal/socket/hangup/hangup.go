@@ -1,0 +1,28 @@
+// Package hangup tells whether a caller has given up on the requests that are waiting in its connection.
+//
+// A server that was frozen finds such requests when it wakes. To start a write then could undo a later one, which
+// the caller has made elsewhere. TCP doesn't tell a caller that has gone from one that has only closed its side and
+// awaits the answers, so the kernel's times decide: the second closes as it sends, and the first after waiting in vain.
+package hangup
+
+import (
+	"crypto/tls"
+	"net"
+	"syscall"
+)
+
+// Abandoned is GaveUp for a connection. Layers above TCP must have a NetConn method.
+func Abandoned(conn net.Conn) (gone bool) {
+	for secure := false; ; {
+		switch c := conn.(type) {
+		case interface{ NetConn() net.Conn }:
+			_, isTLS := c.(interface{ ConnectionState() tls.ConnectionState })
+			conn, secure = c.NetConn(), secure || isTLS
+		case syscall.Conn:
+			raw, err := c.SyscallConn()
+			return err != nil || raw.Control(func(fd uintptr) { gone = GaveUp(int(fd), secure) }) != nil || gone
+		default:
+			return false
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package faults
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/frontend/frame"
+	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
+	"github.com/theseus-mem/theseus/internal/ops/credentials"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+)
+
+// rawCaller speaks one frontend's protocol on a connection that the server has admitted.
+type rawCaller struct {
+	net.Conn
+	tcp *net.TCPConn
+	in  *bufio.Reader
+	put func(name string) []byte
+}
+
+func nativeFrame(req *pb.Request) []byte {
+	body, _ := req.MarshalVT()
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...)
+}
+
+// callRaw returns once the server has answered a first request.
+func callRaw(t *testing.T, s *cluster.Server, door string, secure *tls.Config, token string) *rawCaller {
+	address := map[string]string{"http": s.HTTP, "websocket": s.HTTP, "redis": s.RESP, "native": s.Address}[door]
+	conn, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	c := &rawCaller{Conn: conn, tcp: conn.(*net.TCPConn)}
+	if secure != nil {
+		c.Conn = tls.Client(conn, secure)
+	}
+	c.in = bufio.NewReader(c.Conn)
+	hello := nativeFrame(&pb.Request{Id: 1, Op: pb.Op_OP_HELLO, Hello: &pb.Hello{Version: frame.Version, Token: token}})
+	nativePut := func(name string) []byte {
+		return nativeFrame(&pb.Request{Id: 2, Op: pb.Op_OP_PUT, Name: []byte(name), Value: []byte("v"), Sum: api.Checksum([]byte("v"))})
+	}
+	switch door {
+	case "http":
+		header := " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token + "\r\n"
+		fmt.Fprint(c, "GET /v1/members", header, "\r\n")
+		c.put = func(name string) []byte {
+			return []byte("PUT /v1/objects/" + name + header + "Content-Length: 1\r\n\r\nv")
+		}
+	case "redis":
+		fmt.Fprintf(c, "AUTH %s\r\n", token)
+		c.put = func(name string) []byte { return []byte("PING\r\nSET " + name + " v\r\n") }
+	case "native":
+		c.Write(append([]byte{frame.Magic}, hello...))
+		c.put = nativePut
+	case "websocket":
+		fmt.Fprint(c, "GET /v1/ws HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n",
+			"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n")
+		if _, err := http.ReadResponse(c.in, nil); err != nil {
+			t.Fatal(err)
+		}
+		message := func(payload []byte) []byte { // with a mask of zeros
+			return append(append(binary.BigEndian.AppendUint16([]byte{0x82, 0x80 | 126}, uint16(len(payload))), 0, 0, 0, 0), payload...)
+		}
+		c.Write(message(hello))
+		c.put = func(name string) []byte { return message(nativePut(name)) }
+	}
+	if _, err := c.in.Peek(1); err != nil {
+		t.Fatalf("%s: %v", door, err)
+	}
+	return c
+}
+
+// sendLast sends bytes and the end of the stream in one packet, however busy the machine is.
+func (c *rawCaller) sendLast(t *testing.T, request []byte) {
+	raw, err := c.tcp.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CORK, 1) })
+	}
+	c.Write(request)
+	if err := errors.Join(err, c.tcp.CloseWrite()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Callers send puts to a frozen server, and give up. A server can't tell a close from the close of one side, which lets
+// the test see when it has dealt with each. Other callers close their side as they send, and must still be served.
+func TestAWriteIsNotStartedAfterItsCallerHasGivenUp(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		t.Run(fmt.Sprint("secure=", secure), func(t *testing.T) {
+			c := clustertest.Start(t, cluster.Options{Shards: 4, Secure: secure})
+			frozen, token := c.Servers()[0], "none"
+			var config *tls.Config
+			if secure {
+				text, err := os.ReadFile(filepath.Join(c.Credentials(), credentials.AdminTokenFile))
+				if token = strings.TrimSpace(string(text)); err == nil {
+					config, err = c.TLS()
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			impatient, halfClosed := map[string]*rawCaller{}, map[string]*rawCaller{}
+			for _, door := range []string{"http", "redis", "native", "websocket"} {
+				if impatient["gave-up-"+door] = callRaw(t, frozen, door, config, token); !secure && door != "websocket" { // which has no such thing
+					halfClosed["half-closed-"+door] = callRaw(t, frozen, door, config, token)
+				}
+			}
+			frozen.Pause()
+			for !frozen.Paused() {
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(100 * time.Millisecond) // for every thread to stop
+			for name, caller := range impatient {
+				caller.Write(caller.put(name))
+			}
+			for name, caller := range halfClosed {
+				caller.sendLast(t, caller.put(name))
+			}
+			time.Sleep(400 * time.Millisecond) // the callers' time limit
+			for _, caller := range impatient {
+				if conn, ok := caller.Conn.(*tls.Conn); ok {
+					conn.CloseWrite()
+				}
+				caller.tcp.CloseWrite()
+			}
+			frozen.Resume()
+
+			db, err := c.Servers()[1].Dial(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer db.Close()
+			for name, caller := range halfClosed {
+				answer, _ := io.ReadAll(caller.in)
+				if _, err := db.Get(t.Context(), name); err != nil {
+					t.Errorf("%s: %v, after the answer %q", name, err, answer)
+				}
+			}
+			for name, caller := range impatient {
+				answer, _ := io.ReadAll(caller.in)
+				if _, err := db.Get(t.Context(), name); !errors.Is(err, client.ErrNotFound) {
+					t.Errorf("%s: the put was applied (%v)", name, err)
+				} else if !strings.Contains(string(answer), "closed before the write began") {
+					t.Errorf("%s: the answer was %q", name, answer)
+				}
+			}
+		})
+	}
+}
