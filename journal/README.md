@@ -54,6 +54,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [typescript-client](typescript-client.md) | browsers and Node |
 | [order-of-calls](order-of-calls.md) | one write under way for each object; ownership |
 | [reconnecting](reconnecting.md) | connections that come all at once |
+| [leaving-slow-servers](leaving-slow-servers.md) | when a client leaves a slow server by itself |
 | [routing](routing.md) | places, the shard map, and headsets that follow advice |
 | [watching](watching.md), [watching-places](watching-places.md) | watches as repeated reads; one watch for a whole place |
 | [redis](redis.md) | pipelines, commands that need the old value, and notifications |

@@ -149,6 +149,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An old disk caught up, and brought back objects that updates had deleted](old-disk-undeletes-conditional-deletes.md) | a tester of the fixes |
 | fixed | [An HTTP listing whose prefix had a semicolon listed every name](ops-http-prefix-dropped.md) | the outside review |
 | fixed | [After a slow spell of the network, objects outlived their time by over a second](outside-ttl-stretched.md) | the outside review |
+| fixed | [A write was started after its caller had hung up](write-outlives-its-caller.md) | a tester of the clients |
+| fixed | [A place showed an object that had expired during an earlier read](place-shows-overdue-object.md) | a tester of the clients |
 | fixed | [A call that had ended was sent all the same](ended-call-is-sent.md) | a tester of the clients |
 | fixed | [An owner that had slept heard late that it had lost its object](owner-sleeps-through-its-lock.md) | a check of assumptions |
 | fixed | [In Go, an owner's cancelled put overwrote its client's later put](owner-cancelled-put-undoes-later.md) | a tester of the clients |
@@ -277,6 +279,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [With a lead, two members with rival times stay in doubt beside a server that has no seat](rivals-beside-spare-stay-in-doubt.md) | a random test of recoveries in the simulation of the clocks |
 | **open** | [A member that falls asleep during a handover, and misses the next, can't vouch for its votes](sleeper-in-joint-view-forgets-votes.md) | a tester of the core |
 | **open** | [A member that misses two handovers, and keeps its seat, can't vouch for its votes](sleeper-with-seat-forgets-votes.md) | a tester of the core |
+| fixed | [Clients stayed in another region after their own was back](clients-stay-abroad.md) | a tester of operations |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [With the documented token, a backup of large values never finished](backup-token-livelock.md) | a tester of the operator's tools |
 | fixed | [A backup over a slow link could time out again and again](backup-window-reopens.md) | CI |
