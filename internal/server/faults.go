@@ -44,8 +44,8 @@ func (f *faultHooks) reached(shard quorum.Shard, step reconfig.Step) {
 
 // loses reports whether a test wants this message lost on its way.
 func (f *faultHooks) loses(e node.Envelope) bool {
-	m, ok := e.Body.(*reconfig.Message)
-	return ok && m.Kind == reconfig.IsFilled && f.losesFilled.Load()
+	_, filled := e.Body.(*reconfig.IsFilled)
+	return filled && f.losesFilled.Load()
 }
 
 func (s *Server) setLosesFilled(_ http.ResponseWriter, r *http.Request) {

@@ -98,7 +98,7 @@ const (
 )
 
 // page reads the objects beyond after. Those that it can't read are the page's Unread.
-func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Message, err error) {
+func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Page, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.released {
@@ -116,7 +116,7 @@ func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Mes
 	}
 	record, most := d.record(shard), limits.Default
 	page.AsOf, page.Horizon = record.AsOf(d.ID), record.Horizon
-	page.Partial = d.remains.HasGaps(shard) || record.View.Epoch() == 0
+	page.HasGaps = d.remains.HasGaps(shard) || record.View.Epoch() == 0
 	next, found := slices.BinarySearchFunc(d.names[shard], after, strings.Compare)
 	if found {
 		next++
@@ -130,7 +130,7 @@ func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Mes
 			return page, fmt.Errorf("object %q: %w", page.After, errMayPass)
 		case refused || errors.Is(err, store.ErrBadValue):
 			unread := register.Entry{Name: page.After, Tag: v.Tag, Damaged: !refused, Expires: v.Value.Expires}
-			if page.Entries = append(page.Entries, unread); len(page.Entries) >= most.FetchNames {
+			if page.Unread = append(page.Unread, unread); len(page.Unread)+len(page.Current) >= most.FetchNames {
 				bytes = most.FetchBytes // the page is full
 			}
 		case err != nil:
@@ -138,13 +138,13 @@ func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Mes
 			return page, err
 		default:
 			page.Objects, bytes = append(page.Objects, reconfig.Object{Name: page.After, Version: v}), bytes+len(v.Value.Data)
-			if page.Partial && d.remains.IsCurrent(shard, page.After) {
-				page.Entries = append(page.Entries, register.Entry{Name: page.After, Tag: v.Tag})
+			if page.HasGaps && d.remains.IsCurrent(shard, page.After) {
+				page.Current = append(page.Current, page.After)
 			}
 		}
 	}
 	if page.More = len(names) > 0; !page.More && d.remains.MayHideCommits() {
-		page.Entries = append(page.Entries, reconfig.Hidden)
+		page.Unread = append(page.Unread, reconfig.Hidden)
 	}
 	return page, nil
 }
@@ -159,9 +159,9 @@ func (d *setAsideDisk) release() {
 
 // LoadSetAside doesn't answer if the system refuses the read. An empty page would pass
 // for the end of the copy, whereas silence makes the reader ask again.
-func (h host) LoadSetAside(disk uint64, shard quorum.Shard, after string, done func(reconfig.Message)) {
+func (h host) LoadSetAside(disk uint64, shard quorum.Shard, after string, done func(reconfig.Page)) {
 	h.queueLoad(h.bulkLoads, func() {
-		var page reconfig.Message
+		var page reconfig.Page
 		var err error
 		if disk <= uint64(len(h.setAside)) {
 			page, err = h.setAside[disk-1].page(shard, after)

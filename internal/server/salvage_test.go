@@ -77,8 +77,8 @@ func wornSetAside(t *testing.T, into int) (*setAsideDisk, *atomic.Int64) {
 
 func requirePage(t *testing.T, d *setAsideDisk, objects int, unread ...register.Entry) {
 	t.Helper()
-	if page, err := d.page(0, ""); err != nil || len(page.Objects) != objects || !slices.Equal(page.Unread(), unread) {
-		t.Fatalf("the page has %d objects and lacks %v, with the error %v", len(page.Objects), page.Unread(), err)
+	if page, err := d.page(0, ""); err != nil || len(page.Objects) != objects || !slices.Equal(page.Unread, unread) {
+		t.Fatalf("the page has %d objects and lacks %v, with the error %v", len(page.Objects), page.Unread, err)
 	}
 }
 

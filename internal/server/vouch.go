@@ -71,7 +71,7 @@ func (s *Server) vouchFor(d *setAsideDisk) {
 
 func (s *Server) vouchForShard(d *setAsideDisk, shard quorum.Shard) (vouched bool) {
 	vouched = true
-	for page := (reconfig.Message{More: true}); page.More; {
+	for page := (reconfig.Page{More: true}); page.More; {
 		var err error
 		if page, err = d.page(shard, page.After); errors.Is(err, store.ErrDamaged) {
 			return vouched
@@ -79,7 +79,7 @@ func (s *Server) vouchForShard(d *setAsideDisk, shard quorum.Shard) (vouched boo
 			return false
 		}
 		objects := page.Objects
-		for _, e := range page.Unread() {
+		for _, e := range page.Unread {
 			if e == reconfig.Hidden {
 				s.event(func() {
 					d.warn(s, "a bad sector may hide writes on a disk that was set aside, so that disk is kept until it can be read or you move it away")

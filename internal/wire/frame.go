@@ -64,8 +64,8 @@ func (c *Codec) Encode(e node.Envelope) (head, body []byte) {
 		return c.frame(peerpb.FrameType_FRAME_TYPE_REQUEST, c.encodeRequest(e, m), m.Value.Data)
 	case *node.Reply:
 		return c.frame(peerpb.FrameType_FRAME_TYPE_REPLY, c.encodeReply(e, m), m.Version.Value.Data)
-	case *reconfig.Message:
-		return c.frame(peerpb.FrameType_FRAME_TYPE_CHAIN, encodeReconfig(e, m), nil)
+	case reconfig.Message:
+		return c.frame(peerpb.FrameType_FRAME_TYPE_RECONFIG, encodeReconfig(e, m), nil)
 	case *node.Gossip:
 		return c.frame(peerpb.FrameType_FRAME_TYPE_GOSSIP, encodeGossip(m), nil)
 	case *detector.Heartbeat:
@@ -123,7 +123,7 @@ func (c *Codec) Decode(frame []byte) (node.Envelope, error) {
 		e = d.request(b, &c.decoded.request)
 	case peerpb.FrameType_FRAME_TYPE_REPLY:
 		e = d.reply(b, &c.decoded.reply)
-	case peerpb.FrameType_FRAME_TYPE_CHAIN:
+	case peerpb.FrameType_FRAME_TYPE_RECONFIG:
 		e = d.reconfig(b)
 	case peerpb.FrameType_FRAME_TYPE_GOSSIP:
 		e = d.gossip(b)

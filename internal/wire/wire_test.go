@@ -36,7 +36,7 @@ var (
 
 func samples() []node.Envelope {
 	about := func(body any) node.Envelope { return node.Envelope{Shard: 3, Epoch: 9, View: &view, Body: body} }
-	return []node.Envelope{
+	return append([]node.Envelope{
 		about(&register.Message{Kind: register.Store, Flags: register.WantHolds, Name: "\xffn", Round: 8, Tag: tag, Value: value,
 			Held: register.Tag{Bump: 1, RMW: 5}, ConfigRange: quorum.ConfigRange{From: 1, To: 2},
 			Origin: 4, Base: 5, Writer: 6, Next: 3, Via: quorum.Votes{{By: 7, ConfigRange: quorum.ConfigRange{From: 8, To: 9}}}}),
@@ -47,24 +47,16 @@ func samples() []node.Envelope {
 		about(&register.Message{Kind: register.Offer, Name: "n", Tag: tag, TagProposal: &votelog.Proposal{Tag: tag, Until: 5, Valid: true}}),
 		about(&register.Message{Kind: register.Query, Name: "n", TagProposal: &votelog.Proposal{Tag: tag, Until: 5}, Inquiry: &attempt, Cutoff: 6, Confirmed: []register.Tag{tag},
 			Report: &votelog.Report{Complete: true, Voted: votelog.Proposal{Tag: tag, Until: 7}, Stored: tag, Departed: []votelog.Departure{{ID: 1, Config: 2, HandedOn: true}}}}),
-		about(&reconfig.Message{Kind: reconfig.HandOnLog, Log: &votelog.Final{Config: 1, Forgotten: 2,
-			Entries: []votelog.Entry{{Proposal: votelog.Proposal{Tag: tag, Until: 3, Valid: true}}, {Proposal: votelog.Proposal{Tag: tag}, Stored: true}}}}),
-		about(&reconfig.Message{Kind: reconfig.Sweep, Entries: []register.Entry{{Name: "m", Tag: tag}, {Name: "n", Tag: tag}}, Ballots: []register.Tag{{}, tag}}),
-		about(&reconfig.Message{Kind: reconfig.PollAnswer, Tentatives: tentatives}),
-		about(&reconfig.Message{Kind: reconfig.Unreadable, Entries: []register.Entry{{Name: "n", Tag: tag, Expires: 5}}}),
-		about(&reconfig.Message{Kind: reconfig.Page, Entries: []register.Entry{{Name: "n", Tag: tag, Expires: 5}}}),
 		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Attempt: attempt}),
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Expired, Chosen: true, Earliest: 5}}),
 		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Value: value, Known: tag, Timeout: time.Second, After: "a", Limit: 2}),
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Moved, Version: version, Unchanged: true}, Names: []string{"a"}, More: true, Tentative: true, Size: 3, Cost: 7}),
-		about(&reconfig.Message{Kind: reconfig.Values, Ballot: ballot, Accepted: ballot, Members: members, ID: 1, Digest: register.Digest{3: 1}, After: "a",
-			Entries: []register.Entry{{Name: "n", Tag: tag, Size: 2, Deleted: true}}, More: true, Paced: true, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Seen: 6, Objects: []reconfig.Object{{Name: "n", Version: version}}}),
 		{Body: &node.Gossip{Sum: 1, Epochs: []quorum.Epoch{2}, Views: views, DigestKey: register.DigestKey{8, 9}}},
 		{Body: &node.Gossip{Strays: []rescue.StrayCopy{{Shard: 1, AsOf: 2, Sum: 3, Orphan: true}, {Source: reconfig.Source{Disk: 1}}}}},
 		{Body: &node.Gossip{Wait: &node.Wait{Shards: []quorum.Shard{0, 7}, For: quorum.Set{3}}}},
 		{Body: &node.Bootstrap{Ask: true, ClusterConfig: &clusterConfig, Views: views, Ballot: ballot}},
 		{Body: &node.Bootstrap{ClusterConfig: &node.ClusterConfig{Acceptor: paxos.Acceptor{Promised: ballot}}}},
-	}
+	}, each(reconfigSamples(), func(m reconfig.Message) node.Envelope { return about(m) })...)
 }
 
 func encode(e node.Envelope) []byte { return slices.Concat(new(Codec).Encode(e)) }

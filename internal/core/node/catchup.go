@@ -105,12 +105,14 @@ func (c *diskCheck) ownWait() (w Wait) {
 }
 
 // receive sees each message of package reconfig before its shard does.
-func (c *diskCheck) receive(from quorum.ServerID, s *shard, epoch quorum.Epoch, m *reconfig.Message) {
-	switch {
-	case m.Kind == reconfig.Excuse:
+func (c *diskCheck) receive(from quorum.ServerID, s *shard, epoch quorum.Epoch, m reconfig.Message) {
+	switch m := m.(type) {
+	case *reconfig.Excuse:
 		c.excuse(s, epoch, m.Members)
-	case m.Kind == reconfig.Recall && c.savedLedger[from].Boot != c.ledger[from].Boot:
-		c.saveLedgerNow() // or after a crash this server could admit the start that the sender's has replaced
+	case *reconfig.Recall:
+		if c.savedLedger[from].Boot != c.ledger[from].Boot {
+			c.saveLedgerNow() // or after a crash this server could admit the start that the sender's has replaced
+		}
 	}
 }
 
@@ -165,7 +167,7 @@ func (n *Node) excuse(lost quorum.Set) {
 			if !s.View().Has(id) {
 				continue
 			}
-			m := &reconfig.Message{Kind: reconfig.Excuse, Members: []quorum.ServerID{id}}
+			m := &reconfig.Excuse{Members: []quorum.ServerID{id}}
 			n.diskCheck.excuse(s, s.View().Epoch(), m.Members)
 			for _, waiter := range s.rescue.CatchingUp() {
 				if waiter != n.id {

@@ -43,7 +43,7 @@ func (n *Node) mayVoteInInit() bool {
 // that has its tag, and can't read its value, takes it.
 func (n *Node) HandBack(shard quorum.Shard, o reconfig.Object) {
 	defer n.finishEvent()
-	s, m := n.shards.all[shard], &reconfig.Message{Kind: reconfig.Repairs, Objects: []reconfig.Object{o}}
+	s, m := n.shards.all[shard], &reconfig.Repairs{Objects: []reconfig.Object{o}}
 	for _, id := range s.View().Members() {
 		if id == n.id {
 			s.Receive(id, s.View().Epoch(), m)

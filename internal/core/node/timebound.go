@@ -82,15 +82,16 @@ func (b *timeBound) admits(s *shard, from quorum.ServerID, e Envelope) bool {
 		if b.covers(t) {
 			return true
 		}
-	case *reconfig.Message:
-		if m.Seen <= b.atStart {
+	case reconfig.Message:
+		seen, objects := reconfig.SeenIn(m), reconfig.ObjectsIn(m)
+		if seen <= b.atStart {
 			return true // it may be this server's own bound come back, which must not raise the next
 		}
-		if b.coversSeen(m.Seen) || len(m.Objects) > 0 && !s.Serves() {
+		if b.coversSeen(seen) || len(objects) > 0 && !s.Serves() {
 			return true // a warm-up syncs all that it has copied before it votes
 		}
 		// Copied values are too large to keep, and are fetched again.
-		deferrable = len(m.Objects) == 0
+		deferrable = len(objects) == 0
 	default:
 		return true
 	}

@@ -25,10 +25,10 @@ func TestABoundThatComesBackRaisesNoBound(t *testing.T) {
 	const bound = 103e6
 	h := &boundHost{}
 	b := &timeBound{env: newEnv(Config{ID: 1, Region: "a", Boot: 7}, h), atStart: bound, written: bound, synced: bound}
-	if !b.admits(nil, 2, Envelope{Body: &reconfig.Message{Seen: bound}}) || h.saved != 0 {
+	if !b.admits(nil, 2, Envelope{Body: &reconfig.Listing{Seen: bound}}) || h.saved != 0 {
 		t.Errorf("a server's own bound was held up, or raised it to %d", h.saved)
 	}
-	if b.admits(nil, 2, Envelope{Body: &reconfig.Message{Seen: bound + 1}}) || h.saved <= bound {
+	if b.admits(nil, 2, Envelope{Body: &reconfig.Listing{Seen: bound + 1}}) || h.saved <= bound {
 		t.Errorf("a later time was admitted at once, or left the bound at %d", h.saved)
 	}
 }
@@ -40,7 +40,7 @@ func TestRestartsInTurnRaiseNoBoundsIntoTheFuture(t *testing.T) {
 	for turn := range 6 {
 		restarted, h := hosts[turn%2], hosts[1-turn%2]
 		b := &timeBound{env: newEnv(Config{ID: 1, Region: "a", Boot: 7}, h), atStart: h.saved, written: h.saved, synced: h.saved}
-		b.admits(nil, 2, Envelope{Body: &reconfig.Message{Seen: restarted.saved}})
+		b.admits(nil, 2, Envelope{Body: &reconfig.Listing{Seen: restarted.saved}})
 	}
 	if ahead := hosts[0].saved - hosts[0].Time(); ahead > micros(timing.RetryWindow) {
 		t.Errorf("with no write, a bound is %d s ahead of the clock", ahead/1e6)

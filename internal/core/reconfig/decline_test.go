@@ -20,7 +20,7 @@ func TestAWriteOutlivesAnOfferToAMutedMember(t *testing.T) {
 	offer, later := writer.sent[0], register.Tag{Time: 500}
 
 	muted.ReceiveRegister(1, view.Epoch(), offer)
-	if len(muted.sent) > 0 || muted.last(Decline) == nil {
+	if len(muted.sent) > 0 || last[*Decline](muted.told) == nil {
 		t.Fatalf("the muted member said %v and %v", muted.sent, muted.told)
 	}
 	writer.ReceiveRegister(3, view.Epoch(), &register.Message{Kind: register.Answer, Name: "k", Round: offer.Round, Held: later, ConfigRange: offer.ConfigRange})
@@ -30,7 +30,7 @@ func TestAWriteOutlivesAnOfferToAMutedMember(t *testing.T) {
 	if len(writer.sent) > 1 {
 		t.Fatalf("the write sent %v while its offer was open", writer.sent[1])
 	}
-	writer.hear(2, *muted.last(Decline))
+	writer.hear(2, last[*Decline](muted.told))
 	second := writer.sent[len(writer.sent)-1]
 	writer.ReceiveRegister(3, view.Epoch(), &register.Message{Kind: register.Answer, Name: "k", Round: second.Round, Held: later, ConfigRange: offer.ConfigRange})
 	if tag := writer.Copy().Entry("k").Tag; !later.Less(tag) {

@@ -10,7 +10,7 @@ type finalLog struct {
 	owed    uint64 // the copy's last configuration, if it was muted when it left that
 	outBy   uint64 // the configuration in which it heard that it had left
 	syncing bool
-	message *Message
+	message *HandOnLog
 	resends int
 }
 
@@ -39,7 +39,7 @@ func (s *Shard) handOnLog(lastConfig uint64) {
 		if s.copy != replica {
 			return
 		}
-		m := &Message{Kind: HandOnLog, Log: replica.Log.Final(lastConfig), Seen: replica.Log.Seen()}
+		m := &HandOnLog{Log: replica.Log.Final(lastConfig), Seen: replica.Log.Seen()}
 		s.finalLog = finalLog{message: m, outBy: s.finalLog.outBy}
 		for id := range s.record.View.Others(s.self) {
 			s.host.Tell(id, m)
@@ -63,6 +63,6 @@ func (s *Shard) resendLog(to quorum.ServerID, config uint64) bool {
 	m, log := *b.message, *b.message.Log
 	m.Log, log.Config = &log, config
 	s.host.Tell(to, &m)
-	s.host.Tell(to, &Message{Kind: CheckView})
+	s.host.Tell(to, &CheckView{})
 	return true
 }

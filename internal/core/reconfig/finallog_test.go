@@ -11,7 +11,7 @@ import (
 func TestALeaverThatMissedAnInstallNamesItsLastConfiguration(t *testing.T) {
 	s := newStage(1, quorum.View{Current: stable(1, 1, 2, 3).Current, Next: stable(2, 1, 2, 4).Current}, ghost)
 	s.Learn(stable(3, 2, 4, 5))
-	if s.runFor(0); s.last(HandOnLog).Log.Config != 2 {
-		t.Errorf("its log is of configuration %d", s.last(HandOnLog).Log.Config)
+	if s.runFor(0); last[*HandOnLog](s.told).Log.Config != 2 {
+		t.Errorf("its log is of configuration %d", last[*HandOnLog](s.told).Log.Config)
 	}
 }

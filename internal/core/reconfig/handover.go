@@ -25,7 +25,7 @@ func (s *Shard) advance() {
 		s.insist(s.successor(rec.Consent))
 	case s.role == roleRemoved:
 		if !s.finalLog.syncing { // the question follows the log, so that the answer can say whether that has come
-			s.tellAll(rec.View.Current.Members, &Message{Kind: CheckView})
+			s.tellAll(rec.View.Current.Members, &CheckView{})
 		}
 
 	// What is left is a member or a stand-in.
@@ -80,11 +80,11 @@ func (s *Shard) advanceLater(least time.Duration) {
 func (s *Shard) fill() {
 	view := s.record.View
 	if s.filled.Has(s.self) {
-		s.tellAll(view.Members(), &Message{Kind: IsFilled})
+		s.tellAll(view.Members(), &IsFilled{})
 		return
 	}
 	if s.advances > 0 { // the proposer has told them once
-		s.tellAll(view.Members(), &Message{Kind: Notice})
+		s.tellAll(view.Members(), &Notice{})
 	}
 	if s.filling || !view.Next.Has(s.self) || s.leavesFillToOthers() {
 		return
@@ -101,7 +101,7 @@ func (s *Shard) fill() {
 			s.markComplete()
 			s.afterSync(func() { // syncs what it pulled, and its own seal
 				s.host.Reached(Filled)
-				s.tellAll(view.Members(), &Message{Kind: IsFilled})
+				s.tellAll(view.Members(), &IsFilled{})
 			})
 		},
 	})
@@ -120,10 +120,10 @@ func (s *Shard) countFilled(from quorum.ServerID) {
 func (s *Shard) confirmInstalled(to quorum.ServerID) {
 	if s.Serves() {
 		m := s.InstalledMessage(0)
-		m.More = s.needsAnswer(to) || m.More || s.mustReread()
-		m.Partial = s.isBehind(to)
+		m.NeedsMore = s.needsAnswer(to) || m.NeedsMore || s.mustReread()
+		m.Behind = s.isBehind(to)
 		s.afterSync(func() {
-			m.AsOf = s.copy.Log.Awaits(to)
+			m.AwaitsLog = s.copy.Log.Awaits(to)
 			s.tell(to, m)
 		})
 	}
@@ -134,12 +134,12 @@ func (s *Shard) confirmInstalled(to quorum.ServerID) {
 // in the joint view and find no old majority to fill from. A member that needs one
 // of the copy's values is counted only once it has that value. The copy
 // also waits for a successor that is behind (successor.go).
-func (s *Shard) countInstalled(from quorum.ServerID, m *Message) {
+func (s *Shard) countInstalled(from quorum.ServerID, m *IsInstalled) {
 	rec, behind := s.record, s.hearSuccessor(from, m)
 	if !s.is(roleRemoved, roleVotedOut, roleReclaiming) || s.Supply(from, m) || s.VotedOut() || s.Overruled() || s.OwesSaved() {
 		return
 	}
-	if s.resendLog(from, m.AsOf) || behind {
+	if s.resendLog(from, m.AwaitsLog) || behind {
 		return
 	}
 	s.installed.Add(from)

@@ -14,7 +14,7 @@ type Host interface {
 	expiry.Host // and so register.Host
 
 	// Tell is Send for this package's messages.
-	Tell(to quorum.ServerID, m *Message)
+	Tell(to quorum.ServerID, m Message)
 	// Linked lists the peers that have checked this server's disk, and are connected.
 	Linked() quorum.Set
 

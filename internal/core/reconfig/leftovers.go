@@ -84,6 +84,6 @@ func (s *Shard) askForCollection(t uint64) {
 	if s.collectAskAt = cmp.Or(s.collectAskAt, now+timing.Stall); now >= s.collectAskAt {
 		s.collectAskAt = now + timing.Stall
 		marker := register.Entry{Name: floorMarker, Tag: markerTag(t), Deleted: true}
-		s.tell(slices.Min(s.record.View.Current.Members), &Message{Kind: Hold, Entries: []register.Entry{marker}})
+		s.tell(slices.Min(s.record.View.Current.Members), &Hold{Entries: []register.Entry{marker}})
 	}
 }

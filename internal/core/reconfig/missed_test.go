@@ -38,10 +38,10 @@ func TestARoundPassesTheFloorOfEveryMember(t *testing.T) {
 	s.CollectTombstones(1, 0)
 	for !s.tombstoneGC.floored {
 		s.runFor(0)
-		hold := *s.last(Hold)
+		hold := last[*Hold](s.told)
 		ahead.hear(1, hold)
-		s.hear(2, *ahead.last(Holding))
-		s.hear(3, Message{Kind: Holding, ID: hold.ID})
+		s.hear(2, last[*Holding](ahead.told))
+		s.hear(3, &Holding{ID: hold.ID})
 	}
 	if floor := s.tombstoneGC.floor; floor <= 9 || ahead.record.Horizon.Floor != floor {
 		t.Fatalf("the round's floor is %d, and the member's %d", floor, ahead.record.Horizon.Floor)
@@ -51,12 +51,12 @@ func TestARoundPassesTheFloorOfEveryMember(t *testing.T) {
 // The disk went back during a round, whose tombstones go before it has pulled them.
 func TestACatchUpTakesNoFloorBeforeItsTombstones(t *testing.T) {
 	old := recallAll(t, newStage(2, stable(1, 1, 2), tombstone))
-	id := old.last(List).ID
-	old.hear(2, Message{Kind: Listing, ID: id, More: true, Entries: []register.Entry{{Name: "a"}}, Horizon: register.Horizon{Floor: 9}})
+	id := last[*List](old.told).ID
+	old.hear(2, &Listing{ID: id, More: true, Entries: []register.Entry{{Name: "a"}}, Horizon: register.Horizon{Floor: 9}})
 	if !old.missedDeletes(9) {
 		t.Fatal("the first page of a listing makes the disk pass for whole")
 	}
-	if old.hear(2, Message{Kind: Listing, ID: id, Horizon: register.Horizon{Floor: 9}}); old.missedDeletes(9) {
+	if old.hear(2, &Listing{ID: id, Horizon: register.Horizon{Floor: 9}}); old.missedDeletes(9) {
 		t.Fatal("the copy has not taken the floor at the end")
 	}
 }
@@ -67,12 +67,12 @@ func TestAReclaimTakesNoFloorBeforeItsTombstones(t *testing.T) {
 	s.Shard = NewShard(3, willing{s}, Record{View: swapped(), Since: 1})
 	s.Wake()
 	s.Reclaim(func() {})
-	id := s.last(List).ID
-	s.hear(1, Message{Kind: Listing, ID: id, More: true, Entries: []register.Entry{{Name: "a"}}, Horizon: register.Horizon{Floor: 9}})
+	id := last[*List](s.told).ID
+	s.hear(1, &Listing{ID: id, More: true, Entries: []register.Entry{{Name: "a"}}, Horizon: register.Horizon{Floor: 9}})
 	if !s.missedDeletes(9) {
 		t.Fatal("the first page of a listing makes the disk pass for whole")
 	}
-	if s.hear(1, Message{Kind: Listing, ID: id, Horizon: register.Horizon{Floor: 9}}); s.missedDeletes(9) {
+	if s.hear(1, &Listing{ID: id, Horizon: register.Horizon{Floor: 9}}); s.missedDeletes(9) {
 		t.Fatal("the copy has not taken the floor at the end")
 	}
 }

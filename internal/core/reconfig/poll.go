@@ -23,7 +23,7 @@ func (s *Shard) pollTentatives() {
 				}
 			}
 		}
-		s.tellAll(asked.Without(s.self), &Message{Kind: PollTag, Tentatives: []Tentative{d}})
+		s.tellAll(asked.Without(s.self), &PollTag{Tentative: d})
 		s.goBackIfProven(d, register.Version{})
 	}
 }
@@ -33,7 +33,7 @@ func (s *Shard) needsAnswer(id quorum.ServerID) (needed bool) {
 	for _, d := range s.record.Tentatives {
 		if d.awaits(id) && !s.lacks(d.entry()) && !slices.Contains(s.unable, unableToAnswer{id, d.Name}) {
 			needed = true
-			s.host.Tell(id, &Message{Kind: PollTag, Tentatives: []Tentative{d}})
+			s.host.Tell(id, &PollTag{Tentative: d})
 		}
 	}
 	return needed
@@ -54,7 +54,7 @@ func (s *Shard) answerPoll(to quorum.ServerID, asked Tentative) {
 			names = append(names, s.findSaved(asked.Name, own.Fallback))
 		}
 		s.LoadUnlessRefused(names, func(versions []register.Version) {
-			v, reply := versions[0], &Message{Kind: PollAnswer, Tentatives: []Tentative{{Name: asked.Name, Tag: asked.Tag}}}
+			v, reply := versions[0], &PollAnswer{Tentative: Tentative{Name: asked.Name, Tag: asked.Tag}}
 			own, tentative := findTentative(s.record.Tentatives, asked.entry())
 			switch {
 			case v.Tag != s.copy.Entry(asked.Name).Tag:
@@ -67,8 +67,8 @@ func (s *Shard) answerPoll(to quorum.ServerID, asked Tentative) {
 				s.host.Tell(to, reply)
 				return
 			}
-			reply.Tentatives[0] = s.withOwnAnswer(asked.with(own))
-			if !v.Tag.IsZero() && v.Tag == reply.Tentatives[0].Fallback && !v.Value.Damaged {
+			reply.Tentative = s.withOwnAnswer(asked.with(own))
+			if !v.Tag.IsZero() && v.Tag == reply.Tentative.Fallback && !v.Value.Damaged {
 				reply.Objects = []Object{{asked.Name, v}}
 			}
 			s.host.Tell(to, reply)
@@ -77,8 +77,8 @@ func (s *Shard) answerPoll(to quorum.ServerID, asked Tentative) {
 }
 
 // hearPollAnswer takes in what a polled member knows. It is also a cue for the copy that really had the write.
-func (s *Shard) hearPollAnswer(from quorum.ServerID, m *Message) {
-	said := m.Tentatives[0]
+func (s *Shard) hearPollAnswer(from quorum.ServerID, m *PollAnswer) {
+	said := m.Tentative
 	d, tentative := findTentative(s.record.Tentatives, said.entry())
 	switch unable := (unableToAnswer{from, said.Name}); {
 	case !s.Serves() || s.lacks(said.entry()):

@@ -13,15 +13,15 @@ func (s *stage) Pace(f func() background.Work) { f() }
 func TestAPullAsksAgainForWhatDidNotFit(t *testing.T) {
 	s, done := newStage(1, stable(1, 1, 2, 3), ghost), false
 	s.pull(&pull{from: 2, gather: &gather{}, done: func(bool) { done = true }})
-	id, tag := s.last(List).ID, register.Tag{Time: 5}
-	s.hear(2, Message{Kind: Listing, ID: id, Entries: []register.Entry{{Name: "a", Tag: tag, Size: 1}, {Name: "b", Tag: tag, Size: 1}}})
-	asked := s.last(Fetch).Entries
+	id, tag := last[*List](s.told).ID, register.Tag{Time: 5}
+	s.hear(2, &Listing{ID: id, Entries: []register.Entry{{Name: "a", Tag: tag, Size: 1}, {Name: "b", Tag: tag, Size: 1}}})
+	asked := last[*Fetch](s.told).Entries
 
-	s.hear(2, Message{Kind: Values, ID: id, Objects: []Object{{"a", register.Version{Tag: tag}}}, Entries: asked[1:]})
-	if again := s.last(Fetch).Entries; done || len(again) != 1 || again[0].Name != "b" {
+	s.hear(2, &Values{ID: id, Objects: []Object{{"a", register.Version{Tag: tag}}}, Again: asked[1:]})
+	if again := last[*Fetch](s.told).Entries; done || len(again) != 1 || again[0].Name != "b" {
 		t.Fatalf("done is %v, and the last fetch was of %v", done, again)
 	}
-	s.hear(2, Message{Kind: Values, ID: id, Objects: []Object{{"b", register.Version{Tag: tag}}}})
+	s.hear(2, &Values{ID: id, Objects: []Object{{"b", register.Version{Tag: tag}}}})
 	if !done {
 		t.Fatal("the pull has everything, and goes on")
 	}
@@ -44,13 +44,13 @@ func TestAPullDoesNotPayForWhatHasArrivedMeanwhile(t *testing.T) {
 	s.host = pacer
 	s.pull(&pull{from: 2, gather: &gather{paced: true}, done: func(bool) { done = true }})
 	tag := register.Tag{Time: 5}
-	s.hear(2, Message{Kind: Listing, ID: s.last(List).ID, Entries: []register.Entry{{Name: "a", Tag: tag, Size: 1}}})
+	s.hear(2, &Listing{ID: last[*List](s.told).ID, Entries: []register.Entry{{Name: "a", Tag: tag, Size: 1}}})
 	s.runFor(s.Peer(2).Timeout)
 
 	s.Copy().Keep("a", register.Version{Tag: tag})
 	charged := pacer.queue[0]() != background.Work{}
-	if s.runFor(0); charged || s.last(Fetch) != nil || !done {
-		t.Fatalf("charged=%v done=%v, and it has asked for %v", charged, done, s.last(Fetch))
+	if s.runFor(0); charged || last[*Fetch](s.told) != nil || !done {
+		t.Fatalf("charged=%v done=%v, and it has asked for %v", charged, done, last[*Fetch](s.told))
 	}
 }
 
@@ -64,7 +64,7 @@ func TestASourceDoesNotPayForAValueThatItCannotSend(t *testing.T) {
 	s.runFor(0)
 	s.Copy().MarkDamaged("damaged", tag)
 
-	s.hear(2, Message{Kind: Fetch, Paced: true, Entries: []register.Entry{{Name: "damaged", Tag: tag}, {Name: "sound", Tag: tag}}})
+	s.hear(2, &Fetch{Paced: true, Entries: []register.Entry{{Name: "damaged", Tag: tag}, {Name: "sound", Tag: tag}}})
 	if paid := pacer.queue[0]().Bytes; paid != 7 {
 		t.Fatalf("it pays for %d bytes, and can send 7", paid)
 	}

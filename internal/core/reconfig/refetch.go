@@ -126,8 +126,8 @@ func (s *Shard) LoadUnlessRefused(names []string, done func([]register.Version))
 
 // loadForFetch is LoadUnlessRefused, but does not keep a catch-up waiting for values that have long been refused.
 // Those come as if they were damaged, and are listed in refused.
-func (s *Shard) loadForFetch(m *Message, names []string, done func(versions []register.Version, refused []string)) {
-	s.loadWithout(names, func(name string) bool { return m.Purpose == ForCatchUp && s.longRefused(name) }, done)
+func (s *Shard) loadForFetch(m *Fetch, names []string, done func(versions []register.Version, refused []string)) {
+	s.loadWithout(names, func(name string) bool { return m.CatchUp && s.longRefused(name) }, done)
 }
 
 // LoadForSalvage is the same for a salvage, and gives up on a value even while it is being loaded. A salvage may

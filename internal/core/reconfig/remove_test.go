@@ -10,13 +10,13 @@ import (
 func TestARemovalNeedsAMajorityOfThoseWhoStay(t *testing.T) {
 	s := newStage(1, stable(1, 1, 2, 3, 4, 5), ghost)
 	s.RemoveMember(3)
-	ballot := s.last(Prepare).Ballot
-	s.hear(2, Message{Kind: Promise, Ballot: ballot})
-	s.hear(3, Message{Kind: Promise, Ballot: ballot})
-	if s.last(Accept) != nil {
+	ballot := last[*Prepare](s.told).Ballot
+	s.hear(2, &Promise{Ballot: ballot})
+	s.hear(3, &Promise{Ballot: ballot})
+	if last[*Accept](s.told) != nil {
 		t.Fatal("it proposes a configuration that has no majority up")
 	}
-	if s.hear(4, Message{Kind: Promise, Ballot: ballot}); s.last(Accept) == nil {
+	if s.hear(4, &Promise{Ballot: ballot}); last[*Accept](s.told) == nil {
 		t.Fatal("it does not go on once server 4 is back")
 	}
 }
@@ -25,15 +25,15 @@ func TestARemovalNeedsAMajorityOfThoseWhoStay(t *testing.T) {
 func TestARemovalThatIsNotViableKeepsItsBallot(t *testing.T) {
 	s := newStage(1, stable(1, 1, 2, 3, 4, 5), ghost)
 	s.RemoveMember(3)
-	ballot := s.last(Prepare).Ballot
-	s.hear(2, Message{Kind: Promise, Ballot: ballot})
-	s.hear(3, Message{Kind: Promise, Ballot: ballot})
+	ballot := last[*Prepare](s.told).Ballot
+	s.hear(2, &Promise{Ballot: ballot})
+	s.hear(3, &Promise{Ballot: ballot})
 	s.runFor(2 * timing.Resend)
 	s.told = nil
-	if s.RemoveMember(3); s.last(Prepare).Ballot != ballot {
-		t.Fatalf("it went from ballot %v to %v", ballot, s.last(Prepare).Ballot)
+	if s.RemoveMember(3); last[*Prepare](s.told).Ballot != ballot {
+		t.Fatalf("it went from ballot %v to %v", ballot, last[*Prepare](s.told).Ballot)
 	}
-	if s.hear(4, Message{Kind: Promise, Ballot: ballot}); s.last(Accept) != nil {
+	if s.hear(4, &Promise{Ballot: ballot}); last[*Accept](s.told) != nil {
 		t.Fatal("it took the last attempt's promises for signs of life")
 	}
 }

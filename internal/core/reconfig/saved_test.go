@@ -40,7 +40,7 @@ func TestAVersionIsSavedAgainAfterItsDelete(t *testing.T) {
 func TestACatchUpRestoresThePromisesOfAHorizon(t *testing.T) {
 	s, promised := newFoundStage(stable(1, 1, 2, 3)), register.Horizon{Cutoff: 7, Expired: 8}
 	s.pullForCatchUp(&catchUp{}, 2)
-	if s.hear(2, Message{Kind: Listing, ID: s.last(List).ID, Horizon: promised}); s.Record().Horizon != promised {
+	if s.hear(2, &Listing{ID: last[*List](s.told).ID, Horizon: promised}); s.Record().Horizon != promised {
 		t.Fatalf("the horizon is %+v", s.Record().Horizon)
 	}
 }
@@ -50,14 +50,14 @@ func TestASweepDoesNotCountAMemberThatHasBegunToCatchUp(t *testing.T) {
 	s := newFoundStage(stable(1, 1, 2, 3, 4, 5))
 	due := expiry.Batch{Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}, Ballots: []register.Tag{{}}, Expired: 10}
 	s.sweeps = []*sweep{{id: 7, Batch: due, objected: map[string]quorum.Set{}}}
-	s.hear(2, Message{Kind: Objections, ID: 7})
-	s.hear(2, Message{Kind: Recall})
-	s.hear(3, Message{Kind: Objections, ID: 7})
-	s.Receive(4, s.View().Epoch(), &Message{Kind: Objections, ID: 7})
-	if s.last(Swept) != nil {
+	s.hear(2, &Objections{ID: 7})
+	s.hear(2, &Recall{})
+	s.hear(3, &Objections{ID: 7})
+	s.Receive(4, s.View().Epoch(), &Objections{ID: 7})
+	if last[*Swept](s.told) != nil {
 		t.Fatal("it has counted an agreement that may be forgotten")
 	}
-	if s.Receive(2, s.View().Epoch(), &Message{Kind: Objections, ID: 7}); s.last(Swept) == nil {
+	if s.Receive(2, s.View().Epoch(), &Objections{ID: 7}); last[*Swept](s.told) == nil {
 		t.Fatal("it has not counted the new agreement")
 	}
 }

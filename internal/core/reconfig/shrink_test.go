@@ -36,9 +36,9 @@ func (r *rereader) holdsLeaver(read bool) bool {
 	for ; read && len(r.paced) > 0; r.paced = r.paced[1:] {
 		r.paced[0]()
 	}
-	r.hear(4, Message{Kind: CheckView})
-	m := r.last(IsInstalled)
-	return m.More || len(m.Entries) > 0
+	r.hear(4, &CheckView{})
+	m := last[*IsInstalled](r.told)
+	return m.NeedsMore || len(m.Damaged) > 0
 }
 
 // A restart forgets the damage that the reading has found, so the duty must last until the repair.

@@ -32,7 +32,7 @@ func newStandIn() *stage {
 	s := &stage{}
 	s.Shard = NewShard(4, willing{s}, Record{View: stable(2, 1, 2, 3)})
 	s.Wake()
-	s.hear(1, Message{Kind: Invite, Out: 3, Horizon: register.Horizon{Floor: tombstone.Tag.Time + 1}})
+	s.hear(1, &Invite{Out: 3, Horizon: register.Horizon{Floor: tombstone.Tag.Time + 1}})
 	s.Learn(swapped())
 	return s
 }
@@ -62,10 +62,10 @@ func TestANewcomerThatStandsInKeepsWhatItHasWarmed(t *testing.T) {
 	s.Wake()
 	s.Join(3)
 	source, id := s.pulls[0].from, s.pulls[0].id
-	s.hear(source, Message{Kind: Listing, ID: id, More: true, Entries: []register.Entry{{Name: "k", Tag: ghost.Tag}}})
-	s.hear(source, Message{Kind: Values, ID: id, Objects: []Object{{"k", ghost}}})
-	s.hear(1, Message{Kind: Invite, Out: 3})
-	s.hear(source, Message{Kind: Listing, ID: id}) // the last page, which must not end a warm-up any more
+	s.hear(source, &Listing{ID: id, More: true, Entries: []register.Entry{{Name: "k", Tag: ghost.Tag}}})
+	s.hear(source, &Values{ID: id, Objects: []Object{{"k", ghost}}})
+	s.hear(1, &Invite{Out: 3})
+	s.hear(source, &Listing{ID: id}) // the last page, which must not end a warm-up any more
 	if s.Complete() || s.Warming() || len(s.pulls)+len(s.gathers) > 0 {
 		t.Fatal("the newcomer has not turned into a stand-in")
 	}
@@ -77,8 +77,8 @@ func TestANewcomerThatStandsInKeepsWhatItHasWarmed(t *testing.T) {
 // Its backfill may draw on the leaver's copy, which takes no part in a GC.
 func TestAStandInBlocksTombstoneGC(t *testing.T) {
 	s := newStandIn()
-	s.hear(1, Message{Kind: Hold, ID: 7, Entries: []register.Entry{{Name: "k", Tag: tombstone.Tag, Deleted: true}}})
-	if s.last(Holding) != nil {
+	s.hear(1, &Hold{ID: 7, Entries: []register.Entry{{Name: "k", Tag: tombstone.Tag, Deleted: true}}})
+	if last[*Holding](s.told) != nil {
 		t.Fatal("a stand-in took part in a GC")
 	}
 }
@@ -90,7 +90,7 @@ func TestAKeptCopyThatMissedATombstoneGCStaysOut(t *testing.T) {
 		s.Wake()
 		s.Copy().Keep("k", ghost)
 		s.Reclaim(func() {})
-		s.hear(1, Message{Kind: Listing, ID: s.last(List).ID, Horizon: register.Horizon{Fence: fence}})
+		s.hear(1, &Listing{ID: last[*List](s.told).ID, Horizon: register.Horizon{Fence: fence}})
 		if consented := s.record.Consent != nil; consented != (fence == 0) {
 			t.Fatalf("with the source's fence at %d, consent is %v", fence, consented)
 		}
@@ -105,7 +105,7 @@ func TestAKeptCopyMayRejoinThoughItNeverSawItselfAMember(t *testing.T) {
 	s.Shard = NewShard(3, willing{s}, Record{View: view, Since: 3})
 	s.Wake()
 	s.Reclaim(func() {})
-	s.hear(1, Message{Kind: Listing, ID: s.last(List).ID, Horizon: register.Horizon{Fence: 2}})
+	s.hear(1, &Listing{ID: last[*List](s.told).ID, Horizon: register.Horizon{Fence: 2}})
 	if s.record.Consent == nil {
 		t.Fatal("a GC from before its warm-up kept it out")
 	}
@@ -122,7 +122,7 @@ func TestAnInterruptedReclaimLeavesTheNextItsChecks(t *testing.T) {
 	s.Learn(next)
 	s.Reclaim(func() {})
 	s.runFor(2 * timing.Resend)
-	s.hear(1, Message{Kind: Listing, ID: s.last(List).ID, Horizon: register.Horizon{Fence: 3}})
+	s.hear(1, &Listing{ID: last[*List](s.told).ID, Horizon: register.Horizon{Fence: 3}})
 	if s.record.Consent != nil {
 		t.Fatal("a copy that missed a tombstone GC rejoins")
 	}

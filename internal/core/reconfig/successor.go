@@ -102,19 +102,19 @@ func (s *Shard) isBehind(asker quorum.ServerID) bool {
 	return behind
 }
 
-// owesSuccessor reports whether m is a successor's request that this former member answers.
-func (s *Shard) owesSuccessor(m *Message) bool {
-	return s.predecessor.open && m.Out == s.self && s.votes()
+// owesSuccessor reports whether this former member answers its successor's pull.
+func (s *Shard) owesSuccessor() bool {
+	return s.predecessor.open && s.votes()
 }
 
 // hearSuccessor takes in an IsInstalled, and reports whether its sender still needs this copy.
 // The wait lasts for a notice at most, so that a successor that is stuck holds up no drain for good.
-func (s *Shard) hearSuccessor(from quorum.ServerID, m *Message) (behind bool) {
+func (s *Shard) hearSuccessor(from quorum.ServerID, m *IsInstalled) (behind bool) {
 	l, now := &s.predecessor, s.host.Now()
 	if !l.open {
 		return false
 	}
-	if l.answeredAt = cmp.Or(l.answeredAt, now); !m.Partial || now-l.answeredAt > timing.Notice {
+	if l.answeredAt = cmp.Or(l.answeredAt, now); !m.Behind || now-l.answeredAt > timing.Notice {
 		l.successors = l.successors.Without(from)
 		return false
 	}

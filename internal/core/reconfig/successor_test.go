@@ -36,38 +36,38 @@ func (s *ailing) answerRounds(d time.Duration, answers map[quorum.ServerID]Messa
 	}
 }
 
-var saysInstalled, saysBehind = Message{Kind: IsInstalled}, Message{Kind: IsInstalled, Partial: true}
+var saysInstalled, saysBehind = &IsInstalled{}, &IsInstalled{Behind: true}
 
 func TestASuccessorThatIsBehindTakesNoPartInTombstoneGC(t *testing.T) {
 	s := newSuccessor(t)
-	if s.hear(1, Message{Kind: Hold, ID: 7}); s.last(Holding) != nil {
+	if s.hear(1, &Hold{ID: 7}); last[*Holding](s.told) != nil {
 		t.Fatal("it holds tombstones, and may yet pull what they have deleted")
 	}
-	s.hear(3, Message{Kind: Listing, ID: s.lists[3]})
-	if s.hear(1, Message{Kind: Hold, ID: 7}); s.last(Holding) == nil {
+	s.hear(3, &Listing{ID: s.lists[3]})
+	if s.hear(1, &Hold{ID: 7}); last[*Holding](s.told) == nil {
 		t.Fatal("it has caught up, and still refuses")
 	}
 }
 
 func TestASuccessorThatHasCaughtUpTakesNothingFromItsLeaver(t *testing.T) {
 	s := newSuccessor(t)
-	s.hear(1, Message{Kind: Listing, ID: s.lists[1]})
-	s.hear(3, Message{Kind: Listing, ID: s.lists[3], Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}})
-	if s.Behind() || s.last(Fetch) != nil {
-		t.Fatalf("behind is %v, and it has sent %v", s.Behind(), s.last(Fetch))
+	s.hear(1, &Listing{ID: s.lists[1]})
+	s.hear(3, &Listing{ID: s.lists[3], Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}})
+	if s.Behind() || last[*Fetch](s.told) != nil {
+		t.Fatalf("behind is %v, and it has sent %v", s.Behind(), last[*Fetch](s.told))
 	}
 }
 
 func TestOnlyACopyThatLeftWithAVoteAnswersASuccessor(t *testing.T) {
 	s := newLeaver()
-	if s.hear(4, Message{Kind: List, Out: 3}); s.last(Listing) == nil {
+	if s.hear(4, &List{Predecessor: 3}); last[*Listing](s.told) == nil {
 		t.Fatal("the leaver doesn't answer")
 	}
 	s = &ailing{willing: willing{&stage{}}, lists: map[quorum.ServerID]uint64{}}
 	s.Shard = NewShard(3, s, Record{View: stable(1, 1, 2, 3), Since: 1})
 	s.Learn(stable(2, 1, 2, 4))
 	s.Wake()
-	if s.hear(4, Message{Kind: List, Out: 3}); s.last(Listing) != nil {
+	if s.hear(4, &List{Predecessor: 3}); last[*Listing](s.told) != nil {
 		t.Fatal("a disk that may be from before a tombstone GC answers")
 	}
 }

@@ -25,8 +25,9 @@ func newAiling(self quorum.ServerID, record Record) *ailing {
 
 func (s *ailing) Failing(id quorum.ServerID) bool { return id == s.peer }
 
-func (s *ailing) Tell(to quorum.ServerID, m *Message) {
-	if s.stage.Tell(to, m); m.Kind == List {
+func (s *ailing) Tell(to quorum.ServerID, m Message) {
+	s.stage.Tell(to, m)
+	if m, ok := m.(*List); ok {
 		s.lists[to] = m.ID
 	}
 }
@@ -41,13 +42,13 @@ func TestAFillTurnsFromASilentSourceAtOnceAndTakesEitherAnswer(t *testing.T) {
 			t.Fatalf("the fill has asked only %v", s.lists)
 		}
 		s.runFor(3 * time.Second)
-		var first []*Message
+		var first []*List
 		for _, m := range s.told {
-			if m.Kind == List {
+			if m, ok := m.(*List); ok {
 				first = append(first, m)
 			}
 		}
-		if s.hear(answers, Message{Kind: Listing, ID: first[answers-2].ID}); s.last(IsFilled) == nil {
+		if s.hear(answers, &Listing{ID: first[answers-2].ID}); last[*IsFilled](s.told) == nil {
 			t.Errorf("the late answer of server %v was thrown away", answers)
 		}
 	}
@@ -57,23 +58,23 @@ func TestANewcomerYieldsToASwap(t *testing.T) {
 	s := newAiling(4, Record{View: stable(1, 1, 2, 3)})
 	s.Join(3)
 	s.peer = 2
-	s.hear(3, Message{Kind: Listing, ID: s.lists[3]})
-	if s.runFor(time.Second); s.last(Prepare) != nil {
+	s.hear(3, &Listing{ID: s.lists[3]})
+	if s.runFor(time.Second); last[*Prepare](s.told) != nil {
 		t.Fatal("it proposed while a member was failing")
 	}
 	s.peer = 0
-	if s.runFor(2 * timing.Tick); s.last(Prepare) == nil {
+	if s.runFor(2 * timing.Tick); last[*Prepare](s.told) == nil {
 		t.Fatal("it never proposed")
 	}
 }
 
 func TestADeadNewcomersProposalIsFinishedAtOnce(t *testing.T) {
 	s := newAiling(1, Record{View: stable(1, 1, 2, 3), Since: 1})
-	s.hear(4, Message{Kind: Accept, Ballot: paxos.Ballot{Round: 1, Boot: 4}, Members: []quorum.ServerID{1, 2, 4}})
-	if s.FinishProposalOf(2); s.last(Prepare) != nil {
+	s.hear(4, &Accept{Ballot: paxos.Ballot{Round: 1, Boot: 4}, Members: []quorum.ServerID{1, 2, 4}})
+	if s.FinishProposalOf(2); last[*Prepare](s.told) != nil {
 		t.Fatal("it outbid a live proposer")
 	}
-	if s.FinishProposalOf(4); s.last(Prepare) == nil {
+	if s.FinishProposalOf(4); last[*Prepare](s.told) == nil {
 		t.Fatal("it left the proposal to a dead proposer")
 	}
 }
@@ -83,8 +84,8 @@ func TestANewcomerDoesNotYieldForEver(t *testing.T) {
 	s := newAiling(4, Record{View: stable(1, 1, 2, 3)})
 	s.Join(3)
 	s.peer = 2
-	s.hear(3, Message{Kind: Listing, ID: s.lists[3]})
-	if s.runFor(10 * time.Second); s.last(Prepare) == nil {
+	s.hear(3, &Listing{ID: s.lists[3]})
+	if s.runFor(10 * time.Second); last[*Prepare](s.told) == nil {
 		t.Fatal("it is still waiting for a swap")
 	}
 }

@@ -22,7 +22,7 @@ import (
 type stage struct {
 	Host // what no script needs is left nil
 	*Shard
-	told   []*Message
+	told   []Message
 	sent   []*register.Message
 	now    time.Duration
 	timers []timer
@@ -38,7 +38,7 @@ func (s *stage) Send(_ quorum.ServerID, m register.Message) bool {
 	s.sent = append(s.sent, &m)
 	return true
 }
-func (s *stage) Tell(_ quorum.ServerID, m *Message)          { s.told = append(s.told, m) }
+func (s *stage) Tell(_ quorum.ServerID, m Message)           { s.told = append(s.told, m) }
 func (s *stage) Peer(quorum.ServerID) health.Peer            { return health.Peer{} }
 func (s *stage) Save(_ string, _ register.Version, f func()) { s.After(0, f) }
 func (s *stage) AfterSync(f func())                          { s.After(0, f) }
@@ -70,17 +70,18 @@ func (s *stage) runFor(d time.Duration) {
 }
 
 func (s *stage) hear(from quorum.ServerID, m Message) {
-	s.Receive(from, s.View().Epoch(), &m)
+	s.Receive(from, s.View().Epoch(), m)
 	s.runFor(0)
 }
 
-func (s *stage) last(kind Kind) *Message {
-	for _, m := range slices.Backward(s.told) {
-		if m.Kind == kind {
-			return m
+// last returns the latest M that was told, or nil.
+func last[M Message](told []Message) (found M) {
+	for _, m := range told {
+		if m, ok := m.(M); ok {
+			found = m
 		}
 	}
-	return nil
+	return found
 }
 
 func stable(number uint64, members ...quorum.ServerID) quorum.View {
@@ -112,11 +113,11 @@ func (s *stage) collect(earlier paxos.Ballot) {
 	}
 	s.othersHold()
 	for _, id := range c.Members[1:] {
-		s.hear(id, Message{Kind: Listing, ID: s.pulls[0].id})
+		s.hear(id, &Listing{ID: s.pulls[0].id})
 	}
-	ballot := s.last(Prepare).Ballot
-	s.hear(2, Message{Kind: Promise, Ballot: ballot, Accepted: earlier, Members: c.Members})
-	s.hear(2, Message{Kind: Accepted, Ballot: ballot})
+	ballot := last[*Prepare](s.told).Ballot
+	s.hear(2, &Promise{Ballot: ballot, Accepted: earlier, Members: c.Members})
+	s.hear(2, &Accepted{Ballot: ballot})
 	s.Learn(stable(c.Number+1, c.Members...))
 	s.runFor(3 * timing.Retire)
 }
@@ -124,9 +125,9 @@ func (s *stage) collect(earlier paxos.Ballot) {
 // othersHold has the other members answer the latest round of step 1.
 func (s *stage) othersHold() {
 	s.runFor(0)
-	round := s.last(Hold).ID
+	round := last[*Hold](s.told).ID
 	for _, id := range s.View().Current.Members[1:] {
-		s.hear(id, Message{Kind: Holding, ID: round})
+		s.hear(id, &Holding{ID: round})
 	}
 }
 
@@ -176,7 +177,7 @@ func TestAFencedSenderIsToldOfTheView(t *testing.T) {
 	member.collect(paxos.Ballot{})
 	member.told = nil
 	asleep.haunt(member)()
-	if member.last(Notice) == nil {
+	if last[*Notice](member.told) == nil {
 		t.Fatal("it was ignored in silence")
 	}
 }
@@ -200,7 +201,7 @@ func TestTombstoneGCWaitsUntilEveryMemberHasCaughtUp(t *testing.T) {
 	member.CollectTombstones(1, 0)
 	member.othersHold()
 	member.othersHold()
-	if member.last(Prepare) != nil {
+	if last[*Prepare](member.told) != nil {
 		t.Fatal("the GC went on before server 1 had heard what the others hold")
 	}
 }
@@ -209,8 +210,8 @@ func TestTombstoneGCWaitsUntilEveryMemberHasCaughtUp(t *testing.T) {
 func TestATombstoneStaysWhileItsObjectHasAProposal(t *testing.T) {
 	member := newStage(2, stable(1, 1, 2, 3), tombstone)
 	member.Copy().Keep(register.InternalPrefix+"ak", ghost)
-	member.hear(1, Message{Kind: Hold, ID: 1, Entries: []register.Entry{member.Copy().Entry("k")}})
-	if answer := member.last(Holding); answer == nil || len(answer.Entries) != 1 {
+	member.hear(1, &Hold{ID: 1, Entries: []register.Entry{member.Copy().Entry("k")}})
+	if answer := last[*Holding](member.told); answer == nil || len(answer.Staying) != 1 {
 		t.Fatal("the member agreed to drop it")
 	}
 }
@@ -220,15 +221,15 @@ func TestAProposalKeepsOnlyItsOwnTombstone(t *testing.T) {
 	member.Copy().Keep(register.InternalPrefix+"ak", ghost)
 	busy := member.Copy().Entry("k")
 	idle := register.Entry{Name: "l", Tag: busy.Tag, Deleted: true}
-	member.hear(1, Message{Kind: Hold, ID: 1, Entries: []register.Entry{busy, idle}})
-	answer := member.last(Holding)
-	if answer == nil || !slices.Equal(answer.Entries, []register.Entry{busy}) {
+	member.hear(1, &Hold{ID: 1, Entries: []register.Entry{busy, idle}})
+	answer := last[*Holding](member.told)
+	if answer == nil || !slices.Equal(answer.Staying, []register.Entry{busy}) {
 		t.Fatalf("the member answered %+v", answer)
 	}
 
 	collector := newStage(1, stable(1, 1, 2, 3), tombstone)
 	collector.CollectTombstones(1, 0)
-	collector.hear(2, Message{Kind: Holding, ID: collector.tombstoneGC.id, Entries: answer.Entries})
+	collector.hear(2, &Holding{ID: collector.tombstoneGC.id, Staying: answer.Staying})
 	if page := collector.tombstoneGC.pages[0]; len(page) > 0 {
 		t.Fatalf("the collector will still drop %v", page)
 	}
@@ -251,7 +252,7 @@ func TestAFailedGCKeepsNoListOfTombstones(t *testing.T) {
 	s.othersHold()
 	s.othersHold()
 	for _, id := range s.View().Current.Members[1:] {
-		s.hear(id, Message{Kind: Listing, ID: s.pulls[0].id})
+		s.hear(id, &Listing{ID: s.pulls[0].id})
 	}
 	if s.runFor(timing.CollectStep + timing.Resend); s.tombstoneGC != nil || s.proposal.tombstoneGC != nil {
 		t.Fatal("the shard still holds the GC")
@@ -273,8 +274,8 @@ func (s *stage) DropObjects() {}
 // The write's retry may yet move a version that only a minority has seen. Nobody may see it expire before that.
 func TestAMemberObjectsToSweepingAVersionThatItLacks(t *testing.T) {
 	member := newStage(2, stable(1, 1, 2, 3), ghost)
-	member.hear(1, Message{Kind: Sweep, ID: 1, Entries: []register.Entry{{Name: "k", Tag: register.Tag{Time: 5}}}, Ballots: []register.Tag{{}}})
-	if len(member.last(Objections).Entries) != 1 {
+	member.hear(1, &Sweep{ID: 1, Entries: []register.Entry{{Name: "k", Tag: register.Tag{Time: 5}}}, Ballots: []register.Tag{{}}})
+	if len(last[*Objections](member.told).Entries) != 1 {
 		t.Fatal("it agreed")
 	}
 }

@@ -39,12 +39,12 @@ func newDiskStage(view quorum.View, damaged bool) diskStage {
 func TestAFormerMemberKeepsAValueThatAMemberNeeds(t *testing.T) {
 	s := newDiskStage(stable(1, 1, 2, 3), false)
 	s.Learn(quorum.View{Current: stable(2, 2, 3, 4).Current, Next: stable(3, 2, 3, 5).Current})
-	s.hear(2, Message{Kind: IsInstalled})
-	s.hear(3, Message{Kind: IsInstalled, Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}})
-	if s.role == roleRetiring || s.last(Repairs) == nil {
-		t.Fatalf("retiring is %v, and it has sent %v", s.role == roleRetiring, s.last(Repairs))
+	s.hear(2, &IsInstalled{})
+	s.hear(3, &IsInstalled{Damaged: []register.Entry{{Name: "k", Tag: version(9).Tag}}})
+	if s.role == roleRetiring || last[*Repairs](s.told) == nil {
+		t.Fatalf("retiring is %v, and it has sent %v", s.role == roleRetiring, last[*Repairs](s.told))
 	}
-	if s.hear(3, Message{Kind: IsInstalled}); s.role != roleRetiring {
+	if s.hear(3, &IsInstalled{}); s.role != roleRetiring {
 		t.Fatal("it keeps a copy that nobody needs")
 	}
 }
@@ -76,7 +76,7 @@ func TestATagTravelsAloneOnlyAfterAStartingMemberHasHadItsSay(t *testing.T) {
 func TestATagThatTravelsAloneKeepsItsExpiry(t *testing.T) {
 	source, lost := newDiskStage(stable(1, 1, 2, 3), true), register.Entry{Name: "k", Tag: version(9).Tag, Damaged: true, Expires: 99}
 	source.Copy().Restore(lost)
-	source.sendValues(2, &Message{Entries: []register.Entry{{Name: "k", Tag: lost.Tag}}}, 1, 0)
+	source.sendValues(2, &Fetch{Entries: []register.Entry{{Name: "k", Tag: lost.Tag}}}, 1, 0)
 	source.runFor(0)
 	for how, take := range map[string]func(diskStage, []register.Entry){
 		"a fill": func(s diskStage, entries []register.Entry) {
@@ -86,7 +86,7 @@ func TestATagThatTravelsAloneKeepsItsExpiry(t *testing.T) {
 	} {
 		s := diskStage{&stage{}}
 		s.Shard = NewShard(2, quietStage{s}, Record{View: stable(1, 1, 2, 3), Since: 1})
-		take(s, slices.Clone(source.last(Unreadable).Entries))
+		take(s, slices.Clone(last[*Unreadable](source.told).Entries))
 		if s.runFor(0); s.Copy().Entry("k") != lost {
 			t.Errorf("after %s, the copy has %+v", how, s.Copy().Entry("k"))
 		}

@@ -70,15 +70,8 @@ func (s *Shard) awaitsSwap(members []quorum.ServerID) bool {
 // newcomer may already have copied a value whose tombstone was then dropped.
 func (s *Shard) announceWarming(members []quorum.ServerID) {
 	if s.Warming() {
-		s.tellAll(s.record.View.Current.Members, &Message{Kind: IsWarming, Members: members})
+		s.tellAll(s.record.View.Current.Members, &IsWarming{Members: members})
 		s.after(timing.PacedPull/4, func() { s.announceWarming(members) })
-	}
-}
-
-func (s *Shard) noteWarming(m *Message) {
-	s.warmingUntil = s.host.Now() + timing.PacedPull
-	if len(m.Members) > 0 && !slices.Contains(m.Members, s.self) {
-		s.seatWantedUntil = s.warmingUntil
 	}
 }
 

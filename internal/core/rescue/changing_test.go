@@ -31,14 +31,14 @@ func newBusyLeaver(shards int) *busyLeaver {
 }
 
 // tick lets a Merge fall due, and returns those that are sent, by shard.
-func (l *busyLeaver) tick() map[int]*reconfig.Message {
+func (l *busyLeaver) tick() map[int]*reconfig.Merge {
 	for _, s := range l.stages {
 		s.now, s.told = s.now+time.Second, nil
 	}
 	l.Tick(true)
-	sent := map[int]*reconfig.Message{}
+	sent := map[int]*reconfig.Merge{}
 	for i, s := range l.stages {
-		if m := s.last(reconfig.Merge); m != nil {
+		if m := last[*reconfig.Merge](s.told); m != nil {
 			sent[i] = m
 		}
 	}
@@ -52,19 +52,19 @@ func (l *busyLeaver) change() {
 	}
 }
 
-func (l *busyLeaver) answer(shard int, m *reconfig.Message, kind reconfig.Kind) {
-	l.Shards[shard].Receive(4, &reconfig.Message{Kind: kind, ID: m.ID, Source: m.Source})
+func (l *busyLeaver) answerMerged(shard int, m *reconfig.Merge) {
+	l.Shards[shard].Receive(4, &reconfig.Merged{ID: m.ID, Source: m.Source})
 }
 
 func TestAHandoffRunsToItsEndThoughItsCopyChanges(t *testing.T) {
 	l := newBusyLeaver(1)
 	first := l.tick()[0]
-	l.answer(0, first, reconfig.Merging)
+	l.Shards[0].Receive(4, &reconfig.Merging{ID: first.ID, Source: first.Source})
 	l.change()
 	if l.tick()[0].ID != first.ID {
 		t.Fatal("the handoff has begun again from its first page")
 	}
-	l.answer(0, first, reconfig.Merged)
+	l.answerMerged(0, first)
 	if _, handedOn := l.Outstanding(); handedOn != 0 {
 		t.Fatal("the copy counts as safe without its change")
 	}
@@ -72,7 +72,7 @@ func TestAHandoffRunsToItsEndThoughItsCopyChanges(t *testing.T) {
 	if second == nil || second.ID == first.ID {
 		t.Fatal("the change is not handed on")
 	}
-	l.answer(0, second, reconfig.Merged)
+	l.answerMerged(0, second)
 	if _, handedOn := l.Outstanding(); handedOn != 1 {
 		t.Fatal("the copy doesn't count as safe")
 	}
@@ -84,7 +84,7 @@ func TestCopiesThatKeepChangingAreHandedOnInTurn(t *testing.T) {
 	for round := 1; slices.Min(times) < 3; round++ {
 		for shard, m := range l.tick() {
 			times[shard]++
-			l.answer(shard, m, reconfig.Merged)
+			l.answerMerged(shard, m)
 		}
 		if l.change(); slices.Max(times) > slices.Min(times)+1 || round > 3*len(times) {
 			t.Fatalf("after %d rounds, the shards have been handed on %v times", round, times)
@@ -103,7 +103,7 @@ func TestShardsWithoutAKeeperHoldUpNoOtherHandoff(t *testing.T) {
 		if m == nil {
 			t.Fatalf("%s is not handed on", what)
 		}
-		l.answer(0, m, reconfig.Merged)
+		l.answerMerged(0, m)
 		l.change()
 	}
 }

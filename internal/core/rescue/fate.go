@@ -85,14 +85,14 @@ func (a lastBallots) max(b lastBallots) lastBallots {
 }
 
 // noteEvidence is called before any of a page is taken in.
-func (s *Shard) noteEvidence(j *merge, page *reconfig.Message, known register.Horizon) {
-	j.pieced = j.pieced || page.Partial || lostRecord(page.AsOf, page.Horizon)
+func (s *Shard) noteEvidence(j *merge, page *reconfig.Page, known register.Horizon) {
+	j.pieced = j.pieced || page.HasGaps || lostRecord(page.AsOf, page.Horizon)
 	for _, o := range page.Objects {
 		j.pieced = j.pieced || o.Name == piecedMarker.Name
 		s.noteBallot(j, o.Name, o.Version.Tag)
 	}
 	if vouchesForMore(page.Horizon, known) { // a whole copy's proposal may follow a delete, even if it can't be read
-		for _, e := range page.Unread() {
+		for _, e := range page.Unread {
 			s.noteBallot(j, e.Name, e.Tag)
 		}
 	}
@@ -147,7 +147,7 @@ const putOffFetches = 4
 
 // putOffProposal holds back the source's proposal until its object's page, if the object may be judged there.
 // Were the proposal stored first, it would pass for this copy's own after a restart, and so for a delete's.
-func (s *Shard) putOffProposal(j *merge, page *reconfig.Message, known register.Horizon, o reconfig.Object) bool {
+func (s *Shard) putOffProposal(j *merge, page *reconfig.Page, known register.Horizon, o reconfig.Object) bool {
 	name, _, isProposal := update.BallotRecord(o.Name)
 	misleads := isProposal && page.AsOf <= known.Fence && o.Version.Tag.Time >= known.Collected && s.shard.Copy().Entry(name).Tag.IsZero()
 	bytes := j.putOffBytes + len(o.Version.Value.Data)
@@ -173,7 +173,7 @@ func (s *Shard) takenMarker(j *merge, name string, at uint64) string {
 }
 
 // takeDueProposals stores those that have waited for this page. The last page takes all.
-func (s *Shard) takeDueProposals(j *merge, page *reconfig.Message) {
+func (s *Shard) takeDueProposals(j *merge, page *reconfig.Page) {
 	j.putOff = slices.DeleteFunc(j.putOff, func(o reconfig.Object) bool {
 		name, _, _ := update.BallotRecord(o.Name)
 		due := reaches(page, name)
@@ -185,7 +185,7 @@ func (s *Shard) takeDueProposals(j *merge, page *reconfig.Message) {
 }
 
 // reaches reports whether the source has been read as far as name, with this page.
-func reaches(page *reconfig.Message, name string) bool { return !page.More || name <= page.After }
+func reaches(page *reconfig.Page, name string) bool { return !page.More || name <= page.After }
 
 func (s *Shard) ownBallots(name string) lastBallots {
 	updates := s.shard.Copy().Updates
@@ -197,15 +197,15 @@ func (s *Shard) ownBallots(name string) lastBallots {
 func lostRecord(asOf uint64, h register.Horizon) bool { return asOf == reconfig.Oldest && h.Floor == 0 }
 
 // mixes reports whether the page is the first to bring this orphan a second copy, with no fence to judge the first by.
-func (s *Shard) mixes(j *merge, page *reconfig.Message) bool {
+func (s *Shard) mixes(j *merge, page *reconfig.Page) bool {
 	return j.after == "" && page.Horizon.Fence == 0 && s.shard.Copy().Names() > 0
 }
 
 // ofSource is for a version in the page, if this copy is the whole one.
-func (s *Shard) ofSource(j *merge, page *reconfig.Message, name string) evidence {
+func (s *Shard) ofSource(j *merge, page *reconfig.Page, name string) evidence {
 	b := s.ballotsOf(j, name)
 	return evidence{
-		horizon: page.Horizon, pieced: j.pieced, current: slices.ContainsFunc(page.Entries, func(e register.Entry) bool { return e.Name == name }),
+		horizon: page.Horizon, pieced: j.pieced, current: slices.Contains(page.Current, name) || slices.ContainsFunc(page.Unread, func(e register.Entry) bool { return e.Name == name }),
 		holder: b.source, wholeBallot: b.own.proposed, undecided: s.shard.Copy().Updates.Undecided(name),
 	}
 }
@@ -240,7 +240,7 @@ func (s *Shard) noteInDoubt(j *merge) {
 
 // saveOwnInDoubt saves some of these versions of this copy's, and then takes the page up again.
 // One that the disk refuses is saved unread, or the rest of the source's copy would wait for it.
-func (s *Shard) saveOwnInDoubt(j *merge, entries []register.Entry, page *reconfig.Message) {
+func (s *Shard) saveOwnInDoubt(j *merge, entries []register.Entry, page *reconfig.Page) {
 	var names []string
 	for bytes := 0; len(names) < len(entries) && bytes < s.host.Limits().FetchBytes; {
 		e := entries[len(names)]

@@ -29,7 +29,7 @@ func (r *Recovery) tellIncluded(s *Shard, lost quorum.Set) {
 		if c.Disk != 0 || v == nil || v.taken == (register.Digest{}) {
 			continue
 		}
-		if m := (&reconfig.Message{Kind: reconfig.Included, Digest: v.taken, AsOf: config}); c.Server == s.self {
+		if m := (&reconfig.Included{Digest: v.taken, Config: config}); c.Server == s.self {
 			s.NoteIncluded(m)
 		} else {
 			s.host.Tell(c.Server, m)
@@ -38,7 +38,7 @@ func (r *Recovery) tellIncluded(s *Shard, lost quorum.Set) {
 }
 
 // NoteIncluded takes in an Included, which is true in any epoch: the forced view may overtake it.
-func (s *Shard) NoteIncluded(m *reconfig.Message) { s.included = inclusion{m.Digest, m.AsOf} }
+func (s *Shard) NoteIncluded(m *reconfig.Included) { s.included = inclusion{m.Digest, m.Config} }
 
 func (s *Shard) releaseIfIncluded() {
 	in, view := s.included, s.shard.View()

@@ -26,8 +26,8 @@ func TestARefusedValueThatIsInDoubtStopsNoMerge(t *testing.T) {
 	s.rescue = NewShard(0, 1, s, s.Shard, nil, 0)
 	s.Wake()
 	s.OpenForSalvage()
-	disk, whole := withGaps(underCollected{rmw: 1}.page()), reconfig.Message{AsOf: 3, Horizon: afterGC}
-	for i, page := range []reconfig.Message{disk, whole} {
+	disk, whole := withGaps(underCollected{rmw: 1}.page()), reconfig.Page{AsOf: 3, Horizon: afterGC}
+	for i, page := range []reconfig.Page{disk, whole} {
 		page.ID = uint64(i + 1)
 		j := &merge{requester: 2, source: reconfig.Source{Server: 2}, pageID: page.ID}
 		s.rescue.era().merges = append(s.rescue.era().merges, j)

@@ -24,14 +24,14 @@ func (s *Shard) hasSeatOrConsent() bool {
 
 // dateForLate is the source's part. A muted disk may be old, and have heard since of views that
 // name it. An orphan may have been made from such a disk. So those go by the last fence that they have.
-func (s *Shard) dateForLate(page *reconfig.Message) {
+func (s *Shard) dateForLate(page *reconfig.Page) {
 	r := s.shard.Record()
 	if page.Votes = r.Since != 0 && !s.shard.Muted(); !page.Votes {
 		page.AsOf = min(page.AsOf, max(r.Since, r.Horizon.Fence+1))
 	}
 }
 
-func (s *Shard) takeLate(j *merge, page *reconfig.Message, known register.Horizon) {
+func (s *Shard) takeLate(j *merge, page *reconfig.Page, known register.Horizon) {
 	own := s.shard.Copy()
 	for _, o := range page.Objects {
 		switch have, tag := own.Entry(o.Name), o.Version.Tag; {
@@ -56,15 +56,15 @@ func (s *Shard) takeLate(j *merge, page *reconfig.Message, known register.Horizo
 		have := own.Entry(e.Name)
 		return e == reconfig.Hidden || have.Tag.Less(e.Tag) || have.Damaged && !e.Damaged
 	}
-	j.partial = j.partial || s.mayBeOld() || slices.ContainsFunc(page.Unread(), lacks)
+	j.partial = j.partial || s.mayBeOld() || slices.ContainsFunc(page.Unread, lacks)
 	j.pageID = 0
-	s.endPage(j, &reconfig.Message{After: page.After, More: page.More})
+	s.endPage(j, &reconfig.Page{After: page.After, More: page.More})
 }
 
 // mayBeOld reports whether this copy may have forgotten a fence or a cutoff.
 func (s *Shard) mayBeOld() bool { return s.shard.Muted() && !s.host.DiskProven() }
 
-func (s *Shard) takesInPlace(j *merge, page *reconfig.Message, o reconfig.Object) bool {
+func (s *Shard) takesInPlace(j *merge, page *reconfig.Page, o reconfig.Object) bool {
 	own, view := s.shard.Copy(), s.shard.View()
 	switch {
 	case j.source.Disk != 0 || own.Withholds(o.Name):

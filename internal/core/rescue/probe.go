@@ -22,7 +22,7 @@ func (s *Shard) probeQuorum() {
 	}
 	s.era().probe = &quorumProbe{id: s.shard.NewID(), at: s.host.Now()}
 	for _, id := range s.shard.View().Members() {
-		s.tell(id, &reconfig.Message{Kind: reconfig.CheckView, ID: s.era().probe.id})
+		s.tell(id, &reconfig.CheckView{ID: s.era().probe.id})
 	}
 }
 

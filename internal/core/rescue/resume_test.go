@@ -17,7 +17,7 @@ func TestTheNextCallOfALongRecoveryResumesAMembersMerge(t *testing.T) {
 		call := func() uint64 {
 			NewRecovery(1, nobodyGone{}, []*Shard{s.rescue})
 			s.rescue.salvage(reconfig.ForRecovery, reconfig.Source{Server: 2}, 4, 0)
-			return s.last(reconfig.Merge).ID
+			return last[*reconfig.Merge](s.told).ID
 		}
 		first := call()
 		if s.now += pause; (call() == first) != resumes {
@@ -32,13 +32,13 @@ func (nobodyGone) Gone(quorum.ServerID) bool { return false }
 
 func TestAMergeOnASlowLinkAsksForEachPageOnce(t *testing.T) {
 	s := merged(reconfig.Record{View: stable(1, 2, 3, 4)})
-	repeat := &reconfig.Message{Kind: reconfig.Merge, ID: 1, Purpose: reconfig.ForRecovery, Source: reconfig.Source{Server: 2}}
+	repeat := &reconfig.Merge{ID: 1, Purpose: reconfig.ForRecovery, Source: reconfig.Source{Server: 2}}
 	s.rescue.merge(2, repeat)
 	s.runFor(2 * timing.Stall)
-	s.rescue.mergePage(2, &reconfig.Message{ID: s.last(reconfig.ReadPage).ID, More: true, After: "a"})
+	s.rescue.mergePage(2, &reconfig.Page{ID: last[*reconfig.ReadPage](s.told).ID, More: true, After: "a"})
 	s.runFor(2 * timing.Stall)
 	s.told = nil
-	if s.rescue.merge(2, repeat); s.last(reconfig.ReadPage) != nil {
+	if s.rescue.merge(2, repeat); last[*reconfig.ReadPage](s.told) != nil {
 		t.Fatal("it asked again for a page that has taken no longer than the last")
 	}
 }
@@ -52,16 +52,16 @@ func TestAHandoffEndsWithARecoverysMergeOnlyIfItsCopyIsTheSame(t *testing.T) {
 		s := merged(reconfig.Record{View: stable(1, 2, 3, 4)})
 		handOn := func() (asked, ended bool) {
 			s.told = nil
-			s.rescue.merge(2, &reconfig.Message{Kind: reconfig.Merge, ID: 7, Purpose: reconfig.ForHandoff, Source: source, Digest: tc.handedOn})
+			s.rescue.merge(2, &reconfig.Merge{ID: 7, Purpose: reconfig.ForHandoff, Source: source, Digest: tc.handedOn})
 			s.runFor(0)
-			return s.last(reconfig.ReadPage) != nil, s.last(reconfig.Merged) != nil && s.last(reconfig.Merged).ID == 7
+			return last[*reconfig.ReadPage](s.told) != nil, last[*reconfig.Merged](s.told) != nil && last[*reconfig.Merged](s.told).ID == 7
 		}
-		s.readFrom(source, reconfig.Message{Digest: tc.read, More: true, After: "a"})
+		s.readFrom(source, reconfig.Page{Digest: tc.read, More: true, After: "a"})
 		s.runFor(2 * timing.PacedPull) // the next page is lost, and the recovery is given up
-		if asked, ended := handOn(); !asked || ended || s.last(reconfig.ReadPage).After != "a" {
+		if asked, ended := handOn(); !asked || ended || last[*reconfig.ReadPage](s.told).After != "a" {
 			t.Fatal("the handoff doesn't take the merge up where it has stalled")
 		}
-		s.rescue.mergePage(2, &reconfig.Message{ID: s.last(reconfig.ReadPage).ID})
+		s.rescue.mergePage(2, &reconfig.Page{ID: last[*reconfig.ReadPage](s.told).ID})
 		if asked, ended := handOn(); ended != tc.shared || asked == tc.shared {
 			t.Errorf("%+v: it has ended: %v, and reads again: %v", tc, ended, asked)
 		}

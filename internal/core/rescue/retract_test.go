@@ -48,9 +48,9 @@ func newRetracting() diskStage {
 func (s diskStage) report(times ...uint64) {
 	s.runFor(timing.SlowPoll)
 	for i, time := range times {
-		from, id := quorum.ServerID(2+i), s.last(reconfig.List).ID
-		s.hear(from, reconfig.Message{Kind: reconfig.Listing, ID: id})
-		s.hear(from, reconfig.Message{Kind: reconfig.Values, ID: id, Objects: []reconfig.Object{{Name: "k", Version: version(time)}}})
+		from, id := quorum.ServerID(2+i), last[*reconfig.List](s.told).ID
+		s.hear(from, &reconfig.Listing{ID: id})
+		s.hear(from, &reconfig.Values{ID: id, Objects: []reconfig.Object{{Name: "k", Version: version(time)}}})
 	}
 	s.runFor(timing.SlowPoll)
 }
@@ -94,26 +94,26 @@ func TestARetractionNeedsAMajorityOfTheOthers(t *testing.T) {
 
 func TestARetractionHoldsUpTombstoneGC(t *testing.T) {
 	s := newRetracting()
-	if s.hear(2, reconfig.Message{Kind: reconfig.Hold, Entries: []register.Entry{{Name: "k", Tag: version(7).Tag, Deleted: true}}}); s.last(reconfig.Holding) != nil {
+	if s.hear(2, &reconfig.Hold{Entries: []register.Entry{{Name: "k", Tag: version(7).Tag, Deleted: true}}}); last[*reconfig.Holding](s.told) != nil {
 		t.Fatal("it holds a tombstone on the strength of the version that it is retracting")
 	}
 }
 
 func TestOnlyAFillGetsTheFallbackAndOnlyOnceItIsComplete(t *testing.T) {
-	fetch := reconfig.Message{Kind: reconfig.Fetch, Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}}
+	fetch := &reconfig.Fetch{Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}}
 	s := newRetracting()
 	s.report(3, 5)
 	s.hear(2, fetch)
 	s.Learn(quorum.View{Current: s.View().Current, Next: stable(2, 2, 3, 4).Current})
 	s.report(3)
-	if s.hear(4, fetch); s.last(reconfig.Values) != nil {
-		t.Fatalf("it has sent %v", s.last(reconfig.Values).Objects)
+	if s.hear(4, fetch); last[*reconfig.Values](s.told) != nil {
+		t.Fatalf("it has sent %v", last[*reconfig.Values](s.told).Objects)
 	}
-	id := s.last(reconfig.List).ID
-	s.hear(3, reconfig.Message{Kind: reconfig.Listing, ID: id})
-	s.hear(3, reconfig.Message{Kind: reconfig.Values, ID: id, Objects: []reconfig.Object{{Name: "k", Version: version(6)}}})
-	if s.runFor(100 * time.Millisecond); s.last(reconfig.Values) == nil || s.last(reconfig.Values).Objects[0].Version.Tag.Time != 6 {
-		t.Fatalf("it has sent %v", s.last(reconfig.Values))
+	id := last[*reconfig.List](s.told).ID
+	s.hear(3, &reconfig.Listing{ID: id})
+	s.hear(3, &reconfig.Values{ID: id, Objects: []reconfig.Object{{Name: "k", Version: version(6)}}})
+	if s.runFor(100 * time.Millisecond); last[*reconfig.Values](s.told) == nil || last[*reconfig.Values](s.told).Objects[0].Version.Tag.Time != 6 {
+		t.Fatalf("it has sent %v", last[*reconfig.Values](s.told))
 	}
 }
 

@@ -25,7 +25,7 @@ func (s *Shard) outOfRoom() bool {
 }
 
 // overflows reports whether a page must be dropped for lack of room. It is asked for again.
-func (s *Shard) overflows(page *reconfig.Message) bool {
+func (s *Shard) overflows(page *reconfig.Page) bool {
 	return s.outOfRoom() && slices.ContainsFunc(page.Objects, func(o reconfig.Object) bool { return len(o.Version.Value.Data) > 0 })
 }
 

@@ -12,8 +12,8 @@ import (
 func TestAMergeKeepsADisplacedVersionWithAnOldTag(t *testing.T) {
 	v := version(9)
 	name := fmt.Sprintf("lost+found/k.%x.0", v.Tag.Append(nil))
-	whole, disk := reconfig.Message{AsOf: 3, Horizon: afterGC}, reconfig.Message{AsOf: reconfig.Oldest, Objects: []reconfig.Object{{Name: name, Version: v}}}
-	for _, pages := range [][]reconfig.Message{{whole, disk}, {disk, whole}} {
+	whole, disk := reconfig.Page{AsOf: 3, Horizon: afterGC}, reconfig.Page{AsOf: reconfig.Oldest, Objects: []reconfig.Object{{Name: name, Version: v}}}
+	for _, pages := range [][]reconfig.Page{{whole, disk}, {disk, whole}} {
 		if merged(reconfig.Record{View: stable(2, 2, 3, 4)}, pages...).Copy().Entry(name).Tag != v.Tag {
 			t.Error("the saved version is gone")
 		}

@@ -14,8 +14,8 @@ func newKeeper() heirStage { return merged(reconfig.Record{View: stable(1, 2, 3,
 // asksForAPage reports whether a request to merge server 2's copy makes the stage ask for a page.
 func (s heirStage) asksForAPage(purpose reconfig.Purpose, id uint64) bool {
 	told := len(s.told)
-	s.rescue.merge(2, &reconfig.Message{Kind: reconfig.Merge, ID: id, Purpose: purpose, Source: reconfig.Source{Server: 2}})
-	return len(s.told) > told && s.told[told].Kind == reconfig.ReadPage
+	s.rescue.merge(2, &reconfig.Merge{ID: id, Purpose: purpose, Source: reconfig.Source{Server: 2}})
+	return len(s.told) > told && last[*reconfig.ReadPage](s.told[told:told+1]) != nil
 }
 
 // untilItAsksAgain repeats handoff 1, as a leaver does.
@@ -41,7 +41,7 @@ func TestAFirstPageMayTakeAsLongAsOtherShardsPagesLatelyHave(t *testing.T) {
 		other, s := newKeeper(), newKeeper()
 		other.asksForAPage(reconfig.ForHandoff, 1)
 		other.now += 4250 * time.Millisecond
-		other.rescue.mergePage(2, &reconfig.Message{ID: other.last(reconfig.ReadPage).ID})
+		other.rescue.mergePage(2, &reconfig.Page{ID: last[*reconfig.ReadPage](other.told).ID})
 
 		s.pages, s.now = other.pages, other.now+pause
 		s.asksForAPage(reconfig.ForHandoff, 1)

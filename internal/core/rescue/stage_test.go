@@ -17,7 +17,7 @@ type stage struct {
 	Host // what no script needs is left nil
 	*reconfig.Shard
 	rescue *Shard
-	told   []*reconfig.Message
+	told   []reconfig.Message
 	sent   []*register.Message
 	now    time.Duration
 	timers []timer
@@ -34,7 +34,7 @@ func (s *stage) Send(_ quorum.ServerID, m register.Message) bool {
 	s.sent = append(s.sent, &m)
 	return true
 }
-func (s *stage) Tell(_ quorum.ServerID, m *reconfig.Message) { s.told = append(s.told, m) }
+func (s *stage) Tell(_ quorum.ServerID, m reconfig.Message)  { s.told = append(s.told, m) }
 func (s *stage) Peer(quorum.ServerID) health.Peer            { return health.Peer{} }
 func (s *stage) Save(_ string, _ register.Version, f func()) { s.After(0, f) }
 func (s *stage) AfterSync(f func())                          { s.After(0, f) }
@@ -67,17 +67,18 @@ func (s *stage) runFor(d time.Duration) {
 }
 
 func (s *stage) hear(from quorum.ServerID, m reconfig.Message) {
-	s.Receive(from, s.View().Epoch(), &m)
+	s.Receive(from, s.View().Epoch(), m)
 	s.runFor(0)
 }
 
-func (s *stage) last(kind reconfig.Kind) *reconfig.Message {
-	for _, m := range slices.Backward(s.told) {
-		if m.Kind == kind {
-			return m
+// last returns the latest M that was told, or nil.
+func last[M reconfig.Message](told []reconfig.Message) (found M) {
+	for _, m := range told {
+		if m, ok := m.(M); ok {
+			found = m
 		}
 	}
-	return nil
+	return found
 }
 
 func stable(number uint64, members ...quorum.ServerID) quorum.View {

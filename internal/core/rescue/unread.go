@@ -20,8 +20,8 @@ import (
 // Invariant: a copy with a refused value never counts as handed on, or as gone through (overruled.go).
 
 // keepUnread takes the tags of the page's unread versions, except those that may have been deleted.
-func (s *Shard) keepUnread(j *merge, page *reconfig.Message, known register.Horizon, done func()) {
-	unread := page.Unread()
+func (s *Shard) keepUnread(j *merge, page *reconfig.Page, known register.Horizon, done func()) {
+	unread := slices.Clone(page.Unread)
 	j.unread = j.unread || len(unread) > 0
 	unread = slices.DeleteFunc(unread, func(e register.Entry) bool {
 		if register.Internal(e.Name) {
@@ -47,7 +47,7 @@ func (s *Shard) keepUnread(j *merge, page *reconfig.Message, known register.Hori
 // It does if the page's horizon is to become its own. That vouches for every name, so the copy must lack none. And an old
 // disk may have an earlier proposal, which would bring a deleted object back if nothing were above it. Otherwise the tag
 // would only displace a record that can be read, and hold up the object's updates until it is written off (update/lost.go).
-func (s *Shard) needsRecordsTag(page *reconfig.Message, known register.Horizon, record string) bool {
+func (s *Shard) needsRecordsTag(page *reconfig.Page, known register.Horizon, record string) bool {
 	hasOneSinceFence := !s.shard.Copy().Entry(record).Tag.IsZero() && s.shard.AsOf() > page.Horizon.Fence
 	return vouchesForMore(page.Horizon, known) && !hasOneSinceFence
 }
@@ -58,8 +58,8 @@ func vouchesForMore(h, known register.Horizon) bool {
 }
 
 // refusedIn lists the clients' values that a page of this server's own lacks, and whose bytes may be sound.
-func refusedIn(page *reconfig.Message) []register.Entry {
-	return slices.DeleteFunc(page.Unread(), func(e register.Entry) bool { return e.Damaged || register.Internal(e.Name) })
+func refusedIn(page *reconfig.Page) []register.Entry {
+	return slices.DeleteFunc(slices.Clone(page.Unread), func(e register.Entry) bool { return e.Damaged || register.Internal(e.Name) })
 }
 
 // shortfall is a page's first refused value, which a handoff has passed over.
@@ -75,7 +75,7 @@ const rereadSetAside = 4 * timing.PacedPull
 const maxShortfalls = 64
 
 // noteShortfall is told of each page that this server sends.
-func (s *Shard) noteShortfall(source reconfig.Source, page *reconfig.Message) {
+func (s *Shard) noteShortfall(source reconfig.Source, page *reconfig.Page) {
 	refused := refusedIn(page)
 	if v := s.findSalvage(reconfig.ForHandoff, source); v != nil && !v.done && len(refused) > 0 {
 		v.shortfalls = append(v.shortfalls[:min(len(v.shortfalls), maxShortfalls-1)], shortfall{refused[0].Name, s.host.Now()})

@@ -44,8 +44,8 @@ func TestAWriteThatIsBeingRetractedUndeletesNothing(t *testing.T) {
 }
 
 // cannotRead is a whole copy that has a proposal for "k" at that time, and can't read it.
-func cannotRead(ballot uint64) reconfig.Message {
-	return reconfig.Message{AsOf: 3, Horizon: afterGC, Entries: []register.Entry{{Name: proposalOfK, Tag: proposalAt(ballot).Version.Tag}}}
+func cannotRead(ballot uint64) reconfig.Page {
+	return reconfig.Page{AsOf: 3, Horizon: afterGC, Unread: []register.Entry{{Name: proposalOfK, Tag: proposalAt(ballot).Version.Tag}}}
 }
 
 const proposalOfK = register.InternalPrefix + "ak"
@@ -56,7 +56,7 @@ func proposalAt(ballot uint64) reconfig.Object {
 }
 
 // byEveryRoute merges a whole copy and an old disk into an orphan.
-func byEveryRoute(whole, disk reconfig.Message) map[string]heirStage {
+func byEveryRoute(whole, disk reconfig.Page) map[string]heirStage {
 	outsider := reconfig.Record{View: stable(2, 2, 3, 4)}
 	return map[string]heirStage{
 		"the disk first":                          merged(outsider, disk, whole),
@@ -69,7 +69,7 @@ func byEveryRoute(whole, disk reconfig.Message) map[string]heirStage {
 // The fence must not cost the last readable copy of the record. An earlier proposal must go, as its version may have been deleted.
 func TestAnOldDiskRepairsAnUnreadRecordButDoesNotReplaceIt(t *testing.T) {
 	for _, tc := range []struct{ whole, disk uint64 }{{10, 10}, {30, 30}, {10, 5}, {30, 10}, {30, 25}} {
-		disk := reconfig.Message{AsOf: reconfig.Oldest, Objects: []reconfig.Object{proposalAt(tc.disk)}}
+		disk := reconfig.Page{AsOf: reconfig.Oldest, Objects: []reconfig.Object{proposalAt(tc.disk)}}
 		for route, s := range byEveryRoute(cannotRead(tc.whole), disk) {
 			if e := s.Copy().Entry(proposalOfK); e.Tag.Time != tc.whole || e.Damaged != (tc.disk < tc.whole) {
 				t.Errorf("%+v, %s: the orphan has %+v", tc, route, e)
@@ -89,7 +89,7 @@ func TestAnUnreadProposalMayFollowADelete(t *testing.T) {
 
 func TestAnUnreadRecordDisplacesNoneWithoutNeed(t *testing.T) {
 	member, outsider := reconfig.Record{View: stable(2, 1, 2, 3), Since: 1, Horizon: afterGC}, reconfig.Record{View: stable(2, 2, 3, 4)}
-	recent, partial := reconfig.Message{AsOf: 3, Objects: []reconfig.Object{proposalAt(25)}}, cannotRead(30)
+	recent, partial := reconfig.Page{AsOf: 3, Objects: []reconfig.Object{proposalAt(25)}}, cannotRead(30)
 	partial.Horizon.Fence = 0
 	for what, s := range map[string]heirStage{
 		"the target knows of the same deletes": merged(member, cannotRead(30), recent),

@@ -21,8 +21,7 @@ func (s scene) installBehind(released bool) (leaver, successor *machine, acknowl
 	s.do(leaver.id, opWrite)
 	acknowledged = leaver.disk.objects[0].Tag
 	s.loses = func(k *packet) bool {
-		m, ok := k.Body.(*reconfig.Message)
-		return ok && (m.Kind == reconfig.Listing && k.to == successor.id || m.Kind == reconfig.IsInstalled && !released)
+		return is[*reconfig.Listing](k) && k.to == successor.id || is[*reconfig.IsInstalled](k) && !released
 	}
 	s.stepUntil(func() bool { return !leaver.disk.records[0].View.Has(leaver.id) })
 	s.runFor(2 * timing.Retire)

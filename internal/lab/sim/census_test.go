@@ -52,8 +52,7 @@ func TestARecoveryKeepsWhatAnOrphanHasGainedSinceTheLastTry(t *testing.T) {
 		s.runFor(time.Minute)
 
 		s.loses = func(k *packet) bool {
-			m, ok := k.Body.(*reconfig.Message)
-			return ok && m.Kind == reconfig.Page && k.from.id == leaver.id
+			return is[*reconfig.Page](k) && k.from.id == leaver.id
 		}
 		s.drain(leaver)
 		s.awaitMachine(func(m *machine) bool { return m == target && m.disk.records[0].Orphan != 0 })
@@ -86,8 +85,7 @@ func TestARecoveryKeepsWhatIsHandedOnDuringItsCensus(t *testing.T) {
 		handsOnAt := s.now + 3*time.Second
 		s.loses = func(k *packet) bool {
 			_, isGossip := k.Body.(*node.Gossip)
-			m, ok := k.Body.(*reconfig.Message)
-			return k.from.id == leaver.id && (isGossip || ok && m.Kind == reconfig.Merge && s.now < handsOnAt)
+			return k.from.id == leaver.id && (isGossip || is[*reconfig.Merge](k) && s.now < handsOnAt)
 		}
 		s.drain(leaver)
 		s.runFor(2 * time.Second)

@@ -66,8 +66,7 @@ func TestAnOldDiskMayForgetAnInstallThatNoOtherMemberKnew(t *testing.T) {
 		first := s.member(0)
 		var snapshot *disk
 		s.loses = func(k *packet) bool {
-			m, ok := k.Body.(*reconfig.Message)
-			if !ok || m.Kind != reconfig.IsFilled {
+			if !is[*reconfig.IsFilled](k) {
 				return k.from == first && first.node.View(0).Current.Number > 1
 			}
 			if snapshot == nil && first.disk.records[0].View.Joint() {
@@ -85,8 +84,7 @@ func TestAnOldDiskMayForgetAnInstallThatNoOtherMemberKnew(t *testing.T) {
 			s.require(peer == first.machine || peer.disk.records[0].View.Current.Number == 1, "another server knows of the install")
 		}
 		s.loses = func(k *packet) bool {
-			m, ok := k.Body.(*reconfig.Message)
-			return ok && m.Kind == reconfig.IsFilled
+			return is[*reconfig.IsFilled](k)
 		}
 		s.rewind(first.machine, snapshot)
 		s.rebootAll()

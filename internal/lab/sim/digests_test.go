@@ -60,9 +60,9 @@ func TestUpgradedServersAgreeOnADigestKey(t *testing.T) {
 		s.runFor(5 * time.Second)
 		listed := false
 		s.loses = func(k *packet) bool {
-			m, ok := k.Body.(*reconfig.Message)
-			listed = listed || ok && m.Kind == reconfig.Listing
-			s.require(!ok || m.Kind != reconfig.Listing || len(m.Entries) == 0, "equal copies still list their names")
+			m, ok := k.Body.(*reconfig.Listing)
+			listed = listed || ok
+			s.require(!ok || len(m.Entries) == 0, "equal copies still list their names")
 			return false
 		}
 		s.awaitDone(settleLimit, "anti-entropy", func() bool { return listed })

@@ -80,7 +80,7 @@ func TestDoubtComesTooLateToRecallASweep(t *testing.T) {
 		fast := s.listener(1)
 		var queued []*packet
 		s.loses = func(k *packet) bool {
-			if m, ok := k.Body.(*reconfig.Message); ok && m.Kind == reconfig.Sweep {
+			if is[*reconfig.Sweep](k) {
 				queued = append(queued, k)
 			}
 			return k.from == fast

@@ -44,11 +44,13 @@ func TestAnExcuseRestartsACatchUp(t *testing.T) {
 			switch m := k.Body.(type) {
 			case *register.Message:
 				return m.Kind != register.Offer && k.to != writer.id && (k.from != writer || k.to != late)
-			case *reconfig.Message:
-				if m.Kind == reconfig.Listing && m.Purpose == reconfig.ForCatchUp && k.from != writer {
+			case *reconfig.Listing:
+				if m.CatchUp && k.from != writer {
 					pulled.Add(k.from.id)
 				}
-				return m.Kind == reconfig.Values || m.Kind == reconfig.Listing && k.from == writer
+				return k.from == writer
+			case *reconfig.Values:
+				return true
 			}
 			return false
 		}
@@ -98,8 +100,8 @@ func TestAnExcuseDoesNotHoldInAnOlderView(t *testing.T) {
 			switch m := k.Body.(type) {
 			case *node.Gossip:
 				return deaf.Has(k.to) && len(m.Views) > 0
-			case *reconfig.Message:
-				if k.Shard == 1 && m.Kind == reconfig.Prepare {
+			case *reconfig.Prepare:
+				if k.Shard == 1 {
 					return true
 				}
 			}

@@ -30,8 +30,7 @@ type finishedFlush struct {
 }
 
 func (w *world) keepsFromRelease(k *packet) bool {
-	m, ok := k.Body.(*reconfig.Message)
-	return w.holdsFormer && ok && m.Kind == reconfig.IsInstalled
+	return w.holdsFormer && is[*reconfig.IsInstalled](k)
 }
 
 // beginFalseLosses is called just before the storm.
@@ -157,7 +156,7 @@ func (w *world) checkLateVersion(p *process, o *object, tag register.Tag) {
 	if tag.Time >= f.before || !f.read.Less(tag) || p.receiving == nil || !p.node.View(o.shard).Has(p.id) {
 		return
 	}
-	if m, ok := p.receiving.Body.(*reconfig.Message); ok && m.Kind == reconfig.Page {
+	if is[*reconfig.Page](p.receiving) {
 		w.failf("%v takes %s at %v from a handoff, after a flush that found %v", p, o.name, tag, f.read)
 	}
 }

@@ -17,8 +17,7 @@ func TestOneMembersHorizonThatIsAheadRefusesNoAdd(t *testing.T) {
 	leased(t, 10*time.Minute, func(s scene, o *counter) {
 		sweeper, member := s.listener(1), s.listener(2)
 		s.loses = func(k *packet) bool {
-			m, ok := k.Body.(*reconfig.Message)
-			return !ok || m.Kind != reconfig.Sweep || k.from != sweeper || k.to != member.id
+			return !is[*reconfig.Sweep](k) || k.from != sweeper || k.to != member.id
 		}
 		sweeper.skew, member.skew = time.Hour, time.Hour
 		s.runFor(10 * time.Second)

@@ -48,8 +48,7 @@ func TestAnInvitedServerKeepsAnOrphan(t *testing.T) {
 		s.do(leaver.id, opWrite)
 		invited := false
 		s.loses = func(k *packet) bool {
-			m, ok := k.Body.(*reconfig.Message)
-			invited = invited || ok && m.Kind == reconfig.Invite
+			invited = invited || is[*reconfig.Invite](k)
 			return false
 		}
 		s.resign(leaver)
@@ -97,7 +96,7 @@ func TestANewcomerOfASilentMajorityKeepsAnOrphan(t *testing.T) {
 		s.do(leaver.id, opWrite)
 		var newcomer *process
 		s.loses = func(k *packet) bool {
-			if m, ok := k.Body.(*reconfig.Message); ok && m.Kind == reconfig.IsWarming {
+			if is[*reconfig.IsWarming](k) {
 				newcomer = k.from
 			}
 			return false

@@ -31,8 +31,7 @@ func (s scene) recoverBesideALeaver(after time.Duration, atLeaver bool) {
 	s.drain(leaver)
 	s.runFor(after)
 	s.loses = func(k *packet) bool {
-		m, ok := k.Body.(*reconfig.Message)
-		return ok && m.Kind == reconfig.Values
+		return is[*reconfig.Values](k)
 	}
 	at := s.other(leaver)
 	if atLeaver {

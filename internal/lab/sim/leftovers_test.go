@@ -23,8 +23,7 @@ func TestAFloorIsNotRaisedAtAMemberThatMissedTheCollectionsEnd(t *testing.T) {
 					s.runFor(20 * time.Second)
 					m, missed := s.listener(victim+1).machine, false
 					s.loses = func(k *packet) bool {
-						msg, ok := k.Body.(*reconfig.Message)
-						if !ok || msg.Kind != reconfig.Forget || missed || k.to != m.id && victim > 0 {
+						if !is[*reconfig.Forget](k) || missed || k.to != m.id && victim > 0 {
 							return false
 						}
 						if missed = true; restarts {
@@ -186,8 +185,7 @@ func TestAFloorIsNotRaisedWhileASeatCanBeTakenBack(t *testing.T) {
 		s.runFor(5 * time.Second)
 		standIn := s.voteOut(victim, time.Hour)
 		s.loses = func(k *packet) bool { // its backfill takes a while, as that of a large shard does
-			m, ok := k.Body.(*reconfig.Message)
-			return ok && k.to == standIn.id && m.Kind == reconfig.Values
+			return k.to == standIn.id && is[*reconfig.Values](k)
 		}
 		s.runFor(time.Second)
 		raised := 0

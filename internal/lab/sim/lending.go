@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/invariant"
@@ -45,12 +46,13 @@ func mapValues(body any, f func(register.Value) register.Value) any {
 			m.Payload, payload.Update = payload, mapUpdate(payload.Update)
 		}
 		m.Value, body = f(m.Value), m
-	case *reconfig.Message:
-		m, objects := new(*m), m.Objects
-		m.Objects, body = nil, m
-		for _, o := range objects {
-			o.Version.Value = f(o.Version.Value)
-			m.Objects = append(m.Objects, o)
+	case reconfig.Message:
+		objects := slices.Clone(reconfig.ObjectsIn(m))
+		for i := range objects {
+			objects[i].Version.Value = f(objects[i].Version.Value)
+		}
+		if len(objects) > 0 {
+			body = withObjects(m, objects)
 		}
 	case *node.Request:
 		m = new(*m)

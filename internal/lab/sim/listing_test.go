@@ -57,8 +57,8 @@ func TestScansReadABoundedNumberOfBytesAtOnce(t *testing.T) {
 		reading, most := map[string]bool{}, 0
 		s.loses = func(k *packet) bool {
 			switch m := k.Body.(type) {
-			case *reconfig.Message:
-				return m.Kind == reconfig.Values // so that only the scans copy anything
+			case *reconfig.Values:
+				return true // so that only the scans copy anything
 			case *register.Message:
 				if k.to == behind.id && len(m.Value.Data) == size {
 					reading[m.Name] = true

@@ -55,8 +55,7 @@ func TestALongRecoveryKeepsWhatAnOrphanHasGainedFromALeaver(t *testing.T) {
 
 		unread := []quorum.ServerID{heir.id, keeper.id}
 		s.loses = func(k *packet) bool {
-			m, ok := k.Body.(*reconfig.Message)
-			return ok && m.Kind == reconfig.Page && k.from.id == leaver.id && slices.Contains(unread, k.to)
+			return is[*reconfig.Page](k) && k.from.id == leaver.id && slices.Contains(unread, k.to)
 		}
 		s.drain(leaver)
 		s.awaitMachine(func(m *machine) bool { return m == keeper && m.disk.records[0].Orphan != 0 })
@@ -117,12 +116,12 @@ func TestARecoveryKeepsALeaversLinkToItself(t *testing.T) {
 		s.runFor(time.Minute)
 		slowUntil, readers := s.now+7*time.Second, quorum.Set{}
 		s.loses = func(k *packet) bool {
-			m, ok := k.Body.(*reconfig.Message)
-			if ok && m.Kind == reconfig.ReadPage {
+			if is[*reconfig.ReadPage](k) {
 				readers.Add(k.from.id)
 			}
-			tooSoon := ok && m.Kind == reconfig.Merge && m.Purpose == reconfig.ForHandoff && len(readers) == 0
-			return tooSoon || ok && m.Kind == reconfig.Page && s.now < slowUntil
+			m, ok := k.Body.(*reconfig.Merge)
+			tooSoon := ok && m.Purpose == reconfig.ForHandoff && len(readers) == 0
+			return tooSoon || is[*reconfig.Page](k) && s.now < slowUntil
 		}
 		s.drain(leaver)
 		s.runFor(time.Second)

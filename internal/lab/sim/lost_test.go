@@ -48,8 +48,7 @@ func TestALeaverWhoseLogIsLostSendsItAgain(t *testing.T) {
 		s.do(leaver.id, opWrite)
 		lost := map[quorum.ServerID]int{}
 		s.loses = func(k *packet) bool {
-			m, ok := k.Body.(*reconfig.Message)
-			if ok && m.Kind == reconfig.HandOnLog {
+			if is[*reconfig.HandOnLog](k) {
 				lost[k.to]++
 				return lost[k.to] <= 2
 			}

@@ -23,12 +23,11 @@ func TestADiskMayDropItsCopyWhileAnotherFinishesAProposalThatItHasForgotten(t *t
 
 		finishing := false
 		s.loses = func(k *packet) bool {
-			msg, ok := k.Body.(*reconfig.Message)
-			if ok && msg.Kind == reconfig.Accept {
+			if is[*reconfig.Accept](k) {
 				finishing = finishing || k.from.machine == acceptor
 				return k.to != acceptor.id
 			}
-			return ok && msg.Kind == reconfig.IsInstalled && !finishing
+			return is[*reconfig.IsInstalled](k) && !finishing
 		}
 		s.drain(leaver)
 		s.awaitDone(handoverLimit, "the acceptance", func() bool { return slices.Contains(acceptor.disk.records[0].Proposal, m.id) })
@@ -47,8 +46,7 @@ func TestADiskMayDropItsCopyWhileAnotherFinishesAProposalThatItHasForgotten(t *t
 		s.requireOnlyThatProposalExcused(m, acceptor.id, consented)
 
 		s.loses = func(k *packet) bool { // or it would make a new copy, and consent again
-			msg, ok := k.Body.(*reconfig.Message)
-			return ok && msg.Kind == reconfig.Listing && k.to == m.id
+			return is[*reconfig.Listing](k) && k.to == m.id
 		}
 		s.awaitDone(handoverLimit, "the disk's retirement", func() bool { return m.gone })
 		s.require(s.chains[0].configs[len(s.chains[0].configs)-1].Has(m.id), "the proposal has not been chosen")

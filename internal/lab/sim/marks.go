@@ -36,12 +36,16 @@ func (w *world) markDelivery(p *process, k *packet) {
 		}
 	}
 	switch m := k.Body.(type) {
-	case *reconfig.Message:
-		w.markIf(m.Kind == reconfig.Promise && m.Members != nil, "promise reveals a proposal")
-		w.markIf(m.Kind == reconfig.Outbid, "outbid")
-		w.markIf(m.Kind == reconfig.List && m.After != "", "second page of a listing")
-		w.markIf(m.Kind == reconfig.Listing && len(m.Entries) > w.mix.Limits.PullWindow*w.mix.Limits.FetchNames, "more chunks than a window")
-		w.markIf(m.Kind == reconfig.Values && len(m.Entries) > 0, "values outgrew their chunk")
+	case *reconfig.Promise:
+		w.markIf(m.Members != nil, "promise reveals a proposal")
+	case *reconfig.Outbid:
+		w.mark("outbid")
+	case *reconfig.List:
+		w.markIf(m.After != "", "second page of a listing")
+	case *reconfig.Listing:
+		w.markIf(len(m.Entries) > w.mix.Limits.PullWindow*w.mix.Limits.FetchNames, "more chunks than a window")
+	case *reconfig.Values:
+		w.markIf(len(m.Again) > 0, "values outgrew their chunk")
 	case *register.Message:
 		w.markIf(m.Kind == register.Accept && len(m.Via) > 0, "offer accepted after being passed on")
 		w.markIf(m.Kind == register.Refuse && len(m.Via) > 0, "offer refused after being passed on")

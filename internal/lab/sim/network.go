@@ -40,11 +40,9 @@ func (w *world) dropValues(from, to *machine, d time.Duration) {
 }
 
 func carriesValues(e node.Envelope) bool {
-	switch m := e.Body.(type) {
-	case *register.Message:
+	switch e.Body.(type) {
+	case *register.Message, *reconfig.Values:
 		return true
-	case *reconfig.Message:
-		return m.Kind == reconfig.Values
 	}
 	return false
 }
@@ -143,8 +141,8 @@ func (w *world) selectiveFault(k *packet) (loses bool, delay time.Duration) {
 		if u, ok := m.Payload.(*update.Message); ok {
 			kind = 16 + uint64(u.Kind)
 		}
-	case *reconfig.Message:
-		kind = 32 + uint64(m.Kind)
+	case reconfig.Message:
+		kind = 32 + kindNumbers[m.Kind()]
 	}
 	from := k.from.id
 	if w.mix.SelectiveAll {

@@ -15,9 +15,9 @@ import (
 func (s scene) fillToReserve(m *machine) {
 	m.fullness, m.outOfRoom = node.DiskNearlyFull|node.DiskFull|node.DiskExhausted, true
 	s.loses = func(k *packet) bool {
-		page, ok := k.Body.(*reconfig.Message)
+		m, ok := k.Body.(reconfig.Message)
 		to := s.listener(k.to)
-		return ok && len(page.Objects) > 0 && to != nil && to.outOfRoom
+		return ok && len(reconfig.ObjectsIn(m)) > 0 && to != nil && to.outOfRoom
 	}
 	s.gossipFullness()
 }

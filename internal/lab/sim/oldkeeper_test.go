@@ -26,8 +26,7 @@ func TestARecoveryKeepsTheOnlyOrphanThoughItCountsAsOlder(t *testing.T) {
 		s.require(keeper.disk.objects[0].Tag == acknowledged, "the orphan lacks the acknowledged value")
 
 		s.loses = func(k *packet) bool {
-			m, ok := k.Body.(*reconfig.Message)
-			return ok && m.Kind == reconfig.Values
+			return is[*reconfig.Values](k)
 		}
 		s.recoverFromEverything(keeper.proc)
 		s.runFor(10 * time.Second)
@@ -54,8 +53,8 @@ func TestAnOrphanThatTakesALeaversPlaceBringsNoDeletedObjectBack(t *testing.T) {
 		keeper := s.leaveAnOrphanOf(snapshot)
 
 		s.loses = func(k *packet) bool {
-			m, ok := k.Body.(*reconfig.Message)
-			return ok && m.Kind == reconfig.Merge && m.Purpose == reconfig.ForHandoff
+			m, ok := k.Body.(*reconfig.Merge)
+			return ok && m.Purpose == reconfig.ForHandoff
 		}
 		s.drain(leaver)
 		s.runFor(10 * time.Second)

@@ -32,12 +32,13 @@ type ballotIn struct {
 }
 
 // checkBallot requires that a proposer asks for acceptances only once a majority has promised that very ballot.
-func (w *world) checkBallot(p *process, e node.Envelope, m *reconfig.Message) {
-	key := ballotIn{e.Shard, e.Epoch, m.Ballot}
-	switch m.Kind {
-	case reconfig.Promise:
+func (w *world) checkBallot(p *process, e node.Envelope, m reconfig.Message) {
+	switch m := m.(type) {
+	case *reconfig.Promise:
+		key := ballotIn{e.Shard, e.Epoch, m.Ballot}
 		w.promises[key] = append(w.promises[key], p.id)
-	case reconfig.Accept:
+	case *reconfig.Accept:
+		key := ballotIn{e.Shard, e.Epoch, m.Ballot}
 		promised := func(id quorum.ServerID) bool { return id == p.id || w.promises[key].Has(id) } // its own promise is no message
 		if view := p.node.View(e.Shard); !view.Current.Majority(promised) {
 			w.failf("%v proposes a successor of %v under %v, which only %v have promised", p, view, m.Ballot, short(w.promises[key]))

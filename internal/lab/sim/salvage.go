@@ -36,9 +36,9 @@ func (m *machine) setAsideCopies() map[quorum.Shard][]rescue.SetAsideCopy {
 }
 
 // LoadSetAside reads one object a page.
-func (p *process) LoadSetAside(_ uint64, s quorum.Shard, after string, done func(reconfig.Message)) {
+func (p *process) LoadSetAside(_ uint64, s quorum.Shard, after string, done func(reconfig.Page)) {
 	r := p.setAside.records[s]
-	page := reconfig.Message{AsOf: r.AsOf(p.setAside.former), Horizon: r.Horizon}
+	page := reconfig.Page{AsOf: r.AsOf(p.setAside.former), Horizon: r.Horizon}
 	for _, o := range p.w.objects {
 		v := p.setAside.objects[o.index]
 		if o.shard != s || o.name <= after || v.Tag.IsZero() {

@@ -43,7 +43,7 @@ func (s scene) collectWithoutTheCollector(o *counter) (m *machine, snapshot *dis
 	s.do(other.id, opDelete)
 	cut := false
 	s.loses = func(k *packet) bool {
-		cut = cut || isOfKind(k, reconfig.Hold)
+		cut = cut || is[*reconfig.Hold](k)
 		return cut && (k.from == collector) != (k.to == m.id)
 	}
 	s.awaitDone(6*timing.AntiEntropy, m, func() bool { return cut })
@@ -59,7 +59,7 @@ func (s scene) goBackWhileJoining(m *machine, snapshot *disk, leaver *machine) {
 	joining := func(x *machine) bool { return x.disk.records[0].View.Next.Has(m.id) }
 	staysJoint := true
 	s.loses = func(k *packet) bool {
-		return isOfKind(k, reconfig.Recalled) || staysJoint && isOfKind(k, reconfig.IsFilled) && k.from.node.View(0).Next.Has(m.id)
+		return is[*reconfig.Recalled](k) || staysJoint && is[*reconfig.IsFilled](k) && k.from.node.View(0).Next.Has(m.id)
 	}
 	s.drain(leaver)
 	s.awaitDone(handoverLimit, "the choice", func() bool {
@@ -78,9 +78,4 @@ func (s scene) goBackWhileJoining(m *machine, snapshot *disk, leaver *machine) {
 	staysJoint = false
 	s.stepUntil(func() bool { return !joining(m) })
 	s.require(m.disk.records[0].View.Has(m.id), "the old disk has lost its seat")
-}
-
-func isOfKind(k *packet, kind reconfig.Kind) bool {
-	m, ok := k.Body.(*reconfig.Message)
-	return ok && m.Kind == kind
 }

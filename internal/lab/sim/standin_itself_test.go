@@ -16,8 +16,7 @@ func TestAServerThatStandsInForItselfSettles(t *testing.T) {
 		s.do(observer.id, opWrite)
 		standIn := s.voteOut(owner.proc, time.Hour)
 		s.loses = func(k *packet) bool { // its backfill takes a while, as that of a large shard does
-			m, ok := k.Body.(*reconfig.Message)
-			return ok && k.to == standIn.id && m.Kind == reconfig.Values
+			return k.to == standIn.id && is[*reconfig.Values](k)
 		}
 		s.stop(owner)
 		s.forgetShard(owner, 0, 1000)

@@ -129,12 +129,14 @@ func (w *world) targetMessage(k *packet) (loses bool, delay time.Duration) {
 			return false, w.upTo(8 * w.mix.Latency)
 		}
 		return misses(k.to), 0
-	case *reconfig.Message:
-		if m.Kind == reconfig.Listing && len(m.Entries) > 1 && w.mix.Padding > 0 && w.chance(w.mix.Race) {
+	case *reconfig.Listing:
+		if len(m.Entries) > 1 && w.mix.Padding > 0 && w.chance(w.mix.Race) {
 			return false, w.rewriteListed(k.from, m.Entries[0])
 		}
-		return m.Kind == reconfig.Values && k.to == t.newcomer && misses(k.to) ||
-			m.Kind == reconfig.IsFilled && t.ahead.Has(from) && !t.ahead.Has(k.to), 0
+	case *reconfig.Values:
+		return k.to == t.newcomer && misses(k.to), 0
+	case *reconfig.IsFilled:
+		return t.ahead.Has(from) && !t.ahead.Has(k.to), 0
 	}
 	return false, 0
 }

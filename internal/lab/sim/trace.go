@@ -6,6 +6,7 @@ import (
 
 	fd "github.com/theseus-mem/theseus/internal/core/detector"
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -122,7 +123,7 @@ func describe(e node.Envelope) string {
 	switch m := e.Body.(type) {
 	case *register.Message:
 		return fmt.Sprintf("%s %v range=%v", about, m, m.ConfigRange)
-	case *reconfig.Message:
+	case reconfig.Message:
 		return about + " " + describeReconfig(m)
 	case *node.Request:
 		return fmt.Sprintf("%s request %s %q id=%x value=%s", about, opNames[m.Op], m.Name, m.ID, m.Value.Data)
@@ -142,21 +143,29 @@ func describe(e node.Envelope) string {
 	return fmt.Sprintf("%s %+v", about, e.Body)
 }
 
-func describeReconfig(m *reconfig.Message) string {
-	text := m.Kind.String()
-	if m.Ballot.Round != 0 {
-		text += fmt.Sprintf(" ballot=%d/%x", m.Ballot.Round, m.Ballot.Boot)
+// describeReconfig shows a message's own ballot, its members, the member that it replaces, and the versions that it names.
+func describeReconfig(m reconfig.Message) string {
+	text := m.Kind()
+	var ballots []paxos.Ballot
+	if fieldsOf(m, func(b *paxos.Ballot) { ballots = append(ballots, *b) }); len(ballots) > 0 && ballots[0].Round != 0 {
+		text += fmt.Sprintf(" ballot=%d/%x", ballots[0].Round, ballots[0].Boot)
 	}
-	if m.Members != nil {
-		text += " " + short(m.Members)
-	}
-	if m.Out != 0 {
-		text += fmt.Sprintf(" for s%x", uint64(m.Out))
-	}
-	for _, e := range m.Entries {
-		text += fmt.Sprintf(" %s@%v", e.Name, e.Tag)
-	}
-	for _, o := range m.Objects {
+	fieldsOf(m, func(members *[]quorum.ServerID) {
+		if *members != nil {
+			text += " " + short(*members)
+		}
+	})
+	fieldsOf(m, func(out *quorum.ServerID) {
+		if *out != 0 {
+			text += fmt.Sprintf(" for s%x", uint64(*out))
+		}
+	})
+	fieldsOf(m, func(entries *[]register.Entry) {
+		for _, e := range *entries {
+			text += fmt.Sprintf(" %s@%v", e.Name, e.Tag)
+		}
+	})
+	for _, o := range reconfig.ObjectsIn(m) {
 		text += fmt.Sprintf(" %s@%v", o.Name, o.Version.Tag)
 	}
 	return text

@@ -71,8 +71,7 @@ func TestAVotedOutDiskFromBeforeACollectionTakesNoSeatBack(t *testing.T) {
 		snapshot := m.disk.clone()
 		s.deleteByUpdate(m.proc, o)
 		s.loses = func(k *packet) bool { // so that the stand-in keeps its mark
-			list, ok := k.Body.(*reconfig.Message)
-			return ok && list.Kind == reconfig.List && k.from.machine != m && s.installed().IsStandIn(k.from.id)
+			return is[*reconfig.List](k) && k.from.machine != m && s.installed().IsStandIn(k.from.id)
 		}
 		s.voteOut(m.proc, time.Hour)
 		s.goBackUnnoticed(m, snapshot)
@@ -92,8 +91,7 @@ func TestADiskFromBeforeACollectionWithoutItIsSetAside(t *testing.T) {
 		s.do(other.id, opDelete)
 		cut := false
 		s.loses = func(k *packet) bool {
-			hold, ok := k.Body.(*reconfig.Message)
-			cut = cut || ok && hold.Kind == reconfig.Hold
+			cut = cut || is[*reconfig.Hold](k)
 			return cut && (k.from == collector) != (k.to == m.id)
 		}
 		s.awaitDone(6*timing.AntiEntropy, m, func() bool { return cut })

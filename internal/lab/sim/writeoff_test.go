@@ -148,8 +148,10 @@ func TestALostVersionOnOneMemberIsBuiltOn(t *testing.T) {
 			holder.disk.others[o.name] = lost
 			s.loses = func(k *packet) bool { // it tells of the version only in its promises, until a sequencer leads
 				m, u := updateIn(k)
-				if r, ok := k.Body.(*reconfig.Message); ok && k.from.machine == holder {
-					r.Entries = slices.DeleteFunc(slices.Clone(r.Entries), func(e register.Entry) bool { return e.Name == o.name })
+				if r, ok := k.Body.(reconfig.Message); ok && k.from.machine == holder {
+					fieldsOf(r, func(entries *[]register.Entry) {
+						*entries = slices.DeleteFunc(slices.Clone(*entries), func(e register.Entry) bool { return e.Name == o.name })
+					})
 				}
 				return m != nil && u == nil && m.Name == o.name && k.from.machine == holder && m.Kind != register.Store
 			}

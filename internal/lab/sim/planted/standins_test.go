@@ -32,7 +32,7 @@ func init() {
 		bug{"a stand-in takes part in tombstone GC", "reconfig/tombstones.go",
 			" || !s.Complete()", ""},
 		bug{"a kept copy rejoins after a tombstone GC that it missed", "reconfig/pull.go",
-			" || p.gather.reclaims && s.missedTombstoneGC(p.gather, m.Horizon)", ""},
+			"p.gather.reclaims && s.missedTombstoneGC(p.gather, source)", "false"},
 	)
 }
 

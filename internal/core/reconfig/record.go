@@ -1,0 +1,49 @@
+package reconfig
+
+import (
+	"github.com/theseus-mem/theseus/internal/core/paxos"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// Record is what a server keeps on disk for a shard, beside its objects. For a
+// shard that the server doesn't hold, the record has only the view, which says
+// where to send requests.
+type Record struct {
+	View quorum.View
+
+	// Since is the first configuration that this server's copy was made for.
+	// It is zero unless there is a copy that others may be counting on.
+	Since uint64
+	// Orphan is the copy's AsOf if it belongs to no configuration (orphan.go), and otherwise zero.
+	Orphan uint64
+	// Amnesia is set on an orphan that the shard may still be counting on (amnesia.go).
+	Amnesia bool
+	// Horizon stands for the tombstones that the copy has dropped.
+	Horizon register.Horizon
+	// StandsInFor is set while the copy votes but lacks the shard's old data. It
+	// names the member that this server replaced.
+	StandsInFor quorum.ServerID
+	// LastMember is the newest configuration before View in which the copy is known to have been a member.
+	LastMember uint64
+	// Tentatives are the tags that the copy has taken alone, and may go back from.
+	Tentatives []Tentative
+	// OwesReread is set from when the shard shrinks until the copy has been read, and has no damage (shrink.go).
+	OwesReread bool
+	// MissedDeletes is set on a copy without a seat that lacks tombstones which the members have dropped (catchup.go).
+	MissedDeletes bool
+	// Past is set while View and LastMember are hearsay, which the copy has saved since a restart, and before it was woken.
+	Past Past
+
+	// The rest is about the successor of a stable View, and ends with that view.
+	Consent []quorum.ServerID // a newcomer's proposal
+	paxos.Acceptor
+	Proposal         []quorum.ServerID // what was Accepted
+	ProposalStandIns []quorum.StandIn
+}
+
+// Past is what a copy knew before a restart muted it. An old disk is judged by that (catchup.go), however often it starts.
+type Past struct {
+	Config     uint64 // the current one
+	LastMember uint64 // the newest that was known to have the copy
+}
