@@ -133,13 +133,14 @@ Nothing has been changed. To go ahead:
 func lostIDs(s client.Status, names []string) ([]string, error) {
 	var ids []string
 	for _, name := range names {
+		name = strings.TrimSpace(name)
 		server, err := client.FindServer(s, name)
 		if id, notID := quorum.ParseServerID(name); err != nil && notID == nil {
 			ids = append(ids, id.String()) // it holds no seat, and the server will know whether it kept copies
 			continue
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%w\nRun 'theseus recover' alone to see the dead servers", err)
+			return nil, fmt.Errorf("%w\n'theseus status' lists the servers", err)
 		}
 		if !stopped(server) && server.Forgotten == 0 {
 			return nil, fmt.Errorf("server %s is %s, not dead; nothing was changed", server.ID, server.State)

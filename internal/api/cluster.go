@@ -58,6 +58,9 @@ type Admin interface {
 	// Recover restarts the shards that lost their majority with the named
 	// servers, from whatever copies survive, and returns those shards.
 	Recover(ctx context.Context, lostServers []string) ([]int, error)
+	// Forget ends the waits for servers whose processes are dead and whose disks are destroyed.
+	// It returns the shards that it has left alone, because they have lost their majority.
+	Forget(ctx context.Context, servers []string) ([]int, error)
 	// RaiseVersions takes a step of a Raise. It is repeated with its own result until no shard is Left.
 	RaiseVersions(ctx context.Context, r Raise) (Raise, error)
 	// ConfirmTime ends a doubt about the time with this server's wall clock, if that agrees with the caller's.
@@ -103,6 +106,8 @@ type Status struct {
 
 	// Waits lists the servers with copies that don't vote until they have caught up, as after a reboot.
 	Waits []Wait `json:"waits,omitempty"`
+	// WaitingFor has the ids of the servers that any of them is waiting for.
+	WaitingFor []string `json:"waiting_for"`
 
 	Moves Moves `json:"moves"`
 	// UnsettledFor is how long this server has seen the cluster unsettled, and

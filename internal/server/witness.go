@@ -1,18 +1,14 @@
 package server
 
 import (
-	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
-	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/store/votefile"
-	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // openWitness is called by the store, before it records this start.
@@ -57,27 +53,24 @@ func publicWaits(waits []node.Wait) (public []api.Wait) {
 	return public
 }
 
+// waitingFor lists the servers that any of the waits is for, in order.
+func waitingFor(waits []api.Wait) []string {
+	ids := []string{}
+	for _, w := range waits {
+		ids = append(ids, w.For...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
 // logWait is for each survey. It repeats itself when this server has come to wait for other servers than before.
 func (s *Server) logWait(before, now api.Status) {
 	w := now.WaitOf(s.self.ID)
 	news := before.Self.State == api.Waiting || !slices.Equal(w.For, before.WaitOf(s.self.ID).For)
 	if len(w.For) > 0 && now.Self.State != api.Waiting && news { // at first it has yet to meet its peers
 		ids := strings.Join(w.For, ",")
-		s.log.Error("copies can't catch up, and don't vote, until these servers answer; start them, or if they are gone for good run the command",
-			"shards", len(w.Shards), "first_shards", w.Shards[:min(len(w.Shards), 20)], "waiting_for", ids, "command", "theseus recover --accept-data-loss "+ids)
-	}
-}
-
-// excuse tells every server of an operator's decision, until none waits for the lost servers or a while has passed.
-func (s *Server) excuse(ctx context.Context, lost quorum.Set) {
-	awaitsLost := func(w node.Wait) bool { return slices.ContainsFunc(w.For, lost.Has) }
-	for began, awaited := time.Now(), true; awaited && time.Since(began) < timing.Gossip; {
-		awaited = false
-		s.event(func() {
-			if awaited = slices.ContainsFunc(s.node.Waits(), awaitsLost); awaited {
-				s.node.Excuse(lost)
-			}
-		})
-		awaited = awaited && wait.Sleep(ctx, timing.SlowPoll)
+		s.log.Error("copies can't catch up, and don't vote, until these servers answer; start them, or if their disks are destroyed run the command",
+			"shards", len(w.Shards), "first_shards", w.Shards[:min(len(w.Shards), 20)], "waiting_for", ids,
+			"command", "theseus forget "+strings.Join(w.For, " "), "if_damaged_or_set_aside", "theseus recover --accept-data-loss "+ids)
 	}
 }

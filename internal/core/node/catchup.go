@@ -79,11 +79,6 @@ func (r *catchUpRound) knowsView(s *shard) bool {
 	return false
 }
 
-// excusedIn leaves out a named server that is running after all, unless it has amnesia in the shard.
-func (c *diskCheck) excusedIn(s *shard) quorum.Set {
-	return slices.DeleteFunc(slices.Clone(c.excused[s.id]), func(id quorum.ServerID) bool { return !c.members.Gone(id) && !s.rescue.ForgottenBy(id) })
-}
-
 // ownWait describes this server's seats that have yet to catch up.
 func (c *diskCheck) ownWait() (w Wait) {
 	if !c.unproven || c.allWorking {
@@ -139,43 +134,6 @@ func (n *Node) NoteCaughtUp(id quorum.ServerID, start uint64) {
 func (c *diskCheck) saveLedgerNow() {
 	c.saveAt = 0
 	c.saveLedger()
-}
-
-// excuse holds from the view in which it was given. A disk that has gone back may still be in an older one, from before the lost
-// server left the shard. Without that server it would never hear of the handover, and could form a quorum with a member that missed it.
-func (c *diskCheck) excuse(s *shard, given quorum.Epoch, lost []quorum.ServerID) {
-	if c.allWorking || s.View().Epoch() < given {
-		return
-	}
-	excused := c.excused[s.id]
-	for _, id := range lost {
-		excused.Add(id)
-	}
-	c.excused[s.id] = excused
-}
-
-// Excuse lets the copies of all running servers catch up without the lost ones, wherever this server's views name
-// those. So it must follow a census. It must be repeated for as long as Waits names any of the lost servers.
-func (n *Node) Excuse(lost quorum.Set) {
-	defer n.finishEvent()
-	n.excuse(lost)
-}
-
-func (n *Node) excuse(lost quorum.Set) {
-	for _, s := range n.shards.all {
-		for _, id := range lost {
-			if !s.View().Has(id) {
-				continue
-			}
-			m := &reconfig.Excuse{Members: []quorum.ServerID{id}}
-			n.diskCheck.excuse(s, s.View().Epoch(), m.Members)
-			for _, waiter := range s.rescue.CatchingUp() {
-				if waiter != n.id {
-					s.Tell(waiter, m)
-				}
-			}
-		}
-	}
 }
 
 // DiskProven reports whether the disk is known to have all that it ever promised. Only then may a witness vouch for it.

@@ -17,6 +17,7 @@ const (
 	AdminRestart  = "restart"  // as for drain
 	AdminReplicas = "replicas" // the number of copies; nothing
 	AdminRecover  = "recover"  // the ids of lost servers; the shards recovered
+	AdminForget   = "forget"   // the ids of destroyed servers; the shards without a majority
 	AdminRaise    = "raise"    // api.Raise; api.Raise
 	AdminTime     = "time"     // the caller's wall clock; nothing
 )

@@ -198,6 +198,8 @@ func (s *Server) ConfirmTime(context.Context, time.Time) error { return nil }
 
 func (s *Server) Recover(context.Context, []string) ([]int, error) { return nil, nil }
 
+func (s *Server) Forget(context.Context, []string) ([]int, error) { return nil, nil }
+
 func (s *Server) RaiseVersions(context.Context, api.Raise) (api.Raise, error) {
 	return api.Raise{}, nil
 }

@@ -77,7 +77,7 @@ func TestAnExcuseRestartsACatchUp(t *testing.T) {
 		s.loses = nil
 
 		s.awaitWaitFor(old.proc, old, writer.id)
-		old.proc.run(func() { old.proc.node.Excuse(quorum.Set{writer.id}) })
+		old.proc.run(func() { old.proc.node.Excuse(quorum.Set{writer.id}, nil) })
 		s.awaitDone(time.Minute, "the catch-up", old.proc.node.DiskProven)
 		s.do(others[1].id, opRead)
 	})
@@ -120,7 +120,7 @@ func TestAnExcuseDoesNotHoldInAnOlderView(t *testing.T) {
 
 		at := s.listener(heir)
 		s.awaitWaitFor(at, old, lost.id)
-		at.run(func() { at.node.Excuse(quorum.Set{lost.id}) })
+		at.run(func() { at.node.Excuse(quorum.Set{lost.id}, nil) })
 		s.awaitDone(time.Minute, "the catch-up of the other shard", func() bool { return !old.proc.catchesUp(1) })
 		s.runFor(5 * time.Second)
 		s.require(old.proc.node.View(0).Has(lost.id) && stale.proc.node.View(0).Has(lost.id), "the two have heard of the handover")

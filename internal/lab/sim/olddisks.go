@@ -19,8 +19,7 @@ import (
 // has one stands for a machine that was copied with its memory, against which there are only the ledgers.
 func (w *world) witnessed(m *machine, boot uint64) bool {
 	draw := quorum.Mix(w.seed + boot)
-	// Beside a reboot, nobody can show that a lone damaged write never finished. So most seeds that damage those have none.
-	rebooted := w.stormy && draw%3 == 0 && (w.mix.LoneDamage == 0 || w.seed%4 == 1)
+	rebooted := w.stormy && draw%3 == 0 && w.mayReboot()
 	if m.stale != nil {
 		rebooted = draw%16 == 0 // seldom, as the rules for a proven disk are the harder ones to reach
 		m.stale.witnessed, m.proven = !rebooted, true
@@ -33,12 +32,15 @@ func (w *world) witnessed(m *machine, boot uint64) bool {
 	return false
 }
 
+// mayReboot is false in most seeds that damage lone writes. Beside a reboot, nobody can show that such a write never finished.
+func (w *world) mayReboot() bool { return w.mix.LoneDamage == 0 || w.seed%4 == 1 }
+
 // actAsOperator waits for the storm to end. It then names as lost the servers that m says it
 // is waiting for, if they are gone, are kept down, or have amnesia, and some shard can't replace them.
 func (w *world) actAsOperator(m *machine, boot uint64) {
 	w.after(time.Second, func() {
 		p := m.proc
-		if p == nil || p.lineage.Running().Boot != boot || m.stale != nil || p.node.DiskProven() && p.node.Behind() == 0 {
+		if w.noOperator || p == nil || p.lineage.Running().Boot != boot || m.stale != nil || p.node.DiskProven() && p.node.Behind() == 0 {
 			return
 		}
 		for _, wait := range p.node.Waits() {
@@ -49,7 +51,7 @@ func (w *world) actAsOperator(m *machine, boot uint64) {
 			stuck := func(s quorum.Shard) bool { return !w.mendsItself(p, s) }
 			if wait.Server == m.id && !w.stormy && len(lost) > 0 && slices.ContainsFunc(wait.Shards, stuck) && w.hasNewestViews(p) {
 				w.mark("an operator ends a wait")
-				p.run(func() { p.node.Excuse(lost) })
+				p.run(func() { p.node.Excuse(lost, nil) })
 			}
 		}
 		w.actAsOperator(m, boot)

@@ -35,6 +35,7 @@ func (w *world) storm() {
 	w.startIndexers()
 	w.startForger()
 	w.repeat(w.mix.FaultGap, w.strike)
+	w.repeat(100*ms, w.control)
 	w.repeat(w.mix.HandoverGap/time.Duration(w.mix.Replicas), func(p *process) { w.provokeHandover(p, oneOf(w.dice, w.objects...).shard) })
 	w.runFor(w.mix.Storm)
 	w.stormy = false

@@ -38,6 +38,7 @@ type world struct {
 	boots         uint64
 	bootstrapped  bool          // some init has reported success
 	stormy        bool          // faults are being made
+	noOperator    bool          // a scene ends the waits itself
 	grain         time.Duration // timers run only at multiples of this, which makes long waits cheap
 	shardMessages int           // messages about shards so far
 	valuesSent    int

@@ -44,12 +44,18 @@ func TestForgivingBugsAreCaught(t *testing.T) {
 var excusingBugs = []bug{
 	{"an excuse doesn't restart a catch-up", "reconfig/catchup.go",
 		"s.catchUp.isOutdatedBy(terms.Excused)", "false"},
-	{"an excuse holds in every shard and view", "node/catchup.go",
+	{"an excuse holds in every shard and view", "node/forget.go",
 		"slices.Clone(c.excused[s.id])", "slices.Concat(c.excused[0], c.excused[1])"},
+	{"forget takes a running server for destroyed", "node/forget.go",
+		"if !n.members.Gone(id) {", "if false {"},
+	{"forget goes ahead while another holder is down", "node/rescue.go",
+		"!n.members.servers[s.ID].running && !lost.Has(s.ID)", "false"},
+	{"forget ends a wait in a shard that has lost its majority", "node/forget.go",
+		"n.excuse(holders, lost)", "n.excuse(holders, nil)"},
 }
 
 func TestExcusingBugsAreCaught(t *testing.T) {
-	requireScenesCatch(t, excusingBugs, "Excuse")
+	requireScenesCatch(t, excusingBugs, "Excuse|TestForget")
 }
 
 func requireScenesCatch(t *testing.T, bugs []bug, scenes string) {

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/theseus-mem/theseus/client"
+)
+
+func init() {
+	r := remote{pinned: true}
+	r.verb(&cobra.Command{
+		Use:   "forget SERVER...",
+		Short: "Say that a server's process is dead and its disk destroyed",
+		Long: `Say that a server's process is dead and its disk destroyed, so that servers which have
+rebooted stop waiting for it. 'theseus status' says whom they are waiting for.
+
+Run it only if you or your provider know both things. A server that is silent may
+be paused or cut off, and its disk may be alone in having a write.
+
+It is safe to repeat. It is refused while a named server runs, or while another that holds
+shards is down and not named. It restarts no shard that has lost its majority: the exit
+status is 8 if there are any, and 'theseus recover' is for those.
+
+SERVER is an id or the start of one.`,
+		Args: operands(1, math.MaxInt),
+	}, func(ctx context.Context, c *client.Client, args []string) error {
+		status, err := r.operator(c).Status(ctx)
+		if err != nil {
+			return err
+		}
+		ids, err := lostIDs(status, strings.Split(strings.Join(args, ","), ","))
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, max(r.timeout, salvageFor))
+		defer cancel()
+		lost, err := c.Forget(ctx, ids)
+		if err != nil {
+			return err
+		}
+		result := struct {
+			Forgotten []string `json:"forgotten"`
+			Lost      []int    `json:"lost"`
+		}{ids, lost}
+		if len(lost) == 0 {
+			return r.report(result, "No server waits for %s any longer.\n", strings.Join(ids, ", "))
+		}
+		return cmp.Or(r.report(result, "No shard that has a majority waits for %s any longer.\nLeft alone, for lack of a majority: %s. See 'theseus recover'.\n",
+			strings.Join(ids, ", "), shardList(lost)), error(exitError{errReported, exitNoMajority}))
+	})
+}
+
+// forgetAdvice names every stopped server that holds shards, since the command is refused without any one of them.
+func forgetAdvice(s client.Status) string {
+	var ids []string
+	for _, server := range s.Servers {
+		if stopped(server) && server.Shards > 0 {
+			ids = append(ids, server.ID)
+		}
+	}
+	if !slices.ContainsFunc(ids, func(id string) bool { return slices.Contains(s.WaitingFor, id) }) {
+		return ""
+	}
+	return " If their processes are dead and their disks destroyed, run: theseus forget " + strings.Join(ids, " ")
+}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
+
+// A controller runs 'forget' in the middle of the storm, at any server, and often at several at once. It names
+// only servers that are destroyed, and accepts no loss. So every check of the oracle holds across it.
+
+// rebootBesideADeath reboots p, while a server that shares a shard with it is destroyed.
+func (w *world) rebootBesideADeath(p *process) {
+	victims := slices.DeleteFunc(w.running(), func(other *process) bool {
+		shares := func(v quorum.View) bool { return v.Has(p.id) && v.Has(other.id) }
+		return other == p || !slices.ContainsFunc(p.node.Views(), shares) || !w.canLose(other.id)
+	})
+	if len(victims) == 0 || !w.mayReboot() {
+		return
+	}
+	w.crash(p.machine, w.spell(longest/4))
+	p.machine.proven = false
+	w.kill(oneOf(w.dice, victims...))
+}
+
+// destroyed is what a platform knows. A disk of which some machine has a copy is not destroyed.
+func (w *world) destroyed(id quorum.ServerID) bool {
+	return w.disks[id].lost && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.id == id })
+}
+
+// control looks at the status of some server, and runs 'forget' there if a wait is for a destroyed one.
+func (w *world) control(p *process) {
+	isDestroyed := func(wait node.Wait) bool { return slices.ContainsFunc(wait.For, w.destroyed) }
+	if p.forgetting || !p.node.Ready() || !slices.ContainsFunc(p.node.Waits(), isDestroyed) {
+		return
+	}
+	var named quorum.Set
+	for id := quorum.ServerID(1); int(id) < len(w.disks); id++ {
+		if w.destroyed(id) {
+			named.Add(id)
+		}
+	}
+	w.runForget(p, named, func(_ []quorum.Shard, err error) {
+		w.markIf(err == nil, "a destroyed server is forgotten")
+		w.markIf(err != nil, "forget is refused")
+	})
+}
+
+// runForget does what the real server does for the command, and calls done unless p stops first.
+func (w *world) runForget(p *process, named quorum.Set, done func(lost []quorum.Shard, err error)) {
+	w.logf(p.machine, "is told to forget %v", short(named))
+	p.forgetting = true
+	for _, id := range named {
+		w.disks[id].declaredDestroyed = true
+	}
+	giveUpAt := w.now + 2*time.Second
+	var poll func()
+	poll = func() {
+		var lost []quorum.Shard
+		err := node.ErrSalvaging
+		if len(p.node.AskUnheard()) == 0 || w.now >= giveUpAt {
+			lost, err = p.node.Forget(named)
+		}
+		if errors.Is(err, node.ErrSalvaging) && w.now < giveUpAt {
+			w.after(20*ms, func() { p.run(poll) })
+			return
+		}
+		w.logf(p.machine, "ends 'forget': %v, leaving shards %v alone", err, lost)
+		p.node.EndRecovery()
+		p.forgetting = false
+		done(lost, err)
+	}
+	p.run(func() {
+		p.node.BeginRecovery()
+		poll()
+	})
+}
