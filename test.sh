@@ -75,7 +75,7 @@ tests() {
 
 # The default leaves out the tests of test/slow.txt, so that it takes under 12 minutes on two cores. CI runs them.
 quick() {
-	skip="^($(sed 's/ *#.*//; /^$/d' test/slow.txt | paste -sd'|' -))\$" tests
+	skip=$(sed -n 's/^Test.*/^&$/p' test/slow.txt | paste -sd'|' -) tests
 	echo "The tests in test/slow.txt were left to './test.sh all'."
 }
 
