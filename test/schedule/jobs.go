@@ -106,12 +106,13 @@ var ordered = regexp.MustCompile(`HandoversSurvive|UpdatesAreAtomic|EveryOrigina
 
 // usual makes all the jobs but those of open bugs.
 func (p planner) usual() []job {
+	const readFiles = "^Fuzz|^TestScenarios$"
 	jobs := []job{
 		computes(shell("lint", "./test.sh", "lint")),
 		computes(shell("release", "./test.sh", "release")),
-		// The scenarios read files, which are new in each checkout. Apart, they leave the rest cached.
-		computes(goTest("pure", p.paths(pure), "-skip=^TestScenarios$")),
-		computes(goTest("pure/scenarios", p.paths(pure), "-run=^TestScenarios$")),
+		// Scenarios and fuzz tests read files, which are new in each checkout. Apart, they leave the rest cached.
+		computes(goTest("pure", p.paths(pure), "-skip="+readFiles)),
+		computes(goTest("pure/files", p.paths(pure), "-run="+readFiles)),
 		uncached("units", p.paths(unit), "-p=3"),
 		shell("units/race", "./test.sh", "race", "units"),
 		shell("e2e/race", "./test.sh", "race", "clusters"),
