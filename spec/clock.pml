@@ -1,5 +1,5 @@
 /*
- * Who may set the cluster clock (internal/mesh/clock.go). Three servers are the members of every shard, and a
+ * Who may set the cluster clock (internal/core/clock). Three servers are the members of every shard, and a
  * fourth holds none. One member's wall clock is wrong, and the fourth's is wrong in the same way. Servers stop,
  * start, freeze and hear each other in any order, readings outlive their servers, and one timer may leap.
  *

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/clock"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/mesh/frame"
 )
@@ -33,8 +34,8 @@ func TestAFastClockIsSetByTheHandshake(t *testing.T) {
 func TestClocksComeWithinTwoMilliseconds(t *testing.T) {
 	const oneWay, right = 20 * time.Millisecond, time.Hour
 	a, b := newHandLink(t), newHandLink(t)
-	a.m.clock.init(func() time.Duration { return right }, 0)
-	b.m.clock.init(func() time.Duration { return right + 5*time.Second }, 0)
+	a.m.clock.init(clock.New(func() time.Duration { return right }, clock.Saved{}, 0))
+	b.m.clock.init(clock.New(func() time.Duration { return right + 5*time.Second }, clock.Saved{}, 0))
 	for now := time.Second; now < 4*time.Second; now += time.Millisecond {
 		if now%tickEvery == 0 {
 			a.tick(now, now+oneWay, b)
@@ -44,7 +45,7 @@ func TestClocksComeWithinTwoMilliseconds(t *testing.T) {
 		b.read(t, now)
 	}
 	for _, end := range []*handLink{a, b} {
-		if off := end.m.clock.at(0) - right; off.Abs() >= 2*time.Millisecond {
+		if off := end.m.clock.core.Offset - right; off.Abs() >= 2*time.Millisecond {
 			t.Errorf("a clock is out by %v", off)
 		}
 	}
@@ -58,7 +59,7 @@ type clockFleet struct {
 }
 
 type fleetServer struct {
-	clock
+	*clock.Clock
 	wrong  time.Duration // its wall clock
 	region region
 	links  [60]samples
@@ -66,9 +67,9 @@ type fleetServer struct {
 
 const fleetTime = 1000 * time.Hour
 
-func (f *clockFleet) restart(i int, wrong, floor time.Duration) {
+func (f *clockFleet) restart(i int, wrong, saved time.Duration) {
 	s := &fleetServer{wrong: wrong}
-	s.init(func() time.Duration { return fleetTime + s.wrong }, floor)
+	s.Clock = clock.New(func() time.Duration { return fleetTime + s.wrong }, clock.Saved{Time: saved}, 0)
 	f.servers[i] = s
 }
 
@@ -80,7 +81,7 @@ func (f *clockFleet) ping(each int) {
 			s.links[j].add(out + back)
 			s.region.blend(&s.links[j])
 			least := s.region.leastOneWay(&s.links[j])
-			s.observe(quorum.ServerID(j), f.servers[j].read(out), out+back, least, out+back-least)
+			s.Observe(quorum.ServerID(j), f.servers[j].Read(out), out+back, least, out+back-least)
 		}
 	}
 }
@@ -92,14 +93,14 @@ func TestOneServerCannotMoveTheClusterClock(t *testing.T) {
 			expect := func(after string, lead time.Duration) {
 				f.ping(600)
 				for i, s := range f.servers {
-					if off := s.at(0) - fleetTime - lead; off.Abs() > jitter+time.Millisecond {
+					if off := s.Offset - fleetTime - lead; off.Abs() > jitter+time.Millisecond {
 						t.Fatalf("%d servers, %v of jitter: after %s, server %d is out by %v", size, jitter, after, i, off)
 					}
 				}
 			}
-			restartAll := func(wrong, floor time.Duration) {
+			restartAll := func(wrong, saved time.Duration) {
 				for i := range size {
-					f.restart(i, wrong, floor)
+					f.restart(i, wrong, saved)
 				}
 			}
 			for _, wrong := range []time.Duration{2 * time.Hour, -2 * time.Hour, time.Second} {
@@ -110,7 +111,7 @@ func TestOneServerCannotMoveTheClusterClock(t *testing.T) {
 				expect("a restart", 0)
 				f.servers[0].wrong = 10 * wrong
 				expect("a step of a wall clock", 0)
-				f.servers[0].offset.Add(int64(wrong))
+				f.servers[0].Offset += wrong
 				expect("a step of a monotonic clock", 0)
 			}
 			for _, s := range f.servers {
@@ -131,7 +132,7 @@ func TestClocksDoNotCreep(t *testing.T) {
 	}
 	f.ping(3600 * len(f.servers))
 	for _, s := range f.servers {
-		if off := s.at(0) - fleetTime; off.Abs() > time.Millisecond {
+		if off := s.Offset - fleetTime; off.Abs() > time.Millisecond {
 			t.Errorf("a clock has crept by %v", off)
 		}
 	}

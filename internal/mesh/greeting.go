@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/clock"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
 )
@@ -40,7 +41,7 @@ type greeting struct {
 	Link            uint64          `json:",omitempty"`
 	Refusal         string          `json:",omitempty"`
 	Seen            rollback.Mark   `json:",omitzero"` // of the receiver's disk
-	Clock           clockReading
+	Clock           clock.Reading
 
 	askedAt, readAt time.Duration // when the receiver sent the step before this one, and read this
 }

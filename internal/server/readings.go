@@ -89,7 +89,7 @@ func (r readings) ofSelf(out scrape) {
 	out.gauge("theseus_tombstones", "Deleted objects that are still on record here.", float64(deletions.Tombstones))
 	out.counter("theseus_tombstones_dropped_total", "Tombstones that were collected here.", float64(deletions.Dropped))
 	out.gauge("theseus_clock_error_seconds", "How far this machine's clock is ahead of the cluster clock.", r.mesh.ClockError().Seconds())
-	out.gauge("theseus_clock_in_doubt", "1 while the cluster has not confirmed this server's time, so that it refuses the calls that need it.", float64(min(r.mesh.ClockDoubt(), 1)))
+	out.gauge("theseus_clock_in_doubt", "1 while the cluster has not confirmed this server's time, so that it refuses the calls that need it.", float64(min(r.mesh.ClockStatus(), 1)))
 	for i, w := range work {
 		class := []string{"class", background.Class(i).String()}
 		out.counter("theseus_background_work_bytes_total", "Background work done, as the bytes that would cost as much to copy.", float64(w.Done), class...)

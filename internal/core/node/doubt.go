@@ -15,7 +15,7 @@ import (
 //
 // Other reads, writes and listings go on. They need no more than a guess at the time.
 //
-// So does an update that neither gives an expiry nor finds one, if the guess is not ahead (Host.TimeIsFloor).
+// So does an update that neither gives an expiry nor finds one, if the guess is not ahead (Host.TimeIsLowerBound).
 // Its id and its ballot are dated, and a date in the future would block the object until then.
 
 // NeedsTime reports whether the request may date or judge an expiry. A read or a listing does only if it finds one.
@@ -23,7 +23,7 @@ func (r *Request) NeedsTime() bool { return r.Op == Update || r.Attempt.TTL > 0 
 
 // undated returns a copy of u that a clock in doubt may apply, or nil if there can be none.
 func (e *env) undated(u *update.Update) *update.Update {
-	if u == nil || u.TTL > 0 || !e.host.TimeIsFloor() {
+	if u == nil || u.TTL > 0 || !e.host.TimeIsLowerBound() {
 		return nil
 	}
 	u = u.Clone()

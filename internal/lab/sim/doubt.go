@@ -22,10 +22,8 @@ type doubt struct {
 
 func (p *process) TimeConfirmed() bool { return p.w.now >= p.doubt.until }
 
-// TimeIsFloor doesn't wait for the doubt to last, so that seeds often have updates by such a clock beside confirmed ones.
-func (p *process) TimeIsFloor() bool { return p.doubtError() < 0 }
-
-func (p *process) TimeWasLost() bool { return p.w.timeWasLost }
+// TimeIsLowerBound doesn't wait for the doubt to last, so that seeds often have updates by such a clock beside confirmed ones.
+func (p *process) TimeIsLowerBound() bool { return p.doubtError() < 0 }
 
 func (p *process) doubtError() time.Duration {
 	if p.TimeConfirmed() {

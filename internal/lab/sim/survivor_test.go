@@ -52,10 +52,10 @@ func TestAHorizonThatIsAheadDeletesNothingEarly(t *testing.T) {
 	})
 }
 
-// The same, but the horizon is only seconds ahead. That is no excuse in a cluster that has given up a time.
+// The same, but the horizon is only seconds ahead.
 func TestAHorizonThatIsAheadBySecondsDeletesNothingEarly(t *testing.T) {
 	leased(t, 10*time.Minute, func(s scene, _ *counter) {
-		s.mix.Doubts, s.timeWasLost = false, true
+		s.mix.Doubts = false
 		s.sweptByALostTime(1, 2)
 		untilHorizon := func() time.Duration {
 			return time.Duration(s.disks[1].records[0].Horizon.Expired-s.trueTime()) * time.Microsecond

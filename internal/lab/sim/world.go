@@ -55,8 +55,6 @@ type world struct {
 	falseLosses
 	indexers       []*indexer
 	replicaChanges replicaChanges
-
-	timeWasLost bool // only in scenes
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {

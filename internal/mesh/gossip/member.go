@@ -23,7 +23,7 @@ type Member struct {
 	Bytes      int64
 	Number     uint64 // of this boot in its disk's lineage
 	ClockError int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
-	ClockDoubt uint8  // a mesh.ClockDoubt
+	ClockDoubt uint8  // a clock.Status
 	Unreadable bool   // it has damaged values that no peer has yet replaced
 	Stranded   bool   // see node.Member, as for the next two
 	Unreached  placement.Unreached

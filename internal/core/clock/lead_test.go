@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"testing"
@@ -22,7 +22,7 @@ func worldWithALead(seed uint64) *timeWorld {
 func (w *timeWorld) outlive() {
 	for _, s := range w.servers[:2] {
 		w.stop(s)
-		w.servers[2].forget(s.id)
+		w.servers[2].Forget(s.id)
 	}
 	w.runFor(time.Minute, noCheck)
 }
@@ -32,8 +32,8 @@ func (w *timeWorld) requireNoGain(t *testing.T, was time.Duration) {
 	t.Helper()
 	w.runFor(5*time.Second, noCheck)
 	for _, s := range w.servers {
-		if w.runs(s) && (w.lead(s)-was > 100*time.Millisecond || !s.confirmed.Load()) {
-			t.Fatalf("the clock of server %d has gained %v; confirmed: %t", s.id, w.lead(s)-was, s.confirmed.Load())
+		if w.runs(s) && (w.lead(s)-was > 100*time.Millisecond || !s.Confirmed) {
+			t.Fatalf("the clock of server %d has gained %v; confirmed: %t", s.id, w.lead(s)-was, s.Confirmed)
 		}
 	}
 }
@@ -64,7 +64,7 @@ func TestAClockThatRanOnBehindACutStepsBack(t *testing.T) {
 		w.runFor(5*time.Second, noCheck)
 		was := w.lead(w.servers[0])
 		w.stop(w.servers[1])
-		w.servers[0].forget(2)
+		w.servers[0].Forget(2)
 		w.cut = -1
 		w.requireNoGain(t, was)
 		w.boot(w.servers[1])
@@ -126,8 +126,8 @@ func TestTheClockGoesBackPastNoTimeThatAShardHasUsed(t *testing.T) {
 	}
 	var used time.Duration
 	w.runFor(time.Minute, func(s *timeServer) {
-		if s.confirmed.Load() {
-			used = s.at(w.timer(s))
+		if s.Confirmed {
+			used = s.At(w.timer(s))
 		}
 	})
 	w.stopAll()
@@ -138,7 +138,7 @@ func TestTheClockGoesBackPastNoTimeThatAShardHasUsed(t *testing.T) {
 		w.runFor(5*time.Second, noCheck)
 	}
 	w.requireNoGain(t, w.lead(rest[0]))
-	if back := used - pair[0].at(w.timer(pair[0])); back > 0 {
+	if back := used - pair[0].At(w.timer(pair[0])); back > 0 {
 		t.Errorf("the cluster clock is %v before a time that was confirmed in a shard's majority", back)
 	}
 }
@@ -157,12 +157,12 @@ func TestALeadNeverGrows(t *testing.T) {
 			check := func(s *timeServer) {
 				able := clocks{}
 				for _, peer := range w.servers {
-					if p, heard := s.peers[peer.id]; peer == s || heard && w.reaches(s, peer) && peer.confirmed.Load() && p.cluster.within(peer.at(w.timer(peer))-w.timer(s), clockTolerance) {
+					if p, heard := s.peers[peer.id]; peer == s || heard && w.reaches(s, peer) && peer.Confirmed && p.cluster.within(peer.At(w.timer(peer))-w.timer(s), Tolerance) {
 						able[peer.id] = interval{}
 					}
 				}
-				if s.confirmed.Load() && s.voters.quorum(able, func(interval) bool { return true }) {
-					if least = min(least, w.lead(s)); w.lead(s) > least+clockTolerance {
+				if s.Confirmed && s.voters.quorum(able, func(interval) bool { return true }) {
+					if least = min(least, w.lead(s)); w.lead(s) > least+Tolerance {
 						t.Fatalf("%d servers, seed %d: at %v, server %d has gained %v", size, seed, w.now, s.id, w.lead(s)-least)
 					}
 				}
@@ -171,7 +171,7 @@ func TestALeadNeverGrows(t *testing.T) {
 				for _, s := range w.servers { // a link that is cut for long is closed
 					for _, peer := range w.servers {
 						if w.runs(s) && !w.reaches(s, peer) && w.IntN(2) == 0 {
-							s.forget(peer.id)
+							s.Forget(peer.id)
 						}
 					}
 				}
@@ -180,13 +180,13 @@ func TestALeadNeverGrows(t *testing.T) {
 			}
 			w.cut = -1
 			for _, s := range w.servers {
-				if s.clock == nil || s.kept != 0 || s.wakeAt > w.now { // a frozen server votes for its lead, and a restarted one for its wall clock
+				if s.Clock == nil || s.kept != 0 || s.wakeAt > w.now { // a frozen server votes for its lead, and a restarted one for its wall clock
 					w.boot(s)
 				}
 			}
 			w.runFor(30*time.Second, check)
 			for _, s := range w.servers {
-				if !s.confirmed.Load() {
+				if !s.Confirmed {
 					t.Errorf("%d servers, seed %d: server %d stays in doubt", size, seed, s.id)
 				}
 			}

@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"testing"
@@ -7,10 +7,10 @@ import (
 
 // hearAndSave gives a server one reading of a peer's, and then syncs its disk.
 func (w *timeWorld) hearAndSave(s, peer *timeServer) {
-	s.observe(peer.id, peer.read(w.timer(peer)), w.timer(s), 0, 0)
-	if t, ok := s.record(w.timer(s)); ok {
+	s.Observe(peer.id, peer.Read(w.timer(peer)), w.timer(s), 0, 0)
+	if t, ok := s.ToSave(w.timer(s)); ok {
 		s.saved, s.rest = t.Time, t
-		s.noteSaved(t.Offer, w.timer(s))
+		s.NoteSaved(s.Proposals, w.timer(s))
 	}
 }
 
@@ -26,16 +26,16 @@ func TestRivalsBesideASpareFindATime(t *testing.T) {
 		w.boot(s)
 	}
 	w.now += time.Second // the search for other members is over
-	onItsWay := earlier.read(w.timer(earlier))
+	onItsWay := earlier.Read(w.timer(earlier))
 	w.hearAndSave(earlier, later)
 	w.hearAndSave(later, spare)
-	later.observe(earlier.id, onItsWay, w.timer(later), 0, 0)
+	later.Observe(earlier.id, onItsWay, w.timer(later), 0, 0)
 	w.hearAndSave(spare, later)
 	w.hearAndSave(earlier, spare)
 	w.hearAndSave(later, spare)
-	if w.runFor(time.Minute, noCheck); !later.confirmed.Load() {
+	if w.runFor(time.Minute, noCheck); !later.Confirmed {
 		t.Errorf("after a minute, two clocks are %v apart", w.lead(later)-w.lead(earlier))
 	}
 	w.boot(earlier)
-	w.runUntil(t, "a restart to end the doubt", func() bool { return later.confirmed.Load() && earlier.confirmed.Load() })
+	w.runUntil(t, "a restart to end the doubt", func() bool { return later.Confirmed && earlier.Confirmed })
 }

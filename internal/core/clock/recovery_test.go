@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"testing"
@@ -19,13 +19,13 @@ func TestAfterARecoveryNoLoneClockGoesBack(t *testing.T) {
 	w.cut, w.views = survivor.region(), old
 	w.boot(w.servers[0])
 	w.boot(w.servers[1])
-	w.runUntil(t, "the lost servers' time", w.servers[0].confirmed.Load)
+	w.runUntil(t, "the lost servers' time", func() bool { return w.servers[0].Confirmed })
 	w.cut = -1
 	w.runFor(time.Second, noCheck)
 	w.moveTo(2, w.servers...)
 	w.requireNoGain(t, was)
 	for _, s := range w.servers {
-		if back := was - w.lead(s); back > clockTolerance {
+		if back := was - w.lead(s); back > Tolerance {
 			t.Errorf("server %d has confirmed a time that is %v behind the survivor's old one", s.id, back)
 		}
 	}
@@ -51,7 +51,7 @@ func TestServersThatWereGivenUpTakeTheSurvivorsTime(t *testing.T) {
 		w.cut = -1
 		w.moveTo(2, w.servers...)
 		w.runFor(5*time.Second, noCheck)
-		if w.requireNoGain(t, was); was-w.lead(survivor) > clockTolerance {
+		if w.requireNoGain(t, was); was-w.lead(survivor) > Tolerance {
 			t.Fatalf("seed %d: the clock went back by %v", seed, was-w.lead(survivor))
 		}
 	}
@@ -76,9 +76,7 @@ func TestAnEraThatNoMajorityHasSavedTakesNoClockForward(t *testing.T) {
 func (w *timeWorld) recoverAt(heirs ...*timeServer) {
 	s := heirs[0]
 	w.moveTo(w.views[0].Current.Number+quorum.RecoveryLeap, heirs...)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.adjust(w.timer(s)) // as SetViews does
+	s.adjust(w.timer(s)) // as SetVoters does
 }
 
 // With a lead, the survivor was down for a minute, in which another server ran recoveries. So that one has the later time, and an era.
@@ -98,7 +96,7 @@ func TestAServerWithAnEarlierRecoveryTakesNoClockForward(t *testing.T) {
 		w.views = old
 		w.boot(survivor)
 		w.recoverAt(survivor)
-		w.runUntil(t, "the survivor's time", survivor.confirmed.Load)
+		w.runUntil(t, "the survivor's time", func() bool { return survivor.Confirmed })
 		was := w.lead(survivor)
 		w.boot(lost)
 		w.requireNoGain(t, was)
@@ -156,7 +154,7 @@ func TestARecoveryInDoubtOutlivesARestart(t *testing.T) {
 		survivors[0].wrong = -time.Minute
 		w.runFor(5*time.Second, noCheck)
 		w.recoverAt(survivors...)
-		if w.runFor(time.Second, noCheck); survivors[0].confirmed.Load() {
+		if w.runFor(time.Second, noCheck); survivors[0].Confirmed {
 			t.Fatal("two wall clocks that disagree have confirmed the time")
 		}
 		survivors[0].wrong = 0
@@ -164,7 +162,7 @@ func TestARecoveryInDoubtOutlivesARestart(t *testing.T) {
 		w.runFor(time.Minute, noCheck)
 		w.boot(survivors[0])
 		w.boot(survivors[1])
-		w.runUntil(t, "the survivors' time", survivors[0].confirmed.Load)
+		w.runUntil(t, "the survivors' time", func() bool { return survivors[0].Confirmed })
 		was := w.lead(survivors[0])
 		w.boot(lost[0])
 		w.requireNoGain(t, was)
@@ -174,11 +172,9 @@ func TestARecoveryInDoubtOutlivesARestart(t *testing.T) {
 // recoverAndStop is a recovery whose server stops when it has sent the only heir the forced views. It has answered no ping since.
 func (w *timeWorld) recoverAndStop(s, heir *timeServer) {
 	w.moveTo(1+quorum.RecoveryLeap, heir)
-	s.mu.Lock()
-	s.adjust(w.timer(s)) // as SetViews does
-	s.mu.Unlock()
+	s.adjust(w.timer(s)) // as SetVoters does
 	w.stop(s)
-	heir.forget(s.id)
+	heir.Forget(s.id)
 }
 
 // The survivors have restarted and lack the time, or have run on behind a cut while the others began two lines.
@@ -195,11 +191,11 @@ func TestARecoveryWhoseServerStopsAtOnceTakesNoClockForward(t *testing.T) {
 		w.stopAll()
 		w.cut = -1
 		w.boot(heir)
-		w.runUntil(t, "the heir's time", heir.confirmed.Load)
+		w.runUntil(t, "the heir's time", func() bool { return heir.Confirmed })
 		was := w.lead(heir)
 		w.boot(lost[0])
 		w.hearAndSave(heir, lost[0])
-		w.runUntil(t, "the lost server to have a time", lost[0].confirmed.Load)
+		w.runUntil(t, "the lost server to have a time", func() bool { return lost[0].Confirmed })
 		w.requireNoGain(t, was)
 	}
 }
@@ -233,11 +229,11 @@ func TestAnEarlierRecoveryByAFastClockTakesNoClockForward(t *testing.T) {
 	w.views, lost.wrong = old, 0
 	w.boot(survivor)
 	w.recoverAt(survivor)
-	w.runUntil(t, "the survivor's time", survivor.confirmed.Load)
+	w.runUntil(t, "the survivor's time", func() bool { return survivor.Confirmed })
 	was := w.lead(survivor)
 	w.boot(lost)
 	w.hearAndSave(survivor, lost)
-	if w.runFor(5*time.Second, noCheck); w.lead(survivor)-was > clockTolerance {
+	if w.runFor(5*time.Second, noCheck); w.lead(survivor)-was > Tolerance {
 		t.Errorf("the cluster clock has gained %v", w.lead(survivor)-was)
 	}
 }
@@ -253,10 +249,10 @@ func TestAnEraWithoutItsViewsTakesNoClockForward(t *testing.T) {
 
 	w.boot(lost[0])
 	w.boot(lost[1])
-	w.runUntil(t, "the lost servers' time", lost[0].confirmed.Load)
+	w.runUntil(t, "the lost servers' time", func() bool { return lost[0].Confirmed })
 	was := w.lead(lost[0])
 	w.boot(survivor)
-	if w.runFor(5*time.Second, noCheck); w.lead(lost[0])-was > clockTolerance {
+	if w.runFor(5*time.Second, noCheck); w.lead(lost[0])-was > Tolerance {
 		t.Errorf("the cluster clock has gained %v", w.lead(lost[0])-was)
 	}
 }

@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"errors"
@@ -17,17 +17,17 @@ func TestAnOperatorsWordStandsInForAQuorum(t *testing.T) {
 	right, fast := w.servers[0], w.servers[2]
 	fast.wrong = time.Hour
 	for _, s := range w.servers[:3] {
-		if w.boot(s); s.isFloor(w.timer(s)) {
+		if w.boot(s); s.IsLowerBound(w.timer(s)) {
 			t.Error("a doubt that has just begun counts as long")
 		}
 	}
-	if w.runFor(10*time.Second, w.rightIfConfirmed(t)); !right.isFloor(w.timer(right)) {
+	if w.runFor(10*time.Second, w.rightIfConfirmed(t)); !right.IsLowerBound(w.timer(right)) {
 		t.Error("three servers of nine have a time")
 	}
-	if err := fast.confirm(fleetTime+w.now, w.timer(fast)); !errors.Is(err, ErrWitnessDiffers) {
+	if err := fast.Confirm(fleetTime+w.now, w.timer(fast)); !errors.Is(err, ErrReferenceDiffers) {
 		t.Errorf("confirming a fast clock: %v", err)
 	}
-	if err := right.confirm(fleetTime+w.now, w.timer(right)); err != nil {
+	if err := right.Confirm(fleetTime+w.now, w.timer(right)); err != nil {
 		t.Fatal(err)
 	}
 	w.requireConfirmed(t, 10*time.Second)
@@ -53,7 +53,7 @@ func TestAnOperatorsWordBringsBackNoTimeThatWasGivenUp(t *testing.T) {
 		for _, s := range pair {
 			w.stop(s)
 		}
-		if err := third.confirm(fleetTime+w.now, w.timer(third)); !errors.Is(err, ErrClockLeads) {
+		if err := third.Confirm(fleetTime+w.now, w.timer(third)); !errors.Is(err, ErrLeads) {
 			t.Errorf("confirming a clock that has a lead: %v", err)
 		}
 		w.cut = -1
@@ -72,7 +72,7 @@ func TestAnOperatorsWordTurnsNoLeadBack(t *testing.T) {
 	w.runFor(61*time.Minute, noCheck)
 	w.stopAll()
 	w.boot(stale)
-	if err := stale.confirm(fleetTime+w.now, w.timer(stale)); !errors.Is(err, ErrClockLeads) {
+	if err := stale.Confirm(fleetTime+w.now, w.timer(stale)); !errors.Is(err, ErrLeads) {
 		t.Errorf("confirming a clock that had a lead: %v", err)
 	}
 }
@@ -126,17 +126,17 @@ func TestAnOperatorsWordEndsAQuorumsDoubtWithALead(t *testing.T) {
 				hub := w.servers[0]
 				before := w.lead(hub)
 				strike(w)
-				if hub.confirmed.Load() {
+				if hub.Confirmed {
 					t.Fatal("there is no doubt")
 				}
 				floor := w.lead(hub)
-				succeed(t, hub.confirm(fleetTime+w.now, w.timer(hub)))
+				succeed(t, hub.Confirm(fleetTime+w.now, w.timer(hub)))
 				was := w.lead(hub)
-				if was > before+clockJump*10 || was < floor-clockTolerance {
+				if was > before+Jump*10 || was < floor-Tolerance {
 					t.Fatalf("the lead was %v, and %v in doubt, and is confirmed as %v", before, floor, was)
 				}
 				w.runFor(15*time.Second, noCheck)
-				if w.requireNoGain(t, was); was-w.lead(hub) > clockTolerance {
+				if w.requireNoGain(t, was); was-w.lead(hub) > Tolerance {
 					t.Fatalf("the clock went back by %v", was-w.lead(hub))
 				}
 				for _, s := range w.servers {
@@ -169,7 +169,7 @@ func TestARestartInDoubtKeepsTheFloor(t *testing.T) {
 		}
 	}
 	pair[1].wrong = 0
-	if err := pair[1].confirm(fleetTime+w.now, w.timer(pair[1])); err != nil {
+	if err := pair[1].Confirm(fleetTime+w.now, w.timer(pair[1])); err != nil {
 		t.Errorf("confirming a clock that has been set right: %v", err)
 	}
 }

@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"testing"
@@ -12,7 +12,7 @@ func (w *timeWorld) suspendAll() (behind time.Duration) {
 		s.zero += time.Minute
 	}
 	w.runFor(10*time.Second, func(s *timeServer) {
-		if s.confirmed.Load() {
+		if s.Confirmed {
 			behind = max(behind, -w.lead(s))
 		}
 	})
@@ -54,7 +54,7 @@ func TestAServerThatAwaitsAStepReportsNoDispute(t *testing.T) {
 		s.zero += time.Minute
 	}
 	w.runFor(10*time.Second, func(s *timeServer) {
-		if s.doubt() == ClockDisputed {
+		if s.Status() == Disputed {
 			t.Fatal("it reports a dispute")
 		}
 	})

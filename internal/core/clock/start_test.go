@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"math"
@@ -37,13 +37,13 @@ func TestATimeWithNoSignOfALeadDoesNotReturn(t *testing.T) {
 		slow.syncsIn = 10
 		w.boot(dater)
 		w.boot(slow)
-		w.runUntil(t, "the time", dater.confirmed.Load)
+		w.runUntil(t, "the time", func() bool { return dater.Confirmed })
 		was := w.lead(dater)
 		w.stop(dater)
 		w.cut, slow.syncsIn = -1, 0
 		w.boot(slow)
 		w.runFor(10*time.Second, func(s *timeServer) { // two claims that differ, so both wait for the third
-			if (s == slow || s.confirmed.Load()) && w.lead(s)-was > 100*time.Millisecond {
+			if (s == slow || s.Confirmed) && w.lead(s)-was > 100*time.Millisecond {
 				t.Fatalf("the clock of server %d has gained %v", s.id, w.lead(s)-was)
 			}
 		})
@@ -68,11 +68,11 @@ func TestAColdStartThatIsCutShortLeavesAWayOut(t *testing.T) {
 	w.coldStart(few...)
 	w.runFor(time.Minute, w.rightIfConfirmed(t))
 	for _, s := range few {
-		if _, saves := s.record(w.timer(s)); s.confirmed.Load() || !s.isFloor(w.timer(s)) || !saves {
-			t.Errorf("server %d is confirmed: %t; dates updates: %t; saves their time: %t", s.id, s.confirmed.Load(), s.isFloor(w.timer(s)), saves)
+		if _, saves := s.ToSave(w.timer(s)); s.Confirmed || !s.IsLowerBound(w.timer(s)) || !saves {
+			t.Errorf("server %d is confirmed: %t; dates updates: %t; saves their time: %t", s.id, s.Confirmed, s.IsLowerBound(w.timer(s)), saves)
 		}
 	}
-	succeed(t, few[0].confirm(fleetTime+w.now, w.timer(few[0])))
+	succeed(t, few[0].Confirm(fleetTime+w.now, w.timer(few[0])))
 	w.requireConfirmed(t, 10*time.Second)
 }
 
@@ -85,7 +85,7 @@ func (w *timeWorld) moveTo(number uint64, members ...*timeServer) {
 	w.views = []quorum.View{view}
 	for _, s := range w.servers {
 		if w.runs(s) {
-			s.voters = newVoters(s.id, w.views)
+			s.voters = NewVoters(s.id, w.views)
 		}
 	}
 }
@@ -119,7 +119,7 @@ func TestServersThatLostTheirSeatsBeginNoNewerLine(t *testing.T) {
 		for _, s := range []*timeServer{first, second, first, second} {
 			s.wrong = -time.Hour
 			w.boot(s)
-			s.voters = newVoters(s.id, known[s])
+			s.voters = NewVoters(s.id, known[s])
 			w.runFor(10*time.Second, check)
 		}
 		w.cut = -1
@@ -144,7 +144,7 @@ func TestALineThatWasNeverSettledTurnsNoClockBack(t *testing.T) {
 	w.stopAll()
 	restart(lone, other)
 	hear(other, lone)
-	lone.observe(other.id, other.read(w.timer(other)), w.timer(lone), 0, 0)
+	lone.Observe(other.id, other.Read(w.timer(other)), w.timer(lone), 0, 0)
 	restart(lone)
 	hear(lone, other)
 	w.stop(lone)
@@ -154,7 +154,7 @@ func TestALineThatWasNeverSettledTurnsNoClockBack(t *testing.T) {
 	w.requireNoGain(t, was)
 	w.boot(lone)
 	w.runFor(10*time.Second, noCheck)
-	if w.requireNoGain(t, was); was-w.lead(other) > clockTolerance {
+	if w.requireNoGain(t, was); was-w.lead(other) > Tolerance {
 		t.Errorf("the cluster clock went back by %v", was-w.lead(other))
 	}
 }

@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 // noGain requires that no confirmed clock gets further ahead of the true time than it was.
 func (w *timeWorld) noGain(t *testing.T, was time.Duration) func(*timeServer) {
 	return func(s *timeServer) {
-		if gain := w.lead(s) - was; s.confirmed.Load() && gain > clockTolerance {
+		if gain := w.lead(s) - was; s.Confirmed && gain > Tolerance {
 			t.Fatalf("at %v, the clock of server %d has gained %v", w.now, s.id, gain)
 		}
 	}
@@ -145,7 +145,7 @@ func TestASuspensionBesideADeadMemberHasWaysOut(t *testing.T) {
 		"the member returns": func(w *timeWorld) { w.boot(w.servers[2]) },
 		"it loses its seats": func(w *timeWorld) { w.moveTo(2, w.servers[:2]...) },
 		"the others restart": func(w *timeWorld) { w.coldStart(w.servers[:2]...) },
-		"an operator's word": func(w *timeWorld) { succeed(t, w.servers[0].confirm(fleetTime+w.now, w.timer(w.servers[0]))) },
+		"an operator's word": func(w *timeWorld) { succeed(t, w.servers[0].Confirm(fleetTime+w.now, w.timer(w.servers[0]))) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newTimeWorld(1, 3)
@@ -173,11 +173,11 @@ func TestClocksThatAreSetRightAtAnyMomentGainNothing(t *testing.T) {
 			check := func(s *timeServer) {
 				able := clocks{}
 				for _, peer := range w.servers {
-					if peer == s || w.reaches(s, peer) && peer.confirmed.Load() && (w.lead(peer)-w.lead(s)).Abs() < clockTolerance {
+					if peer == s || w.reaches(s, peer) && peer.Confirmed && (w.lead(peer)-w.lead(s)).Abs() < Tolerance {
 						able[peer.id] = interval{}
 					}
 				}
-				if s.confirmed.Load() && s.voters.quorum(able, func(interval) bool { return true }) {
+				if s.Confirmed && s.voters.quorum(able, func(interval) bool { return true }) {
 					least = min(least, w.lead(s))
 					gain = max(gain, w.lead(s)-least)
 				}
@@ -186,7 +186,7 @@ func TestClocksThatAreSetRightAtAnyMomentGainNothing(t *testing.T) {
 				for _, s := range w.servers {
 					for _, peer := range w.servers {
 						if w.runs(s) && !w.reaches(s, peer) && w.IntN(2) == 0 {
-							s.forget(peer.id)
+							s.Forget(peer.id)
 						}
 					}
 					if w.IntN(8) == 0 {
@@ -202,12 +202,12 @@ func TestClocksThatAreSetRightAtAnyMomentGainNothing(t *testing.T) {
 					w.boot(s)
 				}
 			}
-			if w.runFor(30*time.Second, check); gain > clockTolerance {
+			if w.runFor(30*time.Second, check); gain > Tolerance {
 				t.Errorf("%d servers, seed %d: the clock has gained %v", size, seed, gain)
 			}
 			for _, s := range w.servers {
-				if !s.confirmed.Load() {
-					t.Errorf("%d servers, seed %d: server %d stays in doubt: %d", size, seed, s.id, s.doubt())
+				if !s.Confirmed {
+					t.Errorf("%d servers, seed %d: server %d stays in doubt: %d", size, seed, s.id, s.Status())
 					break
 				}
 			}

@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"flag"
@@ -14,6 +14,15 @@ import (
 
 var clockSeeds = flag.Uint64("clock-seeds", 12, "how many seeds TestWrongMinoritiesNeverHaveTheirTimeConfirmed runs for each size")
 
+const fleetTime = 1000 * time.Hour
+
+func succeed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 // timeWorld runs the production clock on simulated servers in three regions. As in a real
 // cluster, each links only to those that it shares a shard with, and to those that its clock wants.
 type timeWorld struct {
@@ -25,14 +34,14 @@ type timeWorld struct {
 }
 
 type timeServer struct {
-	*clock  // nil while it is down
+	*Clock  // nil while it is down
 	id      quorum.ServerID
 	near    quorum.Set
 	zero    time.Duration // the true time at which its timer read zero
 	wrong   time.Duration // its wall clock
 	saved   time.Duration
-	rest    SavedTime // but for its Time
-	syncsIn int       // one step in so many, if not every one
+	rest    Saved // but for its Time
+	syncsIn int   // one step in so many, if not every one
 	wakeAt  time.Duration
 }
 
@@ -58,8 +67,8 @@ func newTimeWorld(seed uint64, size int) *timeWorld {
 }
 
 func (w *timeWorld) timer(s *timeServer) time.Duration { return w.now - s.zero }
-func (w *timeWorld) runs(s *timeServer) bool           { return s.clock != nil && w.now >= s.wakeAt }
-func (w *timeWorld) lead(s *timeServer) time.Duration  { return s.at(w.timer(s)) - fleetTime - w.now }
+func (w *timeWorld) runs(s *timeServer) bool           { return s.Clock != nil && w.now >= s.wakeAt }
+func (w *timeWorld) lead(s *timeServer) time.Duration  { return s.At(w.timer(s)) - fleetTime - w.now }
 func (s *timeServer) region() int                      { return int(s.id-1) % 3 }
 
 func (w *timeWorld) reaches(s, peer *timeServer) bool {
@@ -68,23 +77,21 @@ func (w *timeWorld) reaches(s, peer *timeServer) bool {
 
 func (w *timeWorld) boot(s *timeServer) {
 	w.stop(s)
-	s.clock, s.zero, s.wakeAt = &clock{}, w.now-time.Second, 0
-	s.init(func() time.Duration { return fleetTime + s.zero + s.wrong }, s.saved-w.timer(s))
-	s.rest.Time = s.saved
-	s.resume(s.rest)
-	s.voters = newVoters(s.id, w.views)
-	s.beat(w.timer(s))
+	s.zero, s.wakeAt, s.rest.Time = w.now-time.Second, 0, s.saved
+	s.Clock = New(func() time.Duration { return fleetTime + s.zero + s.wrong }, s.rest, w.timer(s))
+	s.voters = NewVoters(s.id, w.views)
+	s.Beat(w.timer(s))
 }
 
 // stop leaves the server's last readings with its peers for a while, as a silent death does.
-func (w *timeWorld) stop(s *timeServer) { s.clock = nil }
+func (w *timeWorld) stop(s *timeServer) { s.Clock = nil }
 
 // step is a quarter of a second, in which each server hears some of its peers.
 func (w *timeWorld) step(check func(*timeServer)) {
 	w.now += timing.SlowPoll
 	for _, s := range w.servers {
 		if w.runs(s) {
-			s.beat(w.timer(s))
+			s.Beat(w.timer(s))
 			check(s)
 		}
 	}
@@ -92,7 +99,7 @@ func (w *timeWorld) step(check func(*timeServer)) {
 	wanted := make([][]quorum.ServerID, len(w.servers))
 	for i, s := range w.servers {
 		if w.runs(s) {
-			wanted[i] = s.wanted(func(id quorum.ServerID) bool { return w.reaches(s, w.servers[id-1]) })
+			wanted[i] = s.Wants().Servers(func(id quorum.ServerID) bool { return w.reaches(s, w.servers[id-1]) })
 		}
 	}
 	for _, i := range w.Perm(len(w.servers)) {
@@ -102,22 +109,22 @@ func (w *timeWorld) step(check func(*timeServer)) {
 			case !w.runs(s) || i == j || w.IntN(3) > 0:
 			case !w.reaches(s, peer):
 				if w.IntN(5) == 0 {
-					s.forget(peer.id)
+					s.Forget(peer.id)
 				}
 			case s.near.Has(peer.id) || slices.Contains(wanted[i], peer.id) || slices.Contains(wanted[j], s.id):
 				trip := time.Duration(w.Int64N(int64(20 * time.Millisecond)))
-				s.observe(peer.id, peer.read(w.timer(peer)-trip), w.timer(s), 0, 25*time.Millisecond)
+				s.Observe(peer.id, peer.Read(w.timer(peer)-trip), w.timer(s), 0, 25*time.Millisecond)
 				check(s)
 			default:
-				s.forget(peer.id)
+				s.Forget(peer.id)
 			}
 		}
 		if !w.runs(s) {
 			continue
 		}
-		if t, ok := s.record(w.timer(s)); ok && (s.syncsIn == 0 || w.IntN(s.syncsIn) == 0) {
+		if t, ok := s.ToSave(w.timer(s)); ok && (s.syncsIn == 0 || w.IntN(s.syncsIn) == 0) {
 			s.saved, s.rest = t.Time, t
-			s.noteSaved(t.Offer, w.timer(s))
+			s.NoteSaved(s.Proposals, w.timer(s))
 		}
 	}
 }
@@ -131,8 +138,8 @@ func (w *timeWorld) runFor(d time.Duration, check func(*timeServer)) {
 // rightIfConfirmed is the promise. A clock in doubt mustn't be ahead either, because it dates plain writes.
 func (w *timeWorld) rightIfConfirmed(t *testing.T) func(*timeServer) {
 	return func(s *timeServer) {
-		if lead := w.lead(s); lead > clockTolerance || lead < -clockTolerance && s.confirmed.Load() {
-			t.Fatalf("at %v, the clock of server %d is out by %v; confirmed: %t", w.now, s.id, lead, s.confirmed.Load())
+		if lead := w.lead(s); lead > Tolerance || lead < -Tolerance && s.Confirmed {
+			t.Fatalf("at %v, the clock of server %d is out by %v; confirmed: %t", w.now, s.id, lead, s.Confirmed)
 		}
 	}
 }
@@ -141,8 +148,8 @@ func (w *timeWorld) requireConfirmed(t *testing.T, within time.Duration) {
 	t.Helper()
 	w.runFor(within, w.rightIfConfirmed(t))
 	for _, s := range w.servers {
-		if w.runs(s) && !s.confirmed.Load() {
-			t.Fatalf("at %v, server %d is still in doubt: %d", w.now, s.id, s.doubt())
+		if w.runs(s) && !s.Confirmed {
+			t.Fatalf("at %v, server %d is still in doubt: %d", w.now, s.id, s.Status())
 		}
 	}
 }
@@ -164,7 +171,7 @@ func TestWrongMinoritiesNeverHaveTheirTimeConfirmed(t *testing.T) {
 				w.cut = -1
 				for _, s := range w.servers {
 					// A timer that has leapt votes for its leap until a peer has the time, or it is restarted.
-					if s.clock == nil || s.kept != 0 || s.wakeAt > w.now {
+					if s.Clock == nil || s.kept != 0 || s.wakeAt > w.now {
 						w.boot(s)
 					}
 				}
@@ -213,10 +220,10 @@ func TestSixtyServersHaveTheTimeWithARegionDark(t *testing.T) {
 	links := 0
 	for _, s := range w.servers {
 		if w.runs(s) {
-			links += len(s.wanted(func(id quorum.ServerID) bool { return w.reaches(s, w.servers[id-1]) }))
+			links += len(s.Wants().Servers(func(id quorum.ServerID) bool { return w.reaches(s, w.servers[id-1]) }))
 		}
 	}
-	if links > 2*clockHubs*len(w.servers) {
+	if links > 2*hubCount*len(w.servers) {
 		t.Errorf("a cold start wants %d links", links)
 	}
 	w.requireConfirmed(t, 5*time.Second)
@@ -233,12 +240,12 @@ func TestARegionThatDriftedBehindACutGivesWay(t *testing.T) {
 			w.runFor(20*time.Second, w.rightIfConfirmed(t))
 			for _, s := range w.servers {
 				if s.region() == w.cut {
-					s.offset.Add(int64(drift))
-					s.floor.Add(int64(drift))
+					s.Offset += drift
+					s.lowerBound += drift
 					s.first = interval{s.first.from + drift, s.first.to + drift}
 				}
 			}
-			hear := func(s, peer *timeServer) { s.observe(peer.id, peer.read(w.timer(peer)), w.timer(s), 0, 0) }
+			hear := func(s, peer *timeServer) { s.Observe(peer.id, peer.Read(w.timer(peer)), w.timer(s), 0, 0) }
 			clear(right.peers) // so that the first whom it hears outnumber it
 			for _, s := range w.servers {
 				if s.region() == w.cut {
@@ -248,7 +255,7 @@ func TestARegionThatDriftedBehindACutGivesWay(t *testing.T) {
 					w.rightIfConfirmed(t)(right)
 				}
 			}
-			if hear(drifted, right); drifted.confirmed.Load() && w.lead(drifted).Abs() > clockTolerance {
+			if hear(drifted, right); drifted.Confirmed && w.lead(drifted).Abs() > Tolerance {
 				t.Fatalf("of %d servers, one that drifted by %v is sure of its time, though it has heard a right one", size, drift)
 			}
 			w.cut = -1
@@ -271,7 +278,7 @@ func TestServersThatWereFrozenTogetherResumeTheirTime(t *testing.T) {
 		w.boot(s)
 		for _, peer := range w.servers {
 			if peer != s {
-				s.observe(peer.id, peer.read(w.timer(peer)), w.timer(s), 0, 0)
+				s.Observe(peer.id, peer.Read(w.timer(peer)), w.timer(s), 0, 0)
 			}
 		}
 		w.requireConfirmed(t, 5*time.Second)
@@ -287,12 +294,12 @@ func TestAReadingThatSaysTooLittleConfirmsNothing(t *testing.T) {
 	w.requireConfirmed(t, 5*time.Second)
 	s, peer := w.servers[0], w.servers[1]
 	s.zero -= time.Hour
-	if s.observe(peer.id, peer.read(w.timer(peer)), w.timer(s), 0, time.Hour); s.confirmed.Load() {
+	if s.Observe(peer.id, peer.Read(w.timer(peer)), w.timer(s), 0, time.Hour); s.Confirmed {
 		t.Error("a pong to a ping from before a leap confirmed the time")
 	}
 	s.wrong = 3 * time.Second
 	w.boot(s)
-	if s.observe(peer.id, peer.read(w.timer(peer)), w.timer(s), 0, 4*time.Second); s.confirmed.Load() {
+	if s.Observe(peer.id, peer.Read(w.timer(peer)), w.timer(s), 0, 4*time.Second); s.Confirmed {
 		t.Error("a handshake of 4 s confirmed the time")
 	}
 }
@@ -315,7 +322,7 @@ func TestTwoTimersThatDriftStayTogether(t *testing.T) {
 	for range 3000 {
 		w.servers[0].zero -= time.Millisecond
 		w.step(func(s *timeServer) {
-			if !s.confirmed.Load() {
+			if !s.Confirmed {
 				t.Fatalf("at %v, server %d is in doubt", w.now, s.id)
 			}
 		})
@@ -332,10 +339,10 @@ func TestARunningServersTimeIsWorthMoreThanAQuorumOfWallClocks(t *testing.T) {
 	}
 	w.cut = 0
 	a, b := w.servers[1], w.servers[2]
-	a.observe(b.id, b.read(w.timer(b)), w.timer(a), 0, 0)
+	a.Observe(b.id, b.Read(w.timer(b)), w.timer(a), 0, 0)
 	w.step(w.rightIfConfirmed(t))
-	a.observe(1, w.servers[0].read(w.timer(w.servers[0])), w.timer(a), 0, 0)
-	b.observe(a.id, a.read(w.timer(a)), w.timer(b), 0, 0)
+	a.Observe(1, w.servers[0].Read(w.timer(w.servers[0])), w.timer(a), 0, 0)
+	b.Observe(a.id, a.Read(w.timer(a)), w.timer(b), 0, 0)
 	w.cut = -1
 	w.requireConfirmed(t, 5*time.Second)
 }
@@ -359,10 +366,10 @@ func TestAClockResumesFromTheLastTimeThatItShowed(t *testing.T) {
 	w.requireConfirmed(t, 5*time.Second)
 	s := w.servers[0]
 	now := w.timer(s) + 900*time.Millisecond
-	s.checkGap(now)
-	shown := s.at(now)
-	if s.checkGap(now + time.Minute); s.at(now+time.Minute) != shown {
-		t.Errorf("a freeze moved the clock by %v", s.at(now+time.Minute)-shown)
+	s.CheckGap(now)
+	shown := s.At(now)
+	if s.CheckGap(now + time.Minute); s.At(now+time.Minute) != shown {
+		t.Errorf("a freeze moved the clock by %v", s.At(now+time.Minute)-shown)
 	}
 }
 
@@ -380,8 +387,8 @@ func TestAPeersTimeWinsOverALaterSavedOne(t *testing.T) {
 	late.saved += 30 * time.Second
 	w.boot(late)
 	w.runFor(5*time.Second, func(*timeServer) {})
-	if apart := w.lead(late) - w.lead(w.servers[0]); apart.Abs() > clockTolerance || !late.confirmed.Load() {
-		t.Errorf("the two are %v apart; confirmed: %t", apart, late.confirmed.Load())
+	if apart := w.lead(late) - w.lead(w.servers[0]); apart.Abs() > Tolerance || !late.Confirmed {
+		t.Errorf("the two are %v apart; confirmed: %t", apart, late.Confirmed)
 	}
 }
 

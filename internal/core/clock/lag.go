@@ -1,7 +1,8 @@
-package mesh
+package clock
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -10,18 +11,16 @@ import (
 // A start beside a slightly slow wall clock leaves the cluster clock up to a second behind, and it makes that up slowly.
 // The next cold start must not do so in one step, which would end every time to live early. So the servers save the lag,
 // and any one of them can bring it back. But it counts for nothing in whether the wall clocks agree, or lags would add up.
-//
-// These need clock.mu.
 
 // lagToSave is how far the clock is behind this server's wall clock. If it isn't, that may be the slow one, and may be set
 // right before the next start. So unless some majority bears the clock out, the result is minus the lag behind a peer's.
-func (c *clock) lagToSave() (lag time.Duration) {
-	own, walls := c.at(0), c.walls()
-	if lag := c.wall() - own; lag > clockJump && lag < clockTolerance { // neither noise, nor a wall clock that is wrong
+func (c *Clock) lagToSave() (lag time.Duration) {
+	own, walls := c.Offset, c.walls()
+	if lag := c.wall() - own; lag > Jump && lag < Tolerance { // neither noise, nor a wall clock that is wrong
 		return lag
 	}
 	for _, w := range walls {
-		if theirs := w.from - own; theirs > leastLead && theirs < clockTolerance {
+		if theirs := w.from - own; theirs > leastLead && theirs < Tolerance {
 			lag = min(lag, -theirs)
 		}
 	}
@@ -31,9 +30,9 @@ func (c *clock) lagToSave() (lag time.Duration) {
 	return lag
 }
 
-// voteWithLags is voters.vote, but takes the earliest time that a saved lag gives, if a quorum of wall clocks agree with that too.
+// voteWithLags is Voters.vote, but takes the earliest time that a saved lag gives, if a quorum of wall clocks agree with that too.
 // If they don't, a lag behind a peer is dropped. A lag behind its own clock says that the server disagrees, and a quorum must do without it.
-func (c *clock) voteWithLags(walls clocks) (passed time.Duration, agree bool) {
+func (c *Clock) voteWithLags(walls clocks) (passed time.Duration, agree bool) {
 	lags := map[quorum.ServerID]time.Duration{c.voters.selfID(): c.lag}
 	for id, p := range c.peers {
 		lags[id] = p.lag
@@ -43,12 +42,12 @@ func (c *clock) voteWithLags(walls clocks) (passed time.Duration, agree bool) {
 			return passed, false
 		}
 		earliest, by := passed, quorum.ServerID(0)
-		for id, lag := range lags {
-			if w := walls[id]; lag != 0 && w.within(passed, clockTolerance) && w.from-lag.Abs() < earliest {
+		for _, id := range slices.Sorted(maps.Keys(lags)) {
+			if w, lag := walls[id], lags[id]; lag != 0 && w.within(passed, Tolerance) && w.from-lag.Abs() < earliest {
 				earliest, by = w.from-lag.Abs(), id
 			}
 		}
-		near := func(w interval) bool { return w.within(earliest+walls[by].to-walls[by].from, clockTolerance) }
+		near := func(w interval) bool { return w.within(earliest+walls[by].to-walls[by].from, Tolerance) }
 		if earliest == passed || c.voters.quorum(walls, near) {
 			return earliest, true
 		}

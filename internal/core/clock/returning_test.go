@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"testing"
@@ -30,7 +30,7 @@ func TestAQuorumKeepsItsTimeBesideAStrayLine(t *testing.T) {
 				w.boot(s)
 			}
 			w.runFor(10*time.Second, noCheck)
-			if w.requireNoGain(t, was); was-w.lead(stray) > clockTolerance {
+			if w.requireNoGain(t, was); was-w.lead(stray) > Tolerance {
 				t.Errorf("%d servers, seed %d: the cluster clock went back by %v", size, seed, was-w.lead(stray))
 			}
 		}
@@ -45,7 +45,7 @@ func TestAStrayLineThatAQuorumNeedsTurnsNoClockBack(t *testing.T) {
 	w.stop(w.servers[2])
 	w.boot(stray)
 	w.runFor(15*time.Second, noCheck)
-	if w.requireNoGain(t, was); was-w.lead(other) > clockTolerance {
+	if w.requireNoGain(t, was); was-w.lead(other) > Tolerance {
 		t.Errorf("the cluster clock went back by %v", was-w.lead(other))
 	}
 }

@@ -1,4 +1,4 @@
-package mesh
+package clock
 
 import (
 	"fmt"
@@ -10,11 +10,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
-// voters says whose clocks count. A quorum is a majority of the members of most shards. It
+// Voters says whose clocks count. A quorum is a majority of the members of most shards. It
 // outlives a region of any size, which a majority of the servers does not, and no region is one.
 //
-// Nil is for a mesh without shards, as in tests. Then all that are heard count, if they are at least two.
-type voters struct {
+// Nil is for a server without shards, as in tests. Then all that are heard count, if they are at least two.
+type Voters struct {
 	self    quorum.ServerID
 	members quorum.Set // in order
 	views   []weightedView
@@ -27,8 +27,9 @@ type weightedView struct {
 	shards int
 }
 
-func newVoters(self quorum.ServerID, views []quorum.View) *voters {
-	v, index := &voters{self: self}, map[string]int{}
+// NewVoters takes the views of all shards, or none if there is no cluster yet. The result never changes.
+func NewVoters(self quorum.ServerID, views []quorum.View) *Voters {
+	v, index := &Voters{self: self}, map[string]int{}
 	for _, view := range views {
 		key := fmt.Sprint(view.Current.Members, view.Next.Members)
 		if _, seen := index[key]; !seen {
@@ -44,19 +45,21 @@ func newVoters(self quorum.ServerID, views []quorum.View) *voters {
 	return v
 }
 
-func (v *voters) selfID() quorum.ServerID {
+func (v *Voters) selfID() quorum.ServerID {
 	if v == nil {
 		return math.MaxUint64
 	}
 	return v.self
 }
 
+func (v *Voters) isFirst() bool { return v == nil || len(v.members) > 0 && v.members[0] == v.self }
+
 // seats is true of all while there are no shards.
-func (v *voters) seats(id quorum.ServerID) bool {
+func (v *Voters) seats(id quorum.ServerID) bool {
 	return v == nil || len(v.members) == 0 || v.members.Has(id)
 }
 
-func (v *voters) epochSum() quorum.Epoch {
+func (v *Voters) epochSum() quorum.Epoch {
 	if v == nil {
 		return 0
 	}
@@ -64,7 +67,7 @@ func (v *voters) epochSum() quorum.Epoch {
 }
 
 // count says of how many shards a majority of the members has a clock that says yes, and of how many not.
-func (v *voters) count(cs clocks, yes func(interval) bool) (with, without int) {
+func (v *Voters) count(cs clocks, yes func(interval) bool) (with, without int) {
 	has := func(id quorum.ServerID) bool { i, heard := cs[id]; return heard && yes(i) }
 	if v == nil {
 		ayes := 0
@@ -88,18 +91,18 @@ func (v *voters) count(cs clocks, yes func(interval) bool) (with, without int) {
 	return with, without
 }
 
-func (v *voters) quorum(cs clocks, yes func(interval) bool) bool {
+func (v *Voters) quorum(cs clocks, yes func(interval) bool) bool {
 	with, without := v.count(cs, yes)
 	return with > without
 }
 
-func (v *voters) anyMajority(cs clocks, yes func(interval) bool) bool {
+func (v *Voters) anyMajority(cs clocks, yes func(interval) bool) bool {
 	with, _ := v.count(cs, yes)
 	return with > 0
 }
 
 // vote returns the latest time that a quorum of the wall clocks have passed, or zero, and whether a quorum agree with it.
-func (v *voters) vote(walls clocks) (passed time.Duration, agree bool) {
+func (v *Voters) vote(walls clocks) (passed time.Duration, agree bool) {
 	var times []time.Duration
 	for _, w := range walls {
 		times = append(times, w.from)
@@ -112,11 +115,11 @@ func (v *voters) vote(walls clocks) (passed time.Duration, agree bool) {
 		return 0, false
 	}
 	passed = times[n-1]
-	return passed, v.quorum(walls, func(w interval) bool { return w.from >= passed-clockTolerance && w.to <= passed+clockTolerance })
+	return passed, v.quorum(walls, func(w interval) bool { return w.from >= passed-Tolerance && w.to <= passed+Tolerance })
 }
 
 // allIn reports whether every member is heard.
-func (v *voters) allIn(walls clocks) bool {
+func (v *Voters) allIn(walls clocks) bool {
 	if v == nil {
 		return len(walls) > 1
 	}

@@ -1,0 +1,93 @@
+package clock
+
+import (
+	"math"
+	"time"
+)
+
+// An unset clock claims that the time is its wall clock plus the lead that the cluster clock last had. So an outage counts,
+// and servers that set the clock among themselves find the time that any other has kept.
+//
+// That fails if the wall clock was stepped meanwhile. So a claim is sure only if nothing suggests that it was,
+// and where unsure claims are needed, every member must be heard. Then none has kept another time.
+
+// Standing is what a claim is worth.
+type Standing uint8
+
+// Pongs carry these numbers.
+const (
+	sure          Standing = iota // of a set clock too, unless it is proposing
+	timed                         // sure, by the timer of a process that has had the time
+	unsure                        // the wall clock may have been set while the server was down, or the machine may have been suspended
+	proposed                      // a set clock whose time has come from electByAll, and is not yet on a quorum of disks
+	proposalSaved                 // the same, and it is on this one
+	vouched                       // a set clock that an operator has just confirmed
+)
+
+// claim gives an offset, and the latest that a peer may have if this server's clocks are not at fault.
+func (c *Clock) claim() (offset, latest time.Duration, is Standing) {
+	wall := c.wall()
+	switch offset = wall + c.ahead; {
+	case c.Set:
+		return c.Offset, c.Offset, c.standing
+	case c.kept != 0 && c.standing == sure && ((offset-c.kept).Abs() <= Tolerance || offset < c.kept && !c.skipped):
+		return c.kept, c.kept, timed // a freeze, of which both clocks say the same, or a step back, which no suspension causes
+	case c.kept != 0:
+		return offset, max(wall, c.kept), unsure
+	case c.stopped <= 0:
+		return offset, math.MaxInt64, sure
+	case offset < c.stopped-Tolerance || c.saved.leadUnknown():
+		return offset, math.MaxInt64, unsure
+	case wall < c.stopped && !c.lead.regrown: // it can't have been set right, so the lead still holds
+	case wall < c.stopped: // a part of the lead may have been undone
+		return offset, offset, unsure
+	case !c.led: // it was just slow, and may have been set right
+		return wall, wall, sure
+	case c.ahead > Tolerance: // a long outage, or a short one in which slow clocks were set right
+		return offset, offset, unsure
+	}
+	return offset, offset, sure
+}
+
+// hearLowerBound ignores one that is beyond a sure claim, which may be a time that was left behind.
+func (c *Clock) hearLowerBound(bound time.Duration) {
+	if _, latest, is := c.claim(); is == unsure || bound-Tolerance <= latest {
+		c.lowerBound = max(c.lowerBound, bound)
+	}
+}
+
+// sureClaims leaves out the peers whose views this server has yet to learn. Of any majority that has been
+// replaced, one member knows it. So servers that have been replaced never take themselves for a quorum.
+func (c *Clock) sureClaims(counts func(peer) bool) clocks {
+	claims := clocks{}
+	for id, p := range c.everyClock() {
+		if p.standing <= timed && counts(p) && c.epochs[id] <= c.voters.epochSum() {
+			claims[id] = p.claim
+		}
+	}
+	return claims
+}
+
+// claimed is the time on which a quorum of sure claims agree. They must come from timers, or from wall clocks that agree too.
+// Otherwise a lead that was left behind and one wrong clock could be a quorum.
+func (c *Clock) claimed() (passed time.Duration, agree bool) {
+	passed, agree = c.voteWithLags(c.sureClaims(func(p peer) bool { return p.standing == timed }))
+	if wall, alike := c.voters.vote(c.walls()); !agree && alike {
+		return c.voteWithLags(c.sureClaims(func(p peer) bool { return p.wall.within(wall, Tolerance) }))
+	}
+	return passed, agree
+}
+
+// latestUsed is the latest time that the majority of a shard has reached. A server that ran on alone has used none.
+func (c *Clock) latestUsed() (used time.Duration) {
+	stops := clocks{}
+	for id, p := range c.everyClock() {
+		stops[id] = interval{p.stopped, p.stopped}
+	}
+	for _, s := range stops {
+		if s.from > used && c.voters.anyMajority(stops, func(i interval) bool { return i.from <= 0 || i.from >= s.from-Tolerance }) {
+			used = s.from
+		}
+	}
+	return used
+}

@@ -1,0 +1,217 @@
+// Package clock is the cluster clock: a process's monotonic time (its timer) plus an offset. Objects expire by it,
+// so no minority may decide what it reads. Linked servers give each other a Reading in every handshake and pong.
+//
+//  1. Until it is set, it shows a lower bound: the latest time that has certainly been reached, and not its wall clock.
+//  2. It is set by a peer whose clock is set, or else by a quorum of sure claims that agree, or else by all the members (claim.go, start.go).
+//  3. Once set, it follows the median of the set clocks. Wall clocks move it only forward: a quorum
+//     slowly, by less than Tolerance, and further only all the members together (follow.go).
+//  4. It is confirmed while it is set and undisputed. Only then does it date or delete anything.
+//  5. It is unset again after a gap in the timer, or when the wall clock and the timer part.
+//
+// A reading has been on its way for an unknown part of a round trip, so it gives an interval, as in
+// NTP. The clock moves only when it is outside the interval of the median, and only to its edge.
+// Noise therefore moves nothing.
+//
+// Every now is a reading of the timer, and every offset is from the timer to the time since 1970.
+// journal/clocks.md has the reasons, and spec/clock.pml and spec/claims.pml are models.
+package clock
+
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+const (
+	// Tolerance is how far apart two clocks may be, and still agree.
+	Tolerance = time.Second
+	// Jump is the least step that is more than noise.
+	Jump = 10 * time.Millisecond
+
+	// deadBand is how far the clock may be from its peers' without being moved.
+	deadBand = 250 * time.Microsecond
+	// leastLead is the least by which the clock counts as leading a wall clock.
+	leastLead = Tolerance / 10
+	// slew is how many seconds the clock takes to gain one on the wall clocks. It counts at most slewFor between two readings.
+	slew, slewFor = 1000, 15 * time.Second
+	// maxGap is the longest time between two beats that is believed.
+	maxGap = timing.IdleTick + timing.Stall
+	// roughFor is how long the clock wants more readings after a Jump.
+	roughFor = 30 * time.Second
+	// longWait outlasts the wait for confirmation after a restart, a freeze, or a cold start that has its quorum.
+	longWait = 2 * timing.Stall
+)
+
+// Clock is one process's cluster clock. It is not safe for concurrent use, but a copy of its State is.
+type Clock struct {
+	State
+	wall   func() time.Duration // the wall clock's offset
+	peers  map[quorum.ServerID]peer
+	voters *Voters
+	epochs map[quorum.ServerID]quorum.Epoch // of the peers' views, when each was last greeted
+
+	first    interval      // what was known of the offset when it was set
+	standing Standing      // of the time, while the clock is set: sure, proposed or proposalSaved
+	movedAt  time.Duration // when the offset last changed
+	shownAt  time.Duration // when the clock was last looked at, before any gap
+	gapAt    time.Duration // when the latest gap ended
+
+	// These say what the time may be while the clock is unset.
+	lowerBound time.Duration // the offset of rule 1; not positive if nothing is known, as on a new disk
+	guess      time.Duration // stands in for that in a cluster that has never had the time
+	stopped    time.Duration // the lower bound by this server's own confirmed time alone; not positive if it has had none
+	kept       time.Duration // the offset before a gap; or zero
+	ahead      time.Duration // of the wall clock, when the clock stopped
+	lag        time.Duration // see Saved
+	led        bool          // likewise
+	skipped    bool          // the timer has leapt, or fallen behind the wall clock
+
+	saved        Saved // the latest that was to be saved
+	lead         leadHistory
+	vouchedUntil time.Duration // see vouched
+}
+
+// State is all that it takes to read the clock, unless HasGap.
+type State struct {
+	Offset     time.Duration
+	Set        bool
+	Confirmed  bool          // objects may be dated and judged by it
+	RoughUntil time.Duration // until then it is still converging after a Jump, and wants more readings
+	Proposals  uint64        // changes when there is a time to save that must not wait
+
+	beatAt   time.Duration // or zero
+	beatWall time.Duration // the wall clock's offset at the latest beat
+}
+
+// At converts the timer's time to time since 1970.
+func (s *State) At(now time.Duration) time.Duration { return now + s.Offset }
+
+// Leapt reports whether the process has been frozen since its last beat, or its timer has leapt.
+func (s *State) Leapt(now time.Duration) bool { return s.beatAt != 0 && now-s.beatAt > maxGap }
+
+// HasGap reports whether it has Leapt, or the wall clock's offset has changed, as by a suspension or a step.
+func (s *State) HasGap(now, wall time.Duration) bool {
+	return s.Leapt(now) || s.beatAt != 0 && (wall-s.beatWall).Abs() > Tolerance
+}
+
+// New resumes from what the last process saved. wall gives the wall clock's offset.
+func New(wall func() time.Duration, saved Saved, now time.Duration) *Clock {
+	c := &Clock{
+		wall: wall, peers: map[quorum.ServerID]peer{}, epochs: map[quorum.ServerID]quorum.Epoch{},
+		saved: saved, lag: saved.Lag, led: saved.Led, ahead: saved.Lead, lead: saved.leadHistory(),
+	}
+	c.lowerBound = saved.Time - now
+	if c.Offset, c.stopped = c.lowerBound, c.lowerBound; c.lowerBound <= 0 {
+		c.Offset = wall()
+	}
+	if saved.Stopped != 0 {
+		c.stopped = saved.Stopped - now
+	}
+	return c
+}
+
+// SetVoters says whose clocks count.
+func (c *Clock) SetVoters(v *Voters, now time.Duration) {
+	c.CheckGap(now)
+	if c.voters = v; len(c.peers) > 0 || !c.Set {
+		c.adjust(now)
+	}
+}
+
+// Beat notes that the process is running. It must be called every timing.IdleTick.
+func (c *Clock) Beat(now time.Duration) {
+	c.CheckGap(now)
+	if c.beatAt, c.beatWall = now, c.wall(); !c.Set {
+		c.adjust(now) // the search for other members (awaitsOthers) ends without a further reading
+	}
+}
+
+// NoteShown says that a copy of the State was read at this time.
+func (c *Clock) NoteShown(at time.Duration) { c.shownAt = max(c.shownAt, at) }
+
+// CheckGap is rule 5, and must come before a look at the State. The clock resumes from the last time that it has shown.
+// So nobody reads a time that has leapt, and a call that was under way is not dated before its start.
+func (c *Clock) CheckGap(now time.Duration) {
+	wall := c.wall()
+	if !c.HasGap(now, wall) {
+		c.NoteShown(now)
+		return
+	}
+	var gap time.Duration
+	if c.skipped = c.skipped || wall > c.beatWall; c.Leapt(now) {
+		c.skipped, gap = true, max(now-max(c.beatAt, c.shownAt), 0)
+	}
+	if c.Set {
+		c.kept, c.lowerBound, c.stopped, c.ahead = c.Offset, c.Offset, c.Offset, c.Offset-c.beatWall
+	}
+	c.stopped, c.lowerBound, c.Offset = c.stopped-gap, c.lowerBound-gap, c.Offset-gap
+	c.Set, c.Confirmed, c.guess = false, false, 0
+	c.gapAt, c.beatAt, c.beatWall = now, now, wall
+	clear(c.peers)
+}
+
+// adjust applies rules 1 to 4.
+func (c *Clock) adjust(now time.Duration) {
+	target, set := time.Duration(0), true
+	if c.Set {
+		target = c.follow(now)
+	} else {
+		target, set = c.start(now)
+	}
+	step := (target - c.Offset).Abs()
+	if step > Tolerance && c.proposing() {
+		c.propose()
+	}
+	if step > deadBand {
+		c.Offset, c.movedAt = target, now
+	}
+	if step > Jump {
+		c.RoughUntil = now + roughFor
+	}
+	if c.Set = set; set {
+		c.kept, c.lag, c.led, c.skipped = 0, 0, false, false
+	}
+	if c.Confirmed = set && c.settle() && c.undisputed(); c.Confirmed || c.proposing() {
+		c.lead.hear(c)
+	}
+}
+
+// Status says whether a clock is confirmed, and if not, why.
+type Status = uint8
+
+// Gossip carries these numbers.
+const (
+	Confirmed     Status = iota
+	TooFewClocks         // it hears neither a server that has the time, nor enough claims
+	WallsDisagree        // it hears a quorum, whose wall clocks differ
+	Disputed             // it has a time, and its peers have another
+)
+
+// Status is for an operator.
+func (c *Clock) Status() Status {
+	switch {
+	case c.Confirmed:
+		return Confirmed
+	case c.proposing() && c.undisputed():
+		return TooFewClocks
+	case c.Set:
+		return Disputed
+	case len(c.setClocks()) > 0: // and it may not take their time
+		return WallsDisagree
+	}
+	if _, agree := c.voteWithLags(c.walls()); !agree && c.hearsQuorum() {
+		return WallsDisagree
+	}
+	return TooFewClocks
+}
+
+// IsLowerBound reports whether the clock has long lacked a quorum, and shows a time that has certainly been reached.
+func (c *Clock) IsLowerBound(now time.Duration) bool {
+	c.CheckGap(now)
+	return c.longUnset(now) || c.proposing() && now-c.movedAt >= longWait && c.undisputed()
+}
+
+func (c *Clock) longUnset(now time.Duration) bool {
+	return !c.Set && c.lowerBound > 0 && now-c.gapAt >= longWait
+}

@@ -1,0 +1,80 @@
+package clock
+
+import "time"
+
+// follow is rule 3.
+func (c *Clock) follow(now time.Duration) time.Duration {
+	own, set, walls := c.Offset, c.setClocks(), c.walls()
+	passed, agree := c.voters.vote(walls)
+	target := own
+	if len(set) > 1 && !c.voters.seats(c.voters.selfID()) {
+		delete(set, c.voters.selfID())
+		target = c.followMany(set)
+	} else if len(set) == 2 {
+		delete(set, c.voters.selfID())
+		target = c.followOne(set.median(), passed, agree)
+	} else {
+		target = c.followMany(set)
+	}
+	if passed < own+Tolerance {
+		// A step would shorten every time to live by as much. Only the doubt of the first reading goes at once.
+		slewed := own + min(max(now-c.movedAt, 0), slewFor)/slew
+		target = max(target, min(passed, max(slewed, c.first.to)))
+	}
+	if walls.earliest() >= own+Tolerance && c.voters.allIn(walls) {
+		target = max(target, walls.earliest())
+	}
+	if !c.first.within(target, Jump) {
+		c.first = interval{target, target}
+	}
+	return target
+}
+
+// followMany takes a large step back with the majority of some shard. One forward ends lives early, and needs a quorum.
+func (c *Clock) followMany(set clocks) time.Duration {
+	own := c.Offset
+	median := set.median().clamp(own)
+	with, without := c.voters.count(set, beyond(own, median))
+	if (median-own).Abs() <= Tolerance || with > without || with > 0 && median < own {
+		return median
+	}
+	return own
+}
+
+// beyond reports of a clock whether it bears out the whole of a step.
+func beyond(from, to time.Duration) func(interval) bool {
+	if to > from {
+		return func(i interval) bool { return i.to >= to-Tolerance }
+	}
+	return func(i interval) bool { return i.from <= to+Tolerance }
+}
+
+// followOne is for a clock that hears just one other. Neither can tell which is wrong, so neither takes the other far
+// unless a quorum of wall clocks is on its side.
+func (c *Clock) followOne(peer interval, passed time.Duration, agree bool) time.Duration {
+	own := c.Offset
+	switch theirs := peer.clamp(own); {
+	case c.first.within(theirs, Jump): // that only takes away the doubt of the first reading
+		return theirs
+	case theirs > own: // as far as a quorum of wall clocks bears the peer out
+		return max(own, min(theirs, passed))
+	case own-theirs <= Tolerance: // so that timers which drift never part
+		return min(own, theirs+Tolerance/2)
+	case agree && theirs >= passed-Jump: // this one ran on, while the others stopped and had their wall clocks set right
+		return theirs
+	}
+	return own
+}
+
+// undisputed is rule 4. A set clock that differs is outvoted only by more clocks, which are also a
+// majority of some shard. So the servers of one region are never enough, however many they are.
+func (c *Clock) undisputed() bool {
+	own, set, against := c.Offset, c.setClocks(), 0
+	agrees := func(i interval) bool { return i.within(own, Tolerance) }
+	for _, i := range set {
+		if !agrees(i) {
+			against++
+		}
+	}
+	return against == 0 || 2*against < len(set) && c.voters.anyMajority(set, agrees)
+}

@@ -1,0 +1,99 @@
+package clock
+
+import (
+	"testing"
+	"time"
+)
+
+// replace gives a server's seats to a machine with an empty disk, and this error in its wall clock.
+func (w *timeWorld) replace(s *timeServer, wrong time.Duration) {
+	s.saved, s.rest, s.wrong = 0, Saved{}, wrong
+	w.boot(s)
+}
+
+// The cluster has a lead of an hour, and most of its wall clocks are ten minutes slow as well. They are set right in a short outage.
+func TestSlowClocksGainNothingHoweverTheyCameByALead(t *testing.T) {
+	const slow = -10 * time.Minute
+	slowDown := func(w *timeWorld) {
+		for _, s := range w.servers {
+			s.wrong = slow
+			w.runFor(5*time.Second, noCheck)
+		}
+	}
+	for name, history := range map[string]func(*timeWorld){
+		"they joined together, beside a right clock": func(w *timeWorld) {
+			w.replace(w.servers[0], slow)
+			w.replace(w.servers[1], slow)
+			for _, pair := range [][2]int{{0, 2}, {1, 2}, {0, 1}, {1, 0}} { // each hears both others before it saves anything
+				s, peer := w.servers[pair[0]], w.servers[pair[1]]
+				s.Observe(peer.id, peer.Read(w.timer(peer)), w.timer(s), 0, 0)
+			}
+		},
+		"they joined when every clock was slow": func(w *timeWorld) {
+			slowDown(w)
+			for _, s := range w.servers {
+				w.replace(s, slow)
+				w.runFor(5*time.Second, noCheck)
+			}
+		},
+		"their disks don't give the lead's size": func(w *timeWorld) {
+			slowDown(w)
+			for _, s := range w.servers {
+				s.rest = Saved{Led: true}
+			}
+			w.coldStart(w.servers...)
+		},
+		"a long outage has been left out since": func(w *timeWorld) {
+			slowDown(w)
+			w.stopAll()
+			w.now += 20 * time.Minute
+			w.coldStart(w.servers...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *clockSeeds {
+				w := worldWithALead(seed)
+				history(w)
+				w.runFor(10*time.Second, noCheck)
+				was := w.lead(w.servers[0])
+				w.requireNoGain(t, was)
+				w.stopAll()
+				w.runFor(time.Minute, noCheck)
+				for _, s := range w.servers {
+					s.wrong = 0
+					w.boot(s)
+					w.runFor(10*time.Second, w.noGain(t, was))
+				}
+				w.requireNoGain(t, was)
+			}
+		})
+	}
+}
+
+// The rule is narrow: neither newcomers nor one slow clock make a cold start wait for every member.
+func TestALeadThatCameInOneStepNeedsOnlyAQuorum(t *testing.T) {
+	for seed := range *clockSeeds {
+		w := worldWithALead(seed)
+		was := w.lead(w.servers[0])
+		for i, s := range w.servers {
+			w.replace(s, []time.Duration{0, 0, -10 * time.Minute}[i])
+			w.runFor(5*time.Second, noCheck)
+		}
+		w.coldStart(w.servers[:2]...)
+		w.requireNoGain(t, was)
+	}
+}
+
+// Nor does a lead that has grown make one wait once it is gone.
+func TestALeadThatIsGoneIsForgotten(t *testing.T) {
+	w := worldWithALead(1)
+	for _, wrong := range []time.Duration{-10 * time.Minute, 2 * time.Hour, 0} { // the last is a new lead, in one step
+		for _, s := range w.servers {
+			s.wrong = wrong
+		}
+		w.runFor(15*time.Second, noCheck)
+	}
+	was := w.lead(w.servers[0])
+	w.coldStart(w.servers[:2]...)
+	w.requireNoGain(t, was)
+}

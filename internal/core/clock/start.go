@@ -1,0 +1,152 @@
+package clock
+
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// start is rules 1 and 2.
+func (c *Clock) start(now time.Duration) (offset time.Duration, set bool) {
+	walls := c.walls()
+	if peers := c.setClocks(); len(peers) > 0 {
+		if c.first = peers.median(); !c.mayTake(peers, c.first) {
+			return c.lowerBound, false
+		} else if c.first.to-c.first.from > Tolerance {
+			return max(c.lowerBound, c.first.from), false // a slow handshake says too little, and a pong will say more
+		}
+		c.first.from = c.first.clamp(c.lowerBound)
+		c.propose() // until settle finds a peer whose time is more than a proposal
+	} else if passed, ok := c.elect(now); ok || c.foundsTime(walls) {
+		if !ok {
+			passed, _ = c.voters.vote(walls)
+			c.standing = sure
+		}
+		c.first = interval{passed, passed}
+		for _, w := range walls {
+			c.first.to = max(c.first.to, c.first.from+min(w.to-w.from, Tolerance))
+		}
+	} else if c.lowerBound > 0 {
+		return c.lowerBound, false
+	} else { // no server that it hears has ever had the time, and plain writes need some clock in common
+		passed, _ = c.voters.vote(walls)
+		c.guess = max(c.guess, passed)
+		return max(c.guess, walls.earliest()), false
+	}
+	claim, _, _ := c.claim()
+	if own := claim - max(c.lag, 0); c.first.within(own, Jump) {
+		if c.lag > 0 {
+			c.first = interval{own, own} // or the wall clocks would take it to the end of the interval at once
+		}
+		return own, true // so that a clock that is right needn't converge
+	}
+	return c.first.from, true
+}
+
+// mayTake reports whether an unset clock may take its peers' time. That may have been left behind when every wall clock
+// was set right. So it takes a quorum of them if it goes against this server's claim, or leads wall clocks that differ from this one.
+func (c *Clock) mayTake(peers clocks, theirs interval) bool {
+	claim, latest, is := c.claim()
+	own, borneOut := c.wall(), c.stopped <= 0 || is == timed && theirs.within(claim, Tolerance)
+	for id := range peers {
+		p := c.peers[id]
+		if p.standing == vouched {
+			return true
+		}
+		borneOut = borneOut || p.wall.to >= theirs.from-Tolerance || p.wall.within(own, Tolerance)
+	}
+	if borneOut && theirs.from-Tolerance <= max(latest, c.latestUsed()) && (is == unsure || theirs.to >= c.stopped-Tolerance) {
+		return true
+	}
+	if passed, agree := c.claimed(); agree && theirs.within(passed, Tolerance) {
+		return true
+	}
+	return c.voters.quorum(peers, func(i interval) bool { return i.within(theirs.from, Tolerance) })
+}
+
+// elect finds the time when no peer has it.
+func (c *Clock) elect(now time.Duration) (offset time.Duration, ok bool) {
+	passed, agree := c.claimed()
+	if !agree {
+		if offset, ok = c.electByAll(now); ok {
+			c.propose()
+		}
+		return offset, ok
+	}
+	if c.lowerBound < passed+Tolerance { // a later one is a time that was left behind
+		passed = max(passed, c.lowerBound)
+	}
+	if ok = !c.awaitsOthers(passed, now); ok {
+		c.standing = sure
+	}
+	return passed, ok
+}
+
+// awaitsOthers reports whether a process that has just started should first look for a member that has kept running.
+// That member's time is worth more than either the wall clocks or the saved time, if those are far apart.
+func (c *Clock) awaitsOthers(passed, now time.Duration) bool {
+	return now < timing.Stall && c.lowerBound > 0 && (passed-c.lowerBound).Abs() > timing.SweepLead && !c.voters.allIn(c.walls())
+}
+
+// electByAll may leave an outage out, so two servers could get different results. Only the first member tries, which is a hub.
+func (c *Clock) electByAll(now time.Duration) (offset time.Duration, ok bool) {
+	if !c.voters.isFirst() {
+		return 0, false
+	}
+	passed, _ := c.voters.vote(c.walls())
+	walls, claims := clocks{}, clocks{}
+	for id, p := range c.everyClock() {
+		if !c.voters.seats(id) || now-longWait > p.heardAt || c.epochs[id] > c.voters.epochSum() || !p.wall.within(passed, Tolerance) {
+			continue
+		}
+		if walls[id] = p.wall; p.standing == unsure {
+			claims[id] = interval{}
+		} else if p.stopped > 0 {
+			claims[id] = p.claim
+		}
+	}
+	passed, agree := c.voteWithLags(walls)
+	if offset = max(passed, c.latestUsed()); len(claims) > 0 {
+		offset = max(offset, claims.earliest()) // newcomers, as after a recovery, cost the others no lead
+	}
+	return offset, agree && c.voters.allIn(walls)
+}
+
+// foundsTime reports whether all the members are heard, and none has ever had the time. Then nothing has been
+// dated that could expire early, and the middle of their wall clocks will do, however far apart those are.
+func (c *Clock) foundsTime(walls clocks) bool {
+	for _, w := range walls {
+		if w.to-w.from > Tolerance {
+			return false
+		}
+	}
+	return c.lowerBound <= 0 && c.voters != nil && c.voters.allIn(walls)
+}
+
+func (c *Clock) propose() { c.standing, c.Proposals = proposed, c.Proposals+1 }
+
+func (c *Clock) proposing() bool { return c.Set && c.standing != sure }
+
+// settle reports whether a set clock's time is more than a proposal. Until a quorum has saved it, old claims could undo it.
+func (c *Clock) settle() bool {
+	if c.standing == sure {
+		return true
+	}
+	saved := clocks{}
+	if c.standing == proposalSaved {
+		saved[c.voters.selfID()] = interval{}
+	}
+	for id, p := range c.peers {
+		switch {
+		case !p.isSet || !p.cluster.within(c.Offset, Tolerance):
+		case p.standing == proposalSaved:
+			saved[id] = interval{}
+		case p.standing == sure || p.standing == vouched:
+			c.standing = sure
+		}
+	}
+	if c.voters.quorum(saved, heard) {
+		c.standing = sure
+	}
+	return c.standing == sure
+}
