@@ -214,3 +214,45 @@ func TestClocksThatAreSetRightAtAnyMomentGainNothing(t *testing.T) {
 		}
 	}
 }
+
+// Every clock is 30 s ahead. The third is set right first, and keeps the lead behind a cut. The others are set right in
+// an outage, and so lose it. They restart when the cut has healed, and hear the third before each other.
+func TestAQuorumDoesNotWaitForATimeThatWasLeftBehind(t *testing.T) {
+	w := newTimeWorld(1, 3)
+	pair, third := w.servers[:2], w.servers[2]
+	for _, s := range w.servers {
+		s.wrong = 30 * time.Second
+		w.boot(s)
+	}
+	w.runFor(5*time.Second, noCheck)
+	third.wrong = 0
+	w.runFor(5*time.Second, noCheck)
+	w.cut = 2
+	w.outlive()
+	for _, s := range pair {
+		s.wrong = 0
+		w.boot(s)
+	}
+	w.runFor(10*time.Second, noCheck)
+	w.cut = -1
+	for _, s := range pair {
+		w.boot(s)
+		w.hearAndSave(s, third)
+	}
+	w.requireNoGain(t, 0)
+}
+
+// Two servers of three restart with slow clocks. That looks the same, but for the third one's wall clock.
+func TestASlowQuorumOutvotesNoServerThatHasTheTime(t *testing.T) {
+	w := newTimeWorld(1, 3)
+	w.requireConfirmed(t, 5*time.Second)
+	w.outlive()
+	for _, s := range w.servers[:2] {
+		s.wrong = -30 * time.Second
+		w.boot(s)
+		w.hearAndSave(s, w.servers[2])
+	}
+	w.runFor(time.Minute, w.rightIfConfirmed(t))
+	w.servers[0].wrong = 0
+	w.requireConfirmed(t, 10*time.Second)
+}

@@ -8,20 +8,14 @@ import (
 
 // start is rules 1 and 2.
 func (c *Clock) start(now time.Duration) (offset time.Duration, set bool) {
-	walls := c.walls()
-	if peers := c.setClocks(); len(peers) > 0 {
-		if c.first = peers.median(); !c.mayTake(peers, c.first) {
-			return c.lowerBound, false
-		} else if c.first.to-c.first.from > Tolerance {
+	walls, peers := c.walls(), c.setClocks()
+	if len(peers) > 0 && c.mayTake(peers, peers.median()) {
+		if c.first = peers.median(); c.first.to-c.first.from > Tolerance {
 			return max(c.lowerBound, c.first.from), false // a slow handshake says too little, and a pong will say more
 		}
 		c.first.from = c.first.clamp(c.lowerBound)
 		c.propose() // until settle finds a peer whose time is more than a proposal
-	} else if passed, ok := c.elect(now); ok || c.foundsTime(walls) {
-		if !ok {
-			passed, _ = c.voters.vote(walls)
-			c.standing = sure
-		}
+	} else if passed, ok := c.elect(peers, now); ok {
 		c.first = interval{passed, passed}
 		for _, w := range walls {
 			c.first.to = max(c.first.to, c.first.from+min(w.to-w.from, Tolerance))
@@ -58,28 +52,49 @@ func (c *Clock) mayTake(peers clocks, theirs interval) bool {
 	if borneOut && theirs.from-Tolerance <= max(latest, c.latestUsed()) && (is == unsure || theirs.to >= c.stopped-Tolerance) {
 		return true
 	}
-	if passed, agree := c.claimed(); agree && theirs.within(passed, Tolerance) {
+	if passed, agree := c.claimed(); agree && theirs.within(passed, Tolerance) || c.allClaim(theirs.from) {
 		return true
 	}
 	return c.voters.quorum(peers, func(i interval) bool { return i.within(theirs.from, Tolerance) })
 }
 
-// elect finds the time when no peer has it.
-func (c *Clock) elect(now time.Duration) (offset time.Duration, ok bool) {
-	passed, agree := c.claimed()
-	if !agree {
-		if offset, ok = c.electByAll(now); ok {
-			c.propose()
+// allClaim reports whether every member is heard, and claims this time, if only unsurely.
+func (c *Clock) allClaim(offset time.Duration) bool {
+	agreeing := clocks{}
+	for id, p := range c.everyClock() {
+		if p.claim.within(offset, Tolerance) {
+			agreeing[id] = p.claim
 		}
-		return offset, ok
 	}
+	return c.voters.allIn(agreeing)
+}
+
+// elect finds the time when no peer has one that may be taken. A quorum of claims outvotes a peer whose time it has refused,
+// but only if their wall clocks agree. Otherwise the peer may be right, and the quorum slow.
+func (c *Clock) elect(refused clocks, now time.Duration) (offset time.Duration, ok bool) {
+	for id := range refused {
+		if !c.peers[id].wall.within(c.wall(), Tolerance) {
+			return 0, false
+		}
+	}
+	passed, agree := c.claimed()
 	if c.lowerBound < passed+Tolerance { // a later one is a time that was left behind
 		passed = max(passed, c.lowerBound)
 	}
-	if ok = !c.awaitsOthers(passed, now); ok {
+	switch {
+	case agree && !c.awaitsOthers(passed, now):
+		c.standing = sure
+		return passed, true
+	case agree || len(refused) > 0:
+		return 0, false
+	}
+	if offset, ok = c.electByAll(now); ok {
+		c.propose()
+	} else if ok = c.foundsTime(); ok {
+		offset, _ = c.voters.vote(c.walls())
 		c.standing = sure
 	}
-	return passed, ok
+	return offset, ok
 }
 
 // awaitsOthers reports whether a process that has just started should first look for a member that has kept running.
@@ -114,7 +129,8 @@ func (c *Clock) electByAll(now time.Duration) (offset time.Duration, ok bool) {
 
 // foundsTime reports whether all the members are heard, and none has ever had the time. Then nothing has been
 // dated that could expire early, and the middle of their wall clocks will do, however far apart those are.
-func (c *Clock) foundsTime(walls clocks) bool {
+func (c *Clock) foundsTime() bool {
+	walls := c.walls()
 	for _, w := range walls {
 		if w.to-w.from > Tolerance {
 			return false

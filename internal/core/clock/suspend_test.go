@@ -59,3 +59,19 @@ func TestAServerThatAwaitsAStepReportsNoDispute(t *testing.T) {
 		}
 	})
 }
+
+// With a lead, two servers of three are suspended. The third is no quorum, but every member's claim bears it out.
+func TestWithALeadSuspendedServersTakeTheTimeOfOneThatRanOn(t *testing.T) {
+	w := worldWithALead(1)
+	was := w.lead(w.servers[2])
+	for _, s := range w.servers[:2] {
+		s.wakeAt = w.now + time.Minute
+	}
+	w.runFor(time.Minute-time.Second, noCheck)
+	for _, s := range w.servers[:2] {
+		s.zero += time.Minute
+	}
+	if w.requireNoGain(t, was); was-w.lead(w.servers[0]) > Tolerance {
+		t.Errorf("the clock went back by %v", was-w.lead(w.servers[0]))
+	}
+}

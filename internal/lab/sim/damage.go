@@ -148,7 +148,11 @@ func (w *world) noteDoubleDamage(p *process, o *object) {
 func (w *world) overwriteLost() {
 	w.awaitCatchUps()
 	if w.recordLost {
-		w.epoch += 2*w.mix.Skew + 10*time.Second // a lost record yields only to a write that is later by the clock
+		if later := 2*w.mix.Skew + 10*time.Second; w.mix.Walls == noClusterClock { // a lost record yields only to a write that is later by the clock
+			w.epoch += later
+		} else {
+			w.runFor(later)
+		}
 		for _, o := range append(w.counters, w.forged) {
 			if w.recordLost = false; o != nil && w.lostOpenProposal(o) {
 				w.mark("overwritten for a lost record")

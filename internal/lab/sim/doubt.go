@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -20,10 +19,20 @@ type doubt struct {
 	wrong time.Duration // added to the clock meanwhile
 }
 
-func (p *process) TimeConfirmed() bool { return p.w.now >= p.doubt.until }
+func (p *process) TimeConfirmed() bool {
+	if p.keeper != nil {
+		return p.clusterClock().Confirmed
+	}
+	return p.w.now >= p.doubt.until
+}
 
 // TimeIsLowerBound doesn't wait for the doubt to last, so that seeds often have updates by such a clock beside confirmed ones.
-func (p *process) TimeIsLowerBound() bool { return p.doubtError() < 0 }
+func (p *process) TimeIsLowerBound() bool {
+	if p.keeper != nil {
+		return p.keeper.IsLowerBound(p.timer())
+	}
+	return p.doubtError() < 0
+}
 
 func (p *process) doubtError() time.Duration {
 	if p.TimeConfirmed() {
@@ -55,19 +64,12 @@ func (w *world) checkDating(o *counter, v register.Version, s *counterVersion) {
 	if !w.mix.Doubts || v.Value.Damaged {
 		return
 	}
-	slack, baseTag := uint64(confirmedSkew.Microseconds()), v.Tag
-	baseTag.RMW--
-	asked := func(c *counterCall) bool { return c.op == deleteIfVersion && c.req.Update.Version == baseTag }
-	if base := o.versions[baseTag]; s.deleted && base != nil && base.expires > w.trueTime()+slack && !slices.ContainsFunc(w.updates, asked) {
+	slack := uint64(confirmedSkew.Microseconds())
+	if base := w.expiredBase(o, v, s); base != nil && base.expires > w.trueTime()+slack {
 		w.failf("%s is deleted at %v, %d µs before its time", o.name, v.Tag, base.expires-w.trueTime())
 	}
-	if i := slices.IndexFunc(w.updates, func(c *counterCall) bool { return c.op != addTo && c.amount() == s.total }); i >= 0 && v.Value.Expires != 0 {
-		c := w.updates[i]
-		ttl := c.req.Attempt.TTL
-		if c.req.Update != nil {
-			ttl = c.req.Update.TTL
-		}
-		if due := c.began + uint64(ttl.Microseconds()); v.Value.Expires+slack < due {
+	if c := w.putter(s); c != nil && v.Value.Expires != 0 {
+		if due := c.began + uint64(c.ttl().Microseconds()); v.Value.Expires+slack < due {
 			w.failf("%v expires %d µs too early", c, due-v.Value.Expires)
 		}
 		w.mark("dated an expiry")

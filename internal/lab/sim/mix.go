@@ -43,6 +43,8 @@ type mix struct {
 	WildClock    bool
 	Skew         time.Duration // of the cluster clock, either way
 	Doubts       bool          // only clocks in doubt have that skew (doubt.go); only the tests of doubt set it
+	Walls        wallHistory   // only drawWallClocks sets it
+	TTL          time.Duration // the longest, if not 2 s
 	BadPeers     perMille      // servers whose measurements of their peers are nonsense
 	Silence      time.Duration // after which a member is voted out; zero turns heartbeats off
 	CopyRate     int

@@ -224,6 +224,9 @@ func (w *world) handshake(a, b *process) bool {
 		p.noteDiskCheck(peer.id)
 		p.noteAdmission(peer.id)
 		p.node.DiskCheckedBy(peer.id)
+		if p.keeper != nil { // so no message comes before a reading
+			p.observe(peer, peer.keeper.Read(peer.timer()), 0)
+		}
 	}
 	return true
 }

@@ -36,6 +36,7 @@ func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint
 			p.w.failf("%s has two expiries under %v", name, v.Tag)
 		}
 		p.w.checkDating(o, v, seen)
+		p.w.checkLease(o, v, seen)
 		seen.stored, seen.expires = true, v.Value.Expires
 		if tombstone := p.droppedOthers[name]; !v.Value.Deleted && v.Tag.Less(tombstone) && !p.orphan[s] {
 			p.w.failf("%v stores %s at %v after dropping its tombstone at %v", p, name, v.Tag, tombstone)

@@ -83,6 +83,10 @@ func (w *world) healMajorities() {
 			w.runFor(p.syncEnds - w.now)
 		}
 	}
+	if w.mix.Walls != noClusterClock {
+		w.setWallsRight()
+		w.awaitTime()
+	}
 	w.overwriteLost()
 	w.callEverywhere(opWrite, opRead, opScan)
 	w.updateEverywhere()
@@ -170,6 +174,9 @@ func (w *world) healAll() {
 	}
 	w.grain = 500 * ms
 	w.await(handoverLimit, w.unfinishedHandover)
+	if w.mix.Walls != noClusterClock {
+		w.awaitTime()
+	}
 	w.overwriteLost()
 	w.grain = 1500 * ms
 	w.await(settleLimit, w.unrepaired)

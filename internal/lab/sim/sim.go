@@ -5,7 +5,7 @@
 // how often (mix.go), and every delay. A run has four phases (phases.go):
 //
 //  1. Bootstrap, with rival inits (bootstrap.go).
-//  2. The storm: clients work while faults overlap (faults.go, stale.go, olddisks.go, falselosses.go).
+//  2. The storm: clients work while faults overlap (faults.go, stale.go, olddisks.go, falselosses.go, wallclocks.go).
 //  3. Only a majority of each configuration is healed. Every operation and
 //     every handover must finish.
 //  4. Everything is healed. The copies must converge, and the servers go quiet.
@@ -37,8 +37,12 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	w.mix = drawMix(w.dice)
 	w.logf(nil, "seed %d: %+v", seed, w.mix)
 	err := w.try(func() {
-		w.createCounters()
-		w.bootstrap()
+		if w.createCounters(); hasClusterClock(seed) {
+			w.drawWallClocks()
+		}
+		if w.bootstrap(); hasClusterClock(seed) {
+			w.startClockFaults()
+		}
 		if hasOldDisks(seed) {
 			w.repeat(time.Second, w.rewindLater)
 		}

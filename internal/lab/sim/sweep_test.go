@@ -123,7 +123,7 @@ func TestSweepsAreNotWaitedForByReads(t *testing.T) {
 }
 
 // Server 1 deletes an object with server 2's agreement, and is cut off before it can say so. The others' clocks
-// are slow, so they don't find the object due. Their next update must still begin with the same delete.
+// are slow, so they don't find the object due. Their next update must still begin with the same delete, and so must wait until they do.
 func TestSweepsBindTheNextSequencer(t *testing.T) {
 	play(t, func(s scene) {
 		s.seed = updateSeeds
@@ -146,10 +146,14 @@ func TestSweepsBindTheNextSequencer(t *testing.T) {
 		s.runFor(20 * ms)
 		s.require(sweeper.disk.others[o.name].Value.Deleted && !s.disks[2].others[o.name].Value.Deleted, "server 1 is not alone with the tombstone")
 
+		early := s.newCounterCall(o, addTo)
+		s.attemptAt(s.listener(2), early, time.Second)
+		s.runFor(4 * time.Second)
+		s.require(!early.succeeded, "an add was applied to a value that is gone, or deleted it early")
 		add := s.newCounterCall(o, addTo)
 		s.attemptAt(s.listener(2), add, time.Second)
 		s.runFor(time.Second)
-		s.require(add.succeeded, "the add has failed")
+		s.require(add.succeeded && o.versions[add.tag].total == add.amount(), "the add has failed, or found the deleted value")
 		s.checkCounters()
 	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -131,7 +132,7 @@ func (w *world) newCounterCall(o *counter, op counterOp) *counterCall {
 	case writeCounter:
 		c.req = node.Request{Op: node.Write, Name: o.name, Value: value}
 		if w.weights[putWithTTL] > 0 && w.chance(500) {
-			c.req.Attempt.TTL = ms + w.spell(2*time.Second)
+			c.req.Attempt.TTL = ms + w.spell(cmp.Or(w.mix.TTL, 2*time.Second))
 		}
 	case deleteCounter:
 		c.req = node.Request{Op: node.Write, Name: o.name, Value: register.Value{Deleted: true}}
@@ -144,7 +145,7 @@ func (w *world) newCounterCall(o *counter, op counterOp) *counterCall {
 	case deleteIfVersion:
 		u.Action, u.Condition, u.Version = update.Delete, update.IfVersion, o.told
 	case putWithTTL:
-		u.TTL = ms + w.spell(2*time.Second)
+		u.TTL = ms + w.spell(cmp.Or(w.mix.TTL, 2*time.Second))
 	}
 	return c
 }
@@ -158,7 +159,7 @@ func (w *world) attempt(c *counterCall, timeout time.Duration) {
 func (w *world) attemptAt(p *process, c *counterCall, timeout time.Duration) {
 	req := c.req
 	if u := req.Update; u != nil && u.ID.Time == 0 && u.ID.Boot != 0 {
-		if u.ID.Time = p.Time(); !p.TimeConfirmed() { // a real client's id waits for a confirmed clock to reach it
+		if u.ID.Time = p.Time(); !p.TimeConfirmed() && p.keeper == nil { // a real client's id waits for a confirmed clock to reach it
 			u.ID.Time = w.trueTime()
 		}
 	}

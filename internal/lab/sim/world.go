@@ -53,6 +53,7 @@ type world struct {
 	updaters
 	forger
 	falseLosses
+	wallClocks
 	indexers       []*indexer
 	replicaChanges replicaChanges
 }
