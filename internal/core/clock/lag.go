@@ -43,11 +43,11 @@ func (c *Clock) voteWithLags(walls clocks) (passed time.Duration, agree bool) {
 		}
 		earliest, by := passed, quorum.ServerID(0)
 		for _, id := range slices.Sorted(maps.Keys(lags)) {
-			if w, lag := walls[id], lags[id]; lag != 0 && w.within(passed, Tolerance) && w.from-lag.Abs() < earliest {
-				earliest, by = w.from-lag.Abs(), id
+			if w, lag := walls[id], lags[id]; lag != 0 && w.within(passed, Tolerance) && w.clamp(passed)-lag.Abs() < earliest {
+				earliest, by = w.clamp(passed)-lag.Abs(), id // however wide the interval
 			}
 		}
-		near := func(w interval) bool { return w.within(earliest+walls[by].to-walls[by].from, Tolerance) }
+		near := func(w interval) bool { return w.within(earliest, Tolerance) }
 		if earliest == passed || c.voters.quorum(walls, near) {
 			return earliest, true
 		}

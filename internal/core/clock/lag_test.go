@@ -44,3 +44,26 @@ func TestLagsDoNotAddUp(t *testing.T) {
 		}
 	}
 }
+
+// At a cold start, the reading of a server with a small lag has been on its way for three seconds.
+func TestASlowReadingAddsNothingToALag(t *testing.T) {
+	w := newTimeWorld(1, 3)
+	w.requireConfirmed(t, 5*time.Second)
+	w.stopAll()
+	w.now += time.Minute
+	s, right, lagging := w.servers[0], w.servers[1], w.servers[2]
+	lagging.rest.Lag = 20 * time.Millisecond
+	for _, s := range w.servers {
+		w.boot(s)
+	}
+	sent := lagging.Read(w.timer(lagging))
+	for range 3 {
+		w.now += time.Second
+		s.Beat(w.timer(s))
+		right.Beat(w.timer(right))
+	}
+	s.Observe(lagging.id, sent, w.timer(s), 0, 3*time.Second)
+	if w.hearAndSave(s, right); !s.Confirmed || w.lead(s) < -100*time.Millisecond {
+		t.Errorf("the clock is out by %v; confirmed: %t", w.lead(s), s.Confirmed)
+	}
+}
