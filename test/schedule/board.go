@@ -6,8 +6,9 @@ const (
 	// Below this many cores, the machine is not divided, and a job that only computes takes all of it.
 	divisible = 16
 	// Costs are half as much again as jobs use, so a little more is handed out than there is.
-	usualShare = 1.15
-	quietCores = 4
+	usualShare     = 1.15
+	quietCores     = 4
+	backgroundPart = 8
 )
 
 // shareWhile is how much to hand out for each core while a share of the time is stolen.
@@ -16,7 +17,7 @@ func shareWhile(stolen float64) float64 { return max(0.6, usualShare*(1-3*stolen
 
 // board decides which job starts next, and on which cores. It does no I/O.
 //
-// Jobs that only compute all start at once, on a fifth of the cores: even at idle priority they slow
+// Jobs that only compute keep to an eighth of the cores, as even at idle priority they slow
 // the servers beside them. Quiet jobs take turns on the next four cores. The others start longest
 // first, as the rest of the cores allow, and those that must be alone come last.
 // Cores that one group has finished with go to the others.
@@ -32,13 +33,23 @@ func (b *board) inLane(j job) bool       { return j.manner == quiet && b.divided
 func (b *board) inCrowd(j job) bool      { return !b.inBackground(j) && !b.inLane(j) && j.manner != alone }
 func (b *board) serves(j job) bool       { return !b.inBackground(j) }
 
+// count says how many such jobs are running.
+func (b *board) count(which func(job) bool) (n int) {
+	for _, j := range b.running {
+		if which(j) {
+			n++
+		}
+	}
+	return n
+}
+
 func (b *board) remains(which func(job) bool) bool {
-	return slices.ContainsFunc(b.waiting, which) || slices.ContainsFunc(b.running, which)
+	return slices.ContainsFunc(b.waiting, which) || b.count(which) > 0
 }
 
 // shares divides the cores between the groups that have work left.
 func (b *board) shares() (background, lane, rest []int) {
-	n := len(b.cpus) / 5
+	n := len(b.cpus) / backgroundPart
 	lane, rest = b.cpus[n:n], b.cpus[n:]
 	switch {
 	case b.remains(b.inLane):
@@ -69,10 +80,10 @@ func (b *board) demand(j job) float64 {
 // next takes a job that may start now, if there is one. share is how much to hand out for each core.
 func (b *board) next(share float64) (j job, cpus []int, ok bool) {
 	background, lane, rest := b.shares()
-	if i := slices.IndexFunc(b.waiting, b.inBackground); i >= 0 {
+	if i := slices.IndexFunc(b.waiting, b.inBackground); i >= 0 && b.count(b.inBackground) < len(background)/2 {
 		return b.take(i), background, true
 	}
-	if i := slices.IndexFunc(b.waiting, b.inLane); i >= 0 && !slices.ContainsFunc(b.running, b.inLane) {
+	if i := slices.IndexFunc(b.waiting, b.inLane); i >= 0 && b.count(b.inLane) == 0 {
 		return b.take(i), lane, true
 	}
 	if i := slices.IndexFunc(b.waiting, b.inCrowd); i >= 0 {
@@ -85,8 +96,8 @@ func (b *board) next(share float64) (j job, cpus []int, ok bool) {
 		if busy == 0 || busy+b.demand(b.waiting[i]) <= share*float64(len(rest)) {
 			return b.take(i), rest, true
 		}
-	} else if len(b.waiting) > 0 && !slices.ContainsFunc(b.running, b.serves) {
-		return b.take(0), rest, true
+	} else if i := slices.IndexFunc(b.waiting, b.serves); i >= 0 && b.count(b.serves) == 0 {
+		return b.take(i), rest, true
 	}
 	return job{}, nil, false
 }

@@ -102,13 +102,14 @@ func measured(jobs []job, output string) []job {
 	var known []job
 	for _, j := range jobs {
 		c, ran := seen[j.name]
+		ran = ran && !j.computes // such a job's time says only how many cores it had
 		if ran {
 			j.seconds = c.seconds
 			if j.manner == "" && !strings.HasPrefix(j.name, "open/") {
 				j.cores = c.cores
 			}
 		}
-		if (ran || j.listed) && !j.computes {
+		if ran || j.listed {
 			known = append(known, j)
 		}
 	}

@@ -119,7 +119,7 @@ func (r *runner) run(jobs []job) (ended []result) {
 				inBackground[j.name] = process
 			}
 		}
-		if background, _, _ := b.shares(); len(background) > len(r.cpus)/5 && time.Since(repinned) > 10*time.Second {
+		if background, _, _ := b.shares(); len(background) > len(r.cpus)/backgroundPart && time.Since(repinned) > 10*time.Second {
 			for _, process := range inBackground {
 				repin(process.Pid, background)
 			}
