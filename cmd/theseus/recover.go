@@ -95,7 +95,7 @@ func explainRecovery(s client.Status) string {
 	}
 	dead := unable(s)
 	if len(dead) == 0 {
-		return fmt.Sprintf("No server is dead: %s wait for servers that are still starting. There is nothing to recover.\n", shardList(s.Lost))
+		return fmt.Sprintf("No server is dead: %s wait for servers that are still starting, or that can't be reached. There is nothing to recover.\n", shardList(s.Lost))
 	}
 	var ids []string
 	orDamaged := ""

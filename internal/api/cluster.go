@@ -29,12 +29,14 @@ type Membership interface {
 	Self() Member
 	// ClusterID is empty until the server has joined a cluster.
 	ClusterID() string
-	// Members lists the Live servers. The channel is closed when the list changes.
+	// Members lists the Live servers, but for sick ones that clients should avoid. The channel is closed when the list changes.
 	Members() ([]Member, <-chan struct{})
 	// Clock reads the cluster clock, in microseconds.
 	Clock() uint64
 	// Impaired reports whether the server alone is slow to reach its peers.
 	Impaired() bool
+	// Avoided reports whether the server is sick, and its clients would be better off at another. That can pass.
+	Avoided() bool
 	// Ready reports whether the server can serve clients.
 	Ready() bool
 	// CutOff reports whether the server reaches a majority of no shard, and so can answer nothing.
@@ -92,7 +94,7 @@ type Status struct {
 	Moving   int            `json:"moving"`   // shards that are changing servers, or are due to
 	Degraded []int          `json:"degraded"` // shards that are short of a complete copy
 	Exposed  []int          `json:"exposed"`  // shards that serve, but that one more lost server could stop
-	Lost     []int          `json:"lost"`     // shards without a live majority
+	Lost     []int          `json:"lost"`     // shards without a live majority in reach
 	Servers  []ServerStatus `json:"servers"`
 
 	// A stand-in votes before it has its copy. So after a death the first of these
@@ -169,6 +171,7 @@ type Deaths struct {
 type Moves struct {
 	Repair  int `json:"repair"`
 	Drain   int `json:"drain"`
+	Evict   int `json:"evict"` // off sick servers
 	Balance int `json:"balance"`
 }
 
@@ -205,6 +208,11 @@ type ServerStatus struct {
 	Capacity
 
 	Forgotten int `json:"forgotten,omitempty"` // those of its Shards in which damage to its disk has cost its vote
+	// Sick is why the server is much slower than the others of its region, or is empty. Evicted says that it is to hold no shard until it is well.
+	Sick    string `json:"sick"`
+	Evicted bool   `json:"evicted,omitempty"`
+	// Unreachable says that it is running, but that the answering server's calls can't get through to it.
+	Unreachable bool `json:"unreachable,omitempty"`
 	// Unreadable says that it has values that its disk can't read, and that no peer has yet replaced.
 	Unreadable bool `json:"unreadable,omitempty"`
 	// ClockError is how many seconds its machine's clock is ahead of the cluster's, if they are 2 or more apart.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
@@ -85,13 +86,15 @@ func (s *Server) runMonitor() {
 	var before api.Status
 	var members *liveList
 	var views uint64
+	var troubled []node.Trouble
 	for at := time.Now(); s.pulse(timing.IdleTick); {
 		var entered uint64
-		s.event(func() { entered = s.node.ViewsEntered() })
-		if before.Settled && members == s.live.Load() && views == entered && time.Since(at) < timing.Report {
+		var nowTroubled []node.Trouble
+		s.event(func() { entered, nowTroubled = s.node.ViewsEntered(), s.node.Troubles() })
+		if before.Settled && members == s.live.Load() && views == entered && slices.Equal(troubled, nowTroubled) && time.Since(at) < timing.Report {
 			continue
 		}
-		at, members, views = time.Now(), s.live.Load(), entered
+		at, members, views, troubled = time.Now(), s.live.Load(), entered, nowTroubled
 		now, _, err := s.survey()
 		if err != nil {
 			return

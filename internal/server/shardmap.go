@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -27,10 +26,12 @@ func (s *Server) ShardMap() *api.ShardMap {
 	defer m.mu.Unlock()
 	// A server that is leaving is still the best way to the shards that it hasn't handed over.
 	servers, abroad := map[quorum.ServerID]api.Member{}, map[quorum.ServerID]bool{}
-	for _, member := range s.mesh.Members() {
+	running := s.mesh.Members()
+	avoided := avoidedByClients(running)
+	for _, member := range running {
 		if member.Region != s.cfg.Region {
 			abroad[member.ID] = true
-		} else if member.State == placement.Live || member.State == placement.Leaving {
+		} else if member.State.Up() && !avoided.Has(member.ID) {
 			servers[member.ID] = publicMember(member)
 		}
 	}

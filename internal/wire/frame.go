@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/theseus-mem/theseus/internal/core/detector"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
@@ -70,6 +71,8 @@ func (c *Codec) Encode(e node.Envelope) (head, body []byte) {
 		return c.frame(peerpb.FrameType_FRAME_TYPE_GOSSIP, encodeGossip(m), nil)
 	case *detector.Heartbeat:
 		return c.frame(peerpb.FrameType_FRAME_TYPE_HEARTBEAT, encodeHeartbeat(m), nil)
+	case *health.Probe:
+		return c.frame(peerpb.FrameType_FRAME_TYPE_PROBE, encodeProbe(m), nil)
 	case *node.Bootstrap:
 		return c.frame(peerpb.FrameType_FRAME_TYPE_FOUNDING, encodeBootstrap(m), nil)
 	}
@@ -131,6 +134,8 @@ func (c *Codec) Decode(frame []byte) (node.Envelope, error) {
 		e = d.bootstrap(b)
 	case peerpb.FrameType_FRAME_TYPE_HEARTBEAT:
 		e = d.heartbeat(b)
+	case peerpb.FrameType_FRAME_TYPE_PROBE:
+		e = d.probe(b)
 	default:
 		d.require(false, "unknown frame type")
 	}

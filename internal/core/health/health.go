@@ -8,7 +8,7 @@
 //   - the requests in flight to it, if they are overdue.
 //
 // All of this is a hint. A wrong estimate costs time or bytes, and never an answer.
-// Whether a member is dead is decided elsewhere, by package detector.
+// A Judge finds out whether its own server is sick. Whether a member is dead is decided by package detector.
 package health
 
 import (
@@ -29,6 +29,7 @@ type Peer struct {
 	Suspect bool          // it is unreachable, or hasn't answered a ping in time
 	Down    bool          // a suspect that is not merely late: it has been silent for a while, or gossip doesn't list it as up
 	Waiting bool          // it is running, but doesn't vote until its disk has been checked
+	Sick    Cause         // as gossip has it
 	Region  string        // empty if unknown
 }
 
@@ -37,6 +38,8 @@ func (p Peer) Delay(write bool) time.Duration {
 	switch {
 	case p.Suspect:
 		return p.RTT + time.Hour
+	case p.Sick != Well && (write || p.Sick != SlowDisk): // a read needs no sync
+		return p.RTT + p.Lag + timing.SickLag
 	case write:
 		return p.RTT + p.Lag + p.SyncLag
 	}
@@ -45,6 +48,9 @@ func (p Peer) Delay(write bool) time.Duration {
 
 // HardlyHears reports whether the server's disk is so slow that even reads wait for it (node/slowdisk.go).
 func (p Peer) HardlyHears() bool { return p.SyncLag >= timing.SlowSync }
+
+// Unfit reports whether the server should leave the sequencing of updates, and the sending of copies, to others.
+func (p Peer) Unfit() bool { return p.Sick != Well || p.HardlyHears() }
 
 // Rank appends ids to buf, those with the least delay first.
 func Rank(buf, ids []quorum.ServerID, delay func(quorum.ServerID) time.Duration) []quorum.ServerID {

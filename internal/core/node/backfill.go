@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
@@ -15,6 +16,7 @@ import (
 type backfill struct {
 	*env
 	mover *mover
+	judge *health.Judge
 
 	live        bool
 	liveAt      time.Duration
@@ -135,7 +137,7 @@ func (b *backfill) start() {
 			return
 		case s.NeedsBackfill():
 			s.Backfill(b.leaver(s), b.occupy(&b.filling))
-		case s.CanReclaim() && b.live:
+		case s.CanReclaim() && b.live && !b.judge.Relapsed(): // or a link that flaps would win its seats back each time
 			s.Reclaim(b.occupy(&b.reclaims))
 		}
 	}

@@ -41,8 +41,8 @@ type deadlines struct {
 // class is that of copying a shard, to or from this server.
 func (d *deadlines) class(s *shard) background.Class {
 	config := s.View().Current
-	notLive := func(id quorum.ServerID) bool { return d.members.notLiveFor(id) > 0 }
-	if s.shortSince != 0 || len(s.rescue.CatchingUp()) > 0 || len(config.Members) < d.shards.config.Copies() || slices.ContainsFunc(config.Members, notLive) {
+	going := func(id quorum.ServerID) bool { return d.members.goingFor(id) > 0 }
+	if s.shortSince != 0 || len(s.rescue.CatchingUp()) > 0 || len(config.Members) < d.shards.config.Copies() || slices.ContainsFunc(config.Members, going) {
 		return background.Urgent
 	}
 	return background.Routine
@@ -83,7 +83,7 @@ func (d *deadlines) adjust(moves ...[]intent) {
 			case m.Relief && s.shortSince != 0:
 				need(background.Urgent, cost, d.backfillTimeLeft(s))
 			case m.Reason == placement.Drain:
-				need(background.Urgent, cost, d.drainTimeLeft(d.members.notLiveFor(m.Out)))
+				need(background.Urgent, cost, d.drainTimeLeft(d.members.goingFor(m.Out)))
 			case m.Reason == placement.Rereplicate:
 				need(background.Urgent, cost, timing.Rereplicate-d.members.notLiveFor(m.Out))
 			case m.Out != 0 && !m.Narrowing:
@@ -127,8 +127,10 @@ func (d *deadlines) timeLeft(s *shard) time.Duration {
 		left = min(left, d.backfillTimeLeft(s))
 	}
 	for _, id := range s.View().Current.Members {
-		if d.members.server(id).State() == placement.Absent {
+		if member := d.members.server(id); member.State() == placement.Absent {
 			left = min(left, timing.Rereplicate-d.members.notLiveFor(id))
+		} else if member.evictedAt != 0 && id != d.id { // the healthy members are the sources
+			left = min(left, d.drainTimeLeft(d.members.goingFor(id)))
 		}
 	}
 	return left

@@ -20,7 +20,7 @@ func (m *membership) noteQuickerDisk(theirs time.Duration) {
 
 // self is the estimate of this server's own health.
 func (m *membership) self() health.Peer {
-	p := health.Peer{Region: m.region, Sync: m.latestSync()}
+	p := health.Peer{Region: m.region, Sync: m.latestSync(), Sick: m.sickness.Cause}
 	if m.hasSlowDisk() {
 		p.Lag, p.SyncLag = timing.SlowSync, max(p.Sync, timing.SlowSync)
 	}

@@ -14,6 +14,7 @@ type ticker struct {
 	work periodic
 
 	last, due time.Duration
+	late      time.Duration // by which the latest tick missed its time
 	wokenAt   time.Duration
 	slowest   time.Duration // if set, replaces timing.IdleTick
 }
@@ -63,6 +64,9 @@ func (t *ticker) tick() {
 	stalled := t.last != 0 && now-t.last > timing.Stall
 	if stalled {
 		t.wokenAt = now
+	}
+	if t.last != 0 {
+		t.late = now - t.due
 	}
 	t.last, t.due = now, now
 	if t.work.onTick(stalled) || t.active() {

@@ -10,8 +10,8 @@
 // The rules, most urgent first:
 //
 //  1. Re-replication. Every shard has Replicas members that are up (plan.go, resize.go).
-//  2. Drains. A server that is leaving holds nothing. Then a dead server's replacement
-//     takes the seats of its stand-ins, if they can wait for it (standin.go).
+//  2. Drains. A server that is leaving holds nothing, nor does one that stays sick (sick.go).
+//     Then a dead server's replacement takes the seats of its stand-ins, if they can wait for it (standin.go).
 //  3. Spread. A shard's members are in as many regions as possible.
 //  4. Balance. The servers of a region hold about as much as each other (balance.go).
 //  5. Narrowing. Servers share their shards with few others (narrow.go).

@@ -30,6 +30,7 @@ type holder struct {
 	sole    int  // those of them that have no other member in its region
 	filled  int  // quarters of a share that it held before this plan, rounded up
 	ousted  bool // a stand-in has one of its seats
+	evicted bool // it is live, but sick, and so counts as leaving
 	bundles []*bundle
 	shared  tally // how many shards it has in common with each other server
 }
@@ -49,15 +50,18 @@ type region struct {
 func survey(c Cluster) *fleet {
 	f, byID := &fleet{}, make(map[quorum.ServerID]*holder, len(c.Servers))
 	byName, holders := map[string]*region{}, make([]holder, len(c.Servers))
+	evicted := Evicted(c)
 	for i, s := range c.Servers {
-		s = s.damped()
+		if s = s.damped(); evicted.Has(s.ID) {
+			s.State, s.For = Leaving, max(s.For, timing.Join)
+		}
 		r := byName[s.Region]
 		if r == nil {
 			r = &region{name: s.Region}
 			byName[s.Region] = r
 			f.regions = append(f.regions, r)
 		}
-		holders[i] = holder{Server: s, region: r}
+		holders[i] = holder{Server: s, region: r, evicted: evicted.Has(s.ID)}
 		byID[s.ID] = &holders[i]
 		if s.State == Live {
 			f.live++

@@ -19,7 +19,7 @@ const (
 // takes reports whether the server may be the destination of a move.
 func (s Server) takes(why Reason) bool {
 	if why == Balance {
-		return s.Room == Roomy && !s.Stranded
+		return s.Room == Roomy && !s.Stranded && !s.Sickness.Sick()
 	}
 	return s.Room != Full
 }

@@ -9,7 +9,7 @@ import (
 
 // StandIns ranks the live servers that could take out's seat in a shard.
 //
-// Regions with the fewest of the other members come first, and out's own region wins
+// Sick servers come last. Of the others, regions with the fewest of the other members come first, and out's own region wins
 // a tie, so the shard stays as spread as it was. Within a region, servers with room come
 // first, and of those the emptier. out's groups are dealt to these in turn, so they copy in
 // parallel and none becomes a hot spot. The order ignores out's other stand-ins, so that
@@ -26,7 +26,7 @@ func StandIns(c Cluster, shard quorum.Shard, out quorum.ServerID) []quorum.Serve
 	}
 	candidates := slices.DeleteFunc(slices.Clone(c.Servers), func(s Server) bool { return s.State != Live || s.Room == Full || config.Has(s.ID) })
 	bySpread := func(a, b Server) int {
-		return cmp.Or(cmp.Compare(copies[a.Region], copies[b.Region]), cmp.Compare(a.Room, b.Room))
+		return cmp.Or(bit(a.Sickness.Sick())-bit(b.Sickness.Sick()), cmp.Compare(copies[a.Region], copies[b.Region]), cmp.Compare(a.Room, b.Room))
 	}
 	if len(candidates) == 0 {
 		return nil

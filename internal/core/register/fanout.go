@@ -27,7 +27,7 @@ func (r *Replica) viaGateway(o *object, id quorum.ServerID, tag Tag) bool {
 		if other == id {
 			break // the first suitable member is the gateway
 		}
-		if p := r.host.Peer(other); p.Region == region && !p.Suspect && o.peer(other).has.Less(tag) {
+		if p := r.host.Peer(other); p.Region == region && !p.Suspect && !p.Unfit() && o.peer(other).has.Less(tag) {
 			o.peer(other).flags |= Forward
 			o.peer(id).has, o.peer(id).sentAt = tag, 0 // a retry need not wait for a value that we never sent
 			return true

@@ -45,7 +45,7 @@ func (m *Member) Update(name string, u *Update, deadline time.Duration, done fun
 	o.recallSequencer()
 	// Take over from a sequencer that is much further from the other members than this one is.
 	nearer := m.reach() < o.following.reach*4/5 && m.reg.View().Newest().Has(m.self)
-	if now := m.host.Now(); o.sequencer == nil && nearer && !o.yields() && !m.host.Peer(m.self).HardlyHears() && now-o.tookOverAt > timing.Sequencer {
+	if now := m.host.Now(); o.sequencer == nil && nearer && !o.yields() && !m.host.Peer(m.self).Unfit() && now-o.tookOverAt > timing.Sequencer {
 		o.tookOverAt = now
 		o.startSequencer()
 	}
@@ -61,6 +61,9 @@ func (o *object) otherSequencer() quorum.ServerID {
 	}
 	if o.host.Peer(owner).HardlyHears() {
 		return 0 // it would repeat its Prepare for ever
+	}
+	if o.host.Peer(owner).Unfit() && !o.host.Peer(o.self).Unfit() {
+		return 0
 	}
 	if newest := o.reg.View().Newest(); !newest.Has(owner) && newest.Has(o.self) && o.reach() <= o.following.reach*5/4 {
 		return 0 // it is leaving, and this member is as well placed, so the others leave it to this one

@@ -47,6 +47,7 @@ type Server struct {
 	Unready  atomic.Bool
 	Short    atomic.Bool // of copies
 	Slow     atomic.Bool
+	Sick     atomic.Bool
 	Requests atomic.Int64
 	Time     atomic.Uint64 // its cluster clock; while that is zero, it offers no retries
 

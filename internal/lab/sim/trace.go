@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	fd "github.com/theseus-mem/theseus/internal/core/detector"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -133,6 +134,8 @@ func describe(e node.Envelope) string {
 		return fmt.Sprintf("gossip epochs=%v views=%v", m.Epochs, m.Views)
 	case *fd.Heartbeat:
 		return fmt.Sprintf("heartbeat silent=%s probe=%v available=%v", short(m.Silent), m.Probe, m.Available)
+	case *health.Probe:
+		return fmt.Sprintf("probe %d answer=%+v", m.Seq, m.Answer)
 	case *node.Bootstrap:
 		text := fmt.Sprintf("bootstrap ask=%v ballot=%x", m.Ask, m.Ballot)
 		if c := m.ClusterConfig; c != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
@@ -20,6 +21,7 @@ type Member struct {
 	Region, Address string
 	Public
 	State      placement.State
+	Sickness   health.Sickness
 	Bytes      int64
 	Number     uint64 // of this boot in its disk's lineage
 	ClockError int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
@@ -85,7 +87,7 @@ func parseName(name string) (m Member, err error) {
 }
 
 func (m Member) meta() []byte {
-	b := []byte{format, byte(m.State)}
+	b := []byte{format, byte(m.State) | byte(m.Sickness.Cause)<<3 | flag(m.Sickness.Lasting)<<7}
 	b = binary.BigEndian.AppendUint64(b, m.Cluster)
 	b = binary.BigEndian.AppendUint64(b, m.Number)
 	b = binary.BigEndian.AppendUint64(b, uint64(m.Bytes))
@@ -115,9 +117,10 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	if err != nil || len(b) < metaSize || b[0] != format {
 		return Member{}, errMalformed
 	}
-	if state := placement.State(b[1]); state < placement.Absent { // any other counts as Waiting
+	if state := placement.State(b[1] & 7); state < placement.Absent { // any other counts as Waiting
 		m.State = state
 	}
+	m.Sickness = health.Sickness{Cause: health.Cause(b[1] >> 3 & 15), Lasting: b[1]>>7 == 1}
 	m.Cluster = binary.BigEndian.Uint64(b[2:])
 	m.Number = binary.BigEndian.Uint64(b[10:])
 	m.Bytes = int64(binary.BigEndian.Uint64(b[18:]))

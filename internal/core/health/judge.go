@@ -1,0 +1,228 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// Judge decides whether its own server is sick: alive, but much slower than its like.
+//
+// The server probes a few peers in every region. Its lateness is how much longer than the quickest
+// ever those exchanges take, plus the time of its syncs. Each answer brings the peer's own lateness.
+// The rule is that a server is sick while
+//
+//	its lateness >= timing.SickLate + 2 × the median lateness of the others in its region
+//
+// A server that is alone in its region is compared with the other regions. So nobody is sick when a
+// whole region is slow, and a slow peer condemns nobody, since the median target is still prompt.
+//
+// A verdict is lifted once the server has been prompt for a while, which is longer after each relapse.
+// No promise depends on it. journal/sick-servers.md has the reasons.
+type Judge struct {
+	region  string
+	targets []*target
+	asked   int // the first so many were probed in the latest round
+	least   map[string]quickest
+
+	seq             uint64
+	paddedAt        time.Duration
+	unansweredSince time.Duration // when the first round went out that followed the latest answer
+	worriedUntil    time.Duration
+
+	own          Own
+	stalls, disk series
+	reported     time.Duration
+	reviewedAt   time.Duration
+
+	verdict Sickness
+	told    bool          // the verdict is worth acting on
+	sickAt  time.Duration // when it was reached
+	lateAt  time.Duration // when the server was last not prompt
+	lateFor time.Duration // in all, while its peers could be heard
+	strikes int           // verdicts that haven't been forgotten
+	clearAt time.Duration // when one was last lifted or forgotten
+}
+
+// Own is what a server has seen of itself since the last round.
+type Own struct {
+	Stall   time.Duration // how late its timers have rung, at worst
+	Sync    time.Duration // its latest fsync, or zero if there was none
+	Heard   bool          // a peer has lately sent it something, however small
+	Copying bool          // it is taking shards in, which may fill its link or its disk
+	Work    uint64        // as in Report
+	Busy    bool          // likewise
+}
+
+const (
+	// leastTargets are needed to tell which end of a link is at fault.
+	leastTargets = 2
+	// A freeze counts as so many rounds at most. One alone is then an outlier, and a second is not.
+	freezeRounds = window / outliers
+	// lastingStrikes is the least that a server has once it has asked to lose its seats.
+	lastingStrikes = 3
+)
+
+// probation is how long a server must be prompt before its nth verdict is lifted.
+var probation = [...]time.Duration{
+	0, timing.Retry, 4 * timing.Stall, timing.Notice, 2 * timing.Notice, 4 * timing.Notice, 8 * timing.Notice, 20 * timing.Notice,
+}
+
+var (
+	latest = span{rounds: 2}
+	lately = span{rounds: 4}
+	// A server judges itself without its outliers, and reports with them. When all slow down
+	// together, the reports therefore rise first.
+	judged, told = span{window, true}, span{window, false}
+)
+
+// NewJudge returns the judge of a server in that region.
+func NewJudge(region string) *Judge {
+	return &Judge{region: region, least: map[string]quickest{}}
+}
+
+// Verdict is what the server should say of itself.
+func (j *Judge) Verdict() Sickness {
+	if !j.told {
+		return Sickness{}
+	}
+	return j.verdict
+}
+
+// Relapsed reports whether the server is sick, and not for the first time.
+func (j *Judge) Relapsed() bool { return j.verdict.Sick() && j.strikes > 1 }
+
+// Worried reports whether the server has lately seemed slow. It should then
+// probe at the full rate, and test its disk even if it has nothing to write.
+func (j *Judge) Worried(now time.Duration) bool { return now < j.worriedUntil }
+
+// Review ends a round.
+func (j *Judge) Review(own Own, now time.Duration) {
+	elapsed := min(now-j.reviewedAt, timing.MostLate)
+	j.own, j.reviewedAt = own, now
+	for range min(1+int(own.Stall/timing.ProbeRound), freezeRounds) {
+		j.stalls.add(own.Stall)
+	}
+	j.disk.add(own.Sync)
+	if j.unansweredSince != 0 {
+		j.unansweredSince = min(j.unansweredSince+own.Stall, now) // the answers may be waiting unread
+	}
+	j.reported = j.lateness(told, now)
+
+	like, fresh := j.yardstick(now)
+	cause, prompt := j.examine(like, fresh, now)
+	if !prompt {
+		j.lateAt = now
+	}
+	stillLate := cause.Unreachable() || j.lateness(latest, now) >= timing.SickLate+2*like.Late
+	if cause != Well {
+		j.convict(cause, stillLate, now)
+		if own.Heard {
+			j.lateFor += elapsed
+		}
+		// The rest of the region must have room for this server's work.
+		if j.lateFor >= timing.SickLasting && !like.Busy && !j.verdict.Lasting {
+			j.verdict.Lasting, j.strikes = true, max(j.strikes, lastingStrikes)
+		}
+	} else if prompt {
+		j.acquit(now)
+	}
+	if stillLate || j.verdict.Sick() || j.unanswered(now) >= timing.Retry {
+		j.worriedUntil = now + window*timing.ProbeRound
+	}
+}
+
+func (j *Judge) lateness(over span, now time.Duration) time.Duration {
+	return max(j.linkLateness(over, now), j.stalls.mean(over)) + j.disk.mean(over)
+}
+
+func (j *Judge) unanswered(now time.Duration) time.Duration {
+	return now - cmp.Or(j.unansweredSince, now)
+}
+
+// yardstick is the median report of the others in the region, or of all if the region has no other
+// that answers. Of two it takes the later. It is not fresh while the answers are held up.
+func (j *Judge) yardstick(now time.Duration) (like Report, fresh bool) {
+	isNeighbour := func(t *target) bool {
+		return t.Region == j.region && (t.answeredAt == 0 || now-t.answeredAt < timing.Gossip)
+	}
+	alone := !slices.ContainsFunc(j.panel(), isNeighbour)
+	var reports []Report
+	for _, t := range j.panel() {
+		if t.answeredAt != 0 && now-t.answeredAt < timing.Gossip && (alone || isNeighbour(t)) {
+			reports, fresh = append(reports, t.report), fresh || now-t.answeredAt < timing.ProbeFresh
+		}
+	}
+	if len(reports) == 0 {
+		return like, false
+	}
+	slices.SortStableFunc(reports, func(a, b Report) int { return cmp.Compare(a.Late, b.Late) })
+	return reports[len(reports)/2], fresh
+}
+
+// examine applies the rule. Between late and prompt there is a gap, in which a verdict stays as it is.
+func (j *Judge) examine(like Report, fresh bool, now time.Duration) (late Cause, prompt bool) {
+	switch silence := j.unanswered(now); {
+	case j.asked < leastTargets:
+		return Well, true
+	case j.own.Heard && silence >= timing.ProbesLost && !j.own.Busy:
+		return LargePackets, false
+	case !j.own.Heard && silence >= timing.Gossip+timing.Stall: // by when gossip would have given up peers that are dead
+		return NoLink, false
+	case !fresh:
+		return Well, false
+	}
+	over := judged
+	if j.verdict.Sick() && j.strikes == 1 {
+		over = lately // a single outage is soon forgiven
+	}
+	lateness := j.lateness(over, now)
+	if lateness < timing.SickLate+2*like.Late || j.overworked(like) {
+		return Well, lateness < timing.SickLate/2+like.Late*3/2
+	}
+	switch stalls := j.stalls.mean(over); {
+	case stalls >= max(lateness/8, timing.SickLate/2) || j.own.Busy:
+		return SlowCPU, false
+	case j.disk.mean(over) >= lateness/2:
+		return SlowDisk, false
+	}
+	return SlowLink, false
+}
+
+// overworked reports whether the server's own work explains its lateness. Whoever took that work over would be as late.
+func (j *Judge) overworked(like Report) bool {
+	if j.own.Copying && !j.verdict.Sick() {
+		return true
+	}
+	return j.own.Busy && (j.own.Work > like.Work || like.Busy && j.own.Work > like.Work/2)
+}
+
+func (j *Judge) convict(cause Cause, stillLate bool, now time.Duration) {
+	if !j.verdict.Sick() {
+		j.sickAt, j.strikes = now, min(j.strikes+1, len(probation)-1)
+		j.verdict.Cause = cause
+	}
+	// A first outage is often over by the time that it can be judged. Nobody need hear of that one.
+	j.told = j.told || j.strikes > 1 || stillLate && now-j.sickAt >= timing.Resend
+	if stillLate {
+		j.verdict.Cause = cause
+	} else if j.strikes > 1 && !j.verdict.Lasting {
+		j.verdict.Cause = Flapping
+	}
+}
+
+// acquit is for a round in which the server was prompt.
+func (j *Judge) acquit(now time.Duration) {
+	switch {
+	case j.verdict.Sick() && now-j.lateAt >= probation[j.strikes]:
+		j.verdict, j.told, j.clearAt = Sickness{}, false, now
+		j.stalls, j.disk = series{}, series{}
+		for _, t := range j.targets {
+			clear(t.probes[:])
+		}
+	case !j.verdict.Sick() && j.strikes > 0 && now-j.clearAt >= max(timing.Partition, 2*probation[j.strikes]):
+		j.strikes, j.lateFor, j.clearAt = j.strikes-1, 0, now
+	}
+}

@@ -1,0 +1,187 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// Probe is a small piece of work that takes the same way as a client's value: through both
+// servers' event loops, and over their connection for values. It is answered at once.
+type Probe struct {
+	Seq     uint64
+	Large   bool    // it is padded beyond one packet, and so is its answer
+	Worried bool    // the sender seems slow, so the receiver should measure itself for comparison
+	Answer  *Report // nil in a question
+}
+
+// Report is what the server that answers a probe knows of itself.
+type Report struct {
+	Boot  uint64
+	Late  time.Duration // how late its own work is
+	Least time.Duration // its quickest probe of the asker's region, or zero
+	Work  uint64        // messages and calls that it handles in a second
+	Busy  bool          // its processors have nothing to spare
+}
+
+const (
+	// window is how many rounds of probes are judged together.
+	window = 16
+	// One in outliers of the samples is left out, the worst first, so that one hiccup counts for nothing.
+	outliers = 5
+	// leastDrift is how long a quickest round trip takes to rise by a millisecond, in case the route has changed.
+	leastDrift = time.Minute
+)
+
+// series is the latest samples of a lateness, newest last.
+type series [window]time.Duration
+
+func (s *series) add(late time.Duration) {
+	copy(s[:], s[1:])
+	s[window-1] = min(max(late, 0), timing.MostLate)
+}
+
+// span says which samples a mean is of.
+type span struct {
+	rounds  int
+	trimmed bool
+}
+
+func (s series) mean(over span) time.Duration {
+	samples := s[window-over.rounds:]
+	if over.trimmed {
+		slices.Sort(samples)
+		samples = samples[:len(samples)-len(samples)/outliers]
+	}
+	var sum time.Duration
+	for _, late := range samples {
+		sum += late
+	}
+	return sum / time.Duration(len(samples))
+}
+
+// Target is a server to probe.
+type Target struct {
+	ID     quorum.ServerID
+	Region string
+	Sick   bool // its report still counts, but the time that it takes doesn't
+}
+
+// target is what has come of the probes of one server.
+type target struct {
+	Target
+	probes     [window]probe // newest last
+	probedAt   time.Duration
+	report     Report
+	answeredAt time.Duration // zero if it never has
+}
+
+type probe struct {
+	seq            uint64
+	sentAt, doneAt time.Duration
+}
+
+// lateness counts a probe that has no answer as soon as it is late.
+func (t *target) lateness(least, now time.Duration) (s series) {
+	for _, p := range t.probes {
+		if p.doneAt != 0 {
+			s.add(p.doneAt - p.sentAt - least)
+		} else if late := now - p.sentAt - least; p.seq != 0 && late >= timing.SickLate {
+			s.add(late)
+		}
+	}
+	return s
+}
+
+// quickest is the least time that a probe of some region has taken.
+type quickest struct{ took, at time.Duration }
+
+func (q quickest) value(now time.Duration) time.Duration {
+	if q.at == 0 {
+		return 0
+	}
+	return q.took + (now-q.at)/(leastDrift/time.Millisecond)
+}
+
+func (q quickest) with(took, now time.Duration) quickest {
+	if q.at == 0 || took < q.value(now) {
+		return quickest{max(took, 1), now}
+	}
+	return q
+}
+
+// panel lists the targets of the latest round.
+func (j *Judge) panel() []*target { return j.targets[:j.asked] }
+
+// Ask begins a round, and returns the probe to send to each of the targets.
+func (j *Judge) Ask(targets []Target, now time.Duration) Probe {
+	j.seq++
+	others := j.targets
+	j.targets, j.asked = make([]*target, 0, len(others)), len(targets)
+	for _, given := range targets {
+		t := &target{}
+		if i := slices.IndexFunc(others, func(t *target) bool { return t.ID == given.ID }); i >= 0 {
+			t = others[i]
+			others = slices.Delete(others, i, i+1)
+		}
+		t.Target, t.probedAt = given, now
+		copy(t.probes[:], t.probes[1:])
+		t.probes[window-1] = probe{seq: j.seq, sentAt: now}
+		j.targets = append(j.targets, t)
+	}
+	// A target outlasts its absence from gossip, because it may be this server that was away.
+	j.targets = append(j.targets, slices.DeleteFunc(others, func(t *target) bool { return now-t.probedAt > timing.Partition })...)
+	if len(targets) < leastTargets {
+		j.unansweredSince = 0
+	} else if j.unansweredSince == 0 {
+		j.unansweredSince = now
+	}
+	p := Probe{Seq: j.seq, Worried: now < j.worriedUntil}
+	if p.Large = p.Worried || now-j.paddedAt >= timing.Retry; p.Large {
+		j.paddedAt = now
+	}
+	return p
+}
+
+// Answered takes the answer to a probe.
+func (j *Judge) Answered(from quorum.ServerID, seq uint64, r Report, now time.Duration) {
+	at := slices.IndexFunc(j.targets, func(t *target) bool { return t.ID == from })
+	if at < 0 || seq == 0 {
+		return
+	}
+	t := j.targets[at]
+	least := j.least[t.Region]
+	if r.Least > 0 { // so a link that has been slow from the start is compared with its neighbours'
+		least = least.with(r.Least, now)
+	}
+	if i := slices.IndexFunc(t.probes[:], func(p probe) bool { return p.seq == seq }); i >= 0 {
+		t.probes[i].doneAt, least = now, least.with(now-t.probes[i].sentAt, now)
+	}
+	if t.answeredAt == 0 || t.report.Boot != r.Boot {
+		clear(t.probes[:]) // they have waited for a connection, or for a restart
+	}
+	t.report, t.answeredAt, j.least[t.Region], j.unansweredSince = r, now, least, 0
+}
+
+// Report is the answer to a probe from a server of that region. The caller adds Boot.
+func (j *Judge) Report(region string, now time.Duration) Report {
+	return Report{Late: j.reported, Least: j.least[region].value(now), Work: j.own.Work, Busy: j.own.Busy}
+}
+
+// linkLateness is how late the probes of the median target are. Of two it takes the
+// prompter, so it is high only if most targets are slow to answer this server.
+func (j *Judge) linkLateness(over span, now time.Duration) time.Duration {
+	var each []time.Duration
+	for _, t := range j.panel() {
+		if least := j.least[t.Region].value(now); t.answeredAt != 0 && least != 0 && !t.Sick {
+			each = append(each, t.lateness(least, now).mean(over))
+		}
+	}
+	if len(each) < leastTargets {
+		return 0
+	}
+	slices.Sort(each)
+	return each[(len(each)-1)/2]
+}

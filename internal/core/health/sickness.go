@@ -1,0 +1,45 @@
+package health
+
+// Cause is why a server is sick. The numbers are part of gossip's format.
+type Cause uint8
+
+const (
+	Well Cause = iota
+	SlowCPU
+	SlowDisk
+	SlowLink
+	LargePackets // its peers are heard, but none answers a probe
+	NoLink       // only gossip gets through
+	Flapping     // it is prompt just now, but has not stayed so before
+)
+
+// Reason is the cause in an operator's words, and is empty for Well.
+func (c Cause) Reason() string {
+	switch c {
+	case Well:
+		return ""
+	case SlowCPU:
+		return "short of CPU"
+	case SlowDisk:
+		return "slow disk"
+	case LargePackets:
+		return "link drops large packets"
+	case NoLink:
+		return "no TCP connection to its peers"
+	case Flapping:
+		return "keeps failing and recovering"
+	}
+	return "slow or lossy link"
+}
+
+// Unreachable reports whether the server can take no part in a call.
+func (c Cause) Unreachable() bool { return c == LargePackets || c == NoLink }
+
+// Sickness is a server's verdict on itself, which gossip spreads. The zero Sickness is well.
+type Sickness struct {
+	Cause   Cause
+	Lasting bool // it should lose its seats. Package placement decides whether it does
+}
+
+// Sick reports whether there is a verdict.
+func (s Sickness) Sick() bool { return s.Cause != Well }

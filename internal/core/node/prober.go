@@ -1,0 +1,140 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/health"
+	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+const (
+	// A server probes so many of its own region, and of each other, and of all the others together.
+	// Those far away are the majority, so that a fault of the way between regions shows too.
+	nearTargets, targetsPerRegion, farTargets = 3, 2, 6
+	// saturated is the share of its time for which a busy event loop works.
+	saturated = 0.9
+)
+
+// prober runs a health.Judge: it exchanges probes with a few servers of every region, whether
+// or not it shares a shard with them, and tells the judge what this server has seen of itself.
+type prober struct {
+	*env
+	judge      *health.Judge
+	heartbeats *heartbeats
+	timeBound  *timeBound
+
+	roundAt    time.Duration
+	stall      time.Duration // the worst since then
+	handled    uint64        // likewise: clients' calls, and peers' messages about objects
+	heardAt    time.Duration
+	askedUntil time.Duration // a worried peer wants a comparison
+}
+
+// review runs at each tick, and reports whether the next should come soon.
+func (p *prober) review(live bool) (soon bool) {
+	now := p.Now()
+	p.stall = max(p.stall, p.ticker.late)
+	testing := p.judge.Worried(now) || now < p.askedUntil
+	soon = testing || p.handled > 0
+	if gap := now - p.roundAt; gap < timing.ProbeRound || !soon && gap < timing.IdleProbeRound {
+		return soon
+	}
+	p.judge.Review(p.own(), now)
+	p.members.sickness = p.judge.Verdict()
+	p.roundAt, p.stall, p.handled = now, 0, 0
+
+	var targets []health.Target
+	if live {
+		targets = p.targets()
+	}
+	probe := p.judge.Ask(targets, now)
+	for _, t := range targets {
+		p.host.Send(t.ID, Envelope{Body: &probe})
+	}
+	if testing && p.synced >= p.written {
+		p.timeBound.raise(p.timeBound.written) // a write that changes nothing, to time the disk
+	}
+	if !p.judge.Worried(now) {
+		return soon
+	}
+	// Ticks fall into step with the period of a CPU quota, and are then never late.
+	wait := p.jitter(timing.FastPoll)
+	p.After(wait, func() { p.stall = max(p.stall, p.Now()-now-wait) })
+	return true
+}
+
+func (p *prober) own() health.Own {
+	now, h := p.Now(), p.heartbeats
+	own := health.Own{
+		Stall: p.stall, Heard: now-p.heardAt < timing.Retry, Work: p.handled * uint64(time.Second) / uint64(now-p.roundAt),
+		Copying: len(h.backfill.mover.warming)+h.backfill.filling > 0, Busy: h.admitter.behind() || p.host.Pressure().Busy >= saturated,
+	}
+	if p.syncedAt > p.roundAt {
+		own.Sync = p.lastSync
+	}
+	if p.synced < p.written {
+		own.Sync = max(own.Sync, now-p.syncingSince)
+	}
+	return own
+}
+
+// targets prefers the servers to which there are links already. Otherwise each
+// takes those that follow it in the order of ids, so that all are probed about equally.
+func (p *prober) targets() (targets []health.Target) {
+	others := slices.DeleteFunc(slices.Clone(p.members.running), func(m Member) bool { return m.ID == p.id || m.State != placement.Live })
+	rank := func(m Member) int {
+		_, watched := slices.BinarySearch(p.heartbeats.Watched(), m.ID)
+		switch {
+		case m.Region == p.region: // the sick too, or they could become the majority
+			return 0
+		case m.Sickness.Sick():
+			return 3
+		case watched:
+			return 1
+		}
+		return 2
+	}
+	slices.SortFunc(others, func(a, b Member) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.ID-p.id, b.ID-p.id)) })
+	taken, far := map[string]int{}, 0
+	for _, m := range others {
+		if near := m.Region == p.region; near && taken[m.Region] == nearTargets || !near && (taken[m.Region] == targetsPerRegion || far == farTargets) {
+			continue
+		} else if !near {
+			far++
+		}
+		taken[m.Region]++
+		targets = append(targets, health.Target{ID: m.ID, Region: m.Region, Sick: m.Sickness.Sick()})
+	}
+	return targets
+}
+
+// count notes a message that is part of some client's call.
+func (p *prober) count(e Envelope) {
+	switch e.Body.(type) {
+	case *register.Message, *Request:
+		p.handled++
+	}
+}
+
+func (p *prober) receive(from quorum.ServerID, m *health.Probe) {
+	now := p.Now()
+	if m.Answer != nil {
+		p.judge.Answered(from, m.Seq, *m.Answer, now)
+		return
+	}
+	if m.Worried {
+		p.askedUntil = now + timing.Retry
+		p.ticker.hurry()
+	}
+	report := p.judge.Report(p.members.Region(from), now)
+	report.Boot = p.boot
+	p.host.Send(from, Envelope{Body: &health.Probe{Seq: m.Seq, Large: m.Large, Answer: &report}})
+}
+
+// Sickness is what the node wants gossip to say of it in Member.Sickness.
+func (n *Node) Sickness() health.Sickness { return n.members.sickness }

@@ -1,0 +1,21 @@
+package timing
+
+// Finding sick servers (health.Judge).
+const (
+	// ProbeRound is the least gap between two rounds of probes.
+	ProbeRound = 2 * Tick
+	// IdleProbeRound replaces it while a server has no calls, and no reason to doubt its health.
+	IdleProbeRound = Stall
+	// ProbeFresh is how long an answer shows that a peer's report is current. It is less than an outage takes to be judged.
+	ProbeFresh = 7 * RoundTrip
+	// ProbesLost is how long no peer may answer a probe, while smaller messages still come.
+	ProbesLost = Stall
+	// SickLate is the least lateness that counts as sickness. It is about what a detour costs.
+	SickLate = RoundTrip / 2
+	// MostLate is the most that one sample counts for.
+	MostLate = 5 * RoundTrip
+	// SickLasting is how long a server is late before it asks to lose its seats. Noisy neighbours and collections are over sooner.
+	SickLasting = 3 * Stall
+	// SickLag is added to a sick server's estimate. It outweighs LateLag.
+	SickLag = 5 * LateLag
+)

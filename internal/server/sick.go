@@ -1,0 +1,52 @@
+package server
+
+import (
+	"github.com/theseus-mem/theseus/internal/core/health"
+	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/mesh"
+)
+
+// Avoided implements api.Membership.
+func (s *Server) Avoided() bool { return s.avoided.Load() }
+
+// announceSickness runs in a turn of the engine.
+func (s *Server) announceSickness() {
+	now, before := s.node.Sickness(), s.sickness
+	if now == before {
+		return
+	}
+	s.sickness = now
+	s.mesh.Announce(func(self *mesh.Member) { self.Sickness = now })
+	switch {
+	case !now.Sick():
+		s.log.Info("this server is well again")
+	case now.Lasting && !before.Lasting:
+		s.log.Warn("this server is still sick, and gives up its shards if its region has room for them", "reason", now.Cause.Reason())
+	case !before.Sick():
+		s.log.Warn("this server is sick: it is much slower than the others of its region, so calls go around it", "reason", now.Cause.Reason())
+	}
+}
+
+// avoidedByClients lists the sick servers whose clients have somewhere better to go. That is their own region, if at
+// least half of it is well. Another region is far, and so is only for the clients of a server that hardly serves them.
+func avoidedByClients(running []mesh.Member) (avoided quorum.Set) {
+	lead, leadOfAll := map[string]int{}, 0 // of the well over the sick
+	for _, m := range running {
+		vote := 1
+		if m.State != placement.Live {
+			continue
+		} else if m.Sickness.Sick() {
+			vote = -1
+		}
+		lead[m.Region], leadOfAll = lead[m.Region]+vote, leadOfAll+vote
+	}
+	for _, m := range running {
+		s := m.Sickness
+		grave := s.Cause.Unreachable() || s.Cause == health.Flapping || s.Lasting && s.Cause != health.SlowDisk
+		if m.State == placement.Live && s.Sick() && (lead[m.Region] >= 0 || grave && leadOfAll > 0) {
+			avoided.Add(m.ID)
+		}
+	}
+	return avoided
+}
