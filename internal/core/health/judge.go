@@ -23,9 +23,8 @@ import (
 // No promise depends on it. journal/sick-servers.md has the reasons.
 type Judge struct {
 	region  string
-	targets []*target
-	asked   int // the first so many were probed in the latest round
-	least   map[string]quickest
+	targets [MostTargets + 3]target // those that were probed last come first
+	asked   int                     // the first so many were probed in the latest round
 
 	seq             uint64
 	paddedAt        time.Duration
@@ -80,7 +79,7 @@ var (
 
 // NewJudge returns the judge of a server in that region.
 func NewJudge(region string) *Judge {
-	return &Judge{region: region, least: map[string]quickest{}}
+	return &Judge{region: region}
 }
 
 // Verdict is what the server should say of itself.
@@ -101,7 +100,7 @@ func (j *Judge) Worried(now time.Duration) bool { return now < j.worriedUntil }
 // Review ends a round.
 func (j *Judge) Review(own Own, now time.Duration) {
 	elapsed := min(now-j.reviewedAt, timing.MostLate)
-	j.own, j.reviewedAt = own, now
+	j.own = own
 	for range min(1+int(own.Stall/timing.ProbeRound), freezeRounds) {
 		j.stalls.add(own.Stall)
 	}
@@ -112,6 +111,7 @@ func (j *Judge) Review(own Own, now time.Duration) {
 	j.reported = j.lateness(told, now)
 
 	like, fresh := j.yardstick(now)
+	j.reviewedAt = now
 	cause, prompt := j.examine(like, fresh, now)
 	if !prompt {
 		j.lateAt = now
@@ -145,14 +145,14 @@ func (j *Judge) unanswered(now time.Duration) time.Duration {
 // yardstick is the median report of the others in the region, or of all if the region has no other
 // that answers. Of two it takes the later. It is not fresh while the answers are held up.
 func (j *Judge) yardstick(now time.Duration) (like Report, fresh bool) {
-	isNeighbour := func(t *target) bool {
+	isNeighbour := func(t target) bool {
 		return t.Region == j.region && (t.answeredAt == 0 || now-t.answeredAt < timing.Gossip)
 	}
 	alone := !slices.ContainsFunc(j.panel(), isNeighbour)
 	var reports []Report
 	for _, t := range j.panel() {
 		if t.answeredAt != 0 && now-t.answeredAt < timing.Gossip && (alone || isNeighbour(t)) {
-			reports, fresh = append(reports, t.report), fresh || now-t.answeredAt < timing.ProbeFresh
+			reports, fresh = append(reports, t.report), fresh || t.answeredAt >= min(j.reviewedAt, now-timing.ProbeFresh)
 		}
 	}
 	if len(reports) == 0 {
@@ -219,8 +219,8 @@ func (j *Judge) acquit(now time.Duration) {
 	case j.verdict.Sick() && now-j.lateAt >= probation[j.strikes]:
 		j.verdict, j.told, j.clearAt = Sickness{}, false, now
 		j.stalls, j.disk = series{}, series{}
-		for _, t := range j.targets {
-			clear(t.probes[:])
+		for i := range j.targets {
+			clear(j.targets[i].probes[:])
 		}
 	case !j.verdict.Sick() && j.strikes > 0 && now-j.clearAt >= max(timing.Partition, 2*probation[j.strikes]):
 		j.strikes, j.lateFor, j.clearAt = j.strikes-1, 0, now

@@ -27,6 +27,8 @@ type Report struct {
 }
 
 const (
+	// MostTargets are probed in a round.
+	MostTargets = 9
 	// window is how many rounds of probes are judged together.
 	window = 16
 	// One in outliers of the samples is left out, the worst first, so that one hiccup counts for nothing.
@@ -73,7 +75,7 @@ type Target struct {
 type target struct {
 	Target
 	probes     [window]probe // newest last
-	probedAt   time.Duration
+	least      quickest
 	report     Report
 	answeredAt time.Duration // zero if it never has
 }
@@ -95,7 +97,7 @@ func (t *target) lateness(least, now time.Duration) (s series) {
 	return s
 }
 
-// quickest is the least time that a probe of some region has taken.
+// quickest is the least time that a probe has taken.
 type quickest struct{ took, at time.Duration }
 
 func (q quickest) value(now time.Duration) time.Duration {
@@ -113,26 +115,42 @@ func (q quickest) with(took, now time.Duration) quickest {
 }
 
 // panel lists the targets of the latest round.
-func (j *Judge) panel() []*target { return j.targets[:j.asked] }
+func (j *Judge) panel() []target { return j.targets[:j.asked] }
 
-// Ask begins a round, and returns the probe to send to each of the targets.
+// least is the quickest that a probe of a region has been, or zero.
+func (j *Judge) least(region string, now time.Duration) time.Duration {
+	var least quickest
+	for i := range j.targets {
+		if t := &j.targets[i]; t.Region == region && t.least.at != 0 {
+			least = least.with(t.least.value(now), now)
+		}
+	}
+	return least.took
+}
+
+// Ask begins a round, and returns the probe to send to each of the targets, which are MostTargets at most.
 func (j *Judge) Ask(targets []Target, now time.Duration) Probe {
 	j.seq++
-	others := j.targets
-	j.targets, j.asked = make([]*target, 0, len(others)), len(targets)
-	for _, given := range targets {
-		t := &target{}
-		if i := slices.IndexFunc(others, func(t *target) bool { return t.ID == given.ID }); i >= 0 {
-			t = others[i]
-			others = slices.Delete(others, i, i+1)
+	j.asked = len(targets)
+	// Earlier targets keep the places that are left. If gossip has dropped them, it may be this server that was away.
+	for i, given := range targets {
+		at := slices.IndexFunc(j.targets[:], func(t target) bool { return t.ID == given.ID })
+		if at < 0 {
+			at = len(j.targets) - 1
+			for at > i && slices.ContainsFunc(targets, func(t Target) bool { return t.ID == j.targets[at].ID }) {
+				at--
+			}
+			j.targets[at] = target{}
 		}
-		t.Target, t.probedAt = given, now
+		t := j.targets[at]
+		if now-t.probes[window-1].sentAt > timing.Partition {
+			clear(t.probes[:])
+		}
 		copy(t.probes[:], t.probes[1:])
-		t.probes[window-1] = probe{seq: j.seq, sentAt: now}
-		j.targets = append(j.targets, t)
+		t.Target, t.probes[window-1] = given, probe{seq: j.seq, sentAt: now}
+		copy(j.targets[i+1:], j.targets[i:at])
+		j.targets[i] = t
 	}
-	// A target outlasts its absence from gossip, because it may be this server that was away.
-	j.targets = append(j.targets, slices.DeleteFunc(others, func(t *target) bool { return now-t.probedAt > timing.Partition })...)
 	if len(targets) < leastTargets {
 		j.unansweredSince = 0
 	} else if j.unansweredSince == 0 {
@@ -147,12 +165,12 @@ func (j *Judge) Ask(targets []Target, now time.Duration) Probe {
 
 // Answered takes the answer to a probe.
 func (j *Judge) Answered(from quorum.ServerID, seq uint64, r Report, now time.Duration) {
-	at := slices.IndexFunc(j.targets, func(t *target) bool { return t.ID == from })
+	at := slices.IndexFunc(j.targets[:], func(t target) bool { return t.ID == from })
 	if at < 0 || seq == 0 {
 		return
 	}
-	t := j.targets[at]
-	least := j.least[t.Region]
+	t := &j.targets[at]
+	least := t.least
 	if r.Least > 0 { // so a link that has been slow from the start is compared with its neighbours'
 		least = least.with(r.Least, now)
 	}
@@ -162,12 +180,12 @@ func (j *Judge) Answered(from quorum.ServerID, seq uint64, r Report, now time.Du
 	if t.answeredAt == 0 || t.report.Boot != r.Boot {
 		clear(t.probes[:]) // they have waited for a connection, or for a restart
 	}
-	t.report, t.answeredAt, j.least[t.Region], j.unansweredSince = r, now, least, 0
+	t.report, t.answeredAt, t.least, j.unansweredSince = r, now, least, 0
 }
 
 // Report is the answer to a probe from a server of that region. The caller adds Boot.
 func (j *Judge) Report(region string, now time.Duration) Report {
-	return Report{Late: j.reported, Least: j.least[region].value(now), Work: j.own.Work, Busy: j.own.Busy}
+	return Report{Late: j.reported, Least: j.least(region, now), Work: j.own.Work, Busy: j.own.Busy}
 }
 
 // linkLateness is how late the probes of the median target are. Of two it takes the
@@ -175,7 +193,7 @@ func (j *Judge) Report(region string, now time.Duration) Report {
 func (j *Judge) linkLateness(over span, now time.Duration) time.Duration {
 	var each []time.Duration
 	for _, t := range j.panel() {
-		if least := j.least[t.Region].value(now); t.answeredAt != 0 && least != 0 && !t.Sick {
+		if least := j.least(t.Region, now); t.answeredAt != 0 && least != 0 && !t.Sick {
 			each = append(each, t.lateness(least, now).mean(over))
 		}
 	}

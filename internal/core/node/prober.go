@@ -15,7 +15,8 @@ import (
 const (
 	// A server probes so many of its own region, and of each other, and of all the others together.
 	// Those far away are the majority, so that a fault of the way between regions shows too.
-	nearTargets, targetsPerRegion, farTargets = 3, 2, 6
+	nearTargets, targetsPerRegion = 3, 2
+	farTargets                    = health.MostTargets - nearTargets
 	// saturated is the share of its time for which a busy event loop works.
 	saturated = 0.9
 )
@@ -57,15 +58,10 @@ func (p *prober) review(live bool) (soon bool) {
 		p.host.Send(t.ID, Envelope{Body: &probe})
 	}
 	if testing && p.synced >= p.written {
-		p.timeBound.raise(p.timeBound.written) // a write that changes nothing, to time the disk
+		p.wrote(p.host.SaveTimeBound(p.timeBound.written)) // a write that changes nothing, to time the disk
 	}
-	if !p.judge.Worried(now) {
-		return soon
-	}
-	// Ticks fall into step with the period of a CPU quota, and are then never late.
-	wait := p.jitter(timing.FastPoll)
-	p.After(wait, func() { p.stall = max(p.stall, p.Now()-now-wait) })
-	return true
+	p.ticker.brisk = p.judge.Worried(now)
+	return soon
 }
 
 func (p *prober) own() health.Own {

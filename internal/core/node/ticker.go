@@ -17,6 +17,8 @@ type ticker struct {
 	late      time.Duration // by which the latest tick missed its time
 	wokenAt   time.Duration
 	slowest   time.Duration // if set, replaces timing.IdleTick
+	// brisk halves the gap between ticks. The usual one is the period of a CPU quota, under which no tick would be late.
+	brisk bool
 }
 
 // periodic is the work of one tick.
@@ -69,7 +71,9 @@ func (t *ticker) tick() {
 		t.late = now - t.due
 	}
 	t.last, t.due = now, now
-	if t.work.onTick(stalled) || t.active() {
+	if soon := t.work.onTick(stalled); t.brisk {
+		t.tickIn(timing.Tick / 2)
+	} else if soon || t.active() {
 		t.tickIn(timing.Tick)
 	} else {
 		t.tickIn(cmp.Or(t.slowest, timing.IdleTick))
