@@ -36,7 +36,7 @@ func (w *world) keepsFromRelease(k *packet) bool {
 // beginFalseLosses is called just before the storm.
 func (w *world) beginFalseLosses() {
 	w.holdsFormer = w.chance(700)
-	w.repeat(oneOf(w.dice, 300*ms, time.Second), func(*process) { w.feignLoss(oneOf(w.dice, w.objects...).shard) })
+	w.repeat(oneOf(w.dice, 300*ms, time.Second), func(*process) { w.feignLoss(oneOf(w.dice, w.objects...).shard, nil) })
 }
 
 // copiesOf lists the running servers whose copies of a shard have a vote, with a seat or without.
@@ -54,10 +54,14 @@ func (w *world) copiesOf(s quorum.Shard) (seated, seatless []*process) {
 }
 
 // feignLoss tells a server with a copy of s to drain, and that only one other with a copy is running.
-func (w *world) feignLoss(s quorum.Shard) {
+// That server is mostly the likely one, if there is any, and otherwise mostly has no seat.
+func (w *world) feignLoss(s quorum.Shard, likely *machine) {
 	seated, seatless := w.copiesOf(s)
 	all := slices.Concat(seatless, seatless, seatless, seated)
 	w.atOneOf(all, func(leaver *process) {
+		if likely != nil && slices.Contains(all, likely.proc) && w.chance(700) {
+			leaver = likely.proc
+		}
 		if w.swap(leaver); !leaver.draining || leaver.dead {
 			return
 		}
@@ -79,13 +83,23 @@ func (w *world) feignLateLosses() {
 	w.logf(nil, "A LEAVER'S COPY GROWS OLD")
 	o := oneOf(w.dice, w.objects...)
 	w.holdsFormer, w.grain = true, 20*ms
+	for _, m := range slices.Clone(w.machines) {
+		if m.stale != nil || m.disk.lost { // the operator, who acts from now on, would let one vote
+			w.replace(m, "is one of two twins")
+		}
+	}
 	w.runFor(longest)
+	var leaver *machine
 	seated, _ := w.copiesOf(o.shard)
 	w.atOneOf(seated, func(p *process) {
-		w.atOneOf(seated, func(writer *process) { w.writeOnlyTo(writer, p, o) })
-		w.swap(p)
+		others := slices.DeleteFunc(slices.Clone(seated), func(other *process) bool { return other == p })
+		w.atOneOf(others, func(writer *process) { w.writeOnlyTo(writer, p, o) })
+		if leaver = p.machine; !p.draining {
+			w.addServer(p.region)
+			w.drain(leaver)
+		}
 	})
-	w.runFor(longest)
+	w.runFor(2 * longest)
 	w.flushLoneWrites(o.shard)
 	for _, o := range w.objects {
 		if w.chance(500) {
@@ -101,7 +115,7 @@ func (w *world) feignLateLosses() {
 			})
 			w.runFor(time.Second)
 		}
-		w.feignLoss(o.shard)
+		w.feignLoss(o.shard, leaver)
 	}
 	w.runFor(longest)
 	w.holdsFormer = false
@@ -110,11 +124,14 @@ func (w *world) feignLateLosses() {
 // writeOnlyTo leaves a write on holder's disk, and hides it from the others until holder has left.
 func (w *world) writeOnlyTo(writer, holder *process, o *object) {
 	for _, m := range w.machines {
-		if w.dropValues(holder.machine, m, 2*longest); m != holder.machine && writer != holder {
+		if w.dropValues(holder.machine, m, 3*longest); m != holder.machine {
 			w.dropValues(writer.machine, m, 200*ms)
 		}
 	}
+	writer.route(holder.id).calm = ms // so that the offer goes there
 	w.call(writer, opWrite, o, 30*ms, nil)
+	w.runFor(100 * ms)
+	writer.route(holder.id).calm = 0
 }
 
 // flushLoneWrites flushes each write that a copy without a seat has, and no client has been told of.
