@@ -65,6 +65,7 @@ type (
 	ServerStatus = api.ServerStatus
 	Member       = api.Member
 	Inspection   = api.Inspection
+	Unreadable   = api.Unreadable
 	Copy         = api.Copy
 )
 

@@ -33,8 +33,9 @@ Without --accept-data-loss, this explains what would be lost and changes nothing
 		if err != nil {
 			return err
 		}
+		d := surveyDamage(ctx, &r, c, status)
 		if len(lost) == 0 {
-			return r.report(status, "%s", explainRecovery(status))
+			return r.report(statusWithDamage{status, d}, "%s%s", d.disks(), explainRecovery(status))
 		}
 		ids, err := lostIDs(status, lost)
 		if err != nil {
@@ -52,9 +53,10 @@ Without --accept-data-loss, this explains what would be lost and changes nothing
 		}
 		doubts, advice := findDoubts(ctx, c)
 		return r.report(struct {
-			Recovered []int    `json:"recovered"`
-			InDoubt   []string `json:"in_doubt,omitempty"`
-		}{shards, doubts}, "Recovered %s.\n%s%s", shardList(shards), excused, advice)
+			Recovered []int            `json:"recovered"`
+			InDoubt   []string         `json:"in_doubt,omitempty"`
+			Disks     []unreadableDisk `json:"unreadable_disks,omitempty"`
+		}{shards, doubts, d.Disks}, "Recovered %s.\n%s%s", shardList(shards), excused+d.disks(), advice)
 	})
 }
 

@@ -63,6 +63,11 @@ type Admin interface {
 	// Forget ends the waits for servers whose processes are dead and whose disks are destroyed.
 	// It returns the shards that it has left alone, because they have lost their majority.
 	Forget(ctx context.Context, servers []string) ([]int, error)
+	// Unreadable names what this server can't read. It is no part of a Status, which needs no right to see names.
+	Unreadable(ctx context.Context) (Unreadable, error)
+	// PutBack gives an object the last value that was saved from before a version, if the object is
+	// still at that version and no member can read it. It returns the saved value's name.
+	PutBack(ctx context.Context, object Versioned) (from []byte, err error)
 	// RaiseVersions takes a step of a Raise. It is repeated with its own result until no shard is Left.
 	RaiseVersions(ctx context.Context, r Raise) (Raise, error)
 	// ConfirmTime ends a doubt about the time with this server's wall clock, if that agrees with the caller's.

@@ -60,6 +60,7 @@ func (d *setAsideDisk) open() (err error) {
 	if d.remains, err = store.OpenRemains(d.opts); err != nil {
 		return err
 	}
+	d.hides.Store(d.remains.MayHideCommits())
 	d.names, d.openedAt = map[quorum.Shard][]string{}, time.Now()
 	d.remains.Entries(func(shard quorum.Shard, e register.Entry) { d.names[shard] = append(d.names[shard], e.Name) })
 	return nil

@@ -101,3 +101,13 @@ func TestASetAsideDiskSaysThatABadSectorMayHideACommit(t *testing.T) {
 	d.openedAt = time.Now().Add(-2 * reopenSetAside)
 	requirePage(t, d, 3)
 }
+
+func TestAServerNamesASetAsideDiskThatMayHideACommit(t *testing.T) {
+	for into, want := range map[int]int{-1: 1, 10 << 10: 0} {
+		d, _ := wornSetAside(t, into)
+		d.surveyed = d.open() == nil
+		if named := (&Server{setAside: []*setAsideDisk{d}}).unreadDisks(); len(named) != want {
+			t.Errorf("with a bad sector %d bytes into a value, it names %d disks", into, len(named))
+		}
+	}
+}

@@ -19,6 +19,7 @@ import (
 // A shard can have all its copies although none can read some value (reconfig/unreadable.go). So the
 // cluster must vouch for a set-aside disk before that is given up: each object on it is read, as a client
 // would. A read that succeeds shows that the cluster has the last acknowledged write, or a newer one.
+// A version that the disk had saved under "lost+found/" was no write, and may be nowhere else. So that is written if it isn't found.
 //
 // That is done once the shard has all its copies. But the disk may itself take the room that those need. A server
 // that is short of disk therefore makes do with a majority: a read that succeeds has left its version on one.
@@ -108,7 +109,9 @@ func (s *Server) readOrHandBack(d *setAsideDisk, shard quorum.Shard, objects []r
 		at := s.reader(shard)
 		for _, o := range objects {
 			s.node.DoAt(at, shard, node.Request{Op: node.Read, Name: o.Name, Timeout: api.DefaultTimeout}, func(r node.Reply) {
-				if results <- r.Status == register.OK; r.Status != register.OK {
+				if r.Status == register.OK && reconfig.IsSaved(o.Name, o.Version.Tag) && r.Version.Tag.Less(o.Version.Tag) {
+					s.post(func() { s.writeSaved(o, results) })
+				} else if results <- r.Status == register.OK; r.Status != register.OK {
 					d.warn(s, "the cluster can't read an object that a set-aside disk has, so that disk is kept for now", "object", o.Name)
 					if !o.Version.Value.Damaged {
 						s.post(func() { s.node.HandBack(shard, o) })
@@ -123,6 +126,15 @@ func (s *Server) readOrHandBack(d *setAsideDisk, shard quorum.Shard, objects []r
 		all = all && ok
 	}
 	return all
+}
+
+// writeSaved runs in a turn of the engine. A value that the disk refuses is waited for.
+func (s *Server) writeSaved(o reconfig.Object, result chan<- bool) {
+	if o.Version.Value.Damaged {
+		result <- false
+		return
+	}
+	s.node.WriteSaved(o, func(ok bool) { result <- ok })
 }
 
 // reader is the member that should coordinate those reads, or zero for any. A stand-in

@@ -75,6 +75,9 @@ func (s *Shard) findSaved(name string, tag register.Tag) string {
 			return e.Name
 		}
 	}
+	if len(name) > 1000 {
+		name = fmt.Sprintf("%x", quorum.HashName(name))
+	}
 	return s.host.LostAndFound(name) // where earlier releases saved it
 }
 

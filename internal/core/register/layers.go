@@ -86,12 +86,14 @@ type HeadStart struct {
 	// Vote is that member's answer to the query, or zero. The member must have cast it
 	// in the current configuration, after the reader's own operation began.
 	Vote quorum.Vote
+	// TagWillDo lets the read end with a Damaged value, if a quorum holds its tag and no member has supplied it.
+	TagWillDo bool
 }
 
 // ReadNow is Read without the wait for a batch.
 func (r *Replica) ReadNow(name string, head HeadStart, deadline time.Duration, done func(Result)) {
 	op := r.openRead(name, Tag{}, deadline, done)
-	op.highest = head.Held
+	op.highest, op.tagWillDo = head.Held, head.TagWillDo
 	if r.startQuery(op); head.Vote.By == 0 {
 		r.load(op.object)
 	} else {

@@ -29,6 +29,9 @@ type operation struct {
 	unconfirmed bool
 	barred      []bar // versions that a read must not return, because a retry was told that they were unread
 
+	tagWillDo  bool // see HeadStart
+	unrepaired bool // a repair has failed since it began
+
 	// room is where the slices begin, so that a calm operation is one allocation.
 	room struct {
 		callers [1]caller

@@ -59,6 +59,8 @@ const (
 	IfPresent
 	// IfExpiresAt is not a client's. It holds if the object expires at Version.Time.
 	IfExpiresAt
+	// IfUnreadable is an operator's. It holds if the object is at Version, and no member can supply that value.
+	IfUnreadable
 )
 
 // Verdict is what became of an Update whose Status is OK. Unless the update was
@@ -91,7 +93,7 @@ func ended(status register.Status) Result { return Result{Result: register.Resul
 
 // Valid reports whether a client may ask for u.
 func (u *Update) Valid() bool {
-	return u.Action >= Put && u.Action <= SetExpiry && u.Condition <= IfExpiresAt && u.TTL >= 0
+	return u.Action >= Put && u.Action <= SetExpiry && (u.Condition <= IfExpiresAt || u.Condition == IfUnreadable && u.Action == Put) && u.TTL >= 0
 }
 
 // Clone returns a copy that has its own value.
@@ -141,6 +143,8 @@ func (u *Update) holdsFor(v register.Version) bool {
 	switch u.Condition {
 	case IfVersion:
 		return u.Version == v.Tag
+	case IfUnreadable:
+		return u.Version == v.Tag && v.Value.Damaged
 	case IfExpiresAt:
 		return u.Version.Time == v.Value.Expires
 	}

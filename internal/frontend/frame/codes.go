@@ -20,6 +20,9 @@ const (
 	AdminForget   = "forget"   // the ids of destroyed servers; the shards without a majority
 	AdminRaise    = "raise"    // api.Raise; api.Raise
 	AdminTime     = "time"     // the caller's wall clock; nothing
+
+	AdminUnreadable = "unreadable" // nothing; api.Unreadable
+	AdminPutBack    = "put-back"   // api.Versioned; the saved value's name, as bytes
 )
 
 // codes has each kind of error. ErrFull is missing: it travels as ErrInvalid, with a flag.

@@ -197,6 +197,10 @@ func (s *Server) SetReplicas(context.Context, int) error { return nil }
 
 func (s *Server) ConfirmTime(context.Context, time.Time) error { return nil }
 
+func (s *Server) Unreadable(context.Context) (api.Unreadable, error) { return api.Unreadable{}, nil }
+
+func (s *Server) PutBack(context.Context, api.Versioned) ([]byte, error) { return nil, nil }
+
 func (s *Server) Recover(context.Context, []string) ([]int, error) { return nil, nil }
 
 func (s *Server) Forget(context.Context, []string) ([]int, error) { return nil, nil }

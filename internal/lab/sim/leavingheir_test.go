@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // The last member drains, the operator recovers, and no newcomer finishes copying before the notice runs out.
@@ -46,4 +49,30 @@ func (s scene) recoverBesideALeaver(after time.Duration, atLeaver bool) {
 	s.loses = nil
 	s.runFor(time.Minute)
 	s.do(s.anyReady().id, opRead)
+}
+
+// The leaver's copy is merged, and then overruled. A client deletes an object before the leaver can look for it in the shard.
+func TestAnOverruledCopyThatWasMergedSavesNothing(t *testing.T) {
+	play(t, func(s scene) {
+		leaver := s.machines[0]
+		s.ask(leaver.proc, node.Request{Op: node.Update, Update: &update.Update{Action: update.Put, Value: text("secret")}})
+		s.destroy(s.machines[1].id, s.machines[2].id)
+		for range 3 {
+			s.addServer(leaver.region)
+		}
+		s.runFor(10 * time.Second)
+		s.drain(leaver)
+		s.runFor(10 * time.Second)
+		s.loses = func(k *packet) bool {
+			_, request := k.Body.(*node.Request)
+			return request && k.from.machine == leaver
+		}
+		at := s.other(leaver)
+		s.recoverFromEverything(at)
+		deletion := s.ask(at, node.Request{Op: node.Update, Update: &update.Update{Action: update.Delete, Condition: update.IfPresent}})
+		s.require(deletion.Status == register.OK && deletion.Verdict == update.Applied, "the object is not deleted")
+		s.loses = nil
+		s.runFor(time.Minute)
+		s.require(leaver.gone && s.marks[string(reconfig.SavedOverruled)] == 0, "the deleted value has been saved")
+	})
 }

@@ -1,0 +1,31 @@
+package client
+
+import (
+	"context"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/frontend/frame"
+)
+
+// Unreadable names the objects and the set-aside disks that one of a Status's servers can't read.
+func (c *Client) Unreadable(ctx context.Context, server ServerStatus) (Unreadable, error) {
+	var u Unreadable
+	if c.Stats().Server.ID != server.ID || !c.opts.pinned {
+		direct, err := c.dialOne(ctx, server.Address)
+		if err != nil {
+			return u, err
+		}
+		defer direct.Close()
+		c = direct
+	}
+	err := c.admin(ctx, frame.AdminUnreadable, nil, &u)
+	return u, err
+}
+
+// PutBack gives an object the last value that was saved under "lost+found/" from before a version, and returns that value's name.
+// It fails with ErrConditionFailed unless the object is still at that version, as Unreadable gave it, and no member can read it.
+func (c *Client) PutBack(ctx context.Context, name, version string) (from string, err error) {
+	var saved []byte
+	err = c.admin(ctx, frame.AdminPutBack, api.Versioned{Name: []byte(name), Version: version}, &saved)
+	return string(saved), err
+}

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/theseus-mem/theseus/client"
+)
+
+func init() {
+	r := remote{pinned: true, timeout: 15 * time.Second}
+	r.call(&cobra.Command{
+		Use:   "put-back NAME VERSION",
+		Short: "Give an object that nobody can read its last saved value",
+		Long: `Give an object that no server can read the last value that was saved under lost+found/.
+'theseus status' prints the whole command. NAME is percent-encoded, as in a URL.
+
+Nothing changes, and the exit status is 7, if the object is no longer at VERSION or can be read again.
+So it never overwrites a later write. If the unreadable write had been acknowledged, it is undone.`,
+		Args: operands(2, 2),
+	}, func(ctx context.Context, c *client.Client, args []string) error {
+		name, err := url.PathUnescape(args[0])
+		if err != nil {
+			return fmt.Errorf("%w: the name must be percent-encoded, as 'theseus status' prints it: %w", client.ErrInvalid, err)
+		}
+		from, err := c.PutBack(ctx, name, args[1])
+		if err != nil {
+			return err
+		}
+		return r.report(map[string]string{"name": name, "from": from}, "%q has the value of %q again, under a new version.\n", name, from)
+	})
+}
+
+// shellSafe undoes what is needless in a query's encoding, and adds what a shell or a flag parser would act on.
+var shellSafe = strings.NewReplacer("%2F", "/", "+", "%20", "~", "%7E")
+
+// putBackCommand needs no quotes in any shell, and can name an object that has any bytes.
+func putBackCommand(name, version string) string {
+	encoded := shellSafe.Replace(url.QueryEscape(name))
+	if rest, flag := strings.CutPrefix(encoded, "-"); flag {
+		encoded = "%2D" + rest
+	}
+	return "theseus put-back " + encoded + " " + version
+}

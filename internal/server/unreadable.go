@@ -1,0 +1,135 @@
+package server
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
+	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/update"
+)
+
+// mostUnreadable bounds the objects that one server names.
+const mostUnreadable = 100
+
+// Unreadable implements api.Admin.
+func (s *Server) Unreadable(context.Context) (api.Unreadable, error) {
+	u := api.Unreadable{Disks: s.unreadDisks()}
+	if !s.event(func() {
+		for _, e := range s.node.DamagedObjects(mostUnreadable) {
+			u.Objects = append(u.Objects, api.Versioned{Name: []byte(e.Name), Version: hex.EncodeToString(e.Tag.Append(nil))})
+		}
+	}) {
+		return u, errNotReady
+	}
+	return u, nil
+}
+
+func (s *Server) unreadDisks() (folders []string) {
+	for _, d := range s.keptDisks() {
+		if d.hides.Load() || !d.surveyed {
+			folders = append(folders, d.Dir)
+		}
+	}
+	return folders
+}
+
+// PutBack implements api.Admin. The put is an update of the unreadable version, so no other write can fall between the two.
+func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte, err error) {
+	name := string(object.Name)
+	encoded, err := hex.DecodeString(object.Version)
+	tag, ok := tags.Parse(encoded)
+	if err != nil || !ok {
+		return nil, fmt.Errorf("%w: %.80q is not a version", api.ErrInvalid, object.Version)
+	}
+	in, err := s.Inspect(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	var members []quorum.ServerID
+	var holder quorum.ServerID
+	for _, c := range in.Copies {
+		id, err := quorum.ParseServerID(c.ID)
+		switch {
+		case err != nil || !c.Answered:
+			return nil, fmt.Errorf("%w: server %s doesn't answer, and may have the value", api.ErrUnavailable, c.ID)
+		case c.Version > object.Version:
+			return nil, fmt.Errorf("%w: %q has been written since; nothing was changed", api.ErrConditionFailed, name)
+		case c.Version == object.Version:
+			holder = id
+		}
+		members = append(members, id)
+	}
+	if holder == 0 {
+		return nil, fmt.Errorf("%w: %q is not at that version; nothing was changed", api.ErrConditionFailed, name)
+	}
+	saved, value, err := s.lastDisplaced(ctx, quorum.Shard(in.Shard), members, name, tag)
+	if err != nil {
+		return nil, err
+	}
+	r, err := s.askNode(ctx, func(done func(node.Reply)) { s.node.PutBack(name, tag, value, done) })
+	switch {
+	case err != nil || r.Status != register.OK:
+		return nil, fmt.Errorf("%w: the shard has not agreed in time; it is safe to run this again", api.ErrUnknown)
+	case r.Verdict != update.Applied:
+		return nil, fmt.Errorf("%w: %q can be read again; nothing was changed", api.ErrConditionFailed, name)
+	}
+	s.log.Warn("an operator put a saved value back", "object", name, "from", saved)
+	return []byte(saved), nil
+}
+
+// lastDisplaced finds an object's latest saved version below tag. It asks every member, since only one may have it yet.
+func (s *Server) lastDisplaced(ctx context.Context, shard quorum.Shard, members []quorum.ServerID, name string, tag register.Tag) (saved string, value register.Value, err error) {
+	ask := func(id quorum.ServerID, req node.Request) (node.Reply, error) {
+		req.Timeout = api.DefaultTimeout
+		r, err := s.askNode(ctx, func(done func(node.Reply)) { s.node.DoAt(id, shard, req, done) })
+		if err != nil || r.Status != register.OK {
+			return r, fmt.Errorf("%w: server %v can't tell what was saved of %q", api.ErrUnavailable, id, name)
+		}
+		return r, nil
+	}
+	var best register.Tag
+	for _, id := range members {
+		for page, after := (node.Reply{More: true}), ""; page.More; {
+			if page, err = ask(id, node.Request{Op: node.Scan, Name: rescue.DisplacedPrefix(name), After: after, Limit: node.MaxScan}); err != nil {
+				return "", value, err
+			}
+			for _, found := range slices.Backward(page.Names) {
+				after = max(after, found)
+				claimed, ok := rescue.DisplacedTag(name, found)
+				if !ok || !best.Less(claimed) || !claimed.Less(tag) {
+					continue
+				}
+				r, err := ask(id, node.Request{Op: node.Read, Name: found})
+				if err != nil {
+					return "", value, err
+				}
+				if r.Version.Tag == claimed {
+					saved, value, best = found, r.Version.Value, claimed
+				}
+			}
+		}
+	}
+	if saved == "" {
+		err = fmt.Errorf("%w: no earlier value of %q is saved, so write or delete the object; nothing was changed", api.ErrNotFound, name)
+	}
+	return saved, value, err
+}
+
+// askNode waits for the reply to a request that begin makes in a turn of the engine.
+func (s *Server) askNode(ctx context.Context, begin func(done func(node.Reply))) (node.Reply, error) {
+	replies := make(chan node.Reply, 1)
+	s.event(func() {
+		begin(func(r node.Reply) {
+			r.Version.Value = r.Version.Value.Clone()
+			replies <- r
+		})
+	})
+	return receive(ctx, s, replies)
+}
