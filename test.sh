@@ -90,13 +90,15 @@ race() {
 	[ "$1" = units ] || step "real clusters, racing" run -race "${clusters[@]}" ./test/e2e
 }
 
-# The oldest build with the present formats, from which a cluster may be upgraded.
-oldest=6b596a3
+# The release before this one. Its disks must open, and its three clients must work.
+oldest=c008a149
 
 upgrade() (
 	old=$(mktemp -d) && trap 'rm -rf "$old"' EXIT &&
 		git archive "$oldest" | tar -x -C "$old" && go build -C "$old" -o theseus ./cmd/theseus &&
-		run ./test/outside -run Upgrade -seeds 2 -from "$old/theseus"
+		run ./test/outside -run Upgrade -seeds 2 -from "$old/theseus" &&
+		go build -o "$old/newer" ./cmd/theseus && cd "$old" &&
+		run ./test/outside -run PromisesHoldThroughFaults -seeds 1 -typescript -csharp -binary "$old/newer"
 )
 
 release() (

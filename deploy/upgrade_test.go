@@ -8,23 +8,39 @@ import (
 	"testing"
 )
 
+// upgrade runs the script against stand-ins for its tools. They say whether the cluster is whole, and what volumes its pods have.
+func upgrade(t *testing.T, whole, volumes string, args ...string) (string, error) {
+	dir := t.TempDir()
+	for tool, script := range map[string]string{
+		"kubectl": `case "$3 $4 $6" in "get pods "*) echo pod/a-0 ;; "get "*) echo ` + volumes + ` ;; "exec "*" sh") shift 5; exec "$@" ;; *) echo "did $3" ;; esac`,
+		"wget":    `case "$*" in *" https://127.0.0.1:7480/readyz?whole=now") ` + whole + ` ;; *) false ;; esac`,
+		"helm":    `echo "did $1"`,
+	} {
+		if err := os.WriteFile(filepath.Join(dir, tool), []byte("#!/bin/sh\n"+script+"\n"), 0o755); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cmd := exec.Command("bash", append([]string{"helm/upgrade.sh"}, args...)...)
+	cmd.Env = []string{"PATH=" + dir + ":" + os.Getenv("PATH")}
+	out, err := cmd.CombinedOutput()
+	return string(out), err
+}
+
 func TestAnUpgradeDoesNotBeginWhileACopyIsMissing(t *testing.T) {
 	for answer, goesOn := range map[string]bool{"true": true, "false": false} {
-		dir := t.TempDir()
-		for tool, script := range map[string]string{
-			"kubectl": `case "$3 $6" in "get "*) echo pod/a-0 ;; "exec sh") shift 5; exec "$@" ;; *) echo "did $3" ;; esac`,
-			"wget":    `case "$*" in *" https://127.0.0.1:7480/readyz?whole=now") ` + answer + ` ;; *) false ;; esac`,
-			"helm":    `echo "did $1"`,
-		} {
-			if err := os.WriteFile(filepath.Join(dir, tool), []byte("#!/bin/sh\n"+script+"\n"), 0o755); err != nil {
-				t.Fatal(err)
-			}
-		}
-		cmd := exec.Command("bash", "helm/upgrade.sh", "default", "a")
-		cmd.Env = []string{"PATH=" + dir + ":" + os.Getenv("PATH")}
-		out, err := cmd.CombinedOutput()
-		if (err == nil) != goesOn || strings.Contains(string(out), "did ") != goesOn {
+		out, err := upgrade(t, answer, "data", "default", "a")
+		if (err == nil) != goesOn || strings.Contains(out, "did ") != goesOn || strings.Contains(out, "did delete") {
 			t.Errorf("with whole %s: %v\n%s", answer, err, out)
 		}
+	}
+}
+
+func TestPodsAreRestartedTogetherOnlyIfTheyKeepTheirDisks(t *testing.T) {
+	const steps = "did annotate\ndid exec\ndid upgrade\ndid delete\ndid rollout\ndid annotate\n"
+	if out, err := upgrade(t, "false", "data", "--together", "default", "a"); err != nil || out != steps {
+		t.Errorf("with volumes: %v\n%s", err, out)
+	}
+	if out, err := upgrade(t, "true", "", "--together", "default", "a"); err == nil || strings.Contains(out, "did ") {
+		t.Errorf("without volumes: %v\n%s", err, out)
 	}
 }

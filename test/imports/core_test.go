@@ -18,7 +18,7 @@ var core = []string{"invariant", "limits", "timing", "background", "names", "sip
 // of the packages that can. Nil means anything.
 var inert = map[string][]string{
 	"bytes": nil, "cmp": nil, "container/heap": nil, "encoding/binary": nil, "errors": nil, "iter": nil,
-	"maps": nil, "math": nil, "math/bits": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil,
+	"maps": nil, "math": nil, "math/bits": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode": nil,
 
 	module + "internal/bufpool": nil, // an allocator
 

@@ -48,8 +48,8 @@ type cluster struct {
 	made    int
 	guards  []net.Listener // see reservePorts
 
-	handing, signing sync.Mutex   // of credentials
-	upgrading        atomic.Int32 // the chance in 100 that a server starts as the newer build
+	handing, signing sync.Mutex  // of credentials
+	addsUpgraded     atomic.Bool // a new server runs the build under test, and not shape.older
 }
 
 // server is an address and a folder, with at most one process at a time.
@@ -154,6 +154,7 @@ func (c *cluster) add(region string) *server {
 	defer c.mu.Unlock()
 	c.made++
 	s := &server{cluster: c, name: fmt.Sprint(region, c.made), region: region, port: c.reservePorts(), claimed: true}
+	s.upgraded.Store(c.addsUpgraded.Load())
 	c.servers = append(c.servers, s)
 	// Retired addresses stay in the stable name, as they do in stale DNS.
 	f, err := os.OpenFile(filepath.Join(c.dir, "servers"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
@@ -213,9 +214,6 @@ func (s *server) start() {
 	cmd.Env = append(cmd.Env, "THESEUS_EAGER_TOMBSTONE_GC=true") // a run is too short for tombstones to age
 	if cmd.Env = append(cmd.Env, s.env...); *shippedGC {
 		cmd.Env = append(cmd.Env, lazyGC)
-	}
-	if s.vouches() {
-		cmd.Env = append(cmd.Env, "THESEUS_UPGRADE_TRUSTS_DISK=true") // which an older build ignores
 	}
 	cmd.SysProcAttr = serverAttributes
 	if err := cmd.Start(); err != nil {

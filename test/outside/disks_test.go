@@ -100,7 +100,6 @@ func (c *chaos) twin(s *server, r *rand.Rand) {
 				s.check(os.CopyFS(twin.disk(), os.DirFS(s.disk())))
 			})
 		}
-		twin.upgraded.Store(s.upgraded.Load())
 		twin.start()
 	})
 }

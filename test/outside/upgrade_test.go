@@ -2,76 +2,262 @@ package outside
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/client"
 )
 
-// TestUpgrade founds a cluster with an older build. For odd seeds, faults then
-// strike while servers come up as either build, and the operator vouches for their disks. Last, the rest are upgraded as
-// docs/operating.md says, which Theseus's own clients must not notice.
-func TestUpgrade(t *testing.T) {
+// These tests found a cluster with the build that -from names, which can't run beside the one under test.
+
+func needOlder(t *testing.T) {
 	if *older == "" {
 		t.Skip("needs -from")
 	}
+}
+
+// TestUpgrade upgrades all servers together under load, in each of the ways that docs/operating.md gives. Nobody helps them.
+// For odd seeds, faults strike before and after, and the servers are killed as the last fault left them.
+func TestUpgrade(t *testing.T) {
+	needOlder(t)
 	eachSeed(t, func(t *testing.T, r *rand.Rand, sh shape) {
 		sh.older = *older
 		c := startCluster(t, evidence(t), sh)
 		l := startLoad(t, c.site)
+		l.startAtomics()
+		l.watchPlaces()
 		storm := newChaos(c, l)
 		time.Sleep(5 * time.Second)
-		if sh.seed%2 == 1 {
-			c.upgrading.Store(40)
+		if sh.seed%2 == 0 {
+			c.restartTogether()
+		} else {
 			storm.run(r, weighted(r), *duration)
-			c.await("the mixed cluster to settle", c.settled)
-			time.Sleep(10 * time.Second) // clients shun a server for a while
+			c.killAll()
+			c.startUpgraded(c.all()...)
+			c.await("the upgraded cluster to settle", c.settled)
+			storm.run(r, weighted(r), *duration)
 		}
-		for _, s := range c.all() {
-			if !s.upgraded.Load() {
-				storm.counts["left to upgrade"]++
-			}
-		}
-		c.upgrading.Store(100)
-		began := l.now()
-		storm.restartAll()
-		l.checkUnnoticed(began)
 		storm.finish(l)
 	})
 }
 
-// program never goes back to the older build on a disk that the newer has had.
+// TestAnUpgradeThatLosesTheVoteFiles is an upgrade as on Kubernetes. Nothing vouches for any disk, so each catches up from all the others.
+func TestAnUpgradeThatLosesTheVoteFiles(t *testing.T) {
+	needOlder(t)
+	eachSeed(t, func(t *testing.T, _ *rand.Rand, sh shape) {
+		memory := t.TempDir()
+		sh.older, sh.env = *older, []string{"RUNTIME_DIRECTORY=" + memory}
+		c := startCluster(t, evidence(t), sh)
+		l := startLoad(t, c.site)
+		storm := newChaos(c, l)
+		time.Sleep(3 * time.Second)
+		c.killAll()
+		files, _ := filepath.Glob(filepath.Join(memory, "*")) // the pattern is sound
+		for _, file := range files {
+			c.all()[0].check(os.Remove(file))
+		}
+		c.startUpgraded(c.all()...)
+		storm.finish(l)
+	})
+}
+
+// With a lead, the older disks don't say how large that is. So objects may go late by as long as the servers were down.
+func TestAnUpgradeKeepsEveryExpiry(t *testing.T) {
+	needOlder(t)
+	const ttl = 20 * time.Second
+	for _, lead := range []time.Duration{0, time.Hour} {
+		t.Run(fmt.Sprint("lead ", lead), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, evidence(t), shape{older: *older, replicas: 3, servers: 4, shards: 8, rtt: "a-b=1,b-c=1,a-c=1"})
+			db, err := c.dial(bounded(t))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer db.Close()
+			put := func(name string, ttl time.Duration) (began time.Time) {
+				c.await("a put of "+name, func() bool {
+					began = time.Now()
+					_, err := db.Put(bounded(t), name, nil, client.TTL(ttl))
+					return err == nil
+				})
+				return began
+			}
+			for _, wrong := range slices.Compact([]time.Duration{lead, 0}) {
+				c.killAll()
+				for _, s := range c.all() {
+					s.clockError.Store(int64(wrong))
+					s.start()
+				}
+				put("any", time.Second)
+				time.Sleep(3 * time.Second) // in which all save the time
+			}
+			long, short := put("long", 30*time.Minute), put("short", ttl)
+			written := time.Now()
+			c.killAll()
+			time.Sleep(5 * time.Second)
+			c.startUpgraded(c.all()...)
+			put("any", time.Second)
+			var late time.Duration
+			if lead != 0 {
+				late = time.Since(written) + time.Second // the saved time is in whole seconds
+			}
+
+			c.await("the object to expire", func() bool {
+				began := time.Now()
+				_, err := db.Get(bounded(t), "short")
+				gone := errors.Is(err, client.ErrNotFound)
+				if gone && time.Since(short) < ttl-100*time.Millisecond || err == nil && began.Sub(written) > ttl+late+time.Second {
+					t.Fatalf("after %v of its %v, a read of the object gives %v", began.Sub(short), ttl, err)
+				}
+				return gone
+			})
+			object, err := db.Get(bounded(t), "long")
+			if left := 30*time.Minute - time.Since(long); err != nil || object.TTL() < left-time.Second || object.TTL() > left+late+time.Minute {
+				t.Errorf("an object that has %v to live has %v: %v", left, object.TTL(), err)
+			}
+		})
+	}
+}
+
+// An operator installs the new program, and runs `restart --all`. That must stop at the first server, which goes back to the
+// older program, and no client of ours may notice. At the next try, one server is left with the older program.
+func TestAMixedUpgradeIsRefused(t *testing.T) {
+	needOlder(t)
+	c := startCluster(t, evidence(t), shape{older: *older, replicas: 3, servers: 4, shards: 4, rtt: "a-b=4,b-c=8,a-c=12"})
+	l := startLoad(t, c.site)
+	storm, began := newChaos(c, l), l.now()
+	before := map[*server]string{}
+	for _, s := range c.all() {
+		before[s] = s.id()
+	}
+
+	roll, said := c.command(t.Context(), "restart", "--all", "--wait", "20s"), new(strings.Builder)
+	roll.Stderr = said
+	c.all()[0].check(roll.Start())
+	var first *server
+	if !c.await("a server to exit", func() bool {
+		if i := slices.IndexFunc(c.all(), (*server).hasExited); i >= 0 {
+			first = c.all()[i]
+		}
+		return first != nil
+	}) {
+		return
+	}
+	first.kill()
+	c.startUpgraded(first)
+	first.requireRefusal("stop all the servers before you start any")
+	if err := roll.Wait(); err == nil || !strings.Contains(said.String(), "stopped at server "+before[first]+", after 0 of 4") {
+		t.Errorf("the roll ended with %v:\n%s", err, said)
+	}
+	first.upgraded.Store(false)
+	first.start()
+	c.await("the cluster to be whole again", c.settled)
+	l.checkUnnoticed(began)
+
+	c.killAll()
+	c.startUpgraded(c.all()[1:]...)
+	straggler := c.all()[0]
+	straggler.start()
+	straggler.requireRefusal("no wire version in common")
+	if !slices.ContainsFunc(c.all()[1:], func(s *server) bool { return s.hasLogged("stop all the servers, and start them all with one release") }) {
+		t.Error("no upgraded server has logged the refusal")
+	}
+	c.startUpgraded(straggler)
+	storm.finish(l)
+	for s, id := range before {
+		if s.id() != id {
+			t.Errorf("%s has lost its disk", s.name)
+		}
+	}
+}
+
 func (s *server) program() string {
-	if s.older == "" || s.upgraded.Load() || rand.Int32N(100) < s.upgrading.Load() {
-		s.upgraded.Store(true)
+	if s.older == "" || s.upgraded.Load() {
 		return *binary
 	}
 	return s.older
 }
 
-// vouches is for an upgrade among faults. A member may be gone for good, and without the operator's word the others would wait for it.
-func (s *server) vouches() bool { return s.older != "" && s.upgrading.Load() < 100 }
-
-// restartAll stands in for systemd.
-func (c *chaos) restartAll() {
-	var supervisors sync.WaitGroup
-	ctx, cancel := context.WithCancel(c.t.Context())
+func (c *cluster) killAll() {
 	for _, s := range c.all() {
-		p := s.current()
+		s.signal(syscall.SIGKILL)
+	}
+	for _, s := range c.all() {
+		s.kill()
+	}
+}
+
+// startUpgraded also has any server that is added later run the newer build.
+func (c *cluster) startUpgraded(servers ...*server) {
+	c.addsUpgraded.Store(true)
+	for _, s := range servers {
+		s.upgraded.Store(true)
+		s.start()
+	}
+}
+
+// restartTogether is `systemctl restart` on every machine. A server that comes back before the others have gone is refused, and tries again.
+func (c *cluster) restartTogether() {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var supervisors sync.WaitGroup
+	for _, s := range c.all() {
+		s.signal(syscall.SIGUSR1)
 		supervisors.Go(func() {
-			select {
-			case <-p.exited:
-				c.note("%s: exited %d", s.name, p.ProcessState.ExitCode())
-				s.kill()
-				s.start()
-			case <-ctx.Done():
-				c.t.Errorf("%s was not restarted", s.name)
+			for until(ctx, s.hasExited) {
+				if code := s.reap(); code != exitRestart && (code != 1 || !s.hasLogged("no wire version in common")) {
+					c.t.Errorf("%s exited with status %d", s.name, code)
+				}
+				c.startUpgraded(s)
 			}
 		})
 	}
-	c.must("restart", "--all")
+	c.await("all to be upgraded", func() bool {
+		return !slices.ContainsFunc(c.all(), func(s *server) bool { return !s.upgraded.Load() }) && c.settled()
+	})
 	cancel()
 	supervisors.Wait()
+}
+
+func (s *server) hasExited() bool {
+	select {
+	case <-s.current().exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// reap returns the status of a process that has exited.
+func (s *server) reap() int {
+	s.life.Lock()
+	defer s.life.Unlock()
+	p := s.process
+	s.process = nil
+	return p.ProcessState.ExitCode()
+}
+
+func (s *server) hasLogged(words string) bool {
+	log, err := os.ReadFile(s.disk() + ".log")
+	s.check(err)
+	return strings.Contains(string(log), words)
+}
+
+func (s *server) requireRefusal(words string) {
+	if !s.await(s.name+" to give up", s.hasExited) {
+		s.t.FailNow()
+	}
+	if code := s.reap(); code != 1 || !s.hasLogged(words) {
+		s.t.Errorf("%s exited with status %d, and should have said %q", s.name, code, words)
+	}
 }
 
 // checkUnnoticed finds a failed call of Theseus's own clients, other than those with a tiny deadline.
