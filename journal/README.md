@@ -23,6 +23,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [read-modify-write](read-modify-write.md) | compare-and-swap and add, by Paxos on each object |
 | [expiry](expiry.md) | deleting 100,000 objects at one instant |
 | [clocks](clocks.md) | the cluster clock, and why only confirmed time deletes anything |
+| [clock claims](clock-claims.md) | how the time is found after an outage, and why lines and eras went |
 | [old-disks](old-disks.md) | a disk that may have gone back catches up before it votes |
 | [digests](digests.md) | hashes that let work be skipped, and that no client can steer |
 | [last-copies](last-copies.md) | when a disk may be deleted or wiped |
@@ -42,6 +43,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [spare-connections](spare-connections.md) | TCP's window, which made copying slow |
 | [fleet](fleet.md) | the storm of gossip that kept 600 servers from starting |
 | [restarting](restarting.md) | upgrades that move no data |
+| [stopped upgrades](stopped-upgrades.md) | why a release may refuse to run beside the one before |
 | [security](security.md) | TLS, tokens and rotation |
 | [unauthenticated](unauthenticated.md) | a budget for callers with no token |
 | [full-servers](full-servers.md) | refusing growth before a disk or memory is full |

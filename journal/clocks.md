@@ -16,7 +16,8 @@ a restart or a death, a wrong minority was most of what some server heard. That 
 
 ## The rule
 
-A *quorum* is a majority of the members of most shards. The code is `internal/mesh/clock.go` and `clockrules.go`, and `internal/core/node/doubt.go` says what a server does in doubt.
+A *quorum* is a majority of the members of most shards. The code is `internal/core/clock`, and `internal/core/node/unconfirmed.go` says what a server does without the time.
+[Claims](clock-claims.md) have since replaced the wall clocks' vote in rules 2 and 5, and all of rule 8.
 
 1. An unset clock shows the latest saved time that it has heard of. Its wall clock would date plain writes ahead.
 2. A peer whose clock is set sets it, if the reading is good to a second. Failing that, a quorum of wall clocks that agree within a second does. If that means a step, a new process first looks for the other members for 2 s.
@@ -34,10 +35,9 @@ A reading is an interval, as in NTP, and a clock moves only when it is outside t
 Members first *ignored* such a sweep. It was then repeated for ever in the simulator, where clocks stay apart, and 27 seeds of 30,000 never went idle. An objection leaves the objects to updates.
 The sweeper starts those only if its time is still confirmed, and the handshake has told it the member's time by then. So no check of the simulator had to change.
 
-**Older releases.** The saved time travels in a new field of the handshake, and the doubt in a new byte of gossip. Both are ignored by a release that lacks them, and which is sent pongs as they were.
-Such a server counts as a set clock, so the rule holds once the last has been upgraded. It is [told the saved time as a wall clock](bugs/half-upgraded-loses-lead.md), as it expects.
-
 ## Lines of time
+
+These are gone, and [claims](clock-claims.md) say why. The section stays for the bugs that refer to it.
 
 With a lead, the wall clocks don't say how long an outage was. So a cold start resumes from the saved time, and the lead shrinks. A server that ran on keeps the old lead, in its memory and perhaps on its disk.
 Four bugs were ways for that later time to come back. What they all broke is one invariant: *the lead by which objects are dated never grows.*
@@ -78,14 +78,14 @@ all shared four cores of a busy machine. Each is one run. Plain puts wait for th
 A call that had waited in a server's socket through a freeze of 4 s was answered within 50 ms of its waking.
 
 At first every server in doubt linked to every member. With sixty on four cores and one region fast, no put then succeeded at most of them for a minute, probably because of the pings.
-Now three servers gather the clocks and pass the time on (`internal/mesh/clocklinks.go`).
+Now three servers gather the clocks and pass the time on (`internal/core/clock/links.go`).
 
 ## What no rule can do
 
 - **Wrong clocks that agree, and are a quorum at a cold start.** That state is the same as a long outage with right clocks. Refusing it would refuse every long outage.
 - **Every member's clock ahead.** That is the same as a suspension of all the machines, or the repair of clocks that were all slow. The lead is kept afterwards, and a time to live still lasts as long as it says.
 - **Two clocks that disagree at a cold start** could be a long outage with a slow clock, or a short one with a fast clock. Any date risks being early or days late, so none is given.
-- **A timer that is a little wrong.** A leap of under 3 s is believed until the next pong, as it can't be told from scheduling. Links that are much slower one way put half the difference into a reading.
+- **A timer that is a little wrong.** A leap of under 3 s is believed until the next pong, as it can't be told from scheduling. Nor does anything show a suspension during which the wall clock is set back by as much. Links that are much slower one way put half the difference into a reading.
 
 ## Suspicions that were dismissed
 
@@ -101,8 +101,9 @@ and its page is dropped early only if 256 more fill within that second. The refu
 | what | where |
 | --- | --- |
 | who may set a clock, on every schedule | `spec/clock.pml` |
-| that a lead never grows | `spec/timeline.pml`, and `internal/mesh/clocklead_test.go` |
-| the production clock on 3 to 60 simulated servers with few links each: wrong regions, cuts, restarts, freezes, leaps and drift | `internal/mesh/clocksim_test.go` |
-| the core beside clocks in doubt, with expiry checked by the true time | `internal/lab/sim/doubt.go` and `doubt_test.go` |
+| that a lead never grows | `spec/claims.pml`, and `internal/core/clock/lead_test.go` |
+| the production clock on 3 to 60 simulated servers with few links each: wrong regions, cuts, restarts, freezes, leaps and drift | `internal/core/clock/world_test.go` |
+| the core beside clocks in doubt, with expiry checked by the true time | `internal/lab/sim/unconfirmed.go` |
+| the core on the production clock, likewise | `internal/lab/sim/clusterclock.go`, `wallclocks.go` and `expiry_oracle.go` |
 | the old bugs and others, planted in both | `internal/lab/sim/planted/clock_test.go` |
 | real processes | `test/faults/confirmedtime_test.go`, and the tests of clocks in `test/outside` |

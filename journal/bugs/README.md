@@ -8,9 +8,10 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** | [A former member that has not been released can't keep a lost shard's last copy](former-member-refuses-last-copy.md) | a developer |
 | **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
-| **open** | [With a lead, a server that was given up can still bring a later time back](recovery-by-fast-clock-wins.md) | a developer |
+| fixed | [With a lead, a server that was given up can still bring a later time back](recovery-by-fast-clock-wins.md) | a developer |
 | **open** | [A successor that restarts while it is behind never gets the leaver's latest writes](restarted-successor-stays-behind.md) | a developer |
-| **open** | [After every machine was suspended at once, objects can be dated by the old time](suspended-cluster-dates-by-old-time.md) | the outside check |
+| fixed | [After every machine was suspended at once, objects can be dated by the old time](suspended-cluster-dates-by-old-time.md) | the outside check |
+| fixed | [A slow pong at a cold start set the clock seconds behind](slow-reading-adds-to-lag.md) | the simulator |
 | fixed | [One bad sector stopped the rescue of a last copy](bad-sector-stops-rescue.md) | a tester of the operator's tools |
 | fixed | [A read error that passed could cost the last copies of an acknowledged value](catch-up-drops-refused-value.md) | a tester of the fixes |
 | fixed | [Two fast servers of nine that started first set the clock of all](clock-fast-pair-takes-cluster.md) | the outside review |
@@ -101,7 +102,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [With a lead, a line of time that was never settled can turn the clock back](lead-unsettled-line-turns-clock-back.md) | a tester of the fixes |
+| fixed | [With a lead, a line of time that was never settled can turn the clock back](lead-unsettled-line-turns-clock-back.md) | a tester of the fixes |
 | fixed | [A backup over a slow link, or one that was paused, recorded late expiries](backup-stretches-expiry.md) | a tester of the operator's tools |
 | fixed | [An old disk overlooked a version that no member could read](catch-up-ignores-unreadable-tag.md) | a tester of the fixes |
 | fixed | [A watch reported a deletion with an older version than its client had seen](ci-absence-with-an-old-version.md) | CI |
@@ -276,7 +277,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
 | **open** | [After a fast clock has raised one member's horizon, updates of expiring objects are refused](horizon-ahead-refuses-updates.md) | a soak of the simulator |
 | **open** | [After some 250 failed conditions, a disk in its reserve stops taking many conditional deletes](reserve-allowance-stops-conditions.md) | a tester of the core |
-| **open** | [With a lead, two members with rival times stay in doubt beside a server that has no seat](rivals-beside-spare-stay-in-doubt.md) | a random test of recoveries in the simulation of the clocks |
+| fixed | [With a lead, two members with rival times stay in doubt beside a server that has no seat](rivals-beside-spare-stay-in-doubt.md) | a random test of recoveries in the simulation of the clocks |
 | **open** | [A member that falls asleep during a handover, and misses the next, can't vouch for its votes](sleeper-in-joint-view-forgets-votes.md) | a tester of the core |
 | **open** | [A member that misses two handovers, and keeps its seat, can't vouch for its votes](sleeper-with-seat-forgets-votes.md) | a tester of the core |
 | fixed | [Clients stayed in another region after their own was back](clients-stay-abroad.md) | a tester of operations |

@@ -14,3 +14,5 @@ So its reports on fresh writes are incomplete, and with a dead member a retry mi
 A log would have to know each write's line of time, which tags don't carry. That wasn't built.
 
 **Test.** `TestAVoteByATimeThatWasGivenUpFailsNoRetry`, which is expected to fail. It plays the retry between real copies, and takes the step of the clock as given.
+
+**Narrowed** by [claims](../clock-claims.md). With a lead, an outage now counts, so in this scene the third server gives up no time (`TestWithALeadAServerThatRanOnAloneGivesUpNoTime`). It still does if every clock was ahead and is set right in a long outage, or on an operator's word.

@@ -1,6 +1,6 @@
 # With a lead, a server that was given up can still bring a later time back
 
-**Open.** Lost data. It is what the fixes of [two](earlier-recovery-takes-clock-forward.md) [others](recovery-era-dies-with-its-server.md) have left.
+**Fixed.** Lost data. It is what the fixes of [two](earlier-recovery-takes-clock-forward.md) [others](recovery-era-dies-with-its-server.md) have left.
 
 **How it shows.** In the simulation of the clocks. The cluster clock leads the wall clocks. One server runs `recover` while its wall clock is ten minutes ahead, and dies. A minute later another comes back,
 knows nothing of that, and a recovery gives the first up. If the first is started again, against the advice of `recover`, the clock steps forward by that minute. Objects expire early by as much.
@@ -17,4 +17,6 @@ To refuse a server that was given up would end it, but such a server may have th
   The views used to wait up to 100 ms for the next tick, and [now leave in the event that begins the era](recovery-era-before-views.md). That has narrowed the window, and not closed it.
   They are still two frames and two saves, so a link that breaks or a survivor that stops can come between them. And the rumour goes to three servers at first, while the era goes with a message to any. The others wait for a later tick.
 
-**Test.** `TestAnEarlierRecoveryByAFastClockTakesNoClockForward` and `TestAnEraWithoutItsViewsTakesNoClockForward` are expected to fail.
+**Test.** `TestAnEarlierRecoveryByAFastClockTakesNoClockForward` and `TestAnEraWithoutItsViewsTakesNoClockForward` showed it.
+
+**Fixed at last** by [claims](../clock-claims.md). There are no eras. An outage counts, so both recoveries find the same time. A server whose saved lead doesn't fit is unsure, and moves no clock. The two tests are ordinary ones, and the second is now `TestAnAbandonedRecoveryTakesNoClockForward`.

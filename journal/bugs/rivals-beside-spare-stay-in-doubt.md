@@ -1,6 +1,6 @@
 # With a lead, two members with rival times stay in doubt beside a server that has no seat
 
-**Open.** Failed calls. Found by a random test of recoveries in the simulation of the clocks.
+**Fixed.** Failed calls. Found by a random test of recoveries in the simulation of the clocks.
 
 **How it shows.** The cluster clock leads the wall clocks, and only two members of each shard are running. At a cold start they begin the same [line of time](../clocks.md#lines-of-time) from different saved times.
 If a third server is running that has no seat, all stay in doubt, and objects with a time to live are unavailable. No answer is wrong.
@@ -15,4 +15,6 @@ That makes [a wrong answer](lead-unsettled-line-turns-clock-back.md) more common
 
 **What helps.** Start the missing member, or add a server in its region. A restart of the member with the earlier time ends it too.
 
-**Test.** `TestRivalsBesideASpareFindATime` is expected to fail.
+**Test.** `TestRivalsBesideASpareFindATime` showed it.
+
+**Fixed at last** by [claims](../clock-claims.md). Two members' claims don't depend on whom each has heard, so they are no rivals. The test is an ordinary one.

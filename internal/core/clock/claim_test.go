@@ -139,7 +139,7 @@ func TestARegionBehindACutKeepsTheTimeWhileOneServerHasIt(t *testing.T) {
 	}
 }
 
-// After a suspension beside a dead member, each of these ends the doubt.
+// After a suspension beside a dead member, each of these ends the wait.
 func TestASuspensionBesideADeadMemberHasWaysOut(t *testing.T) {
 	for name, way := range map[string]func(*timeWorld){
 		"the member returns": func(w *timeWorld) { w.boot(w.servers[2]) },
@@ -207,7 +207,7 @@ func TestClocksThatAreSetRightAtAnyMomentGainNothing(t *testing.T) {
 			}
 			for _, s := range w.servers {
 				if !s.Confirmed {
-					t.Errorf("%d servers, seed %d: server %d stays in doubt: %d", size, seed, s.id, s.Status())
+					t.Errorf("%d servers, seed %d: server %d stays unconfirmed: %d", size, seed, s.id, s.Status())
 					break
 				}
 			}

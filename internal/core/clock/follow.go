@@ -17,7 +17,7 @@ func (c *Clock) follow(now time.Duration) time.Duration {
 		target = c.followMany(set)
 	}
 	if passed < own+Tolerance {
-		// A step would shorten every time to live by as much. Only the doubt of the first reading goes at once.
+		// A step would shorten every time to live by as much. Only the uncertainty of the first reading goes at once.
 		slewed := own + min(max(now-c.movedAt, 0), slewFor)/slew
 		target = max(target, min(passed, max(slewed, c.first.to)))
 	}
@@ -54,7 +54,7 @@ func beyond(from, to time.Duration) func(interval) bool {
 func (c *Clock) followOne(peer interval, passed time.Duration, agree bool) time.Duration {
 	own := c.Offset
 	switch theirs := peer.clamp(own); {
-	case c.first.within(theirs, Jump): // that only takes away the doubt of the first reading
+	case c.first.within(theirs, Jump): // that only takes away the uncertainty of the first reading
 		return theirs
 	case theirs > own: // as far as a quorum of wall clocks bears the peer out
 		return max(own, min(theirs, passed))

@@ -95,7 +95,7 @@ func TestALagOutlivesAColdStart(t *testing.T) {
 }
 
 // Two servers resume from their saved time, and restart before they have heard the one that ran on.
-func TestAnOlderLineTakesNoRestartedClockForward(t *testing.T) {
+func TestAServerThatRanOnTakesNoRestartedClockForward(t *testing.T) {
 	for seed := range *clockSeeds {
 		w := worldWithALead(seed)
 		w.cut = 2
@@ -143,7 +143,7 @@ func TestTheClockGoesBackPastNoTimeThatAShardHasUsed(t *testing.T) {
 	}
 }
 
-// Servers stop, start, freeze and are cut off in any order, often before a slow disk has saved a new line.
+// Servers stop, start, freeze and are cut off in any order, often before a slow disk has saved a new time.
 // Whatever a server could date must not go early. It can date once it hears a confirmed majority of a shard.
 func TestALeadNeverGrows(t *testing.T) {
 	for _, size := range []int{3, 6} {
@@ -187,7 +187,7 @@ func TestALeadNeverGrows(t *testing.T) {
 			w.runFor(30*time.Second, check)
 			for _, s := range w.servers {
 				if !s.Confirmed {
-					t.Errorf("%d servers, seed %d: server %d stays in doubt", size, seed, s.id)
+					t.Errorf("%d servers, seed %d: server %d stays unconfirmed", size, seed, s.id)
 				}
 			}
 		}

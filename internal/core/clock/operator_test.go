@@ -18,7 +18,7 @@ func TestAnOperatorsWordStandsInForAQuorum(t *testing.T) {
 	fast.wrong = time.Hour
 	for _, s := range w.servers[:3] {
 		if w.boot(s); s.IsLowerBound(w.timer(s)) {
-			t.Error("a doubt that has just begun counts as long")
+			t.Error("a wait that has just begun counts as long")
 		}
 	}
 	if w.runFor(10*time.Second, w.rightIfConfirmed(t)); !right.IsLowerBound(w.timer(right)) {
@@ -37,7 +37,7 @@ func TestAnOperatorsWordStandsInForAQuorum(t *testing.T) {
 	w.requireConfirmed(t, 10*time.Second)
 }
 
-// The third server waits in doubt behind a cut, and its floor runs on. The others resume from an earlier time, and stop again.
+// The third server waits unconfirmed behind a cut, and its lower bound runs on. The others resume from an earlier time, and stop again.
 func TestAnOperatorsWordBringsBackNoTimeThatWasGivenUp(t *testing.T) {
 	for seed := range *clockSeeds {
 		w := worldWithALead(seed)
@@ -64,7 +64,7 @@ func TestAnOperatorsWordBringsBackNoTimeThatWasGivenUp(t *testing.T) {
 	}
 }
 
-// The third server has been down for longer than the lead, so its floor doesn't show that.
+// The third server has been down for longer than the lead, so its lower bound doesn't show that.
 func TestAnOperatorsWordTurnsNoLeadBack(t *testing.T) {
 	w := worldWithALead(1)
 	stale := w.servers[2]
@@ -105,8 +105,8 @@ func TestWithALeadFrozenAndRestartedServersFindATime(t *testing.T) {
 	}
 }
 
-// With a lead, a quorum is up and still can't begin a line. The servers that are missing come back after the operator has spoken.
-func TestAnOperatorsWordEndsAQuorumsDoubtWithALead(t *testing.T) {
+// With a lead, a quorum is up and still can't set the time. The servers that are missing come back after the operator has spoken.
+func TestAnOperatorsWordEndsAQuorumsWaitWithALead(t *testing.T) {
 	for name, strike := range map[string]func(*timeWorld){
 		"a member is missing after an outage that outlasts the lead": func(w *timeWorld) {
 			w.stopAll()
@@ -127,13 +127,13 @@ func TestAnOperatorsWordEndsAQuorumsDoubtWithALead(t *testing.T) {
 				before := w.lead(hub)
 				strike(w)
 				if hub.Confirmed {
-					t.Fatal("there is no doubt")
+					t.Fatal("the time is confirmed")
 				}
-				floor := w.lead(hub)
+				bound := w.lead(hub)
 				succeed(t, hub.Confirm(fleetTime+w.now, w.timer(hub)))
 				was := w.lead(hub)
-				if was > before+Jump*10 || was < floor-Tolerance {
-					t.Fatalf("the lead was %v, and %v in doubt, and is confirmed as %v", before, floor, was)
+				if was > before+Jump*10 || was < bound-Tolerance {
+					t.Fatalf("the lead was %v, and %v unconfirmed, and is confirmed as %v", before, bound, was)
 				}
 				w.runFor(15*time.Second, noCheck)
 				if w.requireNoGain(t, was); was-w.lead(hub) > Tolerance {
@@ -151,8 +151,8 @@ func TestAnOperatorsWordEndsAQuorumsDoubtWithALead(t *testing.T) {
 	}
 }
 
-// Two servers whose wall clocks disagree date updates by their floor for a minute, and restart together.
-func TestARestartInDoubtKeepsTheFloor(t *testing.T) {
+// Two servers whose wall clocks disagree date updates by their lower bound for a minute, and restart together.
+func TestARestartKeepsTheLowerBound(t *testing.T) {
 	w := newTimeWorld(1, 3)
 	w.requireConfirmed(t, 5*time.Second)
 	w.stopAll()

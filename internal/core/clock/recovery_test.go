@@ -57,8 +57,8 @@ func TestServersThatWereGivenUpTakeTheSurvivorsTime(t *testing.T) {
 	}
 }
 
-// A server is cut off just as it has run a recovery, so only it has the new era. The others stop, and resume from their saved time.
-func TestAnEraThatNoMajorityHasSavedTakesNoClockForward(t *testing.T) {
+// A server is cut off, and the others stop and start again without it.
+func TestAServerThatMissedAColdStartTakesNoClockForward(t *testing.T) {
 	for seed := range *clockSeeds {
 		w := worldWithALead(seed)
 		w.cut = 2
@@ -79,7 +79,7 @@ func (w *timeWorld) recoverAt(heirs ...*timeServer) {
 	s.adjust(w.timer(s)) // as SetVoters does
 }
 
-// With a lead, the survivor was down for a minute, in which another server ran recoveries. So that one has the later time, and an era.
+// With a lead, the survivor was down for a minute, in which another server ran recoveries.
 func TestAServerWithAnEarlierRecoveryTakesNoClockForward(t *testing.T) {
 	for earlier := range 4 {
 		w := worldWithALead(1)
@@ -132,7 +132,7 @@ func worldOfFiveWithALead(seed uint64) *timeWorld {
 	return w
 }
 
-// worldWithTwoSurvivors has a lead. Two servers of five stopped two minutes before the rest, which began two lines in that time.
+// worldWithTwoSurvivors has a lead. Two servers of five stopped two minutes before the rest, which restarted twice in that time.
 // Only those two are running again.
 func worldWithTwoSurvivors(seed uint64) (w *timeWorld, survivors, lost []*timeServer) {
 	w = worldOfFiveWithALead(seed)
@@ -147,8 +147,8 @@ func worldWithTwoSurvivors(seed uint64) (w *timeWorld, survivors, lost []*timeSe
 	return w, survivors, lost
 }
 
-// The survivors' wall clocks disagree, so the recovery leaves the time in doubt. The wrong one is set right, and they restart.
-func TestARecoveryInDoubtOutlivesARestart(t *testing.T) {
+// The survivors' wall clocks disagree, so the recovery leaves the time unconfirmed. The wrong one is set right, and they restart.
+func TestARecoveryWithoutTheTimeOutlivesARestart(t *testing.T) {
 	for seed := range *clockSeeds {
 		w, survivors, lost := worldWithTwoSurvivors(seed)
 		survivors[0].wrong = -time.Minute
@@ -177,7 +177,7 @@ func (w *timeWorld) recoverAndStop(s, heir *timeServer) {
 	heir.Forget(s.id)
 }
 
-// The survivors have restarted and lack the time, or have run on behind a cut while the others began two lines.
+// The survivors have restarted and lack the time, or have run on behind a cut while the others restarted twice.
 func TestARecoveryWhoseServerStopsAtOnceTakesNoClockForward(t *testing.T) {
 	for seed := range *clockSeeds {
 		w, survivors, lost := worldWithTwoSurvivors(seed)
@@ -238,9 +238,9 @@ func TestAnEarlierRecoveryByAFastClockTakesNoClockForward(t *testing.T) {
 	}
 }
 
-// A server with no seat runs a recovery, and stops for good when the survivor has its era, but not its views.
-// The lost servers come back after all, and resume from their saved time while the survivor is down.
-func TestAnEraWithoutItsViewsTakesNoClockForward(t *testing.T) {
+// Two servers are taken for lost, and a recovery is abandoned before the survivor has its views.
+// The lost servers come back after all, and set the time while the survivor is down.
+func TestAnAbandonedRecoveryTakesNoClockForward(t *testing.T) {
 	w := worldWithALead(1)
 	lost, survivor := w.servers[:2], w.servers[2]
 	w.outlive()

@@ -14,8 +14,8 @@ func (w *timeWorld) hearAndSave(s, peer *timeServer) {
 	}
 }
 
-// With a lead, one member of three is down. At a cold start the other two begin the same line 30 s apart,
-// because only one has heard a server that has no seat, and a later saved time.
+// With a lead, one member of three is down. At a cold start only one of the other two hears
+// a server that has no seat, and has saved a time 30 s later.
 func TestRivalsBesideASpareFindATime(t *testing.T) {
 	w := worldOfFiveWithALead(1)
 	later, earlier, spare := w.servers[0], w.servers[1], w.servers[3]
@@ -37,5 +37,5 @@ func TestRivalsBesideASpareFindATime(t *testing.T) {
 		t.Errorf("after a minute, two clocks are %v apart", w.lead(later)-w.lead(earlier))
 	}
 	w.boot(earlier)
-	w.runUntil(t, "a restart to end the doubt", func() bool { return later.Confirmed && earlier.Confirmed })
+	w.runUntil(t, "a restart to end the wait", func() bool { return later.Confirmed && earlier.Confirmed })
 }

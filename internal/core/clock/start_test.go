@@ -92,7 +92,7 @@ func (w *timeWorld) moveTo(number uint64, members ...*timeServer) {
 
 // Two servers stop, and others take their seats. They come back behind a cut, with slow clocks and the views that they had.
 // Whatever the cluster dated by their time would go early, as it steps forward to its members' wall clocks again.
-func TestServersThatLostTheirSeatsBeginNoNewerLine(t *testing.T) {
+func TestServersThatLostTheirSeatsSetNoClock(t *testing.T) {
 	for seed := range 2 * *clockSeeds {
 		w, recovery := newTimeWorld(seed, 6), seed%2 == 1
 		first, second, stays, heirs := w.servers[0], w.servers[3], w.servers[1], []*timeServer{w.servers[2], w.servers[4]}
@@ -129,9 +129,9 @@ func TestServersThatLostTheirSeatsBeginNoNewerLine(t *testing.T) {
 	}
 }
 
-// With a lead, a server restarts in the midst of a cold start, begins a line, and dies before anybody has heard of that.
-// The other two settle the line before it, and run for ten minutes. Then the first comes back.
-func TestALineThatWasNeverSettledTurnsNoClockBack(t *testing.T) {
+// With a lead, a server restarts in the midst of a cold start, sets its clock, and dies before anybody has heard of that.
+// The other two run for ten minutes. Then the first comes back.
+func TestATimeThatNobodyHeardOfTurnsNoClockBack(t *testing.T) {
 	w := worldWithALead(1)
 	lone, other := w.servers[0], w.servers[1]
 	hear := w.hearAndSave

@@ -135,7 +135,7 @@ func (w *timeWorld) runFor(d time.Duration, check func(*timeServer)) {
 	}
 }
 
-// rightIfConfirmed is the promise. A clock in doubt mustn't be ahead either, because it dates plain writes.
+// rightIfConfirmed is the promise. An unconfirmed clock mustn't be ahead either, because it dates plain writes.
 func (w *timeWorld) rightIfConfirmed(t *testing.T) func(*timeServer) {
 	return func(s *timeServer) {
 		if lead := w.lead(s); lead > Tolerance || lead < -Tolerance && s.Confirmed {
@@ -149,7 +149,7 @@ func (w *timeWorld) requireConfirmed(t *testing.T, within time.Duration) {
 	w.runFor(within, w.rightIfConfirmed(t))
 	for _, s := range w.servers {
 		if w.runs(s) && !s.Confirmed {
-			t.Fatalf("at %v, server %d is still in doubt: %d", w.now, s.id, s.Status())
+			t.Fatalf("at %v, server %d is still unconfirmed: %d", w.now, s.id, s.Status())
 		}
 	}
 }
@@ -305,7 +305,7 @@ func TestAReadingThatSaysTooLittleConfirmsNothing(t *testing.T) {
 }
 
 // The timer stands still while a machine is suspended.
-func TestASuspendedServerDoubtsItsTime(t *testing.T) {
+func TestASuspendedServerGivesUpItsTime(t *testing.T) {
 	w := newTimeWorld(1, 3)
 	w.requireConfirmed(t, 5*time.Second)
 	w.servers[0].wakeAt = w.now + time.Minute
@@ -323,7 +323,7 @@ func TestTwoTimersThatDriftStayTogether(t *testing.T) {
 		w.servers[0].zero -= time.Millisecond
 		w.step(func(s *timeServer) {
 			if !s.Confirmed {
-				t.Fatalf("at %v, server %d is in doubt", w.now, s.id)
+				t.Fatalf("at %v, server %d is unconfirmed", w.now, s.id)
 			}
 		})
 	}

@@ -29,7 +29,7 @@ type Update struct {
 	KeepExpiry bool
 	ExpiresBy  uint64 // if set, the TTL is shortened so that it ends by then
 
-	// Undated says that this server's time is in doubt, so the update must leave alone an object that has an expiry. It isn't sent.
+	// Undated says that this server's time is unconfirmed, so the update must leave alone an object that has an expiry. It isn't sent.
 	Undated bool
 }
 

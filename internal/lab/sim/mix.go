@@ -42,7 +42,7 @@ type mix struct {
 	Pace         int      // of the clocks, in sixteenths
 	WildClock    bool
 	Skew         time.Duration // of the cluster clock, either way
-	Doubts       bool          // only clocks in doubt have that skew (doubt.go); only the tests of doubt set it
+	Unconfirmed  bool          // only unconfirmed clocks have that skew (unconfirmed.go); only their own tests set it
 	Walls        wallHistory   // only drawWallClocks sets it
 	TTL          time.Duration // the longest, if not 2 s
 	BadPeers     perMille      // servers whose measurements of their peers are nonsense

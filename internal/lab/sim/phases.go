@@ -125,7 +125,7 @@ func (w *world) heal(m *machine) {
 	}
 	w.start(m)
 	if p := m.proc; p != nil {
-		p.noiseSeed, p.liedUntil, p.doubt = 0, 0, doubt{}
+		p.noiseSeed, p.liedUntil, p.unconfirmed = 0, 0, unconfirmed{}
 		p.setClock(16, 0)
 		p.resume()
 		p.run(func() {})

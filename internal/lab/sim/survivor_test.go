@@ -44,7 +44,7 @@ func TestALoneServersSweepBindsNobody(t *testing.T) {
 // A majority has swept, so that binds. The add can't be made, but it must not end the counter's life.
 func TestAHorizonThatIsAheadDeletesNothingEarly(t *testing.T) {
 	leased(t, 10*time.Minute, func(s scene, _ *counter) {
-		s.mix.Doubts = false // the first counter does go early, by the true time
+		s.mix.Unconfirmed = false // the first counter does go early, by the true time
 		o := s.sweptByALostTime(1, 2)
 		s.require(!s.succeedsAt(s.listener(1), s.newCounterCall(o, addTo)), "an add took the counter for expired")
 		s.runFor(time.Minute)
@@ -55,7 +55,7 @@ func TestAHorizonThatIsAheadDeletesNothingEarly(t *testing.T) {
 // The same, but the horizon is only seconds ahead.
 func TestAHorizonThatIsAheadBySecondsDeletesNothingEarly(t *testing.T) {
 	leased(t, 10*time.Minute, func(s scene, _ *counter) {
-		s.mix.Doubts = false
+		s.mix.Unconfirmed = false
 		s.sweptByALostTime(1, 2)
 		untilHorizon := func() time.Duration {
 			return time.Duration(s.disks[1].records[0].Horizon.Expired-s.trueTime()) * time.Microsecond
@@ -79,7 +79,7 @@ func TestAHorizonThatIsAheadBySecondsDeletesNothingEarly(t *testing.T) {
 // A member that still has the version before a renewal asks for that one's expiry.
 func TestAHorizonThatIsAheadLetsNoOldExpiryDeleteARenewal(t *testing.T) {
 	leased(t, 10*time.Minute, func(s scene, _ *counter) {
-		s.mix.Doubts = false
+		s.mix.Unconfirmed = false
 		o, p := s.sweptByALostTime(1, 2), s.listener(1)
 		stale := &update.Update{Action: update.Delete, Condition: update.IfExpiresAt, Version: register.Tag{Time: s.trueTime()}}
 		p.run(func() {

@@ -12,7 +12,7 @@ import (
 func TestAnUpdateThatEveryMemberTurnsAwayIsNotLeftUnknown(t *testing.T) {
 	leased(t, time.Hour, func(s scene, o *counter) {
 		for _, p := range s.running() {
-			p.doubt = doubt{never, -time.Minute}
+			p.unconfirmed = unconfirmed{never, -time.Minute}
 		}
 		s.runFor(2 * time.Second)
 		for timeout := 3 * time.Second; timeout < 3500*ms; timeout += 5 * ms {

@@ -6,15 +6,15 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// In most seeds every clock counts as confirmed, however wrong it is, and only the order of what clients see is
-// checked. With mix.Doubts a confirmed clock is taken to be nearly right, and any number of
-// others are in doubt and far out. The oracle then also checks when objects expire, by the true time.
+// Unless a seed runs package clock, every clock usually counts as confirmed, however wrong it is, and only the order of what clients see is
+// checked. With mix.Unconfirmed a confirmed clock is taken to be nearly right, and any number of
+// others are unconfirmed and far out. The oracle then also checks when objects expire, by the true time.
 
-// confirmedSkew is the most that a confirmed clock is out, with mix.Doubts.
+// confirmedSkew is the most that a confirmed clock is out, with mix.Unconfirmed.
 const confirmedSkew = 100 * ms
 
-// doubt is a spell in which a process's cluster clock is not confirmed.
-type doubt struct {
+// unconfirmed is a spell in which a process's cluster clock is not confirmed.
+type unconfirmed struct {
 	until time.Duration // true time
 	wrong time.Duration // added to the clock meanwhile
 }
@@ -23,37 +23,37 @@ func (p *process) TimeConfirmed() bool {
 	if p.keeper != nil {
 		return p.clusterClock().Confirmed
 	}
-	return p.w.now >= p.doubt.until
+	return p.w.now >= p.unconfirmed.until
 }
 
-// TimeIsLowerBound doesn't wait for the doubt to last, so that seeds often have updates by such a clock beside confirmed ones.
+// TimeIsLowerBound doesn't wait for that to last, so that seeds often have updates by such a clock beside confirmed ones.
 func (p *process) TimeIsLowerBound() bool {
 	if p.keeper != nil {
 		return p.keeper.IsLowerBound(p.timer())
 	}
-	return p.doubtError() < 0
+	return p.unconfirmedError() < 0
 }
 
-func (p *process) doubtError() time.Duration {
+func (p *process) unconfirmedError() time.Duration {
 	if p.TimeConfirmed() {
 		return 0
 	}
-	return p.doubt.wrong
+	return p.unconfirmed.wrong
 }
 
-// startInDoubt gives a new process any time at all, as a wrong minority of clocks would.
-func (p *process) startInDoubt() {
+// startUnconfirmed gives a new process any time at all, as a wrong minority of clocks would.
+func (p *process) startUnconfirmed() {
 	w := p.w
-	p.doubt = doubt{w.now + w.spell(2*longest), w.upTo(2*w.mix.Skew) - w.mix.Skew}
-	w.markIf(p.doubt.wrong > 0, "started in doubt, and ahead")
+	p.unconfirmed = unconfirmed{w.now + w.spell(2*longest), w.upTo(2*w.mix.Skew) - w.mix.Skew}
+	w.markIf(p.unconfirmed.wrong > 0, "started unconfirmed, and ahead")
 }
 
-// freeze pauses a process. Its clock resumes from where it stood, in doubt.
+// freeze pauses a process. Its clock resumes from where it stood, unconfirmed.
 func (w *world) freeze(p *process) {
 	if d := w.spell(longest); !p.paused() {
 		p.pause(d)
-		p.doubt = doubt{w.now + d + w.spell(longest), p.doubtError() - d}
-		w.mark("woke in doubt")
+		p.unconfirmed = unconfirmed{w.now + d + w.spell(longest), p.unconfirmedError() - d}
+		w.mark("woke unconfirmed")
 	}
 }
 
@@ -61,7 +61,7 @@ func (w *world) trueTime() uint64 { return uint64((w.epoch + w.now).Microseconds
 
 // checkDating requires of a version that is being stored that it neither dates an expiry too early, nor is one that comes too early.
 func (w *world) checkDating(o *counter, v register.Version, s *counterVersion) {
-	if !w.mix.Doubts || v.Value.Damaged {
+	if !w.mix.Unconfirmed || v.Value.Damaged {
 		return
 	}
 	slack := uint64(confirmedSkew.Microseconds())
@@ -78,7 +78,7 @@ func (w *world) checkDating(o *counter, v register.Version, s *counterVersion) {
 
 // checkNotOverdue requires that a call shows no version whose time was over when the call began.
 func (w *world) checkNotOverdue(c *counterCall, v register.Version) {
-	if expires := v.Value.Expires; w.mix.Doubts && expires != 0 && expires+uint64(confirmedSkew.Microseconds()) < c.began {
+	if expires := v.Value.Expires; w.mix.Unconfirmed && expires != 0 && expires+uint64(confirmedSkew.Microseconds()) < c.began {
 		w.failf("%v shows %v, %d µs after its time", c, v.Tag, c.began-expires)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
-// Only time that the cluster has confirmed (Host.TimeConfirmed) dates or deletes anything. While a server's is in doubt:
+// Only time that the cluster has confirmed (Host.TimeConfirmed) dates or deletes anything. While a server's is unconfirmed:
 //
 //   - As a relay, it refuses updates and puts with a time to live, and passes on no value that has one.
 //   - As a coordinator or a sequencer, it leaves those to another member.
@@ -21,7 +21,7 @@ import (
 // NeedsTime reports whether the request may date or judge an expiry. A read or a listing does only if it finds one.
 func (r *Request) NeedsTime() bool { return r.Op == Update || r.Attempt.TTL > 0 }
 
-// undated returns a copy of u that a clock in doubt may apply, or nil if there can be none.
+// undated returns a copy of u that an unconfirmed clock may apply, or nil if there can be none.
 func (e *env) undated(u *update.Update) *update.Update {
 	if u == nil || u.TTL > 0 || !e.host.TimeIsLowerBound() {
 		return nil
@@ -31,7 +31,7 @@ func (e *env) undated(u *update.Update) *update.Update {
 	return u
 }
 
-// doWithoutTime reports whether a request that NeedsTime may go on in doubt all the same, and if so marks its update.
+// doWithoutTime reports whether a request that NeedsTime may go on without it, and if so marks its update.
 func (e *env) doWithoutTime(req *Request) bool {
 	u := e.undated(req.Update)
 	if u != nil {
@@ -40,9 +40,9 @@ func (e *env) doWithoutTime(req *Request) bool {
 	return u != nil
 }
 
-// awaitTime begins a write that has arrived while the time is in doubt.
+// awaitTime begins a write that has arrived while the time is unconfirmed.
 //
-// After a start or a freeze, the doubt is over in a round trip. So writes wait at first, and none fails. After that,
+// After a start or a freeze, the time is confirmed in a round trip. So writes wait at first, and none fails. After that,
 // those that need the time are refused before they have done anything, and the rest go on. Reads are hedged until they can be judged.
 func (r *router) awaitTime(s *shard, only quorum.ServerID, req Request, done func(Reply)) {
 	if r.patientUntil == 0 {
@@ -71,7 +71,7 @@ func (r *router) awaitTime(s *shard, only quorum.ServerID, req Request, done fun
 	poll()
 }
 
-// noteConfirmed reports whether the time is confirmed. If so, calls will wait again in the next doubt.
+// noteConfirmed reports whether the time is confirmed. If so, calls will wait again when it next isn't.
 func (r *router) noteConfirmed() bool {
 	confirmed := r.host.TimeConfirmed()
 	if confirmed {

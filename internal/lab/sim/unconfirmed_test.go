@@ -13,21 +13,21 @@ import (
 )
 
 var (
-	doubtFirst = flag.Uint64("doubt-first", 1, "the first seed of TestDoubtfulClocksExpireNothingEarly; with one seed, it is traced")
-	doubtSeeds = flag.Uint64("doubt-seeds", 200, "how many seeds TestDoubtfulClocksExpireNothingEarly runs")
+	unconfirmedFirst = flag.Uint64("unconfirmed-first", 1, "the first seed of TestUnconfirmedClocksExpireNothingEarly; with one seed, it is traced")
+	unconfirmedSeeds = flag.Uint64("unconfirmed-seeds", 200, "how many seeds TestUnconfirmedClocksExpireNothingEarly runs")
 )
 
-// TestDoubtfulClocksExpireNothingEarly is a usual seed with many expiries, in which servers start and wake with their time in doubt.
-func TestDoubtfulClocksExpireNothingEarly(t *testing.T) {
+// TestUnconfirmedClocksExpireNothingEarly is a usual seed with many expiries, in which servers start and wake with their time unconfirmed.
+func TestUnconfirmedClocksExpireNothingEarly(t *testing.T) {
 	t.Parallel()
 	marks := Marks{}
-	for i := range *doubtSeeds {
-		w := newWorld((*doubtFirst+i)*updateSeeds, nil)
-		if w.marks = marks; *doubtSeeds == 1 {
+	for i := range *unconfirmedSeeds {
+		w := newWorld((*unconfirmedFirst+i)*updateSeeds, nil)
+		if w.marks = marks; *unconfirmedSeeds == 1 {
 			w.trace = os.Stdout
 		}
 		w.mix = drawMix(w.dice)
-		w.mix.Doubts, w.mix.Skew, w.mix.Storm = true, oneOf(w.dice, 5*time.Second, time.Hour), max(w.mix.Storm, 10*time.Second)
+		w.mix.Unconfirmed, w.mix.Skew, w.mix.Storm = true, oneOf(w.dice, 5*time.Second, time.Hour), max(w.mix.Storm, 10*time.Second)
 		err := w.try(func() {
 			w.createCounters()
 			w.weights[putWithTTL], w.weights[writeCounter], w.weights[readCounter] = 3, 3, 6
@@ -41,11 +41,11 @@ func TestDoubtfulClocksExpireNothingEarly(t *testing.T) {
 			w.checkCounters()
 		})
 		if err != nil {
-			t.Fatalf("-doubt-first %d: %v", *doubtFirst+i, err)
+			t.Fatalf("-unconfirmed-first %d: %v", *unconfirmedFirst+i, err)
 		}
 	}
-	for _, mark := range []string{"started in doubt, and ahead", "woke in doubt", "dated an expiry", "expired"} {
-		if marks[mark] == 0 && *doubtSeeds > 1 {
+	for _, mark := range []string{"started unconfirmed, and ahead", "woke unconfirmed", "dated an expiry", "expired"} {
+		if marks[mark] == 0 && *unconfirmedSeeds > 1 {
 			t.Errorf("no seed reached %q", mark)
 		}
 	}
@@ -54,7 +54,7 @@ func TestDoubtfulClocksExpireNothingEarly(t *testing.T) {
 // leased plays a script in which a counter has just been given a time to live.
 func leased(t *testing.T, ttl time.Duration, script func(s scene, o *counter)) {
 	m := plain
-	m.Doubts = true
+	m.Unconfirmed = true
 	playWith(t, m, func(s scene) {
 		o := s.newCounter("u0")
 		s.counters = append(s.counters, o)
@@ -74,8 +74,8 @@ func (s scene) succeedsAt(p *process, c *counterCall) bool {
 }
 
 // A server's timer gains an hour behind a cut, and it asks for a sweep. The request waits for the cut
-// to heal, and the handshake then puts that server in doubt. The oracle fails the run if the object goes.
-func TestDoubtComesTooLateToRecallASweep(t *testing.T) {
+// to heal, and the handshake then leaves that server unconfirmed. The oracle fails the run if the object goes.
+func TestUnconfirmedTimeComesTooLateToRecallASweep(t *testing.T) {
 	leased(t, 10*time.Minute, func(s scene, o *counter) {
 		fast := s.listener(1)
 		var queued []*packet
@@ -88,7 +88,7 @@ func TestDoubtComesTooLateToRecallASweep(t *testing.T) {
 		for fast.skew = time.Hour; len(queued) == 0; {
 			s.runFor(10 * ms)
 		}
-		s.loses, fast.skew, fast.doubt = nil, 0, doubt{s.now + 3*time.Second, time.Hour}
+		s.loses, fast.skew, fast.unconfirmed = nil, 0, unconfirmed{s.now + 3*time.Second, time.Hour}
 		for _, k := range queued {
 			s.deliver(k)
 		}
@@ -97,21 +97,21 @@ func TestDoubtComesTooLateToRecallASweep(t *testing.T) {
 	})
 }
 
-// A read finds the object overdue by a clock that is in doubt, and puts it first in line for a sweep. Then the clock is set right.
-func TestDoubtThatHastensASweepDeletesNothing(t *testing.T) {
+// A read finds the object overdue by a clock that is unconfirmed, and puts it first in line for a sweep. Then the clock is set right.
+func TestUnconfirmedTimeThatHastensASweepDeletesNothing(t *testing.T) {
 	leased(t, 3*time.Second, func(s scene, o *counter) {
 		p := s.listener(1)
-		p.doubt = doubt{s.now + 100*ms, time.Hour}
+		p.unconfirmed = unconfirmed{s.now + 100*ms, time.Hour}
 		s.require(s.succeedsAt(p, s.newCounterCall(o, readCounter)), "the read failed")
 		s.runFor(5 * time.Second)
 	})
 }
 
-func TestDoubtThatIsBriefFailsNoCall(t *testing.T) {
+func TestUnconfirmedTimeThatIsBriefFailsNoCall(t *testing.T) {
 	leased(t, time.Hour, func(s scene, o *counter) {
 		for _, op := range []counterOp{addTo, readCounter, addTo} {
 			for _, p := range s.running() {
-				p.doubt = doubt{s.now + time.Second, -time.Minute}
+				p.unconfirmed = unconfirmed{s.now + time.Second, -time.Minute}
 			}
 			s.require(s.succeedsAt(s.listener(1), s.newCounterCall(o, op)), "a call failed")
 			s.runFor(5 * time.Second)
@@ -119,10 +119,10 @@ func TestDoubtThatIsBriefFailsNoCall(t *testing.T) {
 	})
 }
 
-func TestDoubtThatLastsRefusesOnlyWhatNeedsTheTime(t *testing.T) {
+func TestUnconfirmedTimeThatLastsRefusesOnlyWhatNeedsTheTime(t *testing.T) {
 	leased(t, time.Second, func(s scene, o *counter) {
 		for _, p := range s.running() {
-			p.doubt = doubt{never, -time.Minute}
+			p.unconfirmed = unconfirmed{never, -time.Minute}
 		}
 		s.runFor(2 * time.Second)
 		for _, req := range []node.Request{s.newCounterCall(o, addTo).req, s.newCounterCall(o, readCounter).req, {Op: node.Scan, Name: "u", Limit: 10}} {
@@ -187,13 +187,13 @@ func TestAStaleRoundTripStretchesNoTimeToLive(t *testing.T) {
 	})
 }
 
-// Every clock stays in doubt, and an hour behind.
-func TestDoubtThatLastsStopsOnlyTheUpdatesThatMeetAnExpiry(t *testing.T) {
+// Every clock stays unconfirmed, and an hour behind.
+func TestUnconfirmedTimeThatLastsStopsOnlyTheUpdatesThatMeetAnExpiry(t *testing.T) {
 	leased(t, time.Minute, func(s scene, timed *counter) {
 		untimed := s.newCounter("u1")
 		s.counters = append(s.counters, untimed)
 		for _, p := range s.running() {
-			p.doubt = doubt{s.now + time.Minute, -time.Hour}
+			p.unconfirmed = unconfirmed{s.now + time.Minute, -time.Hour}
 		}
 		s.require(s.succeedsAt(s.listener(1), s.newCounterCall(untimed, addTo)), "an add failed")
 		s.require(!s.succeedsAt(s.listener(1), s.newCounterCall(timed, addTo)), "an add to an object with an expiry succeeded")
@@ -202,7 +202,7 @@ func TestDoubtThatLastsStopsOnlyTheUpdatesThatMeetAnExpiry(t *testing.T) {
 }
 
 // The coordinator's own copy has missed the put that gave the expiry, so only the sequencer can find it.
-func TestDoubtThatLastsStopsAnUpdateAtACopyThatLacksTheExpiry(t *testing.T) {
+func TestUnconfirmedTimeThatLastsStopsAnUpdateAtACopyThatLacksTheExpiry(t *testing.T) {
 	leased(t, time.Minute, func(s scene, _ *counter) {
 		o, behind := s.newCounter("u1"), s.listener(1)
 		s.counters = append(s.counters, o)
@@ -213,7 +213,7 @@ func TestDoubtThatLastsStopsAnUpdateAtACopyThatLacksTheExpiry(t *testing.T) {
 		s.require(behind.disk.others[o.name].Tag.IsZero(), "the copy is not behind")
 		s.loses = nil
 		for _, p := range s.running() {
-			p.doubt = doubt{s.now + time.Minute, -time.Hour}
+			p.unconfirmed = unconfirmed{s.now + time.Minute, -time.Hour}
 		}
 		before := s.listener(2).disk.others[o.name].Tag
 		s.succeedsAt(behind, s.newCounterCall(o, addTo))
