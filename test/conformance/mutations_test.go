@@ -165,7 +165,7 @@ var mutations = []struct {
 	}},
 	{"a write in doubt needs no budget", [3]mutation{
 		{"retry.go", "if !tries.inDoubt() && ", "if "},
-		{"retry.ts", "(!attempts.inDoubt && !attempts.lapsed", "(!attempts.lapsed"},
+		{"retry.ts", "!attempts.inDoubt && !attempts.lapsed", "!attempts.lapsed"},
 		{"Exchange.cs", "(!InDoubt && !lapsed", "(!lapsed"},
 	}},
 	{"retries end when servers forget", [3]mutation{
@@ -347,6 +347,16 @@ var mutations = []struct {
 		{"steer.go", " && c.dir.hasNeighbour(cn.server)", ""},
 		{"steering.ts", " || !this.directory.hasNeighbour(connection.server)", ""},
 		{"Steering.cs", " || !directory.HasNeighbour(connection.Server)", ""},
+	}},
+	{"a backlog is spread over the next server's bytes", [3]mutation{
+		{"retry.go", "!c.pace.piledUp(began, cn.opened)", "!began.IsZero()"},
+		{"retry.ts", " && !this.steering.pace.piledUp(began, connection.openedAt)", ""},
+		{"Exchange.cs", "Steering.Pace.PiledUp(runAt, at.OpenedAt)", "false"},
+	}},
+	{"a crowd of readers shares a place's next state", [3]mutation{
+		{"placereads.go", "line.begun < ", "line.running < "},
+		{"placereads.ts", "line.begun < ", "line.running < "},
+		{"PlaceReads.cs", "line.Begun < ", "line.Running < "},
 	}},
 	{"an owner swaps only under its lock", [3]mutation{
 		{"own.go", "if err := o.renew(ctx); len(o.lock) == 0 {", "if err := ctx.Err(); len(o.lock) == 0 {"},

@@ -208,3 +208,27 @@ func heldWriteFollowsThePlace(s scene) {
 		s.t.Error("the put returned before a state that lacked it")
 	}
 }
+
+// Two reads begin at once. Later callers must not get a state that was asked for before they came, nor overtake the slower of the two.
+func crowdSharesAState(s scene) {
+	read := func() *call { return s.send("get_place", "name={p}") }
+	state := func(text string, version byte) *pb.Response {
+		return &pb.Response{Entries: []*pb.Entry{entry("{p}a", text, version)}}
+	}
+	first, quick := read(), s.first.next(pb.Op_OP_WATCH_PLACE)
+	second, slow := read(), s.first.next(pb.Op_OP_WATCH_PLACE)
+	crowd := []*call{read(), read()}
+	s.nothingElse()
+	quick.reply(state("1", 1))
+	first.want("ok", "@{p}a=31")
+	crowd = append(crowd, read())
+	s.nothingElse()
+	slow.reply(state("1", 1))
+	second.want("ok", "@{p}a=31")
+	shared := s.first.next(pb.Op_OP_WATCH_PLACE)
+	shared.reply(state("2", 2))
+	for _, c := range crowd {
+		c.want("ok", "@{p}a=32")
+	}
+	s.nothingElse()
+}

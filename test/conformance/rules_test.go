@@ -82,9 +82,12 @@ func TestRules(t *testing.T) {
 			"an owner swaps only under its lock":       ownerIsFenced,
 			"an owner that can't renew hears of it":    unrenewedOwner,
 
-			"an add that was never sent leaves its group":  unsentAddLeavesItsGroup,
-			"a refused group drops a write that has ended": refusedGroupDropsEndedWrite,
-			"a group ends with its last caller":            groupEndsWithItsLastCaller,
+			"a backlog is spread over the next server's bytes": backlogOverBytes,
+			"a backlog is spread over a token's rate":          backlogOverRate,
+			"a crowd of readers shares a place's next state":   crowdSharesAState,
+			"an add that was never sent leaves its group":      unsentAddLeavesItsGroup,
+			"a refused group drops a write that has ended":     refusedGroupDropsEndedWrite,
+			"a group ends with its last caller":                groupEndsWithItsLastCaller,
 
 			"a read between merged writes ends with them":         mergedReadIsPrompt,
 			"an event waits for an add's total":                   eventWaitsForAdd,

@@ -11,12 +11,10 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // No fault. An application server reads one small place for a dozen callers, and writes there too.
 func TestOneClientsReadsOfAPlaceDoNotStarveEachOther(t *testing.T) {
-	bug := openbug.Expect(t, "getplace-calls-starve-each-other")
 	c := start(t, cluster.Options{Shards: 16, RTT: cluster.ThreeRegions, Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}})
 	dial := func(region string) *client.Client {
 		db, err := client.Dial(t.Context(), c.Target(), client.WithRegion(region))
@@ -78,9 +76,7 @@ func TestOneClientsReadsOfAPlaceDoNotStarveEachOther(t *testing.T) {
 			}
 			all.Wait()
 			report := t.Logf
-			if failed.Load() > 0 && run.readers > 1 && !run.apart {
-				report = bug.Errorf
-			} else if failed.Load() > 0 {
+			if failed.Load() > 0 {
 				report = t.Errorf
 			}
 			report("%s: %d reads, of which %d took over 2 s; %d more failed", run.name, ok.Load(), slow.Load(), failed.Load())

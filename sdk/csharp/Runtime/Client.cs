@@ -24,6 +24,7 @@ namespace Theseus
         readonly Loop loop;
         readonly Steering steering;
         readonly Order order;
+        readonly PlaceReads placeReads;
         readonly Action<object> join;
         readonly double timeoutMs;
         readonly Sightings sightings = new Sightings();
@@ -35,6 +36,7 @@ namespace Theseus
             loop = new Loop(options);
             steering = new Steering(target, options, loop);
             order = new Order(loop, sightings);
+            placeReads = new PlaceReads(steering, sightings);
             join = call => order.Join((Call)call);
             timeoutMs = options.Timeout.TotalMilliseconds;
         }
@@ -162,28 +164,20 @@ namespace Theseus
         /// </summary>
         public Task<IReadOnlyDictionary<string, Entry>> GetPlaceAsync(string prefix, CancellationToken cancel = default(CancellationToken))
         {
-            // It completes in the step of the loop that takes the state, as a get does, so that no later answer reaches the caller first.
-            IReadOnlyDictionary<string, Entry> state = null;
-            var call = new Call<IReadOnlyDictionary<string, Entry>> { Result = _ => state, Cancel = cancel };
-            loop.Run(async () =>
+            var call = new Call<IReadOnlyDictionary<string, Entry>> { Cancel = cancel };
+            try
             {
-                Exception error = null;
-                try
+                Requests.WatchPlace(prefix); // which checks it
+                loop.Run(async () =>
                 {
-                    using (var place = new PlaceWatch(steering, sightings, Reader.Place, prefix))
-                    using (var deadline = new Deadline(timeoutMs, cancel))
-                    {
-                        while (state == null && await place.Wait(deadline.Token)) state = place.Take();
-                        if (state == null) error = deadline.GaveUp(place.Trouble);
-                    }
-                }
-                catch (Exception e)
-                {
-                    error = e;
-                }
-                call.Complete(default(State), error);
-                return true;
-            });
+                    using (var deadline = new Deadline(timeoutMs, cancel)) await placeReads.Get(prefix, call, deadline);
+                    return true;
+                });
+            }
+            catch (TheseusException e)
+            {
+                call.Done.SetException(e);
+            }
             return call.Done.Task;
         }
 

@@ -15,6 +15,8 @@ export const MAX_UNTAKEN = 20000;
 // The bounds on how long writes, events and listings may wait for a place's first state, once that has been overtaken.
 export const PLACE_HOLD_MS = 1000;
 export const MAX_PLACE_HOLD_MS = 20000;
+// The reads of one place that may begin together. Further callers share the next.
+export const PLACE_READS_AT_ONCE = 2;
 // The names, and the bytes of values, that a place or a listing remembers of what other calls have shown.
 export const MAX_SIGHTINGS = 20000;
 export const MAX_SIGHTED_BYTES = 33554432;

@@ -57,6 +57,11 @@ export class Pace {
     return this.recentAlarms() > 0 && performance.now() - Math.max(this.lastAlarm, openedAt) < CATCH_UP_MS;
   }
 
+  /** Whether a call was waiting when the client left a silent server, or found the next. That one was opened at the given time. */
+  piledUp(began: number, openedAt: number): boolean {
+    return this.recentAlarms() > 0 && began < Math.max(this.lastAlarm, openedAt);
+  }
+
   overdue(): number {
     return Math.min(Math.max(this.mean + 4 * this.deviation, this.mean * 1.5, MIN_OVERDUE_MS), MAX_OVERDUE_MS);
   }

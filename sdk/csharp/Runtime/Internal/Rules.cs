@@ -19,6 +19,8 @@ namespace Theseus.Internal
         // The bounds on how long writes, events and listings may wait for a place's first state, once that has been overtaken.
         public const double PlaceHoldMs = 1000;
         public const double MaxPlaceHoldMs = 20000;
+        // The reads of one place that may begin together. Further callers share the next.
+        public const int PlaceReadsAtOnce = 2;
         // The names, and the bytes of values, that a place or a listing remembers of what other calls have shown.
         public const int MaxSightings = 20000;
         public const int MaxSightedBytes = 33554432;

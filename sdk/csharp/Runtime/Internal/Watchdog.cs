@@ -130,6 +130,9 @@ namespace Theseus.Internal
         /// <summary>For a connection that was opened at the given time. Finding it may have taken a while.</summary>
         public bool CatchingUp(double openedAt) => RecentAlarms > 0 && Time.Now - Math.Max(lastAlarm, openedAt) < Rules.CatchUpMs;
 
+        /// <summary>Whether a call was waiting when the client left a silent server, or found the next. That one was opened at the given time.</summary>
+        public bool PiledUp(double began, double openedAt) => RecentAlarms > 0 && began < Math.Max(lastAlarm, openedAt);
+
         int RecentAlarms => Time.Now - lastAlarm > Rules.AlarmMemoryMs ? 0 : alarms;
 
         double AfterAlarms(double wait) => Math.Max(wait, Time.Backoff(wait, RecentAlarms, Rules.MaxAlarmWaitMs));
