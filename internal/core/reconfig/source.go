@@ -9,9 +9,9 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
-// mayAnswer reports whether a pull may have what this copy has.
+// mayAnswer reports whether a pull may have what this copy has. One that has missed deletes would bring their values back.
 func (s *Shard) mayAnswer(catchUp bool, predecessor quorum.ServerID) bool {
-	return s.Serves() || s.VotedOut() || catchUp && s.answersCatchUp() || predecessor == s.self && s.owesSuccessor()
+	return s.Serves() || s.VotedOut() && !s.record.MissedDeletes || catchUp && s.answersCatchUp() || predecessor == s.self && s.owesSuccessor()
 }
 
 // list answers a List. In a joint view this is the seal: the view is synced before

@@ -22,11 +22,11 @@ func (s *Shard) hasSeatOrConsent() bool {
 	return r.Since != 0 && (r.View.Has(s.self) || r.Consent != nil)
 }
 
-// dateForLate is the source's part. A muted disk may be old, and have heard since of views that
-// name it. An orphan may have been made from such a disk. So those go by the last fence that they have.
+// dateForLate is the source's part. A disk may be old, and have heard since of views that name it. Only a
+// copy with a seat catches up, and an orphan may have been made from one that hadn't. So all others go by their last fence.
 func (s *Shard) dateForLate(page *reconfig.Page) {
 	r := s.shard.Record()
-	if page.Votes = r.Since != 0 && !s.shard.Muted(); !page.Votes {
+	if page.Votes = r.Since != 0 && !s.shard.Muted() && !r.MissedDeletes; !s.shard.Serves() {
 		page.AsOf = min(page.AsOf, max(r.Since, r.Horizon.Fence+1))
 	}
 }

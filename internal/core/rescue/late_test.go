@@ -17,6 +17,7 @@ type lateStage struct {
 }
 
 func (s lateStage) DiskProven() bool { return s.proven }
+func (s lateStage) Time() uint64     { return 1 }
 
 // newLateStage is muted unless its disk is proven.
 func newLateStage(record reconfig.Record, proven bool) lateStage {
@@ -104,12 +105,19 @@ func TestACopyThatIsTakingItsSeatBackTakesAHandoffOnlyLate(t *testing.T) {
 }
 
 // The disk went back to before a tombstone GC, and has heard since of a view that names it.
-func TestAMutedSourceIsAsOldAsItsFence(t *testing.T) {
-	s := newLateStage(reconfig.Record{View: stable(9, 1, 2, 3), Since: 1, Horizon: afterGC}, false)
-	s.rescue.Receive(2, &reconfig.ReadPage{ID: 1, Source: reconfig.Source{Server: 1}, Late: true})
-	s.runFor(time.Second)
-	if page := last[*reconfig.Page](s.told); page.Votes || page.AsOf != afterGC.Fence+1 {
-		t.Fatalf("its page has votes=%v, as of %d", page.Votes, page.AsOf)
+func TestASourceThatHasNotCaughtUpIsAsOldAsItsFence(t *testing.T) {
+	for what, r := range map[string]reconfig.Record{"muted": {}, "woken without a seat": {}, "without some deletes": {MissedDeletes: true}} {
+		r.View, r.Since, r.Horizon = stable(9, 1, 2, 3), 1, afterGC
+		s := newLateStage(r, false)
+		if what != "muted" {
+			s.Learn(stable(10, 2, 3, 4))
+			s.Wake()
+		}
+		s.rescue.Receive(2, &reconfig.ReadPage{ID: 1, Source: reconfig.Source{Server: 1}, Late: true})
+		s.runFor(time.Second)
+		if page := last[*reconfig.Page](s.told); page.Votes != (what == "woken without a seat") || page.AsOf != afterGC.Fence+1 {
+			t.Errorf("%s: its page has votes=%v, as of %d", what, page.Votes, page.AsOf)
+		}
 	}
 }
 
