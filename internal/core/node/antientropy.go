@@ -90,7 +90,7 @@ func (a *antiEntropy) collectFloods() {
 	if now := a.Now(); now >= a.floodsAt {
 		a.floodsAt = now + timing.RetryWindow/2
 		for _, s := range a.shards.all {
-			s.CollectTombstones(max(a.gcThreshold, s.Limits().GCBatch), a.gcAge)
+			s.GC.Collect(max(a.gcThreshold, s.Limits().GCBatch), a.gcAge)
 		}
 	}
 }
@@ -110,10 +110,10 @@ func (a *antiEntropy) startComparisons() {
 func (a *antiEntropy) compare(s *shard) {
 	s.compareQueued = false
 	s.rescue.RepairDamaged()
-	s.AntiEntropy(func(ok bool) { // after a failure the rotation will try again
+	s.Puller.AntiEntropy(func(ok bool) { // after a failure the rotation will try again
 		if ok {
 			s.lagging = s.lagging && s.compareQueued
-			s.CollectTombstones(a.threshold(s), a.gcAge) // it needs every member, and each has just answered
+			s.GC.Collect(a.threshold(s), a.gcAge) // it needs every member, and each has just answered
 		}
 		a.comparing--
 		a.After(0, a.startComparisons)

@@ -91,7 +91,7 @@ func (b *backfill) review() (busy bool) {
 		case b.leftToPlan(s, waited):
 		case s.hasSuspect():
 			urgent = append(urgent, s) // the next swap is waiting for this copy
-		case s.finishesDrain(), waited >= timing.Gossip || waited >= timing.Backfill && !s.SeatWanted():
+		case s.finishesDrain(), waited >= timing.Gossip || waited >= timing.Backfill && !s.Newcomer.SeatWanted():
 			others = append(others, s)
 		}
 	}
@@ -133,12 +133,12 @@ func (s *shard) hasSuspect() bool {
 func (b *backfill) start() {
 	for ; len(b.queue) > 0; b.queue = b.queue[1:] {
 		switch s := b.queue[0]; {
-		case s.NeedsBackfill() && b.filling >= b.mover.deadlines.window(background.Urgent), s.CanReclaim() && b.reclaims >= mostCopies:
+		case s.Newcomer.NeedsBackfill() && b.filling >= b.mover.deadlines.window(background.Urgent), s.Newcomer.CanReclaim() && b.reclaims >= mostCopies:
 			return
-		case s.NeedsBackfill():
-			s.Backfill(b.leaver(s), b.occupy(&b.filling))
-		case s.CanReclaim() && b.live && !b.judge.Relapsed(): // or a link that flaps would win its seats back each time
-			s.Reclaim(b.occupy(&b.reclaims))
+		case s.Newcomer.NeedsBackfill():
+			s.Newcomer.Backfill(b.leaver(s), b.occupy(&b.filling))
+		case s.Newcomer.CanReclaim() && b.live && !b.judge.Relapsed(): // or a link that flaps would win its seats back each time
+			s.Newcomer.Reclaim(b.occupy(&b.reclaims))
 		}
 	}
 	b.queue = nil

@@ -22,7 +22,7 @@ type catchUpRound struct {
 func (c *diskCheck) newCatchUpRound() *catchUpRound {
 	r := &catchUpRound{diskCheck: c, room: 4 * c.limits.Comparisons * c.limits.ListingPage}
 	for _, s := range c.shards.all {
-		if s.PullsToCatchUp() {
+		if s.CatchUp.Pulling() {
 			r.room -= r.listingCost(s)
 		}
 	}
@@ -39,13 +39,13 @@ func (r *catchUpRound) catchUp(s *shard) bool {
 	if s.Record().Since == 0 {
 		return s.Copy() != nil || r.knowsView(s) // an orphan never votes
 	}
-	pulled := s.PullsToCatchUp()
+	pulled := s.CatchUp.Pulling()
 	terms := reconfig.CatchUpTerms{Excused: r.excusedIn(s), MayPull: r.room > 0}
 	if r.host.TimeConfirmed() {
 		terms.Time = r.host.Time()
 	}
-	done := s.CatchUp(terms)
-	if !pulled && s.PullsToCatchUp() {
+	done := s.CatchUp.Step(terms)
+	if !pulled && s.CatchUp.Pulling() {
 		r.room -= r.listingCost(s)
 	}
 	r.waiting = r.waiting || !done

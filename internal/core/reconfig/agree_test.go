@@ -10,10 +10,10 @@ import (
 // senders may have promised or accepted a rival's ballot in between.
 func TestRepliesToAnOldBallotDoNotCount(t *testing.T) {
 	s := newStage(1, stable(1, 1, 2, 3), ghost)
-	next := s.successor([]quorum.ServerID{1, 2, 4})
-	s.propose(next)
+	next := s.nextConfig([]quorum.ServerID{1, 2, 4})
+	s.Agreement.propose(next)
 	old := last[*Prepare](s.told).Ballot
-	s.propose(next)
+	s.Agreement.propose(next)
 	current := last[*Prepare](s.told).Ballot
 	s.runFor(0)
 

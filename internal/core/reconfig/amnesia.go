@@ -27,26 +27,19 @@ import (
 func Amnesia(view quorum.View) Record { return Record{View: view, Orphan: 1, Amnesia: true} }
 
 // withdraw is advance for a server with amnesia. A joint view is left to the other members.
-func (s *Shard) withdraw() {
-	view := s.record.View
-	others := without(view.Current, s.self)
-	if s.Muted() || view.Joint() || len(others) == 0 {
+func (ag *Agreement) withdraw() {
+	view := ag.record.View
+	others := without(view.Current, ag.self)
+	if ag.Muted() || view.Joint() || len(others) == 0 {
 		return
 	}
-	if s.proposal != nil || !s.awaitsSwap(others) {
-		s.insist(s.successor(others))
+	if ag.proposal != nil || !ag.awaitsSwap(others) {
+		ag.insist(ag.nextConfig(others))
 	}
-	s.advanceLater(timing.Resend)
-}
-
-// notePromised is told when a majority has promised this server's ballot.
-func (s *Shard) notePromised() {
-	if s.HasAmnesia() && s.lastConsent == 0 {
-		s.lastConsent = s.record.View.Current.Number
-	}
+	ag.repeater.advanceLater(timing.Resend)
 }
 
 // endsAmnesia reports whether entering view completes the withdrawal.
-func (s *Shard) endsAmnesia(view quorum.View) bool {
-	return s.lastConsent != 0 && view.Current.Number > s.lastConsent && !view.Has(s.self)
+func (ag *Agreement) endsAmnesia(view quorum.View) bool {
+	return ag.firstPromisedIn != 0 && view.Current.Number > ag.firstPromisedIn && !view.Has(ag.self)
 }

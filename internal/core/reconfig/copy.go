@@ -16,16 +16,12 @@ type Copy struct {
 	Updates *update.Member
 	Expiry  *expiry.Schedule
 
-	self  quorum.ServerID
 	shard *Shard
-
-	reread   rereadState // see shrink.go
-	handedOn string      // no saved version up to this name needs the copy (saved.go)
 }
 
-func newCopy(self quorum.ServerID, host Host, owner register.Owner) *Copy {
-	c := &Copy{self: self}
-	c.Replica = register.NewReplica(self, host, owner, c)
+func newCopy(s *Shard) *Copy {
+	c, self, host := &Copy{shard: s}, s.self, s.host
+	c.Replica = register.NewReplica(self, host, s, c)
 	c.Feed = feed.New(host, c.Replica)
 	c.Updates = update.NewMember(self, host, c.Replica)
 	c.Expiry = expiry.NewSchedule(self, host, c.Replica, c.Updates, c.Feed)
@@ -38,12 +34,7 @@ func (c *Copy) Indexed(e register.Entry) {
 		e.Expires = 1 // its tag came alone, long after it was written, and it may be retired at any time
 	}
 	c.Expiry.Set(e.Name, e.Expires)
-	if e.Name <= c.handedOn && IsSaved(e.Name, e.Tag) {
-		c.handedOn = ""
-	}
-	if c.shard != nil {
-		c.shard.settleTentative(e)
-	}
+	c.shard.indexed(e)
 }
 
 func (c *Copy) Synced(e register.Entry) { c.Feed.Synced(e) }
@@ -69,7 +60,7 @@ func (c *Copy) Receive(from quorum.ServerID, m *register.Message) bool {
 func (c *Copy) SetView(view quorum.View, configRange quorum.ConfigRange) {
 	c.Replica.SetView(view, configRange)
 	c.Updates.ViewChanged()
-	if !view.Has(c.self) {
+	if !view.Has(c.shard.self) {
 		c.Feed.WakeAll()
 	}
 }

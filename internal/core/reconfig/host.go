@@ -49,8 +49,8 @@ type FiniteDisk interface {
 	DiskFull() bool
 }
 
-func (s *Shard) diskFull() bool {
-	disk, finite := s.host.(FiniteDisk)
+func (l *local) diskFull() bool {
+	disk, finite := l.host.(FiniteDisk)
 	return finite && disk.DiskFull()
 }
 
@@ -89,10 +89,5 @@ const (
 	Forgot Step = "forgot"
 )
 
-const (
-	// maxFillsSkipped is how many rounds a stand-in leaves a fill to the complete members.
-	maxFillsSkipped = 4
-
-	// namesPerObject is how many names a tombstone GC handles for the cost of copying one object.
-	namesPerObject = 8
-)
+// namesPerObject is how many names a tombstone GC handles for the cost of copying one object.
+const namesPerObject = 8

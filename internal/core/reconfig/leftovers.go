@@ -29,61 +29,61 @@ const leftoversLapse = time.Minute
 
 // clearLeftovers reports whether none is left under t, and otherwise takes a step towards that.
 // Whatever applications do with such an object, its tombstone is overwritten, collected or moved up (update/redate.go).
-func (s *Shard) clearLeftovers(t uint64) bool {
-	if s.leftovers == nil || s.leftovers.floor < t || s.leftovers.listed && s.leftovers.returned != s.copy.Returned {
-		s.leftovers = &leftovers{floor: t, returned: s.copy.Returned}
-		s.listLeftovers(s.leftovers, "")
+func (fr *FloorRaiser) clearLeftovers(t uint64) bool {
+	if fr.leftovers == nil || fr.leftovers.floor < t || fr.leftovers.listed && fr.leftovers.returned != fr.copy.Returned {
+		fr.leftovers = &leftovers{floor: t, returned: fr.copy.Returned}
+		fr.listLeftovers(fr.leftovers, "")
 	}
-	l, marker := s.leftovers, s.copy.Entry(floorMarker)
+	l, marker := fr.leftovers, fr.copy.Entry(floorMarker)
 	if !l.listed {
 		return false
 	}
-	marked := marker.Deleted && marker.Tag.Time < t && !s.toldToForget // otherwise it is only in use
-	awaited := func(e register.Entry) bool { return e.Tag.Time < t && s.copy.Entry(e.Name).Tag == e.Tag }
-	if marked || slices.ContainsFunc(l.entries, func(e register.Entry) bool { return awaited(e) && !s.undecided(e) }) {
-		s.askForCollection(t)
+	marked := marker.Deleted && marker.Tag.Time < t && !fr.gc.hasForgotten() // otherwise it is only in use
+	awaited := func(e register.Entry) bool { return e.Tag.Time < t && fr.copy.Entry(e.Name).Tag == e.Tag }
+	if marked || slices.ContainsFunc(l.entries, func(e register.Entry) bool { return awaited(e) && !fr.gc.undecided(e) }) {
+		fr.askForCollection(t)
 	}
 	return !marked && !slices.ContainsFunc(l.entries, awaited)
 }
 
-func (s *Shard) listLeftovers(l *leftovers, after string) {
-	size := s.host.Limits().GCBatch
-	entries, more := s.copy.Entries(after, size, func(register.Entry) bool { return true })
+func (fr *FloorRaiser) listLeftovers(l *leftovers, after string) {
+	size := fr.host.Limits().GCBatch
+	entries, more := fr.copy.Entries(after, size, func(register.Entry) bool { return true })
 	for _, e := range entries {
 		if after = e.Name; e.Deleted && e.Tag.Time < l.floor && !register.Internal(e.Name) {
 			l.entries = append(l.entries, e)
 		}
 	}
-	if l.listed = !more || s.copy.Tombstones() == 0; !l.listed {
-		s.host.Pace(func() background.Work {
-			s.host.After(0, func() {
-				if s.leftovers == l {
-					s.listLeftovers(l, after)
+	if l.listed = !more || fr.copy.Tombstones() == 0; !l.listed {
+		fr.host.Pace(func() background.Work {
+			fr.host.After(0, func() {
+				if fr.leftovers == l {
+					fr.listLeftovers(l, after)
 				}
 			})
 			return background.Work{Objects: size / namesPerObject}
 		})
 	} else if len(l.entries) > 0 {
-		s.host.After(leftoversLapse, func() { s.freeLeftovers(l) })
+		fr.host.After(leftoversLapse, func() { fr.freeLeftovers(l) })
 	}
 }
 
 // freeLeftovers remembers only whether they have all gone.
-func (s *Shard) freeLeftovers(l *leftovers) {
-	remains := func(e register.Entry) bool { return s.copy.Entry(e.Name).Tag == e.Tag }
-	if s.leftovers == l && slices.ContainsFunc(l.entries, remains) {
-		s.leftovers = nil
+func (fr *FloorRaiser) freeLeftovers(l *leftovers) {
+	remains := func(e register.Entry) bool { return fr.copy.Entry(e.Name).Tag == e.Tag }
+	if fr.leftovers == l && slices.ContainsFunc(l.entries, remains) {
+		fr.leftovers = nil
 	}
 	l.entries = nil
 }
 
 // askForCollection gives the marker to the member that collects. If that member lacks the leftovers, it pulls them
 // in this collection, and drops them in the next. The first wait in a view is for the last step of the one that made it.
-func (s *Shard) askForCollection(t uint64) {
-	now := s.host.Now()
-	if s.collectAskAt = cmp.Or(s.collectAskAt, now+timing.Stall); now >= s.collectAskAt {
-		s.collectAskAt = now + timing.Stall
+func (fr *FloorRaiser) askForCollection(t uint64) {
+	now := fr.host.Now()
+	if fr.collectAskAt = cmp.Or(fr.collectAskAt, now+timing.Stall); now >= fr.collectAskAt {
+		fr.collectAskAt = now + timing.Stall
 		marker := register.Entry{Name: floorMarker, Tag: markerTag(t), Deleted: true}
-		s.tell(slices.Min(s.record.View.Current.Members), &Hold{Entries: []register.Entry{marker}})
+		fr.tell(slices.Min(fr.record.View.Current.Members), &Hold{Entries: []register.Entry{marker}})
 	}
 }

@@ -35,15 +35,15 @@ func TestARoundPassesTheFloorOfEveryMember(t *testing.T) {
 	view := stable(1, 1, 2, 3)
 	s, ahead := newStage(1, view, tombstone), newStage(2, view, tombstone)
 	ahead.raiseHorizon(register.Horizon{Floor: 9})
-	s.CollectTombstones(1, 0)
-	for !s.tombstoneGC.floored {
+	s.GC.Collect(1, 0)
+	for !s.GC.round.floored {
 		s.runFor(0)
 		hold := last[*Hold](s.told)
 		ahead.hear(1, hold)
 		s.hear(2, last[*Holding](ahead.told))
 		s.hear(3, &Holding{ID: hold.ID})
 	}
-	if floor := s.tombstoneGC.floor; floor <= 9 || ahead.record.Horizon.Floor != floor {
+	if floor := s.GC.round.floor; floor <= 9 || ahead.record.Horizon.Floor != floor {
 		t.Fatalf("the round's floor is %d, and the member's %d", floor, ahead.record.Horizon.Floor)
 	}
 }
@@ -66,7 +66,7 @@ func TestAReclaimTakesNoFloorBeforeItsTombstones(t *testing.T) {
 	s := &stage{}
 	s.Shard = NewShard(3, willing{s}, Record{View: swapped(), Since: 1})
 	s.Wake()
-	s.Reclaim(func() {})
+	s.Newcomer.Reclaim(func() {})
 	id := last[*List](s.told).ID
 	s.hear(1, &Listing{ID: id, More: true, Entries: []register.Entry{{Name: "a"}}, Horizon: register.Horizon{Floor: 9}})
 	if !s.missedDeletes(9) {

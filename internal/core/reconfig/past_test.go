@@ -35,12 +35,12 @@ func startsAndLearns(first quorum.View, hearsay ...quorum.View) *restarting {
 
 // hearOfRound plays step 1 of a catch-up, in which the members tell of a round that began in the given configuration.
 func (r *restarting) hearOfRound(config uint64) {
-	r.CatchUp(CatchUpTerms{})
+	r.CatchUp.Step(CatchUpTerms{})
 	asked := last[*Recall](r.told).ID
 	for id := range r.View().Others(3) {
 		r.hear(id, &Recalled{ID: asked, Horizon: register.Horizon{Floor: 9, Collected: 9, Fence: config + 1}})
 	}
-	r.CatchUp(CatchUpTerms{})
+	r.CatchUp.Step(CatchUpTerms{})
 }
 
 // The round was in configuration 4, which didn't have server 3.
@@ -74,7 +74,7 @@ func TestACopyWithoutASeatIsJudgedByTheFenceToo(t *testing.T) {
 		t.Error("a forgotten consent gives the copy a seat")
 	}
 	r = caughtUp()
-	r.Reclaim(func() {})
+	r.Newcomer.Reclaim(func() {})
 	if r.hear(1, &Listing{ID: last[*List](r.told).ID, Horizon: register.Horizon{Floor: 9, Collected: 9, Fence: 5}}); r.role != roleRemoved {
 		t.Error("the copy may take its seat back from a stand-in")
 	}

@@ -12,7 +12,7 @@ func (s *stage) Pace(f func() background.Work) { f() }
 // Two small objects are listed and fetched together, but the first has grown and fills the answer.
 func TestAPullAsksAgainForWhatDidNotFit(t *testing.T) {
 	s, done := newStage(1, stable(1, 1, 2, 3), ghost), false
-	s.pull(&pull{from: 2, gather: &gather{}, done: func(bool) { done = true }})
+	s.Puller.pull(&pull{from: 2, gather: &gather{}, done: func(bool) { done = true }})
 	id, tag := last[*List](s.told).ID, register.Tag{Time: 5}
 	s.hear(2, &Listing{ID: id, Entries: []register.Entry{{Name: "a", Tag: tag, Size: 1}, {Name: "b", Tag: tag, Size: 1}}})
 	asked := last[*Fetch](s.told).Entries
@@ -42,7 +42,7 @@ func TestAPullDoesNotPayForWhatHasArrivedMeanwhile(t *testing.T) {
 	s, done := newStage(1, stable(1, 1, 2, 3), ghost), false
 	pacer := &slowStage{stage: s}
 	s.host = pacer
-	s.pull(&pull{from: 2, gather: &gather{paced: true}, done: func(bool) { done = true }})
+	s.Puller.pull(&pull{from: 2, gather: &gather{paced: true}, done: func(bool) { done = true }})
 	tag := register.Tag{Time: 5}
 	s.hear(2, &Listing{ID: last[*List](s.told).ID, Entries: []register.Entry{{Name: "a", Tag: tag, Size: 1}}})
 	s.runFor(s.Peer(2).Timeout)

@@ -9,7 +9,7 @@ import (
 // Servers 4 and 5 are dead. Without server 3, only two of the other four would be up.
 func TestARemovalNeedsAMajorityOfThoseWhoStay(t *testing.T) {
 	s := newStage(1, stable(1, 1, 2, 3, 4, 5), ghost)
-	s.RemoveMember(3)
+	s.Agreement.RemoveMember(3)
 	ballot := last[*Prepare](s.told).Ballot
 	s.hear(2, &Promise{Ballot: ballot})
 	s.hear(3, &Promise{Ballot: ballot})
@@ -24,13 +24,13 @@ func TestARemovalNeedsAMajorityOfThoseWhoStay(t *testing.T) {
 // Server 4's replacement needs a ballot of its own, and gets none if the removal's keeps rising.
 func TestARemovalThatIsNotViableKeepsItsBallot(t *testing.T) {
 	s := newStage(1, stable(1, 1, 2, 3, 4, 5), ghost)
-	s.RemoveMember(3)
+	s.Agreement.RemoveMember(3)
 	ballot := last[*Prepare](s.told).Ballot
 	s.hear(2, &Promise{Ballot: ballot})
 	s.hear(3, &Promise{Ballot: ballot})
 	s.runFor(2 * timing.Resend)
 	s.told = nil
-	if s.RemoveMember(3); last[*Prepare](s.told).Ballot != ballot {
+	if s.Agreement.RemoveMember(3); last[*Prepare](s.told).Ballot != ballot {
 		t.Fatalf("it went from ballot %v to %v", ballot, last[*Prepare](s.told).Ballot)
 	}
 	if s.hear(4, &Promise{Ballot: ballot}); last[*Accept](s.told) != nil {

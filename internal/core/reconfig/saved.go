@@ -22,6 +22,15 @@ const LostAndFoundFolder = "lost+found/"
 // savedPage is how many names are looked at in one go.
 const savedPage = 16
 
+// Saved keeps the versions that a copy has saved, and knows which of them must still be handed on.
+type Saved struct {
+	*local
+
+	handedOn string // no saved version up to this name needs the copy
+}
+
+func (sv *Saved) endCopy() { sv.handedOn = "" }
+
 // VersionedName has the tag in it. A name that would be too long is cut, and ends in its hash.
 func VersionedName(name string, tag register.Tag) string {
 	const longest = 900
@@ -36,40 +45,40 @@ func IsSaved(name string, tag register.Tag) bool {
 	return strings.HasPrefix(name, LostAndFoundFolder) && strings.Contains(name, fmt.Sprintf(".%x.", tag.Append(nil)))
 }
 
-// SavedName is where to save a version. The same one may have been saved before, and then deleted, which takes the name.
-func (s *Shard) SavedName(versioned string, tag register.Tag) string {
-	name := s.host.LostAndFound(versioned)
-	for again := 1; tag.Less(s.copy.Entry(name).Tag); again++ {
-		name = s.host.LostAndFound(fmt.Sprintf("%s.%d", versioned, again))
+// Name is where to save a version. The same one may have been saved before, and then deleted, which takes the name.
+func (sv *Saved) Name(versioned string, tag register.Tag) string {
+	name := sv.host.LostAndFound(versioned)
+	for again := 1; tag.Less(sv.copy.Entry(name).Tag); again++ {
+		name = sv.host.LostAndFound(fmt.Sprintf("%s.%d", versioned, again))
 	}
 	return name
 }
 
-// SaveDisplaced saves a version that is older than a tag without a value.
-func (s *Shard) SaveDisplaced(name string, v register.Version) {
+// KeepDisplaced saves a version that is older than a tag without a value.
+func (sv *Saved) KeepDisplaced(name string, v register.Version) {
 	if !v.Tag.IsZero() && !v.Value.Damaged && !v.Value.Deleted && !register.Internal(name) {
-		s.copy.Keep(s.SavedName(VersionedName(name, v.Tag), v.Tag), v)
+		sv.copy.Keep(sv.Name(VersionedName(name, v.Tag), v.Tag), v)
 	}
 }
 
-// saveUnread is SaveDisplaced for the named object's latest version, whose bytes stay where they are.
-func (s *Shard) saveUnread(name string) {
-	if tag := s.copy.Entry(name).Tag; !register.Internal(name) {
-		s.SaveUnreadAs(s.SavedName(VersionedName(name, tag), tag), name)
+// keepUnread is SaveDisplaced for the named object's latest version, whose bytes stay where they are.
+func (sv *Saved) keepUnread(name string) {
+	if tag := sv.copy.Entry(name).Tag; !register.Internal(name) {
+		sv.KeepUnreadAs(sv.Name(VersionedName(name, tag), tag), name)
 	}
 }
 
-// SaveUnreadAs gives the named object's latest version a second name, without reading its value.
-func (s *Shard) SaveUnreadAs(saved, name string) {
-	e := s.copy.Entry(name)
+// KeepUnreadAs gives the named object's latest version a second name, without reading its value.
+func (sv *Saved) KeepUnreadAs(saved, name string) {
+	e := sv.copy.Entry(name)
 	e.Name = saved
-	s.copy.KeepUnread(e, func() { s.host.Alias(saved, name) })
+	sv.copy.KeepUnread(e, func() { sv.host.Alias(saved, name) })
 }
 
-// findSaved returns the name under which this copy has saved a version, if it has. Whoever loads that must check the tag.
-func (s *Shard) findSaved(name string, tag register.Tag) string {
+// find returns the name under which this copy has saved a version, if it has. Whoever loads that must check the tag.
+func (sv *Saved) find(name string, tag register.Tag) string {
 	prefix := LostAndFoundFolder + VersionedName(name, tag) + "."
-	entries, _ := s.copy.Entries(prefix, savedPage, func(register.Entry) bool { return true })
+	entries, _ := sv.copy.Entries(prefix, savedPage, func(register.Entry) bool { return true })
 	for _, e := range entries {
 		if e.Tag == tag && strings.HasPrefix(e.Name, prefix) {
 			return e.Name
@@ -78,18 +87,18 @@ func (s *Shard) findSaved(name string, tag register.Tag) string {
 	if len(name) > 1000 {
 		name = fmt.Sprintf("%x", quorum.HashName(name))
 	}
-	return s.host.LostAndFound(name) // where earlier releases saved it
+	return sv.host.LostAndFound(name) // where earlier releases saved it
 }
 
-// NextSaved returns a saved version that may be on no member, if this server has a copy, and neither has nor seeks a seat.
-func (s *Shard) NextSaved() (register.Entry, bool) {
-	c := s.copy
-	if s.is(roleNone, roleWarming, roleCandidate) || s.record.View.Has(s.self) {
+// Next returns a saved version that may be on no member, if this server has a copy, and neither has nor seeks a seat.
+func (sv *Saved) Next() (register.Entry, bool) {
+	c := sv.copy
+	if sv.is(roleNone, roleWarming, roleCandidate) || sv.record.View.Has(sv.self) {
 		return register.Entry{}, false
 	}
 	for more := true; more; {
 		var entries []register.Entry
-		entries, more = c.Entries(max(c.handedOn, LostAndFoundFolder), savedPage, func(register.Entry) bool { return true })
+		entries, more = c.Entries(max(sv.handedOn, LostAndFoundFolder), savedPage, func(register.Entry) bool { return true })
 		for _, e := range entries {
 			if !strings.HasPrefix(e.Name, LostAndFoundFolder) {
 				return register.Entry{}, false
@@ -97,27 +106,34 @@ func (s *Shard) NextSaved() (register.Entry, bool) {
 			if IsSaved(e.Name, e.Tag) && !e.Damaged {
 				return e, true
 			}
-			c.handedOn = e.Name
+			sv.handedOn = e.Name
 		}
 	}
 	return register.Entry{}, false
 }
 
-// IsNextSaved reports whether e is what NextSaved returns.
-func (s *Shard) IsNextSaved(e register.Entry) bool {
-	next, _ := s.NextSaved()
+// IsNext reports whether e is what NextSaved returns.
+func (sv *Saved) IsNext(e register.Entry) bool {
+	next, _ := sv.Next()
 	return next == e
 }
 
-// OwesSaved reports whether the copy must stay for the sake of a saved version.
-func (s *Shard) OwesSaved() bool {
-	_, owes := s.NextSaved()
+// Owed reports whether the copy must stay for the sake of a saved version.
+func (sv *Saved) Owed() bool {
+	_, owes := sv.Next()
 	return owes
 }
 
 // HandedOn says that a quorum has the value that NextSaved has named, or has deleted it.
-func (s *Shard) HandedOn(e register.Entry) {
-	if s.IsNextSaved(e) {
-		s.copy.handedOn = e.Name
+func (sv *Saved) HandedOn(e register.Entry) {
+	if sv.IsNext(e) {
+		sv.handedOn = e.Name
+	}
+}
+
+// noteVersion looks again from the first name, if e is a saved version that has been passed.
+func (sv *Saved) noteVersion(e register.Entry) {
+	if e.Name <= sv.handedOn && IsSaved(e.Name, e.Tag) {
+		sv.handedOn = ""
 	}
 }

@@ -24,13 +24,13 @@ func newFoundStage(view quorum.View) foundStage {
 func TestAVersionIsSavedAgainAfterItsDelete(t *testing.T) {
 	s, v := newFoundStage(stable(1, 1, 2, 3)), version(9)
 	for round := range uint64(3) {
-		s.SaveDisplaced("k", v)
-		s.SaveDisplaced("k", v)
+		s.Saved.KeepDisplaced("k", v)
+		s.Saved.KeepDisplaced("k", v)
 		live, _ := s.Copy().Entries("", 10, func(e register.Entry) bool { return !e.Deleted })
 		if len(live) != 1 || live[0].Tag != v.Tag {
 			t.Fatalf("after %d deletes, the copy has %v", round, live)
 		}
-		if found := s.findSaved("k", v.Tag); found != live[0].Name {
+		if found := s.Saved.find("k", v.Tag); found != live[0].Name {
 			t.Fatalf("it looks for %s under %s", live[0].Name, found)
 		}
 		s.Copy().Keep(live[0].Name, register.Version{Tag: register.Tag{Time: 20 + round}, Value: register.Value{Deleted: true}})
@@ -39,7 +39,7 @@ func TestAVersionIsSavedAgainAfterItsDelete(t *testing.T) {
 
 func TestACatchUpRestoresThePromisesOfAHorizon(t *testing.T) {
 	s, promised := newFoundStage(stable(1, 1, 2, 3)), register.Horizon{Cutoff: 7, Expired: 8}
-	s.pullForCatchUp(&catchUp{}, 2)
+	s.CatchUp.pullFrom(&catchUp{}, 2)
 	if s.hear(2, &Listing{ID: last[*List](s.told).ID, Horizon: promised}); s.Record().Horizon != promised {
 		t.Fatalf("the horizon is %+v", s.Record().Horizon)
 	}
@@ -49,7 +49,7 @@ func TestACatchUpRestoresThePromisesOfAHorizon(t *testing.T) {
 func TestASweepDoesNotCountAMemberThatHasBegunToCatchUp(t *testing.T) {
 	s := newFoundStage(stable(1, 1, 2, 3, 4, 5))
 	due := expiry.Batch{Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}, Ballots: []register.Tag{{}}, Expired: 10}
-	s.sweeps = []*sweep{{id: 7, Batch: due, objected: map[string]quorum.Set{}}}
+	s.Sweeper.sweeps = []*sweep{{id: 7, Batch: due, objected: map[string]quorum.Set{}}}
 	s.hear(2, &Objections{ID: 7})
 	s.hear(2, &Recall{})
 	s.hear(3, &Objections{ID: 7})

@@ -21,48 +21,58 @@ const (
 	rereadDone
 )
 
+// rereader reads a copy's values after the shard has shrunk.
+type rereader struct {
+	*local
+	damage *Damage
+
+	state rereadState // of this copy
+}
+
+func (rr *rereader) endCopy() { rr.state = rereadNotBegun }
+
 // noteShrink is told of the view that is about to be entered, and returns its Record.OwesReread.
-func (s *Shard) noteShrink(view quorum.View) bool {
-	if s.copy == nil {
+func (rr *rereader) noteShrink(view quorum.View) bool {
+	if rr.copy == nil {
 		return false
 	}
-	before := s.record.View.Newest()
-	if len(view.Newest().Members) >= len(before.Members) || Overrules(view, before.Number) || !view.Newest().Has(s.self) {
-		return s.record.OwesReread && !s.readClean()
+	before := rr.record.View.Newest()
+	if len(view.Newest().Members) >= len(before.Members) || Overrules(view, before.Number) || !view.Newest().Has(rr.self) {
+		return rr.record.OwesReread && !rr.readClean()
 	}
-	if s.copy.reread == rereadDone {
-		s.copy.reread = rereadNotBegun
+	if rr.state == rereadDone {
+		rr.state = rereadNotBegun
 	}
 	return true
 }
 
-// mustReread reports whether the copy may have damage that a leaver has yet to hear of.
-func (s *Shard) mustReread() bool { return s.record.OwesReread && s.copy.reread != rereadDone }
+// owed reports whether the copy may have damage that a leaver has yet to hear of.
+func (rr *rereader) owed() bool { return rr.record.OwesReread && rr.state != rereadDone }
 
-func (s *Shard) readClean() bool { return s.copy.reread == rereadDone && s.copy.Damaged() == 0 }
+func (rr *rereader) readClean() bool { return rr.state == rereadDone && rr.copy.Damaged() == 0 }
 
-func (s *Shard) beginReread() {
-	if s.record.OwesReread && s.votes() && s.copy.reread == rereadNotBegun {
-		s.copy.reread = rereadUnderWay
-		s.reread(s.copy, "")
+func (rr *rereader) begin() {
+	if rr.record.OwesReread && rr.votes() && rr.state == rereadNotBegun {
+		rr.state = rereadUnderWay
+		rr.readBeyond(rr.copy, "")
 	}
 }
 
-// endReread leaves a copy with damage to the next change of view, or the next start.
-func (s *Shard) endReread() {
-	if s.copy.reread = rereadDone; s.readClean() {
-		s.record.OwesReread = false
-		s.save() // which follows the repairs to the disk
+// end leaves a copy with damage to the next change of view, or the next start.
+func (rr *rereader) end() {
+	if rr.state = rereadDone; rr.readClean() {
+		rr.record.OwesReread = false
+		rr.save() // which follows the repairs to the disk
 	}
 }
 
-// reread reads the values beyond a name, a chunk in each turn. It goes on through changes of view.
-func (s *Shard) reread(c *Copy, after string) {
-	s.host.Pace(func() background.Work {
-		if c != s.copy {
+// readBeyond reads the values beyond a name, a chunk in each turn. It goes on through changes of view.
+func (rr *rereader) readBeyond(c *Copy, after string) {
+	rr.host.Pace(func() background.Work {
+		if c != rr.copy {
 			return background.Work{}
 		}
-		most := s.host.Limits()
+		most := rr.host.Limits()
 		entries, more := c.Entries(after, most.FetchNames, func(register.Entry) bool { return true })
 		var names []string
 		bytes := 0
@@ -77,20 +87,20 @@ func (s *Shard) reread(c *Copy, after string) {
 		}
 		next := func(versions []register.Version) {
 			for i, v := range versions {
-				if v.Value.Damaged && c == s.copy {
-					s.ValueDamaged(names[i], v.Tag)
+				if v.Value.Damaged && c == rr.copy {
+					rr.damage.ValueDamaged(names[i], v.Tag)
 				}
 			}
 			if more {
-				s.reread(c, after)
-			} else if c == s.copy {
-				s.endReread()
+				rr.readBeyond(c, after)
+			} else if c == rr.copy {
+				rr.end()
 			}
 		}
 		if len(names) == 0 {
-			s.host.After(0, func() { next(nil) })
+			rr.host.After(0, func() { next(nil) })
 		} else {
-			s.host.LoadMany(names, next)
+			rr.host.LoadMany(names, next)
 		}
 		return background.Work{Objects: len(names), Bytes: bytes}
 	})

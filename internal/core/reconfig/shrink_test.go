@@ -7,22 +7,22 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// rereader is a stage that keeps its record, and reads only when it is told to.
-type rereader struct {
+// rereadStage is a stage that keeps its record, and reads only when it is told to.
+type rereadStage struct {
 	*stage
 	saved   Record
 	damaged bool
 	paced   []func() background.Work
 }
 
-func (r *rereader) SaveRecord(rec Record)         { r.saved = rec }
-func (r *rereader) Pace(f func() background.Work) { r.paced = append(r.paced, f) }
+func (r *rereadStage) SaveRecord(rec Record)         { r.saved = rec }
+func (r *rereadStage) Pace(f func() background.Work) { r.paced = append(r.paced, f) }
 
-func (r *rereader) LoadMany(_ []string, done func([]register.Version)) {
+func (r *rereadStage) LoadMany(_ []string, done func([]register.Version)) {
 	done([]register.Version{{Tag: ghost.Tag, Value: register.Value{Damaged: r.damaged}}})
 }
 
-func (r *rereader) restart() {
+func (r *rereadStage) restart() {
 	r.stage, r.paced = &stage{}, nil
 	r.Shard = NewShard(1, r, r.saved)
 	r.Copy().Keep("k", ghost)
@@ -32,7 +32,7 @@ func (r *rereader) restart() {
 }
 
 // holdsLeaver reads if it is asked to, and reports whether a leaver is then told to keep its copy.
-func (r *rereader) holdsLeaver(read bool) bool {
+func (r *rereadStage) holdsLeaver(read bool) bool {
 	for ; read && len(r.paced) > 0; r.paced = r.paced[1:] {
 		r.paced[0]()
 	}
@@ -43,7 +43,7 @@ func (r *rereader) holdsLeaver(read bool) bool {
 
 // A restart forgets the damage that the reading has found, so the duty must last until the repair.
 func TestTheDutyToRereadLastsUntilNoDamageIsLeft(t *testing.T) {
-	r := &rereader{saved: Record{View: stable(1, 1, 2, 3, 4), Since: 1}, damaged: true}
+	r := &rereadStage{saved: Record{View: stable(1, 1, 2, 3, 4), Since: 1}, damaged: true}
 	r.restart()
 	r.Learn(stable(2, 1, 2, 3))
 	for config := uint64(3); config < 6; config++ {

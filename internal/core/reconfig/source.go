@@ -9,51 +9,63 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
+// source answers other servers' pulls. It keeps nothing between requests.
+type source struct {
+	*local
+	loader *Loader
+	polls  *polls
+	damage *Damage
+	leaver *leaver
+}
+
+// A Fetch for nothing but damaged values looks again this often, while they are repaired.
+const repairPolls = 8
+
 // mayAnswer reports whether a pull may have what this copy has. One that has missed deletes would bring their values back.
-func (s *Shard) mayAnswer(catchUp bool, predecessor quorum.ServerID) bool {
-	return s.Serves() || s.VotedOut() && !s.record.MissedDeletes || catchUp && s.answersCatchUp() || predecessor == s.self && s.owesSuccessor()
+func (src *source) mayAnswer(catchUp bool, predecessor quorum.ServerID) bool {
+	return src.Serves() || src.VotedOut() && !src.record.MissedDeletes || catchUp && src.answersCatchUp() || predecessor == src.self && src.leaver.owesSuccessor()
 }
 
 // list answers a List. In a joint view this is the seal: the view is synced before
 // the tags are read. Any write that this copy confirms later, even after a restart,
 // is told of the successor. Any that it confirmed earlier is in the listing.
-func (s *Shard) list(to quorum.ServerID, m *List) {
-	if !s.mayAnswer(m.CatchUp, m.Predecessor) {
+func (src *source) list(to quorum.ServerID, m *List) {
+	if !src.mayAnswer(m.CatchUp, m.Predecessor) {
 		return
 	}
-	incomplete := !s.Complete() // read before the sync, so that a complete copy is so on disk
-	s.afterSync(func() {
-		entries, more := s.copy.Differences(m.Digest, m.After, s.host.Limits().ListingPage)
-		s.host.Tell(to, &Listing{ID: m.ID, Digest: s.copy.Digest(), Entries: entries, More: more, Horizon: s.record.Horizon, Seen: s.copy.Log.Seen(), Incomplete: incomplete, CatchUp: m.CatchUp})
+	incomplete := !src.Complete() // read before the sync, so that a complete copy is so on disk
+	src.afterSync(func() {
+		entries, more := src.copy.Differences(m.Digest, m.After, src.host.Limits().ListingPage)
+		src.host.Tell(to, &Listing{ID: m.ID, Digest: src.copy.Digest(), Entries: entries, More: more, Horizon: src.record.Horizon, Seen: src.copy.Log.Seen(), Incomplete: incomplete, CatchUp: m.CatchUp})
 	})
 }
 
 // fetch sends values from the disk, which has all that this copy ever confirmed.
-func (s *Shard) fetch(to quorum.ServerID, m *Fetch) {
-	if !s.mayAnswer(m.CatchUp, m.Predecessor) {
+func (src *source) fetch(to quorum.ServerID, m *Fetch) {
+	if !src.mayAnswer(m.CatchUp, m.Predecessor) {
 		return
 	}
 	// Objects may have grown since they were listed. What no longer fits goes
 	// back, to be asked for again.
 	count, bytes, sent := 0, 0, 0
-	for ; count < len(m.Entries) && bytes < 2*s.host.Limits().FetchBytes; count++ {
-		e := s.copy.Entry(m.Entries[count].Name)
+	for ; count < len(m.Entries) && bytes < 2*src.host.Limits().FetchBytes; count++ {
+		e := src.copy.Entry(m.Entries[count].Name)
 		if bytes += e.Size; !e.Damaged { // pullers ask for a damaged value again and again, and would use up each other's turns
 			sent += e.Size
 		}
 	}
 	if !m.Paced {
-		s.sendValues(to, m, count, repairPolls)
+		src.sendValues(to, m, count, repairPolls)
 		return
 	}
 	// A puller that has given up asks again. Answering its old requests too would keep
 	// the queue so long that no answer was ever in time.
-	queuedAt := s.host.Now()
-	s.PaceInEra(func() background.Work {
-		if s.host.Now()-queuedAt > timing.PacedPull {
+	queuedAt := src.host.Now()
+	src.PaceInEra(func() background.Work {
+		if src.host.Now()-queuedAt > timing.PacedPull {
 			return background.Work{}
 		}
-		s.sendValues(to, m, count, repairPolls)
+		src.sendValues(to, m, count, repairPolls)
 		return background.Work{Objects: count, Bytes: sent}
 	})
 }
@@ -63,22 +75,22 @@ func (s *Shard) fetch(to quorum.ServerID, m *Fetch) {
 // A damaged value goes back too, and is repaired meanwhile. It must not simply be
 // left out, or the puller would count this copy as pulled without it. If all the
 // values stay damaged the answer is Unreadable, and the puller turns to another member.
-func (s *Shard) sendValues(to quorum.ServerID, m *Fetch, count, polls int) {
+func (src *source) sendValues(to quorum.ServerID, m *Fetch, count, polls int) {
 	names := make([]string, count)
 	for i := range names {
 		names[i] = m.Entries[i].Name
 	}
-	s.loadForFetch(m, names, func(versions []register.Version, refused []string) {
-		reply := &Values{ID: m.ID, Again: slices.Clone(m.Entries[count:]), Horizon: s.record.Horizon, Seen: s.copy.Log.Seen()}
+	src.loader.loadForFetch(m, names, func(versions []register.Version, refused []string) {
+		reply := &Values{ID: m.ID, Again: slices.Clone(m.Entries[count:]), Horizon: src.record.Horizon, Seen: src.copy.Log.Seen()}
 		reply.Objects = slices.Grow(reply.Objects, count)
 		var unreadable []register.Entry
 		for i, v := range versions {
-			switch v = s.host.ForFill(names[i], v); {
+			switch v = src.host.ForFill(names[i], v); {
 			case v.Value.Damaged:
 				if !slices.Contains(refused, names[i]) {
-					s.ValueDamaged(names[i], v.Tag)
+					src.damage.ValueDamaged(names[i], v.Tag)
 				}
-				unreadable = append(unreadable, s.TagAlone(names[i], v.Tag))
+				unreadable = append(unreadable, src.damage.TagAlone(names[i], v.Tag))
 				reply.Again = append(reply.Again, m.Entries[i])
 			case !v.Tag.IsZero():
 				reply.Objects = append(reply.Objects, Object{names[i], v})
@@ -86,16 +98,16 @@ func (s *Shard) sendValues(to quorum.ServerID, m *Fetch, count, polls int) {
 		}
 		switch {
 		case count == 0 || len(unreadable) < count:
-			s.host.Tell(to, reply)
+			src.host.Tell(to, reply)
 		case count < len(m.Entries):
-			s.sendValues(to, m, min(2*count, len(m.Entries)), polls) // what didn't fit may be readable
+			src.sendValues(to, m, min(2*count, len(m.Entries)), polls) // what didn't fit may be readable
 		case polls > 0:
-			s.after(timing.Tick, func() { s.sendValues(to, m, count, polls-1) })
+			src.after(timing.Tick, func() { src.sendValues(to, m, count, polls-1) })
 		default:
-			if slices.ContainsFunc(names, s.copy.Withholds) {
+			if slices.ContainsFunc(names, src.copy.Withholds) {
 				unreadable = nil // a tag that is being retracted must not spread
 			}
-			s.host.Tell(to, &Unreadable{ID: m.ID, Entries: unreadable, Tentatives: s.tentativesOf(unreadable), Horizon: reply.Horizon, Seen: reply.Seen})
+			src.host.Tell(to, &Unreadable{ID: m.ID, Entries: unreadable, Tentatives: src.polls.of(unreadable), Horizon: reply.Horizon, Seen: reply.Seen})
 		}
 	})
 }

@@ -60,16 +60,16 @@ func TestANewcomerThatStandsInKeepsWhatItHasWarmed(t *testing.T) {
 	s := &stage{}
 	s.Shard = NewShard(4, warmer{willing{s}}, Record{View: stable(2, 1, 2, 3)})
 	s.Wake()
-	s.Join(3)
-	source, id := s.pulls[0].from, s.pulls[0].id
+	s.Newcomer.Join(3)
+	source, id := s.Puller.pulls[0].from, s.Puller.pulls[0].id
 	s.hear(source, &Listing{ID: id, More: true, Entries: []register.Entry{{Name: "k", Tag: ghost.Tag}}})
 	s.hear(source, &Values{ID: id, Objects: []Object{{"k", ghost}}})
 	s.hear(1, &Invite{Out: 3})
 	s.hear(source, &Listing{ID: id}) // the last page, which must not end a warm-up any more
-	if s.Complete() || s.Warming() || len(s.pulls)+len(s.gathers) > 0 {
+	if s.Complete() || s.Warming() || len(s.Puller.pulls)+len(s.Puller.gathers) > 0 {
 		t.Fatal("the newcomer has not turned into a stand-in")
 	}
-	if s.Learn(swapped()); !s.NeedsBackfill() || s.Copy().Entry("k").Tag != ghost.Tag {
+	if s.Learn(swapped()); !s.Newcomer.NeedsBackfill() || s.Copy().Entry("k").Tag != ghost.Tag {
 		t.Fatal("the stand-in has no backfill to do, or must begin it from nothing")
 	}
 }
@@ -89,7 +89,7 @@ func TestAKeptCopyThatMissedATombstoneGCStaysOut(t *testing.T) {
 		s.Shard = NewShard(3, willing{s}, Record{View: swapped(), Since: 1})
 		s.Wake()
 		s.Copy().Keep("k", ghost)
-		s.Reclaim(func() {})
+		s.Newcomer.Reclaim(func() {})
 		s.hear(1, &Listing{ID: last[*List](s.told).ID, Horizon: register.Horizon{Fence: fence}})
 		if consented := s.record.Consent != nil; consented != (fence == 0) {
 			t.Fatalf("with the source's fence at %d, consent is %v", fence, consented)
@@ -104,7 +104,7 @@ func TestAKeptCopyMayRejoinThoughItNeverSawItselfAMember(t *testing.T) {
 	s := &stage{}
 	s.Shard = NewShard(3, willing{s}, Record{View: view, Since: 3})
 	s.Wake()
-	s.Reclaim(func() {})
+	s.Newcomer.Reclaim(func() {})
 	s.hear(1, &Listing{ID: last[*List](s.told).ID, Horizon: register.Horizon{Fence: 2}})
 	if s.record.Consent == nil {
 		t.Fatal("a GC from before its warm-up kept it out")
@@ -117,10 +117,10 @@ func TestAnInterruptedReclaimLeavesTheNextItsChecks(t *testing.T) {
 	s.Shard = NewShard(3, willing{s}, Record{View: swapped(), Since: 1})
 	s.Wake()
 	s.Copy().Keep("k", ghost)
-	s.Reclaim(func() {})
+	s.Newcomer.Reclaim(func() {})
 	next.Current.Number++
 	s.Learn(next)
-	s.Reclaim(func() {})
+	s.Newcomer.Reclaim(func() {})
 	s.runFor(2 * timing.Resend)
 	s.hear(1, &Listing{ID: last[*List](s.told).ID, Horizon: register.Horizon{Fence: 3}})
 	if s.record.Consent != nil {

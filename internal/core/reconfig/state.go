@@ -138,161 +138,173 @@ func (r Role) restsOn(saved Role) bool {
 }
 
 // become is the one place where a role changes. The record must have been changed already.
-func (s *Shard) become(next Role) {
-	if next != s.role && !slices.Contains(transitions[s.role], next) {
-		invariant.Check(false, "a copy never goes from "+s.role.String()+" to "+next.String())
+func (l *local) become(next Role) {
+	if next != l.role && !slices.Contains(transitions[l.role], next) {
+		invariant.Check(false, "a copy never goes from "+l.role.String()+" to "+next.String())
 	}
-	s.role = next
-	s.checkRole()
+	l.role = next
+	l.checkRole()
 }
 
-func (s *Shard) checkRole() {
-	invariant.Check(s.role.restsOn(s.record.role(s.self)), "a copy's role agrees with its record")
-	invariant.Check(s.role == roleNone || s.copy != nil, "every role but none has a copy")
+func (l *local) checkRole() {
+	invariant.Check(l.role.restsOn(l.record.role(l.self)), "a copy's role agrees with its record")
+	invariant.Check(l.role == roleNone || l.copy != nil, "every role but none has a copy")
 }
 
 // save is the one place where a record goes to the disk.
-func (s *Shard) save() {
-	s.checkRole()
-	s.host.SaveRecord(s.record)
+func (l *local) save() {
+	l.checkRole()
+	l.host.SaveRecord(l.record)
 }
 
 // Role is what this server's copy is to the shard.
-func (s *Shard) Role() Role { return s.role }
+func (l *local) Role() Role { return l.role }
 
-func (s *Shard) is(roles ...Role) bool { return slices.Contains(roles, s.role) }
+func (l *local) is(roles ...Role) bool { return slices.Contains(roles, l.role) }
 
 // Warming reports whether a Join is still copying, and so can be abandoned.
-func (s *Shard) Warming() bool { return s.role == roleWarming }
+func (l *local) Warming() bool { return l.role == roleWarming }
 
 // Orphaned reports whether this server's copy is an orphan, with or without amnesia.
-func (s *Shard) Orphaned() bool { return s.is(roleOrphan, roleAmnesia) }
+func (l *local) Orphaned() bool { return l.is(roleOrphan, roleAmnesia) }
 
 // HasAmnesia reports whether this server may have forgotten something of the shard, and has yet to withdraw.
-func (s *Shard) HasAmnesia() bool { return s.role == roleAmnesia }
+func (l *local) HasAmnesia() bool { return l.role == roleAmnesia }
 
 // VotedOut reports whether this server has a copy, and a stand-in has its seat. That lasts while it tries to take the seat back.
-func (s *Shard) VotedOut() bool {
-	return s.is(roleVotedOut, roleReclaiming, roleCandidate) && s.record.View.Newest().StandInFor(s.self) != 0
+func (l *local) VotedOut() bool {
+	return l.is(roleVotedOut, roleReclaiming, roleCandidate) && l.record.View.Newest().StandInFor(l.self) != 0
 }
 
 // Complete reports whether this server's copy, if it has one, has the shard's old data. It is
 // false from a stand-in's consent until it has been backfilled, even if it loses its seat before that.
-func (s *Shard) Complete() bool { return s.record.StandsInFor == 0 }
+func (l *local) Complete() bool { return l.record.StandsInFor == 0 }
 
 // votes reports whether the copy answers. Its answers count only in its configRange.
-func (s *Shard) votes() bool { return s.record.Since != 0 && s.voice == awake }
+func (l *local) votes() bool { return l.record.Since != 0 && l.voice == awake }
 
 // Serves reports whether this server can coordinate operations.
-func (s *Shard) Serves() bool {
-	return s.voice == awake && (s.role == roleMember || s.role == roleStandIn)
+func (l *local) Serves() bool {
+	return l.voice == awake && (l.role == roleMember || l.role == roleStandIn)
 }
 
 // The changes of role follow. Those that begin an era cancel whatever was under way (see InEra).
 
 // enterView takes the record of a later view.
-func (s *Shard) enterView(next Record) {
-	invariant.Check(next.View.Epoch() > s.record.View.Epoch(), "a server's view never goes back")
-	invariant.Check(next.Horizon == s.record.Horizon, "a horizon outlasts every view")
+func (l *local) enterView(next Record) {
+	invariant.Check(next.View.Epoch() > l.record.View.Epoch(), "a server's view never goes back")
+	invariant.Check(next.Horizon == l.record.Horizon, "a horizon outlasts every view")
 	invariant.Check(next.Consent == nil && next.Proposal == nil, "a consent and an acceptance end with their view")
-	s.record = next
-	s.beginEra()
-	s.become(next.role(s.self))
-	s.save()
+	l.record = next
+	l.beginEra()
+	l.become(next.role(l.self))
+	l.save()
 }
 
 // beginWarming makes a copy without a vote, unless there is one already.
-func (s *Shard) beginWarming() {
-	invariant.Check(!s.record.View.Joint() && !s.record.View.Has(s.self), "a newcomer warms in a stable view that doesn't name it")
-	if s.role == roleWarming {
-		s.beginEra() // which ends the earlier warm-up
+func (l *local) beginWarming() {
+	invariant.Check(!l.record.View.Joint() && !l.record.View.Has(l.self), "a newcomer warms in a stable view that doesn't name it")
+	if l.role == roleWarming {
+		l.beginEra() // which ends the earlier warm-up
 	} else {
-		s.openCopy()
+		l.parent.openCopy()
 	}
-	s.become(roleWarming)
+	l.become(roleWarming)
 }
 
 // recordConsent promises to be one of members if those are chosen. standsInFor is zero for a complete copy.
-func (s *Shard) recordConsent(members []quorum.ServerID, standsInFor quorum.ServerID) {
-	invariant.Check(s.is(roleWarming, roleReclaiming) && !s.record.View.Joint(), "a newcomer consents once, with a copy, in a stable view")
-	invariant.Check(slices.Contains(members, s.self), "a newcomer proposes itself")
-	s.record.Since = cmp.Or(s.record.Since, s.record.View.Current.Number+1) // a reclaimed copy keeps its own
-	s.record.Consent, s.record.StandsInFor = members, standsInFor
-	s.become(roleCandidate)
-	s.copy.SetHorizon(s.copyHorizon())
-	s.save()
+func (l *local) recordConsent(members []quorum.ServerID, standsInFor quorum.ServerID) {
+	invariant.Check(l.is(roleWarming, roleReclaiming) && !l.record.View.Joint(), "a newcomer consents once, with a copy, in a stable view")
+	invariant.Check(slices.Contains(members, l.self), "a newcomer proposes itself")
+	l.record.Since = cmp.Or(l.record.Since, l.record.View.Current.Number+1) // a reclaimed copy keeps its own
+	l.record.Consent, l.record.StandsInFor = members, standsInFor
+	l.become(roleCandidate)
+	l.copy.SetHorizon(l.copyHorizon())
+	l.save()
 }
 
 // markComplete records that this copy is no longer a stand-in's. The disk applies changes
 // in order, so that record can't be durable before the copied values are.
-func (s *Shard) markComplete() {
-	if !s.Complete() {
-		invariant.Check(s.role == roleStandIn, "a copy becomes complete only while it has a seat")
-		s.record.StandsInFor = 0
-		s.become(roleMember)
-		s.save()
-		s.host.Reached(Backfilled)
+func (l *local) markComplete() {
+	if !l.Complete() {
+		invariant.Check(l.role == roleStandIn, "a copy becomes complete only while it has a seat")
+		l.record.StandsInFor = 0
+		l.become(roleMember)
+		l.save()
+		l.host.Reached(Backfilled)
 	}
 }
 
-func (s *Shard) beginReclaiming() { s.become(roleReclaiming) }
-func (s *Shard) pauseReclaiming() { s.become(roleVotedOut) }
-func (s *Shard) giveUpSeat()      { s.become(roleRemoved) }
-func (s *Shard) beginRetiring()   { s.become(roleRetiring) }
+func (l *local) beginReclaiming() { l.become(roleReclaiming) }
+func (l *local) pauseReclaiming() { l.become(roleVotedOut) }
+func (l *local) giveUpSeat()      { l.become(roleRemoved) }
+func (l *local) beginRetiring()   { l.become(roleRetiring) }
 
 // openOrphan makes an empty orphan.
-func (s *Shard) openOrphan() {
-	s.record = Record{View: s.record.View, Orphan: s.record.View.Newest().Number + 1}
-	s.openCopy()
-	s.become(roleOrphan)
-	s.save()
-	s.host.Reached(Orphaned)
+func (l *local) openOrphan() {
+	l.record = Record{View: l.record.View, Orphan: l.record.View.Newest().Number + 1}
+	l.parent.openCopy()
+	l.become(roleOrphan)
+	l.save()
+	l.host.Reached(Orphaned)
 }
 
 // Orphan keeps what a warm-up has copied so far, where Abandon would drop it. The
 // members that it came from may be gone.
-func (s *Shard) Orphan() {
-	invariant.Check(s.role == roleWarming, "only a warm-up is turned into an orphan")
-	s.record = Record{View: s.record.View, Orphan: s.AsOf(), Horizon: s.record.Horizon}
-	s.record.Horizon.Fence = 0 // only a whole copy may have one (rescue/merge.go)
-	s.beginEra()
-	s.become(roleOrphan)
-	s.save()
-	s.host.Reached(Orphaned)
+func (l *local) Orphan() {
+	invariant.Check(l.role == roleWarming, "only a warm-up is turned into an orphan")
+	l.record = Record{View: l.record.View, Orphan: l.AsOf(), Horizon: l.record.Horizon}
+	l.record.Horizon.Fence = 0 // only a whole copy may have one (rescue/merge.go)
+	l.beginEra()
+	l.become(roleOrphan)
+	l.save()
+	l.host.Reached(Orphaned)
 }
 
 // orphanFormerMember gives up the vote of a copy that has no seat.
-func (s *Shard) orphanFormerMember() {
-	r := s.record
-	if !s.Complete() || r.MissedDeletes {
+func (l *local) orphanFormerMember() {
+	r := l.record
+	if !l.Complete() || r.MissedDeletes {
 		r.Horizon.Fence = 0 // as above
 	}
-	s.record, s.rangeEnd = Record{View: r.View, Orphan: s.record.AsOf(s.self), Horizon: r.Horizon}, 0
-	s.beginEra()
-	s.become(roleOrphan)
-	s.copy.SetView(r.View, s.configRange())
-	s.save()
-	s.host.Reached(Orphaned)
+	l.record, l.rangeEnd = Record{View: r.View, Orphan: l.record.AsOf(l.self), Horizon: r.Horizon}, 0
+	l.beginEra()
+	l.become(roleOrphan)
+	l.copy.SetView(r.View, l.configRange())
+	l.save()
+	l.host.Reached(Orphaned)
+}
+
+// settleOrphan is for an orphan whose server is about to enter view. A view can name
+// that server alone only if a recovery has chosen the orphan to restart the shard from.
+func (l *local) settleOrphan(view quorum.View) {
+	switch {
+	case !view.Has(l.self):
+	case len(view.Members()) == 1:
+		l.record.Since, l.record.Orphan = view.Current.Number, 0
+	default:
+		l.Abandon() // the disk has forgotten that it joined, as Learn will now report
+	}
 }
 
 // Abandon drops a copy that has never had a seat.
-func (s *Shard) Abandon() {
-	s.drop()
-	s.host.Reached(Abandoned)
+func (l *local) Abandon() {
+	l.drop()
+	l.host.Reached(Abandoned)
 }
 
 // drop forgets the copy. The record goes first, so that a crash can't leave a
 // vote without its objects.
-func (s *Shard) drop() {
-	invariant.Check(!s.record.View.Has(s.self), "a member keeps its copy")
-	s.record = Record{View: s.record.View}
-	s.beginEra()
-	s.become(roleNone)
-	s.save()
-	s.host.DropObjects()
-	s.copy.Close()
-	s.copy = nil
-	s.endCopy()
+func (l *local) drop() {
+	invariant.Check(!l.record.View.Has(l.self), "a member keeps its copy")
+	l.record = Record{View: l.record.View}
+	l.beginEra()
+	l.become(roleNone)
+	l.save()
+	l.host.DropObjects()
+	l.copy.Close()
+	l.copy = nil
+	l.parent.endCopy()
 }
 
 // voice says whether this process may speak for its copy. It only moves forward:
@@ -308,20 +320,20 @@ const (
 )
 
 // unmute reports whether the copy was muted, and so is now awake.
-func (s *Shard) unmute() bool {
-	if s.voice != muted {
+func (l *local) unmute() bool {
+	if l.voice != muted {
 		return false
 	}
-	s.voice = awake
+	l.voice = awake
 	return true
 }
 
 // Depart ends this server's part in the shard for the life of the process. It is for a
 // server that is about to exit, whose orphan must not become a member's copy meanwhile.
-func (s *Shard) Depart() { s.voice = departed }
+func (l *local) Depart() { l.voice = departed }
 
 // Muted reports whether the shard is still waiting for Wake, or has departed.
-func (s *Shard) Muted() bool { return s.voice != awake }
+func (l *local) Muted() bool { return l.voice != awake }
 
 // Departed reports whether Depart has been called.
-func (s *Shard) Departed() bool { return s.voice == departed }
+func (l *local) Departed() bool { return l.voice == departed }

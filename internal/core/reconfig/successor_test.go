@@ -53,8 +53,8 @@ func TestASuccessorThatHasCaughtUpTakesNothingFromItsLeaver(t *testing.T) {
 	s := newSuccessor(t)
 	s.hear(1, &Listing{ID: s.lists[1]})
 	s.hear(3, &Listing{ID: s.lists[3], Entries: []register.Entry{{Name: "k", Tag: version(9).Tag}}})
-	if s.Behind() || last[*Fetch](s.told) != nil {
-		t.Fatalf("behind is %v, and it has sent %v", s.Behind(), last[*Fetch](s.told))
+	if s.successor.behind() || last[*Fetch](s.told) != nil {
+		t.Fatalf("behind is %v, and it has sent %v", s.successor.behind(), last[*Fetch](s.told))
 	}
 }
 

@@ -56,7 +56,7 @@ func TestAFillTurnsFromASilentSourceAtOnceAndTakesEitherAnswer(t *testing.T) {
 
 func TestANewcomerYieldsToASwap(t *testing.T) {
 	s := newAiling(4, Record{View: stable(1, 1, 2, 3)})
-	s.Join(3)
+	s.Newcomer.Join(3)
 	s.peer = 2
 	s.hear(3, &Listing{ID: s.lists[3]})
 	if s.runFor(time.Second); last[*Prepare](s.told) != nil {
@@ -71,10 +71,10 @@ func TestANewcomerYieldsToASwap(t *testing.T) {
 func TestADeadNewcomersProposalIsFinishedAtOnce(t *testing.T) {
 	s := newAiling(1, Record{View: stable(1, 1, 2, 3), Since: 1})
 	s.hear(4, &Accept{Ballot: paxos.Ballot{Round: 1, Boot: 4}, Members: []quorum.ServerID{1, 2, 4}})
-	if s.FinishProposalOf(2); last[*Prepare](s.told) != nil {
+	if s.Agreement.FinishProposalOf(2); last[*Prepare](s.told) != nil {
 		t.Fatal("it outbid a live proposer")
 	}
-	if s.FinishProposalOf(4); last[*Prepare](s.told) == nil {
+	if s.Agreement.FinishProposalOf(4); last[*Prepare](s.told) == nil {
 		t.Fatal("it left the proposal to a dead proposer")
 	}
 }
@@ -82,7 +82,7 @@ func TestADeadNewcomersProposalIsFinishedAtOnce(t *testing.T) {
 // A server whose timers all run late finds its peers overdue each time it looks, and no swap ever comes.
 func TestANewcomerDoesNotYieldForEver(t *testing.T) {
 	s := newAiling(4, Record{View: stable(1, 1, 2, 3)})
-	s.Join(3)
+	s.Newcomer.Join(3)
 	s.peer = 2
 	s.hear(3, &Listing{ID: s.lists[3]})
 	if s.runFor(10 * time.Second); last[*Prepare](s.told) == nil {

@@ -81,98 +81,113 @@ func findTentative(tentatives []Tentative, e register.Entry) (Tentative, bool) {
 	return Tentative{}, false
 }
 
-// tentativesOf lists those of some versions that are tentative here, for a puller to take over.
-func (s *Shard) tentativesOf(entries []register.Entry) (tentatives []Tentative) {
+// polls keeps the list of a copy's tentative tags in its record, and settles them (poll.go).
+type polls struct {
+	*local
+	saved  *Saved
+	loader *Loader
+
+	changes int              // see tellCopy
+	unable  []unableToAnswer // in this era
+}
+
+func (ps *polls) endEra() { ps.unable = nil }
+
+// of lists those of some versions that are tentative here, for a puller to take over.
+func (ps *polls) of(entries []register.Entry) (tentatives []Tentative) {
 	for _, e := range entries {
-		if d, ok := findTentative(s.record.Tentatives, e); ok {
+		if d, ok := findTentative(ps.record.Tentatives, e); ok {
 			tentatives = append(tentatives, d)
 		}
 	}
 	return tentatives
 }
 
-// takeTentatively is for a tag that g has just taken alone, in place of displaced. It goes on from a source's polls if there are any.
-func (s *Shard) takeTentatively(g *gather, e register.Entry, displaced register.Version) {
+// begin is for a tag that g has just taken alone, in place of displaced. It goes on from a source's polls if there are any.
+func (ps *polls) begin(g *gather, e register.Entry, displaced register.Version) {
 	d := Tentative{Name: e.Name, Tag: e.Tag, Fallback: displaced.Tag, FallbackDeleted: displaced.Value.Deleted}
-	if view := s.record.View; view.Joint() {
+	if view := ps.record.View; view.Joint() {
 		d.Polls = []Poll{newPoll(view.Current, g.pulled...)} // this copy has all that they have
 	}
 	if theirs, ok := findTentative(g.unreadable.tentatives, e); ok {
 		d = d.with(theirs)
 	}
 	if len(d.Polls) > 0 && !register.Internal(e.Name) {
-		s.keepTentative(s.withOwnAnswer(d))
-	} else if _, earlier := findTentative(s.record.Tentatives, e); earlier {
-		s.setTentatives(s.tentativesBut(e.Name)) // its fallback may be below what has just been displaced
+		ps.keep(ps.withOwnAnswer(d))
+	} else if _, earlier := findTentative(ps.record.Tentatives, e); earlier {
+		ps.keepForGood(e.Name) // its fallback may be below what has just been displaced
 	}
 }
 
 // withOwnAnswer adds this server to the polls of the configurations that its present copy was a member of.
-func (s *Shard) withOwnAnswer(d Tentative) Tentative {
+func (ps *polls) withOwnAnswer(d Tentative) Tentative {
 	var own Tentative
 	for _, p := range d.Polls {
-		if p.Config.Has(s.self) && s.record.Since != 0 && s.record.Since <= p.Config.Number {
-			own.Polls = append(own.Polls, newPoll(p.Config, s.self))
+		if p.Config.Has(ps.self) && ps.record.Since != 0 && ps.record.Since <= p.Config.Number {
+			own.Polls = append(own.Polls, newPoll(p.Config, ps.self))
 		}
 	}
 	return d.with(own)
 }
 
-// keepTentative replaces any tentative tag of the same object.
-func (s *Shard) keepTentative(d Tentative) {
-	tentatives := s.tentativesBut(d.Name)
-	if len(tentatives) < s.host.Limits().Withheld && len(d.Polls) <= maxPolls {
+// keep replaces any tentative tag of the same object.
+func (ps *polls) keep(d Tentative) {
+	tentatives := ps.allBut(d.Name)
+	if len(tentatives) < ps.host.Limits().Withheld && len(d.Polls) <= maxPolls {
 		tentatives = append(tentatives, d)
 	}
-	s.setTentatives(tentatives)
+	ps.set(tentatives)
 }
 
-func (s *Shard) tentativesBut(name string) []Tentative {
-	return slices.DeleteFunc(slices.Clone(s.record.Tentatives), func(d Tentative) bool { return d.Name == name })
+// keepForGood is for an object whose tag the copy will not go back from.
+func (ps *polls) keepForGood(name string) { ps.set(ps.allBut(name)) }
+
+func (ps *polls) allBut(name string) []Tentative {
+	return slices.DeleteFunc(slices.Clone(ps.record.Tentatives), func(d Tentative) bool { return d.Name == name })
 }
 
-func (s *Shard) setTentatives(tentatives []Tentative) {
-	if s.record.Tentatives = tentatives; len(tentatives) == 0 {
-		s.record.Tentatives = nil
+func (ps *polls) set(tentatives []Tentative) {
+	if ps.record.Tentatives = tentatives; len(tentatives) == 0 {
+		ps.record.Tentatives = nil
 	}
-	s.save()
-	s.tellTentatives()
+	ps.save()
+	ps.tellCopy()
 }
 
-// tellTentatives is for a list that has just been saved. The copy vouches for a tag only once the disk no longer calls it tentative.
-func (s *Shard) tellTentatives() {
-	c := s.copy
-	c.AddTentative(s.tentativeEntries())
-	s.tentativeChanges++
-	change := s.tentativeChanges
-	s.host.AfterSync(func() {
-		if s.copy == c && s.tentativeChanges == change {
-			c.SetTentative(s.tentativeEntries())
+// tellCopy is for a list that has just been saved. The copy vouches for a tag only once the disk no longer calls it tentative.
+func (ps *polls) tellCopy() {
+	c := ps.copy
+	c.AddTentative(ps.entries())
+	ps.changes++
+	change := ps.changes
+	ps.host.AfterSync(func() {
+		if ps.copy == c && ps.changes == change {
+			c.SetTentative(ps.entries())
 		}
 	})
 }
 
-func (s *Shard) tentativeEntries() (entries []register.Entry) {
-	for _, d := range s.record.Tentatives {
+func (ps *polls) entries() (entries []register.Entry) {
+	for _, d := range ps.record.Tentatives {
 		entries = append(entries, d.entry())
 	}
 	return entries
 }
 
-// settleTentative is told of each version that the copy takes in. The value itself settles a tentative tag, as does a later write.
-func (s *Shard) settleTentative(e register.Entry) {
+// settle is told of each version that the copy takes in. The value itself settles a tentative tag, as does a later write.
+func (ps *polls) settle(e register.Entry) {
 	ended := func(d Tentative) bool { return d.Name == e.Name && (d.Tag.Less(e.Tag) || d.Tag == e.Tag && !e.Damaged) }
-	if slices.ContainsFunc(s.record.Tentatives, ended) {
-		s.setTentatives(s.tentativesBut(e.Name))
+	if slices.ContainsFunc(ps.record.Tentatives, ended) {
+		ps.keepForGood(e.Name)
 	}
 }
 
-// tentativesIn returns the tentative tags that the copy will have in a later view. It has no polls for views that it skips.
-func (s *Shard) tentativesIn(view quorum.View) (tentatives []Tentative) {
-	was, is := s.record.View.Newest(), view.Newest()
-	for _, d := range s.record.Tentatives {
+// carriedInto returns the tentative tags that the copy will have in a later view. It has no polls for views that it skips.
+func (ps *polls) carriedInto(view quorum.View) (tentatives []Tentative) {
+	was, is := ps.record.View.Newest(), view.Newest()
+	for _, d := range ps.record.Tentatives {
 		if len(is.Members) != len(was.Members) || slices.ContainsFunc(is.Members, func(id quorum.ServerID) bool { return !was.Has(id) }) {
-			d = s.withOwnAnswer(d.with(Tentative{Polls: []Poll{newPoll(was)}}))
+			d = ps.withOwnAnswer(d.with(Tentative{Polls: []Poll{newPoll(was)}}))
 		}
 		if is.Number <= was.Number+1 && len(d.Polls) <= maxPolls {
 			tentatives = append(tentatives, d)
@@ -181,10 +196,10 @@ func (s *Shard) tentativesIn(view quorum.View) (tentatives []Tentative) {
 	return tentatives
 }
 
-// dropSettledTentatives is for when no member has a tag that this copy lacks. Nobody then needs the proof any more.
-func (s *Shard) dropSettledTentatives() {
-	settled := func(d Tentative) bool { return s.lacks(d.entry()) }
-	if slices.ContainsFunc(s.record.Tentatives, settled) {
-		s.setTentatives(slices.DeleteFunc(slices.Clone(s.record.Tentatives), settled))
+// dropSettled is for when no member has a tag that this copy lacks. Nobody then needs the proof any more.
+func (ps *polls) dropSettled() {
+	settled := func(d Tentative) bool { return ps.lacks(d.entry()) }
+	if slices.ContainsFunc(ps.record.Tentatives, settled) {
+		ps.set(slices.DeleteFunc(slices.Clone(ps.record.Tentatives), settled))
 	}
 }

@@ -107,13 +107,13 @@ func newStage(self quorum.ServerID, view quorum.View, v register.Version) *stage
 // have accepted the same members already, under an earlier ballot.
 func (s *stage) collect(earlier paxos.Ballot) {
 	c := s.View().Current
-	s.CollectTombstones(1, 0)
-	for !s.tombstoneGC.floored {
+	s.GC.Collect(1, 0)
+	for !s.GC.round.floored {
 		s.othersHold()
 	}
 	s.othersHold()
 	for _, id := range c.Members[1:] {
-		s.hear(id, &Listing{ID: s.pulls[0].id})
+		s.hear(id, &Listing{ID: s.Puller.pulls[0].id})
 	}
 	ballot := last[*Prepare](s.told).Ballot
 	s.hear(2, &Promise{Ballot: ballot, Accepted: earlier, Members: c.Members})
@@ -198,7 +198,7 @@ func TestOneRoundCollectsAFloodOfDeletes(t *testing.T) {
 // create the object above it, and both would seem to have found the object absent.
 func TestTombstoneGCWaitsUntilEveryMemberHasCaughtUp(t *testing.T) {
 	member := newStage(1, stable(1, 1, 2, 3), tombstone)
-	member.CollectTombstones(1, 0)
+	member.GC.Collect(1, 0)
 	member.othersHold()
 	member.othersHold()
 	if last[*Prepare](member.told) != nil {
@@ -228,9 +228,9 @@ func TestAProposalKeepsOnlyItsOwnTombstone(t *testing.T) {
 	}
 
 	collector := newStage(1, stable(1, 1, 2, 3), tombstone)
-	collector.CollectTombstones(1, 0)
-	collector.hear(2, &Holding{ID: collector.tombstoneGC.id, Staying: answer.Staying})
-	if page := collector.tombstoneGC.pages[0]; len(page) > 0 {
+	collector.GC.Collect(1, 0)
+	collector.hear(2, &Holding{ID: collector.GC.round.id, Staying: answer.Staying})
+	if page := collector.GC.round.pages[0]; len(page) > 0 {
 		t.Fatalf("the collector will still drop %v", page)
 	}
 }
@@ -239,8 +239,8 @@ func TestAProposalKeepsOnlyItsOwnTombstone(t *testing.T) {
 func TestTombstonesOutliveTheRetryWindow(t *testing.T) {
 	for age, collects := range map[time.Duration]bool{50 * time.Microsecond: true, timing.RetryWindow: false} {
 		s := newStage(1, quorum.View{Current: quorum.Config{Number: 1, Members: []quorum.ServerID{1, 2, 3}}}, tombstone)
-		if s.CollectTombstones(1, age); (s.tombstoneGC != nil) != collects {
-			t.Errorf("with an age of %v, the GC is %+v", age, s.tombstoneGC)
+		if s.GC.Collect(1, age); (s.GC.round != nil) != collects {
+			t.Errorf("with an age of %v, the GC is %+v", age, s.GC.round)
 		}
 	}
 }
@@ -248,13 +248,13 @@ func TestTombstonesOutliveTheRetryWindow(t *testing.T) {
 // The GC's proposal gets no answer. It is not repeated, and the view may never change again.
 func TestAFailedGCKeepsNoListOfTombstones(t *testing.T) {
 	s := newStage(1, stable(1, 1, 2, 3), tombstone)
-	s.CollectTombstones(1, 0)
+	s.GC.Collect(1, 0)
 	s.othersHold()
 	s.othersHold()
 	for _, id := range s.View().Current.Members[1:] {
-		s.hear(id, &Listing{ID: s.pulls[0].id})
+		s.hear(id, &Listing{ID: s.Puller.pulls[0].id})
 	}
-	if s.runFor(timing.CollectStep + timing.Resend); s.tombstoneGC != nil || s.proposal.tombstoneGC != nil {
+	if s.runFor(timing.CollectStep + timing.Resend); s.GC.round != nil || s.Agreement.proposal.prepared != nil {
 		t.Fatal("the shard still holds the GC")
 	}
 }
@@ -262,7 +262,7 @@ func TestAFailedGCKeepsNoListOfTombstones(t *testing.T) {
 // The member has been removed, and the first that it hears of that is a later joint view.
 func TestATombstoneGCEndsWithItsCopy(t *testing.T) {
 	member := newStage(1, stable(1, 1, 2, 3), tombstone)
-	member.CollectTombstones(1, 0)
+	member.GC.Collect(1, 0)
 	member.Learn(quorum.View{Current: stable(2, 2, 3, 4).Current, Next: stable(3, 2, 3, 5).Current})
 	member.beginRetiring()
 	member.drop()

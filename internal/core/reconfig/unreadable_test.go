@@ -63,7 +63,7 @@ func TestATagTravelsAloneOnlyAfterAStartingMemberHasHadItsSay(t *testing.T) {
 	for check, want := range map[time.Duration]time.Duration{0: 30 * time.Second, 41 * time.Second: 70 * time.Second, time.Hour: 89 * time.Second} {
 		s, g := checkStage{&stage{}, check}, &gather{}
 		s.Shard = NewShard(1, s, Record{View: stable(1, 1, 2, 3), Since: 1})
-		for !s.takesTagsAlone(g, 2, []register.Entry{{Name: "k", Tag: version(9).Tag}}) {
+		for !s.Puller.takesTagsAlone(g, 2, []register.Entry{{Name: "k", Tag: version(9).Tag}}) {
 			s.now += time.Second
 		}
 		if s.now != want {
@@ -76,13 +76,13 @@ func TestATagTravelsAloneOnlyAfterAStartingMemberHasHadItsSay(t *testing.T) {
 func TestATagThatTravelsAloneKeepsItsExpiry(t *testing.T) {
 	source, lost := newDiskStage(stable(1, 1, 2, 3), true), register.Entry{Name: "k", Tag: version(9).Tag, Damaged: true, Expires: 99}
 	source.Copy().Restore(lost)
-	source.sendValues(2, &Fetch{Entries: []register.Entry{{Name: "k", Tag: lost.Tag}}}, 1, 0)
+	source.source.sendValues(2, &Fetch{Entries: []register.Entry{{Name: "k", Tag: lost.Tag}}}, 1, 0)
 	source.runFor(0)
 	for how, take := range map[string]func(diskStage, []register.Entry){
 		"a fill": func(s diskStage, entries []register.Entry) {
-			s.keepTags(&pull{gather: &gather{}, ended: true}, entries)
+			s.Puller.keepTags(&pull{gather: &gather{}, ended: true}, entries)
 		},
-		"a catch-up": func(s diskStage, entries []register.Entry) { s.KeepUnread(entries, func() {}) },
+		"a catch-up": func(s diskStage, entries []register.Entry) { s.Puller.KeepUnread(entries, func() {}) },
 	} {
 		s := diskStage{&stage{}}
 		s.Shard = NewShard(2, quietStage{s}, Record{View: stable(1, 1, 2, 3), Since: 1})

@@ -1,32 +1,45 @@
 package reconfig
 
 import (
-	"cmp"
-	"slices"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
+// Newcomer gets this server a seat, in one of three ways: it warms a new copy (Join), it
+// stands in with an empty one (standin.go), or it brings its old one up to date (reclaim.go).
+type Newcomer struct {
+	*local
+	puller    *Puller
+	damage    *Damage
+	agreement *Agreement
+
+	backfilling     bool          // in this era
+	seatWantedUntil time.Duration // until then, another is probably warming to take this server's seat; likewise
+}
+
+func (nc *Newcomer) endEra() { nc.backfilling, nc.seatWantedUntil = false, 0 }
+
 // Join starts to make this server a member in place of out, or in addition if
 // out is zero. It reports false if the shard can't take a newcomer just now.
-func (s *Shard) Join(out quorum.ServerID) bool {
-	view := s.record.View
-	if s.role != roleNone || s.Muted() || view.Joint() || view.Has(s.self) {
+func (nc *Newcomer) Join(out quorum.ServerID) bool {
+	view := nc.record.View
+	if nc.role != roleNone || nc.Muted() || view.Joint() || view.Has(nc.self) {
 		return false
 	}
-	members := replaced(view.Current, out, s.self)
+	members := replaced(view.Current, out, nc.self)
 
-	s.beginWarming()
-	s.host.Reached(Warming)
-	s.announceWarming(members)
-	s.gather(&gather{
-		paced: true, fromComplete: true, first: s.bulkSource(out),
+	nc.beginWarming()
+	nc.host.Reached(Warming)
+	nc.announceWarming(members)
+	nc.puller.gather(&gather{
+		paced: true, fromComplete: true, first: nc.puller.bulkSource(out),
 		enough: func(pulled quorum.Set) bool { return len(pulled) > 0 },
 		done: func(ok bool) {
 			if ok {
-				s.yieldToSwap(members, func() {
-					s.whenMajorityAnswers(func() { s.afterDiskCheck(func() { s.consent(members, 0) }) })
+				nc.agreement.yieldToSwap(members, func() {
+					nc.whenMajorityAnswers(func() { nc.afterDiskCheck(func() { nc.consent(members, 0) }) })
 				})
 			}
 		},
@@ -36,54 +49,34 @@ func (s *Shard) Join(out quorum.ServerID) bool {
 
 // whenMajorityAnswers runs f once a majority of the members seems to answer. Without one, a newcomer would
 // consent in vain, and its copy could then take in none of the last member's later writes (rescue/handoff.go).
-func (s *Shard) whenMajorityAnswers(f func()) {
-	answers := func(id quorum.ServerID) bool { return !s.host.Peer(id).Suspect }
-	if s.record.View.Current.Majority(answers) {
+func (nc *Newcomer) whenMajorityAnswers(f func()) {
+	answers := func(id quorum.ServerID) bool { return !nc.host.Peer(id).Suspect }
+	if nc.record.View.Current.Majority(answers) {
 		f()
 		return
 	}
-	s.after(timing.FastPoll, func() { s.whenMajorityAnswers(f) })
-}
-
-// yieldToSwap runs f, which proposes members, once none of those is failing. A shard has one
-// handover at a time, so one that began now would delay the stand-in by its whole length.
-func (s *Shard) yieldToSwap(members []quorum.ServerID, f func()) {
-	if s.awaitsSwap(members) {
-		s.after(timing.Tick, func() { s.yieldToSwap(members, f) })
-		return
-	}
-	f()
-}
-
-// awaitsSwap reports whether one of members is failing. It does so for timing.Swap at most in each view,
-// because a member may be overdue at every look and yet never be voted out.
-func (s *Shard) awaitsSwap(members []quorum.ServerID) bool {
-	if !slices.ContainsFunc(members, s.host.Failing) {
-		return false
-	}
-	s.yieldUntil = cmp.Or(s.yieldUntil, s.host.Now()+timing.Swap)
-	return s.host.Now() < s.yieldUntil
+	nc.after(timing.FastPoll, func() { nc.whenMajorityAnswers(f) })
 }
 
 // announceWarming asks the members to put off tombstone GC while this server is
 // copying. A GC changes the view, which restarts the warm-up from nothing: the
 // newcomer may already have copied a value whose tombstone was then dropped.
-func (s *Shard) announceWarming(members []quorum.ServerID) {
-	if s.Warming() {
-		s.tellAll(s.record.View.Current.Members, &IsWarming{Members: members})
-		s.after(timing.PacedPull/4, func() { s.announceWarming(members) })
+func (nc *Newcomer) announceWarming(members []quorum.ServerID) {
+	if nc.Warming() {
+		nc.tellAll(nc.record.View.Current.Members, &IsWarming{Members: members})
+		nc.after(timing.PacedPull/4, func() { nc.announceWarming(members) })
 	}
 }
 
 // consent records durably that this server will be a member if it is chosen. Once
 // it has proposed, any member may finish the proposal, so the server must keep its
 // copy until the successor is decided.
-func (s *Shard) consent(members []quorum.ServerID, standsInFor quorum.ServerID) {
-	s.recordConsent(members, standsInFor)
-	s.afterSync(func() {
-		s.copy.SetView(s.record.View, s.configRange())
-		s.host.Reached(Consented)
-		s.advance()
+func (nc *Newcomer) consent(members []quorum.ServerID, standsInFor quorum.ServerID) {
+	nc.recordConsent(members, standsInFor)
+	nc.afterSync(func() {
+		nc.copy.SetView(nc.record.View, nc.configRange())
+		nc.host.Reached(Consented)
+		nc.parent.advance()
 	})
 }
 
@@ -95,10 +88,10 @@ func (s *Shard) consent(members []quorum.ServerID, standsInFor quorum.ServerID) 
 // consent, both would take a successor that names the id for their own, and each
 // could form a quorum with a different member. The wait costs nothing, since the
 // newcomer's proposal needs the same majority.
-func (s *Shard) afterDiskCheck(f func()) {
-	if s.record.View.Current.Majority(s.host.Linked().Has) {
+func (nc *Newcomer) afterDiskCheck(f func()) {
+	if nc.record.View.Current.Majority(nc.host.Linked().Has) {
 		f()
 		return
 	}
-	s.after(timing.FastPoll, func() { s.afterDiskCheck(f) })
+	nc.after(timing.FastPoll, func() { nc.afterDiskCheck(f) })
 }

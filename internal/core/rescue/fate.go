@@ -220,7 +220,7 @@ func (s *Shard) ofOrphan(j *merge, name string) evidence {
 }
 
 func (s *Shard) inDoubtName(name string, tag register.Tag) string {
-	return s.shard.SavedName(inDoubtFolder+reconfig.VersionedName(name, tag), tag)
+	return s.shard.Saved.Name(inDoubtFolder+reconfig.VersionedName(name, tag), tag)
 }
 
 func (s *Shard) saveInDoubt(j *merge, o reconfig.Object) {
@@ -247,14 +247,14 @@ func (s *Shard) saveOwnInDoubt(j *merge, entries []register.Entry, page *reconfi
 		names, bytes = append(names, e.Name), bytes+e.Size
 	}
 	page = clonePage(page)
-	s.shard.LoadForSalvage(names, func(versions []register.Version, refused []string) {
+	s.shard.Loader.LoadForSalvage(names, func(versions []register.Version, refused []string) {
 		for i, v := range versions {
 			switch {
 			case v.Tag != entries[i].Tag:
 				return // the page is asked for again
 			case slices.Contains(refused, names[i]):
 				if s.shard.Copy().Entry(names[i]).Tag == v.Tag {
-					s.shard.SaveUnreadAs(s.inDoubtName(names[i], v.Tag), names[i])
+					s.shard.Saved.KeepUnreadAs(s.inDoubtName(names[i], v.Tag), names[i])
 					s.noteInDoubt(j)
 				}
 			case v.Value.Damaged:

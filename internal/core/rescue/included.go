@@ -43,7 +43,7 @@ func (s *Shard) NoteIncluded(m *reconfig.Included) { s.included = inclusion{m.Di
 func (s *Shard) releaseIfIncluded() {
 	in, view := s.included, s.shard.View()
 	if in.config != 0 && view.Newest().Number >= in.config && !reconfig.Overrules(view, in.config) {
-		s.shard.Release(in.digest)
+		s.shard.Salvage.Release(in.digest)
 		s.included = inclusion{}
 	}
 }

@@ -25,14 +25,14 @@ func TestARefusedValueThatIsInDoubtStopsNoMerge(t *testing.T) {
 	s.Shard = reconfig.NewShard(1, s, reconfig.Record{View: stable(2, 2, 3, 4)})
 	s.rescue = NewShard(0, 1, s, s.Shard, nil, 0)
 	s.Wake()
-	s.OpenForSalvage()
+	s.Salvage.Open()
 	disk, whole := withGaps(underCollected{rmw: 1}.page()), reconfig.Page{AsOf: 3, Horizon: afterGC}
 	for i, page := range []reconfig.Page{disk, whole} {
 		page.ID = uint64(i + 1)
 		j := &merge{requester: 2, source: reconfig.Source{Server: 2}, pageID: page.ID}
 		s.rescue.era().merges = append(s.rescue.era().merges, j)
 		s.rescue.mergePage(2, &page)
-		s.ValueUnreadable("k", s.Copy().Entry("k").Tag, true)
+		s.Damage.ValueUnreadable("k", s.Copy().Entry("k").Tag, true)
 		if s.runFor(5 * time.Second); !j.done {
 			t.Fatalf("merge %d has not ended", i)
 		}

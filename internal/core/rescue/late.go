@@ -38,14 +38,14 @@ func (s *Shard) takeLate(j *merge, page *reconfig.Page, known register.Horizon) 
 		case have.Damaged && have.Tag == tag:
 			own.Keep(o.Name, o.Version)
 		case have.Damaged && tag.Less(have.Tag):
-			s.shard.SaveDisplaced(o.Name, o.Version) // as if it had come first
+			s.shard.Saved.KeepDisplaced(o.Name, o.Version) // as if it had come first
 		case !have.Tag.Less(tag) || o.Name == piecedMarker.Name:
 		case reconfig.IsSaved(o.Name, tag) || s.takesInPlace(j, page, o):
 			own.Keep(o.Name, o.Version)
 			s.host.Reached(reconfig.TookLate)
 		case have.Tag.IsZero() && o.Version.Value.Deleted || s.fateOf(j, page, known, o) == deleted:
 		default:
-			s.shard.SaveDisplaced(o.Name, o.Version)
+			s.shard.Saved.KeepDisplaced(o.Name, o.Version)
 			if !j.partial {
 				s.host.Reached(reconfig.SavedLate)
 			}

@@ -168,7 +168,7 @@ func TestAMergedCopyIsReleasedOnlyAsItWas(t *testing.T) {
 			s.runFor(0)
 		}
 		s.Learn(stable(tc.view, 5))
-		if s.rescue.releaseIfIncluded(); s.Overruled() == tc.want {
+		if s.rescue.releaseIfIncluded(); s.Salvage.Overruled() == tc.want {
 			t.Errorf("%s: the copy is released: %v", what, !tc.want)
 		}
 	}

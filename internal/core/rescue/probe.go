@@ -32,13 +32,13 @@ func (s *Shard) probeQuorum() {
 func (s *Shard) answerProbe(to quorum.ServerID, id uint64) {
 	if s.shard.Serves() {
 		s.cancelSalvage(reconfig.ForHandoff)
-		m := s.shard.InstalledMessage(id)
+		m := s.shard.Damage.InstalledMessage(id)
 		s.afterSync(func() { s.tell(to, m) })
 	}
 }
 
 func (s *Shard) countProbe(from quorum.ServerID, id uint64) {
-	if p := s.era().probe; p != nil && p.id == id && p.answered.Add(from) && s.shard.View().Quorum(p.answered.Has) && !s.shard.Overruled() && !s.shard.OwesSaved() {
+	if p := s.era().probe; p != nil && p.id == id && p.answered.Add(from) && s.shard.View().Quorum(p.answered.Has) && !s.shard.Salvage.Overruled() && !s.shard.Saved.Owed() {
 		s.shard.Abandon()
 	}
 }

@@ -99,7 +99,7 @@ func (s *Shard) gatherFallbacks(entries []register.Entry) {
 	enough := func(pulled quorum.Set) bool {
 		return current.MeetsEveryMajority(func(id quorum.ServerID) bool { return id != s.self && pulled.Has(id) })
 	}
-	s.shard.Survey(entries, enough, f.note, func(ok bool) {
+	s.shard.Puller.Survey(entries, enough, f.note, func(ok bool) {
 		switch r := s.retraction; {
 		case s.era().fallbacks != f:
 		case !ok:

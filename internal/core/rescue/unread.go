@@ -33,9 +33,9 @@ func (s *Shard) keepUnread(j *merge, page *reconfig.Page, known register.Horizon
 		return e == reconfig.Hidden || collected && evidence.judge(known, e.Name, e.Tag) == deleted
 	})
 	if len(unread) > 0 {
-		s.shard.Backdate(page.AsOf)
+		s.shard.Salvage.Backdate(page.AsOf)
 	}
-	s.shard.KeepUnread(unread, func() {
+	s.shard.Puller.KeepUnread(unread, func() {
 		if slices.Contains(s.era().merges, j) {
 			done()
 		}
@@ -93,7 +93,7 @@ func (s *Shard) fellShort() bool {
 func (s *Shard) makeUpShortfalls() {
 	for _, v := range slices.Clone(s.era().salvages) {
 		passed := func(f shortfall) bool {
-			return v.source.Disk == 0 && !s.shard.Refuses(f.name) || v.source.Disk != 0 && s.host.Now()-f.at > rereadSetAside
+			return v.source.Disk == 0 && !s.shard.Loader.Refuses(f.name) || v.source.Disk != 0 && s.host.Now()-f.at > rereadSetAside
 		}
 		if v.done && v == s.findSalvage(reconfig.ForHandoff, v.source) && slices.ContainsFunc(v.shortfalls, passed) {
 			s.beginSalvage(v.purpose, v.source, v.target, 0).mayBeLate = v.mayBeLate

@@ -10,7 +10,7 @@ var amnesiaBugs = []bug{
 	{"a member with amnesia goes on voting", "reconfig/amnesia.go",
 		"Record{View: view, Orphan: 1, Amnesia: true}", "Record{View: view, Since: 1}"},
 	{"amnesia ends in any view without the server", "reconfig/amnesia.go",
-		"s.lastConsent != 0 && view.Current.Number > s.lastConsent && ", ""},
+		"ag.firstPromisedIn != 0 && view.Current.Number > ag.firstPromisedIn && ", ""},
 	{"amnesia is forgotten at a change of view", "reconfig/shard.go",
 		"lastMember, amnesia", "lastMember, amnesia && view.Has(s.self)"},
 	{"a copy with amnesia is dropped like any orphan", "rescue/probe.go",

@@ -8,7 +8,7 @@ import (
 // displacementBugs show only after a tag has travelled alone, which takes longer than a seed's storm. The simulator's scenes must catch them.
 var displacementBugs = []bug{
 	{"a tag that was taken alone stays for good", "reconfig/unreadable.go",
-		"s.takeTentatively(p.gather, e, v)", ""},
+		"pr.polls.begin(p.gather, e, v)", ""},
 	{"a tentative tag is given up without a poll", "reconfig/tentative.go",
 		"!slices.ContainsFunc(d.Polls, Poll.open)", "true"},
 	{"a tentative tag's fallback ignores the poll", "reconfig/poll.go",

@@ -8,7 +8,7 @@ import (
 // restoreFloorBugs must be caught by the simulator's scenes of a restore.
 var restoreFloorBugs = []bug{
 	{"a floor counts as raised by its horizon alone", "reconfig/floor.go",
-		"raised && s.clearLeftovers(t)", "raised"},
+		"raised && fr.clearLeftovers(t)", "raised"},
 	{"a floor counts as raised once the marker has gone", "reconfig/leftovers.go",
 		"!marked && !slices.ContainsFunc(l.entries, awaited)", "!marked"},
 }

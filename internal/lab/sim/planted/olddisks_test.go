@@ -10,7 +10,7 @@ func init() {
 		{"an old disk votes without catching up", "node/diskcheck.go",
 			"c.unproven && !round.catchUp(s)", "false && !round.catchUp(s)"},
 		{"an old disk gives up on a member that is gone", "reconfig/catchup.go",
-			"|| terms.Excused.Has(id)", "|| terms.Excused.Has(id) || s.host.Peer(id).Down"},
+			"|| terms.Excused.Has(id)", "|| terms.Excused.Has(id) || cu.host.Peer(id).Down"},
 		{"an old disk votes without pulling", "reconfig/catchup.go",
 			"return c.answered.Has(id) ||", "return c.step == 3 || c.answered.Has(id) ||"},
 		{"a disk is proven by its second start", "node/catchup.go",
@@ -22,9 +22,9 @@ func init() {
 		{"an install forgets what a catch-up was promised", "reconfig/shard.go",
 			"view.Newest().Number == before.Newest().Number", "false"},
 		{"a catch-up adopts no acceptance", "reconfig/catchup.go",
-			"m != nil && s.record.Accepted.Less(m.Accepted)", "m != nil && false"},
+			"m != nil && cu.record.Accepted.Less(m.Accepted)", "m != nil && false"},
 		{"a disk that has missed deletes catches up", "reconfig/catchup.go",
-			"s.record.Horizon.Floor >= collected", "true"},
+			"l.record.Horizon.Floor >= collected", "true"},
 	}...)
 }
 
@@ -43,7 +43,7 @@ func TestForgivingBugsAreCaught(t *testing.T) {
 // excusingBugs must be caught by the simulator's scenes of a wait that is ended.
 var excusingBugs = []bug{
 	{"an excuse doesn't restart a catch-up", "reconfig/catchup.go",
-		"s.catchUp.isOutdatedBy(terms.Excused)", "false"},
+		"cu.attempt.isOutdatedBy(terms.Excused)", "false"},
 	{"an excuse holds in every shard and view", "node/forget.go",
 		"slices.Clone(c.excused[s.id])", "slices.Concat(c.excused[0], c.excused[1])"},
 	{"forget takes a running server for destroyed", "node/forget.go",

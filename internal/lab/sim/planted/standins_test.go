@@ -7,16 +7,16 @@ import (
 
 func init() {
 	bugs = append(bugs,
-		bug{"a stand-in passes for filled", "reconfig/handover.go",
-			"	if s.filled.Has(s.self) {", "	if s.filled.Has(s.self) || !s.Complete() {"},
+		bug{"a stand-in passes for filled", "reconfig/fill.go",
+			"	if fl.filled.Has(fl.self) {", "	if fl.filled.Has(fl.self) || !fl.Complete() {"},
 		bug{"a stand-in forgets its bit when the view changes", "reconfig/shard.go",
 			", StandsInFor: s.record.StandsInFor", ""},
 		bug{"a backfill copies from nobody", "reconfig/standin.go",
-			"return current.Majority(pulled.Has)", "return current.Has(s.self)"},
+			"return current.Majority(pulled.Has)", "return current.Has(nc.self)"},
 		bug{"a newcomer warms from a stand-in", "reconfig/warm.go",
 			" fromComplete: true,", ""},
 		bug{"a configuration doesn't mark its stand-in", "reconfig/standin.go",
-			"if !s.Complete() && !current.Has(s.self) {", "if false {"},
+			"if !l.Complete() && !current.Has(l.self) {", "if false {"},
 		bug{"a proposal loses its marks on being adopted", "reconfig/agree.go",
 			", StandIns: rec.ProposalStandIns", ""},
 		bug{"a voted-out server drops its copy before the backfill", "reconfig/state.go",
@@ -24,15 +24,15 @@ func init() {
 		bug{"a server that has just joined stands in", "node/backfill.go",
 			"b.established = founder ||", "b.established = true || founder ||"},
 		bug{"a stand-in is never backfilled", "node/backfill.go",
-			"			s.Backfill(b.leaver(s), b.occupy(&b.filling))\n", ""},
+			"			s.Newcomer.Backfill(b.leaver(s), b.occupy(&b.filling))\n", ""},
 	)
 	rareBugs = append(rareBugs,
 		bug{"a stand-in relies on its inviter's fence", "reconfig/standin.go",
-			"register.Horizon{Fence: s.record.Since - 1}", "register.Horizon{}"},
+			"register.Horizon{Fence: l.record.Since - 1}", "register.Horizon{}"},
 		bug{"a stand-in takes part in tombstone GC", "reconfig/tombstones.go",
-			" || !s.Complete()", ""},
+			" || !gc.Complete()", ""},
 		bug{"a kept copy rejoins after a tombstone GC that it missed", "reconfig/pull.go",
-			"p.gather.reclaims && s.missedTombstoneGC(p.gather, source)", "false"},
+			"p.gather.reclaims && pr.missedTombstoneGC(p.gather, source)", "false"},
 	)
 }
 
@@ -40,7 +40,7 @@ func init() {
 // or time rather than a promise, and so no random seed would object to them.
 var sceneBugs = []bug{
 	{"a stand-in votes without the horizon", "reconfig/standin.go",
-		"	s.raiseHorizon(m.Horizon)\n", ""},
+		"	nc.raiseHorizon(m.Horizon)\n", ""},
 	{"one member's word convicts another", "detector/detector.go",
 		"return id == self || d.Accuses", "return true || d.Accuses"},
 	{"a cut-off region is replaced", "node/failover.go",
@@ -50,7 +50,7 @@ var sceneBugs = []bug{
 	{"a voted-out server never takes its seat back", "node/backfill.go",
 		"case s.CanReclaim() && b.live && !b.judge.Relapsed():", "case false:"},
 	{"a voted-out server tries only once", "reconfig/reclaim.go",
-		"s.pauseReclaiming", "func() {}"},
+		"nc.pauseReclaiming", "func() {}"},
 	{"a drain holds its seats until it is killed", "node/failover.go",
 		"now >= f.resignAt", "false"},
 	{"the health counts a stand-in as a copy", "node/health.go",

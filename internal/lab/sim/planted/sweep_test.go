@@ -14,7 +14,7 @@ var sweepBugs = []bug{
 	{"a sweep ignores later ballots", "expiry/sweep.go",
 		" || ballot.Less(last)", " || false && ballot.Less(last)"},
 	{"a sweep asks no other member", "reconfig/sweep.go",
-		"w, view := s.sweeps[i], s.record.View", "w, view := s.sweeps[i], s.record.View\n\tw.answered = view.Members()"},
+		"w, view := sw.sweeps[i], sw.record.View", "w, view := sw.sweeps[i], sw.record.View\n\tw.answered = view.Members()"},
 	{"each attempt at a put dates its expiry", "register/write.go",
 		"v.Tag.Time + uint64(", "w.attempt.Until + uint64("},
 	{"a sequencer goes on under a closed ballot", "update/sequencer.go",

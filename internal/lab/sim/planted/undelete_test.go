@@ -10,9 +10,9 @@ var undeleteBugs = []bug{
 	{"a round's floor is just above its tombstones", "reconfig/tombstones.go",
 		"if b.floor == 0 {", "if true {"},
 	{"an old disk takes its seat back from a stand-in", "reconfig/reclaim.go",
-		"s.missedDeletes(source.Collected)", "false"},
+		"pr.missedDeletes(source.Collected)", "false"},
 	{"a floor vouches for a round without its disk", "reconfig/catchup.go",
-		"!s.record.View.Has(s.self) || !s.predates(fence)", "true"},
+		"!cu.record.View.Has(cu.self) || !cu.predates(fence)", "true"},
 	{"a second start takes hearsay for the disk's past", "reconfig/shard.go",
 		"cmp.Or(record.Past, ", "cmp.Or("},
 }
