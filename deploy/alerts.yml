@@ -191,3 +191,24 @@ groups:
         annotations:
           summary: "The servers' certificate expires within 30 days."
           runbook: docs/runbook.md#the-certificate-is-expiring
+
+      # These two are for daily backups: change the 26 hours if yours are rarer. This one needs the node
+      # exporter's textfile collector, and 'theseus backup --metrics-file'.
+      - alert: TheseusBackupsStopped
+        expr: time() - theseus_backup_success_timestamp_seconds > 26 * 3600
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No backup from {{ $labels.instance }} has succeeded for over a day."
+          runbook: docs/runbook.md#backups-have-stopped
+
+      # This one needs kube-state-metrics. The chart's CronJob is NAME-backup, beside the Service NAME-peers.
+      - alert: TheseusScheduledBackupsStopped
+        expr: >-
+          time() - max by (job, namespace, cronjob) (kube_cronjob_status_last_successful_time or kube_cronjob_created) > 26 * 3600
+          and on (namespace, cronjob) label_replace(kube_service_info, "cronjob", "$1-backup", "service", "(.+)-peers")
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No run of {{ $labels.cronjob }} has succeeded for over a day."
+          runbook: docs/runbook.md#backups-have-stopped

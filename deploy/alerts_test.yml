@@ -313,3 +313,32 @@ tests:
     input_series:
       - {series: 'theseus_copies_awaiting_members{job="c",instance="s"}', values: 0x19 4 0x40}
     alert_rule_test: [{alertname: TheseusCatchUpBlocked, eval_time: 20m}]
+
+  - interval: 5m
+    input_series:
+      - {series: 'theseus_backup_success_timestamp_seconds{job="n",instance="stopped"}', values: 0x330}
+      - {series: 'theseus_backup_success_timestamp_seconds{job="n",instance="daily"}', values: 0x288 86400x42}
+      - {series: 'kube_service_info{job="k",namespace="n",service="stopped-peers"}', values: 1x330}
+      - {series: 'kube_service_info{job="k",namespace="n",service="never-peers"}', values: 1x330}
+      - {series: 'kube_service_info{job="k",namespace="n",service="daily-peers"}', values: 1x330}
+      - {series: 'kube_cronjob_created{job="k",namespace="n",cronjob="stopped-backup"}', values: 0x330}
+      - {series: 'kube_cronjob_created{job="k",namespace="n",cronjob="never-backup"}', values: 0x330}
+      - {series: 'kube_cronjob_created{job="k",namespace="n",cronjob="daily-backup"}', values: 0x330}
+      - {series: 'kube_cronjob_created{job="k",namespace="n",cronjob="not-ours-backup"}', values: 0x330}
+      - {series: 'kube_cronjob_status_last_successful_time{job="k",namespace="n",cronjob="stopped-backup"}', values: 60x330}
+      - {series: 'kube_cronjob_status_last_successful_time{job="k",namespace="n",cronjob="daily-backup"}', values: 60x288 86400x42}
+    alert_rule_test:
+      - {alertname: TheseusBackupsStopped, eval_time: 25h}
+      - {alertname: TheseusScheduledBackupsStopped, eval_time: 25h}
+      - alertname: TheseusBackupsStopped
+        eval_time: 27h
+        exp_alerts:
+          - exp_labels: {job: "n", instance: stopped, severity: critical}
+            exp_annotations: {summary: "No backup from stopped has succeeded for over a day.", runbook: "docs/runbook.md#backups-have-stopped"}
+      - alertname: TheseusScheduledBackupsStopped
+        eval_time: 27h
+        exp_alerts:
+          - exp_labels: {job: k, namespace: "n", cronjob: stopped-backup, severity: critical}
+            exp_annotations: {summary: "No run of stopped-backup has succeeded for over a day.", runbook: "docs/runbook.md#backups-have-stopped"}
+          - exp_labels: {job: k, namespace: "n", cronjob: never-backup, severity: critical}
+            exp_annotations: {summary: "No run of never-backup has succeeded for over a day.", runbook: "docs/runbook.md#backups-have-stopped"}

@@ -58,7 +58,7 @@ func TestServersExportTheMetricsThatAreNamed(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		exported := map[string]bool{}
+		exported := map[string]bool{"theseus_backup_success_timestamp_seconds": true} // by theseus backup
 		for series := range metrics {
 			name, _, _ := strings.Cut(series, "{")
 			exported[name], exported[strings.TrimSuffix(name, "_count")] = true, true

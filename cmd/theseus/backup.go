@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -19,15 +21,15 @@ import (
 func init() {
 	var r remote
 	var opts backup.Options
-	var prefix string
+	var prefix, metricsFile string
 	cmd := &cobra.Command{
 		Use:   "backup DIR | - | s3://BUCKET/PATH",
 		Short: "Copy a running cluster's objects to a new folder, a pipe or object storage",
 		Long: `Copy a running cluster's objects to a new folder, to standard output as a tar
 archive, or to a new path in object storage, with checksums.
 
-Object storage is found through AWS_ENDPOINT_URL and AWS_REGION, and entered with
-AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, ~/.aws/credentials or the machine's role.
+Object storage is found and entered as by AWS's own tools: through the AWS_
+variables, the files in ~/.aws, or the role of the pod or machine.
 
 Each object is at least as new as it was when the backup began. This is no
 snapshot: of two objects written meanwhile, it may have one's new value and the
@@ -36,6 +38,7 @@ other's old.`,
 	}
 	backupFlags(cmd.Flags(), &opts)
 	cmd.Flags().StringVar(&prefix, "prefix", "", "copy only the names that start with this")
+	cmd.Flags().StringVar(&metricsFile, "metrics-file", "", "after a backup has succeeded, write its time to this file, for the node exporter's textfile collector")
 	r.verb(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if out, err := os.Stdout.Stat(); args[0] == backup.Pipe && err == nil && out.Mode()&os.ModeCharDevice != 0 {
 			return errors.New("standard output is a terminal or a device: send it to a file or a pipe")
@@ -49,7 +52,7 @@ other's old.`,
 		if args[0] == backup.Pipe {
 			os.Stdout = os.Stderr // for the report
 		}
-		return r.report(m, "Backed up %s.\n", describeBackup(m))
+		return errors.Join(r.report(m, "Backed up %s.\n", describeBackup(m)), noteSuccess(metricsFile))
 	})
 	cmd.AddCommand(&cobra.Command{
 		Use:   "verify DIR | - | s3://BUCKET/PATH",
@@ -66,6 +69,19 @@ other's old.`,
 			return b.Close()
 		},
 	})
+}
+
+// noteSuccess writes the metric that the alert TheseusBackupsStopped watches, if a path is given.
+func noteSuccess(path string) error {
+	if path == "" {
+		return nil
+	}
+	metrics := prometheus.NewRegistry()
+	promauto.With(metrics).NewGauge(prometheus.GaugeOpts{Name: "theseus_backup_success_timestamp_seconds", Help: "When the last whole backup ended."}).SetToCurrentTime()
+	if err := prometheus.WriteToTextfile(path, metrics); err != nil {
+		return fmt.Errorf("--metrics-file: %w", err)
+	}
+	return nil
 }
 
 func backupFlags(f *pflag.FlagSet, opts *backup.Options) {

@@ -48,7 +48,7 @@ func TestBackupsInObjectStorageAndPipes(t *testing.T) {
 	sh := func(script string) (string, error) {
 		cmd := exec.Command("bash", "-o", "pipefail", "-c", script)
 		cmd.Dir, cmd.Env = dir, append(os.Environ(), "T="+clustertest.Binary(t), "THESEUS_ADDR="+c.Target(), "TMPDIR="+dir,
-			"AWS_ENDPOINT_URL_S3="+endpoint, "AWS_REGION=us-east-1", "AWS_ACCESS_KEY_ID=good", "AWS_SECRET_ACCESS_KEY=secret")
+			"AWS_EC2_METADATA_DISABLED=true", "AWS_ENDPOINT_URL_S3="+endpoint, "AWS_REGION=us-east-1", "AWS_ACCESS_KEY_ID=good", "AWS_SECRET_ACCESS_KEY=secret")
 		out, err := cmd.CombinedOutput()
 		return string(out), err
 	}
@@ -77,10 +77,15 @@ func TestBackupsInObjectStorageAndPipes(t *testing.T) {
 		t.Errorf("tar made no backup of the archive: %v\n%s", err, out)
 	}
 
+	if out, err := sh(`! $T backup s3://full/y --metrics-file m.prom && ! test -e m.prom && $T backup s3://backups/tuesday --metrics-file m.prom &&
+		grep '^theseus_backup_success_timestamp_seconds [1-9]' m.prom`); err != nil {
+		t.Errorf("the metric should follow a success, and nothing else: %v\n%s", err, out)
+	}
+
 	for _, c := range []struct{ script, complaint string }{
 		{"$T backup s3://backups/monday", "not empty"},
 		{"$T backup s3://backups", "lacks a bucket or a path"},
-		{"$T backup s3://nowhere/x", "bucket does not exist"},
+		{"$T backup s3://nowhere/x", "NoSuchBucket"},
 		{"$T backup gs://backups/x", "none of these"},
 		{"AWS_ENDPOINT_URL_S3=minio:9000 $T backup s3://backups/x", "no http or https URL"},
 		{"AWS_ACCESS_KEY_ID=bad $T backup s3://backups/x", "no such access key"},

@@ -4,65 +4,144 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/logging"
 )
 
 // bucket is a path in object storage that speaks S3. An object is durable once its upload has been answered.
+// Its methods must not be called concurrently.
 type bucket struct {
-	client       *minio.Client
+	client       *s3.Client
 	name, prefix string
+	patience     patience
+	answered     bool // any request, ever
 }
 
-// openBucket takes BUCKET/PATH. The endpoint, the region and the credentials come from where AWS's own tools find them.
-func openBucket(path string) (location, error) {
+// openBucket takes BUCKET/PATH. AWS's own library finds the endpoint, the region and the credentials.
+func openBucket(ctx context.Context, path string) (*bucket, error) {
 	name, prefix, _ := strings.Cut(path, "/")
 	if prefix = strings.Trim(prefix, "/"); name == "" || prefix == "" {
 		return nil, fmt.Errorf("%w, and s3://%s lacks a bucket or a path", ErrLocation, path)
 	}
-	address := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
-	endpoint, err := url.Parse(address)
-	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
-		return nil, fmt.Errorf("AWS_ENDPOINT_URL is %q, which is no http or https URL", address)
+	settings, err := awsSettings(ctx)
+	if err != nil {
+		return nil, err
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
-		Secure: endpoint.Scheme == "https",
-		Region: os.Getenv("AWS_REGION"),
+	client := s3.NewFromConfig(settings, func(o *s3.Options) {
+		o.Retryer, o.Logger = aws.NopRetryer{}, logging.Nop{} // see request
+		o.UsePathStyle = o.BaseEndpoint != nil
+		// Some other providers refuse AWS's newer checksums. An upload has its MD5, and a backup its own sums.
+		o.RequestChecksumCalculation, o.ResponseChecksumValidation = aws.RequestChecksumCalculationWhenRequired, aws.ResponseChecksumValidationWhenRequired
 	})
-	return bucket{client, name, prefix + "/"}, err
-}
-
-func (b bucket) claim(ctx context.Context) error {
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix, MaxKeys: 1}) {
-		return cmp.Or(object.Err, errTaken)
+	if address := client.Options().BaseEndpoint; address != nil {
+		if endpoint, err := url.Parse(*address); err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
+			return nil, fmt.Errorf("the endpoint of S3 is set to %q, which is no http or https URL", *address)
+		}
 	}
-	return ctx.Err()
+	return &bucket{client: client, name: name, prefix: prefix + "/", patience: usualPatience}, nil
 }
 
-func (b bucket) write(ctx context.Context, file string, content []byte) error {
-	opts := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
-	opts.SetMatchETagExcept("*")
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+file, bytes.NewReader(content), int64(len(content)), opts)
+// awsSettings fails unless they lead to credentials.
+func awsSettings(ctx context.Context) (aws.Config, error) {
+	// The library would pass over half a key, and act as whoever it finds next.
+	if (os.Getenv("AWS_ACCESS_KEY_ID") == "") != (os.Getenv("AWS_SECRET_ACCESS_KEY") == "") {
+		return aws.Config{}, errors.New("only one of AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY is set")
+	}
+	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_REGION"} {
+		if value := os.Getenv(name); value != strings.TrimSpace(value) {
+			return aws.Config{}, fmt.Errorf("%s has a space or a line ending at one end", name)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, usualPatience.stall)
+	defer cancel()
+	settings, err := config.LoadDefaultConfig(ctx, config.WithDefaultRegion("us-east-1"))
+	if err != nil {
+		return settings, fmt.Errorf("the settings for S3: %w", err)
+	}
+	if _, err := settings.Credentials.Retrieve(ctx); err != nil {
+		return settings, fmt.Errorf("no credentials for S3: %w", err)
+	}
+	return settings, nil
+}
+
+// first returns the first object whose name starts with prefix, if there is any.
+func (b *bucket) first(ctx context.Context, prefix string) (found []types.Object, err error) {
+	err = b.request(ctx, func(ctx context.Context, _ func()) error {
+		page, err := b.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.prefix + prefix), MaxKeys: new(int32(1))})
+		if err == nil {
+			found = page.Contents
+		}
+		return err
+	})
+	return found, err
+}
+
+func (b *bucket) claim(ctx context.Context) error {
+	found, err := b.first(ctx, "")
+	if len(found) > 0 {
+		return errTaken
+	}
 	return err
 }
 
-func (bucket) commit() error { return nil }
-
-func (b bucket) read(ctx context.Context, file string) ([]byte, error) {
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+file, minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, fs.ErrNotExist
-	} else if err != nil {
-		return nil, err
+// write takes a file that is there already for its own if the bytes are the same, as after a lost reply.
+func (b *bucket) write(ctx context.Context, file string, content []byte) error {
+	sum := md5.Sum(content)
+	err := b.request(ctx, func(ctx context.Context, moved func()) error {
+		body := bytes.NewReader(content)
+		_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: &b.name, Key: new(b.prefix + file), IfNoneMatch: new("*"), ContentMD5: new(base64.StdEncoding.EncodeToString(sum[:])),
+			Body: struct {
+				io.Reader
+				io.Seeker
+			}{watched{body, moved}, body},
+		})
+		return err
+	})
+	if status(err) != http.StatusPreconditionFailed {
+		return err
 	}
-	defer body.Close()
-	return io.ReadAll(body)
+	// The listing needs no right to read. But an ETag is no MD5 under some kinds of encryption.
+	if found, _ := b.first(ctx, file); len(found) > 0 && aws.ToString(found[0].Key) == b.prefix+file && aws.ToString(found[0].ETag) == fmt.Sprintf(`"%x"`, sum) {
+		return nil
+	}
+	stored, err := b.read(ctx, file)
+	if err == nil && bytes.Equal(stored, content) {
+		return nil
+	}
+	return fmt.Errorf("%s is there already: %w", file, cmp.Or(err, errTaken))
+}
+
+func (*bucket) commit() error { return nil }
+
+func (b *bucket) read(ctx context.Context, file string) (content []byte, err error) {
+	err = b.request(ctx, func(ctx context.Context, moved func()) error {
+		object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: new(b.prefix + file)})
+		if err != nil {
+			return err
+		}
+		defer object.Body.Close()
+		if content, err = io.ReadAll(watched{object.Body, moved}); err != nil {
+			return fmt.Errorf("%w: %w", errCut, err)
+		}
+		return nil
+	})
+	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
+		return nil, fs.ErrNotExist
+	}
+	return content, err
 }

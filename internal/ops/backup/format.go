@@ -93,7 +93,7 @@ type Backup struct {
 func Open(ctx context.Context, where string, progress func(Tally)) (_ *Backup, err error) {
 	b := &Backup{sums: map[string]string{}}
 	if where != Pipe {
-		b.from, err = locate(where)
+		b.from, err = locate(ctx, where)
 	} else if b.spool, err = os.MkdirTemp("", "theseus-backup-"); err == nil {
 		b.from, err = folder(b.spool), unpack(ctx, pipe{ctx, os.Stdin}, folder(b.spool))
 	}

@@ -41,9 +41,9 @@ var (
 
 // locate refuses any other kind of URL. Such a string is also a valid relative path, so an
 // operator who asked for remote storage would get a backup on the machine that it was meant to outlive.
-func locate(where string) (location, error) {
+func locate(ctx context.Context, where string) (location, error) {
 	if path, ok := strings.CutPrefix(where, "s3://"); ok {
-		return openBucket(path)
+		return openBucket(ctx, path)
 	}
 	if remoteLocation.MatchString(where) && !timeOfDay.MatchString(where) {
 		return nil, fmt.Errorf("%w, and %q is none of these; write ./%s if a folder is meant", ErrLocation, where, where)
