@@ -3,6 +3,7 @@
 package helm
 
 import (
+	"net"
 	"bytes"
 	"fmt"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	apps "k8s.io/api/apps/v1"
 	batch "k8s.io/api/batch/v1"
 	core "k8s.io/api/core/v1"
+	policy "k8s.io/api/policy/v1"
 	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/runtime/serializer"
 	"k8s.io/client-go/kubernetes/scheme"
@@ -27,6 +29,7 @@ func helm(args ...string) ([]byte, error) {
 type release struct {
 	servers *apps.StatefulSet
 	backup  *batch.CronJob
+	budget  *policy.PodDisruptionBudget
 	public  map[string]*core.Service // by DNS name
 }
 
@@ -51,6 +54,8 @@ func render(t *testing.T, name string, values ...string) release {
 			r.servers = o
 		case *batch.CronJob:
 			r.backup = o
+		case *policy.PodDisruptionBudget:
+			r.budget = o
 		case *core.Service:
 			if o.Spec.Type == core.ServiceTypeLoadBalancer {
 				r.public[o.Annotations[hostname]] = o
@@ -121,6 +126,12 @@ func TestOneCluster(t *testing.T) {
 	job := r.backup.Spec.JobTemplate.Spec.Template
 	if labels.SelectorFromSet(r.servers.Spec.Selector.MatchLabels).Matches(labels.Set(job.Labels)) {
 		t.Error("the backup's pod would be taken for a server")
+	}
+	if deadline := r.backup.Spec.JobTemplate.Spec.ActiveDeadlineSeconds; deadline == nil || *deadline >= 24*60*60 {
+		t.Error("a backup that hangs would keep the next day's from starting")
+	}
+	if host, _, err := net.SplitHostPort(strings.ReplaceAll(env(r.servers.Spec.Template.Spec, "", "THESEUS_ADVERTISE"), "$(POD_IP)", "fd00::1")); host != "fd00::1" {
+		t.Errorf("a pod with an IPv6 address advertises %q: %v", host, err)
 	}
 	checkMounted(t, job.Spec, "THESEUS_CA", "THESEUS_TOKEN_FILE")
 }

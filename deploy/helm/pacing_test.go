@@ -66,3 +66,27 @@ func TestServersAreScaledAwayOneAtATime(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainCountsOnTheShortestNotice(t *testing.T) {
+	for values, want := range map[string]string{
+		"":                   "12s", // GKE gives 15
+		"noticeSeconds=null": "12s", // as after an upgrade with --reuse-values
+		"noticeSeconds=100":  "100s",
+		"noticeSeconds=100,gracePeriodSeconds=30": "25s",
+	} {
+		if got := env(render(t, "theseus", "--set", "region=a,"+values).servers.Spec.Template.Spec, "", "THESEUS_NOTICE"); got != want {
+			t.Errorf("with %q the notice is %s", values, got)
+		}
+	}
+}
+
+func TestTwoReclaimedPodsDrainAtOnceIfTheRestCanTakeTheirShards(t *testing.T) {
+	for values, want := range map[string]int{
+		"servers=3,join={b:7400}": 2, "servers=2,join={b:7400}": 1, "servers=8,join={b:7400}": 4,
+		"servers=3": 1, "servers=7": 2, "servers=20": 10, "servers=20,maxUnavailable=1": 1,
+	} {
+		if got := render(t, "theseus", "--set", "region=a,"+values).budget.Spec.MaxUnavailable.IntValue(); got != want {
+			t.Errorf("with %s, %d pods may be evicted at once", values, got)
+		}
+	}
+}

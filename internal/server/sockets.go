@@ -61,7 +61,9 @@ func listen(cfg Config) (_ *sockets, err error) {
 	if s.packets, err = net.ListenPacket("udp", s.peers.Addr().String()); err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	if s.address = cfg.Advertise; s.address == "" {
+	if host, _, err := net.SplitHostPort(cfg.Advertise); err == nil {
+		s.address = underHost(cfg.Advertise, host) // without brackets that the host doesn't need
+	} else {
 		hostname, _ := os.Hostname()
 		s.address = reachableAt(s.peers, hostname)
 	}

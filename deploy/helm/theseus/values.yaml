@@ -10,7 +10,7 @@ servers: 3
 
 # HOST:PORT of servers in other regions, or DNS names for them. This release's own
 # headless service is always included. Pods of all regions must reach each other's
-# IPv4 addresses on port 7400, over TCP and UDP.
+# addresses, in IPv4 or IPv6, on port 7400, over TCP and UDP.
 join: []
 
 # A Secret with the key keys.pem, from the folder named server that
@@ -33,12 +33,20 @@ public:
 backup:
   schedule: "" # as for cron; set it in one region only
   url: "" # s3://BUCKET/PATH; each backup goes in a path below it, and none is ever deleted
+  deadlineSeconds: 21600 # a backup that takes longer is ended, as no other starts while it runs
   storageSecret: theseus-storage # its keys become variables: AWS_REGION, AWS_ACCESS_KEY_ID and so on
   loginSecret: theseus-backup # with the keys ca.pem and token; the token must be able to read everything
   serviceAccount: default
 
-# How long a pod has to drain. Keep it within the notice that nodes are given.
+# The time that a drain counts on. If it isn't done by two thirds of that, its votes go to stand-ins.
+# A reclaimed node gives a pod 15 s on GKE, at most 30 s on AKS, and 120 s on EKS, less any wait for its eviction.
+# Raise it only if no pod can get less. A large drain is then gentler on clients.
+noticeSeconds: 12
+# How long a pod may take to drain when nothing takes its node away, as in an upgrade.
 gracePeriodSeconds: 120
+# How many pods may be evicted at once. A budget can't hold a reclaim back: a pod that waits for it only loses its notice.
+# So by default it is half of them. Without join, it is also few enough to leave five pods, or else one.
+maxUnavailable: ""
 
 persistence:
   # Without it, a pod's disk goes with it, and an upgrade drains each in turn. A new pod

@@ -11,6 +11,7 @@ spec:
   jobTemplate:
     spec:
       backoffLimit: 2
+      activeDeadlineSeconds: {{ .deadlineSeconds | default 21600 | int }}
       template: # without the servers' labels, which their Services select
         spec:
           restartPolicy: Never
