@@ -46,6 +46,8 @@ func TestTheGuide(t *testing.T) {
 				node := exec.Command(testutil.Program(t, "node"), "-e", text)
 				node.Dir = installRedisLibraries(t)
 				want(t, node, blocks[i+1][2])
+			case "python":
+				forEachRedisPy(t, func(t *testing.T, python string) { want(t, exec.Command(python, "-c", text), blocks[i+1][2]) })
 			case "console":
 				sh.play(t, text)
 			}

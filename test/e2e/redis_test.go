@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -34,7 +35,7 @@ func TestRedis(t *testing.T) {
 	t.Run("node-redis, ioredis, connect-redis and keyv", func(t *testing.T) {
 		runScript(t, installRedisLibraries(t), testutil.Program(t, "node"), "libraries.js", port)
 	})
-	t.Run("redis-py", func(t *testing.T) { runScript(t, "testdata/redis", pythonWithRedis(t), "libraries.py", port) })
+	forEachRedisPy(t, func(t *testing.T, python string) { runScript(t, "testdata/redis", python, "libraries.py", port) })
 }
 
 func runScript(t *testing.T, dir, interpreter string, args ...string) {
@@ -47,15 +48,20 @@ func runScript(t *testing.T, dir, interpreter string, args ...string) {
 	}
 }
 
-// pythonWithRedis also tries the system's Python, which is the one that sees Debian's packages.
-func pythonWithRedis(t *testing.T) string {
-	for _, python := range []string{"python3", "/usr/bin/python3"} {
-		if exec.Command(python, "-c", "from redis import Redis").Run() == nil {
-			return python
-		}
+// forEachRedisPy tries the system's, and a recent one that .ci/run installs. Only that resends by default.
+func forEachRedisPy(t *testing.T, test func(t *testing.T, python string)) {
+	for name, pythons := range map[string][]string{
+		"python3-redis": {"python3", "/usr/bin/python3"}, // the second sees Debian's packages
+		"redis-py 7":    {os.ExpandEnv("$HOME/.cache/theseus/redis-py/bin/python")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			i := slices.IndexFunc(pythons, func(python string) bool { return exec.Command(python, "-c", "from redis import Redis").Run() == nil })
+			if i < 0 {
+				testutil.Lacks(t, "%s", name)
+			}
+			test(t, pythons[i])
+		})
 	}
-	testutil.Lacks(t, "python3-redis")
-	return ""
 }
 
 // Each line is a command, and a regular expression for its reply.

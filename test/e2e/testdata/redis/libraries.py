@@ -24,7 +24,14 @@ except redis.ResponseError:
 
 lock = r.lock("py/lock", timeout=1000)
 assert lock.acquire() and lock.owned() and not r.lock("py/lock").acquire(blocking=False)
-assert r.execute_command("DELEX", "py/lock", "IFEQ", lock.local.token) == 1  # release() is a script
+assert r.execute_command("DELEX", "py/lock", "IFEQ", lock.local.token) == 1
+
+assert lock.acquire()
+try:
+    lock.release()
+    raise AssertionError("a script was accepted")
+except redis.ResponseError:
+    assert r.delete("py/lock") == 1
 
 r.set("{py}/visitor", "here", px=50)
 while r.get("{py}/visitor"):
