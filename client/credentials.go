@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/auth/tlsconn"
+	"github.com/theseus-mem/theseus/internal/textfile"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -29,7 +29,7 @@ func WithCA(pem []byte) Option {
 // WithCAFile is WithCA from a file. That is read for each connection, so the
 // client follows a rotation.
 func WithCAFile(path string) Option {
-	return func(o *options) { o.ca = func() ([]byte, error) { return os.ReadFile(path) } }
+	return func(o *options) { o.ca = func() ([]byte, error) { return textfile.Read(path) } }
 }
 
 // WithToken presents a token. It needs WithCA or WithCAFile.
@@ -40,7 +40,7 @@ func WithToken(token string) Option {
 // WithTokenFile is WithTokenSource for a file that something else keeps fresh.
 func WithTokenFile(path string) Option {
 	return WithTokenSource(func(context.Context) (string, error) {
-		token, err := os.ReadFile(path)
+		token, err := textfile.Read(path)
 		return string(token), err
 	})
 }

@@ -8,10 +8,11 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/textfile"
 )
 
 const (
@@ -27,7 +28,7 @@ var hostName = regexp.MustCompile(`^[\w.-]*[a-zA-Z][\w.-]*$`)
 type stableName string
 
 func parseName(target string) (stableName, error) {
-	if strings.HasPrefix(target, "file:") {
+	if target = strings.TrimSpace(target); strings.HasPrefix(target, "file:") {
 		return stableName(target), nil
 	}
 	if strings.Contains(target, "://") {
@@ -56,7 +57,8 @@ func parseURL(target string) (stableName, error) {
 func withDefaultPort(list string) string {
 	addresses := strings.Split(list, ",")
 	for i, address := range addresses {
-		host := strings.Trim(address, "[] ")
+		addresses[i] = strings.TrimSuffix(strings.TrimSpace(address), "/")
+		host := strings.Trim(addresses[i], "[]")
 		if hostName.MatchString(host) || net.ParseIP(host) != nil {
 			addresses[i] = net.JoinHostPort(host, defaultPort)
 		}
@@ -96,7 +98,7 @@ func (n stableName) resolve(ctx context.Context, cr credentials) ([]string, erro
 
 func (n stableName) read(ctx context.Context, cr credentials) (string, error) {
 	if path, ok := strings.CutPrefix(string(n), "file:"); ok {
-		list, err := os.ReadFile(path)
+		list, err := textfile.Read(path)
 		return string(list), err
 	}
 	if n.isURL() {
@@ -119,7 +121,7 @@ func fetchList(ctx context.Context, address string, cr credentials) (string, err
 	if res.StatusCode != http.StatusOK {
 		return "", fmt.Errorf("%s: %s", address, res.Status)
 	}
-	body, err := io.ReadAll(io.LimitReader(res.Body, maxListBytes))
+	body, err := io.ReadAll(textfile.NewReader(io.LimitReader(res.Body, maxListBytes)))
 	var members struct{ Servers []Member }
 	if err != nil || json.Unmarshal(body, &members) != nil {
 		return string(body), err

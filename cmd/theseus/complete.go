@@ -21,7 +21,7 @@ func (r *remote) complete(cmd *cobra.Command, args []string, typed string) ([]co
 	if operand == "DIR" {
 		return nil, cobra.ShellCompDirectiveFilterDirs
 	}
-	if !takesOne || len(args) > 0 || flagsFromEnvironment(cmd, nil) != nil {
+	if !takesOne || len(args) > 0 || completeFlags(cmd, nil) != nil {
 		return nil, directive
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), completionWait)

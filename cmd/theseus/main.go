@@ -11,10 +11,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/theseus-mem/theseus/internal/server"
 )
@@ -28,7 +26,7 @@ Every flag can also be set in the environment: --data-dir is THESEUS_DATA_DIR.`,
 	Version:           server.Release(),
 	SilenceUsage:      true,
 	SilenceErrors:     true,
-	PersistentPreRunE: flagsFromEnvironment,
+	PersistentPreRunE: completeFlags,
 }
 
 func init() {
@@ -44,6 +42,7 @@ func main() {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nRun '%s --help' to see the flags", err, cmd.CommandPath())
 	})
+	useLists(root)
 	root.SetArgs(allowNegativeDelta(os.Args[1:]))
 	if err := root.Execute(); err != nil {
 		if !errors.Is(err, errReported) {
@@ -69,20 +68,4 @@ func exitCode(err error) int {
 		return e.code
 	}
 	return 1
-}
-
-// flagsFromEnvironment fills each flag that the command line left out.
-func flagsFromEnvironment(cmd *cobra.Command, _ []string) error {
-	var errs []error
-	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		key := "THESEUS_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		value := os.Getenv(key)
-		if f.Changed || value == "" || f.Name == "version" { // THESEUS_VERSION is often an image's tag
-			return
-		}
-		if err := cmd.Flags().Set(f.Name, value); err != nil {
-			errs = append(errs, fmt.Errorf("%s in the environment: %w", key, err))
-		}
-	})
-	return errors.Join(errs...)
 }

@@ -101,8 +101,10 @@ func (g *Gate) Review() {
 	}
 }
 
-// check remembers good signatures, as HTTP presents its token with every request.
+// check remembers good signatures, as HTTP presents its token with every request. A token that was
+// read from a file may come with its line ending.
 func (g *Gate) check(token string) (v *verified, err error) {
+	token = strings.TrimSpace(token)
 	g.mu.Lock()
 	v = g.tokens[token]
 	g.mu.Unlock()

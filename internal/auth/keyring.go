@@ -5,9 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync/atomic"
+
+	"github.com/theseus-mem/theseus/internal/textfile"
 )
 
 // Files say where a server's credentials are.
@@ -53,7 +54,7 @@ func (r *Keyring) Reload() (changed bool, err error) {
 
 func (r *Keyring) reloadKeys() error {
 	path := filepath.Join(r.files.Dir, KeysFile)
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return fmt.Errorf("--credentials is the folder named server that 'theseus credentials new' made: %w", err)
 	}
@@ -73,8 +74,8 @@ func (r *Keyring) reloadPublic() error {
 	if r.files.HTTPCert == "" {
 		return nil
 	}
-	chain, badChain := os.ReadFile(r.files.HTTPCert)
-	key, badKey := os.ReadFile(r.files.HTTPKey)
+	chain, badChain := textfile.Read(r.files.HTTPCert)
+	key, badKey := textfile.Read(r.files.HTTPKey)
 	if err := errors.Join(badChain, badKey); err != nil {
 		return fmt.Errorf("--http-cert and --http-key: %w", err)
 	}

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/cipher"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -48,7 +49,7 @@ func RevisionOf(server *x509.Certificate) int64 {
 func (k *Keys) Expires() time.Time { return k.certificate.Leaf.NotAfter }
 
 func parseKeys(text []byte) (_ *Keys, err error) {
-	k := &Keys{authorities: x509.NewCertPool(), ticketKey: sha256.Sum256(append([]byte("theseus session tickets"), text...))}
+	k := &Keys{authorities: x509.NewCertPool(), ticketKey: sha256.Sum256(append([]byte("theseus session tickets"), bytes.ReplaceAll(text, []byte("\r"), nil)...))}
 	if k.certificate, err = tls.X509KeyPair(text, text); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -70,4 +71,22 @@ func (o Origins) matches(origin *url.URL) bool {
 		matches, _ := path.Match(strings.ToLower(pattern), against)
 		return matches
 	})
+}
+
+// CheckOrigin refuses a pattern that no browser's origin could match.
+func CheckOrigin(pattern string) error {
+	scheme, host, found := strings.Cut(strings.ToLower(pattern), "://")
+	if !found {
+		scheme, host = "", scheme
+	}
+	_, malformed := path.Match(pattern, "")
+	switch {
+	case malformed != nil || host == "":
+		return fmt.Errorf("%q is no host or pattern of hosts", pattern)
+	case strings.ContainsAny(host, "/#"):
+		return fmt.Errorf("%q has a path, and browsers tell only the host", pattern)
+	case scheme != "http" && strings.HasSuffix(host, ":443"), scheme != "https" && strings.HasSuffix(host, ":80"):
+		return fmt.Errorf("%q has the default port, which browsers leave out", pattern)
+	}
+	return nil
 }

@@ -34,7 +34,7 @@ func (d *Frontend) require(right auth.Right, next http.Handler) http.Handler {
 		if token == "" && wantsEvents(r) {
 			token = r.URL.Query().Get("access_token")
 		}
-		pass, err := d.gate.Enter(strings.TrimSpace(token))
+		pass, err := d.gate.Enter(token)
 		if err == nil {
 			defer pass.Close()
 			err = admit(w, r, pass)

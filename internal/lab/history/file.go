@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"strings"
+
+	"github.com/theseus-mem/theseus/internal/textfile"
 )
 
 // Save writes h to a file: as JSON lines if the name ends in .jsonl, and
@@ -44,5 +46,5 @@ func Read(r io.Reader) (h History, err error) {
 		err = Unpack(in, header, &h)
 		return h, err
 	}
-	return readJSON(in)
+	return readJSON(bufio.NewReader(textfile.NewReader(in)))
 }

@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/theseus-mem/theseus/internal/textfile"
 )
 
 // What is in a credentials folder.
@@ -62,7 +64,7 @@ func New(dir string, hosts []string) (*Authority, error) {
 // Open reads a folder that New made.
 func Open(dir string) (*Authority, error) {
 	a := &Authority{dir: dir}
-	text, err := os.ReadFile(a.Path(StateFile))
+	text, err := textfile.Read(a.Path(StateFile))
 	if err != nil {
 		return nil, fmt.Errorf("give the folder that 'theseus credentials new' made: %w", err)
 	}

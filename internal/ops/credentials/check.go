@@ -5,13 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/auth/tlsconn"
+	"github.com/theseus-mem/theseus/internal/textfile"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
@@ -27,7 +27,7 @@ func (a *Authority) AwaitServers(ctx context.Context, target string) (servers in
 }
 
 func (a *Authority) checkServers(ctx context.Context, target string) (int, error) {
-	ca, badCA := os.ReadFile(a.Path(CAFile))
+	ca, badCA := textfile.Read(a.Path(CAFile))
 	config, badConfig := tlsconn.Trusting(ca)
 	token, badToken := Token(a.dir, auth.Grant{Subject: "credentials check", Monitor: true, Expires: time.Now().Add(time.Hour)})
 	if err := errors.Join(badCA, badConfig, badToken); err != nil {

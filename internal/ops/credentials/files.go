@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/textfile"
 )
 
 // AdminTokenLife is how long AdminTokenFile lasts after it was last written.
@@ -63,7 +64,7 @@ func appendPEM(text []byte, kind string, der []byte) []byte {
 // Token signs a grant with the TokenKeyFile in dir, which need hold nothing else.
 func Token(dir string, grant auth.Grant) (string, error) {
 	path := filepath.Join(dir, TokenKeyFile)
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return "", fmt.Errorf("give the folder that 'theseus credentials new' made: %w", err)
 	}

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"os"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/textfile"
 	"github.com/theseus-mem/theseus/workloads"
 )
 
@@ -25,7 +25,7 @@ type Changes struct {
 
 // Read reads the file at path, or else the built-in workload of that name.
 func Read(path string, changes Changes) (*Workload, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if text, err = workloads.Files.ReadFile(strings.TrimSuffix(path, ".json") + ".json"); err != nil {
 			builtIn, _ := fs.Glob(workloads.Files, "*.json")

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// list is a flag's list of addresses, hosts or ids. Commas, spaces and line ends all separate
+// its items, and a slash at the end of one is dropped. pflag alone would keep the spaces, and only the first line.
+type list struct{ pflag.Value }
+
+func (l list) Set(text string) error {
+	items := strings.Fields(strings.ReplaceAll(text, ",", " "))
+	for i := range items {
+		items[i] = strings.TrimSuffix(items[i], "/")
+	}
+	return l.Value.Set(strings.Join(items, ","))
+}
+
+// useLists makes a list of every flag that is a slice of strings, in cmd and below.
+func useLists(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if f.Value.Type() == "stringSlice" {
+			f.Value = list{f.Value}
+			f.DefValue = strings.TrimPrefix(f.DefValue, "[]") // or the help would show it
+		}
+	})
+	for _, verb := range cmd.Commands() {
+		useLists(verb)
+	}
+}
+
+// completeFlags fills each flag that the command line left out from the environment, and checks the line endings.
+func completeFlags(cmd *cobra.Command, _ []string) error {
+	var errs []error
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		errs = append(errs, fromEnvironment(cmd.Flags(), f), checkLineEnding(f))
+	})
+	return errors.Join(errs...)
+}
+
+func fromEnvironment(flags *pflag.FlagSet, f *pflag.Flag) error {
+	key := "THESEUS_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+	value := os.Getenv(key)
+	if f.Changed || value == "" || f.Name == "version" { // THESEUS_VERSION is often an image's tag
+		return nil
+	}
+	if err := flags.Set(f.Name, value); err != nil {
+		return fmt.Errorf("%s in the environment: %w", key, err)
+	}
+	return nil
+}
+
+// readAnyLineEnding lists the flags that drop a carriage return, or have a check of their own.
+var readAnyLineEnding = []string{"addr", "region", "token"}
+
+// checkLineEnding refuses a value that ends in a carriage return, unless a file or folder really has that name.
+// To drop it instead could start a server in another data folder than the one that it has been using.
+func checkLineEnding(f *pflag.Flag) error {
+	value := f.Value.String()
+	if !strings.HasSuffix(value, "\r") || slices.Contains(readAnyLineEnding, f.Name) {
+		return nil
+	}
+	if _, err := os.Stat(value); err == nil {
+		return nil
+	}
+	return fmt.Errorf("--%s %q ends in a carriage return, as from a file with Windows line endings", f.Name, value)
+}
