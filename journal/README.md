@@ -27,6 +27,8 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [old-disks](old-disks.md) | a disk that may have gone back catches up before it votes |
 | [digests](digests.md) | hashes that let work be skipped, and that no client can steer |
 | [last-copies](last-copies.md) | when a disk may be deleted or wiped |
+| [last-resorts](last-resorts.md) | how any server can take a lost shard's last copy |
+| [putting-back](putting-back.md) | restoring an unreadable object without overwriting a later write |
 | [tombstones](tombstones.md) | dropping them without a clock |
 | [narrow-placement](narrow-placement.md) | few replica sets for each server |
 | [balance](balance.md) | even load with five copies; copying once after a death |

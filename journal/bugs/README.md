@@ -6,10 +6,13 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A former member that has not been released can't keep a lost shard's last copy](former-member-refuses-last-copy.md) | a developer |
+| fixed | [A saved version could go with a set-aside disk or with its long name, and `recover` kept quiet about a disk that it couldn't read](saved-version-lost-three-ways.md) | reading the code |
+| fixed | [Objects that were deleted just after `recover` were saved under `lost+found/`](merged-copy-saves-deleted-values.md) | a tester |
+| fixed | [Values that were saved under `lost+found/` never expired](saved-values-never-expire.md) | a tester |
+| fixed | [A former member that has not been released can't keep a lost shard's last copy](former-member-refuses-last-copy.md) | a developer |
 | **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
 | fixed | [With a lead, a server that was given up can still bring a later time back](recovery-by-fast-clock-wins.md) | a developer |
-| **open** | [A successor that restarts while it is behind never gets the leaver's latest writes](restarted-successor-stays-behind.md) | a developer |
+| fixed | [A successor that restarts while it is behind never gets the leaver's latest writes](restarted-successor-stays-behind.md) | a developer |
 | fixed | [After every machine was suspended at once, objects can be dated by the old time](suspended-cluster-dates-by-old-time.md) | the outside check |
 | fixed | [A slow pong at a cold start set the clock seconds behind](slow-reading-adds-to-lag.md) | the simulator |
 | fixed | [One bad sector stopped the rescue of a last copy](bad-sector-stops-rescue.md) | a tester of the operator's tools |
@@ -102,6 +105,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A stand-in copied deleted values from a disk that had gone back](backfill-from-old-disk-undeletes.md) | modelling |
 | fixed | [With a lead, a line of time that was never settled can turn the clock back](lead-unsettled-line-turns-clock-back.md) | a tester of the fixes |
 | fixed | [A backup over a slow link, or one that was paused, recorded late expiries](backup-stretches-expiry.md) | a tester of the operator's tools |
 | fixed | [An old disk overlooked a version that no member could read](catch-up-ignores-unreadable-tag.md) | a tester of the fixes |
@@ -275,6 +279,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
 | **open** | [After a fast clock has raised one member's horizon, updates of expiring objects are refused](horizon-ahead-refuses-updates.md) | a soak of the simulator |
 | **open** | [After some 250 failed conditions, a disk in its reserve stops taking many conditional deletes](reserve-allowance-stops-conditions.md) | a tester of the core |
+| fixed | [Requests for one damaged value used up a source's copying rate](damaged-value-uses-copying-rate.md) | the simulator |
 | fixed | [With a lead, two members with rival times stay in doubt beside a server that has no seat](rivals-beside-spare-stay-in-doubt.md) | a random test of recoveries in the simulation of the clocks |
 | **open** | [A member that falls asleep during a handover, and misses the next, can't vouch for its votes](sleeper-in-joint-view-forgets-votes.md) | a tester of the core |
 | **open** | [A member that misses two handovers, and keeps its seat, can't vouch for its votes](sleeper-with-seat-forgets-votes.md) | a tester of the core |

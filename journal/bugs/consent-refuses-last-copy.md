@@ -12,4 +12,6 @@ It is no salvage: the copy keeps its consent, and a stand-in's stays incomplete.
 **Cost.** No format or message changes. The copy is not an orphan, and is dropped if the members turn out to have chosen another. So the leaver still doesn't log that its data is safe, and goes on looking for a server that can keep one.
 The pull ends two seconds after the leaver has turned to another server. It doesn't get past a value that the leaver can't read, and a former member doesn't pull at all: [those are open](former-member-refuses-last-copy.md).
 
+**Since then** [a late merge](../last-resorts.md) has replaced that pull, and closed both.
+
 **Tests.** `TestAStandInThatWasNeverChosenKeepsTheLastCopy` and `TestAStandInThatHasPulledGivesNoOldAnswer` in the simulator.

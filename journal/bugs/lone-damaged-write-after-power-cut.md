@@ -1,6 +1,6 @@
 # After a power cut, a damaged write that was never acknowledged displaces the acknowledged value
 
-**Open.** Lost data. Found by a tester of the fixes.
+**Open, as a limit.** One object refuses reads. Found by a tester of the fixes.
 
 **How it shows.** All three servers have a value. A later write reaches one disk, is never acknowledged, and is damaged there. All three reboot, and no disk goes back.
 Reads of the object then fail until it is written. The acknowledged value is under `lost+found/`. No answer is wrong, and after mere kills [the write is retracted](known-lone-damaged-write.md).
@@ -36,7 +36,7 @@ That changes the path of every write, and there was no time left to test it as t
 
 A second copy or parity on Q's own disk was not built. It would cover one flipped bit, but no damage that takes both.
 
-Meanwhile the choice is left to whoever knows that no disk was restored: the log names the shard and the object, and putting the value back from `lost+found/` ends the refusal. That is a new write, with a new version.
+It stays as a limit, and the choice is left to whoever knows that no disk was restored. `status` names the object, and [`put-back`](../putting-back.md) gives it the saved value under a new version.
 
 **Tests.** `TestADamagedWriteThatNobodyElseHadIsRetractedAfterAPowerCut` is the first run, and is expected to fail. `TestADamagedWriteThatItsWriterHasForgottenIsNotRetracted`, in the simulator, is the second.
 In `TestACatchUpTakesATagThatNobodyCanRead` the roles are the other way round: the old disk is the acceptor's.

@@ -1,0 +1,14 @@
+# Objects that were deleted just after `recover` were saved under `lost+found/`
+
+**Fixed.** Deleted data was kept for ever. Found by a tester.
+
+**How it showed.** Clients deleted 300 objects on a condition as soon as a recovery allowed it. In three runs, 175 to 212 of the values turned up under `lost+found/`.
+
+**Cause.** A forced view overrules every copy that it doesn't name, even one that the recovery has just merged. That copy then looks for each of its versions in the shard. An update since the recovery may have been made in ignorance of the version, so it doesn't count as replacing it.
+
+**Fix.** The heir reports the digest of what it has merged, unless a value was unread. The recovery passes that to the source, with the number that it is about to force (`rescue/included.go`). If both match, the copy is released.
+The first prototype used the census's sum instead. That misses a draining member, which is in no census, and whose copy is always merged and then overruled.
+
+**What is left.** The message is sent once, and is not durable. A source that misses it or restarts, a set-aside disk, and a copy with an unread value are still gone through.
+
+**Tests.** `TestWhatIsDeletedJustAfterARecoveryIsNotSaved` with real servers; `TestAnOverruledCopyThatWasMergedSavesNothing` in the simulator.
