@@ -74,6 +74,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [checking-histories](checking-histories.md) | an exact check of a million operations |
 | [test-changes](test-changes.md) | every change to a fault test, and its review |
 | [ci](ci.md) | running the tests side by side |
+| [undoing-fixes](undoing-fixes.md) | whether a fix's test fails without the fix |
 | [measuring](measuring.md) | the load generator |
 | [comparing-with-etcd](comparing-with-etcd.md) | giving etcd a fair deal |
 

@@ -14,17 +14,14 @@ func (t Theseus) anyServer() string {
 }
 
 // Awaited implements fleet.Forgetter.
-func (t Theseus) Awaited(ctx context.Context) (ids []string, err error) {
+func (t Theseus) Awaited(ctx context.Context) ([]string, error) {
 	db, err := client.Dial(ctx, t.anyServer(), t.Cluster.Login()...)
 	if err != nil {
 		return nil, err
 	}
 	defer db.Close()
 	status, err := db.Status(ctx)
-	for _, wait := range status.Waits {
-		ids = append(ids, wait.For...)
-	}
-	return ids, err
+	return status.WaitingFor, err
 }
 
 // Forget implements fleet.Forgetter.
