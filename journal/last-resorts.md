@@ -57,6 +57,7 @@ One seed in seven now tells leavers that just one other copy is left (`sim/false
 | an old disk is trusted, at either end | none of 1,500. The model and unit tests catch them |
 
 One seed of the first 10,000 failed, and the new phase was at fault. It kept a twin running after the storm, when the simulator's operator begins to excuse servers, and the twin caught up. The ordinary next phase removes twins first, and now this one does.
+A second failed on the oracle, which let an orphan drop only what a collected tombstone had deleted. This orphan dropped a former member's write that had never finished, and was under the members' `Collected`. No member can store such a write any more, so the oracle now allows that too.
 
 `TestSalvageWithoutAKeeper` has the real loss: a storm ends with all but two servers destroyed, in whatever states those are. 3,000 seeds passed.
 

@@ -185,3 +185,10 @@ func (w *world) markHandoff(p *process, s quorum.Shard, step reconfig.Step) {
 	w.markIf(step == reconfig.TookLate && r.Consent != nil, "a newcomer takes a copy late")
 	w.markIf(step == reconfig.TookLate && r.View.Has(p.id), "a member takes a copy late")
 }
+
+// neverLands reports whether a plain write is on no member, though a round of tombstone GC has spread all that was as old.
+func (w *world) neverLands(s quorum.Shard, name string, tag, told register.Tag) bool {
+	passed := func(d *disk) bool { return d != nil && tag.Time < d.records[s].Horizon.Collected }
+	has := func(id quorum.ServerID) bool { return w.syncedTag(w.disks[id], name) == tag }
+	return tag.RMW == 0 && tag != told && slices.ContainsFunc(w.disks, passed) && !slices.ContainsFunc(w.chains[s].installed.Members, has)
+}

@@ -48,7 +48,7 @@ func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint
 func (p *process) removeOther(s quorum.Shard, name string) uint64 {
 	if o := p.w.counter(name); o != nil && !p.dead {
 		v := p.readOther(name, p.unsynced)
-		if o.collected.Less(v.Tag) {
+		if o.collected.Less(v.Tag) && !(p.orphan[s] && p.w.neverLands(s, name, v.Tag, o.told)) {
 			if p.orphan[s] && !v.Value.Deleted {
 				p.w.failf("%v drops %s at %v from an orphan, though no later tombstone was collected", p, name, v.Tag)
 			}
