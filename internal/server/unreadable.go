@@ -5,12 +5,13 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
@@ -43,9 +44,8 @@ func (s *Server) unreadDisks() (folders []string) {
 // PutBack implements api.Admin. The put is an update of the unreadable version, so no other write can fall between the two.
 func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte, err error) {
 	name := string(object.Name)
-	encoded, err := hex.DecodeString(object.Version)
-	tag, ok := tags.Parse(encoded)
-	if err != nil || !ok {
+	tag, ok := parseVersion(object.Version)
+	if !ok {
 		return nil, fmt.Errorf("%w: %.80q is not a version", api.ErrInvalid, object.Version)
 	}
 	in, err := s.Inspect(ctx, name)
@@ -97,12 +97,12 @@ func (s *Server) lastDisplaced(ctx context.Context, shard quorum.Shard, members 
 	var best register.Tag
 	for _, id := range members {
 		for page, after := (node.Reply{More: true}), ""; page.More; {
-			if page, err = ask(id, node.Request{Op: node.Scan, Name: rescue.DisplacedPrefix(name), After: after, Limit: node.MaxScan}); err != nil {
+			if page, err = ask(id, node.Request{Op: node.Scan, Name: displacedPrefix(name), After: after, Limit: node.MaxScan}); err != nil {
 				return "", value, err
 			}
 			for _, found := range slices.Backward(page.Names) {
 				after = max(after, found)
-				claimed, ok := rescue.DisplacedTag(name, found)
+				claimed, ok := displacedTag(name, found)
 				if !ok || !best.Less(claimed) || !claimed.Less(tag) {
 					continue
 				}
@@ -120,6 +120,26 @@ func (s *Server) lastDisplaced(ctx context.Context, shard quorum.Shard, members 
 		err = fmt.Errorf("%w: no earlier value of %q is saved, so write or delete the object; nothing was changed", api.ErrNotFound, name)
 	}
 	return saved, value, err
+}
+
+// displacedPrefix begins the names of an object's versions that a tag without a value has displaced (reconfig/saved.go).
+func displacedPrefix(name string) string {
+	versioned := reconfig.VersionedName(name, register.Tag{})
+	return reconfig.LostAndFoundFolder + versioned[:strings.LastIndexByte(versioned, '.')+1]
+}
+
+// displacedTag is the version that a name with that prefix claims to have. Whoever reads it must check the tag,
+// since clients can write such names too, and another object's name may begin with this one's.
+func displacedTag(name, saved string) (register.Tag, bool) {
+	version, _, numbered := strings.Cut(strings.TrimPrefix(saved, displacedPrefix(name)), ".")
+	tag, ok := parseVersion(version)
+	return tag, ok && numbered
+}
+
+func parseVersion(version string) (register.Tag, bool) {
+	encoded, err := hex.DecodeString(version)
+	tag, ok := tags.Parse(encoded)
+	return tag, ok && err == nil
 }
 
 // askNode waits for the reply to a request that begin makes in a turn of the engine.
