@@ -25,10 +25,15 @@ func (s scene) mergeOffline() (patient *call) {
 	s.disconnect()
 	first := s.send("add", ball, "delta=4")
 	patient, hasty := s.send("add", ball, "delta=1"), s.send("add", ball, "delta=2")
-	s.do("cancel", "id="+first.id)
-	first.want("unavailable") // which passes the turn to the other two
-	s.do("cancel", "id="+hasty.id)
-	hasty.want("unavailable")
+	cancel := func(c *call) {
+		s.do("cancel", "id="+c.id)
+		c.want("unavailable")
+	}
+	// The first passes the turn to the other two. The calls on another name give the client time for each step.
+	for _, c := range []*call{first, hasty} {
+		cancel(s.send("add", "name=another", "delta=1"))
+		cancel(c)
+	}
 	return patient
 }
 
