@@ -64,7 +64,7 @@ func (p *process) beat() {
 	if len(wanted) > 0 || w.stormy || w.now-k.pingedAt > 5*time.Second {
 		k.pingedAt = w.now
 		for _, peer := range w.running() {
-			if peer != p && (slices.Contains(p.met, peer) || slices.Contains(wanted, peer.id) || !k.Confirmed && w.chance(200)) {
+			if peer.id != p.id && (slices.Contains(p.met, peer) || slices.Contains(wanted, peer.id) || !k.Confirmed && w.chance(200)) {
 				p.ping(peer)
 			}
 		}
