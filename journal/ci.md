@@ -23,7 +23,7 @@ The programs are built once. Jobs start longest first, when the cores that [`tes
 Jobs that only compute keep to three eighths of the cores. The default sample of planted bugs is not run apart, since `-full` has the same bugs and seeds.
 
 `./test.sh` runs the simulator, Spin and placement at the lowest priority while the real clusters wait, and runs `test/faults` beside `test/outside`.
-[The results](../results/ci.md) have every run.
+[The log](runs/ci.md) has every run.
 
 ## Open bugs
 

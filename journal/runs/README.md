@@ -10,6 +10,7 @@ The journal's entries cite these. Each is true of the commit that it names. [The
 | [testers](testers.md) | attacks on the system up to `c008a149`, the promises that became weaker, and the leads that were left |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | the speed of `dfe4f64f` against `0160ef0`, and the three hard cases |
 | [soaks](soaks.md) | millions of seeds in the simulator, and those that failed |
+| [ci](ci.md) | every run of CI with the first schedule, and what failed in it |
 
 ## One event loop and one log
 

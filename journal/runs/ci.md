@@ -1,0 +1,69 @@
+# CI with the first schedule
+
+[The schedule](../ci.md) on one virtual machine with 32 cores, each run from a clean clone. Other work used up to eight of the cores during the first four runs.
+Go's build cache was kept between runs, but the project's own packages were cold in the first.
+
+**With this schedule CI first took about 16 minutes, where it had taken 35 to 37. None of these six runs passed whole.** The target was under 20 minutes, and five passes in a row.
+No check of a history found a wrong answer. A run has 279 jobs and takes about 17,000 s of CPU.
+
+## `.ci/run`
+
+| commit | time | jobs that failed |
+| --- | --- | --- |
+| `6f1a5a0` | stopped at 4 min | Two missed deadlines, as the computing jobs were on all cores. The schedule was changed |
+| `6a7efdb` | stopped at 16 min | Six. One was a defect: `b0e2da9` made five copies move too much, and was reverted (`216942b`). Two were races in tests, since fixed. Three missed deadlines, and now have more cores or priority: the short-lived objects, and 6 and 7 below |
+| `d818723` | stopped at 6 min | One race in a unit test, reproduced and fixed |
+| `2807864` | 16 min 27 s | One: 3 below |
+| `f7e3c62` | 16 min 2 s | One: 2 below |
+| `842fa65` | 16 min 24 s | Three: 1, 4 and 5 below |
+
+Three earlier trials of parts, on a machine with a load of up to 200, failed six, one and three jobs. Those were deadlines, a wait that ended too soon, and a crash of Mono at exit.
+
+Since the fixes, with over 400 jobs and the tests of open bugs:
+
+| commit | time | jobs that failed |
+| --- | --- | --- |
+| `2fb6ed3b` | 23 min 22 s | One: [a restore was too slow](../bugs/ci-restore-at-half-pace.md) |
+| `ab661606` | 22 min 46 s | **None** |
+| `cdde2b06` | | `TestLimits -long`: 235 calls got through in 4 s, where it requires 300. No limit was exceeded. Over ten jobs started within 7 s of it, so it was probably short of CPU, but **that is not proven.** It now has the higher priority of the other jobs that assert on speed |
+| `3debda7f` | 22 min 43 s | Two, both bugs in a client: the history check of `TestLimits -long` found [an absence with an old version](../bugs/ci-absence-with-an-old-version.md), and [Mono crashed at exit](../bugs/ci-mono-crashes-at-exit.md) |
+| `40642deb` | 23 min 45 s | Two: [one lost packet ended an idle connection](../bugs/ci-one-lost-probe-ends-a-connection.md), and no random seed caught a planted bug, which now has a scene |
+| `c4c1f397` | stopped at 11 min | Five missed deadlines: `TestShortLivedObjectsDoNotPileUp`, `TestUpgrade`, `TestAnOperatorsDay`, `TestAWrongClockLeavesNothingBehind` and `TestSleepersCatchUpInOneJump`. Most jobs took longer than in the run before, some by half, and the host was stealing up to 19% of the CPU. That it was the only cause is not proven. The schedule now starts fewer jobs while that happens, which takes longer |
+| `5429b8f7` | stopped at 3 min | `TestShortLivedObjectsDoNotPileUp`, as 7 to 9% was being stolen. On a quiet machine it then passed at `3debda7f`, `40642deb` and this commit with much the same latencies. It now has more cores and fewer jobs beside it, and the computing jobs pause while cores are stolen |
+| `5e4d4095` | stopped at 3 min | None, with up to 34% stolen, but it would have taken far longer than usual. Run apart instead, all the computing jobs, the open bugs and 75 of the other jobs passed, the five above among them. **No whole run of this commit has passed** |
+| `203ea8e5` | 48 min 36 s | **None** |
+| `6a3e1822` | 48 min 47 s | **None.** The host stole 2 to 14% whenever we looked, so the computing jobs were paused for most of half an hour. The target of 25 minutes is missed |
+| `1b4b0940` | 27 min 53 s | **None,** on a new machine |
+| `87c5a804` | 24 min 27 s | One: the race detector itself crashed in a test with virtual time. Fixed in `0be51f43` |
+| `87c5a804` | 24 min 34 s | Three. `TestABackupFitsItsReadsToASlowLink` failed about once in 200 runs until `0be51f43`, and has since passed 1,500. `TestChangingTheNumberOfCopies` found [a bug](../bugs/ci-interrupted-change-of-copies.md). The output of `TestHandoversSurviveADeathAtEveryStep -full` was lost; [two](../bugs/ci-newcomer-outrun.md) [causes](../bugs/ci-stand-in-discards-warm-up.md) have been found and fixed, and it can still fail on a very slow machine |
+| `dfe4f64f` | 50 min 38 s | One: `TestThreeTimesCapacityIsRefusedAndThenForgotten` left 4.4% of its failures unknown, where it allows 1%. The host was taking cores away, so the computing jobs had been paused, and then ran beside it. It now waits for them. That they caused it is not proven. With the new schedule that job then passed, in its one run. **Only the schedule and documents have changed since, and the whole of CI has not been run again** |
+
+The tests that assert on speed with little to spare, `TestLimits` among them, now get four cores each once the computing jobs have ended.
+
+## The seven failures, and their causes
+
+1. Updates went on failing after two wrong clocks were set right: [fixed](../bugs/clock-fast-pair-blocks-updates.md).
+2. A call failed at the instant that its token's key was retired: [fixed](../bugs/security-lapse-fails-a-get.md).
+3. An overload left 1.01% of its failures unknown: [fixed](../bugs/overload-leaves-unknown.md).
+4. `TestAMassExpiryCostsAPlaceFewReads` counted too many reads: [fixed](../bugs/ci-mass-expiry-reads.md).
+5. `TestAStandInRemembersThatItsCopyIsIncomplete` saw no backfill: [the test was wrong](../bugs/ci-stand-in-never-stood-in.md).
+6. A connected client stalled for 3.5 s in a flood of Redis commands without a token (`6a7efdb`). Another flood had a higher priority at the time, and the two have had the same since.
+   It has not come back, and **the cause is not proven.**
+7. A change of the number of copies ended as unknown: [fixed](../bugs/ci-refusal-ends-unknown.md).
+
+**The 1,039 stray files** of `737bcc6` were named after numbers, and held metrics: `0.190076` had `theseus_live_bytes=190076`. That fits a one-off `awk` command with a bare `>` among the arguments of `printf`,
+which awk takes for a redirection. No script in the repository does that.
+
+## `./test.sh` on two cores
+
+Each run is from a clean clone and an empty build cache, with Node, Mono, Spin and Chromium installed. The rest of the machine was busy.
+
+| commit | time | result |
+| --- | --- | --- |
+| `3bee9b0`, the old schedule | 25 min 54 s | Failed: completing a name took over its 1.5 s. That test now runs by itself |
+| the first form of the new one | 17 min 47 s | Failed: one test's build overwrote the others'. Fixed in `6f1a5a0` |
+| `4b425a3` | 15 min 34 s | Failed: a flood was starved by the fault tests, which it no longer runs beside; and a race in a test, since fixed |
+| `f7e3c62` | **15 min 35 s** | **Passed** |
+| `89c9a05b`, with a warm build cache | **17 min 35 s** | **Passed** |
+
+Failures 1, 3, 6 and 7 are in forms that `./test.sh` doesn't run. The others can fail it too.
