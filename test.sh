@@ -35,8 +35,12 @@ step() {
 # packages KIND lists the pure, computing, unit or cluster packages. If that fails, so does what uses the list.
 packages() { go run ./test/schedule packages "$1" || echo ./unlisted; }
 
+# Tests get mounts of their own if they can. Otherwise a namespace that is made beside
+# them would copy their volumes, and keep those alive after a test has cut their power.
+apart=$(unshare --mount echo yes 2>/dev/null)
+
 # Only the results of pure packages may be cached: go test can't see the programs that other tests build and run.
-cached() { nice -n "${niceness:-0}" go test -timeout=1h ${skip:+-skip "$skip"} "$@"; }
+cached() { nice -n "${niceness:-0}" ${apart:+unshare --mount --propagation private} go test -timeout=1h ${skip:+-skip "$skip"} "$@"; }
 run() { cached -count=1 "$@"; }
 
 # Real servers that are kept waiting suspect each other. So clusters run after the
