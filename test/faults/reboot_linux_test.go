@@ -234,11 +234,11 @@ func TestARebootBesideADeadServerWaitsForAnOperator(t *testing.T) {
 	c.awaitKey(rebooted, "old")
 }
 
-// One disk has forgotten a write, and the other that had it has been set aside. The command that ends the wait finds it there.
-func TestEndingAWaitKeepsWhatASetAsideDiskHas(t *testing.T) {
+// forgottenButSetAside has one disk forget a write, and wait for the other that had it, which has been set aside.
+func forgottenButSetAside(t *testing.T) (c testCluster, laggard *cluster.Server, lost string) {
 	c, reboot := threeToReboot(t, 1)
 	damaged, suspect, laggard := c.Servers()[0], c.Servers()[1], c.Servers()[2]
-	lost := damaged.ID()
+	lost = damaged.ID()
 	laggard.Kill()
 	must(t, suspect.Snapshot())
 	c.putKeyAt(suspect, "new")
@@ -247,6 +247,12 @@ func TestEndingAWaitKeepsWhatASetAsideDiskHas(t *testing.T) {
 	must(t, damage(func(b []byte) []byte { return b[:0] }, checkpoints)(damaged))
 	c.boot(laggard, suspect, damaged)
 	c.awaitWaitFor(laggard, suspect, lost)
+	return c, laggard, lost
+}
+
+// The command that ends the wait finds the write on the set-aside disk.
+func TestEndingAWaitKeepsWhatASetAsideDiskHas(t *testing.T) {
+	c, laggard, lost := forgottenButSetAside(t)
 	eventually(t, "the recovery", func() error {
 		_, err := c.pinned(laggard).Recover(bounded(t), []string{lost})
 		return err

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/theseus-mem/theseus/internal/ops/atomicfile"
 	"github.com/theseus-mem/theseus/internal/textfile"
 )
 
@@ -112,23 +113,9 @@ func (a *Authority) Renew(moreHosts []string) error {
 		return err
 	}
 	for _, f := range files {
-		if err := replace(a.Path(f.name), f.text, f.mode); err != nil {
+		if err := atomicfile.Write(a.Path(f.name), f.text, f.mode); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// replace lets a reader see the old file or the new, never a part.
-func replace(path string, text []byte, mode os.FileMode) error {
-	f, err := os.CreateTemp(filepath.Dir(path), ".draft-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	_, err = f.Write(text)
-	if err := errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), path)
 }

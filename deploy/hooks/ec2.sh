@@ -1,0 +1,28 @@
+#!/bin/sh
+# A hook for 'theseus controller', for servers that listen on the private IPv4 addresses of EC2 instances in one AWS region.
+# It needs the aws program, with the rights ec2:DescribeInstances and ec2:DescribeVolumes.
+# A volume must stay with its server: if you copy one, or restore its snapshot, stop the controller first.
+set -eu
+
+case $1 in
+locate)
+	# shellcheck disable=SC2016 # the backticks are a JMESPath literal
+	found=$(aws ec2 describe-instances --filters "Name=private-ip-address,Values=${3%:*}" Name=instance-state-name,Values=running \
+		--query 'Reservations[].Instances[].[InstanceId, join(`","`, BlockDeviceMappings[].Ebs.VolumeId)]' --output text)
+	if [ "$(echo "$found" | wc -l)" -gt 1 ]; then
+		echo "several instances are at $3" >&2
+		exit 1
+	fi
+	echo "$found" | tr '\t' ' '
+	;;
+destroyed)
+	# An instance that isn't listed may be another account's, so only "terminated" counts. EC2 shows that for about an hour.
+	state=$(aws ec2 describe-instances --filters "Name=instance-id,Values=${2% *}" --query 'Reservations[].Instances[].State.Name' --output text)
+	left=$(aws ec2 describe-volumes --filters "Name=volume-id,Values=${2#* }" --query 'Volumes[].VolumeId' --output text)
+	if [ "$state" = terminated ] && [ -z "$left" ]; then echo yes; else echo no; fi
+	;;
+*)
+	echo "usage: $0 locate ID ADDRESS REGION | destroyed NAME" >&2
+	exit 2
+	;;
+esac

@@ -1,0 +1,270 @@
+// Package controller runs 'forget' for the servers that their platform says are destroyed.
+//
+// A server that has died can no longer say where it ran, and its address may be another's by then. So the controller
+// notes each server's machine while the server answers, and keeps those notes outside the cluster, where they outlive a power cut.
+//
+// Invariant: a server is named only if the platform has just said, of the noted machine, that the
+// process is dead and the disk destroyed. No note, an error and a timeout all mean that it is not.
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/wait"
+)
+
+// Platform is whatever runs the servers. Its methods are called concurrently.
+type Platform interface {
+	// Locate names the machine and the disk that are at a running server's address. It returns "" if those are another platform's.
+	Locate(ctx context.Context, server client.Member) (machine string, err error)
+	// Destroyed reports whether the platform knows that the process on that machine is dead, and that its disk is destroyed.
+	Destroyed(ctx context.Context, machine string) (bool, error)
+}
+
+// ErrNeverKnown is Locate's answer for a disk of which the platform could never say that it is destroyed.
+var ErrNeverKnown = errors.New("it will never be forgotten by itself")
+
+// Machines has what Locate said, by the server's id.
+type Machines map[string]string
+
+// Store keeps the Machines while the controller is not running.
+type Store interface {
+	Load(ctx context.Context) (Machines, error)
+	Save(ctx context.Context, machines Machines) error
+}
+
+// Cluster is the part of a client.Client that the controller uses.
+type Cluster interface {
+	Status(ctx context.Context) (client.Status, error)
+	StatusAt(ctx context.Context, address string) (client.Status, error)
+	Forget(ctx context.Context, servers []string) (lostShards []int, err error)
+	Close() error
+}
+
+const (
+	// locateEvery is how often a server is located again, though nothing suggests that it has moved.
+	locateEvery = time.Minute
+	// forgetFor is the time that one call is given to merge set-aside disks. The next takes up where it stopped.
+	forgetFor = time.Minute
+	// lostPause keeps shards that only 'recover' can help from costing a census at each look.
+	lostPause = 10 * time.Second
+)
+
+// Controller is set up by its exported fields.
+type Controller struct {
+	Dial     func(ctx context.Context) (Cluster, error)
+	Platform Platform
+	Store    Store
+	Log      *slog.Logger
+	Every    time.Duration // between looks at the status
+	Timeout  time.Duration // for each answer of the cluster, the platform or the store
+
+	mu       sync.Mutex
+	machines Machines
+	located  map[string]sighting // by id
+	problems map[string]string   // the last that was logged, by subject
+}
+
+type sighting struct {
+	address string
+	at      time.Time
+}
+
+// Run ends with its context. It fails only if the store can't be read at the start.
+func (c *Controller) Run(ctx context.Context) error {
+	saved, err := within(ctx, c.Timeout, c.Store.Load)
+	if err != nil {
+		return fmt.Errorf("can't read the servers' machines: %w", err)
+	}
+	c.machines, c.located, c.problems = Machines{}, map[string]sighting{}, map[string]string{}
+	maps.Copy(c.machines, saved)
+	var both sync.WaitGroup // apart, so that a server which is slow to locate delays no other's 'forget'
+	both.Go(func() { c.poll(ctx, "can't end a wait", c.forgetDestroyed) })
+	both.Go(func() {
+		c.poll(ctx, "can't note the servers' machines", func(ctx context.Context, db Cluster, status client.Status) error {
+			machines := c.locateAll(ctx, db, status)
+			if maps.Equal(machines, saved) {
+				return nil
+			}
+			saving, cancel := context.WithTimeout(ctx, c.Timeout)
+			defer cancel()
+			err := c.Store.Save(saving, machines)
+			if err == nil {
+				saved = machines
+			}
+			return err
+		})
+	})
+	both.Wait()
+	return nil
+}
+
+// poll gives each status to step. After a failure it connects afresh, as another server may know better.
+func (c *Controller) poll(ctx context.Context, failure string, step func(context.Context, Cluster, client.Status) error) {
+	session := func() error {
+		db, err := within(ctx, c.Timeout, c.Dial)
+		if err != nil {
+			return err
+		}
+		defer db.Close()
+		for {
+			status, err := within(ctx, c.Timeout, db.Status)
+			if err == nil && status.Cluster == "" {
+				err = errors.New("the server that answered is in no cluster yet")
+			}
+			if err == nil {
+				err = step(ctx, db, status)
+			}
+			if err != nil {
+				return err
+			}
+			if c.report(ctx, failure, "", nil); !wait.Sleep(ctx, c.Every) {
+				return nil
+			}
+		}
+	}
+	for again := true; again; again = wait.Sleep(ctx, c.Every) {
+		c.report(ctx, failure, "", session())
+	}
+}
+
+// forgetDestroyed asks about every stopped server, awaited or not, since the command is refused while one that holds shards is left out.
+func (c *Controller) forgetDestroyed(ctx context.Context, db Cluster, status client.Status) error {
+	if len(status.WaitingFor) == 0 {
+		return nil
+	}
+	c.mu.Lock()
+	stopped := maps.Clone(c.machines)
+	c.mu.Unlock()
+	for _, server := range running(status) {
+		delete(stopped, server.ID)
+	}
+	var destroyed []string
+	var all sync.WaitGroup
+	for id, machine := range stopped {
+		all.Go(func() {
+			is, err := within(ctx, c.Timeout, func(ctx context.Context) (bool, error) { return c.Platform.Destroyed(ctx, machine) })
+			if c.report(ctx, "can't tell whether a server is destroyed", id, err); is && err == nil {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				destroyed = append(destroyed, id)
+			}
+		})
+	}
+	all.Wait()
+	if !slices.ContainsFunc(destroyed, func(id string) bool { return slices.Contains(status.WaitingFor, id) }) {
+		return nil
+	}
+	slices.Sort(destroyed)
+	lost, err := within(ctx, forgetFor, func(ctx context.Context) ([]int, error) { return db.Forget(ctx, destroyed) })
+	switch {
+	case err != nil:
+		return err
+	case len(lost) > 0:
+		c.Log.Error("destroyed servers have left shards without a majority; see 'theseus recover'", "servers", destroyed, "shards", len(lost))
+		wait.Sleep(ctx, lostPause)
+	default:
+		c.Log.Info("destroyed servers are no longer waited for", "servers", destroyed)
+	}
+	return nil
+}
+
+// locateAll brings the notes up to date, and returns a copy.
+func (c *Controller) locateAll(ctx context.Context, db Cluster, status client.Status) Machines {
+	var all sync.WaitGroup
+	located := map[string]sighting{}
+	for _, server := range running(status) {
+		if last := c.located[server.ID]; last.address == server.Address && time.Since(last.at) < locateEvery {
+			c.mu.Lock()
+			located[server.ID] = last
+			c.mu.Unlock()
+			continue
+		}
+		all.Go(func() {
+			machine, err := within(ctx, c.Timeout, func(ctx context.Context) (string, error) { return c.locate(ctx, db, server) })
+			c.report(ctx, "can't tell which machine a server is on", server.ID, err)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			last, seen := c.located[server.ID]
+			switch {
+			case err == nil || errors.Is(err, ErrNeverKnown):
+				located[server.ID], c.machines[server.ID] = sighting{server.Address, time.Now()}, machine
+			case seen && last.address != server.Address:
+				c.machines[server.ID] = "" // its old machine may well be destroyed
+			case seen:
+				located[server.ID] = last
+			}
+		})
+	}
+	all.Wait()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.located = located
+	needless := func(id string) bool { // a server that keeps copies of lost shards is not listed
+		return len(status.Lost)+len(status.Waits) == 0 && !slices.ContainsFunc(status.Servers, func(s client.ServerStatus) bool { return s.ID == id })
+	}
+	maps.DeleteFunc(c.machines, func(id, machine string) bool { return machine == "" || needless(id) })
+	return maps.Clone(c.machines)
+}
+
+// locate has the server itself answer between two looks at its address. The status may be seconds old, and addresses are reused.
+func (c *Controller) locate(ctx context.Context, db Cluster, server client.Member) (string, error) {
+	before, err := c.Platform.Locate(ctx, server)
+	c.mu.Lock()
+	_, noted := c.machines[server.ID]
+	c.mu.Unlock()
+	if err != nil || before == "" && !noted { // a noted server may have died with its machine, a moment ago
+		return "", err
+	}
+	own, err := db.StatusAt(ctx, server.Address)
+	if err != nil {
+		return "", err
+	}
+	after, err := c.Platform.Locate(ctx, server)
+	if err == nil && (own.Self.ID != server.ID || after != before) {
+		err = fmt.Errorf("its address, %s, has changed hands", server.Address)
+	}
+	return after, err
+}
+
+// report logs a problem once, until it changes or ends.
+func (c *Controller) report(ctx context.Context, problem, server string, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch subject := problem + server; {
+	case err == nil:
+		delete(c.problems, subject)
+	case ctx.Err() == nil && c.problems[subject] != err.Error():
+		if len(c.problems) >= maxProblems {
+			clear(c.problems)
+		}
+		c.problems[subject] = err.Error()
+		c.Log.Warn(problem, "server", server, "error", err)
+	}
+}
+
+// maxProblems bounds what is remembered of servers that have long gone.
+const maxProblems = 10_000
+
+func running(status client.Status) (members []client.Member) {
+	for _, server := range status.Servers {
+		if server.Address != "" {
+			members = append(members, server.Member)
+		}
+	}
+	return members
+}
+
+func within[T any](ctx context.Context, timeout time.Duration, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return call(ctx)
+}

@@ -1,0 +1,92 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/client"
+)
+
+// world is a cluster and its platform.
+type world struct {
+	Cluster
+	answers   map[string]string // the id of the server that answers, by address
+	machines  map[string]string // by address
+	destroyed map[string]error  // by machine
+	forgotten [][]string
+}
+
+func (w *world) StatusAt(_ context.Context, address string) (s client.Status, err error) {
+	if s.Self.ID = w.answers[address]; s.Self.ID == "" {
+		err = errors.New("silence")
+	}
+	return s, err
+}
+
+func (w *world) Forget(_ context.Context, servers []string) ([]int, error) {
+	w.forgotten = append(w.forgotten, servers)
+	return nil, nil
+}
+
+func (w *world) Locate(_ context.Context, server client.Member) (string, error) {
+	return w.machines[server.Address], nil
+}
+
+func (w *world) Destroyed(_ context.Context, machine string) (bool, error) {
+	err, is := w.destroyed[machine]
+	return is, err
+}
+
+func (w *world) controller(noted Machines) *Controller {
+	return &Controller{Platform: w, Log: slog.New(slog.DiscardHandler), Timeout: time.Minute, machines: noted, problems: map[string]string{}}
+}
+
+// listing is a status with these servers, by id. One without an address is stopped.
+func listing(addresses map[string]string, waitingFor ...string) client.Status {
+	status := client.Status{WaitingFor: waitingFor}
+	for id, address := range addresses {
+		status.Servers = append(status.Servers, client.ServerStatus{Member: client.Member{ID: id, Address: address}})
+	}
+	return status
+}
+
+func TestWhoIsForgotten(t *testing.T) {
+	w := &world{destroyed: map[string]error{"m1": nil, "m2": nil, "m3": errors.New("yes, but"), "m5": nil}}
+	c := w.controller(Machines{"awaited": "m1", "other": "m2", "doubtful": "m3", "off": "m4", "running": "m5"})
+	servers := map[string]string{"awaited": "", "other": "", "doubtful": "", "off": "", "unnoted": "", "running": "a:1"}
+	for _, waitingFor := range [][]string{nil, {"doubtful", "off", "unnoted", "running"}, {"awaited", "doubtful", "off", "unnoted", "running"}} {
+		if err := c.forgetDestroyed(t.Context(), w, listing(servers, waitingFor...)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(w.forgotten) != 1 || !slices.Equal(w.forgotten[0], []string{"awaited", "other"}) {
+		t.Error("forgotten:", w.forgotten)
+	}
+}
+
+func TestWhatIsNoted(t *testing.T) {
+	for name, c := range map[string]struct {
+		listedAt, answers, machine string // the server's address in the status, who answers there, and the machine there
+		want                       Machines
+	}{
+		"nothing has changed":                 {"a:1", "s", "old", Machines{"s": "old"}},
+		"it is on another machine":            {"a:1", "s", "new", Machines{"s": "new"}},
+		"it is on another platform":           {"a:2", "s", "", Machines{}},
+		"it has moved, and doesn't answer":    {"a:2", "", "new", Machines{}},
+		"it has just died with its machine":   {"a:1", "", "", Machines{"s": "old"}},
+		"its successor has taken its address": {"a:1", "successor", "new", Machines{"s": "old"}},
+		"it is stopped":                       {"", "", "", Machines{"s": "old"}},
+	} {
+		w := &world{answers: map[string]string{c.listedAt: c.answers}, machines: map[string]string{c.listedAt: c.machine}}
+		controller := w.controller(Machines{"s": "old", "retired": "m"})
+		controller.located = map[string]sighting{"s": {"a:1", time.Now().Add(-locateEvery)}}
+		if got := controller.locateAll(t.Context(), w, listing(map[string]string{"s": c.listedAt})); !maps.Equal(got, c.want) {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
