@@ -3,9 +3,9 @@
 package helm
 
 import (
-	"net"
 	"bytes"
 	"fmt"
+	"net"
 	"os/exec"
 	"slices"
 	"strings"
@@ -16,6 +16,7 @@ import (
 	core "k8s.io/api/core/v1"
 	policy "k8s.io/api/policy/v1"
 	"k8s.io/apimachinery/pkg/labels"
+	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/serializer"
 	"k8s.io/client-go/kubernetes/scheme"
 )
@@ -31,6 +32,7 @@ type release struct {
 	backup  *batch.CronJob
 	budget  *policy.PodDisruptionBudget
 	public  map[string]*core.Service // by DNS name
+	others  []runtime.Object
 }
 
 // render decodes strictly into Kubernetes' own types, so a misspelt or misplaced field fails.
@@ -60,6 +62,8 @@ func render(t *testing.T, name string, values ...string) release {
 			if o.Spec.Type == core.ServiceTypeLoadBalancer {
 				r.public[o.Annotations[hostname]] = o
 			}
+		default:
+			r.others = append(r.others, o)
 		}
 	}
 	return r

@@ -55,6 +55,14 @@ persistence:
   size: 20Gi
   storageClass: ""
 
+# Runs `theseus forget` when Kubernetes says that a server is destroyed, so that a rebooted one waits for it for seconds, and not
+# until somebody comes. It is off because it needs an administrator's token, and roles outside the namespace, which the chart can't
+# assume. Turn it on wherever you can give it those, and above all on spot nodes. See journal/forget.md.
+controller:
+  enabled: false
+  loginSecret: theseus-controller # with the keys ca.pem and token
+  nodeSelector: {} # best kept off the spot nodes
+
 # A tmpfs folder of the node that user 10001 can write, such as /dev/shm, for the witness and the vote file.
 # With it, a pod that is made again on the same node votes at once, even beside a dead server. Without it,
 # only a restarted container does, and a new pod first catches up from every member of its shards.

@@ -40,6 +40,9 @@ func (n *Node) Forget(destroyed quorum.Set) (lost []quorum.Shard, err error) {
 	return lost, nil
 }
 
+// KnowsPeers reports whether the server has been up for long enough to take a census for Forget. That is before it is Ready, which may be what the wait delays.
+func (n *Node) KnowsPeers() bool { return n.shards.started() && n.diskCheck.voting }
+
 // Excuse lets the copies of all running servers catch up without the lost ones, wherever this server's views name those, except in
 // the given shards. It must follow Recover or Forget, for their census. Messages may be lost, so see Awaits.
 func (n *Node) Excuse(lost quorum.Set, except []quorum.Shard) {

@@ -34,7 +34,7 @@ func (w *world) destroyed(id quorum.ServerID) bool {
 // control looks at the status of some server, and runs 'forget' there if a wait is for a destroyed one.
 func (w *world) control(p *process) {
 	isDestroyed := func(wait node.Wait) bool { return slices.ContainsFunc(wait.For, w.destroyed) }
-	if p.forgetting || !p.node.Ready() || !slices.ContainsFunc(p.node.Waits(), isDestroyed) {
+	if p.forgetting || !p.node.KnowsPeers() || !slices.ContainsFunc(p.node.Waits(), isDestroyed) {
 		return
 	}
 	var named quorum.Set
@@ -49,13 +49,17 @@ func (w *world) control(p *process) {
 	})
 }
 
+func (w *world) noteExcused(ids quorum.Set) {
+	for _, id := range ids {
+		w.disks[id].excused = true
+	}
+}
+
 // runForget does what the real server does for the command, and calls done unless p stops first.
 func (w *world) runForget(p *process, named quorum.Set, done func(lost []quorum.Shard, err error)) {
 	w.logf(p.machine, "is told to forget %v", short(named))
 	p.forgetting = true
-	for _, id := range named {
-		w.disks[id].declaredDestroyed = true
-	}
+	w.noteExcused(named)
 	giveUpAt := w.now + 2*time.Second
 	var poll func()
 	poll = func() {

@@ -93,3 +93,17 @@ func TestForgetIsNotRemembered(t *testing.T) {
 		s.rebootBeside(rebooted)
 	})
 }
+
+// The rebooted server is not ready while it searches the dead one's address. The command is given there, and the shard serves all the same.
+func TestForgetAwaitsNoSearch(t *testing.T) {
+	play(t, func(s scene) {
+		rebooted, destroyed := s.member(0).machine, s.member(1).machine
+		s.slowSearch = time.Hour
+		s.rebootBeside(rebooted, destroyed)
+		s.require(!rebooted.proc.node.Ready() && rebooted.proc.node.KnowsPeers(), "the server is not waiting for its search")
+		_, err := s.forgetAt(rebooted.proc, destroyed.id)
+		s.require(err == nil, "the command fails")
+		s.runFor(2 * time.Second)
+		s.require(rebooted.proc.node.Ready() && rebooted.proc.node.DiskProven(), "the server still waits")
+	})
+}

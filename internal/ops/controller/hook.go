@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"os/exec"
 	"strings"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/ops/atomicfile"
+	"github.com/theseus-mem/theseus/internal/textfile"
 )
 
 // Hook is a Platform that is the path of an operator's program. No shell comes between.
@@ -62,7 +62,7 @@ type File string
 
 // Load implements Store. A file that doesn't exist yet has no machines.
 func (f File) Load(context.Context) (machines Machines, err error) {
-	text, err := os.ReadFile(string(f))
+	text, err := textfile.Read(string(f))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, f.Save(context.Background(), Machines{}) // to fail now if it can't be written
 	}
