@@ -28,7 +28,7 @@ type Host interface {
 	ForFill(name string, v register.Version) register.Version
 	// Pace runs a slice of the shard's background work in its turn.
 	Pace(f func() background.Work)
-	// LostAndFound puts a name under LostAndFoundFolder, and makes it one of this shard's (see SavedName).
+	// LostAndFound puts a name under LostAndFoundFolder, and makes it one of this shard's (see Saved.Name).
 	LostAndFound(name string) string
 	// MayStandIn reports whether this server may take a seat before it has the data.
 	MayStandIn() bool

@@ -76,3 +76,13 @@ func TestAReclaimTakesNoFloorBeforeItsTombstones(t *testing.T) {
 		t.Fatal("the copy has not taken the floor at the end")
 	}
 }
+
+// A round's floor once travelled as a tombstone, which some disks still have.
+func TestTheTombstoneThatOnceCarriedAFloorIsCollected(t *testing.T) {
+	s := newStage(1, stable(1, 1, 2, 3), tombstone)
+	s.Copy().Keep(register.InternalPrefix+"round", tombstone)
+	s.runFor(0)
+	if s.collect(paxos.Ballot{}); s.Copy().Names() > 0 {
+		t.Errorf("%d tombstones are left", s.Copy().Names())
+	}
+}

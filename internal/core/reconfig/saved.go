@@ -61,7 +61,7 @@ func (sv *Saved) KeepDisplaced(name string, v register.Version) {
 	}
 }
 
-// keepUnread is SaveDisplaced for the named object's latest version, whose bytes stay where they are.
+// keepUnread is KeepDisplaced for the named object's latest version, whose bytes stay where they are.
 func (sv *Saved) keepUnread(name string) {
 	if tag := sv.copy.Entry(name).Tag; !register.Internal(name) {
 		sv.KeepUnreadAs(sv.Name(VersionedName(name, tag), tag), name)
@@ -112,7 +112,7 @@ func (sv *Saved) Next() (register.Entry, bool) {
 	return register.Entry{}, false
 }
 
-// IsNext reports whether e is what NextSaved returns.
+// IsNext reports whether e is what Next returns.
 func (sv *Saved) IsNext(e register.Entry) bool {
 	next, _ := sv.Next()
 	return next == e
@@ -124,7 +124,7 @@ func (sv *Saved) Owed() bool {
 	return owes
 }
 
-// HandedOn says that a quorum has the value that NextSaved has named, or has deleted it.
+// HandedOn says that a quorum has the value that Next has named, or has deleted it.
 func (sv *Saved) HandedOn(e register.Entry) {
 	if sv.IsNext(e) {
 		sv.handedOn = e.Name

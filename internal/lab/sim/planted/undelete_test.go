@@ -8,7 +8,7 @@ import (
 // undeleteBugs need two collections and a disk that goes back, which few storms have time for. The simulator's scenes must catch them.
 var undeleteBugs = []bug{
 	{"a round's floor is just above its tombstones", "reconfig/tombstones.go",
-		"if b.floor == 0 {", "if true {"},
+		"max(timeAbove(page), round)", "timeAbove(page)"},
 	{"an old disk takes its seat back from a stand-in", "reconfig/reclaim.go",
 		"pr.missedDeletes(source.Collected)", "false"},
 	{"a floor vouches for a round without its disk", "reconfig/catchup.go",
