@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
@@ -28,6 +29,7 @@ func Amnesia(view quorum.View) Record { return Record{View: view, Orphan: 1, Amn
 
 // withdraw is advance for a server with amnesia. A joint view is left to the other members.
 func (ag *Agreement) withdraw() {
+	invariant.Check(!ag.votes(), "a copy with amnesia has no vote")
 	view := ag.record.View
 	others := without(view.Current, ag.self)
 	if ag.Muted() || view.Joint() || len(others) == 0 {

@@ -1,49 +1,70 @@
-// Package reconfig moves one shard from one configuration to the next, while
-// package register goes on reading and writing it.
+// Package reconfig changes the servers that keep a shard, while package register
+// goes on reading and writing it.
 //
-// # Technique
+// # The problem
 //
-// This is reconfiguration of an atomic register in the style of RAMBO. Consensus
-// chooses only who the members are; reads and writes never wait for it. As in
-// Raft's joint consensus, the shard passes through a joint view in which every
-// operation needs a majority of the old members and a majority of the new.
-// One such change is called a handover, and has five steps:
+// A read finds the last write because any two majorities of a shard's members
+// overlap. That stops being true when the members change. Suppose that D is to
+// replace C in {A, B, C}, and copies the shard. Then a write reaches A and C, and
+// is acknowledged. If the shard now switched to {A, B, D}, a read from B and D
+// would miss that write. Another copy doesn't help, for a write may always come
+// just after it. Stopping the writes would, but any server may stall at any step,
+// and the shard would stall with it.
+//
+// There are two more ways to go wrong. Two servers may each start a change, and
+// leave two sets of members whose majorities never meet. And if C drops its copy
+// as soon as it hears of the switch, then A and B may crash, forget the switch,
+// and wait for a majority that is no longer there.
+//
+// # The handover
+//
+// So the members must agree on one successor. Every write must either be found by
+// the copying, or learn that it must reach the new members too. And nothing may be
+// dropped before the change is on a majority's disks.
+//
+// This is reconfiguration in the style of RAMBO: consensus chooses only who the
+// members are, and reads and writes never wait for it. As in Raft's joint
+// consensus, the shard passes through a joint view, in which an operation needs a
+// majority of the old members and one of the new. One change is called a handover:
 //
 //  1. Warm (warm.go). A newcomer copies the shard in the background, without a
 //     vote, like a Raft learner. It then consents durably to become a member.
 //  2. Agree (agree.go). The newcomer proposes the successor configuration by
 //     single-decree Paxos. The current members are the acceptors. The decision
 //     makes the view joint.
-//  3. Seal (pull.go). An old member lists its tags only after it has synced the
+//  3. Seal (source.go). An old member lists its tags only after it has synced the
 //     joint view. A write that raced with the handover is therefore either in
 //     the list, or was told of the successor and goes to the new members too.
-//  4. Fill (handover.go). Each new member pulls what it lacks from a sealed
-//     majority of the old members.
-//  5. Install (handover.go). Once a majority of the new members is filled, the
-//     new configuration stands alone. A removed member drops its copy when a
-//     majority of the new members knows that durably, and its successor has
-//     caught up (successor.go).
+//  4. Fill (fill.go). Each new member pulls what it lacks from a sealed majority
+//     of the old members.
+//  5. Install (fill.go). Once a majority of the new members is filled, the new
+//     configuration stands alone. A removed member drops its copy when a majority
+//     of the new members knows that durably, and its successor has caught up
+//     (leave.go, successor.go).
 //
 // Nobody leads a handover after the decision. Each member repeats its own step
-// until the view moves on, so any minority may crash at any point.
+// until the view moves on (handover.go), so any minority may crash at any point.
 //
-// When a member dies, another server takes its seat, which is its place in the
-// configuration. That stand-in skips the warm-up and the fill, and copies the shard
-// afterwards (standin.go). A member that was voted out by mistake
-// takes the seat back (reclaim.go).
+// # Where to start
 //
-// A value that no member can read holds up no handover for long (unreadable.go), and the version
-// that it displaces comes back if its write turns out never to have finished (tentative.go).
+// state.go has the roles that a copy can have, and every change between them.
+// shard.go lists the parts of a Shard, and message.go what they say to each other.
+// The scenarios in internal/lab/sim/testdata show them at work. The other files
+// each answer one question:
 //
-// A member whose disk may have forgotten something of the shard never votes again, and
-// has itself removed (amnesia.go).
+//	A member has died.                        standin.go
+//	It was only slow, and is back.            reclaim.go
+//	Its disk may have gone back in time.      catchup.go
+//	Its disk has lost part of the shard.      amnesia.go
+//	A value can't be read.                    damage.go, loader.go, shrink.go
+//	No member that is up can read it.         unreadable.go, tentative.go, poll.go, saved.go
+//	A leaver's writes may yet be retried.     finallog.go
+//	Deleted and expired objects take room.    tombstones.go, sweep.go
+//	A restore must not reuse versions.        floor.go, leftovers.go
+//	The shard has lost its majority.          orphan.go, overruled.go, and package rescue
 //
-// Tombstone GC (tombstones.go) and the sweep of expired objects (sweep.go) are here too,
-// because they work on a whole shard.
-//
-// A shard that has lost its majority cannot do any of this. Package rescue keeps its
-// surviving copies as orphans (orphan.go) until an operator forces a new configuration,
-// which sets the invariants below aside.
+// In the last case nothing here can go on, until an operator forces a new
+// configuration. That sets the invariants aside.
 //
 // # Invariants
 //

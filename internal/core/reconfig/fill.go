@@ -1,6 +1,9 @@
 package reconfig
 
-import "github.com/theseus-mem/theseus/internal/core/quorum"
+import (
+	"github.com/theseus-mem/theseus/internal/core/invariant"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
 
 // filler takes a joint view to the install of its new configuration.
 type filler struct {
@@ -23,6 +26,7 @@ const maxFillsSkipped = 4
 // is one. Every write that was acknowledged in the old view is on a majority of
 // them, and two majorities overlap, so this copy then has every such write.
 func (fl *filler) fill() {
+	invariant.Check(fl.record.View.Joint() && fl.Serves(), "a fill is a member's, in a joint view")
 	view := fl.record.View
 	if fl.filled.Has(fl.self) {
 		fl.tellAll(view.Members(), &IsFilled{})

@@ -1,6 +1,9 @@
 package reconfig
 
-import "github.com/theseus-mem/theseus/internal/core/quorum"
+import (
+	"github.com/theseus-mem/theseus/internal/core/invariant"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
 
 // maxLogResends bounds how often a leaver sends its log again, to all members together.
 const maxLogResends = 12
@@ -42,6 +45,7 @@ func (fl *finalLog) handOnIfOwed() {
 
 // handOn waits for the sync, after which no restart can add to the log.
 func (fl *finalLog) handOn(lastConfig uint64) {
+	invariant.Check(fl.votes() && !fl.record.View.Has(fl.self), "a log is final only once its copy has left")
 	replica := fl.copy
 	fl.delivery.syncing = true
 	fl.host.AfterSync(func() {

@@ -66,6 +66,8 @@ func (lv *leaver) countInstalled(from quorum.ServerID, m *IsInstalled) {
 // retire drops a copy that nobody needs, once its own operations have ended. The server can
 // take no seat in the shard until then, so a write that is stuck is not left to its deadline.
 func (lv *leaver) retire() {
+	invariant.Check(lv.record.View.Current.Majority(lv.installed.Has), "a copy retires on a majority's word")
+	invariant.Check(!lv.record.View.Has(lv.self) && !lv.VotedOut(), "a copy that retires has no seat, and no stand-in needs it")
 	lv.beginRetiring()
 	lv.dropWhenIdle(lv.host.Now() + timing.MaxTagRange)
 }

@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -46,4 +47,12 @@ type Record struct {
 type Past struct {
 	Config     uint64 // the current one
 	LastMember uint64 // the newest that was known to have the copy
+}
+
+// check asserts what holds of every record that a server saves.
+func (r *Record) check() {
+	invariant.Check(r.Since == 0 || r.Orphan == 0, "an orphan has no vote")
+	invariant.Check(!r.Amnesia || r.Orphan != 0, "what amnesia leaves is an orphan")
+	invariant.Check(!r.View.Joint() || r.Consent == nil, "a consent ends with the decision")
+	invariant.Check(!r.Promised.Less(r.Accepted), "an acceptor has promised the ballot that it has accepted")
 }

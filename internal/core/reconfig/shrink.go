@@ -2,6 +2,7 @@ package reconfig
 
 import (
 	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -60,6 +61,7 @@ func (rr *rereader) begin() {
 
 // end leaves a copy with damage to the next change of view, or the next start.
 func (rr *rereader) end() {
+	invariant.Check(rr.state == rereadUnderWay, "a copy is read by one pass at a time")
 	if rr.state = rereadDone; rr.readClean() {
 		rr.record.OwesReread = false
 		rr.save() // which follows the repairs to the disk

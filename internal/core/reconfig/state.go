@@ -139,8 +139,8 @@ func (r Role) restsOn(saved Role) bool {
 
 // become is the one place where a role changes. The record must have been changed already.
 func (l *local) become(next Role) {
-	if next != l.role && !slices.Contains(transitions[l.role], next) {
-		invariant.Check(false, "a copy never goes from "+l.role.String()+" to "+next.String())
+	if next != l.role {
+		invariant.Check(slices.Contains(transitions[l.role], next), "a copy never goes from "+l.role.String()+" to "+next.String())
 	}
 	l.role = next
 	l.checkRole()
@@ -154,6 +154,7 @@ func (l *local) checkRole() {
 // save is the one place where a record goes to the disk.
 func (l *local) save() {
 	l.checkRole()
+	l.record.check()
 	l.host.SaveRecord(l.record)
 }
 

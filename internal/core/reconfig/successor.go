@@ -3,6 +3,7 @@ package reconfig
 import (
 	"slices"
 
+	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -63,6 +64,7 @@ func (su *successor) pullIfBehind() {
 	if !su.behind() || !current.Has(su.self) {
 		return
 	}
+	invariant.Check(su.Complete(), "a stand-in has a backfill, and is never behind")
 	g := &gather{leaver: leaver, enough: func(pulled quorum.Set) bool {
 		return current.Majority(pulled.Has) || pulled.Has(leaver) || su.diskFull() // which may need a tombstone GC to make room
 	}}

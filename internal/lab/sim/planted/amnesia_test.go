@@ -12,7 +12,7 @@ var amnesiaBugs = []bug{
 	{"amnesia ends in any view without the server", "reconfig/amnesia.go",
 		"ag.firstPromisedIn != 0 && view.Current.Number > ag.firstPromisedIn && ", ""},
 	{"amnesia is forgotten at a change of view", "reconfig/shard.go",
-		"lastMember, amnesia", "lastMember, amnesia && view.Has(s.self)"},
+		"s.lastMember(), amnesia", "s.lastMember(), amnesia && view.Has(s.self)"},
 	{"a copy with amnesia is dropped like any orphan", "rescue/probe.go",
 		" || s.shard.Record().Amnesia || ", " || s.shard.View().Has(s.self) || "},
 	{"a recovery counts a member with amnesia", "rescue/recovery.go",

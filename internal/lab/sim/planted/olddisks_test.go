@@ -20,7 +20,7 @@ func init() {
 		{"a catch-up only copies the promises", "reconfig/catchup.go",
 			"c.ballot.Round + ballotLeap", "c.ballot.Round"},
 		{"an install forgets what a catch-up was promised", "reconfig/shard.go",
-			"view.Newest().Number == before.Newest().Number", "false"},
+			"view.Newest().Number == s.record.View.Newest().Number", "false"},
 		{"a catch-up adopts no acceptance", "reconfig/catchup.go",
 			"m != nil && cu.record.Accepted.Less(m.Accepted)", "m != nil && false"},
 		{"a disk that has missed deletes catches up", "reconfig/catchup.go",
