@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/lab/history"
 )
@@ -19,29 +20,44 @@ import (
 //
 //	write|read|delete at=SERVER   a client's call on the one object
 //	add at=SERVER                 an add to a counter
+//	put at=SERVER for=DURATION    a put to that counter, with a time to live
 //	wait for=DURATION
+//	until server=SERVER role=ROLE waits for a copy's role, with _ for a space
 //	cut from=(SERVERS) to=(SERVERS) for=DURATION
+//	lose kind=KIND for=DURATION   loses every message of that kind
+//	pause server=SERVER for=DURATION
 //	join                          starts a new server
-//	replace|kill|stop|start|damage server=SERVER
+//	replace|drain|kill|stop|start|damage server=SERVER
+//	erase-record server=SERVER    restarts it without its record of the shard
+//	snapshot|roll-back server=SERVER   copies its disk; reboots every server, that one from the copy
+//	replicas at=SERVER to=NUMBER
+//	recover at=SERVER             as an operator does after a loss
 //	disks                         shows the members, and the value that each has
+//	roles                         shows the role of each running server's copy
 //
 // With the argument trace, a command shows each message and sync, and its time in milliseconds.
+// With changes, it shows only how roles change. hide=PATTERN leaves lines out.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
-		s := scene{newWorld(1, nil)}
+		s := &scenario{scene: scene{newWorld(1, nil)}}
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) (out string) {
 			if err := s.try(func() {
-				if !d.HasArg("trace") {
+				switch {
+				case d.HasArg("trace"):
+					out = s.traced(func() { s.command(t, d) })
+				case d.HasArg("changes"):
+					for _, change := range roleChange.FindAllStringSubmatch(s.traced(func() { s.command(t, d) }), -1) {
+						out += change[1] + ": " + change[2] + "\n"
+					}
+				default:
 					out = s.command(t, d)
-					return
 				}
-				out = s.traced(func() { s.command(t, d) })
 			}); err != nil {
 				d.Fatalf(t, "%v", err)
 			}
 			var hidden string
 			if d.MaybeScanArgs(t, "hide", &hidden) {
-				out = regexp.MustCompile(".*"+hidden+".*\n").ReplaceAllString(out, "")
+				out = regexp.MustCompile(".*("+hidden+").*\n").ReplaceAllString(out, "")
 			}
 			return out
 		})
@@ -51,7 +67,12 @@ func TestScenarios(t *testing.T) {
 	})
 }
 
-func (s scene) command(t *testing.T, d *datadriven.TestData) string {
+type scenario struct {
+	scene
+	snapshot *disk
+}
+
+func (s *scenario) command(t *testing.T, d *datadriven.TestData) string {
 	servers := func(key string) (found []*machine) {
 		var ids []int
 		d.ScanArgs(t, key, &ids)
@@ -64,6 +85,7 @@ func (s scene) command(t *testing.T, d *datadriven.TestData) string {
 		s.mix = plain
 		d.ScanArgs(t, "servers", &s.mix.Servers)
 		d.MaybeScanArgs(t, "silence", &s.mix.Silence)
+		d.MaybeScanArgs(t, "replicas", &s.mix.Replicas)
 		s.counters = []*counter{s.newCounter("u0")}
 		s.bootstrap()
 		s.runFor(5 * time.Second)
@@ -100,12 +122,55 @@ func (s scene) command(t *testing.T, d *datadriven.TestData) string {
 		s.start(servers("server")[0])
 	case "damage":
 		s.spoil(servers("server")[0])
+	case "put":
+		s.weights[putWithTTL]++ // so that the oracle allows for expiry
+		s.renew(s.counters[0], servers("at")[0].id, span)
+	case "until":
+		var role string
+		d.ScanArgs(t, "role", &role)
+		s.awaitDone(handoverLimit, role, func() bool {
+			p := servers("server")[0].proc
+			return p != nil && p.node.Shards() > 0 && p.node.Role(0).String() == strings.ReplaceAll(role, "_", " ")
+		})
+	case "lose":
+		var kind string
+		d.ScanArgs(t, "kind", &kind)
+		until := s.now + span
+		s.loses = func(k *packet) bool {
+			m, ok := k.Body.(reconfig.Message)
+			return ok && m.Kind() == kind && s.now < until
+		}
+	case "pause":
+		servers("server")[0].proc.pause(span)
+	case "drain":
+		s.drain(servers("server")[0])
+	case "erase-record":
+		s.restartWithAmnesia(servers("server")[0], 0, 0)
+	case "snapshot":
+		s.snapshot = servers("server")[0].disk.clone()
+	case "roll-back":
+		s.goBackUnnoticed(servers("server")[0], s.snapshot)
+	case "replicas":
+		var replicas int
+		d.ScanArgs(t, "to", &replicas)
+		s.askReplicas(servers("at")[0].proc, replicas)
+	case "recover":
+		s.recoverFromEverything(servers("at")[0].proc)
+	case "roles":
+		return s.describeRoles()
 	case "disks":
 		return s.describeDisks()
 	default:
 		d.Fatalf(t, "unknown command %q", d.Cmd)
 	}
 	return ""
+}
+
+func (s scene) describeRoles() (out string) {
+	for _, p := range s.running() {
+		out += fmt.Sprintf("s%d: %v\n", p.id, p.node.Role(0))
+	}
+	return out
 }
 
 func (s scene) describeDisks() (out string) {
@@ -125,9 +190,10 @@ func (s scene) describeDisks() (out string) {
 }
 
 var (
-	chatter = regexp.MustCompile(`gossip|hears of|bootstrap|synced ledger|synced time bound$`)
-	tagText = regexp.MustCompile(`\d+\.\d+/\w+\.\d+`)
-	clutter = regexp.MustCompile(`shard 0:? |\+\d{6,}| "[ku]0"| carrier| (round|id|flags)=\w+| range=\{.*\}|/\w+| ledger| value=\B| deleted=false|, knowing.*`)
+	chatter    = regexp.MustCompile(`gossip|probe |hears of|bootstrap|synced ledger|synced time bound$`)
+	roleChange = regexp.MustCompile(`(s\d+) role: (.*)`)
+	tagText    = regexp.MustCompile(`\d+\.\d+/\w+\.\d+`)
+	clutter    = regexp.MustCompile(`shard 0:? |\+\d{6,}| "[ku]0"| carrier| (round|id|flags)=\w+| range=\{.*\}|/\w+| ledger| value=\B| deleted=false|, knowing.*`)
 )
 
 // traced returns what happens during f, in milliseconds from its first step and

@@ -103,6 +103,20 @@ func (w *world) logMembers(p *process) {
 	w.logf(p.machine, "hears of%s", &b)
 }
 
+// logRoles shows and marks each change of a copy's role, from one event to the next.
+func (w *world) logRoles(p *process) {
+	for s := range quorum.Shard(p.node.Shards()) {
+		role := p.node.Role(s)
+		if int(s) == len(p.roles) {
+			p.roles = append(p.roles, role)
+		} else if was := p.roles[s]; was != role {
+			p.roles[s] = role
+			w.mark(fmt.Sprintf("role: %v -> %v", was, role))
+			w.logf(p.machine, "shard %d: role: %v -> %v", s, was, role)
+		}
+	}
+}
+
 // logState describes every disk, after a failure.
 func (w *world) logState() {
 	for _, m := range w.machines {
