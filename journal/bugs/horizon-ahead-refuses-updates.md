@@ -10,7 +10,9 @@ By the sequencer's own clock it is too early to delete it, so it refuses the upd
 
 **Tried.** Nothing for the refusal itself. Before there was one, the sequencer believed the horizon, and [objects expired early](survivor-sweep-horizon.md), which is worse. The refusal was [widened later](horizon-seconds-ahead-expires-early.md).
 
-**Not tried.** Asking every member, since a horizon that only a minority has can have swept nothing yet. The sweep would also have to be stopped from finishing later.
+**Built, and not kept.** A member that has promised objects to a sweep, so the promises of *any* quorum bound what has been swept. The sequencer counted late promises too, and dropped a horizon that some quorum lacked.
+With that added, `spec/sweep.pml` passed without a handover, and failed if one such member was enough. But the scene still failed: within its five minutes all three members had the horizon, since every pull copies its source's.
+A fix must also keep `Horizon.Expired` out of the pulls that don't replace a member's vote, and a handover would still spread it.
 That wouldn't help where a majority has swept, and `TestAHorizonThatIsAheadDeletesNothingEarly` requires the refusal there.
 
 **Test.** `TestOneMembersHorizonThatIsAheadRefusesNoAdd` in the simulator, an expected failure. It is a scene, since changes to the core reshuffle the seeds.

@@ -20,7 +20,7 @@ func TestTheClusterClockExpiresNothingEarly(t *testing.T) {
 		}
 		o := Run(seed, nil)
 		if left--; o.Err != nil {
-			t.Errorf("seed %d: %v", seed, o.Err)
+			t.Fatalf("seed %d: %v", seed, o.Err)
 		}
 		for mark := range o.Marks {
 			marks[mark]++

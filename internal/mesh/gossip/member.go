@@ -1,9 +1,11 @@
 package gossip
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 
@@ -131,19 +133,19 @@ func parseNode(n *memberlist.Node) (Member, error) {
 		}
 		*field, b = string(b[1:][:b[0]]), b[1:][b[0]:]
 	}
-	var size int
-	if m.ClockError, size = binary.Varint(b); size > 0 && len(b) > size {
-		m.ClockDoubt, m.Unreadable = b[size], len(b) > size+1 && b[size+1] == 1
-		if len(b) > size+2 {
-			replaces, length := binary.Uvarint(b[size+3:])
-			m.Stranded, m.Replaces = b[size+2] == 1, quorum.ServerID(replaces)
-			if length > 0 {
-				b = b[size+3+length:]
-				if m.Recoveries, length = binary.Uvarint(b); length > 0 && len(b) >= length+8 {
-					m.Unreached = placement.Unreached(binary.BigEndian.Uint64(b[length:]))
-				}
-			}
-		}
+	rest := bytes.NewReader(b)
+	var flags [3]byte
+	var replaces uint64
+	var errs [4]error
+	m.ClockError, errs[0] = binary.ReadVarint(rest)
+	_, errs[1] = io.ReadFull(rest, flags[:])
+	replaces, errs[2] = binary.ReadUvarint(rest)
+	if m.Recoveries, errs[3] = binary.ReadUvarint(rest); errors.Join(errs[:]...) != nil {
+		return Member{}, errMalformed
+	}
+	m.ClockDoubt, m.Unreadable, m.Stranded, m.Replaces = flags[0], flags[1] == 1, flags[2] == 1, quorum.ServerID(replaces)
+	if b = b[len(b)-rest.Len():]; len(b) >= 8 {
+		m.Unreached = placement.Unreached(binary.BigEndian.Uint64(b))
 	}
 	m.Address = n.Address()
 	return m, nil
