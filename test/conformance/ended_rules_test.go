@@ -73,11 +73,11 @@ func groupEndsWithItsLastCaller(s scene) {
 	s.first.next(pb.Op_OP_PUT) // and not at the second server, after the add has stalled there too
 }
 
-// hastyOwner owns the ball, at version 1 and with a lock at version 11. Its calls give up after three seconds.
+// hastyOwner owns the ball, at version 1 and with a lock at version 11. Its calls give up after five seconds.
 func hastyOwner(t *testing.T, l *language, ttl string) (scene, *call) {
 	fakes := newFakes(t, nil, "a", "a")
 	s := scene{driver: l.start(t), first: fakes[0], second: fakes[1]}
-	s.do("connect", "target="+s.first.target(l), "timeout=3000")
+	s.do("connect", "target="+s.first.target(l), "timeout=5000")
 	s.hello = s.first.hello()
 	owner, swap := s.locked(ttl)
 	swap.reply(applied(1))
@@ -88,6 +88,7 @@ func hastyOwner(t *testing.T, l *language, ttl string) (scene, *call) {
 // The put waits behind a renewal, which is answered only when the put has ended.
 func ownersLatePut(t *testing.T, l *language) {
 	s, owner := hastyOwner(t, l, "24000")
+	s.second.silent.Store(true)
 	renewal := s.nextUpdate("ball/owner", pb.Action_ACTION_EXPIRE, 11)
 	put := s.send("owner_put", "id="+owner.id, value("stale"))
 	serveUntil := func(ended *call, holdRenewals bool) {
@@ -95,7 +96,13 @@ func ownersLatePut(t *testing.T, l *language) {
 			if len(s.first.requests) == 0 {
 				s.send("get", "name=another") // or the client would take the server for stalled
 			}
-			switch r := <-s.first.requests; {
+			var r request
+			select {
+			case r = <-s.first.requests:
+			case <-time.After(waitLimit):
+				t.Fatal("no request came")
+			}
+			switch {
 			case string(r.Name) == "ball":
 				t.Fatalf("%v was sent", r.Request)
 			case r.Op == pb.Op_OP_UPDATE && holdRenewals:

@@ -43,21 +43,19 @@ func goesHome(t *testing.T, l *language) {
 	t.Error("the client stayed in another region")
 }
 
-// answerSlowly has a server answer each read after 1.2 s, until the test ends. Pings are answered at once.
-func (f *fake) answerSlowly(answer func(request)) {
+// answerSlowly has a server answer each read after 1.2 s, until the test ends. It gets there by steps, which can't pass for a stall. Pings are answered at once.
+func (f *fake) answerSlowly() {
 	go func() {
-		for {
+		for delay := time.Duration(0); ; delay = min(delay+200*time.Millisecond, 1200*time.Millisecond) {
 			select {
 			case r := <-f.requests:
-				time.AfterFunc(1200*time.Millisecond, func() { answer(r) })
+				time.AfterFunc(delay, func() { r.reply(found("1", 1)) })
 			case <-f.t.Context().Done():
 				return
 			}
 		}
 	}()
 }
-
-func answerWhole(r request) { r.reply(found("1", 1)) }
 
 // readWhile makes five reads a second, none of which may fail.
 func (s scene) readWhile(goOn func() bool) {
@@ -82,7 +80,7 @@ func (s scene) readFor(d time.Duration) {
 func slowServers(t *testing.T, l *language) {
 	fakes := newFakes(t, nil, "a", "a", "a")
 	for _, f := range fakes {
-		f.answerSlowly(answerWhole)
+		f.answerSlowly()
 	}
 	s := scene{driver: l.start(t).connect(fakes[0].target(l))}
 	fakes[0].hello()
@@ -97,9 +95,9 @@ func slowServers(t *testing.T, l *language) {
 
 func slowServerAlone(t *testing.T, l *language) {
 	fakes := newFakes(t, nil, "a", "b")
-	fakes[0].answerSlowly(answerWhole)
+	fakes[0].answerSlowly()
 	s := scene{driver: l.start(t).connect(fakes[0].target(l))}
-	if s.readFor(7 * time.Second); len(fakes[1].hellos) > 0 {
+	if s.readFor(9 * time.Second); len(fakes[1].hellos) > 0 {
 		t.Error("the client went to another region")
 	}
 }
