@@ -1,6 +1,85 @@
 # Scheduling the tests
 
-## The problem
+Two schedules so far. The second is what runs, and [the first](#the-first-schedule) explains rules that it kept.
+
+## The second schedule
+
+CI had grown to 25 minutes on a good day and 50 on a bad one, and had refused two of five changes. `./test.sh` took 18 minutes on two cores. The targets were 20 and 12.
+We worked from the table of costs and from single jobs on four cores, so **the gains below are estimates unless they say otherwise.** [The results](../results/ci.md) have the whole runs.
+
+A day's 24.5 minutes were about 60 s of building, 1,100 s of jobs with servers on 20 cores, 220 s of overload, and the open bugs. The jobs set aside about 26,000 core-seconds.
+So the run is bound by the cores handed out, and the longest job (1,060 s) was only just hidden behind that.
+
+| change | gain |
+| --- | --- |
+| Servers get 28 cores, not 20. Computing gets 4, then 16 beside the overload tests, then all | about 300 s. Its 12 cores used to stand idle once it had ended |
+| The handover test on three clusters | its job took 260 s, measured, where it took 1,060. Alone this gains nothing; without it nothing else could |
+| 161 of 488 jobs in `faults`, `outside` and `security` left out | about 50 s. Half only skipped, and most of the rest were cheap |
+| Open bugs as ordinary jobs | up to 100 s of a phase in which most cores were idle |
+| `TestShortLivedObjects…` no longer has 12 cores and a half-empty machine for its 130 s | about 70 s |
+| 1.15 cores handed out for each, not 1.1 | about 40 s |
+| Cached results | `pure` takes 320 s of CPU, measured, and none when the core is unchanged |
+
+### Which jobs check nothing new
+
+[`test/schedule`](../test/schedule/source.go) parses the tests. It follows names from each test through the package, and leaves out the long form only if the flag's variable is out of reach.
+It leaves out the short form only if the first statement skips without the flag. Anything else gets both. Names are not resolved to types, so a mistake can only add a job.
+81 tests ran alike in both forms, and 80 short forms only skipped.
+
+- *A list kept by hand* would silently lose the long form of a test that gains one.
+- *Noting at run time whether the flag was read* is exact, but needs an accessor in a hundred lines of fault tests, and the long form can't start until the short one has ended.
+- *Only the long form of every test* would lose the short forms' other timing: their regions are ten times closer.
+
+The schedule moved from the shell to Go for this, and now has tests of its own.
+
+### The handovers
+
+Three tests share one body, with 67 reconfigurations each. Each has every death with and without its disk. **No shard now lives through 200,** which is the price.
+Parallel subtests would have put three loads and three checks of history in one process, which no run had tried. As tests of their own, each runs as the one did.
+
+### What may be cached
+
+`go test` keys a result by the test program, the variables that it read and the files that it opened in the module. It can't see a program that a test builds or runs.
+So only the core and the simulator are cached, and only while nothing of ours below them imports `os/exec` or the network. Packages with goroutines and sockets are not: a second run of those is a second chance to find a race.
+
+CI builds with `-trimpath`, so the key is the same in every checkout. That has a trap, which we found by reasoning and not by a failure: a file opened by its absolute path in one checkout is outside the module in the next, and is not checked.
+A package that calls `filepath.Abs` or `os.Getwd` is therefore not cached. We checked that a second clone hits the cache, and that a changed scenario in it fails.
+We first thought that only the scenarios read files. Fuzz tests do too, and one of them cost the simulator its whole entry. Both now run as a job apart.
+`-trimpath` should also let checkouts share the planted bugs' builds. The default doesn't use it, so that it shares its builds with a plain `go build`.
+
+### Speed
+
+Seven tests asserted a rate or a time, and most of the special cases served them: a delicate job, a pause of all computing, lanes that waited for it. Their figures now go through
+[`speed`](../internal/lab/testutil/speed/speed.go), with the same limits, and only `./test.sh speed` enforces them. Copying the tests into `Benchmark` functions would have written each load twice.
+Two had no figure but zero: `TestHiccups…` and `TestShortLivedObjects…` allowed no refusal at a given load. That is a rate in disguise, and it moved too. **CI no longer notices if these get slower.**
+
+Four other tests have little to spare and were left as they are, so one lane of four cores remains. The overload tests still run last and alone: they pin their servers to the same six cores, and write as fast as the disk allows.
+Running them beside the rest would save about 100 s. We had no run to show that the others would bear it, and a failed run costs more.
+
+### A host that steals
+
+One sample with 5% stolen used to halve the schedule for two minutes and pause the computing, which is how runs came to take 48 minutes. We saw such a sample in most runs of a few minutes.
+The schedule now hands out less by three times the share stolen, down to the old 0.6 for each core, and forgets within a minute or two.
+
+### Two cores
+
+| `./test.sh` | units | clusters | faults | all |
+| --- | --- | --- | --- | --- |
+| as it was, with a partly warm build cache | 111 s | 532 s | 419 s | 1,062 s |
+| 28 more tests left to CI, and an empty cache | 167 s | 391 s | 212 s | 795 s |
+
+Both include about 50 s spent in a test that another change had broken. The time goes in waiting, four tests at once, and the simulator fits in the gaps.
+More at once would be faster, but in the first run a call in `test/outside` already overran its deadline by a second, probably beside a flood in `test/faults`. So we left more to CI instead ([`test/slow.txt`](../test/slow.txt)), the floods among them.
+In the second, a volume failed to come back after its power cut. Mount namespaces were being made beside the run, and such a one keeps a copy. The default now has mounts of its own too.
+
+### Lint
+
+ESLint and ShellCheck needed no choosing. For C#, Debian has Gendarme, which is from before `async`, and we didn't try it. The .NET SDK has analyzers of its own, and its compiler runs them against Mono's assemblies with no project and no packages.
+They found nothing worse than style. One of ESLint's dependencies holds a Go package, which `./...` picked up until `go.mod` ignored `node_modules`.
+
+## The first schedule
+
+### The problem
 
 `.ci/run` took 35 to 37 minutes on 32 cores. It ran four lanes, and each lane ran its packages in turn. `test/outside -long` took 29 minutes because its tests ran one after another.
 `./test.sh` took 26 minutes on two cores from a cold build cache, and kept them 57% busy. The targets were 20 minutes and about 15, with no test dropped or made easier.
@@ -16,7 +95,7 @@ We timed every test in a process of its own. The figures are from a busy machine
 
 The last row is the floor. Two clusters with 100 reconfigurations each would halve it, but no shard would then live through 200, so we left it.
 
-## What we chose
+### What we chose
 
 `test/schedule.sh` makes a job of each test in `test/faults`, `test/outside` and `test/security`, and of each other package with real servers.
 The programs are built once. Jobs start longest first, when the cores that [`test/costs.txt`](../test/costs.txt) gives them are free. The overload goes last.
@@ -25,11 +104,11 @@ Jobs that only compute keep to three eighths of the cores. The default sample of
 `./test.sh` runs the simulator, Spin and placement at the lowest priority while the real clusters wait, and runs `test/faults` beside `test/outside`.
 [The log](runs/ci.md) has every run.
 
-## Open bugs
+### Open bugs
 
 Their tests run last, each on four cores of its own (`test/open.sh`), since many overload their servers. Each job of the schedule has a mount namespace of its own, so that none keeps another's volume alive.
 
-## What failed
+### What failed
 
 - **Computing at idle priority on all cores** (`6f1a5a0`). We expected that to be free. Two tests with deadlines failed within four minutes.
   A sleeping process still woke within 2 ms at p99, so the likely cause is shared caches and hardware threads.
@@ -38,7 +117,7 @@ Their tests run last, each on four cores of its own (`test/open.sh`), since many
 - **`test/security` beside `test/faults` on two cores.** Too few headsets got through a flood in time.
 - **Sharing one build** first had a bug of its own: a build with flags overwrote the plain one.
 
-## "Address already in use"
+### "Address already in use"
 
 It came back once, in a test that restarts a server inside the test process. The likely holder is a child of a parallel test: between fork and exec, it has a copy of the old listener.
 The test now waits until the port refuses connections.
