@@ -17,6 +17,7 @@ A server saves its *lead* over its wall clock. When its clock is unset it *claim
 - it is earlier than where the clock stopped;
 - the outage looks as long as the lead, so slow clocks may have been set right;
 - the lead has grown from a smaller one (below);
+- the server has never had the time, and has heard of a later one;
 - the wall clock ran ahead of the timer, which is a suspension or a step.
 
 After a freeze or a step back, the timer's time is a sure claim. An unset clock takes, in this order:
@@ -55,8 +56,13 @@ The first 2,560 such seeds failed seven times. The model and 4,000 histories of 
 - **[A slow pong added to a lag](bugs/slow-reading-adds-to-lag.md),** which was older.
 - **Two things that no rule can do,** which the faults now avoid. A suspension of 4.9 s was hidden by a wall clock that was set back 5 s meanwhile. And if most clocks are slow during a suspension, it is left out, and comes back as a step when they are set right.
 
-**One wait is left that needs a restart,** from reading the code: a time was left behind on a server whose wall clock is right, and the majority is unsure when it next hears that server. Having that server give up its time was considered,
-but two such servers set each other again, and one with no seat doesn't hear the quorum. `confirm-time` would take the running time, so the runbook says to restart that server.
+The next 8,000 failed nine times.
+
+- **Newcomers outvoted a lead** (three). Members were replaced while the time was unconfirmed. Two that had never had it were a quorum of sure claims, and the clock went back by the lead. A newcomer that has heard of a later time is now unsure.
+  If every server that had the time is gone first, the lead is still lost. That looks just like a time that was left behind, and to go late is the safe side.
+- **An operator's word took one server's claim,** though the other that it heard denied it. That server's timer had leapt. It now takes the earliest claim.
+- **One wait is left** (five). With a lead, most servers are suspended and some of their wall clocks are also set, so their claims differ, while a few run on. Nothing tells those from servers that were left behind.
+  Having them give up their time was considered, but two such servers set each other again, and one with no seat doesn't hear the quorum. The runbook says to restart them, and the simulator does so.
 
 ## What it costs
 

@@ -34,6 +34,8 @@ func (c *Clock) claim() (offset, latest time.Duration, is Standing) {
 		return c.kept, c.kept, timed // a freeze, of which both clocks say the same, or a step back, which no suspension causes
 	case c.kept != 0:
 		return offset, max(wall, c.kept), unsure
+	case c.stopped <= 0 && offset < c.lowerBound-Tolerance: // a newcomer has heard of a lead, and can't tell its size
+		return offset, math.MaxInt64, unsure
 	case c.stopped <= 0:
 		return offset, math.MaxInt64, sure
 	case offset < c.stopped-Tolerance || c.saved.leadUnknown():
@@ -76,6 +78,23 @@ func (c *Clock) claimed() (passed time.Duration, agree bool) {
 		return c.voteWithLags(c.sureClaims(func(p peer) bool { return p.wall.within(wall, Tolerance) }))
 	}
 	return passed, agree
+}
+
+// agreedClaim is the earliest claim of these servers, or zero if one is unsure. Newcomers, as after a recovery, cost the others no lead.
+func (c *Clock) agreedClaim(of clocks) time.Duration {
+	claims := clocks{}
+	for id, p := range c.everyClock() {
+		if _, counts := of[id]; !counts || p.stopped <= 0 {
+			continue
+		}
+		if claims[id] = p.claim; p.standing == unsure {
+			return 0
+		}
+	}
+	if len(claims) == 0 {
+		return 0
+	}
+	return claims.earliest()
 }
 
 // latestUsed is the latest time that the majority of a shard has reached. A server that ran on alone has used none.

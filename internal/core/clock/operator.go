@@ -36,17 +36,15 @@ func (c *Clock) Confirm(reference, now time.Duration) error {
 		return nil
 	}
 	offset, peers := wall-max(c.lag, 0), c.setClocks()
-	switch claim, _, is := c.claim(); {
+	switch {
 	case len(peers) > 0: // a time that is running somewhere is worth more
 		offset = peers.median().from
 	case !c.led && (c.kept == 0 || c.ahead <= leastLead) && c.lowerBound <= wall+leastLead:
 		offset = max(offset, c.lowerBound)
 	case !c.hearsQuorum():
 		return ErrLeads
-	case is != unsure:
-		offset = max(offset, claim, c.latestUsed())
 	default:
-		offset = max(offset, c.latestUsed())
+		offset = max(offset, c.latestUsed(), c.agreedClaim(c.walls()))
 	}
 	c.Offset, c.Set, c.standing = offset, true, sure
 	c.first, c.movedAt, c.vouchedUntil = interval{offset, offset}, now, now+2*longWait

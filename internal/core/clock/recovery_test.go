@@ -256,3 +256,24 @@ func TestAnAbandonedRecoveryTakesNoClockForward(t *testing.T) {
 		t.Errorf("the cluster clock has gained %v", w.lead(lost[0])-was)
 	}
 }
+
+// With a lead, a recovery restarts every shard with one survivor and two servers that have never had the time.
+func TestNewcomersDoNotOutvoteASurvivorsLead(t *testing.T) {
+	for seed := range *clockSeeds {
+		w := worldWithALead(seed)
+		survivor := w.servers[seed%3]
+		was := w.lead(survivor)
+		w.stopAll()
+		w.runFor(time.Minute, noCheck)
+		w.boot(survivor)
+		for _, s := range w.servers {
+			if s != survivor {
+				w.replace(s, 0)
+				w.hearAndSave(s, survivor) // which gives it its seats
+			}
+		}
+		if w.requireNoGain(t, was); was-w.lead(survivor) > Tolerance {
+			t.Fatalf("seed %d: the clock went back by %v", seed, was-w.lead(survivor))
+		}
+	}
+}

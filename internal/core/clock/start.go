@@ -109,22 +109,14 @@ func (c *Clock) electByAll(now time.Duration) (offset time.Duration, ok bool) {
 		return 0, false
 	}
 	passed, _ := c.voters.vote(c.walls())
-	walls, claims := clocks{}, clocks{}
+	walls := clocks{}
 	for id, p := range c.everyClock() {
-		if !c.voters.seats(id) || now-longWait > p.heardAt || c.epochs[id] > c.voters.epochSum() || !p.wall.within(passed, Tolerance) {
-			continue
-		}
-		if walls[id] = p.wall; p.standing == unsure {
-			claims[id] = interval{}
-		} else if p.stopped > 0 {
-			claims[id] = p.claim
+		if c.voters.seats(id) && now-longWait <= p.heardAt && c.epochs[id] <= c.voters.epochSum() && p.wall.within(passed, Tolerance) {
+			walls[id] = p.wall
 		}
 	}
 	passed, agree := c.voteWithLags(walls)
-	if offset = max(passed, c.latestUsed()); len(claims) > 0 {
-		offset = max(offset, claims.earliest()) // newcomers, as after a recovery, cost the others no lead
-	}
-	return offset, agree && c.voters.allIn(walls)
+	return max(passed, c.latestUsed(), c.agreedClaim(walls)), agree && c.voters.allIn(walls)
 }
 
 // foundsTime reports whether all the members are heard, and none has ever had the time. Then nothing has been

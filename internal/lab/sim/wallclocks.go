@@ -123,6 +123,7 @@ func (w *world) setWallsRight() {
 }
 
 // awaitTime requires every server to have the time. They may need an operator's word only if a member is missing.
+// With a lead, they may need the runbook's other remedy: a restart of the few whose time the rest can't bear out.
 func (w *world) awaitTime() {
 	unconfirmed := func(p *process) bool { return p.node.Ready() && !p.TimeConfirmed() }
 	patientUntil := w.now + 20*time.Second
@@ -133,10 +134,18 @@ func (w *world) awaitTime() {
 			return ""
 		}
 		missing := func(id quorum.ServerID) bool { return w.listener(id) == nil }
-		if p := procs[i]; w.now > patientUntil && slices.ContainsFunc(p.keeper.Members(), missing) {
+		switch p := procs[i]; {
+		case w.now < patientUntil:
+		case slices.ContainsFunc(p.keeper.Members(), missing):
 			patientUntil = w.now + 5*time.Second
 			w.logf(p.machine, "has an operator's word: %v", p.keeper.Confirm(w.epoch+w.now, p.timer()))
 			w.mark("operator confirmed the time")
+		case w.mix.Walls >= setRight && p.keeper.Status() == clock.WallsDisagree:
+			patientUntil = never
+			for _, q := range slices.DeleteFunc(slices.Clone(procs), unconfirmed) {
+				w.crash(q.machine, 0)
+				w.mark("restarted for a time that was refused")
+			}
 		}
 		return fmt.Sprintf("the time of %v is not confirmed (%d)", procs[i], procs[i].keeper.Status())
 	})
