@@ -21,4 +21,4 @@ An owner in TypeScript or C# needs no more than one signal for the put and its r
 
 **What it costs.** A merged write that has been cancelled may not land, where it used to.
 
-**Tests.** In `TestRules`: "an owner's put that has timed out is not sent", "calls without a server are unavailable", and the three rules on groups. `TestAnOwnersCancelledPutIsNotSentForAnother`.
+**Tests.** In `TestRules`: "an owner's put that has timed out is not sent", "calls without a server are unavailable", and the three rules on groups. `TestAnOwnersCancelledPutIsNotSentForAnother`. `TestCancelledAddsAreReportedTruly` checks the outcomes on real servers.
