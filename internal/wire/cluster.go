@@ -21,6 +21,9 @@ func encodeGossip(m *node.Gossip) message {
 			p.Wait.Shards = append(p.Wait.Shards, uint32(s))
 		}
 	}
+	for _, a := range m.Absences {
+		p.Absences = append(p.Absences, &peerpb.Absence{Server: uint64(a.Server), Since: a.Since, Seen: a.Seen})
+	}
 	for _, c := range m.Strays {
 		p.Strays = append(p.Strays, &peerpb.StrayCopy{Shard: uint32(c.Shard), Disk: c.Disk, AsOf: c.AsOf, Sum: c.Sum, Orphan: c.Orphan})
 	}
@@ -37,6 +40,9 @@ func (d *decoder) gossip(b []byte) node.Envelope {
 		for _, s := range w.Shards {
 			m.Wait.Shards = append(m.Wait.Shards, quorum.Shard(s))
 		}
+	}
+	for _, a := range p.Absences {
+		m.Absences = append(m.Absences, node.Absence{Server: quorum.ServerID(a.Server), Since: a.Since, Seen: a.Seen})
 	}
 	for _, c := range p.Strays {
 		m.Strays = append(m.Strays, rescue.StrayCopy{Shard: quorum.Shard(c.Shard), Source: reconfig.Source{Disk: c.Disk}, AsOf: c.AsOf, Sum: c.Sum, Orphan: c.Orphan})

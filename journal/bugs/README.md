@@ -204,7 +204,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
-| **open** | [A dark region's copies are not made again while the other servers keep being replaced, restarted or paused](dark-region-wait-starts-again.md) | a tester of the core |
+| fixed | [A dark region's copies are not made again while the other servers keep being replaced, restarted or paused](dark-region-wait-starts-again.md) | a tester of the core |
 | fixed | [After a power cut, a bad sector under an unacknowledged write stopped its whole shard](bad-sector-deadlocks-catch-up.md) | a tester of the fixes |
 | fixed | [A server on a nearly full disk never caught up, though the data fitted](catch-up-on-full-disk.md) | a tester of the core |
 | fixed | [A member that died during a catch-up held up shards that it was not in](catch-up-starved-by-dead-member.md) | a tester of the fixes |

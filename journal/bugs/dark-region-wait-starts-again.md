@@ -1,8 +1,8 @@
 # A dark region's copies are not made again while the other servers keep being replaced, restarted or paused
 
-**Open.** Shards stay short of a copy, so one more loss stops some of them. Found by a tester of the core.
+**Fixed.** Shards stay short of a copy, so one more loss stops some of them. Found by a tester of the core.
 
-**How it shows.** With real processes, a region was down for 16 to 17 minutes, and one other server was replaced every 150 s. In four runs of four, with three copies and with five, `status` still said that nothing was moving yet. Nothing was lost, and all settled when the region came back.
+**How it showed.** With real processes, a region was down for 16 to 17 minutes, and one other server was replaced every 150 s. In four runs of four, with three copies and with five, `status` still said that nothing was moving yet. Nothing was lost, and all settled when the region came back.
 
 In the simulator, nine servers in three regions hold eight shards, and one region goes for good:
 
@@ -17,15 +17,19 @@ In the simulator, nine servers in three regions hold eight shards, and one regio
 In the last three, every copy was made within 16 minutes once the servers were left alone.
 
 **Cause.** The plan holds such a move until the dead server has been absent for `timing.DarkRegion` (`replace`, in `placement/plan.go`). A move is begun by its destination, so only that server's count matters, and an older server can't do it instead.
-The count is in memory, and begins when the server first misses the dead one (`server`, in `node/membership.go`). A start, or a stall of over 2 s, also sets it back to zero (`graceUntil`), since the server can't know what it has missed.
+The count was only in memory, and began when the server first missed the dead one (`server`, in `node/membership.go`). A start, or a stall of over 2 s, also set it back to zero (`graceUntil`), since the server can't know what it has missed.
 
-**What was considered.** None of these was built. The wait is what keeps a passing outage or a partition from copying a third of the data into the other regions' disks, and each risks that.
+**Fix.** Servers gossip when each absent member was last seen, with their comparisons of views (`node/absences.go`). The latest sighting wins.
+That answers the objection that had kept this from being built. A server that was cut off or paused has only an earlier sighting than the others, so its report loses, and nothing needs to be withdrawn.
+If nobody has seen the member, as after a power cut, the earliest time at which it was missed counts. A server takes the longer of this count and its own, once its own has run for a minute.
 
-- *Let servers tell each other how long a member has been absent.* This is the likely fix, and the only one that helps a newcomer. But a server that was itself cut off has counted healthy servers as absent all that time, and one that was paused has missed their return.
-  It needs a new field in `Gossip`, a rule for whose count to believe, and a way to withdraw a count that has been passed on.
+The wait keeps a passing outage or a partition from copying a third of the data into the other regions' disks. That is why these were not chosen:
+
+- *Pass on how long it has been, instead of since when.* By reasoning, each message's delay would make the sighting later, and since the latest wins, the delays would add up. So the reports use the cluster clock. While that is unconfirmed, a server has only its own count.
 - *Keep the count through a stall, and save it for a restart.* The region may have come back and gone again meanwhile. And it does nothing for replacements.
 - *Don't wait for a server that was never seen.* Then [a newcomer copies a dark region at once](earlier.md#a-newcomer-copied-a-dark-region).
 
-**What helps.** Start empty servers with the dark region's name: in the simulator, one such server had every missing copy within 30 s. Or leave the other servers alone for 15 minutes.
+**What is left.** The wait starts again if all the other servers restart at once, as the times are not saved. It ends early if all who saw a region's return have gone, and one that slept through it is left.
 
-**Test.** `TestADarkRegionIsCopiedThoughOtherServersAreDisturbed`, in `internal/lab/sim`, is expected to fail. `TestADarkRegionIsCopiedOnTime` is its control, and also requires that nothing is copied early.
+**Tests.** In `internal/lab/sim`, with one server disturbed every two minutes, `TestADarkRegionIsCopiedOnTimeUnderChurn` has nothing copied at 15 minutes less a second, and everything at 16.
+It fails if a newcomer's report counts as a sighting, and `TestAnEarlierOutageDoesNotShortenTheWait` fails if the earliest sighting wins. No test fails without the minute's wait, which is slack. Real processes were not run for 15 minutes.

@@ -83,7 +83,7 @@ func (d *directory) gossip(changing bool) {
 		peers = []quorum.ServerID{m.ID}
 	}
 	if len(peers) > 0 {
-		d.send(peers[0], &Gossip{Sum: d.checksum()})
+		d.send(peers[0], &Gossip{Sum: d.checksum(), Absences: d.members.absences()})
 	}
 }
 
@@ -122,7 +122,11 @@ func (d *directory) addFingers(peers *quorum.Set) {
 // receive reports whether g shows that this server now has all of its sender's views.
 func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 	d.learn(g.Views)
+	d.members.noteAbsences(g.Absences)
 	reply := &Gossip{}
+	if g.Sum != 0 {
+		reply.Absences = d.members.absences()
+	}
 	behind := g.Sum != 0 && g.Sum != d.checksum()
 	if len(g.Epochs) == len(d.shards.all) {
 		reply.Views = d.viewsBeyond(g.Epochs)
@@ -133,7 +137,7 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 		reply.Epochs, reply.Strays, reply.Amnesia = d.epochs(), rescue.Strays(d.shards.rescue), d.shards.amnesia()
 		reply.Wait = d.waits.own()
 	}
-	if len(reply.Epochs)+len(reply.Views) > 0 {
+	if len(reply.Epochs)+len(reply.Views)+len(reply.Absences) > 0 {
 		d.send(from, reply)
 	}
 	return caughtUp

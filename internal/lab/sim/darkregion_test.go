@@ -8,7 +8,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // disturbances are what may happen to a server in the regions that are left.
@@ -87,9 +86,8 @@ func TestADarkRegionIsCopiedOnTime(t *testing.T) {
 	}
 }
 
-// Each server counts the wait for itself, and starts again if it is new, restarts or stalls.
+// A server's own count of the wait starts again if it is new, restarts or stalls.
 func TestADarkRegionIsCopiedThoughOtherServersAreDisturbed(t *testing.T) {
-	bug := openbug.Expect(t, "dark-region-wait-starts-again")
 	const until = 2 * timing.DarkRegion
 	for _, d := range disturbances {
 		for _, copies := range []int{3, 5} {
@@ -98,7 +96,7 @@ func TestADarkRegionIsCopiedThoughOtherServersAreDisturbed(t *testing.T) {
 				playInTheDark(t, copies, func(s darkScene) {
 					s.disturbInTurn(until, d.disturb)
 					if n := s.short(); n > 0 {
-						bug.Errorf("%s: after %v, %d of %d shards are short of a copy", t.Name(), until, n, s.mix.Shards)
+						t.Errorf("%s: after %v, %d of %d shards are short of a copy", t.Name(), until, n, s.mix.Shards)
 					}
 					s.runUntil(until + timing.DarkRegion + time.Minute)
 					s.require(s.short() == 0, "copies are missing although the servers were left alone")
@@ -107,4 +105,55 @@ func TestADarkRegionIsCopiedThoughOtherServersAreDisturbed(t *testing.T) {
 			})
 		}
 	}
+}
+
+// There may be nobody left who saw the region go.
+func TestADarkRegionIsCopiedOnTimeUnderChurn(t *testing.T) {
+	for _, d := range disturbances {
+		for _, powerCut := range []bool{false, true} {
+			t.Run(fmt.Sprint(d.name, ", power cut: ", powerCut), func(t *testing.T) {
+				t.Parallel()
+				playInTheDark(t, 3, func(s darkScene) {
+					for _, m := range s.machines {
+						if powerCut {
+							s.crash(m, time.Second)
+						}
+					}
+					s.disturbInTurn(timing.DarkRegion-time.Second, d.disturb)
+					s.require(s.short() == s.mix.Shards, "copies were made early")
+					s.runUntil(timing.DarkRegion + time.Minute)
+					s.require(s.short() == 0, "copies are missing")
+				})
+			})
+		}
+	}
+}
+
+// One server sleeps while the region comes back and goes again. Its report of the first outage must hurry nobody, not even a newcomer.
+func TestAnEarlierOutageDoesNotShortenTheWait(t *testing.T) {
+	m := plain
+	m.Servers, m.Regions, m.Shards = 9, 3, 8
+	playWith(t, m, func(s scene) {
+		s.grain = 100 * ms
+		d := darkScene{scene: s}
+		inC := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.region != "c" })
+		goDark := func() {
+			for _, m := range inC {
+				d.dark.Add(m.id)
+				s.stop(m)
+			}
+		}
+		goDark()
+		s.runFor(timing.DarkRegion - 3*time.Minute)
+		s.machines[0].proc.pause(4 * time.Minute) // until the first outage would have lasted long enough
+		for _, m := range inC {
+			s.start(m)
+		}
+		s.runFor(time.Minute)
+		goDark()
+		d.since = s.now
+		s.addServer("a")
+		d.runUntil(timing.DarkRegion - time.Second)
+		s.require(d.short() == s.mix.Shards, "copies were made early")
+	})
 }
