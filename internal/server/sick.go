@@ -43,7 +43,7 @@ func avoidedByClients(running []mesh.Member) (avoided quorum.Set) {
 	}
 	for _, m := range running {
 		s := m.Sickness
-		grave := s.Cause.Unreachable() || s.Cause == health.Flapping || s.Lasting && s.Cause != health.SlowDisk
+		grave := s.Cut || s.Cause == health.Flapping || s.Lasting && s.Cause != health.SlowDisk
 		if m.State == placement.Live && s.Sick() && (lead[m.Region] >= 0 || grave && leadOfAll > 0) {
 			avoided.Add(m.ID)
 		}

@@ -37,8 +37,10 @@ type Judge struct {
 	reviewedAt   time.Duration
 
 	verdict Sickness
+	cut     bool          // as in Sickness
 	told    bool          // the verdict is worth acting on
 	sickAt  time.Duration // when it was reached
+	causeAt time.Duration // when its cause was last seen
 	lateAt  time.Duration // when the server was last not prompt
 	lateFor time.Duration // in all, while its peers could be heard
 	strikes int           // verdicts that haven't been forgotten
@@ -84,10 +86,13 @@ func NewJudge(region string) *Judge {
 
 // Verdict is what the server should say of itself.
 func (j *Judge) Verdict() Sickness {
-	if !j.told {
-		return Sickness{}
+	v := Sickness{Cut: j.cut}
+	if j.told {
+		v.Cause, v.Lasting = j.verdict.Cause, j.verdict.Lasting
+	} else if j.cut { // It may be the others that have died, so this is not held against the server afterwards.
+		v.Cause = NoLink
 	}
-	return j.verdict
+	return v
 }
 
 // Relapsed reports whether the server is sick, and not for the first time.
@@ -110,13 +115,14 @@ func (j *Judge) Review(own Own, now time.Duration) {
 	}
 	j.reported = j.lateness(told, now)
 
+	j.cut = j.unanswered(now) >= timing.ProbesLost && !(own.Heard && own.Busy)
 	like, fresh := j.yardstick(now)
 	j.reviewedAt = now
 	cause, prompt := j.examine(like, fresh, now)
 	if !prompt {
 		j.lateAt = now
 	}
-	stillLate := cause.Unreachable() || j.lateness(latest, now) >= timing.SickLate+2*like.Late
+	stillLate := j.cut || j.lateness(latest, now) >= timing.SickLate+2*like.Late
 	if cause != Well {
 		j.convict(cause, stillLate, now)
 		if own.Heard {
@@ -164,14 +170,12 @@ func (j *Judge) yardstick(now time.Duration) (like Report, fresh bool) {
 
 // examine applies the rule. Between late and prompt there is a gap, in which a verdict stays as it is.
 func (j *Judge) examine(like Report, fresh bool, now time.Duration) (late Cause, prompt bool) {
-	switch silence := j.unanswered(now); {
+	switch {
 	case j.asked < leastTargets:
 		return Well, true
-	case j.own.Heard && silence >= timing.ProbesLost && !j.own.Busy:
+	case j.cut && j.own.Heard:
 		return LargePackets, false
-	case !j.own.Heard && silence >= timing.Gossip+timing.Stall: // by when gossip would have given up peers that are dead
-		return NoLink, false
-	case !fresh:
+	case j.cut || !fresh:
 		return Well, false
 	}
 	over := judged
@@ -202,15 +206,16 @@ func (j *Judge) overworked(like Report) bool {
 func (j *Judge) convict(cause Cause, stillLate bool, now time.Duration) {
 	if !j.verdict.Sick() {
 		j.sickAt, j.strikes = now, min(j.strikes+1, len(probation)-1)
-		j.verdict.Cause = cause
+	}
+	if !stillLate && j.strikes > 1 {
+		cause = Flapping
+	}
+	// The signs of one fault vary, and each change of the cause is news for every server.
+	if !j.told || cause == j.verdict.Cause || stillLate && now-j.causeAt >= timing.Report {
+		j.verdict.Cause, j.causeAt = cause, now
 	}
 	// A first outage is often over by the time that it can be judged. Nobody need hear of that one.
-	j.told = j.told || j.strikes > 1 || stillLate && now-j.sickAt >= timing.Resend
-	if stillLate {
-		j.verdict.Cause = cause
-	} else if j.strikes > 1 && !j.verdict.Lasting {
-		j.verdict.Cause = Flapping
-	}
+	j.told = j.told || j.strikes > 1 || j.cut || stillLate && now-j.sickAt >= timing.Resend
 }
 
 // acquit is for a round in which the server was prompt.
@@ -220,7 +225,7 @@ func (j *Judge) acquit(now time.Duration) {
 		j.verdict, j.told, j.clearAt = Sickness{}, false, now
 		j.stalls, j.disk = series{}, series{}
 		for i := range j.targets {
-			clear(j.targets[i].probes[:])
+			j.targets[i].forgetProbes()
 		}
 	case !j.verdict.Sick() && j.strikes > 0 && now-j.clearAt >= max(timing.Partition, 2*probation[j.strikes]):
 		j.strikes, j.lateFor, j.clearAt = j.strikes-1, 0, now

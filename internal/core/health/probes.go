@@ -1,6 +1,8 @@
 package health
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -33,6 +35,11 @@ const (
 	window = 16
 	// One in outliers of the samples is left out, the worst first, so that one hiccup counts for nothing.
 	outliers = 5
+	// A link that holds probes up so many times in 64 rounds counts as late by timing.SickLate, however prompt it is between.
+	// That is how lost packets look. A run of rounds counts once.
+	hiccups = 4
+	// A probe is looked at for that after so many rounds.
+	settleRounds = 4
 	// leastDrift is how long a quickest round trip takes to rise by a millisecond, in case the route has changed.
 	leastDrift = time.Minute
 )
@@ -75,6 +82,7 @@ type Target struct {
 type target struct {
 	Target
 	probes     [window]probe // newest last
+	held       uint64        // a bit for each of the latest rounds, set if the link held its probe up
 	least      quickest
 	report     Report
 	answeredAt time.Duration // zero if it never has
@@ -96,6 +104,21 @@ func (t *target) lateness(least, now time.Duration) (s series) {
 	}
 	return s
 }
+
+// lossiness is the lateness that a link's hiccups are worth.
+func (t *target) lossiness() time.Duration {
+	return time.Duration(bits.OnesCount64(t.held&^(t.held>>1))) * timing.SickLate / hiccups
+}
+
+// resent reports whether a probe took so long that a packet was probably sent again. On a long link that takes one more round trip.
+func resent(took, least time.Duration) bool {
+	if least < timing.SickLate/2 {
+		return took >= least+timing.Hiccup
+	}
+	return took >= least+min(least*3/4, timing.Hiccup)
+}
+
+func (t *target) forgetProbes() { t.probes, t.held = [window]probe{}, 0 }
 
 // quickest is the least time that a probe has taken.
 type quickest struct{ took, at time.Duration }
@@ -132,6 +155,7 @@ func (j *Judge) least(region string, now time.Duration) time.Duration {
 func (j *Judge) Ask(targets []Target, now time.Duration) Probe {
 	j.seq++
 	j.asked = len(targets)
+	steady := slices.Max(j.stalls[window-settleRounds:]) < timing.SickLate // or it was not the link
 	// Earlier targets keep the places that are left. If gossip has dropped them, it may be this server that was away.
 	for i, given := range targets {
 		at := slices.IndexFunc(j.targets[:], func(t target) bool { return t.ID == given.ID })
@@ -144,7 +168,11 @@ func (j *Judge) Ask(targets []Target, now time.Duration) Probe {
 		}
 		t := j.targets[at]
 		if now-t.probes[window-1].sentAt > timing.Partition {
-			clear(t.probes[:])
+			t.forgetProbes()
+		}
+		t.held <<= 1
+		if p := t.probes[window-settleRounds]; p.seq != 0 && steady && resent(cmp.Or(p.doneAt, now)-p.sentAt, t.least.value(now)) {
+			t.held |= 1
 		}
 		copy(t.probes[:], t.probes[1:])
 		t.Target, t.probes[window-1] = given, probe{seq: j.seq, sentAt: now}
@@ -178,7 +206,7 @@ func (j *Judge) Answered(from quorum.ServerID, seq uint64, r Report, now time.Du
 		t.probes[i].doneAt, least = now, least.with(now-t.probes[i].sentAt, now)
 	}
 	if t.answeredAt == 0 || t.report.Boot != r.Boot {
-		clear(t.probes[:]) // they have waited for a connection, or for a restart
+		t.forgetProbes() // they have waited for a connection, or for a restart
 	}
 	t.report, t.answeredAt, t.least, j.unansweredSince = r, now, least, 0
 }
@@ -194,7 +222,7 @@ func (j *Judge) linkLateness(over span, now time.Duration) time.Duration {
 	var each []time.Duration
 	for _, t := range j.panel() {
 		if least := j.least(t.Region, now); t.answeredAt != 0 && least != 0 && !t.Sick {
-			each = append(each, t.lateness(least, now).mean(over))
+			each = append(each, max(t.lateness(least, now).mean(over), t.lossiness()))
 		}
 	}
 	if len(each) < leastTargets {

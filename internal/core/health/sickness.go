@@ -9,7 +9,7 @@ const (
 	SlowDisk
 	SlowLink
 	LargePackets // its peers are heard, but none answers a probe
-	NoLink       // only gossip gets through
+	NoLink       // nothing is heard of the peers that gossip lists
 	Flapping     // it is prompt just now, but has not stayed so before
 )
 
@@ -32,12 +32,10 @@ func (c Cause) Reason() string {
 	return "slow or lossy link"
 }
 
-// Unreachable reports whether the server can take no part in a call.
-func (c Cause) Unreachable() bool { return c == LargePackets || c == NoLink }
-
 // Sickness is a server's verdict on itself, which gossip spreads. The zero Sickness is well.
 type Sickness struct {
 	Cause   Cause
+	Cut     bool // no probe gets through just now, so it can take no part in a call
 	Lasting bool // it should lose its seats. Package placement decides whether it does
 }
 

@@ -8,10 +8,12 @@ const (
 	IdleProbeRound = Stall
 	// ProbeFresh is how long an answer shows that a peer's report is current. It is less than an outage takes to be judged.
 	ProbeFresh = 7 * RoundTrip
-	// ProbesLost is how long no peer may answer a probe, while smaller messages still come.
+	// ProbesLost is how long no peer may answer a probe before a server says that it is cut off.
 	ProbesLost = Stall
 	// SickLate is the least lateness that counts as sickness. It is about what a detour costs.
 	SickLate = RoundTrip / 2
+	// Hiccup is a lateness that shows a lost packet. It is less than TCP's least timeout.
+	Hiccup = RoundTrip
 	// MostLate is the most that one sample counts for.
 	MostLate = 5 * RoundTrip
 	// SickLasting is how long a server is late before it asks to lose its seats. Noisy neighbours and collections are over sooner.

@@ -89,7 +89,7 @@ func parseName(name string) (m Member, err error) {
 }
 
 func (m Member) meta() []byte {
-	b := []byte{format, byte(m.State) | byte(m.Sickness.Cause)<<3 | flag(m.Sickness.Lasting)<<7}
+	b := []byte{format, byte(m.State) | byte(m.Sickness.Cause)<<3 | flag(m.Sickness.Cut)<<6 | flag(m.Sickness.Lasting)<<7}
 	b = binary.BigEndian.AppendUint64(b, m.Cluster)
 	b = binary.BigEndian.AppendUint64(b, m.Number)
 	b = binary.BigEndian.AppendUint64(b, uint64(m.Bytes))
@@ -122,7 +122,7 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	if state := placement.State(b[1] & 7); state < placement.Absent { // any other counts as Waiting
 		m.State = state
 	}
-	m.Sickness = health.Sickness{Cause: health.Cause(b[1] >> 3 & 15), Lasting: b[1]>>7 == 1}
+	m.Sickness = health.Sickness{Cause: health.Cause(b[1] >> 3 & 7), Cut: b[1]>>6&1 == 1, Lasting: b[1]>>7 == 1}
 	m.Cluster = binary.BigEndian.Uint64(b[2:])
 	m.Number = binary.BigEndian.Uint64(b[10:])
 	m.Bytes = int64(binary.BigEndian.Uint64(b[18:]))
