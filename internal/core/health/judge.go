@@ -223,6 +223,9 @@ func (j *Judge) acquit(now time.Duration) {
 	switch {
 	case j.verdict.Sick() && now-j.lateAt >= probation[j.strikes]:
 		j.verdict, j.told, j.clearAt = Sickness{}, false, now
+		if j.lateness(lately, now) >= timing.SickLate {
+			return // its like have become as slow, and must go on hearing that it is, or they would take turns at being sick
+		}
 		j.stalls, j.disk = series{}, series{}
 		for i := range j.targets {
 			j.targets[i].forgetProbes()

@@ -37,7 +37,7 @@ const (
 	outliers = 5
 	// A link that holds probes up so many times in 64 rounds counts as late by timing.SickLate, however prompt it is between.
 	// That is how lost packets look. A run of rounds counts once.
-	hiccups = 4
+	hiccups = 3
 	// A probe is looked at for that after so many rounds.
 	settleRounds = 4
 	// leastDrift is how long a quickest round trip takes to rise by a millisecond, in case the route has changed.
@@ -218,16 +218,19 @@ func (j *Judge) Report(region string, now time.Duration) Report {
 
 // linkLateness is how late the probes of the median target are. Of two it takes the
 // prompter, so it is high only if most targets are slow to answer this server.
+// Hiccups are too few for a median, so they are pooled, but for those of the worst link.
 func (j *Judge) linkLateness(over span, now time.Duration) time.Duration {
 	var each []time.Duration
+	var lossy, lossiest time.Duration
 	for _, t := range j.panel() {
 		if least := j.least(t.Region, now); t.answeredAt != 0 && least != 0 && !t.Sick {
-			each = append(each, max(t.lateness(least, now).mean(over), t.lossiness()))
+			each = append(each, t.lateness(least, now).mean(over))
+			lossy, lossiest = lossy+t.lossiness(), max(lossiest, t.lossiness())
 		}
 	}
 	if len(each) < leastTargets {
 		return 0
 	}
 	slices.Sort(each)
-	return each[(len(each)-1)/2]
+	return max(each[(len(each)-1)/2], (lossy-lossiest)/time.Duration(len(each)-1))
 }

@@ -46,7 +46,10 @@ func (p *prober) review(live bool) (soon bool) {
 		return soon
 	}
 	p.judge.Review(p.own(), now)
-	p.members.sickness = p.judge.Verdict()
+	if verdict := p.judge.Verdict(); verdict != p.members.sickness {
+		p.members.sickness = verdict
+		p.heartbeats.backfill.mover.replanSoon()
+	}
 	p.roundAt, p.stall, p.handled = now, 0, 0
 
 	var targets []health.Target
