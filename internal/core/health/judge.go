@@ -34,6 +34,7 @@ type Judge struct {
 	own          Own
 	stalls, disk series
 	reported     time.Duration
+	deafAt       time.Duration // the latest round in which no peer had been heard
 	reviewedAt   time.Duration
 
 	verdict Sickness
@@ -105,7 +106,9 @@ func (j *Judge) Worried(now time.Duration) bool { return now < j.worriedUntil }
 // Review ends a round.
 func (j *Judge) Review(own Own, now time.Duration) {
 	elapsed := min(now-j.reviewedAt, timing.MostLate)
-	j.own = own
+	if j.own = own; !own.Heard {
+		j.deafAt = now
+	}
 	for range min(1+int(own.Stall/timing.ProbeRound), freezeRounds) {
 		j.stalls.add(own.Stall)
 	}
@@ -173,7 +176,7 @@ func (j *Judge) examine(like Report, fresh bool, now time.Duration) (late Cause,
 	switch {
 	case j.asked < leastTargets:
 		return Well, true
-	case j.cut && j.own.Heard:
+	case j.cut && now-j.deafAt >= timing.Resend: // as a cut heals, small messages come a little before the answers
 		return LargePackets, false
 	case j.cut || !fresh:
 		return Well, false
