@@ -85,6 +85,15 @@ type rekeying struct {
 // Digest sums the latest versions.
 func (x *index) Digest() Digest { return x.digest.sums }
 
+// ClientsDigest is Digest without the internal objects, which even an update that fails can change.
+func (x *index) ClientsDigest() Digest {
+	d := x.digest
+	for name := range x.sorted.Under(InternalPrefix, "") {
+		d.replace(name, x.known.Get(name).latest, Tag{})
+	}
+	return d.sums
+}
+
 // SetDigestKey changes the key. A copy that has names keeps its old digest until Rekey has gone through them all.
 func (x *index) SetDigestKey(key DigestKey) {
 	x.rekeying = &rekeying{keyedDigest: newDigest(key)}

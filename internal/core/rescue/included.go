@@ -10,12 +10,12 @@ import (
 // copy gone through (overruled.go), it would save the values that clients have deleted since the recovery.
 // So the recovery tells each source what it has merged, and which configuration it is about to force.
 //
-// Invariant: a copy is released only while it is as it was when merged, and its view descends from that configuration.
+// Invariant: a copy is released only while its clients' objects are as they were when merged, and its view descends from that configuration.
 //
 // A set-aside disk is never released, nor is a copy with a value that could not be read. Neither is one that misses
 // the message, or restarts. Those are gone through, which may save too much, and never too little.
 
-// inclusion says that a copy with this digest is part of the configuration with this number.
+// inclusion says that a copy with this ClientsDigest is part of the configuration with this number.
 type inclusion struct {
 	digest register.Digest
 	config uint64
@@ -42,8 +42,8 @@ func (s *Shard) NoteIncluded(m *reconfig.Included) { s.included = inclusion{m.Di
 
 func (s *Shard) releaseIfIncluded() {
 	in, view := s.included, s.shard.View()
-	if in.config != 0 && view.Newest().Number >= in.config && !reconfig.Overrules(view, in.config) {
-		s.shard.Salvage.Release(in.digest)
-		s.included = inclusion{}
+	descends := in.config != 0 && view.Newest().Number >= in.config && !reconfig.Overrules(view, in.config)
+	if descends && s.shard.Salvage.Overruled() && s.shard.Copy().ClientsDigest() == in.digest {
+		s.shard.Salvage.Release(s.shard.Copy().Digest())
 	}
 }

@@ -163,10 +163,12 @@ func TestAMergedCopyIsReleasedOnlyAsItWas(t *testing.T) {
 		s := newLateStage(reconfig.Record{View: stable(5, 2, 3, 4), Orphan: 6}, true)
 		s.Copy().Keep("k", version(9))
 		s.runFor(0)
-		if s.rescue.NoteIncluded(&reconfig.Included{Digest: s.Copy().Digest(), Config: forced}); tc.changes {
+		if s.rescue.NoteIncluded(&reconfig.Included{Digest: s.Copy().ClientsDigest(), Config: forced}); tc.changes {
 			s.Copy().Keep("k", version(10))
 			s.runFor(0)
 		}
+		s.Copy().Keep(register.InternalPrefix+"pk", version(11)) // a promise to an update that failed
+		s.runFor(0)
 		s.Learn(stable(tc.view, 5))
 		if s.rescue.releaseIfIncluded(); s.Salvage.Overruled() == tc.want {
 			t.Errorf("%s: the copy is released: %v", what, !tc.want)
@@ -177,7 +179,7 @@ func TestAMergedCopyIsReleasedOnlyAsItWas(t *testing.T) {
 func TestACopyWithAnUnreadValueIsNotCalledMerged(t *testing.T) {
 	for _, unread := range [][]register.Entry{nil, {{Name: "a", Tag: version(8).Tag}}} {
 		s := newLateStage(reconfig.Record{View: stable(5, 2, 3, 4)}, true)
-		merged := s.takeHandoff(reconfig.Source{Server: 2}, reconfig.Page{AsOf: 6, Digest: register.Digest{1}, Unread: unread})
+		merged := s.takeHandoff(reconfig.Source{Server: 2}, reconfig.Page{AsOf: 6, ClientsDigest: register.Digest{1}, Unread: unread})
 		if whole := merged.Digest != (register.Digest{}); whole != (unread == nil) {
 			t.Errorf("with %d unread values, the copy is called whole: %v", len(unread), whole)
 		}

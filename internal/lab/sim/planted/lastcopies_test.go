@@ -30,6 +30,8 @@ func init() {
 			"if !j.unread {", "if true {"},
 		bug{"a leaver is called safe after a partial merge", "rescue/unread.go",
 			" || v.partial)", ")"},
+		bug{"an update that fails keeps a merged copy from its release", "rescue/included.go",
+			"ClientsDigest() == in.digest", "Digest() == in.digest"},
 		bug{"any recovery releases a copy that one has merged", "rescue/included.go",
 			" && !reconfig.Overrules(view, in.config)", ""},
 	)
