@@ -9,6 +9,7 @@
 **Fix.** The heir reports the digest of what it has merged, unless a value was unread. The recovery passes that to the source, with the number that it is about to force (`rescue/included.go`). If both match, the copy is released.
 The first prototype used the census's sum instead. That misses a draining member, which is in no census, and whose copy is always merged and then overruled.
 The second compared whole digests, and the test with real servers then failed on a busy machine, with 105 values saved. The clients' updates, though they failed, had added promises to the copy since its merge. So the digest leaves internal objects out.
+The simulator's scene then showed a read of the copy's own bringing it a tombstone from the new member. So the digest is compared once, as the copy enters the forced view.
 
 **What is left.** The message is sent once, and is not durable. A source that misses it or restarts, a set-aside disk, and a copy with an unread value are still gone through.
 

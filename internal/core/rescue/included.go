@@ -10,7 +10,8 @@ import (
 // copy gone through (overruled.go), it would save the values that clients have deleted since the recovery.
 // So the recovery tells each source what it has merged, and which configuration it is about to force.
 //
-// Invariant: a copy is released only while its clients' objects are as they were when merged, and its view descends from that configuration.
+// Invariant: a copy is released only if its clients' objects were as when merged once it was in a view that descends from that
+// configuration, and only until another copy is merged into it. What its own reads bring it after that comes from the new members.
 //
 // A set-aside disk is never released, nor is a copy with a value that could not be read. Neither is one that misses
 // the message, or restarts. Those are gone through, which may save too much, and never too little.
@@ -19,6 +20,7 @@ import (
 type inclusion struct {
 	digest register.Digest
 	config uint64
+	holds  bool // this copy had that digest in such a view
 }
 
 // tellIncluded is called just before a view is forced.
@@ -38,12 +40,25 @@ func (r *Recovery) tellIncluded(s *Shard, lost quorum.Set) {
 }
 
 // NoteIncluded takes in an Included, which is true in any epoch: the forced view may overtake it.
-func (s *Shard) NoteIncluded(m *reconfig.Included) { s.included = inclusion{m.Digest, m.Config} }
+func (s *Shard) NoteIncluded(m *reconfig.Included) {
+	s.included = inclusion{digest: m.Digest, config: m.Config}
+	s.CheckIncluded()
+}
+
+// CheckIncluded is told of each new view, before any message in that is handled.
+func (s *Shard) CheckIncluded() {
+	in, view := &s.included, s.shard.View()
+	switch {
+	case in.config == 0 || view.Newest().Number < in.config:
+	case reconfig.Overrules(view, in.config) || s.shard.Copy() == nil || !in.holds && s.shard.Copy().ClientsDigest() != in.digest:
+		*in = inclusion{}
+	default:
+		in.holds = true
+	}
+}
 
 func (s *Shard) releaseIfIncluded() {
-	in, view := s.included, s.shard.View()
-	descends := in.config != 0 && view.Newest().Number >= in.config && !reconfig.Overrules(view, in.config)
-	if descends && s.shard.Salvage.Overruled() && s.shard.Copy().ClientsDigest() == in.digest {
+	if s.included.holds && s.shard.Salvage.Overruled() {
 		s.shard.Salvage.Release(s.shard.Copy().Digest())
 	}
 }

@@ -170,9 +170,19 @@ func TestAMergedCopyIsReleasedOnlyAsItWas(t *testing.T) {
 		s.Copy().Keep(register.InternalPrefix+"pk", version(11)) // a promise to an update that failed
 		s.runFor(0)
 		s.Learn(stable(tc.view, 5))
+		s.rescue.CheckIncluded()
 		if s.rescue.releaseIfIncluded(); s.Salvage.Overruled() == tc.want {
 			t.Errorf("%s: the copy is released: %v", what, !tc.want)
 		}
+	}
+}
+
+func TestAReleasedOrphanIsKeptForWhatItTakesInLater(t *testing.T) {
+	s := newLateStage(reconfig.Record{View: stable(5+quorum.RecoveryLeap, 5), Orphan: 6}, true)
+	s.rescue.NoteIncluded(&reconfig.Included{Digest: s.Copy().ClientsDigest(), Config: s.View().Current.Number})
+	s.takeHandoff(reconfig.Source{Server: 2}, reconfig.Page{AsOf: 6, Objects: []reconfig.Object{{Name: "k", Version: version(9)}}})
+	if s.rescue.releaseIfIncluded(); !s.Salvage.Overruled() {
+		t.Fatal("a value that no recovery has merged is released")
 	}
 }
 

@@ -51,11 +51,16 @@ func (s scene) recoverBesideALeaver(after time.Duration, atLeaver bool) {
 	s.do(s.anyReady().id, opRead)
 }
 
-// The leaver's copy is merged, and then overruled. A client deletes an object before the leaver can look for it in the shard.
+// The leaver's copy is merged, and then overruled. A client deletes two objects before the leaver can look for them in the shard.
+// The leaver is still trying to retire the record of one, so it adds promises to its copy, and then reads that object's tombstone.
 func TestAnOverruledCopyThatWasMergedSavesNothing(t *testing.T) {
 	play(t, func(s scene) {
 		leaver := s.machines[0]
-		s.ask(leaver.proc, node.Request{Op: node.Update, Update: &update.Update{Action: update.Put, Value: text("secret")}})
+		put := node.Request{Op: node.Update, Name: "y", Update: &update.Update{Action: update.Put, Value: text("secret")}}
+		s.ask(leaver.proc, put)
+		s.runFor(time.Minute)
+		put.Name = "x"
+		s.ask(leaver.proc, put)
 		s.destroy(s.machines[1].id, s.machines[2].id)
 		for range 3 {
 			s.addServer(leaver.region)
@@ -69,8 +74,10 @@ func TestAnOverruledCopyThatWasMergedSavesNothing(t *testing.T) {
 		}
 		at := s.other(leaver)
 		s.recoverFromEverything(at)
-		deletion := s.ask(at, node.Request{Op: node.Update, Update: &update.Update{Action: update.Delete, Condition: update.IfPresent}})
-		s.require(deletion.Status == register.OK && deletion.Verdict == update.Applied, "the object is not deleted")
+		for _, name := range []string{"x", "y"} {
+			deletion := s.ask(at, node.Request{Op: node.Update, Name: name, Update: &update.Update{Action: update.Delete, Condition: update.IfPresent}})
+			s.require(deletion.Status == register.OK && deletion.Verdict == update.Applied, "the object is not deleted")
+		}
 		s.loses = nil
 		s.runFor(time.Minute)
 		s.require(leaver.gone && s.marks[string(reconfig.SavedOverruled)] == 0, "the deleted value has been saved")

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -10,9 +11,9 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
-// ask runs a request about an object that the oracle doesn't follow.
+// ask runs a request about an object that the oracle doesn't follow, by default "x".
 func (s scene) ask(p *process, req node.Request) (reply *node.Reply) {
-	req.Name, req.Timeout = "x", time.Second
+	req.Name, req.Timeout = cmp.Or(req.Name, "x"), time.Second
 	p.run(func() {
 		p.do(req, func(r node.Reply) {
 			r.Version.Value = r.Version.Value.Clone()
