@@ -18,6 +18,7 @@ type metrics struct {
 	steps    *prometheus.CounterVec
 
 	copiedInRegion, copiedAcrossRegions atomic.Uint64
+	copiesSent                          uint64 // bytes; belongs to the engine's turn
 
 	// By operation and status, looked up once, as they are on the hot path.
 	latency [api.Expire + 1][register.Unknown + 1]prometheus.Observer

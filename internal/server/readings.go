@@ -94,6 +94,7 @@ func (r readings) ofSelf(out scrape) {
 		class := []string{"class", background.Class(i).String()}
 		out.counter("theseus_background_work_bytes_total", "Background work done, as the bytes that would cost as much to copy.", float64(w.Done), class...)
 		out.gauge("theseus_background_rate_bytes", "Background work that may be done in a second.", w.Rate, class...)
+		out.gauge("theseus_background_link_rate_bytes", "Bytes that may be copied in a second, as far as the link has been seen to carry them without a queue.", w.LinkRate, class...)
 		out.gauge("theseus_background_waiting", "Slices of background work that are waiting for their turn.", float64(w.Waiting), class...)
 		out.gauge("theseus_background_wait_seconds", "How long the oldest of those slices has waited.", w.Waited.Seconds(), class...)
 	}

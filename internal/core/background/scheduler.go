@@ -3,10 +3,11 @@
 // Such work is cut into small slices, and each slice asks the Scheduler for its turn. A copy asks at
 // both ends. Heartbeats, agreement, the seal and the fill are small, and never ask.
 //
-// The Scheduler finds the server's spare rate as a congestion controller would. It raises that rate
+// The Scheduler finds each class's spare rate as a congestion controller would. It raises that rate
 // while nothing else holds the work back, and lowers it when the processor, the disk or clients'
 // latency shows a queue. CockroachDB's elastic admission control works in the same way. Work with a
-// deadline goes first, and exceeds the spare rate by as much as the deadline needs.
+// deadline goes first, and exceeds the spare rate by as much as the deadline needs. Only a drain's
+// deadline, which others enforce, may also exceed what the server's link carries without a queue (link.go).
 //
 // Invariant: each class always has a rate above zero, so nothing starves. No promise depends on any
 // rate. journal/background.md has the measurements.
@@ -31,7 +32,19 @@ const (
 func (c Class) String() string { return [...]string{"urgent", "routine"}[c] }
 
 // Work is the size of a slice.
-type Work struct{ Bytes, Objects, Handovers int }
+type Work struct {
+	Bytes, Objects, Handovers int
+	Way                       Way // of the bytes
+}
+
+// Way says whether work crosses the server's link.
+type Way uint8
+
+const (
+	Local Way = iota
+	Inward
+	Outward
+)
 
 // Limits are costs, and costs a second. The unit is what it takes to copy one byte.
 type Limits struct {
@@ -47,16 +60,15 @@ type Pressure struct {
 	Busy      float64       // the share of the time in which the node was running
 	Wait      time.Duration // of an event for its turn
 	DiskQueue int64         // bytes waiting to be written
+	LinkQueue time.Duration // the delay that the ways to most peers share
+	Copied    uint64        // bytes of copies that have been sent or have arrived, ever
 }
 
 const (
 	// Beyond any of these, clients queue behind background work.
 	mostBusy      = 0.6
 	mostDiskQueue = 2 << 20
-	// Queues in the network or at a peer show only in latency, as a mean of so much more than usual.
-	// The tail rises several times as far as the mean does.
-	mostSlowdown = 1.04
-	// usualOver is the intervals over which the usual latency is averaged. That is longer than a drain.
+	// usualOver is the intervals over which the usual latency is averaged.
 	usualOver = 256
 
 	// quantum is the cost of about a millisecond, which clients may have to wait behind.
@@ -65,6 +77,25 @@ const (
 	// so an event may run one for each timing.TimerGrain by which it is late, up to mostLate.
 	mostLate = timing.RoundTrip
 )
+
+// allowances say how far clients may feel each class. Queues in the network or at a peer show only in latency.
+var allowances = [Classes]struct {
+	slowdown float64 // of the mean, over the usual. The tail rises several times as far
+	ops      int     // that such a mean needs. A newcomer has few clients at first, and one slow call must not hold up a drain
+	growth   float64 // of the spare rate, in each adjustment
+}{
+	Urgent:  {slowdown: 1.25, ops: 16, growth: 1.3},
+	Routine: {slowdown: 1.04, ops: 1, growth: 1.15},
+}
+
+// latencies are those of clients' operations.
+type latencies struct {
+	ops int
+	sum time.Duration
+}
+
+func (l *latencies) add(more latencies) { l.ops, l.sum = l.ops+more.ops, l.sum+more.sum }
+func (l latencies) mean() time.Duration { return l.sum / time.Duration(max(l.ops, 1)) }
 
 // Clock is the time and the timers of the Scheduler's server.
 type Clock interface {
@@ -77,20 +108,24 @@ type Clock interface {
 type Scheduler struct {
 	clock  Clock
 	limits Limits
-	spare  float64
 	queues [Classes]queue
+	link   link
+	needs  Needs
 
 	// Since the last adjustment.
-	spent   int
-	ops     int
-	latency time.Duration // their sum
+	since  time.Duration
+	copied uint64 // Pressure.Copied then
+	spent  int
+	late   time.Duration // the most that a release was
+	felt   latencies
 
 	usualLatency time.Duration
 }
 
 type queue struct {
 	slices []slice
-	needed float64       // rate
+	spare  float64       // rate
+	felt   latencies     // since they were last judged
 	freeAt time.Duration // when the slices so far will have been paid for, at paying
 	paying float64
 	dueAt  time.Duration // of the next release
@@ -105,7 +140,7 @@ type slice struct {
 // New uses DefaultLimits if limits is zero.
 func New(clock Clock, limits Limits) *Scheduler {
 	limits = cmp.Or(limits, DefaultLimits)
-	return &Scheduler{clock: clock, limits: limits, spare: limits.First}
+	return &Scheduler{clock: clock, limits: limits, queues: [Classes]queue{{spare: limits.First}, {spare: limits.First}}, link: newLink(limits)}
 }
 
 // Cost converts work to the unit of the rates.
@@ -134,10 +169,17 @@ func (s *Scheduler) release(c Class) {
 		q.freeAt, q.paying = now+time.Duration(float64(q.freeAt-now)*q.paying/rate), rate
 	}
 	late := min(now-q.dueAt, mostLate)
+	s.late = max(s.late, late)
 	for spent := 0; len(q.slices) > 0 && q.freeAt <= now && spent < quantum*max(1, int(late/timing.TimerGrain)); q.slices = q.slices[1:] {
-		cost := s.Cost(q.slices[0].run()) // it is still queued, so a slice that it submits starts no second timer
+		work := q.slices[0].run() // it is still queued, so a slice that it submits starts no second timer
+		cost := s.Cost(work)
 		q.paying = s.Rate(c)
-		q.freeAt = max(q.freeAt, now-max(late, timing.QueuePoll)) + time.Duration(float64(cost)/q.paying*float64(time.Second))
+		seconds := float64(cost) / q.paying
+		// The fetching end finds the rate. The sending end leaves that to it, until its own link has had a queue.
+		if work.Way == Inward || work.Way == Outward && s.link.capacity > 0 {
+			seconds = max(seconds, float64(work.Bytes)/s.LinkRate(c))
+		}
+		q.freeAt = max(q.freeAt, now-max(late, timing.QueuePoll)) + time.Duration(seconds*float64(time.Second))
 		q.done, s.spent, spent, q.slices[0] = q.done+int64(cost), s.spent+cost, spent+cost+1, slice{}
 	}
 	if len(q.slices) > 0 {
@@ -147,11 +189,26 @@ func (s *Scheduler) release(c Class) {
 
 // Rate is the cost that a class may spend in a second.
 func (s *Scheduler) Rate(c Class) float64 {
-	if c == Routine && len(s.queues[Urgent].slices) > 0 {
+	if s.yields(c) {
 		return s.limits.Least / 2
 	}
-	return max(s.spare, min(s.queues[c].needed, s.limits.Most))
+	return max(s.queues[c].spare, min(s.needs.Rates[c], s.limits.Most))
 }
+
+// LinkRate is the bytes that a class may send or fetch in a second.
+func (s *Scheduler) LinkRate(c Class) float64 {
+	switch {
+	case s.yields(c):
+		return s.link.rate / 4
+	case c == Urgent && len(s.queues[Routine].slices) > 0:
+		return max(s.link.rate*3/4, s.needs.Drain)
+	case c == Urgent:
+		return max(s.link.rate, s.needs.Drain)
+	}
+	return s.link.rate
+}
+
+func (s *Scheduler) yields(c Class) bool { return c == Routine && len(s.queues[Urgent].slices) > 0 }
 
 // Active reports whether any work is waiting, or has run since the last adjustment.
 func (s *Scheduler) Active() bool { return s.spent > 0 || s.waiting() }
@@ -161,42 +218,60 @@ func (s *Scheduler) waiting() bool {
 }
 
 // NoteLatency counts a client's operation.
-func (s *Scheduler) NoteLatency(took time.Duration) { s.ops, s.latency = s.ops+1, s.latency+took }
+func (s *Scheduler) NoteLatency(took time.Duration) { s.felt.add(latencies{1, took}) }
 
-// Adjust sets the rates. needed is the rate at which each class would meet its deadlines.
-func (s *Scheduler) Adjust(p Pressure, needed [Classes]float64) {
-	mean := s.latency / time.Duration(max(s.ops, 1))
-	slow := s.usualLatency > 0 && float64(mean-timing.TimerGrain/2) > mostSlowdown*float64(s.usualLatency)
-	switch {
-	case slow && s.waiting(), p.Busy > mostBusy, p.Wait > timing.TimerGrain, p.DiskQueue > mostDiskQueue:
-		s.spare = max(s.spare*0.7, s.limits.Least)
-	case s.waiting():
-		s.spare = min(s.spare*1.15, s.limits.Most)
-	default: // what was spare a while ago may not be so now
-		s.spare += (s.limits.First - s.spare) / 16
+// Needs are the rates at which work would meet its deadlines.
+type Needs struct {
+	Rates [Classes]float64
+	Drain float64 // the part of the urgent rate that is for servers that are leaving
+}
+
+// Adjust sets the rates.
+func (s *Scheduler) Adjust(p Pressure, needs Needs) {
+	queued := p.Busy > mostBusy || p.Wait > timing.TimerGrain || p.DiskQueue > mostDiskQueue
+	for c := range s.queues {
+		q, allowed := &s.queues[c], allowances[c]
+		q.felt.add(s.felt)
+		slow := s.waiting() && s.usualLatency > 0 && float64(q.felt.mean()-timing.TimerGrain/2) > allowed.slowdown*float64(s.usualLatency)
+		sure := q.felt.ops >= allowed.ops
+		if sure {
+			q.felt = latencies{}
+		}
+		switch {
+		case slow && sure, queued:
+			q.spare = max(q.spare*0.7, s.limits.Least)
+		case slow: // until more operations have been timed
+		case s.waiting():
+			q.spare = min(q.spare*allowed.growth, s.limits.Most)
+		default: // what was spare a while ago may not be so now
+			q.spare += (s.limits.First - q.spare) / 16
+		}
 	}
-	if s.ops > 0 {
+	// What urgent work adds must not become usual, or its allowance would compound.
+	if mean := s.felt.mean(); s.felt.ops > 0 && (s.usualLatency == 0 || len(s.queues[Urgent].slices) == 0) {
 		s.usualLatency = cmp.Or(s.usualLatency, mean)
 		s.usualLatency += (mean - s.usualLatency) / usualOver
 	}
-	for c := range s.queues {
-		s.queues[c].needed = needed[c]
-	}
-	s.spent, s.ops, s.latency = 0, 0, 0
+	s.needs = needs
+	now := s.clock.Now()
+	// A server that is late itself sees every peer as late.
+	s.link.adjust(p.LinkQueue-max(p.Wait, s.late), float64(p.Copied-s.copied)/max(now-s.since, timing.Adjust).Seconds(), len(s.queues[Urgent].slices) > 0)
+	s.since, s.copied, s.spent, s.late, s.felt = now, p.Copied, 0, 0, latencies{}
 }
 
 // Stats describes a class, for the metrics.
 type Stats struct {
-	Done    int64         // the cost of all that has run
-	Waiting int           // slices
-	Waited  time.Duration // by the first of them
-	Rate    float64
+	Done     int64         // the cost of all that has run
+	Waiting  int           // slices
+	Waited   time.Duration // by the first of them
+	Rate     float64
+	LinkRate float64
 }
 
 // Stats describes each class.
 func (s *Scheduler) Stats() (all [Classes]Stats) {
 	for c, q := range s.queues {
-		all[c] = Stats{Done: q.done, Waiting: len(q.slices), Rate: s.Rate(Class(c))}
+		all[c] = Stats{Done: q.done, Waiting: len(q.slices), Rate: s.Rate(Class(c)), LinkRate: s.LinkRate(Class(c))}
 		if len(q.slices) > 0 {
 			all[c].Waited = s.clock.Now() - q.slices[0].at
 		}

@@ -15,6 +15,7 @@ type server struct {
 	*Scheduler
 	now    time.Duration
 	timers []timer
+	way    Way           // of its endless work
 	turn   time.Duration // between two looks at the timers
 }
 
@@ -37,7 +38,7 @@ func newServer(classes ...Class) *server {
 }
 
 func (s *server) keepBusy(c Class) {
-	s.Submit(c, func() Work { s.keepBusy(c); return Work{Bytes: mb / 4} })
+	s.Submit(c, func() Work { s.keepBusy(c); return Work{Bytes: mb / 4, Way: s.way} })
 }
 
 // rates runs for 10 s, and returns each class's megabytes a second in the second half.
@@ -45,7 +46,7 @@ func (s *server) rates(needed float64, feel func() Pressure) (rates [Classes]int
 	var before [Classes]Stats
 	for began := s.now; s.now < began+10*time.Second; s.now += s.turn {
 		if s.now%timing.Adjust == 0 {
-			s.Adjust(feel(), [Classes]float64{Urgent: needed})
+			s.Adjust(feel(), Needs{Rates: [Classes]float64{Urgent: needed}})
 		}
 		if s.now == began+5*time.Second {
 			before = s.Stats()
@@ -97,14 +98,36 @@ func TestADeadlineGetsItsRateWhenEventsAreFarApart(t *testing.T) {
 func TestTheRateFindsWhatClientsTolerate(t *testing.T) {
 	s := newServer()
 	feel := func() Pressure {
-		if s.NoteLatency(50 * time.Millisecond); s.Rate(Urgent) > 60*mb {
-			s.NoteLatency(80 * time.Millisecond)
+		for range 20 {
+			if s.NoteLatency(50 * time.Millisecond); s.Rate(Urgent) > 60*mb {
+				s.NoteLatency(80 * time.Millisecond)
+			}
 		}
 		return Pressure{}
 	}
 	s.rates(0, feel)
 	s.keepBusy(Urgent)
 	if got := s.rates(0, feel)[Urgent]; got < 45 || got > 60 {
+		t.Errorf("%d MB a second", got)
+	}
+}
+
+// A newcomer has a few calls in each adjustment, and now and then one that is slow, however fast it copies.
+func TestADrainIsNotHeldToItsDeadlineByNoise(t *testing.T) {
+	s, calls := newServer(), 0
+	feel := func() Pressure {
+		for range 4 {
+			if calls++; calls%9 == 0 {
+				s.NoteLatency(120 * time.Millisecond)
+			} else {
+				s.NoteLatency(45 * time.Millisecond)
+			}
+		}
+		return Pressure{}
+	}
+	s.rates(0, feel)
+	s.keepBusy(Urgent)
+	if got := s.rates(3*mb, feel)[Urgent]; got < 100 {
 		t.Errorf("%d MB a second", got)
 	}
 }

@@ -51,7 +51,8 @@ func (d *deadlines) class(s *shard) background.Class {
 // window is how many shards this server may copy in at once: what its rate can finish in timing.CopyWithin.
 func (d *deadlines) window(c background.Class) int {
 	size := max(d.shardBytes, 1)
-	return min(max(int(d.background.Rate(c)*timing.CopyWithin.Seconds())/size, leastCopies), max(wideCopyBytes/size, wideCopies), mostCopies)
+	rate := min(d.background.Rate(c), d.background.LinkRate(c))
+	return min(max(int(rate*timing.CopyWithin.Seconds())/size, leastCopies), max(wideCopyBytes/size, wideCopies), mostCopies)
 }
 
 // adjust gives the scheduler the rates that this server's copies and planned moves need, if that is due.
@@ -60,20 +61,27 @@ func (d *deadlines) adjust(moves ...[]intent) {
 		return
 	}
 	d.adjustedAt = d.Now()
-	var needed [background.Classes]float64
-	need := func(c background.Class, bytes int, left time.Duration) {
-		needed[c] += float64(d.background.Cost(background.Work{Bytes: bytes, Handovers: 1})) / max(left, timing.Overdue).Seconds()
+	var needs background.Needs
+	rate := func(bytes int, left time.Duration) float64 {
+		return float64(d.background.Cost(background.Work{Bytes: bytes, Handovers: 1})) / max(left, timing.Overdue).Seconds()
 	}
+	need := func(c background.Class, bytes int, left time.Duration) { needs.Rates[c] += rate(bytes, left) }
 	if d.background.Active() {
 		d.measureShards()
 		for range d.concentrated {
 			need(background.Routine, d.shardBytes, timing.Notice)
 		}
 		for _, s := range d.shards.all {
-			if left := d.timeLeft(s); left != never && s.Complete() {
-				need(background.Urgent, d.cost(s), left)
-			} else if left != never {
-				need(background.Urgent, max(d.shardCost-d.cost(s), max(d.shardCost, d.cost(s))/8), left)
+			left := d.timeLeft(s)
+			if left == never {
+				continue
+			}
+			cost := d.cost(s)
+			if !s.Complete() {
+				cost = max(d.shardCost-cost, max(d.shardCost, cost)/8)
+			}
+			if need(background.Urgent, cost, left); d.members.Draining(d.id) || d.members.Draining(s.StandsInFor()) {
+				needs.Drain += rate(cost, left)
 			}
 		}
 		for _, m := range slices.Concat(moves...) {
@@ -83,7 +91,10 @@ func (d *deadlines) adjust(moves ...[]intent) {
 			case m.Relief && s.shortSince != 0:
 				need(background.Urgent, cost, d.backfillTimeLeft(s))
 			case m.Reason == placement.Drain:
-				need(background.Urgent, cost, d.drainTimeLeft(d.members.goingFor(m.Out)))
+				left := d.drainTimeLeft(d.members.goingFor(m.Out))
+				if need(background.Urgent, cost, left); d.members.Draining(m.Out) {
+					needs.Drain += rate(cost, left)
+				}
 			case m.Reason == placement.Rereplicate:
 				need(background.Urgent, cost, timing.Rereplicate-d.members.notLiveFor(m.Out))
 			case m.Out != 0 && !m.Narrowing:
@@ -91,7 +102,7 @@ func (d *deadlines) adjust(moves ...[]intent) {
 			}
 		}
 	}
-	d.background.Adjust(d.host.Pressure(), needed)
+	d.background.Adjust(d.host.Pressure(), needs)
 }
 
 // cost is that of copying what this server has of a shard. With small objects, their number matters more than their bytes.

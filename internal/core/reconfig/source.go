@@ -66,7 +66,7 @@ func (src *source) fetch(to quorum.ServerID, m *Fetch) {
 			return background.Work{}
 		}
 		src.sendValues(to, m, count, repairPolls)
-		return background.Work{Objects: count, Bytes: sent}
+		return background.Work{Objects: count, Bytes: sent, Way: background.Outward}
 	})
 }
 
