@@ -19,6 +19,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | --- | --- |
 | [agreeing-on-configurations](agreeing-on-configurations.md) | Paxos among a shard's own members |
 | [retiring-configurations](retiring-configurations.md) | at most two active configurations |
+| [reconfig-structure](reconfig-structure.md) | a copy's roles, a shard's parts, and a type for each message |
 | [protocol](protocol.md) | three corrections to the first plan ("the starting design"), found by working traces by hand |
 | [read-modify-write](read-modify-write.md) | compare-and-swap and add, by Paxos on each object |
 | [expiry](expiry.md) | deleting 100,000 objects at one instant |
