@@ -105,6 +105,7 @@ func (w *world) rewindLater(first *process) {
 
 // rewind gives a machine that is down an earlier state of its disk.
 func (w *world) rewind(m *machine, snapshot *disk) {
+	snapshot.unwoundAt = w.now
 	snapshot.unwound, snapshot.old, snapshot.alsoKnew = m.disk.clone(), true, make([]quorum.Set, len(m.disk.records))
 	for s, r := range m.disk.records {
 		if r.Consent != nil && snapshot.records[s].Consent == nil {
@@ -185,10 +186,18 @@ func (w *world) checkCaughtUp(p *process, s quorum.Shard) {
 		}
 	}
 	for _, o := range w.counters {
-		if had, has := o.tagOn(old), o.tagOn(&now); o.shard == s && had == o.told && has.Less(had) {
+		if had, has := o.tagOn(old), o.tagOn(&now); o.shard == s && had == o.told && has.Less(had) && !w.neverCountedOn(p, o) {
 			w.failf("%v votes without %s at %v, which it had before it went back", p, o.name, had)
 		}
 	}
+}
+
+// neverCountedOn reports whether a quorum holds a counter's latest version without p, and p's lost copy of it was no vote:
+// p was only warming, or no client was told of that version until after p's disk had gone back.
+func (w *world) neverCountedOn(p *process, o *counter) bool {
+	holds := func(id quorum.ServerID) bool { return id != p.id && !w.syncedTag(w.disks[id], o.name).Less(o.told) }
+	noVote := !p.disk.unwound.records[o.shard].View.Has(p.id) || p.disk.unwoundAt != 0 && o.toldAt > p.disk.unwoundAt
+	return noVote && p.node.View(o.shard).Quorum(holds)
 }
 
 func (w *world) checkNothingUndeleted(p *process, s quorum.Shard) {

@@ -21,6 +21,7 @@ type counter struct {
 	quietUntil time.Duration
 
 	told      register.Tag // the newest that any client has been told of
+	toldAt    time.Duration
 	versions  map[register.Tag]*counterVersion
 	collected register.Tag // the newest tombstone that any copy has dropped
 
@@ -123,7 +124,7 @@ func (w *world) checkCounterReply(c *counterCall, r node.Reply) {
 	if !v.Tag.IsZero() {
 		w.sight(o, v).told = true
 		if o.told.Less(v.Tag) {
-			o.told = v.Tag
+			o.told, o.toldAt = v.Tag, w.now
 		}
 	}
 }
@@ -250,6 +251,9 @@ func (w *world) overdueExpiry() string {
 			v := p.disk.others[name].Value
 			if register.Internal(name) && !v.Deleted && !v.Damaged && v.Expires == 0 {
 				w.failf("%v would keep %q for ever", p, name)
+			}
+			if register.Internal(name) && w.mix.Walls >= setRight && w.latestTime > p.Time()+uint64(time.Minute.Microseconds()) {
+				continue // the lead has been lost, so the record's ballot is in the future until the clock has caught up
 			}
 			if v.Expires != 0 && v.Expires+uint64((2*w.mix.Skew).Microseconds()) < p.Time() {
 				return fmt.Sprintf("%q has not expired", name)
