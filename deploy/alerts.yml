@@ -17,7 +17,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} can't vote in {{ $value }} shards until a member returns. 'theseus status' names it, and 'theseus recover' ends the wait."
+          summary: "{{ $labels.instance }} can't vote in {{ $value }} shards until a member returns. 'theseus status' names it, and says what ends the wait."
           runbook: docs/runbook.md#a-rebooted-server-waits
 
       - alert: TheseusServerCutOff

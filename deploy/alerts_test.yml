@@ -307,7 +307,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: c, instance: s, severity: critical}
             exp_annotations:
-              summary: "s can't vote in 4 shards until a member returns. 'theseus status' names it, and 'theseus recover' ends the wait."
+              summary: "s can't vote in 4 shards until a member returns. 'theseus status' names it, and says what ends the wait."
               runbook: docs/runbook.md#a-rebooted-server-waits
   - interval: 1m
     input_series:

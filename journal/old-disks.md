@@ -11,7 +11,7 @@ We chose safety, and made the case rare: a restart of the process can prove itse
    Each shows its promise and its horizon; each promises a far higher ballot and shows its acceptance, which the copy adopts; and the copy pulls from each.
 3. A copy whose floor is under a member's collected tombstones, or [that was no member when they went](bugs/old-disk-has-floor-of-failed-round.md), can't catch up. Its disk is set aside, and nobody pulls from it. The ledger is also saved before any tombstone goes.
 4. An unproven disk takes no new seat before a quorum has told it the view. If it has a copy without a seat, it needs that word from all members but one.
-5. Only `recover --accept-data-loss` excuses a member. It first merges set-aside disks and orphans into the waiting shards, and forces a view only on [those with no quorum of proven disks](bugs/ended-wait-drops-named-servers-write.md).
+5. Only [`forget`](forget.md) and `recover --accept-data-loss` excuse a member. The latter first merges set-aside disks and orphans into the waiting shards, and forces a view only on [those with no quorum of proven disks](bugs/ended-wait-drops-named-servers-write.md).
 
 A waiting server tells the others each second (`node/waits.go`), so that `status`, restarts and drains don't count its copies. It calls itself ready only when it has caught up, or after 5 s.
 Listings are asked for 64 to 256 shards at a time, and values go through the background scheduler as urgent work.
