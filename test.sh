@@ -56,7 +56,7 @@ patient=(./test/faults ./test/outside) # these mostly wait, so they run together
 # at the lowest priority, in the time that the other tests spend waiting.
 compute() {
 	local status=0 niceness=19
-	cached $(packages pure) || status=1
+	cached ${skip:+-short} $(packages pure) || status=1
 	run $(packages computing) || status=1
 	return $status
 }
@@ -77,10 +77,11 @@ tests() {
 	cat "$log" && rm "$log"
 }
 
-# The default leaves out the tests of test/slow.txt, so that it takes under 12 minutes on two cores. CI runs them.
+# The default leaves out the tests of test/slow.txt and most of the simulator's seeds,
+# so that it takes under 12 minutes on two cores. CI runs them.
 quick() {
 	skip=$(sed -n 's/^Test.*/^&$/p' test/slow.txt | paste -sd'|' -) tests
-	echo "The tests in test/slow.txt were left to './test.sh all'."
+	echo "The tests in test/slow.txt, and more seeds, were left to './test.sh all'."
 }
 
 lint() {
