@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os/exec"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
@@ -40,6 +41,8 @@ func (h Hook) run(ctx context.Context, args ...string) (string, error) {
 	var out, complaint head
 	cmd := exec.CommandContext(ctx, string(h), args...)
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = &out, &complaint, time.Second
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that a timeout ends the programs that it has started too
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	if err := cmd.Run(); err != nil {
 		return "", fmt.Errorf("%s %s: %w: %.300q", h, args[0], errors.Join(err, ctx.Err()), bytes.TrimSpace(complaint))
 	}

@@ -36,7 +36,7 @@ func TestOnlyAHooksYesMeansDestroyed(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	if got, err := Hook(script(t, "hook", "echo yes; exec sleep 600")).Destroyed(ctx, machine); got || err == nil {
+	if got, err := Hook(script(t, "hook", "echo yes; sleep 600")).Destroyed(ctx, machine); got || err == nil {
 		t.Errorf("a hook that hangs: %v, %v", got, err)
 	}
 }
