@@ -1,4 +1,5 @@
 # shellcheck shell=bash disable=SC2317 # await calls the functions
+# shellcheck disable=SC2015 # either failure is meant
 # sick_linux_test.go runs this in an empty folder and a network of its own. It exits 3 if a call fails, or the server stays.
 set -u
 [ -n "${OWN_PROC:-}" ] || OWN_PROC=1 exec unshare --mount-proc bash "$0" # so that nsenter finds a process by its id here

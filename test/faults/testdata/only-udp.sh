@@ -1,4 +1,5 @@
 # shellcheck shell=bash disable=SC2317 # await calls the functions
+# shellcheck disable=SC2094 # "status" is a verb as well as a file
 # sick_linux_test.go runs this in an empty folder and a network of its own. It exits 3 if status is wrong.
 set -u
 ip link set lo up || exit 2
