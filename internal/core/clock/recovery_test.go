@@ -72,6 +72,23 @@ func TestAServerThatMissedAColdStartTakesNoClockForward(t *testing.T) {
 	}
 }
 
+// The same, but when the cut has healed, the others restart together.
+func TestAServerThatMissedAColdStartTakesNoRestartedPairForward(t *testing.T) {
+	for seed := range *clockSeeds {
+		w := worldWithALead(seed)
+		w.cut = 2
+		w.outlive()
+		w.boot(w.servers[0])
+		w.boot(w.servers[1])
+		w.runFor(10*time.Second, noCheck)
+		was := w.lead(w.servers[0])
+		w.cut = -1
+		w.boot(w.servers[0])
+		w.boot(w.servers[1])
+		w.requireNoGain(t, was)
+	}
+}
+
 // recoverAt is a recovery that restarts every shard with these members. The first of them runs it.
 func (w *timeWorld) recoverAt(heirs ...*timeServer) {
 	s := heirs[0]
@@ -99,24 +116,6 @@ func TestAServerWithAnEarlierRecoveryTakesNoClockForward(t *testing.T) {
 		w.runUntil(t, "the survivor's time", func() bool { return survivor.Confirmed })
 		was := w.lead(survivor)
 		w.boot(lost)
-		w.requireNoGain(t, was)
-	}
-}
-
-// With a lead, a server runs a recovery that leaves the others their quorum, and is cut off at once. The others stop, and
-// resume from their saved time. When the cut has healed they restart.
-func TestARecoveryOfFewShardsTakesNoClockForward(t *testing.T) {
-	for seed := range *clockSeeds {
-		w := worldWithALead(seed)
-		w.cut = 2
-		w.outlive()
-		w.boot(w.servers[0])
-		w.boot(w.servers[1])
-		w.runFor(10*time.Second, noCheck)
-		was := w.lead(w.servers[0])
-		w.cut = -1
-		w.boot(w.servers[0])
-		w.boot(w.servers[1])
 		w.requireNoGain(t, was)
 	}
 }
