@@ -26,6 +26,6 @@ func TestAmnesia(t *testing.T) {
 	})
 }
 
-func TestDoubt(t *testing.T) {
+func TestTentativeTags(t *testing.T) {
 	check(t, "tentative.pml", []search{{}, {defines: "-DVOUCHES", bug: true}, {defines: "-DNO_WITNESS", bug: true}, {defines: "-DOWN_FALLBACK", bug: true}})
 }
