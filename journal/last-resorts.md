@@ -44,16 +44,16 @@ One seed in seven now tells leavers that just one other copy is left (`sim/false
 
 | of such seeds | reach |
 | --- | --- |
-| 40% | a former member's orphan |
-| 22% | a member's late merge |
-| 5% | a newcomer's |
-| 3% | a value that is saved instead |
+| 52% | a former member's orphan |
+| 26% | a member's late merge |
+| 8% | a newcomer's |
+| 11% | a value that is saved instead |
 
 | planted bug | caught in one such seed of |
 | --- | --- |
 | no guards, or a former member is trusted like a member | 6 |
-| no fence | 130 |
-| no cutoff | 120. At first none of 1,500: the lone write's offer went to another member, and only 4% of the seeds flushed. Now 21% do |
+| no fence | 170 |
+| no cutoff | 14. At first none of 1,500, and then about one in 1,000: the lone write's offer went to another member, or the newcomer's warm-up copied it. Our mark hid that, as it also counted flushes that found the write. It now comes just after the consent |
 | an old disk is trusted, at either end | none of 1,500. The model and unit tests catch them |
 
 One seed of the first 10,000 failed, and the new phase was at fault. It kept a twin running after the storm, when the simulator's operator begins to excuse servers, and the twin caught up. The ordinary next phase removes twins first, and now this one does.

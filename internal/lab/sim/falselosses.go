@@ -92,15 +92,23 @@ func (w *world) feignLateLosses() {
 	var leaver *machine
 	seated, _ := w.copiesOf(o.shard)
 	w.atOneOf(seated, func(p *process) {
-		others := slices.DeleteFunc(slices.Clone(seated), func(other *process) bool { return other == p })
-		w.atOneOf(others, func(writer *process) { w.writeOnlyTo(writer, p, o) })
 		if leaver = p.machine; !p.draining {
 			w.addServer(p.region)
 			w.drain(leaver)
 		}
+		consented := func(m *machine) bool { return m.disk.records[o.shard].Consent != nil }
+		for end := w.now + longest; w.now < end && !slices.ContainsFunc(w.machines, consented); { // or the warm-up would copy the write
+			w.runFor(2 * ms)
+		}
+		others := slices.DeleteFunc(slices.Clone(seated), func(other *process) bool { return other == p || other.dead })
+		w.atOneOf(others, func(writer *process) { w.writeOnlyTo(writer, p, o) })
 	})
-	w.runFor(2 * longest)
+	w.runFor(longest)
 	w.flushLoneWrites(o.shard)
+	if w.flushes[o.index].before != 0 { // before a later write hides it
+		w.feignLoss(o.shard, leaver)
+		w.runFor(time.Second)
+	}
 	for _, o := range w.objects {
 		if w.chance(500) {
 			w.atAnyServer(func(p *process) { w.call(p, oneOf(w.dice, opDelete, opDelete, opWrite), o, w.mix.Timeout, nil) })
@@ -124,7 +132,7 @@ func (w *world) feignLateLosses() {
 // writeOnlyTo leaves a write on holder's disk, and hides it from the others until holder has left.
 func (w *world) writeOnlyTo(writer, holder *process, o *object) {
 	for _, m := range w.machines {
-		if w.dropValues(holder.machine, m, 3*longest); m != holder.machine {
+		if w.dropValues(holder.machine, m, 2*longest); m != holder.machine {
 			w.dropValues(writer.machine, m, 200*ms)
 		}
 	}
@@ -153,7 +161,7 @@ func (w *world) flushAndRead(p *process, o *object, before uint64) {
 		var c *call
 		c = w.call(p, opRead, o, 500*ms, func() {
 			if c.status == register.OK {
-				w.mark("flushed a former member's write")
+				w.markIf(o.told.Time < before-1, "flushed a former member's write")
 				w.flushes[o.index] = finishedFlush{before, o.told.Max(o.collected)}
 			}
 		})
