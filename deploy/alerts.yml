@@ -54,6 +54,14 @@ groups:
           summary: "{{ $value }} shards would not survive the loss of a region."
           runbook: docs/runbook.md#a-dead-server
 
+      - alert: TheseusServerSick
+        expr: max by (job, server, peer_region, reason) (theseus_sick_servers) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} in region {{ $labels.peer_region }} is sick: {{ $labels.reason }}."
+          runbook: docs/runbook.md#a-sick-server
+
       - alert: TheseusBackgroundWorkStarved
         expr: theseus_background_wait_seconds > 5
         for: 10m

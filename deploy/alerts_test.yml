@@ -65,6 +65,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'theseus_sick_servers{job="c",instance="s",server="1f",peer_region="b",reason="slow disk"}', values: _x5 1 stale _x10 1x10}
+      - {series: 'theseus_sick_servers{job="c",instance="t",server="1f",peer_region="b",reason="slow disk"}', values: _x17 1x10}
+    alert_rule_test:
+      - {alertname: TheseusServerSick, eval_time: 8m}
+      - alertname: TheseusServerSick
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {job: c, server: 1f, peer_region: b, reason: slow disk, severity: warning}
+            exp_annotations: {summary: "Server 1f in region b is sick: slow disk.", runbook: "docs/runbook.md#a-sick-server"}
+
+  - interval: 1m
+    input_series:
       - {series: 'theseus_background_wait_seconds{job="c",instance="s",class="routine"}', values: 0x5 9x2 0x10 9x20}
     alert_rule_test:
       - {alertname: TheseusBackgroundWorkStarved, eval_time: 8m}

@@ -44,6 +44,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [health](health.md) | one estimate of how soon each peer will answer |
 | [overload](overload.md) | when to refuse |
 | [mesh](mesh.md) | links and gossip |
+| [sick-servers](sick-servers.md) | finding a server that is slow but alive, and replacing it |
 | [spare-connections](spare-connections.md) | TCP's window, which made copying slow |
 | [fleet](fleet.md) | the storm of gossip that kept 600 servers from starting |
 | [restarting](restarting.md) | upgrades that move no data |

@@ -26,6 +26,6 @@ At [full size](../results/full-size-2f22c6a.md#driftlinejson), two servers' mach
 The failures stopped when those machines recovered. One server with half its CPU, or a slow disk, had failed nothing on a quarter fleet.
 
 We did not trace these calls. Both servers still answered their heartbeats, so they were not voted out for good. Our guess is that some shards had both as members, and so had no prompt majority.
-The table only ranks the members that a shard has. A cure would have to take seats away from a server that stays slow, without emptying a cluster in which every server is slow. We have not built that.
+The table only ranks the members that a shard has. A cure would have to take seats away from a server that stays slow, without emptying a cluster in which every server is slow. [That has since been built](sick-servers.md).
 
 One rule deserves a second look. Since `2f22c6a`, a server that is short of CPU [makes no detours](overload.md#while-servers-are-replaced). It was chosen under overload, and never compared with its absence beside one slow neighbour.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/detector"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
@@ -26,11 +27,11 @@ func (d *decoder) standIns(p []*peerpb.StandIn, members []uint64) (marks []quoru
 }
 
 func encodeHeartbeat(m *detector.Heartbeat) message {
-	return &peerpb.Heartbeat{Silent: convert[uint64](m.Silent), Probe: m.Probe, Available: m.Available, WaitMs: uint32(m.Load.Wait.Milliseconds()), SyncMs: uint32(m.Load.Sync.Milliseconds())}
+	return &peerpb.Heartbeat{Silent: convert[uint64](m.Silent), Probe: m.Probe, Available: m.Available, Sick: uint32(m.Sick), WaitMs: uint32(m.Load.Wait.Milliseconds()), SyncMs: uint32(m.Load.Sync.Milliseconds())}
 }
 
 func (d *decoder) heartbeat(b []byte) node.Envelope {
 	var p peerpb.Heartbeat
 	d.check(p.UnmarshalVTUnsafe(b))
-	return node.Envelope{Body: &detector.Heartbeat{Silent: convert[quorum.ServerID](p.Silent), Probe: p.Probe, Available: p.Available, Load: decodeLoad(p.WaitMs, p.SyncMs)}}
+	return node.Envelope{Body: &detector.Heartbeat{Silent: convert[quorum.ServerID](p.Silent), Probe: p.Probe, Available: p.Available, Sick: health.Cause(p.Sick), Load: decodeLoad(p.WaitMs, p.SyncMs)}}
 }

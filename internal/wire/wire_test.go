@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/detector"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -55,6 +57,9 @@ func samples() []node.Envelope {
 		{Body: &node.Gossip{Strays: []rescue.StrayCopy{{Shard: 1, AsOf: 2, Sum: 3, Orphan: true}, {Source: reconfig.Source{Disk: 1}}}}},
 		{Body: &node.Gossip{Absences: []node.Absence{{Server: 3, Since: 9, Seen: true}, {Server: 4, Since: 1}}}},
 		{Body: &node.Gossip{Wait: &node.Wait{Shards: []quorum.Shard{0, 7}, For: quorum.Set{3}}}},
+		{Body: &detector.Heartbeat{Silent: []quorum.ServerID{7}, Probe: true, Available: true, Sick: health.SlowDisk}},
+		{Body: &health.Probe{Seq: 1, Worried: true}},
+		{Body: &health.Probe{Seq: 2, Large: true, Answer: &health.Report{Boot: 3, Late: 4 * time.Millisecond, Least: 5 * time.Microsecond, Work: 6, Busy: true}}},
 		{Body: &node.Bootstrap{Ask: true, ClusterConfig: &clusterConfig, Views: views, Ballot: ballot}},
 		{Body: &node.Bootstrap{ClusterConfig: &node.ClusterConfig{Acceptor: paxos.Acceptor{Promised: ballot}}}},
 	}, each(reconfigSamples(), func(m reconfig.Message) node.Envelope { return about(m) })...)

@@ -37,6 +37,7 @@ type Heartbeat struct {
 	Probe     bool              // asks for a heartbeat in return
 	Available bool              // the sender would accept an invitation to stand in
 	Load      health.Load
+	Sick      health.Cause
 }
 
 // Detector is what one server has heard from its peers. Every method that takes

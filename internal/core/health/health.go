@@ -29,7 +29,7 @@ type Peer struct {
 	Suspect bool          // it is unreachable, or hasn't answered a ping in time
 	Down    bool          // a suspect that is not merely late: it has been silent for a while, or gossip doesn't list it as up
 	Waiting bool          // it is running, but doesn't vote until its disk has been checked
-	Sick    Cause         // as gossip has it
+	Sick    Cause         // as it says itself
 	Region  string        // empty if unknown
 }
 

@@ -96,16 +96,13 @@ func (j *Judge) Verdict() Sickness {
 	return v
 }
 
-// Relapsed reports whether the server is sick, and not for the first time.
-func (j *Judge) Relapsed() bool { return j.verdict.Sick() && j.strikes > 1 }
-
 // Worried reports whether the server has lately seemed slow. It should then
 // probe at the full rate, and test its disk even if it has nothing to write.
 func (j *Judge) Worried(now time.Duration) bool { return now < j.worriedUntil }
 
 // Review ends a round.
 func (j *Judge) Review(own Own, now time.Duration) {
-	elapsed := min(now-j.reviewedAt, timing.MostLate)
+	elapsed := min(now-j.reviewedAt, timing.Stall)
 	if j.own = own; !own.Heard {
 		j.deafAt = now
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/background"
-	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
@@ -16,7 +15,6 @@ import (
 type backfill struct {
 	*env
 	mover *mover
-	judge *health.Judge
 
 	live        bool
 	liveAt      time.Duration
@@ -137,7 +135,7 @@ func (b *backfill) start() {
 			return
 		case s.Newcomer.NeedsBackfill():
 			s.Newcomer.Backfill(b.leaver(s), b.occupy(&b.filling))
-		case s.Newcomer.CanReclaim() && b.live && !b.judge.Relapsed(): // or a link that flaps would win its seats back each time
+		case s.Newcomer.CanReclaim() && b.live && !b.members.sickness.Sick(): // or a link that flaps would win its seats back each time
 			s.Newcomer.Reclaim(b.occupy(&b.reclaims))
 		}
 	}

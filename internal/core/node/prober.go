@@ -37,7 +37,7 @@ type prober struct {
 }
 
 // review runs at each tick, and reports whether the next should come soon.
-func (p *prober) review(live bool) (soon bool) {
+func (p *prober) review(state placement.State) (soon bool) {
 	now := p.Now()
 	p.stall = max(p.stall, p.ticker.late)
 	testing := p.judge.Worried(now) || now < p.askedUntil
@@ -53,7 +53,7 @@ func (p *prober) review(live bool) (soon bool) {
 	p.roundAt, p.stall, p.handled = now, 0, 0
 
 	var targets []health.Target
-	if live {
+	if state == placement.Live || state == placement.Leaving && p.members.sickness.Sick() { // a drain may fill a healthy link
 		targets = p.targets()
 	}
 	probe := p.judge.Ask(targets, now)

@@ -219,7 +219,7 @@ paths:
           schema: {type: string}
       responses:
         "200": {description: It can serve them.}
-        "503": {description: "It can't yet, or is leaving."}
+        "503": {description: "It can't yet, reaches no majority, is sick, or is leaving."}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, bearerFormat: JWT}
@@ -319,7 +319,7 @@ components:
               server: {type: string}
               shards: {type: array, items: {type: integer}}
               for: {type: array, items: {type: string}, description: The members that they need and that don't answer.}
-        lost: {type: [array, "null"], items: {type: integer}, description: Shards without a live majority.}
+        lost: {type: [array, "null"], items: {type: integer}, description: Shards without a live majority that this server can reach.}
         former: {type: array, items: {type: string}, description: The ids of the latest servers that this one has seen leave.}
         servers:
           type: array
@@ -333,5 +333,8 @@ components:
                   disk_percent: {type: integer, description: At 100 its shards refuse growth.}
                   names_percent: {type: integer, description: At 100 its shards refuse new names.}
                   clock_error_seconds: {type: integer, description: How far its machine's clock is ahead of the cluster's. Absent under 2 s either way.}
+                  sick: {type: string, description: "Why it is much slower than the others of its region. Empty if it isn't."}
+                  evicted: {type: boolean, description: It is to hold no shard until it is well.}
+                  unreachable: {type: boolean, description: "Gossip lists it, but this server's calls can't get through to it."}
                   unreadable: {type: boolean, description: "It has values that it can't read, and that no peer has yet replaced."}
                   refusing: {enum: [shards, new names, growth, puts], description: Absent while it has room.}

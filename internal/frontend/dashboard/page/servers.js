@@ -49,12 +49,14 @@ function fillCard(element, server, { self, traffic, flows }, fullest, dev) {
   const child = dev?.servers.find((s) => s.id === server.id);
   const arriving = sum(flows, (f) => (f.to === server.id ? f.shards : 0));
   let state = server.state === "live" && arriving > 0 ? "filling" : server.state;
+  if (server.sick) state = "sick";
   // The parent process knows seconds before the cluster does.
   if (child && (child.frozen || !child.running)) state = child.frozen ? "frozen" : "dead";
   const t = traffic[server.id];
   const rate = t ? t.reads.rate + t.writes.rate : 0;
   const holds = `${count(server.shards, "shard")}${server.state === "dead" ? "" : `, ${bytes(server.bytes)}`}`;
-  const speed = rate > 0 ? `${number(rate)}/s, p99 ${ms(Math.max(t.reads.p99_ms, t.writes.p99_ms))}` : t ? "idle" : "no report";
+  const measured = rate > 0 ? `${number(rate)}/s, p99 ${ms(Math.max(t.reads.p99_ms, t.writes.p99_ms))}` : t ? "idle" : "no report";
+  const speed = server.sick || measured;
 
   element.dataset.id = server.id;
   element.dataset.state = state;

@@ -29,11 +29,16 @@ export function verdict({ self, status, flows, traffic, suspects = [] }, dev) {
     return n > 0 ? `${count(n, "server")} ${are(n)} ${doing}. ` : "";
   };
   const silent = those("dead", "not answering") + those("restarting", "restarting");
+  const sick = servers.filter((s) => s.sick);
+  const reasons = sick.map((s) => `Server ${short(s.id)} is sick: ${s.sick}. `).join("");
   const eta = status.settles_in_seconds > 0 ? ` About ${count(Math.ceil(status.settles_in_seconds), "second")} to go.` : "";
 
   if (lost.length > 0) {
+    const remedy = servers.some((s) => s.unreachable) && !silent
+      ? "Gossip lists the servers, but calls can't reach them. Check that they run, and that firewalls pass TCP as well as UDP."
+      : "Bring those servers back with their disks. Only if the disks are gone for good, see “theseus recover”.";
     return ["bad", `${number(lost.length)} of ${count(shards, "shard")} can't be read or written.`,
-      `${silent}Too few copies can be reached from here, so requests fail rather than give a wrong answer. Bring those servers back with their disks. Only if the disks are gone for good, see “theseus recover”.${load}`];
+      `${silent}Too few copies can be reached from here, so requests fail rather than give a wrong answer. ${remedy}${load}`];
   }
   const bound = status.region_exposed?.length ?? 0;
   const regionRisk = bound > 0 ? `${count(bound, "shard")} would not survive the loss of a region.` : "";
@@ -44,7 +49,7 @@ export function verdict({ self, status, flows, traffic, suspects = [] }, dev) {
     const exposed = status.exposed?.length ?? 0;
     const margin = status.can_lose_another ? "Every shard can lose another server. " : `${count(exposed, "shard")} can't lose another server yet. `;
     return ["warn", `Nothing is lost, but ${count(degraded.length, "shard")} ${are(degraded.length)} short of a copy.`,
-      `${silent}${margin}${regionRisk && `${regionRisk} `}${repair}. Until then, take no other server away.${eta}${load}`];
+      `${silent}${reasons}${margin}${regionRisk && `${regionRisk} `}${repair}. Until then, take no other server away.${eta}${load}`];
   }
   // Gossip takes seconds to declare a server dead. Until then its copies still count, so they can't be called safe.
   const stopped = dev?.servers.filter((child) => child.frozen || !child.running).map((child) => child.id) ?? [];
@@ -62,6 +67,10 @@ export function verdict({ self, status, flows, traffic, suspects = [] }, dev) {
     return ["warn", regionRisk, `Most of their copies are in one region. They move apart as soon as every region has a live server with room.${eta}${load}`];
   }
   const copies = `Every shard has its ${replicas} copies`;
+  if (sick.length > 0) {
+    const evicting = status.moves.evict > 0 ? `, and ${count(status.moves.evict, "shard")} ${are(status.moves.evict)} moving to healthy ones` : "";
+    return ["warn", `All data is safe, but ${count(sick.length, "server")} ${are(sick.length)} sick.`, `${reasons}${copies}. Calls go around sick servers${evicting}.${load}`];
+  }
   if (moving > 0) {
     const why = those("leaving", "handing shards over, and mustn't be wiped yet") || "Servers are evening out their shares.";
     const stuck = flows.length === 0 ? " None has set off yet: they need a live server in the same region." : "";

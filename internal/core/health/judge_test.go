@@ -1,0 +1,97 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// bench runs a judge in region a, with one neighbour and two targets in region b. The simulator has whole clusters.
+type bench struct {
+	*Judge
+	now     time.Duration
+	targets []Target
+	own     Own
+	report  Report
+	late    func(quorum.ServerID) time.Duration // under a round
+}
+
+func newBench() *bench {
+	b := &bench{Judge: NewJudge("a"), now: time.Second, own: Own{Heard: true, Work: 1000}, report: Report{Work: 1000}}
+	b.targets = []Target{{ID: 1, Region: "a"}, {ID: 2, Region: "b"}, {ID: 3, Region: "b"}}
+	b.slow(0)
+	b.run(5 * time.Second)
+	return b
+}
+
+func (b *bench) slow(by time.Duration) { b.late = func(quorum.ServerID) time.Duration { return by } }
+
+// run returns the worst verdict in that time.
+func (b *bench) run(d time.Duration) (worst Sickness) {
+	for end := b.now + d; b.now < end; {
+		p := b.Ask(b.targets, b.now)
+		for _, t := range b.targets {
+			b.Answered(t.ID, p.Seq, b.report, b.now+time.Millisecond+b.late(t.ID))
+		}
+		b.now += timing.ProbeRound
+		if b.Review(b.own, b.now); b.Verdict().Sick() && !worst.Lasting {
+			worst = b.Verdict()
+		}
+	}
+	return worst
+}
+
+func TestWhatALateServerIsJudged(t *testing.T) {
+	for name, c := range map[string]struct {
+		arrange func(*bench)
+		want    Sickness
+	}{
+		"alone in that":               {func(*bench) {}, Sickness{Cause: SlowLink, Lasting: true}},
+		"like its neighbour":          {func(b *bench) { b.report.Late = 100 * time.Millisecond }, Sickness{}},
+		"busy with more than it":      {func(b *bench) { b.own.Busy, b.own.Work = true, 1500 }, Sickness{}},
+		"busy, like it":               {func(b *bench) { b.own.Busy, b.report.Busy, b.own.Work = true, true, 900 }, Sickness{}},
+		"busy with less than it":      {func(b *bench) { b.own.Busy, b.own.Work = true, 600 }, Sickness{Cause: SlowCPU, Lasting: true}},
+		"beside one that has no room": {func(b *bench) { b.report.Busy = true }, Sickness{Cause: SlowLink}},
+		"while it copies shards in":   {func(b *bench) { b.own.Copying = true }, Sickness{}},
+		"only to one peer": {func(b *bench) {
+			b.late = func(id quorum.ServerID) time.Duration { return time.Duration(id/3) * 150 * time.Millisecond }
+		}, Sickness{}},
+	} {
+		b := newBench()
+		b.slow(150 * time.Millisecond)
+		c.arrange(b)
+		if got := b.run(30 * time.Second); got != c.want {
+			t.Errorf("%s: the verdict is %+v, not %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestOneFreezeIsNoSicknessButManyAre(t *testing.T) {
+	b := newBench()
+	freeze := func(then time.Duration) Sickness {
+		b.now, b.own.Stall = b.now+5*time.Second, 5*time.Second
+		b.run(timing.ProbeRound)
+		b.own.Stall = 0
+		return b.run(then)
+	}
+	if got := freeze(10 * time.Second); got.Sick() {
+		t.Errorf("one freeze gives %+v", got)
+	}
+	for range 5 {
+		freeze(time.Second)
+	}
+	if !b.Verdict().Sick() {
+		t.Error("five freezes give no verdict")
+	}
+}
+
+func TestALinkThatIsSlowFromTheStartIsComparedWithItsNeighbours(t *testing.T) {
+	b := newBench()
+	b.Judge, b.report.Least = NewJudge("a"), time.Millisecond
+	b.slow(150 * time.Millisecond)
+	if got := b.run(5 * time.Second); got.Cause != SlowLink {
+		t.Errorf("the verdict is %+v", got)
+	}
+}
