@@ -18,6 +18,7 @@ func (s *Server) announceSickness() {
 	}
 	s.sickness = now
 	s.mesh.Announce(func(self *mesh.Member) { self.Sickness = now })
+	s.noteAvoided()
 	switch {
 	case !now.Sick():
 		s.log.Info("this server is well again")
@@ -26,6 +27,11 @@ func (s *Server) announceSickness() {
 	case !before.Sick():
 		s.log.Warn("this server is sick: it is much slower than the others of its region, so calls go around it", "reason", now.Cause.Reason())
 	}
+}
+
+// noteAvoided runs in a turn of the engine. A starved server's turns are long, so its clients mustn't wait for another.
+func (s *Server) noteAvoided() {
+	s.avoided.Store(s.sickness.Sick() && avoidedByClients(s.mesh.Members()).Has(s.store.ID()))
 }
 
 // avoidedByClients lists the sick servers whose clients have somewhere better to go. That is their own region, if at

@@ -215,7 +215,7 @@ func (j *Judge) convict(cause Cause, stillLate bool, now time.Duration) {
 		j.verdict.Cause, j.causeAt = cause, now
 	}
 	// A first outage is often over by the time that it can be judged. Nobody need hear of that one.
-	j.told = j.told || j.strikes > 1 || j.cut || stillLate && now-j.sickAt >= timing.Resend
+	j.told = j.told || j.strikes > 1 || j.cut || stillLate && (cause != SlowLink || now-j.sickAt >= timing.Resend)
 }
 
 // acquit is for a round in which the server was prompt.
