@@ -295,6 +295,19 @@ func TestSickServerKeepsSeatsThatNobodyHasRoomFor(t *testing.T) {
 	})
 }
 
+// Over a bad link, gossip gives healthy servers up.
+func TestSickServerTakesNoSeatOfANeighbourThatItThinksDead(t *testing.T) {
+	playWard(t, withWard(6, 3), func(w *ward) {
+		sick, neighbour := w.in("b")[0].proc, w.in("b")[1]
+		w.infect(sick.machine, slowLink)
+		w.awaitEviction(sick.machine)
+		w.runFor(5 * time.Second)
+		sick.liedUntil = w.now + 20*time.Second
+		sick.tell(slices.DeleteFunc(slices.Clone(sick.members), func(m node.Member) bool { return m.ID == neighbour.id }))
+		w.requireNoMoves(30 * time.Second)
+	})
+}
+
 func TestSickForAMomentCostsNothing(t *testing.T) {
 	playWard(t, withWard(6, 3), func(w *ward) {
 		m := w.in("b")[0]

@@ -30,7 +30,11 @@ there nft 'add table inet fault; add chain inet fault in { type filter hook inpu
 	add rule inet fault in meta length gt 1400 drop; add rule inet fault out meta length gt 1400 drop' || exit 2
 for ((n = 0, end = SECONDS + 60; SECONDS < end; n++)); do
 	value=$(printf '%04000d' $n)
-	"$THESEUS" put "k$((n % 16))" "$value" >/dev/null && [ "$("$THESEUS" get "k$((n % 16))")" = "$value" ] || { echo "FAIL: call $n"; "$THESEUS" status; exit 3; }
+	if ! "$THESEUS" put "k$((n % 16))" "$value" >/dev/null || [ "$("$THESEUS" get "k$((n % 16))")" != "$value" ]; then
+		echo "FAIL: call $n"
+		"$THESEUS" status
+		exit 3
+	fi
 	says "10.0.0.2:7401 is sick: link drops large packets. It holds no shard" && exit 0
 done
 echo "FAIL: the server is still there"

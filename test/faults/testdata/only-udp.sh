@@ -25,7 +25,7 @@ await 3 exits 8 "$THESEUS" status
 await 3 ready 503
 for _ in 1 2 3 4; do # for longer than gossip takes to give a server up
 	! "$THESEUS" get ball --timeout 2s >/dev/null 2>&1 || exit 2
-	exits 8 "$THESEUS" status >status || { echo "FAIL: reads fail, and status says:"; cat status; exit 3; }
+	exits 8 "$THESEUS" status >said || { echo "FAIL: reads fail, and status says:"; cat said; exit 3; }
 done
 nft delete table inet cut
 await 3 "$THESEUS" status

@@ -28,6 +28,8 @@ var sicknessBugs = []bug{
 		" || !in.takes(Balance)", ""},
 	{"a sick server is the source of its own eviction", "reconfig/gather.go",
 		".Sick != health.Well\n", ".Sick != health.Well && false\n"},
+	{"a sick server believes its own gossip", "node/mover.go",
+		"m.members.sickness.Sick() || ", ""},
 	{"a server that only gossips counts for a majority", "node/health.go",
 		"return up(id) && !h.Unreachable.Has(id) })", "return up(id) })"},
 }
