@@ -45,7 +45,7 @@ The old estimate already went around a slow link. A detour is still a detour, an
 No call failed in these runs, with either build. With 5% of its CPU, syncs of 200 ms, or a delay of 300 ms, a server was named after 2.7 s, and was empty after 11 to 13 s. When both servers of a region were slowed, in their links or their disks, nobody was named.
 
 `sick.json` ran with 3,000 calls a second beside its hot object, 20,000 objects and 800 clients, on six cores. None of 1,080,083 calls failed, the four sick servers were evicted, and nobody else had a verdict.
-The p99 of all calls was 93 ms before the first event. From 20 s after the second onset it was 90 to 122 ms in each 5 s, the highest while shards moved.
+The p99 of all calls was 93 ms before the first event. It was back under 101 ms 20 s after each onset. Later windows of 5 s had 90 to 125 ms.
 
 ## Wrong guesses, and what the tests found
 
