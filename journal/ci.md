@@ -67,8 +67,11 @@ The schedule now hands out less by three times the share stolen, down to the old
 | --- | --- | --- | --- | --- |
 | as it was, with a partly warm build cache | 111 s | 532 s | 419 s | 1,062 s |
 | 28 more tests left to CI, and an empty cache | 167 s | 391 s | 212 s | 795 s |
+| about 20 more, and new tests added | 168 s | 250 s | 211 s | 732 s |
+| two more, and `-short` for the simulator | 174 s | 250 s | 185 s | 669 s |
 
-Both include about 50 s spent in a test that another change had broken. The time goes in waiting, four tests at once, and the simulator fits in the gaps.
+None of the four passed, as the tree was changing: each had one to four failed tests. In the first two, one of those took about 50 s. The time goes in waiting, four tests at once.
+We expected the simulator to fit in the gaps. It did until the third run, where it went on for 81 s after the rest, and for 38 s in the fourth.
 More at once would be faster, but in the first run a call in `test/outside` already overran its deadline by a second, probably beside a flood in `test/faults`. So we left more to CI instead ([`test/slow.txt`](../test/slow.txt)), the floods among them.
 In the second, a volume failed to come back after its power cut. Mount namespaces were being made beside the run, and such a one keeps a copy. The default now has mounts of its own too.
 
