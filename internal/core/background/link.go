@@ -33,7 +33,7 @@ type link struct {
 }
 
 func newLink(limits Limits) link {
-	return link{least: limits.Least / 8, thin: 2 * limits.Least, most: limits.Most, rate: limits.Least}
+	return link{least: limits.Least / 8, thin: 2 * limits.Least, most: limits.Most, rate: limits.Least / 2}
 }
 
 // adjust takes the link's delay, and the rate of copying since the last call.
@@ -64,7 +64,7 @@ func (l *link) grow(urgent bool) {
 	case l.capacity == 0 && l.carried >= l.thin:
 		l.rate = max(l.rate, 2.5*l.carried)
 	case l.capacity == 0 && urgent:
-		l.rate = max(l.rate, 1.4*l.carried)
+		l.rate = max(l.rate, 1.4*l.carried, l.thin/2)
 	case l.capacity == 0:
 		l.rate = max(l.rate, 1.15*l.carried)
 	case l.carried >= l.rate/2: // a rate that isn't used proves nothing
