@@ -41,6 +41,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | the server | |
 | --- | --- |
 | [background](background.md) | one scheduler for all work that no client waits for |
+| [copying-and-clients](copying-and-clients.md) | drains that paced themselves, and repair that filled a thin link |
 | [health](health.md) | one estimate of how soon each peer will answer |
 | [overload](overload.md) | when to refuse |
 | [mesh](mesh.md) | links and gossip |
@@ -53,6 +54,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [unauthenticated](unauthenticated.md) | a budget for callers with no token |
 | [full-servers](full-servers.md) | refusing growth before a disk or memory is full |
 | [backup](backup.md) | what a backup promises |
+| [assumptions](assumptions.md) | what Windows, Kubernetes, S3 and Redis libraries really do |
 
 | clients | |
 | --- | --- |

@@ -28,6 +28,6 @@ can finish with `--existing keep`.
 
 **Object storage and pipes.** The files are the same everywhere, and `SHA256SUMS` still commits them, so a backup that was cut short is refused by the same
 rule in all three places. A pipe carries them as a tar archive. A restore copies the archive to a temporary folder, since it must check everything before it writes.
-For S3 we use minio-go, which adds 4 MB to the program. `gocloud.dev/blob` would also have given Google's and Azure's own protocols; it was not tried, as only S3 was asked for.
+For S3 we first used minio-go, which added 4 MB to the program, and now [AWS's own library](bugs/backup-fails-on-ordinary-s3.md). `gocloud.dev/blob` would also have given Google's and Azure's own protocols; it was not tried, as only S3 was asked for.
 
 **Left.** No incremental backups, no compression, no encryption, and a failed backup starts over.
