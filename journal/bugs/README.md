@@ -248,6 +248,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Read errors under one object on two disks kept a rebooted server from voting](two-bad-sectors-stop-catch-up.md) | a tester of the fixes |
 | fixed | [Across a partial cut, rival sequencers starved each other](updates-duel-across-a-cut.md) | the outside review |
 | fixed | [With slow disks, rival updates of one object never ended](updates-duel-on-slow-disks.md) | a tester of the core |
+| fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 
 ## Security
 
@@ -365,6 +366,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A TypeScript client that kept reading places never left a frozen server](ts-stays-on-frozen-server.md) | a tester of the clients |
 | fixed | [A disk that went back to before its backfill still called itself a stand-in after it had caught up](two-seeds-fail.md) | a soak of the simulator |
 | fixed | [`upgrade.sh` restarted pods while shards were short of a copy](upgrade-script-ignores-missing-copies.md) | a tester of the operator's tools |
+| fixed | [A mistyped region was silently a new one](mistyped-region.md) | the outside review |
+| fixed | [A second SIGTERM aborted a drain](second-sigterm-aborts-drain.md) | the outside review |
 
 ## A fault of the test
 
