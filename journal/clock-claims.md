@@ -64,7 +64,8 @@ The next 8,000 failed nine times.
 - **One wait is left** (five). With a lead, most servers are suspended and some of their wall clocks are also set, so their claims differ, while a few run on. Nothing tells those from servers that were left behind.
   Having them give up their time was considered, but two such servers set each other again, and one with no seat doesn't hear the quorum. The runbook says to restart them, and the simulator does so.
 
-After those fixes, 6,000 fresh seeds broke no rule of the clock. Five bugs that were planted in it are each caught within 400. A sixth, that the lead isn't saved, seemed to be caught too,
+After those fixes, one of 12,000 fresh seeds broke a rule of the clock. Every member's wall clock had just gone slow, and all were then frozen, so the freeze was left out as a suspension is. The faults now avoid that too.
+Five bugs that were planted in it are each caught within 400. A sixth, that the lead isn't saved, seemed to be caught too,
 but that seed had met the newcomers' bug. Without a saved lead a claim is only unsure, which expires nothing early, so it is left to the clock's own tests.
 
 ## What it costs

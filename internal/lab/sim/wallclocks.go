@@ -16,7 +16,7 @@ type wallHistory int
 const (
 	noClusterClock wallHistory = iota
 	wrongMinority              // the first server's has any error at any moment, and its timer leaps
-	slowMajority               // any clock goes slow while its server has the time, and is right after a restart or a suspension
+	slowMajority               // any clock goes slow while its server has the time, and is right after a restart or a pause
 	setRight                   // every clock is ahead at first, and each is set right at any moment
 	leadAndSlow                // that is over before the storm, which is then as in slowMajority
 	wallHistories
@@ -101,10 +101,7 @@ func (p *process) suspend(d time.Duration) {
 	w.logf(p.machine, "is suspended")
 	w.mark("suspended")
 	p.pause(d)
-	p.run(func() { // the first thing when it wakes
-		p.keeper.zero += w.now - began
-		w.bootWallClock(p.machine)
-	})
+	p.run(func() { p.keeper.zero += w.now - began }) // the first thing when it wakes
 }
 
 // bootWallClock is for a machine that starts or wakes. If most were still slow then, nothing could tell the time.
