@@ -60,7 +60,7 @@ The next 8,000 failed nine times.
 
 - **Newcomers outvoted a lead** (three). Members were replaced while the time was unconfirmed. Two that had never had it were a quorum of sure claims, and the clock went back by the lead. A newcomer that has heard of a later time is now unsure.
   If every server that had the time is gone first, the lead is still lost. That looks just like a time that was left behind, and to go late is the safe side.
-- **An operator's word took one server's claim,** though the other that it heard denied it. That server's timer had leapt. It now takes the earliest claim.
+- **An operator's word took one server's claim,** though the other that it heard denied it. That server's timer had leapt. It now takes the earliest claim. A later seed did the same beside a newcomer, which denies nothing, so a claim also counts only if the saved lead was the cluster's.
 - **One wait is left** (five). With a lead, most servers are suspended and some of their wall clocks are also set, so their claims differ, while a few run on. Nothing tells those from servers that were left behind.
   Having them give up their time was considered, but two such servers set each other again, and one with no seat doesn't hear the quorum. The runbook says to restart them, and the simulator does so.
 

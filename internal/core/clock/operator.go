@@ -43,8 +43,10 @@ func (c *Clock) Confirm(reference, now time.Duration) error {
 		offset = max(offset, c.lowerBound)
 	case !c.hearsQuorum():
 		return ErrLeads
-	default:
+	case c.saved.Led:
 		offset = max(offset, c.latestUsed(), c.agreedClaim(c.walls()))
+	default: // any lead that this server claims is its own error
+		offset = max(offset, c.latestUsed())
 	}
 	c.Offset, c.Set, c.standing = offset, true, sure
 	c.first, c.movedAt, c.vouchedUntil = interval{offset, offset}, now, now+2*longWait

@@ -180,16 +180,20 @@ func (w *timeWorld) stopAll() {
 	}
 }
 
-// One server's timer has leapt an hour, which its slow wall clock bears out when it is set right. The other has restarted.
-func TestAnOperatorsWordVouchesForNoLeadThatAPeerDenies(t *testing.T) {
-	w := newTimeWorld(1, 3)
-	s := w.servers[0]
-	s.wrong = -time.Hour
-	w.requireConfirmed(t, 5*time.Second)
-	w.stop(w.servers[2])
-	s.zero, s.wrong = s.zero-time.Hour, 0
-	w.boot(w.servers[1])
-	w.runFor(10*time.Second, w.rightIfConfirmed(t))
-	succeed(t, s.Confirm(fleetTime+w.now, w.timer(s)))
-	w.requireConfirmed(t, 5*time.Second)
+// One server's timer has leapt an hour, which its slow wall clock bears out when it is set right. The other has restarted, or is new.
+func TestAnOperatorsWordVouchesForNoLeadThatIsOneServersError(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		w := newTimeWorld(1, 3)
+		s, other := w.servers[0], w.servers[1]
+		s.wrong = -time.Hour
+		w.requireConfirmed(t, 5*time.Second)
+		w.stop(w.servers[2])
+		s.zero, s.wrong = s.zero-time.Hour, 0
+		if w.boot(other); isNew {
+			w.replace(other, 0)
+		}
+		w.runFor(10*time.Second, w.rightIfConfirmed(t))
+		succeed(t, s.Confirm(fleetTime+w.now, w.timer(s)))
+		w.requireConfirmed(t, 5*time.Second)
+	}
 }
