@@ -1,13 +1,15 @@
 #!/bin/sh
 # A hook for 'theseus controller', for servers that listen on the private IPv4 addresses of EC2 instances in one AWS region.
 # It needs the aws program, with the rights ec2:DescribeInstances and ec2:DescribeVolumes.
+# Set VPC_IDS to their VPCs, with commas between: an instance in any other may have the same address as a server elsewhere.
 # A volume must stay with its server: if you copy one, or restore its snapshot, stop the controller first.
 set -eu
 
 case $1 in
 locate)
+	: "${VPC_IDS:?must list the VPCs of the servers, with commas between}"
 	# shellcheck disable=SC2016 # the backticks are a JMESPath literal
-	found=$(aws ec2 describe-instances --filters "Name=private-ip-address,Values=${3%:*}" Name=instance-state-name,Values=running \
+	found=$(aws ec2 describe-instances --filters "Name=vpc-id,Values=$VPC_IDS" "Name=private-ip-address,Values=${3%:*}" Name=instance-state-name,Values=running \
 		--query 'Reservations[].Instances[].[InstanceId, join(`","`, BlockDeviceMappings[].Ebs.VolumeId)]' --output text)
 	if [ "$(echo "$found" | wc -l)" -gt 1 ]; then
 		echo "several instances are at $3" >&2

@@ -32,6 +32,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After a downgrade, a version that was saved unread was retracted](downgrade-retracts-saved-version.md) | a developer |
 | fixed | [`drain` said "can be wiped" of a server that had started again](drain-clears-restarted-server.md) | the outside review |
 | fixed | [An excuse didn't restart a catch-up, and held in views that had been retired](excuse-outlives-its-view.md) | a model |
+| fixed | [The controller took another cluster's server for one of its own](controller-notes-namesake.md) | a tester |
 | fixed | [With a lead, a recovery's era could take the cluster clock forward](earlier-recovery-takes-clock-forward.md) | a tester of the fixes |
 | fixed | [After a `recover` that only ended a wait, a named server that returned threw its copy away](ended-wait-drops-named-servers-write.md) | a tester of the operator's tools |
 | fixed | [A read that said "no such file" was taken for damage](enoent-read-is-damage.md) | a tester of the core |

@@ -44,7 +44,9 @@ func TestOnlyAHooksYesMeansDestroyed(t *testing.T) {
 // The aws program is a stand-in that prints what the test has put in its environment.
 func TestTheHookForEC2(t *testing.T) {
 	aws := script(t, "aws", `case "$*" in
-*private-ip-address,Values=10.0.0.1\ *) answer=$FOUND ;;
+*vpc-id,Values=vpc-1\ *private-ip-address,Values=10.0.0.1\ *) answer=$FOUND ;;
+*vpc-id*) answer= ;;
+*private-ip-address*) answer='i-of-another-vpc\tvol-3\n' ;;
 *describe-instances*instance-id,Values=i-1\ *) answer=$STATE ;;
 *describe-volumes*volume-id,Values=vol-1,vol-2\ *) answer=$VOLUMES ;;
 *) answer= ;;
@@ -52,6 +54,11 @@ esac
 [ "$answer" != fails ] && printf "$answer"`)
 	t.Setenv("PATH", filepath.Dir(aws)+":/usr/bin:/bin")
 	hook := Hook("../../../deploy/hooks/ec2.sh")
+	t.Setenv("VPC_IDS", "")
+	if got, err := hook.Locate(t.Context(), client.Member{Address: "10.0.0.1:7400"}); got != "" || err == nil {
+		t.Errorf("without a VPC: %q, %v", got, err)
+	}
+	t.Setenv("VPC_IDS", "vpc-1")
 	for found, want := range map[string]string{`i-1\tvol-1,vol-2\n`: "i-1 vol-1,vol-2", "": "", "fails": "", `i-1\tvol-1\ni-2\tvol-2\n`: ""} {
 		t.Setenv("FOUND", found)
 		if got, err := hook.Locate(t.Context(), client.Member{Address: "10.0.0.1:7400"}); got != want || (err == nil) != (want != "" || found == "") {

@@ -35,10 +35,25 @@ type podMachine struct {
 type pod struct {
 	Metadata struct{ Name, UID string }
 	Spec     struct {
-		NodeName string
-		Volumes  []podVolume
+		NodeName   string
+		Volumes    []podVolume
+		Containers []struct {
+			Env []struct{ Name, Value string }
+		}
 	}
 	Status struct{ Phase, PodIP string }
+}
+
+// isAt compares the whole public name, as the chart gives it. Other clusters may have pods of the same name, under other domains.
+func (p pod) isAt(host string) bool {
+	for _, container := range p.Spec.Containers {
+		for _, v := range container.Env {
+			if v.Name == "THESEUS_PUBLIC_HOST" && strings.ReplaceAll(v.Value, "$(POD_NAME)", p.Metadata.Name) == host {
+				return true
+			}
+		}
+	}
+	return p.Status.PodIP == host
 }
 
 type podVolume struct {
@@ -51,7 +66,7 @@ func (k *Kubernetes) path(resource string) string {
 	return "/api/v1/namespaces/" + k.Namespace + "/" + resource
 }
 
-// Locate implements Platform. A server's address has its pod's IP address, or a public name that begins with its pod's.
+// Locate implements Platform.
 func (k *Kubernetes) Locate(ctx context.Context, server client.Member) (string, error) {
 	host, _, err := net.SplitHostPort(server.Address)
 	if err != nil {
@@ -62,9 +77,7 @@ func (k *Kubernetes) Locate(ctx context.Context, server client.Member) (string, 
 	if err := k.API.get(ctx, k.path("pods?"+selector.Encode()), &pods); err != nil {
 		return "", err
 	}
-	found := slices.DeleteFunc(pods.Items, func(p pod) bool {
-		return p.Status.Phase != "Running" || p.Status.PodIP != host && !strings.HasPrefix(host, p.Metadata.Name+".")
-	})
+	found := slices.DeleteFunc(pods.Items, func(p pod) bool { return p.Status.Phase != "Running" || !p.isAt(host) })
 	if len(found) == 0 {
 		return "", nil
 	}

@@ -126,7 +126,10 @@ func TestNoFailureOfKubernetesMeansDestroyed(t *testing.T) {
 func TestKubernetesLocatesOnlyItsOwnPods(t *testing.T) {
 	m, k := onKubernetes(t, "Delete")
 	machine := locatePod(t, k)
-	for address, want := range map[string]string{"theseus-0.xr.example.com:7400": machine, "theseus-01.xr.example.com:7400": "", "10.0.0.11:7400": ""} {
+	for address, want := range map[string]string{
+		"theseus-0.xr.example.com:7400": machine, "theseus-01.xr.example.com:7400": "", "10.0.0.11:7400": "",
+		"theseus-0.b.example.com:7400": "", "theseus-0.xr.example.com.au:7400": "", // a release of the same name, in another cluster
+	} {
 		if got, err := k.Locate(t.Context(), client.Member{Address: address}); got != want || err != nil {
 			t.Errorf("at %s: %q, %v", address, got, err)
 		}

@@ -67,7 +67,8 @@ func (m *Mock) AddPod(name, uid, ip, reclaimPolicy string) {
 		m.Set(Volumes+name, fmt.Sprintf(`{"spec": {"persistentVolumeReclaimPolicy": %q}}`, reclaimPolicy))
 	}
 	m.Set(Pods+name, fmt.Sprintf(`{"metadata": {"name": %q, "uid": %q}, "status": {"phase": "Running", "podIP": %q},
-		"spec": {"nodeName": %[1]q, "volumes": [{"name": "pod", "downwardAPI": {}}, {"name": "data", %[4]s}]}}`, name, uid, ip, disk))
+		"spec": {"containers": [{"env": [{"name": "POD_NAME", "valueFrom": {}}, {"name": "THESEUS_PUBLIC_HOST", "value": "$(POD_NAME).xr.example.com"}]}],
+		"nodeName": %[1]q, "volumes": [{"name": "pod", "downwardAPI": {}}, {"name": "data", %[4]s}]}}`, name, uid, ip, disk))
 	m.SetReady(name, "True")
 	m.Renew(name, 0)
 }
