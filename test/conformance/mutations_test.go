@@ -304,7 +304,7 @@ var mutations = []struct {
 		{"Call.cs", "Outdated = true;", ""},
 	}},
 	{"a refused group drops a write that has ended", [3]mutation{
-		{"order.go", " && err != errOutdated", ""},
+		{"order.go", "err != errOutdated || ", "true || "},
 		{"order.ts", " && error !== OUTDATED", ""},
 		{"Order.cs", " && error != Exchange.OutdatedError", ""},
 	}},
