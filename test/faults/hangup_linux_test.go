@@ -94,6 +94,9 @@ func (c *rawCaller) sendLast(t *testing.T, request []byte) {
 		err = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CORK, 1) })
 	}
 	c.Write(request)
+	if conn, ok := c.Conn.(*tls.Conn); ok {
+		conn.CloseWrite()
+	}
 	if err := errors.Join(err, c.tcp.CloseWrite()); err != nil {
 		t.Fatal(err)
 	}
@@ -162,5 +165,34 @@ func TestAWriteIsNotStartedAfterItsCallerHasGivenUp(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A caller that is itself held up between the server's last bytes and its own is rightly refused, so each has several tries.
+func TestACallerThatClosesAsItSendsIsServedOverTLS(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Shards: 4, Secure: true})
+	token, err := os.ReadFile(filepath.Join(c.Credentials(), credentials.AdminTokenFile))
+	config, configErr := c.TLS()
+	if err := errors.Join(err, configErr); err != nil {
+		t.Fatal(err)
+	}
+	db, err := c.Servers()[1].Dial(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	for _, door := range []string{"http", "redis", "native"} {
+		for try := 1; ; try++ {
+			caller := callRaw(t, c.Servers()[0], door, config, strings.TrimSpace(string(token)))
+			caller.sendLast(t, caller.put(door))
+			answer, _ := io.ReadAll(caller.in)
+			caller.tcp.Close()
+			if _, err := db.Get(t.Context(), door); err == nil {
+				break
+			} else if try == 100 {
+				t.Fatalf("%s: %v, after the answer %q", door, err, answer)
+			}
+		}
 	}
 }

@@ -14,19 +14,24 @@ const (
 )
 
 // GaveUp reports whether the caller at a TCP socket has reset it, or has closed it after waiting. Once the server
-// has answered, it may report false again. TLS says goodbye in bytes, which hides the wait, so there any close counts.
+// has answered, it may report false again. TLS says goodbye in bytes, which hide when the last request came,
+// so there the wait counts from the server's own last bytes.
 func GaveUp(fd int, secure bool) bool {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	switch {
 	case err != nil || info.State == unix.BPF_TCP_ESTABLISHED:
 		return false
-	case info.State != unix.BPF_TCP_CLOSE_WAIT || secure:
+	case info.State != unix.BPF_TCP_CLOSE_WAIT:
 		return true
 	case info.Notsent_bytes > 0 || info.Unacked > 0:
 		return false // its latest packet may be about those. If it has gone, it will reset the connection
 	}
 	// These are milliseconds ago, and the close is an acknowledgement too.
-	quiet := (time.Duration(min(info.Last_data_recv, info.Last_data_sent)) - time.Duration(info.Last_ack_recv)) * time.Millisecond
+	began := min(info.Last_data_recv, info.Last_data_sent)
+	if secure && info.Last_data_sent > info.Last_data_recv+info.Rtt/1000 {
+		began = info.Last_data_sent - info.Rtt/1000
+	}
+	quiet := (time.Duration(began) - time.Duration(info.Last_ack_recv)) * time.Millisecond
 	if info.Bytes_sent == 0 || info.Last_data_sent > info.Last_data_recv+info.Rtt/1000 {
 		return quiet > patience
 	}
