@@ -460,3 +460,31 @@ Reviewed by a tester who didn't write it: **the test was wrong, and the new one 
 It missed the step in 5 of 14 tries as before, and in none of 14 with the word lost. The death is still required, at the same step and in the same joint view. The stayers must now also repeat their lost word.
 With the word lost, two planted bugs each fail the test: a newcomer that never fills, and an installation that waits for every new member.
 One thing is no longer noticed: a newcomer that does fill, but always later than both stayers. That is a matter of speed, and shows only in the logged misses.
+
+## Calls that have ended, and backlogs
+
+Reviewed by a tester who didn't write them.
+
+| change | verdict |
+| --- | --- |
+| The three mutants of "an owner that can't renew hears of it" were removed, since the guard against sleep ends such an ownership too | **A check was lost, and is restored.** That guard comes 2.5 s later, and nothing would have noticed. The rule now also makes a put, which must fail as from a former owner. All three mutants are back, and caught |
+| The backlog's expected failure became two rules | Stricter: three clients, and any failed call counts. The 600 reads and both limits are the same. The rate counts from the freeze, which gives the client no more, and answers come later |
+| A cut WebSocket is cut sooner, and fails if the add arrives whole | Stricter |
+| Go's mutant of "a group outlasts its last write" quotes another line | The same rule is broken, and it is caught |
+
+## Speed in a benchmark, and fewer jobs
+
+Reviewed by a tester who didn't write them, against `c008a149`.
+
+| change | verdict |
+| --- | --- |
+| Rates and times go through package `speed` | Every limit, workload and seed is the same. CI no longer fails on them, as intended. That includes the zero refusals of `TestHiccupsAtHighLoad…` and the 1% of `…OnUnevenDisks…`, which both depend on a measured capacity |
+| `TestShortLivedObjects…` counts unavailable calls as a figure | **A check of progress was lost, and is restored.** Every read and listing of the place could have timed out. One of each must now succeed once the place is full |
+| 200 reconfigurations on three clusters | Each has every death with and without its disk, under the same load and checks. No one shard lives through all 200 |
+| Jobs are dropped | Nothing is lost. Each of the 70 packages with tests has a kind, and every test of `faults`, `outside` and `security` has a job. The same six packages have a long form, and none reads its flag by name. `-seeds 2` was the default. Spin's `-full` only adds searches. Lint keeps every step |
+
+## An await that begins late
+
+`TestNothingGoesBackwardAfterALongFrame` failed once on busy cores, with `get:2 place: watch:2`. A pause of 200 ms between its last `GetAsync` and the `await` gave the same line.
+An `await` of a finished task goes on at once. The client could prevent that only by finishing tasks on the game's thread, where waiting for one would then deadlock. So the documents now state that limit.
+The test hands its continuations to the context as an `await` in time does, and passes with the pause. Undoing either half of [its fix](bugs/csharp-long-frames.md) still fails it. This change awaits its review.

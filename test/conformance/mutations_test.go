@@ -363,6 +363,11 @@ var mutations = []struct {
 		{"own.ts", "await this.renew(until, signal).catch((error) => {", "await Promise.resolve().catch((error) => {"},
 		{"../Ownership.cs", "if (!await Renew(stop)) throw", "if (false) throw"},
 	}},
+	{"an owner that can't renew hears of it", [3]mutation{
+		{"own.go", " || !time.Now().Before(o.expires())", ""},
+		{"own.ts", " || performance.now() >= this.expires", ""},
+		{"../Ownership.cs", " && Time.Now < Expires", ""},
+	}},
 	{"an event waits for an add's total", [3]mutation{
 		{"order.go", "		if req.Op == api.Add {", "		if false {"},
 		{"order.ts", " || isAdd(w.request))", ")"},

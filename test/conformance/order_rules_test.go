@@ -265,8 +265,9 @@ func unrenewedOwner(s scene) {
 	s.nextUpdate("ball", pb.Action_ACTION_PUT).reply(applied(1))
 	owner.want("event", value(""))
 	s.nextUpdate("ball/owner", pb.Action_ACTION_EXPIRE, 11) // and no answer
-	began := time.Now()
+	began, put := time.Now(), s.send("owner_put", "id="+owner.id, value("late"))
 	if owner.want("ok"); time.Since(began) > 9*time.Second {
 		s.t.Errorf("an owner heard of its loss %v after its lock had expired", time.Since(began))
 	}
+	put.want("condition_failed") // so the expiry ended the ownership, and not the later guard against sleep
 }

@@ -96,6 +96,7 @@ func TestShortLivedObjectsDoNotPileUp(t *testing.T) {
 		})
 	}
 
+	var placeReads, listings int // that succeeded after the first period, in which the place fills
 	for at := period; at <= length && ctx.Err() == nil; at += period {
 		time.Sleep(period)
 		m, err := first.Metrics(bounded(t))
@@ -111,11 +112,17 @@ func TestShortLivedObjectsDoNotPileUp(t *testing.T) {
 		if len(took["put"]) == 0 || len(took["other shards"]) == 0 || len(took["heard gone"]) == 0 {
 			t.Errorf("some work has stopped: %s", line)
 		}
+		if at > period {
+			placeReads, listings = placeReads+len(took["get place"]), listings+len(took["list"])
+		}
 		speed.AtMost(t, fmt.Sprint("failed calls by ", at), shed, 0)
 		clear(took)
 		mu.Unlock()
 		if t.Log(line); m.Sum("theseus_tombstones") > rate*time.Minute.Seconds() {
 			t.Fatal("the server has over a minute's tombstones")
 		}
+	}
+	if length >= 2*period && min(placeReads, listings) == 0 {
+		t.Errorf("the full place was read %d times, and listed %d times", placeReads, listings)
 	}
 }
