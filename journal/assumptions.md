@@ -18,7 +18,7 @@ It found fourteen differences. Most failed in silence, and no test had met them,
 | Files have no byte order mark | `textfile` reads them, and a token is trimmed where it is checked | `TestFilesAsWindowsSavesThem` | |
 | Users pack the npm package first | it installs from its folder, or from a git URL | `TestInstalling`, `TestTheRootPackageMatchesTheClients` | |
 | Timers count sleep | an owner looks at its lock when it wakes | `TestAnOwnerLooksAtItsLockWhenItWakes`, with a wall clock that leaps | a device that really sleeps |
-| Pods have IPv4 addresses | the chart brackets them, and a server drops brackets that it doesn't need | `TestOneCluster`, `TestAnAdvertisedAddressMayHaveBrackets`, over `::1` | a pod network |
+| Pods have IPv4 addresses | the chart brackets them, and a server drops brackets that it doesn't need | `TestOneCluster`, and `TestAnAdvertisedAddressMayHaveBrackets` over `::1`, which the old server passes too | a pod network |
 
 ## Choices
 

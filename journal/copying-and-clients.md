@@ -46,7 +46,9 @@ Each row adds to the one above. The count leaves out the first 3 s, and the aim 
 | it resumes at half the capacity, not 60% | 1, 2 | 187, 252 | not traced; the slow seconds came as the replacement began to copy |
 | **routine work starts at 4 MB/s** | **2, 0, 0** | 164, 98, 121 | |
 
-**The constants were tuned on this one scene,** and its margin is thin. The unit tests try a model of links of 4, 12 and 120 MB/s.
+**The constants were tuned on this one scene,** and its margin is thin. Two later runs missed the aim, with 10 and 4 slow seconds and a worst p99 of 264 and 178 ms. Other work was then using the same cores, at a load average over 100.
+The second was traced: the server's own timers were up to 51 ms late, and that lateness is taken off the delay, so it yielded late. They have not been repeated on a quiet machine.
+The unit tests try a model of links of 4, 12 and 120 MB/s.
 
 **Costs.** Repair on such a link takes longer: it gets from half to all of the link, where it had all. A server's first large copy takes about 2 s to reach a wide link's speed, and the server then remembers that.
 On a wide link, short of CPU, copies were complete 9.5 s after a death before, and 9.1 s after, in one run each. We have not measured that at full size.
