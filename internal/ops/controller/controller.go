@@ -107,7 +107,8 @@ func (c *Controller) Run(ctx context.Context) error {
 	return nil
 }
 
-// poll gives each status to step. After a failure it connects afresh, as another server may know better.
+// poll gives each status to step. After a failure it connects afresh, as another server may know better. It does
+// so too while shards seem lost, since that is all that a server sees which is cut off from its peers.
 func (c *Controller) poll(ctx context.Context, failure string, step func(context.Context, Cluster, client.Status) error) {
 	session := func() error {
 		db, err := within(ctx, c.Timeout, c.Dial)
@@ -123,7 +124,7 @@ func (c *Controller) poll(ctx context.Context, failure string, step func(context
 			if err == nil {
 				err = step(ctx, db, status)
 			}
-			if err != nil {
+			if err != nil || len(status.Lost) > 0 {
 				return err
 			}
 			if c.report(ctx, failure, "", nil); !wait.Sleep(ctx, c.Every) {
@@ -207,11 +208,16 @@ func (c *Controller) locateAll(ctx context.Context, db Cluster, status client.St
 	all.Wait()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.located = located
 	needless := func(id string) bool { // a server that keeps copies of lost shards is not listed
 		return len(status.Lost)+len(status.Waits) == 0 && !slices.ContainsFunc(status.Servers, func(s client.ServerStatus) bool { return s.ID == id })
 	}
 	maps.DeleteFunc(c.machines, func(id, machine string) bool { return machine == "" || needless(id) })
+	for id, last := range c.located {
+		if _, is := located[id]; !is && c.machines[id] != "" {
+			located[id] = sighting{address: last.address} // it has stopped, and may start anywhere
+		}
+	}
+	c.located = located
 	return maps.Clone(c.machines)
 }
 

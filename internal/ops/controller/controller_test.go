@@ -90,3 +90,46 @@ func TestWhatIsNoted(t *testing.T) {
 		}
 	}
 }
+
+// A server whose disk was copied to another machine stops first. Its old machine is destroyed, and says nothing of the server.
+func TestAServerThatStopsAndMovesLosesItsNote(t *testing.T) {
+	w := &world{answers: map[string]string{"a:1": "s"}, machines: map[string]string{"a:1": "old", "a:2": "new"}}
+	c := w.controller(Machines{})
+	for _, step := range []struct{ address, want string }{{"a:1", "old"}, {"", "old"}, {"", "old"}, {"a:2", ""}} {
+		if got := c.locateAll(t.Context(), w, listing(map[string]string{"s": step.address})); got["s"] != step.want {
+			t.Errorf("at %q: %v", step.address, got)
+		}
+	}
+}
+
+// informant is a connection to one server, which always has the same status.
+type informant struct {
+	Cluster
+	status client.Status
+}
+
+func (i informant) Status(context.Context) (client.Status, error) { return i.status, nil }
+func (i informant) Close() error                                  { return nil }
+
+// A server that is cut off from its peers still answers the controller, and hears of no wait.
+func TestTheControllerLeavesAServerThatIsCutOff(t *testing.T) {
+	c := new(world).controller(nil)
+	statuses := []client.Status{{Cluster: "c", Lost: []int{0}}, {Cluster: "c", Lost: []int{0}, WaitingFor: []string{"s"}}}
+	c.Dial = func(context.Context) (Cluster, error) {
+		db := informant{status: statuses[0]}
+		slices.Reverse(statuses)
+		return db, nil
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	looks := 0
+	c.Every = time.Millisecond
+	c.poll(ctx, "", func(_ context.Context, _ Cluster, status client.Status) error {
+		if looks++; len(status.WaitingFor) > 0 {
+			cancel()
+		} else if looks == 10 {
+			t.Fatal("it still asks the first server")
+		}
+		return nil
+	})
+}
