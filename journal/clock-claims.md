@@ -17,6 +17,7 @@ A server saves its *lead* over its wall clock. When its clock is unset it *claim
 - it is earlier than where the clock stopped;
 - the outage looks as long as the lead, so slow clocks may have been set right;
 - the lead has grown from a smaller one (below);
+- there is a lead, and the outage looks [longer than two minutes](bugs/part-of-a-lead-undone.md);
 - the server has never had the time, and has heard of a later one;
 - the wall clock ran ahead of the timer, which is a suspension or a step.
 
@@ -41,6 +42,7 @@ It saved the lead from before the latest growth, and trusted an outage that was 
 | **one bit: the lead didn't come in one step** | Chosen |
 
 A lead that came in one step is either all real or all the clocks' error. In the second case setting them right takes them past the saved time, which shows. Shrinking keeps that true.
+(It is false if the clocks go from one error to another, [as a tester found](bugs/part-of-a-lead-undone.md).)
 So a server sets the bit when the median's lead is larger than some other lead that it has had or heard, takes it from any peer, and drops it when there is no lead. A disk of `c008a149` with a lead starts with the bit.
 The cost is that such a cluster needs every member at each cold start, until its lead is gone. A clock that is fast by less than the lead, and is set right, also sets the bit. One slow clock doesn't.
 

@@ -24,6 +24,10 @@ const (
 	vouched                       // a set clock that an operator has just confirmed
 )
 
+// shortOutage is the longest outage within a lead that a quorum may count. A step of slow wall clocks that undoes only a part of
+// the lead looks just like one, so this bounds how early that can end a life. See journal/bugs/part-of-a-lead-undone.md.
+const shortOutage = 2 * time.Minute
+
 // claim gives an offset, and the latest that a peer may have if this server's clocks are not at fault.
 func (c *Clock) claim() (offset, latest time.Duration, is Standing) {
 	wall := c.wall()
@@ -40,7 +44,9 @@ func (c *Clock) claim() (offset, latest time.Duration, is Standing) {
 		return offset, math.MaxInt64, sure
 	case offset < c.stopped-Tolerance || c.saved.leadUnknown():
 		return offset, math.MaxInt64, unsure
-	case wall < c.stopped && !c.lead.regrown: // it can't have been set right, so the lead still holds
+	case wall < c.stopped && offset-c.stopped > shortOutage: // or a step that has undone that much of the lead
+		return offset, offset, unsure
+	case wall < c.stopped && !c.lead.regrown: // nothing suggests that it was set, so the lead still holds
 	case wall < c.stopped: // a part of the lead may have been undone
 		return offset, offset, unsure
 	case !c.led: // it was just slow, and may have been set right

@@ -11,9 +11,15 @@ func (w *timeWorld) replace(s *timeServer, wrong time.Duration) {
 	w.boot(s)
 }
 
-// The cluster has a lead of an hour, and most of its wall clocks are ten minutes slow as well. They are set right in a short outage.
+// The cluster has a lead of an hour, and most of its wall clocks are slow as well. They are set right in a short outage.
+// The smaller error hides within shortOutage.
 func TestSlowClocksGainNothingHoweverTheyCameByALead(t *testing.T) {
-	const slow = -10 * time.Minute
+	for _, slow := range []time.Duration{-20 * time.Second, -10 * time.Minute} {
+		t.Run(slow.String(), func(t *testing.T) { slowClocksGainNothing(t, slow) })
+	}
+}
+
+func slowClocksGainNothing(t *testing.T, slow time.Duration) {
 	slowDown := func(w *timeWorld) {
 		for _, s := range w.servers {
 			s.wrong = slow
@@ -66,6 +72,33 @@ func TestSlowClocksGainNothingHoweverTheyCameByALead(t *testing.T) {
 				}
 				w.requireNoGain(t, was)
 			}
+		})
+	}
+}
+
+// A lead that came in one step may still be partly the clocks' error, and the step in the outage may undo only a part of it.
+func TestAStepThatUndoesPartOfALeadIsNoOutage(t *testing.T) {
+	for name, walls := range map[string]struct{ first, then, afterOutage time.Duration }{
+		"fast, then slow, then right": {time.Hour, -time.Hour, 0},
+		"slow, then nearly right":     {0, -time.Hour, -5 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTimeWorld(1, 3)
+			for _, wrong := range []time.Duration{walls.first, walls.then} {
+				for _, s := range w.servers {
+					s.wrong = wrong
+				}
+				w.runFor(15*time.Second, noCheck)
+			}
+			w.requireNoGain(t, walls.first)
+			w.stopAll()
+			w.runFor(time.Minute, noCheck)
+			for _, s := range w.servers {
+				s.wrong = walls.afterOutage
+				w.boot(s)
+				w.runFor(10*time.Second, w.noGain(t, walls.first))
+			}
+			w.requireNoGain(t, walls.first)
 		})
 	}
 }

@@ -69,9 +69,9 @@ func (c *Clock) leadToSave() (lead time.Duration, led bool) {
 // leadHistory says whether a saved lead can be trusted after a short outage.
 //
 // A lead comes when wall clocks go back, and nothing tells whether they were set right or went wrong. If it came in one step,
-// then either they are right, or setting them right would undo all of it. So the lead holds if the wall clock is still
-// behind the saved time. But if the lead has grown from a smaller one, the wall clocks may be slow by just the difference,
-// and to set them right looks like an outage of that length.
+// then unless they went from one error to another, they are right, or setting them right would undo all of it. So the lead holds
+// if the wall clock is still behind the saved time. But if the lead has grown from a smaller one, the wall clocks may be slow
+// by just the difference, and to set them right looks like an outage of that length.
 //
 // A server may have joined too late to see that. So each passes on what it knows, until the lead is gone.
 type leadHistory struct {
