@@ -81,6 +81,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [ci](ci.md) | running the tests side by side |
 | [undoing-fixes](undoing-fixes.md) | whether a fix's test fails without the fix |
 | [measuring](measuring.md) | the load generator |
+| [measuring-rooms](measuring-rooms.md) | how late a watcher sees each frame; reboots and evictions |
 | [comparing-with-etcd](comparing-with-etcd.md) | giving etcd a fair deal |
 
 ## Designs since replaced
