@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -31,6 +32,7 @@ type site struct {
 	timeout time.Duration   // of most calls, if it isn't the usual one
 	options []client.Option // for every Go client
 	mayFill bool            // whether a write may be refused for lack of room
+	patient atomic.Bool     // while set, no call gets a tiny deadline
 
 	rotates     bool // whether the authority may change
 	wrongClocks bool // whether an object may expire at any time

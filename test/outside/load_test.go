@@ -153,7 +153,7 @@ func (l *load) attempt(d driver, k kind, name string) op {
 	if l.timeout != 0 {
 		limit = l.timeout
 	}
-	if k != del && rand.IntN(30) == 0 {
+	if k != del && !l.patient.Load() && rand.IntN(30) == 0 {
 		limit = rand.N(100 * time.Millisecond)
 	}
 	o.limit = limit

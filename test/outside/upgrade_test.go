@@ -133,6 +133,7 @@ func TestAnUpgradeKeepsEveryExpiry(t *testing.T) {
 func TestAMixedUpgradeIsRefused(t *testing.T) {
 	needOlder(t)
 	c := startCluster(t, evidence(t), shape{older: *older, replicas: 3, servers: 4, shards: 4, rtt: "a-b=4,b-c=8,a-c=12"})
+	c.patient.Store(true) // a write may wait longer than its 2 s for its client's last, if that was cut short
 	l := startLoad(t, c.site)
 	storm, began := newChaos(c, l), l.now()
 	before := map[*server]string{}
@@ -162,6 +163,7 @@ func TestAMixedUpgradeIsRefused(t *testing.T) {
 	first.start()
 	c.await("the cluster to be whole again", c.settled)
 	l.checkUnnoticed(began)
+	c.patient.Store(false)
 
 	c.killAll()
 	c.startUpgraded(c.all()[1:]...)
@@ -260,13 +262,13 @@ func (s *server) requireRefusal(words string) {
 	}
 }
 
-// checkUnnoticed finds a failed call of Theseus's own clients, other than those with a tiny deadline.
+// checkUnnoticed finds a failed call of Theseus's own clients.
 func (l *load) checkUnnoticed(since time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, ops := range l.objects {
 		for _, o := range ops {
-			if o.start > since && o.outcome != ok && o.deadline-o.start > time.Second {
+			if o.start > since && o.outcome != ok && o.deadline != 0 {
 				l.t.Errorf("a client noticed the restart: %v", o)
 			}
 		}
