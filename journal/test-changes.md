@@ -488,3 +488,32 @@ Reviewed by a tester who didn't write them, against `c008a149`.
 `TestNothingGoesBackwardAfterALongFrame` failed once on busy cores, with `get:2 place: watch:2`. A pause of 200 ms between its last `GetAsync` and the `await` gave the same line.
 An `await` of a finished task goes on at once. The client could prevent that only by finishing tasks on the game's thread, where waiting for one would then deadlock. So the documents now state that limit.
 The test hands its continuations to the context as an `await` in time does, and passes with the pause. Undoing either half of [its fix](bugs/csharp-long-frames.md) still fails it. This change awaits its review.
+
+## Claims in place of lines, and an upgrade that stops every server
+
+Reviewed by a tester who wrote none of these, by comparing each old test with its new form.
+
+| change | verdict |
+| --- | --- |
+| Five tests of lines and eras, and one of speaking to an older release, are gone | **Rightly.** Each asserts a line's number, or talks to a release that is now refused. The four expected failures keep their scenes, less the steps that set a line, and must now pass |
+| `TestATimeWithNoSignOfALeadDoesNotReturn` waits for the third server | **As strict about gains,** which it now checks at every step. It no longer requires two servers to have the time. That wait is a cost of the design, and is documented |
+| Two tests no longer expect an unconfirmed time | The operator's test has another scene that needs the word, and now bounds the result. `TestAColdStartThatIsCutShortLeavesAWayOut` **had lost its case without a restart.** That is back, and requires the servers to keep the time |
+| `TestSweepsBindTheNextSequencer` | **Stricter about the answer,** as the add must start from zero. It allows the 4 s that its slow sequencer now waits |
+| `checkCaughtUp` spares a counter's version that was never counted on | **Looser, and sound.** It requires a quorum to hold that version without the server, so every read finds it. The exemption covers any copy that had no seat, and not only one that was warming |
+| `overdueExpiry` spares internal records once the clock is a minute behind its latest time | **Looser,** but only in the new seeds with a lead, and never for an object. It doesn't ask why the lead was lost |
+| `awaitTime` restarts the few servers that have the time | New, so nothing was lost. It is **wider than the documents,** which ask that only after a suspension |
+| `TestUpgrade` stops every server | **The old test is of a feature that is gone.** Load and checks are the same or more. That clients notice nothing is now required of the refused roll |
+| The forged gossip packet has format 2 | **As strict.** With the old byte even the right key got no answer, and the test failed |
+
+## A type for each message
+
+Reviewed by a tester who wrote none of it: **as strict.** The oracles for ballots, sends, stand-ins and false losses, and the targeted faults, match the same messages on the same conditions. Selective loss keeps its numbers.
+Two tests went with the code for older builds. The test of a tombstone beside a proposal requires the answer to name it, where an older build's request got none. The scenario `death` only gains lines.
+The rewritten planted bugs were read, and not run again by the reviewer.
+
+## No call is cut short while a refused upgrade must go unnoticed
+
+`TestAMixedUpgradeIsRefused` failed on a machine with six times more work than cores. Two calls ran out of their 2 s. Each began within 60 ms of a put of the same object that the load had cut short with a tiny deadline.
+A write [may wait](../docs/conditions.md#the-order-of-a-clients-calls) 2 s and a round trip for its client's unknown one, and that wait is longest when answers are slow. The record doesn't name clients, so this is inferred.
+
+While clients must notice nothing, the load now gives no tiny deadlines. The limit is still 2 s, and no call is exempt any longer, where those were. The rest of the test has them as before.

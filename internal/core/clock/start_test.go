@@ -65,6 +65,7 @@ func TestAColdStartThatIsCutShortLeavesAWayOut(t *testing.T) {
 	for _, s := range most {
 		w.stop(s)
 	}
+	w.requireConfirmed(t, time.Minute) // until the rest restart, they keep the time
 	w.coldStart(few...)
 	w.runFor(time.Minute, w.rightIfConfirmed(t))
 	for _, s := range few {
