@@ -91,7 +91,10 @@ func (d *deadlines) adjust(moves ...[]intent) {
 			case m.Relief && s.shortSince != 0:
 				need(background.Urgent, cost, d.backfillTimeLeft(s))
 			case m.Reason == placement.Drain:
-				left := d.drainTimeLeft(d.members.goingFor(m.Out))
+				left := d.drainTimeLeft(d.members.notLiveFor(m.Out))
+				if m.Eviction {
+					left = d.evictionTimeLeft(m.Out)
+				}
 				if need(background.Urgent, cost, left); d.members.Draining(m.Out) {
 					needs.Drain += rate(cost, left)
 				}
@@ -141,7 +144,7 @@ func (d *deadlines) timeLeft(s *shard) time.Duration {
 		if member := d.members.server(id); member.State() == placement.Absent {
 			left = min(left, timing.Rereplicate-d.members.notLiveFor(id))
 		} else if member.evictedAt != 0 && id != d.id { // the healthy members are the sources
-			left = min(left, d.drainTimeLeft(d.members.goingFor(id)))
+			left = min(left, d.evictionTimeLeft(id))
 		}
 	}
 	return left
@@ -168,6 +171,12 @@ func (d *deadlines) drainTimeLeft(age time.Duration) time.Duration {
 		return d.notice/5 - age
 	}
 	return max(d.notice/2, (age+d.notice-timing.Notice)/2) - age
+}
+
+// evictionTimeLeft plans for half of a usual notice. Nobody is going to be killed, so it is never overdue,
+// which would take from the healthy servers whatever they have left.
+func (d *deadlines) evictionTimeLeft(id quorum.ServerID) time.Duration {
+	return max(timing.Notice/2-d.members.goingFor(id), timing.Gossip)
 }
 
 // Background runs f when a slice of routine work that the host does by itself has its turn.
