@@ -129,7 +129,7 @@ func (j *Judge) Review(own Own, now time.Duration) {
 			j.lateFor += elapsed
 		}
 		// The rest of the region must have room for this server's work.
-		if j.lateFor >= timing.SickLasting && !like.Busy && !j.verdict.Lasting {
+		if j.lateFor >= timing.SickLasting && !like.Busy && like.Late < 2*timing.SickLate && !j.verdict.Lasting {
 			j.verdict.Lasting, j.strikes = true, max(j.strikes, lastingStrikes)
 		}
 	} else if prompt {

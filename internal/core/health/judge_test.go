@@ -54,7 +54,10 @@ func TestWhatALateServerIsJudged(t *testing.T) {
 		"busy, like it":               {func(b *bench) { b.own.Busy, b.report.Busy, b.own.Work = true, true, 900 }, Sickness{}},
 		"busy with less than it":      {func(b *bench) { b.own.Busy, b.own.Work = true, 600 }, Sickness{Cause: SlowCPU, Lasting: true}},
 		"beside one that has no room": {func(b *bench) { b.report.Busy = true }, Sickness{Cause: SlowLink}},
-		"while it copies shards in":   {func(b *bench) { b.own.Copying = true }, Sickness{}},
+		"beside one that is late too": {func(b *bench) {
+			b.report.Late, b.own.Sync = 100*time.Millisecond, 200*time.Millisecond
+		}, Sickness{Cause: SlowDisk}},
+		"while it copies shards in": {func(b *bench) { b.own.Copying = true }, Sickness{}},
 		"only to one peer": {func(b *bench) {
 			b.late = func(id quorum.ServerID) time.Duration { return time.Duration(id/3) * 150 * time.Millisecond }
 		}, Sickness{}},

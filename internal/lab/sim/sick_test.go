@@ -83,7 +83,9 @@ func newWard(s scene) *ward {
 	w.lay()
 	w.every(200*ms, func() bool { return true }, func() {
 		well := slices.DeleteFunc(w.running(), func(p *process) bool { return w.ill[p.id] != nil })
-		w.atOneOf(well, func(p *process) { w.call(p, oneOf(w.dice, opRead, opWrite), oneOf(w.dice, w.objects...), 5*time.Second, nil) })
+		w.atOneOf(well, func(p *process) {
+			w.call(p, oneOf(w.dice, opRead, opWrite), oneOf(w.dice, w.objects...), 5*time.Second, nil)
+		})
 	})
 	w.runFor(5 * time.Second)
 	w.began = w.seatCounts()
