@@ -47,6 +47,11 @@ No call failed in these runs, with either build. With 5% of its CPU, syncs of 20
 `sick.json` ran with 3,000 calls a second beside its hot object, 20,000 objects and 800 clients, on six cores. None of 1,080,083 calls failed, the four sick servers were evicted, and nobody else had a verdict.
 The p99 of all calls was 93 ms before the first event. It was back under 101 ms 20 s after each onset. Later windows of 5 s had 90 to 125 ms.
 
+At full size, on a shared machine, an early build failed no call and evicted the right servers. But p99 rose to 2.3 s while the first two lost their seats, and was calm only 30 s after the onset.
+Our guess is that the copying, once past its 15 s, counted as overdue and took all that the others had. An eviction's deadline now recedes. **That has not been measured.**
+The one run that was meant to do so shared its machine with CI. Its p99 was over 1 s before the first event, it never recovered, and we stopped it. Only the four sick servers had verdicts in it, but two asked to be evicted.
+So nobody now asks while its neighbours are 100 ms late.
+
 ## Wrong guesses, and what the tests found
 
 - **A CPU quota was reported as a slow link.** Its period of 100 ms is the node's tick, so the two fell into step and no tick was late. A worried server now ticks twice as often.
