@@ -49,9 +49,19 @@ func (w *world) control(p *process) {
 	})
 }
 
-func (w *world) noteExcused(ids quorum.Set) {
-	for _, id := range ids {
-		w.disks[id].excused = true
+// excuse lets one copy catch up without one member, until its process ends.
+type excuse struct {
+	shard  quorum.Shard
+	member quorum.ServerID
+}
+
+// noteExcuse follows the rule of node/forget.go: an excuse counts once it has reached the copy, and not in an older view than its own.
+func (p *process) noteExcuse(s quorum.Shard, given quorum.Epoch, members []quorum.ServerID) {
+	if p.stale == nil || int(s) >= p.node.Shards() || p.node.View(s).Epoch() < given {
+		return
+	}
+	for _, id := range members {
+		p.excuses = append(p.excuses, excuse{s, id})
 	}
 }
 
@@ -59,7 +69,6 @@ func (w *world) noteExcused(ids quorum.Set) {
 func (w *world) runForget(p *process, named quorum.Set, done func(lost []quorum.Shard, err error)) {
 	w.logf(p.machine, "is told to forget %v", short(named))
 	p.forgetting = true
-	w.noteExcused(named)
 	giveUpAt := w.now + 2*time.Second
 	var poll func()
 	poll = func() {
@@ -73,6 +82,11 @@ func (w *world) runForget(p *process, named quorum.Set, done func(lost []quorum.
 			return
 		}
 		w.logf(p.machine, "ends 'forget': %v, leaving shards %v alone", err, lost)
+		for s, view := range p.node.Views() {
+			if err == nil && !slices.Contains(lost, quorum.Shard(s)) {
+				p.noteExcuse(quorum.Shard(s), view.Epoch(), named)
+			}
+		}
 		p.node.EndRecovery()
 		p.forgetting = false
 		done(lost, err)

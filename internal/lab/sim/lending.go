@@ -95,6 +95,9 @@ func (p *process) receive(k *packet) {
 	e := k.Envelope
 	e.Body = mapValues(e.Body, l.lend)
 	p.node.Receive(k.from.id, e)
+	if m, ok := e.Body.(*reconfig.Excuse); ok {
+		p.noteExcuse(e.Shard, e.Epoch, m.Members)
+	}
 	switch m := e.Body.(type) { // these are themselves only lent
 	case *register.Message:
 		*m = register.Message{}

@@ -51,7 +51,6 @@ func (w *world) actAsOperator(m *machine, boot uint64) {
 			stuck := func(s quorum.Shard) bool { return !w.mendsItself(p, s) }
 			if wait.Server == m.id && !w.stormy && len(lost) > 0 && slices.ContainsFunc(wait.Shards, stuck) && w.hasNewestViews(p) {
 				w.mark("an operator ends a wait")
-				w.noteExcused(lost)
 				p.run(func() { p.node.Excuse(lost, nil) })
 			}
 		}
