@@ -517,3 +517,13 @@ The rewritten planted bugs were read, and not run again by the reviewer.
 A write [may wait](../docs/conditions.md#the-order-of-a-clients-calls) 2 s and a round trip for its client's unknown one, and that wait is longest when answers are slow. The record doesn't name clients, so this is inferred.
 
 While clients must notice nothing, the load now gives no tiny deadlines. The limit is still 2 s, and no call is exempt any longer, where those were. The rest of the test has them as before.
+
+## A stale server may do without an excused member
+
+With [`forget`](forget.md), a stale server without a witness may vote without a destroyed member. The simulator removes such a server at the point where nothing could detect it, and had to learn of the new point.
+
+Reviewed by a tester who didn't write it: **a change was needed, but this one was looser than the rule, and has been tightened.** A member counted as excused once any command had named it, even one that was refused, in every shard and for later starts too.
+From then on the stale server was removed before it could vote wrongly. Now an excuse counts only for the process and the shard that it has reached, and not in an older view (`noteExcuse`). Seeds 1 to 7,000 pass. The tightening has had no second reviewer.
+
+The other changes are as strict. Two helpers were split out line for line. The simulated operator waits for the newest views, as a real census does, and only scenes can switch it off or slow a search.
+The test of rights has one more verb, and the dark region's expected failure became a real one, with the same limits.
