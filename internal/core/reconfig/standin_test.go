@@ -122,6 +122,9 @@ func TestAnInterruptedReclaimLeavesTheNextItsChecks(t *testing.T) {
 	s.Learn(next)
 	s.Newcomer.Reclaim(func() {})
 	s.runFor(2 * timing.Resend)
+	if s.Role() != roleReclaiming {
+		t.Fatalf("the copy is %v, while its reclaim is under way", s.Role())
+	}
 	s.hear(1, &Listing{ID: last[*List](s.told).ID, Horizon: register.Horizon{Fence: 3}})
 	if s.record.Consent != nil {
 		t.Fatal("a copy that missed a tombstone GC rejoins")

@@ -48,7 +48,7 @@ var sceneBugs = []bug{
 	{"the ragged end of a cut is taken for deaths", "node/failover.go",
 		"return responsive && !h.WasDark(region, now)", "return responsive"},
 	{"a voted-out server never takes its seat back", "node/backfill.go",
-		"case s.CanReclaim() && b.live && !b.members.sickness.Sick():", "case false:"},
+		"case s.Newcomer.CanReclaim() && b.live && !b.members.sickness.Sick():", "case false:"},
 	{"a voted-out server tries only once", "reconfig/reclaim.go",
 		"nc.pauseReclaiming", "func() {}"},
 	{"a drain holds its seats until it is killed", "node/failover.go",
