@@ -157,8 +157,9 @@ func (d *directory) askForCluster() {
 	}
 	d.rand.Shuffle(len(serving), func(i, j int) { serving[i], serving[j] = serving[j], serving[i] })
 	// A server that is leaving may not have the cluster config itself, so only live neighbours are preferred.
+	// They get one try. One that can't send so large an answer would otherwise be asked for ever.
 	near := max(0, slices.IndexFunc(serving, func(m Member) bool {
-		return m.State == placement.Live && m.Region == d.region && !d.members.peer(m.ID).Suspect
+		return d.compareAt == 0 && m.State == placement.Live && m.Region == d.region && !d.members.peer(m.ID).Suspect
 	}))
 	d.host.Send(serving[near].ID, Envelope{Body: &Bootstrap{Ask: true}})
 	d.compareAt = d.Now() + timing.IdleTick/2
