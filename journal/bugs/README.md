@@ -108,6 +108,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | fixed | [`status` said that shards were serving while every read failed](status-serving-behind-tcp-cut.md) | a tester |
+| fixed | [A new server never joined beside one that drops large packets](newcomer-beside-a-sick-server.md) | a tester |
+| fixed | [A flapping server was excused because it was copying](flapping-excused-by-copying.md) | a tester |
 | fixed | [A stand-in copied deleted values from a disk that had gone back](backfill-from-old-disk-undeletes.md) | modelling |
 | fixed | [With a lead, a line of time that was never settled can turn the clock back](lead-unsettled-line-turns-clock-back.md) | a tester of the fixes |
 | fixed | [A backup over a slow link, or one that was paused, recorded late expiries](backup-stretches-expiry.md) | a tester of the operator's tools |

@@ -183,7 +183,7 @@ func (j *Judge) examine(like Report, fresh bool, now time.Duration) (late Cause,
 		over = lately // a single outage is soon forgiven
 	}
 	lateness := j.lateness(over, now)
-	if lateness < timing.SickLate+2*like.Late || j.overworked(like) {
+	if lateness < timing.SickLate+2*like.Late || j.overworked(like, now) {
 		return Well, lateness < timing.SickLate/2+like.Late*3/2
 	}
 	switch stalls := j.stalls.mean(over); {
@@ -196,8 +196,9 @@ func (j *Judge) examine(like Report, fresh bool, now time.Duration) (late Cause,
 }
 
 // overworked reports whether the server's own work explains its lateness. Whoever took that work over would be as late.
-func (j *Judge) overworked(like Report) bool {
-	if j.own.Copying && !j.verdict.Sick() {
+func (j *Judge) overworked(like Report, now time.Duration) bool {
+	// Copying explains no outage. A server that flaps is copying after each, as it gets its seats back.
+	if j.own.Copying && !j.verdict.Sick() && now-j.deafAt >= window*timing.ProbeRound {
 		return true
 	}
 	return j.own.Busy && (j.own.Work > like.Work || like.Busy && j.own.Work > like.Work/2)
