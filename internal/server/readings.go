@@ -151,8 +151,8 @@ func (r readings) ofCluster(out scrape) {
 	out.gauge("theseus_unsettled_seconds", "How long this server has seen the cluster unsettled.", st.UnsettledFor)
 	regions := map[string]map[api.State]int{}
 	for _, row := range st.Servers {
-		if row.Sick != "" {
-			out.gauge("theseus_sick_servers", "1 for each server that is much slower than the others of its region.", 1, "server", row.ID, "peer_region", row.Region, "reason", row.Sick)
+		if row.Sick != "" || row.ID == st.Self.ID { // so there is always a series, and one without a reason is 0
+			out.gauge("theseus_sick_servers", "1 for each server that is much slower than the others of its region.", flag(row.Sick != ""), "server", row.ID, "peer_region", row.Region, "reason", row.Sick)
 		}
 		if regions[row.Region] == nil {
 			regions[row.Region] = map[api.State]int{}

@@ -277,6 +277,20 @@ func TestSickRegionOrClusterGetsNoVerdict(t *testing.T) {
 	}
 }
 
+// The first is sick until the second is as slow. Its report must then go on showing that.
+func TestSickNeighboursDoNotTakeTurns(t *testing.T) {
+	playWard(t, withWard(6, 3), func(w *ward) {
+		first, second := w.in("b")[0], w.in("b")[1]
+		w.infect(first, slowDisk)
+		w.awaitDone(10*time.Second, "the diagnosis", func() bool { return first.proc.node.Sickness().Sick() })
+		w.infect(second, slowDisk)
+		w.watch(time.Minute, func() {
+			w.require(!second.proc.node.Sickness().Sick(), "the second is no slower than the first, and is sick")
+		})
+		w.require(!first.proc.node.Sickness().Sick(), "the first is still sick")
+	})
+}
+
 // These servers hear no report of each other's, and so each asks to be evicted.
 func TestSickMajorityOfARegionKeepsItsSeats(t *testing.T) {
 	playWard(t, withWard(9, 3), func(w *ward) {
