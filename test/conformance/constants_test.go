@@ -4,12 +4,14 @@ import (
 	"flag"
 	"fmt"
 	"go/ast"
+	"go/build"
 	"go/constant"
 	"go/importer"
 	"go/parser"
 	"go/token"
 	"go/types"
 	"os"
+	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
@@ -25,6 +27,8 @@ func TestConstants(t *testing.T) {
 	t.Parallel()
 	files := token.NewFileSet()
 	file := must(parser.ParseFile(files, "../../client/rules.go", nil, parser.ParseComments))(t)
+	// A binary built with -trimpath doesn't know where the standard library is.
+	build.Default.GOROOT = strings.TrimSpace(string(must(exec.Command("go", "env", "GOROOT").Output())(t)))
 	config := types.Config{Importer: importer.ForCompiler(files, "source", nil)}
 	scope := must(config.Check("client", files, []*ast.File{file}, nil))(t).Scope()
 
