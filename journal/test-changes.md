@@ -527,3 +527,14 @@ From then on the stale server was removed before it could vote wrongly. Now an e
 
 The other changes are as strict. Two helpers were split out line for line. The simulated operator waits for the newest views, as a real census does, and only scenes can switch it off or slow a search.
 The test of rights has one more verb, and the dark region's expected failure became a real one, with the same limits.
+
+## A second SIGTERM, and copying on a full link
+
+Reviewed by a tester who didn't write them.
+
+| change | verdict |
+| --- | --- |
+| The wait for a drain to begin moved into `awaitLeaving` | The same wait, and the same checks after it |
+| `TestTheRateFindsWhatClientsTolerate` notes each latency 20 times | Its mean and its bounds are the same. It no longer shows that one slow call cuts urgent work, which is now not meant to happen, and `TestADrainIsNotHeldToItsDeadlineByNoise` checks that |
+| A missing bucket must be reported as `NoSuchBucket` | As strict: it is the new library's word for the same error |
+| A simulated server's `Pressure` reports `Copied` | No oracle or fault changes. The simulator's links have no capacity, so only unit tests and real links try the yielding |
