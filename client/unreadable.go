@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
@@ -24,8 +26,15 @@ func (c *Client) Unreadable(ctx context.Context, server ServerStatus) (Unreadabl
 
 // PutBack gives an object the last value that was saved under "lost+found/" from before a version, and returns that value's name.
 // It fails with ErrConditionFailed unless the object is still at that version, as Unreadable gave it, and no member can read it.
+// It fails with ErrNotFound if no such value is saved.
 func (c *Client) PutBack(ctx context.Context, name, version string) (from string, err error) {
 	var saved []byte
 	err = c.admin(ctx, frame.AdminPutBack, api.Versioned{Name: []byte(name), Version: version}, &saved)
+	switch { // these two reach a client without their text
+	case errors.Is(err, ErrConditionFailed):
+		err = fmt.Errorf("%w: %q is not at that version, or can be read again; nothing was changed", err, name)
+	case errors.Is(err, ErrNotFound):
+		err = fmt.Errorf("%w: no earlier value of %q is saved, so write or delete the object; nothing was changed", err, name)
+	}
 	return string(saved), err
 }

@@ -21,7 +21,8 @@ func init() {
 'theseus status' prints the whole command. NAME is percent-encoded, as in a URL.
 
 Nothing changes, and the exit status is 7, if the object is no longer at VERSION or can be read again.
-So it never overwrites a later write. If the unreadable write had been acknowledged, it is undone.`,
+So it never overwrites a later write. If the unreadable write had been acknowledged, it is undone.
+The exit status is 2 if no value is saved, as when the object was absent before. Write or delete it then.`,
 		Args: operands(2, 2),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		name, err := url.PathUnescape(args[0])

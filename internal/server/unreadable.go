@@ -60,14 +60,14 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 		case err != nil || !c.Answered:
 			return nil, fmt.Errorf("%w: server %s doesn't answer, and may have the value", api.ErrUnavailable, c.ID)
 		case c.Version > object.Version:
-			return nil, fmt.Errorf("%w: %q has been written since; nothing was changed", api.ErrConditionFailed, name)
+			return nil, api.ErrConditionFailed
 		case c.Version == object.Version:
 			holder = id
 		}
 		members = append(members, id)
 	}
 	if holder == 0 {
-		return nil, fmt.Errorf("%w: %q is not at that version; nothing was changed", api.ErrConditionFailed, name)
+		return nil, api.ErrConditionFailed
 	}
 	saved, value, err := s.lastDisplaced(ctx, quorum.Shard(in.Shard), members, name, tag)
 	if err != nil {
@@ -78,7 +78,7 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 	case err != nil || r.Status != register.OK:
 		return nil, fmt.Errorf("%w: the shard has not agreed in time; it is safe to run this again", api.ErrUnknown)
 	case r.Verdict != update.Applied:
-		return nil, fmt.Errorf("%w: %q can be read again; nothing was changed", api.ErrConditionFailed, name)
+		return nil, api.ErrConditionFailed
 	}
 	s.log.Warn("an operator put a saved value back", "object", name, "from", saved)
 	return []byte(saved), nil
@@ -117,7 +117,7 @@ func (s *Server) lastDisplaced(ctx context.Context, shard quorum.Shard, members 
 		}
 	}
 	if saved == "" {
-		err = fmt.Errorf("%w: no earlier value of %q is saved, so write or delete the object; nothing was changed", api.ErrNotFound, name)
+		err = api.ErrNotFound
 	}
 	return saved, value, err
 }

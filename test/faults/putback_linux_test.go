@@ -13,13 +13,14 @@ import (
 )
 
 // Writes reach one disk, are never acknowledged, and are damaged there. All three servers reboot.
-// The operator runs the commands that status prints, one of them after a client has written its object.
+// The operator runs the commands that status prints, one of them after a client has written its object. One object had no earlier value.
 func TestStatusNamesAnUnreadableObjectAndPutsItsValueBack(t *testing.T) {
 	if !*full {
 		t.Skip("needs -full")
 	}
 	t.Parallel()
-	const odd, rewritten, exitCondition = "-a b/$(id)'\n\x00{x}", "rewritten", 7
+	const odd, rewritten, created = "-a b/$(id)'\n\x00{x}", "rewritten", "created"
+	const exitNotFound, exitCondition = 2, 7
 	witnesses := t.TempDir()
 	c := start(t, cluster.Options{Shards: 2, RTT: farObserver, Env: []string{"RUNTIME_DIRECTORY=" + witnesses}})
 	acceptor, far, writer := c.Servers()[0], c.Servers()[1], c.Servers()[2]
@@ -33,17 +34,18 @@ func TestStatusNamesAnUnreadableObjectAndPutsItsValueBack(t *testing.T) {
 	c.awaitEqualCopies([]string{odd, rewritten})
 	time.Sleep(2500 * time.Millisecond) // so that each disk has its peers' addresses
 	far.Kill()
+	lone[created] = incompressible()
 	if !c.putOnOne(writer, acceptor, lone) {
 		t.Skip("the writer never made its offers")
 	}
-	c.spoilValues(acceptor, lone[odd], lone[rewritten])
+	c.spoilValues(acceptor, lone[odd], lone[rewritten], lone[created])
 	must(t, os.RemoveAll(witnesses)) // as a reboot would
 	must(t, os.MkdirAll(witnesses, 0o700))
 	c.boot(far, writer, acceptor)
 	c.awaitCaughtUp(far, writer, acceptor)
 
 	commands := map[string][]string{}
-	eventually(t, "status to name both objects", func() error {
+	eventually(t, "status to name the objects", func() error {
 		out, _ := theseus(t, "", "status", "--json", "--addr", far.Address)
 		var status struct {
 			Objects []struct {
@@ -51,7 +53,7 @@ func TestStatusNamesAnUnreadableObjectAndPutsItsValueBack(t *testing.T) {
 				PutBack string `json:"put_back"`
 			} `json:"unreadable_objects"`
 		}
-		if err := json.Unmarshal([]byte(out), &status); err != nil || len(status.Objects) != 2 {
+		if err := json.Unmarshal([]byte(out), &status); err != nil || len(status.Objects) != len(lone) {
 			return errors.New(out)
 		}
 		for _, o := range status.Objects {
@@ -67,7 +69,13 @@ func TestStatusNamesAnUnreadableObjectAndPutsItsValueBack(t *testing.T) {
 	db = c.pinned(far)
 	_, err = db.Put(bounded(t), rewritten, []byte("later"))
 	must(t, err)
-	c.operate(exitCondition, commands[rewritten]...)
+	if said := c.operate(exitCondition, commands[rewritten]...); !strings.Contains(said, "nothing was changed") {
+		t.Errorf("a refusal says only: %s", said)
+	}
+	if said := c.operate(exitNotFound, commands[created]...); !strings.Contains(said, "write or delete the object") {
+		t.Errorf("with no saved value, the command says only: %s", said)
+	}
+	must(t, db.Delete(bounded(t), created))
 	t.Log(c.operate(0, commands[odd]...))
 	c.operate(exitCondition, commands[odd]...)
 	if o, err := db.Get(bounded(t), rewritten); string(o.Value) != "later" {
