@@ -80,7 +80,7 @@ func (ld *Loader) loadToDisplace(name string, done func(tag register.Tag, save f
 		case ended:
 		case ld.longRefused(name):
 			ended = true
-			done(ld.copy.Entry(name).Tag, func() { ld.saved.keepUnread(name) })
+			done(ld.copy.Entry(name).Tag, func() { ld.saved.KeepUnread(name) })
 		default:
 			ld.after(timing.Retry, poll)
 		}

@@ -61,8 +61,8 @@ func (sv *Saved) KeepDisplaced(name string, v register.Version) {
 	}
 }
 
-// keepUnread is KeepDisplaced for the named object's latest version, whose bytes stay where they are.
-func (sv *Saved) keepUnread(name string) {
+// KeepUnread is KeepDisplaced for the named object's latest version, whose bytes stay where they are.
+func (sv *Saved) KeepUnread(name string) {
 	if tag := sv.copy.Entry(name).Tag; !register.Internal(name) {
 		sv.KeepUnreadAs(sv.Name(VersionedName(name, tag), tag), name)
 	}

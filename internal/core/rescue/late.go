@@ -40,10 +40,12 @@ func (s *Shard) takeLate(j *merge, page *reconfig.Page, known register.Horizon) 
 		case have.Damaged && tag.Less(have.Tag):
 			s.shard.Saved.KeepDisplaced(o.Name, o.Version) // as if it had come first
 		case !have.Tag.Less(tag) || o.Name == piecedMarker.Name:
+			s.saveLeftOut(page, o)
 		case reconfig.IsSaved(o.Name, tag) || s.takesInPlace(j, page, o):
 			own.Keep(o.Name, o.Version)
 			s.host.Reached(reconfig.TookLate)
 		case have.Tag.IsZero() && o.Version.Value.Deleted || s.fateOf(j, page, known, o) == deleted:
+			s.saveLeftOut(page, o)
 		default:
 			s.shard.Saved.KeepDisplaced(o.Name, o.Version)
 			if !j.partial {
