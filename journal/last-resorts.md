@@ -66,3 +66,15 @@ A second failed on the oracle, which let an orphan drop only what a collected to
 - A stand-in that has yet to copy the shard refuses all old objects from a former member that it doesn't stand in for, and saves them. It is therefore asked last.
 - A set-aside disk's values are never put in place by a late merge, only saved, so its server's drain goes on waiting for a keeper.
 - A server that is draining too takes nothing.
+
+## An attack on real processes
+
+A tester who didn't write this ran 88 random losses, each with some 250 objects that were put, added to, deleted or left to expire. The only other server was a former member, a newcomer that had died at some step, or a member that was behind.
+Either server might restart or reboot, the taker might be killed in mid-handoff or drained in turn, and half of the recoveries were interrupted. Each object was then compared with its last acknowledged value.
+
+- Whenever the leaver had called its data safe or exited 0, every object was right and `lost+found/` was empty.
+- A member or newcomer that had rebooted never let the leaver say so. Where the leaver was then killed, each newer value was in place or saved, and its deletes could be lost.
+- Eight runs of four false alarms each, with three and five copies under load, gave linearizable histories and saved nothing. Every drain ended once the cut had healed.
+- `put-back` was run twice at once on each of 36 objects, with odd names, a value of 1 MiB and racing writes. It overwrote no later write.
+
+The random runs found no bug. Reading found [one that takes two losses](bugs/second-loss-drops-left-out-copy.md). A full taker was not tried on real processes.

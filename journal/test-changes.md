@@ -538,3 +538,18 @@ Reviewed by a tester who didn't write them.
 | `TestTheRateFindsWhatClientsTolerate` notes each latency 20 times | Its mean and its bounds are the same. It no longer shows that one slow call cuts urgent work, which is now not meant to happen, and `TestADrainIsNotHeldToItsDeadlineByNoise` checks that |
 | A missing bucket must be reported as `NoSuchBucket` | As strict: it is the new library's word for the same error |
 | A simulated server's `Pressure` reports `Copied` | No oracle or fault changes. The simulator's links have no capacity, so only unit tests and real links try the yielding |
+
+## Any server takes a last copy
+
+Reviewed by a tester who didn't write them.
+
+| change | verdict |
+| --- | --- |
+| `TestRecoveryKeepsALeaversNewerCopy` loses handoff messages | As strict. Its scene needs a member that is behind at the recovery, which a late merge would prevent. No assertion changed |
+| The expected failures in `behindkeeper_test.go` and `invitedkeeper_test.go` became assertions | Stricter, with the same conditions |
+| The calm phase of false losses replaces twins first | Right. `healMajorities` does so on the same condition, before the same operator acts. No oracle changed |
+| No simulated clock pings its own twin | Right. The real handshake refuses a peer with the server's own id |
+| `06bf00b9`: an orphan may drop a plain write that can never land | **The oracle was wrong, and no bug is excused.** See below |
+
+Seed 171 failed just before that commit, so we replayed it there. The dropped write ended as *unknown*, and was synced on one server only, which then lost its seat. No read returned it, and the object was later deleted and collected.
+The new exception never covers the version that clients were last told of. With an orphan planted to drop values that its source still has, seed 52 fails with "which is no tombstone".

@@ -6,6 +6,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A second loss threw away what the first recovery had left out](second-loss-drops-left-out-copy.md) | a tester of rescue |
 | fixed | [A saved version could go with a set-aside disk or with its long name, and `recover` kept quiet about a disk that it couldn't read](saved-version-lost-three-ways.md) | reading the code |
 | fixed | [Objects that were deleted just after `recover` were saved under `lost+found/`](merged-copy-saves-deleted-values.md) | a tester |
 | fixed | [Values that were saved under `lost+found/` never expired](saved-values-never-expire.md) | a tester |
@@ -281,6 +282,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [`put-back` didn't say why it had changed nothing](put-back-says-not-found.md) | a tester of rescue |
 | fixed | [The controller kept asking a server that was cut off, and ended no wait](controller-stays-with-cut-off-server.md) | a tester |
 | **open** | [Objects expire seconds late if the quorum's other member missed their puts](expiry-slow-beside-lagging-member.md) | a tester of the core |
 | **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |
