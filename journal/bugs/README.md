@@ -254,6 +254,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Read errors under one object on two disks kept a rebooted server from voting](two-bad-sectors-stop-catch-up.md) | a tester of the fixes |
 | fixed | [Across a partial cut, rival sequencers starved each other](updates-duel-across-a-cut.md) | the outside review |
 | fixed | [With slow disks, rival updates of one object never ended](updates-duel-on-slow-disks.md) | a tester of the core |
+| fixed | [A backup to a web page succeeded, and three more faults at the edge of S3](backup-to-a-web-page.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 
 ## Security

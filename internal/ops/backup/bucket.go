@@ -20,6 +20,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/logging"
+	"github.com/aws/smithy-go/middleware"
+
+	"github.com/theseus-mem/theseus/internal/textfile"
 )
 
 // bucket is a path in object storage that speaks S3. An object is durable once its upload has been answered.
@@ -46,6 +49,11 @@ func openBucket(ctx context.Context, path string) (*bucket, error) {
 		o.UsePathStyle = o.BaseEndpoint != nil
 		// Some other providers refuse AWS's newer checksums. An upload has its MD5, and a backup its own sums.
 		o.RequestChecksumCalculation, o.ResponseChecksumValidation = aws.RequestChecksumCalculationWhenRequired, aws.ResponseChecksumValidationWhenRequired
+		// This step signs an Accept-Encoding, which Google's storage and some proxies alter before the signature is checked.
+		o.APIOptions = append(o.APIOptions, func(steps *middleware.Stack) error {
+			_, err := steps.Finalize.Remove("DisableAcceptEncodingGzip")
+			return err
+		})
 	})
 	if address := client.Options().BaseEndpoint; address != nil {
 		if endpoint, err := url.Parse(*address); err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
@@ -66,6 +74,14 @@ func awsSettings(ctx context.Context) (aws.Config, error) {
 			return aws.Config{}, fmt.Errorf("%s has a space or a line ending at one end", name)
 		}
 	}
+	if os.Getenv("AWS_ACCESS_KEY_ID") == "" { // it would pass over a marked file's first profile too
+		for _, path := range []string{cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), config.DefaultSharedCredentialsFilename()), cmp.Or(os.Getenv("AWS_CONFIG_FILE"), config.DefaultSharedConfigFilename())} {
+			saved, _ := os.ReadFile(path) // a missing file is no error
+			if text, _ := io.ReadAll(textfile.NewReader(bytes.NewReader(saved))); !bytes.Equal(text, saved) {
+				return aws.Config{}, fmt.Errorf("%s begins with a byte order mark, which AWS's library can't read; save it as plain UTF-8", path)
+			}
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, usualPatience.stall)
 	defer cancel()
 	settings, err := config.LoadDefaultConfig(ctx, config.WithDefaultRegion("us-east-1"))
@@ -82,10 +98,14 @@ func awsSettings(ctx context.Context) (aws.Config, error) {
 func (b *bucket) first(ctx context.Context, prefix string) (found []types.Object, err error) {
 	err = b.request(ctx, func(ctx context.Context, _ func()) error {
 		page, err := b.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.prefix + prefix), MaxKeys: new(int32(1))})
-		if err == nil {
-			found = page.Contents
+		if err != nil {
+			return err
 		}
-		return err
+		if page.Name == nil && page.IsTruncated == nil { // the library takes any web page for an empty listing
+			return errors.New("the endpoint answers, but not as S3 does")
+		}
+		found = page.Contents
+		return nil
 	})
 	return found, err
 }
@@ -123,7 +143,7 @@ func (b *bucket) write(ctx context.Context, file string, content []byte) error {
 	if err == nil && bytes.Equal(stored, content) {
 		return nil
 	}
-	return fmt.Errorf("%s is there already: %w", file, cmp.Or(err, errTaken))
+	return fmt.Errorf("%s: %w: %w", file, fs.ErrExist, cmp.Or(err, errTaken))
 }
 
 func (*bucket) commit() error { return nil }

@@ -224,13 +224,14 @@ func TestABucketIsFollowedToItsRegion(t *testing.T) {
 
 func TestBrokenCredentialsAreAnError(t *testing.T) {
 	for says, variables := range map[string][]string{
-		"disabled":       nil,
-		"only one of":    {"AWS_ACCESS_KEY_ID=key"},
-		"line ending":    {"AWS_ACCESS_KEY_ID=key", "AWS_SECRET_ACCESS_KEY=secret\n"},
-		"misspelt":       {"AWS_PROFILE=misspelt"},
-		"process":        {"AWS_CONFIG_FILE=" + writeSettings(t, "[default]\ncredential_process = false\n")},
-		"no-such-file":   {"AWS_ROLE_ARN=arn:aws:iam::1:role/backup", "AWS_WEB_IDENTITY_TOKEN_FILE=no-such-file"},
-		"RoleIsNotYours": {"AWS_ROLE_ARN=arn:aws:iam::1:role/backup", "AWS_WEB_IDENTITY_TOKEN_FILE=" + writeSettings(t, "token")},
+		"disabled":        nil,
+		"only one of":     {"AWS_ACCESS_KEY_ID=key"},
+		"line ending":     {"AWS_ACCESS_KEY_ID=key", "AWS_SECRET_ACCESS_KEY=secret\n"},
+		"byte order mark": {"AWS_SHARED_CREDENTIALS_FILE=" + writeSettings(t, "\ufeff[default]\naws_access_key_id = key\naws_secret_access_key = secret\n")},
+		"misspelt":        {"AWS_PROFILE=misspelt"},
+		"process":         {"AWS_CONFIG_FILE=" + writeSettings(t, "[default]\ncredential_process = false\n")},
+		"no-such-file":    {"AWS_ROLE_ARN=arn:aws:iam::1:role/backup", "AWS_WEB_IDENTITY_TOKEN_FILE=no-such-file"},
+		"RoleIsNotYours":  {"AWS_ROLE_ARN=arn:aws:iam::1:role/backup", "AWS_WEB_IDENTITY_TOKEN_FILE=" + writeSettings(t, "token")},
 	} {
 		t.Run(says, func(t *testing.T) {
 			startStorage(t, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
@@ -244,5 +245,77 @@ func TestBrokenCredentialsAreAnError(t *testing.T) {
 				t.Errorf("the backup ended with %v", err)
 			}
 		})
+	}
+}
+
+// Google's storage, and many a proxy, alter Accept-Encoding before the signature is checked.
+func TestAHeaderThatProxiesAlterIsNotSigned(t *testing.T) {
+	startStorage(t, func(w http.ResponseWriter, r *http.Request, storage http.Handler) {
+		if strings.Contains(r.Header.Get("Authorization"), "accept-encoding") {
+			refuse(http.StatusForbidden, "SignatureDoesNotMatch")(w, r, storage)
+		} else {
+			storage.ServeHTTP(w, r)
+		}
+	})
+	if err := backUpAndVerify(t); err != nil {
+		t.Error(err)
+	}
+}
+
+// The endpoint is a web server that says OK to everything, such as a console's or a proxy's default page.
+func TestABackupToWhatIsNoStorageFails(t *testing.T) {
+	for _, page := range []string{"", "ok", "<!doctype html><html><body>Welcome</body></html>"} {
+		startStorage(t, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+			io.Copy(io.Discard, r.Body)
+			io.WriteString(w, page)
+		})
+		if _, err := Take(t.Context(), holding(map[string][]byte{"k": nil}), "s3://b/monday", "", Options{Timeout: time.Minute}); err == nil || !strings.Contains(err.Error(), "not as S3 does") {
+			t.Errorf("with the page %q, the backup ended with %v", page, err)
+		}
+	}
+}
+
+// Both found the path empty. The other has finished by the time of this one's first upload.
+func TestTheLoserOfARaceDoesNotAdviseRemovingTheWinner(t *testing.T) {
+	var overtaken atomic.Bool
+	startStorage(t, func(w http.ResponseWriter, r *http.Request, storage http.Handler) {
+		if r.Method == http.MethodPut && !overtaken.Swap(true) {
+			if err := backUpAndVerify(t); err != nil {
+				t.Error(err)
+			}
+		}
+		storage.ServeHTTP(w, r)
+	})
+	if err := backUpAndVerify(t); !errors.Is(err, errTaken) || strings.Contains(err.Error(), "removed") {
+		t.Errorf("the loser ended with %v", err)
+	}
+	if _, err := Open(t.Context(), "s3://b/monday", nil); err != nil {
+		t.Errorf("the winner: %v", err)
+	}
+}
+
+func TestAnUploadThatIsDamagedOnItsWayFails(t *testing.T) {
+	startStorage(t, func(w http.ResponseWriter, r *http.Request, storage http.Handler) {
+		r.Body = io.NopCloser(strings.NewReader("oars"))
+		storage.ServeHTTP(w, r)
+	})
+	if err := open(t).write(t.Context(), "part", []byte("ours")); status(err) != http.StatusBadRequest {
+		t.Errorf("the upload ended with %v", err)
+	}
+}
+
+func TestASlowDownloadIsNoStall(t *testing.T) {
+	const size = 100
+	startStorage(t, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		for range size {
+			time.Sleep(20 * time.Millisecond)
+			w.Write([]byte("x"))
+			w.(http.Flusher).Flush()
+		}
+	})
+	b := open(t)
+	b.patience.stall = time.Second // half of the whole. If a busy machine does stall it, it is repeated
+	if content, err := b.read(t.Context(), "part"); len(content) != size {
+		t.Errorf("got %d bytes: %v", len(content), err)
 	}
 }
