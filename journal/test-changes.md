@@ -487,7 +487,11 @@ Reviewed by a tester who didn't write them, against `c008a149`.
 
 `TestNothingGoesBackwardAfterALongFrame` failed once on busy cores, with `get:2 place: watch:2`. A pause of 200 ms between its last `GetAsync` and the `await` gave the same line.
 An `await` of a finished task goes on at once. The client could prevent that only by finishing tasks on the game's thread, where waiting for one would then deadlock. So the documents now state that limit.
-The test hands its continuations to the context as an `await` in time does, and passes with the pause. Undoing either half of [its fix](bugs/csharp-long-frames.md) still fails it. This change awaits its review.
+The test hands its continuations to the context as an `await` in time does, and passes with the pause. Undoing either half of [its fix](bugs/csharp-long-frames.md) still fails it.
+
+Reviewed by a tester who didn't write it, from reading alone: **the test was wrong, and the new one is as strict about the client.** `OnCompleted` takes the same context as an `await`, and the expected order is the same.
+It no longer tries an `await` that begins late, which the documents now exempt. The changes made with it only add checks, or move lines unchanged: the unrenewed owner's put, three mutants, the flooded place's reads,
+the owner's setup, and a close of TLS. The Go mutant that quotes a new line still makes its condition always true.
 
 ## Claims in place of lines, and an upgrade that stops every server
 
@@ -553,3 +557,16 @@ Reviewed by a tester who didn't write them.
 
 Seed 171 failed just before that commit, so we replayed it there. The dropped write ended as *unknown*, and was synced on one server only, which then lost its seat. No read returned it, and the object was later deleted and collected.
 The new exception never covers the version that clients were last told of. With an orphan planted to drop values that its source still has, seed 52 fails with "which is no tombstone".
+## The 33 tests whose names have gone since `c008a149`
+
+Compared with their successors by a tester who removed none.
+
+| tests | verdict |
+| --- | --- |
+| Seven of doubt in the simulator, two of doubted tags, `TestDoubt` in Spin, and three of the floor and of suspension | Renamed, with the same scenes and checks |
+| Ten of lines, eras and an operator's word | Their scenes are played without lines, and still require that no clock gains or goes back. Two were expected failures, and now must pass. The operator's first scene has a longer outage, as a short one no longer waits |
+| The backlog's expected failure | Two rules, [reviewed above](#calls-that-have-ended-and-backlogs) |
+| `TestTimeLines`, and three of an era's bit, its arrival and its news | What they guarded is gone. `TestClaims` models the replacement |
+| Three of what an older release is sent or taken for | Gone, as such a release is refused. A page with an unread value is still sent through the codec |
+| `TestRivalsSettleOneTime` | **Its scene was lost, and is restored** without lines. It passes |
+| `TestAnOlderReleaseIsToldNoWallClockBelowTheFloor` | **Half of it held for this release too, and is restored** as `TestASlowServerReportsItsWallClockAndNotItsLowerBound`, which fails if a reading gives the bound |

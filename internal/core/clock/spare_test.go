@@ -39,3 +39,45 @@ func TestRivalsBesideASpareFindATime(t *testing.T) {
 	w.boot(earlier)
 	w.runUntil(t, "a restart to end the wait", func() bool { return later.Confirmed && earlier.Confirmed })
 }
+
+// At a cold start with a lead, two servers have saved times 30 s apart, and each hears only the third.
+// The earlier is then heard by the later or by the third, and the other of those stops.
+func TestRivalsSettleOneTime(t *testing.T) {
+	for listener := range 2 {
+		w := worldWithALead(1)
+		later, third, earlier := w.servers[0], w.servers[1], w.servers[2]
+		was := w.lead(later)
+		w.stopAll()
+		third.saved -= 30 * time.Second
+		earlier.saved -= 30 * time.Second
+		for _, s := range w.servers {
+			w.boot(s)
+		}
+		w.now += time.Second // the search for other members is over
+		w.hearAndSave(later, third)
+		w.hearAndSave(earlier, third)
+		w.hearAndSave(third, later)
+		third.Forget(later.id)
+		w.hearAndSave(w.servers[listener], earlier)
+		w.stop(w.servers[1-listener])
+		w.requireNoGain(t, was)
+		for _, s := range w.servers {
+			if w.runs(s) && was-w.lead(s) > Tolerance {
+				t.Errorf("the clock of server %d went back by %v", s.id, was-w.lead(s))
+			}
+		}
+	}
+}
+
+// A saved time is no wall clock's vote.
+func TestASlowServerReportsItsWallClockAndNotItsLowerBound(t *testing.T) {
+	w := newTimeWorld(1, 3)
+	w.requireConfirmed(t, 5*time.Second)
+	w.stopAll()
+	s := w.servers[0]
+	s.wrong = -24 * time.Hour
+	w.boot(s)
+	if off := s.Read(w.timer(s)).Wall - (fleetTime + w.now + s.wrong); off.Abs() > Tolerance {
+		t.Errorf("its reading is %v from its wall clock", off)
+	}
+}
