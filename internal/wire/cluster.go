@@ -79,7 +79,7 @@ func (d *decoder) digestKey(words []uint64) (key register.DigestKey) {
 }
 
 func encodeBootstrap(m *node.Bootstrap) message {
-	p := &peerpb.Bootstrap{Ask: m.Ask, Views: encodeViews(m.Views), Ballot: encodeBallot(m.Ballot)}
+	p := &peerpb.Bootstrap{Ask: m.Ask, Views: encodeViews(m.Views), Ballot: encodeBallot(m.Ballot), Regions: m.Regions}
 	if m.ClusterConfig != nil {
 		p.ClusterConfig = encodeClusterConfig(*m.ClusterConfig)
 	}
@@ -89,7 +89,7 @@ func encodeBootstrap(m *node.Bootstrap) message {
 func (d *decoder) bootstrap(b []byte) node.Envelope {
 	var p peerpb.Bootstrap
 	d.check(p.UnmarshalVTUnsafe(b))
-	m := &node.Bootstrap{Ask: p.Ask, Views: d.views(p.Views), Ballot: decodeBallot(p.Ballot)}
+	m := &node.Bootstrap{Ask: p.Ask, Views: d.views(p.Views), Ballot: decodeBallot(p.Ballot), Regions: p.Regions}
 	if p.ClusterConfig != nil {
 		m.ClusterConfig = new(d.clusterConfig(p.ClusterConfig))
 	}

@@ -60,7 +60,7 @@ func samples() []node.Envelope {
 		{Body: &detector.Heartbeat{Silent: []quorum.ServerID{7}, Probe: true, Available: true, Sick: health.SlowDisk}},
 		{Body: &health.Probe{Seq: 1, Worried: true}},
 		{Body: &health.Probe{Seq: 2, Large: true, Answer: &health.Report{Boot: 3, Late: 4 * time.Millisecond, Least: 5 * time.Microsecond, Work: 6, Busy: true}}},
-		{Body: &node.Bootstrap{Ask: true, ClusterConfig: &clusterConfig, Views: views, Ballot: ballot}},
+		{Body: &node.Bootstrap{Ask: true, ClusterConfig: &clusterConfig, Views: views, Ballot: ballot, Regions: []string{"a"}}},
 		{Body: &node.Bootstrap{ClusterConfig: &node.ClusterConfig{Acceptor: paxos.Acceptor{Promised: ballot}}}},
 	}, each(reconfigSamples(), func(m reconfig.Message) node.Envelope { return about(m) })...)
 }

@@ -6,9 +6,12 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/history"
 )
@@ -45,6 +48,31 @@ func TestAMistypedRegionFoundsAndJoinsNothing(t *testing.T) {
 	c.settle()
 	member.Kill()
 	refused(t, `from "b", the region of server`, "", join(member.DataDir, "B")...)
+}
+
+func TestAMistypedRegionIsRefusedWhileTheRealOneIsDark(t *testing.T) {
+	t.Parallel()
+	c := empty(t, cluster.Options{Shards: 8})
+	a, b := c.add("a"), c.add("b")
+	c.add("c")
+	must(t, c.Init(bounded(t)))
+	c.settle()
+	b.Kill()
+	for _, s := range []*cluster.Server{a, c.in("c")[0]} {
+		eventually(t, "gossip to give the region up", func() error {
+			status, err := c.pinned(s).Status(bounded(t))
+			if err == nil && slices.ContainsFunc(status.Servers, func(s client.ServerStatus) bool { return s.Region == "b" && s.State != api.Dead }) {
+				err = fmt.Errorf("it lists %+v", status.Servers)
+			}
+			return err
+		})
+	}
+	dir := t.TempDir()
+	for range 2 { // the second time, it has a disk under that name
+		refused(t, `from "b", the region of server`, "", "server", "--data-dir", dir, "--region", "B", "--listen", "127.0.0.1:0", "--join", a.Address)
+	}
+	successor := c.add("b")
+	eventually(t, "the right name to be let in", func() error { _, err := c.pinned(successor).Put(bounded(t), "k", nil); return err })
 }
 
 // relabel makes a stopped server's disk one that an earlier release made under the given name.

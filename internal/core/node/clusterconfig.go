@@ -63,7 +63,7 @@ func (n *Node) receiveBootstrap(from quorum.ServerID, m *Bootstrap) {
 	switch {
 	case m.Ask:
 		if n.shards.started() {
-			n.bootstrap.send(from, &Bootstrap{ClusterConfig: new(n.shards.config), Views: n.directory.viewsBeyond(nil)})
+			n.bootstrap.send(from, &Bootstrap{ClusterConfig: new(n.shards.config), Views: n.directory.viewsBeyond(nil), Regions: n.members.regions()})
 		}
 	case m.Ballot != paxos.Ballot{}:
 		if n.mayVoteInInit() {
