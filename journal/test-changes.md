@@ -522,6 +522,18 @@ A write [may wait](../docs/conditions.md#the-order-of-a-clients-calls) 2 s and a
 
 While clients must notice nothing, the load now gives no tiny deadlines. The limit is still 2 s, and no call is exempt any longer, where those were. The rest of the test has them as before.
 
+Reviewed by a tester who didn't write it: **accepted. The old test was wrong, and the check is as strict.** It required within 2 s what is promised only within 2 s and a round trip.
+The record bears that out: the two calls began 25 and 54 ms after an unknown put of their object, and the late put's tag is 2.07 s above that one's. Every call that had to succeed still must.
+The workload is lighter in one way: no call is cut short during the refused roll itself. `TestUpgrade` and the rest of this test still cut calls short while servers stop.
+
+## The backlog rules make their calls in batches
+
+The two rules that spread a backlog hold 600 reads at a scripted server, and answer a delete now and then so that the client stays. There were 100 round trips between two deletes.
+On an overloaded machine those took over 1.5 s, so the client rightly left too soon. There are now two round trips between deletes. The calls, limits and checks of the backlog are the same.
+
+"An old reading of the clock is ignored" failed once in TypeScript: no put came after the client was resumed. **That is not explained.** `TestOwnership/go` once fell silent in the same way, so it may not be a client's fault. On overloaded cores, 400 more runs passed, and TypeScript clients answered after each of 6,000 pauses.
+The rule now logs how each call ended, and whether the process is stuck, stopped or dead. No check changes.
+
 ## A stale server may do without an excused member
 
 With [`forget`](forget.md), a stale server without a witness may vote without a destroyed member. The simulator removes such a server at the point where nothing could detect it, and had to learn of the new point.

@@ -25,14 +25,19 @@ func backlogOverRate(s scene) {
 
 // Fewer reads pile up behind a frozen server than a connection may have under way, but they are over another limit of the next server.
 func (s scene) backlogMeetsLimit(size int, admits func(underWay, admitted int, since time.Duration) bool) {
-	const calls = 600
+	const calls, batch = 600, 20
 	ended := make(chan string, calls)
-	for i := range calls {
-		c := s.send("get", fmt.Sprint("name=", i))
-		go func() { ended <- c.next().status }()
-		if s.first.next(pb.Op_OP_GET); i%100 == 0 {
-			s.nothingElse() // so that the client stays until all have been made
+	for first := 0; first < calls; first += batch {
+		for i := range batch {
+			c := s.send("get", fmt.Sprint("name=", first+i))
+			go func() { ended <- c.next().status }()
 		}
+		for range batch {
+			s.first.next(pb.Op_OP_GET)
+		}
+		success := s.send("delete", "name=another") // so that the client stays until all have been made
+		s.first.next(pb.Op_OP_DELETE).reply(applied(1))
+		success.want("ok")
 	}
 	s.first.silent.Store(true)
 	var underWay []request
