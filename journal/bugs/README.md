@@ -218,6 +218,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A C# program could crash or hang as it exited, just after `Dispose`](ci-mono-crashes-at-exit.md) | CI |
 | fixed | [A replacement threw away half a minute of copying](ci-stand-in-discards-warm-up.md) | CI |
 | fixed | [On a slow uplink, a large put never succeeded, whatever its deadline](client-slow-uplink.md) | the outside review |
+| fixed | [A short pause of a slow uplink threw a large put away](client-upload-pause.md) | CI on an overloaded machine |
 | fixed | [In TypeScript, one refusal of a large merged group blocked its name for good](client-ts-queue-wedge.md) | the outside review |
 | fixed | [On a thin link, the TypeScript client never got a place's state](client-ts-slow-downlink.md) | the outside review |
 | fixed | [After a headset changed networks, many of its watches were silent for 15 minutes](client-watches-after-roam.md) | the outside review |

@@ -353,6 +353,11 @@ var mutations = []struct {
 		{"retry.ts", " && !this.steering.pace.piledUp(began, connection.openedAt)", ""},
 		{"Exchange.cs", "Steering.Pace.PiledUp(runAt, at.OpenedAt)", "false"},
 	}},
+	{"a slow upload outlasts a pause", [3]mutation{
+		{"watchdog.go", " + cn.patience()", ""},
+		{"watchdog.ts", " + this.connection.patience()", ""},
+		{"Watchdog.cs", " + connection.Patience", ""},
+	}},
 	{"a crowd of readers shares a place's next state", [3]mutation{
 		{"placereads.go", "line.begun < ", "line.running < "},
 		{"placereads.ts", "line.begun < ", "line.running < "},

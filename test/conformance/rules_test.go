@@ -107,6 +107,7 @@ func TestRules(t *testing.T) {
 			"a backlog keeps to the next server's limit":          backlogKeepsToTheLimit,
 			"calls don't stay at a server that has been left":     stalledServerThatWasLeft,
 			"a slow upload lengthens the next tag range":          slowUpload,
+			"a slow upload outlasts a pause":                      uploadOutlastsAPause,
 			"an answer that is arriving is waited for":            slowDownload,
 			"a server that holds a listing and a read is left":    stalledListing,
 			"a client's own writes don't keep a place from it":    busyClientGetsItsPlace,

@@ -39,11 +39,15 @@ func oldReadingIsIgnored(s scene) {
 	time.Sleep(11 * time.Second)
 	resumed := s.first.now()
 	check(s.t, s.process.Signal(syscall.SIGCONT))
+	defer s.explainFailure()
 	for timeout := time.After(waitLimit); ; {
 		var r request
 		select {
-		case <-c.lines:
-			s.send("put", ball, value("2"))
+		case a := <-c.lines:
+			s.t.Logf("%s: %v", c.line, a)
+			if strings.HasPrefix(c.line, "get") {
+				c = s.send("put", ball, value("2"))
+			}
 			continue
 		case r = <-s.first.requests:
 		case r = <-s.second.requests:
@@ -116,6 +120,22 @@ func slowUpload(s scene) {
 		s.t.Errorf("after an upload of 3 s came %v", r)
 	}
 	again.reply(applied(1))
+	c.want("ok")
+}
+
+// To leave would throw the upload away, so its link may pause for longer than a server may otherwise be silent.
+func uploadOutlastsAPause(s scene) {
+	c := s.send("put", ball, value("1"))
+	put := s.first.next(pb.Op_OP_PUT)
+	for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(20 * time.Millisecond) {
+		put.push(&pb.Response{Receiving: put.Id})
+	}
+	s.first.silent.Store(true) // pings wait behind the value
+	time.Sleep(1200 * time.Millisecond)
+	if len(s.second.hellos) > 0 {
+		s.t.Fatal("the client left after a short pause")
+	}
+	s.second.next(pb.Op_OP_PUT).reply(applied(1)) // but it doesn't wait for ever
 	c.want("ok")
 }
 

@@ -107,6 +107,8 @@ export interface Guarded {
   awaits(): "answers" | "events" | "nothing";
   /** Whether a read or write has waited for too long, while none has succeeded. */
   stalled(): boolean;
+  /** How much longer a ping may take, for the sake of a slow upload. */
+  patience(): number;
   ping(): void;
   silent(): void;
 }
@@ -156,7 +158,7 @@ export class Watchdog {
   private probe(): void {
     this.urgent = true;
     this.connection.ping();
-    this.after(this.pace.pingWait(), () =>
+    this.after(this.pace.pingWait() + this.connection.patience(), () =>
       this.after(LAST_LOOK_MS, () => {
         this.pace.alarm();
         this.connection.silent();

@@ -105,6 +105,8 @@ namespace Theseus.Internal
         // The bounds on how long that ping may take.
         public const double MinPingWaitMs = 200;
         public const double MaxPingWaitMs = 5000;
+        // To leave throws a slow upload away. So the ping may also take as long as that has, up to this.
+        public const double MaxUploadPauseMs = 2000;
         // How long a connection that only watches may be silent before it is pinged.
         public const double WatchQuietMs = 700;
         // Each alarm within this time of the last doubles the waits, so that a slow cluster isn't also swamped by moves.

@@ -98,7 +98,7 @@ namespace Theseus.Internal
         bool IsSilent()
         {
             var now = Time.Now;
-            if (pinged) return now - pingedAt > pace.PingWait;
+            if (pinged) return now - pingedAt > pace.PingWait + connection.Patience;
             // A server that is cut off from its peers answers pings, but holds requests until they time out.
             var cutoff = now - pace.Stall;
             if (succeededAt < cutoff && movingAt < cutoff && connection.HasWaitedSince(cutoff) && pace.MayHop()) return true;
