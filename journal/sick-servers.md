@@ -69,3 +69,24 @@ So nobody now asks while its neighbours are 100 ms late.
 - A fault between a server and only a few peers, or only its clients.
 - A restart forgets the probation.
 - Probes cost bytes. By calculation, that is about 20 kB a second for a busy server with seven targets, half of that for an idle one, and 110 kB for a worried one.
+
+## A tester's runs
+
+These used real processes with 2,048 shards, on a machine that other work overloaded throughout. Loads were 300 to 700 calls a second, but for the last row. No history showed a violation.
+
+| run | seen |
+| --- | --- |
+| A region of four is slowed: its links, or its disks | One run each. No failed call, and no seat moved |
+| The same region gets 5% of its CPU | Twice the same. **One run collapsed,** from about when a test suite started on its cores: 8,158 of 46,739 calls failed, most objects could not be read back in time, and stand-ins took two servers' seats. No server had a verdict. The cause was not shown |
+| A link drops large packets | Five runs. No failed call, and named within 3 s |
+| A link flaps | Four runs after [a fix](bugs/flapping-excused-by-copying.md). No failed call, and named within 12 s |
+| One server has 2% of its CPU | Its region's p99 was 1.0, **3.9**, 1.2, 0.9 and 1.0 times calm. The aim is 3. The miss was beside that test suite |
+| A repair on links of 100 Mbit/s | p99 was over three times calm for 2, **15**, 0, 2 and 1 s. The aim is 2. The miss was beside it too |
+| A sick server is drained or restarted, or its neighbour dies, drains or slows; three servers; a region's link flaps | No failed call. [A newcomer couldn't join](bugs/newcomer-beside-a-sick-server.md) |
+| Six servers on one core, with 12,000 calls a second | 13% of the calls failed. No verdict, and no seat moved |
+
+Left as they are:
+
+- A real link that flaps is mostly reported as slow or lossy, and at first as having no TCP connection, or dropping large packets.
+- A server that drops large packets can't hear that its drain is over, and so runs until it is killed. If it is restarted, it is `waiting` for 30 s, and has no verdict until then.
+- A server that has always been 80 ms further away than the rest of its region is sick for good, and is evicted.
