@@ -98,3 +98,28 @@ func TestALinkThatIsSlowFromTheStartIsComparedWithItsNeighbours(t *testing.T) {
 		t.Errorf("the verdict is %+v", got)
 	}
 }
+
+// A report that fell with the verdict would condemn the neighbour, and the two would take turns.
+func TestSickServerStillReportsItsLatenessOnceItsNeighbourIsAsSlow(t *testing.T) {
+	const late = 150 * time.Millisecond
+	for name, infect := range map[string]func(*bench){
+		"link": func(b *bench) { b.slow(late) },
+		"disk": func(b *bench) { b.own.Sync = late },
+	} {
+		b := newBench()
+		infect(b)
+		if !b.run(5 * time.Second).Sick() {
+			t.Fatalf("%s: there is no verdict to lift", name)
+		}
+		b.report.Late = late
+		for end := b.now + time.Minute; b.now < end; {
+			b.run(timing.ProbeRound)
+			if got := b.Report("a", b.now).Late; got < late/2 {
+				t.Fatalf("%s: a server that is %v late reports %v", name, late, got)
+			}
+		}
+		if b.Verdict().Sick() {
+			t.Errorf("%s: a server that is no slower than its neighbour is still sick", name)
+		}
+	}
+}

@@ -25,7 +25,7 @@ func TestDisplacementBugsAreCaught(t *testing.T) {
 				return
 			}
 			t.Parallel()
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-failfast", "-run", "ADisplacement|Doubter|UnreadableValue").CombinedOutput()
+			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-failfast", "-run", "ADisplacement|AsFarAsItsPoll|UnreadableValue").CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Fatalf("not caught: %.2000s", out)
 			}

@@ -58,14 +58,15 @@ func TestExcusingBugsAreCaught(t *testing.T) {
 	requireScenesCatch(t, excusingBugs, "Excuse|TestForget")
 }
 
-func requireScenesCatch(t *testing.T, bugs []bug, scenes string) {
+// requireScenesCatch runs the tests that match scenes, in the simulator and in any other packages.
+func requireScenesCatch(t *testing.T, bugs []bug, scenes string, packages ...string) {
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			if b.apply(t); !*full {
 				t.Skip("needs -full")
 			}
 			t.Parallel()
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", scenes).CombinedOutput()
+			out, _ := command("go", append([]string{"test", "-vet=off", b.overlay(t), "-run", scenes, ".."}, packages...)...).CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Fatalf("not caught: %s", out)
 			}

@@ -2,7 +2,7 @@ package planted
 
 import "testing"
 
-// No verdict bears on safety, so the seeds' oracle can't see these. The scenes of sick servers must.
+// No verdict bears on safety, so the seeds' oracle can't see these. The scenes of sick servers, or of one judge, must.
 var sicknessBugs = []bug{
 	{"a server is not compared with its region", "health/judge.go",
 		"if lateness < timing.SickLate+2*like.Late ||", "if lateness < timing.SickLate ||"},
@@ -34,4 +34,6 @@ var sicknessBugs = []bug{
 		"return up(id) && !h.Unreachable.Has(id) })", "return up(id) })"},
 }
 
-func TestSicknessBugsAreCaughtByScenes(t *testing.T) { requireScenesCatch(t, sicknessBugs, "TestSick") }
+func TestSicknessBugsAreCaughtByScenes(t *testing.T) {
+	requireScenesCatch(t, sicknessBugs, "TestSick", core+"/health")
+}
