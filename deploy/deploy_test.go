@@ -58,7 +58,10 @@ func TestServersExportTheMetricsThatAreNamed(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		exported := map[string]bool{"theseus_backup_success_timestamp_seconds": true} // by theseus backup
+		exported := map[string]bool{
+			"theseus_backup_success_timestamp_seconds": true, // by theseus backup
+			"theseus_sick_servers":                     true, // while one is sick, which test/faults/sick_test.go sees
+		}
 		for series := range metrics {
 			name, _, _ := strings.Cut(series, "{")
 			exported[name], exported[strings.TrimSuffix(name, "_count")] = true, true

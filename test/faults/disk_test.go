@@ -91,7 +91,7 @@ func TestADiskNeverVotesWithWhatItHasForgotten(t *testing.T) {
 			if tr.suspect.Kill(); tc.checkpointed {
 				tr.boot(tr.suspect) // a start makes a checkpoint
 				tr.insist(db, history.Get, tr.own[0])
-				tr.suspect.Kill()
+				tr.killAfterAWrite(db)
 			}
 
 			if tc.spoil != nil {
@@ -164,6 +164,26 @@ func (tr trio) servesTheRest(db *client.Client, forgotten int) error {
 		return fmt.Errorf("it has forgotten only %d shards, and no object can be read", forgotten)
 	}
 	return nil
+}
+
+// killAfterAWrite kills the suspect while the second half of its last segment has an acknowledged write of some other object.
+// Cutting that in half then loses a commit that the observer has seen, and not just one that nobody had heard of.
+func (tr trio) killAfterAWrite(db *client.Client) {
+	t, other := tr.testCluster.t, firstOwn+uint64(len(tr.own))
+	eventually(t, "a write at the end of the log", func() error {
+		other++
+		tr.suspect.Resume()
+		tr.insist(db, history.Put, other)
+		tr.insist(db, history.Get, other) // which tells the observer how far the disk has got
+		freeze(tr.suspect)
+		files, _ := filepath.Glob(filepath.Join(tr.suspect.DataDir, "theseus.db", segments))
+		last, err := os.ReadFile(files[len(files)-1])
+		if err == nil && !bytes.Contains(last[len(last)/2:], []byte(tr.names([]uint64{other})[0])) {
+			err = errors.New("much else was written after it")
+		}
+		return err
+	})
+	tr.suspect.Kill()
 }
 
 // letLaggardSeeProgress makes some writes that need both it and the suspect.
