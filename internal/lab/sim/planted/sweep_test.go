@@ -30,11 +30,16 @@ func TestSweepBugsAreCaught(t *testing.T) {
 				t.Skip("needs -full")
 			}
 			t.Parallel()
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "TestSweeps", "-sweep-seeds", "3000").CombinedOutput()
-			if !strings.Contains(string(out), "--- FAIL") {
-				t.Fatalf("not caught: %s", out)
+			// A test that can't see the bug runs all its seeds, which takes minutes. So begin with the scenes alone.
+			var out []byte
+			for _, seeds := range []string{"0", "300", "3000"} {
+				out, _ = command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "TestSweeps", "-sweep-seeds", seeds).CombinedOutput()
+				if strings.Contains(string(out), "--- FAIL") {
+					t.Logf("with %s seeds: %.300s", seeds, out)
+					return
+				}
 			}
-			t.Logf("%.300s", out)
+			t.Fatalf("not caught: %s", out)
 		})
 	}
 }
