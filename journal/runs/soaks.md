@@ -133,3 +133,28 @@ With those two fixes and the sweeps of `c1c39d3`, or nearly, 120,000 seeds passe
 | `ab737517` | 6,000 from 1750000000 | 0 |
 | `87c5a804` | 70,000 from 1760000000 | 1760039466: a shard was dropped after its disk went back and lost a consent |
 | `88033dea` | 100,000 from 1900000000 | 1, which still fails. In 1900006168 the check gives a catch-up one minute, and doesn't allow for a seed that copies [200 bytes a second](../test-changes.md), as the idle check does. Two rebooted members and a newcomer queue at the same sources. Each fetch of a damaged record of an update takes about 6 s of a source's rate, so pulls time out and begin again. The shard has no quorum until the first has caught up. Given longer, the two members catch up after 62 and 105 s, and every other check passes. No answer is wrong, and no acknowledged write is lost. The record, which the simulator damaged on both disks that still had it, is [given up as promised](../../docs/conditions.md#disks) |
+
+## With the cluster clock, the rescue of last copies, `forget` and sick servers together
+
+Each of these had been soaked only by itself. The runs were stopped for a newer build or for lack of time, so each count is rounded down to 500.
+
+| at | seeds | failed |
+| --- | --- | --- |
+| `65e7e715` | 31,000 from 2100000000 | 0 |
+| `65e7e715` | 8,000 that run the cluster clock: every twentieth from 2110000008 | 0 |
+| `98c31520` | 31,500 from 2100100000 | 0 |
+| `43d9e186` | 42,500 from 2100200000, and 54,500 from 2100300000 | 2100227388 and 2100242016. Neither was fixed |
+
+In 2100227388 a quorum of confirmed clocks passes an expiry 3.3 s early. A replay that printed each clock's lead and each election showed why:
+
+1. Every wall clock is an hour ahead at first, and each is set right at a random moment.
+2. Some are set right among restarts of the whole cluster. It resumes from the last time that it used, and so leaves out 3.5 s. A time to live is given after that.
+3. Two servers, one of them new, still have their hour. They are now 3.5 s *ahead* of the cluster clock, so they save neither a lead nor a lag.
+4. Handovers make those two a majority of the only shard. Every server restarts, and their claims are sure and agree. The clock gains the 3.5 s back.
+
+Step 4 is [not promised](../../docs/conditions.md): a majority of wrong clocks that agree is believed at a cold start. So this history of wall clocks (`setRight`) can leave
+the conditions that `wallclocks.go` means to keep. The check was left as strict as it is, because the servers could do better. They had heard the confirmed time, and seen their own clocks ahead of it.
+If each saved that, its claim could be unsure. That is untried. It would make a cold start beside a dead member wait whenever another member's clock had been fast.
+
+In 2100242016 an add ends unknown after 30 s, with all three members healthy. Clocks were up to an hour apart in the storm, and the object's ballots are 45 minutes ahead.
+Round after round is accepted and answered, and the add is sent again each time. That resembles [a horizon that is ahead](../bugs/horizon-ahead-refuses-updates.md), but the cause has not been shown.
