@@ -157,4 +157,4 @@ the conditions that `wallclocks.go` means to keep. The check was left as strict 
 If each saved that, its claim could be unsure. That is untried. It would make a cold start beside a dead member wait whenever another member's clock had been fast.
 
 In 2100242016 an add ends unknown after 30 s, with all three members healthy. Clocks were up to an hour apart in the storm, and the object's ballots are 45 minutes ahead.
-Round after round is accepted and answered, and the add is sent again each time. That resembles [a horizon that is ahead](../bugs/horizon-ahead-refuses-updates.md), but the cause has not been shown.
+Round after round is accepted and answered, and the add is sent again each time. In a replay, `sweptAhead` was true 351 times. So this is the open bug of [a horizon that is ahead](../bugs/horizon-ahead-refuses-updates.md), as in 1500001684.
