@@ -582,3 +582,24 @@ Compared with their successors by a tester who removed none.
 | Three of what an older release is sent or taken for | Gone, as such a release is refused. A page with an unread value is still sent through the codec |
 | `TestRivalsSettleOneTime` | **Its scene was lost, and is restored** without lines. It passes |
 | `TestAnOlderReleaseIsToldNoWallClockBelowTheFloor` | **Half of it held for this release too, and is restored** as `TestASlowServerReportsItsWallClockAndNotItsLowerBound`, which fails if a reading gives the bound |
+
+## A log that is cut in half, and the smaller changes since `c008a149`
+
+Reviewed from reading, by a tester who wrote none of them. That included every line that was changed or removed in `test/faults`, `outside`, `security` and `conformance`. `test/storm` has not changed.
+
+| change | verdict |
+| --- | --- |
+| `TestADiskNeverVotesWithWhatItHasForgotten` makes a write that the observer hears of, before the kill in its three cases with a checkpoint | **The test was wrong, and its checks are as strict.** It required the disk to be set aside, which is promised only if a peer knows of what was lost, and left that to chance. See below |
+| An excuse counts only where it has arrived (`noteExcuse`) | Stricter. Its condition on the view is that of `diskCheck.excuse`, and it covers no member that the old form didn't. This is the second review that was missing above |
+| The test of `put-back` has a third object, with no earlier value | Stricter: every old check stays, and two messages and an exit status are new |
+| The backlog is made in batches | As strict. The 600 reads, the limits and the checks begin at the freeze, and are the same. A stray request before it still fails the next batch |
+| "An old reading of the clock is ignored" logs how its calls end | The same: one put after the read, with the same bound and deadline |
+| `41b6eb64`: two new rules' servers become slow by steps, and an owner's calls time out after 5 s, not 3 | The rules are the same, and the one against leaving the region watches for 9 s, not 7. **The workload is milder:** a server that is 1.2 s slow from its first answer is no longer tried |
+| `TestAnUpgradeThatLosesTheVoteFiles` stops every server, and no upgrade under faults gives `--upgrade-trusts-disk` | Their rolling form is of a feature that is gone. Every disk must now catch up unaided. `upgradedisk_linux_test.go` still tests the flag |
+| The crowd at a place is no longer an expected failure | Stricter: any failed read fails it |
+| Two metrics need not be exported by a healthy server | Right. `test/faults/sick_test.go` and `test/e2e/backup_test.go` each require one of them by name |
+| `1b065852`: two groups of planted bugs run other tests | No bug or budget changes. One pattern follows a rename. A bug of verdicts may now be caught by a test of one judge, so that no longer shows that a scene would notice it |
+| `TestConstants` finds `GOROOT`; a scripted server can say "move"; a TypeScript mutant quotes one parenthesis less; answers to the linters in scripts and C# drivers | No check changes |
+
+About one run in five of "all files truncated" had lost no commit that a peer had seen. The server then kept its id and withdrew from five shards, which the documents allow.
+That scene is no longer played under this test's history check. `TestLostTagsCostOneShardsVote` checks the withdrawal, but with a log that is whole. Why the scene had become likelier is not known.
