@@ -15,9 +15,7 @@
 A server saves its *lead* over its wall clock. When its clock is unset it *claims* the wall clock plus that lead, so there is only one time to find. That fails if the wall clock was set meanwhile, so a claim is *unsure* if:
 
 - it is earlier than where the clock stopped;
-- the outage looks as long as the lead, so slow clocks may have been set right;
-- the lead has grown from a smaller one (below);
-- there is a lead, and the outage looks [longer than two minutes](bugs/part-of-a-lead-undone.md);
+- there is a lead, so [any part of the outage may be a step](bugs/part-of-a-lead-undone.md) of slow clocks;
 - the server has never had the time, and has heard of a later one;
 - the wall clock ran ahead of the timer, which is a suspension or a step.
 
@@ -30,6 +28,8 @@ After a freeze or a step back, the timer's time is a sure claim. An unset clock 
 Rule 2 leaves no outage out. Rule 3 may, but then nobody ran on. Where two histories look alike, the server waits.
 
 ## A lead that has grown
+
+The bit that this section chose is gone, and the table's first option [took its place](bugs/part-of-a-lead-undone.md).
 
 The prototype had one scene that was less safe than lines. The cluster leads by an hour, and most clocks are ten minutes slow as well. They are set right in a short outage, which then looks ten minutes longer.
 It saved the lead from before the latest growth, and trusted an outage that was shorter than the difference. But a server that joined later never had the smaller lead.
@@ -72,9 +72,9 @@ but that seed had met the newcomers' bug. Without a saved lead a claim is only u
 
 ## What it costs
 
-Objects with a time to live wait for every member, or for `confirm-time`, after a suspension of most machines, after an outage longer than the lead, after a lead that has grown, and after clocks that were all ahead are set right in an outage.
+Objects with a time to live wait for every member, or for `confirm-time`, after a suspension of most machines, after any cold start with a lead, and after clocks that were all ahead are set right in an outage.
 Lines needed a majority of every shard for some of those, and gave a wrong answer for the first. A restarted server that hears one peer waits if either's clock is slow.
-In exchange an outage with a lead counts, and an ordinary cold start no longer waits for a sync.
+With a lead the outage is still left out, unless a server ran on. In exchange an ordinary cold start no longer waits for a sync.
 
 Any cluster may now have given up a time, so a sequencer [always refuses](bugs/horizon-seconds-ahead-expires-early.md) a horizon that is over 250 ms ahead of its clock. It used to believe up to 5 s until the first cold start.
 

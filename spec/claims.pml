@@ -19,8 +19,7 @@
  *   AGAIN     with LEAD or AHEAD: once all are right, one wall clock at a time may go wrong
  * Planted bugs:
  *   TRUST_LEAD     a saved lead is always believed
- *   TRUST_REGROWN  so is one that has grown from a smaller one, after a short outage
- *   UNTOLD         a newcomer isn't told that it has
+ *   TRUST_SHORT    it is believed after a short outage
  *   TRUST_STEP     a wall clock that has stepped forward is believed
  *   ANY_PEER       any peer's time is taken
  *   ANY_WALLS      claims and peers count although their wall clocks differ
@@ -64,17 +63,6 @@
 #define WARY true
 #endif
 
-#ifdef TRUST_REGROWN
-#define DISTRUSTS false
-#else
-#define DISTRUSTS regrown[i]
-#endif
-#ifdef UNTOLD
-#define TOLD(p) false
-#else
-#define TOLD(p) regrown[p]
-#endif
-
 #define SET 0
 #define RESTARTED 1
 #define KEPT 2 /* unset by a step or a suspension; time is what the timer says */
@@ -87,8 +75,7 @@ byte mode[N], faults;
 short wall[N], time[N], lead[N], stopped[N], least = FIRST;
 bool skipped[N], tentative[N], fresh[N];
 short savedTime[N], savedLead[N];
-bool savedLed[N], savedRegrown[N], regrown[N];
-byte leastLead[N]; /* leadHistory.least */
+bool savedLed[N];
 
 short claim[N], latest[N]; /* these follow from the rest */
 byte is[N];
@@ -118,7 +105,9 @@ inline update() {
 #ifdef TRUST_LEAD
 		:: else -> says(offset, offset, SURE)
 #else
-		:: offset >= stopped[i] && wall[i] < stopped[i] && !DISTRUSTS -> says(offset, offset, SURE)
+#ifdef TRUST_SHORT
+		:: offset >= stopped[i] && wall[i] < stopped[i] -> says(offset, offset, SURE)
+#endif
 		:: wall[i] >= stopped[i] && !savedLed[i] -> says(wall[i], wall[i], SURE)
 		:: else -> says(offset, offset, UNSURE)
 #endif
@@ -158,7 +147,6 @@ inline restart(outage) {
 	faults++;
 	savedTime[i] = MAX(savedTime[i] - outage, LEAST);
 	mode[i] = RESTARTED; time[i] = 0; tentative[i] = false; skipped[i] = false; lead[i] = savedLead[i]; stopped[i] = savedTime[i];
-	regrown[i] = savedRegrown[i]; leastLead[i] = savedLead[i];
 #if defined(RUNNING) || defined(SLOW)
 	wall[i] = 0;
 #endif
@@ -187,30 +175,25 @@ inline restart(outage) {
 #define wallsAgree (wall[0] == wall[1] && wall[1] == wall[2])
 #endif
 
-#define note(p) leastLead[i] = (time[i] > wall[p] && (leastLead[i] == 0 || time[i] - wall[p] < leastLead[i]) -> time[i] - wall[p] : leastLead[i])
-#define hear(p) note(p); regrown[i] = regrown[i] || TOLD(p)
-
 /* With one other heard, or both. If the median wall clock is behind too, the lead is no more than over that one. */
 inline save() {
 	fresh[i] = tentative[i]; savedTime[i] = time[i]; savedLead[i] = MAX(time[i] - wall[i], 0);
-	note(i);
 	if
-	:: hear(j); walls = MAX(wall[i], wall[j])
-	:: hear(k); walls = MAX(wall[i], wall[k])
-	:: hear(j); hear(k); median(walls, wall)
+	:: walls = MAX(wall[i], wall[j])
+	:: walls = MAX(wall[i], wall[k])
+	:: median(walls, wall)
 	fi;
 	savedLed[i] = savedLead[i] > 0 && walls < time[i];
 	if
-	:: savedLed[i] -> savedLead[i] = MIN(savedLead[i], time[i] - walls); regrown[i] = regrown[i] || savedLead[i] > leastLead[i]
-	:: else -> regrown[i] = false; leastLead[i] = 0
-	fi;
-	savedRegrown[i] = regrown[i]
+	:: savedLed[i] -> savedLead[i] = MIN(savedLead[i], time[i] - walls)
+	:: else
+	fi
 }
 
 /* A machine with an empty disk takes the time from j, and the seat of i. */
 inline newcomer() {
-	faults++; wall[i] = -STEP; regrown[i] = false; leastLead[i] = 0; stopped[i] = LEAST;
-	setTo(time[j], false); hear(j); save()
+	faults++; wall[i] = -STEP; stopped[i] = LEAST;
+	setTo(time[j], false); save()
 }
 
 proctype server(byte i) {
@@ -289,7 +272,7 @@ init {
 			wall[i] = STEP;
 #endif
 #ifdef LEAD
-			savedLead[i] = STEP; savedLed[i] = true; leastLead[i] = STEP;
+			savedLead[i] = STEP; savedLed[i] = true;
 #endif
 			time[i] = FIRST; savedTime[i] = FIRST; stopped[i] = LEAST;
 			update()

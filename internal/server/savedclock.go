@@ -22,7 +22,6 @@ type savedClock struct {
 // savedClaim is the part of a clock.Saved that has a record of its own.
 type savedClaim struct {
 	lead, stopped time.Duration
-	regrown       bool
 }
 
 // saveClock saves each whole second of the cluster clock as it begins, and returns the time until the next.
@@ -43,7 +42,7 @@ func (s *Server) saveClock() time.Duration {
 
 // saveTime saves the claim first, so that no time is read back with an older one.
 func (s *Server) saveTime(t clock.Saved) (seq uint64) {
-	if claim := (savedClaim{t.Lead, t.Stopped, t.Regrown}); claim != s.savedClock.claim {
+	if claim := (savedClaim{t.Lead, t.Stopped}); claim != s.savedClock.claim {
 		s.savedClock.claim = claim
 		host{s}.change(s.store.SetRecord(claimKey, claim.encode()))
 	}
@@ -57,14 +56,14 @@ func (s *Server) clockSynced(seq uint64) {
 	}
 }
 
-const claimFormat = "%d %d %t"
+const claimFormat = "%d %d"
 
 func (c savedClaim) encode() []byte {
-	return fmt.Appendf(nil, claimFormat, c.lead, c.stopped, c.regrown)
+	return fmt.Appendf(nil, claimFormat, c.lead, c.stopped)
 }
 
 func parseClaim(b []byte) (c savedClaim, err error) {
-	_, err = fmt.Sscanf(string(b), claimFormat, &c.lead, &c.stopped, &c.regrown)
+	_, err = fmt.Sscanf(string(b), claimFormat, &c.lead, &c.stopped)
 	return c, err
 }
 
@@ -82,7 +81,7 @@ func unpackTime(packed uint64, claim savedClaim) clock.Saved {
 	rest := time.Duration(packed % 1000)
 	t := clock.Saved{
 		Time: time.Duration(packed) * time.Microsecond, Lag: rest &^ 1 * time.Millisecond, Led: rest == 1,
-		Lead: claim.lead, Stopped: claim.stopped, Regrown: claim.regrown,
+		Lead: claim.lead, Stopped: claim.stopped,
 	}
 	if rest%2 == 1 {
 		t.Lag = -t.Lag

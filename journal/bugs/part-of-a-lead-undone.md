@@ -1,6 +1,6 @@
 # A step that undid a part of a lead passed for an outage
 
-**Fixed, but for two minutes.** Wrong answer. Found by a tester of the fixes, by reading the argument for [a lead that came in one step](../clock-claims.md#a-lead-that-has-grown). No release had it.
+**Fixed.** Wrong answer. Found by a tester of the fixes, by reading the argument for [a lead that came in one step](../clock-claims.md#a-lead-that-has-grown). No release had it.
 
 **How it showed.** All three clocks were an hour fast, and then an hour slow, so the lead was two hours. They were set right in a short outage. The cluster clock gained an hour, and objects with half an hour to live were gone.
 Right clocks that went an hour slow, and were set nearly right in the outage, made it gain nearly that hour. `c008a149` resumed from the saved time in both.
@@ -12,11 +12,19 @@ The model has one size of error, and the simulator's slow clocks were right befo
 
 | option | result |
 | --- | --- |
-| no outage counts while there is a lead | Safe, and the bit for a lead that has grown could go. But with a lead every restart of all servers needs every member, even with right clocks. Fifteen tests of package `clock` fail, most because they wait |
-| **only an outage of up to two minutes counts** | Chosen. A restart or a reboot still needs only a quorum, and the gain is two minutes at most, where it was the whole lead. The number is a judgement, and was not measured |
+| only an outage of up to two minutes counts | Tried first. A reboot needed only a quorum, but a step of 30 s in an outage of a minute still gained 30 s, where `c008a149` gained nothing |
+| **no outage counts while there is a lead** | Chosen, since two narrow rules had each left a hole. The bit for a lead that has grown went too, from memory, pongs and disks |
 
-**Cost.** With a lead, an outage of over two minutes needs every member or `confirm-time`, and objects go later by its length. Without a lead nothing changes.
+**Cost.** With a lead of over a second, every cold start needs every member or `confirm-time`, even with right clocks, and objects go later by the outage. `c008a149` needed a majority of every shard. Without a lead the wait is as it was.
 
-**What is left.** If most clocks go slow, and a step in an outage leaves them with another error or undoes only a part of the lead, objects can go up to two minutes early. That needs most clocks to be wrong in two different ways.
+**What the wait uncovered.** An operator's word with a lead was now common, and it leaves the outage out. A member that is only cut off then has a later time. Tests that used to start a pair behind a cut showed three ways back for that time:
 
-**Test.** `TestAStepThatUndoesPartOfALeadIsNoOutage`. `TestSlowClocksGainNothingHoweverTheyCameByALead` now also has an error of 20 s, since the new rule alone would pass its ten minutes.
+- The word counted before a quorum had saved it. With a lead it is now a proposal, as the time of all members is.
+- A second word took any running peer's time. A restarted server now refuses one that is beyond its claim.
+- One peer's word let a server take the median of all its peers. It now counts only for that peer's time.
+
+**What is left.** The runbook has always required missing servers to be stopped before `confirm-time`. That now matters more. On real processes, a pair was given the word behind a cut, granted a lock of 20 s, and restarted beside the third. After a second word the lock had another holder, 3 s after the first.
+The likely cause, which was not shown, is that clocks which wait dispute nothing, so the third stayed confirmed and deleted the lock. To have their claims dispute it was not tried.
+Likewise, servers that `recover` gave up can turn the clock back, if they are given the word behind a cut and then get seats.
+
+**Test.** `TestAStepThatUndoesPartOfALeadIsNoOutage`, whose last case failed under the two-minute rule. `TestWithALeadAColdStartWaitsForEveryMember` and `test/faults/clocklead_test.go` check the wait and its ends.

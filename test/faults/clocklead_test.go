@@ -23,8 +23,17 @@ func (c timedCluster) awaitLock(ttl time.Duration) (began, ended time.Time) {
 	return began, time.Now()
 }
 
+// requireWait requires that a server which has started with a lead takes puts, and grants no lock.
+func (c timedCluster) requireWait(s *cluster.Server) {
+	db := c.pinned(s)
+	eventually(c.t, "a plain put", func() error { _, err := db.Put(bounded(c.t), "plain", nil); return err })
+	if err := unretryingRedis(c.t, s).SetNX(bounded(c.t), "early", "", time.Hour).Err(); err == nil {
+		c.t.Fatal("with a lead, a cold start granted a lock without waiting")
+	}
+}
+
 // Every clock is right, and the cluster clock leads them by an hour. Two servers stop, and the third runs on behind a cut.
-// The two resume from their saved time and grant a lock. When they start again, the cut has healed.
+// The two start and wait, until the cut heals and they grant a lock. Then they restart.
 func TestALockOutlivesTheTimeOfAServerThatRanOnAlone(t *testing.T) {
 	const ttl = 20 * time.Second
 	c := startTimed(t, "abc")
@@ -47,16 +56,37 @@ func TestALockOutlivesTheTimeOfAServerThatRanOnAlone(t *testing.T) {
 	must(t, cluster.Isolate(bounded(t), survivor))
 	time.Sleep(ttl)
 	c.boot(pair...)
+	c.requireWait(pair[0])
+	must(t, cluster.Heal(bounded(t), survivor))
 	first, _ := c.awaitLock(ttl)
 	stopPair()
-	must(t, cluster.Heal(bounded(t), survivor))
 	c.boot(pair...)
 	if _, second := c.awaitLock(ttl); second.Sub(first) < ttl-50*time.Millisecond {
 		t.Errorf("a lock of %v had a second holder after %v", ttl, second.Sub(first))
 	}
 }
 
-// With a lead, two servers are given up. They start behind a cut all the same, and resume from their saved time. Then the cut heals.
+// With a lead, every server stops, and two come back. They grant a lock on an operator's word, and then all three start.
+func TestAnOperatorsWordEndsAColdStartsWaitWithALead(t *testing.T) {
+	const ttl = 10 * time.Second
+	c := startTimed(t, "abc")
+	c.gainALead()
+	time.Sleep(2 * time.Second) // so that every server has saved it
+	c.killAll()
+	c.boot(c.all[:2]...)
+	c.requireWait(c.all[0])
+	if out, code := theseus(t, "", "confirm-time", "--addr", c.all[0].Address); code != 0 {
+		t.Fatal(out)
+	}
+	first, _ := c.awaitLock(ttl)
+	c.killAll()
+	c.boot(c.all...)
+	if _, second := c.awaitLock(ttl); second.Sub(first) < ttl-50*time.Millisecond {
+		t.Errorf("a lock of %v had a second holder after %v", ttl, second.Sub(first))
+	}
+}
+
+// With a lead, two servers are given up. They start behind a cut all the same, and wait for the time. Then the cut heals.
 func TestServersThatWereGivenUpTurnNoClockBack(t *testing.T) {
 	c := startTimed(t, "abc")
 	pair, survivor := c.all[:2], c.all[2]
@@ -74,13 +104,10 @@ func TestServersThatWereGivenUpTurnNoClockBack(t *testing.T) {
 	}
 	eventually(t, "the recovery", func() error { _, err := c.pinned(survivor).Recover(bounded(t), lost); return err })
 	must(t, cluster.Isolate(bounded(t), survivor))
-	time.Sleep(5 * time.Second) // the least by which the two will be behind
+	time.Sleep(5 * time.Second) // the least by which their saved time will be behind
 	was := c.lead(survivor)
 	c.boot(pair...)
-	eventually(t, "a time behind the cut", func() error {
-		_, err := c.pinned(pair[0]).Put(bounded(t), "lease", nil, client.TTL(time.Hour))
-		return err
-	})
+	c.requireWait(pair[0])
 	must(t, cluster.Heal(bounded(t), survivor))
 	eventually(t, "every server to have the survivor's time", func() error {
 		for _, s := range c.all {

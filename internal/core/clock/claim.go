@@ -5,28 +5,28 @@ import (
 	"time"
 )
 
-// An unset clock claims that the time is its wall clock plus the lead that the cluster clock last had. So an outage counts,
-// and servers that set the clock among themselves find the time that any other has kept.
+// An unset clock claims that the time is its wall clock plus the lead that the cluster clock last had. So servers that
+// set the clock among themselves find the time that any other has kept.
 //
 // That fails if the wall clock was stepped meanwhile. So a claim is sure only if nothing suggests that it was,
 // and where unsure claims are needed, every member must be heard. Then none has kept another time.
+//
+// A lead always suggests it: the wall clocks may be slow, and a step towards the right time looks just like an outage.
+// See journal/bugs/part-of-a-lead-undone.md.
 
 // Standing is what a claim is worth.
 type Standing uint8
 
 // Pongs carry these numbers.
 const (
-	sure          Standing = iota // of a set clock too, unless it is proposing
-	timed                         // sure, by the timer of a process that has had the time
-	unsure                        // the wall clock may have been set while the server was down, or the machine may have been suspended
-	proposed                      // a set clock whose time has come from electByAll, and is not yet on a quorum of disks
-	proposalSaved                 // the same, and it is on this one
-	vouched                       // a set clock that an operator has just confirmed
+	sure            Standing = iota // of a set clock too, unless it is proposing
+	timed                           // sure, by the timer of a process that has had the time
+	unsure                          // the wall clock may have been set while the server was down, or the machine may have been suspended
+	proposed                        // a set clock whose time has come from electByAll, and is not yet on a quorum of disks
+	proposalSaved                   // the same, and it is on this one
+	vouched                         // a set clock that an operator has just confirmed
+	vouchedProposal                 // the same, but with a lead, and its time is not yet on a quorum of disks
 )
-
-// shortOutage is the longest outage within a lead that a quorum may count. A step of slow wall clocks that undoes only a part of
-// the lead looks just like one, so this bounds how early that can end a life. See journal/bugs/part-of-a-lead-undone.md.
-const shortOutage = 2 * time.Minute
 
 // claim gives an offset, and the latest that a peer may have if this server's clocks are not at fault.
 func (c *Clock) claim() (offset, latest time.Duration, is Standing) {
@@ -44,22 +44,17 @@ func (c *Clock) claim() (offset, latest time.Duration, is Standing) {
 		return offset, math.MaxInt64, sure
 	case offset < c.stopped-Tolerance || c.saved.leadUnknown():
 		return offset, math.MaxInt64, unsure
-	case wall < c.stopped && offset-c.stopped > shortOutage: // or a step that has undone that much of the lead
+	case c.ahead > Tolerance && (c.led || wall < c.stopped): // any part of the outage may be a step of slow wall clocks
 		return offset, offset, unsure
-	case wall < c.stopped && !c.lead.regrown: // nothing suggests that it was set, so the lead still holds
-	case wall < c.stopped: // a part of the lead may have been undone
-		return offset, offset, unsure
-	case !c.led: // it was just slow, and may have been set right
+	case !c.led && wall >= c.stopped: // it was just slow, and may have been set right
 		return wall, wall, sure
-	case c.ahead > Tolerance: // a long outage, or a short one in which slow clocks were set right
-		return offset, offset, unsure
 	}
 	return offset, offset, sure
 }
 
-// hearLowerBound ignores one that is beyond a sure claim, which may be a time that was left behind.
+// hearLowerBound ignores one that is beyond this server's claim, which may be a time that was left behind. After a suspension it may be right.
 func (c *Clock) hearLowerBound(bound time.Duration) {
-	if _, latest, is := c.claim(); is == unsure || bound-Tolerance <= latest {
+	if _, latest, is := c.claim(); is == unsure && c.kept != 0 || bound-Tolerance <= latest {
 		c.lowerBound = max(c.lowerBound, bound)
 	}
 }

@@ -99,12 +99,22 @@ func TestWithALeadSlowClocksThatAreSetRightGainNothing(t *testing.T) {
 	w.requireNoGain(t, was)
 }
 
-func TestWithALeadAnOutageCounts(t *testing.T) {
-	w := worldWithALead(1)
-	was := w.lead(w.servers[0])
-	w.coldStart(w.servers[:2]...)
-	if w.requireNoGain(t, was); was-w.lead(w.servers[0]) > 100*time.Millisecond {
-		t.Errorf("an outage of 10 s has cost the clock %v", was-w.lead(w.servers[0]))
+// The outage is left out, and the wait is not.
+func TestWithALeadAColdStartWaitsForEveryMember(t *testing.T) {
+	for name, way := range map[string]func(*timeWorld){
+		"the member returns": func(w *timeWorld) { w.boot(w.servers[2]) },
+		"an operator's word": func(w *timeWorld) { succeed(t, w.servers[0].Confirm(fleetTime+w.now, w.timer(w.servers[0]))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := worldWithALead(1)
+			was := w.lead(w.servers[0]) - 10*time.Second
+			w.coldStart(w.servers[:2]...)
+			w.requireWait(t, w.servers[0])
+			way(w)
+			if w.requireNoGain(t, was); was-w.lead(w.servers[0]) > 500*time.Millisecond {
+				t.Errorf("beyond the outage, the clock has lost %v", was-w.lead(w.servers[0]))
+			}
+		})
 	}
 }
 
@@ -116,7 +126,7 @@ func TestWithALeadAServerThatRanOnAloneGivesUpNoTime(t *testing.T) {
 	w.outlive()
 	w.boot(w.servers[0])
 	w.boot(w.servers[1])
-	w.runFor(10*time.Second, noCheck)
+	w.requireWait(t, w.servers[0])
 	w.cut = -1
 	if w.requireNoGain(t, was); was-w.lead(w.servers[2]) > 100*time.Millisecond {
 		t.Errorf("its clock went back by %v", was-w.lead(w.servers[2]))

@@ -67,8 +67,7 @@ type Clock struct {
 	led        bool          // likewise
 	skipped    bool          // the timer has leapt, or fallen behind the wall clock
 
-	saved        Saved // the latest that was to be saved
-	lead         leadHistory
+	saved        Saved         // the latest that was to be saved
 	vouchedUntil time.Duration // see vouched
 }
 
@@ -99,7 +98,7 @@ func (s *State) HasGap(now, wall time.Duration) bool {
 func New(wall func() time.Duration, saved Saved, now time.Duration) *Clock {
 	c := &Clock{
 		wall: wall, peers: map[quorum.ServerID]peer{}, epochs: map[quorum.ServerID]quorum.Epoch{},
-		saved: saved, lag: saved.Lag, led: saved.Led, ahead: saved.Lead, lead: saved.leadHistory(),
+		saved: saved, lag: saved.Lag, led: saved.Led, ahead: saved.Lead,
 	}
 	c.lowerBound = saved.Time - now
 	if c.Offset, c.stopped = c.lowerBound, c.lowerBound; c.lowerBound <= 0 {
@@ -172,9 +171,7 @@ func (c *Clock) adjust(now time.Duration) {
 	if c.Set = set; set {
 		c.kept, c.lag, c.led, c.skipped = 0, 0, false, false
 	}
-	if c.Confirmed = set && c.settle() && c.undisputed(); c.Confirmed || c.proposing() {
-		c.lead.hear(c)
-	}
+	c.Confirmed = set && c.settle() && c.undisputed()
 }
 
 // Status says whether a clock is confirmed, and if not, why.

@@ -38,6 +38,41 @@ func (w *timeWorld) requireNoGain(t *testing.T, was time.Duration) {
 	}
 }
 
+// requireWait requires that this server goes without the time for ten seconds.
+func (w *timeWorld) requireWait(t *testing.T, waiter *timeServer) {
+	t.Helper()
+	w.runFor(10*time.Second, func(s *timeServer) {
+		if s == waiter && s.Confirmed {
+			t.Fatalf("at %v, server %d has the time without waiting", w.now, s.id)
+		}
+	})
+}
+
+// confirmAfterAWait requires that wait, and that an operator's word ends it at a time that has been reached.
+func (w *timeWorld) confirmAfterAWait(t *testing.T, s *timeServer) {
+	t.Helper()
+	w.requireWait(t, s)
+	succeed(t, s.Confirm(fleetTime+w.now, w.timer(s)))
+	w.runUntil(t, "the operator's time", func() bool { return s.Confirmed })
+	if gain := s.Offset - s.lowerBound; gain > Tolerance {
+		t.Fatalf("the operator's word has taken server %d past any saved time, by %v", s.id, gain)
+	}
+	w.runFor(5*time.Second, noCheck)
+}
+
+// awaitAll is for an election by every member, which takes more rounds of pongs than a quorum's.
+func (w *timeWorld) awaitAll(t *testing.T, was time.Duration) {
+	t.Helper()
+	w.runUntil(t, "every server to have the time", func() bool {
+		all := true
+		for _, s := range w.servers {
+			w.noGain(t, was)(s)
+			all = all && s.Confirmed
+		}
+		return all
+	})
+}
+
 func TestAColdStartDoesNotStepToALoneSurvivorsTime(t *testing.T) {
 	for seed := range *clockSeeds {
 		w := worldWithALead(seed)
@@ -46,10 +81,12 @@ func TestAColdStartDoesNotStepToALoneSurvivorsTime(t *testing.T) {
 		w.boot(w.servers[0])
 		w.boot(w.servers[1])
 		w.runFor(5*time.Second, noCheck)
+		w.confirmAfterAWait(t, w.servers[0])
 		was := w.lead(w.servers[0])
 		for _, s := range w.servers {
 			w.boot(s)
 		}
+		w.awaitAll(t, was)
 		w.requireNoGain(t, was)
 	}
 }
@@ -62,10 +99,12 @@ func TestAClockThatRanOnBehindACutStepsBack(t *testing.T) {
 		w.boot(w.servers[0])
 		w.boot(w.servers[1])
 		w.runFor(5*time.Second, noCheck)
+		w.confirmAfterAWait(t, w.servers[0])
 		was := w.lead(w.servers[0])
 		w.stop(w.servers[1])
 		w.servers[0].Forget(2)
 		w.cut = -1
+		w.runUntil(t, "the third to hear the first", func() bool { return len(w.servers[2].peers) > 0 }) // two pongs in three are lost
 		w.requireNoGain(t, was)
 		w.boot(w.servers[1])
 		w.requireNoGain(t, was)
@@ -103,11 +142,13 @@ func TestAServerThatRanOnTakesNoRestartedClockForward(t *testing.T) {
 		w.boot(w.servers[0])
 		w.boot(w.servers[1])
 		w.runFor(10*time.Second, noCheck)
+		w.confirmAfterAWait(t, w.servers[0])
 		was := w.lead(w.servers[0])
 		w.stop(w.servers[0])
 		w.cut = -1
 		w.boot(w.servers[1])
 		w.runFor(5*time.Second, noCheck)
+		w.confirmAfterAWait(t, w.servers[1])
 		w.requireNoGain(t, was)
 	}
 }

@@ -36,20 +36,28 @@ func (c *Clock) Confirm(reference, now time.Duration) error {
 		return nil
 	}
 	offset, peers := wall-max(c.lag, 0), c.setClocks()
+	_, latest, _ := c.claim()
+	leftBehind := len(peers) > 0 && c.kept == 0 && c.saved.Led && peers.median().from-Tolerance > latest // by an earlier word, it may be
+	leads := false
 	switch {
-	case len(peers) > 0: // a time that is running somewhere is worth more
+	case len(peers) > 0 && !leftBehind: // a time that is running somewhere is worth more
 		offset = peers.median().from
 	case !c.led && (c.kept == 0 || c.ahead <= leastLead) && c.lowerBound <= wall+leastLead:
 		offset = max(offset, c.lowerBound)
 	case !c.hearsQuorum():
 		return ErrLeads
+	case leftBehind:
+		offset, leads = max(offset, c.stopped, c.latestUsed()), true
 	case c.saved.Led:
-		offset = max(offset, c.latestUsed(), c.agreedClaim(c.walls()))
+		offset, leads = max(offset, c.latestUsed(), c.agreedClaim(c.walls())), true
 	default: // any lead that this server claims is its own error
 		offset = max(offset, c.latestUsed())
 	}
 	c.Offset, c.Set, c.standing = offset, true, sure
 	c.first, c.movedAt, c.vouchedUntil = interval{offset, offset}, now, now+2*longWait
+	if leads { // the outage may have been left out, and old claims could undo that
+		c.propose()
+	}
 	c.adjust(now)
 	return nil
 }

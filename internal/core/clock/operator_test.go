@@ -2,6 +2,7 @@ package clock
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"time"
 )
@@ -49,6 +50,7 @@ func TestAnOperatorsWordBringsBackNoTimeThatWasGivenUp(t *testing.T) {
 			w.boot(s)
 		}
 		w.runFor(10*time.Second, noCheck)
+		w.confirmAfterAWait(t, w.servers[0])
 		was := w.lead(pair[0])
 		for _, s := range pair {
 			w.stop(s)
@@ -60,8 +62,33 @@ func TestAnOperatorsWordBringsBackNoTimeThatWasGivenUp(t *testing.T) {
 		for _, s := range pair {
 			w.boot(s)
 		}
+		w.awaitAll(t, was)
 		w.requireNoGain(t, was)
 	}
+}
+
+// The third server runs on behind a cut. The second is slow to save the time that an operator gives the first, and restarts beside the third.
+func TestAnOperatorsWordWithALeadCountsOnceAQuorumHasSavedIt(t *testing.T) {
+	w := worldWithALead(1)
+	first, slow := w.servers[0], w.servers[1]
+	w.cut = 2
+	w.outlive()
+	slow.syncsIn = math.MaxInt
+	w.boot(first)
+	w.boot(slow)
+	w.requireWait(t, first)
+	succeed(t, first.Confirm(fleetTime+w.now, w.timer(first)))
+	w.requireWait(t, first)
+	slow.syncsIn = 0
+	w.runUntil(t, "the time", func() bool { return first.Confirmed })
+	was := w.lead(first)
+	w.stop(first)
+	w.cut = -1
+	w.boot(slow)
+	w.requireWait(t, slow)
+	w.boot(first)
+	w.confirmAfterAWait(t, first)
+	w.requireNoGain(t, was)
 }
 
 // The third server has been down for longer than the lead, so its lower bound doesn't show that.
@@ -101,6 +128,7 @@ func TestWithALeadFrozenAndRestartedServersFindATime(t *testing.T) {
 			}
 		}
 		w.runFor(30*time.Second, noCheck)
+		w.confirmAfterAWait(t, w.servers[0])
 		w.requireNoGain(t, was)
 	}
 }

@@ -18,14 +18,13 @@ type Reading struct {
 	Stopped    time.Duration `json:",omitempty"` // the last confirmed time before its clock was unset, and its timer's since
 	LowerBound time.Duration `json:",omitempty"` // of a clock that isn't set
 	Lag        time.Duration `json:",omitempty"` // likewise; see Saved
-	Regrown    bool          `json:",omitempty"` // see Saved
 	Epochs     quorum.Epoch  `json:",omitempty"` // the sum over its views; it may be left out if the peer has had it once
 }
 
 // peer is a peer's latest reading, as offsets.
 type peer struct {
 	wall, cluster, claim  interval
-	isSet, regrown        bool
+	isSet                 bool
 	standing              Standing
 	lag, stopped, heardAt time.Duration
 }
@@ -34,9 +33,11 @@ type peer struct {
 func (c *Clock) Read(now time.Duration) Reading {
 	c.CheckGap(now)
 	claim, _, is := c.claim()
-	r := Reading{Wall: now + c.wall(), Claim: now + claim, Standing: is, Regrown: c.lead.regrown, Epochs: c.voters.epochSum()}
+	r := Reading{Wall: now + c.wall(), Claim: now + claim, Standing: is, Epochs: c.voters.epochSum()}
 	if c.Set && now < c.vouchedUntil {
-		r.Standing = vouched
+		if r.Standing = vouched; c.proposing() {
+			r.Standing = vouchedProposal
+		}
 	}
 	if c.stopped > 0 {
 		r.Stopped = now + c.stopped
@@ -61,7 +62,7 @@ func (c *Clock) Observe(from quorum.ServerID, r Reading, now, least, most time.D
 	span := func(t time.Duration) interval { return interval{t + least - now, t + max(least, most) - now} }
 	p := peer{
 		wall: span(r.Wall), cluster: span(r.Cluster), claim: span(r.Claim),
-		isSet: r.Cluster > 0, regrown: r.Regrown, standing: r.Standing, lag: r.Lag, heardAt: now,
+		isSet: r.Cluster > 0, standing: r.Standing, lag: r.Lag, heardAt: now,
 	}
 	if r.Stopped > 0 {
 		p.stopped = r.Stopped - now

@@ -8,7 +8,7 @@ import (
 )
 
 // With a lead, two servers of three are lost, and the third is recovered as the only member. The two start behind
-// a cut, and resume from their saved time. The cut heals, and they are given seats again, as the shards lack copies.
+// a cut, and wait. The cut heals, and they are given seats again, as the shards lack copies.
 func TestAfterARecoveryNoLoneClockGoesBack(t *testing.T) {
 	w := worldWithALead(1)
 	survivor, old := w.servers[2], w.views
@@ -19,7 +19,7 @@ func TestAfterARecoveryNoLoneClockGoesBack(t *testing.T) {
 	w.cut, w.views = survivor.region(), old
 	w.boot(w.servers[0])
 	w.boot(w.servers[1])
-	w.runUntil(t, "the lost servers' time", func() bool { return w.servers[0].Confirmed })
+	w.requireWait(t, w.servers[0])
 	w.cut = -1
 	w.runFor(time.Second, noCheck)
 	w.moveTo(2, w.servers...)
@@ -47,7 +47,7 @@ func TestServersThatWereGivenUpTakeTheSurvivorsTime(t *testing.T) {
 		w.views = old
 		w.boot(w.servers[0])
 		w.boot(w.servers[1])
-		w.runFor(10*time.Second, noCheck)
+		w.requireWait(t, w.servers[0])
 		w.cut = -1
 		w.moveTo(2, w.servers...)
 		w.runFor(5*time.Second, noCheck)
@@ -66,6 +66,7 @@ func TestAServerThatMissedAColdStartTakesNoClockForward(t *testing.T) {
 		w.boot(w.servers[0])
 		w.boot(w.servers[1])
 		w.runFor(10*time.Second, noCheck)
+		w.confirmAfterAWait(t, w.servers[0])
 		was := w.lead(w.servers[0])
 		w.cut = -1
 		w.requireNoGain(t, was)
@@ -81,10 +82,12 @@ func TestAServerThatMissedAColdStartTakesNoRestartedPairForward(t *testing.T) {
 		w.boot(w.servers[0])
 		w.boot(w.servers[1])
 		w.runFor(10*time.Second, noCheck)
+		w.confirmAfterAWait(t, w.servers[0])
 		was := w.lead(w.servers[0])
 		w.cut = -1
 		w.boot(w.servers[0])
 		w.boot(w.servers[1])
+		w.confirmAfterAWait(t, w.servers[0])
 		w.requireNoGain(t, was)
 	}
 }
@@ -248,6 +251,7 @@ func TestAnAbandonedRecoveryTakesNoClockForward(t *testing.T) {
 
 	w.boot(lost[0])
 	w.boot(lost[1])
+	w.confirmAfterAWait(t, w.servers[0])
 	w.runUntil(t, "the lost servers' time", func() bool { return lost[0].Confirmed })
 	was := w.lead(lost[0])
 	w.boot(survivor)
@@ -263,8 +267,10 @@ func TestNewcomersDoNotOutvoteASurvivorsLead(t *testing.T) {
 		survivor := w.servers[seed%3]
 		was := w.lead(survivor)
 		w.stopAll()
+		stopped := w.now
 		w.runFor(time.Minute, noCheck)
 		w.boot(survivor)
+		was -= w.now - stopped // the outage is left out
 		for _, s := range w.servers {
 			if s != survivor {
 				w.replace(s, 0)

@@ -9,17 +9,10 @@ type Saved struct {
 	Lag     time.Duration // by which Time was behind the wall clock, if under a second; or if negative, behind a peer's (lag.go)
 	Lead    time.Duration // over the wall clock
 	Led     bool          // that lead was the cluster's, and not just this wall clock's error
-	Regrown bool          // it didn't come in one step (leadHistory)
 }
 
 // leadUnknown is true of a disk from a release that saved only that there was a lead.
 func (s Saved) leadUnknown() bool { return s.Led && s.Lead == 0 }
-
-func (s Saved) leadHistory() leadHistory {
-	h := leadHistory{regrown: s.Regrown || s.leadUnknown()}
-	h.note(s.Lead)
-	return h
-}
 
 // ToSave reports what to save, and whether it may be saved. It should be asked every second, and when State.Proposals changes.
 //
@@ -32,8 +25,7 @@ func (c *Clock) ToSave(now time.Duration) (Saved, bool) {
 		return c.saved, false
 	case c.Confirmed || c.proposing():
 		lead, led := c.leadToSave()
-		c.lead.judge(c)
-		c.saved = Saved{Time: c.At(now), Lag: c.lagToSave(), Lead: lead, Led: led, Regrown: c.lead.regrown}
+		c.saved = Saved{Time: c.At(now), Lag: c.lagToSave(), Lead: lead, Led: led}
 	case c.longUnset(now):
 		if c.saved.Stopped == 0 {
 			c.saved.Stopped = c.saved.Time
@@ -64,42 +56,4 @@ func (c *Clock) leadToSave() (lead time.Duration, led bool) {
 		lead = shared // the rest is this wall clock's own error, which may be set right before the next start
 	}
 	return lead.Round(Jump), shared > leastLead
-}
-
-// leadHistory says whether a saved lead can be trusted after a short outage.
-//
-// A lead comes when wall clocks go back, and nothing tells whether they were set right or went wrong. If it came in one step,
-// then unless they went from one error to another, they are right, or setting them right would undo all of it. So the lead holds
-// if the wall clock is still behind the saved time. But if the lead has grown from a smaller one, the wall clocks may be slow
-// by just the difference, and to set them right looks like an outage of that length.
-//
-// A server may have joined too late to see that. So each passes on what it knows, until the lead is gone.
-type leadHistory struct {
-	least   time.Duration // the smallest lead over any wall clock that has been heard, but for none at all; or zero
-	regrown bool
-}
-
-func (h *leadHistory) note(lead time.Duration) {
-	if lead > Tolerance && (h.least == 0 || lead < h.least) {
-		h.least = lead
-	}
-}
-
-// hear is for a clock that has the time.
-func (h *leadHistory) hear(c *Clock) {
-	h.note(c.Offset - c.wall())
-	for _, p := range c.peers {
-		h.note(c.Offset - p.wall.from)
-		h.regrown = h.regrown || p.regrown
-	}
-}
-
-// judge is for one that also hears a majority, so that one slow wall clock changes nothing.
-func (h *leadHistory) judge(c *Clock) {
-	h.hear(c)
-	if lead := c.Offset - max(c.wall(), c.walls().median().from); lead <= Tolerance {
-		*h = leadHistory{}
-	} else if lead > h.least+Tolerance {
-		h.regrown = true
-	}
 }

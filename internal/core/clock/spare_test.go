@@ -33,6 +33,7 @@ func TestRivalsBesideASpareFindATime(t *testing.T) {
 	w.hearAndSave(spare, later)
 	w.hearAndSave(earlier, spare)
 	w.hearAndSave(later, spare)
+	w.confirmAfterAWait(t, later)
 	if w.runFor(time.Minute, noCheck); !later.Confirmed {
 		t.Errorf("after a minute, two clocks are %v apart", w.lead(later)-w.lead(earlier))
 	}
@@ -46,7 +47,7 @@ func TestRivalsSettleOneTime(t *testing.T) {
 	for listener := range 2 {
 		w := worldWithALead(1)
 		later, third, earlier := w.servers[0], w.servers[1], w.servers[2]
-		was := w.lead(later)
+		was := w.lead(later) - 30*time.Second // where the majority stopped
 		w.stopAll()
 		third.saved -= 30 * time.Second
 		earlier.saved -= 30 * time.Second
@@ -60,6 +61,9 @@ func TestRivalsSettleOneTime(t *testing.T) {
 		third.Forget(later.id)
 		w.hearAndSave(w.servers[listener], earlier)
 		w.stop(w.servers[1-listener])
+		if listener == 1 { // nobody has heard every member
+			w.confirmAfterAWait(t, third)
+		}
 		w.requireNoGain(t, was)
 		for _, s := range w.servers {
 			if w.runs(s) && was-w.lead(s) > Tolerance {

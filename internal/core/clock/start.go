@@ -44,7 +44,7 @@ func (c *Clock) mayTake(peers clocks, theirs interval) bool {
 	own, borneOut := c.wall(), c.stopped <= 0 || is == timed && theirs.within(claim, Tolerance)
 	for id := range peers {
 		p := c.peers[id]
-		if p.standing == vouched {
+		if p.standing >= vouched && p.cluster.within(theirs.from, Tolerance) {
 			return true
 		}
 		borneOut = borneOut || p.wall.to >= theirs.from-Tolerance || p.wall.within(own, Tolerance)

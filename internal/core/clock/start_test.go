@@ -150,6 +150,7 @@ func TestATimeThatNobodyHeardOfTurnsNoClockBack(t *testing.T) {
 	hear(lone, other)
 	w.stop(lone)
 	w.boot(w.servers[2])
+	w.confirmAfterAWait(t, other)
 	w.runFor(10*time.Minute, noCheck)
 	was := w.lead(other)
 	w.requireNoGain(t, was)

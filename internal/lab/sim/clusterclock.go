@@ -121,7 +121,7 @@ func (p *process) saveClock() {
 	}
 	saved.Time = saved.Time.Truncate(time.Second)
 	proposals, proposing := k.Proposals, !k.Confirmed
-	p.w.markIf(saved.Regrown, "saved a lead that has regrown")
+	p.w.markIf(saved.Led, "saved a lead")
 	p.write(change{what: "the clock", apply: func() {
 		if p.disk.clock = saved; proposing {
 			p.w.after(0, func() { p.run(func() { k.NoteSaved(proposals, p.timer()) }) })

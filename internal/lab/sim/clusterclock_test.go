@@ -27,7 +27,7 @@ func TestTheClusterClockExpiresNothingEarly(t *testing.T) {
 		}
 	}
 	for _, mark := range []string{
-		"wall clock stepped", "timer leapt", "suspended", "slow clock set right in an outage", "saved a lead that has regrown",
+		"wall clock stepped", "timer leapt", "suspended", "slow clock set right in an outage", "saved a lead",
 		"operator confirmed the time", "dated by the cluster clock", "expired by the cluster clock",
 	} {
 		if t.Logf("%4d %s", marks[mark], mark); marks[mark] == 0 {

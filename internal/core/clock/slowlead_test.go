@@ -12,7 +12,6 @@ func (w *timeWorld) replace(s *timeServer, wrong time.Duration) {
 }
 
 // The cluster has a lead of an hour, and most of its wall clocks are slow as well. They are set right in a short outage.
-// The smaller error hides within shortOutage.
 func TestSlowClocksGainNothingHoweverTheyCameByALead(t *testing.T) {
 	for _, slow := range []time.Duration{-20 * time.Second, -10 * time.Minute} {
 		t.Run(slow.String(), func(t *testing.T) { slowClocksGainNothing(t, slow) })
@@ -81,6 +80,7 @@ func TestAStepThatUndoesPartOfALeadIsNoOutage(t *testing.T) {
 	for name, walls := range map[string]struct{ first, then, afterOutage time.Duration }{
 		"fast, then slow, then right": {time.Hour, -time.Hour, 0},
 		"slow, then nearly right":     {0, -time.Hour, -5 * time.Minute},
+		"slow, then a little less":    {0, -time.Hour, -time.Hour + 30*time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newTimeWorld(1, 3)
@@ -103,8 +103,8 @@ func TestAStepThatUndoesPartOfALeadIsNoOutage(t *testing.T) {
 	}
 }
 
-// The rule is narrow: neither newcomers nor one slow clock make a cold start wait for every member.
-func TestALeadThatCameInOneStepNeedsOnlyAQuorum(t *testing.T) {
+// Newcomers wait too, though they never saw the lead come.
+func TestNewcomersInheritALeadsWait(t *testing.T) {
 	for seed := range *clockSeeds {
 		w := worldWithALead(seed)
 		was := w.lead(w.servers[0])
@@ -113,14 +113,15 @@ func TestALeadThatCameInOneStepNeedsOnlyAQuorum(t *testing.T) {
 			w.runFor(5*time.Second, noCheck)
 		}
 		w.coldStart(w.servers[:2]...)
+		w.confirmAfterAWait(t, w.servers[0])
 		w.requireNoGain(t, was)
 	}
 }
 
-// Nor does a lead that has grown make one wait once it is gone.
+// A lead makes no cold start wait once it is gone.
 func TestALeadThatIsGoneIsForgotten(t *testing.T) {
 	w := worldWithALead(1)
-	for _, wrong := range []time.Duration{-10 * time.Minute, 2 * time.Hour, 0} { // the last is a new lead, in one step
+	for _, wrong := range []time.Duration{-10 * time.Minute, 2 * time.Hour} {
 		for _, s := range w.servers {
 			s.wrong = wrong
 		}
