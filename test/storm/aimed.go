@@ -51,7 +51,7 @@ func (c *chaos) strand(r *rand.Rand) {
 	if !c.claim(leaving) {
 		return
 	}
-	c.add(leaving.region, false)
+	all = append(all, c.add(leaving.region, false)) // it is the third, if a wipe has left only two
 	time.Sleep(between(r, 1500, 3000))
 	others := " != { " + leaving.ip + ", " + stranded.ip + ", " + checkerIP + " } drop"
 	in, out := c.block([]rule{{stranded.machine, "ip saddr" + others}}, "input"), c.block([]rule{{stranded.machine, "ip daddr" + others}}, "output")
