@@ -585,7 +585,7 @@ Compared with their successors by a tester who removed none.
 
 ## A log that is cut in half, and the smaller changes since `c008a149`
 
-Reviewed from reading, by a tester who wrote none of them. That included every line that was changed or removed in `test/faults`, `outside`, `security` and `conformance`. `test/storm` has not changed.
+Reviewed from reading, by a tester who wrote none of them. That included every line that was changed or removed in `test/faults`, `outside`, `security` and `conformance`. `test/storm` has one change, the last on this page.
 
 | change | verdict |
 | --- | --- |
@@ -603,3 +603,31 @@ Reviewed from reading, by a tester who wrote none of them. That included every l
 
 About one run in five of "all files truncated" had lost no commit that a peer had seen. The server then kept its id and withdrew from five shards, which the documents allow.
 That scene is no longer played under this test's history check. `TestLostTagsCostOneShardsVote` checks the withdrawal, but with a log that is whole. Why the scene had become likelier is not known.
+
+## The bugs of sweeps meet scripts first
+
+Reviewed by a tester who didn't write it. Trying the scenes and 300 seeds before 3,000 (`6772bb42`) is as strict.
+`73e05a3f` is **looser, and has not been restored.** Two new unit tests catch the two rarest bugs, and the seeds then never run. So nothing shows that the simulator still reaches those, which is why a like change was rejected at the top of this page.
+Without the unit tests, 300 seeds caught two other bugs of the group. These two had no result when the reviewer's run was stopped, after 80 s.
+
+## A cold start with a lead waits for every member
+
+`fa686ca2` changed the promise, so tests that needed a majority to find the time had to change. Reviewed from reading, by a tester who wrote none of it.
+
+| change | verdict |
+| --- | --- |
+| Scenes that start a pair gain `confirmAfterAWait` | As strict about gains. They also require the wait, and that the word passes no saved time |
+| Two tests expect a time that is earlier by the outage | As strict: it is still bounded both ways, with the same tolerance |
+| Three tests wait for a pong, or for every server, before their 5 s begin | **Looser in time,** by up to a simulated minute. `awaitAll` checks for a gain at every step. The wait for a pong doesn't. It was added because seed 10 failed, after losing 22 pongs in a row |
+| In three scenes of `clock` and two of `test/faults`, the pair behind a cut must wait, where it had to serve | The old demand is no longer promised, and the last checks are the same. **The scenes are milder:** there is no longer a second time behind the cut. See below |
+| `TestALeadThatIsGoneIsForgotten` gains no new lead at its end | Right, as any lead now waits |
+| Planted bugs, and one in Spin, of a lead that has regrown | They went with their code. Others take their place |
+
+`TestALockOutlivesTheTimeOfAServerThatRanOnAlone` was first kept in its old order, with `confirm-time` behind the cut. **That failed: a lock of 20 s had a second holder after 3 s.** Two of the scenes of `clock` failed in that form too.
+The runbook forbids that use of the command, and did before, so the milder scenes break no promise. But the old build needed no operator there, and was safe. The new one makes the operator choose, and can't tell a stopped server from one that is cut off.
+[The hazard](bugs/part-of-a-lead-undone.md) is now among the known issues. It has no test.
+
+## The outside check strands one of two servers
+
+`strand` read at a third server, and panicked in seed 7300031, where a wipe had left two. The newcomer is now added to its list, so it reads there in that case, and as before in any other. No limit, timing or draw changes.
+The same seed then reached the same fault, and held. **This change has had no reviewer.**
