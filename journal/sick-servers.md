@@ -48,8 +48,8 @@ No call failed in these runs, with either build. With 5% of its CPU, syncs of 20
 The p99 of all calls was 93 ms before the first event. It was back under 101 ms 20 s after each onset. Later windows of 5 s had 90 to 125 ms.
 
 At full size, on a shared machine, an early build failed no call and evicted the right servers. But p99 rose to 2.3 s while the first two lost their seats, and was calm only 30 s after the onset.
-Our guess is that the copying, once past its 15 s, counted as overdue and took all that the others had. An eviction's deadline now recedes. **That has not been measured.**
-The one run that was meant to do so shared its machine with CI. Its p99 was over 1 s before the first event, it never recovered, and we stopped it. Only the four sick servers had verdicts in it, but two asked to be evicted.
+Our guess is that the copying, once past its 15 s, counted as overdue and took all that the others had. An eviction's deadline now recedes. [On a quiet machine](../results/sick-servers.md) the worst 5 s of that half minute then had a p99 of 0.6 s. The machine changed too, so the guess is not proved.
+An earlier run that was meant to test it shared its machine with CI. Its p99 was over 1 s before the first event, it never recovered, and we stopped it. Only the four sick servers had verdicts in it, but two asked to be evicted.
 So nobody now asks while its neighbours are 100 ms late.
 
 ## Wrong guesses, and what the tests found
