@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// sweepBugs must be caught by the tests of sweeps.
+// sweepBugs must be caught by the simulator's tests of sweeps.
 var sweepBugs = []bug{
 	{"a sequencer ignores what has been swept", "update/sequencer.go",
 		"max(s.host.Time(), s.promises.expired)", "s.host.Time()"},
@@ -30,14 +30,12 @@ func TestSweepBugsAreCaught(t *testing.T) {
 				t.Skip("needs -full")
 			}
 			t.Parallel()
-			// A test that can't see the bug runs all its seeds, which takes minutes. So begin with the scripts and scenes.
+			// A test that can't see the bug runs all its seeds, which takes minutes. So begin with the scenes alone.
 			var out []byte
-			for _, tests := range [][]string{
-				{core + "/update", core + "/reconfig"}, {"..", "-sweep-seeds=0"}, {"..", "-sweep-seeds=300"}, {"..", "-sweep-seeds=3000"},
-			} {
-				out, _ = command("go", append([]string{"test", "-vet=off", b.overlay(t), "-run", "TestSweeps"}, tests...)...).CombinedOutput()
+			for _, seeds := range []string{"0", "300", "3000"} {
+				out, _ = command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "TestSweeps", "-sweep-seeds", seeds).CombinedOutput()
 				if strings.Contains(string(out), "--- FAIL") {
-					t.Logf("%v: %.300s", tests, out)
+					t.Logf("with %s seeds: %.300s", seeds, out)
 					return
 				}
 			}
