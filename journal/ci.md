@@ -80,6 +80,26 @@ In the second, a volume failed to come back after its power cut. Mount namespace
 ESLint and ShellCheck needed no choosing. For C#, Debian has Gendarme, which is from before `async`, and we didn't try it. The .NET SDK has analyzers of its own, and its compiler runs them against Mono's assemblies with no project and no packages.
 They found nothing worse than style. One of ESLint's dependencies holds a Go package, which `./...` picked up until `go.mod` ignored `node_modules`.
 
+### The whole runs
+
+| commit | machine | time | jobs that failed |
+| --- | --- | --- | --- |
+| `f85aa380` | shared with other work, at a load of up to 300 | 33 min 32 s | 10 of 408 |
+| `95fd27b0` | idle, but for one job at the lowest priority | 18 min 37 s | none of 413 |
+
+The first run was made early and on a crowded machine, on purpose: eight streams of work had each run only their own tests. It was worth the noise.
+
+| its failures | cause |
+| --- | --- |
+| Four groups of planted bugs | A stale quote, a renamed scene that a `-run` pattern no longer matched, and two bugs that their tests no longer caught |
+| Lint; the list of metrics | A file that wasn't formatted; a metric that exists only while a server is sick |
+| `conformance` | `-trimpath` hid `GOROOT`; an old bug, in which a slow upload began again after each pause; a race in a test's setup. "An old reading of the clock is ignored" also failed once in TypeScript, and **wasn't explained** in 400 more runs |
+| The upgrade | The test demanded more than is promised |
+| `TestADiskNeverVotes…/all_files_truncated` | The test left its premise to the background load. Doubling the log's tail made the store start a new segment, and a last put alone didn't tell the peer of it. A put and then a get passed 30 times of 30 |
+| `TestAServerThatIsCutOffFromItsPeersFailsNoCall` | Two adds of 10,800 calls ended unknown. It then passed eight times. **The cause isn't proven** |
+
+A whole run took about 17 GB of disk, which is probably Go's build cache for the planted bugs. Killed servers also leave their witness files in `/dev/shm`: 22,000 after two hours of tests.
+
 ## The first schedule
 
 ### The problem

@@ -607,7 +607,7 @@ That scene is no longer played under this test's history check. `TestLostTagsCos
 ## The bugs of sweeps meet scripts first
 
 Reviewed by a tester who didn't write it. Trying the scenes and 300 seeds before 3,000 (`6772bb42`) is as strict.
-`73e05a3f` is **looser, and has not been restored.** Two new unit tests catch the two rarest bugs, and the seeds then never run. So nothing shows that the simulator still reaches those, which is why a like change was rejected at the top of this page.
+`73e05a3f` was **looser, and `648ee7d1` restored the old form.** Two new unit tests caught the two rarest bugs, and the seeds then never ran. So nothing showed that the simulator still reaches those, which is why a like change was rejected at the top of this page.
 Without the unit tests, 300 seeds caught two other bugs of the group. These two had no result when the reviewer's run was stopped, after 80 s.
 
 ## A cold start with a lead waits for every member
@@ -630,4 +630,4 @@ The runbook forbids that use of the command, and did before, so the milder scene
 ## The outside check strands one of two servers
 
 `strand` read at a third server, and panicked in seed 7300031, where a wipe had left two. The newcomer is now added to its list, so it reads there in that case, and as before in any other. No limit, timing or draw changes.
-The same seed then reached the same fault, and held. **This change has had no reviewer.**
+The same seed then reached the same fault, and held. A second reader found it as strict: the list is used only to choose that third server.

@@ -158,3 +158,13 @@ If each saved that, its claim could be unsure. That is untried. It would make a 
 
 In 2100242016 an add ends unknown after 30 s, with all three members healthy. Clocks were up to an hour apart in the storm, and the object's ballots are 45 minutes ahead.
 Round after round is accepted and answered, and the add is sent again each time. In a replay, `sweptAhead` was true 351 times. So this is the open bug of [a horizon that is ahead](../bugs/horizon-ahead-refuses-updates.md), as in 1500001684.
+
+### After a cold start with a lead began to wait
+
+At `fa686ca2`, 100,000 seeds from 2200000000 passed. That is partly luck, as two seeds that were known to fail still do:
+
+| seed | at `fa686ca2` |
+| --- | --- |
+| 2100227388 | Passes, but the clock's seeds take new courses, and its cause was not fixed |
+| 2100242016 | Fails as before |
+| 220268 | Fails, as it did before that change: a confirmed clock is 1.3 s behind. It seems to be a lag of 0.5 s and a suspension of 0.8 s, which is too short to notice. That reading is not proven, and nothing was tried |
