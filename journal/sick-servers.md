@@ -70,6 +70,8 @@ So nobody now asks while its neighbours are 100 ms late.
 - A restart forgets the probation.
 - Probes cost bytes. By calculation, that is about 20 kB a second for a busy server with seven targets, half of that for an idle one, and 110 kB for a worried one.
 
+At full size, [slowing a whole region](../results/sick-servers.md#a-whole-region-is-slow) failed many calls, and with starved CPUs it cost that region's servers their seats in three runs of three. So the collapse below may not have been the test suite's doing.
+
 ## A tester's runs
 
 These used real processes with 2,048 shards, on a machine that other work overloaded throughout. Loads were 300 to 700 calls a second, but for the last row. No history showed a violation.
