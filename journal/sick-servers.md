@@ -92,3 +92,17 @@ Left as they are:
 - A real link that flaps is mostly reported as slow or lossy, and at first as having no TCP connection, or dropping large packets.
 - A server that drops large packets can't hear that its drain is over, and so runs until it is killed. If it is restarted, it is `waiting` for 30 s, and has no verdict until then.
 - A server that has always been 80 ms further away than the rest of its region is sick for good, and is evicted.
+
+## Is a slow region worse than it was?
+
+[A whole region that is slow](../results/sick-servers.md#a-whole-region-is-slow) fails many calls. To see whether that is new, `98be7c48`, which judges nobody, and `648ee7d1` took turns on one quiet 32-core virtual machine.
+The load was `sick.json`'s for 65 s, with each fault lasting 22 s, and a fifth of the histories checked. None had a violation.
+
+| three runs each | `98be7c48` | `648ee7d1` |
+| --- | --- | --- |
+| failed calls, with region b 300 ms late | 15,823, 32,582, 12,362 | 25,499, 17,902, 19,135 |
+| failed calls, with region a at 5% of its CPU | 5,277, 11,511, 5,503 | **42,582, 15,343, 7,075** |
+| servers of a that lost their seats, of four | 3, 2, 4 | 4, 4, 4 |
+
+So both faults failed calls before, and starved servers lost their seats with no verdict of sickness: the failure detector votes them out. Under starved CPUs the new build may be worse, by 2.8 times at the median, but the ranges overlap.
+Nearly all failures are at the slow region's own clients, which stay there. The next things to try are to let them leave a region whose every server is slow, and to keep the detector from voting out a region one server at a time.
