@@ -86,6 +86,7 @@ They found nothing worse than style. One of ESLint's dependencies holds a Go pac
 | --- | --- | --- | --- |
 | `f85aa380` | shared with other work, at a load of up to 300 | 33 min 32 s | 10 of 408 |
 | `95fd27b0` | idle, but for one job at the lowest priority | 18 min 37 s | none of 413 |
+| `648ee7d1` | idle | 17 min 9 s | none of 413 |
 
 The first run was made early and on a crowded machine, on purpose: eight streams of work had each run only their own tests. It was worth the noise.
 
