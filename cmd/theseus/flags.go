@@ -58,7 +58,7 @@ func fromEnvironment(flags *pflag.FlagSet, f *pflag.Flag) error {
 }
 
 // readAnyLineEnding lists the flags that drop a carriage return, or have a check of their own.
-var readAnyLineEnding = []string{"addr", "region", "token"}
+var readAnyLineEnding = []string{"addr", "region", "token", "zone"}
 
 // checkLineEnding refuses a value that ends in a carriage return, unless a file or folder really has that name.
 // To drop it instead could start a server in another data folder than the one that it has been using.

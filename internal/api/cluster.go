@@ -205,6 +205,7 @@ type Report struct {
 // ServerStatus is one row of a Status.
 type ServerStatus struct {
 	Member
+	Zone    string  `json:"zone"` // empty if the server is a zone of its own
 	State   State   `json:"state"`
 	Shards  int     `json:"shards"`
 	Bytes   int64   `json:"bytes"`

@@ -75,7 +75,7 @@ func (b *bootstrap) draft(replicas, shards int) (ClusterConfig, error) {
 	for _, m := range b.members.running {
 		if m.State == placement.Waiting {
 			c.Founders = append(c.Founders, m.ID)
-			founders = append(founders, placement.Server{ID: m.ID, Region: m.Region})
+			founders = append(founders, placement.Server{ID: m.ID, Region: m.Region, Zone: m.Zone})
 			regions = append(regions, m.Region)
 		}
 	}

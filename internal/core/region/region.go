@@ -24,9 +24,14 @@ func clean(name string) string {
 }
 
 // Check returns an error that names what is wrong with a name.
-func Check(name string) error {
+func Check(name string) error { return check("region", name) }
+
+// CheckZone is Check for the name of a zone.
+func CheckZone(name string) error { return check("zone", name) }
+
+func check(kind, name string) error {
 	if name == "" || len(name) > maxBytes {
-		return fmt.Errorf("a region's name has 1 to %d bytes", maxBytes)
+		return fmt.Errorf("a %s's name has 1 to %d bytes", kind, maxBytes)
 	}
 	if clean(name) == name {
 		return nil
@@ -39,7 +44,7 @@ func Check(name string) error {
 			cause += ", as from a file with Windows line endings"
 		}
 	}
-	return fmt.Errorf("%+q has %s; a region's name is letters and digits, with any of %s between them", name, cause, punctuation)
+	return fmt.Errorf("%+q has %s; a %s's name is letters and digits, with any of %s between them", name, cause, kind, punctuation)
 }
 
 // Key is the same for names that differ only in case or in stray characters.

@@ -33,6 +33,7 @@ type Options struct {
 	Dir      string   // for disks and logs; default: a temporary folder that Close removes
 	Regions  []string // default: a, b, c
 	Servers  int      // dealt to the regions in turn; default: one each
+	Zones    int      // in each region, named z1, z2 ...; zero makes each server its own
 	Replicas int      // zero is the server's default
 	Shards   int      // zero is the server's default
 	RTT      string   // as --emulate-rtt
@@ -54,6 +55,7 @@ type Options struct {
 // Spec is what one server has beyond the cluster's Options.
 type Spec struct {
 	Region string
+	Zone   string // default: of the region's Options.Zones, the one with the fewest servers that have not been told to stop
 	Flags  []string
 	Join   []string // besides this cluster's running servers
 	Ports  Ports    // used where free, say to take over a retired server's address
@@ -140,6 +142,7 @@ func (c *Cluster) Prepare(spec Spec) (*Server, error) {
 	spec.Ports = ports.preferring(spec.Ports)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	spec.Zone = cmp.Or(spec.Zone, c.emptiestZone(spec.Region))
 	for {
 		c.made++
 		s := c.newServer(spec.Region+c.opts.Label+strconv.Itoa(c.made), spec)
@@ -150,6 +153,22 @@ func (c *Cluster) Prepare(spec Spec) (*Server, error) {
 		c.servers = append(c.servers, s)
 		return s, nil
 	}
+}
+
+// emptiestZone is the zone of a region with the fewest servers that are running and staying. The caller holds c.mu.
+func (c *Cluster) emptiestZone(region string) (emptiest string) {
+	servers := map[string]int{}
+	for _, s := range c.servers {
+		if s.Region == region && s.staying() {
+			servers[s.Zone]++
+		}
+	}
+	for i := range c.opts.Zones {
+		if zone := "z" + strconv.Itoa(i+1); i == 0 || servers[zone] < servers[emptiest] {
+			emptiest = zone
+		}
+	}
+	return emptiest
 }
 
 // Servers lists the servers that have not been removed, oldest first.

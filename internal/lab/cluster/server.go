@@ -22,6 +22,7 @@ import (
 type Server struct {
 	Name    string // such as b7
 	Region  string
+	Zone    string // may be empty
 	Address string // servers and native clients
 	RESP    string
 	HTTP    string
@@ -47,7 +48,7 @@ func (c *Cluster) newServer(name string, spec Spec) *Server {
 		return net.JoinHostPort(cmp.Or(c.opts.Host, "127.0.0.1"), strconv.Itoa(port))
 	}
 	return &Server{
-		Name: name, Region: spec.Region,
+		Name: name, Region: spec.Region, Zone: spec.Zone,
 		Address: address(spec.Ports.Native), RESP: address(spec.Ports.RESP), HTTP: address(spec.Ports.HTTP),
 		DataDir: filepath.Join(c.opts.Dir, name), Log: filepath.Join(c.opts.Dir, name+".log"),
 		cluster: c, spec: spec, releasePorts: func() {},
@@ -101,6 +102,9 @@ func (s *Server) command() Command {
 	opts := s.cluster.opts
 	join := slices.Concat(s.spec.Join, s.cluster.Addresses(), []string{s.Address})
 	args := []string{opts.Binary, "server", "--data-dir", s.DataDir, "--region", s.Region, "--join", strings.Join(join, ","), "--allow-faults"}
+	if s.Zone != "" {
+		args = append(args, "--zone", s.Zone)
+	}
 	if opts.Host == "" {
 		args = append(args, "--listen", s.Address, "--resp", s.RESP, "--http", s.HTTP)
 	} else {
@@ -139,6 +143,13 @@ func (s *Server) Process() *Process {
 
 // Running reports whether the server has a process, paused or not.
 func (s *Server) Running() bool { return s.Process().Running() }
+
+// staying reports whether the server has yet to start, or runs and has not been told to stop.
+func (s *Server) staying() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.process == nil || s.process.Running() && !s.signalled
+}
 
 // Paused reports whether the server is between Pause and Resume.
 func (s *Server) Paused() bool {

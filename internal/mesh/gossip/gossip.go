@@ -73,8 +73,8 @@ func New(cfg Config) (*Gossip, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(cfg.Self.Region) > maxRegion || max(len(cfg.Self.Native), len(cfg.Self.HTTP), len(cfg.Self.Release)) > maxPublic {
-		return nil, fmt.Errorf("a region's name may have %d bytes, and an address or a version %d", maxRegion, maxPublic)
+	if s := cfg.Self; max(len(s.Region), len(s.Zone)) > maxRegion || max(len(s.Native), len(s.HTTP)) > maxPublic || len(s.Release) > maxRelease {
+		return nil, fmt.Errorf("the name of a region or a zone may have %d bytes, an address %d, and a version %d", maxRegion, maxPublic, maxRelease)
 	}
 	for _, seed := range cfg.Join {
 		if _, _, err := net.SplitHostPort(seed); err != nil {

@@ -40,9 +40,10 @@ type Member struct {
 type Public struct {
 	Native, HTTP string // HOST:PORT; an empty Native means the member's Address
 	Release      string
+	Zone         string // empty if the server is a zone of its own
 }
 
-func (p *Public) fields() []*string { return []*string{&p.Native, &p.HTTP, &p.Release} }
+func (p *Public) fields() []*string { return []*string{&p.Native, &p.HTTP, &p.Release, &p.Zone} }
 
 // Capacity is how full a server is.
 type Capacity struct {
@@ -61,7 +62,9 @@ func Foreign(a, b uint64) bool { return a != 0 && b != 0 && a != b }
 
 const (
 	maxRegion = 64
-	maxPublic = 150 // for each field, so that the metadata fits memberlist's 512 bytes
+	// With these, the metadata fits memberlist's 512 bytes.
+	maxPublic  = 150 // for each address
+	maxRelease = 74
 
 	format       = 2 // first byte of metadata and of packets; servers that refuse each other's streams must differ in it
 	metaSize     = 1 + 1 + 3*8 + 3
@@ -99,9 +102,6 @@ func (m Member) meta() []byte {
 	}
 	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable), flag(m.Stranded))
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
-	if len(b)+8 > memberlist.MetaMaxSize { // only with the longest addresses
-		return b
-	}
 	return binary.BigEndian.AppendUint64(b, uint64(m.Unreached))
 }
 
