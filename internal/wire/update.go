@@ -42,7 +42,7 @@ func encodeUpdate(u *update.Update) *peerpb.Update {
 	return &peerpb.Update{
 		Id: optionalTag(u.ID), Action: uint32(u.Action), Condition: uint32(u.Condition), Version: optionalTag(u.Version),
 		Delta: u.Delta, TtlUs: uint64(u.TTL.Microseconds()), KeepExpiry: u.KeepExpiry, ExpiresBy: u.ExpiresBy,
-		Lowest: u.Lowest, Highest: u.Highest,
+		Lowest: u.Lowest, Highest: u.Highest, After: optionalTag(u.After),
 	}
 }
 
@@ -53,7 +53,7 @@ func (d *decoder) update(p *peerpb.Update, value register.Value) *update.Update 
 	u := &update.Update{
 		ID: d.tag(p.Id), Action: update.Action(p.Action), Condition: update.Condition(p.Condition), Version: d.tag(p.Version),
 		Value: value, Delta: p.Delta, TTL: time.Duration(p.TtlUs) * time.Microsecond, KeepExpiry: p.KeepExpiry, ExpiresBy: p.ExpiresBy,
-		Lowest: p.Lowest, Highest: p.Highest,
+		Lowest: p.Lowest, Highest: p.Highest, After: d.tag(p.After),
 	}
 	d.require(u.Valid(), "bad update")
 	return u

@@ -13,6 +13,9 @@ type Update struct {
 	// ID names the update in all its attempts, and its Time is when it was first
 	// made. An update with the zero ID isn't recorded, so it must be idempotent.
 	ID register.Tag
+	// After, if set, is the ID of an update that must have been applied first (after.go).
+	// IfVersion then requires the version that that one made.
+	After register.Tag
 
 	Action    Action
 	Condition Condition

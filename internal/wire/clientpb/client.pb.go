@@ -472,7 +472,13 @@ type Retry struct {
 	Connection []byte `protobuf:"bytes,5,opt,name=connection,proto3" json:"connection,omitempty"`
 	// For a write that has ended as unknown, however long ago, and only to a server that `withdraws`. CODE_OK says that
 	// it has been applied already or never will be. `from` is 0 for an update, and as in a retry for a plain write.
-	Withdraw      bool `protobuf:"varint,6,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	Withdraw bool `protobuf:"varint,6,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	// A later write may name this one as its `after`. It is the same in every attempt, as are the next two.
+	Chained bool `protobuf:"varint,7,opt,name=chained,proto3" json:"chained,omitempty"`
+	// With `chained`: the `id` and `born` of a write of the same object that is still under way, and that must not
+	// take effect after this one. Both are plain writes, or neither is.
+	After         []byte `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`
+	AfterBorn     uint64 `protobuf:"fixed64,9,opt,name=after_born,json=afterBorn,proto3" json:"after_born,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +555,27 @@ func (x *Retry) GetWithdraw() bool {
 	return false
 }
 
+func (x *Retry) GetChained() bool {
+	if x != nil {
+		return x.Chained
+	}
+	return false
+}
+
+func (x *Retry) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *Retry) GetAfterBorn() uint64 {
+	if x != nil {
+		return x.AfterBorn
+	}
+	return 0
+}
+
 // Update is applied atomically. CODE_OK comes with the new version, and after an add
 // with the new total as `value`, in decimal.
 type Update struct {
@@ -556,6 +583,7 @@ type Update struct {
 	Action    Action                 `protobuf:"varint,1,opt,name=action,proto3,enum=theseus.client.Action" json:"action,omitempty"`
 	Condition Condition              `protobuf:"varint,2,opt,name=condition,proto3,enum=theseus.client.Condition" json:"condition,omitempty"`
 	// For CONDITION_VERSION. No version matches an absent object.
+	// It is empty if the retry has `after`, and then stands for the version that that write made.
 	Match []byte `protobuf:"bytes,3,opt,name=match,proto3" json:"match,omitempty"`
 	// For ACTION_ADD.
 	Delta int64 `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
@@ -833,6 +861,8 @@ type Response struct {
 	Connection []byte `protobuf:"bytes,17,opt,name=connection,proto3" json:"connection,omitempty"`
 	// HELLO: the server knows Retry.withdraw.
 	Withdraws bool `protobuf:"varint,50,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
+	// HELLO: how many writes of one object may be under way, each `after` the last.
+	MaxChain uint32 `protobuf:"varint,60,opt,name=max_chain,json=maxChain,proto3" json:"max_chain,omitempty"`
 	// With id 0, for a client that asked in its hello: more of the request with this id has arrived, but not all.
 	Receiving uint64 `protobuf:"varint,51,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	// With CODE_UNAVAILABLE: no attempt with this retry id is ever applied, so the write
@@ -1006,6 +1036,13 @@ func (x *Response) GetWithdraws() bool {
 		return x.Withdraws
 	}
 	return false
+}
+
+func (x *Response) GetMaxChain() uint32 {
+	if x != nil {
+		return x.MaxChain
+	}
+	return 0
 }
 
 func (x *Response) GetReceiving() uint64 {
@@ -1442,7 +1479,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05limit\x18\t \x01(\rR\x05limit\x12.\n" +
 	"\x06update\x18\x1e \x01(\v2\x16.theseus.client.UpdateR\x06update\x12+\n" +
 	"\x05retry\x18\f \x01(\v2\x15.theseus.client.RetryR\x05retry\x12\x14\n" +
-	"\x05value\x18\x0f \x01(\fR\x05value\"\x91\x01\n" +
+	"\x05value\x18\x0f \x01(\fR\x05value\"\xe0\x01\n" +
 	"\x05Retry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x12\n" +
@@ -1451,7 +1488,11 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"connection\x18\x05 \x01(\fR\n" +
 	"connection\x12\x1a\n" +
-	"\bwithdraw\x18\x06 \x01(\bR\bwithdraw\"\xa0\x02\n" +
+	"\bwithdraw\x18\x06 \x01(\bR\bwithdraw\x12\x18\n" +
+	"\achained\x18\a \x01(\bR\achained\x12\x14\n" +
+	"\x05after\x18\b \x01(\fR\x05after\x12\x1d\n" +
+	"\n" +
+	"after_born\x18\t \x01(\x06R\tafterBorn\"\xa0\x02\n" +
 	"\x06Update\x12.\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x16.theseus.client.ActionR\x06action\x127\n" +
 	"\tcondition\x18\x02 \x01(\x0e2\x19.theseus.client.ConditionR\tcondition\x12\x14\n" +
@@ -1473,7 +1514,7 @@ const file_client_proto_rawDesc = "" +
 	"\rfollow_places\x18\x14 \x01(\bR\ffollowPlaces\x12\x16\n" +
 	"\x06cookie\x18\x15 \x01(\fR\x06cookie\x12\x1b\n" +
 	"\tshard_map\x18\x16 \x01(\bR\bshardMap\x12!\n" +
-	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\"\xdd\x05\n" +
+	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\"\xfa\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -1495,7 +1536,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"connection\x18\x11 \x01(\fR\n" +
 	"connection\x12\x1c\n" +
-	"\twithdraws\x182 \x01(\bR\twithdraws\x12\x1c\n" +
+	"\twithdraws\x182 \x01(\bR\twithdraws\x12\x1b\n" +
+	"\tmax_chain\x18< \x01(\rR\bmaxChain\x12\x1c\n" +
 	"\treceiving\x183 \x01(\x04R\treceiving\x12\x12\n" +
 	"\x04void\x18  \x01(\bR\x04void\x12\x1b\n" +
 	"\tnot_ready\x18! \x01(\bR\bnotReady\x125\n" +
