@@ -59,6 +59,8 @@ const (
 	// Answered many times under its id, with CODE_OK and `entries`: first the whole state,
 	// then changes. Any other code ends the watch, and so does OP_UNWATCH.
 	Op_OP_WATCH_PLACE Op = 12
+	// Answers the oldest Response.wants_ack that has had no answer. Not answered.
+	Op_OP_ACK Op = 20
 )
 
 // Enum value maps for Op.
@@ -77,6 +79,7 @@ var (
 		10: "OP_AUTH",
 		11: "OP_UPDATE",
 		12: "OP_WATCH_PLACE",
+		20: "OP_ACK",
 	}
 	Op_value = map[string]int32{
 		"OP_UNSPECIFIED": 0,
@@ -92,6 +95,7 @@ var (
 		"OP_AUTH":        10,
 		"OP_UPDATE":      11,
 		"OP_WATCH_PLACE": 12,
+		"OP_ACK":         20,
 	}
 )
 
@@ -326,14 +330,17 @@ type Request struct {
 	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// PUT, and an UPDATE that puts: the CRC-32C of the value, which may be empty.
 	Sum uint32 `protobuf:"fixed32,5,opt,name=sum,proto3" json:"sum,omitempty"`
-	// GET: the version that the client holds.
+	// GET and WATCH: the version that the client holds.
 	Known []byte `protobuf:"bytes,6,opt,name=known,proto3" json:"known,omitempty"`
 	Hello *Hello `protobuf:"bytes,7,opt,name=hello,proto3" json:"hello,omitempty"`
 	// LIST: from the page before, or empty.
 	Cursor []byte `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// LIST: the most names to return (default and most: 1,000).
 	// WATCH: the most events a second (default 30, most 1,000).
-	Limit  uint32  `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
+	// WATCH_PLACE: likewise for each object (default 60, most 120).
+	Limit uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
+	// WATCH_PLACE: a random seed, and then a digest of each name and version that the client holds. Each has eight bytes.
+	Held   []byte  `protobuf:"bytes,40,opt,name=held,proto3" json:"held,omitempty"`
 	Update *Update `protobuf:"bytes,30,opt,name=update,proto3" json:"update,omitempty"`
 	// PUT and DELETE: makes the write safe to send again. Only for a server that gives its clock.
 	Retry         *Retry `protobuf:"bytes,12,opt,name=retry,proto3" json:"retry,omitempty"`
@@ -433,6 +440,13 @@ func (x *Request) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *Request) GetHeld() []byte {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 func (x *Request) GetUpdate() *Update {
@@ -717,7 +731,9 @@ type Hello struct {
 	// Send the shard map of the client's region, and then its changes.
 	ShardMap bool `protobuf:"varint,22,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
 	// Send Response.receiving while a request is slow to arrive.
-	UploadNotes   bool `protobuf:"varint,23,opt,name=upload_notes,json=uploadNotes,proto3" json:"upload_notes,omitempty"`
+	UploadNotes bool `protobuf:"varint,23,opt,name=upload_notes,json=uploadNotes,proto3" json:"upload_notes,omitempty"`
+	// The client knows Response.wants_ack, Response.part and Response.packed.
+	PacedEvents   bool `protobuf:"varint,40,opt,name=paced_events,json=pacedEvents,proto3" json:"paced_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +838,13 @@ func (x *Hello) GetUploadNotes() bool {
 	return false
 }
 
+func (x *Hello) GetPacedEvents() bool {
+	if x != nil {
+		return x.PacedEvents
+	}
+	return false
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request's, or 0 when the server speaks first: advice or goodbye.
@@ -875,8 +898,20 @@ type Response struct {
 	ShardMap *ShardMap `protobuf:"bytes,20,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
 	// WATCH_PLACE. A frame names an object at most once.
 	Entries []*Entry `protobuf:"bytes,40,rep,name=entries,proto3" json:"entries,omitempty"`
-	// WATCH_PLACE: the first state is too large for one frame, and goes on in the next.
-	More          bool   `protobuf:"varint,41,opt,name=more,proto3" json:"more,omitempty"`
+	// WATCH_PLACE: the first state, or a batch that is `whole`, goes on in the next frame.
+	More bool `protobuf:"varint,41,opt,name=more,proto3" json:"more,omitempty"`
+	// WATCH_PLACE: show all of this batch, or none of it.
+	Whole bool `protobuf:"varint,42,opt,name=whole,proto3" json:"whole,omitempty"`
+	// WATCH_PLACE, in the last frame of the first state: a bit for each digest in `held`, lowest first.
+	// If it is set, that version is in the state, and has not been sent.
+	Kept []byte `protobuf:"bytes,43,opt,name=kept,proto3" json:"kept,omitempty"`
+	// WATCH_PLACE: more entries, whose names have numbers. docs/protocol.md has the format.
+	Packed []byte `protobuf:"bytes,44,opt,name=packed,proto3" json:"packed,omitempty"`
+	// A watch's large Response comes in parts, between which there may be any other frames.
+	Part     []byte `protobuf:"bytes,45,opt,name=part,proto3" json:"part,omitempty"`
+	LastPart bool   `protobuf:"varint,46,opt,name=last_part,json=lastPart,proto3" json:"last_part,omitempty"`
+	// With id 0: send OP_ACK at once.
+	WantsAck      bool   `protobuf:"varint,47,opt,name=wants_ack,json=wantsAck,proto3" json:"wants_ack,omitempty"`
 	Value         []byte `protobuf:"bytes,15,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1087,6 +1122,48 @@ func (x *Response) GetMore() bool {
 	return false
 }
 
+func (x *Response) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *Response) GetKept() []byte {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *Response) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
+func (x *Response) GetPart() []byte {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *Response) GetLastPart() bool {
+	if x != nil {
+		return x.LastPart
+	}
+	return false
+}
+
+func (x *Response) GetWantsAck() bool {
+	if x != nil {
+		return x.WantsAck
+	}
+	return false
+}
+
 func (x *Response) GetValue() []byte {
 	if x != nil {
 		return x.Value
@@ -1103,8 +1180,10 @@ type Entry struct {
 	// The CRC-32C of the value, as its writer made it.
 	Sum uint32 `protobuf:"fixed32,3,opt,name=sum,proto3" json:"sum,omitempty"`
 	// Never set in the first state.
-	Deleted       bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Value         []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	Deleted bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Value   []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	// Unless it is 0, it stands for the name in this watch's later `packed` entries.
+	Number        uint32 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1251,13 @@ func (x *Entry) GetValue() []byte {
 		return x.Value
 	}
 	return nil
+}
+
+func (x *Entry) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 // Advice tells a client where to connect. It is sent again whenever it changes.
@@ -1465,7 +1551,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\x0etheseus.client\"\xe6\x02\n" +
+	"\fclient.proto\x12\x0etheseus.client\"\xfa\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x12.theseus.client.OpR\x02op\x12\x12\n" +
@@ -1476,7 +1562,8 @@ const file_client_proto_rawDesc = "" +
 	"\x05known\x18\x06 \x01(\fR\x05known\x12+\n" +
 	"\x05hello\x18\a \x01(\v2\x15.theseus.client.HelloR\x05hello\x12\x16\n" +
 	"\x06cursor\x18\b \x01(\fR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\t \x01(\rR\x05limit\x12.\n" +
+	"\x05limit\x18\t \x01(\rR\x05limit\x12\x12\n" +
+	"\x04held\x18( \x01(\fR\x04held\x12.\n" +
 	"\x06update\x18\x1e \x01(\v2\x16.theseus.client.UpdateR\x06update\x12+\n" +
 	"\x05retry\x18\f \x01(\v2\x15.theseus.client.RetryR\x05retry\x12\x14\n" +
 	"\x05value\x18\x0f \x01(\fR\x05value\"\xe0\x01\n" +
@@ -1503,7 +1590,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06lowest\x18\a \x01(\x12R\x06lowest\x12\x18\n" +
 	"\ahighest\x18\b \x01(\x12R\ahighest\x12\x1d\n" +
 	"\n" +
-	"expires_by\x18\t \x01(\x06R\texpiresBy\"\xa1\x02\n" +
+	"expires_by\x18\t \x01(\x06R\texpiresBy\"\xc4\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x16\n" +
@@ -1514,7 +1601,8 @@ const file_client_proto_rawDesc = "" +
 	"\rfollow_places\x18\x14 \x01(\bR\ffollowPlaces\x12\x16\n" +
 	"\x06cookie\x18\x15 \x01(\fR\x06cookie\x12\x1b\n" +
 	"\tshard_map\x18\x16 \x01(\bR\bshardMap\x12!\n" +
-	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\"\xfa\x05\n" +
+	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\x12!\n" +
+	"\fpaced_events\x18( \x01(\bR\vpacedEvents\"\x8a\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -1544,13 +1632,20 @@ const file_client_proto_rawDesc = "" +
 	"\tshard_map\x18\x14 \x01(\v2\x18.theseus.client.ShardMapR\bshardMap\x12/\n" +
 	"\aentries\x18( \x03(\v2\x15.theseus.client.EntryR\aentries\x12\x12\n" +
 	"\x04more\x18) \x01(\bR\x04more\x12\x14\n" +
-	"\x05value\x18\x0f \x01(\fR\x05value\"w\n" +
+	"\x05whole\x18* \x01(\bR\x05whole\x12\x12\n" +
+	"\x04kept\x18+ \x01(\fR\x04kept\x12\x16\n" +
+	"\x06packed\x18, \x01(\fR\x06packed\x12\x12\n" +
+	"\x04part\x18- \x01(\fR\x04part\x12\x1b\n" +
+	"\tlast_part\x18. \x01(\bR\blastPart\x12\x1b\n" +
+	"\twants_ack\x18/ \x01(\bR\bwantsAck\x12\x14\n" +
+	"\x05value\x18\x0f \x01(\fR\x05value\"\x8f\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\aR\x03sum\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x14\n" +
-	"\x05value\x18\x05 \x01(\fR\x05value\"\xe2\x01\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\x12\x16\n" +
+	"\x06number\x18\x06 \x01(\rR\x06number\"\xe2\x01\n" +
 	"\x06Advice\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12.\n" +
 	"\x06server\x18\x02 \x01(\v2\x16.theseus.client.ServerR\x06server\x120\n" +
@@ -1570,7 +1665,7 @@ const file_client_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04http\x18\x04 \x01(\tR\x04http*\xc3\x01\n" +
+	"\x04http\x18\x04 \x01(\tR\x04http*\xcf\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_HELLO\x10\x01\x12\v\n" +
@@ -1588,7 +1683,9 @@ const file_client_proto_rawDesc = "" +
 	"\aOP_AUTH\x10\n" +
 	"\x12\r\n" +
 	"\tOP_UPDATE\x10\v\x12\x12\n" +
-	"\x0eOP_WATCH_PLACE\x10\f*\xe5\x01\n" +
+	"\x0eOP_WATCH_PLACE\x10\f\x12\n" +
+	"\n" +
+	"\x06OP_ACK\x10\x14*\xe5\x01\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x14\n" +
