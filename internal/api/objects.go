@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // Limits on what a client may send.
@@ -67,7 +69,7 @@ type Version []byte
 // Request is one operation on one object.
 type Request struct {
 	Op      Op
-	Name    string
+	Name    string        // qualified: see space.Qualify
 	Value   []byte        // Put; lent until Do returns
 	Sum     uint32        // Put: Checksum(Value), made as near the writer as possible. A frontend checks any that it did not make
 	Known   Version       // Get: answer Unchanged, with no bytes, if this is current
@@ -173,6 +175,7 @@ func Checksum(value []byte) uint32 { return crc32.Checksum(value, castagnoli) }
 
 // Validate checks the limits on names and values.
 func (r Request) Validate() error {
+	_, r.Name = space.Split(r.Name)
 	switch {
 	case r.Op < Get || r.Op > Expire:
 		return fmt.Errorf("%w: unknown operation %d", ErrInvalid, r.Op)

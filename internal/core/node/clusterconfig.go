@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // What a cluster may be created with.
@@ -105,9 +106,10 @@ func (n *Node) startCluster(c ClusterConfig, views []ShardView) {
 }
 
 func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLogs) {
+	n.shards.spaces = space.NewTable(space.Space{Shards: len(n.shards.config.Layout)})
 	n.shards.all = make([]*shard, len(n.shards.config.Layout))
 	for i := range n.shards.all {
-		s := &shard{node: n, id: quorum.Shard(i)}
+		s := &shard{node: n, id: quorum.Shard(i), space: n.shards.spaces.OfShard(i)}
 		record := records[s.id]
 		if record.View.Epoch() == 0 { // every shard has had a record since startCluster, so the disk has lost it
 			record = reconfig.Amnesia(quorum.View{Current: quorum.Config{Number: 1, Members: n.shards.config.Layout[i]}})

@@ -1,17 +1,37 @@
 package quorum
 
-import "strings"
+import (
+	"strings"
 
-// Sharding maps names to shards. Names with the same hash tag share a shard.
-// The count is fixed when a cluster is created.
-type Sharding struct{ Count int }
+	"github.com/theseus-mem/theseus/internal/core/space"
+)
+
+// Sharding maps the plain names of one space to its shards. Names with the same hash tag
+// share a shard. It is fixed when the space is created.
+type Sharding struct {
+	First Shard
+	Count int
+}
+
+// ShardingOf is a space's Sharding.
+func ShardingOf(s *space.Space) Sharding { return Sharding{Shard(s.First), s.Shards} }
+
+// Locate returns the shard of a qualified name, and the plain name that it has there, if the table has its space.
+func Locate(t *space.Table, qualified string) (shard Shard, name string, ok bool) {
+	in, name := space.Split(qualified)
+	s := t.Named(in)
+	if s == nil {
+		return 0, name, false
+	}
+	return ShardingOf(s).Of(name), name, true
+}
 
 // Of returns the shard that holds a name.
 func (s Sharding) Of(name string) Shard {
 	if shard, ok := s.OfPrefix(name); ok {
 		return shard
 	}
-	return ShardOf(name, s.Count)
+	return s.First + ShardOf(name, s.Count)
 }
 
 // OfPrefix returns the shard that holds every name with this prefix, if one shard does.
@@ -20,7 +40,7 @@ func (s Sharding) OfPrefix(prefix string) (shard Shard, ok bool) {
 	if tag == "" {
 		return 0, false
 	}
-	return ShardOf(tag, s.Count), true
+	return s.First + ShardOf(tag, s.Count), true
 }
 
 // HashTag is the text between a name's first "{" and the first "}" after it, as in

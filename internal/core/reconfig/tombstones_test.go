@@ -11,6 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/paxos"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
@@ -27,6 +28,8 @@ type stage struct {
 	now    time.Duration
 	timers []timer
 	seq    uint64
+
+	space space.Space
 }
 
 type timer struct {
@@ -47,6 +50,7 @@ func (s *stage) Now() time.Duration                          { return s.now }
 func (s *stage) Jitter(d time.Duration) time.Duration        { return d }
 func (s *stage) Unique() (boot, seq uint64)                  { s.seq++; return 1, s.seq }
 func (s *stage) SinceClockJump() time.Duration               { return time.Hour }
+func (s *stage) Space() *space.Space                         { return &s.space }
 func (s *stage) HedgeBudget() *register.HedgeBudget          { return new(register.HedgeBudget) }
 func (s *stage) KeepLogRecord(votelog.Record)                {}
 func (s *stage) Limits() *limits.Limits                      { return &limits.Default }

@@ -3,6 +3,7 @@ package register
 import (
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
@@ -28,6 +29,8 @@ type Host interface {
 	// unshared is a hint that a majority, not counting this copy, holds only older versions.
 	Unrepaired(name string, unshared bool)
 	HedgeBudget() *HedgeBudget
+	// Space is the one that the shard is in. Only its Home and Far can differ from one call to the next.
+	Space() *space.Space
 
 	// Unique returns a pair that no server has used or will use again.
 	Unique() (boot, seq uint64)

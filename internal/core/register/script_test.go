@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
@@ -23,6 +24,8 @@ type stage struct {
 	syncs []func()
 	seq   uint64
 	kept  []votelog.Record
+
+	space space.Space
 }
 
 func (s *stage) KeepLogRecord(r votelog.Record) { s.kept = append(s.kept, r) }
@@ -36,6 +39,7 @@ func (s *stage) Remove(string)                           {}
 func (s *stage) Unrepaired(string, bool)                 {}
 func (s *stage) Load(string, func(Version))              {}
 func (s *stage) AfterSync(f func())                      { f() }
+func (s *stage) Space() *space.Space                     { return &s.space }
 func (s *stage) HedgeBudget() *HedgeBudget               { return &s.hedges }
 func (s *stage) Limits() *limits.Limits                  { return &limits.Default }
 func (s *stage) Now() time.Duration                      { return time.Second }

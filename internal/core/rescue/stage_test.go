@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
@@ -23,6 +24,8 @@ type stage struct {
 	timers []timer
 	seq    uint64
 	pages  PageTimes
+
+	space space.Space
 }
 
 type timer struct {
@@ -43,6 +46,7 @@ func (s *stage) Now() time.Duration                          { return s.now }
 func (s *stage) Jitter(d time.Duration) time.Duration        { return d }
 func (s *stage) Unique() (boot, seq uint64)                  { s.seq++; return 1, s.seq }
 func (s *stage) SinceClockJump() time.Duration               { return time.Hour }
+func (s *stage) Space() *space.Space                         { return &s.space }
 func (s *stage) HedgeBudget() *register.HedgeBudget          { return new(register.HedgeBudget) }
 func (s *stage) PageTimes() *PageTimes                       { return &s.pages }
 func (s *stage) KeepLogRecord(votelog.Record)                {}

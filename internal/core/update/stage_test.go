@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
 
@@ -25,6 +26,8 @@ type stage struct {
 	seq    uint64
 	time   uint64
 	hedges register.HedgeBudget
+
+	space space.Space
 }
 
 type timer struct {
@@ -67,6 +70,7 @@ func (s *stage) Load(name string, done func(register.Version)) {
 func (s *stage) AfterSync(f func())                 { s.After(0, f) }
 func (s *stage) After(d time.Duration, f func())    { s.timers = append(s.timers, timer{s.now + d, f}) }
 func (s *stage) KeepLogRecord(votelog.Record)       {}
+func (s *stage) Space() *space.Space                { return &s.space }
 func (s *stage) HedgeBudget() *register.HedgeBudget { return &s.hedges }
 func (s *stage) Limits() *limits.Limits             { return &limits.Default }
 func (s *stage) Now() time.Duration                 { return s.now }
