@@ -6,9 +6,10 @@
  * cuts and deaths. A save may come late, or never.
  *
  * Checked: once a time has been confirmed, no later one that two clocks share gains on the true time, since that is what
- * expires objects early. Without LEAD and AHEAD, every set clock has the true time. Progress is not checked.
- * Left out: noise and lags, stale readings (a round is atomic), several shards, changes of view, timers that drift and the
- * operator, all of which package clock's simulation has; and sweeps (sweep.pml).
+ * expires objects early. Without LEAD and AHEAD, every set clock has the true time. With WORD, a later time also gets no
+ * vote from a member that waits. Progress is not checked.
+ * Left out: noise and lags, stale readings (a round is atomic), several shards, changes of view, and timers that
+ * drift, all of which package clock's simulation has; and sweeps (sweep.pml).
  *
  * The histories:
  *   (none)    one wall clock is wrong at a time
@@ -17,7 +18,11 @@
  *   SLOW      with LEAD: any go slow while their servers run, or come slow with a newcomer, and are right after a restart
  *   AHEAD     every wall clock is ahead and believed, and each is set right at any moment
  *   AGAIN     with LEAD or AHEAD: once all are right, one wall clock at a time may go wrong
+ *   WORD      with LEAD: an operator confirms the time of any two, while the third may run on
+ *   SEEN_FAST two wall clocks go fast, and stay so over restarts, but each server has first saved that
  * Planted bugs:
+ *   NO_DENIAL      a clock that waits denies no time
+ *   TRUST_FAST     a wall clock that was fast is sure
  *   TRUST_LEAD     a saved lead is always believed
  *   TRUST_SHORT    it is believed after a short outage
  *   TRUST_STEP     a wall clock that has stepped forward is believed
@@ -69,6 +74,7 @@
 
 #define SURE 0
 #define UNSURE 1
+#define WAS_FAST 2
 #define ANY 9
 
 byte mode[N], faults;
@@ -90,6 +96,11 @@ short walls, used; /* the wall clocks' median, and the latest time that two have
 
 #define says(c, l, s) claim[i] = c; latest[i] = l; is[i] = s
 
+#ifdef TRUST_FAST
+#define wasFast false
+#else
+#define wasFast (savedLead[i] < 0)
+#endif
 #define offset (wall[i] + lead[i])
 inline update() {
 	median(walls, wall); median(used, stopped);
@@ -101,15 +112,16 @@ inline update() {
 #endif
 	:: mode[i] == RESTARTED ->
 		if
-		:: offset < stopped[i] -> says(offset, ANY, UNSURE)
+		:: offset < stopped[i] -> says(offset, (savedLed[i] || savedLead[i] < 0 -> stopped[i] : ANY), UNSURE)
+		:: offset >= stopped[i] && wasFast -> says(wall[i], MAX(wall[i] + savedLead[i], stopped[i]), WAS_FAST)
 #ifdef TRUST_LEAD
 		:: else -> says(offset, offset, SURE)
 #else
 #ifdef TRUST_SHORT
 		:: offset >= stopped[i] && wall[i] < stopped[i] -> says(offset, offset, SURE)
 #endif
-		:: wall[i] >= stopped[i] && !savedLed[i] -> says(wall[i], wall[i], SURE)
-		:: else -> says(offset, offset, UNSURE)
+		:: wall[i] >= stopped[i] && !savedLed[i] && !wasFast -> says(wall[i], wall[i], SURE)
+		:: else -> says(offset, MAX(wall[i], stopped[i]), UNSURE)
 #endif
 		fi
 	:: else -> says(offset, MAX(wall[i], time[i]), UNSURE)
@@ -146,12 +158,14 @@ inline stepTo(w) {
 inline restart(outage) {
 	faults++;
 	savedTime[i] = MAX(savedTime[i] - outage, LEAST);
-	mode[i] = RESTARTED; time[i] = 0; tentative[i] = false; skipped[i] = false; lead[i] = savedLead[i]; stopped[i] = savedTime[i];
+	mode[i] = RESTARTED; time[i] = 0; tentative[i] = false; skipped[i] = false; lead[i] = MAX(savedLead[i], 0); stopped[i] = savedTime[i];
 #if defined(RUNNING) || defined(SLOW)
 	wall[i] = 0;
 #endif
 }
 
+#define denies(a, t) (mode[a] != SET && t > latest[a] && (is[a] != UNSURE || t != claim[a]))
+#define accounted(p) (time[p] <= latest[i] || time[p] <= heard || mode[i] == RESTARTED && is[i] == UNSURE && (time[p] == claim[i] || tentative[p] && time[p] < claim[i]))
 #ifdef ANY_PEER
 #define mayTake(p) true
 #else
@@ -160,14 +174,14 @@ inline restart(outage) {
 #else
 #define borneOut(p) (wall[p] >= time[p] || wall[p] == wall[i] || mode[i] == KEPT && is[i] == SURE && claim[i] == time[p])
 #endif
-#define mayTake(p) (borneOut(p) && (time[p] <= latest[i] || time[p] <= heard) && (is[i] != SURE || time[p] >= stopped[i]))
+#define mayTake(p) (borneOut(p) && accounted(p) && (is[i] == UNSURE || time[p] >= stopped[i]))
 #endif
 #ifdef ANY_WALLS
 #define alike(a, b) true
 #else
 #define alike(a, b) (wall[a] == wall[b] || mode[a] == KEPT && mode[b] == KEPT)
 #endif
-#define agrees(a, b) (mode[a] != SET && mode[b] != SET && is[a] == SURE && is[b] == SURE && claim[a] == claim[b] && alike(a, b))
+#define agrees(a, b) (mode[a] != SET && mode[b] != SET && is[a] != UNSURE && is[b] != UNSURE && (is[a] == SURE || is[b] == SURE) && claim[a] == claim[b] && alike(a, b))
 #define noneSet (mode[0] != SET && mode[1] != SET && mode[2] != SET)
 #ifdef SOME_WALLS
 #define wallsAgree (wall[0] == wall[1] || wall[1] == wall[2] || wall[0] == wall[2])
@@ -177,7 +191,7 @@ inline restart(outage) {
 
 /* With one other heard, or both. If the median wall clock is behind too, the lead is no more than over that one. */
 inline save() {
-	fresh[i] = tentative[i]; savedTime[i] = time[i]; savedLead[i] = MAX(time[i] - wall[i], 0);
+	fresh[i] = tentative[i]; savedTime[i] = time[i]; savedLead[i] = time[i] - wall[i];
 	if
 	:: walls = MAX(wall[i], wall[j])
 	:: walls = MAX(wall[i], wall[k])
@@ -196,6 +210,17 @@ inline newcomer() {
 	setTo(time[j], false); save()
 }
 
+/* The outage is left out, though only p is heard. */
+inline word(p) {
+	time[i] = (mode[p] == SET -> stopped[i] : MIN(stopped[i], stopped[p])); time[i] = MAX(time[i], wall[i]);
+	setTo(time[i], WARY)
+}
+#ifdef NO_DENIAL
+#define votes(p) (mode[p] != SET)
+#else
+#define votes(p) (mode[p] != SET && !denies(p, time[i]))
+#endif
+
 proctype server(byte i) {
 end:
 	do :: atomic { if
@@ -205,7 +230,9 @@ end:
 	:: { faults < FAULTS && mode[i] == SET -> /* a suspension */
 		faults++; unset(); time[i]--; stopped[i]--; skipped[i] = true
 	}
-#if FIRST == 0 || defined(AGAIN)
+#ifdef SEEN_FAST
+	:: { faults < FAULTS && wall[i] == 0 && wrong < 2 && confirmed(i) -> faults++; wall[i] = STEP; save() }
+#elif FIRST == 0 || defined(AGAIN)
 #ifdef RUNNING
 #define mayStep (faults < FAULTS && wall[i] == 0 && wrong < WRONG && mode[i] != RESTARTED)
 #else
@@ -255,6 +282,11 @@ end:
 #define hasSaved(a) (mode[a] == SET && time[a] == time[i] && fresh[a])
 #define settles(a) (hasSaved(i) && hasSaved(a) || confirmed(a) && time[a] == time[i])
 	:: { mode[i] == SET && tentative[i] && (settles(j) || settles(k)) -> setTo(time[i], false) }
+#ifdef WORD
+	:: { mode[i] != SET && wall[i] == 0 && (mode[j] != SET || denies(i, time[j])) -> word(j) }
+	:: { mode[i] != SET && wall[i] == 0 && (mode[k] != SET || denies(i, time[k])) -> word(k) }
+	:: { confirmed(i) && (votes(j) || votes(k)) -> assert(time[i] <= least) }
+#endif
 #ifdef WITHOUT_ALL
 	:: { mode[i] != SET && mode[j] != SET && wall[i] == wall[j] ->
 		time[i] = MAX(stopped[i], stopped[j]); time[i] = MAX(time[i], wall[i]);

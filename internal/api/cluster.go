@@ -71,7 +71,8 @@ type Admin interface {
 	// RaiseVersions takes a step of a Raise. It is repeated with its own result until no shard is Left.
 	RaiseVersions(ctx context.Context, r Raise) (Raise, error)
 	// ConfirmTime ends a doubt about the time with this server's wall clock, if that agrees with the caller's.
-	ConfirmTime(ctx context.Context, witness time.Time) error
+	// stopped has the ids of servers that the caller knows not to be running.
+	ConfirmTime(ctx context.Context, witness time.Time, stopped []string) error
 }
 
 // Raise makes every object that is created afterwards get a version dated at Floor or later.

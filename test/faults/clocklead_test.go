@@ -86,6 +86,40 @@ func TestAnOperatorsWordEndsAColdStartsWaitWithALead(t *testing.T) {
 	}
 }
 
+// With a lead, two servers grant a lock on an operator's word, while the third runs on behind a cut. They restart beside it.
+func TestALockOutlivesAnOperatorsWordBesideAServerThatIsCutOff(t *testing.T) {
+	const ttl = 15 * time.Second
+	c := startTimed(t, "abc")
+	pair, survivor := c.all[:2], c.all[2]
+	stopPair := func() {
+		for _, s := range pair {
+			s.Kill()
+		}
+	}
+	confirm := func() error { return c.pinned(pair[0]).ConfirmTime(bounded(t)) }
+	c.gainALead()
+	time.Sleep(2 * time.Second) // so that every server has saved it
+	stopPair()
+	must(t, cluster.Isolate(bounded(t), survivor))
+	time.Sleep(ttl) // the outage that is left out
+	c.boot(pair...)
+	c.requireWait(pair[0])
+	eventually(t, "the word", confirm)
+	first, _ := c.awaitLock(ttl)
+	stopPair()
+	must(t, cluster.Heal(bounded(t), survivor))
+	c.boot(pair...)
+	db := c.pinned(survivor)
+	eventually(t, "a plain put", func() error { _, err := db.Put(bounded(t), "plain", nil); return err })
+	if !unretryingRedis(t, survivor).SetNX(bounded(t), "lock", "", ttl).Val() {
+		eventually(t, "the second word", confirm)
+		c.awaitLock(ttl)
+	}
+	if held := time.Since(first); held < ttl-50*time.Millisecond {
+		t.Errorf("a lock of %v had a second holder after %v", ttl, held)
+	}
+}
+
 // With a lead, two servers are given up. They start behind a cut all the same, and wait for the time. Then the cut heals.
 func TestServersThatWereGivenUpTurnNoClockBack(t *testing.T) {
 	c := startTimed(t, "abc")

@@ -21,6 +21,7 @@ type Standing uint8
 const (
 	sure            Standing = iota // of a set clock too, unless it is proposing
 	timed                           // sure, by the timer of a process that has had the time
+	wasFast                         // the wall clock was ahead of the cluster clock, and may still be
 	unsure                          // the wall clock may have been set while the server was down, or the machine may have been suspended
 	proposed                        // a set clock whose time has come from electByAll, and is not yet on a quorum of disks
 	proposalSaved                   // the same, and it is on this one
@@ -28,7 +29,7 @@ const (
 	vouchedProposal                 // the same, but with a lead, and its time is not yet on a quorum of disks
 )
 
-// claim gives an offset, and the latest that a peer may have if this server's clocks are not at fault.
+// claim gives an offset, and the latest that a peer may have if this server's clocks are not at fault. See peer.denies.
 func (c *Clock) claim() (offset, latest time.Duration, is Standing) {
 	wall := c.wall()
 	switch offset = wall + c.ahead; {
@@ -42,29 +43,56 @@ func (c *Clock) claim() (offset, latest time.Duration, is Standing) {
 		return offset, math.MaxInt64, unsure
 	case c.stopped <= 0:
 		return offset, math.MaxInt64, sure
+	case offset < c.stopped-Tolerance && (c.led && c.ahead > Tolerance || c.saved.Lead < 0): // an outage may have been left out, and nothing bounds this one
+		return offset, c.stopped, unsure
 	case offset < c.stopped-Tolerance || c.saved.leadUnknown():
 		return offset, math.MaxInt64, unsure
 	case c.ahead > Tolerance && (c.led || wall < c.stopped): // any part of the outage may be a step of slow wall clocks
-		return offset, offset, unsure
+		return offset, max(wall, c.stopped), unsure
+	case c.saved.Lead < 0:
+		return wall, max(wall+c.saved.Lead, c.stopped), wasFast
 	case !c.led && wall >= c.stopped: // it was just slow, and may have been set right
 		return wall, wall, sure
 	}
 	return offset, offset, sure
 }
 
+// denies reports whether an unset clock can't account for so late a time. It may have resumed from an earlier one, and stored what that dated.
+func (p peer) denies(t interval) bool {
+	claimed := p.standing == unsure && t.within(p.claim.clamp(t.from), Tolerance)
+	return !p.isSet && t.from-Tolerance > p.latest && !claimed
+}
+
+// denied reports whether any member that is heard denies a time.
+func (c *Clock) denied(t interval) bool {
+	for id, p := range c.peers {
+		if p.denies(t) && c.voters.seats(id) {
+			return true
+		}
+	}
+	return false
+}
+
 // hearLowerBound ignores one that is beyond this server's claim, which may be a time that was left behind. After a suspension it may be right.
 func (c *Clock) hearLowerBound(bound time.Duration) {
-	if _, latest, is := c.claim(); is == unsure && c.kept != 0 || bound-Tolerance <= latest {
+	if claim, latest, is := c.claim(); is == unsure && c.kept != 0 || bound-Tolerance <= max(claim, latest) {
 		c.lowerBound = max(c.lowerBound, bound)
 	}
 }
 
 // sureClaims leaves out the peers whose views this server has yet to learn. Of any majority that has been
 // replaced, one member knows it. So servers that have been replaced never take themselves for a quorum.
+//
+// A wall clock that was fast counts as far as a server bears it out that has had the time, and is sure.
 func (c *Clock) sureClaims(counts func(peer) bool) clocks {
-	claims := clocks{}
-	for id, p := range c.everyClock() {
-		if p.standing <= timed && counts(p) && c.epochs[id] <= c.voters.epochSum() {
+	claims, all, borneOut := clocks{}, c.everyClock(), time.Duration(0)
+	for _, p := range all {
+		if p.standing <= timed && (p.isSet || p.stopped > 0) {
+			borneOut = max(borneOut, p.claim.from+Tolerance)
+		}
+	}
+	for id, p := range all {
+		if (p.standing <= timed || p.standing == wasFast && p.claim.from <= borneOut) && counts(p) && c.epochs[id] <= c.voters.epochSum() {
 			claims[id] = p.claim
 		}
 	}
@@ -99,13 +127,17 @@ func (c *Clock) agreedClaim(of clocks) time.Duration {
 }
 
 // latestUsed is the latest time that the majority of a shard has reached. A server that ran on alone has used none.
+// A time beyond a quorum's claims doesn't count either, since they may have resumed without that shard.
 func (c *Clock) latestUsed() (used time.Duration) {
-	stops := clocks{}
+	stops := clocks{} // from where each stopped, to the most that the time can be now
 	for id, p := range c.everyClock() {
-		stops[id] = interval{p.stopped, p.stopped}
+		stops[id] = interval{p.stopped, max(p.claim.to, p.latest)}
 	}
 	for _, s := range stops {
-		if s.from > used && c.voters.anyMajority(stops, func(i interval) bool { return i.from <= 0 || i.from >= s.from-Tolerance }) {
+		if s.from <= used || c.voters.quorum(stops, func(i interval) bool { return i.to < s.from-Tolerance }) {
+			continue
+		}
+		if c.voters.anyMajority(stops, func(i interval) bool { return i.from <= 0 || i.from >= s.from-Tolerance }) {
 			used = s.from
 		}
 	}

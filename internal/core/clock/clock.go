@@ -69,6 +69,7 @@ type Clock struct {
 
 	saved        Saved         // the latest that was to be saved
 	vouchedUntil time.Duration // see vouched
+	knownStopped quorum.Set    // by the word that gave this time
 }
 
 // State is all that it takes to read the clock, unless HasGap.
@@ -90,15 +91,16 @@ func (s *State) At(now time.Duration) time.Duration { return now + s.Offset }
 func (s *State) Leapt(now time.Duration) bool { return s.beatAt != 0 && now-s.beatAt > maxGap }
 
 // HasGap reports whether it has Leapt, or the wall clock's offset has changed, as by a suspension or a step.
+// The clock may be nearly Tolerance behind already, so even a short suspension counts.
 func (s *State) HasGap(now, wall time.Duration) bool {
-	return s.Leapt(now) || s.beatAt != 0 && (wall-s.beatWall).Abs() > Tolerance
+	return s.Leapt(now) || s.beatAt != 0 && (wall-s.beatWall > leastLead || s.beatWall-wall > Tolerance)
 }
 
 // New resumes from what the last process saved. wall gives the wall clock's offset.
 func New(wall func() time.Duration, saved Saved, now time.Duration) *Clock {
 	c := &Clock{
 		wall: wall, peers: map[quorum.ServerID]peer{}, epochs: map[quorum.ServerID]quorum.Epoch{},
-		saved: saved, lag: saved.Lag, led: saved.Led, ahead: saved.Lead,
+		saved: saved, lag: saved.Lag, led: saved.Led, ahead: max(saved.Lead, 0),
 	}
 	c.lowerBound = saved.Time - now
 	if c.Offset, c.stopped = c.lowerBound, c.lowerBound; c.lowerBound <= 0 {
@@ -143,9 +145,12 @@ func (c *Clock) CheckGap(now time.Duration) {
 	}
 	if c.Set {
 		c.kept, c.lowerBound, c.stopped, c.ahead = c.Offset, c.Offset, c.Offset, c.Offset-c.beatWall
+		if c.ahead >= -Tolerance { // a lag is no error of the wall clock, and counts towards the gap
+			c.ahead = max(c.ahead, 0)
+		}
 	}
 	c.stopped, c.lowerBound, c.Offset = c.stopped-gap, c.lowerBound-gap, c.Offset-gap
-	c.Set, c.Confirmed, c.guess = false, false, 0
+	c.Set, c.Confirmed, c.guess, c.knownStopped = false, false, 0, nil
 	c.gapAt, c.beatAt, c.beatWall = now, now, wall
 	clear(c.peers)
 }
@@ -159,7 +164,7 @@ func (c *Clock) adjust(now time.Duration) {
 		target, set = c.start(now)
 	}
 	step := (target - c.Offset).Abs()
-	if step > Tolerance && c.proposing() {
+	if step > Tolerance && (c.proposing() || c.Set && target < c.Offset) { // to give way to a proposal must not settle it
 		c.propose()
 	}
 	if step > deadBand {

@@ -68,13 +68,21 @@ func (c *Clock) followOne(peer interval, passed time.Duration, agree bool) time.
 
 // undisputed is rule 4. A set clock that differs is outvoted only by more clocks, which are also a
 // majority of some shard. So the servers of one region are never enough, however many they are.
+//
+// A member whose clock is unset still votes on objects. So if it denies this time, that takes such a majority too.
 func (c *Clock) undisputed() bool {
-	own, set, against := c.Offset, c.setClocks(), 0
+	own, set := c.Offset, c.setClocks()
+	against := c.rivals(set)
 	agrees := func(i interval) bool { return i.within(own, Tolerance) }
+	return against == 0 && !c.denied(interval{own, own}) || 2*against < len(set) && c.voters.anyMajority(set, agrees)
+}
+
+// rivals counts the clocks that differ from this one.
+func (c *Clock) rivals(set clocks) (n int) {
 	for _, i := range set {
-		if !agrees(i) {
-			against++
+		if !i.within(c.Offset, Tolerance) {
+			n++
 		}
 	}
-	return against == 0 || 2*against < len(set) && c.voters.anyMajority(set, agrees)
+	return n
 }

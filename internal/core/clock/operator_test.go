@@ -158,7 +158,11 @@ func TestAnOperatorsWordEndsAQuorumsWaitWithALead(t *testing.T) {
 					t.Fatal("the time is confirmed")
 				}
 				bound := w.lead(hub)
-				succeed(t, hub.Confirm(fleetTime+w.now, w.timer(hub)))
+				if w.runs(w.servers[5]) {
+					succeed(t, w.confirm(hub))
+				} else {
+					w.confirmWithout(t, hub, 5, 6)
+				}
 				was := w.lead(hub)
 				if was > before+Jump*10 || was < bound-Tolerance {
 					t.Fatalf("the lead was %v, and %v unconfirmed, and is confirmed as %v", before, bound, was)

@@ -15,6 +15,7 @@ type Reading struct {
 	Cluster    time.Duration // zero unless its clock is set
 	Claim      time.Duration
 	Standing   Standing      `json:",omitempty"` // of Claim
+	Latest     time.Duration `json:",omitempty"` // that an unset clock can account for, but for an unsure Claim; zero if any
 	Stopped    time.Duration `json:",omitempty"` // the last confirmed time before its clock was unset, and its timer's since
 	LowerBound time.Duration `json:",omitempty"` // of a clock that isn't set
 	Lag        time.Duration `json:",omitempty"` // likewise; see Saved
@@ -27,17 +28,21 @@ type peer struct {
 	isSet                 bool
 	standing              Standing
 	lag, stopped, heardAt time.Duration
+	latest                time.Duration
 }
 
 // Read is for a peer to Observe.
 func (c *Clock) Read(now time.Duration) Reading {
 	c.CheckGap(now)
-	claim, _, is := c.claim()
+	claim, latest, is := c.claim()
 	r := Reading{Wall: now + c.wall(), Claim: now + claim, Standing: is, Epochs: c.voters.epochSum()}
 	if c.Set && now < c.vouchedUntil {
 		if r.Standing = vouched; c.proposing() {
 			r.Standing = vouchedProposal
 		}
+	}
+	if !c.Set && latest != math.MaxInt64 {
+		r.Latest = now + latest
 	}
 	if c.stopped > 0 {
 		r.Stopped = now + c.stopped
@@ -62,7 +67,10 @@ func (c *Clock) Observe(from quorum.ServerID, r Reading, now, least, most time.D
 	span := func(t time.Duration) interval { return interval{t + least - now, t + max(least, most) - now} }
 	p := peer{
 		wall: span(r.Wall), cluster: span(r.Cluster), claim: span(r.Claim),
-		isSet: r.Cluster > 0, standing: r.Standing, lag: r.Lag, heardAt: now,
+		isSet: r.Cluster > 0, standing: r.Standing, lag: r.Lag, heardAt: now, latest: math.MaxInt64,
+	}
+	if r.Latest > 0 {
+		p.latest = span(r.Latest).to
 	}
 	if r.Stopped > 0 {
 		p.stopped = r.Stopped - now
@@ -127,10 +135,18 @@ func (c *Clock) hearsQuorum() bool { return c.voters.quorum(c.walls(), heard) }
 
 // everyClock includes this server's.
 func (c *Clock) everyClock() map[quorum.ServerID]peer {
-	all, wall := maps.Clone(c.peers), c.wall()
-	claim, _, is := c.claim()
-	all[c.voters.selfID()] = peer{wall: interval{wall, wall}, claim: interval{claim, claim}, standing: is, stopped: c.stopped, heardAt: math.MaxInt64}
+	all := maps.Clone(c.peers)
+	all[c.voters.selfID()] = c.asPeer()
 	return all
+}
+
+func (c *Clock) asPeer() peer {
+	wall := c.wall()
+	claim, latest, is := c.claim()
+	return peer{
+		wall: interval{wall, wall}, claim: interval{claim, claim},
+		isSet: c.Set, standing: is, stopped: c.stopped, heardAt: math.MaxInt64, latest: latest,
+	}
 }
 
 // setClocks includes this server's, if it is set. A peer with no seat counts only if no member has the time,

@@ -7,7 +7,7 @@ type Saved struct {
 	Time    time.Duration // since 1970
 	Stopped time.Duration // the last confirmed time, if Time is only a lower bound that has dated updates since; or else zero
 	Lag     time.Duration // by which Time was behind the wall clock, if under a second; or if negative, behind a peer's (lag.go)
-	Lead    time.Duration // over the wall clock
+	Lead    time.Duration // over the wall clock; negative if that was fast by Tolerance or more
 	Led     bool          // that lead was the cluster's, and not just this wall clock's error
 }
 
@@ -48,7 +48,10 @@ func (c *Clock) NoteSaved(proposals uint64, now time.Duration) {
 
 // leadToSave also reports whether the lead is the cluster's. If the median wall clock bears the time out, this one is just slow.
 func (c *Clock) leadToSave() (lead time.Duration, led bool) {
-	if lead = c.Offset - c.wall(); lead <= leastLead {
+	if lead = c.Offset - c.wall(); lead <= -Tolerance {
+		return lead.Round(leastLead), false
+	}
+	if lead <= leastLead {
 		return 0, false
 	}
 	shared := c.Offset - c.walls().median().to

@@ -49,7 +49,11 @@ func (c *Clock) mayTake(peers clocks, theirs interval) bool {
 		}
 		borneOut = borneOut || p.wall.to >= theirs.from-Tolerance || p.wall.within(own, Tolerance)
 	}
-	if borneOut && theirs.from-Tolerance <= max(latest, c.latestUsed()) && (is == unsure || theirs.to >= c.stopped-Tolerance) {
+	accounted := theirs.from-Tolerance <= max(latest, c.latestUsed())
+	if c.kept == 0 && is == unsure { // a time that has run on is the claim, and a proposal may leave any part of the outage out
+		accounted = accounted || !c.asPeer().denies(theirs) || theirs.from <= claim && !c.hearsSettled(theirs.from)
+	}
+	if borneOut && accounted && (is == unsure || theirs.to >= c.stopped-Tolerance) {
 		return true
 	}
 	if passed, agree := c.claimed(); agree && theirs.within(passed, Tolerance) || c.allClaim(theirs.from) {
@@ -136,6 +140,7 @@ func (c *Clock) propose() { c.standing, c.Proposals = proposed, c.Proposals+1 }
 func (c *Clock) proposing() bool { return c.Set && c.standing != sure }
 
 // settle reports whether a set clock's time is more than a proposal. Until a quorum has saved it, old claims could undo it.
+// And the majority of any shard that hasn't could keep another time.
 func (c *Clock) settle() bool {
 	if c.standing == sure {
 		return true
@@ -145,15 +150,11 @@ func (c *Clock) settle() bool {
 		saved[c.voters.selfID()] = interval{}
 	}
 	for id, p := range c.peers {
-		switch {
-		case !p.isSet || !p.cluster.within(c.Offset, Tolerance):
-		case p.standing == proposalSaved:
+		if p.isSet && p.cluster.within(c.Offset, Tolerance) && p.standing == proposalSaved {
 			saved[id] = interval{}
-		case p.standing == sure || p.standing == vouched:
-			c.standing = sure
 		}
 	}
-	if c.voters.quorum(saved, heard) {
+	if c.hearsSettled(c.Offset) || c.voters.quorum(saved, heard) && len(c.voters.ableWithout(saved, c.knownStopped)) == 0 {
 		c.standing = sure
 	}
 	return c.standing == sure

@@ -101,6 +101,26 @@ func (v *Voters) anyMajority(cs clocks, yes func(interval) bool) bool {
 	return with > 0
 }
 
+// ableWithout lists the members that are neither present nor stopped, of the shards in which those are a majority.
+func (v *Voters) ableWithout(present clocks, stopped quorum.Set) (able quorum.Set) {
+	if v == nil {
+		return nil
+	}
+	missing := func(id quorum.ServerID) bool { _, is := present[id]; return !is && !stopped.Has(id) }
+	for _, view := range v.views {
+		if !view.Quorum(missing) {
+			continue
+		}
+		for _, id := range view.Members() {
+			if missing(id) {
+				able.Add(id)
+			}
+		}
+	}
+	slices.Sort(able)
+	return able
+}
+
 // vote returns the latest time that a quorum of the wall clocks have passed, or zero, and whether a quorum agree with it.
 func (v *Voters) vote(walls clocks) (passed time.Duration, agree bool) {
 	var times []time.Duration

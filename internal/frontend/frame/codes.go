@@ -2,6 +2,7 @@ package frame
 
 import (
 	"errors"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/frontend"
@@ -23,7 +24,15 @@ const (
 
 	AdminUnreadable = "unreadable" // nothing; api.Unreadable
 	AdminPutBack    = "put-back"   // api.Versioned; the saved value's name, as bytes
+
+	AdminTimeWithout = "time-without" // TimeWithout; nothing
 )
+
+// TimeWithout is the caller's wall clock, and the ids of servers that it knows to be stopped.
+type TimeWithout struct {
+	Time    time.Time `json:"time"`
+	Stopped []string  `json:"stopped"`
+}
 
 // codes has each kind of error. ErrFull is missing: it travels as ErrInvalid, with a flag.
 var codes = map[error]pb.Code{

@@ -195,7 +195,7 @@ func (s *Server) Restart(ctx context.Context) error { return s.Drain(ctx) }
 
 func (s *Server) SetReplicas(context.Context, int) error { return nil }
 
-func (s *Server) ConfirmTime(context.Context, time.Time) error { return nil }
+func (s *Server) ConfirmTime(context.Context, time.Time, []string) error { return nil }
 
 func (s *Server) Unreadable(context.Context) (api.Unreadable, error) { return api.Unreadable{}, nil }
 

@@ -123,12 +123,16 @@ func (w *world) setWallsRight() {
 // With a lead, they may need the runbook's other remedy: a restart of the few whose time the rest can't bear out.
 func (w *world) awaitTime() {
 	unconfirmed := func(p *process) bool { return p.node.Ready() && !p.TimeConfirmed() }
+	unset := func(p *process) bool { return unconfirmed(p) && !p.keeper.Set }
 	patientUntil := w.now + 20*time.Second
 	w.await(time.Minute, func() string {
 		procs := w.running()
 		i := slices.IndexFunc(procs, unconfirmed)
 		if i < 0 {
 			return ""
+		}
+		if waits := slices.IndexFunc(procs, unset); waits >= 0 { // one that has a time which the others deny takes no word
+			i = waits
 		}
 		missing := func(id quorum.ServerID) bool { return w.listener(id) == nil }
 		switch p := procs[i]; {
@@ -139,7 +143,7 @@ func (w *world) awaitTime() {
 			w.mark("operator confirmed the time")
 		case w.mix.Walls >= setRight && p.keeper.Status() == clock.WallsDisagree:
 			patientUntil = never
-			for _, q := range slices.DeleteFunc(slices.Clone(procs), unconfirmed) {
+			for _, q := range slices.DeleteFunc(slices.Clone(procs), unset) {
 				w.crash(q.machine, 0)
 				w.mark("restarted for a time that was refused")
 			}

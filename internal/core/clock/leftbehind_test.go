@@ -1,0 +1,159 @@
+package clock
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
+
+// resumeBehindACut gives the first two servers an operator's word, while the third runs on. It returns their lead.
+func (w *timeWorld) resumeBehindACut(t *testing.T, wrong ...time.Duration) time.Duration {
+	t.Helper()
+	w.cut = 2
+	w.outlive()
+	for i, s := range w.servers[:2] {
+		s.wrong = wrong[i]
+		w.boot(s)
+	}
+	w.requireWait(t, w.servers[0])
+	succeed(t, w.confirm(w.servers[0]))
+	w.runFor(15*time.Second, noCheck)
+	return w.lead(w.servers[0])
+}
+
+func (w *timeWorld) confirm(s *timeServer) error { return s.Confirm(fleetTime+w.now, w.timer(s)) }
+
+// confirmWithout requires that the word is refused until it says that these servers are stopped.
+func (w *timeWorld) confirmWithout(t *testing.T, s *timeServer, stopped ...quorum.ServerID) {
+	t.Helper()
+	err := w.confirm(s)
+	if missing, _ := errors.AsType[MissingError](err); !slices.Equal(missing.Servers, stopped) || s.Set {
+		t.Fatalf("while servers %v may be running, the word gives %v", stopped, err)
+	}
+	succeed(t, s.Confirm(fleetTime+w.now, w.timer(s), stopped...))
+}
+
+// setWalls gives every wall clock this error, and time for the servers to save what follows.
+func (w *timeWorld) setWalls(wrong time.Duration) {
+	for _, s := range w.servers {
+		s.wrong = wrong
+	}
+	w.runFor(15*time.Second, noCheck)
+}
+
+// After the word the first server dies, and the second loses its time as the cut heals. Its votes give the third a majority.
+func TestAServerThatRanOnJudgesNothingBesideOneThatWaits(t *testing.T) {
+	restart := func(w *timeWorld, s *timeServer) { s.wrong = 0; w.boot(s) }
+	for name, scene := range map[string]struct {
+		lead, walls time.Duration // the second is the error of the last two wall clocks at the word
+		lose        func(*timeWorld, *timeServer)
+	}{
+		"it restarts":                   {time.Hour, 0, restart},
+		"the outage outlasted the lead": {30 * time.Second, 0, restart},
+		"its fast clock is set right":   {time.Hour, time.Hour, restart},
+		"it is frozen":                  {time.Hour, 0, func(w *timeWorld, s *timeServer) { s.wakeAt = w.now + 5*time.Second; w.runFor(5*time.Second, noCheck) }},
+		"its slow clock is set right": {time.Hour, 0, func(w *timeWorld, s *timeServer) {
+			s.rest.Lead += 10 * time.Minute
+			w.boot(s)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *clockSeeds {
+				w := newTimeWorld(seed, 3)
+				second, third := w.servers[1], w.servers[2]
+				w.setWalls(scene.lead)
+				w.setWalls(scene.walls)
+				was := w.resumeBehindACut(t, 0, scene.walls)
+				w.stop(w.servers[0])
+				scene.lose(w, second)
+				w.cut = -1
+				w.hearAndSave(third, second) // the handshake
+				w.runFor(10*time.Second, w.noGain(t, was))
+				if w.confirm(third) == nil {
+					t.Fatal("the time that was left behind took an operator's word")
+				}
+				third.wrong = 0
+				w.runFor(10*time.Second, w.noGain(t, was))
+				succeed(t, w.confirm(second))
+				w.runFor(10*time.Second, w.noGain(t, was))
+				w.requireNoGain(t, was)
+			}
+		})
+	}
+}
+
+// The command times out while a disk is slow, and the operator repeats it.
+func TestNoWordThatLeavesAnOutageOutCountsBeforeItIsSaved(t *testing.T) {
+	for _, beforeOutage := range []time.Duration{0, time.Hour} {
+		w := newTimeWorld(1, 3)
+		first, slow := w.servers[0], w.servers[1]
+		w.setWalls(time.Hour)
+		w.setWalls(beforeOutage)
+		first.wrong, slow.wrong, slow.syncsIn = 0, 0, math.MaxInt
+		w.coldStart(first, slow)
+		for range 2 {
+			succeed(t, w.confirm(first))
+			w.requireWait(t, first)
+		}
+	}
+}
+
+// Two servers of six serve their shard for a minute after the others have stopped. The others resume without them, and then all start.
+func TestATimeThatAWordLeftOutIsNotElectedLater(t *testing.T) {
+	for seed := range *clockSeeds {
+		w := sixWithALead(seed)
+		rest := w.servers[:4]
+		for _, s := range rest {
+			w.stop(s)
+		}
+		w.runFor(time.Minute, noCheck)
+		w.coldStart(rest...)
+		w.confirmWithout(t, rest[0], 5, 6)
+		was := w.lead(rest[0])
+		w.runFor(10*time.Second, noCheck)
+		w.coldStart(w.servers...)
+		w.requireNoGain(t, was)
+	}
+}
+
+// Two servers of three have seen that their wall clocks are ahead of the cluster clock. Then all restart.
+func TestClocksThatWereKnownToBeFastAreNoQuorum(t *testing.T) {
+	for _, fast := range []time.Duration{3500 * time.Millisecond, time.Hour} {
+		for seed := range *clockSeeds {
+			w := newTimeWorld(seed, 3)
+			for _, s := range w.servers[:2] {
+				w.requireConfirmed(t, 10*time.Second)
+				s.wrong = fast
+			}
+			w.requireConfirmed(t, 10*time.Second)
+			w.coldStart(w.servers[:2+seed%2]...)
+			w.runFor(10*time.Second, w.rightIfConfirmed(t))
+
+			w.servers[1].wrong = 0 // one that has been set right counts again, though a member is missing
+			w.coldStart(w.servers[1:]...)
+			w.requireConfirmed(t, time.Second)
+		}
+	}
+}
+
+// Each suspension is shorter than Tolerance, and two are longer.
+func TestShortSuspensionsDoNotAddUp(t *testing.T) {
+	for suspended := 1; suspended <= 2; suspended++ {
+		w := newTimeWorld(1, 3)
+		w.requireConfirmed(t, 5*time.Second)
+		w.stop(w.servers[2])
+		for _, servers := range [][]*timeServer{w.servers[:2], w.servers[:suspended]} {
+			w.now += 700 * time.Millisecond
+			for _, s := range servers {
+				s.zero += 700 * time.Millisecond
+			}
+			w.runFor(5*time.Second, w.rightIfConfirmed(t))
+		}
+		w.boot(w.servers[2])
+		w.requireConfirmed(t, 10*time.Second)
+	}
+}
