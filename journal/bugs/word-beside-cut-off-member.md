@@ -10,6 +10,7 @@
 
 - An unset clock's reading says the latest time that it can account for, and it *denies* any later one. A clock that a member denies is confirmed only with a majority of some shard, as in a dispute. The handshake carries the reading, so it comes before any vote.
 - A proposal counts only when the members that haven't saved it are a majority of no shard. Those that ran on can then never outvote a dispute or a denial.
+- Set clocks that are no quorum give way to an earlier word. Without that, seed 2300020708 ended in a dispute of two against one, which only restarts could end.
 
 | option, each judged on paper | why not |
 | --- | --- |

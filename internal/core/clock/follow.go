@@ -7,7 +7,9 @@ func (c *Clock) follow(now time.Duration) time.Duration {
 	own, set, walls := c.Offset, c.setClocks(), c.walls()
 	passed, agree := c.voters.vote(walls)
 	target := own
-	if len(set) > 1 && !c.voters.seats(c.voters.selfID()) {
+	if word, given := c.earlierWord(set); given {
+		target = word
+	} else if len(set) > 1 && !c.voters.seats(c.voters.selfID()) {
 		delete(set, c.voters.selfID())
 		target = c.followMany(set)
 	} else if len(set) == 2 {
@@ -28,6 +30,17 @@ func (c *Clock) follow(now time.Duration) time.Duration {
 		c.first = interval{target, target}
 	}
 	return target
+}
+
+// earlierWord finds an operator's word that has left this clock's time behind. Only a quorum's time stands against one.
+func (c *Clock) earlierWord(set clocks) (offset time.Duration, given bool) {
+	offset = c.Offset
+	for id, i := range set {
+		if c.peers[id].standing == vouchedProposal && i.to < c.Offset-Tolerance {
+			offset = min(offset, i.to)
+		}
+	}
+	return offset, offset < c.Offset && !c.voters.quorum(set, func(i interval) bool { return i.within(c.Offset, Tolerance) })
 }
 
 // followMany takes a large step back with the majority of some shard. One forward ends lives early, and needs a quorum.

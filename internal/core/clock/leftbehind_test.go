@@ -120,6 +120,25 @@ func TestATimeThatAWordLeftOutIsNotElectedLater(t *testing.T) {
 	}
 }
 
+// Of five members two are dead, and two run on. The wall clock of the last steps forward, so it can't account for their time.
+func TestServersThatRanOnGiveWayToAWord(t *testing.T) {
+	for seed := range *clockSeeds {
+		w := sixWithALead(seed)
+		was := w.lead(w.servers[0])
+		w.moveTo(1, w.servers[:5]...)
+		for _, s := range w.servers[3:] {
+			w.stop(s)
+		}
+		w.servers[0].wrong = -20 * time.Second
+		w.runFor(20*time.Second, noCheck)
+		w.servers[0].wrong = 0
+		w.runFor(10*time.Second, noCheck)
+		succeed(t, w.confirm(w.servers[0]))
+		w.runFor(10*time.Second, noCheck)
+		w.requireNoGain(t, was)
+	}
+}
+
 // Two servers of three have seen that their wall clocks are ahead of the cluster clock. Then all restart.
 func TestClocksThatWereKnownToBeFastAreNoQuorum(t *testing.T) {
 	for _, fast := range []time.Duration{3500 * time.Millisecond, time.Hour} {
