@@ -26,6 +26,7 @@ After a freeze or a step back, the timer's time is a sure claim. An unset clock 
 3. With every member unset and their wall clocks agreeing, the later of those and the last time that a shard used. The first member proposes it, and it is confirmed once a quorum has saved it.
 
 Rule 2 leaves no outage out. Rule 3 may, but then nobody ran on. Where two histories look alike, the server waits.
+Later additions: a clock that waits [denies a time that it can't account for](bugs/word-beside-cut-off-member.md), and [one that was fast](bugs/known-fast-clocks-are-a-quorum.md) needs another to bear it out.
 
 ## A lead that has grown
 

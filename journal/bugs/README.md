@@ -16,6 +16,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A successor that restarts while it is behind never gets the leaver's latest writes](restarted-successor-stays-behind.md) | a developer |
 | fixed | [After every machine was suspended at once, objects can be dated by the old time](suspended-cluster-dates-by-old-time.md) | the outside check |
 | fixed | [A step that undid a part of a lead passed for an outage](part-of-a-lead-undone.md) | a tester of the fixes |
+| fixed | [After `confirm-time`, a member that was only cut off expired a lock early](word-beside-cut-off-member.md) | a tester of the fixes |
+| fixed | [Clocks that were known to be fast set the time at a cold start](known-fast-clocks-are-a-quorum.md) | the simulator |
+| fixed | [A suspension of under a second went unnoticed, and added to a lag](short-suspension-adds-to-lag.md) | the simulator |
 | fixed | [A slow pong at a cold start set the clock seconds behind](slow-reading-adds-to-lag.md) | the simulator |
 | fixed | [One bad sector stopped the rescue of a last copy](bad-sector-stops-rescue.md) | a tester of the operator's tools |
 | fixed | [A read error that passed could cost the last copies of an acknowledged value](catch-up-drops-refused-value.md) | a tester of the fixes |

@@ -23,7 +23,7 @@ The model has one size of error, and the simulator's slow clocks were right befo
 - A second word took any running peer's time. A restarted server now refuses one that is beyond its claim.
 - One peer's word let a server take the median of all its peers. It now counts only for that peer's time.
 
-**What is left.** The runbook has always required missing servers to be stopped before `confirm-time`. That now matters more. On real processes, a pair was given the word behind a cut, granted a lock of 20 s, and restarted beside the third. After a second word the lock had another holder, 3 s after the first.
+**What was left,** of which the lock has [since been fixed](word-beside-cut-off-member.md). The runbook has always required missing servers to be stopped before `confirm-time`. That now matters more. On real processes, a pair was given the word behind a cut, granted a lock of 20 s, and restarted beside the third. After a second word the lock had another holder, 3 s after the first.
 The likely cause, which was not shown, is that clocks which wait dispute nothing, so the third stayed confirmed and deleted the lock. To have their claims dispute it was not tried.
 Likewise, servers that `recover` gave up can turn the clock back, if they are given the word behind a cut and then get seats.
 
