@@ -23,6 +23,7 @@ func (r readings) Collect(out chan<- prometheus.Metric) {
 	r.ofCluster(out)
 	r.ofDisk(out)
 	r.ofPeers(out)
+	r.ofHomes(out)
 }
 
 // scrape takes labels as pairs of a name and a value.
@@ -201,4 +202,12 @@ func (r readings) ofPeers(out scrape) {
 	out.counter("theseus_peer_dropped_frames_total", "Messages to other servers that were dropped unsent.", float64(stats.Dropped))
 	out.byScope("theseus_peer_sent_bytes_total", "Bytes sent to other servers.", stats.SentInRegion, stats.SentAcrossRegions)
 	out.byScope("theseus_copied_bytes_total", "Bytes received by handovers and anti-entropy.", r.metrics.copiedInRegion.Load(), r.metrics.copiedAcrossRegions.Load())
+}
+
+func (r readings) ofHomes(out scrape) {
+	var lags map[string]time.Duration
+	r.event(func() { lags = r.node.FarLags() })
+	for name, lag := range lags {
+		out.gauge("theseus_far_copy_lag_seconds", "The age of the oldest write coordinated here that no copy outside the home has confirmed.", lag.Seconds(), "space", name)
+	}
 }

@@ -43,7 +43,7 @@ func (s *Server) ShardMap() *api.ShardMap {
 		m.views, m.servers, m.abroad = s.node.ViewsEntered(), servers, abroad
 		views = make([]quorum.View, s.node.Shards())
 		for i := range views {
-			views[i] = s.node.View(quorum.Shard(i))
+			views[i] = s.node.Coordinators(quorum.Shard(i))
 		}
 	})
 	if len(views) > 0 {

@@ -20,6 +20,7 @@ func reconfigSamples() []reconfig.Message {
 		&reconfig.Notice{}, &reconfig.Prepare{}, &reconfig.Promise{}, &reconfig.Accept{}, &reconfig.Accepted{}, &reconfig.Outbid{},
 		&reconfig.List{}, &reconfig.Listing{}, &reconfig.Fetch{}, &reconfig.Values{}, &reconfig.IsFilled{}, &reconfig.CheckView{},
 		&reconfig.IsInstalled{}, &reconfig.Hold{}, &reconfig.Holding{}, &reconfig.Forget{}, &reconfig.Decline{}, &reconfig.IsWarming{},
+		&reconfig.Refresh{}, &reconfig.Refreshed{},
 		&reconfig.Invite{}, &reconfig.Unable{}, &reconfig.HandOnLog{}, &reconfig.Unreadable{}, &reconfig.Repairs{}, &reconfig.PollTag{},
 		&reconfig.PollAnswer{}, &reconfig.Merge{}, &reconfig.Merging{}, &reconfig.Merged{}, &reconfig.ReadPage{}, &reconfig.Page{},
 		&reconfig.Included{}, &reconfig.OnlyLate{}, &reconfig.Sweep{}, &reconfig.Objections{}, &reconfig.Swept{}, &reconfig.Recall{},

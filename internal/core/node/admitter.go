@@ -9,7 +9,7 @@ import (
 )
 
 // admitter applies package admission to a server's requests. Each source has a limiter for
-// reads and one for writes, because a slow disk holds up only the writes. All four share
+// reads and one for writes, because a slow disk holds up only the writes. They all share
 // admission.TickWeight, in the order in which their requests came.
 type admitter struct {
 	*env
@@ -27,6 +27,7 @@ type source uint8
 const (
 	fromClient source = iota
 	fromRelay
+	forStoppedShard // either of those; see sourceOf
 	sources
 )
 
@@ -43,8 +44,8 @@ func (a *admitter) limiter(from source, op Op) *admission.Limiter {
 
 // all lists the limiters. Those for writes are at the odd places.
 func (a *admitter) all() [2 * sources]*admission.Limiter {
-	clients, relays := &a.limiters[fromClient], &a.limiters[fromRelay]
-	return [...]*admission.Limiter{&clients.reads, &clients.writes, &relays.reads, &relays.writes}
+	clients, relays, stopped := &a.limiters[fromClient], &a.limiters[fromRelay], &a.limiters[forStoppedShard]
+	return [...]*admission.Limiter{&clients.reads, &clients.writes, &relays.reads, &relays.writes, &stopped.reads, &stopped.writes}
 }
 
 // admit reports whether req may start at once. If it may not, the caller can

@@ -19,10 +19,11 @@ type leaver struct {
 	finalLog *finalLog
 
 	installed   quorum.Set // in this era, the members that have said that they don't need the copy
+	refreshed   quorum.Set // likewise, those that have all that it had to keep (refresh.go)
 	predecessor predecessor
 }
 
-func (lv *leaver) endEra()  { lv.installed = nil }
+func (lv *leaver) endEra()  { lv.installed, lv.refreshed = nil, nil }
 func (lv *leaver) endCopy() { lv.predecessor = predecessor{} }
 
 // predecessor is what a leaver knows of those who have taken its seat (successor.go).
@@ -58,6 +59,9 @@ func (lv *leaver) countInstalled(from quorum.ServerID, m *IsInstalled) {
 		return
 	}
 	lv.installed.Add(from)
+	if lv.keptForItsRegion() {
+		return
+	}
 	if rec.View.Current.Majority(lv.installed.Has) && !lv.awaitsSuccessor() {
 		lv.retire()
 	}

@@ -62,3 +62,6 @@ func Clash(names []string) (one, other string, found bool) {
 	}
 	return "", "", false
 }
+
+// Differ reports whether two names are known to be of different regions. An empty name is an unknown region's.
+func Differ(a, b string) bool { return a != "" && b != "" && !strings.EqualFold(a, b) }

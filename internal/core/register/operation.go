@@ -82,6 +82,7 @@ func (r *Replica) advance(o *object) {
 		}
 		o.open = slices.DeleteFunc(o.open, func(op *operation) bool { return op.ended })
 	}
+	r.advanceRegions(o)
 	o.forget(r.limits.OverwrittenBytes)
 }
 
@@ -136,7 +137,7 @@ func (r *Replica) resendLater(op *operation) {
 // resend stops relying on the nearest peers, and repeats what may have been lost.
 // An offer is never repeated: queries can collect the votes for its tag.
 func (r *Replica) resend(op *operation) {
-	o := op.object
+	o, atHome := op.object, r.hedgesAtHome(op)
 	r.noteSilence(op)
 	if r.mustRestart(op) {
 		r.startQuery(op)
@@ -146,6 +147,9 @@ func (r *Replica) resend(op *operation) {
 		inq.resends++
 	}
 	for id := range r.view.Others(r.self) {
+		if atHome && !r.beside(id) && !op.asked.Has(id) {
+			continue
+		}
 		op.asked.Add(id)
 		p := o.peer(id)
 		p.willReport = Tag{}

@@ -54,7 +54,7 @@ func (r *Replica) askNearest(op *operation) {
 
 func (r *Replica) relyOn(op *operation, id quorum.ServerID) {
 	op.asked.Add(id)
-	op.timeout = max(op.timeout, r.host.Peer(id).Timeout)
+	op.timeout = max(op.timeout, r.timeoutOf(op, id))
 }
 
 // nearestQuorum appends to buf, nearest first, the members that make a quorum
@@ -63,7 +63,7 @@ func (r *Replica) nearestQuorum(o *object, buf []quorum.ServerID, view quorum.Vi
 	has := func(id quorum.ServerID) bool { return id == r.self || already(id) }
 	var others [8]quorum.ServerID
 	buf = health.Rank(buf, slices.DeleteFunc(append(others[:0], view.Members()...), has), func(id quorum.ServerID) time.Duration {
-		delay := r.host.Peer(id).Delay(write)
+		delay := r.delayOf(id, write)
 		if !write && view.Newest().IsStandIn(id) {
 			delay *= 2 // it probably lacks the value, which a second round trip must then write back
 		}

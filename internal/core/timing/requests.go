@@ -24,6 +24,8 @@ const (
 	// PassingLag ranks a stand-in or a leaver behind a complete copy in its own region, but ahead of one in
 	// another. A stand-in has to fetch what it reads, and a leaver's reads may have to start again elsewhere.
 	PassingLag = Slack / 2
+	// Visit is how long a server keeps its links to a home open after a call to there.
+	Visit = 60 * Partition
 )
 
 // Reads and writes.

@@ -32,6 +32,9 @@ const (
 	ValueOverhead = 512 << 10
 )
 
+// ProposalRecord names the internal object that has the named object's proposal.
+func ProposalRecord(name string) string { return proposalPrefix + name }
+
 func pageName(object string, number uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(pagePrefix), number)) + object
 }

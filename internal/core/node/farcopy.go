@@ -1,0 +1,92 @@
+package node
+
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/core/update"
+)
+
+// farReply stands between a write or an update in a shard with a home, and whoever asked for it. Every way
+// in which such a call can succeed passes through here, whether it was hedged, retried, batched or overwritten.
+//
+// If the shard survives a region, the reply waits until members in two regions hold what the call has made, or what
+// has stood in its way. Otherwise the reply goes on at once, and the same wait only measures the far copy's lag.
+type farReply struct {
+	shard    *shard
+	copy     *reconfig.Copy
+	op       Op
+	name     string
+	deadline time.Duration
+	to       requester
+
+	reply   Reply
+	awaited int
+}
+
+// runWithFarCopy reports whether it has taken a request over. It refuses one that could never be
+// acknowledged before it has any effect, so that the router can try it again, or fail it as not applied.
+func (c *coordinator) runWithFarCopy(s *shard, req *Request, began time.Duration, to requester) bool {
+	if _, wrapped := to.(*farReply); wrapped || s.space.Survive == space.Spread || !req.Op.mutates() || !s.Serves() {
+		return false
+	}
+	if s.space.Survive == space.Region && !s.Copy().InTwoRegions(func(id quorum.ServerID) bool { return !c.members.peer(id).Down }) {
+		to.receiveReply(Reply{ID: req.ID, Result: register.Result{Status: register.Moved}})
+	} else {
+		c.run(s, req, began, &farReply{shard: s, op: req.Op, name: req.Name, deadline: began + req.Timeout, to: to})
+	}
+	return true
+}
+
+func (f *farReply) receiveReply(reply Reply) {
+	tag := reply.Version.Tag
+	if reply.Status != register.OK || f.shard.space.Survive == space.Zone {
+		if reply.Status == register.OK && reply.Verdict == update.Applied {
+			f.shard.node.farLag.follow(f.shard, f.name, tag)
+		}
+		f.to.receiveReply(reply)
+		return
+	}
+	reply.Version.Value = reply.Version.Value.Clone()
+	switch f.copy, f.reply, f.awaited = f.shard.Copy(), reply, 1; {
+	case f.op == Update:
+		// The far copy may have a proposal that was never chosen. After a recovery it would be, and would undo this update.
+		f.awaited++
+		f.awaitLatest(update.ProposalRecord(f.name))
+		f.awaitLatest(f.name)
+	case tag.IsZero(): // the write was overwritten, by a version that it doesn't name
+		f.awaitLatest(f.name)
+	default:
+		f.copy.AwaitTwoRegions(f.name, tag, f.deadline, f.held)
+	}
+}
+
+// awaitLatest waits for the version that a read finds, which is no older than any that the call has left on a quorum.
+func (f *farReply) awaitLatest(name string) {
+	f.shard.After(0, func() { // a callback must not call into the copy
+		if f.shard.Copy() != f.copy {
+			f.held(false)
+			return
+		}
+		f.copy.Read(name, f.copy.Entry(name).Tag, f.deadline, func(res register.Result) {
+			if res.Status == register.OK {
+				f.copy.AwaitTwoRegions(name, res.Version.Tag, f.deadline, f.held)
+			} else {
+				f.held(false)
+			}
+		})
+	})
+}
+
+// held ends one wait. To the router, a failure is as if the reply had been lost.
+func (f *farReply) held(inTwoRegions bool) {
+	if !inTwoRegions {
+		f.reply = Reply{ID: f.reply.ID, Result: register.Result{Status: register.Unknown}}
+	}
+	if f.awaited--; f.awaited == 0 {
+		f.to.receiveReply(f.reply)
+	}
+}

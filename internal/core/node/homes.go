@@ -1,0 +1,124 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// This file has the router's rules for a shard with a home. None bears on safety.
+
+// farRank puts a far copy behind every member at home but the suspects. As a coordinator it would
+// need the home for each of its rounds, and as a sequencer it would make the home's updates travel too.
+const farRank = 2 * time.Minute
+
+// homeOf is the region that has a majority of a shard with a home. That need not be its space's Home,
+// which may have just been moved. It is empty if there is none, as halfway through such a move.
+func (m *membership) homeOf(s *shard) string {
+	if s.space.Survive == space.Spread {
+		return ""
+	}
+	newest := s.View().Newest()
+	for _, id := range newest.Members {
+		if home := m.Region(id); newest.Majority(func(other quorum.ServerID) bool { return m.Region(other) == home }) {
+			return home
+		}
+	}
+	return ""
+}
+
+// Coordinators is a shard's view without its far copies, which take calls only as a last resort.
+func (n *Node) Coordinators(shard quorum.Shard) quorum.View {
+	s := n.shards.all[shard]
+	view := s.View()
+	if home := n.members.homeOf(s); home != "" {
+		for _, c := range []*quorum.Config{&view.Current, &view.Next} {
+			c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(id quorum.ServerID) bool { return n.members.Region(id) != home })
+		}
+	}
+	return view
+}
+
+// needsFarCopy reports whether a call's answer waits for a second region.
+func needsFarCopy(s *shard, op Op) bool { return s.space.Survive == space.Region && op.mutates() }
+
+// farWait is the most that a second region should add to a call.
+func (r *router) farWait(c *call) (wait time.Duration) {
+	if needsFarCopy(c.shard, c.req.Op) {
+		for _, id := range c.shard.View().Members() {
+			wait = max(wait, r.members.peer(id).Timeout)
+		}
+	}
+	return wait
+}
+
+// lateAfter is when an attempt counts against its coordinator. At home a hedge is cheap, and so comes far sooner than that.
+func (c *call) lateAfter() time.Duration {
+	if c.shard.space.Survive != space.Spread {
+		return max(c.expected, timing.Hiccup)
+	}
+	return c.expected
+}
+
+// sourceOf puts a call that is likely to wait for its deadline under a limit of its own. A cut between regions stops
+// some spaces and not others, and the calls to the first must not use up the room of the second.
+func (a *admitter) sourceOf(from source, s *shard, op Op) source {
+	if len(a.shards.spaces.All()) == 1 {
+		return from
+	}
+	view, answers := s.View(), func(id quorum.ServerID) bool { return !a.members.peer(id).Suspect }
+	if !view.Quorum(answers) {
+		return forStoppedShard
+	}
+	if needsFarCopy(s, op) {
+		home := a.members.homeOf(s)
+		if !slices.ContainsFunc(view.Members(), func(id quorum.ServerID) bool { return a.members.Region(id) != home && answers(id) }) {
+			return forStoppedShard
+		}
+	}
+	return from
+}
+
+// visits keeps links open to the servers of the homes that this server's clients visit. A call
+// that had to open one would take several round trips. So would each call to a shard's new member.
+type visits struct {
+	*env
+	latest   map[string]time.Duration // by region
+	linkedAt time.Duration
+}
+
+func (v *visits) note(home string) {
+	if home != "" && home != v.region {
+		if v.latest[home] == 0 {
+			v.linkSoon()
+		}
+		v.latest[home] = v.Now()
+	}
+}
+
+func (v *visits) linkSoon() {
+	v.linkedAt = 0
+	v.After(0, v.review)
+}
+
+// review runs at each tick.
+func (v *visits) review() {
+	now := v.Now()
+	if len(v.latest) == 0 || v.linkedAt != 0 && now-v.linkedAt < timing.Join {
+		return
+	}
+	v.linkedAt = now
+	for home, at := range v.latest {
+		if now-at > timing.Visit {
+			delete(v.latest, home)
+		}
+	}
+	for _, m := range v.members.running {
+		if v.latest[m.Region] != 0 {
+			v.host.Connect(m.ID)
+		}
+	}
+}
