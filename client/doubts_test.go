@@ -4,7 +4,7 @@ import "testing"
 
 // The last names of a listing come while it holds the client's writes back.
 func TestAListingHoldsNothingBackWhileItsLoopRuns(t *testing.T) {
-	c := &Client{}
+	c := &Client{session: &session{}}
 	l := c.newListing("p/", "")
 	l.mayHurry, l.scanned, l.rest = true, true, []string{"p/new"}
 	c.record.noteCall("p/new", state{Object: Object{Version: Version{1}}}, c.record.now())
@@ -22,7 +22,7 @@ func TestAListingHoldsNothingBackWhileItsLoopRuns(t *testing.T) {
 }
 
 func TestALongRoundOfReadsHoldsNothingBack(t *testing.T) {
-	c := &Client{}
+	c := &Client{session: &session{}}
 	before := c.record.now()
 	l := c.newListing("", "")
 	for i := range doubtsAtOnce + 1 {
@@ -34,7 +34,7 @@ func TestALongRoundOfReadsHoldsNothingBack(t *testing.T) {
 }
 
 func TestADoubtIsNotSettledWithTheVersionOfADelete(t *testing.T) {
-	c := &Client{}
+	c := &Client{session: &session{}}
 	before := c.record.now()
 	l := c.newListing("", "")
 	c.record.noteCall("ball", state{Object: Object{Version: Version{2}}, absent: true}, before)
@@ -45,7 +45,7 @@ func TestADoubtIsNotSettledWithTheVersionOfADelete(t *testing.T) {
 }
 
 func TestAFailedPageLeavesInDoubtOnlyWhatItsRetryWillNotHave(t *testing.T) {
-	l := (&Client{}).newListing("", "")
+	l := (&Client{session: &session{}}).newListing("", "")
 	before := *l
 	l.served, l.scanned = []string{"paged"}, true
 	l.undo(before, []string{"paged", "added"})

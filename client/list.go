@@ -24,12 +24,16 @@ import (
 // agrees with what this Client has seen by other calls. For that it keeps a digest of each name.
 func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		l := c.newListing(prefix, "")
+		inner, prefix, err := c.resolve(prefix)
+		if err != nil {
+			yield("", err)
+			return
+		}
+		l := inner.newListing(prefix, "")
 		defer l.view.close()
 		l.mayHurry = true
 		for more := true; more; {
-			var err error
-			if more, err = l.page(ctx, frontend.MaxPage, func(name string) bool { return yield(name, nil) }); err != nil {
+			if more, err = l.page(ctx, frontend.MaxPage, func(name string) bool { return yield(c.plain(name), nil) }); err != nil {
 				yield("", err)
 			}
 		}

@@ -30,6 +30,10 @@ type Page struct {
 // The pages make one listing, as List's do, if one Client takes each once, within ten minutes of the
 // last and beside at most 31 other such listings. Otherwise they may lack any name that was created meanwhile.
 func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int) (Page, error) {
+	inner, prefix, err := c.resolve(prefix)
+	if err != nil {
+		return Page{}, err
+	}
 	if limit <= 0 || limit > frontend.MaxPage {
 		limit = frontend.MaxPage
 	}
@@ -40,7 +44,7 @@ func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int)
 		if servers == "" && cursor != "" {
 			return Page{}, nil
 		}
-		l = c.newListing(prefix, servers)
+		l = inner.newListing(prefix, servers)
 	}
 	before, draft := *l, l.openDraft()
 	var page Page
@@ -62,6 +66,9 @@ func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int)
 		return Page{}, err
 	}
 	page.Names = slices.DeleteFunc(page.Names, draft.lacks)
+	for i, name := range page.Names {
+		page.Names[i] = c.plain(name)
+	}
 	return page, nil
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -9,10 +10,12 @@ import (
 	"time"
 
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // maxShards bounds the memory that a shard map can ask for.
-const maxShards = 1 << 16
+const maxShards = space.MaxAllShards
 
 // WithRouting makes the client keep a connection to each server of its region, and
 // send each request straight to the one that holds the object. That saves a hop. It
@@ -38,6 +41,34 @@ type router struct {
 type routeTable struct {
 	byShard []*link // nil where no holder is known
 	links   []*link
+	spaces  map[string]*pb.Space
+}
+
+// shardOf returns false if the table lacks the name's space.
+func (t *routeTable) shardOf(qualified []byte) (shard int, ok bool) {
+	in, name := "", qualified
+	if bytes.HasPrefix(qualified, []byte(space.Prefix)) {
+		var plain string
+		in, plain = space.Split(string(qualified))
+		name = qualified[len(qualified)-len(plain):]
+	}
+	sp, ok := t.spaces[in]
+	return int(sp.GetFirst()) + shardOf(name, int(sp.GetShards())), ok
+}
+
+// grown returns a copy of t, which may be nil, with room for the spaces that a map adds.
+func (t *routeTable) grown(delta *pb.ShardMap) *routeTable {
+	next := &routeTable{spaces: map[string]*pb.Space{}}
+	if t != nil {
+		next.byShard, next.spaces = slices.Clone(t.byShard), maps.Clone(t.spaces)
+	}
+	for _, sp := range append(delta.Spaces, &pb.Space{Shards: delta.Shards}) {
+		if end := uint64(sp.First) + uint64(sp.Shards); sp.Shards > 0 && end <= maxShards {
+			next.spaces[sp.Name] = sp
+			next.byShard = append(next.byShard, make([]*link, max(0, int(end)-len(next.byShard)))...)
+		}
+	}
+	return next
 }
 
 // connectionFor returns the connection for an attempt at req. previous is that of
@@ -58,7 +89,10 @@ func (r *router) pick(name []byte, avoid *conn) *conn {
 		return nil
 	}
 	r.probeMain(time.Now())
-	shard := shardOf(name, len(t.byShard))
+	shard, known := t.shardOf(name)
+	if !known {
+		return nil
+	}
 	if cn := t.byShard[shard].usable(); cn != nil && cn != avoid {
 		return cn
 	}
@@ -78,7 +112,11 @@ func (r *router) bypasses(name string, cn *conn) bool {
 	if t == nil {
 		return false
 	}
-	holder := t.byShard[shardOf([]byte(name), len(t.byShard))].usable()
+	shard, known := t.shardOf([]byte(name))
+	if !known {
+		return false
+	}
+	holder := t.byShard[shard].usable()
 	return holder != nil && holder != cn
 }
 
@@ -110,10 +148,9 @@ func (r *router) apply(from *conn, delta *pb.ShardMap) {
 	}
 	type identity struct{ id, address string }
 	known := map[identity]*link{}
-	t := &routeTable{byShard: make([]*link, delta.Shards)}
 	old := r.table.Load()
+	t := old.grown(delta)
 	if old != nil {
-		copy(t.byShard, old.byShard)
 		for _, l := range old.links {
 			known[identity{l.server.Id, l.server.Address}] = l
 		}
@@ -124,7 +161,7 @@ func (r *router) apply(from *conn, delta *pb.ShardMap) {
 			known[who] = r.newLink(&pb.Server{Id: who.id, Address: who.address}, old != nil)
 		}
 		for _, shard := range route.Shards {
-			if shard < delta.Shards {
+			if shard < uint32(len(t.byShard)) {
 				t.byShard[shard] = known[who]
 			}
 		}

@@ -26,6 +26,8 @@ var (
 	// ErrFull means that a write was not applied, because a server has no room for it.
 	// Reads and deletes still work. It matches ErrInvalid too.
 	ErrFull = api.ErrFull
+	// ErrNoSuchSpace means that the cluster has no space of the name that was given to Space. It matches ErrInvalid too.
+	ErrNoSuchSpace = api.ErrNoSpace
 	// ErrConditionFailed means that a write changed nothing, because its condition
 	// did not hold. The error is a *ConditionError.
 	ErrConditionFailed = api.ErrConditionFailed

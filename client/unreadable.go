@@ -28,13 +28,17 @@ func (c *Client) Unreadable(ctx context.Context, server ServerStatus) (Unreadabl
 // It fails with ErrConditionFailed unless the object is still at that version, as Unreadable gave it, and no member can read it.
 // It fails with ErrNotFound if no such value is saved.
 func (c *Client) PutBack(ctx context.Context, name, version string) (from string, err error) {
+	_, qualified, err := c.resolve(name)
+	if err != nil {
+		return "", err
+	}
 	var saved []byte
-	err = c.admin(ctx, frame.AdminPutBack, api.Versioned{Name: []byte(name), Version: version}, &saved)
+	err = c.admin(ctx, frame.AdminPutBack, api.Versioned{Name: []byte(qualified), Version: version}, &saved)
 	switch { // these two reach a client without their text
 	case errors.Is(err, ErrConditionFailed):
 		err = fmt.Errorf("%w: %q is not at that version, or can be read again; nothing was changed", err, name)
 	case errors.Is(err, ErrNotFound):
 		err = fmt.Errorf("%w: no earlier value of %q is saved, so write or delete the object; nothing was changed", err, name)
 	}
-	return string(saved), err
+	return c.plain(string(saved)), err
 }

@@ -9,7 +9,7 @@ import (
 
 func TestABusyServerIsNotTakenForOneThatIsCutOff(t *testing.T) {
 	for _, busy := range []bool{true, false} {
-		cn, failing := &conn{client: &Client{}}, false
+		cn, failing := &conn{client: &Client{session: &session{}}}, false
 		if busy {
 			cn.observe(pb.Code_CODE_OK, time.Second)
 		}

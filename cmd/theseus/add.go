@@ -13,7 +13,7 @@ import (
 )
 
 func init() {
-	var r remote
+	r := remote{onNames: true}
 	var w writeFlags
 	cmd := &cobra.Command{
 		Use:   "add NAME DELTA",

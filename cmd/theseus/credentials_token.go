@@ -23,6 +23,7 @@ func tokenCommand() *cobra.Command {
 		Use:   "token DIR",
 		Short: "Sign a token, with DIR/token.key",
 		Example: `  theseus credentials token creds --subject headset-17 --read plaza/ --write plaza/avatars/17/
+  theseus credentials token creds --subject headset-18 --space paris --read '' --write '{plaza}/'
   theseus credentials token creds --subject prometheus --monitor --ttl 2160h
   theseus credentials token creds --subject backend --read '' --write '' --limit connections=200`,
 		Args: operands(1, 1),
@@ -48,6 +49,7 @@ func tokenCommand() *cobra.Command {
 	f.StringVar(&grant.Subject, "subject", "", "who it is for; limits count by subject")
 	f.StringArrayVar(&grant.Read, "read", nil, "may get, watch and list names with this prefix ('' for all); repeatable")
 	f.StringArrayVar(&grant.Write, "write", nil, "may put and delete names with this prefix ('' for all); repeatable")
+	f.StringSliceVar(&grant.Spaces, "space", nil, "the spaces in which --read and --write apply (default: only the one called default); repeatable")
 	f.BoolVar(&grant.Monitor, "monitor", false, "may see status and metrics")
 	f.BoolVar(&grant.Admin, "admin", false, "may do anything")
 	f.DurationVar(&life, "ttl", time.Hour, "how long it lasts")

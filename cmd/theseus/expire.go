@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	var r remote
+	r := remote{onNames: true}
 	var w writeFlags
 	cmd := &cobra.Command{
 		Use:   "expire NAME TTL|never",

@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	var r remote
+	r := remote{onNames: true}
 	var place bool
 	cmd := &cobra.Command{
 		Use:   "get NAME",

@@ -13,7 +13,7 @@ import (
 )
 
 func init() {
-	r := remote{pinned: true}
+	r := remote{pinned: true, onNames: true}
 	r.call(&cobra.Command{
 		Use:   "inspect NAME",
 		Short: "Show which servers hold an object, and what each has",

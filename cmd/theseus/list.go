@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	var r remote
+	r := remote{onNames: true}
 	r.verb(&cobra.Command{
 		Use:   "list [PREFIX]",
 		Short: "Print the names that start with a prefix, one a line",

@@ -14,7 +14,7 @@ import (
 )
 
 func init() {
-	var r remote
+	r := remote{onNames: true}
 	var w writeFlags
 	cmd := &cobra.Command{
 		Use:   "put NAME [VALUE]",

@@ -13,7 +13,7 @@ import (
 )
 
 func init() {
-	r := remote{pinned: true, timeout: 15 * time.Second}
+	r := remote{pinned: true, onNames: true, timeout: 15 * time.Second}
 	r.call(&cobra.Command{
 		Use:   "put-back NAME VERSION",
 		Short: "Give an object that nobody can read its last saved value",

@@ -42,6 +42,9 @@ type remote struct {
 	login
 	// pinned verbs ask the servers that were named, and no others.
 	pinned bool
+	// onNames verbs take --space.
+	onNames bool
+	space   string
 }
 
 type action func(ctx context.Context, c *client.Client, args []string) error
@@ -55,6 +58,9 @@ func (r *remote) verb(cmd *cobra.Command, run action) {
 	f.BoolVar(&r.json, "json", false, "print JSON")
 	if !r.pinned {
 		f.StringVar(&r.region, "region", "", "use this region's servers (default: that of the first to answer)")
+	}
+	if r.onNames {
+		f.StringVar(&r.space, "space", "", "the space that the names are in (default: the default space); see 'theseus space list'")
 	}
 	cmd.ValidArgsFunction = r.complete
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -105,7 +111,7 @@ func (r *remote) dial(ctx context.Context) (*client.Client, error) {
 		c.Close()
 		return nil, err
 	}
-	return c, nil
+	return c.Space(r.space), nil
 }
 
 func warn(message string) { fmt.Fprintln(os.Stderr, "theseus: warning:", message) }
@@ -152,6 +158,8 @@ func withAdvice(err error) error {
 		return exitError{fmt.Errorf("%w\nGive the cluster's ca.pem with --ca, and a token with --token-file or THESEUS_TOKEN; see 'theseus credentials'", err), exitRefused}
 	case errors.Is(err, client.ErrDenied):
 		return exitError{err, exitRefused}
+	case errors.Is(err, client.ErrNoSuchSpace):
+		return fmt.Errorf("%w\nNothing was changed. See 'theseus space list'", err)
 	case errors.Is(err, client.ErrFull):
 		return exitError{err, exitUnavailable}
 	case errors.Is(err, client.ErrUnknown):

@@ -53,6 +53,10 @@ type Hints struct {
 
 // ValidatePlace checks that all the names which start with prefix are in one place.
 func ValidatePlace(prefix string) error {
+	prefix = Plain(prefix)
+	if strings.HasPrefix(prefix, ReservedPrefix) {
+		return errReserved
+	}
 	if len(prefix) > MaxName {
 		return fmt.Errorf("%w: a prefix is at most %d bytes, not %d", ErrInvalid, MaxName, len(prefix))
 	}

@@ -1,8 +1,11 @@
 package api
 
+import "github.com/theseus-mem/theseus/internal/core/space"
+
 // ShardMap says which servers of one region can coordinate each shard without a
 // relay. It is a hint, and may be out of date. It never changes once it is made.
 type ShardMap struct {
+	Spaces  *space.Table
 	Holders [][]*Member // by shard, in order of id; empty if the region has none
 	// Relays has the map's own server for each shard that is known to be held only in other regions. It may be nil.
 	Relays []*Member
@@ -11,6 +14,9 @@ type ShardMap struct {
 // Route is where a client that routes is sent for a shard, or nil. Without a relay it would keep its
 // last route, and go on dialling that server after it had retired.
 func (m *ShardMap) Route(shard int) *Member {
+	if shard >= len(m.Holders) { // of a space that is newer than the map
+		return nil
+	}
 	if holder := m.Holder(shard); holder != nil || m.Relays == nil {
 		return holder
 	}

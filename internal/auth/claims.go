@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,14 +33,14 @@ func parseClaims(text []byte) (*verified, error) {
 	v := new(verified)
 	err := parseObject(text, true, map[string]func([]byte) error{
 		"sub": into(&v.Subject), "exp": intoTime(&v.Expires), "nbf": intoTime(&v.notBefore),
-		"read": intoPrefixes(&v.Read), "write": intoPrefixes(&v.Write),
+		"read": intoList(&v.Read, "prefix"), "write": intoList(&v.Write, "prefix"), "spaces": intoList(&v.Spaces, "space"),
 		"monitor": into(&v.Monitor), "admin": into(&v.Admin), "limits": v.Limits.parse,
 	})
 	if err == nil && (v.Subject == "" || v.Expires.IsZero()) {
 		err = errors.New("a token needs the claims sub and exp")
 	}
 	v.Limits = v.Limits.filled(v.Admin)
-	return v, err
+	return v, cmp.Or(err, v.checkSpaces())
 }
 
 // parse refuses a limit that it doesn't know, since ignoring a misspelt one would lift it.
@@ -106,17 +107,17 @@ func intoTime(t *time.Time) func([]byte) error {
 	}
 }
 
-func intoPrefixes(prefixes *[]string) func([]byte) error {
+func intoList(list *[]string, of string) func([]byte) error {
 	return func(text []byte) error {
 		var given []*string
 		if err := json.Unmarshal(text, &given); err != nil {
 			return errors.New("it must be a list of strings")
 		}
-		for _, prefix := range given {
-			if prefix == nil {
-				return errors.New("null is not a prefix")
+		for _, item := range given {
+			if item == nil {
+				return fmt.Errorf("null is not a %s", of)
 			}
-			*prefixes = append(*prefixes, *prefix)
+			*list = append(*list, *item)
 		}
 		return nil
 	}

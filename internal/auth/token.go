@@ -9,6 +9,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 const (
@@ -48,6 +50,7 @@ type Grant struct {
 	Expires time.Time `json:"-"`
 	Read    []string  `json:"read,omitempty"`
 	Write   []string  `json:"write,omitempty"`
+	Spaces  []string  `json:"spaces,omitempty"` // where Read and Write apply; none means the default space
 	Monitor bool      `json:"monitor,omitempty"`
 	Admin   bool      `json:"admin,omitempty"`
 	Limits  Limits    `json:"limits,omitzero"`
@@ -60,16 +63,37 @@ type claims struct {
 }
 
 func (g *Grant) allows(right Right, name string) bool {
-	covers := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
 	switch right {
 	case Monitor:
 		return g.Admin || g.Monitor
 	case Read:
-		return g.Admin || slices.ContainsFunc(g.Read, covers)
+		return g.Admin || g.covers(g.Read, name)
 	case Write:
-		return g.Admin || slices.ContainsFunc(g.Write, covers)
+		return g.Admin || g.covers(g.Write, name)
 	}
 	return g.Admin || right == Holder || right == Anyone
+}
+
+// covers matches prefixes against the name within its space, so no prefix leads out of the grant's spaces.
+func (g *Grant) covers(prefixes []string, qualified string) bool {
+	in, name := space.Split(qualified)
+	return g.reaches(in) && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+func (g *Grant) reaches(in string) bool {
+	return g.Admin || len(g.Spaces) == 0 && in == "" || slices.Contains(g.Spaces, cmp.Or(in, space.Default))
+}
+
+func (g *Grant) checkSpaces() error {
+	if g.Admin && len(g.Spaces) > 0 {
+		return errors.New("an administrator's token reaches every space, so it can't name any")
+	}
+	for _, name := range g.Spaces {
+		if err := space.CheckName(name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Sign makes a token.
@@ -79,6 +103,9 @@ func Sign(key ed25519.PrivateKey, g Grant) (string, error) {
 	}
 	if time.Until(g.Expires) > maxLife {
 		return "", errors.New("a token lasts for ten years at most")
+	}
+	if err := g.checkSpaces(); err != nil {
+		return "", err
 	}
 	for _, text := range slices.Concat(g.Read, g.Write, []string{g.Subject}) {
 		if !utf8.ValidString(text) { // JSON would turn it into another

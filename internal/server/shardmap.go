@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // shardMapper keeps the latest shard map, and what it was made from.
@@ -36,18 +37,20 @@ func (s *Server) ShardMap() *api.ShardMap {
 		}
 	}
 	var views []quorum.View
+	var spaces *space.Table
 	s.event(func() {
-		if m.latest != nil && m.views == s.node.ViewsEntered() && maps.Equal(m.servers, servers) && maps.Equal(m.abroad, abroad) {
+		if spaces = s.node.Spaces(); m.latest != nil && m.latest.Spaces == spaces && m.views == s.node.ViewsEntered() && maps.Equal(m.servers, servers) && maps.Equal(m.abroad, abroad) {
 			return
 		}
 		m.views, m.servers, m.abroad = s.node.ViewsEntered(), servers, abroad
-		views = make([]quorum.View, s.node.Shards())
+		views = make([]quorum.View, spaces.Shards())
 		for i := range views {
 			views[i] = s.node.Coordinators(quorum.Shard(i))
 		}
 	})
 	if len(views) > 0 {
 		m.latest = mapShards(views, servers)
+		m.latest.Spaces = spaces
 		if self, listed := servers[s.store.ID()]; listed {
 			m.latest.Relays = relays(views, abroad, &self)
 		}

@@ -34,7 +34,7 @@ type TimeWithout struct {
 	Stopped []string  `json:"stopped"`
 }
 
-// codes has each kind of error. ErrFull is missing: it travels as ErrInvalid, with a flag.
+// codes has each kind of error. ErrFull and ErrNoSpace are missing: each travels as ErrInvalid, with a flag.
 var codes = map[error]pb.Code{
 	api.ErrNotFound:        pb.Code_CODE_NOT_FOUND,
 	api.ErrConditionFailed: pb.Code_CODE_CONDITION_FAILED,
@@ -56,6 +56,7 @@ func SetError(res *pb.Response, err error) {
 	if res.Full = kind == api.ErrFull; res.Full {
 		kind = api.ErrInvalid
 	}
+	res.NoSuchSpace = kind == api.ErrInvalid && errors.Is(err, api.ErrNoSpace)
 	res.Code, res.NotReady = codes[kind], kind == api.ErrUnavailable && errors.Is(err, api.ErrNotReady)
 	if kind != api.ErrNotFound {
 		res.Error = err.Error()
@@ -74,6 +75,8 @@ func Error(res *pb.Response) error {
 	case pb.Code_CODE_INVALID:
 		if res.Full {
 			return &remoteError{api.ErrFull, res.Error}
+		} else if res.NoSuchSpace {
+			return &remoteError{api.ErrNoSpace, res.Error}
 		}
 	}
 	for kind, code := range codes {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/frontend/native"
 	"github.com/theseus-mem/theseus/internal/frontend/watch"
 	"github.com/theseus-mem/theseus/internal/loop"
@@ -105,6 +106,7 @@ func (c *Cluster) Hold(holders ...*Server) {
 	for _, s := range holders {
 		m.Holders = append(m.Holders, []*api.Member{&s.Member})
 	}
+	m.Spaces = space.NewTable(api.Space{Shards: len(m.Holders)})
 	c.shardMap.Store(m)
 }
 

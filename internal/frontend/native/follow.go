@@ -3,11 +3,13 @@ package native
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -25,15 +27,27 @@ const (
 	maxDwell = 30 * time.Second
 )
 
-// place identifies a hash tag. It is the half of the tag's hash that decides the shard.
-type place uint32
-
-func placeOf(name string) (p place, ok bool) {
-	tag := quorum.HashTag(name)
-	return place(quorum.HashName(tag) >> 32), tag != ""
+// place identifies a hash tag in a space.
+type place struct {
+	space string
+	hash  uint32 // the half of the tag's hash that decides the shard
 }
 
-func (p place) shard(m *api.ShardMap) int { return int(uint64(p) * uint64(len(m.Holders)) >> 32) }
+func placeOf(qualified string) (p place, ok bool) {
+	in, name := space.Split(qualified)
+	tag := quorum.HashTag(name)
+	return place{in, uint32(quorum.HashName(tag) >> 32)}, tag != ""
+}
+
+// holders returns those of the place's shard, and the one to send clients to. It has none while the map lacks its space.
+func (p place) holders(m *api.ShardMap) (all []*api.Member, chosen *api.Member) {
+	in := m.Spaces.Named(p.space)
+	if in == nil {
+		return nil, nil
+	}
+	shard := in.First + int(uint64(p.hash)*uint64(in.Shards)>>32)
+	return m.Holders[shard], m.Holder(shard)
+}
 
 // follower is the part of a session that follows its client's place.
 type follower struct {
@@ -100,6 +114,7 @@ func (s *session) noteName(name string) {
 
 func (s *session) enter(p place) {
 	s.leavePlace()
+	p.space = strings.Clone(p.space) // or the crowd would keep a whole name
 	f := &s.follower
 	f.crowd, f.since, f.streak = s.frontend.crowds.join(p), time.Now(), 0
 }
@@ -123,8 +138,7 @@ func (s *session) evict() {
 func (s *session) locate() (changed bool) {
 	f, m := &s.follower, s.shardMap
 	first, spilled := f.first, f.spilled
-	shard := f.crowd.place.shard(m)
-	holders := m.Holders[shard]
+	holders, holder := f.crowd.place.holders(m)
 	if self := slices.IndexFunc(holders, func(h *api.Member) bool { return h.ID == s.picture.self.Id }); self >= 0 {
 		f.resident = f.resident || f.crowd.admit()
 		if f.first, f.spilled = holders[self], !f.resident; f.spilled {
@@ -133,7 +147,7 @@ func (s *session) locate() (changed bool) {
 	} else {
 		// A client that was resident here, or is on its way, goes wherever its place goes.
 		s.evict()
-		if holder := m.Holder(shard); f.first != nil || holder != nil && f.crowd.invite() {
+		if f.first != nil || holder != nil && f.crowd.invite() {
 			f.first = holder
 		}
 		f.spilled = false
@@ -176,22 +190,22 @@ type cookie struct {
 	spilled bool
 }
 
+// cookieSize leaves out the name of the space, which is all the rest.
 const cookieSize = 4 + 2 + 1
 
 func (c cookie) encode() []byte {
-	b := binary.BigEndian.AppendUint32(make([]byte, 0, cookieSize), uint32(c.place))
+	b := binary.BigEndian.AppendUint32(make([]byte, 0, cookieSize), c.place.hash)
 	b = binary.BigEndian.AppendUint16(b, uint16(c.dwell.Milliseconds()))
-	if c.spilled {
-		return append(b, 1)
+	if b = append(b, 0); c.spilled {
+		b[6] = 1
 	}
-	return append(b, 0)
+	return append(b, c.place.space...)
 }
 
-// parseCookie ignores bytes after those that it knows, which leaves room for more.
 func parseCookie(b []byte) (c cookie, ok bool) {
-	if len(b) < cookieSize {
+	if len(b) < cookieSize || len(b) > cookieSize+space.MaxName {
 		return c, false
 	}
 	dwell := time.Duration(binary.BigEndian.Uint16(b[4:])) * time.Millisecond
-	return cookie{place(binary.BigEndian.Uint32(b)), min(dwell, maxDwell), b[6] == 1}, true
+	return cookie{place{string(b[cookieSize:]), binary.BigEndian.Uint32(b)}, min(dwell, maxDwell), b[6] == 1}, true
 }

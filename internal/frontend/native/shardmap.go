@@ -2,6 +2,7 @@ package native
 
 import (
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/auth"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -34,17 +35,23 @@ func (s *session) sendRoutes(old *api.ShardMap) {
 	if !s.routes || s.shardMap == nil {
 		return
 	}
-	if delta := mapDelta(old, s.shardMap); len(delta.Routes) > 0 {
+	if delta := mapDelta(old, s.shardMap, s.pass); len(delta.Routes)+len(delta.Spaces) > 0 {
 		s.out.send(&pb.Response{ShardMap: delta})
 	}
 }
 
 // mapDelta lists the shards whose holder in m is not the one in old, which may be nil.
+// It names only those new spaces that pass reaches.
 //
 // It never withdraws a route. A server that is cut off believes that all the others
 // are dead, and must not talk its clients out of using them.
-func mapDelta(old, m *api.ShardMap) *pb.ShardMap {
-	delta := &pb.ShardMap{Shards: uint32(len(m.Holders)), Places: true}
+func mapDelta(old, m *api.ShardMap, pass *auth.Pass) *pb.ShardMap {
+	delta := &pb.ShardMap{Shards: uint32(m.Spaces.Named("").Shards), Places: true}
+	for _, sp := range m.Spaces.All()[1:] {
+		if (old == nil || old.Spaces.Named(sp.Name) == nil) && pass.Reaches(sp.Name) {
+			delta.Spaces = append(delta.Spaces, &pb.Space{Name: sp.Name, First: uint32(sp.First), Shards: uint32(sp.Shards)})
+		}
+	}
 	routes := map[*api.Member]*pb.Route{}
 	for shard := range m.Holders {
 		holder := m.Route(shard)

@@ -52,9 +52,9 @@ type call struct {
 	number  uint64
 	name    string
 	args    [][]byte
-	keys    []string
-	width   int // how many of the keys it works on at once
-	size    int // of the arguments
+	keys    []string // qualified
+	width   int      // how many of the keys it works on at once
+	size    int      // of the arguments
 
 	after  []*call       // what it waits for
 	oldest chan struct{} // closed when every earlier reply has been written
@@ -71,11 +71,15 @@ type sharedRead struct {
 	covers uint64
 }
 
-// submit waits for room in the window, and starts the command. It returns false
-// if there is no memory for the command, even with nothing else under way.
-func (s *session) submit(name string, cmd command, args [][]byte) bool {
+// submit waits for room in the window, and starts the command. It fails if a key is
+// reserved, or if there is no memory for the command, even with nothing else under way.
+func (s *session) submit(name string, cmd command, args [][]byte) error {
+	keys, err := s.database.qualify(cmd.keysOf(args))
+	if err != nil {
+		return err
+	}
 	p := &s.pipeline
-	c := &call{session: s, name: name, keys: cmd.keysOf(args), oldest: make(chan struct{}), done: make(chan struct{})}
+	c := &call{session: s, name: name, keys: keys, oldest: make(chan struct{}), done: make(chan struct{})}
 	c.width = min(len(c.keys), windowKeys)
 	c.size = c.width * goroutineCost
 	for _, arg := range args {
@@ -84,7 +88,7 @@ func (s *session) submit(name string, cmd command, args [][]byte) bool {
 	p.awaitRoom(c.width, c.size)
 	if !s.account.Take(c.size) {
 		if p.drain(); !s.account.Take(c.size) {
-			return false
+			return frontend.ErrBusy
 		}
 	}
 	for _, arg := range args {
@@ -94,7 +98,7 @@ func (s *session) submit(name string, cmd command, args [][]byte) bool {
 		go s.answer(c)
 	}
 	go c.run(cmd.run)
-	return true
+	return nil
 }
 
 func (p *pipeline) awaitRoom(keys, argBytes int) {

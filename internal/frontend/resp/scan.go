@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/frontend"
 )
 
@@ -61,12 +62,17 @@ func (s *session) scan(args [][]byte) any {
 	ctx, cancel := context.WithTimeout(context.Background(), frontend.Timeout)
 	defer cancel()
 	prefix, _ := literalPrefix(pattern)
+	prefix, err := api.Qualify(s.database.space, prefix)
+	if err != nil {
+		return err
+	}
 	page, err := frontend.List(ctx, s.objects, prefix, cursor, int(min(max(limit, minPage), frontend.MaxPage)))
 	if err != nil {
 		return err
 	}
 	var names []any
 	for _, name := range page.Names {
+		name = api.Plain(name)
 		if ok, err := s.match(pattern, name); err != nil {
 			return err
 		} else if ok {

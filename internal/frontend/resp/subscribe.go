@@ -11,15 +11,12 @@ import (
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
-const (
-	keyspace = "__keyspace@0__:"
-	// anyKeyspace is how patterns often start, to cover every database.
-	anyKeyspace = "__keyspace@*__:"
-)
+// A channel has a database's number between these, and then a key.
+const keyspaceStart, keyspaceEnd = "__keyspace@", "__:"
 
 var (
-	errChannel = invalid("the only channels are %sKEY", keyspace)
-	errPattern = invalid("a pattern must name one key, or start with a place, as %s{plaza}/* does", keyspace)
+	errChannel = invalid("the only channels are %s, with a space's number for the 0", database{}.channel("KEY"))
+	errPattern = invalid("a pattern must name one key, or start with a place, as %s does", database{}.channel("{plaza}/*"))
 	errTooMany = invalid("a connection has at most %d subscriptions", frontend.MaxWatches)
 )
 
@@ -35,10 +32,11 @@ type topic struct {
 // that, any change is followed by a notification, or else by the end of the connection.
 type subscription struct {
 	topic
-	keys  string // the key, or a pattern for keys
-	feed  feed
-	news  wait.Signal
-	ended chan struct{}
+	database database
+	keys     string // the key, or a pattern for keys
+	feed     feed
+	news     wait.Signal
+	ended    chan struct{}
 }
 
 func (sub *subscription) cost() int { return goroutineCost + len(sub.text) }
@@ -104,13 +102,26 @@ func (s *session) openAll(args [][]byte, isPattern bool) (map[topic]*subscriptio
 	return fresh, nil
 }
 
-func (s *session) open(t topic) (sub *subscription, err error) {
-	keys, ok := strings.CutPrefix(t.text, keyspace)
-	if !ok && t.isPattern {
-		keys, ok = strings.CutPrefix(t.text, anyKeyspace)
+// parseTopic goes by the topic's own number, as Redis does. Patterns often have a * there, which stands for the selected database.
+func (s *session) parseTopic(t topic) (db database, keys string, err error) {
+	rest, started := strings.CutPrefix(t.text, keyspaceStart)
+	number, keys, ended := strings.Cut(rest, keyspaceEnd)
+	switch _, numbered := integer([]byte(number)); {
+	case !started || !ended || len(keys) > maxPattern || !numbered && !(t.isPattern && number == "*"):
+		return db, "", errChannel
+	case numbered:
+		db, err = s.findDatabase(number)
+		return db, keys, err
+	case s.unselected:
+		return db, "", errUnselected
 	}
-	if !ok || len(keys) > maxPattern {
-		return nil, errChannel
+	return s.database, keys, nil
+}
+
+func (s *session) open(t topic) (sub *subscription, err error) {
+	db, keys, err := s.parseTopic(t)
+	if err != nil {
+		return nil, err
 	}
 	name, oneKey := keys, true
 	if t.isPattern {
@@ -119,7 +130,10 @@ func (s *session) open(t topic) (sub *subscription, err error) {
 	if !oneKey && api.ValidatePlace(name) != nil {
 		return nil, errPattern
 	}
-	sub = &subscription{topic: t, keys: keys, news: wait.NewSignal(), ended: make(chan struct{})}
+	if name, err = api.Qualify(db.space, name); err != nil {
+		return nil, err
+	}
+	sub = &subscription{topic: t, database: db, keys: keys, news: wait.NewSignal(), ended: make(chan struct{})}
 	if !s.watching.Take(sub.cost()) {
 		return nil, frontend.ErrNoRoomToWatch
 	}
@@ -174,16 +188,16 @@ func (s *session) announce(sub *subscription, changes []change, err error) {
 
 func (s *session) pushAll(sub *subscription, changes []change) error {
 	for _, c := range changes {
-		event := "set"
+		key, event := api.Plain(c.key), "set"
 		if c.deleted {
 			event = "del"
 		}
 		if !sub.isPattern {
 			s.reply(push{"message", sub.text, event})
-		} else if ok, err := s.match(sub.keys, c.key); err != nil {
+		} else if ok, err := s.match(sub.keys, key); err != nil {
 			return err
 		} else if ok {
-			s.reply(push{"pmessage", sub.text, keyspace + c.key, event})
+			s.reply(push{"pmessage", sub.text, sub.database.channel(key), event})
 		}
 	}
 	s.flush()

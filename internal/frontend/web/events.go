@@ -24,13 +24,12 @@ const (
 
 // wantsEvents reports whether r asks to watch an object or a place.
 func wantsEvents(r *http.Request) bool {
-	return r.Method == http.MethodGet && strings.Contains(r.Header.Get("Accept"), eventStreamType) &&
-		(strings.HasPrefix(r.URL.Path, objectsPath) || strings.HasPrefix(r.URL.Path, placesPath))
+	return r.Method == http.MethodGet && strings.Contains(r.Header.Get("Accept"), eventStreamType) && hasName(r.URL.Path)
 }
 
 // appendObject adds an entry in JSON, which has no line breaks.
 func appendObject(to []byte, e watch.Entry) []byte {
-	encoded, _ := json.Marshal(api.Describe(e.Name, e.Version).WithState(e.Value, e.Deleted)) // strings and bytes can't fail
+	encoded, _ := json.Marshal(api.Describe(api.Plain(e.Name), e.Version).WithState(e.Value, e.Deleted)) // strings and bytes can't fail
 	return append(to, encoded...)
 }
 

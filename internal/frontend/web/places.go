@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -22,7 +23,8 @@ func (d *Frontend) place(w http.ResponseWriter, r *http.Request) {
 		writeJSON(w, http.StatusMethodNotAllowed, problem{"invalid", "use GET"})
 		return
 	}
-	if err := checkUnversioned(r); err != nil {
+	prefix, err := qualify(r, strings.TrimPrefix(r.URL.Path, placesPath))
+	if err := cmp.Or(checkUnversioned(r), err); err != nil {
 		d.fail(w, err)
 		return
 	}
@@ -31,7 +33,7 @@ func (d *Frontend) place(w http.ResponseWriter, r *http.Request) {
 		defer cancel()
 		r = r.WithContext(ctx)
 	}
-	s := d.newStream(w, r, strings.TrimPrefix(r.URL.Path, placesPath))
+	s := d.newStream(w, r, prefix)
 	watcher, err := d.hub.WatchPlace(s.name, passOf(r), s.news.Wake)
 	if err == nil {
 		defer watcher.Stop()

@@ -323,8 +323,9 @@ func (Condition) EnumDescriptor() ([]byte, []int) {
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, never 0, and encoded first. Responses come in any order.
-	Id   uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Op   Op     `protobuf:"varint,2,opt,name=op,proto3,enum=theseus.client.Op" json:"op,omitempty"`
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Op Op     `protobuf:"varint,2,opt,name=op,proto3,enum=theseus.client.Op" json:"op,omitempty"`
+	// Here and in answers, a name or prefix in a space is qualified: see docs/protocol.md.
 	Name []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// How long the server may take. 0 means five seconds; the most is a minute.
 	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
@@ -871,6 +872,8 @@ type Response struct {
 	// With CODE_INVALID: a server has no room for the write. It may succeed once an
 	// operator has made room, or objects have been deleted.
 	Full bool `protobuf:"varint,12,opt,name=full,proto3" json:"full,omitempty"`
+	// With CODE_INVALID: the cluster has no space of the name that qualifies the request's.
+	NoSuchSpace bool `protobuf:"varint,190,opt,name=no_such_space,json=noSuchSpace,proto3" json:"no_such_space,omitempty"`
 	// GET, CODE_CONDITION_FAILED, an add, and a put with `keep_ttl`: the time until the object expires, rounded up, or 0 if it won't.
 	TtlMs uint64 `protobuf:"varint,30,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// With CODE_CONDITION_FAILED: the object exists.
@@ -1027,6 +1030,13 @@ func (x *Response) GetFrameChecksums() bool {
 func (x *Response) GetFull() bool {
 	if x != nil {
 		return x.Full
+	}
+	return false
+}
+
+func (x *Response) GetNoSuchSpace() bool {
+	if x != nil {
+		return x.NoSuchSpace
 	}
 	return false
 }
@@ -1366,10 +1376,12 @@ func (x *Advice) GetHurry() bool {
 // a connection lists every shard that has a holder there, and later ones only changes.
 type ShardMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many shards the cluster has, and whether names with the same {tag} share one.
-	Shards        uint32   `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
-	Places        bool     `protobuf:"varint,2,opt,name=places,proto3" json:"places,omitempty"`
-	Routes        []*Route `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	// How many shards the default space has, and whether names with the same {tag} share one.
+	Shards uint32   `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
+	Places bool     `protobuf:"varint,2,opt,name=places,proto3" json:"places,omitempty"`
+	Routes []*Route `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	// The other spaces that the token reaches. Later maps have only new ones.
+	Spaces        []*Space `protobuf:"bytes,4,rep,name=spaces,proto3" json:"spaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1425,6 +1437,74 @@ func (x *ShardMap) GetRoutes() []*Route {
 	return nil
 }
 
+func (x *ShardMap) GetSpaces() []*Space {
+	if x != nil {
+		return x.Spaces
+	}
+	return nil
+}
+
+// Space has the shards from `first` on.
+type Space struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	First         uint32                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Shards        uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Space) Reset() {
+	*x = Space{}
+	mi := &file_client_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Space) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Space) ProtoMessage() {}
+
+func (x *Space) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Space.ProtoReflect.Descriptor instead.
+func (*Space) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Space) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Space) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Space) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
 type Route struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Server        *Server                `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
@@ -1435,7 +1515,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1527,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1540,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Route) GetServer() *Server {
@@ -1491,7 +1571,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1583,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1596,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Server) GetId() string {
@@ -1602,7 +1682,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06cookie\x18\x15 \x01(\fR\x06cookie\x12\x1b\n" +
 	"\tshard_map\x18\x16 \x01(\bR\bshardMap\x12!\n" +
 	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\x12!\n" +
-	"\fpaced_events\x18( \x01(\bR\vpacedEvents\"\x8a\a\n" +
+	"\fpaced_events\x18( \x01(\bR\vpacedEvents\"\xaf\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -1616,7 +1696,8 @@ const file_client_proto_rawDesc = "" +
 	"\rtoken_life_ms\x18\n" +
 	" \x01(\x04R\vtokenLifeMs\x12'\n" +
 	"\x0fframe_checksums\x18\v \x01(\bR\x0eframeChecksums\x12\x12\n" +
-	"\x04full\x18\f \x01(\bR\x04full\x12\x15\n" +
+	"\x04full\x18\f \x01(\bR\x04full\x12#\n" +
+	"\rno_such_space\x18\xbe\x01 \x01(\bR\vnoSuchSpace\x12\x15\n" +
 	"\x06ttl_ms\x18\x1e \x01(\x04R\x05ttlMs\x12\x14\n" +
 	"\x05found\x18\x1f \x01(\bR\x05found\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x06R\x05clock\x12\x1a\n" +
@@ -1653,11 +1734,16 @@ const file_client_proto_rawDesc = "" +
 	"\x04move\x18\x04 \x01(\bR\x04move\x12\x1a\n" +
 	"\bimpaired\x18\x05 \x01(\bR\bimpaired\x12\x16\n" +
 	"\x06cookie\x18\x14 \x01(\fR\x06cookie\x12\x14\n" +
-	"\x05hurry\x18\x15 \x01(\bR\x05hurry\"i\n" +
+	"\x05hurry\x18\x15 \x01(\bR\x05hurry\"\x98\x01\n" +
 	"\bShardMap\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x16\n" +
 	"\x06places\x18\x02 \x01(\bR\x06places\x12-\n" +
-	"\x06routes\x18\x03 \x03(\v2\x15.theseus.client.RouteR\x06routes\"O\n" +
+	"\x06routes\x18\x03 \x03(\v2\x15.theseus.client.RouteR\x06routes\x12-\n" +
+	"\x06spaces\x18\x04 \x03(\v2\x15.theseus.client.SpaceR\x06spaces\"I\n" +
+	"\x05Space\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\rR\x05first\x12\x16\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\"O\n" +
 	"\x05Route\x12.\n" +
 	"\x06server\x18\x01 \x01(\v2\x16.theseus.client.ServerR\x06server\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"^\n" +
@@ -1726,7 +1812,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_client_proto_goTypes = []any{
 	(Op)(0),          // 0: theseus.client.Op
 	(Code)(0),        // 1: theseus.client.Code
@@ -1740,8 +1826,9 @@ var file_client_proto_goTypes = []any{
 	(*Entry)(nil),    // 9: theseus.client.Entry
 	(*Advice)(nil),   // 10: theseus.client.Advice
 	(*ShardMap)(nil), // 11: theseus.client.ShardMap
-	(*Route)(nil),    // 12: theseus.client.Route
-	(*Server)(nil),   // 13: theseus.client.Server
+	(*Space)(nil),    // 12: theseus.client.Space
+	(*Route)(nil),    // 13: theseus.client.Route
+	(*Server)(nil),   // 14: theseus.client.Server
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: theseus.client.Request.op:type_name -> theseus.client.Op
@@ -1754,15 +1841,16 @@ var file_client_proto_depIdxs = []int32{
 	10, // 7: theseus.client.Response.advice:type_name -> theseus.client.Advice
 	11, // 8: theseus.client.Response.shard_map:type_name -> theseus.client.ShardMap
 	9,  // 9: theseus.client.Response.entries:type_name -> theseus.client.Entry
-	13, // 10: theseus.client.Advice.server:type_name -> theseus.client.Server
-	13, // 11: theseus.client.Advice.servers:type_name -> theseus.client.Server
-	12, // 12: theseus.client.ShardMap.routes:type_name -> theseus.client.Route
-	13, // 13: theseus.client.Route.server:type_name -> theseus.client.Server
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 10: theseus.client.Advice.server:type_name -> theseus.client.Server
+	14, // 11: theseus.client.Advice.servers:type_name -> theseus.client.Server
+	13, // 12: theseus.client.ShardMap.routes:type_name -> theseus.client.Route
+	12, // 13: theseus.client.ShardMap.spaces:type_name -> theseus.client.Space
+	14, // 14: theseus.client.Route.server:type_name -> theseus.client.Server
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -1776,7 +1864,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,8 @@ namespace Theseus
         readonly Action<object> join;
         readonly double timeoutMs;
         readonly Sightings sightings = new Sightings();
+        // Starts the names of this client's space. Space copies the other fields, so they must all be readonly.
+        string head = "";
 
         Client(string target, Options options)
         {
@@ -57,6 +59,18 @@ namespace Theseus
                     await client.steering.Start(deadline);
                 return client;
             });
+        }
+
+        /// <summary>
+        /// Returns a client whose calls are on the names of that space, and "" is the default one. It asks nothing of the
+        /// cluster: if there is no such space, its calls fail with Error.NoSuchSpace. The two are one client.
+        /// They share the connection, the limits and the order of calls, and Dispose ends both.
+        /// </summary>
+        public Client Space(string name)
+        {
+            var other = (Client)MemberwiseClone();
+            other.head = Requests.HeadOf(name);
+            return other;
         }
 
         /// <summary>The server in use; null between connections.</summary>
@@ -153,6 +167,7 @@ namespace Theseus
         public Watch Watch(string name, Action<Entry> changed, int maxRate = 30)
         {
             if (maxRate < 1 || maxRate > 1000) throw Requests.Invalid("maxRate is from 1 to 1000, not " + maxRate);
+            name = Requests.Qualify(head, name);
             var request = new Request(Op.Watch, Requests.EncodeName(name)) { Limit = (uint)maxRate };
             return Start(name, changed, stop => ObjectWatch.Run(new Feed(steering, request), loop, sightings, name, changed, stop));
         }
@@ -167,7 +182,7 @@ namespace Theseus
             var call = new Call<IReadOnlyDictionary<string, Entry>> { Cancel = cancel };
             try
             {
-                Requests.WatchPlace(prefix); // which checks it
+                Requests.WatchPlace(prefix = Requests.Qualify(head, prefix)); // which checks it
                 loop.Run(async () =>
                 {
                     using (var deadline = new Deadline(timeoutMs, cancel)) await placeReads.Get(prefix, call, deadline);
@@ -188,7 +203,7 @@ namespace Theseus
         /// </summary>
         public Watch WatchPlace(string prefix, Action<IReadOnlyDictionary<string, Entry>> changed)
         {
-            Requests.WatchPlace(prefix); // which checks it
+            Requests.WatchPlace(prefix = Requests.Qualify(head, prefix)); // which checks it
             return Start(prefix, changed, async stop =>
             {
                 using (var place = new PlaceWatch(steering, sightings, Reader.PlaceWatch, prefix))
@@ -213,10 +228,10 @@ namespace Theseus
         /// <summary>An update without a verb is a get.</summary>
         Task<T> Call<T>(string name, Update update, TimeSpan? ttl, byte[] value, Func<State, T> result, CancellationToken cancel)
         {
-            var call = new Call<T> { Order = order, Steering = steering, Name = name, Result = result, Cancel = cancel, Deadline = Time.Now + timeoutMs };
+            var call = new Call<T> { Order = order, Steering = steering, Result = result, Cancel = cancel, Deadline = Time.Now + timeoutMs };
             try
             {
-                call.Asked = Requests.OnObject(name, update, ttl, value);
+                call.Asked = Requests.OnObject(call.Name = Requests.Qualify(head, name), update, ttl, value);
                 call.Began = sightings.Now();
                 loop.Post(join, call);
             }
@@ -240,7 +255,7 @@ namespace Theseus
                     }
                     catch (Exception e)
                     {
-                        loop.Warn("the watch of " + name + " has ended: " + e.Message);
+                        loop.Warn("the watch of " + Requests.Plain(name) + " has ended: " + e.Message);
                         throw;
                     }
                 }

@@ -23,6 +23,8 @@ namespace Theseus
         NotANumber,
         /// <summary>An add's total would not fit in 64 bits.</summary>
         Overflow,
+        /// <summary>The cluster has no space of the name that was given to Space.</summary>
+        NoSuchSpace,
     }
 
     public class TheseusException : Exception

@@ -2,7 +2,7 @@ import type { Entry } from "./entry.js";
 
 /** Every failure of a call. After an abort, `cause` is the signal's reason. */
 export abstract class TheseusError extends Error {
-  abstract readonly code: "unavailable" | "unknown" | "invalid" | "unauthenticated" | "denied" | "full" | "condition_failed" | "not_a_number" | "overflow";
+  abstract readonly code: "unavailable" | "unknown" | "invalid" | "unauthenticated" | "denied" | "full" | "no_such_space" | "condition_failed" | "not_a_number" | "overflow";
 }
 
 /** The operation was not applied and never will be. It is safe to try again. */
@@ -44,6 +44,12 @@ export class FullError extends TheseusError {
   readonly code = "full";
 }
 
+/** Not applied: the cluster has no space of the name that was given to `space`. */
+export class NoSuchSpaceError extends TheseusError {
+  override readonly name = "NoSuchSpaceError";
+  readonly code = "no_such_space";
+}
+
 /** Not applied: the write's condition did not hold. `current` is what a read would have returned instead. */
 export class ConditionFailedError extends TheseusError {
   override readonly name: string = "ConditionFailedError";
@@ -78,7 +84,7 @@ export class OverflowError extends TheseusError {
 
 /** Whether trying the same again can't help. */
 export function isFinal(error: unknown): error is TheseusError {
-  return error instanceof InvalidError || error instanceof UnauthenticatedError || error instanceof DeniedError || error instanceof FullError;
+  return [InvalidError, UnauthenticatedError, DeniedError, FullError, NoSuchSpaceError].some((kind) => error instanceof kind);
 }
 
 export function describe(error: unknown): string {

@@ -1,5 +1,5 @@
 import { checksum } from "./checksum.js";
-import { DeniedError, FullError, InvalidError, type TheseusError, UnauthenticatedError, UnavailableError, UnknownOutcomeError } from "./errors.js";
+import { DeniedError, FullError, InvalidError, type TheseusError, UnauthenticatedError, UnavailableError, UnknownOutcomeError, NoSuchSpaceError } from "./errors.js";
 import { Code, isWrite, Op, type Request, type Response } from "./wire.js";
 
 /** Returns what went wrong, if a response says that anything did. */
@@ -22,7 +22,7 @@ export function failure(request: Request, response: Response): TheseusError | un
     case Code.Unchanged:
       return undefined;
     case Code.Invalid:
-      return new (response.full ? FullError : InvalidError)(response.error);
+      return new (response.full ? FullError : response.noSuchSpace ? NoSuchSpaceError : InvalidError)(response.error);
     case Code.Unauthenticated:
       return new UnauthenticatedError(response.error);
     case Code.Denied:

@@ -43,14 +43,15 @@ export abstract class Feed<T> {
     return this.signal.aborted || this.steering.stopped;
   }
 
-  async *yieldAll(): AsyncGenerator<T, void, void> {
+  /** `present` makes an item fit for the application. A generator around this one would let other answers overtake it. */
+  async *yieldAll(present = (item: T): T => item): AsyncGenerator<T, void, void> {
     const ignore = onAbort(this.signal, () => this.cancel());
     try {
       while (!this.over) {
         const concerns = this.gather();
         await (concerns ? this.view.settled(this.signal, concerns, this.yields) : this.wait());
         const item = concerns && !this.over ? this.take() : undefined;
-        if (item !== undefined) yield item;
+        if (item !== undefined) yield present(item);
       }
     } finally {
       ignore();

@@ -2,7 +2,7 @@ export { Client, connect } from "./client.js";
 export { Entry } from "./entry.js";
 export {
   ConditionFailedError, DeniedError, FullError, InvalidError, NotANumberError, NotOwnerError, OverflowError,
-  TheseusError, UnauthenticatedError, UnavailableError, UnknownOutcomeError,
+  TheseusError, UnauthenticatedError, UnavailableError, UnknownOutcomeError, NoSuchSpaceError,
 } from "./errors.js";
 export { MAX_NAME, MAX_VALUE } from "./rules.js";
 export { OWNER_SUFFIX, type Ownership } from "./own.js";

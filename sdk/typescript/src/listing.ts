@@ -15,11 +15,12 @@ const AT_ONCE = 8;
 
 const tooBusy = () => new UnavailableError("this client creates names faster than its listing can take them in; list with another");
 
-/** `ask` returns a page once the view is `settled`. */
+/** `ask` returns a page once the view is `settled`. Names are yielded without their first `skip` characters. */
 export async function* listing(
   view: View,
   ask: (cursor?: Uint8Array) => Promise<Response>,
   exists: (name: string, known?: Version) => Promise<boolean>,
+  skip = 0,
 ): AsyncGenerator<string, void, void> {
   const [listed, began] = [(view.listed = new Digests()), view.began];
   const { record } = view;
@@ -46,7 +47,7 @@ export async function* listing(
       if (verdict !== Verdict.Doubtful) view.show(name, PRESENT);
       listed.add(name);
       view.seen.delete(name);
-      yield name;
+      yield name.slice(skip);
     }
   }
   for (let pass = 1, forgot = true, hurried = false; forgot; pass++) {

@@ -1,7 +1,8 @@
 import type { Connection } from "./connection.js";
 import { Link, type LinkHost } from "./link.js";
+import { headOf, splitName } from "./name.js";
 import { shardOf } from "./shard.js";
-import type { ShardMap } from "./wire.js";
+import type { ShardMap, Space } from "./wire.js";
 
 /** Bounds the memory that a shard map can ask for. */
 const MAX_SHARDS = 1 << 16;
@@ -13,6 +14,8 @@ const MAX_SHARDS = 1 << 16;
  */
 export class Router {
   private readonly byShard: (Link | undefined)[] = [];
+  /** By the head of their names. */
+  private readonly spaces = new Map<string, Space>();
   private links: Link[] = [];
 
   constructor(private readonly host: LinkHost) {}
@@ -20,8 +23,8 @@ export class Router {
   /** Returns the connection to the holder of a name, or else to a relay, or else nothing. */
   pick(name: Uint8Array, avoid?: Connection): Connection | undefined {
     const { links } = this;
-    if (links.length === 0) return undefined;
-    const shard = shardOf(name, this.byShard.length);
+    const shard = this.shardOf(name);
+    if (shard < 0) return undefined;
     let connection = this.byShard[shard]?.connection;
     // Starting from the shard's number spreads a lost server's share over all the others.
     for (let i = 0; !connection || connection === avoid; i++) {
@@ -33,19 +36,23 @@ export class Router {
 
   /** Reports whether the holder of a name can be reached, and not through `connection`. A watch asks between events, so that it follows its object. */
   bypasses(name: Uint8Array | undefined, connection: Connection | undefined): boolean {
-    const holder = name && this.links.length > 0 && this.byShard[shardOf(name, this.byShard.length)]?.connection;
+    const holder = name && this.byShard[this.shardOf(name)]?.connection;
     return !!holder && holder !== connection;
   }
 
   /** Takes in the routes that a server has pushed. */
-  apply({ shards, routes }: ShardMap): void {
+  apply({ shards, spaces, routes }: ShardMap): void {
     if (shards === 0 || shards > MAX_SHARDS) return;
     const known = [...this.links];
-    this.byShard.length = shards;
+    for (const space of [{ name: "", first: 0, shards }, ...spaces]) {
+      if (space.shards === 0 || space.first + space.shards > MAX_SHARDS) continue;
+      this.spaces.set(headOf(space.name), space);
+      this.byShard.length = Math.max(this.byShard.length, space.first + space.shards);
+    }
     for (const { server, shards: held } of routes) {
       let link = known.find((l) => l.server.id === server.id && l.server.http === server.http);
       if (!link) known.push((link = new Link(server, this.host, this.links.length > 0)));
-      for (const shard of held) if (shard < shards) this.byShard[shard] = link;
+      for (const shard of held) if (shard < this.byShard.length) this.byShard[shard] = link;
     }
     const used = new Set(this.byShard);
     this.links = known.filter((link) => used.has(link));
@@ -59,5 +66,13 @@ export class Router {
   /** How many links have a connection. */
   get connected(): number {
     return this.links.filter((link) => link.connection).length;
+  }
+
+  /** Is -1 if there is nowhere to route the name to, or the map lacks its space. */
+  private shardOf(name: Uint8Array): number {
+    if (this.links.length === 0) return -1;
+    const [head, plain] = splitName(name);
+    const space = this.spaces.get(head);
+    return space ? space.first + shardOf(plain, space.shards) : -1;
   }
 }

@@ -76,8 +76,15 @@ export interface Advice {
   impaired?: boolean;
 }
 
+export interface Space {
+  name: string;
+  first: number;
+  shards: number;
+}
+
 export interface ShardMap {
   shards: number;
+  spaces: Space[];
   routes: Route[];
 }
 
@@ -109,6 +116,7 @@ export interface Response {
   tokenLifeMs?: number;
   frameChecksums?: boolean;
   full?: boolean;
+  noSuchSpace?: boolean;
   clock?: number;
   earliest?: number;
   connection?: Uint8Array;
@@ -207,8 +215,15 @@ const routeFields: Fields<Route> = {
   },
 };
 
+const spaceFields: Fields<Space> = {
+  1: (m, r) => (m.name = r.string()),
+  2: (m, r) => (m.first = r.uint32()),
+  3: (m, r) => (m.shards = r.uint32()),
+};
+
 const shardMapFields: Fields<ShardMap> = {
   1: (m, r) => (m.shards = r.uint32()),
+  4: (m, r) => m.spaces.push(decode(r.bytes(), spaceFields, { name: "", first: 0, shards: 0 })),
   3: (m, r) => m.routes.push(decode(r.bytes(), routeFields, { server: { id: "", region: "", http: "" }, shards: [] })),
 };
 
@@ -233,6 +248,7 @@ const responseFields: Fields<Response> = {
   10: (m, r) => (m.tokenLifeMs = Number(r.uint64())),
   11: (m, r) => (m.frameChecksums = r.bool()),
   12: (m, r) => (m.full = r.bool()),
+  190: (m, r) => (m.noSuchSpace = r.bool()),
   13: (m, r) => (m.clock = Number(r.fixed64())),
   32: (m, r) => (m.void = r.bool()),
   33: (m, r) => (m.notReady = r.bool()),
@@ -240,7 +256,7 @@ const responseFields: Fields<Response> = {
   17: (m, r) => (m.connection = r.bytes().slice()),
   // A copy, so that `value.buffer` is the value alone and keeps nothing else alive.
   15: (m, r) => (m.value = r.bytes().slice()),
-  20: (m, r) => (m.shardMap = decode(r.bytes(), shardMapFields, { shards: 0, routes: [] })),
+  20: (m, r) => (m.shardMap = decode(r.bytes(), shardMapFields, { shards: 0, spaces: [], routes: [] })),
   30: (m, r) => (m.ttlMs = Number(r.uint64())),
   31: (m, r) => (m.found = r.bool()),
   40: (m, r) => (m.entries ??= []).push(decode(r.bytes(), entryFields, { name: "", version: "", sum: 0, deleted: false, value: new Uint8Array() })),

@@ -1,6 +1,7 @@
 using System;
 using System.Linq;
 using System.Text;
+using System.Text.RegularExpressions;
 
 namespace Theseus.Internal
 {
@@ -28,7 +29,7 @@ namespace Theseus.Internal
             var name = EncodeName(prefix);
             var open = prefix.IndexOf('{');
             if (open < 0 || prefix.IndexOf('}', open) < open + 2)
-                throw Invalid("\"" + prefix + "\" is not within a place: the prefix must include a whole {tag}, as {plaza}/ does");
+                throw Invalid("\"" + Plain(prefix) + "\" is not within a place: the prefix must include a whole {tag}, as {plaza}/ does");
             return new Request(Op.WatchPlace, name);
         }
 
@@ -39,9 +40,54 @@ namespace Theseus.Internal
             return (byte[])value.Clone();
         }
 
+        // Below the client's public calls, a name in a space is qualified: it has a head that names the space.
+        // The head is converted apart from the rest, so that a prefix of a name is still one as a string.
+        static readonly string reserved = "\0" + (char)0xdcff + "theseus\0", headStart = reserved + "s";
+        const char HeadEnd = '\0';
+
+        public static string HeadOf(string space)
+        {
+            if (space == "" || space == "default") return "";
+            if (space == null || !Regex.IsMatch(space, @"\A[a-z][a-z0-9_-]{0,62}\z"))
+                throw new TheseusException(Error.NoSuchSpace, $"no such space: none can have the name \"{space}\"");
+            return headStart + space + HeadEnd;
+        }
+
+        /// <summary>Refuses a name that is qualified already, so that no text leads into another space.</summary>
+        public static string Qualify(string head, string name)
+        {
+            if (name != null && name.StartsWith(reserved, StringComparison.Ordinal)) throw Invalid("names that start with \"\\x00\\xfftheseus\\x00\" are reserved");
+            return head + name;
+        }
+
+        public static string Plain(string name) => name.Substring(HeadLength(name));
+
+        static int HeadLength(string name) => name.StartsWith(headStart, StringComparison.Ordinal) ? name.IndexOf(HeadEnd, headStart.Length) + 1 : 0;
+
+        public static string DecodeName(byte[] name)
+        {
+            if (name.Length == 0 || name[0] != 0) return DecodePlain(name);
+            var escaped = Escape(name);
+            var end = HeadLength(escaped);
+            return escaped.Substring(0, end) + DecodePlain(name.Skip(end).ToArray());
+        }
+
+        public static byte[] EncodeName(string name)
+        {
+            var end = HeadLength(name);
+            var plain = EncodePlain(name.Substring(end));
+            if (end == 0) return plain;
+            var bytes = new byte[end + plain.Length];
+            for (var i = 0; i < end; i++) bytes[i] = unchecked((byte)name[i]);
+            plain.CopyTo(bytes, end);
+            return bytes;
+        }
+
+        static string Escape(byte[] name) => new string(Array.ConvertAll(name, b => (char)(b < 0x80 ? b : 0xdc00 + b)));
+
         // A name is bytes, and other clients can write one that is not UTF-8. Replacing its bad bytes could merge two
         // names. So each of its bytes from 0x80 up becomes the lone surrogate U+DC00 + byte, and calls take those back.
-        public static string DecodeName(byte[] name)
+        static string DecodePlain(byte[] name)
         {
             try
             {
@@ -49,16 +95,16 @@ namespace Theseus.Internal
             }
             catch (ArgumentException)
             {
-                return new string(name.Select(b => (char)(b < 0x80 ? b : 0xdc00 + b)).ToArray());
+                return Escape(name);
             }
         }
 
-        public static byte[] EncodeName(string name)
+        static byte[] EncodePlain(string name)
         {
             byte[] bytes;
             try
             {
-                bytes = strictUtf8.GetBytes(name ?? "");
+                bytes = strictUtf8.GetBytes(name);
             }
             catch (ArgumentException)
             {

@@ -17,7 +17,7 @@ namespace Theseus.Internal
         public readonly Code Code;
         public readonly string Error = "", Version = "";
         public readonly byte[] Value = Array.Empty<byte>(), Connection;
-        public readonly bool Goodbye, FrameChecksums, Full, Found, Void, NotReady, More, Withdraws;
+        public readonly bool Goodbye, FrameChecksums, Full, NoSuchSpace, Found, Void, NotReady, More, Withdraws;
         public readonly Advice Advice;
         public List<PlaceEntry> Entries; // null if there are none
 
@@ -37,6 +37,7 @@ namespace Theseus.Internal
                     case 10: TokenLifeMs = r.Number; break;
                     case 11: FrameChecksums = r.Flag; break;
                     case 12: Full = r.Flag; break;
+                    case 190: NoSuchSpace = r.Flag; break;
                     case 13: Clock = r.Number; break;
                     case 15: Value = r.Bytes(); break;
                     case 16: Earliest = r.Number; break;
@@ -66,7 +67,7 @@ namespace Theseus.Internal
                 case Code.Overflow:
                     return null;
                 case Code.Unavailable: return new TheseusException(Theseus.Error.Unavailable, Error);
-                case Code.Invalid: return new TheseusException(Full ? Theseus.Error.Full : Theseus.Error.Invalid, Error);
+                case Code.Invalid: return new TheseusException(Full ? Theseus.Error.Full : NoSuchSpace ? Theseus.Error.NoSuchSpace : Theseus.Error.Invalid, Error);
                 case Code.Unauthenticated: return new TheseusException(Theseus.Error.Unauthenticated, Error);
                 case Code.Denied: return new TheseusException(Theseus.Error.Denied, Error);
                 default: return new TheseusException(Theseus.Error.Unknown, Error);

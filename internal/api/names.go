@@ -1,0 +1,40 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/theseus-mem/theseus/internal/core/space"
+)
+
+var errReserved = fmt.Errorf("%w: names that start with %q are reserved", ErrInvalid, ReservedPrefix)
+
+// Qualify turns a user's name or prefix in a space into what requests carry. Every name that a user
+// gives passes through it. It refuses one that is qualified already, so no text leads into another space.
+func Qualify(in, name string) (string, error) {
+	if strings.HasPrefix(name, ReservedPrefix) {
+		return "", errReserved
+	}
+	if in == "" {
+		return name, nil
+	}
+	if err := space.CheckName(in); err != nil {
+		return "", fmt.Errorf("%w: %v", ErrNoSpace, err)
+	}
+	return space.Qualify(in, name), nil
+}
+
+// Plain undoes Qualify.
+func Plain(qualified string) string {
+	_, name := space.Split(qualified)
+	return name
+}
+
+// Quote puts a qualified name into a message.
+func Quote(qualified string) string {
+	in, name := space.Split(qualified)
+	if in == "" {
+		return fmt.Sprintf("%.80q", name)
+	}
+	return fmt.Sprintf("%.80q in space %q", name, in)
+}

@@ -1,0 +1,89 @@
+package resp
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/frontend"
+)
+
+var errUnselected = invalid("a SELECT was refused, so commands on keys are too, until one succeeds")
+
+// database is a space, as Redis's clients know it. The zero database is the default space.
+type database struct {
+	number int64
+	space  string
+}
+
+func (db database) isNamedBy(args [][]byte) bool {
+	return len(args) == 1 && string(args[0]) == strconv.FormatInt(db.number, 10)
+}
+
+// channel is where a key's changes are announced.
+func (db database) channel(key string) string {
+	return keyspaceStart + strconv.FormatInt(db.number, 10) + keyspaceEnd + key
+}
+
+// qualify turns keys as the client wrote them into the names that requests carry.
+func (db database) qualify(keys [][]byte) (names []string, err error) {
+	names = make([]string, len(keys))
+	for i, key := range keys {
+		if names[i], err = api.Qualify(db.space, string(key)); err != nil {
+			return nil, err
+		}
+	}
+	return names, nil
+}
+
+func (s *session) selectDatabase(args [][]byte) any {
+	if len(args) != 1 {
+		return wrongArity("SELECT")
+	}
+	db, err := s.findDatabase(string(args[0]))
+	if err != nil {
+		return err
+	}
+	s.database, s.unselected = db, false
+	return okay
+}
+
+func (s *session) findDatabase(text string) (database, error) {
+	number, ok := integer([]byte(text))
+	if !ok || number < 0 {
+		return database{}, errNotInteger
+	} else if number == 0 {
+		return database{}, nil
+	}
+	spaces, err := s.frontend.spacesUpTo(number)
+	switch {
+	case err != nil:
+		return database{}, err
+	case number >= int64(len(spaces)):
+		return database{}, invalid("DB index is out of range: no space has the number %d; see 'theseus space list'", number)
+	case !s.pass.Reaches(spaces[number].Name):
+		return database{}, fmt.Errorf("%w: the token doesn't name the space with the number %d", api.ErrDenied, number)
+	}
+	return database{number, spaces[number].Name}, nil
+}
+
+// spacesUpTo asks the cluster only about a number that this server doesn't know, since a space never changes its own.
+func (d *Frontend) spacesUpTo(number int64) ([]api.Space, error) {
+	catalogue, ok := d.backend.(api.Spaces)
+	if !ok {
+		return nil, nil
+	}
+	if known := catalogue.KnownSpaces().All(); number < int64(len(known)) {
+		return known, nil
+	}
+	select {
+	case d.listings <- struct{}{}:
+		defer func() { <-d.listings }()
+	default:
+		return nil, frontend.ErrBusy
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), api.DefaultTimeout)
+	defer cancel()
+	return catalogue.ListSpaces(ctx)
+}
