@@ -45,6 +45,7 @@ type remote struct {
 	// onNames verbs take --space.
 	onNames bool
 	space   string
+	parent  *cobra.Command // or nil for the root
 }
 
 type action func(ctx context.Context, c *client.Client, args []string) error
@@ -73,7 +74,7 @@ func (r *remote) verb(cmd *cobra.Command, run action) {
 		defer c.Close()
 		return withAdvice(run(ctx, c, args))
 	}
-	root.AddCommand(cmd)
+	cmp.Or(r.parent, root).AddCommand(cmd)
 }
 
 // untilSignal ends the context at the first signal. A second kills the process, which may be stuck writing to a pipe.

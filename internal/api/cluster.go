@@ -78,7 +78,8 @@ type Admin interface {
 // Raise makes every object that is created afterwards get a version dated at Floor or later.
 // Times are in microseconds of the cluster clock.
 type Raise struct {
-	Floor uint64 `json:"floor"` // the first step brings it up to a moment from now
+	Space string `json:"space,omitempty"` // each space is raised by itself
+	Floor uint64 `json:"floor"`           // the first step brings it up to a moment from now
 	Begun bool   `json:"begun"`
 	Left  int    `json:"left"`  // shards that have yet to be raised
 	Early uint64 `json:"early"` // nothing is raised until the clock has gone this much further

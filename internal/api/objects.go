@@ -156,6 +156,7 @@ type Objects interface {
 type Backend interface {
 	Objects
 	Places
+	Spaces
 	Membership
 	Admin
 	// ShardMap describes this server's region. It returns the same map until something

@@ -18,8 +18,8 @@ func NoSpace(name string) error { return fmt.Errorf("%w: %.80q", ErrNoSpace, nam
 
 // Spaces is the catalogue of a cluster's spaces.
 type Spaces interface {
-	// CreateSpace makes a space, and returns once it serves. It ignores Number and First, and Shards may be
-	// zero. It is safe to repeat, and fails with ErrInvalid if the space exists with other settings.
+	// CreateSpace makes a space, and returns once it serves. Shards may be zero, and so may Number, which must
+	// otherwise be the next. It is safe to repeat, and fails with ErrInvalid if the space exists with other settings.
 	CreateSpace(ctx context.Context, s Space) (Space, error)
 	// MoveSpace changes a space's home. It returns at once, and the shards then move.
 	MoveSpace(ctx context.Context, name, home string) (Space, error)

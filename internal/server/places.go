@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 )
 
@@ -19,42 +20,51 @@ func (s *Server) Index(prefix, after string, known []api.Hint, timeout time.Dura
 	entries := make([]register.Entry, len(known))
 	for i, h := range known {
 		tag, _ := tags.Parse(h.Version)
-		entries[i] = register.Entry{Name: h.Name, Tag: tag, Size: h.Size, Deleted: h.Deleted}
+		_, name := space.Split(h.Name)
+		entries[i] = register.Entry{Name: name, Tag: tag, Size: h.Size, Deleted: h.Deleted}
 	}
-	s.askPlace(prefix, done, func(shard quorum.Shard, reply func(node.Reply)) {
+	_, after = space.Split(after)
+	s.askPlace(prefix, timeout, done, func(shard quorum.Shard, prefix string, reply func(node.Reply)) {
 		s.node.Index(shard, prefix, after, entries, timeout, reply)
 	})
 }
 
 // Follow implements api.Places.
 func (s *Server) Follow(prefix string, cursor api.Cursor, timeout time.Duration, done func(api.Hints)) {
-	req := node.Request{Op: node.Follow, Name: prefix, Cursor: feed.Cursor(cursor), Timeout: timeout}
-	s.askPlace(prefix, done, func(shard quorum.Shard, reply func(node.Reply)) { s.node.DoInShard(shard, req, reply) })
+	s.askPlace(prefix, timeout, done, func(shard quorum.Shard, prefix string, reply func(node.Reply)) {
+		req := node.Request{Op: node.Follow, Name: prefix, Cursor: feed.Cursor(cursor), Timeout: timeout}
+		s.node.DoInShard(shard, req, reply)
+	})
 }
 
-// askPlace runs ask on the prefix's shard.
-func (s *Server) askPlace(prefix string, done func(api.Hints), ask func(quorum.Shard, func(node.Reply))) {
-	posted := s.loop.Post(func() {
-		if !s.enter() || !s.node.Ready() {
-			done(api.Hints{Err: errNotReady})
-		} else if shard, ok := s.node.Sharding().OfPrefix(prefix); !ok {
+// askPlace runs ask on a qualified prefix's shard, with the plain prefix.
+func (s *Server) askPlace(qualified string, timeout time.Duration, done func(api.Hints), ask func(quorum.Shard, string, func(node.Reply))) {
+	in, prefix := space.Split(qualified)
+	found := func(sp *api.Space, err error) {
+		if err != nil {
+			done(api.Hints{Err: err})
+		} else if shard, ok := quorum.ShardingOf(sp).OfPrefix(prefix); !ok {
 			done(api.Hints{Err: errNoPlace})
 		} else {
-			ask(shard, func(r node.Reply) { done(hintsOf(r, host{s}.Time())) })
+			ask(shard, prefix, func(r node.Reply) { done(hintsOf(in, r, host{s}.Time())) })
+		}
+	}
+	s.whenReady(func(err error) {
+		if err != nil {
+			found(nil, err)
+		} else {
+			s.withSpace(in, timeout, found)
 		}
 	})
-	if !posted {
-		done(api.Hints{Err: errNotReady})
-	}
 }
 
-func hintsOf(r node.Reply, now uint64) api.Hints {
+func hintsOf(in string, r node.Reply, now uint64) api.Hints {
 	if r.Status != register.OK {
 		return api.Hints{Err: errNoQuorum}
 	}
 	hints := make([]api.Hint, len(r.Entries))
 	for i, e := range r.Entries {
-		hints[i] = api.Hint{Name: e.Name, Version: e.Tag.Append(make([]byte, 0, tags.MaxSize)), Size: e.Size}
+		hints[i] = api.Hint{Name: space.Qualify(in, e.Name), Version: e.Tag.Append(make([]byte, 0, tags.MaxSize)), Size: e.Size}
 		hints[i].Deleted, hints[i].Agreed = e.Deleted, r.Agreed != nil && r.Agreed[i]
 		hints[i].Overdue = register.Value{Expires: e.Expires}.Overdue(now)
 	}

@@ -31,11 +31,17 @@ func (s *Server) surveySetAside(disks []store.SetAsideDisk) (copies map[quorum.S
 			continue
 		}
 		config, _ := wire.DecodeClusterConfig(d.remains.Records()[clusterConfigKey]) // if it is damaged, the cluster is unknown
+		saved, _ := wire.DecodeCatalogue(d.remains.Records()[catalogueKey])
+		spaces := saved.Table(len(config.Layout))
 		if former == nil && config.Started && len(d.names) > 0 {
-			former = &node.FormerCluster{Config: config}
+			former = &node.FormerCluster{Config: config, Catalogue: saved.Encode()}
 		}
 		if d.cluster = config.Cluster(); former != nil && former.Config.ID == d.cluster {
-			for shard := range quorum.Shard(len(config.Layout)) {
+			shards := len(config.Layout)
+			if slices.Equal(former.Catalogue, saved.Encode()) {
+				shards = spaces.Shards()
+			}
+			for shard := range quorum.Shard(shards) {
 				if view := d.record(shard).View; view.Epoch() != 0 {
 					former.Views = append(former.Views, node.ShardView{Shard: shard, View: view})
 				}
@@ -43,8 +49,12 @@ func (s *Server) surveySetAside(disks []store.SetAsideDisk) (copies map[quorum.S
 		}
 		for shard := range d.names {
 			d.unvouched = append(d.unvouched, shard)
+			var spaceID uint32
+			if sp := spaces.OfShard(int(shard)); sp != nil && config.Started {
+				spaceID = saved.ID(sp.Number)
+			}
 			copies[shard] = append(copies[shard], rescue.SetAsideCopy{
-				Disk: uint64(len(s.setAside)), Former: disk.ID, Cluster: config.Cluster(), AsOf: d.record(shard).AsOf(disk.ID),
+				Disk: uint64(len(s.setAside)), Former: disk.ID, Cluster: config.Cluster(), Space: spaceID, AsOf: d.record(shard).AsOf(disk.ID),
 			})
 		}
 		d.surveyed = true

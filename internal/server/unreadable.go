@@ -12,6 +12,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
@@ -69,7 +70,8 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 	if holder == 0 {
 		return nil, api.ErrConditionFailed
 	}
-	saved, value, err := s.lastDisplaced(ctx, quorum.Shard(in.Shard), members, name, tag)
+	spaceName, plain := space.Split(name)
+	saved, value, err := s.lastDisplaced(ctx, quorum.Shard(in.Shard), members, plain, tag)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +82,7 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 	case r.Verdict != update.Applied:
 		return nil, api.ErrConditionFailed
 	}
-	s.log.Warn("an operator put a saved value back", "object", name, "from", saved)
+	s.log.Warn("an operator put a saved value back", "space", spaceName, "object", plain, "from", saved)
 	return []byte(saved), nil
 }
 

@@ -26,9 +26,12 @@ const (
 // RaiseVersions implements api.Admin. It never raises a floor beyond the cluster clock, as
 // clients could then write nothing until the clock had caught up.
 func (s *Server) RaiseVersions(ctx context.Context, r api.Raise) (api.Raise, error) {
-	shards := 0
-	if !s.Ready() || !s.event(func() { shards = s.node.Shards() }) {
+	if !s.Ready() {
 		return r, errNotReady
+	}
+	sp, err := s.findSpace(ctx, r.Space)
+	if err != nil {
+		return r, err
 	}
 	if !s.mesh.ClockConfirmed() {
 		return r, fmt.Errorf("%w: the cluster clock is in doubt; see 'theseus status'", api.ErrUnavailable)
@@ -38,14 +41,14 @@ func (s *Server) RaiseVersions(ctx context.Context, r api.Raise) (api.Raise, err
 		r.Floor, r.Begun = max(r.Floor, now+uint64(floorLead.Microseconds())), true
 	}
 	if latest := now - uint64(floorLag.Microseconds()); r.Floor > latest {
-		r.Left, r.Early = shards, r.Floor-latest
+		r.Left, r.Early = sp.Shards, r.Floor-latest
 		return r, nil
 	}
 	r.Left, r.Early = 0, 0
-	for first := 0; first < shards; first += raisedAtOnce {
+	for first := sp.First; first < sp.End(); first += raisedAtOnce {
 		var answers []chan bool
 		s.event(func() {
-			for shard := first; shard < min(first+raisedAtOnce, shards); shard++ {
+			for shard := first; shard < min(first+raisedAtOnce, sp.End()); shard++ {
 				raised := make(chan bool, 1)
 				answers = append(answers, raised)
 				s.raiseFloor(quorum.Shard(shard), r.Floor, raised)

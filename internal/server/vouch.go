@@ -58,6 +58,10 @@ func (s *Server) vouchFor(d *setAsideDisk) {
 		}
 		h := s.node.Health()
 		due = slices.DeleteFunc(slices.Clone(d.unvouched), func(shard quorum.Shard) bool {
+			if !s.node.KnowsSetAside(uint64(slices.Index(s.setAside, d)+1), shard) {
+				d.warn(s, "a disk that was set aside has data of a space that this cluster lacks, and is kept until you move it away")
+				return true
+			}
 			return slices.Contains(h.Lost, shard) || slices.Contains(h.Degraded, shard) && !s.cramped()
 		})
 	})
@@ -110,7 +114,7 @@ func (s *Server) readOrHandBack(d *setAsideDisk, shard quorum.Shard, objects []r
 		for _, o := range objects {
 			s.node.DoAt(at, shard, node.Request{Op: node.Read, Name: o.Name, Timeout: api.DefaultTimeout}, func(r node.Reply) {
 				if r.Status == register.OK && reconfig.IsSaved(o.Name, o.Version.Tag) && r.Version.Tag.Less(o.Version.Tag) {
-					s.post(func() { s.writeSaved(o, results) })
+					s.post(func() { s.writeSaved(shard, o, results) })
 				} else if results <- r.Status == register.OK; r.Status != register.OK {
 					d.warn(s, "the cluster can't read an object that a set-aside disk has, so that disk is kept for now", "object", o.Name)
 					if !o.Version.Value.Damaged {
@@ -129,12 +133,12 @@ func (s *Server) readOrHandBack(d *setAsideDisk, shard quorum.Shard, objects []r
 }
 
 // writeSaved runs in a turn of the engine. A value that the disk refuses is waited for.
-func (s *Server) writeSaved(o reconfig.Object, result chan<- bool) {
+func (s *Server) writeSaved(shard quorum.Shard, o reconfig.Object, result chan<- bool) {
 	if o.Version.Value.Damaged {
 		result <- false
 		return
 	}
-	s.node.WriteSaved(o, func(ok bool) { result <- ok })
+	s.node.WriteSaved(shard, o, func(ok bool) { result <- ok })
 }
 
 // reader is the member that should coordinate those reads, or zero for any. A stand-in

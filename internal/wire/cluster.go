@@ -14,7 +14,7 @@ import (
 
 func encodeGossip(m *node.Gossip) message {
 	p := &peerpb.Gossip{Sum: m.Sum, Epochs: convert[uint64](m.Epochs), Views: encodeViews(m.Views), Amnesia: encodeViews(m.Amnesia),
-		Replication: encodeReplication(m.Replication), Ask: m.Ask, Answer: m.Answer, DigestKey: encodeDigestKey(m.DigestKey)}
+		Replication: encodeReplication(m.Replication), Ask: m.Ask, Answer: m.Answer, Catalogue: m.Catalogue, DigestKey: encodeDigestKey(m.DigestKey)}
 	if w := m.Wait; w != nil {
 		p.Wait = &peerpb.Wait{Awaited: convert[uint64](w.For)}
 		for _, s := range w.Shards {
@@ -34,7 +34,7 @@ func (d *decoder) gossip(b []byte) node.Envelope {
 	var p peerpb.Gossip
 	d.check(p.UnmarshalVTUnsafe(b))
 	m := &node.Gossip{Sum: p.Sum, Epochs: convert[quorum.Epoch](p.Epochs), Views: d.views(p.Views), Amnesia: d.views(p.Amnesia),
-		Replication: d.replication(p.Replication), Ask: p.Ask, Answer: p.Answer, DigestKey: d.digestKey(p.DigestKey)}
+		Replication: d.replication(p.Replication), Ask: p.Ask, Answer: p.Answer, Catalogue: p.Catalogue, DigestKey: d.digestKey(p.DigestKey)}
 	if w := p.Wait; w != nil {
 		m.Wait = &node.Wait{For: convert[quorum.ServerID](w.Awaited)}
 		for _, s := range w.Shards {
@@ -79,7 +79,7 @@ func (d *decoder) digestKey(words []uint64) (key register.DigestKey) {
 }
 
 func encodeBootstrap(m *node.Bootstrap) message {
-	p := &peerpb.Bootstrap{Ask: m.Ask, Views: encodeViews(m.Views), Ballot: encodeBallot(m.Ballot), Regions: m.Regions}
+	p := &peerpb.Bootstrap{Ask: m.Ask, Views: encodeViews(m.Views), Ballot: encodeBallot(m.Ballot), Regions: m.Regions, Catalogue: m.Catalogue}
 	if m.ClusterConfig != nil {
 		p.ClusterConfig = encodeClusterConfig(*m.ClusterConfig)
 	}
@@ -89,7 +89,7 @@ func encodeBootstrap(m *node.Bootstrap) message {
 func (d *decoder) bootstrap(b []byte) node.Envelope {
 	var p peerpb.Bootstrap
 	d.check(p.UnmarshalVTUnsafe(b))
-	m := &node.Bootstrap{Ask: p.Ask, Views: d.views(p.Views), Ballot: decodeBallot(p.Ballot), Regions: p.Regions}
+	m := &node.Bootstrap{Ask: p.Ask, Views: d.views(p.Views), Ballot: decodeBallot(p.Ballot), Regions: p.Regions, Catalogue: append([]byte(nil), p.Catalogue...)}
 	if p.ClusterConfig != nil {
 		m.ClusterConfig = new(d.clusterConfig(p.ClusterConfig))
 	}

@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +25,12 @@ var ErrMalformed = errors.New("malformed message")
 
 // valueField is the number of the value in every message that has one.
 const valueField = 31
+
+// A frame about a shard outside the default space begins with inSpace and the space's id.
+const (
+	inSpace     = byte(peerpb.FrameType_FRAME_TYPE_IN_SPACE)
+	inSpaceSize = 5
+)
 
 // Codec encodes and decodes envelopes, with few allocations for the common ones. It is for one goroutine.
 type Codec struct {
@@ -57,7 +64,10 @@ type message interface {
 
 // Encode returns a frame in two parts. head is valid until the next call, and body is the value itself.
 func (c *Codec) Encode(e node.Envelope) (head, body []byte) {
-	c.scratch = c.scratch[:0]
+	c.scratch, c.head = c.scratch[:0], c.head[:0]
+	if e.Space != 0 {
+		c.head = binary.BigEndian.AppendUint32(append(c.head, inSpace), e.Space)
+	}
 	switch m := e.Body.(type) {
 	case *register.Message:
 		return c.frame(peerpb.FrameType_FRAME_TYPE_REGISTER, c.encodeRegister(e, m), m.Value.Data)
@@ -73,6 +83,8 @@ func (c *Codec) Encode(e node.Envelope) (head, body []byte) {
 		return c.frame(peerpb.FrameType_FRAME_TYPE_HEARTBEAT, encodeHeartbeat(m), nil)
 	case *health.Probe:
 		return c.frame(peerpb.FrameType_FRAME_TYPE_PROBE, encodeProbe(m), nil)
+	case *node.CatalogueNews:
+		return c.frame(peerpb.FrameType_FRAME_TYPE_CATALOGUE, encodeCatalogueNews(m), nil)
 	case *node.Bootstrap:
 		return c.frame(peerpb.FrameType_FRAME_TYPE_FOUNDING, encodeBootstrap(m), nil)
 	}
@@ -80,7 +92,7 @@ func (c *Codec) Encode(e node.Envelope) (head, body []byte) {
 }
 
 func (c *Codec) frame(t peerpb.FrameType, m message, value []byte) (head, body []byte) {
-	c.head = appendMessage(append(c.head[:0], byte(t)), m)
+	c.head = appendMessage(append(c.head, byte(t)), m)
 	if len(value) > 0 {
 		c.head = protowire.AppendTag(c.head, valueField, protowire.BytesType)
 		c.head = protowire.AppendVarint(c.head, uint64(len(value)))
@@ -117,6 +129,10 @@ func (c *Codec) Decode(frame []byte) (node.Envelope, error) {
 	if len(frame) == 0 {
 		return node.Envelope{}, ErrMalformed
 	}
+	var space uint32
+	if frame[0] == inSpace && len(frame) > inSpaceSize {
+		space, frame = binary.BigEndian.Uint32(frame[1:]), frame[inSpaceSize:]
+	}
 	d := decoder{names: &c.names}
 	var e node.Envelope
 	switch b := frame[1:]; peerpb.FrameType(frame[0]) {
@@ -132,6 +148,8 @@ func (c *Codec) Decode(frame []byte) (node.Envelope, error) {
 		e = d.gossip(b)
 	case peerpb.FrameType_FRAME_TYPE_FOUNDING:
 		e = d.bootstrap(b)
+	case peerpb.FrameType_FRAME_TYPE_CATALOGUE:
+		e = d.catalogueNews(b)
 	case peerpb.FrameType_FRAME_TYPE_HEARTBEAT:
 		e = d.heartbeat(b)
 	case peerpb.FrameType_FRAME_TYPE_PROBE:
@@ -139,6 +157,7 @@ func (c *Codec) Decode(frame []byte) (node.Envelope, error) {
 	default:
 		d.require(false, "unknown frame type")
 	}
+	e.Space = space
 	return e, d.err
 }
 

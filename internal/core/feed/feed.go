@@ -147,7 +147,7 @@ func (f *Feed) changesSince(prefix string, cursor Cursor) Changes {
 func (f *Feed) Synced(e register.Entry) {
 	f.Wake(e.Name)
 	log := f.log
-	if log == nil || register.Internal(e.Name) {
+	if log == nil || register.Reserved(e.Name) {
 		return
 	}
 	if half := (f.host.Limits().LoggedChanges + 1) / 2; len(log.entries) == f.host.Limits().LoggedChanges {

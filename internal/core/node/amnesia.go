@@ -12,6 +12,7 @@ import (
 // this they would count it in status, drains, restarts and recoveries. No quorum depends on it.
 type amnesia struct {
 	*env
+	cataloguer *cataloguer
 	over       bool // in every shard; it can begin only at a start
 	announceAt time.Duration
 }
@@ -26,7 +27,7 @@ func (a *amnesia) announce() (busy bool) {
 	seats := slices.DeleteFunc(views, func(v ShardView) bool { return !v.View.Has(a.id) })
 	for _, m := range a.members.running {
 		if len(seats) > 0 && m.ID != a.id {
-			a.host.Send(m.ID, Envelope{Body: &Gossip{Amnesia: seats, Replication: a.shards.config.Replication}})
+			a.host.Send(m.ID, Envelope{Body: &Gossip{Amnesia: seats, Catalogue: a.cataloguer.sum, Replication: a.shards.config.Replication}})
 		}
 	}
 	return !a.over

@@ -55,14 +55,15 @@ func (r *catchUpRound) catchUp(s *shard) bool {
 // catchUpIsSynced is asked once every shard is awake. A copy without a seat has only learnt a view, or that it has
 // missed deletes. If a crash undid that on a disk that is proven, the next start would trust the old copy.
 func (c *diskCheck) catchUpIsSynced() bool {
-	if !c.syncingCatchUp {
-		c.syncingCatchUp = true
+	shards := len(c.shards.all)
+	if c.syncingCatchUp != shards {
+		c.syncingCatchUp = shards
 		c.AfterSync(func() {
-			c.syncedCatchUp = true
+			c.syncedCatchUp = shards
 			c.wakeShards()
 		})
 	}
-	return c.syncedCatchUp
+	return c.syncedCatchUp == shards
 }
 
 // knowsView reports whether a quorum of a shard has told this server of its views.

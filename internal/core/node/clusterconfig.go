@@ -16,7 +16,7 @@ import (
 const (
 	DefaultReplicas = 3
 	DefaultShards   = 2048
-	MaxShards       = 1 << 16
+	MaxShards       = space.MaxAllShards
 )
 
 // ClusterConfig is what a cluster was created with. Until it has Started, it is
@@ -59,12 +59,12 @@ func (c ClusterConfig) carriedBy(servers quorum.Set) bool {
 // receiveBootstrap handles a step of a bootstrap, or a newcomer's request for the cluster config.
 func (n *Node) receiveBootstrap(from quorum.ServerID, m *Bootstrap) {
 	if m.ClusterConfig != nil && m.ClusterConfig.Started {
-		n.startCluster(*m.ClusterConfig, m.Views)
+		n.startCluster(*m.ClusterConfig, m.Catalogue, m.Views)
 	}
 	switch {
 	case m.Ask:
 		if n.shards.started() {
-			n.bootstrap.send(from, &Bootstrap{ClusterConfig: new(n.shards.config), Views: n.directory.viewsBeyond(nil), Regions: n.members.regions()})
+			n.bootstrap.send(from, &Bootstrap{ClusterConfig: new(n.shards.config), Catalogue: n.cataloguer.encoded, Views: n.directory.viewsBeyond(nil), Regions: n.members.regions()})
 		}
 	case m.Ballot != paxos.Ballot{}:
 		if n.mayVoteInInit() {
@@ -76,7 +76,7 @@ func (n *Node) receiveBootstrap(from quorum.ServerID, m *Bootstrap) {
 }
 
 // startCluster begins to serve a cluster, as a founder or as a later arrival.
-func (n *Node) startCluster(c ClusterConfig, views []ShardView) {
+func (n *Node) startCluster(c ClusterConfig, catalogue []byte, views []ShardView) {
 	if n.shards.started() {
 		return
 	}
@@ -86,33 +86,50 @@ func (n *Node) startCluster(c ClusterConfig, views []ShardView) {
 		n.host.Reached(0, reconfig.Forgot)
 		return
 	}
-	records := make(map[quorum.Shard]reconfig.Record, len(c.Layout))
-	for i, members := range c.Layout {
-		r := reconfig.Record{View: quorum.View{Current: quorum.Config{Number: 1, Members: members}}}
-		if r.View.Has(id) {
-			r.Since = 1
-		}
-		records[quorum.Shard(i)] = r
-		n.host.SaveRecord(quorum.Shard(i), r)
-	}
+	records := n.found(c.Layout)
 	c.Acceptor = paxos.Acceptor{}
 	n.shards.config = c
 	n.ensureDigestKey()
 	n.wrote(n.host.SaveClusterConfig(n.shards.config)) // last, so that a config on the disk implies its records
 	n.openShards(records, nil)
+	n.cataloguer.adopt(catalogue)
 	n.directory.learnQuietly(views)
 	n.diskCheck.wakeShards()
 	n.bootstrap.clusterStarted(c.ID)
 }
 
+// found saves the first records of the shards that are to follow those in the table.
+func (n *Node) found(layout [][]quorum.ServerID) map[quorum.Shard]reconfig.Record {
+	records := make(map[quorum.Shard]reconfig.Record, len(layout))
+	for i, members := range layout {
+		r := reconfig.Record{View: quorum.View{Current: quorum.Config{Number: 1, Members: members}}}
+		if r.View.Has(n.id) {
+			r.Since = 1
+		}
+		id := quorum.Shard(n.Shards() + i)
+		records[id] = r
+		n.host.SaveRecord(id, r)
+	}
+	return records
+}
+
+// openShards brings the table up to date with the cluster config and the catalogue.
 func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLogs) {
-	n.shards.spaces = space.NewTable(space.Space{Shards: len(n.shards.config.Layout)})
-	n.shards.all = make([]*shard, len(n.shards.config.Layout))
-	for i := range n.shards.all {
+	known, layout := n.cataloguer.known, slices.Clone(n.shards.config.Layout)
+	n.shards.spaces = known.Table(len(layout))
+	for _, e := range known.Entries {
+		layout = append(layout, e.Layout...)
+	}
+	for i, s := range n.shards.all {
+		s.space = n.shards.spaces.OfShard(i)
+	}
+	grows := n.Shards() < len(layout)
+	for i := n.Shards(); i < len(layout); i++ {
 		s := &shard{node: n, id: quorum.Shard(i), space: n.shards.spaces.OfShard(i)}
+		s.spaceID = known.ID(s.space.Number)
 		record := records[s.id]
-		if record.View.Epoch() == 0 { // every shard has had a record since startCluster, so the disk has lost it
-			record = reconfig.Amnesia(quorum.View{Current: quorum.Config{Number: 1, Members: n.shards.config.Layout[i]}})
+		if record.View.Epoch() == 0 { // every shard has had a record since it was founded, so the disk has lost it
+			record = reconfig.Amnesia(quorum.View{Current: quorum.Config{Number: 1, Members: layout[i]}})
 		}
 		s.Shard = reconfig.NewShard(n.id, s, record)
 		s.SetDigestKey(n.shards.config.DigestKey)
@@ -122,10 +139,14 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 			// With no bound it has cast no vote, unless the disk has gone back, and then the catch-up makes up for that.
 			s.Copy().Log.ForgotUntil(n.timeBound.atStart)
 		}
-		s.rescue = rescue.NewShard(s.id, n.id, s, s.Shard, n.setAside[s.id], n.Cluster())
-		n.shards.all[i], n.shards.rescue, n.shards.views = s, append(n.shards.rescue, s.rescue), append(n.shards.views, s.View())
+		s.rescue = rescue.NewShard(s.id, n.id, s, s.Shard, s.setAsideCopies(), n.Cluster())
+		n.shards.all, n.shards.rescue, n.shards.views = append(n.shards.all, s), append(n.shards.rescue, s.rescue), append(n.shards.views, s.View())
 	}
-	n.handoff = &rescue.Handoff{Self: n.id, Region: n.region, Fleet: n.members, Shards: n.shards.rescue}
-	n.lostAndFound = &rescue.LostAndFound{Client: ownClient{n.router}, Shards: n.shards.rescue}
+	n.handoff.Shards, n.lostAndFound.Shards = n.shards.rescue, n.shards.rescue
+	if grows && n.recovery != nil {
+		n.BeginRecovery() // the census must cover the new shards
+	}
+	n.heartbeats.outdated = true
+	n.host.SpacesChanged(n.shards.spaces)
 	n.mover.replanSoon()
 }

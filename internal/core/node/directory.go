@@ -26,7 +26,8 @@ const (
 // their directories, to find what the rumours missed.
 type directory struct {
 	*env
-	waits *waits
+	waits      *waits
+	cataloguer *cataloguer
 
 	rumours    []quorum.Shard // whose views have changed since the last tick
 	sum        uint64         // see checksum; zero if it must be worked out again
@@ -39,6 +40,20 @@ func (d *directory) viewChanged(id quorum.Shard) {
 	d.rumours = append(d.rumours, id)
 	d.sum = 0
 	d.entered++
+}
+
+// spacesChanged is for a new catalogue. Peers may have newer views of its shards than their first.
+func (d *directory) spacesChanged() {
+	d.sum = 0
+	d.compareSoon()
+}
+
+// inCommon counts the shards, from the first, whose numbers mean the same to this server as to g's sender.
+func (d *directory) inCommon(g *Gossip) int {
+	if g.Catalogue != d.cataloguer.sum {
+		return len(d.shards.config.Layout)
+	}
+	return len(d.shards.all)
 }
 
 // compareSoon is for when this server may have been away, and have missed views.
@@ -88,7 +103,7 @@ func (d *directory) gossip(changing bool) {
 }
 
 func (d *directory) send(to quorum.ServerID, g *Gossip) {
-	g.Replication, g.DigestKey = d.shards.config.Replication, d.shards.config.DigestKey
+	g.Replication, g.DigestKey, g.Catalogue = d.shards.config.Replication, d.shards.config.DigestKey, d.cataloguer.sum
 	d.host.Send(to, Envelope{Body: g})
 }
 
@@ -121,8 +136,14 @@ func (d *directory) addFingers(peers *quorum.Set) {
 
 // receive reports whether g shows that this server now has all of its sender's views.
 func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
-	d.learn(g.Views)
+	d.learn(g.Views, d.inCommon(g))
 	d.members.noteAbsences(g.Absences)
+	if g.Catalogue != d.cataloguer.sum {
+		if g.Sum != 0 || len(g.Epochs)+len(g.Views) > 0 {
+			d.cataloguer.offer(from)
+		}
+		return false
+	}
 	reply := &Gossip{}
 	if g.Sum != 0 {
 		reply.Absences = d.members.absences()
@@ -173,9 +194,9 @@ func (d *directory) epochs() []quorum.Epoch {
 	return epochs
 }
 
-func (d *directory) learn(views []ShardView) {
+func (d *directory) learn(views []ShardView, shards int) {
 	for _, v := range views {
-		if int(v.Shard) < len(d.shards.all) {
+		if int(v.Shard) < shards {
 			d.shards.all[v.Shard].Learn(v.View)
 		}
 	}
@@ -183,7 +204,7 @@ func (d *directory) learn(views []ShardView) {
 
 // learnQuietly is learn for views that the rest of the cluster has already.
 func (d *directory) learnQuietly(views []ShardView) {
-	d.learn(views)
+	d.learn(views, len(d.shards.all))
 	d.rumours = nil
 }
 

@@ -34,8 +34,8 @@ func (r Replication) older(than Replication) bool {
 // Every server has the register on its disk, and every Gossip carries it. A change is
 // an ABD write: it first hears from a quorum, so that it takes a higher version than
 // any finished change, and then waits until a quorum has synced it. The quorum is every
-// server that is up, provided that those include a majority of each shard. A change
-// therefore survives whatever the data survives, and the smaller side of a partition
+// server that is up, provided that those include a majority of each shard of the default space. A change
+// therefore survives whatever that space survives, and the smaller side of a partition
 // can't make one.
 //
 // The register only steers the placement plan. While servers disagree on it they may
@@ -103,9 +103,9 @@ func (r *replication) check(replicas int) error {
 	return nil
 }
 
-// carried reports whether yes holds for a quorum of every shard.
+// carried reports whether yes holds for a quorum of every shard of the default space. A dark home therefore stops no change.
 func (r *replication) carried(yes func(quorum.ServerID) bool) bool {
-	return !slices.ContainsFunc(r.shards.all, func(s *shard) bool { return !s.View().Quorum(yes) })
+	return carried(r.shards.of(r.shards.spaces.Named("")), yes)
 }
 
 func (r *replication) startPhase() {

@@ -15,7 +15,13 @@ import (
 const InternalPrefix = "\x00\xfftheseus\x00"
 
 // Internal reports whether name is an internal object's.
-func Internal(name string) bool { return strings.HasPrefix(name, InternalPrefix) }
+func Internal(name string) bool { return Reserved(name) && name != CatalogueName }
+
+// CatalogueName names the catalogue of spaces. Clients can't use or see it, but it is kept, repaired and updated as their objects are.
+const CatalogueName = InternalPrefix + "catalogue"
+
+// Reserved reports whether name is hidden from clients.
+func Reserved(name string) bool { return strings.HasPrefix(name, InternalPrefix) }
 
 // Observer hears of a copy's changes.
 type Observer interface {

@@ -22,6 +22,10 @@ const (
 	AdminRaise    = "raise"    // api.Raise; api.Raise
 	AdminTime     = "time"     // the caller's wall clock; nothing
 
+	AdminSpaces      = "spaces"       // nothing; a list of api.Space
+	AdminCreateSpace = "create-space" // api.Space; api.Space
+	AdminMoveSpace   = "move-space"   // api.Space, with only its name and new home; api.Space
+
 	AdminUnreadable = "unreadable" // nothing; api.Unreadable
 	AdminPutBack    = "put-back"   // api.Versioned; the saved value's name, as bytes
 

@@ -29,6 +29,7 @@ type Cluster struct {
 	id string
 
 	shardMap atomic.Pointer[api.ShardMap]
+	spaces   atomic.Pointer[space.Table] // nil until one is made
 
 	mu      sync.Mutex
 	members []api.Member

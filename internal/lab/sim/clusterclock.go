@@ -50,7 +50,7 @@ func (p *process) beat() {
 	w, k := p.w, p.keeper
 	if views := p.node.ViewsEntered() + uint64(p.node.Shards()); views != k.views {
 		k.views = views
-		k.SetVoters(clock.NewVoters(p.id, p.node.Views()), p.timer())
+		k.SetVoters(clock.NewVoters(p.id, p.node.ClockViews()), p.timer())
 	}
 	k.Beat(p.timer())
 	k.peers = slices.DeleteFunc(k.peers, func(peer *process) bool {

@@ -109,7 +109,7 @@ func (w *world) leftOver() string {
 				rest += items
 			}
 		}
-		if f.callbacks > 1 || rest > limit || objects > w.objectItems(p.disk) {
+		if f.callbacks > 1 || rest > limit+p.catalogueItems() || objects > w.objectItems(p.disk) {
 			return fmt.Sprintf("idle %v holds %d callbacks beside its ticker, %d items for objects and %d others: %v", p, f.callbacks-1, objects, rest, f.items)
 		}
 	}

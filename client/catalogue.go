@@ -1,0 +1,31 @@
+package client
+
+import (
+	"context"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/frontend/frame"
+)
+
+// SpaceInfo describes a space: a named set of shards, with names of its own.
+// Its Survive is "zone" or "region" if it has a Home, and otherwise empty.
+type SpaceInfo = api.Space
+
+// CreateSpace makes a space, and returns once it serves. Only the Name is needed. It is safe
+// to repeat, and fails with ErrInvalid if the space exists with other settings.
+func (c *Client) CreateSpace(ctx context.Context, s SpaceInfo) (made SpaceInfo, err error) {
+	err = c.admin(ctx, frame.AdminCreateSpace, s, &made)
+	return made, err
+}
+
+// MoveSpace gives a space that has a home another one. It returns once that is agreed, and Status then shows the shards moving.
+func (c *Client) MoveSpace(ctx context.Context, name, home string) (moved SpaceInfo, err error) {
+	err = c.admin(ctx, frame.AdminMoveSpace, SpaceInfo{Name: name, Home: home}, &moved)
+	return moved, err
+}
+
+// Spaces lists the cluster's spaces by number. The first is the default space, whose Name is empty.
+func (c *Client) Spaces(ctx context.Context) (spaces []SpaceInfo, err error) {
+	err = c.admin(ctx, frame.AdminSpaces, nil, &spaces)
+	return spaces, err
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/catalogue"
+	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
+)
+
+// This file has an operator's changes of the spaces.
+
+// CreateSpace makes a space, unless it exists with the same settings. It calls done once a quorum of each of its shards has
+// founded it. If Shards is zero, any number will do. If Number is not, it must be the one that the space gets.
+func (n *Node) CreateSpace(wanted space.Space, timeout time.Duration, done func(error)) {
+	defer n.finishEvent()
+	sp := wanted
+	sp.Number, sp.First, sp.Far, sp.Shards = 0, 0, "", cmp.Or(sp.Shards, space.DefaultShards)
+	if err := sp.Check(); err != nil {
+		done(refuseSpace(err))
+		return
+	}
+	n.cataloguer.change(timeout, func(ch *spaceChange) {
+		if has := n.Spaces().Named(sp.Name); has != nil && !satisfies(*has, wanted) {
+			ch.end(refuseSpace(fmt.Errorf("the space %q exists, with other settings", sp.Name)))
+		} else if has != nil {
+			ch.awaitFounders(sp.Name)
+		} else {
+			ch.create(sp, wanted.Number)
+		}
+	}, done)
+}
+
+func refuseSpace(why error) error { return fmt.Errorf("%w; %w", why, ErrSpaceRefused) }
+
+func satisfies(has, wanted space.Space) bool {
+	wanted.Number, wanted.Shards = cmp.Or(wanted.Number, has.Number), cmp.Or(wanted.Shards, has.Shards)
+	wanted.First, wanted.Far = has.First, has.Far
+	return has == wanted
+}
+
+func (ch *spaceChange) create(sp space.Space, number int) {
+	_, err := ch.draft(sp, ch.members.Live())
+	if err = cmp.Or(roomFor(ch.shards.spaces, sp, number), err); err != nil {
+		ch.end(refuseSpace(err))
+		return
+	}
+	var entry catalogue.Entry
+	suffice := func(pledged quorum.Set) bool {
+		entry, err = ch.draft(sp, pledged)
+		return err == nil
+	}
+	ch.poll(true, suffice, func(quorum.Set) {
+		next := ch.base.Next()
+		next.Entries = append(next.Entries, entry)
+		ch.swap(next, func() { ch.awaitFounders(sp.Name) })
+	})
+}
+
+func roomFor(t *space.Table, sp space.Space, number int) error {
+	switch next := len(t.All()); {
+	case next > space.MaxSpaces:
+		return fmt.Errorf("a cluster has at most %d spaces besides the default one", space.MaxSpaces)
+	case t.Shards()+sp.Shards > space.MaxAllShards:
+		return fmt.Errorf("a cluster has at most %d shards in all its spaces, and this one has %d already", space.MaxAllShards, t.Shards())
+	case number != 0 && number != next:
+		return fmt.Errorf("the space %q would get the number %d, not %d", sp.Name, next, number)
+	}
+	return nil
+}
+
+// draft gives a new space its first members, from among the given servers.
+func (ch *spaceChange) draft(sp space.Space, founders quorum.Set) (catalogue.Entry, error) {
+	c := ch.members.cluster()
+	c.Servers = slices.DeleteFunc(c.Servers, func(s placement.Server) bool { return !founders.Has(s.ID) })
+	if len(c.Servers) < c.Replicas {
+		return catalogue.Entry{}, fmt.Errorf("%d copies need %d live servers, and there are %d", c.Replicas, c.Replicas, len(c.Servers))
+	}
+	layout := placement.Layout(c.Servers, sp.Shards, c.Replicas)
+	return catalogue.Entry{Space: sp, ID: ch.rand.Uint32() | 1, Era: ch.shard().View().Newest().Number / quorum.RecoveryLeap, Layout: layout}, nil
+}
+
+func (ch *spaceChange) awaitFounders(name string) {
+	sp := ch.shards.spaces.Named(name)
+	founded := func(told quorum.Set) bool { return carried(ch.shards.of(sp), told.Has) }
+	ch.poll(false, founded, func(quorum.Set) { ch.end(nil) })
+}
+
+// MoveSpace gives a space that has a home another one. It calls done once that is agreed. The plan then moves the shards.
+func (n *Node) MoveSpace(name, home string, timeout time.Duration, done func(error)) {
+	defer n.finishEvent()
+	n.cataloguer.change(timeout, func(ch *spaceChange) {
+		sp := n.Spaces().Named(name)
+		if sp == nil || sp.Home == "" {
+			ch.end(refuseSpace(fmt.Errorf("%.80q is not a space that was made with a home", cmp.Or(name, space.Default))))
+			return
+		}
+		next := ch.base.Next() // even for the same home, so that an earlier move that is still in doubt can't land afterwards
+		e := &next.Entries[sp.Number-1]
+		e.Home, e.Moves = home, e.Moves+1
+		if err := e.Check(); err != nil {
+			ch.end(refuseSpace(err))
+			return
+		}
+		ch.swap(next, func() { ch.poll(false, func(quorum.Set) bool { return true }, func(quorum.Set) { ch.end(nil) }) })
+	}, done)
+}
