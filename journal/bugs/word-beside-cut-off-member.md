@@ -33,6 +33,9 @@ Unless dates carry that, only waiting is safe. So `confirm-time` refuses, and pr
 - A shard's majority that had run on, and then *stopped*, brought its time back at the next election by all members. A time beyond a quorum's claims no longer counts as used.
 - A set clock that stepped back to a proposal stayed sure, and so settled it. It now proposes too. This one has no test of its own.
 
+The first version of this fix still let any word override a denial. Random histories with words at any server showed that once in 5,400: a server that had been left behind was given the word while it was alone again.
+A word now overrides a denial only for a time that the vouched wall clock bears out.
+
 **Cost.** With one of three servers down, a restarted one whose clock is slow by more than a second, but less than its outage, now puts the third in doubt too. It looks just like one that has resumed from an earlier time.
 With a lead, a word given beside a running peer can turn the clock back where it used to take that peer's time. A pong has 8 more bytes.
 

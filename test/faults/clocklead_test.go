@@ -1,8 +1,11 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,6 +121,38 @@ func TestALockOutlivesAnOperatorsWordBesideAServerThatIsCutOff(t *testing.T) {
 	if held := time.Since(first); held < ttl-50*time.Millisecond {
 		t.Errorf("a lock of %v had a second holder after %v", ttl, held)
 	}
+}
+
+// With a lead, every server stops, and two of six that share a shard stay down.
+func TestAnOperatorMustNameAShardsMissingMajority(t *testing.T) {
+	c := startTimed(t, "abcabc")
+	c.killAll()
+	c.bootWith(time.Hour, c.all...)
+	c.settle()
+	c.awaitLock(time.Second)
+	time.Sleep(2 * time.Second) // so that every server has saved the time
+	copies := c.inspect(c.all[0], "plain").Copies
+	missing := []string{copies[0].ID, copies[1].ID}
+	slices.Sort(missing)
+	rest := slices.DeleteFunc(slices.Clone(c.all), func(s *cluster.Server) bool { return slices.Contains(missing, s.ID()) })
+	c.killAll()
+	c.bootWith(0, rest...)
+	eventually(t, "a refusal that names the two", func() error {
+		out, code := theseus(t, "", "confirm-time", "--addr", rest[0].Address)
+		if code == 0 {
+			t.Fatal("the time was confirmed, though a shard may be running by a later one")
+		}
+		if !strings.HasSuffix(strings.TrimSpace(out), "confirm-time "+strings.Join(missing, " ")) {
+			return errors.New(out)
+		}
+		return nil
+	})
+	eventually(t, "the word", func() error {
+		if out, code := theseus(t, "", "confirm-time", "--addr", rest[0].Address, missing[0], missing[1]); code != 0 {
+			return errors.New(out)
+		}
+		return nil
+	})
 }
 
 // With a lead, two servers are given up. They start behind a cut all the same, and wait for the time. Then the cut heals.

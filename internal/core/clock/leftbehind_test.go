@@ -86,6 +86,44 @@ func TestAServerThatRanOnJudgesNothingBesideOneThatWaits(t *testing.T) {
 	}
 }
 
+// The third server hears of the dispute, loses its links again, and is given the word too.
+func TestAWordForALeadOverridesNoDenial(t *testing.T) {
+	w := worldWithALead(1)
+	second, third := w.servers[1], w.servers[2]
+	w.resumeBehindACut(t, 0, 5*time.Second) // if the wall clocks agreed, the third would step back
+	w.hearAndSave(third, second)
+	third.Forget(second.id)
+	succeed(t, w.confirm(third))
+	w.stop(w.servers[0])
+	w.boot(second)
+	w.cut = -1
+	w.requireWait(t, second)
+}
+
+// One peer has just been given the word, and the other's timer has drifted by a minute.
+func TestAWordCountsOnlyForItsOwnTime(t *testing.T) {
+	w := newTimeWorld(1, 3)
+	vouched, slow, drifted := w.servers[0], w.servers[1], w.servers[2]
+	w.requireConfirmed(t, 5*time.Second)
+	drifted.Offset += time.Minute
+	w.boot(vouched)
+	succeed(t, w.confirm(vouched))
+	slow.wrong = -time.Hour
+	w.boot(slow)
+	w.hearAndSave(slow, drifted)
+	w.hearAndSave(slow, vouched)
+	w.rightIfConfirmed(t)(slow)
+}
+
+func TestWithALeadServersThatAreNamedAsStoppedMakeNoQuorum(t *testing.T) {
+	w := worldWithALead(1)
+	lone := w.servers[0]
+	w.coldStart(lone)
+	if err := lone.Confirm(fleetTime+w.now, w.timer(lone), 2, 3); !errors.Is(err, ErrLeads) {
+		t.Errorf("the word gives %v", err)
+	}
+}
+
 // The command times out while a disk is slow, and the operator repeats it.
 func TestNoWordThatLeavesAnOutageOutCountsBeforeItIsSaved(t *testing.T) {
 	for _, beforeOutage := range []time.Duration{0, time.Hour} {
@@ -120,7 +158,7 @@ func TestATimeThatAWordLeftOutIsNotElectedLater(t *testing.T) {
 	}
 }
 
-// Of five members two are dead, and two run on. The wall clock of the last steps forward, so it can't account for their time.
+// Of five members two are dead, and two run on. The last is suspended and has its slow clock set right, so it can't account for their time.
 func TestServersThatRanOnGiveWayToAWord(t *testing.T) {
 	for seed := range *clockSeeds {
 		w := sixWithALead(seed)
@@ -131,7 +169,9 @@ func TestServersThatRanOnGiveWayToAWord(t *testing.T) {
 		}
 		w.servers[0].wrong = -20 * time.Second
 		w.runFor(20*time.Second, noCheck)
-		w.servers[0].wrong = 0
+		w.servers[0].wakeAt = w.now + 5*time.Second
+		w.runFor(4*time.Second, noCheck)
+		w.servers[0].wrong, w.servers[0].zero = 0, w.servers[0].zero+5*time.Second
 		w.runFor(10*time.Second, noCheck)
 		succeed(t, w.confirm(w.servers[0]))
 		w.runFor(10*time.Second, noCheck)
@@ -174,5 +214,50 @@ func TestShortSuspensionsDoNotAddUp(t *testing.T) {
 		}
 		w.boot(w.servers[2])
 		w.requireConfirmed(t, 10*time.Second)
+	}
+}
+
+// Servers stop, start, freeze and are cut off, and an operator gives the word to any server at any moment.
+// A confirmed clock can date and judge objects as soon as it hears the majority of any shard, whatever their clocks say.
+func TestWordsAtAnyMomentGainNothing(t *testing.T) {
+	for _, size := range []int{3, 6} {
+		for seed := range 3 * *clockSeeds {
+			w, least := newTimeWorld(seed, size), []time.Duration{time.Hour, 30 * time.Second}[seed%2]
+			w.setWalls(least)
+			w.setWalls(0)
+			for _, s := range w.servers {
+				s.syncsIn = 1 + w.IntN(4)
+			}
+			for range 600 {
+				if w.IntN(15) == 0 {
+					w.strikeWithRightClocks()
+				}
+				w.step(noCheck)
+				for _, s := range w.servers {
+					if !w.runs(s) {
+						continue
+					}
+					if w.refreshLinks(s); w.IntN(20) == 0 {
+						_ = w.confirm(s) // most are refused
+					}
+					if s.Confirmed && s.voters.anyMajority(s.walls(), heard) {
+						if least = min(least, w.lead(s)); w.lead(s) > least+Tolerance {
+							t.Fatalf("%d servers, seed %d: at %v, server %d has gained %v", size, seed, w.now, s.id, w.lead(s)-least)
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+// refreshLinks drops the readings of peers that are out of reach, and renews the rest.
+func (w *timeWorld) refreshLinks(s *timeServer) {
+	for _, peer := range w.servers {
+		if _, linked := s.peers[peer.id]; linked && w.reaches(s, peer) {
+			s.Observe(peer.id, peer.Read(w.timer(peer)), w.timer(s), 0, 0)
+		} else {
+			s.Forget(peer.id)
+		}
 	}
 }
