@@ -17,14 +17,21 @@ func benchLoadCommand() *cobra.Command {
 		Use:   "load WORKLOAD.json",
 		Short: "Play a share of the clients against a running cluster",
 		Long: `Plays one part of one region's clients. Every part of every region must first
-be run with --phases preload, which overwrites the objects named bench/...`,
+be run with --phases preload, which overwrites the objects named bench/...,
+and makes any spaces that the workload needs.`,
 		Args: operands(1, 1),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&target, "addr", defaultAddress, "servers' addresses, or a stable name for them")
 	flags.StringVar(&credentials, "credentials", "", benchCredentialsUsage)
 	return benchflag.WithLoad(cmd, func(cmd *cobra.Command, w *workload.Workload, opts bench.DriveOptions) (*record.Run, error) {
-		opts.System, opts.Connect = bench.Theseus{}.Name(), bench.ConnectTo(target, credentials, w.Routing)
-		return bench.Drive(untilInterrupted(cmd), w, opts)
+		ctx, access := untilInterrupted(cmd), bench.Access{Target: target, Credentials: credentials, Routing: w.Routing, Spaces: w.Spaces()}
+		if opts.Preload {
+			if err := access.MakeSpaces(ctx); err != nil {
+				return nil, err
+			}
+		}
+		opts.System, opts.Connect = bench.Theseus{}.Name(), access.Connect
+		return bench.Drive(ctx, w, opts)
 	})
 }

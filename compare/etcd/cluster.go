@@ -51,11 +51,12 @@ func (c *etcdCluster) where(keep func(*member) bool) []*member {
 func anyone(*member) bool { return true }
 
 // Launch only prepares a founder, which must know all the others when it starts.
-func (c *etcdCluster) Launch(ctx context.Context, region string) (fleet.Server, error) {
+func (c *etcdCluster) Launch(ctx context.Context, site workload.Site) (fleet.Server, error) {
 	c.mu.Lock()
 	c.made++
-	m, err := c.newMember(c.made, region)
+	m, err := c.newMember(c.made, site.Region)
 	if err == nil {
+		m.zone = site.Zone
 		c.members = append(c.members, m)
 	}
 	bootstrapped := c.bootstrapped

@@ -24,15 +24,15 @@ import (
 
 // member is one etcd process with its disk and its relay, as a fleet.Server.
 type member struct {
-	etcdCluster  *etcdCluster
-	number       quorum.ServerID // what the emulated network knows it by
-	name, region string
-	address      string // for clients
-	peer         string // the relay, which other members dial
-	peerListen   string // where the relay leads
-	network      *netem.Network
-	admin        *clientv3.Client
-	release      func()
+	etcdCluster        *etcdCluster
+	number             quorum.ServerID // what the emulated network knows it by
+	name, region, zone string
+	address            string // for clients
+	peer               string // the relay, which other members dial
+	peerListen         string // where the relay leads
+	network            *netem.Network
+	admin              *clientv3.Client
+	release            func()
 
 	command                 cluster.Command
 	process                 atomic.Pointer[cluster.Process]
@@ -182,9 +182,12 @@ func (m *member) Slow(_ context.Context, delay time.Duration) error {
 
 func (m *member) SlowDisk(context.Context, time.Duration) error { return errors.ErrUnsupported }
 
-func (m *member) Isolate(_ context.Context, withItsRegion bool) error {
+func (m *member) Isolate(_ context.Context, with *workload.Site) error {
 	faults := netem.Faults{Isolated: true}
-	for _, other := range m.etcdCluster.where(func(other *member) bool { return withItsRegion && other.region == m.region }) {
+	beside := func(other *member) bool {
+		return with != nil && with.Contains(workload.Site{Region: other.region, Zone: other.zone})
+	}
+	for _, other := range m.etcdCluster.where(beside) {
 		faults.Except = append(faults.Except, other.number)
 	}
 	m.network.SetFaults(faults)

@@ -25,6 +25,9 @@ func (l *link) enqueue(kind frame.Kind, head, body []byte) {
 	size := len(stamp) + frame.HeaderSize + len(head) + len(body)
 	l.written += int64(size)
 	m.network.Count(l.region, size)
+	if l.p.otherZone.Load() {
+		m.acrossZones.Add(uint64(size))
+	}
 }
 
 // Sent closes a link that has retired, once both ends have had all that the other sent.

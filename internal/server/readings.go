@@ -201,6 +201,7 @@ func (r readings) ofPeers(out scrape) {
 	out.gauge("theseus_peer_links", "Open connections to other servers.", float64(stats.Links))
 	out.counter("theseus_peer_dropped_frames_total", "Messages to other servers that were dropped unsent.", float64(stats.Dropped))
 	out.byScope("theseus_peer_sent_bytes_total", "Bytes sent to other servers.", stats.SentInRegion, stats.SentAcrossRegions)
+	out.counter("theseus_peer_sent_across_zones_bytes_total", "Bytes sent to servers in the other named zones of this region, without gossip.", float64(stats.SentAcrossZones))
 	out.byScope("theseus_copied_bytes_total", "Bytes received by handovers and anti-entropy.", r.metrics.copiedInRegion.Load(), r.metrics.copiedAcrossRegions.Load())
 }
 

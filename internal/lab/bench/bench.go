@@ -32,7 +32,7 @@ const bootstrapTimeout = 3 * time.Minute
 type System interface {
 	Name() string
 	// Launch starts an empty server, which joins the cluster if there is one yet.
-	Launch(ctx context.Context, region string) (fleet.Server, error)
+	Launch(ctx context.Context, site workload.Site) (fleet.Server, error)
 	// Bootstrap makes a cluster of the servers launched so far.
 	Bootstrap(ctx context.Context) error
 	Connect(ctx context.Context, region string, dial load.DialFunc) (load.Conn, error)

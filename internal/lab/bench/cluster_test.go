@@ -132,7 +132,7 @@ func (m *machines) found(w *workload.Workload) error {
 }
 
 func (m *machines) drive(w *workload.Workload, region string, opts DriveOptions) (*record.Run, error) {
-	opts.Connect, opts.Part, opts.Echo, opts.Progress = ConnectTo(strings.Join(m.seeds, ","), "", false), workload.Part{Region: region, Of: 1}, m.echo, io.Discard
+	opts.Connect, opts.Part, opts.Echo, opts.Progress = Access{Target: strings.Join(m.seeds, ",")}.Connect, workload.Part{Region: region, Of: 1}, m.echo, io.Discard
 	return Drive(m.t.Context(), w, opts)
 }
 

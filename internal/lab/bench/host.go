@@ -36,8 +36,8 @@ type hostState struct {
 }
 
 type keptServer struct {
-	Name  string
-	Ports cluster.Ports
+	Name, Zone string
+	Ports      cluster.Ports
 }
 
 func statePath(dir string) string { return filepath.Join(dir, "host.json") }
@@ -56,7 +56,7 @@ func Host(ctx context.Context, w *workload.Workload, opts HostOptions) (_ *recor
 	}
 	running := map[int]fleet.Server{}
 	for seat, kept := range state.Servers {
-		s, err := processes.Adopt(ctx, kept.Name, cluster.Spec{Region: opts.Slot.Region, Ports: kept.Ports, Join: opts.Join})
+		s, err := processes.Adopt(ctx, kept.Name, cluster.Spec{Region: opts.Slot.Region, Zone: kept.Zone, Ports: kept.Ports, Join: opts.Join})
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +106,7 @@ func keepSeated(processes *cluster.Cluster, servers *fleet.Fleet) error {
 	unseated := processes.Servers()
 	for seat, s := range running {
 		s := s.(server).Server
-		state.Servers[seat] = keptServer{s.Name, s.Ports()}
+		state.Servers[seat] = keptServer{s.Name, s.Zone, s.Ports()}
 		unseated = slices.DeleteFunc(unseated, func(other *cluster.Server) bool { return other == s })
 	}
 	for _, s := range unseated {

@@ -33,7 +33,7 @@ func (*memory) Server() string                  { return "" }
 func (*memory) Close() error                    { return nil }
 func (*memory) Bootstrap(context.Context) error { return nil }
 
-func (*memory) Launch(context.Context, string) (fleet.Server, error) { return absent{}, nil }
+func (*memory) Launch(context.Context, workload.Site) (fleet.Server, error) { return absent{}, nil }
 
 func (m *memory) Connect(context.Context, string, load.DialFunc) (load.Conn, error) { return m, nil }
 

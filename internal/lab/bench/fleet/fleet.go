@@ -19,7 +19,7 @@ import (
 )
 
 // Launch starts an empty server that joins the cluster.
-type Launch func(ctx context.Context, region string) (Server, error)
+type Launch func(ctx context.Context, site workload.Site) (Server, error)
 
 // Server is one server of the system under test. A system that can't do
 // something returns errors.ErrUnsupported.
@@ -39,7 +39,7 @@ type Server interface {
 	Resume()
 	Slow(ctx context.Context, delay time.Duration) error
 	SlowDisk(ctx context.Context, delay time.Duration) error // added to each sync; zero heals
-	Isolate(ctx context.Context, withItsRegion bool) error
+	Isolate(ctx context.Context, with *workload.Site) error  // it still reaches the servers of that site, if one is given
 	Heal(ctx context.Context) error
 	Crash() error // not nil if it has failed by itself
 
@@ -72,7 +72,7 @@ type Fleet struct {
 type member struct {
 	Server
 	seat    int
-	region  string
+	site    workload.Site
 	busy    bool // a step is at work on it
 	leaving bool
 	series  record.Series
@@ -94,7 +94,7 @@ func (f *Fleet) Fill(ctx context.Context) error {
 	layout, running := f.Seating()
 	for _, seat := range layout.Seats {
 		if f.owns(seat) && running[seat.ID] == nil {
-			server, err := f.Launch(ctx, seat.Region)
+			server, err := f.Launch(ctx, seat.Site)
 			if err != nil {
 				return err
 			}
@@ -124,7 +124,7 @@ func (f *Fleet) owns(seat workload.Seat) bool {
 }
 
 func (f *Fleet) admit(server Server, seat workload.Seat, newcomer bool) {
-	m := &member{Server: server, seat: seat.ID, region: seat.Region}
+	m := &member{Server: server, seat: seat.ID, site: seat.Site}
 	m.series = record.Series{Name: server.Name(), ID: server.ID(), Newcomer: newcomer}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -37,7 +37,7 @@ func (f *Fleet) perform(ctx context.Context, step workload.Step) {
 			wg.Go(func() { f.strike(ctx, step, m, f.seatOf(m)) })
 		}
 	case step.Do == workload.Isolate && step.Count == workload.All:
-		claimed, borrowed := f.claimRegion(step.Region())
+		claimed, borrowed := f.claimSite(step.Site)
 		for _, m := range claimed {
 			wg.Go(func() { f.strike(ctx, step, m, nil) })
 		}
@@ -59,7 +59,7 @@ func (f *Fleet) perform(ctx context.Context, step workload.Step) {
 func (f *Fleet) seatOf(m *member) *workload.Seat {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return &workload.Seat{ID: m.seat, Region: m.region, Slot: f.Slot.Index}
+	return &workload.Seat{ID: m.seat, Site: m.site, Slot: f.Slot.Index}
 }
 
 // strikeSeat handles one planned victim and its newcomer, either of which may be another slot's.
@@ -117,7 +117,7 @@ func (f *Fleet) boot(ctx context.Context, step workload.Step, seat workload.Seat
 	if !f.timeline.Wait(ctx, step.At+step.Boot) {
 		return ""
 	}
-	server, err := f.Launch(ctx, seat.Region)
+	server, err := f.Launch(ctx, seat.Site)
 	if err != nil {
 		if ctx.Err() == nil {
 			f.problem("starting a server at %g s: %v", step.At, err)
@@ -244,7 +244,11 @@ func (f *Fleet) disturb(ctx context.Context, step workload.Step, m *member) (err
 	case workload.Slow:
 		err = m.Slow(ctx, workload.Seconds(step.Delay/1000))
 	case workload.Isolate:
-		err = m.Isolate(ctx, step.Count == workload.All)
+		var with *workload.Site
+		if step.Count == workload.All {
+			with = &step.Site
+		}
+		err = m.Isolate(ctx, with)
 	}
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ const (
 )
 
 // claim reserves the server in a seat. The plan couldn't foresee hot-replica
-// steps, so one of them may have it. Then another server of the region swaps
+// steps, so one of them may have it. Then another server of the zone swaps
 // seats with it, or else the step waits.
 func (f *Fleet) claim(ctx context.Context, step workload.Step, seat workload.Seat) *member {
 	for {
@@ -37,7 +37,7 @@ func (f *Fleet) tryClaim(step workload.Step, seat workload.Seat) *member {
 	}
 	m := f.members[i]
 	if m.busy {
-		i = slices.IndexFunc(f.members, func(other *member) bool { return !other.busy && other.region == seat.Region })
+		i = slices.IndexFunc(f.members, func(other *member) bool { return !other.busy && other.site == seat.Site })
 		if i < 0 || step.Count == workload.All {
 			return nil
 		}
@@ -49,14 +49,14 @@ func (f *Fleet) tryClaim(step workload.Step, seat workload.Seat) *member {
 	return m
 }
 
-// claimRegion takes every server, leaving or not, so that none is left on the
+// claimSite takes every server, leaving or not, so that none is left on the
 // wrong side of a cut. Those that another step has are returned as borrowed.
-func (f *Fleet) claimRegion(region string) (claimed, borrowed []*member) {
+func (f *Fleet) claimSite(site workload.Site) (claimed, borrowed []*member) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, m := range f.members {
 		switch {
-		case m.region != region:
+		case !site.Contains(m.site):
 		case m.busy:
 			borrowed = append(borrowed, m)
 		default:

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 )
 
@@ -34,5 +35,26 @@ func TestClientsKeepToAPlaceAndWalk(t *testing.T) {
 	wantWalks := clients * (1 + (w.Warmup+w.Duration)/w.Places.MoveEvery)
 	if math.Abs(atHome/ops-w.Places.StayShare) > 0.02 || math.Abs(walks/wantWalks-1) > 0.15 {
 		t.Errorf("%.3f of the operations stayed in their place; %v walks, want about %v", atHome/ops, walks, wantWalks)
+	}
+}
+
+func TestVisitorsAndStrayCallsLeaveHome(t *testing.T) {
+	w, err := workload.Read("driftline-homes", workload.Changes{Scale: 0.003, Set: []string{"hot=null", "places.count=999", "places.home.visitor_share=0.2"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	homes := w.Homes()
+	var ops, abroad float64
+	for o := range newSchedule(w, workload.Part{Region: "b", Of: 1}, 400).ops() {
+		visits := o.class == record.VisitorRead || o.class == record.VisitorWrite
+		if home := homes[o.object%w.PlaceCount()]; visits != (home != "b") {
+			t.Fatalf("a call from b to %s is a %v", home, o.class)
+		}
+		if ops++; visits {
+			abroad++
+		}
+	}
+	if want := 0.2*w.Places.StayShare + (1-w.Regions["b"])*(1-w.Places.StayShare); math.Abs(abroad/ops-want) > 0.03 {
+		t.Errorf("%.3f of the calls left home, want about %.3f", abroad/ops, want)
 	}
 }

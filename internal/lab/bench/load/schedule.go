@@ -39,7 +39,7 @@ func newSchedule(w *workload.Workload, part workload.Part, clients int) *schedul
 	from, to := w.Span(part)
 	s := &schedule{w: w, random: rand.New(rand.NewPCG(w.Seed, math.Float64bits(to))), share: to - from, clients: clients}
 	s.edges = []float64{w.Duration}
-	s.addBackground()
+	s.addBackground(part.Region)
 	for i, hot := range w.HotObjects() {
 		first, last := w.Slice(part, hot.Writers)
 		s.addHot(w.Objects+i, hot, min(max(last-first, 1), clients))
@@ -48,7 +48,7 @@ func newSchedule(w *workload.Workload, part workload.Part, clients int) *schedul
 	return s
 }
 
-func (s *schedule) addBackground() {
+func (s *schedule) addBackground(region string) {
 	w := s.w
 	for _, burst := range w.Bursts {
 		s.edges = append(s.edges, burst.At, burst.At+burst.For)
@@ -65,15 +65,16 @@ func (s *schedule) addBackground() {
 	ranks := newZipf(w.Objects, w.Zipf)
 	var walks *walks
 	if w.Places != nil {
-		walks = newWalks(w, s.random, s.clients)
+		walks = newWalks(w, region, s.random, s.clients)
 	}
 	s.streams = append(s.streams, stream{rate, func(at float64) op {
-		o := op{class: record.Read, object: (s.favourite(at) + ranks.draw(s.random)) % w.Objects, client: s.random.IntN(s.clients)}
+		o := op{object: (s.favourite(at) + ranks.draw(s.random)) % w.Objects, client: s.random.IntN(s.clients)}
 		if walks != nil && s.random.Float64() < w.Places.StayShare {
 			o.object = walks.nearby(o.client, at)
 		}
-		if s.random.Float64() >= w.ReadShare {
-			o.class, o.size = record.Write, w.ValueBytes.At(s.random.Float64())
+		read, write := walks.classes(o.object)
+		if o.class = read; s.random.Float64() >= w.ReadShare {
+			o.class, o.size = write, w.ValueBytes.At(s.random.Float64())
 		}
 		return o
 	}})

@@ -21,14 +21,14 @@ func (g *Generator) Preload(ctx context.Context, done *atomic.Int64) error {
 	hot, ids := g.hot, firstID(preloadedRegion, rand.Uint32())
 	return g.sweep(ctx, done, func(ctx context.Context, c *client, object int) error {
 		if g.isCounter(object) {
-			return c.Put(ctx, g.w.ObjectName(object), strconv.AppendInt(nil, counterStart, 10), 0)
+			return c.Put(ctx, g.name(object), strconv.AppendInt(nil, counterStart, 10), 0)
 		}
 		size := g.w.ValueBytes.At(float64(mix(g.w.Seed<<32+uint64(object))>>11) / (1 << 53))
 		if object >= g.w.Objects {
 			size = hot[object-g.w.Objects].ValueBytes
 		}
 		// A retry repeats the value, so the object starts the same whichever try lands last.
-		return c.Put(ctx, g.w.ObjectName(object), newValue(object, ids+uint64(object), size), 0)
+		return c.Put(ctx, g.name(object), newValue(object, ids+uint64(object), size), 0)
 	})
 }
 

@@ -47,7 +47,7 @@ func (g *Generator) add(ctx context.Context, c *client, object int) outcome {
 		delta += rand.Uint64N(maxDelta)
 	}
 	out := outcome{op: history.Op{Kind: history.Add, Object: uint64(object), Base: delta, Client: c.number, Start: g.histories.Timed.Now()}}
-	total, err := c.Add(ctx, g.w.ObjectName(object), int64(delta))
+	total, err := c.Add(ctx, g.name(object), int64(delta))
 	out.op.Value, out.err = uint64(total), err
 	return g.wrote(out)
 }
@@ -57,7 +57,7 @@ func (g *Generator) swap(ctx context.Context, c *client, read outcome, size int)
 	object := int(read.op.Object)
 	id, value := g.newValue(object, size)
 	out := outcome{op: history.Op{Kind: history.Swap, Object: read.op.Object, Base: read.op.Value, Value: id, Client: c.number, Start: g.histories.Timed.Now()}}
-	current, err := c.Swap(ctx, g.w.ObjectName(object), read.version, value)
+	current, err := c.Swap(ctx, g.name(object), read.version, value)
 	if !errors.Is(err, api.ErrConditionFailed) {
 		out.err = err
 		return g.wrote(out)

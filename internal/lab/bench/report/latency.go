@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
@@ -118,7 +119,7 @@ func (r *Report) addLatencies(run *record.Run) {
 		floor := run.Workload.Floor(region)
 		for class := range record.Classes {
 			seconds := bySecond(run, region, class)
-			if row := r.summarise(region, class.String(), floor, seconds); row.Ops > 0 {
+			if row := r.summarise(region, class.String(), floorOf(run.Workload, region, class), seconds); row.Ops > 0 {
 				r.Latencies = append(r.Latencies, row)
 				lines[class] = append(lines[class], quantileLine("region "+region, seconds, 0.99))
 			}
@@ -128,8 +129,9 @@ func (r *Report) addLatencies(run *record.Run) {
 		}
 		r.Latencies = append(r.Latencies, r.summarise(region, all, floor, bySecond(run, region)))
 	}
-	for class, name := range [record.Classes]string{"reads", "writes", "hot-reads", "hot-writes", "adds", "swaps"} {
-		r.plot(name, "p99 of "+record.Class(class).String()+"s, by second", "ms", lines[class]...)
+	r.addHomes(run)
+	for class := range record.Classes {
+		r.plot(strings.ReplaceAll(class.String(), " ", "-")+"s", "p99 of "+class.String()+"s, by second", "ms", lines[class]...)
 	}
 
 	succeeded, failed := Line{Name: "succeeded"}, Line{Name: "failed"}

@@ -24,6 +24,7 @@ type Cost struct {
 	AcrossPerOp    float64 `json:"bytes_across_regions_per_operation"`
 	OverTwoCopies  float64 `json:"across_regions_over_two_copies"` // of what was written
 	InRegion       float64 `json:"bytes_in_regions"`
+	AcrossZones    float64 `json:"bytes_across_zones"`          // of those in regions
 	CopiedAcross   float64 `json:"bytes_copied_across_regions"` // by handover and repair
 	CopiedInRegion float64 `json:"bytes_copied_in_regions"`
 	FalseAlarms    float64 `json:"false_alarms"`      // times that a running server was voted out
@@ -115,6 +116,7 @@ func (r *Report) addServers(run *record.Run) {
 	c.Across, c.AcrossPerOp, c.OverTwoCopies = total[record.SentAcross], perOp[record.SentAcross], ratio(total[record.SentAcross], 2*c.Written)
 	c.InRegion, c.CopiedAcross, c.CopiedInRegion = total[record.SentInRegion], total[record.CopiedAcross], total[record.CopiedInRegion]
 	c.Relayed, c.Connections = ratio(total[record.Relayed], total[record.Requests]), total[record.Connections]/run.Workload.Duration
+	c.AcrossZones = total[record.SentAcrossZones]
 	c.FalseAlarms = math.Round(total[record.FalseAlarms])
 	r.plotServers(seconds)
 	r.addPlacement(run)

@@ -150,6 +150,9 @@ func (r *Report) serverFacts(t *table) {
 	t.row("an operation\t%.1f allocations of %s, %s system calls, %s context switches", c.Allocations, size(c.AllocatedBytes), counted(c.SystemCalls), counted(c.Switches))
 	t.row("server memory\t%s on average, %s at most, without the page cache", size(c.MeanMemory), size(c.PeakMemory))
 	t.row("across regions\t%s an operation, which is %.2f times two copies of the %s written", size(c.AcrossPerOp), c.OverTwoCopies, size(c.Written))
+	if r.Workload.Zones > 1 {
+		t.row("across zones\t%s an operation", size(ratio(c.AcrossZones, float64(r.Overall.Ops-r.Overall.Failed))))
+	}
 	t.row("relayed\t%.1f%% of the operations; clients opened %.1f connections a second", 100*c.Relayed, c.Connections)
 	t.row("copied\t%s within regions, %s across", size(c.CopiedInRegion), size(c.CopiedAcross))
 	t.row("false alarms\t%.0f running servers voted out", c.FalseAlarms)

@@ -96,7 +96,7 @@ func (p *player) connect(ctx context.Context, region string, connect load.Connec
 	if !ok {
 		return errors.Join(errors.New("only Theseus can play rooms"), conn.Close())
 	}
-	p.db = native.Native()
+	p.db = native.Native().Space(p.room.Space().Name())
 	return nil
 }
 

@@ -2,6 +2,7 @@ package room
 
 import (
 	"context"
+	"math"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
@@ -13,7 +14,7 @@ func (p *player) watch(ctx context.Context) {
 	sights := p.sights(views)
 	ctx, cancel := context.WithDeadline(ctx, p.timeline.Time(p.w.Duration+patience))
 	defer cancel()
-	for changes, err := range p.db.WatchPlace(ctx, p.place) {
+	for changes, err := range p.db.WatchPlace(ctx, p.place, client.AtMost(int(math.Ceil(max(p.room.PoseHz, p.room.BallHz))))) {
 		if err != nil {
 			if ctx.Err() == nil && p.timeline.Now() < p.w.Duration+patience {
 				p.violation("the watch of %s ended: %v", p.place, err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 )
 
 const (
@@ -13,11 +14,31 @@ const (
 	slack = 1
 )
 
+// Site is a region, or one zone of it.
+type Site struct{ Region, Zone string }
+
+// Contains reports whether the other site is this one, or lies within it. The zero Site is everywhere.
+func (s Site) Contains(other Site) bool {
+	return (s.Region == "" || s.Region == other.Region) && (s.Zone == "" || s.Zone == other.Zone)
+}
+
+// sites are a region's zones. A lone zone has no name.
+func (w *Workload) sites(region string) []Site {
+	if w.Zones <= 1 {
+		return []Site{{Region: region}}
+	}
+	sites := make([]Site, w.Zones)
+	for i := range sites {
+		sites[i] = Site{region, region + "-" + strconv.Itoa(i+1)}
+	}
+	return sites
+}
+
 // Seat is a place for one server. A slot is a machine, or a share of one.
 type Seat struct {
-	ID     int
-	Region string
-	Slot   int
+	Site
+	ID   int
+	Slot int
 }
 
 // Layout says where the servers are.
@@ -33,7 +54,8 @@ func (w *Workload) FirstLayout(slots int) Layout {
 	regions := w.RegionNames()
 	layout := Layout{Slots: slots, NextID: w.Servers}
 	for i := range w.Servers {
-		layout.Seats = append(layout.Seats, Seat{ID: i, Region: regions[i%len(regions)], Slot: i / len(regions) % slots})
+		sites, nth := w.sites(regions[i%len(regions)]), i/len(regions)
+		layout.Seats = append(layout.Seats, Seat{ID: i, Site: sites[nth%len(sites)], Slot: nth % slots})
 	}
 	return layout
 }
@@ -42,6 +64,7 @@ func (w *Workload) FirstLayout(slots int) Layout {
 type Step struct {
 	Event
 	Number    int
+	Site      Site // to which it is confined
 	Victims   []Seat
 	Newcomers []Seat // for replace, one for each victim
 	// HotRegions says where to look for a hot-replica step's victims, in order.
@@ -109,6 +132,10 @@ type planner struct {
 }
 
 func (p *planner) choose(step *Step) {
+	step.Site = Site{Region: step.Region()}
+	if step.OfZone() {
+		step.Site = p.someZone(step.Site)
+	}
 	switch {
 	case step.OfClients():
 	case step.Target == HotReplica:
@@ -118,7 +145,7 @@ func (p *planner) choose(step *Step) {
 		step.HotRegions = slices.Concat(regions[p.turn:], regions[:p.turn])
 	case step.Do == Add:
 		for range max(step.Count, 1) {
-			p.seatNewcomer(step, cmp.Or(step.Region(), p.smallestRegion()), 0)
+			p.seatNewcomer(step, p.smallestSite(step.Site), 0)
 		}
 	default:
 		p.strike(step)
@@ -132,7 +159,7 @@ func (p *planner) strike(step *Step) {
 	}
 	free := slices.DeleteFunc(slices.Clone(p.layout.Seats), func(s Seat) bool {
 		until, busy := p.busy[s.ID]
-		return busy && until > needed && step.Count != All || step.Region() != "" && s.Region != step.Region()
+		return busy && until > needed && step.Count != All || !step.Site.Contains(s.Site)
 	})
 	p.random.Shuffle(len(free), func(i, j int) { free[i], free[j] = free[j], free[i] })
 	step.Victims = free[:step.Count.Of(len(free))]
@@ -145,26 +172,26 @@ func (p *planner) strike(step *Step) {
 	p.layout.Apply(*step)
 	if step.Do == Replace {
 		for _, victim := range step.Victims {
-			p.seatNewcomer(step, victim.Region, victim.Slot)
+			p.seatNewcomer(step, victim.Site, victim.Slot)
 		}
 	}
 }
 
 // seatNewcomer takes a spare slot if there is one, and otherwise the least
 // crowded, preferring home.
-func (p *planner) seatNewcomer(step *Step, region string, home int) {
+func (p *planner) seatNewcomer(step *Step, site Site, home int) {
 	crowd := make([]int, p.layout.Slots)
 	for _, seat := range p.layout.Seats {
-		if seat.Region == region {
+		if seat.Region == site.Region {
 			crowd[seat.Slot] += 2
 		}
 	}
 	for seat, until := range p.gone {
-		if seat.Region == region && until > step.At {
+		if seat.Region == site.Region && until > step.At {
 			crowd[seat.Slot]++ // counts for less than a server that will stay
 		}
 	}
-	seat := Seat{ID: p.layout.NextID, Region: region, Slot: home}
+	seat := Seat{ID: p.layout.NextID, Site: site, Slot: home}
 	if least := slices.Min(crowd); crowd[home] > least {
 		seat.Slot = slices.Index(crowd, least)
 	}
@@ -173,10 +200,25 @@ func (p *planner) seatNewcomer(step *Step, region string, home int) {
 	step.Newcomers = append(step.Newcomers, seat)
 }
 
-func (p *planner) smallestRegion() string {
-	size := map[string]int{}
-	for _, seat := range p.layout.Seats {
-		size[seat.Region]++
+func (p *planner) seatsIn(site Site) []Seat {
+	return slices.DeleteFunc(slices.Clone(p.layout.Seats), func(s Seat) bool { return !site.Contains(s.Site) })
+}
+
+// someZone draws one of a region's zones that has a server.
+func (p *planner) someZone(region Site) Site {
+	seats := p.seatsIn(region)
+	if len(seats) == 0 {
+		return region
 	}
-	return slices.MinFunc(p.w.RegionNames(), func(a, b string) int { return size[a] - size[b] })
+	return seats[p.random.IntN(len(seats))].Site
+}
+
+// smallestSite is the smallest zone of the smallest region, as far as within leaves a choice.
+func (p *planner) smallestSite(within Site) Site {
+	if within.Zone != "" {
+		return within
+	}
+	bySize := func(a, b Site) int { return len(p.seatsIn(a)) - len(p.seatsIn(b)) }
+	smallest := slices.MinFunc(p.w.RegionNames(), func(a, b string) int { return bySize(Site{Region: a}, Site{Region: b}) })
+	return slices.MinFunc(p.w.sites(cmp.Or(within.Region, smallest)), bySize)
 }

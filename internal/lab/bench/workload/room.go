@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // maxHz is the most writes a second that one player may make of a pose or a ball.
@@ -11,13 +12,14 @@ const maxHz = 1000
 
 // Room is some live rooms that are alike. Its figures are for one of them.
 type Room struct {
-	Count     int     `json:"count"`
-	Home      string  `json:"home"`
-	Headsets  int     `json:"headsets"`           // stand in Home
-	Visitors  int     `json:"visitors,omitempty"` // stand in the other regions
-	PoseHz    float64 `json:"pose_hz,omitempty"`
-	PoseBytes int     `json:"pose_bytes,omitempty"`
-	BallHz    float64 `json:"ball_hz,omitempty"`
+	Count     int           `json:"count"`
+	Home      string        `json:"home"`
+	Survive   space.Survive `json:"survive,omitempty"`  // empty for a room in the default space
+	Headsets  int           `json:"headsets"`           // stand in Home
+	Visitors  int           `json:"visitors,omitempty"` // stand in the other regions
+	PoseHz    float64       `json:"pose_hz,omitempty"`
+	PoseBytes int           `json:"pose_bytes,omitempty"`
+	BallHz    float64       `json:"ball_hz,omitempty"`
 }
 
 // Players counts everybody in one room. The headsets are numbered first.
@@ -40,6 +42,7 @@ func (w *Workload) OnlyRooms() bool {
 func (w *Workload) faultsOfRoom(r Room) (c complaints) {
 	_, known := w.Regions[r.Home]
 	c.unless(known, "home must be one of the regions, not %q", r.Home)
+	c.unless(r.Survive == "" || w.canSurvive(r.Survive), badSurvive, r.Survive)
 	c.unless(r.Count > 0 && r.Headsets > 0, "count and headsets must be positive")
 	c.unless(r.Visitors == 0 || r.Visitors > 0 && len(w.Regions) > 1, "visitors can't be negative, and need a second region")
 	c.unless(min(r.PoseHz, r.BallHz) >= 0 && r.PoseHz+r.BallHz > 0 && max(r.PoseHz, r.BallHz) <= maxHz, "pose_hz and ball_hz must be from 0 to %d, and not both 0", maxHz)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	MinValue = 16
 	// MaxRegions is what fits in a value's id, beside the mark of a preloaded value.
 	MaxRegions = 15
+
+	badSurvive = `survive must be "zone", or "region" if there are several, not %q`
 )
 
 // complaints collects everything wrong with a file, so that one try shows it all.
@@ -38,6 +41,7 @@ func (w *Workload) validate() error {
 	for pair, rtt := range w.RTT {
 		c.unless(pairs[pair] && rtt >= 0, "rtt_ms: %q must be two of the regions, and its time not negative", pair)
 	}
+	c.unless(w.Zones >= 0, "zones can't be negative")
 	c.unless(w.Replicas == 3 || w.Replicas == 5, "replicas must be 3 or 5")
 	c.unless(w.Servers >= max(w.Replicas, len(w.Regions)), "there must be a server for each copy and each region")
 	c.unless(w.OnlyRooms() || w.Clients > 0 && w.Objects > 0, "clients and objects must be positive")
@@ -51,6 +55,10 @@ func (w *Workload) validate() error {
 		c.unless(p.Count > 0, "places: count must be positive")
 		c.unless(min(p.Zipf, p.MoveEvery) >= 0, "places: zipf and move_every_s can't be negative")
 		c.unless(p.StayShare >= 0 && p.StayShare <= 1, "places: stay_share must be from 0 to 1")
+		if h := p.Home; h != nil {
+			c.unless(w.canSurvive(h.Survive), "places.home: "+badSurvive, h.Survive)
+			c.unless(h.VisitorShare >= 0 && h.VisitorShare <= 1, "places.home: visitor_share must be from 0 to 1")
+		}
 	}
 	for i, hot := range w.Hot {
 		c.unless(hot.Objects > 0 && min(hot.Reads, hot.Writes, hot.Adds, hot.Swaps, hot.From, hot.Until) >= 0, "hot.%d: objects must be positive, and no rate or time negative", i)
@@ -63,6 +71,10 @@ func (w *Workload) validate() error {
 		for _, err := range w.faultsOfRoom(room) {
 			c = append(c, fmt.Errorf("rooms.%d: %w", i, err))
 		}
+	}
+	for _, s := range w.Spaces() {
+		err := space.CheckName(s.Name())
+		c.unless(err == nil, "region %q can't be a home: %v", s.Home, err)
 	}
 	for i, burst := range w.Bursts {
 		c.unless(burst.At >= 0 && burst.For > 0 && burst.Factor >= 0, "bursts.%d: for_s must be positive, and at_s and factor not negative", i)
@@ -88,6 +100,7 @@ func (w *Workload) faultsOf(e Event) (c complaints) {
 	c.unless(e.For == 0 || !is(Replace, Add, Remove), "for_s doesn't apply")
 	c.unless((e.Delay > 0) == is(Slow, SlowDisk), "delay_ms goes with slow and slow-disk, which need it")
 	c.unless(!e.WithClients || is(Isolate) && e.Count == All, `with_clients goes with an isolate of "all"`)
+	c.unless(!e.OfZone() || !e.OfClients() && !e.WithClients, "clients are in no zone")
 	c.unless(!e.OfClients() && !e.WithClients || !w.OnlyRooms(), "it acts on clients, and there are only rooms")
 	c.unless(!e.Orderly || is(Reboot), "orderly goes with reboot")
 	c.unless(e.CPUShare == 0 || is(Throttle) && e.CPUShare > 0 && e.CPUShare < 1, "cpu_share goes with throttle, and is between 0 and 1")
@@ -100,8 +113,8 @@ func (w *Workload) faultsOf(e Event) (c complaints) {
 	case HotReplica:
 		c.unless(len(w.Hot) > 0 && !is(Add, Sleep, Connect), "hot-replica needs a hot object, and an event that strikes a server")
 	default:
-		c.unless(inRegion, `target must be "any", "hot-replica" or "region:" and one of the regions, not %q`, e.Target)
+		c.unless(inRegion, `target must be "any", "hot-replica", or "region:" or "zone:" and one of the regions, not %q`, e.Target)
 	}
-	c.unless(e.Count != All || inRegion && !is(Add, Connect), `"all" needs a region as its target, and doesn't go with add or connect`)
+	c.unless(e.Count != All || inRegion && !is(Add, Connect), `"all" needs a region or a zone as its target, and doesn't go with add or connect`)
 	return c
 }

@@ -25,6 +25,7 @@ type Workload struct {
 	RTT        map[string]float64 `json:"rtt_ms"`
 	Jitter     float64            `json:"jitter_ms,omitempty"`
 	LocalRTT   float64            `json:"local_rtt_ms,omitempty"` // between two servers of one region
+	Zones      int                `json:"zones,omitempty"`        // in each region
 	Servers    int                `json:"servers"`
 	Replicas   int                `json:"replicas"`
 	Clients    int                `json:"clients"`
@@ -65,6 +66,7 @@ type Places struct {
 	Zipf      float64 `json:"zipf"`         // skew of the clients over the places
 	StayShare float64 `json:"stay_share"`   // of a client's operations, which go to its own place
 	MoveEvery float64 `json:"move_every_s"` // mean time that a client stays; zero is for ever
+	Home      *Home   `json:"home,omitempty"`
 }
 
 // Hot is extra traffic on a few objects. Rates and writers are per object.
@@ -147,11 +149,14 @@ func (e Event) ComesBack() bool { return e.Do == Restart || e.Do == Reboot }
 
 // Region is the region that the event is confined to, if any.
 func (e Event) Region() string {
-	if region, ok := strings.CutPrefix(e.Target, "region:"); ok {
+	if kind, region, _ := strings.Cut(e.Target, ":"); kind == "region" || kind == "zone" {
 		return region
 	}
 	return ""
 }
+
+// OfZone reports whether the event is confined to one zone of its region.
+func (e Event) OfZone() bool { return strings.HasPrefix(e.Target, "zone:") }
 
 // String is a short label, such as "restart (old disk)".
 func (e Event) String() string {
@@ -175,7 +180,7 @@ func (e Event) String() string {
 // Count is a positive number, All, or zero for the default.
 type Count int
 
-// All is every server of a region.
+// All is every server of a region or a zone.
 const All Count = -1
 
 // Of is how many to take of n.

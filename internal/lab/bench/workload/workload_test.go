@@ -53,9 +53,11 @@ func TestBadSettingsAreNamed(t *testing.T) {
 		"rtt_ms.a-z=5":               "a-z",
 		"events.0.silent=true":       "gives no notice",
 		`events=[{"do":"replace","at_s":1,"random":true}]`: "random needs every_s",
-		`places={"count":0}`:  "places: count",
-		"hot.0.adds_per_s=-1": "no rate or time negative",
-		"value_bytes.min=3":   "value_bytes",
+		`places={"count":0}`:                                  "places: count",
+		"hot.0.adds_per_s=-1":                                 "no rate or time negative",
+		`places={"count":9,"home":{}}`:                        "survive must be",
+		`events=[{"do":"sleep","for_s":1,"target":"zone:a"}]`: "in no zone",
+		"value_bytes.min=3":                                   "value_bytes",
 	} {
 		if _, err := Read("driftline", Changes{Set: []string{setting}}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", setting, err, want)
@@ -121,6 +123,24 @@ func TestWithNoSparesANewcomerSharesItsVictimsSlot(t *testing.T) {
 				t.Fatalf("%v is replaced by %v", victim, step.Newcomers[i])
 			}
 		}
+	}
+}
+
+func TestAZoneIsReplacedWithinItself(t *testing.T) {
+	w := read(t, "driftline-homes", Changes{Set: []string{"servers=18", `events=[{"do":"replace","at_s":1,"every_s":60,"target":"zone:b","count":"all"}]`}})
+	struck := map[Site]bool{}
+	for _, step := range w.Plan(w.FirstLayout(1)) {
+		if struck[step.Site] = true; len(step.Victims) != 2 || step.Site.Region != "b" {
+			t.Fatalf("%v lost %v", step.Site, step.Victims)
+		}
+		for i, victim := range step.Victims {
+			if victim.Site != step.Site || step.Newcomers[i].Site != step.Site {
+				t.Fatalf("in %v, %v is replaced by %v", step.Site, victim, step.Newcomers[i])
+			}
+		}
+	}
+	if len(struck) != w.Zones {
+		t.Errorf("only %v were struck", struck)
 	}
 }
 

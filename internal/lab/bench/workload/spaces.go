@@ -1,0 +1,87 @@
+package workload
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/theseus-mem/theseus/internal/core/space"
+)
+
+// Home keeps each place in the space of one region.
+type Home struct {
+	Survive      space.Survive `json:"survive"`
+	VisitorShare float64       `json:"visitor_share"` // the chance that a client stands in a place of another region
+}
+
+// Space is one that a run needs. The zero Space is the default space.
+type Space struct {
+	Home    string
+	Survive space.Survive
+}
+
+// Name says all that the space was made with, so runs on one cluster can share it.
+func (s Space) Name() string {
+	if s.Home == "" {
+		return ""
+	}
+	return "bench-" + strings.ToLower(s.Home) + "-" + string(s.Survive)
+}
+
+// Space is where the room's poses and ball are.
+func (r Room) Space() Space {
+	if r.Survive == "" {
+		return Space{}
+	}
+	return Space{r.Home, r.Survive}
+}
+
+// HasHomes reports whether the places have homes.
+func (w *Workload) HasHomes() bool { return w.Places != nil && w.Places.Home != nil }
+
+// Spaces lists those that must be made before the run.
+func (w *Workload) Spaces() (spaces []Space) {
+	if w.HasHomes() {
+		for _, region := range w.RegionNames() {
+			spaces = append(spaces, Space{region, w.Places.Home.Survive})
+		}
+	}
+	for _, room := range w.Rooms {
+		if s := room.Space(); s.Home != "" && !slices.Contains(spaces, s) {
+			spaces = append(spaces, s)
+		}
+	}
+	return spaces
+}
+
+// Homes gives each place's region, drawn by the regions' shares. It is nil if they have none.
+func (w *Workload) Homes() []string {
+	if !w.HasHomes() {
+		return nil
+	}
+	homes := make([]string, 0, w.PlaceCount())
+	for _, region := range w.RegionNames() {
+		first, last := w.Slice(Part{Region: region, Of: 1}, w.PlaceCount())
+		homes = append(homes, slices.Repeat([]string{region}, last-first)...)
+	}
+	rand.New(rand.NewPCG(w.Seed, uint64(len(homes)))).Shuffle(len(homes), func(i, j int) { homes[i], homes[j] = homes[j], homes[i] })
+	return homes
+}
+
+// Abroad is the round trips in milliseconds from a region to the nearest other one, and to the furthest.
+func (w *Workload) Abroad(region string) (nearest, furthest float64) {
+	var trips []float64
+	for other := range w.Regions {
+		if other != region {
+			trips = append(trips, w.RoundTrip(region, other))
+		}
+	}
+	if len(trips) == 0 {
+		return 0, 0
+	}
+	return slices.Min(trips), slices.Max(trips)
+}
+
+func (w *Workload) canSurvive(what space.Survive) bool {
+	return what == space.Zone || what == space.Region && len(w.Regions) > 1
+}
