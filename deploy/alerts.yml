@@ -54,6 +54,14 @@ groups:
           summary: "{{ $value }} shards would not survive the loss of a region."
           runbook: docs/runbook.md#a-dead-server
 
+      - alert: TheseusCannotLoseAZone
+        expr: quantile by (job) (0.5, theseus_shards_zone_exposed) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards would not survive the loss of a zone."
+          runbook: docs/runbook.md#a-lost-zone
+
       - alert: TheseusServerSick
         expr: max by (job, server, peer_region, reason) (theseus_sick_servers) > 0
         for: 2m

@@ -65,6 +65,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'theseus_shards_zone_exposed{job="c",instance="s"}', values: 0x5 7x2 0x10 7x20}
+    alert_rule_test:
+      - {alertname: TheseusCannotLoseAZone, eval_time: 8m}
+      - alertname: TheseusCannotLoseAZone
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: c, severity: warning}
+            exp_annotations: {summary: "7 shards would not survive the loss of a zone.", runbook: "docs/runbook.md#a-lost-zone"}
+
+  - interval: 1m
+    input_series:
       - {series: 'theseus_sick_servers{job="c",instance="s",server="1f",peer_region="b",reason="slow disk"}', values: _x5 1 stale _x10 1x10}
       - {series: 'theseus_sick_servers{job="c",instance="t",server="1f",peer_region="b",reason="slow disk"}', values: _x17 1x10}
     alert_rule_test:

@@ -178,3 +178,16 @@ func TestBadValuesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAServersZoneIsGivenOrIsItsPods(t *testing.T) {
+	zoneOf := func(values ...string) core.EnvVar {
+		all := render(t, "a", append(values, "--set", "region=a")...).servers.Spec.Template.Spec.Containers[0].Env
+		return all[slices.IndexFunc(all, func(v core.EnvVar) bool { return v.Name == "THESEUS_ZONE" })]
+	}
+	if v := zoneOf("--set", "zone=1"); v.Value != "1" || v.ValueFrom != nil {
+		t.Errorf("a zone that is given becomes %+v", v)
+	}
+	if v := zoneOf(); v.ValueFrom == nil || v.ValueFrom.FieldRef.FieldPath != "metadata.labels['"+core.LabelTopologyZone+"']" {
+		t.Errorf("the default zone is %+v", v)
+	}
+}

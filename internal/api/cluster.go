@@ -110,8 +110,12 @@ type Status struct {
 	CopiesComplete bool `json:"copies_complete"`  // no shard is degraded or lost
 
 	// RegionExposed lists the shards that serve, but that the loss of one region would stop.
-	// It is empty in a cluster of fewer than three regions.
+	// It is empty in a cluster of fewer than three regions, and has no shard of a space with a home.
 	RegionExposed []int `json:"region_exposed"`
+	// ZoneExposed lists the shards that have so many members in one zone that its loss would stop them.
+	ZoneExposed []int `json:"zone_exposed"`
+
+	Spaces []SpaceStatus `json:"spaces,omitempty"` // besides the default one
 
 	// Waits lists the servers with copies that don't vote until they have caught up, as after a reboot.
 	Waits []Wait `json:"waits,omitempty"`
@@ -136,6 +140,18 @@ type Status struct {
 	Recovered map[int]uint64 `json:"recovered,omitempty"`
 
 	Self Report `json:"self"`
+}
+
+// SpaceStatus counts the shards of one space that are in each kind of trouble.
+type SpaceStatus struct {
+	Space
+	FirstShard int `json:"first_shard"`
+	Lost       int `json:"lost"`
+	Moving     int `json:"moving"`
+	// The rest is for a space with a home.
+	HomeDark  bool `json:"home_dark"`        // the answering server knows of no server there that is up
+	Away      int  `json:"away"`             // they serve, but have no majority at home, as during a move
+	NoFarCopy int  `json:"without_far_copy"` // they serve, but have no complete copy up outside the home
 }
 
 // Folder is what a data folder says of itself.

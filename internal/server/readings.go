@@ -143,6 +143,8 @@ func (r readings) ofCluster(out scrape) {
 	out.gauge("theseus_shards_degraded", "Shards that serve but are short of a complete copy, as this server sees it.", float64(len(st.Degraded)))
 	out.gauge("theseus_shards_exposed", "Shards that serve but could not lose another server, as this server sees it.", float64(len(st.Exposed)))
 	out.gauge("theseus_shards_region_exposed", "Shards that serve but would not survive the loss of a region, as this server sees it.", float64(len(st.RegionExposed)))
+	out.gauge("theseus_shards_zone_exposed", "Shards that serve but would not survive the loss of a zone, as this server sees it.", float64(len(st.ZoneExposed)))
+	out.ofSpaces(st.Spaces)
 	var stalled int
 	if w := st.WaitOf(st.Self.ID); len(w.For) > 0 {
 		stalled = len(w.Shards)

@@ -2,6 +2,10 @@
 
 image: ""  # required: built from deploy/Dockerfile
 region: "" # required
+# By default a server's zone is its pod's label topology.kubernetes.io/zone, which Kubernetes copies from the node if
+# PodTopologyLabelsAdmission is on. Without that label each server is a zone of its own. You can then install one
+# release in each zone: name the zone here, and in nodeSelector.
+zone: ""
 
 # A pod's successor starts only once it has gone, so its shards drain to the
 # region's other pods. They need room for that. Lower this by one at a time, with

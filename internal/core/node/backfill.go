@@ -131,7 +131,7 @@ func (s *shard) hasSuspect() bool {
 func (b *backfill) start() {
 	for ; len(b.queue) > 0; b.queue = b.queue[1:] {
 		switch s := b.queue[0]; {
-		case s.Newcomer.NeedsBackfill() && b.filling >= b.mover.deadlines.window(background.Urgent), s.Newcomer.CanReclaim() && b.reclaims >= mostCopies:
+		case s.Newcomer.NeedsBackfill() && b.filling >= b.mover.deadlines.window(background.Urgent, s), s.Newcomer.CanReclaim() && b.reclaims >= mostCopies:
 			return
 		case s.Newcomer.NeedsBackfill():
 			s.Newcomer.Backfill(b.leaver(s), b.occupy(&b.filling))

@@ -19,7 +19,7 @@ const (
 	// The rate of a copy that is overdue is only a wish, so it must not open the window wide. wideCopies
 	// keep a distant link busy. More are begun only of small shards, which cost round trips rather than bytes.
 	wideCopies, wideCopyBytes = 32, 32 << 20
-	// unknownShardBytes is the size that an empty server expects of a shard. It errs
+	// unknownShardBytes is the size that a server expects of a shard, if it has none of that space. It errs
 	// high: the sender limits the rate too, and lost time is hard to make up.
 	unknownShardBytes = 16 << 20
 )
@@ -31,11 +31,24 @@ type deadlines struct {
 	notice time.Duration
 
 	adjustedAt time.Duration
-	shardBytes int // the mean of the complete copies here. Shards are hash ranges, so others are alike
-	shardCost  int // likewise, with what their objects cost beside their bytes
-	// concentrated counts the copies here that the plan is spreading to another region. The sources of
-	// other moves for balance have no deadline, but the loss of one region would stop these shards.
-	concentrated int
+	sizes      []shardSize // by the number of a space
+	// pressing lists the copies here that the plan is moving to another region or zone. The sources of
+	// other moves for balance have no deadline, but these shards are at risk, or far from their users.
+	pressing []*shard
+}
+
+// shardSize is the mean of a space's complete copies here. Shards are hash ranges, so the space's others are alike.
+type shardSize struct {
+	held  int
+	bytes int
+	cost  int // with what their objects cost beside their bytes
+}
+
+func (d *deadlines) usualSize(s *shard) shardSize {
+	if n := s.space.Number; n < len(d.sizes) && d.sizes[n].held > 0 {
+		return d.sizes[n]
+	}
+	return shardSize{bytes: unknownShardBytes, cost: unknownShardBytes}
 }
 
 // class is that of copying a shard, to or from this server.
@@ -48,9 +61,9 @@ func (d *deadlines) class(s *shard) background.Class {
 	return background.Routine
 }
 
-// window is how many shards this server may copy in at once: what its rate can finish in timing.CopyWithin.
-func (d *deadlines) window(c background.Class) int {
-	size := max(d.shardBytes, 1)
+// window is how many shards like s this server may copy in at once: what its rate can finish in timing.CopyWithin.
+func (d *deadlines) window(c background.Class, s *shard) int {
+	size := max(d.usualSize(s).bytes, 1)
 	rate := min(d.background.Rate(c), d.background.LinkRate(c))
 	return min(max(int(rate*timing.CopyWithin.Seconds())/size, leastCopies), max(wideCopyBytes/size, wideCopies), mostCopies)
 }
@@ -68,8 +81,8 @@ func (d *deadlines) adjust(moves ...[]intent) {
 	need := func(c background.Class, bytes int, left time.Duration) { needs.Rates[c] += rate(bytes, left) }
 	if d.background.Active() {
 		d.measureShards()
-		for range d.concentrated {
-			need(background.Routine, d.shardBytes, timing.Notice)
+		for _, s := range d.pressing {
+			need(background.Routine, d.usualSize(s).bytes, timing.Notice)
 		}
 		for _, s := range d.shards.all {
 			left := d.timeLeft(s)
@@ -78,7 +91,8 @@ func (d *deadlines) adjust(moves ...[]intent) {
 			}
 			cost := d.cost(s)
 			if !s.Complete() {
-				cost = max(d.shardCost-cost, max(d.shardCost, cost)/8)
+				usual := d.usualSize(s).cost
+				cost = max(usual-cost, max(usual, cost)/8)
 			}
 			if need(background.Urgent, cost, left); d.members.Draining(d.id) || d.members.Draining(s.StandsInFor()) {
 				needs.Drain += rate(cost, left)
@@ -86,7 +100,7 @@ func (d *deadlines) adjust(moves ...[]intent) {
 		}
 		for _, m := range slices.Concat(moves...) {
 			s := d.shards.all[m.Shard]
-			cost := max(d.shardCost, d.cost(s)) // a place may be far above the mean, and is then taken to be half copied
+			cost := max(d.usualSize(s).cost, d.cost(s)) // a place may be far above the mean, and is then taken to be half copied
 			switch {
 			case m.Relief && s.shortSince != 0:
 				need(background.Urgent, cost, d.backfillTimeLeft(s))
@@ -101,7 +115,7 @@ func (d *deadlines) adjust(moves ...[]intent) {
 			case m.Reason == placement.Rereplicate:
 				need(background.Urgent, cost, timing.Rereplicate-d.members.notLiveFor(m.Out))
 			case m.Out != 0 && !m.Narrowing:
-				need(background.Routine, d.shardBytes, timing.Balance)
+				need(background.Routine, d.usualSize(s).bytes, timing.Balance)
 			}
 		}
 	}
@@ -117,14 +131,15 @@ func (d *deadlines) cost(s *shard) int {
 }
 
 func (d *deadlines) measureShards() {
-	held, bytes, cost := 0, 0, 0
+	d.sizes = make([]shardSize, len(d.shards.spaces.All()))
 	for _, s := range d.shards.all {
 		if s.Serves() && s.Complete() {
-			held, bytes, cost = held+1, bytes+int(s.Copy().Bytes()), cost+d.cost(s)
+			sum := &d.sizes[s.space.Number]
+			*sum = shardSize{sum.held + 1, sum.bytes + int(s.Copy().Bytes()), sum.cost + d.cost(s)}
 		}
 	}
-	if d.shardBytes, d.shardCost = unknownShardBytes, unknownShardBytes; held > 0 {
-		d.shardBytes, d.shardCost = bytes/held, cost/held
+	for i, sum := range d.sizes {
+		d.sizes[i] = shardSize{sum.held, sum.bytes / max(sum.held, 1), sum.cost / max(sum.held, 1)}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
 )
@@ -97,8 +98,9 @@ func TestADrainsPaceCountsItsObjects(t *testing.T) {
 		n := New(Config{ID: self, Region: "a", Boot: 7}, h)
 		n.leaving = self == 1
 		n.members.update([]Member{{ID: 1, State: placement.Leaving}, {ID: 2, State: placement.Live}, {ID: 3, State: placement.Live}, {ID: 4, State: placement.Live}})
+		n.shards.spaces = space.NewTable(space.Space{Shards: 2})
 		for _, members := range [][]quorum.ServerID{{1, 2, 3}, {2, 3, 4}} {
-			s := &shard{node: n}
+			s := &shard{node: n, space: n.shards.spaces.Named("")}
 			s.Shard = reconfig.NewShard(self, s, reconfig.Record{View: quorum.View{Current: quorum.Config{Number: 1, Members: members}}, Since: 1})
 			if n.shards.all = append(n.shards.all, s); s.View().Has(self) {
 				s.Wake()

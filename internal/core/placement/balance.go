@@ -13,16 +13,25 @@ const (
 	balanceBudget = 20_000
 )
 
-// balance evens out the loads of a quiet region.
-func (p *planner) balance(r *region) {
+// balance evens out a quiet region, step by step.
+func (p *planner) balance(r *region, next func(*region) step) {
 	for range max(balanceBudget*p.size/max(r.load, 1), 4) {
-		switch s := p.balanceStep(r); {
+		switch s := next(r); {
 		case s.bundle == nil:
 			return
 		case s.moving:
 			s.apply() // it is still the right choice, and a later plan will have the move
 		default:
 			p.move(s.bundle, s.out, s.in, Move{Reason: Balance})
+		}
+	}
+}
+
+// balanceTotals plans the moves of one part that even out the totals (total.go).
+func (p *planner) balanceTotals() {
+	for _, r := range p.regions {
+		if p.named && !r.changing {
+			p.balance(r, p.totalStep)
 		}
 	}
 }
@@ -34,20 +43,38 @@ func (p *planner) balance(r *region) {
 // That is how a replacement inherits the seats of a server that died. They went to
 // servers that share nothing else with their other members, so they are the cheapest
 // to take away, and each makes the rest of its set more attractive.
-func (f *fleet) balanceStep(r *region) (best step) {
-	if len(r.live) < 2 {
+func (f *fleet) balanceStep(r *region) step {
+	if f.even(r.live, r.mean()) {
+		return step{}
+	}
+	if s := f.evenOut(r, r.live, r.mean()); s.bundle != nil {
+		return s
+	}
+	return f.balanceZones(r)
+}
+
+func byLoad(x, y *holder) int        { return cmp.Compare(x.load, y.load) }
+func byRoomAndLoad(x, y *holder) int { return cmp.Or(cmp.Compare(x.Room, y.Room), byLoad(x, y)) }
+
+// even reports whether the servers' loads are near enough to each other, or to their mean.
+func (p *part) even(servers []*holder, mean float64) bool {
+	if len(servers) < 2 {
+		return true
+	}
+	least, most := slices.MinFunc(servers, byRoomAndLoad).load, slices.MaxFunc(servers, byLoad).load
+	return most-least <= p.size || float64(least) >= mean*(1-imbalance) && float64(most) <= mean*(1+imbalance)
+}
+
+// evenOut is balanceStep among some of r's servers.
+func (f *fleet) evenOut(r *region, servers []*holder, mean float64) (best step) {
+	if f.even(servers, mean) {
 		return best
 	}
-	byLoad := func(x, y *holder) int { return cmp.Compare(x.load, y.load) }
-	byRoomAndLoad := func(x, y *holder) int { return cmp.Or(cmp.Compare(x.Room, y.Room), byLoad(x, y)) }
-	emptiest, fullest, mean := slices.MinFunc(r.live, byRoomAndLoad), slices.MaxFunc(r.live, byLoad), r.mean()
-	if fullest.load-emptiest.load <= f.size || float64(emptiest.load) >= mean*(1-imbalance) && float64(fullest.load) <= mean*(1+imbalance) {
-		return best
-	}
+	emptiest, fullest := slices.MinFunc(servers, byRoomAndLoad), slices.MaxFunc(servers, byLoad)
 	consider := func(out, in *holder) {
 		for _, b := range out.bundles {
 			// All that out has of the group will follow, so that much must be worth moving.
-			if in.load+b.holders.of(out) < out.load && in.takes(Balance) && !b.has(in) && b.allLive() && b.pinned != r {
+			if in.load+b.holders.of(out) < out.load && in.takes(Balance) && b.accepts(in, out) && b.allLive() && b.pinned != r {
 				if s := f.step(b, out, in); s.better(best) {
 					best = s
 				}
@@ -59,14 +86,14 @@ func (f *fleet) balanceStep(r *region) (best step) {
 		if fullest.load > f.up(mean) {
 			above = f.up(mean)
 		}
-		for _, out := range r.live {
+		for _, out := range servers {
 			if out.load > above {
 				consider(out, emptiest)
 			}
 		}
 	}
 	if best.bundle == nil {
-		for _, in := range r.live {
+		for _, in := range servers {
 			if in.load < f.up(mean) {
 				consider(fullest, in)
 			}
@@ -94,7 +121,8 @@ func (p *planner) reunite(r *region) (narrowing bool) {
 	for _, s := range splits {
 		// The seat goes to whichever has room, or else holds less besides, unless it is being narrowed the other way.
 		from, to := s.x, s.y
-		if cmp.Or(cmp.Compare(from.Room, to.Room), cmp.Compare(s.besides(from), s.besides(to)), cmp.Compare(s.rank(from.ID), s.rank(to.ID))) < 0 {
+		if cmp.Or(cmp.Compare(from.Room, to.Room), cmp.Compare(s.besides(from), s.besides(to)),
+			bit(p.named)*cmp.Compare(from.total-from.load, to.total-to.load), cmp.Compare(s.rank(from.ID), s.rank(to.ID))) < 0 {
 			from, to = to, from
 		}
 		s.pinned = r
@@ -103,7 +131,7 @@ func (p *planner) reunite(r *region) (narrowing bool) {
 			from, to = to, from
 		}
 		for _, b := range s.bundles {
-			if b.has(from) && !b.has(to) && to.takes(Balance) && b.idle() {
+			if b.has(from) && b.accepts(to, from) && to.takes(Balance) && b.idle() {
 				p.move(b, from, to, Move{Reason: Balance, Narrowing: narrowing})
 			}
 		}

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"math"
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -11,22 +10,21 @@ import (
 // fleet is the planner's working model of the cluster. Planning a move applies it
 // to the model, so later choices see the placement as it will be.
 type fleet struct {
+	*part   // in focus
+	parts   []*part
 	regions []*region
-	bundles []*bundle
-	live    int     // servers
-	lit     int     // regions with a live server
-	size    int     // of a group, in shards
-	share   float64 // of a server in the largest region, when no copy is missing
-	width   width
-	setSize int  // see overlap.go
-	mingles bool // see sole.go
+	holders []holder
+	lit     int // regions with a live server
 }
 
 // holder is a server with what it holds.
 type holder struct {
 	Server
 	region  *region
-	load    int  // in shards
+	zone    *zone
+	seated  bool // it is a member of some shard, in any space
+	total   int  // see total.go
+	load    int  // in shards of the part in focus
 	sole    int  // those of them that have no other member in its region
 	filled  int  // quarters of a share that it held before this plan, rounded up
 	ousted  bool // a stand-in has one of its seats
@@ -36,15 +34,18 @@ type holder struct {
 }
 
 type region struct {
-	name      string
-	live      []*holder
-	present   int // servers that are live, with or without shards, or are leaving
-	leavers   int
-	absent    int  // servers that are absent, and have shards
-	load      int  // on the servers that are present
-	soleLimit int  // see sole.go
-	changing  bool // some server is not live, has only just become so, or has urgent copying to do
-	copying   bool // one of its servers is taking a shard in, or is planned to
+	name        string
+	live        []*holder
+	present     int // servers that are live, with or without shards, or are leaving
+	leavers     int
+	absent      int // servers that are absent, and have shards
+	load        int // on the servers that are present
+	total       int // likewise
+	zones       []*zone
+	zonesByName map[string]*zone
+	soleLimit   int  // see sole.go
+	changing    bool // some server is not live, has only just become so, or has urgent copying to do
+	copying     bool // one of its servers is taking a shard in, or is planned to
 }
 
 func survey(c Cluster) *fleet {
@@ -57,53 +58,42 @@ func survey(c Cluster) *fleet {
 		}
 		r := byName[s.Region]
 		if r == nil {
-			r = &region{name: s.Region}
+			r = &region{name: s.Region, zonesByName: map[string]*zone{}}
 			byName[s.Region] = r
 			f.regions = append(f.regions, r)
 		}
-		holders[i] = holder{Server: s, region: r, evicted: evicted.Has(s.ID)}
+		holders[i] = holder{Server: s, region: r, zone: r.zoneNamed(s.Zone), evicted: evicted.Has(s.ID)}
 		byID[s.ID] = &holders[i]
 		if s.State == Live {
-			f.live++
 			if r.live = append(r.live, &holders[i]); len(r.live) == 1 {
 				f.lit++
 			}
 		}
 	}
-	f.scale(len(c.Views), c.Replicas, c.Regions)
-	for first := 0; first < len(c.Views); first += f.size {
-		f.addGroup(first, c.Views[first:min(first+f.size, len(c.Views))], byID)
+	for _, s := range c.spaces() {
+		p, views := f.addPart(s, c.Replicas, c.Regions), c.viewsOf(s)
+		for first := 0; first < len(views); first += p.size {
+			p.addGroup(first, views[first:min(first+p.size, len(views))], byID)
+		}
 	}
 	for i := range holders {
 		holders[i].region.count(&holders[i])
-		holders[i].filled = min(int(math.Ceil(4*float64(holders[i].load)/max(f.share, 1))), 4)
 	}
-	f.limitSoleSeats()
-	return f
-}
-
-// scale sets the sizes that depend on the number of servers. It counts every
-// region, dark ones too, as large as the largest, so an outage changes none of them.
-func (f *fleet) scale(shards, replicas, regions int) {
-	largest := 1
 	for _, r := range f.regions {
-		largest = max(largest, len(r.live))
+		r.listZones()
 	}
-	servers := largest * max(regions, f.lit, 1)
-	f.size, f.share = groupSize(shards, replicas, servers), float64(shards*replicas)/float64(servers)
-	f.width = widths[replicas]
-	f.setSize = f.idealSetSize()
-	f.mingles = f.setSize > 0 && replicas == 5 && max(regions, f.lit) == 3 && f.live >= leastToMingle
+	f.holders = holders
+	return f
 }
 
 // addGroup divides a group's shards into bundles. A shard in a handover counts
 // as being with its next members already.
-func (f *fleet) addGroup(first int, views []quorum.View, byID map[quorum.ServerID]*holder) {
-	g := &group{id: first / f.size, shards: len(views)}
+func (p *part) addGroup(first int, views []quorum.View, byID map[quorum.ServerID]*holder) {
+	g := &group{part: p, id: p.space.First + first/p.size, shards: len(views), holders: make(tally, 0, p.replicas)}
 	for i, v := range views {
 		at := slices.IndexFunc(g.bundles, func(b *bundle) bool { return b.moving == v.Joint() && b.matches(v.Newest()) })
 		if at < 0 {
-			at, g.bundles = len(g.bundles), append(g.bundles, &bundle{group: g, moving: v.Joint()})
+			at, g.bundles = len(g.bundles), append(g.bundles, &bundle{group: g, moving: v.Joint(), members: make([]*holder, 0, p.replicas)})
 		}
 		b := g.bundles[at]
 		if len(b.shards) == 0 {
@@ -116,29 +106,28 @@ func (f *fleet) addGroup(first int, views []quorum.View, byID map[quorum.ServerI
 				b.resigned = b.resigned || owner.State == Leaving
 			}
 		}
-		b.shards = append(b.shards, quorum.Shard(first+i))
+		b.shards = append(b.shards, quorum.Shard(p.space.First+first+i))
 		for _, id := range v.Newest().Members[len(b.members):] {
 			b.members = append(b.members, byID[id])
 			byID[id].region.copying = byID[id].region.copying || !v.Current.Has(id)
 		}
 	}
 	for _, b := range g.bundles {
-		members := b.members
-		b.members = members[:0]
-		for _, h := range members {
-			b.add(h)
+		for _, h := range b.members {
+			h.seated = true
+			b.accountTotal(h, len(b.shards))
 		}
 	}
-	f.bundles = append(f.bundles, g.bundles...)
+	p.bundles = append(p.bundles, g.bundles...)
 }
 
 func (r *region) count(h *holder) {
 	// Gossip takes seconds longer than a replica set to give up a dead server. Meanwhile
 	// that server looks live and empty, and would be the first choice for any move.
-	if h.ousted && h.load == 0 && len(r.live) > 1 {
+	if h.ousted && !h.seated && len(r.live) > 1 {
 		r.live = slices.DeleteFunc(r.live, func(other *holder) bool { return other == h })
 	}
-	if h.State != Live && h.load == 0 {
+	if h.State != Live && !h.seated {
 		return
 	}
 	r.changing = r.changing || h.State != Live || h.For < timing.Steady
@@ -160,10 +149,6 @@ func (r *region) mean() float64 { return float64(r.load) / float64(len(r.live)) 
 func (h *holder) in(r *region) bool {
 	return h.region == r && h.State != Absent && h.State != Restarting
 }
-
-// down and up round a load to whole groups.
-func (f *fleet) down(load float64) int { return int(load) / f.size * f.size }
-func (f *fleet) up(load float64) int   { return int(math.Ceil(load/float64(f.size))) * f.size }
 
 // tally counts shards by server. It is a list, since it has only a handful of entries.
 type tally []count

@@ -27,6 +27,7 @@ func groupSize(shards, replicas, servers int) int {
 }
 
 type group struct {
+	part    *part
 	id      int
 	shards  int
 	bundles []*bundle
@@ -62,12 +63,16 @@ func (b *bundle) remove(h *holder) {
 	b.account(h, -len(b.shards))
 }
 
-func (b *bundle) account(h *holder, shards int) {
+func (h *holder) carry(shards int) {
 	h.load += shards
 	if h.State.Up() {
 		h.region.load += shards
 	}
-	b.holders.add(h, shards)
+}
+
+func (b *bundle) account(h *holder, shards int) {
+	h.carry(shards)
+	b.accountTotal(h, shards)
 	b.accountSole(h, shards)
 	for _, m := range b.members {
 		h.shared.add(m, shards)

@@ -28,7 +28,7 @@ func (b *bundle) due(h *holder) bool {
 		if b.healing(h.region) {
 			return false
 		}
-		if b.spare() > 0 {
+		if b.spare() > 0 && (!b.part.homed() || b.abroad(h) > 0) { // a far copy is the only one of its kind
 			hold = max(hold, timing.Partition)
 		}
 	}

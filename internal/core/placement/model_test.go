@@ -12,7 +12,8 @@ import (
 // model is a cluster whose moves take no time.
 type model struct {
 	Cluster
-	t         *testing.T
+	t         testing.TB
+	afterMove func(quorum.Shard)
 	rand      *rand.Rand
 	moves     int
 	narrowing int // those of them that narrowed the placement, or followed from one that did
@@ -36,9 +37,10 @@ func (m *model) find(id quorum.ServerID) int {
 	return i
 }
 
-func (m *model) add(region string) {
+func (m *model) add(region string) quorum.ServerID {
 	id := quorum.ServerID(m.rand.Uint64() >> 2)
 	m.Servers = slices.Insert(m.Servers, m.find(id), Server{ID: id, Region: region, State: Live})
+	return id
 }
 
 // change puts the servers that match in a state.
@@ -103,6 +105,9 @@ func (m *model) apply(move Move) {
 		m.moves++
 	}
 	m.Views[move.Shard].Current = quorum.Config{Number: c.Number + 1, Members: members}
+	if m.afterMove != nil {
+		m.afterMove(move.Shard)
+	}
 }
 
 func (m *model) loads() map[quorum.ServerID]int {

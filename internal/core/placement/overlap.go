@@ -25,15 +25,15 @@ const leastToNarrow = 12
 
 // idealSetSize is the most shards that one replica set should hold, in whole groups.
 // It is zero if the overlap is to be ignored.
-func (f *fleet) idealSetSize() int {
-	if f.width.ideal == 0 || f.live < leastToNarrow {
+func (p *part) idealSetSize() int {
+	if p.width.ideal == 0 || p.live < leastToNarrow {
 		return 0
 	}
-	if f.width.ideal == 1 {
-		// No limit is wanted. A server may hold more than f.share, which is low while a replacement overlaps its predecessor.
-		return f.up(f.share * 1.5)
+	if p.width.ideal == 1 {
+		// No limit is wanted. A server may hold more than p.share, which is low while a replacement overlaps its predecessor.
+		return p.up(p.share * 1.5)
 	}
-	return f.size * max(1, int(math.Round(f.share/float64(f.width.ideal*f.size))))
+	return p.size * max(1, int(math.Round(p.share/float64(p.width.ideal*p.size))))
 }
 
 // affinity is the overlap that h adds by being a member of b, in the place of out.

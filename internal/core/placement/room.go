@@ -39,7 +39,7 @@ func (p *planner) shed(r *region) {
 			} else if len(b.standIns) > 0 {
 				continue // a move for balance would wait for them
 			}
-			if in := p.pick(r, b, out, Balance); in != nil && b.idle() {
+			if in := p.pick(r, b, out, Balance); in != nil && b.accepts(in, out) && b.idle() {
 				p.move(b, out, in, move)
 				break
 			}

@@ -49,10 +49,10 @@ func Evicted(c Cluster) (evicted quorum.Set) {
 }
 
 // evict plans a successor for a sick member. Its seat is worth more than a copy in
-// the wrong region or on a server that is nearly full, so without a good one it stays.
+// the wrong region or zone, or on a server that is nearly full, so without a good one it stays.
 func (p *planner) evict(b *bundle, out *holder) bool {
 	in := p.pick(out.region, b, out, Drain)
-	if in == nil || !in.takes(Balance) {
+	if in == nil || !in.takes(Balance) || !b.accepts(in, out) {
 		return false
 	}
 	p.move(b, out, in, Move{Reason: Drain, Eviction: true})

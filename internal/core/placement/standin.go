@@ -5,56 +5,121 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // StandIns ranks the live servers that could take out's seat in a shard.
 //
-// Sick servers come last. Of the others, regions with the fewest of the other members come first, and out's own region wins
-// a tie, so the shard stays as spread as it was. Within a region, servers with room come
+// Sick servers come last. Of the others, the regions in which the seat costs least come first, then zones that it doesn't crowd,
+// and out's own region wins a tie, so the shard keeps its shape. Within a region, servers with room come
 // first, and of those the emptier. out's groups are dealt to these in turn, so they copy in
 // parallel and none becomes a hot spot. The order ignores out's other stand-ins, so that
 // members who act at different moments still choose the same server.
 func StandIns(c Cluster, shard quorum.Shard, out quorum.ServerID) []quorum.ServerID {
-	config := c.Views[shard].Current
-	copies := map[string]int{} // doubled, which leaves room for the tie-break
-	for _, s := range c.Servers {
-		if s.ID == out {
-			copies[s.Region]--
-		} else if config.Has(s.ID) {
-			copies[s.Region] += 2
+	config, sp := c.Views[shard].Current, c.spaceOf(shard)
+	vacant := vacancyOf(c, shape{sp, c.Replicas}, config, out)
+	var candidates []candidate
+	for i, s := range c.Servers {
+		if s.State != Live || s.Room == Full || config.Has(s.ID) {
+			continue
+		}
+		if cost, ok := vacant.cost(s.Region); ok {
+			fit := [...]int{bit(s.Sickness.Sick()), cost, bit(s.Room != Roomy && s.Region != vacant.out.Region), vacant.crowding(s), bit(s.Region != vacant.out.Region), int(s.Room)}
+			candidates = append(candidates, candidate{&c.Servers[i], fit})
 		}
 	}
-	candidates := slices.DeleteFunc(slices.Clone(c.Servers), func(s Server) bool { return s.State != Live || s.Room == Full || config.Has(s.ID) })
-	bySpread := func(a, b Server) int {
-		return cmp.Or(bit(a.Sickness.Sick())-bit(b.Sickness.Sick()), cmp.Compare(copies[a.Region], copies[b.Region]), cmp.Compare(a.Room, b.Room))
-	}
+	bySpread := func(a, b candidate) int { return slices.Compare(a.fit[:], b.fit[:]) }
 	if len(candidates) == 0 {
 		return nil
 	}
 	first := slices.MinFunc(candidates, bySpread)
-	loads := groupsHeld(c, out)
-	least, most := usualLoads(candidates, loads, loads[out], func(s Server) bool { return bySpread(s, first) == 0 })
-	unusual := func(s Server) int { return bit(loads[s.ID] < least || loads[s.ID] > most) }
-	suitability := func(a, b Server) int {
+	views, size := c.viewsOf(sp), c.groupSize(sp)
+	loads := groupsHeld(views, size, out)
+	least, most := usualLoads(candidates, loads, loads[out], func(s candidate) bool { return bySpread(s, first) == 0 })
+	unusual := func(s candidate) int { return bit(loads[s.ID] < least || loads[s.ID] > most) }
+	suitability := func(a, b candidate) int {
 		if order := bySpread(a, b); order != 0 {
 			return order
 		}
 		return unusual(a) - unusual(b)
 	}
-	slices.SortFunc(candidates, func(a, b Server) int {
-		return cmp.Or(suitability(a, b), cmp.Compare(quorum.Mix(uint64(a.ID^out)), quorum.Mix(uint64(b.ID^out))))
+	seed := out ^ quorum.ServerID(sp.First) // or every small space would choose the same server
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(suitability(a, b), cmp.Compare(quorum.Mix(uint64(a.ID^seed)), quorum.Mix(uint64(b.ID^seed))))
 	})
 	best := 0
 	for best < len(candidates) && suitability(candidates[0], candidates[best]) == 0 {
 		best++
 	}
-	turn := groupsBefore(c, shard, out) % max(best, 1)
+	turn := groupsBefore(views[:int(shard)-sp.First], size, out) % max(best, 1)
 	candidates = slices.Concat(candidates[turn:best], candidates[:turn], candidates[best:])
 	ids := make([]quorum.ServerID, len(candidates))
 	for i, s := range candidates {
 		ids[i] = s.ID
 	}
 	return ids
+}
+
+// A candidate is a server that could stand in. A lower fit is better.
+type candidate struct {
+	*Server
+	fit [6]int
+}
+
+// vacancy is the seat that a stand-in is to take. A member chooses for itself, so unlike
+// a plan it may go by what it remembers of the members that are not running.
+type vacancy struct {
+	shape
+	out    Server
+	others []Server
+}
+
+func vacancyOf(c Cluster, s shape, config quorum.Config, out quorum.ServerID) vacancy {
+	v := vacancy{shape: s, out: c.Server(out)}
+	for _, id := range config.Members {
+		if id != out {
+			v.others = append(v.others, c.Server(id))
+		}
+	}
+	return v
+}
+
+// cost reports false if the seat is the only one outside the home, and the region is the home.
+func (v *vacancy) cost(region string) (cost int, ok bool) {
+	at := seat{region: region}
+	for _, s := range v.others {
+		at.beside += bit(s.Region == region)
+		at.abroad += bit(s.Region != v.space.Home && s.Region != "")
+	}
+	at.stays = v.out.Region == region && at.beside < len(v.others)
+	cost = v.shape.cost(at)
+	return cost, cost != noFarCopy || v.space.Far == "" || v.out.Region == region
+}
+
+func (v *vacancy) crowding(in Server) int {
+	others := 0
+	for _, s := range v.others {
+		others += bit(in.SameZone(s))
+	}
+	return crowding(others, len(v.others)+1)
+}
+
+// Crowds reports whether a shard would depend on in's zone, if in had out's seat.
+func (c Cluster) Crowds(shard quorum.Shard, out, in quorum.ServerID) bool {
+	v := vacancyOf(c, shape{}, c.Views[shard].Current, out)
+	return v.crowding(c.Server(in)) > 0
+}
+
+// groupSize is about that of the plan, and doesn't change when a server dies.
+func (c Cluster) groupSize(s space.Space) int {
+	servers := len(c.Servers)
+	if sh := (shape{space: s}); sh.homed() {
+		servers = 0
+		for i := range c.Servers {
+			servers += sh.regions() * bit(c.Servers[i].Region == s.Home)
+		}
+	}
+	return groupSize(s.Shards, c.Replicas, max(servers, 1))
 }
 
 // A StandInRanker caches the answers of StandIns for one cluster, whose shards must be asked about in
@@ -68,8 +133,9 @@ type StandInRanker struct {
 
 // StandIns returns a list that the caller may change.
 func (r *StandInRanker) StandIns(shard quorum.Shard, out quorum.ServerID) []quorum.ServerID {
-	size := quorum.Shard(groupSize(len(r.Views), r.Replicas, len(r.Servers)))
-	if r.ranked == nil || shard/size != r.shard/size || !slices.Equal(r.Views[shard].Current.Members, r.Views[r.shard].Current.Members) {
+	sp := r.spaceOf(shard)
+	first, size := quorum.Shard(sp.First), quorum.Shard(r.groupSize(sp))
+	if r.ranked == nil || r.shard < first || (shard-first)/size != (r.shard-first)/size || !slices.Equal(r.Views[shard].Current.Members, r.Views[r.shard].Current.Members) {
 		r.shard, r.ranked = shard, map[quorum.ServerID][]quorum.ServerID{}
 	}
 	if r.ranked[out] == nil {
@@ -79,10 +145,10 @@ func (r *StandInRanker) StandIns(shard quorum.Shard, out quorum.ServerID) []quor
 }
 
 // groupsHeld counts each server's groups as they were before out had any stand-in.
-func groupsHeld(c Cluster, out quorum.ServerID) map[quorum.ServerID]int {
-	held, size := make(map[quorum.ServerID]int, len(c.Servers)), groupSize(len(c.Views), c.Replicas, len(c.Servers))
-	for first := 0; first < len(c.Views); first += size {
-		config := c.Views[first].Current
+func groupsHeld(views []quorum.View, size int, out quorum.ServerID) map[quorum.ServerID]int {
+	held := map[quorum.ServerID]int{}
+	for first := 0; first < len(views); first += size {
+		config := views[first].Current
 		for _, id := range config.Members {
 			if config.SeatOwner(id) == out {
 				id = out
@@ -95,7 +161,7 @@ func groupsHeld(c Cluster, out quorum.ServerID) map[quorum.ServerID]int {
 
 // usualLoads is the range of loads of the emptiest suitable servers, enough of them to
 // take one group each. A server that is still taking in its share is left out, since it would refuse.
-func usualLoads(servers []Server, held map[quorum.ServerID]int, groups int, suitable func(Server) bool) (least, most int) {
+func usualLoads(servers []candidate, held map[quorum.ServerID]int, groups int, suitable func(candidate) bool) (least, most int) {
 	var loads []int
 	for _, s := range servers {
 		if suitable(s) {
@@ -108,12 +174,11 @@ func usualLoads(servers []Server, held map[quorum.ServerID]int, groups int, suit
 	return least, loads[min(from+max(groups, 1), len(loads))-1]
 }
 
-// groupsBefore counts out's groups that come before the shard's. A group still counts
+// groupsBefore counts out's groups among the shards before one. A group still counts
 // once it has a stand-in, so the number doesn't change while out is being replaced.
-func groupsBefore(c Cluster, shard quorum.Shard, out quorum.ServerID) (n int) {
-	size := groupSize(len(c.Views), c.Replicas, len(c.Servers))
-	for first := 0; first+size <= int(shard); first += size {
-		config := c.Views[first].Current
+func groupsBefore(before []quorum.View, size int, out quorum.ServerID) (n int) {
+	for first := 0; first+size <= len(before); first += size {
+		config := before[first].Current
 		n += bit(config.Has(out) || config.StandInFor(out) != 0)
 	}
 	return n
@@ -131,7 +196,7 @@ func (p *planner) relieveStandIn(b *bundle) {
 	}
 	out := b.members[slices.IndexFunc(b.members, func(h *holder) bool { return h.ID == b.standIns[0].ID })]
 	in, mean := p.pick(out.region, b, out, Drain), out.region.mean()
-	if in == nil || !in.takes(Balance) {
+	if in == nil || !in.takes(Balance) || !b.accepts(in, out) {
 		return
 	}
 	after := in.load + len(b.shards)

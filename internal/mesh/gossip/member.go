@@ -33,6 +33,7 @@ type Member struct {
 	Unreached  placement.Unreached
 	Replaces   quorum.ServerID
 	Recoveries uint64 // a count of those that it knows of; zero while it has a copy to go through that one of them left out
+	Nearest    uint32 // a hash of the name of the nearest other region, or zero
 	Capacity
 }
 
@@ -64,7 +65,7 @@ const (
 	maxRegion = 64
 	// With these, the metadata fits memberlist's 512 bytes.
 	maxPublic  = 150 // for each address
-	maxRelease = 74
+	maxRelease = 70
 
 	format       = 2 // first byte of metadata and of packets; servers that refuse each other's streams must differ in it
 	metaSize     = 1 + 1 + 3*8 + 3
@@ -102,7 +103,7 @@ func (m Member) meta() []byte {
 	}
 	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable), flag(m.Stranded))
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
-	return binary.BigEndian.AppendUint64(b, uint64(m.Unreached))
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Unreached)), m.Nearest)
 }
 
 func flag(set bool) byte {
@@ -144,8 +145,8 @@ func parseNode(n *memberlist.Node) (Member, error) {
 		return Member{}, errMalformed
 	}
 	m.ClockDoubt, m.Unreadable, m.Stranded, m.Replaces = flags[0], flags[1] == 1, flags[2] == 1, quorum.ServerID(replaces)
-	if b = b[len(b)-rest.Len():]; len(b) >= 8 {
-		m.Unreached = placement.Unreached(binary.BigEndian.Uint64(b))
+	if b = b[len(b)-rest.Len():]; len(b) >= 12 {
+		m.Unreached, m.Nearest = placement.Unreached(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])
 	}
 	m.Address = n.Address()
 	return m, nil
