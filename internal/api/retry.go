@@ -20,11 +20,27 @@ type Retry struct {
 
 	// Withdraw asks that a write be applied by no attempt, unless it has been. It succeeds in either case.
 	Withdraw bool
+
+	// Chained says that a later write may follow this one before it has ended.
+	Chained bool
+	// After and AfterBorn are the ID and Born of the write that this one follows, if any.
+	After     [WriteIDSize]byte
+	AfterBorn uint64
 }
+
+// MaxChain is how many writes of one object a client is told that it may have under way.
+// It is enough for sixty updates a second from the furthest region.
+const MaxChain = 16
+
+// Follows reports whether the write names one that is before it.
+func (r Retry) Follows() bool { return r.AfterBorn != 0 }
 
 func (r Retry) validate() error {
 	if r != (Retry{}) && (r.Born == 0 || r.Until <= max(r.Born, r.From) || r.From != 0 && r.From <= r.Born) {
 		return fmt.Errorf("%w: a retry's times must rise from born through from to until", ErrInvalid)
+	}
+	if r.Follows() && (!r.Chained || r.AfterBorn > r.Born || r.After == r.ID) {
+		return fmt.Errorf("%w: only a chained write can follow another, which must be born no later", ErrInvalid)
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ func (r Request) validateUpdate() error {
 		return fmt.Errorf("%w: to withdraw a plain write needs the end of its attempt in doubt", ErrInvalid)
 	case r.If > IfPresent:
 		return fmt.Errorf("%w: unknown condition %d", ErrInvalid, r.If)
-	case (r.If == IfVersion) != (len(r.Match) > 0):
+	case (r.If == IfVersion && !r.Retry.Follows()) != (len(r.Match) > 0):
 		return fmt.Errorf("%w: a condition on the version needs a version, and no other condition has one", ErrInvalid)
 	case r.TTL < 0 || r.TTL > MaxTTL || r.TTL > 0 && r.TTL < time.Millisecond:
 		return fmt.Errorf("%w: a time to live is from a millisecond to 100 years, not %v", ErrInvalid, r.TTL)

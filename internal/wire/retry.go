@@ -36,6 +36,7 @@ func (c *Codec) encodeRetry(m *register.Message) {
 
 func (c *Codec) encodeAttempt(a register.Attempt) *peerpb.Attempt {
 	c.attempt = peerpb.Attempt{Boot: a.ID.Boot, Seq: a.ID.Seq, Born: a.Born, From: a.From, Until: a.Until, Prior: c.tag(a.Prior), TtlUs: uint64(a.TTL.Microseconds()), ExpiresBy: a.ExpiresBy}
+	c.attempt.AfterBoot, c.attempt.AfterSeq = a.After.Boot, a.After.Seq
 	return &c.attempt
 }
 
@@ -71,7 +72,7 @@ func (d *decoder) attempt(p *peerpb.Attempt) register.Attempt {
 	return register.Attempt{
 		ID:   tags.WriteID{Boot: p.GetBoot(), Seq: p.GetSeq()},
 		Born: p.GetBorn(), From: p.GetFrom(), Until: p.GetUntil(), Prior: d.tag(p.GetPrior()), TTL: time.Duration(p.GetTtlUs()) * time.Microsecond,
-		ExpiresBy: p.GetExpiresBy(),
+		ExpiresBy: p.GetExpiresBy(), After: tags.WriteID{Boot: p.GetAfterBoot(), Seq: p.GetAfterSeq()},
 	}
 }
 

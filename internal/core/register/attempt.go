@@ -31,11 +31,16 @@ type Attempt struct {
 	TTL time.Duration
 	// ExpiresBy, if set, shortens the TTL so that it ends by that time. It too is the same in every attempt.
 	ExpiresBy uint64
+	// After, if set, is the write that this one must be ordered after (chain.go). Only a first attempt has one.
+	After tags.WriteID
 	// arrived is when an attempt with a TTL reached its coordinator. Its new tags are no
 	// earlier, or a client whose estimate of the clock is late would shorten the object's life.
 	arrived uint64
 	// notBefore is the latest Born of the writes that were batched under this one, and so share its tag.
+	// It is also no earlier than the followedAt of their predecessors.
 	notBefore uint64
+	// followedAt, if set, is where the tags of a follower begin. This attempt's stay below it.
+	followedAt uint64
 }
 
 // IsRetry reports whether an earlier attempt may have been applied.

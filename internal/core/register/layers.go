@@ -119,7 +119,7 @@ func (r *Replica) Propagate(name string, tag Tag, deadline time.Duration, done f
 
 func (r *Replica) openRead(name string, known Tag, deadline time.Duration, done func(Result)) *operation {
 	o := r.activate(name)
-	op := &operation{object: o, callers: []caller{{known, done}}, deadline: deadline, heldAtStart: o.held}
+	op := &operation{object: o, callers: []caller{{known: known, done: done}}, deadline: deadline, heldAtStart: o.held}
 	o.open = append(o.open, op)
 	return op
 }

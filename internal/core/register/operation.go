@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
@@ -48,7 +49,8 @@ func newOperation(o *object) *operation {
 
 // caller is one of the requests that were batched into an operation.
 type caller struct {
-	known Tag // for a read: the version that the caller has already
+	known Tag          // for a read: the version that the caller has already
+	write tags.WriteID // for a write's first attempt
 	done  func(Result)
 }
 
@@ -99,6 +101,9 @@ func (r *Replica) end(op *operation, res Result) {
 		delete(r.rounds, w.offer.round)
 	}
 	for i, c := range callers {
+		if w != nil && res.Status == OK {
+			op.object.noteSuccess(c.write)
+		}
 		if places := len(callers) - 1 - i; w != nil && places > 0 {
 			c.done(batchedResult(res, places))
 		} else {

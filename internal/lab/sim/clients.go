@@ -138,7 +138,7 @@ func (c *call) moveOn() {
 	}
 }
 
-func (w *world) call(p *process, kind opKind, o *object, timeout time.Duration, then func()) *call {
+func (w *world) newCall(p *process, kind opKind, o *object, timeout time.Duration, then func()) *call {
 	w.instant++
 	c := &call{number: len(w.calls), kind: kind, object: o, at: p, then: then, start: w.instant}
 	for i, o := range w.objects {
@@ -147,8 +147,13 @@ func (w *world) call(p *process, kind opKind, o *object, timeout time.Duration, 
 	w.prepare(c, timeout)
 	w.calls, w.open = append(w.calls, c), append(w.open, c)
 	w.logCall(c)
+	return c
+}
+
+func (w *world) call(p *process, kind opKind, o *object, timeout time.Duration, then func()) *call {
+	c := w.newCall(p, kind, o, timeout, then)
 	if kind.writes() && w.stormy && w.chance(w.mix.Retrying) {
-		w.beginRetrying(c)
+		w.beginRetrying(c, nil)
 		return c
 	}
 	if p.dead {

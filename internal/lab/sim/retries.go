@@ -18,10 +18,11 @@ type retrying struct {
 	earliest uint64
 	count    int // of attempts; only the answer to the latest is heeded
 	deadline time.Duration
+	chain    *putChain // if it is part of one
 }
 
-func (w *world) beginRetrying(c *call) {
-	c.retrying = &retrying{deadline: w.now + 2*c.req.Timeout}
+func (w *world) beginRetrying(c *call, chain *putChain) {
+	c.retrying = &retrying{deadline: w.now + 2*c.req.Timeout, chain: chain}
 	w.after(2*c.req.Timeout, func() {
 		if !c.ended {
 			w.end(c, node.Reply{Result: register.Result{Status: register.Unknown}})
@@ -41,6 +42,7 @@ func (w *world) sendAttempt(c *call, p *process) {
 	}
 	a.Until = max(now, a.From, r.earliest) + uint64(w.mix.TagRange.Microseconds())
 	req := c.req
+	req.Link = r.chain.link(r)
 	req.Attempt = *a
 	w.logf(nil, "%v makes attempt %d at %v: %+v", c, count, p, *a)
 
@@ -106,6 +108,11 @@ func (w *world) attemptEnded(c *call, reply node.Reply) {
 		r.attempt.From, reply.Status = r.attempt.Until, register.Unknown
 	}
 	r.count, r.earliest = r.count+1, reply.Earliest
+	w.afterFollowers(c, reply, func() { w.retryLater(c, reply) })
+}
+
+func (w *world) retryLater(c *call, reply node.Reply) {
+	r := c.retrying
 	if r.count > 16 {
 		w.end(c, reply)
 		return

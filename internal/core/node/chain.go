@@ -1,0 +1,116 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// A client may send a plain write before its last one of that object has ended. This file is the relay's part in keeping
+// their order, and register/chain.go is the coordinator's.
+//
+// Invariant: a follower is sent only after its predecessor has succeeded, or to the coordinator of the only attempt
+// at its predecessor that may be applied. In that case the relay makes no further attempt at either.
+// Their client retries the last write of the chain, in a tag range that begins after those of all the others.
+
+// Link is a plain write's place in its client's chain. The ids are the client's.
+type Link struct {
+	ID    tags.WriteID // zero if no write will follow this one
+	After tags.WriteID // zero if it follows none
+}
+
+// maxLinks bounds each half of links.
+const maxLinks = 1 << 14
+
+// links has the writes that may yet be followed: their calls while those are open, and nil once they have succeeded.
+// It forgets the older half now and then. That only makes a follower wait for its turn at its client.
+type links struct {
+	newer, older map[tags.WriteID]*call
+	aging        bool // a timer is set
+}
+
+func (r *router) setLink(id tags.WriteID, c *call) {
+	l := &r.links
+	if len(l.newer) >= maxLinks {
+		l.newer, l.older = nil, l.newer
+	}
+	if l.newer == nil {
+		l.newer = make(map[tags.WriteID]*call, len(l.older))
+	}
+	if l.newer[id] = c; !l.aging {
+		r.ageLinks()
+	}
+}
+
+// ageLinks repeats until nothing is left.
+func (r *router) ageLinks() {
+	l := &r.links
+	l.aging = true
+	r.After(timing.MaxTagRange, func() {
+		if l.newer, l.older, l.aging = nil, l.newer, false; l.older != nil {
+			r.ageLinks()
+		}
+	})
+}
+
+func (l *links) get(id tags.WriteID) (c *call, known bool) {
+	if c, known = l.newer[id]; !known {
+		c, known = l.older[id]
+	}
+	return c, known
+}
+
+// link joins a write to its chain. It reports false if the write must be refused.
+func (r *router) link(c *call) bool {
+	link := c.req.Link
+	if link.After != (tags.WriteID{}) {
+		if before, known := r.links.get(link.After); !known || before != nil && !r.follow(c, before) {
+			return false
+		}
+	}
+	if link.ID != (tags.WriteID{}) {
+		r.setLink(link.ID, c)
+	}
+	return true
+}
+
+// unlink notes how a write has ended.
+func (r *router) unlink(c *call, reply *Reply) {
+	id := c.req.Link.ID
+	delete(r.links.older, id)
+	if reply.Status == register.OK {
+		r.setLink(id, nil)
+	} else {
+		delete(r.links.newer, id)
+	}
+}
+
+// follow ties a write to the current attempt at the one before it, if it can.
+func (r *router) follow(c, before *call) bool {
+	w := before.retry
+	if w.current == 0 || w.inDoubt() {
+		return false
+	}
+	to := before.pending[len(before.pending)-1].to
+	if !r.worthKeeping(c, to) {
+		return false
+	}
+	w.chained, c.retry.chained = true, true
+	c.only, c.retry.given.After, c.retry.spent = to, w.given.ID, w.until-1
+	return true
+}
+
+// worthKeeping reports whether a chain's coordinator is about as good as the best. A stream of writes would never leave it otherwise.
+func (r *router) worthKeeping(c *call, id quorum.ServerID) bool {
+	var buf [8]quorum.ServerID
+	candidates := r.candidates(buf[:0], c)
+	return slices.Contains(candidates, id) && r.members.peer(id).Delay(true) <= r.members.peer(candidates[0]).Delay(true)+timing.PassingLag
+}
+
+// leaveToClient ends a write of a chain whose attempt has failed. It wasn't refused for want of room, and Earliest tells its client so.
+func (r *router) leaveToClient(c *call) {
+	r.end(c, failure(c.retry.inDoubt(), max(c.retry.leastUntil(), r.host.Time())))
+}

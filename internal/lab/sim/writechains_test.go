@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"flag"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/lab/history"
+)
+
+var (
+	chainsFirst = flag.Uint64("chains-first", 0, "the first seed of TestChains; with one seed, it is traced")
+	chainsSeeds = flag.Uint64("chains-seeds", 300, "how many seeds TestChains runs")
+)
+
+// TestChains is a usual seed in which some clients also send chains of puts, adds and swaps. Each chain takes effect in order.
+func TestChains(t *testing.T) {
+	t.Parallel()
+	marks := Marks{}
+	for i := range *chainsSeeds {
+		w := &chainWorld{world: newWorld(*chainsFirst+i, nil)}
+		if w.marks = marks; *chainsSeeds == 1 {
+			w.trace = os.Stdout
+		}
+		w.mix = drawMix(w.dice)
+		err := w.try(func() {
+			w.createCounters()
+			w.bootstrap()
+			w.repeat(w.mix.Storm/16, func(p *process) { w.sendPuts(p, oneOf(w.dice, w.objects...), new(putChain)) })
+			if len(w.counters) > 0 {
+				w.repeat(w.mix.Storm/16, func(p *process) { w.sendUpdates(p, oneOf(w.dice, w.counters...), nil) })
+			}
+			w.storm()
+			w.healMajorities()
+			w.healAll()
+			w.checkHistory()
+			w.checkPutChains()
+			w.checkUpdateChains()
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", w.seed, err)
+			if *chainsFirst == 0 {
+				return
+			}
+		}
+	}
+	for _, mark := range []string{"a put and its follower are stored", "a stored put succeeds with its follower",
+		"a put is retried after its followers have done nothing", "a chained add is applied", "a chained put if version is applied", "an update fails with its predecessor"} {
+		if t.Log(mark, marks[mark]); marks[mark] == 0 && *chainsSeeds > 1 {
+			t.Errorf("no seed reached %q", mark)
+		}
+	}
+}
+
+type chainWorld struct {
+	*world
+	putChains []*putChain
+	pairs     [][2]*counterCall // an update, and its follower
+}
+
+// goOn continues most chains after a moment, nearly always at the same server.
+func (w *chainWorld) goOn(p *process, next func(*process)) {
+	w.after(w.spell(3*w.mix.Latency), func() {
+		switch {
+		case !w.stormy || w.chance(200):
+		case p.dead || w.chance(50):
+			w.atAnyServer(next)
+		default:
+			next(p)
+		}
+	})
+}
+
+func (w *chainWorld) sendPuts(p *process, o *object, ch *putChain) {
+	c := w.newCall(p, opWrite, o, w.mix.Timeout, nil)
+	if ch.puts = append(ch.puts, c); len(ch.puts) == 1 {
+		w.putChains = append(w.putChains, ch)
+	}
+	w.beginRetrying(c, ch)
+	w.goOn(p, func(p *process) {
+		if !ch.broken && (!c.ended || c.status == register.OK) {
+			w.sendPuts(p, o, ch)
+		}
+	})
+}
+
+func (w *chainWorld) sendUpdates(p *process, o *counter, before *counterCall) {
+	c := w.newCounterCall(o, oneOf(w.dice, addTo, putIfVersion))
+	if before != nil {
+		c.req.Update.After, c.req.Update.Version = before.req.Update.ID, register.Tag{}
+		w.pairs = append(w.pairs, [2]*counterCall{before, c})
+	}
+	w.attemptAt(p, c, w.mix.Timeout)
+	for w.chance(w.resend) {
+		w.after(w.spell(w.mix.Storm), func() { w.attempt(c, w.mix.Timeout) })
+	}
+	w.goOn(p, func(p *process) { w.sendUpdates(p, o, c) })
+}
+
+// checkPutChains requires that every version which a put was stored under, or given, is above all those of the puts before it.
+func (w *chainWorld) checkPutChains() {
+	versions := map[*call][]register.Tag{}
+	for _, o := range w.objects {
+		for _, tag := range slices.SortedFunc(maps.Keys(o.stored), register.Tag.Compare) {
+			if n := numberOf(o.stored[tag]); n != history.Corrupt {
+				versions[w.calls[n]] = append(versions[w.calls[n]], tag)
+			}
+		}
+	}
+	for _, ch := range w.putChains {
+		var top register.Tag
+		for _, c := range ch.puts {
+			tags, before := versions[c], top
+			w.markIf(len(tags) > 0 && !top.IsZero(), "a put and its follower are stored")
+			if !c.revealed.IsZero() {
+				tags = append(tags, c.revealed)
+			}
+			for _, tag := range tags {
+				if top = top.Max(tag); !before.Less(tag) {
+					w.failf("%v has version %v, though a put before it in its chain has %v", c, tag, before)
+				}
+			}
+		}
+	}
+}
+
+// checkUpdateChains requires that an update is applied only after its predecessor, and a swap only to that one's version.
+func (w *chainWorld) checkUpdateChains() {
+	for _, pair := range w.pairs { // tell checkCounters which version each swap stood for
+		before, c := pair[0], pair[1]
+		for tag, v := range c.counter.versions {
+			if c.op == putIfVersion && !v.deleted && v.total == c.amount() {
+				base := tag
+				if base.RMW--; c.counter.leapt(base) && !before.tag.IsZero() {
+					base = before.tag
+				}
+				c.req.Update.Version = base
+			}
+		}
+	}
+	w.checkCounters()
+	for _, pair := range w.pairs {
+		before, c := pair[0], pair[1]
+		w.markIf(before.refused && c.refused, "an update fails with its predecessor")
+		if c.tag.IsZero() {
+			continue
+		}
+		w.mark("a chained " + counterOpNames[c.op] + " is applied")
+		if before.refused || !before.tag.Less(c.tag) {
+			w.failf("%v made %v, though %v before it was not applied by then", c, c.tag, before)
+		}
+		baseTag := c.req.Update.Version
+		if base := c.counter.versions[baseTag]; c.op == putIfVersion && before.tag != baseTag && (!before.tag.IsZero() || baseTag.RMW == 0 || base != nil && base.by != nil) {
+			w.failf("%v replaced %v, which %v did not make", c, baseTag, before)
+		}
+	}
+}
