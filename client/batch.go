@@ -35,7 +35,8 @@ type batchReadKey struct{}
 
 // ticket is what a call on an object keeps beside its request.
 type ticket struct {
-	cached   Object // the value of the version that the request knows, if the client has it
+	cached   Object     // the value of the version that the request knows, if the client has it
+	owner    *Ownership // whose put it is
 	pin      *pin
 	deadline time.Time
 

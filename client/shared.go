@@ -6,9 +6,10 @@ import (
 	"sync"
 )
 
+// errOutdated ends a request whose calls go back to their queue.
 var errOutdated = fmt.Errorf("%w: a call that the request stood for has ended", ErrUnavailable)
 
-// sharedRequest is a request that may outlive a call that it carries: that of merged writes, or an owner's swap.
+// sharedRequest is a request that may outlive a call that it carries: that of merged writes, or of a follower.
 // It keeps the rule that a call which has ended is never sent. Once one has, the request goes out again only
 // to settle an attempt that is in doubt. Otherwise it fails with errOutdated, and is made anew for the other calls.
 //

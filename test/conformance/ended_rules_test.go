@@ -85,12 +85,13 @@ func hastyOwner(t *testing.T, l *language, ttl string) (scene, *call) {
 	return s, owner
 }
 
-// The put waits behind a renewal, which is answered only when the put has ended.
+// The put has failed its condition, and waits behind a renewal, which is answered only when the put has ended.
 func ownersLatePut(t *testing.T, l *language) {
 	s, owner := hastyOwner(t, l, "24000")
 	s.second.silent.Store(true)
 	renewal := s.nextUpdate("ball/owner", pb.Action_ACTION_EXPIRE, 11)
 	put := s.send("owner_put", "id="+owner.id, value("stale"))
+	s.nextUpdate("ball", pb.Action_ACTION_PUT, 1).reply(conflict("another's", 2))
 	serveUntil := func(ended *call, holdRenewals bool) {
 		for len(ended.lines) == 0 {
 			if len(s.first.requests) == 0 {

@@ -32,6 +32,7 @@ type fake struct {
 	foreign   atomic.Bool                  // it is of another cluster
 	plain     atomic.Bool                  // its frames have no checksums
 	withdraws atomic.Bool                  // it knows Retry.withdraw
+	maxChain  atomic.Uint32                // what its hello allows
 	ignored   atomic.Pointer[time.Time]    // when the first request came while it was silent
 	lateHello atomic.Int64                 // how long it takes over its next hello
 	hellos    chan request
@@ -123,7 +124,7 @@ func (f *fake) serve(conn net.Conn) {
 			f.ignored.CompareAndSwap(nil, new(time.Now()))
 		case r.Op == pb.Op_OP_HELLO:
 			time.Sleep(time.Duration(f.lateHello.Swap(0)))
-			r.reply(&pb.Response{Advice: f.advice(), FrameChecksums: true, TokenLifeMs: tokenLife(r.Hello), Connection: []byte(f.self.Id), Withdraws: f.withdraws.Load()})
+			r.reply(&pb.Response{Advice: f.advice(), FrameChecksums: true, TokenLifeMs: tokenLife(r.Hello), Connection: []byte(f.self.Id), Withdraws: f.withdraws.Load(), MaxChain: f.maxChain.Load()})
 			f.hellos <- r
 		case r.Op == pb.Op_OP_PING:
 			r.reply(&pb.Response{})

@@ -304,7 +304,7 @@ var mutations = []struct {
 		{"Call.cs", "Outdated = true;", ""},
 	}},
 	{"a refused group drops a write that has ended", [3]mutation{
-		{"order.go", "err != errOutdated || ", "true || "},
+		{"order.go", " && err != errOutdated", ""},
 		{"order.ts", " && error !== OUTDATED", ""},
 		{"Order.cs", " && error != Exchange.OutdatedError", ""},
 	}},
@@ -320,8 +320,43 @@ var mutations = []struct {
 	}},
 	{"an owner's put that has timed out is not sent", [3]mutation{
 		{},
-		{"own.ts", "false, until, signal).then", "false, until).then"},
+		{"own.ts", "this.swap(until, signal, async", "this.swap(Infinity, this.lost, async"},
 		{},
+	}},
+	{"puts overlap, and end in order", [3]mutation{
+		{"chain.go", "		<-f.turn\n", ""},
+		{"chain.ts", "while (this.chain.flights[0] !== this)", "while (this.bytes < 0)"},
+		{"Exchange.cs", " || flight.Group.Count > 0", ""},
+	}},
+	{"other calls wait for a chain", [3]mutation{
+		{"chain.go", "bytes <= maxChainBytes && ", ""},
+		{"chain.ts", "<= MAX_CHAIN_BYTES", "<= 2 * MAX_CHAIN_BYTES"},
+		{"Chain.cs", "<= Rules.MaxChainBytes", "<= 2 * Rules.MaxChainBytes"},
+	}},
+	{"only a chain's last put is retried", [3]mutation{
+		{"chain.go", "q.kind == (chainKind{op: api.Put})", "false"},
+		{"chain.ts", `chain.kind === "overwrite"`, "false"},
+		{"Chain.cs", "Sender.Asked.IsUpdate ? null", "true ? null"},
+	}},
+	{"refused followers wait for their turn", [3]mutation{
+		{"chain.go", " && (inDoubt || !f.follows())", ""},
+		{"chain.ts", "(inDoubt || !this.follows)", "(inDoubt || true)"},
+		{"Exchange.cs", " && (InDoubt || !Follows)", ""},
+	}},
+	{"a put with an unknown follower is not retried", [3]mutation{
+		{"chain.go", "			err = errFollowed\n", ""},
+		{"chain.ts", " || next.result instanceof UnknownOutcomeError", ""},
+		{"Chain.cs", "if (next.Fate == Fate.Unknown)", "if (false)"},
+	}},
+	{"a follower settles an unknown put", [3]mutation{
+		{"retry.go", " || followed)", " && followed)"},
+		{"retry.ts", "if (name) this.unsettled", "if (floor) this.unsettled"},
+		{"Exchange.cs", "error == null && request.IsWrite", "error == null && earlier != null"},
+	}},
+	{"every unknown add is withdrawn", [3]mutation{
+		{"unsettled.go", "before != nil && isUpdate(req)", "false"},
+		{"unsettled.ts", "isUpdate(request) ? this.get", "false ? this.get"},
+		{"Exchange.cs", "Before = request.IsUpdate ?", "Before = false ?"},
 	}},
 	{"a client goes home however often that has failed", [3]mutation{
 		{"directory.go", " && (current.Region == d.region || s.Region != d.region)", ""},
@@ -364,7 +399,7 @@ var mutations = []struct {
 		{"PlaceReads.cs", "line.Begun < ", "line.Running < "},
 	}},
 	{"an owner swaps only under its lock", [3]mutation{
-		{"own.go", "if err := o.renew(ctx); len(o.lock) == 0 {", "if err := ctx.Err(); len(o.lock) == 0 {"},
+		{"own.go", "err := o.renew(ownCall{ctx});", "err := ctx.Err();"},
 		{"own.ts", "await this.renew(until, signal).catch((error) => {", "await Promise.resolve().catch((error) => {"},
 		{"../Ownership.cs", "if (!await Renew(stop)) throw", "if (false) throw"},
 	}},

@@ -266,6 +266,7 @@ func unrenewedOwner(s scene) {
 	owner.want("event", value(""))
 	s.nextUpdate("ball/owner", pb.Action_ACTION_EXPIRE, 11) // and no answer
 	began, put := time.Now(), s.send("owner_put", "id="+owner.id, value("late"))
+	s.nextUpdate("ball", pb.Action_ACTION_PUT, 1).reply(conflict("another's", 2)) // so the put waits for the lock
 	if owner.want("ok"); time.Since(began) > 9*time.Second {
 		s.t.Errorf("an owner heard of its loss %v after its lock had expired", time.Since(began))
 	}

@@ -152,6 +152,19 @@ func TestRules(t *testing.T) {
 			"a very slow server is not left for another region": slowServerAlone,
 			"an owner's put that has timed out is not sent":     ownersLatePut,
 			"calls without a server are unavailable":            offlineCalls,
+
+			"puts overlap, and end in order":                chained(putsOverlap),
+			"other calls wait for a chain":                  chained(othersWaitForAChain),
+			"only a chain's last put is retried":            chained(onlyTheLastPutIsRetried),
+			"a refused put succeeds with its follower":      chained(refusedPutSucceedsWithItsFollower),
+			"refused followers wait for their turn":         chained(refusedFollowersWait),
+			"a put with an unknown follower is not retried": chained(unknownFollowerEndsAPut),
+			"a follower settles an unknown put":             chained(followerSettlesAnUnknownPut),
+			"every add of a chain is retried":               chained(everyAddIsRetried),
+			"void adds are merged anew":                     chained(voidAddsAreMergedAnew),
+			"every unknown add is withdrawn":                chained(everyUnknownAddIsWithdrawn),
+			"an owner's chain is fenced":                    chained(ownersChainIsFenced),
+			"an owner's chain goes on in order":             chained(ownersChainGoesOn),
 		} {
 			t.Run(name, func(t *testing.T) { t.Parallel(); rule(t, l) })
 		}

@@ -225,13 +225,17 @@ namespace Theseus
             loop.AwaitThreads(1000);
         }
 
+        internal Task PutAsOwner(Ownership owner, string name, byte[] value) =>
+            Call(name, new Update { Verb = Verb.Put, KeepTtl = true }, null, value, state => true, CancellationToken.None, owner);
+
         /// <summary>An update without a verb is a get.</summary>
-        Task<T> Call<T>(string name, Update update, TimeSpan? ttl, byte[] value, Func<State, T> result, CancellationToken cancel)
+        Task<T> Call<T>(string name, Update update, TimeSpan? ttl, byte[] value, Func<State, T> result, CancellationToken cancel, Ownership owner = null)
         {
             var call = new Call<T> { Order = order, Steering = steering, Result = result, Cancel = cancel, Deadline = Time.Now + timeoutMs };
             try
             {
                 call.Asked = Requests.OnObject(call.Name = Requests.Qualify(head, name), update, ttl, value);
+                call.Asked.Owner = owner;
                 call.Began = sightings.Now();
                 loop.Post(join, call);
             }

@@ -28,5 +28,8 @@ namespace Theseus
         public static readonly Condition IfAbsent = new Condition(2);
 
         public static readonly Condition IfPresent = new Condition(3);
+
+        /// <summary>For a follower: the object must have the version that the write before it made.</summary>
+        internal static readonly Condition IfUnchanged = new Condition(1);
     }
 }

@@ -39,6 +39,8 @@ export const RETRY_WINDOW_MS = 10000;
 // The writes of unknown outcome that a client remembers, and the bytes of their values.
 export const MAX_UNSETTLED = 10000;
 export const MAX_UNSETTLED_BYTES = 33554432;
+// The bytes of values in one object's chain of writes. More would queue on a thin link.
+export const MAX_CHAIN_BYTES = 32768;
 // How long a reading of the cluster clock is preferred to slower ones.
 export const CLOCK_MEMORY_MS = 10000;
 // Beyond this reserve, a client retries refusals once a second, plus once for so many successes.

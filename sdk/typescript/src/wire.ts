@@ -1,10 +1,12 @@
 // The messages of proto/client.proto. Fields are mapped by hand, because
 // generated code needs a runtime several times the size of this whole client.
 import { BinaryReader, BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
+import type { Flight } from "./chain.js";
 import { checksum } from "./checksum.js";
 import type { Gate } from "./gate.js";
 import { decodeName } from "./name.js";
 import type { Server, Version } from "./options.js";
+import type { Send } from "./order.js";
 import { MAX_FRAME } from "./rules.js";
 
 const PROTOCOL_VERSION = 1;
@@ -36,6 +38,10 @@ export interface Retry {
   until: number;
   connection: Uint8Array;
   withdraw?: boolean;
+  chained?: boolean;
+  /** The `id` and `born` of the write that this one follows. */
+  after?: Uint8Array;
+  afterBorn?: number;
 }
 
 export interface Update {
@@ -62,8 +68,11 @@ export interface Request {
   retry?: Retry;
   update?: Update;
   value?: Uint8Array;
-  /** Is not sent. */
+  // The rest are not sent.
   gate?: Gate;
+  flight?: Flight;
+  /** Runs the request, if it is an owner's put. */
+  owner?: (send: Send, ...call: Parameters<Send>) => ReturnType<Send>;
 }
 
 export interface Advice {
@@ -121,6 +130,7 @@ export interface Response {
   earliest?: number;
   connection?: Uint8Array;
   withdraws?: boolean;
+  maxChain?: number;
   receiving?: number;
   void?: boolean;
   notReady?: boolean;
@@ -129,6 +139,10 @@ export interface Response {
   entries?: PlaceEntry[];
   more?: boolean;
   value: Uint8Array;
+}
+
+export function blankResponse(): Response {
+  return { id: 0, code: Code.OK, error: "", version: "", sum: 0, goodbye: false, names: [], value: new Uint8Array() };
 }
 
 export function isWrite(request: Request): boolean {
@@ -161,6 +175,8 @@ export function encode(id: number, r: Request, checksummed = false): Uint8Array 
     w.tag(12, LengthDelimited).fork().tag(1, LengthDelimited).bytes(r.retry.id).tag(2, Bit64).fixed64(r.retry.born);
     w.tag(3, Bit64).fixed64(r.retry.from).tag(4, Bit64).fixed64(r.retry.until).tag(5, LengthDelimited).bytes(r.retry.connection);
     if (r.retry.withdraw) w.tag(6, Varint).bool(true);
+    if (r.retry.chained) w.tag(7, Varint).bool(true);
+    if (r.retry.after) w.tag(8, LengthDelimited).bytes(r.retry.after).tag(9, Bit64).fixed64(r.retry.afterBorn!);
     w.join();
   }
   if (r.update) {
@@ -263,6 +279,7 @@ const responseFields: Fields<Response> = {
   41: (m, r) => (m.more = r.bool()),
   50: (m, r) => (m.withdraws = r.bool()),
   51: (m, r) => (m.receiving = Number(r.uint64())),
+  60: (m, r) => (m.maxChain = r.uint32()),
 };
 
 /** Cuts the byte stream into responses: a WebSocket message may hold several, or part of one. */
@@ -281,10 +298,9 @@ export class Decoder {
     if (this.size < this.needed) return;
     let rest = concat(this.chunks);
     while (rest.length >= (this.needed = this.frameSize(rest))) {
-      const blank: Response = { id: 0, code: Code.OK, error: "", version: "", sum: 0, goodbye: false, names: [], value: new Uint8Array() };
       const body = rest.subarray(this.checksummed ? CHECKSUMMED_HEADER : HEADER, this.needed);
       if (this.checksummed && checksum(body) !== wordAt(rest, 8)) throw new Error(DAMAGED);
-      const response = decode(body, responseFields, blank);
+      const response = decode(body, responseFields, blankResponse());
       if (response.frameChecksums && !this.checksummed) throw new Error(DAMAGED); // the server didn't see our offer of checksums
       yield response;
       rest = rest.subarray(this.needed);

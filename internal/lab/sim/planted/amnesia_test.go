@@ -22,13 +22,18 @@ var amnesiaBugs = []bug{
 }
 
 func TestAmnesiaBugsAreCaught(t *testing.T) {
-	for _, b := range amnesiaBugs {
+	requireSimFails(t, amnesiaBugs, "-run", "TestAmnesia", "-amnesia-seeds", "500")
+}
+
+// requireSimFails runs the simulator's tests with these arguments, once for each bug.
+func requireSimFails(t *testing.T, bugs []bug, args ...string) {
+	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			if b.apply(t); !*full {
 				t.Skip("needs -full")
 			}
 			t.Parallel()
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-failfast", "-run", "TestAmnesia", "-amnesia-seeds", "500").CombinedOutput()
+			out, _ := command("go", append([]string{"test", "-vet=off", b.overlay(t), "..", "-failfast"}, args...)...).CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Fatalf("not caught: %s", out)
 			}

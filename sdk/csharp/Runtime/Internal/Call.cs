@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Generic;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -58,15 +59,20 @@ namespace Theseus.Internal
 
         public abstract void Complete(State state, Exception error);
 
-        public void Send(Request request) => Run(request);
+        public void Send(Request request)
+        {
+            if (request.Owner != null) request = request.Owner.Fence(request, Follows);
+            if (request != null) Run(request);
+            else Order.Ended(this, default(State), new NotOwnerException());
+        }
 
         public void Withdraw() => Stop();
 
         public void Tick()
         {
             if (Running) Poll();
-            else if (!Over) return;
-            else if (Phase == Phase.Merged && Asked.IsWrite) Order.Leave(this, Line.Merged.Leave() ? new TheseusException(Error.Unknown, "the write that this one was merged into had not been answered") : GaveUp("no server had taken the write"));
+            else if (!Over || Phase == Phase.HasTurn && Asked.Owner != null) return; // that owner is renewing its lock
+            else if (Phase == Phase.Merged && Asked.IsWrite) Order.Leave(this, Line.MergedInto(this).Leave() ? new TheseusException(Error.Unknown, "the write that this one was merged into had not been answered") : GaveUp("no server had taken the write"));
             else Order.Leave(this, GaveUp("an earlier call on the object was still under way"));
         }
 
@@ -84,7 +90,7 @@ namespace Theseus.Internal
                 }
                 else if (Asked.IsWrite) state = State.LeftBy(Asked, r.Version, r.Value, state.Expires);
             }
-            Order.Ended(this, state, error);
+            if (Asked.Owner?.SendsAgain(this, state, error) != true) Order.Ended(this, state, error);
         }
     }
 
@@ -118,19 +124,29 @@ namespace Theseus.Internal
     {
         int writes; // whose callers still wait
 
-        public MergedWrite(Line line)
+        public MergedWrite For(Line line, List<Call> group)
         {
-            var last = line.Group[line.Group.Count - 1];
+            var last = group[group.Count - 1];
             Order = last.Order;
             Steering = last.Steering;
             Name = last.Name;
             Asked = last.Asked;
             Line = line;
-            foreach (var call in line.Group)
+            Phase = Phase.Merged;
+            foreach (var call in group)
             {
                 Deadline = Math.Max(Deadline, call.Deadline);
                 if (call.Asked.IsWrite) writes++;
             }
+            return this;
+        }
+
+        public MergedWrite Cleared()
+        {
+            Asked = Request = null;
+            Deadline = writes = 0;
+            Outdated = false;
+            return this;
         }
 
         /// <summary>Is for a write that gives up. Returns whether it may take effect all the same.</summary>

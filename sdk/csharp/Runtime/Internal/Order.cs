@@ -9,20 +9,38 @@ namespace Theseus.Internal
         public readonly List<Call> Waiting = new List<Call>();
         /// <summary>The calls that have the turn. One request stands for them all.</summary>
         public readonly List<Call> Group = new List<Call>();
-        /// <summary>That request, if they are several.</summary>
-        public MergedWrite Merged;
+        /// <summary>That request's sender. Its Flight leads to the requests that follow it.</summary>
+        public Call Head;
+        /// <summary>A request of the chain has failed, so nothing more follows.</summary>
+        public bool Broken;
         /// <summary>Counts the calls so far, and those that had been made when the group got the turn.</summary>
         public int Made, MadeAtTurn;
         /// <summary>What the latest call found or left. Its request was sent after the first Covers calls had been made, so it is a valid answer to any read among those.</summary>
         public State Last;
         public int Covers;
         public bool Advancing;
+
+        public Line Cleared()
+        {
+            Head = null;
+            Broken = false;
+            Made = MadeAtTurn = Covers = 0;
+            Last = default(State);
+            return this;
+        }
+
+        public MergedWrite MergedInto(Call call)
+        {
+            var sender = Head;
+            for (var next = Head.Flight?.Next; next != null && next.Group[0].Number <= call.Number; next = next.Next) sender = next.Sender;
+            return (MergedWrite)sender;
+        }
     }
 
     /// <summary>
     /// A client's calls on one object take effect in the order in which they were made: see "Order" in docs/protocol.md.
     ///
-    /// One call on each name has the turn, and the later ones wait in a line. A write is sent only in its turn. A read
+    /// One call on each name has the turn, and the later ones wait in a line. A write is sent in its turn, or in a chain. A read
     /// is sent at once, and its answer is checked in its turn. Waiting writes are merged, so a line empties in a round
     /// trip or two however fast it fills.
     /// </summary>
@@ -33,17 +51,27 @@ namespace Theseus.Internal
         readonly Dictionary<string, Call> turns = new Dictionary<string, Call>();
         readonly List<Call> calls = new List<Call>(); // all that aren't over, and some that have just ended
         readonly List<Call> held = new List<Call>(); // writes that have succeeded, and wait for a place
+        readonly Pool<Line> lines = new Pool<Line>();
+        readonly Pool<Flight> flights = new Pool<Flight>();
+        readonly Pool<MergedWrite> mergedWrites = new Pool<MergedWrite>();
         readonly Func<bool> tick;
+        readonly Predicate<Call> retire;
 
         public Order(Loop loop, Sightings sightings)
         {
             this.loop = loop;
             this.sightings = sightings;
             tick = Tick;
+            retire = Retire;
         }
 
         public void Join(Call call)
         {
+            if (call.Asked.Owner?.BeginPut() == false)
+            {
+                Answer(call, default(State), new NotOwnerException());
+                return;
+            }
             if (calls.Count + held.Count == 0) loop.Every(tick);
             calls.Add(call);
             if (!call.Asked.IsWrite || call.Asked.Update.Condition != null || call.Asked.Update.Verb == Verb.Expire) call.View = sightings.Open(Reader.Call, call.Name);
@@ -56,11 +84,16 @@ namespace Theseus.Internal
                 call.Send(call.Asked);
                 return;
             }
-            if (ahead.Line == null) (ahead.Line = new Line()).Group.Add(ahead);
+            if (ahead.Line == null)
+            {
+                (ahead.Line = lines.Take()).Head = ahead;
+                ahead.Line.Group.Add(ahead);
+            }
             call.Line = ahead.Line;
             call.Number = ++call.Line.Made;
             call.Line.Waiting.Add(call);
             if (!call.Asked.IsWrite) call.Send(call.Asked);
+            else if (call.Line.Waiting.Count == 1) Extend(call.Line);
         }
 
         /// <summary>Fails a call that doesn't have the turn.</summary>
@@ -122,6 +155,7 @@ namespace Theseus.Internal
             var kind = (error as TheseusException)?.Error ?? Error.Unavailable;
             // A refusal, such as an overflow, may not hold for each of the writes by itself.
             var split = group.Count > 1 && kind != Error.Unavailable && kind != Error.Unknown;
+            line.Broken |= error != null;
             if (state.Version != null && !split && line.Waiting.Count > 0) Remember(line, state, covers);
             if (error == null) Merge.ShareOut(group, state, this);
             for (int i = 0, again = 0; error != null && i < group.Count; i++)
@@ -133,12 +167,14 @@ namespace Theseus.Internal
                 {
                     call.Phase = Phase.Queued;
                     call.Alone |= split;
+                    while (again < line.Waiting.Count && line.Waiting[again].Number < call.Number) again++;
                     line.Waiting.Insert(again++, call);
                 }
             }
             if (sender is MergedWrite) sender.Phase = Phase.Over;
             group.Clear();
-            sightings.Unpin(sender.Name);
+            if (sender.Flight?.Next != null) sender.Flight.Readers?.Ring();
+            else sightings.Unpin(sender.Name);
             Advance(line, sender.Name);
         }
 
@@ -158,26 +194,63 @@ namespace Theseus.Internal
         {
             if (line.Advancing) return;
             line.Advancing = true;
+            while (line.Group.Count == 0 && line.Head.Flight?.Next != null) Promote(line, line.Head.Flight.Next);
             while (line.Group.Count == 0 && line.Waiting.Count > 0)
             {
                 var count = Merge.Mergeable(line.Waiting);
-                for (var i = 0; i < count; i++)
-                {
-                    line.Group.Add(line.Waiting[i]);
-                    line.Waiting[i].Phase = Phase.Merged;
-                }
-                line.Waiting.RemoveRange(0, count);
+                TakeGroup(line, count, line.Group);
+                line.Broken = false;
                 line.MadeAtTurn = line.Made;
                 var sender = line.Group[count - 1];
-                if (count > 1 && !sender.Over) calls.Add(sender = line.Merged = new MergedWrite(line));
-                turns[name] = sender;
+                if (count > 1 && !sender.Over) calls.Add(sender = mergedWrites.Take().For(line, line.Group));
+                turns[name] = line.Head = sender;
+                sender.Flight = null;
                 if (sender.Asked.IsAdd || count > 1 && line.Group.Exists(call => !call.Asked.IsWrite)) sightings.Pin(name);
                 sender.Phase = Phase.HasTurn;
                 if (sender.Asked.IsWrite) sender.Send(Merge.RequestFor(line.Group));
                 else if (sender.Found.Version != null) Check(sender, sender.Found);
             }
             line.Advancing = false;
-            if (line.Group.Count == 0) turns.Remove(name);
+            if (line.Group.Count > 0) Extend(line);
+            else if (turns.Remove(name)) lines.Give(line.Cleared());
+        }
+
+        static void TakeGroup(Line line, int count, List<Call> group)
+        {
+            for (var i = 0; i < count; i++)
+            {
+                group.Add(line.Waiting[i]);
+                line.Waiting[i].Phase = Phase.Merged;
+            }
+            line.Waiting.RemoveRange(0, count);
+        }
+
+        /// <summary>Sends the group at the front of the line, if that may follow the requests under way.</summary>
+        void Extend(Line line)
+        {
+            int count;
+            var tail = Chain.Tail(line, flights, out count);
+            if (tail == null || line.Waiting[count - 1].Over) return;
+            var flight = tail.Next = flights.Take();
+            TakeGroup(line, count, flight.Group);
+            var sender = flight.Sender = mergedWrites.Take().For(line, flight.Group);
+            sender.Flight = flight;
+            flight.After = tail.First;
+            flight.MadeAtTurn = line.Made;
+            if (sender.Asked.IsAdd) tail.Readers = sightings.Repin(sender.Name);
+            calls.Add(sender);
+            sender.Send(Merge.RequestFor(flight.Group));
+        }
+
+        /// <summary>Gives the turn to a follower, which may have its result already.</summary>
+        void Promote(Line line, Flight follower)
+        {
+            line.Group.AddRange(follower.Group);
+            line.MadeAtTurn = follower.MadeAtTurn;
+            follower.Group.Clear();
+            turns[follower.Sender.Name] = line.Head = follower.Sender;
+            follower.Sender.Phase = Phase.HasTurn;
+            follower.Sender.Land();
         }
 
         public void Answer(Call call, State state, Exception error)
@@ -197,17 +270,28 @@ namespace Theseus.Internal
 
         void Show(Call call, State state, Exception error)
         {
-            if (error == null || error is ConditionFailedException) sightings.NoteCall(call.Name, state, call.Began);
+            if (state.Version != null && (error == null || error is ConditionFailedException)) sightings.NoteCall(call.Name, state, call.Began);
             call.Complete(state, error);
+            call.Asked.Owner?.EndPut();
         }
 
         bool Tick()
         {
             for (var i = 0; i < calls.Count; i++) // a tick can add a call
                 if (calls[i].Phase != Phase.Over) calls[i].Tick();
-            calls.RemoveAll(call => call.Phase == Phase.Over);
+            calls.RemoveAll(retire);
             if (held.Count > 0) held.RemoveAll(Release);
             return calls.Count + held.Count > 0;
+        }
+
+        bool Retire(Call call)
+        {
+            if (call.Phase != Phase.Over) return false;
+            if (call.Flight != null) flights.Give(call.Flight.Cleared());
+            call.Flight = null;
+            var merged = call as MergedWrite;
+            if (merged != null) mergedWrites.Give(merged.Cleared());
+            return true;
         }
 
         bool Release(Call call)

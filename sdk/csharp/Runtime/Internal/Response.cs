@@ -18,8 +18,15 @@ namespace Theseus.Internal
         public readonly string Error = "", Version = "";
         public readonly byte[] Value = Array.Empty<byte>(), Connection;
         public readonly bool Goodbye, FrameChecksums, Full, NoSuchSpace, Found, Void, NotReady, More, Withdraws;
+        public readonly int MaxChain;
         public readonly Advice Advice;
         public List<PlaceEntry> Entries; // null if there are none
+
+        /// <summary>The success of a write.</summary>
+        public Response(string version)
+        {
+            Version = version;
+        }
 
         public Response(ProtoReader r)
         {
@@ -50,6 +57,7 @@ namespace Theseus.Internal
                     case 41: More = r.Flag; break;
                     case 50: Withdraws = r.Flag; break;
                     case 51: Receiving = r.Number; break;
+                    case 60: MaxChain = (int)r.Number; break;
                 }
             }
         }

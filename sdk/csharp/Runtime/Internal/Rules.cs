@@ -43,6 +43,8 @@ namespace Theseus.Internal
         // The writes of unknown outcome that a client remembers, and the bytes of their values.
         public const int MaxUnsettled = 10000;
         public const int MaxUnsettledBytes = 33554432;
+        // The bytes of values in one object's chain of writes. More would queue on a thin link.
+        public const int MaxChainBytes = 32768;
         // How long a reading of the cluster clock is preferred to slower ones.
         public const double ClockMemoryMs = 10000;
         // Beyond this reserve, a client retries refusals once a second, plus once for so many successes.

@@ -10,9 +10,12 @@ namespace Theseus.Internal
         public ulong End; // above every tag of the attempts in doubt
         public double Began;
         public Request Next; // the later write that is waiting for this one to be settled, if any
+        public UnknownWrite Before; // the update before this one in its chain, if that is unknown too. Whatever settles a put settles those before it
+
+        public int Bytes => (Request.Value?.Length ?? 0) + (Before?.Bytes ?? 0);
     }
 
-    /// <summary>Has each name's last write, if that ended as unknown. See "Order" in docs/protocol.md.</summary>
+    /// <summary>Has each name's last writes, if those ended as unknown. See "Order" in docs/protocol.md.</summary>
     sealed class Unsettled
     {
         readonly Dictionary<string, LinkedListNode<UnknownWrite>> byName = new Dictionary<string, LinkedListNode<UnknownWrite>>();
@@ -29,7 +32,7 @@ namespace Theseus.Internal
         {
             Forget(write.Name);
             byName[write.Name] = byAge.AddLast(write);
-            bytes += write.Request.Value?.Length ?? 0;
+            bytes += write.Bytes;
             while (bytes > Rules.MaxUnsettledBytes || byName.Count > Rules.MaxUnsettled) Forget(byAge.First.Value.Name);
         }
 
@@ -37,7 +40,7 @@ namespace Theseus.Internal
         {
             LinkedListNode<UnknownWrite> node;
             if (!byName.TryGetValue(name, out node)) return;
-            bytes -= node.Value.Request.Value?.Length ?? 0;
+            bytes -= node.Value.Bytes;
             byAge.Remove(node);
             byName.Remove(name);
         }

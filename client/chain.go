@@ -1,0 +1,195 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+)
+
+// Puts, adds and an owner's puts needn't wait for their turn behind others of their kind. Such a write is sent at once, and
+// names the one before it, and the servers keep their order. The writes still end in turn. See "Chains" in docs/protocol.md.
+//
+// Invariants:
+//   - A follower gets a second attempt only while it is in doubt. Otherwise it goes back to the queue.
+//   - A put gets a second attempt only if all its followers have done nothing. Otherwise it shares their fate.
+
+var errFollowed = fmt.Errorf("%w: the put could not be retried, as a later one may have been applied", ErrUnknown)
+
+// chainKind is the same for writes that may follow each other, and zero for one that is in no chain.
+type chainKind struct {
+	op    api.Op
+	owner *Ownership
+}
+
+func chainKindOf(req api.Request, owner *Ownership) chainKind {
+	if owner != nil || req.If == api.Always && (req.Op == api.Add || req.Op == api.Put && !req.KeepTTL) {
+		return chainKind{req.Op, owner}
+	}
+	return chainKind{}
+}
+
+// groupKind is zero for a group with reads, whose answers need the version that the group itself has left.
+func groupKind(group []*waiter) chainKind {
+	if slices.ContainsFunc(group, func(w *waiter) bool { return w.req.Op == api.Get || w.alone }) {
+		return chainKind{}
+	}
+	return chainKindOf(group[0].req, group[0].owner)
+}
+
+// chain is a queue's requests under way. The first has the turn.
+type chain struct {
+	kind    chainKind
+	flights []*flight
+	broken  bool // an attempt has failed, so nothing more follows
+}
+
+// flight is one request of a chain. The order's mutex guards it. A nil flight is a request that is in no chain.
+type flight struct {
+	order *order
+	queue *queue
+	bytes int
+	after *pb.Retry     // the first attempt at its predecessor, until it has landed. Only its sender uses this
+	turn  chan struct{} // of a follower: closed when it is the first
+	ended chan struct{} // of a follower: closed when it has its result
+
+	first    *pb.Retry // its own first attempt, once that has been sent
+	maxChain int       // at that attempt's server
+	version  Version
+	err      error
+}
+
+type flightKey struct{}
+
+func (f *flight) attach(ctx context.Context) context.Context {
+	if f == nil {
+		return ctx
+	}
+	return context.WithValue(ctx, flightKey{}, f)
+}
+
+func flightOf(ctx context.Context) *flight {
+	f, _ := ctx.Value(flightKey{}).(*flight)
+	return f
+}
+
+// addFlight puts a request at the end of q's chain, or begins a chain with it.
+func (o *order) addFlight(q *queue, kind chainKind, bytes int) *flight {
+	if kind == (chainKind{}) {
+		return nil
+	}
+	f := &flight{order: o, queue: q, bytes: bytes}
+	if n := len(q.flights); n > 0 {
+		f.after, f.turn, f.ended = q.flights[n-1].first, make(chan struct{}), make(chan struct{})
+	} else {
+		q.kind, q.broken = kind, false
+	}
+	q.flights = append(q.flights, f)
+	return f
+}
+
+// extend sends the group at the front of the queue, if that may follow the requests under way.
+func (o *order) extend(q *queue) {
+	if len(q.waiting) == 0 || len(q.flights) == 0 || q.broken || len(q.flights) >= q.flights[len(q.flights)-1].maxChain || groupKind(q.waiting[:1]) != q.kind {
+		return
+	}
+	n := mergeable(q.waiting)
+	bytes := len(q.waiting[n-1].req.Value)
+	for _, f := range q.flights {
+		bytes += f.bytes
+	}
+	if bytes <= maxChainBytes && groupKind(q.waiting[:n]) == q.kind {
+		o.launch(q, n)
+	}
+}
+
+// shift passes the turn on within the chain, once its first request has been settled.
+func (c *chain) shift() {
+	if len(c.flights) == 0 {
+		return
+	}
+	if c.flights = slices.Delete(c.flights, 0, 1); len(c.flights) > 0 {
+		close(c.flights[0].turn)
+	}
+}
+
+func (f *flight) follows() bool { return f != nil && f.after != nil }
+
+// link completes an attempt. No times of a follower are earlier than its predecessor's.
+func (f *flight) link(retry *pb.Retry) {
+	if retry.Chained = f != nil; f.follows() {
+		retry.After, retry.AfterBorn = f.after.Id, f.after.Born
+		retry.Born, retry.Until = max(retry.Born, f.after.Born), max(retry.Until, f.after.Until)
+	}
+}
+
+// sent notes that an attempt has its place on a connection.
+func (f *flight) sent(retry *pb.Retry, cn *conn) {
+	if f == nil || retry == nil {
+		return
+	}
+	f.order.mu.Lock()
+	defer f.order.mu.Unlock()
+	if f.first == nil {
+		f.first, f.maxChain = retry, cn.maxChain
+		f.order.extend(f.queue)
+	}
+}
+
+// mayRetry is called after an attempt has failed. If it reports false, the request must end with errOutdated.
+func (f *flight) mayRetry(ctx context.Context, inDoubt bool) bool {
+	if f == nil {
+		return true
+	}
+	_, err := f.awaitFollowers(ctx)
+	return err == errOutdated && (inDoubt || !f.follows())
+}
+
+// awaitFollowers ends the chain, and returns errOutdated if f is no put or all its followers have done nothing. If one has
+// succeeded, it returns a version for a put that nobody has seen, as a merged put gets. There is none if one between them may have been read.
+func (f *flight) awaitFollowers(ctx context.Context) (Version, error) {
+	var followers []*flight
+	f.order.mu.Lock()
+	if q := f.queue; q.kind == (chainKind{op: api.Put}) {
+		followers = slices.Clone(q.flights[slices.Index(q.flights, f)+1:])
+	}
+	f.queue.broken = true
+	f.order.mu.Unlock()
+	err := errOutdated
+	for _, next := range followers {
+		select {
+		case <-next.ended:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", errFollowed, ctx.Err())
+		}
+		switch {
+		case next.err == nil && err == errOutdated:
+			return versionBefore(next.version, -1), nil
+		case next.err == nil:
+			return nil, nil
+		case errors.Is(next.err, ErrUnknown):
+			err = errFollowed
+		}
+	}
+	return nil, err
+}
+
+// land takes the result of a request's own attempts, and returns its final result in its turn.
+func (f *flight) land(ctx context.Context, res *pb.Response, err error, inDoubt bool) (*pb.Response, error) {
+	if f != nil && err != nil {
+		if version, fate := f.awaitFollowers(ctx); fate != errOutdated {
+			if res, err = new(pb.Response), fate; !inDoubt {
+				res.Version = version
+			}
+		}
+	}
+	if f.follows() {
+		f.version, f.err, f.after = slices.Clone(res.GetVersion()), err, nil
+		close(f.ended)
+		<-f.turn
+	}
+	return res, err
+}

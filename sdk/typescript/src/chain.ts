@@ -1,0 +1,111 @@
+// Puts, adds and an owner's puts needn't wait for their turn behind others of their kind. Such a write is sent at once, and
+// names the one before it, and the servers keep their order. The writes still end in turn. See "Chains" in docs/protocol.md.
+//
+// Invariants:
+// - A follower gets a second attempt only while it is in doubt. Otherwise it goes back to the queue.
+// - A put gets a second attempt only if all its followers have done nothing. Otherwise it shares their fate.
+import { UnknownOutcomeError } from "./errors.js";
+import { versionBefore } from "./merge.js";
+import type { Version } from "./options.js";
+import { MAX_CHAIN_BYTES } from "./rules.js";
+import { Bell } from "./time.js";
+import { blankResponse, type Response, type Retry } from "./wire.js";
+
+/** A queue's requests under way. The first has the turn. */
+export class Chain {
+  readonly flights: Flight[] = [];
+  /** An attempt has failed, so nothing more follows. */
+  broken = false;
+  /** Rings when a request gets its result or the turn. */
+  readonly changed = new Bell();
+
+  /** `extend` is called when there may be room for another request. */
+  constructor(
+    readonly kind: unknown,
+    readonly extend: () => void,
+  ) {}
+
+  /** Whether a request with so many bytes may follow. */
+  hasRoom(bytes: number): boolean {
+    const { flights } = this;
+    return !this.broken && flights.length < flights[flights.length - 1].maxChain && flights.reduce((sum, f) => sum + f.bytes, bytes) <= MAX_CHAIN_BYTES;
+  }
+
+  add(bytes: number): Flight {
+    const flight = new Flight(this, bytes, this.flights[this.flights.length - 1]?.first);
+    this.flights.push(flight);
+    return flight;
+  }
+
+  /** Passes the turn on, once the first request has been settled. Returns whether there is another. */
+  shift(): boolean {
+    this.flights.shift();
+    this.changed.ring();
+    return this.flights.length > 0;
+  }
+}
+
+/** One request of a chain. */
+export class Flight {
+  /** Its first attempt, once that has been sent. */
+  first?: Retry;
+  /** At that attempt's server. */
+  maxChain = 0;
+  private result?: Response | Error;
+
+  /** `after` is the first attempt at its predecessor, until it has landed. */
+  constructor(
+    private readonly chain: Chain,
+    readonly bytes: number,
+    private after?: Retry,
+  ) {}
+
+  get follows(): boolean {
+    return !!this.after;
+  }
+
+  /** Completes an attempt. No times of a follower are earlier than its predecessor's. */
+  link(retry: Retry): Retry {
+    const { after } = this;
+    if (!after) return { ...retry, chained: true };
+    return { ...retry, chained: true, after: after.id, afterBorn: after.born, born: Math.max(retry.born, after.born), until: Math.max(retry.until, after.until) };
+  }
+
+  /** Notes that an attempt has its place on a connection. */
+  sent(retry: Retry | undefined, maxChain: number): void {
+    if (!retry || this.first) return;
+    [this.first, this.maxChain] = [retry, maxChain];
+    this.chain.extend();
+  }
+
+  /** Is called after an attempt has failed. */
+  async mayRetry(inDoubt: boolean, signal: AbortSignal): Promise<boolean> {
+    return (await this.awaitFollowers(signal)) === undefined && (inDoubt || !this.follows);
+  }
+
+  /** Takes the result of the request's own attempts, and returns its final result in its turn. */
+  async land(own: Response | Error, inDoubt: boolean, signal: AbortSignal): Promise<Response | Error> {
+    const fate = own instanceof Error ? await this.awaitFollowers(signal) : undefined;
+    const result = typeof fate === "string" ? { ...blankResponse(), version: inDoubt ? "" : fate } : (fate ?? own);
+    [this.result, this.after] = [result, undefined];
+    this.chain.changed.ring();
+    while (this.chain.flights[0] !== this) await this.chain.changed.wait();
+    return result;
+  }
+
+  /**
+   * Ends the chain, and returns nothing if this is no put or all its followers have done nothing. If one has succeeded,
+   * it returns a version for a put that nobody has seen, as a merged put gets. That is empty if one between them may have been read.
+   */
+  private async awaitFollowers(signal: AbortSignal): Promise<Version | Error | undefined> {
+    const { chain } = this;
+    chain.broken = true;
+    let unknown = false;
+    for (const next of chain.kind === "overwrite" ? chain.flights.slice(chain.flights.indexOf(this) + 1) : []) {
+      while (!next.result && !signal.aborted) await chain.changed.wait(signal);
+      if (next.result && !(next.result instanceof Error)) return unknown ? "" : versionBefore(next.result.version, -1);
+      unknown ||= !next.result || next.result instanceof UnknownOutcomeError;
+    }
+    return unknown ? new UnknownOutcomeError("the put could not be retried, as a later one may have been applied", { cause: signal.reason }) : undefined;
+  }
+}
