@@ -61,7 +61,8 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [client](client.md) | the Go client and the native frontend |
 | [clients](clients.md) | the C# client, and one conformance suite for all three |
 | [typescript-client](typescript-client.md) | browsers and Node |
-| [order-of-calls](order-of-calls.md) | one write under way for each object; ownership |
+| [order-of-calls](order-of-calls.md) | a queue for each object, and merged writes; ownership |
+| [chains](chains.md) | several puts, adds or owner's puts of one object under way |
 | [reconnecting](reconnecting.md) | connections that come all at once |
 | [leaving-slow-servers](leaving-slow-servers.md) | when a client leaves a slow server by itself |
 | [routing](routing.md) | places, the shard map, and headsets that follow advice |

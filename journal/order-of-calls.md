@@ -31,6 +31,7 @@ A stall or a death aged the picture to between 650 and 780 ms, whichever the way
 **We kept merging.** Plain pipelining builds a backlog without end on a thin link, which rules it out. The window is a real rival: its picture is 50 to 100 ms fresher on every link.
 But it sends three to four times the bytes between regions, has the servers write five to eight times as often, and fills a thin link, where the headset's other calls would then queue.
 It also adds a rule to the register, which was never modelled, and it was not yet ordered against the client's reads. A game that needs that freshness could be offered it as an option.
+[Chains](chains.md) later brought the window back, with another rule in the register.
 
 ## Reads and adds
 

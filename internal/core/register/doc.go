@@ -90,6 +90,7 @@
 //	ABD itself      query.go, propagate.go, read.go, write.go, peer.go
 //	one round trip  offer.go
 //	retries         attempt.go, inquiry.go, confirm.go
+//	chains          chain.go
 //	bookkeeping     replica.go, object.go, operation.go, index.go
 //	only for speed  batch.go, hedge.go, fanout.go (journal/mechanisms.md)
 //	seldom run      horizon.go (collected tombstones), damage.go and retract.go (unreadable values)

@@ -35,7 +35,7 @@
 //   - An update is read for before it is proposed. A proposal that a later sequencer has to
 //     adopt is therefore never based on a stale version.
 //
-// lost.go is about a proposal that no member can read any more.
+// after.go keeps a client's chain of updates in order. lost.go is about a proposal that no member can read any more.
 //
 // spec/update.pml and spec/outcomes.pml model this, and journal/read-modify-write.md has the reasons.
 package update
