@@ -15,9 +15,9 @@ import (
 //
 // Invariants:
 //   - A follower gets a second attempt only while it is in doubt. Otherwise it goes back to the queue.
-//   - A put gets a second attempt only if all its followers have done nothing. Otherwise it shares their fate.
+//   - A put that has a follower is retried only to learn what it has done. If that is nothing, it shares its follower's fate.
 
-var errFollowed = fmt.Errorf("%w: the put could not be retried, as a later one may have been applied", ErrUnknown)
+var errFollowed = fmt.Errorf("%w: the put could not be sent again, as a later one may have been applied", ErrUnknown)
 
 // chainKind is the same for writes that may follow each other, and zero for one that is in no chain.
 type chainKind struct {
@@ -53,6 +53,7 @@ type flight struct {
 	queue *queue
 	bytes int
 	after *pb.Retry     // the first attempt at its predecessor, until it has landed. Only its sender uses this
+	next  *flight       // a put's follower, once the chain is broken. Likewise
 	turn  chan struct{} // of a follower: closed when it is the first
 	ended chan struct{} // of a follower: closed when it has its result
 
@@ -139,52 +140,48 @@ func (f *flight) sent(retry *pb.Retry, cn *conn) {
 	}
 }
 
+// followed reports whether a retry must keep the version of an earlier attempt.
+func (f *flight) followed() bool { return f != nil && f.next != nil }
+
 // mayRetry is called after an attempt has failed. If it reports false, the request must end with errOutdated.
 func (f *flight) mayRetry(ctx context.Context, inDoubt bool) bool {
-	if f == nil {
-		return true
-	}
-	_, err := f.awaitFollowers(ctx)
-	return err == errOutdated && (inDoubt || !f.follows())
+	_, err := f.fail(ctx, nil, errOutdated, inDoubt)
+	return inDoubt || err == errOutdated && !f.follows()
 }
 
-// awaitFollowers ends the chain, and returns errOutdated if f is no put or all its followers have done nothing. If one has
-// succeeded, it returns a version for a put that nobody has seen, as a merged put gets. There is none if one between them may have been read.
-func (f *flight) awaitFollowers(ctx context.Context) (Version, error) {
-	var followers []*flight
+// fail breaks the chain. It returns the result that it is given, unless this is a put that has done nothing and its follower may have.
+func (f *flight) fail(ctx context.Context, res *pb.Response, err error, inDoubt bool) (*pb.Response, error) {
+	if f == nil {
+		return res, err
+	}
 	f.order.mu.Lock()
-	if q := f.queue; q.kind == (chainKind{op: api.Put}) {
-		followers = slices.Clone(q.flights[slices.Index(q.flights, f)+1:])
+	q := f.queue
+	if i := slices.Index(q.flights, f) + 1; q.kind == (chainKind{op: api.Put}) && i < len(q.flights) {
+		f.next = q.flights[i]
 	}
-	f.queue.broken = true
+	q.broken = true
 	f.order.mu.Unlock()
-	err := errOutdated
-	for _, next := range followers {
-		select {
-		case <-next.ended:
-		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: %w", errFollowed, ctx.Err())
-		}
-		switch {
-		case next.err == nil && err == errOutdated:
-			return versionBefore(next.version, -1), nil
-		case next.err == nil:
-			return nil, nil
-		case errors.Is(next.err, ErrUnknown):
-			err = errFollowed
-		}
+	if f.next == nil || inDoubt {
+		return res, err
 	}
-	return nil, err
+	select {
+	case <-f.next.ended:
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", errFollowed, ctx.Err())
+	}
+	switch {
+	case f.next.err == nil:
+		return &pb.Response{Version: versionBefore(f.next.version, -1)}, nil
+	case errors.Is(f.next.err, ErrUnknown):
+		return nil, errFollowed
+	}
+	return res, err
 }
 
 // land takes the result of a request's own attempts, and returns its final result in its turn.
 func (f *flight) land(ctx context.Context, res *pb.Response, err error, inDoubt bool) (*pb.Response, error) {
-	if f != nil && err != nil {
-		if version, fate := f.awaitFollowers(ctx); fate != errOutdated {
-			if res, err = new(pb.Response), fate; !inDoubt {
-				res.Version = version
-			}
-		}
+	if err != nil {
+		res, err = f.fail(ctx, res, err, inDoubt)
 	}
 	if f.follows() {
 		f.version, f.err, f.after = slices.Clone(res.GetVersion()), err, nil

@@ -23,8 +23,9 @@ Now the relay retries no put of a chain. The price is that a dead coordinator co
 **The coordinator remembers an object's last 256 successes.** Without that, it could refuse any follower whose predecessor isn't open, and the relay could send that again as an ordinary write.
 But where the relay is far and the quorum near, the predecessor has always ended, and every follower would cross twice.
 
-**A put that is in doubt succeeds with its follower, without a version.** A made-up version, as merged puts get, would be false: a reader may have seen the value under its real one.
-To retry it instead could give it a tag above its follower's.
+**A followed put is retried only to learn its version.** An ordinary retry could give it a tag above its follower's. At first only a chain's last put was retried, and the others succeeded with it.
+They then had no version to return, since a reader may have seen one under its real one, so they returned an empty one. `TestADeathFailsNoOperation` failed on that: one death is promised not to cost a put its version.
+Now each is retried, and ends as *void* where an inquiry would take a new tag. Nobody has read such a put, so it can have a merged put's version. A death costs up to 16 inquiries for an object instead of one, side by side.
 
 ## Updates
 

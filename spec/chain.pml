@@ -16,7 +16,7 @@
  *   NO_EVIDENCE   the coordinator takes a predecessor that it doesn't know for one that has succeeded
  *   RELAY_RETRY   the relay retries a put of a chain
  *   IN_DOUBT      the relay lets a put follow one that it has already retried
- *   CLIENT_RETRY  the client retries a put whose follower may have been applied
+ *   CLIENT_RETRY  the client's retry may take a new tag, although a follower may have been applied
  *   SHORT_RANGE   the client lets a follower's range end before its predecessor's
  *   OVERLAP       is no bug, but shows that all the puts can be stored before any has succeeded
  */
@@ -59,7 +59,7 @@ inline store() {
 #else
 #define ceiling (followedAt[w] > 0 && followedAt[w] < until(w) -> followedAt[w] : until(w))
 #endif
-#define didNothing(v) (v >= N || relay[(v) % N] == 0 || relay[(v) % N] == refused)
+#define didNothing(v) (v >= N || relay[(v) % N] == 0 || relay[(v) % N] == refused && top[(v) % N] == 0)
 
 active [N] proctype Put() {
 	byte w = _pid, t, i;
@@ -70,8 +70,11 @@ end:	do
 #ifndef CLIENT_RETRY
 		didNothing(w + 1) && didNothing(w + 2) &&
 #endif
-		relay[w] != 0 && (w == 0 || relay[w] != refused) && !broken ->
+		relay[w] != 0 && (w == 0 || relay[w] != refused) && top[w] < until(w) ->
 		broken = true; t = until(w); store(); t = 0
+	}
+	:: d_step { tag[w] > 0 && relay[w] != refused && top[w] < tag[w] && !didNothing(w + 1) && relay[w] != ok -> /* a retry with followed set */
+		broken = true; t = tag[w]; store(); t = 0
 	}
 
 	/* The relay. */

@@ -26,6 +26,8 @@ type Retry struct {
 	// After and AfterBorn are the ID and Born of the write that this one follows, if any.
 	After     [WriteIDSize]byte
 	AfterBorn uint64
+	// Followed says that one has, so a plain write in doubt must keep the version of an earlier attempt, or else be void.
+	Followed bool
 }
 
 // MaxChain is how many writes of one object a client is told that it may have under way.

@@ -22,8 +22,10 @@ func link(call *node.Request, r api.Retry) {
 		if !r.Withdraw {
 			call.Update.After = tags.Tag{Time: r.AfterBorn, Boot: before.Boot, Seq: before.Seq}
 		}
-	case r.From == 0: // a retry's tag range is after those of its predecessors
+	case r.From == 0:
 		call.Link = node.Link{ID: own, After: before}
+	default: // a retry's tag range is after those of its predecessors
+		call.Attempt.Followed = r.Followed
 	}
 }
 

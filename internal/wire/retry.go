@@ -36,7 +36,7 @@ func (c *Codec) encodeRetry(m *register.Message) {
 
 func (c *Codec) encodeAttempt(a register.Attempt) *peerpb.Attempt {
 	c.attempt = peerpb.Attempt{Boot: a.ID.Boot, Seq: a.ID.Seq, Born: a.Born, From: a.From, Until: a.Until, Prior: c.tag(a.Prior), TtlUs: uint64(a.TTL.Microseconds()), ExpiresBy: a.ExpiresBy}
-	c.attempt.AfterBoot, c.attempt.AfterSeq = a.After.Boot, a.After.Seq
+	c.attempt.AfterBoot, c.attempt.AfterSeq, c.attempt.Followed = a.After.Boot, a.After.Seq, a.Followed
 	return &c.attempt
 }
 
@@ -72,7 +72,7 @@ func (d *decoder) attempt(p *peerpb.Attempt) register.Attempt {
 	return register.Attempt{
 		ID:   tags.WriteID{Boot: p.GetBoot(), Seq: p.GetSeq()},
 		Born: p.GetBorn(), From: p.GetFrom(), Until: p.GetUntil(), Prior: d.tag(p.GetPrior()), TTL: time.Duration(p.GetTtlUs()) * time.Microsecond,
-		ExpiresBy: p.GetExpiresBy(), After: tags.WriteID{Boot: p.GetAfterBoot(), Seq: p.GetAfterSeq()},
+		ExpiresBy: p.GetExpiresBy(), After: tags.WriteID{Boot: p.GetAfterBoot(), Seq: p.GetAfterSeq()}, Followed: p.GetFollowed(),
 	}
 }
 

@@ -55,9 +55,9 @@ func (s scene) nextPut(text string) request {
 	return r
 }
 
-func (s scene) wantRetry(of, again request) {
+func (s scene) wantRetry(of, again request, followed bool) {
 	s.t.Helper()
-	if was, is := of.Retry, again.Retry; !bytes.Equal(is.Id, was.Id) || is.From != was.Until || !is.Chained || !bytes.Equal(is.After, was.After) {
+	if was, is := of.Retry, again.Retry; !bytes.Equal(is.Id, was.Id) || is.From != was.Until || !is.Chained || !bytes.Equal(is.After, was.After) || is.Followed != followed {
 		s.t.Fatalf("got %v, want a retry of %v", again.Request, of.Request)
 	}
 }
@@ -104,13 +104,17 @@ func othersWaitForAChain(s scene) {
 	s.nextAdd(2)
 }
 
-func onlyTheLastPutIsRetried(s scene) {
+func followedPutsKeepTheirVersions(s scene) {
 	calls, sent := s.threePuts()
 	sent[0].conn.Close()
-	again := s.second.next(pb.Op_OP_PUT)
-	s.wantRetry(sent[2], again)
-	again.reply(applied(9))
-	for i, version := range []string{"", "", "09"} {
+	answers := []*pb.Response{applied(1), void(), applied(9)}
+	for range sent {
+		again := s.second.next(pb.Op_OP_PUT)
+		i := again.Value[0] - '1'
+		s.wantRetry(sent[i], again, i < 2)
+		again.reply(answers[i])
+	}
+	for i, version := range []string{"01", "0800000000", "09"} {
 		calls[i].want("ok", "version="+version)
 	}
 	s.send("add", ball, "delta=1")
@@ -134,8 +138,9 @@ func refusedFollowersWait(s scene) {
 	s.nothingElse()
 	sent[0].reply(inDoubt())
 	again := s.first.next(pb.Op_OP_PUT)
-	s.wantRetry(sent[0], again)
-	again.reply(applied(1))
+	s.wantRetry(sent[0], again, true)
+	again.reply(void())
+	s.nextPut("1").reply(applied(1))
 	s.nextPut("3").reply(applied(3))
 	for _, c := range calls {
 		c.want("ok")
@@ -146,11 +151,11 @@ func unknownFollowerEndsAPut(s scene) {
 	calls, sent := s.chain(pb.Op_OP_PUT, "put", ball, value("1"), value("2"))
 	s.do("cancel", "id="+calls[1].id)
 	calls[1].want("unknown")
-	sent[0].reply(inDoubt())
+	sent[0].reply(unavailable())
 	calls[0].want("unknown")
 	s.send("add", ball, "delta=1")
 	again := s.first.next(pb.Op_OP_PUT)
-	s.wantRetry(sent[1], again)
+	s.wantRetry(sent[1], again, false)
 	again.reply(applied(2))
 	s.nextAdd(1)
 }
@@ -173,7 +178,7 @@ func everyAddIsRetried(s scene) {
 	for range sent {
 		again := s.second.next(pb.Op_OP_UPDATE)
 		i := again.Update.Delta / 2
-		s.wantRetry(sent[i], again)
+		s.wantRetry(sent[i], again, false)
 		again.reply(found(totals[i], byte(i+1)))
 	}
 	for i, total := range totals {

@@ -333,20 +333,20 @@ var mutations = []struct {
 		{"chain.ts", "<= MAX_CHAIN_BYTES", "<= 2 * MAX_CHAIN_BYTES"},
 		{"Chain.cs", "<= Rules.MaxChainBytes", "<= 2 * Rules.MaxChainBytes"},
 	}},
-	{"only a chain's last put is retried", [3]mutation{
+	{"only a chain's last put may take a new version", [3]mutation{
 		{"chain.go", "q.kind == (chainKind{op: api.Put})", "false"},
 		{"chain.ts", `chain.kind === "overwrite"`, "false"},
-		{"Chain.cs", "Sender.Asked.IsUpdate ? null", "true ? null"},
+		{"Chain.cs", "Next != null && !Sender", "false && !Sender"},
 	}},
 	{"refused followers wait for their turn", [3]mutation{
-		{"chain.go", " && (inDoubt || !f.follows())", ""},
+		{"chain.go", " && !f.follows()", ""},
 		{"chain.ts", "(inDoubt || !this.follows)", "(inDoubt || true)"},
 		{"Exchange.cs", " && (InDoubt || !Follows)", ""},
 	}},
 	{"a put with an unknown follower is not retried", [3]mutation{
-		{"chain.go", "			err = errFollowed\n", ""},
+		{"chain.go", "errors.Is(f.next.err, ErrUnknown)", "errors.Is(f.next.err, ErrFull)"},
 		{"chain.ts", " || next.result instanceof UnknownOutcomeError", ""},
-		{"Chain.cs", "if (next.Fate == Fate.Unknown)", "if (false)"},
+		{"Chain.cs", "shared != Fate.DidNothing", "shared == Fate.Open"},
 	}},
 	{"a follower settles an unknown put", [3]mutation{
 		{"retry.go", " || followed)", " && followed)"},

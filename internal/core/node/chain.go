@@ -12,9 +12,8 @@ import (
 // A client may send a plain write before its last one of that object has ended. This file is the relay's part in keeping
 // their order, and register/chain.go is the coordinator's.
 //
-// Invariant: a follower is sent only after its predecessor has succeeded, or to the coordinator of the only attempt
-// at its predecessor that may be applied. In that case the relay makes no further attempt at either.
-// Their client retries the last write of the chain, in a tag range that begins after those of all the others.
+// Invariant: a follower is sent only after its predecessor has succeeded, or to the coordinator of the first attempt
+// at its predecessor. In that case the relay makes no further attempt at either, and leaves that to their client.
 
 // Link is a plain write's place in its client's chain. The ids are the client's.
 type Link struct {
@@ -91,7 +90,7 @@ func (r *router) unlink(c *call, reply *Reply) {
 // follow ties a write to the current attempt at the one before it, if it can.
 func (r *router) follow(c, before *call) bool {
 	w := before.retry
-	if w.current == 0 || w.inDoubt() {
+	if w.current == 0 || w.attempts > 1 {
 		return false
 	}
 	to := before.pending[len(before.pending)-1].to

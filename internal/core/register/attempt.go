@@ -33,6 +33,8 @@ type Attempt struct {
 	ExpiresBy uint64
 	// After, if set, is the write that this one must be ordered after (chain.go). Only a first attempt has one.
 	After tags.WriteID
+	// Followed says that a retry must take no new tag, since that could be above a follower's. It ends as Void instead.
+	Followed bool
 	// arrived is when an attempt with a TTL reached its coordinator. Its new tags are no
 	// earlier, or a client whose estimate of the clock is late would shorten the object's life.
 	arrived uint64

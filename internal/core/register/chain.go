@@ -13,7 +13,11 @@ import (
 // open, there is a time that is above all its tags and its predecessors', and that the follower's tags are not below.
 // If it has succeeded, the follower's query finds it.
 //
-// The retriers keep the order from there on: see node/chain.go, spec/chain.pml and journal/chains.md.
+// A retry adopts one of those tags, or ends. Only the chain's last write may take a new one, in a range that is after all the others'.
+// See node/chain.go, spec/chain.pml and journal/chains.md.
+
+// Void says that no attempt with this id ever takes effect. Its maker may go on with a new one. The number before it is package update's.
+const Void = Expired + 2
 
 // maxSucceeded is how many of an object's writes are remembered for their followers. A follower that comes later is refused.
 const maxSucceeded = 256

@@ -81,9 +81,9 @@ const (
 // An update may also end with one of these statuses.
 const (
 	// OutOfWindow says that this attempt did nothing, because of its ID's Time. The Result's tag has a time that would do.
-	OutOfWindow = register.Expired + 1 + iota
+	OutOfWindow = register.Expired + 1
 	// Void says that no attempt with this ID is ever applied. The update's maker may go on with a new one.
-	Void
+	Void = register.Void
 )
 
 // Result ends an update. If it was applied, Version has the new tag, and after an Add the value too.

@@ -27,6 +27,9 @@ func (w *world) checkVersion(p *process, o *object, v register.Version) {
 		w.failf("%v has a value of %s that nobody wrote", p, o.name)
 	}
 	c := w.calls[n]
+	if c.isVoid(v.Tag) {
+		return // checkRevealed requires that nobody reads it
+	}
 	if !c.tag.IsZero() && c.tag != v.Tag {
 		w.checkSuperseded(c, c.tag, v.Tag)
 	}

@@ -18,7 +18,8 @@ type retrying struct {
 	earliest uint64
 	count    int // of attempts; only the answer to the latest is heeded
 	deadline time.Duration
-	chain    *putChain // if it is part of one
+	chain    *putChain      // if it is part of one
+	void     []tags.WriteID // that it has had, and that a retry has shown to have no effect
 }
 
 func (w *world) beginRetrying(c *call, chain *putChain) {
@@ -42,7 +43,7 @@ func (w *world) sendAttempt(c *call, p *process) {
 	}
 	a.Until = max(now, a.From, r.earliest) + uint64(w.mix.TagRange.Microseconds())
 	req := c.req
-	req.Link = r.chain.link(r)
+	req.Link = r.chain.link(c)
 	req.Attempt = *a
 	w.logf(nil, "%v makes attempt %d at %v: %+v", c, count, p, *a)
 
@@ -101,14 +102,20 @@ func (w *world) attemptEnded(c *call, reply node.Reply) {
 	r := c.retrying
 	if reply.Status == register.OK {
 		w.markIf(r.attempt.IsRetry(), "write finished by its client's retry")
+		w.markIf(r.attempt.Followed, "a followed put is finished by a retry")
 		w.end(c, reply)
 		return
+	}
+	if reply.Status == register.Void {
+		w.mark("a followed put is void")
+		w.noteVoid(c)
+		reply.Status = register.Unavailable
 	}
 	if reply.Status == register.Unknown || r.attempt.IsRetry() {
 		r.attempt.From, reply.Status = r.attempt.Until, register.Unknown
 	}
 	r.count, r.earliest = r.count+1, reply.Earliest
-	w.afterFollowers(c, reply, func() { w.retryLater(c, reply) })
+	w.retryInChain(c, reply, func() { w.retryLater(c, reply) })
 }
 
 func (w *world) retryLater(c *call, reply node.Reply) {
@@ -155,6 +162,9 @@ func (w *world) releaseLateAttempts(o *object) {
 func (w *world) checkRevealed(c *call, tag register.Tag) {
 	if !c.revealed.IsZero() && c.revealed != tag {
 		w.failf("%v is given to clients under two versions, %v and %v", c, c.revealed, tag)
+	}
+	if c.isVoid(tag) {
+		w.failf("%v was called void, and is given to a client as %v", c, tag)
 	}
 	c.revealed = tag
 	if tag.Less(c.tag) {

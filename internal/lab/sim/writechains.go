@@ -14,10 +14,21 @@ type putChain struct {
 	broken bool             // an attempt has failed, so no more puts join
 }
 
+// follower returns the put after c, or nil.
+func (ch *putChain) follower(c *call) *call {
+	if i := slices.Index(ch.puts, c) + 1; i < len(ch.puts) {
+		return ch.puts[i]
+	}
+	return nil
+}
+
 // link puts an attempt that is about to be sent in its place.
-func (ch *putChain) link(r *retrying) node.Link {
-	a := &r.attempt
-	if ch == nil || r.count > 1 {
+func (ch *putChain) link(c *call) node.Link {
+	if ch == nil {
+		return node.Link{}
+	}
+	a := &c.retrying.attempt
+	if a.Followed = a.IsRetry() && ch.follower(c) != nil; c.retrying.count > 1 {
 		return node.Link{}
 	}
 	link := node.Link{ID: a.ID, After: ch.last.ID}
@@ -26,30 +37,43 @@ func (ch *putChain) link(r *retrying) node.Link {
 	return link
 }
 
-// afterFollowers calls retry once the puts after c have all done nothing. If any has, c shares its fate.
-func (w *world) afterFollowers(c *call, reply node.Reply, retry func()) {
+// retryInChain calls retry if c may have another attempt. A put that has done nothing shares its follower's fate.
+func (w *world) retryInChain(c *call, reply node.Reply, retry func()) {
 	ch := c.retrying.chain
 	if ch == nil {
 		retry()
 		return
 	}
 	ch.broken = true
-	later := ch.puts[slices.Index(ch.puts, c)+1:]
-	endedAs := func(s register.Status) bool {
-		return slices.ContainsFunc(later, func(f *call) bool { return f.ended && f.status == s })
-	}
-	switch {
+	switch next := ch.follower(c); {
 	case c.ended:
-	case endedAs(register.OK):
-		w.markIf(!c.tag.IsZero(), "a stored put succeeds with its follower")
+	case reply.Status == register.Unknown:
+		retry()
+	case next != nil && !next.ended:
+		w.after(w.mix.Latency, func() { w.retryInChain(c, reply, retry) })
+	case next != nil && next.status == register.OK:
+		w.mark("a put succeeds with its follower")
 		c.ended, w.open = true, slices.DeleteFunc(w.open, func(x *call) bool { return x == c })
 		w.record(c, node.Reply{})
-	case slices.ContainsFunc(later, func(f *call) bool { return !f.ended }):
-		w.after(w.mix.Latency, func() { w.afterFollowers(c, reply, retry) })
-	case endedAs(register.Unknown), reply.Status != register.Unknown && c != ch.puts[0]:
+	case next != nil && next.status == register.Unknown:
+		w.end(c, node.Reply{Result: register.Result{Status: register.Unknown}})
+	case c != ch.puts[0]:
 		w.end(c, reply)
 	default:
-		w.markIf(len(later) > 0 && reply.Status == register.Unknown, "a put is retried after its followers have done nothing")
 		retry()
 	}
+}
+
+// noteVoid is for a put whose attempts so far must never be read, though a minority may have stored one.
+func (w *world) noteVoid(c *call) {
+	r := c.retrying
+	if r.chain == nil || !c.revealed.IsZero() {
+		w.failf("%v is called void, and has version %v", c, c.revealed)
+	}
+	r.void, r.attempt.From, c.tag = append(r.void, r.attempt.ID), 0, register.Tag{}
+}
+
+// isVoid reports whether tag is from one of those attempts.
+func (c *call) isVoid(tag register.Tag) bool {
+	return c.retrying != nil && slices.Contains(c.retrying.void, tag.WriteID())
 }

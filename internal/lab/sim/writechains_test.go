@@ -47,8 +47,8 @@ func TestChains(t *testing.T) {
 			}
 		}
 	}
-	for _, mark := range []string{"a put and its follower are stored", "a stored put succeeds with its follower",
-		"a put is retried after its followers have done nothing", "a chained add is applied", "a chained put if version is applied", "an update fails with its predecessor"} {
+	for _, mark := range []string{"a put and its follower are stored", "a put succeeds with its follower",
+		"a followed put is finished by a retry", "a followed put is void", "a chained add is applied", "a chained put if version is applied", "an update fails with its predecessor"} {
 		if t.Log(mark, marks[mark]); marks[mark] == 0 && *chainsSeeds > 1 {
 			t.Errorf("no seed reached %q", mark)
 		}
@@ -105,7 +105,7 @@ func (w *chainWorld) checkPutChains() {
 	versions := map[*call][]register.Tag{}
 	for _, o := range w.objects {
 		for _, tag := range slices.SortedFunc(maps.Keys(o.stored), register.Tag.Compare) {
-			if n := numberOf(o.stored[tag]); n != history.Corrupt {
+			if n := numberOf(o.stored[tag]); n != history.Corrupt && !w.calls[n].isVoid(tag) {
 				versions[w.calls[n]] = append(versions[w.calls[n]], tag)
 			}
 		}

@@ -492,8 +492,10 @@ type Retry struct {
 	Chained bool `protobuf:"varint,7,opt,name=chained,proto3" json:"chained,omitempty"`
 	// With `chained`: the `id` and `born` of a write of the same object that is still under way, and that must not
 	// take effect after this one. Both are plain writes, or neither is.
-	After         []byte `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`
-	AfterBorn     uint64 `protobuf:"fixed64,9,opt,name=after_born,json=afterBorn,proto3" json:"after_born,omitempty"`
+	After     []byte `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`
+	AfterBorn uint64 `protobuf:"fixed64,9,opt,name=after_born,json=afterBorn,proto3" json:"after_born,omitempty"`
+	// For a plain write in doubt, after which another has been sent. It succeeds with the version that an earlier attempt gave it, or is `void`.
+	Followed      bool `protobuf:"varint,10,opt,name=followed,proto3" json:"followed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +591,13 @@ func (x *Retry) GetAfterBorn() uint64 {
 		return x.AfterBorn
 	}
 	return 0
+}
+
+func (x *Retry) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
 }
 
 // Update is applied atomically. CODE_OK comes with the new version, and after an add
@@ -1646,7 +1655,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04held\x18( \x01(\fR\x04held\x12.\n" +
 	"\x06update\x18\x1e \x01(\v2\x16.theseus.client.UpdateR\x06update\x12+\n" +
 	"\x05retry\x18\f \x01(\v2\x15.theseus.client.RetryR\x05retry\x12\x14\n" +
-	"\x05value\x18\x0f \x01(\fR\x05value\"\xe0\x01\n" +
+	"\x05value\x18\x0f \x01(\fR\x05value\"\xfc\x01\n" +
 	"\x05Retry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x12\n" +
@@ -1659,7 +1668,9 @@ const file_client_proto_rawDesc = "" +
 	"\achained\x18\a \x01(\bR\achained\x12\x14\n" +
 	"\x05after\x18\b \x01(\fR\x05after\x12\x1d\n" +
 	"\n" +
-	"after_born\x18\t \x01(\x06R\tafterBorn\"\xa0\x02\n" +
+	"after_born\x18\t \x01(\x06R\tafterBorn\x12\x1a\n" +
+	"\bfollowed\x18\n" +
+	" \x01(\bR\bfollowed\"\xa0\x02\n" +
 	"\x06Update\x12.\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x16.theseus.client.ActionR\x06action\x127\n" +
 	"\tcondition\x18\x02 \x01(\x0e2\x19.theseus.client.ConditionR\tcondition\x12\x14\n" +

@@ -3,10 +3,9 @@
 //
 // Invariants:
 // - A follower gets a second attempt only while it is in doubt. Otherwise it goes back to the queue.
-// - A put gets a second attempt only if all its followers have done nothing. Otherwise it shares their fate.
+// - A put that has a follower is retried only to learn what it has done. If that is nothing, it shares its follower's fate.
 import { UnknownOutcomeError } from "./errors.js";
 import { versionBefore } from "./merge.js";
-import type { Version } from "./options.js";
 import { MAX_CHAIN_BYTES } from "./rules.js";
 import { Bell } from "./time.js";
 import { blankResponse, type Response, type Retry } from "./wire.js";
@@ -78,34 +77,35 @@ export class Flight {
     this.chain.extend();
   }
 
+  /** The follower of a put. A retry must then keep the version of an earlier attempt. */
+  get next(): Flight | undefined {
+    const { chain } = this;
+    return chain.kind === "overwrite" ? chain.flights[chain.flights.indexOf(this) + 1] : undefined;
+  }
+
   /** Is called after an attempt has failed. */
   async mayRetry(inDoubt: boolean, signal: AbortSignal): Promise<boolean> {
-    return (await this.awaitFollowers(signal)) === undefined && (inDoubt || !this.follows);
+    return !(await this.fail(inDoubt, signal)) && (inDoubt || !this.follows);
   }
 
   /** Takes the result of the request's own attempts, and returns its final result in its turn. */
   async land(own: Response | Error, inDoubt: boolean, signal: AbortSignal): Promise<Response | Error> {
-    const fate = own instanceof Error ? await this.awaitFollowers(signal) : undefined;
-    const result = typeof fate === "string" ? { ...blankResponse(), version: inDoubt ? "" : fate } : (fate ?? own);
+    const result = own instanceof Error ? ((await this.fail(inDoubt, signal)) ?? own) : own;
     [this.result, this.after] = [result, undefined];
     this.chain.changed.ring();
     while (this.chain.flights[0] !== this) await this.chain.changed.wait();
     return result;
   }
 
-  /**
-   * Ends the chain, and returns nothing if this is no put or all its followers have done nothing. If one has succeeded,
-   * it returns a version for a put that nobody has seen, as a merged put gets. That is empty if one between them may have been read.
-   */
-  private async awaitFollowers(signal: AbortSignal): Promise<Version | Error | undefined> {
-    const { chain } = this;
+  /** Breaks the chain. It returns nothing, unless this is a put that has done nothing and its follower may have. */
+  private async fail(inDoubt: boolean, signal: AbortSignal): Promise<Response | Error | undefined> {
+    const { chain, next } = this;
     chain.broken = true;
-    let unknown = false;
-    for (const next of chain.kind === "overwrite" ? chain.flights.slice(chain.flights.indexOf(this) + 1) : []) {
-      while (!next.result && !signal.aborted) await chain.changed.wait(signal);
-      if (next.result && !(next.result instanceof Error)) return unknown ? "" : versionBefore(next.result.version, -1);
-      unknown ||= !next.result || next.result instanceof UnknownOutcomeError;
+    if (!next || inDoubt) return undefined;
+    while (!next.result && !signal.aborted) await chain.changed.wait(signal);
+    if (!next.result || next.result instanceof UnknownOutcomeError) {
+      return new UnknownOutcomeError("the put could not be sent again, as a later one may have been applied", { cause: signal.reason });
     }
-    return unknown ? new UnknownOutcomeError("the put could not be retried, as a later one may have been applied", { cause: signal.reason }) : undefined;
+    return next.result instanceof Error ? undefined : { ...blankResponse(), version: versionBefore(next.result.version, -1) };
   }
 }

@@ -42,6 +42,7 @@ export interface Retry {
   /** The `id` and `born` of the write that this one follows. */
   after?: Uint8Array;
   afterBorn?: number;
+  followed?: boolean;
 }
 
 export interface Update {
@@ -177,6 +178,7 @@ export function encode(id: number, r: Request, checksummed = false): Uint8Array 
     if (r.retry.withdraw) w.tag(6, Varint).bool(true);
     if (r.retry.chained) w.tag(7, Varint).bool(true);
     if (r.retry.after) w.tag(8, LengthDelimited).bytes(r.retry.after).tag(9, Bit64).fixed64(r.retry.afterBorn!);
+    if (r.retry.followed) w.tag(10, Varint).bool(true);
     w.join();
   }
   if (r.update) {

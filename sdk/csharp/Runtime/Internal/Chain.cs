@@ -3,7 +3,7 @@ using System.Collections.Generic;
 
 namespace Theseus.Internal
 {
-    /// <summary>What has become of a request of a chain, or of all a put's followers.</summary>
+    /// <summary>What has become of a request of a chain.</summary>
     enum Fate : byte { Open, DidNothing, Unknown, Succeeded }
 
     /// <summary>
@@ -11,7 +11,7 @@ namespace Theseus.Internal
     /// the one before it, and the servers keep their order. The writes still end in turn. See "Chains" in docs/protocol.md.
     ///
     /// A follower gets a second attempt only while it is in doubt. Otherwise it goes back to the line.
-    /// A put gets a second attempt only if all its followers have done nothing. Otherwise it shares their fate.
+    /// A put that has a follower is retried only to learn what it has done. If that is nothing, it shares its follower's fate.
     ///
     /// This is one request of a chain. The first gets its Flight only when it is followed.
     /// </summary>
@@ -60,36 +60,24 @@ namespace Theseus.Internal
             Fate = Fate.Open;
         }
 
-        /// <summary>
-        /// It is DidNothing unless this is a put. With Succeeded comes a version for a put that nobody has seen,
-        /// as a merged put gets. That is empty if one between them may have been read.
-        /// </summary>
-        public Fate FateOfFollowers(out string version)
-        {
-            version = "";
-            var fate = Fate.DidNothing;
-            for (var next = Sender.Asked.IsUpdate ? null : Next; next != null; next = next.Next)
-            {
-                if (next.Fate == Fate.Succeeded && fate == Fate.DidNothing) version = Merge.VersionBefore(next.Response.Version, -1);
-                if (next.Fate == Fate.Open || next.Fate == Fate.Succeeded) return next.Fate;
-                if (next.Fate == Fate.Unknown) fate = Fate.Unknown;
-            }
-            return fate;
-        }
+        /// <summary>This is a put, so a retry must keep the version of an earlier attempt.</summary>
+        public bool Followed => Next != null && !Sender.Asked.IsUpdate;
+
+        /// <summary>It is DidNothing unless this is a put that has done nothing, and has a follower.</summary>
+        public Fate FateToShare(bool inDoubt) => Followed && !inDoubt ? Next.Fate : Fate.DidNothing;
 
         /// <summary>Turns the result of the request's own attempts into its final one, and returns false if that has to wait.</summary>
         public bool Land(bool inDoubt)
         {
             if (Fate != Fate.Open) return true;
-            var version = "";
-            var followers = Error == null ? Fate.DidNothing : FateOfFollowers(out version);
-            if (followers == Fate.Open && !Sender.Over) return false;
-            if (followers == Fate.Succeeded)
+            var shared = Error == null ? Fate.DidNothing : FateToShare(inDoubt);
+            if (shared == Fate.Open && !Sender.Over) return false;
+            if (shared == Fate.Succeeded)
             {
-                Response = new Response(inDoubt ? "" : version);
+                Response = new Response(Merge.VersionBefore(Next.Response.Version, -1));
                 Error = null;
             }
-            else if (followers != Fate.DidNothing) Error = new TheseusException(Theseus.Error.Unknown, "the put could not be retried, as a later one may have been applied");
+            else if (shared != Fate.DidNothing) Error = new TheseusException(Theseus.Error.Unknown, "the put could not be sent again, as a later one may have been applied");
             Fate = Error == null ? Fate.Succeeded : (Error as TheseusException)?.Error == Theseus.Error.Unknown ? Fate.Unknown : Fate.DidNothing;
             return true;
         }
