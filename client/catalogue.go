@@ -24,8 +24,9 @@ func (c *Client) MoveSpace(ctx context.Context, name, home string) (moved SpaceI
 	return moved, err
 }
 
-// Spaces lists the cluster's spaces by number. The first is the default space, whose Name is empty.
-func (c *Client) Spaces(ctx context.Context) (spaces []SpaceInfo, err error) {
-	err = c.admin(ctx, frame.AdminSpaces, nil, &spaces)
+// Spaces lists the cluster's spaces by number. The default space is the first, and its Name is empty. Given names, it lists only those.
+// The token must reach each of them, or have the monitor right.
+func (c *Client) Spaces(ctx context.Context, names ...string) (spaces []SpaceInfo, err error) {
+	err = c.admin(ctx, frame.AdminSpaces, names, &spaces)
 	return spaces, err
 }

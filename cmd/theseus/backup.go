@@ -26,7 +26,8 @@ func init() {
 		Use:   "backup DIR | - | s3://BUCKET/PATH",
 		Short: "Copy a running cluster's objects to a new folder, a pipe or object storage",
 		Long: `Copy a running cluster's objects to a new folder, to standard output as a tar
-archive, or to a new path in object storage, with checksums.
+archive, or to a new path in object storage, with checksums. The backup has every
+space with its settings, so the token must reach them all, unless --space names some.
 
 Object storage is found and entered as by AWS's own tools: through the AWS_
 variables, the files in ~/.aws, or the role of the pod or machine.
@@ -46,7 +47,9 @@ other's old.`,
 		signal.Ignore(syscall.SIGPIPE) // a reader that has gone is then an error like any other
 		opts.Progress = showProgress("copied", 0)
 		m, err := backup.Take(ctx, c, args[0], prefix, opts)
-		if err != nil {
+		if errors.Is(err, client.ErrDenied) && len(opts.Spaces) == 0 {
+			return fmt.Errorf("%w\nTo back up only some spaces, name them with --space, as in --space default", err)
+		} else if err != nil {
 			return err
 		}
 		if args[0] == backup.Pipe {
@@ -86,11 +89,18 @@ func noteSuccess(path string) error {
 
 func backupFlags(f *pflag.FlagSet, opts *backup.Options) {
 	f.IntVar(&opts.Parallel, "parallel", 256, "objects for each round trip; lower it to spare a busy cluster")
+	f.StringSliceVar(&opts.Spaces, "space", nil, "only these spaces, of which one may be default (default: all); repeatable")
 	f.DurationVar(&opts.Timeout, "wait", 2*time.Minute, "how long to keep trying an object that is unavailable")
 }
 
 func describeBackup(m backup.Manifest) string {
-	return fmt.Sprintf("%s, %s, each as of %s or later", count(int(m.Objects), "object"), byteSize(m.Bytes), m.Began.Format(time.RFC3339))
+	objects := count(int(m.Objects), "object")
+	if len(m.Spaces) != 1 {
+		objects += " in " + count(len(m.Spaces), "space")
+	} else if name := m.Spaces[0].Name; name != "" {
+		objects += fmt.Sprintf(" in space %q", name)
+	}
+	return fmt.Sprintf("%s, %s, each as of %s or later", objects, byteSize(m.Bytes), m.Began.Format(time.RFC3339))
 }
 
 // showProgress takes the number of objects to come, if that is known.

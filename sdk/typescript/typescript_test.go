@@ -74,6 +74,12 @@ func TestPlaces(t *testing.T) {
 	runNode(t, "places", "CHROMIUM="+chromium(t), "THESEUS_URL=http://"+startCluster(t, 6, fewShards).HTTP)
 }
 
+func TestSpaces(t *testing.T) {
+	t.Parallel()
+	prepare(t)
+	runNode(t, "spaces", "CHROMIUM="+chromium(t), "THESEUS_URL=http://"+startCluster(t, 6, fewShards).HTTP, "THESEUS_BIN="+clustertest.Binary(t))
+}
+
 func TestPages(t *testing.T) {
 	prepare(t)
 	// With fewer shards, a move can be over between two of the dashboard's looks.

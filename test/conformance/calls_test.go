@@ -31,15 +31,7 @@ func TestCalls(t *testing.T) {
 		if region := c.ByID(d.do("server").Get("id")).Region; region != "b" {
 			t.Errorf("a client of region b is in region %s", region)
 		}
-		for name, test := range map[string]func(d *driver, name string){
-			"values": values, "conditions": conditions, "counters": counters, "expiry": expiry,
-			"update": update, "watch": watch, "place": place, "bad input": badInput,
-		} {
-			t.Run(name, func(sub *testing.T) {
-				d.t = sub
-				test(d, "name={"+l.name+" "+name+"}/é")
-			})
-		}
+		everyCall(t, d)
 		t.Run("bad target", func(t *testing.T) {
 			d := l.start(t)
 			for _, target := range []string{"", "ftp://localhost:1", "no/such:thing:"} {
@@ -51,6 +43,19 @@ func TestCalls(t *testing.T) {
 		})
 		t.Run("following a place", func(t *testing.T) { following(l.start(t).connect(target, "region=b"), c) })
 	})
+}
+
+func everyCall(t *testing.T, d *driver) {
+	for name, test := range map[string]func(d *driver, name string){
+		"values": values, "conditions": conditions, "counters": counters, "expiry": expiry,
+		"update": update, "watch": watch, "place": place, "bad input": badInput,
+	} {
+		t.Run(name, func(sub *testing.T) {
+			d.t = sub
+			test(d, "name={"+d.language.name+" "+name+"}/é")
+		})
+	}
+	d.t = t
 }
 
 // TestTheBallExample builds the guide's C# program as the guide does, and kicks twice.
@@ -206,7 +211,7 @@ func following(d *driver, c *cluster.Cluster) {
 	first := d.do("server").Get("id")
 	for i := range 100 {
 		name := fmt.Sprintf("{walk %d}/ball", i)
-		copies := must(admin.Inspect(d.t.Context(), name))(d.t).Copies
+		copies := must(admin.Space(d.space).Inspect(d.t.Context(), name))(d.t).Copies
 		holds := func(id string) bool {
 			return slices.ContainsFunc(copies, func(held client.Copy) bool { return held.ID == id })
 		}

@@ -27,6 +27,7 @@ type driver struct {
 	input                io.Writer
 	process              *os.Process
 	warnings, connection *call
+	space                string // of the calls that are sent from now on
 
 	writing sync.Mutex
 	mu      sync.Mutex
@@ -104,6 +105,9 @@ func (d *driver) send(verb string, args ...string) *call {
 	c := &call{t: d.t, line: verb, lines: make(chan answer, 1)}
 	if strings.HasPrefix(verb, "watch") || verb == "own" {
 		c.lines = make(chan answer, 10000)
+	}
+	if d.space != "" {
+		args = append(args, "space="+d.space)
 	}
 	for _, arg := range args {
 		key, value, _ := strings.Cut(arg, "=")

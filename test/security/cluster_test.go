@@ -117,6 +117,7 @@ func TestAttacks(t *testing.T) {
 		"bad tokens":         badTokens,
 		"forged on HTTP":     forgedAfterAdmission,
 		"rights":             rights,
+		"rights in spaces":   rightsInSpaces,
 		"rights to update":   rightsToUpdate,
 		"operators' pages":   operatorsPages,
 		"operators' calls":   operatorsCalls,

@@ -44,12 +44,12 @@ func TestSamplerFindsTheHotObjectAndThePercentiles(t *testing.T) {
 
 func TestOverviewAddsUp(t *testing.T) {
 	moves := []placement.Move{{Shard: 1, In: 3}, {Shard: 2, Out: 1, In: 2, Reason: placement.Drain}, {Shard: 3, Out: 1, In: 2, Reason: placement.Drain}}
-	o := NewOverview("", api.Status{}, moves, map[quorum.ServerID]Traffic{1: {Hot: []Hot{{"x", 5, 0}, {"y", 3, 1}}}, 2: {Hot: []Hot{{"y", 3, 0}}}})
+	o := NewOverview("", api.Status{}, moves, map[quorum.ServerID]Traffic{1: {Hot: []Hot{{"x", 5, 0, ""}, {"y", 3, 1, ""}}}, 2: {Hot: []Hot{{"y", 3, 0, ""}, {"y", 1, 0, "paris"}}}})
 	id := func(n quorum.ServerID) string { return n.String() }
 	if want := []Flow{{id(1), id(2), "drain", 2}, {"", id(3), "repair", 1}}; !reflect.DeepEqual(o.Flows, want) {
 		t.Errorf("flows: %v", o.Flows)
 	}
-	if want := []Hot{{"y", 6, 1}, {"x", 5, 0}}; !reflect.DeepEqual(o.Hot, want) {
+	if want := []Hot{{"y", 6, 1, ""}, {"x", 5, 0, ""}, {"y", 1, 0, "paris"}}; !reflect.DeepEqual(o.Hot, want) {
 		t.Errorf("hot objects: %v", o.Hot)
 	}
 }

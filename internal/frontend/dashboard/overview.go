@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 const hotInAll = 8
@@ -59,6 +60,7 @@ type Hot struct {
 	Name   string  `json:"name"`
 	Reads  float64 `json:"reads"`
 	Writes float64 `json:"writes"`
+	Space  string  `json:"space,omitempty"`
 }
 
 var reasons = map[placement.Reason]string{placement.Rereplicate: "repair", placement.Drain: "drain", placement.Balance: "balance"}
@@ -72,8 +74,9 @@ func NewOverview(self string, status api.Status, moves []placement.Move, traffic
 	objects := map[string]Hot{}
 	for id, t := range traffic {
 		for _, hot := range t.Hot {
-			sum := objects[hot.Name]
-			objects[hot.Name] = Hot{hot.Name, sum.Reads + hot.Reads, sum.Writes + hot.Writes}
+			name := space.Qualify(hot.Space, hot.Name)
+			sum := objects[name]
+			objects[name] = Hot{hot.Name, sum.Reads + hot.Reads, sum.Writes + hot.Writes, hot.Space}
 		}
 		if i := slices.IndexFunc(status.Servers, func(s api.ServerStatus) bool { return s.ID == id.String() }); i >= 0 {
 			region := status.Servers[i].Region

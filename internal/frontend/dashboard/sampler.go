@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 
 // Request is one that a server has answered.
 type Request struct {
-	Name          string
+	Name          string // qualified
 	Write, Failed bool
 	Took          time.Duration
 }
@@ -91,7 +93,7 @@ func (s Sample) Traffic(floor time.Duration) Traffic {
 			} else {
 				reads, hot.Reads = append(reads, weighted{r.Took, rate}), hot.Reads+rate
 			}
-			hot.Name = r.Name
+			hot.Space, hot.Name = space.Split(r.Name)
 			objects[r.Name] = hot
 			sightings[r.Name]++
 		}

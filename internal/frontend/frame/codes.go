@@ -22,7 +22,7 @@ const (
 	AdminRaise    = "raise"    // api.Raise; api.Raise
 	AdminTime     = "time"     // the caller's wall clock; nothing
 
-	AdminSpaces      = "spaces"       // nothing; a list of api.Space
+	AdminSpaces      = "spaces"       // names, or none for all; a list of api.Space
 	AdminCreateSpace = "create-space" // api.Space; api.Space
 	AdminMoveSpace   = "move-space"   // api.Space, with only its name and new home; api.Space
 

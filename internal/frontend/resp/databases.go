@@ -70,11 +70,7 @@ func (s *session) findDatabase(text string) (database, error) {
 
 // spacesUpTo asks the cluster only about a number that this server doesn't know, since a space never changes its own.
 func (d *Frontend) spacesUpTo(number int64) ([]api.Space, error) {
-	catalogue, ok := d.backend.(api.Spaces)
-	if !ok {
-		return nil, nil
-	}
-	if known := catalogue.KnownSpaces().All(); number < int64(len(known)) {
+	if known := d.backend.KnownSpaces().All(); number < int64(len(known)) {
 		return known, nil
 	}
 	select {
@@ -85,5 +81,5 @@ func (d *Frontend) spacesUpTo(number int64) ([]api.Space, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), api.DefaultTimeout)
 	defer cancel()
-	return catalogue.ListSpaces(ctx)
+	return d.backend.ListSpaces(ctx)
 }

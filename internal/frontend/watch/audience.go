@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -123,13 +124,17 @@ func (a *audience) sweep(latest *api.Result, confirmed uint64, now time.Time) ne
 }
 
 // dismiss ends every watch.
-func (a *audience) dismiss(err error) {
+func (a *audience) dismiss(err error) { a.dismissBefore(math.MaxUint64, err) }
+
+// dismissBefore ends the watches that began before the read with this number.
+func (a *audience) dismissBefore(read uint64, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for len(a.watchers) > 0 {
-		w := a.watchers[0]
-		a.drop(w)
-		w.sink(&api.Result{Err: err})
+	for i := len(a.watchers) - 1; i >= 0; i-- {
+		if w := a.watchers[i]; w.after < read {
+			a.drop(w)
+			w.sink(&api.Result{Err: err})
+		}
 	}
 }
 

@@ -15,16 +15,20 @@ info:
 
     A server with credentials speaks only HTTPS and needs a token. It answers 401 if that is
     missing, forged or expired, and 403 if it doesn't grant the request. Neither is applied.
+
+    Objects, listings and places under `/v1/` are the default space's. Those of another are under `/v1/spaces/{space}/`.
+    If there is no such space, the answer is 400 with the error `no_such_space`.
 security: [{token: []}, {}]
 paths:
   /v1/objects/{name}:
     parameters:
-      - name: name
+      - &name
+        name: name
         in: path
         required: true
         description: 1 to 1,024 bytes, percent-encoded. Slashes may be left as they are.
         schema: {type: string, minLength: 1, maxLength: 1024}
-    get:
+    get: &getObject
       operationId: getObject
       summary: Read an object
       description: |
@@ -56,7 +60,7 @@ paths:
           description: The object has another version than `If-Match` names.
           content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "503": {$ref: "#/components/responses/Unavailable"}
-    put:
+    put: &putObject
       operationId: putObject
       summary: Write an object
       description: Without `ttl`, it removes any time to live. A condition needs a token that can read the name as well as write it.
@@ -81,7 +85,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Unknown"}
         "507": {$ref: "#/components/responses/Full"}
-    post:
+    post: &updateObject
       operationId: updateObject
       summary: Add to a counter, or change an object's time to live
       description: |
@@ -108,7 +112,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Unknown"}
         "507": {$ref: "#/components/responses/Full"}
-    delete:
+    delete: &deleteObject
       operationId: deleteObject
       summary: Delete an object
       parameters:
@@ -120,7 +124,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Unknown"}
   /v1/objects:
-    get:
+    get: &listNames
       operationId: listNames
       summary: List names by prefix
       description: |
@@ -146,7 +150,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/places/{prefix}:
-    get:
+    get: &getPlace
       operationId: getPlace
       summary: Read or watch every object under a prefix
       description: |
@@ -176,6 +180,18 @@ paths:
             text/event-stream: {}
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/spaces/{space}/objects/{name}:
+    parameters: [{$ref: "#/components/parameters/Space"}, *name]
+    get: {<<: *getObject, operationId: getObjectInSpace}
+    put: {<<: *putObject, operationId: putObjectInSpace}
+    post: {<<: *updateObject, operationId: updateObjectInSpace}
+    delete: {<<: *deleteObject, operationId: deleteObjectInSpace}
+  /v1/spaces/{space}/objects:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    get: {<<: *listNames, operationId: listNamesInSpace}
+  /v1/spaces/{space}/places/{prefix}:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    get: {<<: *getPlace, operationId: getPlaceInSpace}
   /v1/members:
     get:
       operationId: listMembers
@@ -225,6 +241,12 @@ components:
     token: {type: http, scheme: bearer, bearerFormat: JWT}
     watchToken: {type: apiKey, in: query, name: access_token, description: Only for an event stream.}
   parameters:
+    Space:
+      name: space
+      in: path
+      required: true
+      description: The name of a space, which may be `default`.
+      schema: {type: string, pattern: "^[a-z][a-z0-9_-]{0,62}$"}
     IfMatch:
       name: If-Match
       in: header
@@ -278,7 +300,7 @@ components:
       type: object
       required: [error, message]
       properties:
-        error: {enum: [not_found, invalid, unauthenticated, denied, full, condition_failed, not_a_number, overflow, unavailable, unknown]}
+        error: {enum: [not_found, no_such_space, invalid, unauthenticated, denied, full, condition_failed, not_a_number, overflow, unavailable, unknown]}
         message: {type: string}
     Object:
       type: object

@@ -39,6 +39,11 @@ type Options struct {
 	// LowerVersions lets a restore go ahead at once, without an administrator's token, and whatever the cluster's clock
 	// says. It is off because versions may then fall, which breaks fencing. See journal/bugs/restore-lowers-versions.md.
 	LowerVersions bool
+
+	Spaces []string // the only ones to take or restore; none means all
+	// OtherSpaces lets a restore use the cluster's spaces as they are, and number new ones as they come. It is off because a Redis
+	// client could then select other data, or a space promise less than it did. Turn it on for a cluster in other regions. See journal/naming-spaces.md.
+	OtherSpaces bool
 }
 
 // Tally counts objects and the bytes of their values.

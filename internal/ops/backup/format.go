@@ -13,15 +13,16 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // A backup has numbered parts, a manifest, and the checksums of both in the
 // form that `sha256sum -c` reads. The checksums are written last, so a backup
 // without them is unfinished. A part is a run of objects. Each is a name and a value,
 // both after their length, and then when it expires, in Unix milliseconds or 0 for never.
-// Numbers are uvarints. Format 1 had no expiry.
+// Numbers are uvarints. A name in a space is qualified. Format 2 had no spaces, and format 1 no expiry either.
 const (
-	format       = 2
+	format       = 3
 	manifestFile = "manifest.json"
 	sumsFile     = "SHA256SUMS"
 )
@@ -42,6 +43,8 @@ type Manifest struct {
 	Parts  int       `json:"parts"`
 	// Newest is the latest time in any version that the cluster had given out, in microseconds. Early backups lack it.
 	Newest *uint64 `json:"newest_version_time,omitempty"`
+	// Spaces are those whose objects it has, by number.
+	Spaces []space.Space `json:"spaces"`
 	Tally
 }
 
@@ -70,7 +73,7 @@ func appendObject(part []byte, name string, object client.Object) []byte {
 }
 
 func cutObject(part []byte, format int) (name string, object client.Object, rest []byte, ok bool) {
-	key, rest, hasName := cutField(part, client.MaxName)
+	key, rest, hasName := cutField(part, uint64(client.MaxName+space.MaxQualifier))
 	object.Value, rest, ok = cutField(rest, client.MaxValue)
 	if ok = ok && hasName && len(key) > 0; ok && format > 1 {
 		expires, n := binary.Uvarint(rest)
@@ -141,6 +144,9 @@ func (b *Backup) readManifest(ctx context.Context) error {
 	}
 	if err = json.Unmarshal(manifest, &b.Manifest); b.Format < 1 || b.Format > format {
 		return fmt.Errorf("%w: it has format %d and this release reads up to %d", ErrVersion, b.Format, format)
+	}
+	if b.Format < 3 {
+		b.Spaces = []space.Space{{}}
 	}
 	return err
 }

@@ -22,6 +22,7 @@ var errOldTombstone = errors.New("it was deleted before the restore, and until t
 type floorKeeper struct {
 	Options
 	cluster versioned
+	space   string
 	floor   uint64  // that the restore raised before its first write
 	window  *window // see look
 
@@ -66,7 +67,7 @@ func (k *floorKeeper) collect(ctx context.Context, looked time.Time) error {
 	if !wait.Sleep(ctx, collectEvery) {
 		return context.Cause(ctx)
 	}
-	raised, _, err := k.raiseVersions(ctx, k.cluster, client.Raise{Floor: max(k.floor, k.raised) + 1, Begun: true})
+	raised, _, err := k.raiseVersions(ctx, k.cluster, client.Raise{Space: k.space, Floor: max(k.floor, k.raised) + 1, Begun: true})
 	if err != nil {
 		return fmt.Errorf("%w: %v", errOldTombstone, err) // not ErrLowerVersions, which says that nothing was written
 	}

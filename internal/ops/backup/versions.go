@@ -29,6 +29,7 @@ const (
 	raiseSoonest    = 20 * time.Millisecond
 	raiseEvery      = 250 * time.Millisecond
 	readClockWithin = 5 * time.Second
+	raisesAtOnce    = 4 // spaces
 )
 
 // timeOf is the time in a version, in microseconds of the cluster clock.

@@ -25,3 +25,11 @@ export function settledWithout(...ids) {
     return status.settled && !status.servers.some((s) => ids.includes(s.id));
   });
 }
+
+const members = async () => (await (await fetch(`${url}/v1/status`)).json()).servers.filter((s) => s.state === "live");
+
+/** How many operations the live servers have relayed. */
+export async function relayed() {
+  const pages = await Promise.all((await members()).map(async (s) => (await fetch(`http://${s.http}/metrics`)).text()));
+  return pages.reduce((sum, page) => sum + Number(/^theseus_relayed_total (.*)$/m.exec(page)[1]), 0);
+}

@@ -8,16 +8,8 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { connect } from "../dist/index.js";
 import { openBrowser } from "./browser.js";
-import { act, settledWithout, until, url } from "./cluster.js";
+import { act, relayed, settledWithout, until, url } from "./cluster.js";
 import { startWorkload } from "./workload.js";
-
-const members = async () => (await (await fetch(`${url}/v1/status`)).json()).servers.filter((s) => s.state === "live");
-
-/** How many operations the live servers have relayed. */
-async function relayed() {
-  const pages = await Promise.all((await members()).map(async (s) => (await fetch(`http://${s.http}/metrics`)).text()));
-  return pages.reduce((sum, page) => sum + Number(/^theseus_relayed_total (.*)$/m.exec(page)[1]), 0);
-}
 
 async function startHeadsets(t) {
   const page = await (await openBrowser(t)).newPage();

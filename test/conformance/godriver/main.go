@@ -52,6 +52,7 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 	if verb == "connect" {
 		return "", connect(args)
 	}
+	db := db.Space(args.Get("space"))
 	name, opts := args.Get("name"), options(args)
 	value, _ := hex.DecodeString(args.Get("value"))
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -100,7 +101,7 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 		}
 		return names.String(), nil
 	case "watch", "watch_place":
-		if err = watch(id, verb, name); errors.Is(err, context.Canceled) {
+		if err = watch(db, id, verb, name); errors.Is(err, context.Canceled) {
 			return "", nil
 		}
 	case "own":
@@ -146,7 +147,7 @@ func connect(args url.Values) (err error) {
 	return err
 }
 
-func watch(id, verb, name string) error {
+func watch(db *client.Client, id, verb, name string) error {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	cancels.Store(id, stop)
@@ -220,6 +221,7 @@ func status(err error) string {
 		{nil, "ok"}, {client.ErrUnknown, "unknown"}, {client.ErrUnavailable, "unavailable"},
 		{client.ErrConditionFailed, "condition_failed"}, {client.ErrNotANumber, "not_a_number"}, {client.ErrOverflow, "overflow"},
 		{client.ErrUnauthenticated, "unauthenticated"}, {client.ErrDenied, "denied"}, {client.ErrFull, "full"},
+		{client.ErrNoSuchSpace, "no_such_space"},
 		{client.ErrInvalid, "invalid"}, // last, as several others match it too
 	} {
 		if errors.Is(err, kind.err) {

@@ -17,7 +17,7 @@ static class Driver
     static readonly ConcurrentDictionary<string, Ownership> owners = new ConcurrentDictionary<string, Ownership>();
     static volatile bool paused;
     static Thread game;
-    static Client client;
+    static Client root;
 
     static void Main()
     {
@@ -29,7 +29,7 @@ static class Driver
         input.Start();
         while (!input.Join(10))
             if (!paused) callbacks.Run();
-        client?.Dispose();
+        root?.Dispose();
     }
 
     static async void Answer(string[] words)
@@ -53,6 +53,7 @@ static class Driver
     static async Task<string> Call(string id, string verb, Func<string, string> arg)
     {
         var name = arg("name");
+        var client = arg("space") == null ? root : root.Space(arg("space"));
         var hex = arg("value") ?? "";
         var value = Enumerable.Range(0, hex.Length / 2).Select(i => Convert.ToByte(hex.Substring(2 * i, 2), 16)).ToArray();
         var ttl = arg("ttl") == null ? (TimeSpan?)null : TimeSpan.FromMilliseconds(double.Parse(arg("ttl")));
@@ -67,7 +68,7 @@ static class Driver
                 options.OnConnectionChange = connected => CalledBack("1", "changed", Connected(connected));
                 if (arg("ca_file") != null) options.CaPem = File.ReadAllText(arg("ca_file"));
                 if (arg("token_file") != null) options.Token = () => Task.FromResult(File.ReadAllText(arg("token_file")));
-                client = await Client.ConnectAsync(arg("target"), options);
+                root = await Client.ConnectAsync(arg("target"), options);
                 return "";
             case "server": return Field("id", client.Server?.Id ?? "") + Connected(client.Connected);
             case "get": return Object(await client.GetAsync(name));

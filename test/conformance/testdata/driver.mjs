@@ -4,7 +4,7 @@ import { readFile } from "node:fs/promises";
 import { createInterface } from "node:readline";
 import { connect } from "./dist/index.js";
 
-let client;
+let connected;
 const cancels = new Map();
 const owners = new Map();
 let paused; // a promise, while the application takes no changes of places
@@ -21,6 +21,7 @@ function say(id, status, fields = {}) {
 
 async function call(id, verb, args) {
   const { name } = args;
+  const client = "space" in args ? connected.space(args.space) : connected;
   const value = Buffer.from(args.value ?? "", "hex");
   const ttlMs = args.ttl && Number(args.ttl);
   const { signal } = cancels.set(id, new AbortController()).get(id);
@@ -28,12 +29,12 @@ async function call(id, verb, args) {
   if ("if_version" in args) options.ifVersion = args.if_version;
   switch (verb) {
     case "connect":
-      client = await connect(args.target, {
+      connected = await connect(args.target, {
         region: args.region,
         timeoutMs: Number(args.timeout),
         token: args.token_file && (() => readFile(args.token_file, "utf8")),
         onWarning: (message) => say(0, "warning", { message }),
-        onConnectionChange: (connected) => say(1, "changed", { connected }),
+        onConnectionChange: (is) => say(1, "changed", { connected: is }),
       });
       return {};
     case "server": return { id: client.stats().server?.id, connected: client.connected };

@@ -1,6 +1,6 @@
 import { $, h, setText } from "./dom.js";
 import { showHistory } from "./history.js";
-import { showHot, showLatency, showShards } from "./panels.js";
+import { showHot, showLatency, showShards, showSpaces } from "./panels.js";
 import { showServers } from "./servers.js";
 import { short, verdict } from "./words.js";
 
@@ -34,6 +34,7 @@ async function refresh() {
   showLatency(overview);
   showShards(overview);
   showHot(overview);
+  showSpaces(overview);
   showHistory(overview);
 }
 

@@ -1,4 +1,4 @@
-// Latency, shards and hot objects.
+// Latency, shards, spaces and hot objects.
 import { $, h, setText } from "./dom.js";
 import { byRegion, regionName } from "./servers.js";
 import { gaveLately, LATELY_S } from "./lately.js";
@@ -79,7 +79,27 @@ function drawShards(canvas, kinds) {
 }
 
 export function showHot({ hot }) {
-  const row = ({ name, reads, writes }) => h("tr", Object.assign(h("td", h("code", name)), { title: name }), h("td", number(reads)), h("td", number(writes)));
+  const row = ({ space, name, reads, writes }) =>
+    h("tr", Object.assign(h("td", space && h("span.quiet", `${space} `), h("code", name)), { title: name }), h("td", number(reads)), h("td", number(writes)));
   const head = h("tr.quiet", h("th", "name"), h("th", "reads/s"), h("th", "writes/s"));
   $("hot").replaceChildren(hot.length > 0 ? h("table", head, ...hot.map(row)) : h("p.quiet", "No object stands out."));
+}
+
+export function showSpaces({ status: { spaces = [] } }) {
+  const state = (space) => {
+    const worst = [
+      [space.lost, "bad", space.home_dark ? "out of reach: the home is dark" : "out of reach"], [space.without_far_copy, "warn", "without a far copy"],
+      [space.moving, "busy", "moving"], [space.away, "warn", "without a majority at home"],
+    ].find(([shards]) => shards > 0);
+    return worst ? h(`span.key.${worst[1]}`, `${number(worst[0])} ${worst[2]}`) : h("span.key.good", "at rest");
+  };
+  const cells = (space) => [
+    h("code", space.name), String(space.number), space.home || "none", space.survive || "-",
+    space.transactions ? "yes" : "no", number(space.shards), state(space),
+  ];
+  $("spaces").hidden = spaces.length === 0;
+  $("space-rows").replaceChildren(
+    h("tr.quiet", ...["name", "number", "home", "survives", "transactions", "shards", "state"].map((title) => h("th", title))),
+    ...spaces.map((space) => h("tr", ...cells(space).map((cell) => h("td", cell)))),
+  );
 }

@@ -1,0 +1,37 @@
+package native
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/core/space"
+)
+
+var errOtherSpaces = fmt.Errorf("%w: the token doesn't reach every space that was asked for", api.ErrDenied)
+
+// listSpaces describes the named spaces, or else all. It refuses rather than leave one out, since a backup would then lack it unnoticed.
+func listSpaces(ctx context.Context, catalogue api.Spaces, pass *auth.Pass, names []string) ([]api.Space, error) {
+	spaces, err := catalogue.ListSpaces(ctx)
+	if len(names) > 0 {
+		missing := map[string]bool{}
+		for _, name := range names {
+			missing[cmp.Or(name, space.Default)] = true
+		}
+		spaces = slices.DeleteFunc(spaces, func(s api.Space) bool { return !missing[s.String()] })
+		for _, s := range spaces {
+			delete(missing, s.String())
+		}
+		for name := range missing {
+			return nil, cmp.Or(err, api.NoSpace(name))
+		}
+		err = nil // the server knew them all
+	}
+	if !pass.Grants(auth.Monitor, "") && slices.ContainsFunc(spaces, func(s api.Space) bool { return !pass.Reaches(s.Name) }) {
+		return nil, errOtherSpaces
+	}
+	return spaces, err
+}

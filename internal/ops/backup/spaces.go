@@ -1,0 +1,137 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/space"
+)
+
+// ErrOtherSpaces says that a restore changed nothing, because the cluster's spaces can't be made the same as the backup's.
+var ErrOtherSpaces = errors.New("the cluster can't have the backup's spaces as they were")
+
+// catalogued is a Cluster that has spaces, as a real one does.
+type catalogued interface {
+	Space(name string) *client.Client
+	Spaces(ctx context.Context, names ...string) ([]space.Space, error)
+	CreateSpace(ctx context.Context, s space.Space) (space.Space, error)
+	Status(ctx context.Context) (client.Status, error)
+}
+
+var _ catalogued = (*client.Client)(nil)
+
+// within returns the calls on one space. c is on the default one.
+func within[C any](c C, name string) C {
+	if name == "" {
+		return c
+	}
+	return any(any(c).(catalogued).Space(name)).(C)
+}
+
+// inSpace adds a space other than the default to an error.
+func inSpace(name string, err error) error {
+	if name == "" || err == nil {
+		return err
+	}
+	return fmt.Errorf("in space %q: %w", name, err)
+}
+
+// spacesOf returns those of a cluster's spaces that are named, or else all.
+func (o Options) spacesOf(ctx context.Context, c Cluster, names []string) (spaces []space.Space, err error) {
+	catalogue, ok := c.(catalogued)
+	if !ok {
+		return []space.Space{{}}, nil
+	}
+	err = o.retry(ctx, func(ctx context.Context) (err error) {
+		spaces, err = catalogue.Spaces(ctx, names...)
+		return err
+	})
+	return spaces, err
+}
+
+// chosen returns those of the backup's spaces that are named, or else all.
+func (m Manifest) chosen(names []string) ([]space.Space, error) {
+	for _, name := range names {
+		if !slices.ContainsFunc(m.Spaces, func(s space.Space) bool { return s.String() == name }) {
+			return nil, fmt.Errorf("%w: the backup has none called %.80q", client.ErrNoSuchSpace, name)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(m.Spaces), func(s space.Space) bool { return len(names) > 0 && !slices.Contains(names, s.String()) }), nil
+}
+
+// plan divides a backup's spaces into those that the cluster has and those that it lacks. It changes nothing.
+func (o Options) plan(ctx context.Context, c Cluster, wanted []space.Space) (present, missing []space.Space, err error) {
+	if len(wanted) == 1 && wanted[0].Name == "" {
+		return wanted, nil, nil
+	}
+	has, err := o.spacesOf(ctx, c, nil)
+	if errors.Is(err, client.ErrDenied) && len(o.Spaces) > 0 { // such a token can't create any
+		has, err = o.spacesOf(ctx, c, o.Spaces)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, was := range wanted {
+		will := was
+		if i := slices.IndexFunc(has, func(s space.Space) bool { return s.Name == was.Name }); i >= 0 {
+			will = has[i]
+			present = append(present, will)
+		} else {
+			will.Number, will.Far = len(has)+len(missing), ""
+			missing = append(missing, will)
+		}
+		if settings(will) != settings(was) && !o.OtherSpaces {
+			return nil, nil, fmt.Errorf("%w: %q had %s, and here would have %s", ErrOtherSpaces, was.Name, settings(was), settings(will))
+		}
+	}
+	return present, missing, o.checkHomes(ctx, c.(catalogued), missing)
+}
+
+// settings is what applications can tell of a space. They can't tell how many shards it has.
+func settings(s space.Space) string {
+	home, transactions := "no home", "no transactions"
+	if s.Home != "" {
+		home = fmt.Sprintf("the home %q with --survive %s", s.Home, s.Survive)
+	}
+	if s.Transactions {
+		transactions = "transactions"
+	}
+	return fmt.Sprintf("the number %d, %s and %s", s.Number, home, transactions)
+}
+
+func (o Options) checkHomes(ctx context.Context, c catalogued, missing []space.Space) error {
+	if len(missing) == 0 {
+		return nil
+	}
+	return o.retry(ctx, func(ctx context.Context) error {
+		status, err := c.Status(ctx)
+		for _, s := range missing {
+			atHome := func(server client.ServerStatus) bool { return server.Region == s.Home && server.State == "live" }
+			if err == nil && s.Home != "" && !slices.ContainsFunc(status.Servers, atHome) {
+				err = fmt.Errorf("%w: it has no live server in %q, the home of %q. Add some, or create that space with another home", ErrOtherSpaces, s.Home, s.Name)
+			}
+		}
+		return err
+	})
+}
+
+// create makes spaces in the order of their numbers. That is safe to repeat, whatever the outcome.
+func (r *restorer) create(ctx context.Context, missing []space.Space) error {
+	for _, s := range missing {
+		err := r.retry(ctx, func(ctx context.Context) error {
+			_, err := r.cluster.(catalogued).CreateSpace(ctx, s)
+			if errors.Is(err, client.ErrUnknown) {
+				return fmt.Errorf("%w: %v", client.ErrUnavailable, err)
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("creating space %q: %w", s.Name, err)
+		}
+		r.outcome.Created = append(r.outcome.Created, s.Name)
+	}
+	return nil
+}
