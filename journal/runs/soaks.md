@@ -168,3 +168,16 @@ At `fa686ca2`, 100,000 seeds from 2200000000 passed. That is partly luck, as two
 | 2100227388 | Passes, but the clock's seeds take new courses, and its cause was not fixed |
 | 2100242016 | Fails as before |
 | 220268 | Fails, as it did before that change: a confirmed clock is 1.3 s behind. It seems to be a lag of 0.5 s and a suspension of 0.8 s, which is too short to notice. That reading is not proven, and nothing was tried |
+
+### After clocks that wait began to deny a time
+
+2100227388 passes at `43d9e186` with only [its fix](../bugs/known-fast-clocks-are-a-quorum.md) added. The two traces are the same until 18.6 s, and the old one failed at 20.4 s. 220268 passes with [its own](../bugs/short-suspension-adds-to-lag.md). 2100242016 fails as before.
+These runs took only the seeds that run the cluster clock:
+
+| at | seeds | failed |
+| --- | --- | --- |
+| the first version of [that fix](../bugs/word-beside-cut-off-member.md) | 1,200 each from 2300000000 and 2310000000 | 2300020708, a dispute with no end. It was fixed |
+| `9ca5090a`, or nearly | 2,000 each from 2320000000 and 2330000000 | 2330023268 |
+
+In 2330023268 every clock is right and confirmed at the end. An idle server with no seat still holds the state of a rescue's merge (`rescue.eraState.merges`) after a minute. No answer is wrong.
+The seed fails the same check at `fe4c0029`, before these changes. The cause was not looked for.
