@@ -57,6 +57,17 @@ const (
 	Delete
 	Add    // to a counter: a value that holds a decimal 64-bit integer, or is absent
 	Expire // sets the time to live, or removes it if TTL is zero, and keeps the value
+
+	// The rest are for a space with transactions (transaction.go).
+
+	Commit   // applies the Steps, all or none
+	Snapshot // makes the Steps, which are Gets, at one moment
+	ReadPage // reads a page of a Range at one moment (snapshot.go)
+	// Replay has the whole transactions in a Range since its Cursor, and waits a little
+	// if there are none. If it then has none, none had ended when it began.
+	Replay
+	Check  // a Step that has only a condition
+	Append // a Step that adds an entry to a log
 )
 
 // Version identifies one write of an object. Applications treat it as opaque.
@@ -86,6 +97,9 @@ type Request struct {
 	TTL     time.Duration // Put, Add, Expire: servers delete the object after this long
 	KeepTTL bool          // Put: leave the time to live as it is, as an Add without a TTL does
 
+	Steps []Step // Commit, Snapshot; lent like Value. Name is that of the first
+	Range *Range // ReadPage, Replay
+
 	// ExpiresBy, beside a TTL, is a reading of the cluster clock by which that ends, however long the write takes.
 	ExpiresBy uint64
 
@@ -113,6 +127,8 @@ type Result struct {
 	Rewritten int
 	// Unsent is the size of a value that a withdrawal has read, and has no use for. Nor is this sent.
 	Unsent int
+
+	Receipt *Receipt // if the Op NeedsTransactions, and the servers have agreed on its outcome
 }
 
 // Page is part of a listing, in no particular order.
@@ -176,6 +192,11 @@ func Checksum(value []byte) uint32 { return crc32.Checksum(value, castagnoli) }
 
 // Validate checks the limits on names and values.
 func (r Request) Validate() error {
+	if r.Op == Commit || r.Op == Snapshot {
+		return r.validateTransaction()
+	} else if r.Op == ReadPage || r.Op == Replay {
+		return r.validateRange()
+	}
 	_, r.Name = space.Split(r.Name)
 	switch {
 	case r.Op < Get || r.Op > Expire:

@@ -49,6 +49,8 @@ type Hints struct {
 	More   bool   // the index goes on beyond the last hint
 	Cursor Cursor // for the next Follow
 	Reset  bool   // Follow has started over, and may have missed changes
+	// Sequenced takes the place of an answer in a space with transactions. Use a PlaceReader and Replay there.
+	Sequenced bool
 }
 
 // ValidatePlace checks that all the names which start with prefix are in one place.

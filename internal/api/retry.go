@@ -64,6 +64,10 @@ func (r Request) WriteID() (high, low uint64) {
 	if r.IsUpdate() {
 		h.Write(fmt.Appendf(nil, "%d %x %d %t;", r.If, r.Match, r.Delta, r.KeepTTL))
 	}
+	for _, s := range r.Steps {
+		h.Write(s.description())
+		h.Write(s.Value)
+	}
 	h.Write(r.Value)
 	sum := h.Sum(head[:0])
 	return binary.BigEndian.Uint64(sum), binary.BigEndian.Uint64(sum[8:])

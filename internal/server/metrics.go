@@ -21,7 +21,7 @@ type metrics struct {
 	copiesSent                          uint64 // bytes; belongs to the engine's turn
 
 	// By operation and status, looked up once, as they are on the hot path.
-	latency [api.Expire + 1][register.Unknown + 1]prometheus.Observer
+	latency [api.Replay + 1][register.Unknown + 1]prometheus.Observer
 }
 
 func (m *metrics) copied(sameRegion bool, bytes int) {
@@ -42,7 +42,10 @@ func newMetrics(s *Server) *metrics {
 	latency := with.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "theseus_request_duration_seconds", Help: "Time from a request's arrival to its answer.", Buckets: prometheus.ExponentialBuckets(0.001, 1.414, 26),
 	}, []string{"op", "outcome"})
-	for op, opName := range map[api.Op]string{api.Get: "get", api.Put: "put", api.Delete: "delete", api.Add: "add", api.Expire: "expire"} {
+	for op, opName := range map[api.Op]string{
+		api.Get: "get", api.Put: "put", api.Delete: "delete", api.Add: "add", api.Expire: "expire",
+		api.Commit: "commit", api.Snapshot: "snapshot", api.ReadPage: "snapshot", api.Replay: "replay",
+	} {
 		for status, outcome := range map[register.Status]string{register.OK: "ok", register.Moved: "unavailable", register.Unavailable: "unavailable", register.Unknown: "unknown"} {
 			m.latency[op][status] = latency.WithLabelValues(opName, outcome)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ var errNoCatalogue = fmt.Errorf("%w: this server can't tell which spaces exist, 
 
 // CreateSpace implements api.Spaces, as do the next three.
 func (s *Server) CreateSpace(ctx context.Context, sp api.Space) (api.Space, error) {
+	if sp.Transactions && os.Getenv("THESEUS_UNFINISHED_TRANSACTIONS") == "" {
+		return api.Space{}, fmt.Errorf("%w: this release has no transactions", api.ErrInvalid)
+	}
 	return s.changeSpace(ctx, sp.Name, func(timeout time.Duration, done func(error)) { s.node.CreateSpace(sp, timeout, done) })
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
@@ -15,7 +14,9 @@ var (
 	errNotANumber = fmt.Errorf("%w: the value is not a decimal 64-bit integer", api.ErrNotANumber)
 	errOverflow   = fmt.Errorf("%w: the total would not fit in 64 bits", api.ErrOverflow)
 
-	actions = [...]update.Action{api.Put: update.Put, api.Delete: update.Delete, api.Add: update.Add, api.Expire: update.SetExpiry}
+	actions = [...]update.Action{
+		api.Put: update.Put, api.Delete: update.Delete, api.Add: update.Add, api.Expire: update.SetExpiry, api.Check: update.Check, api.Append: update.Append,
+	}
 
 	conditions = [...]update.Condition{
 		api.Always: update.Always, api.IfVersion: update.IfVersion, api.IfAbsent: update.IfAbsent, api.IfPresent: update.IfPresent,
@@ -28,6 +29,9 @@ func updateOf(req api.Request, value register.Value) *update.Update {
 		// No object has this version. So the update's id gets a failure on record, unless it has an outcome already.
 		return &update.Update{Action: update.Delete, Condition: update.IfVersion}
 	}
+	if req.Op == api.Commit {
+		return transactionOf(req)
+	}
 	match, _ := tags.Parse(req.Match) // what isn't a version matches none
 	return &update.Update{
 		Action: actions[req.Op], Condition: conditions[req.If], Version: match,
@@ -35,10 +39,6 @@ func updateOf(req api.Request, value register.Value) *update.Update {
 		Lowest: req.Lowest, Highest: req.Highest,
 	}
 }
-
-// withdrawn reports whether the answer to a withdrawal shows that the update can't be applied from now on.
-// Either its outcome is on record, or it is older than the records, and then the answer has a time that would do.
-func withdrawn(r node.Reply) bool { return r.Status == register.OK || !r.Version.Tag.IsZero() }
 
 func verdictError(v update.Verdict) error {
 	switch v {
@@ -48,6 +48,8 @@ func verdictError(v update.Verdict) error {
 		return errNotANumber
 	case update.Overflow:
 		return errOverflow
+	case update.TooLarge:
+		return errTooLarge
 	}
 	return api.ErrConditionFailed
 }

@@ -40,7 +40,7 @@ func (s *Schedule) Hasten(name string, u Urgency) bool {
 
 // AboutToSweep hastens an overdue object for a read, and reports whether the read should wait for its tombstone.
 func (s *Schedule) AboutToSweep(name string) bool {
-	return s.Hasten(name, ForRead) || s.syncingSwept(name)
+	return !s.updates.Sequenced() && (s.Hasten(name, ForRead) || s.syncingSwept(name))
 }
 
 // ReadAfterSweep is Read, put off until a sweep has deleted the object or has had to leave it.

@@ -67,9 +67,12 @@ func (s *Schedule) Set(name string, expires uint64) {
 		s.byName[e.name] = e
 	}
 	e.expires, e.waiting = expires, false
-	if register.Internal(name) {
+	switch {
+	case register.Internal(name):
 		e.moveTo(&s.records, expires)
-	} else {
+	case s.updates.Sequenced(): // only its sequencer may write a place
+		e.moveTo(&s.contended, expires)
+	default:
 		e.moveTo(&s.toSweep, expires)
 	}
 }

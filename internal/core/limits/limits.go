@@ -25,6 +25,8 @@ type Limits struct {
 	OutcomePages   int           // of one object
 	RecentOutcomes int           // of one object, that are in no page; further updates wait for one
 
+	Place Place
+
 	// Listing and following a prefix.
 	LoggedChanges  int // in one copy's log of changes
 	Followers      int // that a change wakes; any more wait out their time
@@ -49,6 +51,15 @@ type Limits struct {
 	Needed   int // damaged values that one IsInstalled names; a member that needs more releases no copy
 }
 
+// Place has the limits of one sequenced place.
+type Place struct {
+	ProposalBytes int // of commits in a proposal, unless one alone is larger
+	TotalsBytes   int // of transactions' totals that are worth a page of outcomes
+	CacheBytes    int // of versions that its sequencer remembers, beyond those in use
+	HistoryBytes  int // of commits that a member keeps for followers
+	PageBytes     int // of commits or objects in one reply, unless one alone is larger
+}
+
 // Default suits real clusters.
 var Default = Limits{
 	VoteLog:          1 << 16, // a retry window of 10 s at 6,000 entries a second
@@ -64,6 +75,8 @@ var Default = Limits{
 	OutcomePage:    128,
 	OutcomePages:   256,
 	RecentOutcomes: 4096,
+
+	Place: Place{ProposalBytes: 768 << 10, TotalsBytes: 16 << 10, CacheBytes: 2 << 20, HistoryBytes: 2 << 20, PageBytes: 512 << 10},
 
 	LoggedChanges:  4096,
 	Followers:      1024,

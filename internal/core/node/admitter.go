@@ -36,7 +36,7 @@ func (a *admitter) limiter(from source, op Op) *admission.Limiter {
 	switch {
 	case op.mutates():
 		return &a.limiters[from].writes
-	case op == Read:
+	case op == Read, op == Snapshot:
 		return &a.limiters[from].reads
 	}
 	return nil

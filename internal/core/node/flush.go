@@ -29,6 +29,10 @@ func (r *router) flush(s *shard, req Request, done func(Reply)) {
 		done(status(register.Unavailable))
 		return
 	}
+	if s.Sequenced() {
+		r.withdraw(s, req, done)
+		return
+	}
 	r.admit(s, 0, Request{Op: Read, Name: req.Name, Timeout: req.Timeout}, func(read Reply) {
 		size := len(read.Version.Value.Data)
 		done := func(reply Reply) {

@@ -79,6 +79,9 @@ func (r *router) updateAnswered(c *call, reply *Reply) {
 // endTooOld passes on the refusal, with its time that would do.
 func (r *router) endTooOld(c *call) {
 	reply := *c.tooOld
+	if c.req.Update.Until != 0 {
+		reply.Earliest = reply.Version.Tag.Time
+	}
 	if c.inDoubt || len(c.pending) > 0 {
 		reply.Status = register.Unknown
 	}

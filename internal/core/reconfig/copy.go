@@ -33,6 +33,7 @@ func (c *Copy) Indexed(e register.Entry) {
 	if e.Damaged && e.Expires == 0 && register.Internal(e.Name) {
 		e.Expires = 1 // its tag came alone, long after it was written, and it may be retired at any time
 	}
+	c.Updates.Indexed(e)
 	c.Expiry.Set(e.Name, e.Expires)
 	c.shard.indexed(e)
 }
@@ -40,7 +41,7 @@ func (c *Copy) Indexed(e register.Entry) {
 func (c *Copy) Synced(e register.Entry) { c.Feed.Synced(e) }
 
 func (c *Copy) Release(name string) bool {
-	if c.Updates.Busy(name) || c.Feed.Awaited(name) {
+	if c.Updates.Busy(name) || c.Updates.Keeps(name) || c.Feed.Awaited(name) {
 		return false
 	}
 	c.Updates.Release(name)

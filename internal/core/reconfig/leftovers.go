@@ -50,7 +50,7 @@ func (fr *FloorRaiser) listLeftovers(l *leftovers, after string) {
 	size := fr.host.Limits().GCBatch
 	entries, more := fr.copy.Entries(after, size, func(register.Entry) bool { return true })
 	for _, e := range entries {
-		if after = e.Name; e.Deleted && e.Tag.Time < l.floor && !register.Internal(e.Name) {
+		if after = e.Name; e.Deleted && e.Tag.Time < l.floor && !register.Internal(e.Name) && !fr.copy.Updates.Sequenced() { // a revision is always above the floor
 			l.entries = append(l.entries, e)
 		}
 	}

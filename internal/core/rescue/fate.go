@@ -115,6 +115,7 @@ func (s *Shard) noteBallot(j *merge, record string, tag register.Tag) {
 }
 
 func (s *Shard) ballotsOf(j *merge, name string) ballots {
+	name = s.shard.Copy().Updates.Subject(name)
 	if b, ok := j.ballots[name]; ok {
 		return b
 	}
@@ -206,7 +207,7 @@ func (s *Shard) ofSource(j *merge, page *reconfig.Page, name string) evidence {
 	b := s.ballotsOf(j, name)
 	return evidence{
 		horizon: page.Horizon, pieced: j.pieced, current: slices.Contains(page.Current, name) || slices.ContainsFunc(page.Unread, func(e register.Entry) bool { return e.Name == name }),
-		holder: b.source, wholeBallot: b.own.proposed, undecided: s.shard.Copy().Updates.Undecided(name),
+		holder: b.source, wholeBallot: b.own.proposed, undecided: s.undecided(name),
 	}
 }
 
@@ -215,8 +216,13 @@ func (s *Shard) ofOrphan(j *merge, name string) evidence {
 	b, own, record := s.ballotsOf(j, name), s.shard.Copy(), s.shard.Record()
 	return evidence{
 		horizon: record.Horizon, pieced: !own.Entry(piecedMarker.Name).Tag.IsZero() || lostRecord(record.Orphan, record.Horizon),
-		holder: b.own, wholeBallot: b.source.proposed, undecided: own.Updates.Undecided(name),
+		holder: b.own, wholeBallot: b.source.proposed, undecided: s.undecided(name),
 	}
+}
+
+func (s *Shard) undecided(name string) bool {
+	updates := s.shard.Copy().Updates
+	return updates.Undecided(updates.Subject(name))
 }
 
 func (s *Shard) inDoubtName(name string, tag register.Tag) string {

@@ -51,18 +51,27 @@ func (o *object) promise(m received) {
 // accept is the acceptor's second phase. A sequencer accepts its own proposal
 // before it sends it, so the message is also the sequencer's vote.
 func (o *object) accept(m received) {
-	version, ok := proposedVersion(m.Value)
+	accepted, ok := o.parse(m.Version)
 	if ok && o.admitBallot(m) {
 		o.countVote(m.Epoch, m.sender.By, m.Tag)
-		o.voteFor(m.Version, version, Accepted)
+		o.voteFor(m.Version, accepted, Accepted)
 	}
 }
 
+func (o *object) parse(proposal register.Version) (p acceptedProposal, ok bool) {
+	if p.tag = proposal.Tag; o.place != nil {
+		p.tail, _, ok = decodeTail(proposal)
+	} else {
+		p.version, ok = proposedVersion(proposal.Value)
+	}
+	return p, ok
+}
+
 // voteFor saves a proposal. Once that is durable, it sends the other members a Propose or an Accepted.
-func (o *object) voteFor(proposal, version register.Version, kind Kind) {
+func (o *object) voteFor(proposal register.Version, accepted acceptedProposal, kind Kind) {
 	o.reg.Keep(proposalPrefix+o.name, proposal)
-	o.noteProposal(proposal.Tag, version)
-	o.learner.add(acceptedProposal{proposal.Tag, version}, o.limits.Unchosen)
+	o.noteProposal(proposal.Tag, accepted.version)
+	o.learner.add(accepted, o.limits.Unchosen)
 	if kind == Accepted {
 		proposal.Value = register.Value{}
 	}
@@ -86,6 +95,9 @@ func (o *object) countVote(epoch quorum.Epoch, by quorum.ServerID, tag register.
 		return
 	}
 	o.ballots = 0
+	if o.place != nil {
+		o.learn(p)
+	}
 	if !p.version.Tag.IsZero() {
 		o.reg.KeepChosen(o.name, p.version, ownerOf(p.tag))
 	}
@@ -110,6 +122,7 @@ type learner struct {
 type acceptedProposal struct {
 	tag     register.Tag
 	version register.Version // zero if the proposal has nothing new to store
+	tail    tail             // a place has this instead
 }
 
 // tally has each member's latest vote in one view.

@@ -1,6 +1,7 @@
 package update
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -27,6 +28,15 @@ func FootprintOf(m *register.Message) Footprint {
 		return LeadsToProposal
 	case m.Kind == register.Store && strings.HasPrefix(m.Name, pagePrefix):
 		return StoresOutcomes
+	case carried && payload.Kind == Submit && payload.Update != nil && payload.Update.OnlyDeletes(payload.Update.Object):
+		return LeadsToProposal
+	case carried && payload.Kind == Propose && strings.HasPrefix(m.Name, placePrefix):
+		_, commits := ProposedCommits(register.Version{Tag: m.Tag, Value: m.Value})
+		if len(commits) == 0 {
+			return StoresOutcomes
+		} else if !slices.ContainsFunc(slices.Concat(commits...), func(o Object) bool { return !o.Value.Deleted }) {
+			return StoresDelete
+		}
 	case carried && payload.Kind == Propose:
 		if v, ok := proposedVersion(m.Value); ok && v.Tag.IsZero() {
 			return StoresOutcomes

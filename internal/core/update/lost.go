@@ -20,6 +20,8 @@ import (
 // A lost version may still be on a former member's disk, which a recovery would merge. So the next version
 // leaps above it, and the lost proposal is replaced only by one that has such a version.
 //
+// A place's proposal may be alone in having a transaction that was acknowledged. So it is written off only on an operator's word.
+//
 // spec/lostrecord.pml models this.
 
 // LossLeap is more updates than can have been proposed and not stored. A version that leaps has an RMW just above a multiple of it.
@@ -59,7 +61,7 @@ func (o *object) helpStuck(m received) {
 // noteLoss takes in a promise. When that lets the sequencer write a proposal off, it asks again those that can't read it.
 func (s *sequencer) noteLoss(m received) {
 	l := &s.loss
-	if l.heard.Add(m.sender.By); m.Fenced && l.fenced.Add(m.sender.By) {
+	if l.heard.Add(m.sender.By); m.Fenced && (s.ledger == nil || s.ledger.overruled) && l.fenced.Add(m.sender.By) {
 		l.held, s.promises.collected = l.held.Max(m.held), max(s.promises.collected, m.Collected)
 		if s.everyMember(l.fenced) && len(s.promises.damaged) > 0 {
 			s.prepare()
@@ -75,7 +77,10 @@ func (s *sequencer) everyMember(of quorum.Set) bool {
 // stuck reports whether every member is up, none can read the highest proposal, and only a fence can help.
 func (s *sequencer) stuck() bool {
 	l, p := &s.loss, &s.promises
-	return p.adopted.Tag.Less(l.proposal) && !p.closes(l.proposal) && s.everyMember(l.heard) && !s.everyMember(l.fenced)
+	if s.ledger != nil && !s.ledger.overruled {
+		return false
+	}
+	return p.adopted.Tag.Less(l.proposal) && !s.closes(l.proposal) && s.everyMember(l.heard) && !s.everyMember(l.fenced)
 }
 
 // mustLeap reports whether the adopted proposal was written off, and no version is yet above all that it may have held.

@@ -27,9 +27,14 @@ const (
 	Outbid
 	// Notice says nothing. Like every message, it tells of its sender's view.
 	Notice
+	// Stored says that its sender holds the versions of the place's chosen proposal with that Tag, whose revision is Round.
+	Stored
+	// Probe asks for a Probed, which has the tag of the sender's proposal for the place.
+	Probe
+	Probed
 )
 
-var kindNames = [...]string{"?", "submit", "outcome", "prepare", "promise", "propose", "accepted", "outbid", "notice"}
+var kindNames = [...]string{"?", "submit", "outcome", "prepare", "promise", "propose", "accepted", "outbid", "notice", "stored", "probe", "probed"}
 
 // Message is about one object. It travels as the payload of a register's message, which has the
 // name, a Tag and a Value. So it passes the same checks, and is evidence of what its sender holds.
@@ -44,7 +49,7 @@ type Message struct {
 	Verdict Verdict         // Outcome
 
 	Reach     time.Duration // Prepare, Propose: see Member.reach
-	Ballot    register.Tag  // Promise. A stuck Prepare: the highest proposal, if no quorum can read
+	Ballot    register.Tag  // Promise. A stuck Prepare: the highest proposal, if no quorum can read. Outcome: see holdOutcome
 	Damaged   bool          // Promise: the sender can read only the tag of its proposal. Prepare: the sender is stuck
 	Fenced    bool          // Promise: see lost.go
 	Collected uint64        // Promise: the sender's Horizon.Collected
@@ -96,6 +101,13 @@ func (o *object) receive(m received) {
 		o.accept(m)
 	case m.Kind == Promise && m.Epoch == o.epoch() && o.sequencer != nil:
 		o.sequencer.countPromise(m)
+	case o.place == nil:
+	case m.Kind == Probe:
+		o.answerProbe(m)
+	case m.Kind == Probed && m.Epoch == o.epoch():
+		o.countProbed(m)
+	case m.Kind == Stored && m.Epoch == o.epoch() && o.sequencer != nil:
+		o.sequencer.countStored(m)
 	}
 }
 

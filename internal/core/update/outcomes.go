@@ -24,6 +24,8 @@ type outcomes struct {
 	paging    bool      // the first of recent are being written to a page
 	byID      map[register.Tag]outcome
 	losers    losers // who is due to win next (turns.go)
+
+	totalsBytes int // of recent
 }
 
 type outcome struct {
@@ -32,6 +34,8 @@ type outcome struct {
 	tag     register.Tag // of the version that it made
 	total   int64        // after an Add
 	expires uint64       // of that version
+	inPlace bool         // it is a sequenced place's
+	totals  string       // after a transaction, as in its Receipt
 }
 
 type page struct {
@@ -51,6 +55,8 @@ func (out outcome) result(u *Update) Result {
 	v := register.Version{Tag: out.tag}
 	if u.Action == Add {
 		v.Value = counter(out.total)
+	} else if u.Action == Transact {
+		v.Value = valueOf([]byte(out.totals))
 	}
 	v.Value.Expires = out.expires
 	return Result{Result: register.Result{Version: v}}
@@ -59,8 +65,16 @@ func (out outcome) result(u *Update) Result {
 func (t *outcomes) record(out outcome) {
 	if !out.id.IsZero() {
 		t.recent = append(t.recent, out)
+		t.totalsBytes += len(out.totals)
 		t.index(out)
 	}
+}
+
+func (t *outcomes) dropRecent(n int) {
+	for _, out := range t.recent[:n] {
+		t.totalsBytes -= len(out.totals)
+	}
+	t.recent = t.recent[n:]
 }
 
 func (t *outcomes) index(out outcome) {
@@ -101,7 +115,7 @@ func (s *sequencer) forgetOld() {
 	}
 	for !t.paging && len(t.recent) > 0 && s.old(t.recent[0].id.Time) {
 		t.forget(t.recent[0].id)
-		t.recent = t.recent[1:]
+		t.dropRecent(1)
 	}
 }
 
@@ -109,7 +123,7 @@ func (s *sequencer) forgetOld() {
 func (s *sequencer) startPage() {
 	t, size := &s.outcomes, min(s.limits.OutcomePage, s.limits.RecentOutcomes)
 	// Rivals that replace each other before a proposal is chosen would each write the same outcomes again.
-	if t.paging || len(t.recent) < size || !s.won {
+	if t.paging || len(t.recent) < size && t.totalsBytes <= s.limits.Place.TotalsBytes || !s.won {
 		return
 	}
 	// A page takes all that have piled up, so that one page a round trip always keeps up.
@@ -137,7 +151,9 @@ func (s *sequencer) awaitPage(p page, tag register.Tag) {
 				}
 			})
 		} else if t.paging = false; stored.Status == register.OK {
-			t.pages, t.recent = append(t.pages, p), t.recent[len(p.ids):]
+			t.pages = append(t.pages, p)
+			t.dropRecent(len(p.ids))
+			s.makeRoom()
 			s.proposeSoon()
 		}
 	})

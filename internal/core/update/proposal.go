@@ -13,13 +13,8 @@ import (
 
 func encodeProposal(v register.Version, t *outcomes) register.Value {
 	b := appendTag(make([]byte, 0, len(v.Value.Data)+18*len(t.pages)+32*len(t.recent)+96), v.Tag)
-	if v.Value.Deleted || v.Tag.IsZero() {
-		b = append(b, 0)
-	} else {
-		b = binary.AppendUvarint(b, uint64(len(v.Value.Data))+1)
-		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(v.Value.Sum)), v.Value.Expires)
-		b = append(b, v.Value.Data...)
-	}
+	v.Value.Deleted = v.Value.Deleted || v.Tag.IsZero()
+	b = appendValue(b, v.Value)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, t.forgotten), uint64(len(t.pages)))
 	for _, p := range t.pages {
 		b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, p.number), p.newest)
@@ -31,8 +26,20 @@ func encodeProposal(v register.Version, t *outcomes) register.Value {
 	return valueOf(b)
 }
 
-// sameBase takes the place of Applied in an outcome whose tag differs from the one before only in RMW.
-const sameBase = 1 << 7
+func appendValue(b []byte, v register.Value) []byte {
+	if v.Deleted {
+		return append(b, 0)
+	}
+	b = binary.AppendUvarint(b, uint64(len(v.Data))+1)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(v.Sum)), v.Expires)
+	return append(b, v.Data...)
+}
+
+// These take the place of Applied in an outcome.
+const (
+	sameBase = 1<<7 + iota // its tag differs from the one before only in RMW
+	inPlace                // its tag is a revision, given as the step from the one before, and it has totals
+)
 
 // appendOutcomes leaves out the part of a tag that it shares with the one before.
 func appendOutcomes(b []byte, outs []outcome) []byte {
@@ -43,6 +50,9 @@ func appendOutcomes(b []byte, outs []outcome) []byte {
 		case out.verdict != Applied:
 			b = append(b, byte(out.verdict))
 			continue
+		case out.inPlace:
+			b = binary.AppendVarint(append(b, inPlace), int64(out.tag.Time-base.Time))
+			b, base = appendString(binary.AppendUvarint(b, out.tag.RMW), out.totals), ballotOf(out.tag)
 		case ballotOf(out.tag) == base:
 			b = binary.AppendUvarint(append(b, sameBase), out.tag.RMW)
 		default:
@@ -118,13 +128,21 @@ func (d *decoder) tag() register.Tag {
 }
 
 func (d *decoder) version() register.Version {
-	v := register.Version{Tag: d.tag()}
-	if size := d.uvarint(); size > 0 {
-		v.Value = register.Value{Sum: uint32(d.uvarint()), Expires: d.uvarint(), Data: d.bytes(size - 1)}
-	} else {
-		v.Value.Deleted = !v.Tag.IsZero()
-	}
+	v := register.Version{Tag: d.tag(), Value: d.value()}
+	v.Value.Deleted = v.Value.Deleted && !v.Tag.IsZero()
 	return v
+}
+
+func (d *decoder) value() register.Value {
+	if size := d.uvarint(); size > 0 {
+		return register.Value{Sum: uint32(d.uvarint()), Expires: d.uvarint(), Data: d.bytes(size - 1)}
+	}
+	return register.Value{Deleted: true}
+}
+
+func (d *decoder) varint() int64 {
+	zigzag := d.uvarint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
 }
 
 func (d *decoder) outcomes() (outs []outcome) {
@@ -135,6 +153,9 @@ func (d *decoder) outcomes() (outs []outcome) {
 		case sameBase:
 			out.tag = base
 			out.tag.RMW = d.uvarint()
+		case inPlace:
+			out.tag = register.Tag{Time: base.Time + uint64(d.varint()), RMW: d.uvarint()}
+			out.inPlace, out.totals, base = true, d.string(), ballotOf(out.tag)
 		case byte(Applied):
 			out.tag = d.tag()
 			base = ballotOf(out.tag)
@@ -142,8 +163,7 @@ func (d *decoder) outcomes() (outs []outcome) {
 			outs = append(outs, outcome{id: out.id, verdict: Verdict(kind)})
 			continue
 		}
-		zigzag := d.uvarint()
-		out.total, out.expires = int64(zigzag>>1)^-int64(zigzag&1), d.uvarint()
+		out.total, out.expires = d.varint(), d.uvarint()
 		outs = append(outs, out)
 	}
 	if d.failed {

@@ -28,7 +28,7 @@ const (
 
 // A record's name and value may exceed a client's limits by this much.
 const (
-	NameOverhead  = len(pagePrefix) + 8
+	NameOverhead  = len(pagePrefix) + 8 + len(placePrefix)
 	ValueOverhead = 512 << 10
 )
 

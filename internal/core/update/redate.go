@@ -65,7 +65,7 @@ func (m *Member) KeepsTombstone(name string) bool {
 // Redate tries to move up a tombstone that this member has been told to drop, and could not.
 func (m *Member) Redate(e register.Entry, timeout time.Duration) {
 	collected := m.reg.Horizon().Collected
-	if !m.isRestoring() || collected < m.restoring.floor || register.Internal(e.Name) || m.reg.Entry(e.Name).Tag != e.Tag {
+	if !m.isRestoring() || m.Sequenced() || collected < m.restoring.floor || register.Internal(e.Name) || m.reg.Entry(e.Name).Tag != e.Tag {
 		return
 	}
 	// The update's read begins now, when this copy has every version under collected.

@@ -34,14 +34,21 @@ type submission struct {
 	timeout  time.Duration
 	sync     time.Duration // the longest that this member's syncs have been seen to take meanwhile
 	lastSent time.Duration
+	outcome  *received // see holdOutcome
 }
 
 // Update runs a read-modify-write. done must not call back into the copy.
 func (m *Member) Update(name string, u *Update, deadline time.Duration, done func(Result)) {
-	o := m.open(name)
+	if u.Action == Transact && !m.Sequenced() {
+		done(ended(register.Unavailable))
+		return
+	}
+	o := m.open(m.Subject(name))
 	boot, seq := m.host.Unique()
 	sub := &submission{update: u.Clone(), round: boot + seq, deadline: deadline, done: done}
-	o.submitted = append(o.submitted, sub)
+	if o.submitted = append(o.submitted, sub); o.name != name {
+		sub.update.Object = name
+	}
 	o.recallSequencer()
 	// Take over from a sequencer that is much further from the other members than this one is.
 	nearer := m.reach() < o.following.reach*4/5 && m.reg.View().Newest().Has(m.self)
@@ -188,10 +195,18 @@ func (o *object) receiveOutcome(m received) {
 	if i < 0 {
 		return
 	}
-	if m.Status == OutOfWindow {
-		o.submitted[i].sent-- // that attempt has ended, and did nothing
+	if o.place != nil {
+		o.holdOutcome(o.submitted[i], m)
+	} else {
+		o.answer(o.submitted[i], m)
 	}
-	o.endSubmission(o.submitted[i], Result{register.Result{Status: m.Status, Version: m.Version}, m.Verdict})
+}
+
+func (o *object) answer(sub *submission, m received) {
+	if m.Status == OutOfWindow {
+		sub.sent-- // that attempt has ended, and did nothing
+	}
+	o.endSubmission(sub, Result{register.Result{Status: m.Status, Version: m.Version}, m.Verdict})
 }
 
 // endSubmission ends an update. A failure is certain only if no attempt may yet be applied.

@@ -85,6 +85,9 @@ func (s *sequencer) endTurn() {
 
 // takeTurn applies an update and counts its outcome, unless it has to wait for another member's turn.
 func (s *sequencer) takeTurn(req request, now uint64) (res Result, decided bool) {
+	if s.ledger != nil {
+		return s.transact(req, now)
+	}
 	_, repeated := s.outcomes.byID[req.update.ID]
 	if repeated || !req.update.contends() {
 		return s.decide(req.update, now), true

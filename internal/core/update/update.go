@@ -32,6 +32,12 @@ type Update struct {
 	KeepExpiry bool
 	ExpiresBy  uint64 // if set, the TTL is shortened so that it ends by then
 
+	// Object is set by Member.Update in a sequenced place, whose messages go under the place's name.
+	Object string
+	// From and Until are the tag range of a plain write in a sequenced place. Its revision is
+	// after From, and it isn't applied over a version whose revision is Until or later.
+	From, Until uint64
+
 	// Undated says that this server's time is unconfirmed, so the update must leave alone an object that has an expiry. It isn't sent.
 	Undated bool
 }
@@ -50,6 +56,14 @@ const (
 	retire
 	// redate is not a client's either. It moves the tombstone Version up to the time ExpiresBy (redate.go).
 	redate
+
+	// The rest are for sequenced places.
+
+	Transact // applies the steps in Value (transaction.go)
+	Check    // a step that has only a condition
+	Append   // a step that adds an entry to a log
+	// advance is not a client's. It changes nothing, and has later revisions come after Version.Time.
+	advance
 )
 
 // Condition is what an Update requires. The numbers are part of the wire format.
@@ -76,6 +90,7 @@ const (
 	ConditionFailed
 	NotANumber
 	Overflow
+	TooLarge // a transaction would store too much, or a snapshot of names return too much
 )
 
 // An update may also end with one of these statuses.
@@ -96,6 +111,9 @@ func ended(status register.Status) Result { return Result{Result: register.Resul
 
 // Valid reports whether a client may ask for u.
 func (u *Update) Valid() bool {
+	if u.Action == Transact || u.Action == advance {
+		return true
+	}
 	return u.Action >= Put && u.Action <= SetExpiry && (u.Condition <= IfExpiresAt || u.Condition == IfUnreadable && u.Action == Put) && u.TTL >= 0
 }
 

@@ -1,0 +1,133 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Range is what a ReadPage or a Replay is about: the names in the place of the Request's Name that start with Prefix.
+type Range struct {
+	Prefix string // qualified
+	After  string // ReadPage: from the Receipt of the page before, or empty
+	Cursor Cursor // Replay: from a Receipt. It means the same to every server
+	Until  uint64 // Replay: if set, wait for no transaction beyond the Cursor whose Next this is
+}
+
+// maxAfter allows for the servers' own names, at which a page may end.
+const maxAfter = MaxName + 30
+
+func (r Request) validateRange() error {
+	if r.Range == nil || len(r.Range.After) > maxAfter || len(Plain(r.Range.Prefix)) > MaxName || spaceOf(r.Range.Prefix) != spaceOf(r.Name) {
+		return fmt.Errorf("%w: a range needs a prefix of at most %d bytes, in its place's space", ErrInvalid, MaxName)
+	}
+	return Request{Op: Get, Name: r.Name}.Validate()
+}
+
+// PlaceState is the objects of a Range at one moment.
+type PlaceState struct {
+	Objects map[string]Object // those that exist
+	Bytes   int               // of their names and values
+	Cursor  Cursor
+}
+
+// Apply takes in a version, unless it has a later one.
+func (s *PlaceState) Apply(o Object) {
+	old := s.Objects[o.Name]
+	if bytes.Compare(old.Version, o.Version) >= 0 {
+		return
+	}
+	s.Bytes -= len(old.Name) + len(old.Value)
+	if delete(s.Objects, o.Name); !o.Deleted {
+		s.Objects[o.Name], s.Bytes = o, s.Bytes+len(o.Name)+len(o.Value)
+	}
+}
+
+// TooLarge reports whether the state is more than can be watched.
+func (s *PlaceState) TooLarge() bool {
+	return len(s.Objects) > MaxPlaceObjects || s.Bytes > MaxPlaceBytes
+}
+
+// ByName lists the objects.
+func (s *PlaceState) ByName() []Object {
+	return slices.SortedFunc(maps.Values(s.Objects), func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// A PlaceReader takes a snapshot of any size, in a space with transactions. Each page is a snapshot by itself.
+// After each, it replays the transactions since the page before, which brings the earlier pages up to the same moment.
+type PlaceReader struct {
+	Do           func(Request, func(Result)) // as Objects.Do
+	Name, Prefix string                      // as in a Range
+	Timeout      time.Duration               // of each request
+	Admit        func(*PlaceState) error     // if set, sees the state grow, and may end the reading
+}
+
+// maxStarts bounds how often a PlaceReader starts over, because the servers had dropped transactions that it needed.
+const maxStarts = 4
+
+// Read calls done as Do does.
+func (p PlaceReader) Read(done func(*PlaceState, error)) {
+	(&reading{PlaceReader: p, done: done}).start()
+}
+
+type reading struct {
+	PlaceReader
+	done   func(*PlaceState, error)
+	state  *PlaceState
+	starts int
+}
+
+func (r *reading) start() {
+	if r.starts++; r.starts > maxStarts {
+		r.done(nil, fmt.Errorf("%w: the place changed faster than it could be read", ErrUnavailable))
+		return
+	}
+	r.state = &PlaceState{Objects: map[string]Object{}}
+	r.readPage("")
+}
+
+func (r *reading) readPage(after string) {
+	r.ask(ReadPage, Range{After: after}, func(page *Receipt) {
+		r.state.Cursor = cmp.Or(r.state.Cursor, page.Cursor)
+		r.catchUp(page)
+	})
+}
+
+func (r *reading) catchUp(page *Receipt) {
+	switch at := r.state.Cursor; {
+	case at.Log != page.Cursor.Log: // as after a Reset
+		r.start()
+	case at.Next < page.Cursor.Next:
+		r.ask(Replay, Range{Cursor: at, Until: page.Cursor.Next}, func(replayed *Receipt) {
+			r.state.Cursor = replayed.Cursor
+			r.catchUp(page)
+		})
+	case page.After != "":
+		r.readPage(page.After)
+	default:
+		r.done(r.state, nil)
+	}
+}
+
+func (r *reading) ask(op Op, of Range, then func(*Receipt)) {
+	of.Prefix = r.Prefix
+	r.Do(Request{Op: op, Name: r.Name, Range: &of, Timeout: r.Timeout}, func(res Result) {
+		if res.Err == nil {
+			for _, o := range res.Receipt.Objects {
+				r.state.Apply(o)
+			}
+			if r.Admit != nil {
+				res.Err = r.Admit(r.state)
+			}
+		}
+		if res.Err != nil {
+			r.done(nil, res.Err)
+		} else {
+			then(res.Receipt)
+		}
+	})
+}

@@ -1,0 +1,214 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/feed"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
+)
+
+// This file is the coordinator's part in snapshots of a sequenced place.
+
+// MaxSnapshotBytes bounds a snapshot of names, which is one reply. It has room for the largest object.
+const MaxSnapshotBytes = 1<<20 + 32<<10
+
+// SnapshotOf is the request for the named objects at one moment. They must be in one sequenced place.
+func SnapshotOf(names []string) Request {
+	list := make(update.Commit, len(names))
+	for i, name := range names {
+		list[i].Name = name
+	}
+	return Request{Op: Snapshot, Name: names[0], Value: update.EncodeCommits([]update.Commit{list})}
+}
+
+// Objects is those that a Snapshot or a SnapshotPage has found, by name. They have the reply's own bytes.
+func (r *Reply) Objects() []update.Object { return update.DecodeObjects(r.Version.Value) }
+
+// Commits is those that a Replay has found.
+func (r *Reply) Commits() []update.Commit { return update.DecodeCommits(r.Version.Value) }
+
+func cursorAt(p update.Position) feed.Cursor { return feed.Cursor{Log: p.Era, Next: p.Revision} }
+
+func (r *Request) ranges(name string) bool {
+	return strings.HasPrefix(name, r.Prefix) && name > r.After
+}
+
+// found gathers the results of reads.
+type found []update.Object
+
+func (f *found) take(name string, done func(register.Status)) func(register.Result) {
+	return func(res register.Result) {
+		*f = append(*f, update.Object{Name: name, Version: register.Version{Tag: res.Version.Tag, Value: res.Version.Value.Clone()}})
+		done(res.Status)
+	}
+}
+
+func (s *shard) selectNames(names []string, unchanged register.Tag, deadline time.Duration) update.Selection {
+	own := s.Copy()
+	return update.Selection{
+		Place:  names[0],
+		Covers: func(name string) bool { return slices.Contains(names, name) },
+		Read: func(known map[string]register.Version, done func([]update.Object, register.Status)) {
+			var objects found
+			each(names, func(name string, done func(register.Status)) {
+				if _, has := known[name]; has {
+					done(register.OK)
+				} else {
+					own.Read(name, unchanged, deadline, objects.take(name, done))
+				}
+			}, func(status register.Status) { done(objects, status) })
+		},
+	}
+}
+
+// snapshot answers a Snapshot or a SnapshotPage.
+type snapshot struct {
+	*coordinator
+	shard    *shard
+	req      *Request
+	deadline time.Duration
+	reply    func(Reply)
+	attempts int    // at reading the page
+	last     string // if the page doesn't reach the end of its prefix, the last name that it covers
+}
+
+func (s *snapshot) begin() {
+	if !s.shard.Serves() {
+		s.fail(register.Moved)
+		return
+	}
+	of := update.Selection{Place: s.req.Name, Covers: s.req.ranges, Read: s.readPage, Followed: true}
+	if s.req.Op == Snapshot {
+		names := []string{s.req.Name}
+		for _, o := range update.DecodeObjects(s.req.Value) {
+			if !slices.Contains(names, o.Name) {
+				names = append(names, o.Name)
+			}
+		}
+		of = s.shard.selectNames(names, register.Tag{}, s.deadline)
+	}
+	s.shard.Copy().Updates.Snapshot(of, s.deadline, s.end)
+}
+
+// readPage takes a page of a quorum's index. Only chosen versions are ever stored, so one that this copy has needs no read.
+func (s *snapshot) readPage(_ map[string]register.Version, done func([]update.Object, register.Status)) {
+	own := s.shard.Copy()
+	mine, _ := own.PlacePage(s.req.Name, s.req.Prefix, s.req.After)
+	req := Request{Op: PlaceIndex, Name: s.req.Name, Prefix: s.req.Prefix, After: s.req.After, Timeout: s.deadline - s.Now()}
+	s.attempts++
+	attempt := s.attempts
+	s.router.indexCopies(s.shard, req, mine, func(page Reply) {
+		s.After(0, func() {
+			if attempt != s.attempts {
+				return
+			}
+			if page.Status != register.OK || !s.shard.Serves() || s.shard.Copy() != own {
+				done(nil, register.Moved)
+				return
+			}
+			var objects found
+			each(s.fit(page), func(e register.Entry, done func(register.Status)) {
+				take := objects.take(e.Name, done)
+				own.Load(e.Name, func(v register.Version) {
+					switch {
+					case !v.Tag.Less(e.Tag) && !v.Value.Damaged:
+						take(register.Result{Version: v})
+					case s.shard.Serves():
+						own.Read(e.Name, register.Tag{}, s.deadline, take)
+					default:
+						done(register.Moved)
+					}
+				})
+			}, func(status register.Status) { done(objects, status) })
+		})
+	})
+}
+
+// fit returns as many of the entries as one page has room for.
+func (s *snapshot) fit(page Reply) []register.Entry {
+	n := 0
+	for room := s.limits.Place.PageBytes; n < len(page.Entries) && room > 0; n++ {
+		room -= page.Entries[n].Size
+	}
+	if s.last = ""; n > 0 && (page.More || n < len(page.Entries)) {
+		s.last = page.Entries[n-1].Name
+	}
+	return slices.DeleteFunc(slices.Clone(page.Entries[:n]), func(e register.Entry) bool { return !register.InPlace(e.Name, s.req.Name) })
+}
+
+// end answers, unless an object is overdue. That is deleted first, and the snapshot taken again.
+func (s *snapshot) end(state update.State) {
+	if state.Status != register.OK {
+		s.fail(state.Status)
+		return
+	}
+	var objects []update.Commit
+	var overdue []update.Object
+	reply, bytes := Reply{ID: s.req.ID, Cursor: cursorAt(state.Position)}, 0
+	for _, name := range slices.Sorted(maps.Keys(state.Objects)) {
+		o := update.Object{Name: name, Version: state.Objects[name]}
+		switch {
+		case o.Value.Deleted || s.last != "" && name > s.last:
+		case s.cannotJudge(o.Value):
+			s.fail(register.Moved)
+			return
+		case o.Value.Overdue(s.host.Time()):
+			overdue = append(overdue, o)
+		case s.req.Op == SnapshotPage && bytes > 0 && bytes+o.Bytes() > s.limits.Place.PageBytes:
+			s.last = objects[len(objects)-1][0].Name
+		default:
+			objects, bytes = append(objects, update.Commit{o}), bytes+o.Bytes()
+		}
+	}
+	switch {
+	case len(overdue) > 0:
+		s.expire(overdue)
+		return
+	case bytes > MaxSnapshotBytes:
+		reply.Verdict, objects = update.TooLarge, nil
+	case s.last != "":
+		reply.More, reply.Entries = true, []register.Entry{{Name: s.last}}
+	}
+	reply.Version.Value = update.EncodeCommits(objects)
+	s.reply(reply)
+}
+
+func (s *snapshot) expire(overdue []update.Object) {
+	each(overdue, func(o update.Object, done func(register.Status)) {
+		s.settle(s.shard, o.Name, o.Value, true, s.deadline, func(res register.Result) { done(res.Status) })
+	}, func(status register.Status) {
+		if status == register.OK {
+			s.After(0, s.begin)
+		} else {
+			s.fail(status)
+		}
+	})
+}
+
+func (s *snapshot) fail(why register.Status) {
+	s.reply(Reply{ID: s.req.ID, Result: register.Result{Status: why}})
+}
+
+// runInPlace starts a request that only a shard with sequenced places can serve.
+func (c *coordinator) runInPlace(s *shard, req *Request, deadline time.Duration, reply func(Reply)) {
+	id := req.ID
+	end := func(status register.Status) { reply(Reply{ID: id, Result: register.Result{Status: status}}) }
+	switch {
+	case !s.Sequenced():
+		end(register.Unavailable)
+	case req.Op == Spread:
+		(&spread{c, s, *req, deadline, end}).begin()
+	case req.Op == Replay:
+		since := update.Position{Era: req.Cursor.Log, Revision: req.Cursor.Next}
+		s.Copy().Updates.Replay(req.Name, req.Prefix, since, req.Known.Time, deadline, func(r update.Replayed) {
+			result := register.Result{Status: r.Status, Version: register.Version{Value: update.EncodeCommits(r.Commits)}}
+			reply(Reply{ID: id, Result: result, Cursor: cursorAt(r.Position), Reset: r.Reset})
+		})
+	default:
+		(&snapshot{coordinator: c, shard: s, req: req.clone(), deadline: deadline, reply: reply}).begin()
+	}
+}

@@ -1,0 +1,41 @@
+package register
+
+import "github.com/theseus-mem/theseus/internal/core/space"
+
+// Records lists, by name, the internal objects that start with prefix and are beyond after. It leaves
+// out tombstones, and ends once it has filled a message.
+func (x *index) Records(prefix, after string) (entries []Entry, more bool) {
+	room := x.limits.EntryPageBytes
+	for name := range x.sorted.Under(prefix, after) {
+		if room <= 0 {
+			return entries, true
+		}
+		if e := x.Entry(name); !e.Deleted {
+			entries, room = append(entries, Entry{Name: name, Tag: e.Tag}), room-e.MessageBytes()
+		}
+	}
+	return entries, false
+}
+
+// InPlace reports whether name is a client's, and in the same place as another.
+func InPlace(name, other string) bool {
+	return space.PlaceOf(name) == space.PlaceOf(other) && !Internal(name)
+}
+
+// PlacePage is Page for the place of one name. A place's names needn't be
+// next to each other, so the search is bounded: a page may end early, with an entry from anywhere.
+func (x *index) PlacePage(of, prefix, after string) (entries []Entry, more bool) {
+	const searchCost = 16 // in bytes of a page
+	room := x.limits.EntryPageBytes
+	for name := range x.sorted.Under(prefix, after) {
+		if room <= 0 {
+			return entries, true
+		}
+		if room -= searchCost; room <= 0 || InPlace(name, of) {
+			e := x.Entry(name)
+			e.Damaged = false
+			entries, room = append(entries, e), room-e.MessageBytes()
+		}
+	}
+	return entries, false
+}

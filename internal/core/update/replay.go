@@ -1,0 +1,96 @@
+package update
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// Replayed ends a Replay.
+type Replayed struct {
+	Status   register.Status
+	Commits  []Commit // all that changed something under the prefix, in order, each with all of those changes
+	Position Position // that they lead up to
+	Reset    bool     // this member no longer has the commits that were asked for, so the caller needs a new snapshot
+}
+
+// follower is a Replay that waits for a commit.
+type follower struct {
+	*object
+	prefix  string
+	since   Position
+	until   uint64
+	checked bool           // a snapshot has shown that this member isn't behind
+	done    func(Replayed) // nil once it has ended
+}
+
+// Replay reports the commits under a prefix in the named object's place, since a position. If there are none it waits for one, or for the place to reach
+// the revision until, unless that is zero. After timing.Follow it makes sure that it has missed none, and answers anyway. done must not call back into the copy.
+func (m *Member) Replay(name, prefix string, since Position, until uint64, deadline time.Duration, done func(Replayed)) {
+	f := &follower{object: m.open(m.Subject(name)), prefix: prefix, since: since, until: until, done: done}
+	p, wait := f.place, min(timing.Follow, (deadline-m.host.Now())/2)
+	p.replays++
+	if p.followedUntil = m.host.Now() + timing.ChangeLog; len(p.followers) < m.limits.Followers {
+		p.followers = append(p.followers, f)
+	}
+	if f.advance(); f.done == nil {
+		return
+	}
+	if !p.known {
+		wait = 0
+	}
+	f.later(wait, func() {
+		if f.done == nil {
+			return
+		}
+		m.Snapshot(Selection{Place: name, Covers: func(string) bool { return false }}, deadline, func(s State) {
+			if f.checked = true; s.Status == register.OK {
+				f.advance()
+			} else if f.done != nil {
+				f.end(Replayed{Status: s.Status})
+			}
+		})
+	})
+}
+
+func (f *follower) advance() {
+	switch p := f.place; {
+	case f.done == nil:
+	case !f.inView(f.self):
+		f.end(Replayed{Status: register.Moved})
+	case !p.known:
+	case f.since.Era != p.era || f.since.Revision < p.from:
+		f.end(Replayed{Reset: true})
+	default:
+		if commits := f.take(); len(commits) > 0 || f.checked || f.until != 0 && f.since.Revision >= f.until {
+			f.end(Replayed{Commits: commits, Position: f.since})
+		}
+	}
+}
+
+// take moves the follower on, as far as one reply can take it.
+func (f *follower) take() (commits []Commit) {
+	room := f.limits.Place.PageBytes
+	for _, c := range after(f.place.history, f.since.Revision) {
+		if c = slices.DeleteFunc(slices.Clone(c), func(o Object) bool { return !strings.HasPrefix(o.Name, f.prefix) }); len(c) == 0 {
+			continue
+		}
+		if room -= c.bytes(); room < 0 && len(commits) > 0 {
+			return commits
+		}
+		commits, f.since.Revision = append(commits, c), c.Revision()
+	}
+	f.since.Revision = max(f.since.Revision, f.place.revision)
+	return commits
+}
+
+func (f *follower) end(r Replayed) {
+	done := f.done
+	f.place.followers = slices.DeleteFunc(f.place.followers, func(other *follower) bool { return other == f })
+	f.done = nil
+	f.place.replays--
+	done(r)
+}

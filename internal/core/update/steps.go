@@ -1,0 +1,179 @@
+package update
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
+)
+
+// enqueue is sequencer.read for a place.
+func (s *sequencer) enqueue(req request) {
+	u := req.update
+	s.ledger.overruled = s.ledger.overruled || u.Condition == IfUnreadable
+	if req.steps = u.Steps(u.Object); s.fetch(req) {
+		s.ready = append(s.ready, req)
+		s.proposeSoon()
+	}
+}
+
+// transact is sequencer.decide for a place. It reports false if the request has to wait for a read, or for room.
+func (s *sequencer) transact(req request, now uint64) (res Result, decided bool) {
+	l, u := s.ledger, req.update
+	if u.Action == advance || u.Action == retire {
+		l.revision = max(l.revision, u.Version.Time)
+		return res, true
+	}
+	if out, repeated := s.outcomes.byID[u.ID]; repeated && out.verdict == Applied {
+		return out.result(u), true
+	}
+	if len(req.steps) == 0 {
+		return ended(Void), true
+	}
+	if u.Action != Transact {
+		req.steps[0].Version = u.Version // it may be a predecessor's by now
+	}
+	// A plain write's client may have given it up, and written again. All such writes are dated from its Until on.
+	late := u.Until != 0 && u.Until <= l.revision
+	if late && len(req.steps) == 1 {
+		req.steps = append(req.steps, Step{Name: req.steps[0].Name, Update: Update{Action: Check}})
+	}
+	if !s.fetch(req) {
+		return res, false
+	}
+	if len(l.crowded) > 0 || !s.hasRoom(req) {
+		l.crowded = append(l.crowded, req)
+		s.reading++
+		if s.startPage(); s.last == 0 { // members say what they hold only after a proposal
+			s.ready = append(s.ready, request{update: &Update{Action: advance}, origin: s.self})
+		}
+		return res, false
+	}
+	if !s.mayJudge(req) {
+		return ended(register.Unavailable), true
+	}
+	s.expire(req.steps, now)
+	if found := l.known[req.steps[0].Name].Tag; late && (found.Time >= u.Until || found.IsZero() && max(s.reg.Horizon().Floor, s.promises.collected) > u.Until) {
+		return outOfWindow(l.revision + 1), true
+	}
+	d := draft{known: l.known}
+	step, verdict := d.applyAll(req.steps, now)
+	if res, recorded := s.onRecord(u, verdict, now); recorded {
+		return res, true
+	}
+	if verdict != Applied {
+		return u.failure(step, l.known[req.steps[step].Name].Version, verdict), true
+	}
+	out := outcome{id: u.ID, inPlace: true, totals: string(d.totals)}
+	if len(d.commit) > 0 {
+		out.tag = s.commit(d.commit, max(now, u.ID.Time, u.From))
+	}
+	if u.Action != Transact {
+		out.totals, out.total, out.expires = "", d.total, d.commit[0].Value.Expires
+	}
+	s.outcomes.record(out)
+	return out.result(u), true
+}
+
+// mayJudge reports false if a step depends on a value that no member can read, or on an expiry while the time is unconfirmed.
+func (s *sequencer) mayJudge(req request) bool {
+	for _, step := range req.steps {
+		switch v := s.ledger.known[step.Name]; {
+		case step.blind():
+		case v.Value.Damaged && (step.Condition != IfUnreadable || step.Version != v.Tag):
+			s.ledger.drop(step.Name) // it may be repaired
+			return false
+		case req.update.Undated && v.Value.Expires != 0:
+			return false
+		}
+	}
+	return true
+}
+
+// expire deletes the overdue objects that the steps depend on. That is a commit of its own, which stands even if they fail.
+func (s *sequencer) expire(steps []Step, now uint64) {
+	d := draft{known: s.ledger.known}
+	for _, step := range steps {
+		if !step.blind() && d.get(step.Name).Value.Overdue(now) {
+			d.put(step.Name, register.Value{Deleted: true})
+		}
+	}
+	if len(d.commit) > 0 {
+		s.commit(d.commit, now)
+	}
+}
+
+// mostCommitBytes bounds a transaction of several steps. A client's limits keep it far below that, unless it changes the expiry of large values.
+const mostCommitBytes = 1 << 20
+
+// draft is a transaction that is being applied. Its versions have no tags yet, and so match no condition on a version.
+type draft struct {
+	known  map[string]cached
+	commit Commit
+	totals []byte // as in a Receipt
+	total  int64  // the last of them
+}
+
+func (d *draft) find(name string) int {
+	return slices.IndexFunc(d.commit, func(o Object) bool { return o.Name == name })
+}
+
+func (d *draft) get(name string) register.Version {
+	if i := d.find(name); i >= 0 {
+		return d.commit[i].Version
+	}
+	return d.known[name].Version
+}
+
+func (d *draft) put(name string, value register.Value) {
+	o := Object{name, register.Version{Tag: register.Tag{Seq: 1}, Value: value}}
+	if i := d.find(name); i >= 0 {
+		d.commit[i] = o
+	} else {
+		d.commit = append(d.commit, o)
+	}
+}
+
+// applyAll stops at the first step that fails, and returns its index.
+func (d *draft) applyAll(steps []Step, now uint64) (int, Verdict) {
+	for i := range steps {
+		if verdict := d.apply(&steps[i], now); verdict != Applied {
+			return i, verdict
+		}
+		if i > 0 && d.commit.bytes() > mostCommitBytes {
+			return i, TooLarge
+		}
+	}
+	return 0, Applied
+}
+
+func (d *draft) apply(s *Step, now uint64) Verdict {
+	base := d.get(s.Name)
+	switch {
+	case !s.holdsFor(base):
+		return ConditionFailed
+	case s.Action == Check:
+		return Applied
+	case s.Action == Append:
+		return d.append(s, now)
+	}
+	next, total, verdict := s.Update.apply(base, now, 0)
+	if d.put(s.Name, next.Value); s.Action == Add {
+		d.total, d.totals = total, binary.AppendVarint(d.totals, total)
+	}
+	return verdict
+}
+
+func (d *draft) append(s *Step, now uint64) Verdict {
+	if verdict := d.apply(&Step{Name: s.Name, Update: Update{Action: Add, Delta: 1}}, now); verdict != Applied {
+		return verdict
+	}
+	if d.total <= 0 {
+		return NotANumber
+	}
+	if s.Keep > 0 && d.total > s.Keep {
+		d.put(space.EntryName(s.Entries, d.total-s.Keep), register.Value{Deleted: true})
+	}
+	return d.apply(&Step{Name: space.EntryName(s.Entries, d.total), Update: Update{Action: Put, Value: s.Value, TTL: s.TTL, ExpiresBy: s.ExpiresBy}}, now)
+}

@@ -1,0 +1,28 @@
+package spec
+
+import "testing"
+
+func TestLedger(t *testing.T) {
+	check(t, "ledger.pml", []search{
+		{long: true},
+		{defines: "-DNO_BARRIER", bug: true},
+		{defines: "-DNO_GAP", bug: true, long: true},
+		{defines: "-DTORN", bug: true},
+		{defines: "-DEARLY_TRIM", bug: true, long: true},
+		{defines: "-DSWEEP", bug: true},
+		{defines: "-DCOLLECT", long: true},
+		{defines: "-DCOLLECT -DLATE_VOTES", bug: true, long: true},
+		{defines: "-DRECOVER"},
+		{defines: "-DRECOVER -DQUORUM_TRIM", bug: true},
+		{defines: "-DRECOVER -DNO_PROPOSAL", bug: true},
+		{defines: "-DRECOVER -DBEHIND", bug: true},
+	})
+}
+
+func TestRetire(t *testing.T) {
+	check(t, "retire.pml", []search{
+		{},
+		{defines: "-DAT_ONCE", bug: true},
+		{defines: "-DPENDING", bug: true},
+	})
+}
