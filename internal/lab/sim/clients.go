@@ -84,11 +84,15 @@ type call struct {
 }
 
 func (w *world) createObjects() {
-	for i := range w.mix.Objects {
-		name := "k" + strconv.Itoa(i)
-		w.objects = append(w.objects, &object{index: i, name: name, shard: quorum.ShardOf(name, w.mix.Shards),
-			acked: map[register.Tag][]*call{}, stored: map[register.Tag]register.Value{{}: {Deleted: true}}})
+	for range w.mix.Objects {
+		w.addObject()
 	}
+}
+
+func (w *world) addObject() {
+	name := "k" + strconv.Itoa(len(w.objects))
+	w.objects = append(w.objects, &object{index: len(w.objects), name: name, shard: w.shardOf(name),
+		acked: map[register.Tag][]*call{}, stored: map[register.Tag]register.Value{{}: {Deleted: true}}})
 }
 
 func (w *world) object(name string) *object { return w.objects[name[1]-'0'] }

@@ -72,7 +72,11 @@ type keptValue struct {
 func (p *process) do(req node.Request, done func(node.Reply)) {
 	var l loan
 	defer l.end()
+	req.Name = p.w.qualified(req.Name)
 	p.node.Do(*mapValues(&req, l.lend).(*node.Request), func(r node.Reply) {
+		if r.NoSpace && !p.dead {
+			p.w.failf("%v says that the space of %q doesn't exist", p, req.Name)
+		}
 		for _, k := range p.kept {
 			invariant.Check(bytes.Equal(k.data, k.clone), "a value that a caller has kept never changes")
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // mix is the shape of one seed's cluster, and how often it meets each kind of fault.
@@ -14,7 +15,8 @@ import (
 // few states.
 type mix struct {
 	Replicas, Servers, Regions int
-	Shards, Objects            int
+	Shards, Objects            int           // of the default space
+	Spaces                     []space.Space // the others, in the order in which they are made
 
 	Clients int
 	Crowd   perMille // calls that are made at the same instant as another

@@ -98,7 +98,7 @@ func (p *process) Send(to quorum.ServerID, e node.Envelope) bool {
 	if !loses && delay == 0 {
 		loses, delay = w.selectiveFault(k)
 	}
-	if loses || w.keepsFromRelease(k) || w.loses != nil && w.loses(k) || r.dropValuesUntil > w.now && carriesValues(e) || cut && !r.holds {
+	if loses || w.keepsFromRelease(k) || w.losesPledge(k) || w.loses != nil && w.loses(k) || r.dropValuesUntil > w.now && carriesValues(e) || cut && !r.holds {
 		w.logPacket(k, "lost")
 		return true
 	}

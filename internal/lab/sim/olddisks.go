@@ -201,7 +201,7 @@ func (w *world) neverCountedOn(p *process, o *counter) bool {
 
 func (w *world) checkNothingUndeleted(p *process, s quorum.Shard) {
 	check := func(name string, v register.Version, collected register.Tag) {
-		if quorum.ShardOf(name, w.mix.Shards) == s && !v.Tag.IsZero() && !v.Value.Deleted && v.Tag.Less(collected) {
+		if !v.Tag.IsZero() && !v.Value.Deleted && v.Tag.Less(collected) && w.shardOf(name) == s {
 			w.failf("%v votes with %s at %v, though its tombstone at %v has been collected", p, name, v.Tag, collected)
 		}
 	}

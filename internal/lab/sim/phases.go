@@ -34,6 +34,7 @@ func (w *world) storm() {
 	}
 	w.startIndexers()
 	w.startForger()
+	w.startCreators()
 	w.repeat(w.mix.FaultGap, w.strike)
 	w.repeat(100*ms, w.control)
 	w.repeat(w.mix.HandoverGap/time.Duration(w.mix.Replicas), func(p *process) { w.provokeHandover(p, oneOf(w.dice, w.objects...).shard) })
@@ -178,6 +179,7 @@ func (w *world) healAll() {
 		w.awaitTime()
 	}
 	w.overwriteLost()
+	w.createSpaces()
 	w.grain = 1500 * ms
 	w.await(settleLimit, w.unrepaired)
 	w.await(settleLimit, w.wrongReplicas)

@@ -98,7 +98,7 @@ func (w *world) tombstones() (count int) {
 // leftOver names an idle server that holds more than it has reason to. It remembers a little of
 // each server and of each shard's members, and a little of each object on its disk.
 func (w *world) leftOver() string {
-	limit := 14 + 5*len(w.disks) + w.mix.Shards*(10+5*len(w.disks))
+	limit := 14 + 5*len(w.disks) + w.mix.allShards()*(10+5*len(w.disks))
 	for _, p := range w.running() {
 		f := footprintOf(p.node)
 		objects, rest := 0, 0

@@ -5,7 +5,7 @@
 // how often (mix.go), and every delay. A run has four phases (phases.go):
 //
 //  1. Bootstrap, with rival inits (bootstrap.go).
-//  2. The storm: clients work while faults overlap (faults.go, stale.go, olddisks.go, falselosses.go, wallclocks.go).
+//  2. The storm: clients work while faults overlap (faults.go, stale.go, olddisks.go, falselosses.go, wallclocks.go, spaces.go).
 //  3. Only a majority of each configuration is healed. Every operation and
 //     every handover must finish.
 //  4. Everything is healed. The copies must converge, and the servers go quiet.
@@ -34,7 +34,9 @@ type Outcome struct {
 // Run simulates one seed, and describes each step to trace unless that is nil.
 func Run(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
-	w.mix = drawMix(w.dice)
+	if w.mix = drawMix(w.dice); hasSpaces(seed) {
+		w.drawSpaces()
+	}
 	w.logf(nil, "seed %d: %+v", seed, w.mix)
 	err := w.try(func() {
 		if w.createCounters(); hasClusterClock(seed) {

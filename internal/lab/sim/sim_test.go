@@ -38,6 +38,7 @@ func wantedMarks() []string {
 		"unproven disk", "disk went back", "old disk caught up", "an operator ends a wait",
 		"false loss", "a former member keeps an orphan", "a newcomer takes a copy late", "a member takes a copy late",
 		string(reconfig.SavedLate), "flushed a former member's write",
+		"a space is made in the storm", "no such space", "a founder is struck after its pledge", "a pledge is closed", "an old disk learns of a space again",
 		"a destroyed server is forgotten", "forget is refused",
 	}
 	for _, f := range faults {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/theseus-mem/theseus/internal/core/catalogue"
 	fd "github.com/theseus-mem/theseus/internal/core/detector"
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/node"
@@ -146,6 +147,9 @@ func describe(e node.Envelope) string {
 		return fmt.Sprintf("%s reply id=%x %s", about, m.ID, describeReply(m))
 	case *node.Gossip:
 		return fmt.Sprintf("gossip epochs=%v views=%v", m.Epochs, m.Views)
+	case *node.CatalogueNews:
+		c, _ := catalogue.Decode(m.Encoded)
+		return fmt.Sprintf("catalogue version=%d ask=%x pledge=%v answer=%x", c.Version, m.Ask, m.Pledge, m.Answer)
 	case *fd.Heartbeat:
 		return fmt.Sprintf("heartbeat silent=%s probe=%v available=%v", short(m.Silent), m.Probe, m.Available)
 	case *health.Probe:

@@ -9,7 +9,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
-	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
@@ -91,7 +90,7 @@ func (w *world) createCounters() {
 }
 
 func (w *world) newCounter(name string) *counter {
-	return &counter{name: name, shard: quorum.ShardOf(name, w.mix.Shards), versions: map[register.Tag]*counterVersion{}}
+	return &counter{name: name, shard: w.shardOf(name), versions: map[register.Tag]*counterVersion{}}
 }
 
 func counterValue(total int64) register.Value {

@@ -57,12 +57,14 @@ type world struct {
 	wallClocks
 	indexers       []*indexer
 	replicaChanges replicaChanges
+	spaces         spaces
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	return &world{
 		dice: newDice(seed), seed: seed, trace: trace, marks: Marks{}, disks: []*disk{nil}, grain: 1, epoch: 24 * time.Hour,
 		clients:  clients{inquired: map[tags.WriteID]bool{}, versions: map[register.Tag]register.Tag{}},
+		spaces:   spaces{versions: map[uint64]string{}, rounds: map[uint64]uint64{}, pledged: map[uint64]quorum.Set{}, spaceOf: map[string]string{}},
 		updaters: updaters{waitedForValue: map[[2]uint64]bool{}},
 		oracle:   oracle{seats: map[seatKey]*seat{}, promises: map[ballotIn]quorum.Set{}},
 	}
