@@ -56,6 +56,9 @@ func (c Catalogue) Encode() (b []byte) {
 
 // Decode is the inverse of Encode. It keeps no part of b.
 func Decode(b []byte) (Catalogue, error) {
+	if len(b) > MaxBytes {
+		return Catalogue{}, errors.New("the catalogue of spaces is full")
+	}
 	d := decoder{rest: b}
 	d.require(d.number(format) == format)
 	c, shards := Catalogue{Version: d.number(math.MaxUint64)}, 0

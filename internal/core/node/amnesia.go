@@ -13,7 +13,7 @@ import (
 type amnesia struct {
 	*env
 	cataloguer *cataloguer
-	over       bool // in every shard; it can begin only at a start
+	over       bool // in every shard; it can begin only at a start, or with a new space
 	announceAt time.Duration
 }
 

@@ -24,6 +24,7 @@ import (
 //     which is until it knows the catalogue's next version. If none comes, it writes one itself.
 //  3. A disk that may have gone back is not proven until it has read the object. A space that it had
 //     forgotten is thus founded while the disk is unproven, and those copies catch up before they vote.
+//  4. A proven disk that is named without a pledge is a copy of the one that gave it, or has gone back. It has amnesia in those shards.
 //
 // spec/catalogue.pml is the model.
 type cataloguer struct {
@@ -83,7 +84,7 @@ func (c *cataloguer) adopt(encoded []byte) bool {
 		c.host.Reached(0, reconfig.Forgot)
 		return false
 	}
-	had, before := len(c.known.Entries), c.sum
+	had, before, expected := len(c.known.Entries), c.sum, c.pledgeIsOpen() || !c.node.DiskProven()
 	if c.set(merged); c.sum == before {
 		return true
 	}
@@ -91,7 +92,7 @@ func (c *cataloguer) adopt(encoded []byte) bool {
 	for _, e := range merged.Entries[had:] {
 		layout = append(layout, e.Layout...)
 	}
-	records := c.node.found(layout)
+	records := c.node.found(layout, expected)
 	c.save() // last, by rule 1
 	c.node.openShards(records, nil)
 	c.node.diskCheck.shardsAdded(len(layout))

@@ -86,7 +86,7 @@ func (n *Node) startCluster(c ClusterConfig, catalogue []byte, views []ShardView
 		n.host.Reached(0, reconfig.Forgot)
 		return
 	}
-	records := n.found(c.Layout)
+	records := n.found(c.Layout, true)
 	c.Acceptor = paxos.Acceptor{}
 	n.shards.config = c
 	n.ensureDigestKey()
@@ -99,12 +99,14 @@ func (n *Node) startCluster(c ClusterConfig, catalogue []byte, views []ShardView
 }
 
 // found saves the first records of the shards that are to follow those in the table.
-func (n *Node) found(layout [][]quorum.ServerID) map[quorum.Shard]reconfig.Record {
+func (n *Node) found(layout [][]quorum.ServerID, mayVote bool) map[quorum.Shard]reconfig.Record {
 	records := make(map[quorum.Shard]reconfig.Record, len(layout))
 	for i, members := range layout {
 		r := reconfig.Record{View: quorum.View{Current: quorum.Config{Number: 1, Members: members}}}
-		if r.View.Has(n.id) {
+		if r.View.Has(n.id) && mayVote {
 			r.Since = 1
+		} else if r.View.Has(n.id) {
+			r, n.amnesia.over = reconfig.Amnesia(r.View), false
 		}
 		id := quorum.Shard(n.Shards() + i)
 		records[id] = r

@@ -97,8 +97,8 @@ func (ch *spaceChange) tryLater() { ch.After(ch.jitter(timing.ShortPoll), ch.try
 // swap agrees on the version that follows base, and then runs agreed.
 func (ch *spaceChange) swap(next catalogue.Catalogue, agreed func()) {
 	encoded := next.Encode()
-	if len(encoded) > catalogue.MaxBytes {
-		ch.end(fmt.Errorf("%w: the catalogue of spaces is full", ErrSpaceRefused))
+	if _, err := catalogue.Decode(encoded); err != nil { // no server could get past it
+		ch.end(refuseSpace(err))
 		return
 	}
 	value := register.Value{Data: encoded, Sum: crc32.Checksum(encoded, crc32.MakeTable(crc32.Castagnoli))}

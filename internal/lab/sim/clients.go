@@ -170,7 +170,7 @@ func (w *world) call(p *process, kind opKind, o *object, timeout time.Duration, 
 	}
 	p.run(func() {
 		if kind == opScan {
-			p.node.DoInShard(o.shard, c.req, done)
+			p.withShard(o.shard, timeout, func() { p.node.DoInShard(o.shard, c.req, done) })
 		} else {
 			p.do(c.req, done)
 		}

@@ -127,7 +127,7 @@ func (p *process) indexFrom(x *indexer, first node.Reply, deadline time.Duration
 
 func (w *world) checkEntries(x *indexer, entries []register.Entry) {
 	for _, e := range entries {
-		if !strings.HasPrefix(e.Name, x.prefix) || register.Internal(e.Name) || e.Tag.IsZero() {
+		if !strings.HasPrefix(e.Name, x.prefix) || register.Reserved(e.Name) || e.Tag.IsZero() {
 			w.failf("the entries under %q include %q at %v", x.prefix, e.Name, e.Tag)
 		}
 	}

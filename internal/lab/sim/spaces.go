@@ -122,6 +122,9 @@ func (p *process) SpacesChanged(*space.Table) {}
 func (p *process) SaveCatalogue(c node.SavedCatalogue) uint64 {
 	if w := p.w; !p.dead {
 		w.checkCatalogue(p, c.Catalogue)
+		if c.Pledge > c.Version && p.stale != nil && p.node.DiskProven() { // as for a consent: nothing tells it from the original now
+			w.remove(p.machine, "is found out at the last moment")
+		}
 		if c.Pledge > c.Version && w.stormy && p.stale == nil && w.chance(w.mix.TargetedFault) {
 			w.after(w.spell(8*w.mix.Latency), func() { w.strikeFounder(p) })
 		}
@@ -183,6 +186,15 @@ func (w *world) populate(sp *space.Space) {
 		w.spaces.spaceOf[name] = sp.Name
 		w.counters = append(w.counters, w.newCounter(name))
 	}
+}
+
+// withShard runs f once p has looked for the space of a shard, as a server does before a listing.
+func (p *process) withShard(s quorum.Shard, timeout time.Duration, f func()) {
+	if int(s) < max(p.node.Shards(), p.w.mix.Shards) {
+		f()
+		return
+	}
+	p.node.RefreshSpaces(timeout, func(bool) { p.w.after(0, func() { p.run(f) }) })
 }
 
 func (w *world) qualified(name string) string { return space.Qualify(w.spaces.spaceOf[name], name) }
