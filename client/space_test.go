@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
 )
@@ -38,5 +41,27 @@ func TestEveryCallRefusesAQualifiedName(t *testing.T) {
 	}
 	if tried < 15 {
 		t.Errorf("only %d calls were tried", tried)
+	}
+}
+
+func TestRoutingLearnsOfANewSpace(t *testing.T) {
+	cluster := frontendtest.NewCluster(t)
+	a, b := cluster.Add("a"), cluster.Add("a")
+	cluster.Hold(a)
+	db := dial(t, a.Address, client.WithRouting())
+	if _, err := db.CreateSpace(withDeadline(t), client.SpaceInfo{Name: "paris", Shards: 3}); err != nil {
+		t.Fatal(err)
+	}
+	holders := []*frontendtest.Server{a, b, a, b}
+	cluster.Hold(holders...)
+	for ctx, direct := withDeadline(t), 0; direct < 30; direct++ {
+		name := fmt.Sprint(direct)
+		shard, _, _ := quorum.Locate(a.KnownSpaces(), space.Qualify("paris", name))
+		before := holders[shard].Requests.Load()
+		if _, err := db.Space("paris").Put(ctx, name, nil); err != nil {
+			t.Fatalf("30 calls in a row never went to their holders: %v", err)
+		} else if holders[shard].Requests.Load() == before {
+			direct = -1
+		}
 	}
 }

@@ -67,6 +67,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [leaving-slow-servers](leaving-slow-servers.md) | when a client leaves a slow server by itself |
 | [routing](routing.md) | places, the shard map, and headsets that follow advice |
 | [watching](watching.md), [watching-places](watching-places.md) | watches as repeated reads; one watch for a whole place |
+| [naming-spaces](naming-spaces.md) | how tokens, clients, Redis, HTTP and backups name a space, and keep text from leaving one |
 | [redis](redis.md) | pipelines, commands that need the old value, and notifications |
 | [refusing](refusing.md) | what HTTP and Redis refuse, since they can't honour it |
 | [client-cost](client-cost.md) | attempts to make the Go client cheaper |

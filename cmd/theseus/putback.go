@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 func init() {
@@ -41,10 +42,19 @@ The exit status is 2 if no value is saved, as when the object was absent before.
 var shellSafe = strings.NewReplacer("%2F", "/", "+", "%20", "~", "%7E")
 
 // putBackCommand needs no quotes in any shell, and can name an object that has any bytes.
-func putBackCommand(name, version string) string {
+func putBackCommand(qualified, version string) string {
+	in, name := space.Split(qualified)
 	encoded := shellSafe.Replace(url.QueryEscape(name))
 	if rest, flag := strings.CutPrefix(encoded, "-"); flag {
 		encoded = "%2D" + rest
 	}
-	return "theseus put-back " + encoded + " " + version
+	return "theseus put-back " + encoded + " " + version + spaceFlag(in)
+}
+
+// spaceFlag is what a command needs at its end to work in a space.
+func spaceFlag(name string) string {
+	if name == "" {
+		return ""
+	}
+	return " --space " + name
 }

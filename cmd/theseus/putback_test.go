@@ -4,6 +4,8 @@ import (
 	"net/url"
 	"regexp"
 	"testing"
+
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 func TestAnyNameSurvivesAShell(t *testing.T) {
@@ -16,5 +18,11 @@ func TestAnyNameSurvivesAShell(t *testing.T) {
 		} else if got, err := url.PathUnescape(match[1]); got != name {
 			t.Errorf("%q comes back as %q, %v", name, got, err)
 		}
+	}
+}
+
+func TestPuttingBackInASpace(t *testing.T) {
+	if got := putBackCommand(space.Qualify("paris", "a b"), "00"); got != "theseus put-back a%20b 00 --space paris" {
+		t.Error(got)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // damage names what the servers can't read.
@@ -18,6 +19,7 @@ type damage struct {
 }
 
 type unreadableObject struct {
+	Space   string `json:"space,omitempty"`
 	Name    string `json:"name"`
 	Version string `json:"version"`
 	PutBack string `json:"put_back"` // a command
@@ -47,16 +49,17 @@ func surveyDamage(ctx context.Context, r *remote, c *client.Client, s client.Sta
 			d.unasked += fmt.Sprintf("Server %s has not named what it can't read: %v.\n", row.ID, err)
 		}
 		for _, o := range u.Objects {
-			d.Objects = append(d.Objects, unreadableObject{string(o.Name), o.Version, putBackCommand(string(o.Name), o.Version)})
+			in, name := space.Split(string(o.Name))
+			d.Objects = append(d.Objects, unreadableObject{in, name, o.Version, putBackCommand(string(o.Name), o.Version)})
 		}
 		for _, folder := range u.Disks {
 			d.Disks = append(d.Disks, unreadableDisk{row.ID, folder})
 		}
 	}
 	slices.SortFunc(d.Objects, func(a, b unreadableObject) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Version, a.Version))
+		return cmp.Or(cmp.Compare(a.Space, b.Space), cmp.Compare(a.Name, b.Name), cmp.Compare(b.Version, a.Version))
 	})
-	d.Objects = slices.CompactFunc(d.Objects, func(a, b unreadableObject) bool { return a.Name == b.Name })
+	d.Objects = slices.CompactFunc(d.Objects, func(a, b unreadableObject) bool { return a.Space == b.Space && a.Name == b.Name })
 	return d
 }
 

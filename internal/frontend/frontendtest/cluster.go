@@ -1,6 +1,7 @@
 package frontendtest
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -107,7 +108,7 @@ func (c *Cluster) Hold(holders ...*Server) {
 	for _, s := range holders {
 		m.Holders = append(m.Holders, []*api.Member{&s.Member})
 	}
-	m.Spaces = space.NewTable(api.Space{Shards: len(m.Holders)})
+	m.Spaces = cmp.Or(c.spaces.Load(), space.NewTable(api.Space{Shards: len(m.Holders)}))
 	c.shardMap.Store(m)
 }
 
