@@ -45,6 +45,14 @@ func KeepTTL() WriteOption { return WriteOption{keepTTL: true} }
 
 // withOptions completes and checks a request.
 func withOptions(req api.Request, opts []WriteOption) (api.Request, error) {
+	req, err := applyOptions(req, opts)
+	if err != nil {
+		return req, err
+	}
+	return req, req.Validate()
+}
+
+func applyOptions(req api.Request, opts []WriteOption) (api.Request, error) {
 	for _, opt := range opts {
 		switch {
 		case opt.condition != api.Always && req.If != api.Always:
@@ -59,7 +67,7 @@ func withOptions(req api.Request, opts []WriteOption) (api.Request, error) {
 			req.KeepTTL = true
 		}
 	}
-	return req, req.Validate()
+	return req, nil
 }
 
 // ConditionError is the error of a write whose condition did not hold. It has the

@@ -65,6 +65,14 @@ type Receipt struct {
 	Reset  bool   // a Replay's transactions are no longer known, so take a new snapshot
 }
 
+// Bytes is the size of the Objects' names and values.
+func (r *Receipt) Bytes() (n int) {
+	for _, o := range r.Objects {
+		n += len(o.Name) + len(o.Value)
+	}
+	return n
+}
+
 // Object is one version of an object, or its delete.
 type Object struct {
 	Name    string // qualified

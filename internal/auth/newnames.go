@@ -56,17 +56,25 @@ func (p *Pass) noteName(name string, isNew bool) error {
 func (g guarded) writeIfAllowed(req api.Request, done func(api.Result)) {
 	deadline := time.Now().Add(cmp.Or(req.Timeout, api.DefaultTimeout))
 	req.Value = bytes.Clone(req.Value)
-	g.all.Do(api.Request{Op: api.Get, Name: req.Name, Timeout: req.Timeout}, func(found api.Result) {
+	g.admitName(req.Name, req.Timeout, func(err error) { g.doUnless(err, req, deadline, done) })
+}
+
+func (g guarded) admitName(name string, timeout time.Duration, done func(error)) {
+	g.all.Do(api.Request{Op: api.Get, Name: name, Timeout: timeout}, func(found api.Result) {
 		g.pass.chargeBytes(len(found.Value))
 		err := found.Err
 		if err == nil || errors.Is(err, api.ErrNotFound) {
-			err = g.pass.noteName(req.Name, err != nil)
+			err = g.pass.noteName(name, err != nil)
 		}
-		if err != nil {
-			done(api.Result{Err: err})
-			return
-		}
-		req.Timeout = max(time.Until(deadline), time.Millisecond)
-		g.all.Do(req, done)
+		done(err)
 	})
+}
+
+func (g guarded) doUnless(refusal error, req api.Request, deadline time.Time, done func(api.Result)) {
+	if refusal != nil {
+		done(api.Result{Err: refusal})
+		return
+	}
+	req.Timeout = max(time.Until(deadline), time.Millisecond)
+	g.all.Do(req, done)
 }

@@ -33,7 +33,7 @@ type guarded struct {
 }
 
 func (g guarded) Do(req api.Request, done func(api.Result)) {
-	if req.Op != api.Get && g.caller.Gone() {
+	if !req.Op.Reads() && g.caller.Gone() {
 		done(api.Result{Err: ErrAbandoned})
 		return
 	}

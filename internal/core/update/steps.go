@@ -62,6 +62,9 @@ func (s *sequencer) transact(req request, now uint64) (res Result, decided bool)
 	if res, recorded := s.onRecord(u, verdict, now); recorded {
 		return res, true
 	}
+	if verdict == TooLarge { // which says nothing of the step's object
+		return u.failure(step, tombstone(register.Tag{}), verdict), true
+	}
 	if verdict != Applied {
 		return u.failure(step, l.known[req.steps[step].Name].Version, verdict), true
 	}

@@ -155,6 +155,7 @@ func (w *world) overwriteLost() {
 		} else {
 			w.runFor(later)
 		}
+		w.overruleLostProposals()
 		for _, o := range append(w.counters, w.forged) {
 			if w.recordLost = false; o != nil && w.lostOpenProposal(o) {
 				w.mark("overwritten for a lost record")

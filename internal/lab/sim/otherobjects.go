@@ -30,6 +30,7 @@ func (w *world) counter(name string) *counter {
 }
 
 func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint64 {
+	p.w.notePlacePut(p, name, v)
 	if o := p.w.counter(name); o != nil && !p.dead {
 		seen := p.w.sight(o, v)
 		if seen.stored && seen.expires != v.Value.Expires && !v.Value.Damaged {
@@ -46,6 +47,11 @@ func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint
 }
 
 func (p *process) removeOther(s quorum.Shard, name string) uint64 {
+	if p.w.placeOf(name) != nil && !p.orphan[s] {
+		if v := p.readOther(name, p.unsynced); v.Value.Deleted {
+			p.droppedOthers[name] = v.Tag
+		}
+	}
 	if o := p.w.counter(name); o != nil && !p.dead {
 		v := p.readOther(name, p.unsynced)
 		if o.collected.Less(v.Tag) && !(p.orphan[s] && p.w.neverLands(s, name, v.Tag, o.told)) {

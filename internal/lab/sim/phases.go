@@ -34,7 +34,11 @@ func (w *world) storm() {
 	}
 	w.startIndexers()
 	w.startForger()
+<<<<<<< HEAD
 	w.startCreators()
+=======
+	w.startTraders()
+>>>>>>> c7687349 (Simulate a bank in sequenced places)
 	w.repeat(w.mix.FaultGap, w.strike)
 	w.repeat(100*ms, w.control)
 	w.repeat(w.mix.HandoverGap/time.Duration(w.mix.Replicas), func(p *process) { w.provokeHandover(p, oneOf(w.dice, w.objects...).shard) })
@@ -91,6 +95,7 @@ func (w *world) healMajorities() {
 	w.overwriteLost()
 	w.callEverywhere(opWrite, opRead, opScan)
 	w.updateEverywhere()
+	w.tradeEverywhere()
 	w.useForgedObject()
 	w.indexEverywhere()
 }
@@ -187,6 +192,7 @@ func (w *world) healAll() {
 	w.await(settleLimit, w.differentDigestKeys)
 	w.grain = 100 * ms
 	w.callEverywhere(opRead)
+	w.auditEverywhere()
 	w.await(handoverLimit, w.overdueExpiry)
 	w.grain = 500 * ms
 	w.awaitQuiet()

@@ -39,6 +39,9 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	}
 	w.logf(nil, "seed %d: %+v", seed, w.mix)
 	err := w.try(func() {
+		if hasBank(seed) {
+			w.createBank()
+		}
 		if w.createCounters(); hasClusterClock(seed) {
 			w.drawWallClocks()
 		}

@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -151,16 +150,13 @@ func (w *world) newCounterCall(o *counter, op counterOp) *counterCall {
 
 // attempt gives the call to some server. The first attempt takes the ID's time from that server's clock.
 func (w *world) attempt(c *counterCall, timeout time.Duration) {
-	procs := slices.DeleteFunc(w.running(), func(p *process) bool { return p.paused() || !w.stormy && (p.draining || !p.node.Ready()) })
-	w.atOneOf(procs, func(p *process) { w.attemptAt(p, c, timeout) })
+	w.atAServer(func(p *process) { w.attemptAt(p, c, timeout) })
 }
 
 func (w *world) attemptAt(p *process, c *counterCall, timeout time.Duration) {
 	req := c.req
 	if u := req.Update; u != nil && u.ID.Time == 0 && u.ID.Boot != 0 {
-		if u.ID.Time = p.Time(); !p.TimeConfirmed() && p.keeper == nil { // a real client's id waits for a confirmed clock to reach it
-			u.ID.Time = w.trueTime()
-		}
+		u.ID.Time = w.clientTime(p)
 	}
 	req.Timeout = timeout
 	c.open++

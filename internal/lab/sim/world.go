@@ -53,6 +53,7 @@ type world struct {
 	clients
 	updaters
 	forger
+	bank
 	falseLosses
 	wallClocks
 	indexers       []*indexer

@@ -59,6 +59,16 @@ const (
 	// Answered many times under its id, with CODE_OK and `entries`: first the whole state,
 	// then changes. Any other code ends the watch, and so does OP_UNWATCH.
 	Op_OP_WATCH_PLACE Op = 12
+	// The next four need a space with transactions, and are answered with a `receipt`.
+	// Applies all the `steps` or none, and is retried and withdrawn as an update is. `name` is that of the first step.
+	// If one fails, the answer is that step's. Otherwise it has the version of all that was written.
+	Op_OP_COMMIT Op = 13
+	// Reads the objects that the `steps` name, at one moment. `name` is that of the first.
+	Op_OP_SNAPSHOT Op = 14
+	// Reads a page of a `range`, at one moment.
+	Op_OP_READ_PAGE Op = 15
+	// The transactions in a `range` since a moment. It waits a little if there are none.
+	Op_OP_REPLAY Op = 16
 	// Answers the oldest Response.wants_ack that has had no answer. Not answered.
 	Op_OP_ACK Op = 20
 )
@@ -79,6 +89,10 @@ var (
 		10: "OP_AUTH",
 		11: "OP_UPDATE",
 		12: "OP_WATCH_PLACE",
+		13: "OP_COMMIT",
+		14: "OP_SNAPSHOT",
+		15: "OP_READ_PAGE",
+		16: "OP_REPLAY",
 		20: "OP_ACK",
 	}
 	Op_value = map[string]int32{
@@ -95,6 +109,10 @@ var (
 		"OP_AUTH":        10,
 		"OP_UPDATE":      11,
 		"OP_WATCH_PLACE": 12,
+		"OP_COMMIT":      13,
+		"OP_SNAPSHOT":    14,
+		"OP_READ_PAGE":   15,
+		"OP_REPLAY":      16,
 		"OP_ACK":         20,
 	}
 )
@@ -221,6 +239,10 @@ const (
 	Action_ACTION_ADD Action = 3
 	// Sets or removes the expiry, and keeps the value. Its condition fails if the object is absent.
 	Action_ACTION_EXPIRE Action = 4
+	// Only in a Step: changes nothing.
+	Action_ACTION_CHECK Action = 5
+	// Only in a Step: adds 1, and puts the step's value under `entries` followed by the total in 19 digits.
+	Action_ACTION_APPEND Action = 6
 )
 
 // Enum value maps for Action.
@@ -231,6 +253,8 @@ var (
 		2: "ACTION_DELETE",
 		3: "ACTION_ADD",
 		4: "ACTION_EXPIRE",
+		5: "ACTION_CHECK",
+		6: "ACTION_APPEND",
 	}
 	Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -238,6 +262,8 @@ var (
 		"ACTION_DELETE":      2,
 		"ACTION_ADD":         3,
 		"ACTION_EXPIRE":      4,
+		"ACTION_CHECK":       5,
+		"ACTION_APPEND":      6,
 	}
 )
 
@@ -343,6 +369,8 @@ type Request struct {
 	// WATCH_PLACE: a random seed, and then a digest of each name and version that the client holds. Each has eight bytes.
 	Held   []byte  `protobuf:"bytes,40,opt,name=held,proto3" json:"held,omitempty"`
 	Update *Update `protobuf:"bytes,30,opt,name=update,proto3" json:"update,omitempty"`
+	Steps  []*Step `protobuf:"bytes,70,rep,name=steps,proto3" json:"steps,omitempty"`
+	Range  *Range  `protobuf:"bytes,71,opt,name=range,proto3" json:"range,omitempty"`
 	// PUT and DELETE: makes the write safe to send again. Only for a server that gives its clock.
 	Retry         *Retry `protobuf:"bytes,12,opt,name=retry,proto3" json:"retry,omitempty"`
 	Value         []byte `protobuf:"bytes,15,opt,name=value,proto3" json:"value,omitempty"`
@@ -453,6 +481,20 @@ func (x *Request) GetHeld() []byte {
 func (x *Request) GetUpdate() *Update {
 	if x != nil {
 		return x.Update
+	}
+	return nil
+}
+
+func (x *Request) GetSteps() []*Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Request) GetRange() *Range {
+	if x != nil {
+		return x.Range
 	}
 	return nil
 }
@@ -718,6 +760,270 @@ func (x *Update) GetExpiresBy() uint64 {
 	return 0
 }
 
+// Step is one part of a transaction. Each sees what those before it did. All the names have the same {tag}.
+type Step struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Update *Update                `protobuf:"bytes,2,opt,name=update,proto3" json:"update,omitempty"`
+	Value  []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Sum    uint32                 `protobuf:"fixed32,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	// For ACTION_APPEND. If `keep` is positive, the entry that is so many before the new one is deleted.
+	Entries       []byte `protobuf:"bytes,5,opt,name=entries,proto3" json:"entries,omitempty"`
+	Keep          int64  `protobuf:"varint,6,opt,name=keep,proto3" json:"keep,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step) Reset() {
+	*x = Step{}
+	mi := &file_client_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step) ProtoMessage() {}
+
+func (x *Step) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Step) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Step) GetUpdate() *Update {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+func (x *Step) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Step) GetSum() uint32 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *Step) GetEntries() []byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Step) GetKeep() int64 {
+	if x != nil {
+		return x.Keep
+	}
+	return 0
+}
+
+// Range is the names that start with `prefix`, in the place of the request's `name`.
+type Range struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// READ_PAGE: from the receipt of the page before, or empty.
+	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// REPLAY: the moment in a receipt, from any server.
+	Era      uint64 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
+	Revision uint64 `protobuf:"fixed64,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// REPLAY: if set, wait for nothing beyond this revision.
+	Until         uint64 `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Range) Reset() {
+	*x = Range{}
+	mi := &file_client_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Range) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Range) ProtoMessage() {}
+
+func (x *Range) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Range.ProtoReflect.Descriptor instead.
+func (*Range) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Range) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *Range) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *Range) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Range) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Range) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+type Receipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// COMMIT: of its adds and appends, in order.
+	Totals []int64 `protobuf:"zigzag64,1,rep,packed,name=totals,proto3" json:"totals,omitempty"`
+	// COMMIT: the index of the step that failed.
+	Failed uint32 `protobuf:"varint,2,opt,name=failed,proto3" json:"failed,omitempty"`
+	// SNAPSHOT and READ_PAGE: those that exist, by name. REPLAY: the changes in order. One transaction's have the same version.
+	Objects []*Entry `protobuf:"bytes,3,rep,name=objects,proto3" json:"objects,omitempty"`
+	// The moment that those lead up to.
+	Era      uint64 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
+	Revision uint64 `protobuf:"fixed64,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	// READ_PAGE: empty after the last page.
+	After []byte `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
+	// REPLAY: those transactions are no longer known. Read the pages again.
+	StartOver     bool `protobuf:"varint,7,opt,name=start_over,json=startOver,proto3" json:"start_over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_client_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Receipt) GetTotals() []int64 {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+func (x *Receipt) GetFailed() uint32 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *Receipt) GetObjects() []*Entry {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *Receipt) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Receipt) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Receipt) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *Receipt) GetStartOver() bool {
+	if x != nil {
+		return x.StartOver
+	}
+	return false
+}
+
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1.
@@ -750,7 +1056,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +1068,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +1081,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hello) GetVersion() uint32 {
@@ -910,6 +1216,7 @@ type Response struct {
 	ShardMap *ShardMap `protobuf:"bytes,20,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
 	// WATCH_PLACE. A frame names an object at most once.
 	Entries []*Entry `protobuf:"bytes,40,rep,name=entries,proto3" json:"entries,omitempty"`
+	Receipt *Receipt `protobuf:"bytes,70,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// WATCH_PLACE: the first state, or a batch that is `whole`, goes on in the next frame.
 	More bool `protobuf:"varint,41,opt,name=more,proto3" json:"more,omitempty"`
 	// WATCH_PLACE: show all of this batch, or none of it.
@@ -931,7 +1238,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1250,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1263,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1134,6 +1441,13 @@ func (x *Response) GetEntries() []*Entry {
 	return nil
 }
 
+func (x *Response) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 func (x *Response) GetMore() bool {
 	if x != nil {
 		return x.More
@@ -1202,14 +1516,16 @@ type Entry struct {
 	Deleted bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Value   []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	// Unless it is 0, it stands for the name in this watch's later `packed` entries.
-	Number        uint32 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint32 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	// In a Receipt: as in a Response.
+	TtlMs         uint64 `protobuf:"varint,70,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1537,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1550,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entry) GetName() []byte {
@@ -1279,6 +1595,13 @@ func (x *Entry) GetNumber() uint32 {
 	return 0
 }
 
+func (x *Entry) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
 // Advice tells a client where to connect. It is sent again whenever it changes.
 type Advice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1304,7 +1627,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1639,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1652,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Advice) GetCluster() string {
@@ -1397,7 +1720,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1732,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1745,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -1465,7 +1788,7 @@ type Space struct {
 
 func (x *Space) Reset() {
 	*x = Space{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1800,7 @@ func (x *Space) String() string {
 func (*Space) ProtoMessage() {}
 
 func (x *Space) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1813,7 @@ func (x *Space) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Space.ProtoReflect.Descriptor instead.
 func (*Space) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Space) GetName() string {
@@ -1524,7 +1847,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1859,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1872,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Route) GetServer() *Server {
@@ -1580,7 +1903,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1915,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1928,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Server) GetId() string {
@@ -1640,7 +1963,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\x0etheseus.client\"\xfa\x02\n" +
+	"\fclient.proto\x12\x0etheseus.client\"\xd3\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x12.theseus.client.OpR\x02op\x12\x12\n" +
@@ -1653,7 +1976,9 @@ const file_client_proto_rawDesc = "" +
 	"\x06cursor\x18\b \x01(\fR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\t \x01(\rR\x05limit\x12\x12\n" +
 	"\x04held\x18( \x01(\fR\x04held\x12.\n" +
-	"\x06update\x18\x1e \x01(\v2\x16.theseus.client.UpdateR\x06update\x12+\n" +
+	"\x06update\x18\x1e \x01(\v2\x16.theseus.client.UpdateR\x06update\x12*\n" +
+	"\x05steps\x18F \x03(\v2\x14.theseus.client.StepR\x05steps\x12+\n" +
+	"\x05range\x18G \x01(\v2\x15.theseus.client.RangeR\x05range\x12+\n" +
 	"\x05retry\x18\f \x01(\v2\x15.theseus.client.RetryR\x05retry\x12\x14\n" +
 	"\x05value\x18\x0f \x01(\fR\x05value\"\xfc\x01\n" +
 	"\x05Retry\x12\x0e\n" +
@@ -1681,7 +2006,29 @@ const file_client_proto_rawDesc = "" +
 	"\x06lowest\x18\a \x01(\x12R\x06lowest\x12\x18\n" +
 	"\ahighest\x18\b \x01(\x12R\ahighest\x12\x1d\n" +
 	"\n" +
-	"expires_by\x18\t \x01(\x06R\texpiresBy\"\xc4\x02\n" +
+	"expires_by\x18\t \x01(\x06R\texpiresBy\"\xa0\x01\n" +
+	"\x04Step\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12.\n" +
+	"\x06update\x18\x02 \x01(\v2\x16.theseus.client.UpdateR\x06update\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x10\n" +
+	"\x03sum\x18\x04 \x01(\aR\x03sum\x12\x18\n" +
+	"\aentries\x18\x05 \x01(\fR\aentries\x12\x12\n" +
+	"\x04keep\x18\x06 \x01(\x03R\x04keep\"y\n" +
+	"\x05Range\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12\x10\n" +
+	"\x03era\x18\x03 \x01(\x04R\x03era\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x06R\brevision\x12\x14\n" +
+	"\x05until\x18\x05 \x01(\x06R\x05until\"\xcd\x01\n" +
+	"\aReceipt\x12\x16\n" +
+	"\x06totals\x18\x01 \x03(\x12R\x06totals\x12\x16\n" +
+	"\x06failed\x18\x02 \x01(\rR\x06failed\x12/\n" +
+	"\aobjects\x18\x03 \x03(\v2\x15.theseus.client.EntryR\aobjects\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x06R\brevision\x12\x14\n" +
+	"\x05after\x18\x06 \x01(\fR\x05after\x12\x1d\n" +
+	"\n" +
+	"start_over\x18\a \x01(\bR\tstartOver\"\xc4\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x16\n" +
@@ -1693,7 +2040,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06cookie\x18\x15 \x01(\fR\x06cookie\x12\x1b\n" +
 	"\tshard_map\x18\x16 \x01(\bR\bshardMap\x12!\n" +
 	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\x12!\n" +
-	"\fpaced_events\x18( \x01(\bR\vpacedEvents\"\xaf\a\n" +
+	"\fpaced_events\x18( \x01(\bR\vpacedEvents\"\xe2\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -1722,7 +2069,8 @@ const file_client_proto_rawDesc = "" +
 	"\x04void\x18  \x01(\bR\x04void\x12\x1b\n" +
 	"\tnot_ready\x18! \x01(\bR\bnotReady\x125\n" +
 	"\tshard_map\x18\x14 \x01(\v2\x18.theseus.client.ShardMapR\bshardMap\x12/\n" +
-	"\aentries\x18( \x03(\v2\x15.theseus.client.EntryR\aentries\x12\x12\n" +
+	"\aentries\x18( \x03(\v2\x15.theseus.client.EntryR\aentries\x121\n" +
+	"\areceipt\x18F \x01(\v2\x17.theseus.client.ReceiptR\areceipt\x12\x12\n" +
 	"\x04more\x18) \x01(\bR\x04more\x12\x14\n" +
 	"\x05whole\x18* \x01(\bR\x05whole\x12\x12\n" +
 	"\x04kept\x18+ \x01(\fR\x04kept\x12\x16\n" +
@@ -1730,14 +2078,15 @@ const file_client_proto_rawDesc = "" +
 	"\x04part\x18- \x01(\fR\x04part\x12\x1b\n" +
 	"\tlast_part\x18. \x01(\bR\blastPart\x12\x1b\n" +
 	"\twants_ack\x18/ \x01(\bR\bwantsAck\x12\x14\n" +
-	"\x05value\x18\x0f \x01(\fR\x05value\"\x8f\x01\n" +
+	"\x05value\x18\x0f \x01(\fR\x05value\"\xa6\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\aR\x03sum\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x16\n" +
-	"\x06number\x18\x06 \x01(\rR\x06number\"\xe2\x01\n" +
+	"\x06number\x18\x06 \x01(\rR\x06number\x12\x15\n" +
+	"\x06ttl_ms\x18F \x01(\x04R\x05ttlMs\"\xe2\x01\n" +
 	"\x06Advice\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12.\n" +
 	"\x06server\x18\x02 \x01(\v2\x16.theseus.client.ServerR\x06server\x120\n" +
@@ -1762,7 +2111,7 @@ const file_client_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04http\x18\x04 \x01(\tR\x04http*\xcf\x01\n" +
+	"\x04http\x18\x04 \x01(\tR\x04http*\x90\x02\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_HELLO\x10\x01\x12\v\n" +
@@ -1780,7 +2129,11 @@ const file_client_proto_rawDesc = "" +
 	"\aOP_AUTH\x10\n" +
 	"\x12\r\n" +
 	"\tOP_UPDATE\x10\v\x12\x12\n" +
-	"\x0eOP_WATCH_PLACE\x10\f\x12\n" +
+	"\x0eOP_WATCH_PLACE\x10\f\x12\r\n" +
+	"\tOP_COMMIT\x10\r\x12\x0f\n" +
+	"\vOP_SNAPSHOT\x10\x0e\x12\x10\n" +
+	"\fOP_READ_PAGE\x10\x0f\x12\r\n" +
+	"\tOP_REPLAY\x10\x10\x12\n" +
 	"\n" +
 	"\x06OP_ACK\x10\x14*\xe5\x01\n" +
 	"\x04Code\x12\v\n" +
@@ -1795,7 +2148,7 @@ const file_client_proto_rawDesc = "" +
 	"\x15CODE_CONDITION_FAILED\x10\b\x12\x15\n" +
 	"\x11CODE_NOT_A_NUMBER\x10\t\x12\x11\n" +
 	"\rCODE_OVERFLOW\x10\n" +
-	"*f\n" +
+	"*\x8b\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1803,7 +2156,9 @@ const file_client_proto_rawDesc = "" +
 	"\rACTION_DELETE\x10\x02\x12\x0e\n" +
 	"\n" +
 	"ACTION_ADD\x10\x03\x12\x11\n" +
-	"\rACTION_EXPIRE\x10\x04*c\n" +
+	"\rACTION_EXPIRE\x10\x04\x12\x10\n" +
+	"\fACTION_CHECK\x10\x05\x12\x11\n" +
+	"\rACTION_APPEND\x10\x06*c\n" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x15\n" +
 	"\x11CONDITION_VERSION\x10\x01\x12\x14\n" +
@@ -1823,7 +2178,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_client_proto_goTypes = []any{
 	(Op)(0),          // 0: theseus.client.Op
 	(Code)(0),        // 1: theseus.client.Code
@@ -1832,36 +2187,44 @@ var file_client_proto_goTypes = []any{
 	(*Request)(nil),  // 4: theseus.client.Request
 	(*Retry)(nil),    // 5: theseus.client.Retry
 	(*Update)(nil),   // 6: theseus.client.Update
-	(*Hello)(nil),    // 7: theseus.client.Hello
-	(*Response)(nil), // 8: theseus.client.Response
-	(*Entry)(nil),    // 9: theseus.client.Entry
-	(*Advice)(nil),   // 10: theseus.client.Advice
-	(*ShardMap)(nil), // 11: theseus.client.ShardMap
-	(*Space)(nil),    // 12: theseus.client.Space
-	(*Route)(nil),    // 13: theseus.client.Route
-	(*Server)(nil),   // 14: theseus.client.Server
+	(*Step)(nil),     // 7: theseus.client.Step
+	(*Range)(nil),    // 8: theseus.client.Range
+	(*Receipt)(nil),  // 9: theseus.client.Receipt
+	(*Hello)(nil),    // 10: theseus.client.Hello
+	(*Response)(nil), // 11: theseus.client.Response
+	(*Entry)(nil),    // 12: theseus.client.Entry
+	(*Advice)(nil),   // 13: theseus.client.Advice
+	(*ShardMap)(nil), // 14: theseus.client.ShardMap
+	(*Space)(nil),    // 15: theseus.client.Space
+	(*Route)(nil),    // 16: theseus.client.Route
+	(*Server)(nil),   // 17: theseus.client.Server
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: theseus.client.Request.op:type_name -> theseus.client.Op
-	7,  // 1: theseus.client.Request.hello:type_name -> theseus.client.Hello
+	10, // 1: theseus.client.Request.hello:type_name -> theseus.client.Hello
 	6,  // 2: theseus.client.Request.update:type_name -> theseus.client.Update
-	5,  // 3: theseus.client.Request.retry:type_name -> theseus.client.Retry
-	2,  // 4: theseus.client.Update.action:type_name -> theseus.client.Action
-	3,  // 5: theseus.client.Update.condition:type_name -> theseus.client.Condition
-	1,  // 6: theseus.client.Response.code:type_name -> theseus.client.Code
-	10, // 7: theseus.client.Response.advice:type_name -> theseus.client.Advice
-	11, // 8: theseus.client.Response.shard_map:type_name -> theseus.client.ShardMap
-	9,  // 9: theseus.client.Response.entries:type_name -> theseus.client.Entry
-	14, // 10: theseus.client.Advice.server:type_name -> theseus.client.Server
-	14, // 11: theseus.client.Advice.servers:type_name -> theseus.client.Server
-	13, // 12: theseus.client.ShardMap.routes:type_name -> theseus.client.Route
-	12, // 13: theseus.client.ShardMap.spaces:type_name -> theseus.client.Space
-	14, // 14: theseus.client.Route.server:type_name -> theseus.client.Server
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 3: theseus.client.Request.steps:type_name -> theseus.client.Step
+	8,  // 4: theseus.client.Request.range:type_name -> theseus.client.Range
+	5,  // 5: theseus.client.Request.retry:type_name -> theseus.client.Retry
+	2,  // 6: theseus.client.Update.action:type_name -> theseus.client.Action
+	3,  // 7: theseus.client.Update.condition:type_name -> theseus.client.Condition
+	6,  // 8: theseus.client.Step.update:type_name -> theseus.client.Update
+	12, // 9: theseus.client.Receipt.objects:type_name -> theseus.client.Entry
+	1,  // 10: theseus.client.Response.code:type_name -> theseus.client.Code
+	13, // 11: theseus.client.Response.advice:type_name -> theseus.client.Advice
+	14, // 12: theseus.client.Response.shard_map:type_name -> theseus.client.ShardMap
+	12, // 13: theseus.client.Response.entries:type_name -> theseus.client.Entry
+	9,  // 14: theseus.client.Response.receipt:type_name -> theseus.client.Receipt
+	17, // 15: theseus.client.Advice.server:type_name -> theseus.client.Server
+	17, // 16: theseus.client.Advice.servers:type_name -> theseus.client.Server
+	16, // 17: theseus.client.ShardMap.routes:type_name -> theseus.client.Route
+	15, // 18: theseus.client.ShardMap.spaces:type_name -> theseus.client.Space
+	17, // 19: theseus.client.Route.server:type_name -> theseus.client.Server
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -1875,7 +2238,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
