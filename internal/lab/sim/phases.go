@@ -34,11 +34,8 @@ func (w *world) storm() {
 	}
 	w.startIndexers()
 	w.startForger()
-<<<<<<< HEAD
 	w.startCreators()
-=======
 	w.startTraders()
->>>>>>> c7687349 (Simulate a bank in sequenced places)
 	w.repeat(w.mix.FaultGap, w.strike)
 	w.repeat(100*ms, w.control)
 	w.repeat(w.mix.HandoverGap/time.Duration(w.mix.Replicas), func(p *process) { w.provokeHandover(p, oneOf(w.dice, w.objects...).shard) })
