@@ -138,6 +138,9 @@ type Page struct {
 	Shards int      `json:"-"`                // how many were scanned for it
 }
 
+// WithDeleted, as a listing's first cursor, has it list deleted objects too, for as long as they are on record. Its later cursors start so as well.
+const WithDeleted = "~"
+
 type scanMeterKey struct{}
 
 // WithScanMeter makes a List under ctx report the further work of each shard's scan, as so many requests.

@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -20,14 +19,10 @@ import (
 // Some seeds also have sequenced places. Each has accounts whose sum is zero, items that come and go, and
 // a log. Traders make every kind of call on them, and send each change again as the counters' clients do.
 
-func hasBank(seed uint64) bool { return seed%5 == 3 && seed%3 != 1 || AllBanks }
+// FirstBankSeed begins a range in which every seed has them, for soaks and planted bugs.
+const FirstBankSeed = 7_000_000_000
 
-// AllBanks is temporary.
-var AllBanks = os.Getenv("BANKS") != ""
-
-func (p *process) TempSequenced(s quorum.Shard) bool {
-	return len(p.w.places) > 0 && p.w.places[0].shard == s
-}
+func hasBank(seed uint64) bool { return seed%11 == 5 || seed/1e9 == FirstBankSeed/1e9 }
 
 type tradeKind int
 
@@ -83,20 +78,9 @@ func (c *trade) String() string {
 	return fmt.Sprintf("trade %d (%s %q)", c.number, tradeNames[c.kind], c.req.Name)
 }
 
-func (w *world) createBank() {
-	w.mix.Shards, w.mix.Objects = 5, 1
-	used := func(s quorum.Shard) bool {
-		return slices.ContainsFunc([]string{"k0", "u0", "u1", "f0", "f"}, func(n string) bool { return quorum.ShardOf(n, 5) == s })
-	}
-	var shard quorum.Shard
-	for used(shard) {
-		shard++
-	}
-	for i, n := 0, oneOf(w.dice, 1, 1, 2); len(w.places) < n; i++ {
-		if quorum.ShardOf(fmt.Sprint("b", i), 5) == shard {
-			w.places = append(w.places, newPlace(fmt.Sprintf("{b%d}", i), shard))
-		}
-	}
+func (w *world) drawBank() {
+	w.mix.Objects = min(w.mix.Objects, 2)
+	w.mix.Spaces = []space.Space{{Name: "bank", Shards: 1, Transactions: true}}
 	for kind := range w.tradeWeights {
 		w.tradeWeights[kind] = oneOf(w.dice, 0, 1, 1, 4)
 	}
@@ -110,9 +94,14 @@ func (w *world) createBank() {
 	}
 }
 
-func (w *world) startTraders() {
-	if len(w.places) == 0 {
-		return
+// openBank is for a space with transactions that has just been agreed.
+func (w *world) openBank(sp *space.Space) {
+	for i := range oneOf(w.dice, 1, 1, 2) {
+		o := newPlace(fmt.Sprintf("{b%d}", i), quorum.Shard(sp.First))
+		for _, name := range append(o.names(), o.prefix, o.prefix+"log") {
+			w.spaces.spaceOf[name] = sp.Name
+		}
+		w.places = append(w.places, o)
 	}
 	for range oneOf(w.dice, 2, 4, 8) {
 		w.after(w.upTo(200*ms), w.trader)
@@ -263,7 +252,7 @@ func (w *world) tradeAt(p *process, c *trade, timeout time.Duration) {
 			w.checkTrade(c, r)
 		}
 	}
-	p.run(func() {
+	p.inShard(o.shard, func() {
 		switch c.kind {
 		case auditWhole:
 			w.after(0, func() { w.readPlace(p, o, req, done) })
@@ -275,6 +264,10 @@ func (w *world) tradeAt(p *process, c *trade, timeout time.Duration) {
 			p.do(req, done)
 		}
 	})
+}
+
+func (p *process) inShard(s quorum.Shard, f func()) {
+	p.run(func() { p.withShard(s, callLimit, f) })
 }
 
 // readPlace runs an api.PlaceReader, as a watch or a backup would, and gives done what it finds as one page.
@@ -344,7 +337,7 @@ func (w *world) followPlace(o *place, prefix string, cursor feed.Cursor) {
 	}
 	w.atAServer(func(p *process) {
 		since := len(o.commits)
-		p.run(func() {
+		p.inShard(o.shard, func() {
 			p.node.DoInShard(o.shard, node.Request{Op: node.Replay, Name: prefix, Prefix: prefix, Cursor: cursor, Timeout: w.mix.Timeout}, func(r node.Reply) {
 				if w.markIf(r.Reset, "a follower must start over"); p.dead || r.Reset {
 					o.followers--

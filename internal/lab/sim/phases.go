@@ -35,7 +35,6 @@ func (w *world) storm() {
 	w.startIndexers()
 	w.startForger()
 	w.startCreators()
-	w.startTraders()
 	w.repeat(w.mix.FaultGap, w.strike)
 	w.repeat(100*ms, w.control)
 	w.repeat(w.mix.HandoverGap/time.Duration(w.mix.Replicas), func(p *process) { w.provokeHandover(p, oneOf(w.dice, w.objects...).shard) })

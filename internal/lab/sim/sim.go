@@ -34,14 +34,13 @@ type Outcome struct {
 // Run simulates one seed, and describes each step to trace unless that is nil.
 func Run(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
-	if w.mix = drawMix(w.dice); hasSpaces(seed) {
+	if w.mix = drawMix(w.dice); hasBank(seed) {
+		w.drawBank()
+	} else if hasSpaces(seed) {
 		w.drawSpaces()
 	}
 	w.logf(nil, "seed %d: %+v", seed, w.mix)
 	err := w.try(func() {
-		if hasBank(seed) {
-			w.createBank()
-		}
 		if w.createCounters(); hasClusterClock(seed) {
 			w.drawWallClocks()
 		}

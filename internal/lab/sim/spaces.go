@@ -177,6 +177,10 @@ func (w *world) checkLeaver(p *process) {
 }
 
 func (w *world) populate(sp *space.Space) {
+	if sp.Transactions {
+		w.openBank(sp)
+		return
+	}
 	for range min(2, maxObjects-len(w.objects)) {
 		w.spaces.spaceOf["k"+strconv.Itoa(len(w.objects))] = sp.Name
 		w.addObject()

@@ -2,7 +2,7 @@
 // and back into any cluster. It works as a client, and asks the servers only to keep versions from falling.
 //
 // A backup is a fuzzy dump, not a snapshot. It lists the names, and then reads each
-// object atomically, while applications go on writing.
+// object atomically, while applications go on writing. In a space with transactions, each place is a snapshot.
 //
 // Invariants:
 //   - Each object in a backup is at least as new as it was when the backup began.

@@ -1,0 +1,62 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
+)
+
+// placesAtOnce bounds the snapshots under way, each of which is in memory as a whole.
+const placesAtOnce = 16
+
+// untagged lists only the names that are places of their own, and notes the places of the rest.
+//
+// A transaction may move a place's only object to a name that the listing has passed. So the listing has the names of tombstones too.
+type untagged struct {
+	*client.Client
+	places map[string]struct{}
+}
+
+func (u untagged) ListPage(ctx context.Context, prefix, cursor string, limit int) (client.Page, error) {
+	page, err := u.ListPageWithDeleted(ctx, prefix, cmp.Or(cursor, api.WithDeleted), limit)
+	names := page.Names
+	page.Names = nil
+	for _, name := range names {
+		if quorum.HashTag(name) == "" {
+			page.Names = append(page.Names, name)
+		} else {
+			u.places[space.PlaceOf(name)] = struct{}{}
+		}
+	}
+	return page, err
+}
+
+// takePlaces is take for a space with transactions. It copies each place as it was at one moment, so that no transaction is torn.
+func (w *writer) takePlaces(ctx context.Context, c *client.Client, in, prefix string, opts Options) error {
+	others := untagged{c, map[string]struct{}{}}
+	if err := w.take(ctx, others, in, prefix, opts); err != nil {
+		return err
+	}
+	readers, reading := errgroup.WithContext(ctx)
+	readers.SetLimit(max(1, min(opts.Parallel, placesAtOnce)))
+	for place := range others.places {
+		readers.Go(func() error {
+			var objects map[string]client.Object
+			err := opts.retry(reading, func(context.Context) (err error) { // each of its requests has a time limit of its own
+				objects, err = c.SnapshotPlace(reading, place, prefix)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			return w.add(reading, in, objects)
+		})
+	}
+	return readers.Wait()
+}
