@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/wait"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // A Step is one part of a transaction. Steps are applied in order, and each sees what those before it did.
@@ -36,10 +38,20 @@ func Add(name string, delta int64, opts ...WriteOption) Step {
 	return Step{api.Step{Op: api.Add, Name: name, Delta: delta}, opts}
 }
 
+// Append is a step that adds 1 to a counter, and puts the value under EntryName(entries, total). The
+// options are a TTL for that entry, and a condition on the counter. If keep is positive, the step also deletes
+// the entry that is so many before the new one.
+func Append(counter, entries string, value []byte, keep int64, opts ...WriteOption) Step {
+	return Step{api.Step{Op: api.Append, Name: counter, Entries: entries, Keep: keep, Value: value, Sum: api.Checksum(value)}, opts}
+}
+
+// EntryName is the prefix, followed by the number in 19 digits.
+func EntryName(entries string, number int64) string { return api.EntryName(entries, number) }
+
 // Committed is the result of a transaction.
 type Committed struct {
 	Version Version // of every object that it wrote
-	Totals  []int64 // of its adds, in order
+	Totals  []int64 // of its adds and appends, in order
 }
 
 // StepError is the error of a transaction that changed nothing, because one of its steps failed.
@@ -141,4 +153,19 @@ func (c *Client) SnapshotPlace(ctx context.Context, place, prefix string) (map[s
 		}
 	})
 	return objects, err
+}
+
+// ListPageWithDeleted is ListPage for a backup. It also lists the objects whose deletes are still on record,
+// and is in no order with this client's other calls.
+func (c *Client) ListPageWithDeleted(ctx context.Context, prefix, cursor string, limit int) (Page, error) {
+	inner, prefix, err := c.resolve(prefix)
+	if err != nil {
+		return Page{}, err
+	}
+	res, err := inner.do(ctx, &pb.Request{Op: pb.Op_OP_LIST, Name: []byte(prefix), Cursor: []byte(cmp.Or(cursor, api.WithDeleted)), Limit: uint32(max(limit, 0))}, false)
+	page := Page{Cursor: string(res.GetCursor())}
+	for _, name := range res.GetNames() {
+		page.Names = append(page.Names, c.plain(string(name)))
+	}
+	return page, err
 }

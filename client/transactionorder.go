@@ -32,6 +32,9 @@ func (c *Client) transact(ctx context.Context, op api.Op, steps []Step) (transac
 		if s.If, s.Match, s.TTL, s.KeepTTL = with.If, with.Match, with.TTL, with.KeepTTL; err == nil {
 			inner, s.Name, err = c.resolve(s.Name)
 		}
+		if err == nil && s.Op == api.Append {
+			_, s.Entries, err = c.resolve(s.Entries)
+		}
 		if err != nil {
 			return transacted{}, fmt.Errorf("step %d: %w", i, err)
 		}

@@ -139,7 +139,7 @@ type Page struct {
 }
 
 // WithDeleted, as a listing's first cursor, has it list deleted objects too, for as long as they are on record. Its later cursors start so as well.
-const WithDeleted = "~"
+const WithDeleted = "!"
 
 type scanMeterKey struct{}
 

@@ -45,6 +45,8 @@ func (s *Server) askPlace(qualified string, timeout time.Duration, done func(api
 			done(api.Hints{Err: err})
 		} else if shard, ok := quorum.ShardingOf(sp).OfPrefix(prefix); !ok {
 			done(api.Hints{Err: errNoPlace})
+		} else if sp.Transactions {
+			done(api.Hints{Sequenced: true})
 		} else {
 			ask(shard, prefix, func(r node.Reply) { done(hintsOf(in, r, host{s}.Time())) })
 		}

@@ -46,7 +46,13 @@ func (p *place) billed(sponsor *auth.Pass, pageFor time.Duration, price func([]a
 	return func(h api.Hints) {
 		sponsor.ChargePlace(price(h.Hints))
 		release()
-		p.inbox.post(func() { then(h) })
+		p.inbox.post(func() {
+			if !h.Sequenced {
+				then(h)
+			} else if p.sequence == nil {
+				p.sequence = &sequence{place: p}
+			}
+		})
 	}
 }
 

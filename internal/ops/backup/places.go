@@ -1,13 +1,11 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/theseus-mem/theseus/client"
-	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
@@ -24,7 +22,7 @@ type untagged struct {
 }
 
 func (u untagged) ListPage(ctx context.Context, prefix, cursor string, limit int) (client.Page, error) {
-	page, err := u.ListPageWithDeleted(ctx, prefix, cmp.Or(cursor, api.WithDeleted), limit)
+	page, err := u.ListPageWithDeleted(ctx, prefix, cursor, limit)
 	names := page.Names
 	page.Names = nil
 	for _, name := range names {

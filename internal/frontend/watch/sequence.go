@@ -1,0 +1,185 @@
+package watch
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// sequence keeps the mirror of a place in a space with transactions. It takes the place of hints, reads and checks:
+// it takes a snapshot, and then replays the transactions that follow.
+//
+// Invariant: between two turns of the loop, the mirror is the place as it was at cursor. So whatever is published is whole.
+type sequence struct {
+	*place
+	at     api.Cursor // zero while a snapshot is needed
+	asking *int       // stands for the snapshot or the replay that is under way
+	askAt  time.Time
+
+	// A new watcher needs a state from after it came. Any snapshot shows how far the mirror must get for that.
+	probing    bool
+	goal       api.Cursor
+	goalPasses moment
+
+	buried []*item // deleted, and to be forgotten once that has been published
+}
+
+// keepUp is a step of the place's loop.
+func (s *sequence) keepUp(now time.Time) time.Time {
+	s.forgetDeleted()
+	if now.Before(s.askAt) {
+		return s.askAt
+	}
+	if s.at != (api.Cursor{}) && !s.probing && s.goalPasses == 0 && s.crowd.newestWaiting() > s.passed {
+		s.probe()
+	}
+	if s.asking != nil {
+		return time.Time{}
+	}
+	sponsor, found := s.crowd.sponsor(s.at == api.Cursor{})
+	if !found {
+		return now.Add(timing.Tick)
+	}
+	if s.asking = new(int); s.at == (api.Cursor{}) {
+		s.load(sponsor)
+	} else {
+		s.replay(sponsor)
+	}
+	return time.Time{}
+}
+
+func (s *sequence) load(sponsor *auth.Pass) {
+	began, reserved := s.crowd.clock.tick(), 0
+	admit := func(state *api.PlaceState) error {
+		growth := state.Bytes - reserved
+		if reserved += growth; s.hub.bytes.Add(int64(growth)) > maxBytes && growth > 0 {
+			return errFull
+		} else if state.TooLarge() {
+			return api.ErrPlaceTooLarge
+		}
+		return nil
+	}
+	api.PlaceReader{Do: s.hub.source.Do, Name: s.prefix, Prefix: s.prefix, Timeout: timing.WatchRead, Admit: admit}.Read(func(state *api.PlaceState, err error) {
+		if s.hub.bytes.Add(int64(-reserved)); err == nil {
+			sponsor.ChargePlace(pageReads + len(state.Objects))
+		}
+		s.inbox.post(func() {
+			if s.asking = nil; !s.failed(err) {
+				s.install(state)
+				s.passed = began
+			}
+		})
+	})
+}
+
+func (s *sequence) install(state *api.PlaceState) {
+	s.crowd.dismissNeedy(errLookedAway) // an object may have come and gone since the last cursor
+	for name, it := range s.mirror.items {
+		if _, exists := state.Objects[name]; !exists && it.present() {
+			s.apply(api.Object{Name: name, Deleted: true})
+		}
+	}
+	for _, o := range state.ByName() {
+		s.apply(o)
+	}
+	s.at, s.goalPasses = state.Cursor, 0
+}
+
+func (s *sequence) apply(o api.Object) {
+	it, _ := s.mirror.note(api.Hint{Name: o.Name})
+	if it.latest == nil || !bytes.Equal(it.latest.Version, o.Version) {
+		s.mirror.replace(it, &Entry{Name: it.name, Version: o.Version, Value: o.Value, Sum: o.Sum, Deleted: o.Deleted})
+	}
+	if o.Deleted {
+		s.buried = append(s.buried, it)
+	}
+}
+
+func (s *sequence) forgetDeleted() {
+	for ; len(s.buried) > 0 && (s.buried[0].present() || !s.buried[0].changed); s.buried = s.buried[1:] {
+		if it := s.buried[0]; !it.present() && s.mirror.items[it.name] == it {
+			s.mirror.forget(it)
+		}
+	}
+}
+
+func (s *sequence) replay(sponsor *auth.Pass) {
+	asking, since := s.asking, api.Range{Prefix: s.prefix, Cursor: s.at}
+	if s.goalPasses != 0 {
+		since.Until = s.goal.Next
+	}
+	s.askAt = time.Now().Add(timing.Batch)
+	s.hub.source.Do(api.Request{Op: api.Replay, Name: s.prefix, Range: &since, Timeout: timing.WatchRead}, func(res api.Result) {
+		if res.Err == nil {
+			sponsor.ChargePlace(1 + len(res.Receipt.Objects))
+		}
+		s.inbox.post(func() {
+			if s.asking == asking {
+				s.asking = nil
+				s.replayed(res)
+			}
+		})
+	})
+}
+
+func (s *sequence) replayed(res api.Result) {
+	if s.failed(res.Err) {
+		return
+	}
+	for _, o := range res.Receipt.Objects {
+		s.apply(o)
+	}
+	if s.at = res.Receipt.Cursor; s.mirror.tooLarge() { // a Reset has no cursor
+		s.crowd.dismiss(api.ErrPlaceTooLarge)
+	}
+	s.reachGoal()
+}
+
+func (s *sequence) probe() {
+	began := s.crowd.clock.tick()
+	s.probing = true
+	req := api.Request{Op: api.Snapshot, Name: s.prefix, Steps: []api.Step{{Op: api.Get, Name: s.prefix}}, Timeout: timing.WatchRead}
+	s.hub.source.Do(req, func(res api.Result) {
+		s.inbox.post(func() {
+			if s.probing = false; s.failed(res.Err) || s.at == (api.Cursor{}) {
+				return
+			}
+			if s.goal, s.goalPasses = res.Receipt.Cursor, began; !s.reachGoal() {
+				s.asking = nil // the replay that is under way would wait for a change
+			}
+		})
+	})
+}
+
+func (s *sequence) reachGoal() bool {
+	reached := s.goalPasses != 0 && s.at.Log == s.goal.Log && s.at.Next >= s.goal.Next
+	if reached {
+		s.passed, s.goalPasses = max(s.passed, s.goalPasses), 0
+	}
+	return reached
+}
+
+// failed reports whether err is one. Watchers are sent away if failures last.
+func (s *sequence) failed(err error) bool {
+	now := time.Now()
+	switch s.failingSince = sooner(s.failingSince, now); {
+	case err == nil:
+		s.failingSince = time.Time{}
+		return false
+	case errors.Is(err, api.ErrInvalid), err == errFull:
+		s.crowd.dismiss(err)
+	case now.Sub(s.failingSince) >= timing.Stall || now.Sub(s.askAt) >= timing.Stall && s.at != (api.Cursor{}):
+		s.crowd.dismiss(unreadable(err))
+	}
+	s.askAt = now.Add(timing.Tick)
+	return true
+}
+
+func unreadable(why error) error {
+	return fmt.Errorf("%w: the place can't be read from here: %v", api.ErrUnavailable, why)
+}
