@@ -3,7 +3,7 @@ package server
 import "testing"
 
 func FuzzCursor(f *testing.F) {
-	f.Add(position{300, "plaza/ball"}.String())
+	f.Add(position{shard: 300, after: "plaza/ball"}.String())
 	f.Fuzz(func(t *testing.T, cursor string) {
 		at, err := parseCursor(cursor)
 		if err != nil {

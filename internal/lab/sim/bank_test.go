@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/core/update"
+)
+
+func playBank(t *testing.T, m mix, script func(scene, *place)) {
+	t.Helper()
+	m.Spaces = []space.Space{{Name: "bank", Shards: 1, Transactions: true}}
+	playWith(t, m, func(s scene) {
+		s.createSpaces()
+		s.runFor(time.Second)
+		script(s, s.places[0])
+	})
+}
+
+// trade makes a call at a server, which must succeed, and returns how long it took.
+func (s scene) trade(at *process, o *place, kind tradeKind) time.Duration {
+	c, began := s.newTrade(o, kind), s.now
+	s.tradeAt(at, c, 5*time.Second)
+	if s.stepUntil(func() bool { return c.open == 0 }); !c.succeeded {
+		s.failf("%v fails", c)
+	}
+	return s.now - began
+}
+
+func TestAWarmCommitAndASnapshotTakeOneRoundTrip(t *testing.T) {
+	m := plain
+	m.Regions = 3
+	playBank(t, m, func(s scene, o *place) {
+		newContest(s, [3]time.Duration{40, 80, 120})
+		s.runFor(5 * time.Second)
+		for range 10 { // so that the sequencer is in the middle, and has read every account
+			s.trade(s.machines[1].proc, o, transfer)
+		}
+		for _, idle := range []time.Duration{0, 5 * time.Second} {
+			for i, trip := range []time.Duration{40 * ms, 40 * ms, 80 * ms} {
+				for _, kind := range []tradeKind{transfer, audit, putItem, readItem} {
+					s.runFor(idle + 200*ms)
+					if took := s.trade(s.machines[i].proc, o, kind); took > trip+6*ms {
+						s.failf("after a rest of %v, a %s in region %d takes %v", idle, tradeNames[kind], i, took)
+					}
+					s.trade(s.machines[1].proc, o, transfer)
+				}
+			}
+		}
+	})
+}
+
+// recoverPlace destroys every server but one, and returns the place as it is after a recovery.
+func (s scene) recoverPlace(o *place, survivor *machine) placeState {
+	var lost quorum.Set
+	o.overruled = true // the oracle can't count the votes of one member
+	s.stop(survivor)
+	for _, m := range slices.Clone(s.machines) {
+		if m != survivor {
+			lost.Add(m.id)
+			s.replace(m, "is destroyed")
+		}
+	}
+	s.runFor(time.Second)
+	s.loses = nil
+	s.heal(survivor)
+	s.runFor(5 * time.Second)
+	s.recover(survivor.proc, lost)
+	var state placeState
+	s.readPlace(survivor.proc, o, node.Request{Name: o.prefix, Timeout: callLimit}, func(r node.Reply) {
+		state = placeState{}
+		for _, v := range r.Objects() {
+			state[v.Name] = v.Version
+		}
+	})
+	s.stepUntil(func() bool { return state != nil })
+	s.trade(survivor.proc, o, transfer)
+	return state
+}
+
+func (s scene) requireLatest(o *place, state placeState) {
+	want := maps.Clone(o.stateAfter(len(o.commits)))
+	if maps.DeleteFunc(want, func(_ string, v register.Version) bool { return v.Value.Deleted }); !maps.EqualFunc(state, want, sameVersion) {
+		s.failf("the place is recovered as %v, and not %v", state, want)
+	}
+}
+
+func loseVotesTo(m *machine, kinds ...update.Kind) func(*packet) bool {
+	return func(k *packet) bool {
+		carrier, ok := k.Body.(*register.Message)
+		if !ok || k.to != m.id {
+			return false
+		}
+		vote, ok := carrier.Payload.(*update.Message)
+		return ok && slices.Contains(kinds, vote.Kind)
+	}
+}
+
+// The survivor misses some proposals, and has accepted the last. With five copies it has not learned that that was chosen.
+func TestARecoveryFindsWholeTransactionsInTheSurvivorsProposal(t *testing.T) {
+	for _, copies := range []int{3, 5} {
+		t.Run(fmt.Sprint(copies, " copies"), func(t *testing.T) {
+			m := plain
+			m.Replicas, m.Servers = copies, copies
+			playBank(t, m, func(s scene, o *place) {
+				sequencer, survivor := s.machines[0].proc, s.machines[1]
+				s.trade(sequencer, o, transfer)
+				s.loses = loseVotesTo(survivor, update.Propose, update.Accepted)
+				for _, kind := range []tradeKind{appendEntry, transfer, swapItems} {
+					s.trade(sequencer, o, kind)
+					s.runFor(50 * ms)
+				}
+				s.loses = loseVotesTo(survivor, update.Accepted)
+				s.trade(sequencer, o, transfer)
+				s.runFor(10 * ms)
+				s.requireLatest(o, s.recoverPlace(o, survivor))
+			})
+		})
+	}
+}
+
+// A place leaves no record behind, and a follower that has waited through that needs no new snapshot.
+func TestAnIdlePlaceRetiresAndIsFollowedOn(t *testing.T) {
+	playBank(t, plain, func(s scene, o *place) {
+		s.trade(s.machines[0].proc, o, transfer)
+		follower := s.machines[1].proc
+		ask := func(req node.Request) (reply node.Reply) {
+			req.Name, req.Prefix, req.Timeout = o.prefix, o.prefix, 5*time.Second
+			follower.run(func() { follower.node.DoInShard(o.shard, req, func(r node.Reply) { reply = r }) })
+			s.stepUntil(func() bool { return reply.ID != 0 })
+			return reply
+		}
+		cursor := ask(node.Request{Op: node.SnapshotPage}).Cursor
+		follow := func() {
+			r := ask(node.Request{Op: node.Replay, Cursor: cursor})
+			if r.Status != register.OK || r.Reset {
+				s.failf("the follower must start over")
+			}
+			s.checkReplay(o, o.prefix, len(o.commits), cursor, r)
+			cursor = r.Cursor
+		}
+		s.await(settleLimit, func() string {
+			if follow(); !follower.disk.others[update.PlaceProposals+o.prefix].Tag.IsZero() {
+				return "the proposal is still on record"
+			}
+			return ""
+		})
+		follow()
+		s.trade(s.machines[2].proc, o, transfer)
+		follow()
+	})
+}
