@@ -60,7 +60,7 @@ func startBank(c testCluster) *bank {
 	b := &bank{t: c.t, outcomes: map[string]transferOutcome{}, stop: func() { cancel(); all.Wait() }}
 	for _, region := range []string{"a", "b", "c"} {
 		for _, job := range []func(context.Context, *client.Client){b.transfer, b.transfer, b.audit, b.watch} {
-			db, err := client.Dial(bounded(c.t), c.Target(), client.InRegion(region))
+			db, err := client.Dial(bounded(c.t), c.Target(), client.WithRegion(region))
 			must(c.t, err)
 			all.Go(func() {
 				defer db.Close()
@@ -197,13 +197,13 @@ func TestNoTransactionIsTornLostOrRepeated(t *testing.T) {
 			}
 			b.awaitProgress()
 			before, _ := b.progress()
-			c.operate(0, "backup", "--to", backup)
+			c.operate(0, "backup", backup)
 			b.stop()
 			acked, _ := b.progress()
 			b.checkBooks(c.pinned(c.Running()[0]), acked)
 
 			restored := start(t, cluster.Options{Shards: 2, Env: unfinished})
-			restored.operate(0, "restore", "--from", backup)
+			restored.operate(0, "restore", backup)
 			b.checkBooks(restored.pinned(restored.Running()[0]), before)
 			t.Logf("%d transfers", acked)
 		})
