@@ -27,6 +27,9 @@ But where the relay is far and the quorum near, the predecessor has always ended
 They then had no version to return, since a reader may have seen one under its real one, so they returned an empty one. `TestADeathFailsNoOperation` failed on that: one death is promised not to cost a put its version.
 Now each is retried, and ends as *void* where an inquiry would take a new tag. Nobody has read such a put, so it can have a merged put's version. A death costs up to 16 inquiries for an object instead of one, side by side.
 
+**In a space with transactions** a plain put is an update, but its client doesn't know that. So the relay gives the same answers by other means: a first attempt follows its predecessor as an update does,
+and a followed retry follows itself, which is answered from the record or is void.
+
 ## Updates
 
 A follower is applied only if its predecessor is on record as applied. The first plan refused it otherwise, and recorded nothing. But then a follower that is in doubt, and whose predecessor never came,

@@ -9,23 +9,25 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/tags"
 )
 
-// link gives a write its place in its client's chain. A follower doesn't know its predecessor's arguments, so these
+// linkOf is a write's place in its client's chain. A follower doesn't know its predecessor's arguments, so these
 // ids leave them out. Unlike a plain write's own id, they are never part of a version.
-func link(call *node.Request, r api.Retry) {
-	own, before := linkID(r.ID), tags.WriteID{}
-	if r.Follows() {
-		before = linkID(r.After)
+func linkOf(r api.Retry) (link node.Link) {
+	if r.Chained {
+		link.ID = linkID(r.ID)
 	}
-	switch {
-	case call.Update != nil:
-		call.Attempt.ID = own
-		if !r.Withdraw {
-			call.Update.After = tags.Tag{Time: r.AfterBorn, Boot: before.Boot, Seq: before.Seq}
-		}
-	case r.From == 0:
-		call.Link = node.Link{ID: own, After: before}
-	default: // a retry's tag range is after those of its predecessors
-		call.Attempt.Followed = r.Followed
+	if r.Follows() {
+		link.After, link.AfterBorn = linkID(r.After), r.AfterBorn
+	}
+	return link
+}
+
+// link completes the call for a chained write.
+func link(call *node.Request, r api.Retry) {
+	link := linkOf(r)
+	if call.Update == nil {
+		call.Link, call.Attempt.Followed = link, r.Followed && r.From != 0
+	} else if call.Attempt.ID = link.ID; !r.Withdraw {
+		call.Update.After = link.Predecessor()
 	}
 }
 

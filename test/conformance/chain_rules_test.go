@@ -156,6 +156,10 @@ func unknownFollowerEndsAPut(s scene) {
 	s.send("add", ball, "delta=1")
 	again := s.first.next(pb.Op_OP_PUT)
 	s.wantRetry(sent[1], again, false)
+	again.reply(void())
+	if again = s.nextPut("2"); again.Retry.Born < sent[1].Retry.Until {
+		s.t.Errorf("after %v was void came %v", sent[1].Retry, again.Retry)
+	}
 	again.reply(applied(2))
 	s.nextAdd(1)
 }

@@ -125,8 +125,16 @@ type player struct {
 	*driver
 	record              *history.Recorder
 	id                  uint32 // of its calls and its object's watch; its place's watch has the next
+	space               string // of all its calls
 	watches             []*call
 	made, adds, slowest atomic.Int64
+}
+
+func (p *player) send(verb string, args ...string) *call {
+	if p.space != "" {
+		args = append(args, "space="+p.space)
+	}
+	return p.driver.send(verb, args...)
 }
 
 // server returns the running server that the player uses.

@@ -17,8 +17,14 @@ import (
 
 // Link is a plain write's place in its client's chain. The ids are the client's.
 type Link struct {
-	ID    tags.WriteID // zero if no write will follow this one
-	After tags.WriteID // zero if it follows none
+	ID        tags.WriteID // zero if no write will follow this one
+	After     tags.WriteID // zero if it follows none
+	AfterBorn uint64
+}
+
+// Predecessor is the id that After has as an update.
+func (l Link) Predecessor() register.Tag {
+	return register.Tag{Time: l.AfterBorn, Boot: l.After.Boot, Seq: l.After.Seq}
 }
 
 // maxLinks bounds each half of links.
@@ -64,6 +70,9 @@ func (l *links) get(id tags.WriteID) (c *call, known bool) {
 
 // link joins a write to its chain. It reports false if the write must be refused.
 func (r *router) link(c *call) bool {
+	if c.req.Attempt.IsRetry() { // its tag range is after those of its predecessors
+		c.req.Link = Link{}
+	}
 	link := c.req.Link
 	if link.After != (tags.WriteID{}) {
 		if before, known := r.links.get(link.After); !known || before != nil && !r.follow(c, before) {
@@ -107,6 +116,20 @@ func (r *router) worthKeeping(c *call, id quorum.ServerID) bool {
 	var buf [8]quorum.ServerID
 	candidates := r.candidates(buf[:0], c)
 	return slices.Contains(candidates, id) && r.members.peer(id).Delay(true) <= r.members.peer(candidates[0]).Delay(true)+timing.PassingLag
+}
+
+// linkUpdate gives the same answers for a plain write in a sequenced place, which has become an update.
+func (r *Request) linkUpdate() {
+	a, link := &r.Attempt, r.Link
+	if link == (Link{}) {
+		return
+	}
+	switch a.ID = link.ID; {
+	case a.Followed: // an update that follows itself is answered from the record, or is void
+		r.Update.After = register.Tag{Time: a.Born, Boot: a.ID.Boot, Seq: a.ID.Seq}
+	case !a.IsRetry():
+		r.Update.After = link.Predecessor()
+	}
 }
 
 // leaveToClient ends a write of a chain whose attempt has failed. It wasn't refused for want of room, and Earliest tells its client so.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -34,11 +35,13 @@ func (r *Request) asUpdate() {
 	if r.Value.Deleted {
 		r.Update.Action, r.Update.Value, r.Value = update.Delete, register.Value{}, register.Value{}
 	}
+	r.linkUpdate()
 }
 
 // withdraw is a Flush in a sequenced place. It puts a failure on record under the write's id, unless that has an outcome.
 func (r *router) withdraw(s *shard, req Request, done func(Reply)) {
-	id := register.Tag{Time: req.Attempt.Born, Boot: req.Known.Boot, Seq: req.Known.Seq}
+	write := cmp.Or(req.Link.ID, req.Known.WriteID())
+	id := register.Tag{Time: req.Attempt.Born, Boot: write.Boot, Seq: write.Seq}
 	u := &update.Update{ID: id, Action: update.Delete, Condition: update.IfVersion}
 	r.begin(s, 0, Request{Op: Update, Name: req.Name, Update: u, Timeout: req.Timeout}, func(reply Reply) {
 		if Withdrawn(reply) {

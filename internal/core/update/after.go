@@ -15,7 +15,7 @@ func (s *sequencer) decideInOrder(answers []answer, req request, now uint64) []a
 	u := req.update
 	if !u.After.IsZero() {
 		before, recorded := s.outcomes.byID[u.After]
-		if _, repeated := s.outcomes.byID[u.ID]; !recorded && !repeated && !req.waited {
+		if _, repeated := s.outcomes.byID[u.ID]; !recorded && !repeated && !req.waited && u.After != u.ID {
 			s.awaitPredecessor(req)
 			return answers
 		}

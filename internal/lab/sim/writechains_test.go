@@ -6,8 +6,12 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/lab/history"
 )
 
@@ -156,5 +160,44 @@ func (w *chainWorld) checkUpdateChains() {
 		if base := c.counter.versions[baseTag]; c.op == putIfVersion && before.tag != baseTag && (!before.tag.IsZero() || baseTag.RMW == 0 || base != nil && base.by != nil) {
 			w.failf("%v replaced %v, which %v did not make", c, baseTag, before)
 		}
+	}
+}
+
+// The first put of a chain is held up in the network until its client has had all its answers.
+func TestALateFirstPutStaysBeforeItsFollower(t *testing.T) {
+	for _, transactions := range []bool{false, true} {
+		m := plain
+		m.Spaces = []space.Space{{Name: "s0", Shards: 1, Transactions: transactions}}
+		playWith(t, m, func(s scene) {
+			s.createSpaces()
+			p, name := s.listener(1), space.Qualify("s0", "pose")
+			want := func(status register.Status, what string, req node.Request) (reply node.Reply) {
+				ended := false
+				req.Name, req.Timeout = name, 5*time.Second
+				p.run(func() { p.do(req, func(r node.Reply) { reply, ended = r, true }) })
+				if s.awaitDone(callLimit, what, func() bool { return ended }); reply.Status != status && (status != register.Unavailable || reply.Status < register.Expired) {
+					s.failf("with transactions=%v, %s ends as %s", transactions, what, statusNames[reply.Status])
+				}
+				return reply
+			}
+			put := func(seq uint64) node.Request {
+				a := register.Attempt{ID: tags.NewWriteID(1, seq), Born: p.Time(), Until: p.Time() + 1e6}
+				return node.Request{Op: node.Write, Value: counterValue(int64(seq)), Attempt: a, Link: node.Link{ID: tags.NewWriteID(2, seq)}}
+			}
+			retry := func(req node.Request, followed bool) node.Request {
+				a := &req.Attempt
+				a.From, a.Until, a.Followed = a.Until, a.Until+1e6, followed
+				return req
+			}
+			first, refused, lost := put(1), put(2), put(3)
+			refused.Link.After, refused.Link.AfterBorn = first.Link.ID, first.Attempt.Born
+			want(register.Unavailable, "a follower that comes first", refused)
+			last := want(register.OK, "the last put's retry", retry(lost, false))
+			want(register.Void, "the first put's retry", retry(first, true))
+			want(register.Unavailable, "the first put's late attempt", first)
+			if read := want(register.OK, "a read", node.Request{Op: node.Read}); read.Version.Tag != last.Version.Tag {
+				s.failf("the object is at %v, and the last put made %v", read.Version.Tag, last.Version.Tag)
+			}
+		})
 	}
 }

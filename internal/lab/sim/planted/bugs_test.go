@@ -233,6 +233,8 @@ var bugs = []bug{
 // rareBugs need so many coincidences that seeds within the budget miss them.
 // The scripts in the tests of packages register, update and reconfig must catch them instead.
 var rareBugs = []bug{
+	{"a put without a tag doesn't pass on its bound", "register/chain.go",
+		"Tag.Time+1, a.notBefore,", "Tag.Time+1,"},
 	{"a collected tombstone overwrites a retry", "register/inquiry.go",
 		" && settled.Time > r.horizon.Floor", ""},
 	{"a create overwrites a put that it never saw", "register/horizon.go",

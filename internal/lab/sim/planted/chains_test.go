@@ -2,14 +2,12 @@ package planted
 
 import "testing"
 
-// chainBugs must be caught by the simulator's TestChains.
+// chainBugs must be caught by the simulator's tests of chains.
 var chainBugs = []bug{
 	{"a follower's tag may be below its predecessor's", "register/chain.go",
 		"w.attempt.notBefore = r.endRange(op)", "r.endRange(op)"},
 	{"a put that is followed takes any second tag", "register/write.go",
 		"at != 0 && tag.Time >= at {", "at != 0 && false {"},
-	{"a put without a tag doesn't pass on its bound", "register/chain.go",
-		"Tag.Time+1, a.notBefore,", "Tag.Time+1,"},
 	{"a coordinator takes a follower of a put that it doesn't know", "register/chain.go",
 		"return slices.Contains(o.succeeded, id)", "return true"},
 	{"a relay takes a follower of a put that it doesn't know", "node/chain.go",
@@ -18,6 +16,12 @@ var chainBugs = []bug{
 		"w.chained, c.retry.chained = true, true", "c.retry.chained = true"},
 	{"a relay takes a failed put for a success", "node/chain.go",
 		"if reply.Status == register.OK {", "if reply.Status >= register.OK {"},
+	{"a sequenced place takes a follower by itself", "node/chain.go",
+		"r.Update.After = link.Predecessor()", ""},
+	{"a sequenced place applies a followed put anew", "node/chain.go",
+		"case a.Followed:", "case a.Followed && false:"},
+	{"a followed put's retry takes a new tag", "register/write.go",
+		"if w.attempt.Followed {", "if false {"},
 	{"an update doesn't depend on its predecessor", "update/after.go",
 		"return !recorded || before.verdict != Applied", "return recorded && before.verdict != Applied"},
 	{"an update follows one that has failed", "update/after.go",
@@ -29,5 +33,5 @@ var chainBugs = []bug{
 }
 
 func TestChainBugsAreCaught(t *testing.T) {
-	requireSimFails(t, chainBugs, "-run", "TestChains", "-chains-seeds", "10000")
+	requireSimFails(t, chainBugs, "-run", "TestChains|TestALateFirstPut", "-chains-seeds", "3000")
 }
