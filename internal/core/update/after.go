@@ -10,12 +10,15 @@ import "slices"
 //
 // spec/after.pml models this, and journal/chains.md has the reasons.
 
+// maxEarly bounds the updates that wait for their predecessors, since every decision looks through them. Any more are void at once.
+const maxEarly = 256
+
 // decideInOrder decides req unless it must wait, and then the updates that have waited for it.
 func (s *sequencer) decideInOrder(answers []answer, req request, now uint64) []answer {
 	u := req.update
 	if !u.After.IsZero() {
 		before, recorded := s.outcomes.byID[u.After]
-		if _, repeated := s.outcomes.byID[u.ID]; !recorded && !repeated && !req.waited && u.After != u.ID {
+		if _, repeated := s.outcomes.byID[u.ID]; !recorded && !repeated && !req.waited && u.After != u.ID && len(s.early) < maxEarly {
 			s.awaitPredecessor(req)
 			return answers
 		}
