@@ -200,6 +200,14 @@ groups:
           summary: "{{ $labels.instance }} doubts the time, and refuses objects with a time to live."
           runbook: docs/runbook.md#the-time-is-in-doubt
 
+      - alert: TheseusFarCopyBehind
+        expr: max by (job, space) (theseus_far_copy_lag_seconds) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The latest writes of space {{ $labels.space }} are only in its home, and would be lost with it."
+          runbook: docs/runbook.md#a-far-copy-is-behind
+
       - alert: TheseusCertificateExpiring
         expr: min by (job) (theseus_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 5m

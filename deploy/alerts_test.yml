@@ -297,6 +297,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'theseus_far_copy_lag_seconds{job="c",instance="s",space="plaza"}', values: 0+60x60}
+      - {series: 'theseus_far_copy_lag_seconds{job="c",instance="t",space="plaza"}', values: 0+60x60}
+      - {series: 'theseus_far_copy_lag_seconds{job="c",instance="t",space="park"}', values: 0.04x60}
+    alert_rule_test:
+      - alertname: TheseusFarCopyBehind
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: c, space: plaza, severity: warning}
+            exp_annotations: {summary: "The latest writes of space plaza are only in its home, and would be lost with it.", runbook: "docs/runbook.md#a-far-copy-is-behind"}
+
+  - interval: 1m
+    input_series:
       - {series: 'theseus_expiry_overdue_seconds{job="c",instance="s"}', values: 40x60}
       - {series: 'theseus_expiry_overdue_seconds{job="c",instance="t"}', values: 0.3x60}
     alert_rule_test:

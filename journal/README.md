@@ -35,6 +35,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [narrow-placement](narrow-placement.md) | few replica sets for each server |
 | [balance](balance.md) | even load with five copies; copying once after a death |
 | [late-drains](late-drains.md) | why drains of five copies missed their notice |
+| [far-copy](far-copy.md) | keeping calls at home, and acknowledged writes in two regions |
 | [bootstrap](bootstrap.md) | an `init` that can be run again |
 | [recovery](recovery.md) | what `recover` must know before it acts |
 

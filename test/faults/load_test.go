@@ -53,6 +53,12 @@ type load struct {
 func startLoad(t *testing.T, target string, tr traffic) *load {
 	t.Helper()
 	l := &load{record: newRecord(t, tr.size), target: target, login: tr.login, clients: dialMany(t, target, tr.clients, tr.login...)}
+	l.begin(tr)
+	return l
+}
+
+// begin offers the traffic through the load's clients.
+func (l *load) begin(tr traffic) {
 	var fresh atomic.Uint64
 	kinds := [...]history.Kind{history.Get, history.Get, history.Get, history.Get, history.Put, history.Put, history.Put, history.Delete}
 	stops := []func(){
@@ -68,8 +74,7 @@ func startLoad(t *testing.T, target string, tr traffic) *load {
 		}
 		all.Wait()
 	}
-	t.Cleanup(l.stop)
-	return l
+	l.t.Cleanup(l.stop)
 }
 
 func dialMany(t *testing.T, target string, count int, login ...client.Option) (clients []*client.Client) {

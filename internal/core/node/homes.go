@@ -21,13 +21,7 @@ func (m *membership) homeOf(s *shard) string {
 	if s.space.Survive == space.Spread {
 		return ""
 	}
-	newest := s.View().Newest()
-	for _, id := range newest.Members {
-		if home := m.Region(id); newest.Majority(func(other quorum.ServerID) bool { return m.Region(other) == home }) {
-			return home
-		}
-	}
-	return ""
+	return s.View().Newest().MajorityRegion(m.Region)
 }
 
 // Coordinators is a shard's view without its far copies, which take calls only as a last resort.
@@ -117,7 +111,7 @@ func (v *visits) review() {
 		}
 	}
 	for _, m := range v.members.running {
-		if v.latest[m.Region] != 0 {
+		if v.latest[m.Region] != 0 && m.ID != v.id {
 			v.host.Connect(m.ID)
 		}
 	}

@@ -69,6 +69,16 @@ func (c Config) Majority(yes func(ServerID) bool) bool {
 	return n > len(c.Members)/2
 }
 
+// MajorityRegion is the region that has more than half of the members, or empty if none has.
+func (c Config) MajorityRegion(regionOf func(ServerID) string) string {
+	for _, id := range c.Members {
+		if region := regionOf(id); c.Majority(func(other ServerID) bool { return regionOf(other) == region }) {
+			return region
+		}
+	}
+	return ""
+}
+
 // MeetsEveryMajority reports whether yes holds for some member of every majority. With
 // an odd number of members that takes a majority, and with an even number it takes half.
 func (c Config) MeetsEveryMajority(yes func(ServerID) bool) bool {

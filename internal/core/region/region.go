@@ -20,7 +20,10 @@ func isStray(r rune) bool        { return !isAlphanumeric(r) && !strings.Contain
 
 // clean drops stray characters, and punctuation at either end.
 func clean(name string) string {
-	return strings.Trim(strings.Join(strings.FieldsFunc(name, isStray), ""), punctuation)
+	if strings.ContainsFunc(name, isStray) {
+		name = strings.Join(strings.FieldsFunc(name, isStray), "")
+	}
+	return strings.Trim(name, punctuation)
 }
 
 // Check returns an error that names what is wrong with a name.
@@ -64,4 +67,4 @@ func Clash(names []string) (one, other string, found bool) {
 }
 
 // Differ reports whether two names are known to be of different regions. An empty name is an unknown region's.
-func Differ(a, b string) bool { return a != "" && b != "" && !strings.EqualFold(a, b) }
+func Differ(a, b string) bool { return a != "" && b != "" && a != b && Key(a) != Key(b) }

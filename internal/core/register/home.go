@@ -15,6 +15,16 @@ import (
 // HasHome reports whether the shard is meant to have a majority in one region.
 func (r *Replica) HasHome() bool { return r.host.Space().Survive != space.Spread }
 
+// IsFar reports whether a member of a shard with a home is outside the region that has the majority.
+func (r *Replica) IsFar(id quorum.ServerID) bool {
+	if !r.HasHome() {
+		return false
+	}
+	regionOf := func(id quorum.ServerID) string { return r.host.Peer(id).Region }
+	home := r.view.Newest().MajorityRegion(regionOf)
+	return home != "" && regionOf(id) != home
+}
+
 // beside reports whether a peer is in this copy's region.
 func (r *Replica) beside(id quorum.ServerID) bool {
 	return r.host.Peer(id).Region == r.host.Peer(r.self).Region

@@ -71,6 +71,9 @@ func (w *world) checkReply(c *call, r node.Reply) {
 	if absent {
 		tag = o.collected
 	}
+	if r.Status == register.OK && c.kind.writes() {
+		w.noteAcknowledged(o.name, acknowledgement{o.shard, tag.Max(c.told[o.index]), o.tagOn})
+	}
 	switch before := c.told[o.index]; {
 	case r.Status == register.Moved:
 		w.failf("%v ends as moved, which means nothing to a client", c)

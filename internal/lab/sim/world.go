@@ -67,7 +67,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		clients:  clients{inquired: map[tags.WriteID]bool{}, versions: map[register.Tag]register.Tag{}},
 		spaces:   spaces{versions: map[uint64]string{}, rounds: map[uint64]uint64{}, pledged: map[uint64]quorum.Set{}, spaceOf: map[string]string{}},
 		updaters: updaters{waitedForValue: map[[2]uint64]bool{}},
-		oracle:   oracle{seats: map[seatKey]*seat{}, promises: map[ballotIn]quorum.Set{}},
+		oracle:   oracle{seats: map[seatKey]*seat{}, promises: map[ballotIn]quorum.Set{}, acknowledged: map[string]acknowledgement{}},
 	}
 }
 
