@@ -16,7 +16,7 @@ import (
 
 var spaceCommand = &cobra.Command{
 	Use:   "space",
-	Short: "Make and list spaces: named sets of shards, each with names of its own",
+	Short: "Make, move and list spaces: named sets of shards, each with names of its own",
 	Args:  cobra.NoArgs,
 	RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 }
@@ -24,6 +24,7 @@ var spaceCommand = &cobra.Command{
 func init() {
 	root.AddCommand(spaceCommand)
 	addCreateSpace()
+	addMoveSpace()
 	addListSpaces()
 }
 
@@ -36,17 +37,18 @@ func addCreateSpace() {
 		Long: fmt.Sprintf(`Makes a space, and returns once it serves. It is safe to repeat.
 
 A name is 1 to %d of a-z, 0-9, - and _, and starts with a letter. A space can't be
-renamed, resized or removed. A cluster has at most %d, and %d shards in all.`, space.MaxName, space.MaxSpaces, space.MaxAllShards),
+renamed, resized or removed. A cluster has at most %d, and %d shards in all.`, space.MaxName, space.MaxSpaces, space.MaxAllShards) + homeHelp,
 		Args: operands(1, 1),
 	}
 	cmd.Flags().IntVar(&wanted.Shards, "shards", 0, fmt.Sprintf("how many parts its names are split into, for good: 1 to %d (default %d)", space.MaxShards, space.DefaultShards))
+	addHomeFlags(cmd, &wanted)
 	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		wanted.Name = args[0]
 		made, err := c.CreateSpace(ctx, wanted)
 		if err != nil {
 			return err
 		}
-		return r.report(made, "The space %s is ready. It is number %d, and has %s.\n", made, made.Number, count(made.Shards, "shard"))
+		return r.report(made, "The space %s is ready. It is number %d, and has %s.\n%s", made, made.Number, count(made.Shards, "shard"), aboutHome(ctx, c, made))
 	})
 }
 

@@ -50,7 +50,7 @@ func spaceTrouble(s api.SpaceStatus, replicas int) (out string) {
 		out += fmt.Sprintf("Space %s is moving to its home %s: calls are local there in %d of its %s.\n", s.Name, s.Home, s.Shards-s.Away-s.Lost, count(s.Shards, "shard"))
 	} else if s.Away > 0 {
 		out += fmt.Sprintf("Space %s has no majority at home in %d of its %s, so those calls cross regions. Keep at least %d servers up in %s.\n",
-			s.Name, s.Away, count(s.Shards, "shard"), replicas, s.Home)
+			s.Name, s.Away, count(s.Shards, "shard"), replicas/2+2, s.Home)
 	}
 	if s.NoFarCopy > 0 {
 		out += fmt.Sprintf("Space %s has no complete copy outside %s in %d of its %s.", s.Name, s.Home, s.NoFarCopy, count(s.Shards, "shard"))

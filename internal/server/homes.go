@@ -42,6 +42,9 @@ func (s *Server) announceNearest() {
 
 // farRegion checks a home, and chooses the region of its far copies. That is "" in a cluster of one region.
 func (s *Server) farRegion(ctx context.Context, home string, survive space.Survive) (string, error) {
+	if !s.Ready() {
+		return "", errNotReady
+	}
 	for began := time.Now(); ; {
 		far, measured, err := chooseFar(s.mesh.Members(), home, survive)
 		if err != nil || measured {

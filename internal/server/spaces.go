@@ -20,6 +20,13 @@ func (s *Server) CreateSpace(ctx context.Context, sp api.Space) (api.Space, erro
 	if sp.Transactions && os.Getenv("THESEUS_UNFINISHED_TRANSACTIONS") == "" {
 		return api.Space{}, fmt.Errorf("%w: this release has no transactions", api.ErrInvalid)
 	}
+	sp.Far = ""
+	if sp.Home != "" && s.KnownSpaces().Named(sp.Name) == nil { // a repeat succeeds, even if the home has gone dark
+		var err error
+		if sp.Far, err = s.farRegion(ctx, sp.Home, sp.Survive); err != nil {
+			return api.Space{}, err
+		}
+	}
 	return s.changeSpace(ctx, sp.Name, func(timeout time.Duration, done func(error)) { s.node.CreateSpace(sp, timeout, done) })
 }
 
@@ -27,10 +34,15 @@ func (s *Server) MoveSpace(ctx context.Context, name, home string) (api.Space, e
 	if name == space.Default {
 		name = ""
 	}
-	if _, err := s.findSpace(ctx, name); err != nil {
+	sp, err := s.findSpace(ctx, name)
+	if err != nil {
 		return api.Space{}, err
 	}
-	return s.changeSpace(ctx, name, func(timeout time.Duration, done func(error)) { s.node.MoveSpace(name, home, timeout, done) })
+	far, err := s.farRegion(ctx, home, sp.Survive)
+	if err != nil {
+		return api.Space{}, err
+	}
+	return s.changeSpace(ctx, name, func(timeout time.Duration, done func(error)) { s.node.MoveSpace(name, home, far, timeout, done) })
 }
 
 func (s *Server) ListSpaces(ctx context.Context) ([]api.Space, error) {

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/catalogue"
@@ -19,7 +18,7 @@ import (
 func (n *Node) CreateSpace(wanted space.Space, timeout time.Duration, done func(error)) {
 	defer n.finishEvent()
 	sp := wanted
-	sp.Number, sp.First, sp.Far, sp.Shards = 0, 0, "", cmp.Or(sp.Shards, space.DefaultShards)
+	sp.Number, sp.First, sp.Shards = 0, 0, cmp.Or(sp.Shards, space.DefaultShards)
 	if err := sp.Check(); err != nil {
 		done(refuseSpace(err))
 		return
@@ -76,11 +75,17 @@ func roomFor(t *space.Table, sp space.Space, number int) error {
 // draft gives a new space its first members, from among the given servers.
 func (ch *spaceChange) draft(sp space.Space, founders quorum.Set) (catalogue.Entry, error) {
 	c := ch.members.cluster()
-	c.Servers = slices.DeleteFunc(c.Servers, func(s placement.Server) bool { return !founders.Has(s.ID) })
-	if len(c.Servers) < c.Replicas {
-		return catalogue.Entry{}, fmt.Errorf("%d copies need %d live servers, and there are %d", c.Replicas, c.Replicas, len(c.Servers))
+	for i, s := range c.Servers {
+		if c.Servers[i].State = placement.Waiting; founders.Has(s.ID) {
+			c.Servers[i].State = placement.Live
+		}
 	}
-	layout := placement.Layout(c.Servers, sp.Shards, c.Replicas)
+	numbered := sp
+	numbered.Number, numbered.First = len(c.Spaces), len(c.Views)
+	layout := placement.FirstMembers(c, numbered)
+	if layout == nil {
+		return catalogue.Entry{}, fmt.Errorf("%d copies need %d live servers, and there are %d", c.Replicas, c.Replicas, len(founders))
+	}
 	return catalogue.Entry{Space: sp, ID: ch.rand.Uint32() | 1, Era: ch.shard().View().Newest().Number / quorum.RecoveryLeap, Layout: layout}, nil
 }
 
@@ -90,8 +95,8 @@ func (ch *spaceChange) awaitFounders(name string) {
 	ch.poll(false, founded, func(quorum.Set) { ch.end(nil) })
 }
 
-// MoveSpace gives a space that has a home another one. It calls done once that is agreed. The plan then moves the shards.
-func (n *Node) MoveSpace(name, home string, timeout time.Duration, done func(error)) {
+// MoveSpace gives a space that has a home another one, and a region for its far copies. It calls done once that is agreed. The plan then moves the shards.
+func (n *Node) MoveSpace(name, home, far string, timeout time.Duration, done func(error)) {
 	defer n.finishEvent()
 	n.cataloguer.change(timeout, func(ch *spaceChange) {
 		sp := n.Spaces().Named(name)
@@ -101,7 +106,7 @@ func (n *Node) MoveSpace(name, home string, timeout time.Duration, done func(err
 		}
 		next := ch.base.Next() // even for the same home, so that an earlier move that is still in doubt can't land afterwards
 		e := &next.Entries[sp.Number-1]
-		e.Home, e.Moves = home, e.Moves+1
+		e.Home, e.Far, e.Moves = home, far, e.Moves+1
 		if err := e.Check(); err != nil {
 			ch.end(refuseSpace(err))
 			return

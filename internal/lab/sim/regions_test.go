@@ -54,7 +54,7 @@ func (w *world) loseARegion() {
 	if w.chance(300) {
 		w.after(w.upTo(w.mix.Storm), func() {
 			w.atAnyServer(func(p *process) {
-				p.run(func() { p.node.MoveSpace("plaza", w.anyRegion(), callLimit, func(error) {}) })
+				w.moveSpace(p, w.mix.Spaces[0], w.anyRegion())
 			})
 		})
 	}
