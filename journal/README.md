@@ -22,6 +22,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [reconfig-structure](reconfig-structure.md) | a copy's roles, a shard's parts, and a type for each message |
 | [protocol](protocol.md) | three corrections to the first plan ("the starting design"), found by working traces by hand |
 | [read-modify-write](read-modify-write.md) | compare-and-swap and add, by Paxos on each object |
+| [transactions](transactions.md) | one sequencer for each place: transactions, snapshots and an ordered feed |
 | [expiry](expiry.md) | deleting 100,000 objects at one instant |
 | [clocks](clocks.md) | the cluster clock, and why only confirmed time deletes anything |
 | [clock claims](clock-claims.md) | how the time is found after an outage, and why lines and eras went |

@@ -34,6 +34,9 @@ The exit status is 2 if no value is saved, as when the object was absent before.
 		if err != nil {
 			return err
 		}
+		if from == "" {
+			return r.report(map[string]string{"name": name}, "The place %q serves again. Its last transactions may be lost, in whole or in part.\n", name)
+		}
 		return r.report(map[string]string{"name": name, "from": from}, "%q has the value of %q again, under a new version.\n", name, from)
 	})
 }

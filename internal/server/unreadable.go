@@ -53,6 +53,9 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 	if err != nil {
 		return nil, err
 	}
+	if s.KnownSpaces().OfShard(in.Shard).Transactions && update.IsProposal(tag) {
+		return nil, s.writeOff(ctx, name, tag)
+	}
 	var members []quorum.ServerID
 	var holder quorum.ServerID
 	for _, c := range in.Copies {
@@ -84,6 +87,16 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 	}
 	s.log.Warn("an operator put a saved value back", "space", spaceName, "object", plain, "from", saved)
 	return []byte(saved), nil
+}
+
+// writeOff lets a sequenced place go on without a proposal that no member can read. It does nothing if one can.
+func (s *Server) writeOff(ctx context.Context, place string, proposal register.Tag) error {
+	r, err := s.askNode(ctx, func(done func(node.Reply)) { s.node.PutBack(place, proposal, register.Value{}, done) })
+	if err != nil || r.Status != register.OK {
+		return fmt.Errorf("%w: this needs all of the place's servers, and they have not agreed in time; it is safe to run it again", api.ErrUnknown)
+	}
+	s.log.Warn("an operator let a place go on, though its last transactions may be lost", "place", api.Quote(place))
+	return nil
 }
 
 // lastDisplaced finds an object's latest saved version below tag. It asks every member, since only one may have it yet.

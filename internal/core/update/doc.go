@@ -37,5 +37,19 @@
 //
 // after.go keeps a client's chain of updates in order. lost.go is about a proposal that no member can read any more.
 //
-// spec/update.pml and spec/outcomes.pml model this, and journal/read-modify-write.md has the reasons.
+// # Sequenced places
+//
+// In a space with transactions, all the names of a place share one instance, and every write goes through its sequencer.
+// Ballots, outcomes and takeovers are as above. These differ:
+//
+//   - Nobody else writes the place, so the sequencer reads a name once in its ballot (cache.go).
+//   - An update is a list of steps (transaction.go, steps.go). The versions that it makes are a commit, and share a rising revision.
+//   - A proposal has every commit after its base. The base rises once a quorum has stored those (ledger.go).
+//   - An answer travels with its proposal, and counts as soon as that is chosen (place.go). That is one round trip.
+//   - So a commit may be only in the proposal, and no read of the register alone can be shown. Member.Snapshot
+//     also waits for the proposals that a quorum has (snapshot.go). Member.Replay gives the commits that follow (replay.go).
+//
+// spec/ledger.pml and spec/retire.pml model that, and journal/transactions.md has the reasons.
+//
+// spec/update.pml and spec/outcomes.pml model the rest, and journal/read-modify-write.md has the reasons.
 package update

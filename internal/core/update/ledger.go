@@ -17,7 +17,7 @@ type ledger struct {
 	tidied  bool                       // see tidy
 
 	cache
-	overruled bool // an operator has accepted the loss of a proposal that no member can read
+	overruled register.Tag // an operator has accepted the loss of this proposal, if no member can read it
 }
 
 // A proposal repeats each commit until the members have stored it. So a busy place proposes less often,

@@ -61,12 +61,16 @@ func (o *object) helpStuck(m received) {
 // noteLoss takes in a promise. When that lets the sequencer write a proposal off, it asks again those that can't read it.
 func (s *sequencer) noteLoss(m received) {
 	l := &s.loss
-	if l.heard.Add(m.sender.By); m.Fenced && (s.ledger == nil || s.ledger.overruled) && l.fenced.Add(m.sender.By) {
+	if l.heard.Add(m.sender.By); m.Fenced && s.mayWriteOff() && l.fenced.Add(m.sender.By) {
 		l.held, s.promises.collected = l.held.Max(m.held), max(s.promises.collected, m.Collected)
 		if s.everyMember(l.fenced) && len(s.promises.damaged) > 0 {
 			s.prepare()
 		}
 	}
+}
+
+func (s *sequencer) mayWriteOff() bool {
+	return s.ledger == nil || !s.loss.proposal.IsZero() && s.ledger.overruled == s.loss.proposal
 }
 
 func (s *sequencer) everyMember(of quorum.Set) bool {
@@ -77,7 +81,7 @@ func (s *sequencer) everyMember(of quorum.Set) bool {
 // stuck reports whether every member is up, none can read the highest proposal, and only a fence can help.
 func (s *sequencer) stuck() bool {
 	l, p := &s.loss, &s.promises
-	if s.ledger != nil && !s.ledger.overruled {
+	if !s.mayWriteOff() {
 		return false
 	}
 	return p.adopted.Tag.Less(l.proposal) && !s.closes(l.proposal) && s.everyMember(l.heard) && !s.everyMember(l.fenced)

@@ -22,6 +22,9 @@ const placePrefix = register.InternalPrefix + "q"
 // PlaceProposals starts the name of every place's proposal.
 const PlaceProposals = proposalPrefix + placePrefix
 
+// IsProposal tells the tag of a place's proposal from that of one of its objects.
+func IsProposal(tag register.Tag) bool { return ownerOf(tag) != 0 }
+
 // Sequenced reports whether the shard's names are in sequenced places. Nothing but Update may write those, and Snapshot must read them.
 func (m *Member) Sequenced() bool { return m.host.Space().Transactions }
 

@@ -385,6 +385,9 @@ func (w *world) overruleLostProposals() {
 
 func (w *world) overrule(o *place) string {
 	u := &update.Update{Action: update.Put, Condition: update.IfUnreadable}
+	for _, id := range w.chains[o.shard].installed.Members {
+		u.Version = u.Version.Max(w.disks[id].others[update.PlaceProposals+o.prefix].Tag)
+	}
 	c := &trade{kind: updateItem, place: o, req: node.Request{Op: node.Update, Name: o.prefix, Update: u}}
 	w.tryTrade(c, callLimit)
 	w.awaitDone(2*callLimit, c, func() bool { return c.open == 0 })
