@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -56,8 +57,21 @@ Without --accept-data-loss, this explains what would be lost and changes nothing
 			Recovered []int            `json:"recovered"`
 			InDoubt   []string         `json:"in_doubt,omitempty"`
 			Disks     []unreadableDisk `json:"unreadable_disks,omitempty"`
-		}{shards, doubts, d.Disks}, "Recovered %s.\n%s%s", shardList(shards), excused+d.disks(), advice)
+		}{shards, doubts, d.Disks}, "Recovered %s.\n%s%s", shardList(shards), excused+d.disks()+warnOfTears(ctx, c, shards), advice)
 	})
+}
+
+// warnOfTears names the spaces with transactions that have had a shard recovered.
+func warnOfTears(ctx context.Context, c *client.Client, shards []int) (warning string) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	spaces, _ := c.Spaces(ctx) // the recovery is done, with or without this advice
+	for _, s := range spaces {
+		if s.Transactions && slices.ContainsFunc(shards, func(shard int) bool { return s.First <= shard && shard < s.End() }) {
+			warning += fmt.Sprintf("If every surviving copy was still catching up, the space %s may now have parts of transactions. Check its totals, or restore a backup.\n", s)
+		}
+	}
+	return warning
 }
 
 // findDoubts lists the first of the values that a recovery has left in doubt, and says what to do about them.

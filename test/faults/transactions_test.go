@@ -14,6 +14,7 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/lab/history"
 )
 
 var unfinished = []string{"THESEUS_UNFINISHED_TRANSACTIONS=1"}
@@ -46,6 +47,8 @@ type bank struct {
 	mu       sync.Mutex
 	outcomes map[string]transferOutcome // by entry
 	acked    int
+	trades   []history.Transaction
+	began    time.Time
 	watched  int // batches
 }
 
@@ -57,9 +60,9 @@ type transferOutcome struct {
 func startBank(c testCluster) *bank {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var all sync.WaitGroup
-	b := &bank{t: c.t, outcomes: map[string]transferOutcome{}, stop: func() { cancel(); all.Wait() }}
+	b := &bank{t: c.t, began: time.Now(), outcomes: map[string]transferOutcome{}, stop: func() { cancel(); all.Wait() }}
 	for _, region := range []string{"a", "b", "c"} {
-		for _, job := range []func(context.Context, *client.Client){b.transfer, b.transfer, b.audit, b.watch} {
+		for _, job := range []func(context.Context, *client.Client){b.transfer, b.transfer, b.audit, b.watch, b.trade} {
 			db, err := client.Dial(bounded(c.t), c.Target(), client.WithRegion(region))
 			must(c.t, err)
 			all.Go(func() {
@@ -97,6 +100,44 @@ func (b *bank) transfer(ctx context.Context, db *client.Client) {
 		b.outcomes[entry] = transferOutcome{number: done.Totals[0]}
 		b.acked = max(b.acked, int(done.Totals[0]))
 	}
+}
+
+// trade reads three bags, and then writes two of them if none has changed. It records both calls for the history checker.
+func (b *bank) trade(ctx context.Context, db *client.Client) {
+	bags := rand.Perm(9)[:3]
+	names := []string{fmt.Sprint("bag/{b}/", bags[0]), fmt.Sprint("bag/{b}/", bags[1]), fmt.Sprint("bag/{b}/", bags[2])}
+	t := history.Transaction{Start: int64(time.Since(b.began)), Reads: map[uint64]uint64{}}
+	found, err := db.Snapshot(ctx, names...)
+	if err != nil {
+		return
+	}
+	var steps []client.Step
+	writes := map[uint64]uint64{}
+	for i, name := range names {
+		condition, bag := client.IfAbsent(), uint64(bags[i])
+		if t.Reads[bag] = uint64(amountOf(found[name])); t.Reads[bag] != 0 {
+			condition = client.IfVersion(found[name].Version)
+		}
+		if steps = append(steps, client.Check(name, condition)); i > 0 {
+			writes[bag] = 1 + rand.Uint64N(1<<62)
+			steps = append(steps, client.Put(name, fmt.Append(nil, writes[bag])))
+		}
+	}
+	b.record(t, nil)
+	t.Start, t.Writes = int64(time.Since(b.began)), writes
+	_, err = db.Commit(ctx, steps...)
+	b.record(t, err)
+}
+
+func (b *bank) record(t history.Transaction, err error) {
+	if t.End = int64(time.Since(b.began)); errors.Is(err, client.ErrUnknown) {
+		t.Outcome = history.Unknown
+	} else if err != nil {
+		t.Outcome = history.Conflict
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.trades = append(b.trades, t)
 }
 
 func (b *bank) progress() (acked, watched int) {
@@ -199,13 +240,14 @@ func TestNoTransactionIsTornLostOrRepeated(t *testing.T) {
 			before, _ := b.progress()
 			c.operate(0, "backup", backup)
 			b.stop()
+			must(t, history.CheckTransactions(b.trades))
 			acked, _ := b.progress()
 			b.checkBooks(c.pinned(c.Running()[0]), acked)
 
 			restored := start(t, cluster.Options{Shards: 2, Env: unfinished})
 			restored.operate(0, "restore", backup)
 			b.checkBooks(restored.pinned(restored.Running()[0]), before)
-			t.Logf("%d transfers", acked)
+			t.Logf("%d transfers, and %d calls of traders", acked, len(b.trades))
 		})
 	}
 }
