@@ -157,3 +157,22 @@ func TestAnIdlePlaceRetiresAndIsFollowedOn(t *testing.T) {
 		follow()
 	})
 }
+
+// A member reads the accounts while it prepares, and hears nothing of the transfers that then leave the proposal.
+func TestANewSequencerReadsAgainAfterAProposalThatItHadNotSeen(t *testing.T) {
+	playBank(t, plain, func(s scene, o *place) {
+		sequencer, rival := s.machines[0].proc, s.machines[2].proc
+		s.loses = func(k *packet) bool {
+			m, ok := k.Body.(*register.Message)
+			return ok && m.Kind == register.Carrier && (k.to == rival.id || k.from == rival)
+		}
+		s.trade(sequencer, o, transfer)
+		late := s.newTrade(o, transfer)
+		s.tradeAt(rival, late, callLimit)
+		s.runFor(100 * ms)
+		s.trade(sequencer, o, transfer)
+		s.runFor(2 * time.Second)
+		s.loses = nil
+		s.awaitDone(callLimit, late, func() bool { return late.succeeded })
+	})
+}

@@ -17,7 +17,6 @@ var placeBugs = []bug{
 	{"a member stores a proposal that it has only accepted", "update/acceptor.go", "o.noteProposal(proposal.Tag, accepted.version)", "o.store(accepted)"},
 	{"a commit leaves the proposal before a quorum holds it", "update/ledger.go", "if !view.Quorum(holds) ||", "if view.Joint() && false || !holds(s.self) ||"},
 	{"a sequencer reads only its own copy", "update/cache.go", "s.reg.ReadNow(name, register.HeadStart{TagWillDo: true}, req", "s.reg.Propagate(name, s.reg.Held(name), req"},
-	{"a sequencer trusts reads from before the proposal that it adopts", "update/ledger.go", "l.forgetReads()", ""},
 	{"a transaction's outcome is not recorded", "update/steps.go", "s.outcomes.record(out)", ""},
 	{"a transaction is answered before it is chosen", "update/place.go", " && !chosen.Less(m.Ballot)", ""},
 	{"a transaction is answered when a rival's proposal is chosen", "update/place.go", " && ballotOf(m.Ballot) == ballotOf(chosen)", ""},
@@ -45,12 +44,22 @@ func TestBugsOfSequencedPlacesAreCaught(t *testing.T) {
 	}
 }
 
-func TestATearByARecoveryIsCaught(t *testing.T) {
-	b := bug{"a commit leaves the proposal before every member that is up holds it", "update/ledger.go", "patient && !s.allThatAreUp(holds)", "patient && false"}
-	if b.apply(t); !*full {
-		t.Skip("needs -full")
-	}
-	if out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "ARecoveryFindsWhole").CombinedOutput(); !strings.Contains(string(out), "is recovered as") {
-		t.Fatalf("not caught: %s", out)
+// placeSceneBugs are too rare for the seeds, and must be caught by the simulator's scenes.
+var placeSceneBugs = []bug{
+	{"a commit leaves the proposal before every member that is up holds it", "update/ledger.go", "patient && !s.allThatAreUp(holds)", "patient && false"},
+	{"a sequencer trusts reads from before the proposal that it adopts", "update/ledger.go", "l.forgetReads()", ""},
+}
+
+func TestRareBugsOfSequencedPlacesAreCaught(t *testing.T) {
+	for _, b := range placeSceneBugs {
+		t.Run(b.name, func(t *testing.T) {
+			if b.apply(t); !*full {
+				t.Skip("needs -full")
+			}
+			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "ARecoveryFindsWhole|ANewSequencerReadsAgainAfter").CombinedOutput()
+			if !strings.Contains(string(out), "--- FAIL") {
+				t.Fatalf("not caught: %s", out)
+			}
+		})
 	}
 }
