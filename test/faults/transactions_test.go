@@ -301,6 +301,13 @@ func TestATransactionSaysWhyItFailed(t *testing.T) {
 	if objects, err := db.SnapshotPlace(ctx, "{r}", "{r}/big"); err != nil || len(objects["{r}/bigger"].Value) != client.MaxValue {
 		t.Errorf("the same objects in pages: %v", err)
 	}
+	_, err = db.Expire(ctx, "{r}/ada", time.Hour, client.IfVersion(first))
+	must(t, err)
+	first, err = db.Put(ctx, "{r}/ada", []byte("axe"), client.KeepTTL())
+	must(t, err)
+	if objects, err := db.Snapshot(ctx, "{r}/ada"); err != nil || objects["{r}/ada"].Expires.IsZero() {
+		t.Errorf("ordinary updates leave %v, %v", objects, err)
+	}
 	_, err = db.Commit(ctx, client.Delete("{r}/ada", client.IfVersion(first)), client.Put("{r}/bob", []byte("sword"), client.TTL(50*time.Millisecond)))
 	must(t, err)
 	eventually(t, "the sword to expire", func() error {

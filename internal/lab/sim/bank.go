@@ -103,6 +103,13 @@ func (w *world) openBank(sp *space.Space) {
 		}
 		w.places = append(w.places, o)
 	}
+	w.startTraders()
+}
+
+func (w *world) startTraders() {
+	if !w.stormy || len(w.places) == 0 {
+		return
+	}
 	for range oneOf(w.dice, 2, 4, 8) {
 		w.after(w.upTo(200*ms), w.trader)
 	}

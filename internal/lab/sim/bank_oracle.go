@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -30,10 +31,11 @@ type place struct {
 	quietUntil      time.Duration
 	followers       int
 
-	proposed map[register.Tag]proposedTail
-	votes    map[ballotInView]map[quorum.ServerID]uint64 // each member's latest
-	commits  []*chosenCommit
-	passed   uint64 // the latest revision that a cursor has had
+	proposed  map[register.Tag]proposedTail
+	votes     map[ballotInView]map[quorum.ServerID]uint64 // each member's latest
+	commits   []*chosenCommit
+	collected map[string]register.Tag // the newest tombstone of each name that any copy has dropped
+	passed    uint64                  // the latest revision that a cursor has had
 
 	stopped   bool // a proposal with commits is unreadable everywhere
 	overruled bool // and has been written off, after which nothing is promised but progress
@@ -67,7 +69,8 @@ func (s placeState) of(name string) register.Version {
 func newPlace(prefix string, shard quorum.Shard) *place {
 	return &place{
 		prefix: prefix, shard: shard, accounts: []string{prefix + "a0", prefix + "a1", prefix + "a2"}, items: []string{prefix + "i0", prefix + "i1"},
-		proposed: map[register.Tag]proposedTail{}, votes: map[ballotInView]map[quorum.ServerID]uint64{},
+		collected: map[string]register.Tag{},
+		proposed:  map[register.Tag]proposedTail{}, votes: map[ballotInView]map[quorum.ServerID]uint64{},
 	}
 }
 
@@ -86,6 +89,17 @@ func (o *place) latest(name string) register.Version { return o.stateAfter(len(o
 // was reports whether any state matches, from the one after so many commits on.
 func (o *place) was(since int, match func(placeState) bool) bool {
 	return match(o.stateAfter(since)) || slices.ContainsFunc(o.commits[since:], func(c *chosenCommit) bool { return match(c.state) })
+}
+
+// tagOn is the version that a disk answers for, as an object or in its proposal.
+func (o *place) tagOn(d *disk, name string) register.Tag {
+	tag := cmp.Or(d.others[name].Tag, o.collected[name])
+	for _, v := range slices.Concat(o.proposed[d.others[update.PlaceProposals+o.prefix].Tag].commits...) {
+		if v.Name == name {
+			tag = tag.Max(v.Tag)
+		}
+	}
+	return tag
 }
 
 // upTo counts the commits up to a revision.
@@ -338,6 +352,9 @@ func (w *world) checkChange(c *trade, r node.Reply) {
 		w.failf("%v is acknowledged at %v, which is not chosen", c, r.Version.Tag)
 	}
 	w.credit(c, index)
+	for _, v := range o.commits[index].Commit {
+		w.noteAcknowledged(v.Name, acknowledgement{o.shard, v.Tag, func(d *disk) register.Tag { return o.tagOn(d, v.Name) }})
+	}
 	if _, totals, _ := c.outcome(o.stateAfter(index)); !slices.Equal(totals, receipt.Totals) {
 		w.failf("%v is told the totals %v, not %v", c, receipt.Totals, totals)
 	}

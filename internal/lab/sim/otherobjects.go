@@ -47,9 +47,9 @@ func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint
 }
 
 func (p *process) removeOther(s quorum.Shard, name string) uint64 {
-	if p.w.placeOf(name) != nil && !p.orphan[s] {
+	if o := p.w.placeOf(name); o != nil && !p.orphan[s] {
 		if v := p.readOther(name, p.unsynced); v.Value.Deleted {
-			p.droppedOthers[name] = v.Tag
+			p.droppedOthers[name], o.collected[name] = v.Tag, o.collected[name].Max(v.Tag)
 		}
 	}
 	if o := p.w.counter(name); o != nil && !p.dead {

@@ -34,6 +34,7 @@ func (w *world) storm() {
 	}
 	w.startIndexers()
 	w.startForger()
+	w.startTraders()
 	w.startCreators()
 	w.repeat(w.mix.FaultGap, w.strike)
 	w.repeat(100*ms, w.control)

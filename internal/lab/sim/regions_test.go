@@ -14,9 +14,13 @@ import (
 
 var regionLosses = flag.Int("region-losses", 100, "how many seeds TestNoAcknowledgedWriteIsLostWithARegion runs")
 
-func TestNoAcknowledgedWriteIsLostWithARegion(t *testing.T) {
+func TestNoAcknowledgedWriteIsLostWithARegion(t *testing.T) { loseRegions(t, 0) }
+
+func TestNoAcknowledgedTransactionIsLostWithARegion(t *testing.T) { loseRegions(t, FirstBankSeed) }
+
+func loseRegions(t *testing.T, first uint64) {
 	marks := Marks{}
-	for seed := range uint64(*regionLosses) {
+	for seed := first; seed < first+uint64(*regionLosses); seed++ {
 		w := newWorld(seed, nil)
 		w.marks = marks
 		if err := w.try(w.loseARegion); err != nil {
@@ -40,6 +44,10 @@ func (w *world) loseARegion() {
 	w.mix.Servers = w.mix.Replicas * w.mix.Regions
 	w.mix.Shards, w.mix.Objects, w.mix.RivalInits, w.mix.SplitInits = 1, 1, false, false
 	w.mix.Spaces = []space.Space{{Name: "plaza", Home: "a", Survive: space.Region, Shards: oneOf(w.dice, 1, 2)}}
+	if homed := w.mix.Spaces[0]; w.seed >= FirstBankSeed {
+		w.drawBank()
+		w.mix.Spaces[0].Home, w.mix.Spaces[0].Survive = homed.Home, homed.Survive
+	}
 	w.mix.DamageOnRead, w.mix.LoneDamage, w.mix.TargetedFault = 0, 0, 0
 	for i, f := range faults {
 		if slices.Contains(spoilsDisks, f.name) {

@@ -48,6 +48,7 @@ func TestBugsOfSequencedPlacesAreCaught(t *testing.T) {
 var placeSceneBugs = []bug{
 	{"a commit leaves the proposal before every member that is up holds it", "update/ledger.go", "patient && !s.allThatAreUp(holds)", "patient && false"},
 	{"a sequencer trusts reads from before the proposal that it adopts", "update/ledger.go", "l.forgetReads()", ""},
+	{"a commit leaves the proposal before two regions hold it", "update/ledger.go", " || s.reg.SurvivesRegion() && !s.reg.InTwoRegions(holds)", ""},
 }
 
 func TestRareBugsOfSequencedPlacesAreCaught(t *testing.T) {
@@ -56,7 +57,7 @@ func TestRareBugsOfSequencedPlacesAreCaught(t *testing.T) {
 			if b.apply(t); !*full {
 				t.Skip("needs -full")
 			}
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "ARecoveryFindsWhole|ANewSequencerReadsAgainAfter").CombinedOutput()
+			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "ARecoveryFindsWhole|ANewSequencerReadsAgainAfter|TransactionIsLostWithARegion").CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Fatalf("not caught: %s", out)
 			}
