@@ -81,7 +81,7 @@ A snapshot of the log's 47,948 entries took 1.3 s.
 `ledger.pml` has 5.9 million states with snapshots and 15 million with a collection, so those searches need `-full`. The two models have ten planted bugs.
 
 One seed in eleven has a bank, and so has every seed from 7,000,000,000. The oracle counts the votes as they are sent, and so knows the step at which each commit is chosen.
-Fourteen planted bugs are caught by seeds, the rarest by the 671st. Two more need scenes: 5,000 seeds missed a sequencer that trusts its reads from before its promises.
+Fourteen planted bugs are caught by seeds, the rarest by the 671st. Three more need scenes: 5,000 seeds missed a sequencer that trusts its reads from before its promises.
 
 The first 8,000 seeds found one real bug, before it was merged. A read of an object whose tombstone was not yet synced took the path that waits for a sweep, and that path reads the register alone.
 
