@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -114,4 +115,34 @@ $ theseus space create rome --shards 3 $OTHER >/dev/null; theseus restore all $O
 0
 $ theseus restore all --allow-other-spaces $OTHER >/dev/null 2>&1; for s in default paris rome; do theseus get x --space $s $OTHER; done; echo .
 default paris rome .`)
+}
+
+func TestARestoreKeepsHomes(t *testing.T) {
+	t.Parallel()
+	start := func(regions ...string) string {
+		return clustertest.Start(t, cluster.Options{Servers: 3, Shards: 4, Regions: regions}).Target()
+	}
+	create := func(target string, s space.Space) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := connect(t, target).CreateSpace(ctx, s)
+		check(t, err)
+	}
+	origin, elsewhere := start("a", "b"), start("x", "y")
+	create(origin, space.Space{Name: "first", Shards: 2})
+	create(origin, space.Space{Name: "paris", Shards: 2, Home: "a", Survive: space.Zone})
+	sh := newShell(t, origin)
+	sh.env = append(sh.env, "SAME=--addr="+start("a", "c"), "ELSEWHERE=--addr="+elsewhere)
+	sh.play(t, `
+$ theseus put x here --space paris; theseus backup all >/dev/null
+$ theseus restore all $SAME >/dev/null 2>&1; theseus space list --json $SAME | grep -c '"number":2,"home":"a".*"zone"'; theseus get x --space paris $SAME
+1
+here
+$ theseus restore all --allow-other-spaces $ELSEWHERE 2>&1 | grep -c 'no live server in "a"'; theseus space list $ELSEWHERE | grep -c first; true
+1
+0`)
+	create(elsewhere, space.Space{Name: "paris", Shards: 3, Home: "x", Survive: space.Zone})
+	sh.play(t, `
+$ theseus restore all --allow-other-spaces $ELSEWHERE >/dev/null 2>&1; theseus get x --space paris $ELSEWHERE
+here`)
 }
