@@ -79,6 +79,11 @@ The cluster is ready. In another terminal, try:
   curl http://%s/v1/objects/greeting
   theseus status%[1]s
 
+For calls that don't leave region a:
+
+  theseus space create paris --home a --survive zone%[1]s
+  theseus put greeting bonjour --space paris --region a%[1]s
+
 Or in a browser:
 
   http://%[3]s/         the dashboard, with buttons to kill and replace servers
