@@ -83,3 +83,11 @@ func TestPageIsServed(t *testing.T) {
 		}
 	}
 }
+
+// The page can't draw a null, and would say that the server isn't answering.
+func TestARegionWithNoHistoryYetHasAnEmptyOne(t *testing.T) {
+	status := api.Status{Servers: []api.ServerStatus{{Member: api.Member{ID: quorum.ServerID(1).String(), Region: "a"}}}}
+	if o := NewOverview("", status, nil, map[quorum.ServerID]Traffic{1: {}}); o.History["a"] == nil {
+		t.Errorf("the history is %#v", o.History)
+	}
+}

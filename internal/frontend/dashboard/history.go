@@ -46,6 +46,9 @@ func (h History) Then(t Traffic, copiedBytes uint64, marks []Mark) History {
 
 // merge adds another server's steps. Percentiles can't be added up, so it keeps the worse p99.
 func merge(sum, steps []Step) []Step {
+	if sum == nil {
+		sum = []Step{} // not null in JSON
+	}
 	sum = append(sum, make([]Step, max(0, len(steps)-len(sum)))...)
 	for i, s := range steps {
 		sum[i] = Step{max(sum[i][0], s[0]), sum[i][1] + s[1], sum[i][2] + s[2]}
