@@ -50,3 +50,8 @@ in the default space and another by turns: 1,500 times each, in three runs. Thes
 So a space costs about 1%, and 3% in the worst run. The p99s differed by up to a third either way. A Go get makes 17 allocations, and 18 in a space.
 
 The Go and TypeScript clients of `c008a149`, with routing, each made 1,200 calls on six servers, before and after a further space was made. None was relayed.
+
+## One connection, and a dark home
+
+Spaces share a connection, and a client takes calls that hang for a fault of its server. Under `theseus dev`, with one space's home killed, two Go clients read, wrote and watched there for 25 s,
+while they put in a space at home, one every 20 ms and one every 3 s. None of those 840 puts failed. But the clients moved 5 and 6 times, at times out of their region, and the slowest put took 154 ms against a median of 2.
