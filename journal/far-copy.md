@@ -25,10 +25,14 @@ The price is that a read may return a write that is not yet in two regions. Far 
 - **A handover keeps a write on a majority, which the home is alone.** The first idea was to install a configuration only once members in two regions had filled. But only an install ends a joint view, so a far copy that died in one would have stopped writes for ever.
   Instead the leaver keeps its copy, which `recover` already merges. The existing wait for a successor would not do: it ends with a timeout or a restart.
 - **"Members in two regions have caught up" would block every drain at home while the far region is dark.** A caught-up member in the leaver's own region replaces it just as well.
+- **Outdated gossip replaced a far copy at home.** No plan wants that, but 500 ordinary seeds with such a space had several. Writes stopped, and the leaver rightly kept its copy, so the plan could never give it the seat again. Now no server proposes such a configuration.
+- **A far copy that announces a restart is waited for,** for up to three minutes, like any member. But here writes wait too, so it gets a stand-in as soon as a dead one would.
 - **The waits can't be operations.** At 2,000 writes a second 80 would be open, which the batching takes for a pile-up, and which would keep as many old values in memory.
 - **With the far copy known to be down, a write is turned away before it is applied.** It then fails as unavailable, and readers see no value that can never be acknowledged.
 
 A far copy that dies leaves older writes only at home until its stand-in is backfilled. Only a second far copy would close that, and it is two losses.
+
+One wait is left. If a successor dies before it has caught up, its leaver keeps its copy, and so can't be a newcomer. The shard then needs some other server as a stand-in. Letting a removed copy reclaim its seat would end that.
 
 ## Rules for short round trips
 
@@ -40,7 +44,7 @@ A far copy that dies leaves older writes only at home until its stand-in is back
 | A write that waits 10 ms for a sync is hedged, and its value crosses twice | 20 ms plus two syncs |
 | A hedge asks every member | With 4+1, the other members at home first |
 | A visitor's server opens a link to each new member, at several round trips | It keeps links to all of a home's servers for an hour after a call |
-| In a home that is cut off, calls to the default space wait out their deadlines, and fill the admission limit | Calls to shards with no quorum in reach have a limit of their own |
+| In a home that is cut off, calls to the default space wait out their deadlines, and fill the admission limit | Calls at home have limits of their own, and so do those to shards with no quorum in reach. The second alone missed a relay that had yet to suspect anyone |
 
 These came from reading the code. Their gains were not measured one by one.
 

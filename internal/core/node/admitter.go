@@ -27,7 +27,9 @@ type source uint8
 const (
 	fromClient source = iota
 	fromRelay
-	forStoppedShard // either of those; see sourceOf
+	fromClientAtHome // for this and the rest, see sourceOf
+	fromRelayAtHome
+	forStoppedShard
 	sources
 )
 
@@ -43,9 +45,11 @@ func (a *admitter) limiter(from source, op Op) *admission.Limiter {
 }
 
 // all lists the limiters. Those for writes are at the odd places.
-func (a *admitter) all() [2 * sources]*admission.Limiter {
-	clients, relays, stopped := &a.limiters[fromClient], &a.limiters[fromRelay], &a.limiters[forStoppedShard]
-	return [...]*admission.Limiter{&clients.reads, &clients.writes, &relays.reads, &relays.writes, &stopped.reads, &stopped.writes}
+func (a *admitter) all() (all [2 * sources]*admission.Limiter) {
+	for i := range a.limiters {
+		all[2*i], all[2*i+1] = &a.limiters[i].reads, &a.limiters[i].writes
+	}
+	return all
 }
 
 // admit reports whether req may start at once. If it may not, the caller can

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -92,4 +93,35 @@ func (f *farReply) held(inTwoRegions bool) {
 	if f.awaited--; f.awaited == 0 {
 		f.to.receiveReply(f.reply)
 	}
+}
+
+// restartStopsWrites reports whether a member has been restarting for as long as it takes to convict a dead one, while the shard
+// has no other in a second region. Any other member that has announced a restart is waited for, as calls go on without it.
+func (f *failover) restartStopsWrites(s *shard, id quorum.ServerID) bool {
+	return s.space.Survive == space.Region && s.Serves() && s.View().Current.Has(id) && f.slowToRestart(id) &&
+		!s.Copy().InTwoRegions(f.members.Up)
+}
+
+func (f *failover) slowToRestart(id quorum.ServerID) bool {
+	return f.heartbeats.excused(id) && !f.members.Up(id) && f.members.notLiveFor(id) >= f.heartbeats.Timeout()
+}
+
+// replaceRestartingFarCopies reports whether there are any.
+func (f *failover) replaceRestartingFarCopies() bool {
+	var ranker *placement.StandInRanker
+	for _, id := range f.heartbeats.Watched() {
+		if !f.slowToRestart(id) {
+			continue
+		}
+		for _, s := range f.shards.all {
+			if !f.restartStopsWrites(s, id) {
+				continue
+			}
+			if ranker == nil {
+				ranker = &placement.StandInRanker{Cluster: f.members.cluster()}
+			}
+			f.replaceOne(ranker, s, []quorum.ServerID{id})
+		}
+	}
+	return ranker != nil
 }

@@ -57,23 +57,24 @@ func (c *call) lateAfter() time.Duration {
 	return c.expected
 }
 
-// sourceOf puts a call that is likely to wait for its deadline under a limit of its own. A cut between regions stops
-// some spaces and not others, and the calls to the first must not use up the room of the second.
+// sourceOf keeps calls that a cut between regions stops from using up the room of those that it doesn't. So calls
+// to shards whose home is this region have limits of their own, as do those that are known to be waiting in vain.
 func (a *admitter) sourceOf(from source, s *shard, op Op) source {
 	if len(a.shards.spaces.All()) == 1 {
 		return from
 	}
-	view, answers := s.View(), func(id quorum.ServerID) bool { return !a.members.peer(id).Suspect }
-	if !view.Quorum(answers) {
+	view, home := s.View(), a.members.homeOf(s)
+	answers := func(id quorum.ServerID) bool { return !a.members.peer(id).Suspect }
+	answersAfar := func(id quorum.ServerID) bool { return a.members.Region(id) != home && answers(id) }
+	switch {
+	case !view.Quorum(answers), needsFarCopy(s, op) && !slices.ContainsFunc(view.Members(), answersAfar):
 		return forStoppedShard
+	case home == "" || home != a.region:
+		return from
+	case from == fromClient:
+		return fromClientAtHome
 	}
-	if needsFarCopy(s, op) {
-		home := a.members.homeOf(s)
-		if !slices.ContainsFunc(view.Members(), func(id quorum.ServerID) bool { return a.members.Region(id) != home && answers(id) }) {
-			return forStoppedShard
-		}
-	}
-	return from
+	return fromRelayAtHome
 }
 
 // visits keeps links open to the servers of the homes that this server's clients visit. A call

@@ -1,9 +1,12 @@
 package reconfig
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/region"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // In a shard that survives a region, every acknowledged write is in two regions (register/regions.go). A handover
@@ -94,4 +97,24 @@ func (lv *leaver) countRefreshed(from quorum.ServerID, m *Refreshed) {
 	if lv.refreshed.Add(from); !lv.keptForItsRegion() && !lv.finalLog.isSyncing() {
 		lv.tell(from, &CheckView{}) // or the copy would wait for the next round of questions
 	}
+}
+
+// givesUpSecondRegion reports whether a shard that survives a region might come to lie in one, if these were its members.
+// No plan wants that, but one that is made on outdated gossip can ask for it. Writes would stop, and
+// if the leaver were the one server that could be the far copy again, it would keep its old copy for ever instead.
+func (l *local) givesUpSecondRegion(members []quorum.ServerID) bool {
+	if l.host.Space().Survive != space.Region {
+		return false
+	}
+	only := ""
+	for _, id := range members {
+		in := l.host.Peer(id).Region
+		if region.Differ(only, in) {
+			return false
+		}
+		only = cmp.Or(only, in)
+	}
+	return slices.ContainsFunc(l.record.View.Current.Members, func(id quorum.ServerID) bool {
+		return !slices.Contains(members, id) && l.host.Peer(id).Region != only
+	})
 }

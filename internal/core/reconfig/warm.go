@@ -29,6 +29,9 @@ func (nc *Newcomer) Join(out quorum.ServerID) bool {
 		return false
 	}
 	members := replaced(view.Current, out, nc.self)
+	if nc.givesUpSecondRegion(members) {
+		return false
+	}
 
 	nc.beginWarming()
 	nc.host.Reached(Warming)

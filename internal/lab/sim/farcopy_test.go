@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
@@ -62,7 +65,7 @@ func (s farScene) timed(at *process) (write, read, add time.Duration) {
 		for !ended() {
 			s.runFor(ms / 4)
 		}
-		s.require(succeeded(), "a call failed")
+		s.require(succeeded(), fmt.Sprint("a call failed after ", s.now-began))
 		return s.now - began
 	}
 	plain := func(kind opKind) time.Duration {
@@ -188,6 +191,17 @@ func TestADeadFarCopyFailsNoWrite(t *testing.T) {
 	})
 }
 
+// Any other member that has announced a restart is waited for.
+func TestAFarCopyThatRestartsSlowlyFailsNoWrite(t *testing.T) {
+	playWithFarCopy(t, space.Region, 3, func(s farScene) {
+		home, far := s.members()
+		far.run(far.node.Restart)
+		s.runFor(300 * ms)
+		s.crash(far.machine, time.Minute)
+		s.requireWithin(3*time.Second, home[0])
+	})
+}
+
 // The oracle fails the run if the leaver drops its copy too soon.
 func TestAFarCopyStaysUntilItsSuccessorHasEveryWrite(t *testing.T) {
 	playWithFarCopy(t, space.Region, 3, func(s farScene) {
@@ -202,6 +216,25 @@ func TestAFarCopyStaysUntilItsSuccessorHasEveryWrite(t *testing.T) {
 		s.require(!s.chains[1].installed.Has(far.id) && !far.gone, "the far copy has not left its seat and kept its data")
 		s.loses = nil
 		s.awaitDone(handoverLimit, "the drain", func() bool { return far.gone })
+	})
+}
+
+// A server at home is told that the far copy is leaving, and that no server outside the home is left.
+func TestTheFarCopyIsNeverReplacedAtHome(t *testing.T) {
+	playWithFarCopy(t, space.Region, 3, func(s farScene) {
+		home, far := s.members()
+		for _, p := range s.running() {
+			if p.region != "a" || slices.Contains(home, p) {
+				continue
+			}
+			members := slices.DeleteFunc(s.reachableMembers(nil, p), func(m node.Member) bool { return m.Region != "a" })
+			p.liedUntil = s.now + 20*time.Second
+			p.tell(append(members, node.Member{ID: far.id, Region: far.region, Cluster: s.clusterConfig.ID, State: placement.Leaving}))
+		}
+		s.runFor(20 * time.Second)
+		for _, c := range s.chains[1].configs {
+			s.require(slices.ContainsFunc(c.Members, func(id quorum.ServerID) bool { return s.disks[id].region != "a" }), "a configuration lies in the home")
+		}
 	})
 }
 
