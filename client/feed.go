@@ -3,9 +3,7 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 
-	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/wait"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -17,8 +15,8 @@ type feed struct {
 	op     pb.Op
 	name   string
 	rate   uint32
-	view   *view  // restarts with each subscription
-	begin  func() // is called before each subscription, if it is set
+	view   *view             // restarts with each subscription
+	begin  func(*pb.Request) // is called before each subscription, and says what the watch has already
 
 	stream   *stream // nil between subscriptions
 	failures int
@@ -39,20 +37,20 @@ func yieldAll[T any](ctx context.Context, f *feed, next func(context.Context) (T
 }
 
 // receive returns the next response that a server pushes. It fails only if trying again can't help.
-func (f *feed) receive(ctx context.Context) (*pb.Response, error) {
+func (f *feed) receive(ctx context.Context) (pushed, error) {
 	for {
 		res, err := f.try(ctx)
 		switch {
 		case ctx.Err() != nil:
-			return nil, ctx.Err()
+			return pushed{}, ctx.Err()
 		case f.client.life.Err() != nil:
-			return nil, errClosed
+			return pushed{}, errClosed
 		case err == nil:
 			f.failures = 0
 			f.client.pace.served()
 			return res, nil
 		case errors.Is(err, ErrInvalid):
-			return nil, err
+			return pushed{}, err
 		case errors.Is(err, ErrUnavailable):
 			f.refusal = err
 		}
@@ -63,7 +61,7 @@ func (f *feed) receive(ctx context.Context) (*pb.Response, error) {
 	}
 }
 
-func (f *feed) try(ctx context.Context) (*pb.Response, error) {
+func (f *feed) try(ctx context.Context) (pushed, error) {
 	if f.stream != nil && f.client.router.bypasses(f.name, f.stream.cn) {
 		f.unsubscribe()
 	}
@@ -71,25 +69,20 @@ func (f *feed) try(ctx context.Context) (*pb.Response, error) {
 		req := &pb.Request{Op: f.op, Name: []byte(f.name), Limit: f.rate}
 		cn, err := f.client.connectionFor(ctx, req, nil)
 		if err != nil {
-			return nil, err
+			return pushed{}, err
 		}
 		f.view.restart()
-		if f.begin != nil {
-			f.begin()
-		}
+		f.begin(req)
 		f.stream = cn.subscribe(req)
 	}
 	select {
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return pushed{}, ctx.Err()
 	case res, open := <-f.stream.latest:
 		if !open {
-			return nil, errRetired
+			return pushed{}, errRetired
 		}
-		if slices.ContainsFunc(res.Entries, func(e *pb.Entry) bool { return !e.Deleted && api.Checksum(e.Value) != e.Sum }) {
-			return nil, errDamaged
-		}
-		return res, ignoreAbsence(check(pb.Op_OP_GET, res))
+		return res, ignoreAbsence(check(pb.Op_OP_GET, res.Response))
 	}
 }
 

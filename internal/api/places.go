@@ -29,7 +29,7 @@ type Places interface {
 	Follow(prefix string, cursor Cursor, timeout time.Duration, done func(Hints))
 }
 
-// Hint names a version that some copy has. No read may ever return it, unless it is Agreed.
+// Hint names a version that some copy has. No read may ever return it, unless it is Agreed or Readable.
 type Hint struct {
 	Name    string
 	Version Version
@@ -37,10 +37,17 @@ type Hint struct {
 	Deleted bool
 	Overdue bool // its time to live is over
 	Agreed  bool // an index has found this very version on a quorum, as a read would have
+
+	// Readable says that Follow has brought the value, and that an atomic read could have returned it.
+	Readable bool
+	Value    []byte
+	Sum      uint32
+	Expires  time.Time // or zero
 }
 
-// Cursor is a position in one copy's changes. Start with the zero Cursor.
-type Cursor struct{ Log, Next uint64 }
+// Cursor is a position in one copy's changes. Start with only Follower set, to a random number.
+// If that comes back, the copy keeps the position itself, and several calls of Follow may be under way.
+type Cursor struct{ Log, Next, Follower, Server uint64 }
 
 // Hints ends an Index or a Follow.
 type Hints struct {

@@ -48,7 +48,7 @@ func (s *Server) askPlace(qualified string, timeout time.Duration, done func(api
 		} else if sp.Transactions {
 			done(api.Hints{Sequenced: true})
 		} else {
-			ask(shard, prefix, func(r node.Reply) { done(hintsOf(in, r, host{s}.Time())) })
+			ask(shard, prefix, func(r node.Reply) { done(hintsOf(in, r, host{s}.Time(), host{s}.TimeConfirmed())) })
 		}
 	}
 	s.whenReady(func(err error) {
@@ -60,15 +60,26 @@ func (s *Server) askPlace(qualified string, timeout time.Duration, done func(api
 	})
 }
 
-func hintsOf(in string, r node.Reply, now uint64) api.Hints {
+func hintsOf(in string, r node.Reply, now uint64, confirmed bool) api.Hints {
 	if r.Status != register.OK {
 		return api.Hints{Err: errNoQuorum}
 	}
-	hints := make([]api.Hint, len(r.Entries))
+	hints := make([]api.Hint, len(r.Entries), len(r.Entries)+len(r.Readable))
 	for i, e := range r.Entries {
 		hints[i] = api.Hint{Name: space.Qualify(in, e.Name), Version: e.Tag.Append(make([]byte, 0, tags.MaxSize)), Size: e.Size}
 		hints[i].Deleted, hints[i].Agreed = e.Deleted, r.Agreed != nil && r.Agreed[i]
 		hints[i].Overdue = register.Value{Expires: e.Expires}.Overdue(now)
+	}
+	for _, c := range r.Readable {
+		v := c.Value
+		h := api.Hint{Name: space.Qualify(in, c.Name), Version: c.Tag.Append(make([]byte, 0, tags.MaxSize)), Size: len(v.Data), Deleted: v.Deleted}
+		if v.Expires == 0 || confirmed && !v.Overdue(now) {
+			h.Readable, h.Value, h.Sum = true, v.Data, v.Sum
+		}
+		if h.Readable && v.Expires != 0 {
+			h.Expires = time.Now().Add(time.Duration(v.Expires-now) * time.Microsecond)
+		}
+		hints = append(hints, h)
 	}
 	return api.Hints{Hints: hints, More: r.More, Cursor: api.Cursor(r.Cursor), Reset: r.Reset}
 }

@@ -61,7 +61,7 @@ func (c *Codec) encodeRequest(e node.Envelope, m *node.Request) message {
 		Id: m.ID, Op: uint32(m.Op), Name: c.name(m.Name), Known: c.tag(m.Known),
 		TimeoutUs: uint32(max(m.Timeout, 0).Microseconds()), After: c.name(m.After), Limit: uint32(m.Limit), MayPause: m.MayPause,
 		Prefix: []byte(m.Prefix), WithDeleted: m.WithDeleted,
-		CursorLog: m.Cursor.Log, CursorNext: m.Cursor.Next, EntriesSum: m.Sum,
+		CursorLog: m.Cursor.Log, CursorNext: m.Cursor.Next, Follower: m.Cursor.Follower, EntriesSum: m.Sum,
 		Sum: m.Value.Sum, Deleted: m.Value.Deleted, Update: encodeUpdate(m.Update),
 	}
 	if m.Attempt.Until != 0 {
@@ -79,7 +79,7 @@ func (d *decoder) request(b []byte, m *node.Request) node.Envelope {
 		ID: p.Id, Op: node.Op(p.Op), Name: d.name(p.Name), Known: d.tag(p.Known), Attempt: d.attempt(p.Attempt),
 		Timeout: min(time.Duration(p.TimeoutUs)*time.Microsecond, api.MaxTimeout), After: d.name(p.After), Limit: int(p.Limit), MayPause: p.MayPause,
 		Prefix: d.name(p.Prefix), WithDeleted: p.WithDeleted,
-		Cursor: feed.Cursor{Log: p.CursorLog, Next: p.CursorNext}, Sum: p.EntriesSum,
+		Cursor: feed.Cursor{Log: p.CursorLog, Next: p.CursorNext, Follower: p.Follower}, Sum: p.EntriesSum,
 		Value: value, Update: d.update(p.Update, value),
 	}
 	return d.envelope(p.Shard, p.Epoch, p.View, m)
@@ -93,6 +93,11 @@ func (c *Codec) encodeReply(e node.Envelope, m *node.Reply) message {
 		More: m.More, Full: m.Full, Size: uint32(m.Size), Sum: m.Version.Value.Sum, Deleted: m.Version.Value.Deleted,
 		Expires: m.Version.Value.Expires, Verdict: uint32(m.Verdict),
 		CursorLog: m.Cursor.Log, CursorNext: m.Cursor.Next, Restarted: m.Reset, Tentative: m.Tentative, ListedIn: uint64(m.Epoch), Cost: uint32(m.Cost),
+		Follower: m.Cursor.Follower, Overheard: m.Overheard,
+	}
+	for _, r := range m.Readable {
+		v := r.Value
+		c.reply.Readable = append(c.reply.Readable, &peerpb.Object{Name: []byte(r.Name), Tag: r.Tag.Append(nil), Value: v.Data, Sum: v.Sum, Deleted: v.Deleted, Expires: v.Expires})
 	}
 	for _, e := range m.Entries {
 		c.reply.Entries = append(c.reply.Entries, &peerpb.Object{Name: []byte(e.Name), Tag: e.Tag.Append(nil), Size: uint32(e.Size), Deleted: e.Deleted, Expires: e.Expires})
@@ -112,8 +117,12 @@ func (d *decoder) reply(b []byte, m *node.Reply) node.Envelope {
 		Version: register.Version{Tag: d.tag(p.Tag), Value: d.value(p.Value, p.Sum, p.Deleted, p.Expires)},
 	}}
 	m.Load = decodeLoad(p.WaitMs, p.SyncMs)
-	m.Cursor, m.Reset, m.Epoch = feed.Cursor{Log: p.CursorLog, Next: p.CursorNext}, p.Restarted, quorum.Epoch(p.ListedIn)
-	m.Tentative = p.Tentative
+	m.Cursor, m.Reset, m.Epoch = feed.Cursor{Log: p.CursorLog, Next: p.CursorNext, Follower: p.Follower}, p.Restarted, quorum.Epoch(p.ListedIn)
+	m.Tentative, m.Overheard = p.Tentative, p.Overheard
+	for _, r := range p.Readable {
+		v := register.Version{Tag: d.tag(r.Tag), Value: d.value(r.Value, r.Sum, r.Deleted, r.Expires).Clone()}
+		m.Readable = append(m.Readable, feed.Readable{Name: d.name(r.Name), Version: v})
+	}
 	m.Entries = slices.Grow(m.Entries, len(p.Entries))
 	for _, e := range p.Entries {
 		m.Entries = append(m.Entries, register.Entry{Name: d.name(e.Name), Tag: d.tag(e.Tag), Size: int(e.Size), Deleted: e.Deleted, Expires: e.Expires})

@@ -47,6 +47,19 @@ func TestAPlaceArrivesOverASlowDownlink(t *testing.T) {
 
 // throttleDownlink gives each connection the whole rate.
 func throttleDownlink(t *testing.T, address string) {
+	relayDownlink(t, address, func(near io.Writer, far net.Conn) {
+		for packet := make([]byte, 1400); ; {
+			n, err := far.Read(packet)
+			time.Sleep(time.Duration(n) * time.Second / thinLinkRate)
+			if _, failed := near.Write(packet[:n]); err != nil || failed != nil {
+				return
+			}
+		}
+	})
+}
+
+// relayDownlink is a proxy in which pass carries what the server sends.
+func relayDownlink(t *testing.T, address string, pass func(near io.Writer, far net.Conn)) {
 	listener := must(net.Listen("tcp", viaProxy(address)))(t)
 	t.Cleanup(func() { listener.Close() })
 	relay := func(near net.Conn) {
@@ -57,13 +70,7 @@ func throttleDownlink(t *testing.T, address string) {
 		}
 		defer far.Close()
 		go func() { io.Copy(far, near); far.Close() }()
-		for packet := make([]byte, 1400); ; {
-			n, err := far.Read(packet)
-			time.Sleep(time.Duration(n) * time.Second / thinLinkRate)
-			if _, failed := near.Write(packet[:n]); err != nil || failed != nil {
-				return
-			}
-		}
+		pass(near, far)
 	}
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {

@@ -244,7 +244,7 @@ var mutations = []struct {
 		{"View.cs", "g.Gone = sightings.Now();", "{ }"},
 	}},
 	{"a new state of a place shows only what's new", [3]mutation{
-		{"place.go", "if w.state[name] == nil {", "if false {"},
+		{"place.go", "if _, exists := w.state[name]; !exists {", "if false {"},
 		{"place.ts", "[...(this.shown?.keys() ?? [])]", "[]"},
 		{"PlaceWatch.cs", "if (feed.Fresh)", "if (false)"},
 	}},
@@ -489,7 +489,7 @@ var mutations = []struct {
 		{"ObjectWatch.cs", "== shown;", "== null;"},
 	}},
 	{"a watch is resumed, and repeats nothing", [3]mutation{
-		{"feed.go", "check(pb.Op_OP_GET, res)", "check(pb.Op_OP_WATCH, res)"},
+		{"feed.go", "check(pb.Op_OP_GET, res.", "check(pb.Op_OP_WATCH, res."},
 		{"failure.ts", " || request.op === Op.Watch", ""},
 		{"Response.cs", "op == Op.Watch || ", ""},
 	}},
@@ -509,7 +509,7 @@ var mutations = []struct {
 		{"Subscription.cs", " || latest.More", ""},
 	}},
 	{"a new state of a place shows only what's new", [3]mutation{
-		{"feed.go", "return !e.Deleted && ", "return false && "},
+		{"stream.go", "if !e.Deleted && ", "if false && "},
 		{"failure.ts", "!e.deleted", "false"},
 		{"Response.cs", "e => !e.Deleted && ", "e => false && "},
 	}},
@@ -589,9 +589,34 @@ var mutations = []struct {
 		{"Watchdog.cs", ">= Rules.WatchQuietMs", ">= 2 * Rules.WatchQuietMs"},
 	}},
 	{"an application that stops reading holds bounded memory", [3]mutation{
-		{"stream.go", "len(res.Entries) > maxUntaken", "false"},
+		{"stream.go", "len(res.entries) > maxUntaken", "false"},
 		{},
 		{"Subscription.cs", "entries.Count > Rules.MaxUntaken", "false"},
+	}},
+	{"events are acknowledged, and may come in parts", [3]mutation{
+		{"conn.go", "cn.acknowledge()", ""},
+		{"connection.ts", "this.enqueue(++this.lastID, { op: Op.Ack });", ""},
+		{"Events.cs", "parts = null;", ""},
+	}},
+	{"a watch says which version it holds", [3]mutation{
+		{"watch.go", "req.Known = w.last.Version", ""},
+		{"watch.ts", "if (code !== Code.Unchanged) ", ""},
+		{"ObjectWatch.cs", `Hex.Parse(shown ?? "")`, "null"},
+	}},
+	{"a place is sent only what it lacks", [3]mutation{
+		{"resume.go", "kept[i/8]>>(i%8)&1 != 0 && ", ""},
+		{"place.ts", "[state, unshown]", "[state, new Map(unshown)]"},
+		{"PlaceWatch.cs", "pending.Remove(e.Name);", "{ }"},
+	}},
+	{"packed entries are unpacked and checked", [3]mutation{
+		{"stream.go", "intact && err == nil", "intact || err == nil"},
+		{"events.ts", "r.pos < r.len ? checksum", "r.pos <= r.len ? checksum"},
+		{"Response.cs", " || PackedDamaged", ""},
+	}},
+	{"a whole batch is never torn", [3]mutation{
+		{"place.go", "whole && verdict != inOrder", "false"},
+		{"place.ts", "if (this.whole && doubt) return;", ""},
+		{"PlaceWatch.cs", " || whole && doubt", ""},
 	}},
 	{"a token is renewed on its connection", [3]mutation{
 		{"steer.go", "cn.renewLater()", ""},

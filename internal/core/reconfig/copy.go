@@ -22,7 +22,7 @@ type Copy struct {
 func newCopy(s *Shard) *Copy {
 	c, self, host := &Copy{shard: s}, s.self, s.host
 	c.Replica = register.NewReplica(self, host, s, c)
-	c.Feed = feed.New(host, c.Replica)
+	c.Feed = feed.New(host, c.Replica, c)
 	c.Updates = update.NewMember(self, host, c.Replica)
 	c.Expiry = expiry.NewSchedule(self, host, c.Replica, c.Updates, c.Feed)
 	return c
@@ -59,12 +59,16 @@ func (c *Copy) Receive(from quorum.ServerID, m *register.Message) bool {
 
 // SetView moves every part to a later view. The watchers of a copy that has left are sent elsewhere.
 func (c *Copy) SetView(view quorum.View, configRange quorum.ConfigRange) {
+	c.Feed.ViewChanged()
 	c.Replica.SetView(view, configRange)
 	c.Updates.ViewChanged()
 	if !view.Has(c.shard.self) {
 		c.Feed.WakeAll()
 	}
 }
+
+// Serves reports whether the copy may coordinate operations.
+func (c *Copy) Serves() bool { return c.shard.copy == c && c.shard.Serves() }
 
 // Idle reports whether the copy is coordinating nothing.
 func (c *Copy) Idle() bool { return c.Replica.Idle() && c.Updates.Idle() }

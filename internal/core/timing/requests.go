@@ -88,7 +88,7 @@ const (
 	Recheck = 3 * Follow
 	// WatchGap is the least gap between a watch's reads.
 	WatchGap = Slack / 2
-	// WatchBatch is the least gap between two batches of a place's changes.
+	// WatchBatch is the least gap between two listings of a place's state for new watchers.
 	WatchBatch = 5 * WatchGap
 	// WatchRead is the timeout of a watch's read.
 	WatchRead = 2 * Stall

@@ -60,8 +60,7 @@ func (b *Batch) AddHead(msg Message, rest []byte, isValue bool) []byte {
 	b.frames = slices.Grow(b.frames, header+n)[:body+n]
 	msg.MarshalToSizedBufferVT(b.frames[body:]) // these messages have nothing that can fail
 	if isValue && len(rest) > 0 {
-		b.frames = protowire.AppendTag(b.frames, valueField, protowire.BytesType)
-		b.frames = protowire.AppendVarint(b.frames, uint64(len(rest)))
+		b.frames = AppendValueHead(b.frames, len(rest))
 	}
 	if b.summed {
 		putChecksummedHeader(b.frames[start:], b.frames[body:], rest)
@@ -69,6 +68,11 @@ func (b *Batch) AddHead(msg Message, rest []byte, isValue bool) []byte {
 		binary.BigEndian.PutUint32(b.frames[start:], uint32(len(b.frames)-body+len(rest)))
 	}
 	return b.frames
+}
+
+// AppendValueHead appends what comes between a message's other fields and a value of this size.
+func AppendValueHead(b []byte, size int) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(b, valueField, protowire.BytesType), uint64(size))
 }
 
 // Send writes the frames, and releases the batch.

@@ -5,15 +5,19 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/timing"
-	"github.com/theseus-mem/theseus/internal/frontend/watch"
+	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // Watchers share an event until it is written, when each connection gets a copy. The copies
 // count against a budget of their own until they are sent.
 
-// eventOverhead is about what an event or an entry takes beside its name and value.
-const eventOverhead = 64
+const (
+	// eventOverhead is about what an event takes beside its value or its entries.
+	eventOverhead = 64
+	// minPart is the least that a large event is cut into.
+	minPart = 8 << 10
+)
 
 // takeForEvent needs the mutex. A crowd that has lost its network holds its room until it is cut off, one
 // wave after another. So a client that has spoken since it was first refused may go ahead of the others.
@@ -28,48 +32,73 @@ func (o *outbox) takeForEvent(size int) bool {
 	return o.heard.Load() && o.events.TakeForLive(size)
 }
 
-// sendEvent writes an object's event, unless the server has no room for it.
-func (o *outbox) sendEvent(id uint64, event *api.Result) bool {
+// windowOpen needs the mutex.
+func (o *outbox) windowOpen() bool {
+	o.pace(0)
+	return !o.paced || o.window.open()
+}
+
+// pace counts the bytes of an event that has just been written. It needs the mutex.
+func (o *outbox) pace(bytes int) {
+	if o.paced && o.window.add(bytes, time.Now) {
+		o.scratch = pb.Response{WantsAck: true}
+		o.write(&o.scratch, nil, false, 0)
+	}
+}
+
+func (o *outbox) acknowledge() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.window.acknowledge(time.Now()); len(o.due) > 0 {
+		o.conn.Wake()
+	}
+}
+
+// event is a watch's Response, or what has yet to be sent of it. Watchers share the bytes.
+type event struct {
+	result  *api.Result // of an object, until it is cut
+	rest    []byte      // the result's value, or else encoded fields
+	inParts bool        // so that other frames needn't wait for all of it
+}
+
+// cut removes the first n bytes of the rest, and returns them as the next part.
+func (e *event) cut(n int) (part []byte) {
+	if part = e.rest[:n]; e.result != nil {
+		var res pb.Response
+		setResult(&res, 0, e.result)
+		head, _ := res.MarshalVT() // these messages have nothing that can fail
+		part = append(frame.AppendValueHead(head, len(e.rest)), part...)
+	}
+	*e = event{rest: e.rest[n:], inParts: true}
+	return part
+}
+
+// sendEvent writes an event or its next part, unless the server has no room for that.
+func (o *outbox) sendEvent(id uint64, e *event, divisible bool) (sent, finished bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.over {
-		return true
+		return true, true
 	}
-	size := eventOverhead + len(event.Value)
+	n := len(e.rest)
+	if o.paced && divisible {
+		n = min(n, max(o.window.step(), minPart), frame.BatchBytes)
+	}
+	size := eventOverhead + n
 	if !o.takeForEvent(size) {
-		return false
+		return false, false
 	}
-	o.writeResult(id, event, 0)
-	o.noteEvent(size)
-	return true
-}
-
-// sendBatch is sendEvent for a place.
-func (o *outbox) sendBatch(id uint64, batch *watch.Batch) bool {
-	size := eventOverhead
-	for i := range batch.Entries {
-		size += eventOverhead + len(batch.Entries[i].Name) + len(batch.Entries[i].Value)
+	switch finished = n == len(e.rest); {
+	case !finished || e.inParts:
+		o.write(&pb.Response{Id: id, Part: e.cut(n), LastPart: finished}, nil, false, 0)
+	case e.result != nil:
+		o.writeResult(id, e.result, 0)
+	default:
+		o.scratch = pb.Response{Id: id}
+		o.write(&o.scratch, e.rest, false, 0)
 	}
-	o.mu.Lock()
-	taken := o.takeForEvent(size)
-	o.mu.Unlock()
-	if !taken {
-		return false
-	}
-	fields := batch.Encoded(watch.Protobuf, encodeEntries)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.over {
-		o.events.Give(size)
-		return true
-	}
-	o.write(&pb.Response{Id: id}, fields, false, 0)
-	o.noteEvent(size)
-	return true
-}
-
-// noteEvent marks the frame that has just been written.
-func (o *outbox) noteEvent(size int) {
 	o.unsent[len(o.unsent)-1].event = size
 	o.unsentEvents += size
+	o.pace(size)
+	return true, finished
 }

@@ -50,3 +50,6 @@ func (u *upload) delay() time.Duration {
 	}
 	return min(time.Since(u.since), api.MaxTimeout)
 }
+
+// slow reports whether a request is still arriving that its client has been told of. So many frames have arrived whole.
+func (u *upload) slow(finished int64) bool { return u.frame > finished && u.toldAt.After(u.began) }

@@ -50,7 +50,7 @@ func (p *place) billed(sponsor *auth.Pass, pageFor time.Duration, price func([]a
 			if !h.Sequenced {
 				then(h)
 			} else if p.sequence == nil {
-				p.sequence = &sequence{place: p}
+				p.sequence, p.crowd.whole = &sequence{place: p}, true
 			}
 		})
 	}

@@ -222,6 +222,13 @@ func (w *world) end(c *call, r node.Reply) {
 	if r.Unchanged && r.Version.Tag == c.known.Tag {
 		r.Version = c.known
 	}
+	if r.Overheard { // a watch may be late, but must go forward
+		if c.kind != opAwait || c.known.Tag.IsZero() || !c.known.Tag.Less(r.Version.Tag) {
+			w.failf("%v overhears %v", c, r.Version.Tag)
+		}
+		w.mark("overheard a write")
+		c.start, c.told[c.object.index] = 0, c.known.Tag
+	}
 	w.logReply(c, r)
 	w.record(c, r)
 	w.checkReply(c, r)

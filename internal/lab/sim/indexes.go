@@ -19,6 +19,7 @@ const indexSeeds = 4
 type indexer struct {
 	shard  quorum.Shard
 	prefix string
+	id     uint64
 	cursor feed.Cursor
 	known  []register.Entry
 }
@@ -28,7 +29,7 @@ func (w *world) startIndexers() {
 		return
 	}
 	for _, o := range w.objects {
-		x := &indexer{shard: o.shard, prefix: oneOf(w.dice, "", "k", o.name)}
+		x := &indexer{shard: o.shard, prefix: oneOf(w.dice, "", "k", o.name), id: uint64(1 + o.index)}
 		w.indexers = append(w.indexers, x)
 		w.repeat(10*w.mix.Latency+20*ms, func(p *process) {
 			if !p.paused() {
@@ -62,6 +63,7 @@ func (w *world) indexFromBehind(teller *process, o *object) {
 }
 
 func (w *world) follow(p *process, x *indexer) {
+	x.cursor.Follower = x.id
 	req := node.Request{Op: node.Follow, Name: x.prefix, Cursor: x.cursor, Timeout: w.mix.Timeout}
 	p.run(func() {
 		p.node.DoInShard(x.shard, req, func(r node.Reply) {
@@ -69,9 +71,30 @@ func (w *world) follow(p *process, x *indexer) {
 				x.cursor = r.Cursor
 				w.checkEntries(x, r.Entries)
 				w.markIf(!r.Reset && len(r.Entries) > 0, "followed a change")
+				for _, v := range r.Readable {
+					w.checkReadable(p, x, v)
+				}
 			}
 		})
 	})
+}
+
+// checkReadable holds a version that a copy has passed on to all that is required of a read's result, except that it may be late.
+func (w *world) checkReadable(p *process, x *indexer, v feed.Readable) {
+	w.checkEntries(x, []register.Entry{{Name: v.Name, Tag: v.Tag}})
+	i := slices.IndexFunc(w.objects, func(o *object) bool { return o.name == v.Name && o.shard == x.shard })
+	if i < 0 {
+		return
+	}
+	o := w.objects[i]
+	w.mark("followed a value")
+	if w.checkVersion(p, o, v.Version); !v.Value.Deleted {
+		w.checkRevealed(w.calls[numberOf(v.Value)], v.Tag)
+	}
+	if w.checkOneVersion(v.Tag); o.told.Less(v.Tag) {
+		o.told = v.Tag
+		w.checkDurable(o)
+	}
 }
 
 // index requires a quorum's index to have every tag that a client had been told of when

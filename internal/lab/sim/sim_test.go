@@ -32,7 +32,7 @@ func wantedMarks() []string {
 		"condition failed", "an update is answered from its record", "update out of its window", "expired", "created after its tombstone was collected",
 		"late duplicate of a write", "write finished by its client's retry", "unread tag superseded by a retry", "write overwritten, version unknown",
 		"a forged retry succeeds", "replay of a write that has ended", "votes outlive their process",
-		"followed a change", "indexed in a joint view",
+		"followed a change", "followed a value", "overheard a write", "indexed in a joint view",
 		"changed to 3 copies", "changed to 5 copies", "a change of copies is overruled",
 		"restarted out of turn", "never came back from a restart",
 		"unproven disk", "disk went back", "old disk caught up", "an operator ends a wait",

@@ -199,14 +199,15 @@ namespace Theseus
         /// <summary>
         /// Calls back with what GetPlaceAsync would return, and then with the objects that have been created or changed,
         /// with null for those deleted. Each object's states only go forward. Some may be skipped, but the last always comes,
-        /// and none is older than what this client has seen by any call.
+        /// and none is older than what this client has seen by any call. Each object changes at most about maxRate times a second.
         /// </summary>
-        public Watch WatchPlace(string prefix, Action<IReadOnlyDictionary<string, Entry>> changed)
+        public Watch WatchPlace(string prefix, Action<IReadOnlyDictionary<string, Entry>> changed, int maxRate = 60)
         {
+            if (maxRate < 1 || maxRate > 120) throw Requests.Invalid("maxRate is from 1 to 120, not " + maxRate);
             Requests.WatchPlace(prefix = Requests.Qualify(head, prefix)); // which checks it
             return Start(prefix, changed, async stop =>
             {
-                using (var place = new PlaceWatch(steering, sightings, Reader.PlaceWatch, prefix))
+                using (var place = new PlaceWatch(steering, sightings, Reader.PlaceWatch, prefix, maxRate))
                 {
                     Action deliver = () =>
                     {

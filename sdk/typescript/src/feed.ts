@@ -1,5 +1,6 @@
 import type { Connection } from "./connection.js";
 import { isFinal } from "./errors.js";
+import { Events } from "./events.js";
 import { failure } from "./failure.js";
 import { Reader, Record, View } from "./record.js";
 import { MAX_WATCH_PAUSE_MS, MIN_WATCH_PAUSE_MS } from "./rules.js";
@@ -26,8 +27,8 @@ export abstract class Feed<T> {
     readonly view = new View(new Record(), Reader.Place, ""),
   ) {}
 
-  /** Is called before each subscription. */
-  protected abstract begin(): void;
+  /** Is called before each subscription. Returns the fields that say what the watch has already. */
+  protected abstract begin(): Partial<Request>;
   protected abstract receive(event: Response): void;
   /** Sets what has arrived aside for `take`. Returns which names that concerns, or undefined if there is nothing. */
   protected abstract gather(): ((name: string) => boolean) | undefined;
@@ -72,8 +73,8 @@ export abstract class Feed<T> {
     if (!connection || connection.retired || this.over) return;
     this.connection = connection;
     this.view.restart();
-    this.begin();
-    this.unsubscribe = connection.watch(this.request, { event: (event) => this.check(event), dropped: () => this.cancel() });
+    const [request, events] = [{ ...this.request, ...this.begin() }, new Events()];
+    this.unsubscribe = connection.watch(request, { event: (frame) => this.check(events.read(frame)), dropped: () => this.cancel() });
   }
 
   cancel(): void {
@@ -82,7 +83,8 @@ export abstract class Feed<T> {
     this.news.ring();
   }
 
-  private check(event: Response): void {
+  private check(event?: Response): void {
+    if (!event) return;
     this.refusal = failure(this.request, event);
     this.refusals = this.refusal ? this.refusals + 1 : 0;
     if (this.refusal) return this.cancel();

@@ -77,7 +77,7 @@ export interface ConnectOptions extends CallOptions {
 export interface WatchOptions {
   /** Ends the loop, without an error. */
   signal?: AbortSignal;
-  /** The most updates a second: 30 by default, 1,000 at most. */
+  /** The most updates a second: 30 by default, 1,000 at most. For each object of a place, 60 by default and 120 at most. */
   maxRate?: number;
 }
 

@@ -12,6 +12,8 @@ export const MAX_TIMEOUT_MS = 60000;
 export const MAX_TTL_MS = 3153600000000;
 // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
 export const MAX_UNTAKEN = 20000;
+// Objects that the watch of a place may say it has already.
+export const MAX_HELD = 10000;
 // The bounds on how long writes, events and listings may wait for a place's first state, once that has been overtaken.
 export const PLACE_HOLD_MS = 1000;
 export const MAX_PLACE_HOLD_MS = 20000;

@@ -35,12 +35,13 @@ export class Watch extends Feed<Entry | null> {
     return this.gathered && !this.repeats(this.gathered) ? () => true : undefined;
   }
 
-  protected begin(): void {
+  protected begin() {
     this.pending = undefined;
+    return { known: this.delivered ?? undefined };
   }
 
   protected receive({ code, value, version }: Response): void {
-    this.pending = { version, entry: code === Code.OK ? new Entry(value, version) : null };
+    if (code !== Code.Unchanged) this.pending = { version, entry: code === Code.OK ? new Entry(value, version) : null };
   }
 
   private repeats(state: State): boolean {

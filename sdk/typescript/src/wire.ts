@@ -15,7 +15,7 @@ const HEADER = 4;
 const CHECKSUMMED_HEADER = 12;
 const DAMAGED = "a frame was damaged in transit";
 
-export enum Op { Hello = 1, Ping, Get, Put, Delete, List, Watch, Unwatch, Auth = 10, Update, WatchPlace }
+export enum Op { Hello = 1, Ping, Get, Put, Delete, List, Watch, Unwatch, Auth = 10, Update, WatchPlace, Ack = 20 }
 export enum Code { OK, NotFound, Unavailable, Unknown, Invalid, Unchanged, Unauthenticated, Denied, ConditionFailed, NotANumber, Overflow }
 export enum Action { Put = 1, Delete, Add, Expire }
 export enum Condition { None, Version, Absent, Present }
@@ -66,6 +66,7 @@ export interface Request {
   hello?: Hello;
   cursor?: Uint8Array;
   limit?: number;
+  held?: Uint8Array;
   retry?: Retry;
   update?: Update;
   value?: Uint8Array;
@@ -109,6 +110,7 @@ export interface PlaceEntry {
   sum: number;
   deleted: boolean;
   value: Uint8Array;
+  number?: number;
 }
 
 export interface Response {
@@ -139,6 +141,12 @@ export interface Response {
   found?: boolean;
   entries?: PlaceEntry[];
   more?: boolean;
+  whole?: boolean;
+  kept?: Uint8Array;
+  packed?: Uint8Array;
+  part?: Uint8Array;
+  lastPart?: boolean;
+  wantsAck?: boolean;
   value: Uint8Array;
 }
 
@@ -168,10 +176,12 @@ export function encode(id: number, r: Request, checksummed = false): Uint8Array 
     if (r.hello.cookie) w.tag(21, LengthDelimited).bytes(r.hello.cookie);
     if (r.hello.shardMap) w.tag(22, Varint).bool(true);
     w.tag(23, Varint).bool(true); // upload_notes
+    w.tag(40, Varint).bool(true); // paced_events
     w.join();
   }
   if (r.cursor) w.tag(8, LengthDelimited).bytes(r.cursor);
   if (r.limit) w.tag(9, Varint).uint32(r.limit);
+  if (r.held) w.tag(40, LengthDelimited).bytes(r.held);
   if (r.retry) {
     w.tag(12, LengthDelimited).fork().tag(1, LengthDelimited).bytes(r.retry.id).tag(2, Bit64).fixed64(r.retry.born);
     w.tag(3, Bit64).fixed64(r.retry.from).tag(4, Bit64).fixed64(r.retry.until).tag(5, LengthDelimited).bytes(r.retry.connection);
@@ -251,6 +261,7 @@ const entryFields: Fields<PlaceEntry> = {
   3: (m, r) => (m.sum = r.fixed32()),
   4: (m, r) => (m.deleted = r.bool()),
   5: (m, r) => (m.value = r.bytes().slice()),
+  6: (m, r) => (m.number = r.uint32()),
 };
 
 const responseFields: Fields<Response> = {
@@ -279,10 +290,20 @@ const responseFields: Fields<Response> = {
   31: (m, r) => (m.found = r.bool()),
   40: (m, r) => (m.entries ??= []).push(decode(r.bytes(), entryFields, { name: "", version: "", sum: 0, deleted: false, value: new Uint8Array() })),
   41: (m, r) => (m.more = r.bool()),
+  42: (m, r) => (m.whole = r.bool()),
+  43: (m, r) => (m.kept = r.bytes()),
+  44: (m, r) => (m.packed = r.bytes()),
+  45: (m, r) => (m.part = r.bytes()),
+  46: (m, r) => (m.lastPart = r.bool()),
+  47: (m, r) => (m.wantsAck = r.bool()),
   50: (m, r) => (m.withdraws = r.bool()),
   51: (m, r) => (m.receiving = Number(r.uint64())),
   60: (m, r) => (m.maxChain = r.uint32()),
 };
+
+export function decodeResponse(body: Uint8Array): Response {
+  return decode(body, responseFields, blankResponse());
+}
 
 /** Cuts the byte stream into responses: a WebSocket message may hold several, or part of one. */
 export class Decoder {
@@ -302,7 +323,7 @@ export class Decoder {
     while (rest.length >= (this.needed = this.frameSize(rest))) {
       const body = rest.subarray(this.checksummed ? CHECKSUMMED_HEADER : HEADER, this.needed);
       if (this.checksummed && checksum(body) !== wordAt(rest, 8)) throw new Error(DAMAGED);
-      const response = decode(body, responseFields, blankResponse());
+      const response = decodeResponse(body);
       if (response.frameChecksums && !this.checksummed) throw new Error(DAMAGED); // the server didn't see our offer of checksums
       yield response;
       rest = rest.subarray(this.needed);
@@ -334,10 +355,10 @@ export function concat(parts: Uint8Array[]): Uint8Array {
   return whole;
 }
 
-function toHex(bytes: Uint8Array): string {
+export function toHex(bytes: Uint8Array): string {
   return bytes.reduce((hex, byte) => hex + byte.toString(16).padStart(2, "0"), "");
 }
 
-function fromHex(hex: string): Uint8Array {
+export function fromHex(hex: string): Uint8Array {
   return Uint8Array.from(hex.match(/../g) ?? [], (pair) => parseInt(pair, 16));
 }

@@ -101,7 +101,7 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 		}
 		return names.String(), nil
 	case "watch", "watch_place":
-		if err = watch(db, id, verb, name); errors.Is(err, context.Canceled) {
+		if err = watch(db, id, verb, name, args.Get("rate")); errors.Is(err, context.Canceled) {
 			return "", nil
 		}
 	case "own":
@@ -147,7 +147,7 @@ func connect(args url.Values) (err error) {
 	return err
 }
 
-func watch(db *client.Client, id, verb, name string) error {
+func watch(db *client.Client, id, verb, name, rate string) error {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	cancels.Store(id, stop)
@@ -159,7 +159,8 @@ func watch(db *client.Client, id, verb, name string) error {
 			fmt.Println(id, "event"+object(event.Object, !event.Absent))
 		}
 	}
-	for changes, err := range db.WatchPlace(ctx, name) {
+	perSecond, _ := strconv.Atoi(rate)
+	for changes, err := range db.WatchPlace(ctx, name, client.AtMost(perSecond)) {
 		if err != nil {
 			return err
 		}

@@ -79,7 +79,7 @@ static class Driver
             case "append": await client.UpdateAsync(name, old => old == null ? value : old.Value.Concat(value).ToArray()); return "";
             case "get_place": return Place(await client.GetPlaceAsync(name));
             case "watch": await (watches[id] = client.Watch(name, entry => CalledBack(id, "event", Object(entry), arg("throw")))).Ended; return "";
-            case "watch_place": await (watches[id] = client.WatchPlace(name, changes => CalledBack(id, "event", Place(changes), arg("throw")))).Ended; return "";
+            case "watch_place": await (watches[id] = client.WatchPlace(name, changes => CalledBack(id, "event", Place(changes), arg("throw")), int.Parse(arg("rate") ?? "60"))).Ended; return "";
             case "own":
                 var owner = owners[id] = await client.OwnAsync(name, arg("label"), ttl.Value);
                 Say(id, "event", Field("value", Hex(owner.Taken.Value)));

@@ -58,7 +58,7 @@ async function call(id, verb, args) {
       for await (const entry of client.watch(name, { signal })) say(id, "event", object(entry));
       return {};
     case "watch_place":
-      for await (const changes of client.watchPlace(name, { signal })) {
+      for await (const changes of client.watchPlace(name, { signal, maxRate: args.rate && Number(args.rate) })) {
         await paused;
         say(id, "event", place(changes));
       }

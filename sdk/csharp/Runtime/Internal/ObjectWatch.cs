@@ -14,10 +14,14 @@ namespace Theseus.Internal
         public static async Task Run(Feed feed, Loop loop, Sightings sightings, string name, Action<Entry> changed, CancellationToken stop)
         {
             var view = sightings.Open(Reader.Watch, name);
-            feed.Begin = view.Restart;
             try
             {
                 string shown = null; // the version of the last event, or "" for an absence
+                feed.Begin = request =>
+                {
+                    request.Known = Hex.Parse(shown ?? "");
+                    view.Restart();
+                };
                 var state = default(State);
                 var usable = true;
                 Func<bool> repeats = () => (state.IsAbsent ? "" : state.Version) == shown;

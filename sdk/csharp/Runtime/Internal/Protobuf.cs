@@ -117,6 +117,7 @@ namespace Theseus.Internal
         public ulong Field { get; private set; }
         public ulong Number { get; private set; }
         public bool Flag => Number != 0;
+        public bool AtEnd => at == end;
 
         public bool Next()
         {
@@ -150,7 +151,10 @@ namespace Theseus.Internal
 
         public string Version() => Hex.Of(bytes, start, length);
 
-        void Take(ulong count)
+        public void CopyTo(byte[] target, int offset) => Buffer.BlockCopy(bytes, start, target, offset, length);
+
+        /// <summary>Makes the next bytes the current field's.</summary>
+        public void Take(ulong count)
         {
             if (count > (ulong)(end - at)) throw Malformed();
             start = at;
@@ -166,7 +170,7 @@ namespace Theseus.Internal
             return value;
         }
 
-        ulong Varint()
+        public ulong Varint()
         {
             ulong value = 0;
             for (var shift = 0; shift < 64 && at < end; shift += 7)

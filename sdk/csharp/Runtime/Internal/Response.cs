@@ -7,7 +7,7 @@ namespace Theseus.Internal
 
     enum Code : ulong
     {
-        Ok = 0, NotFound = 1, Unavailable = 2, Unknown = 3, Invalid = 4,
+        Ok = 0, NotFound = 1, Unavailable = 2, Unknown = 3, Invalid = 4, Unchanged = 5,
         Unauthenticated = 6, Denied = 7, ConditionFailed = 8, NotANumber = 9, Overflow = 10,
     }
 
@@ -20,7 +20,11 @@ namespace Theseus.Internal
         public readonly bool Goodbye, FrameChecksums, Full, NoSuchSpace, Found, Void, NotReady, More, Withdraws;
         public readonly int MaxChain;
         public readonly Advice Advice;
+        public readonly byte[] Packed, Part;
+        public readonly bool Whole, LastPart, WantsAck;
         public List<PlaceEntry> Entries; // null if there are none
+        public byte[] Kept;
+        public bool PackedDamaged;
 
         /// <summary>The success of a write.</summary>
         public Response(string version)
@@ -55,6 +59,12 @@ namespace Theseus.Internal
                     case 33: NotReady = r.Flag; break;
                     case 40: (Entries = Entries ?? new List<PlaceEntry>()).Add(new PlaceEntry(r.Message())); break;
                     case 41: More = r.Flag; break;
+                    case 42: Whole = r.Flag; break;
+                    case 43: Kept = r.Bytes(); break;
+                    case 44: Packed = r.Bytes(); break;
+                    case 45: Part = r.Bytes(); break;
+                    case 46: LastPart = r.Flag; break;
+                    case 47: WantsAck = r.Flag; break;
                     case 50: Withdraws = r.Flag; break;
                     case 51: Receiving = r.Number; break;
                     case 60: MaxChain = (int)r.Number; break;
@@ -71,6 +81,7 @@ namespace Theseus.Internal
                 case Code.ConditionFailed:
                     return Damage(op);
                 case Code.NotFound:
+                case Code.Unchanged:
                 case Code.NotANumber:
                 case Code.Overflow:
                     return null;
@@ -85,7 +96,7 @@ namespace Theseus.Internal
         TheseusException Damage(Op op)
         {
             var isRead = op == Op.Get || op == Op.Watch || Found;
-            if (isRead && Crc32c.Of(Value) != Sum || Entries != null && Entries.Exists(e => !e.Deleted && Crc32c.Of(e.Value) != e.Sum))
+            if (isRead && Crc32c.Of(Value) != Sum || PackedDamaged || Entries != null && Entries.Exists(e => !e.Deleted && e.Sum.HasValue && Crc32c.Of(e.Value) != e.Sum))
                 return new TheseusException(Theseus.Error.Unavailable, "the value was damaged on its way here");
             if (!isRead && op == Op.Update && Value.Length > 0 && Crc32c.Of(Value) != Sum)
                 return new TheseusException(Theseus.Error.Unknown, "the total was damaged on its way here");
@@ -95,13 +106,17 @@ namespace Theseus.Internal
 
     sealed class PlaceEntry
     {
-        public readonly string Name = "", Version = "";
-        public readonly byte[] Value = Array.Empty<byte>();
-        public readonly ulong Sum;
+        public string Name = "", Version = "";
+        public byte[] Value = Array.Empty<byte>();
+        public readonly ulong? Sum; // null if it was packed
+        public readonly ulong Number;
         public readonly bool Deleted;
+
+        public PlaceEntry() { }
 
         public PlaceEntry(ProtoReader r)
         {
+            Sum = 0;
             while (r.Next())
             {
                 switch (r.Field)
@@ -111,6 +126,7 @@ namespace Theseus.Internal
                     case 3: Sum = r.Number; break;
                     case 4: Deleted = r.Flag; break;
                     case 5: Value = r.Bytes(); break;
+                    case 6: Number = r.Number; break;
                 }
             }
         }

@@ -16,6 +16,8 @@ namespace Theseus.Internal
         public const double MaxTtlMs = 3153600000000;
         // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
         public const int MaxUntaken = 20000;
+        // Objects that the watch of a place may say it has already.
+        public const int MaxHeld = 10000;
         // The bounds on how long writes, events and listings may wait for a place's first state, once that has been overtaken.
         public const double PlaceHoldMs = 1000;
         public const double MaxPlaceHoldMs = 20000;

@@ -13,6 +13,7 @@ namespace Theseus.Internal
     {
         readonly Op op;
         readonly Bell arrived = new Bell();
+        readonly Events events = new Events();
         Response latest;
         readonly Dictionary<string, PlaceEntry> entries = new Dictionary<string, PlaceEntry>();
         TheseusException failure;
@@ -26,10 +27,15 @@ namespace Theseus.Internal
             Cancel = cancel;
         }
 
+        /// <summary>The entries that have arrived intact, and that Next hasn't returned.</summary>
+        public IEnumerable<PlaceEntry> Untaken => entries.Values;
+
         public void Offer(Response response)
         {
+            if ((response = events.Read(response)) == null) return;
             failure = failure ?? response.Failure(op);
-            response.Entries?.ForEach(entry => entries[entry.Name] = entry);
+            if (failure == null) response.Entries?.ForEach(entry => entries[entry.Name] = entry);
+            response.Kept = response.Kept ?? latest?.Kept;
             latest = response;
             if (entries.Count > Rules.MaxUntaken)
             {
@@ -43,6 +49,7 @@ namespace Theseus.Internal
         public void Drop()
         {
             failure = failure ?? new TheseusException(Error.Unavailable, "the client has moved to another server");
+            Cancel();
             arrived.Ring();
         }
 
@@ -74,8 +81,11 @@ namespace Theseus.Internal
         /// <summary>Why the last subscription ended.</summary>
         public string Trouble { get; private set; }
 
-        /// <summary>Is called before each subscription.</summary>
-        public Action Begin;
+        /// <summary>Is called before each subscription, to say in its request what the watch has already.</summary>
+        public Action<Request> Begin;
+
+        /// <summary>Is given what is left of each subscription to a place.</summary>
+        public Action<IEnumerable<PlaceEntry>> Salvage;
 
         public Feed(Steering steering, Request request)
         {
@@ -92,7 +102,7 @@ namespace Theseus.Internal
                 try
                 {
                     Fresh = subscription == null;
-                    if (Fresh) Begin?.Invoke();
+                    if (Fresh) Begin?.Invoke(request);
                     subscription = subscription ?? (await steering.Current(stop))?.Subscribe(request);
                     var response = subscription == null ? null : await subscription.Next(stop);
                     failures = 0;
@@ -118,6 +128,7 @@ namespace Theseus.Internal
 
         public void Dispose()
         {
+            if (subscription != null) Salvage?.Invoke(subscription.Untaken);
             subscription?.Cancel();
             subscription = null;
         }

@@ -1,0 +1,151 @@
+package conformance
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/frontend/frame"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+)
+
+// keptOf requires a subscription to hold just these entries. It returns Response.kept for the first so many.
+func (s scene) keptOf(subscription request, n int, entries ...*pb.Entry) []byte {
+	s.t.Helper()
+	words := slices.Collect(slices.Chunk(subscription.Held, frame.DigestBytes))
+	if len(words) != 1+len(entries) {
+		s.t.Fatalf("the subscription holds %d entries, want %d", len(words)-1, len(entries))
+	}
+	kept := make([]byte, (len(entries)+7)/8)
+	for i, e := range entries {
+		digest := binary.BigEndian.AppendUint64(nil, frame.Digest(binary.BigEndian.Uint64(words[0]), string(e.Name), e.Version))
+		at := slices.IndexFunc(words[1:], func(word []byte) bool { return bytes.Equal(word, digest) })
+		if at < 0 {
+			s.t.Fatalf("the subscription doesn't hold %s at %x", e.Name, e.Version)
+		} else if i < n {
+			kept[at/8] |= 1 << (at % 8)
+		}
+	}
+	return kept
+}
+
+func (s scene) watchAgain(subscription request) request {
+	s.t.Helper()
+	subscription.reply(&pb.Response{Code: pb.Code_CODE_UNAVAILABLE})
+	return s.first.next(subscription.Op)
+}
+
+// barrier returns once the client has read all that was sent before.
+func (s scene) barrier() {
+	s.t.Helper()
+	get := s.send("get", "name=other")
+	s.first.next(pb.Op_OP_GET).reply(found("1", 1))
+	get.want("ok")
+}
+
+func eventsComeInParts(s scene) {
+	if !s.hello.Hello.PacedEvents {
+		s.t.Error("the hello doesn't ask for paced events")
+	}
+	w := s.send("watch", ball)
+	subscription := s.first.next(pb.Op_OP_WATCH)
+	for version := range byte(2) {
+		event := must(found("a large value", 1+version).MarshalVT())(s.t)
+		subscription.reply(&pb.Response{Part: event[:12]})
+		subscription.push(&pb.Response{WantsAck: true})
+		s.first.next(pb.Op_OP_ACK)
+		s.barrier()
+		subscription.reply(&pb.Response{Part: event[12:], LastPart: true})
+		w.want("event", value("a large value"))
+	}
+}
+
+func watchSaysWhatItHolds(s scene) {
+	w := s.send("watch", ball)
+	subscription := s.first.next(pb.Op_OP_WATCH)
+	subscription.reply(found("1", 7))
+	w.want("event", value("1"))
+	if subscription = s.watchAgain(subscription); !bytes.Equal(subscription.Known, []byte{7}) {
+		s.t.Errorf("the second subscription knows version %x", subscription.Known)
+	}
+	subscription.reply(&pb.Response{Code: pb.Code_CODE_UNCHANGED, Version: []byte{7}})
+	s.barrier()
+	subscription.reply(found("2", 8))
+	w.want("event", value("2"))
+}
+
+func placeKeepsWhatItHolds(s scene) {
+	same, changed, gone := entry("{p}same", "1", 1), entry("{p}changed", "1", 1), entry("{p}gone", "1", 1)
+	w := s.send("watch_place", "name={p}", "rate=90")
+	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+	subscription.reply(&pb.Response{Entries: []*pb.Entry{same, changed}, More: true})
+	s.barrier()
+	subscription.conn.Close()
+	select {
+	case subscription = <-s.first.requests:
+	case subscription = <-s.second.requests:
+		s.first = s.second
+	case <-time.After(waitLimit):
+		s.t.Fatal("the client didn't watch again")
+	}
+	subscription.reply(&pb.Response{Entries: []*pb.Entry{gone}, Kept: s.keptOf(subscription, 2, same, changed)})
+	w.want("event", "@{p}same=31", "@{p}changed=31", "@{p}gone=31")
+
+	if subscription = s.watchAgain(subscription); subscription.Limit != 90 {
+		s.t.Errorf("the subscription has a rate of %d", subscription.Limit)
+	}
+	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{p}changed", "2", 2)}, Kept: s.keptOf(subscription, 1, same, changed, gone)})
+	w.want("event", "-@{p}same", "@{p}changed=32", "@{p}gone=-")
+}
+
+func packedEntries(s scene) {
+	w := s.send("watch_place", "name={p}")
+	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+	var entries []*pb.Entry
+	for i, name := range []string{"{p}a", "{p}b", "{p}c", "{p}d"} {
+		entries = append(entries, entry(name, "0", 0))
+		entries[i].Number = uint32(1 + 3000*i)
+	}
+	subscription.reply(&pb.Response{Entries: entries})
+	w.want("event")
+
+	const now = 1_800_000_000_000_000
+	id := tags.NewWriteID(0xfedcba9876543210, 0xabcdef01234)
+	var packer, damaged frame.Packer
+	for i, tag := range []tags.Tag{{Time: now, RMW: 1 << 33}, {Time: now - 70_000}, {Time: now, Bump: 1}, {Time: now + 1}} {
+		tag.Boot, tag.Seq = id.Boot, id.Seq
+		e, value := entries[i], []byte([]string{"11", "22", "3", "4"}[i])
+		e.Version = tag.Append(nil)
+		packer.Add(e.Number, e.Version, value, api.Checksum(value))
+		damaged.Add(e.Number, []byte{0xff}, []byte{byte(min(i, 1))}, api.Checksum([]byte{1}))
+	}
+	subscription.reply(&pb.Response{Packed: packer.Bytes})
+	w.want("event", "@{p}a=3131", "@{p}b=3232", "@{p}c=33", "@{p}d=34")
+	subscription.reply(&pb.Response{Packed: damaged.Bytes})
+	s.keptOf(s.first.next(pb.Op_OP_WATCH_PLACE), 0, entries...)
+}
+
+// A sword goes from one bag to the other, and back.
+func wholeBatchIsNeverTorn(s scene) {
+	bags := func(first, second string, version byte) []*pb.Entry {
+		return []*pb.Entry{entry("{p}1", first, version), entry("{p}2", second, version)}
+	}
+	w := s.send("watch_place", "name={p}")
+	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+	subscription.reply(&pb.Response{Entries: bags("1", "0", 1), Whole: true})
+	w.want("event")
+	subscription.reply(&pb.Response{Entries: bags("0", "1", 2)[:1], Whole: true, More: true})
+	s.barrier()
+	subscription.reply(&pb.Response{Entries: bags("0", "1", 2)[1:], Whole: true})
+	w.want("event", "@{p}1=30", "@{p}2=31")
+
+	get := s.send("get", "name={p}2")
+	s.first.next(pb.Op_OP_GET).reply(found("1", 4))
+	get.want("ok")
+	subscription.reply(&pb.Response{Entries: bags("1", "0", 3), Whole: true})
+	s.first.next(pb.Op_OP_WATCH_PLACE).reply(&pb.Response{Entries: bags("0", "1", 4), Whole: true})
+	w.want("event", "@{p}1=30", "@{p}2=31")
+}
