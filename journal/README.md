@@ -38,6 +38,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [late-drains](late-drains.md) | why drains of five copies missed their notice |
 | [far-copy](far-copy.md) | keeping calls at home, and acknowledged writes in two regions |
 | [bootstrap](bootstrap.md) | an `init` that can be run again |
+| [spaces](spaces.md) | adding shards to a running cluster, and where their list is kept |
 | [recovery](recovery.md) | what `recover` must know before it acts |
 
 | the server | |

@@ -133,3 +133,123 @@ func TestRivalsMakeEachSpaceOnce(t *testing.T) {
 		awaitSpace(t, c.pinned(c.Servers()[0]), s.String())
 	}
 }
+
+// apart has one shard in its default space. It returns that shard's members, and three servers that hold nothing.
+func apart(t *testing.T) (c testCluster, members, spares []*cluster.Server) {
+	c = start(t, cluster.Options{Servers: 6, Shards: 1, RTT: nearRegions})
+	c.settle()
+	seated := c.inspect(c.Servers()[0], "o0").Current
+	for _, s := range c.Servers() {
+		if slices.Contains(seated, s.ID()) {
+			members = append(members, s)
+		} else {
+			spares = append(spares, s)
+		}
+	}
+	return c, members, spares
+}
+
+// recoverWithout repeats 'recover' until gossip has given the lost servers up.
+func (c testCluster) recoverWithout(lost []*cluster.Server, at *cluster.Server) {
+	c.t.Helper()
+	var ids []string
+	for _, s := range lost {
+		ids = append(ids, s.ID())
+	}
+	db := c.pinned(at)
+	eventually(c.t, "a recovery", func() error {
+		_, err := db.Recover(bounded(c.t), ids)
+		return err
+	})
+}
+
+func TestASpaceOutlivesEveryCopyOfTheCatalogue(t *testing.T) {
+	t.Parallel()
+	c, members, spares := apart(t)
+	c.createSpace(spares[0], "city", 1) // which the emptiest servers found
+	fillSpace(t, c.pinned(spares[0]), "city")
+	for _, s := range members {
+		s.Kill()
+	}
+	spares[1].Kill()
+	c.boot(spares[1])
+	awaitSpace(t, c.pinned(spares[1]), "city")
+	must(t, spares[2].LoseMemory())
+	c.boot(spares[2])
+	db := c.pinned(spares[2])
+	awaitSpace(t, db, "city")
+	fillSpace(t, db, "city")
+	if _, err := db.Space("town").Get(t.Context(), "o0"); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("nobody can know whether that space exists, and the answer is %v", err)
+	}
+
+	c.recoverWithout(members, spares[0])
+	if town, err := db.CreateSpace(bounded(t), client.SpaceInfo{Name: "town", Shards: 2}); town.Number != 2 {
+		t.Fatalf("the next space is number %d: %v", town.Number, err)
+	}
+	fillSpace(t, db, "town")
+	awaitSpace(t, db, "city")
+}
+
+// Only the servers that are given up know of a space, and its number goes to another. Then they come back.
+func TestASpaceThatARecoveryLeftOutIsSetAside(t *testing.T) {
+	t.Parallel()
+	c, members, spares := apart(t)
+	for _, s := range spares {
+		s.Kill()
+	}
+	c.createSpace(members[0], "lost", 2)
+	fillSpace(t, c.pinned(members[0]), "lost")
+	for _, s := range members {
+		s.Kill()
+	}
+	c.boot(spares...)
+	c.recoverWithout(members, spares[0])
+	c.createSpace(spares[0], "city", 1)
+	fillSpace(t, c.pinned(spares[0]), "city")
+
+	c.boot(members...)
+	for _, s := range members {
+		eventually(t, "a disk to be set aside", func() error {
+			if status, err := s.Status(t.Context()); status.Self.SetAside != 1 || status.Self.State != "live" {
+				return fmt.Errorf("%s says %+v: %v", s.Name, status.Self, err)
+			}
+			return nil
+		})
+		db := c.pinned(s)
+		awaitSpace(t, db, "city")
+		if _, err := db.Space("lost").Get(bounded(t), "o0"); !errors.Is(err, client.ErrNoSuchSpace) {
+			t.Errorf("%s answers %v", s.Name, err)
+		}
+	}
+}
+
+func TestWhatARecoveryLeftOutIsFoundInItsOwnSpace(t *testing.T) {
+	t.Parallel()
+	c := start(t, cluster.Options{Shards: 4, RTT: nearRegions})
+	survivor, lost := c.Servers()[0], c.Servers()[1:]
+	c.createSpace(survivor, "city", 4)
+	survivor.Kill()
+	_, err := c.pinned(lost[0]).Space("city").Put(bounded(t), "late", []byte("only they had it"))
+	must(t, err)
+	for _, s := range lost {
+		s.Kill()
+	}
+	c.boot(survivor)
+	c.add("b") // a restarted server must reach one other
+	c.recoverWithout(lost, survivor)
+	c.boot(lost[0])
+
+	db := c.pinned(survivor)
+	eventually(t, "the write to be saved", func() error {
+		page, err := db.Space("city").ListPage(t.Context(), "lost+found/late", "", 0)
+		if len(page.Names) != 1 {
+			return fmt.Errorf("the space has %q: %v", page.Names, err)
+		}
+		_, err = db.Space("city").Get(t.Context(), page.Names[0])
+		return err
+	})
+	if page, err := db.ListPage(bounded(t), "", "", 0); len(page.Names) > 0 || err != nil {
+		t.Errorf("the default space has %q: %v", page.Names, err)
+	}
+}

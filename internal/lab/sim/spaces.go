@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -98,7 +99,7 @@ func (w *world) createSpaces() {
 					w.createSpace(p, i, callLimit, func(outcome error) { asked, err = nil, outcome })
 				})
 			}
-			return "a space can't be made: " + err.Error()
+			return fmt.Sprint("a space can't be made: ", err)
 		})
 	}
 }

@@ -236,6 +236,12 @@ var bugs = []bug{
 		"	delete(r.rounds, op.round)\n", ""},
 	{"lagging copies are never repaired", "node/antientropy.go",
 		"if s.Serves() && !s.compareQueued {", "if false {"},
+
+	// Spaces.
+	{"the catalogue is swapped without a comparison", "node/spacechange.go",
+		"	ch.swapped = true\n", "	ch.swapped, u.Condition = true, update.Always\n"},
+	{"a space's founder answers before the sync", "node/catalogue.go",
+		"c.AfterSync(func() { c.send(from, reply) })", "c.send(from, reply)"},
 }
 
 // rareBugs need so many coincidences that seeds within the budget miss them.
