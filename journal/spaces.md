@@ -60,9 +60,10 @@ Two seeds in eleven make spaces in the storm, with rivals, and strike founders j
 
 - The twin above.
 - The planner may return no first members when servers are sick. That entry was agreed, no server could decode it, and no space could ever be made again. A change is now decoded before it is proposed.
+- A proposal that no member can read stays until its object is written again, and nobody could write this one. A repeated `space create` now does.
 
 ## What is left
 
-- If the object, or its proposal in the seconds after a change, is damaged on every copy, spaces go on serving but none can be made or moved. The simulator doesn't do that. Any server's copy could replace it.
+- If the object's value is damaged on every copy, spaces go on serving but none can be made or moved, and no rebooted disk is proven. The simulator doesn't do that. Any server's copy could replace it.
 - A space can't be removed, renamed or resized.
 - 64 shards is the default by argument, not by measurement: it lets about twenty servers share a space evenly, and 1,000 such spaces fit the limit.

@@ -4,7 +4,7 @@ import "testing"
 
 func TestCatalogue(t *testing.T) {
 	check(t, "catalogue.pml", []search{
-		{},
+		{long: true},
 		{defines: "-DNO_COMPARE", bug: true},
 		{defines: "-DCATALOGUE_FIRST", bug: true},
 		{defines: "-DUNSYNCED_PLEDGE", bug: true},

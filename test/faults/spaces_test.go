@@ -165,30 +165,55 @@ func (c testCluster) recoverWithout(lost []*cluster.Server, at *cluster.Server) 
 
 func TestASpaceOutlivesEveryCopyOfTheCatalogue(t *testing.T) {
 	t.Parallel()
-	c, members, spares := apart(t)
-	c.createSpace(spares[0], "city", 1) // which the emptiest servers found
-	fillSpace(t, c.pinned(spares[0]), "city")
-	for _, s := range members {
-		s.Kill()
+	c := start(t, cluster.Options{Shards: 1})
+	members, home := c.Servers(), []*cluster.Server{c.add("d"), c.add("d")}
+	c.settle()
+	city, err := c.pinned(home[0]).CreateSpace(bounded(t), client.SpaceInfo{Name: "city", Shards: 1, Home: "d", Survive: "zone"})
+	must(t, err)
+	writes := 0
+	requireServes := func(at *cluster.Server) {
+		db := c.pinned(at).Space("city")
+		eventually(t, "a read", func() error {
+			o, err := db.Get(t.Context(), "o")
+			if errors.Is(err, client.ErrUnavailable) {
+				return err
+			} else if len(o.Value) != writes {
+				t.Fatalf("after %d writes, %s has %q: %v", writes, at.Name, o.Value, err)
+			}
+			return nil
+		})
+		writes++
+		_, err := db.Put(bounded(t), "o", make([]byte, writes))
+		must(t, err)
 	}
-	spares[1].Kill()
-	c.boot(spares[1])
-	awaitSpace(t, c.pinned(spares[1]), "city")
-	must(t, spares[2].LoseMemory())
-	c.boot(spares[2])
-	db := c.pinned(spares[2])
-	awaitSpace(t, db, "city")
-	fillSpace(t, db, "city")
+	requireServes(home[0])
+	for _, s := range members {
+		if s.Region != city.Far {
+			s.Kill()
+		}
+	}
+	home[1].Kill()
+	c.boot(home[1])
+	requireServes(home[1])
+	rebooted := c.Running()
+	for _, s := range rebooted {
+		must(t, s.LoseMemory())
+	}
+	c.boot(rebooted...)
+	requireServes(home[0])
+	db := c.pinned(home[0])
 	if _, err := db.Space("town").Get(t.Context(), "o0"); !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("nobody can know whether that space exists, and the answer is %v", err)
 	}
 
-	c.recoverWithout(members, spares[0])
+	c.in(city.Far)[0].Kill()
+	c.add("a")
+	c.recoverWithout(members, home[0])
 	if town, err := db.CreateSpace(bounded(t), client.SpaceInfo{Name: "town", Shards: 2}); town.Number != 2 {
 		t.Fatalf("the next space is number %d: %v", town.Number, err)
 	}
 	fillSpace(t, db, "town")
-	awaitSpace(t, db, "city")
+	requireServes(home[1])
 }
 
 // Only the servers that are given up know of a space, and its number goes to another. Then they come back.

@@ -26,8 +26,8 @@ func (n *Node) CreateSpace(wanted space.Space, timeout time.Duration, done func(
 	n.cataloguer.change(timeout, func(ch *spaceChange) {
 		if has := n.Spaces().Named(sp.Name); has != nil && !satisfies(*has, wanted) {
 			ch.end(refuseSpace(fmt.Errorf("the space %q exists, with other settings", sp.Name)))
-		} else if has != nil {
-			ch.awaitFounders(sp.Name)
+		} else if has != nil { // writing the object again mends it, after a recovery or after damage to its last proposal
+			ch.swap(ch.base.Next(), func() { ch.awaitFounders(sp.Name) })
 		} else {
 			ch.create(sp, wanted.Number)
 		}

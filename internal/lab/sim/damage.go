@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -52,7 +51,6 @@ func (w *world) damageRecord(p *process) {
 		return
 	}
 	name, everywhere := oneOf(w.dice, names...), w.chance(500)
-	everywhere = everywhere && !strings.HasSuffix(name, register.CatalogueName) // which nobody can write again
 	w.markIf(everywhere, "record damaged on every disk")
 	for _, o := range append(w.counters, w.forged) {
 		if o != nil && name == proposalOf(o) {

@@ -54,7 +54,8 @@ type probation struct {
 
 func (p *process) beginProbation() {
 	p.probation = probation{quorum.Set{p.id}, map[quorum.Shard]quorum.View{}}
-	for s, r := range p.disk.records {
+	// A new space's records are no copies until its catalogue has been synced after them.
+	for s, r := range p.disk.records[:p.disk.catalogue.Table(p.w.mix.Shards).Shards()] {
 		if r.Since != 0 {
 			p.unchecked[quorum.Shard(s)] = r.View
 		}

@@ -151,7 +151,7 @@ func (w *world) checkCatalogue(p *process, c catalogue.Catalogue) {
 		return
 	}
 	had, table := len(o.agreed.Entries), c.Table(w.mix.Shards)
-	w.markIf(had == len(c.Entries), "a pledge is closed")
+	w.markIf(had == len(c.Entries) && len(o.pledged[c.Version]) > 0, "a pledge is closed")
 	o.agreed = c
 	for _, e := range c.Entries[had:] {
 		for _, members := range e.Layout {

@@ -53,11 +53,13 @@ func TestSpaceIsNotCalledUnknownWithoutTheCatalogue(t *testing.T) {
 }
 
 func TestSpaceIsFoundedByAServerThatDrainsBeforeItHasHeard(t *testing.T) {
-	playSpace(t, 6, func(s scene) {
+	m := withServers(6)
+	m.Spaces = []space.Space{{Name: "city", Shards: 2}}
+	playWith(t, m, func(s scene) {
 		leaver := s.awaitMachine(func(m *machine) bool { return !s.installed().Has(m.id) })
 		s.keepUnaware(leaver.id)
 		s.createSpaceAt(s.installed().Members[0])
-		s.require(s.chains[1].installed.Has(leaver.id), "it has no seat")
+		s.require(s.chains[1].installed.Has(leaver.id) || s.chains[2].installed.Has(leaver.id), "it has no seat")
 		s.swapOut(leaver)
 	})
 }
