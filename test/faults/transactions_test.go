@@ -317,3 +317,53 @@ func TestATransactionSaysWhyItFailed(t *testing.T) {
 		return nil
 	})
 }
+
+func TestTransactionsKeepTheirClientsOrder(t *testing.T) {
+	t.Parallel()
+	c := start(t, cluster.Options{Shards: 2, RTT: nearRegions, Env: unfinished})
+	c.createBank()
+	ordered, err := client.Dial(bounded(t), c.Target()) // c.pinned gives up the order
+	must(t, err)
+	defer ordered.Close()
+	db := ordered.Space("bank")
+	var calls, watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, cancel := context.WithCancel(bounded(t))
+	defer cancel()
+	watching.Go(func() { // so that each GetPlace joins a place that is already being watched
+		for range db.WatchPlace(ctx, "{r}") {
+		}
+	})
+	expect := func(want int64, call func(context.Context) (client.Object, error)) {
+		calls.Add(1)
+		client.Go(ctx, func(ctx context.Context) {
+			defer calls.Done()
+			if got, err := call(ctx); err != nil || amountOf(got) != want {
+				t.Errorf("got %q and %v, not %d", got.Value, err, want)
+			}
+		})
+	}
+	for n := int64(1); n <= 20; n++ {
+		expect(0, func(ctx context.Context) (_ client.Object, err error) {
+			_, err = db.Put(ctx, "{r}x", fmt.Append(nil, 100*n))
+			return client.Object{}, err
+		})
+		expect(0, func(ctx context.Context) (_ client.Object, err error) {
+			_, err = db.Commit(ctx, client.Add("{r}y", 1), client.Add("{r}x", 1), client.Delete(fmt.Sprint("{r}", n-1)), client.Put(fmt.Sprint("{r}", n), nil))
+			return client.Object{}, err
+		})
+		expect(100*n+1, func(ctx context.Context) (client.Object, error) { return db.Get(ctx, "{r}x") })
+		for _, read := range []func(context.Context, ...string) (map[string]client.Object, error){db.Snapshot, db.GetMany} {
+			expect(n, func(ctx context.Context) (client.Object, error) {
+				objects, err := read(ctx, "{r}x", "{r}y")
+				return objects["{r}y"], err
+			})
+		}
+		if n%5 == 0 {
+			calls.Wait()
+			if place, err := db.GetPlace(ctx, "{r}"); err != nil || len(place) != 3 || amountOf(place["{r}y"]) != n {
+				t.Errorf("after %d rounds the place is %v, %v", n, place, err)
+			}
+		}
+	}
+}

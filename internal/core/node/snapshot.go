@@ -72,6 +72,7 @@ type snapshot struct {
 	req      *Request
 	deadline time.Duration
 	reply    func(Reply)
+	began    uint64 // by a confirmed cluster clock, or zero
 	attempts int    // at reading the page
 	last     string // if the page doesn't reach the end of its prefix, the last name that it covers
 }
@@ -80,6 +81,9 @@ func (s *snapshot) begin() {
 	if !s.shard.Serves() {
 		s.fail(register.Moved)
 		return
+	}
+	if s.began == 0 && s.host.TimeConfirmed() {
+		s.began = s.host.Time()
 	}
 	of := update.Selection{Place: s.req.Name, Covers: s.req.ranges, Read: s.readPage, Followed: true}
 	if s.req.Op == Snapshot {
@@ -140,7 +144,8 @@ func (s *snapshot) fit(page Reply) []register.Entry {
 	return slices.DeleteFunc(slices.Clone(page.Entries[:n]), func(e register.Entry) bool { return !register.InPlace(e.Name, s.req.Name) })
 }
 
-// end answers, unless an object is overdue. That is deleted first, and the snapshot taken again.
+// end answers, unless an object was overdue when the request began. That is deleted first, and the snapshot taken again.
+// Those that have fallen due since are shown, or a place whose objects keep expiring could never be read.
 func (s *snapshot) end(state update.State) {
 	if state.Status != register.OK {
 		s.fail(state.Status)
@@ -153,10 +158,10 @@ func (s *snapshot) end(state update.State) {
 		o := update.Object{Name: name, Version: state.Objects[name]}
 		switch {
 		case o.Value.Deleted || s.last != "" && name > s.last:
-		case s.cannotJudge(o.Value):
+		case s.cannotJudge(o.Value) || o.Value.Expires != 0 && s.began == 0:
 			s.fail(register.Moved)
 			return
-		case o.Value.Overdue(s.host.Time()):
+		case o.Value.Overdue(s.began):
 			overdue = append(overdue, o)
 		case s.req.Op == SnapshotPage && bytes > 0 && bytes+o.Bytes() > s.limits.Place.PageBytes:
 			s.last = objects[len(objects)-1][0].Name

@@ -176,3 +176,23 @@ func TestANewSequencerReadsAgainAfterAProposalThatItHadNotSeen(t *testing.T) {
 		s.awaitDone(callLimit, late, func() bool { return late.succeeded })
 	})
 }
+
+// Some entry of a busy log that is trimmed by age is always overdue.
+func TestASnapshotEndsWhileObjectsKeepExpiring(t *testing.T) {
+	playBank(t, plain, func(s scene, o *place) {
+		for i := range 400 {
+			c := s.newTrade(o, appendEntry)
+			c.steps[0].TTL, c.steps[0].Keep = time.Second+time.Duration(i)*5*ms, 1000
+			c.req.Update = update.NewTransaction(c.steps)
+			c.req.Value = c.req.Update.Value
+			s.tradeAt(s.machines[0].proc, c, callLimit)
+		}
+		s.runFor(1100 * ms)
+		c := s.newTrade(o, auditWhole)
+		c.req.Name = o.prefix
+		s.tradeAt(s.machines[1].proc, c, callLimit)
+		if s.runFor(200 * ms); !c.succeeded {
+			s.failf("%v has not ended", c)
+		}
+	})
+}
