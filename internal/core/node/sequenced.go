@@ -92,7 +92,7 @@ func (p *spread) begin() {
 	}
 }
 
-// findPlaces goes through those of which a quorum has a proposal. The commits of any other are all stored.
+// findPlaces goes through those of which a quorum has a proposal with commits. Those of any other are all stored.
 func (p *spread) findPlaces(after string) {
 	req := Request{Op: Proposals, After: after, Timeout: p.deadline - p.Now()}
 	p.router.indexCopies(p.shard, req, nil, func(page Reply) {
@@ -103,7 +103,7 @@ func (p *spread) findPlaces(after string) {
 		var places []string
 		for _, e := range page.Entries {
 			place := strings.TrimPrefix(e.Name, update.PlaceProposals)
-			if after = e.Name; quorum.HashTag(place) != "" || p.req.lists(place) {
+			if after = e.Name; !update.HasNoCommits(e.Tag) && (quorum.HashTag(place) != "" || p.req.lists(place)) {
 				places = append(places, place)
 			}
 		}
@@ -122,7 +122,7 @@ func (r *Request) lists(name string) bool { return strings.HasPrefix(name, r.Nam
 // places spreads a window of them at a time.
 func (p *spread) places(places []string, then func()) {
 	p.After(0, func() { // a read's callback must not call into the copy
-		switch window := places[:min(len(places), p.limits.ScanWindow)]; {
+		switch window := places[:min(len(places), 4*p.limits.ScanWindow)]; {
 		case len(places) == 0:
 			then()
 		case !p.shard.Serves():

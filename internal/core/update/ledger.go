@@ -130,7 +130,7 @@ func (s *sequencer) proposePlace(answers []answer, retiring bool, now uint64) {
 		state, s.outcomes = register.Value{Deleted: true}, outcomes{forgotten: s.ballot.Time - s.window()}
 	}
 	tag := s.ballot
-	if tag.RMW = max(s.last, l.revision, s.outcomes.newest()) + 1; hasNoCommits(tag) != (len(l.commits) == 0) {
+	if tag.RMW = max(s.last, l.revision, s.outcomes.newest()) + 1; HasNoCommits(tag) != (len(l.commits) == 0) {
 		tag.RMW++
 	}
 	s.last, s.unchosen = tag.RMW, append(s.unchosen, batch{proposal: tag.RMW, retiring: retiring && !s.won})
@@ -145,8 +145,8 @@ func (s *sequencer) proposePlace(answers []answer, retiring bool, now uint64) {
 	s.voteFor(proposal, accepted, Propose)
 }
 
-// hasNoCommits tells that from the tag of a place's proposal, which a disk keeps even if it loses the value. Such a proposal's number is odd.
-func hasNoCommits(proposal register.Tag) bool { return proposal.RMW%2 == 1 }
+// HasNoCommits tells that from the tag of a place's proposal, which a disk keeps even if it loses the value. Such a proposal's number is odd.
+func HasNoCommits(proposal register.Tag) bool { return proposal.RMW%2 == 1 }
 
 // retires reports whether a tombstone would be true of the place: that all its commits are earlier than this
 // ballot and on a quorum, and that no other as early can be chosen. The last holds once the ballot has had a proposal chosen.
@@ -158,7 +158,7 @@ func (s *sequencer) retires() bool {
 // tidy has a place that falls idle propose once more, without the commits that have been stored since.
 func (s *sequencer) tidy() {
 	l, last := s.ledger, s.last
-	if hasNoCommits(register.Tag{RMW: last}) || l.tidied {
+	if HasNoCommits(register.Tag{RMW: last}) || l.tidied {
 		return
 	}
 	s.after(min(timing.Sequencer, s.limits.OutcomeWindow/2), func() {
