@@ -40,6 +40,7 @@ A name is 1 to %d of a-z, 0-9, - and _, and starts with a letter. A space can't 
 renamed, resized or removed. A cluster has at most %d, and %d shards in all.`, space.MaxName, space.MaxSpaces, space.MaxAllShards) + homeHelp,
 		Args: operands(1, 1),
 	}
+	cmd.Flags().BoolVar(&wanted.Transactions, "transactions", false, "give each of its places transactions and snapshots, for good; one server then orders all of a place's writes")
 	cmd.Flags().IntVar(&wanted.Shards, "shards", 0, fmt.Sprintf("how many parts its names are split into, for good: 1 to %d (default %d)", space.MaxShards, space.DefaultShards))
 	addHomeFlags(cmd, &wanted)
 	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -17,9 +16,6 @@ var errNoCatalogue = fmt.Errorf("%w: this server can't tell which spaces exist, 
 
 // CreateSpace implements api.Spaces, as do the next three.
 func (s *Server) CreateSpace(ctx context.Context, sp api.Space) (api.Space, error) {
-	if sp.Transactions && os.Getenv("THESEUS_UNFINISHED_TRANSACTIONS") == "" {
-		return api.Space{}, fmt.Errorf("%w: this release has no transactions", api.ErrInvalid)
-	}
 	sp.Far = ""
 	if sp.Home != "" && s.KnownSpaces().Named(sp.Name) == nil { // a repeat succeeds, even if the home has gone dark
 		var err error

@@ -40,7 +40,6 @@ func TestChainsInASequencedPlace(t *testing.T) {
 func playChains(t *testing.T, l *language, space string) {
 	opts := options(6)
 	opts.RTT = cluster.ThreeRegions
-	opts.Env = append(opts.Env, "THESEUS_UNFINISHED_TRANSACTIONS=1")
 	c := clustertest.Start(t, opts)
 	db := must(client.Dial(t.Context(), c.Target()))(t)
 	defer db.Close()

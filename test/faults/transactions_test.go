@@ -17,12 +17,9 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/history"
 )
 
-var unfinished = []string{"THESEUS_UNFINISHED_TRANSACTIONS=1"}
-
 func (c testCluster) createBank() {
 	c.t.Helper()
-	_, err := c.pinned(c.Running()[0]).CreateSpace(bounded(c.t), client.SpaceInfo{Name: "bank", Shards: 1, Transactions: true})
-	must(c.t, err)
+	c.operate(0, "space", "create", "bank", "--shards", "1", "--transactions")
 }
 
 // The bank is one place, whose names have no common prefix. Its accounts add up to zero. Each transfer is
@@ -221,7 +218,7 @@ func TestNoTransactionIsTornLostOrRepeated(t *testing.T) {
 	for _, copies := range []int{3, 5} {
 		t.Run(fmt.Sprint(copies, " copies"), func(t *testing.T) {
 			t.Parallel()
-			c := start(t, cluster.Options{Servers: copies, Replicas: copies, Shards: 2, RTT: sized(nearRegions, cluster.ThreeRegions), Env: unfinished})
+			c := start(t, cluster.Options{Servers: copies, Replicas: copies, Shards: 2, RTT: sized(nearRegions, cluster.ThreeRegions)})
 			c.createBank()
 			b, backup := startBank(c), filepath.Join(t.TempDir(), "backup")
 			for _, region := range sized([]string{"b"}, []string{"b", "a"}) { // the sequencer is usually in b
@@ -244,7 +241,7 @@ func TestNoTransactionIsTornLostOrRepeated(t *testing.T) {
 			acked, _ := b.progress()
 			b.checkBooks(c.pinned(c.Running()[0]), acked)
 
-			restored := start(t, cluster.Options{Shards: 2, Env: unfinished})
+			restored := start(t, cluster.Options{Shards: 2})
 			restored.operate(0, "restore", backup)
 			b.checkBooks(restored.pinned(restored.Running()[0]), before)
 			t.Logf("%d transfers, and %d calls of traders", acked, len(b.trades))
@@ -254,7 +251,7 @@ func TestNoTransactionIsTornLostOrRepeated(t *testing.T) {
 
 func TestATransactionSaysWhyItFailed(t *testing.T) {
 	t.Parallel()
-	c := start(t, cluster.Options{Shards: 2, Env: unfinished})
+	c := start(t, cluster.Options{Shards: 2})
 	c.createBank()
 	plain, ctx := c.pinned(c.Running()[1]), bounded(t)
 	db, sword := plain.Space("bank"), client.Put("{r}/bob", []byte("sword"))
@@ -320,7 +317,7 @@ func TestATransactionSaysWhyItFailed(t *testing.T) {
 
 func TestTransactionsKeepTheirClientsOrder(t *testing.T) {
 	t.Parallel()
-	c := start(t, cluster.Options{Shards: 2, RTT: nearRegions, Env: unfinished})
+	c := start(t, cluster.Options{Shards: 2, RTT: nearRegions})
 	c.createBank()
 	ordered, err := client.Dial(bounded(t), c.Target()) // c.pinned gives up the order
 	must(t, err)
