@@ -18,6 +18,19 @@ It needs only each server's own region, so a `space move` that half of the serve
 
 The price is that a read may return a write that is not yet in two regions. Far first would avoid that only for calm puts, so it could not be promised either way.
 
+### Against far first
+
+[far-first.patch](far-first.patch) offers puts to the far copy, and keeps the wait for the other cases. The workload was `driftline-homes` cut down to nine servers, 2,600 calls a second, values of up to 16 KB and no events, for 12 s.
+Servers and clients shared three cores of a busy machine, with a real disk and 1 ms between zones, so compare the rows only with each other. Each cell has p50/p99 in ms, for two runs. All were atomic, and no call failed.
+
+| | home read | write in a, 40 ms from its far copy | visitor's read | visitor's write | kB across regions for each call |
+| --- | --- | --- | --- | --- | --- |
+| zone | 3.8/17, 4.0/17 | 6.6/34, 6.8/24 | 86/135, 86/136 | 88/142, 87/143 | 1.5 |
+| two regions | 4.4/26, 4.4/21 | 52/91, 52/73 | 87/140, 87/140 | 133/223, 133/224 | 1.5 |
+| with far first | 4.5/26, 7.2/36 | 48/78, 54/91 | 87/144, 90/157 | 131/218, 141/230 | 2.0 |
+
+Far first saved 4 ms of a write in its better run, about one quorum at home. But the far copy then sends each value back to the home's other member, which is a third more bytes between regions. It was left out.
+
 ## What the first plan missed
 
 - **An update's version is not enough.** The far copy may have accepted a proposal that was never chosen, with a higher RMW than the chosen one. After a recovery it is the only acceptor, so that proposal wins, and undoes an acknowledged add. So an update also waits for its proposal.
@@ -58,4 +71,6 @@ Comparing digests was rejected as a measure: a busy shard's always differ.
 
 - `spec/regions.pml`: one handover has 113,393 states. Two have 30,884,532 and took 8 minutes, so that was run once. Five planted bugs are caught.
 - The simulator's oracle requires each acknowledged tag on disks in two regions, at every answer and every drop. `TestNoAcknowledgedWriteIsLostWithARegion` destroys the home as a storm ends, and recovers.
-- Its first runs failed for two reasons that were the test's. False gossip put servers in wrong regions, which real gossip never does. And a far copy had been wiped just before the home was destroyed.
+- On real processes, `TestNoAcknowledgedWriteIsLostWithItsHome` fails as it should if its space is made to survive only a zone: 3 of 1,005 objects went back.
+- Of 1,500 ordinary seeds that were each given a homed space, none broke that oracle. 38 missed the test of progress, which expects a healthy majority to be enough. Most had the far copy kept down, or the shard founded in one region. Two had a leaver waiting for good: one as above, and one because a region was unknown, which is now refused too. Not all were traced.
+- The storm's first runs failed for two reasons that were the test's. False gossip put servers in wrong regions, which real gossip never does. And a far copy had been wiped just before the home was destroyed.
