@@ -14,7 +14,7 @@ The order of two puts is the order of their tags. Either may take a second tag, 
 | The client names each put's time ([built before](order-of-calls.md#a-stream-of-puts)) | Not built again. A coordinator stamps a guess with the time at which it will reach a quorum, which a client can't know, and other clients' writes to a hot object are stamped so |
 | The relay holds a follower until its predecessor ends | Not built. It only moves the wait |
 | Every put is an update | Not built. It takes two round trips |
-| The coordinator freezes a put once it is followed: it takes no second tag | Modelled, and safe. But a put whose guess is refused must then wait for its follower |
+| The coordinator freezes a put once it is followed: it takes no second tag | Safe, and measured below. A put whose guess is refused must then wait for its follower |
 | **The coordinator picks a time between the two** | Chosen. It is about the follower's own guess, so the first put keeps room for a second tag. The follower's bound is `notBefore`, which batches already passed on |
 
 The first plan had the relay retry a chain's last put. That needed two more rules: a follower keeps `From` though its attempt stored nothing, and its ranges never shrink.
@@ -44,6 +44,41 @@ Other updates keep the old ids, or an add that is retried across an upgrade woul
 **An owner's puts now join the object's queue,** so three copies of the owner's own merging are gone. Its lock is renewed beside them. Before, every renewal held them up for two round trips.
 
 Unknown updates are withdrawn one after another, so after an outage the next write may wait for 16 withdrawals. One withdrawal for a whole chain would need a record that lasts as long as the chain, and records are forgotten by the age of their ids.
+
+## What it gains and costs
+
+All figures are from four cores of a busy, shared machine, with round trips of 40, 80 and 120 ms. The floor is 40 ms in regions a and b, and 80 in c.
+
+**A hot object.** `driftline.json --scale 0.15 --calm` doesn't fit on four cores. These runs of 15 s keep its 6,000 clients and one hot object (2,000 writes and 300 reads a second), with six servers and 1,000 other calls a second.
+No call failed, and every history was atomic.
+
+| hot writes, in ms, run by run | p99 in a | p99 in c | p99.9 in a |
+| --- | --- | --- | --- |
+| one under way | 97, 97, 98 | 178, 180, 181 | 106, 108, 108 |
+| **chains** | 84, 59, 60, 62, 74 | 158, 100, 103, 104, 124 | 158, 72, 68, 71, 118 |
+| chains, with followed puts frozen | 61, 61, 67 | 102, 104, 110 | 95, 92, 108 |
+| no order at all | 57, 61, 61 | 98, 100, 103 | 63, 68, 69 |
+
+So in the three better runs, order costs almost nothing at p99. The two worse ones were slower in every region, and we didn't find out why. The target of 20 ms over the floor was met in one run of five, and without any order in one of three.
+To freeze puts, drop `tag.Time >= at` from `proposeAbove`. With 20 servers and 5,000 other calls a second the cores were overloaded: p99 was 2.8 s, and 4 calls of 146,052 failed. That run has no twin without chains.
+
+**A room,** with two headsets that put at 60 Hz. Chains alone, while a watcher still waited for a read, took a pose from 23 to 39 updates seen a second in a, and from 12 to 38 in c. Its median delay fell from 118 to 66 ms, and from 212 to 110.
+With events that need no read, in three runs with one writer and one watcher, and no change of owner:
+
+| | seen a second | median delay in a | in c |
+| --- | --- | --- | --- |
+| a put | 59 to 60 | 43 to 47 ms | 82 to 87 |
+| an owner's put | 59 to 60 | 88 to 96 | 168 to 176 |
+
+**Adds.** The p99 of `scoreboard.json` on three servers fell from 252 and 257 ms to 211 and 213.
+
+**Puts that seldom overlap cost the servers what they did:** 210 and 232 µs against 219 and 225, and 34.7 allocations against 34.6.
+**Puts at frame rate cost more, since they are no longer merged.** In twenty rooms of five in region c, a call took 489 µs of server CPU against 319, and 1.8 kB between regions against 384 B. That includes the events, of which there were over twice as many.
+
+## Tests
+
+`spec/chain.pml` and `spec/after.pml` are searched in full, and catch their twelve planted bugs. The simulator's `TestChains` passed 15,000 seeds.
+It catches ten of the fourteen bugs that are planted in the code within 200 seeds. One took thousands, and has a script instead. Three have a scene, since its seeds have no sequenced places.
 
 ## What went wrong on the way
 

@@ -2,7 +2,7 @@ package planted
 
 import "testing"
 
-// chainBugs must be caught by the simulator's tests of chains.
+// chainBugs must be caught by the simulator's TestChains.
 var chainBugs = []bug{
 	{"a follower's tag may be below its predecessor's", "register/chain.go",
 		"w.attempt.notBefore = r.endRange(op)", "r.endRange(op)"},
@@ -16,12 +16,6 @@ var chainBugs = []bug{
 		"w.chained, c.retry.chained = true, true", "c.retry.chained = true"},
 	{"a relay takes a failed put for a success", "node/chain.go",
 		"if reply.Status == register.OK {", "if reply.Status >= register.OK {"},
-	{"a sequenced place takes a follower by itself", "node/chain.go",
-		"r.Update.After = link.Predecessor()", ""},
-	{"a sequenced place applies a followed put anew", "node/chain.go",
-		"case a.Followed:", "case a.Followed && false:"},
-	{"a followed put's retry takes a new tag", "register/write.go",
-		"if w.attempt.Followed {", "if false {"},
 	{"an update doesn't depend on its predecessor", "update/after.go",
 		"return !recorded || before.verdict != Applied", "return recorded && before.verdict != Applied"},
 	{"an update follows one that has failed", "update/after.go",
@@ -32,6 +26,17 @@ var chainBugs = []bug{
 		"		s.outcomes.record(outcome{id: u.ID, verdict: ConditionFailed})\n", ""},
 }
 
+// latePutBugs are caught by one scene.
+var latePutBugs = []bug{
+	{"a sequenced place takes a follower by itself", "node/chain.go",
+		"r.Update.After = link.Predecessor()", ""},
+	{"a sequenced place applies a followed put anew", "node/chain.go",
+		"case a.Followed:", "case a.Followed && false:"},
+	{"a followed put's retry takes a new tag", "register/write.go",
+		"if w.attempt.Followed {", "if false {"},
+}
+
 func TestChainBugsAreCaught(t *testing.T) {
-	requireSimFails(t, chainBugs, "-run", "TestChains|TestALateFirstPut", "-chains-seeds", "3000")
+	requireSimFails(t, chainBugs, "-run", "TestChains", "-chains-seeds", "3000")
+	requireSimFails(t, latePutBugs, "-run", "TestALateFirstPut")
 }
