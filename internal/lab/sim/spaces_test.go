@@ -112,3 +112,31 @@ func TestSpacesAreRecovered(t *testing.T) {
 		}
 	}
 }
+
+// The disk is as a twin's would be, which was cloned with its witness before the original's pledge.
+func TestSpaceGivesNoVoteToAProvenDiskWithoutAPledge(t *testing.T) {
+	playSpace(t, 3, func(s scene) {
+		s.keepUnaware(3)
+		s.createSpaceAt(1)
+		m := s.listener(3).machine
+		s.stop(m)
+		m.disk.catalogue.Pledge, s.loses = 0, nil
+		s.start(m)
+		s.stepUntil(func() bool { return m.proc.node.Shards() == 2 })
+		s.require(m.proc.node.Amnesia() == 1, "it has founded the shard")
+	})
+}
+
+func TestSpaceHasNoSayInTheClockOrTheNumberOfCopies(t *testing.T) {
+	playSpace(t, 6, func(s scene) {
+		spare := s.awaitMachine(func(m *machine) bool { return !s.installed().Has(m.id) })
+		s.loses = func(k *packet) bool { return is[*node.CatalogueNews](k) && s.installed().Has(k.from.id) }
+		s.createSpaceAt(spare.id)
+		s.destroy(s.chains[1].installed.Members...)
+		s.runFor(callLimit)
+		p, changed := s.member(0), false
+		s.require(len(p.node.Health().Lost) == 1 && len(p.node.ClockViews()) == 1, "the space has not stopped, or it votes on the time")
+		p.run(func() { p.node.SetReplicas(3, callLimit, func(err error) { changed = err == nil }) })
+		s.awaitDone(callLimit, "the change of copies", func() bool { return changed })
+	})
+}
