@@ -58,6 +58,7 @@ func (t *tally) count(o op, timing timing, out outcome) {
 	}
 	t.load.Late.Add(timing.late)
 	second := &t.load.Seconds[int(o.due)]
+	second.Late = max(second.Late, timing.late)
 	server := second.ByServer[timing.server]
 	server.Ops++
 	add(&second.Latency[o.class])

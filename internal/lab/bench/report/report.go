@@ -22,6 +22,7 @@ type Report struct {
 
 	Overall      Latency                   `json:"overall"`
 	Latencies    []Latency                 `json:"latencies"`
+	Steady       []Steady                  `json:"steady,omitempty"`
 	Offered      float64                   `json:"offered_per_s"`
 	Succeeded    float64                   `json:"succeeded_per_s"`
 	Failures     map[record.Failure]int64  `json:"failures"`
@@ -71,6 +72,7 @@ func millis(d time.Duration) Millis { return Millis(d.Seconds() * 1000) }
 func New(run *record.Run) *Report {
 	r := &Report{System: run.System, Start: run.Start, Workload: run.Workload, Verdict: judge(run), LongestStall: longestStall(run)}
 	r.addLatencies(run)
+	r.addSteady(run)
 	r.addRooms(run)
 	r.addTraffic(run)
 	r.addRoomFailures(run)
@@ -80,6 +82,7 @@ func New(run *record.Run) *Report {
 	r.addSeats(run)
 	r.addWarnings()
 	r.Generators = generators(run)
+	r.plotLateness(run)
 	return r
 }
 
@@ -117,6 +120,20 @@ func generators(run *record.Run) Generators {
 		g.Stalls = append(g.Stalls, m.Stalls...)
 	}
 	return g
+}
+
+// plotLateness shows which slow seconds were the load generators' doing, or their machine's.
+func (r *Report) plotLateness(run *record.Run) {
+	line := Line{Name: "latest start"}
+	for _, load := range run.Loads {
+		for at := range load.Seconds {
+			if at == len(line.Points) {
+				line.Points = append(line.Points, Point{float64(at) + 0.5, 0})
+			}
+			line.Points[at].Value = max(line.Points[at].Value, float64(millis(load.Seconds[at].Late)))
+		}
+	}
+	r.plot("lateness", "How late the load generators were, by second", "ms", line)
 }
 
 // ratio is zero where there is nothing to divide by.

@@ -119,3 +119,20 @@ func TestRecoveryFromABurst(t *testing.T) {
 		t.Error(e.outcome())
 	}
 }
+
+func TestALastingFaultIsJudgedFromThirtySecondsAfterItsOnset(t *testing.T) {
+	fault := workload.Event{Do: workload.Slow, At: 10, For: 40}
+	r := played(workload.Workload{Events: []workload.Event{fault, fault}}, func(at int) time.Duration {
+		switch at {
+		case 39, 50:
+			return time.Second
+		case 45:
+			return 150 * time.Millisecond
+		}
+		return 50 * time.Millisecond
+	}, record.Host{})
+	var facts table
+	if r.steadyFacts(&facts); len(facts.Rows) != 1 || facts.Rows[0][0] != "40 to 50 s, a" || math.Abs(float64(r.Steady[0].P99/r.Steady[0].Calm)-3) > 0.05 {
+		t.Errorf("%+v is shown as %q", r.Steady, facts.Rows)
+	}
+}

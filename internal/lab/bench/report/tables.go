@@ -115,6 +115,7 @@ func (r *Report) facts() (t table) {
 				l.Region, window, l.WorstWindow/l.Calm, l.WorstWindowAt, l.P99/l.Calm, l.Calm)
 		}
 	}
+	r.steadyFacts(&t)
 	if len(r.Failures) == 0 {
 		t.row("failures\tnone")
 	}
