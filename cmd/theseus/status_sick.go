@@ -9,7 +9,12 @@ import (
 )
 
 func sickServers(servers []client.ServerStatus) (out string) {
+	told := map[string]bool{}
 	for _, s := range byRegion(servers) {
+		if s.RegionSlow && !told[s.Region] {
+			told[s.Region] = true
+			out += fmt.Sprintf("Region %s is much slower than the others. Its clients are sent to those, and it keeps its shards.\n", s.Region)
+		}
 		if s.Sick == "" {
 			continue
 		}

@@ -37,6 +37,8 @@ type Membership interface {
 	Impaired() bool
 	// Avoided reports whether the server is sick, and its clients would be better off at another. That can pass.
 	Avoided() bool
+	// RegionSlow reports whether it is Avoided along with its whole region. Only a client that follows advice can do better then.
+	RegionSlow() bool
 	// Ready reports whether the server can serve clients.
 	Ready() bool
 	// CutOff reports whether the server reaches a majority of no shard, and so can answer nothing.
@@ -235,6 +237,8 @@ type ServerStatus struct {
 	// Sick is why the server is much slower than the others of its region, or is empty. Evicted says that it is to hold no shard until it is well.
 	Sick    string `json:"sick"`
 	Evicted bool   `json:"evicted,omitempty"`
+	// RegionSlow says that most of its region is much slower than the other regions, and that clients are sent to those.
+	RegionSlow bool `json:"region_slow,omitempty"`
 	// Unreachable says that it is running, but that the answering server's calls can't get through to it.
 	Unreachable bool `json:"unreachable,omitempty"`
 	// Unreadable says that it has values that its disk can't read, and that no peer has yet replaced.

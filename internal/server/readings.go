@@ -157,6 +157,9 @@ func (r readings) ofCluster(out scrape) {
 		if row.Sick != "" || row.ID == st.Self.ID { // so there is always a series, and one without a reason is 0
 			out.gauge("theseus_sick_servers", "1 for each server that is much slower than the others of its region.", flag(row.Sick != ""), "server", row.ID, "peer_region", row.Region, "reason", row.Sick)
 		}
+		if row.ID == st.Self.ID {
+			out.gauge("theseus_region_slow", "1 while most of this server's region is so slow that clients are sent to the others.", flag(row.RegionSlow))
+		}
 		if regions[row.Region] == nil {
 			regions[row.Region] = map[api.State]int{}
 		}

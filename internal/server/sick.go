@@ -8,7 +8,10 @@ import (
 )
 
 // Avoided implements api.Membership.
-func (s *Server) Avoided() bool { return s.avoided.Load() }
+func (s *Server) Avoided() bool { return s.avoided.Load() || s.RegionSlow() }
+
+// RegionSlow implements api.Membership.
+func (s *Server) RegionSlow() bool { return s.regionSlow.Load() }
 
 // announceSickness runs in a turn of the engine.
 func (s *Server) announceSickness() {
@@ -19,7 +22,13 @@ func (s *Server) announceSickness() {
 	s.sickness = now
 	s.mesh.Announce(func(self *mesh.Member) { self.Sickness = now })
 	s.noteAvoided()
+	if now.Lagging && !before.Lagging {
+		s.log.Warn("this server is much slower than those of the other regions. If most of its region is, clients go to another")
+	} else if before.Lagging && !now.Lagging {
+		s.log.Info("this server no longer asks that clients go to another region")
+	}
 	switch {
+	case !now.Sick() && !before.Sick():
 	case !now.Sick():
 		s.log.Info("this server is well again")
 	case now.Lasting && !before.Lasting:
@@ -34,8 +43,38 @@ func (s *Server) noteAvoided() {
 	s.avoided.Store(s.sickness.Sick() && avoidedByClients(s.mesh.Members()).Has(s.store.ID()))
 }
 
+// slowRegions has those that clients should leave, because most of their servers lag.
+// There are none unless most regions are well, and have more servers than the slow ones.
+func slowRegions(running []mesh.Member) map[string]bool {
+	type census struct{ live, lagging, well int }
+	regions := map[string]census{}
+	for _, m := range running {
+		if r := regions[m.Region]; m.State == placement.Live {
+			if r.live++; m.Sickness.Lagging {
+				r.lagging++
+			} else if !m.Sickness.Sick() {
+				r.well++
+			}
+			regions[m.Region] = r
+		}
+	}
+	slow, well, spare := map[string]bool{}, 0, 0
+	for name, r := range regions {
+		if 2*r.lagging > r.live {
+			slow[name], spare = true, spare-r.live
+		} else if 2*r.well >= r.live {
+			well, spare = well+1, spare+r.well
+		}
+	}
+	if 2*well <= len(regions) || spare <= 0 {
+		return nil
+	}
+	return slow
+}
+
 // avoidedByClients lists the sick servers whose clients have somewhere better to go. That is their own region, if at
 // least half of it is well. Another region is far, and so is only for the clients of a server that hardly serves them.
+// It also lists all the servers of a slow region.
 func avoidedByClients(running []mesh.Member) (avoided quorum.Set) {
 	lead, leadOfAll := map[string]int{}, 0 // of the well over the sick
 	for _, m := range running {
@@ -47,10 +86,11 @@ func avoidedByClients(running []mesh.Member) (avoided quorum.Set) {
 		}
 		lead[m.Region], leadOfAll = lead[m.Region]+vote, leadOfAll+vote
 	}
+	slow := slowRegions(running)
 	for _, m := range running {
 		s := m.Sickness
 		grave := s.Cut || s.Cause == health.Flapping || s.Lasting && s.Cause != health.SlowDisk
-		if m.State == placement.Live && s.Sick() && (lead[m.Region] >= 0 || grave && leadOfAll > 0) {
+		if m.State == placement.Live && (slow[m.Region] || s.Sick() && (lead[m.Region] >= 0 || grave && leadOfAll > 0)) {
 			avoided.Add(m.ID)
 		}
 	}

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/core/health"
@@ -36,6 +38,32 @@ func TestClientsAvoidASickServerOnlyForABetterOne(t *testing.T) {
 		}
 		if avoided := avoidedByClients(running); !slices.Equal(avoided, c.avoided) {
 			t.Errorf("%s: clients avoid %v, not %v", c.name, avoided, c.avoided)
+		}
+	}
+}
+
+func TestClientsLeaveASlowRegionOnlyForAWellMajority(t *testing.T) {
+	// Each word is a region, and each letter a server that lags, is sick or is well.
+	for cluster, want := range map[string]quorum.Set{
+		"LLw www www":   {1, 2, 3},
+		"LLww www www":  nil,
+		"LL LL wwwww":   nil,
+		"LL LL LL":      nil,
+		"LL SS www":     nil,
+		"LL www":        nil,
+		"LLLLL ww ww":   nil,
+		"LL Sww www ww": {1, 2, 3},
+	} {
+		var running []mesh.Member
+		for region, servers := range strings.Fields(cluster) {
+			for _, state := range servers {
+				m := mesh.Member{ID: quorum.ServerID(len(running) + 1), Region: fmt.Sprint(region), State: placement.Live}
+				m.Sickness = map[rune]health.Sickness{'L': {Lagging: true}, 'S': {Cause: health.SlowCPU}}[state]
+				running = append(running, m)
+			}
+		}
+		if avoided := avoidedByClients(running); !slices.Equal(avoided, want) {
+			t.Errorf("%s: clients avoid %v, not %v", cluster, avoided, want)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"slices"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/detector"
 	"github.com/theseus-mem/theseus/internal/core/health"
@@ -27,11 +28,13 @@ func (d *decoder) standIns(p []*peerpb.StandIn, members []uint64) (marks []quoru
 }
 
 func encodeHeartbeat(m *detector.Heartbeat) message {
-	return &peerpb.Heartbeat{Silent: convert[uint64](m.Silent), Probe: m.Probe, Available: m.Available, Sick: uint32(m.Sick), WaitMs: uint32(m.Load.Wait.Milliseconds()), SyncMs: uint32(m.Load.Sync.Milliseconds())}
+	return &peerpb.Heartbeat{Silent: convert[uint64](m.Silent), Probe: m.Probe, Available: m.Available, Sick: uint32(m.Sick),
+		StallMs: uint32(m.Stall.Milliseconds()), WaitMs: uint32(m.Load.Wait.Milliseconds()), SyncMs: uint32(m.Load.Sync.Milliseconds())}
 }
 
 func (d *decoder) heartbeat(b []byte) node.Envelope {
 	var p peerpb.Heartbeat
 	d.check(p.UnmarshalVTUnsafe(b))
-	return node.Envelope{Body: &detector.Heartbeat{Silent: convert[quorum.ServerID](p.Silent), Probe: p.Probe, Available: p.Available, Sick: health.Cause(p.Sick), Load: decodeLoad(p.WaitMs, p.SyncMs)}}
+	return node.Envelope{Body: &detector.Heartbeat{Silent: convert[quorum.ServerID](p.Silent), Probe: p.Probe, Available: p.Available, Sick: health.Cause(p.Sick),
+		Stall: time.Duration(p.StallMs) * time.Millisecond, Load: decodeLoad(p.WaitMs, p.SyncMs)}}
 }

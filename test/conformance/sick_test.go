@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,4 +49,36 @@ func TestClientsLeaveASickServer(t *testing.T) {
 		}
 		return left
 	})
+}
+
+func TestClientsLeaveASlowRegionAndReturn(t *testing.T) {
+	t.Parallel()
+	for _, l := range languages {
+		l.prepare(t)
+	}
+	c := clustertest.Start(t, options(6))
+	home := c.Servers()[0].Region
+	slow := slices.DeleteFunc(slices.Clone(c.Servers()), func(s *cluster.Server) bool { return s.Region != home })
+	var drivers []*driver
+	for _, l := range languages {
+		drivers = append(drivers, l.start(t).connect(l.target("http", c.Servers()...), "region="+home))
+	}
+	total := 0
+	await := func(what string, atHome bool) {
+		eventually(t, what, func() bool { // they make no call, so only advice can move them
+			return !slices.ContainsFunc(drivers, func(d *driver) bool {
+				at := c.ByID(d.do("server").Get("id"))
+				return at == nil || (at.Region == home) != atHome
+			})
+		})
+		total++
+		for _, d := range drivers {
+			d.send("add", "name="+d.language.name, "delta=1").want("ok", fmt.Sprint("total=", total))
+		}
+	}
+	await("every client is at home", true)
+	check(t, cluster.Slow(t.Context(), 450*time.Millisecond, slow...))
+	await("every client has left", false)
+	check(t, cluster.Heal(t.Context(), slow...))
+	await("every client is back", true)
 }

@@ -13,7 +13,8 @@
 // abstains: it counts only the silence for which it was running.
 //
 // A whole region that falls silent is far more often cut off than dead, so nobody
-// in it is convicted (regions.go).
+// in it is convicted (regions.go). In one that is starved of CPU the servers fall
+// silent in turn, so each heartbeat also says how late its sender's timers are.
 //
 // # Invariants
 //
@@ -38,6 +39,7 @@ type Heartbeat struct {
 	Available bool              // the sender would accept an invitation to stand in
 	Load      health.Load
 	Sick      health.Cause
+	Stall     time.Duration // how late the sender's timers are apt to ring, and so its heartbeats to be sent
 }
 
 // Detector is what one server has heard from its peers. Every method that takes
@@ -57,7 +59,7 @@ type peer struct {
 	probedAt  time.Duration
 	askedAt   time.Duration // of the first probe since it was last heard, or zero
 	report    Heartbeat     // its latest
-	reported  bool          // it has sent one
+	reportAt  time.Duration // when that came, or zero
 }
 
 // New returns a detector that watches nobody.
@@ -105,14 +107,14 @@ func (d *Detector) Heard(id quorum.ServerID, now time.Duration) {
 	}
 }
 
-// Report notes a heartbeat's contents, and reports whether it accuses a peer anew.
+// Report notes the contents of a heartbeat that has just been Heard, and reports whether it accuses a peer anew.
 func (d *Detector) Report(from quorum.ServerID, h Heartbeat) (news bool) {
 	p := d.peers[from]
 	if p == nil {
 		return false
 	}
 	news = slices.ContainsFunc(h.Silent, func(id quorum.ServerID) bool { return d.watches(id) && !slices.Contains(p.report.Silent, id) })
-	p.report, p.reported = h, true
+	p.report, p.reportAt = h, p.heardAt
 	return news
 }
 
@@ -189,7 +191,20 @@ func (d *Detector) Responsive(id quorum.ServerID, now time.Duration) bool {
 
 // Outlived reports whether id has been heard since well after the silent peer last was.
 func (d *Detector) Outlived(id, silent quorum.ServerID, now time.Duration) bool {
-	return d.Responsive(id, now) && now-d.peers[id].heardAt < max(d.timeout, d.Silence(silent, now))/2
+	return d.Responsive(id, now) && d.wellAfter(d.peers[id].heardAt, silent, now)
+}
+
+func (d *Detector) wellAfter(at time.Duration, silent quorum.ServerID, now time.Duration) bool {
+	return at != 0 && now-at < max(d.timeout, d.Silence(silent, now))/2
+}
+
+// Stall is what id last said of its timers. It is current if that was well after the silent peer was last heard.
+func (d *Detector) Stall(id, silent quorum.ServerID, now time.Duration) (stall time.Duration, current bool) {
+	p := d.peers[id]
+	if p == nil {
+		return 0, false
+	}
+	return p.report.Stall, d.wellAfter(p.reportAt, silent, now)
 }
 
 // Available reports whether id is responsive, and has offered to stand in.
@@ -199,7 +214,7 @@ func (d *Detector) Available(id quorum.ServerID, now time.Duration) bool {
 
 // Declines reports whether id is responsive, and has said that it would not stand in.
 func (d *Detector) Declines(id quorum.ServerID, now time.Duration) bool {
-	return d.Responsive(id, now) && d.peers[id].reported && !d.peers[id].report.Available
+	return d.Responsive(id, now) && d.peers[id].reportAt != 0 && !d.peers[id].report.Available
 }
 
 // Convicted reports whether a majority of c, self included, finds the member silent.

@@ -46,6 +46,8 @@ type Judge struct {
 	lateFor time.Duration // in all, while its peers could be heard
 	strikes int           // verdicts that haven't been forgotten
 	clearAt time.Duration // when one was last lifted or forgotten
+
+	lag lag
 }
 
 // Own is what a server has seen of itself since the last round.
@@ -54,6 +56,8 @@ type Own struct {
 	Sync    time.Duration // its latest fsync, or zero if there was none
 	Heard   bool          // a peer has lately sent it something, however small
 	Copying bool          // it is taking shards in, which may fill its link or its disk
+	Stuck   bool          // its syncs take so long that even reads wait for them
+	Home    bool          // its region is some space's home
 	Work    uint64        // as in Report
 	Busy    bool          // likewise
 }
@@ -87,7 +91,7 @@ func NewJudge(region string) *Judge {
 
 // Verdict is what the server should say of itself.
 func (j *Judge) Verdict() Sickness {
-	v := Sickness{Cut: j.cut}
+	v := Sickness{Cut: j.cut, Lagging: j.lag.lagging}
 	if j.told {
 		v.Cause, v.Lasting = j.verdict.Cause, j.verdict.Lasting
 	} else if j.cut { // It may be the others that have died, so this is not held against the server afterwards.
@@ -138,10 +142,11 @@ func (j *Judge) Review(own Own, now time.Duration) {
 	if stillLate || j.verdict.Sick() || j.unanswered(now) >= timing.Retry {
 		j.worriedUntil = now + window*timing.ProbeRound
 	}
+	j.reviewLag(now)
 }
 
 func (j *Judge) lateness(over span, now time.Duration) time.Duration {
-	return max(j.linkLateness(over, now), j.stalls.mean(over)) + j.disk.mean(over)
+	return max(j.linkLateness(over, now, false), j.stalls.mean(over)) + j.disk.mean(over)
 }
 
 func (j *Judge) unanswered(now time.Duration) time.Duration {
@@ -161,11 +166,16 @@ func (j *Judge) yardstick(now time.Duration) (like Report, fresh bool) {
 			reports, fresh = append(reports, t.report), fresh || t.answeredAt >= min(j.reviewedAt, now-timing.ProbeFresh)
 		}
 	}
+	return median(reports), fresh
+}
+
+// median sorts the reports by lateness. It is the zero Report if there are none.
+func median(reports []Report) Report {
 	if len(reports) == 0 {
-		return like, false
+		return Report{}
 	}
 	slices.SortStableFunc(reports, func(a, b Report) int { return cmp.Compare(a.Late, b.Late) })
-	return reports[len(reports)/2], fresh
+	return reports[len(reports)/2]
 }
 
 // examine applies the rule. Between late and prompt there is a gap, in which a verdict stays as it is.

@@ -219,11 +219,11 @@ func (j *Judge) Report(region string, now time.Duration) Report {
 // linkLateness is how late the probes of the median target are. Of two it takes the
 // prompter, so it is high only if most targets are slow to answer this server.
 // Hiccups are too few for a median, so they are pooled, but for those of the worst link.
-func (j *Judge) linkLateness(over span, now time.Duration) time.Duration {
+func (j *Judge) linkLateness(over span, now time.Duration, onlyNear bool) time.Duration {
 	var each []time.Duration
 	var lossy, lossiest time.Duration
 	for _, t := range j.panel() {
-		if least := j.least(t.Region, now); t.answeredAt != 0 && least != 0 && !t.Sick {
+		if least := j.least(t.Region, now); t.answeredAt != 0 && least != 0 && !t.Sick && (!onlyNear || j.isNear(t)) {
 			each = append(each, t.lateness(least, now).mean(over))
 			lossy, lossiest = lossy+t.lossiness(), max(lossiest, t.lossiness())
 		}

@@ -37,6 +37,7 @@ type Sickness struct {
 	Cause   Cause
 	Cut     bool // no probe gets through just now, so it can take no part in a call
 	Lasting bool // it should lose its seats. Package placement decides whether it does
+	Lagging bool // it is much slower than the other regions (lagging.go). That alone is no sickness
 }
 
 // Sick reports whether there is a verdict.

@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
@@ -73,6 +74,8 @@ func (p *prober) own() health.Own {
 		Stall: p.stall, Heard: now-p.heardAt < timing.Retry, Work: p.handled * uint64(time.Second) / uint64(now-p.roundAt),
 		Copying: len(h.backfill.mover.warming)+h.backfill.filling > 0, Busy: h.admitter.behind() || p.host.Pressure().Busy >= saturated,
 	}
+	own.Stuck = p.members.hasSlowDisk()
+	own.Home = slices.ContainsFunc(p.shards.spaces.All(), func(s space.Space) bool { return s.Home == p.region })
 	if p.syncedAt > p.roundAt {
 		own.Sync = p.lastSync
 	}
@@ -80,6 +83,11 @@ func (p *prober) own() health.Own {
 		own.Sync = max(own.Sync, now-p.syncingSince)
 	}
 	return own
+}
+
+// currentStall adds what the judge has yet to be told, since a starved server may fall silent within one round.
+func (p *prober) currentStall() time.Duration {
+	return max(p.judge.Stall(), p.stall, p.ticker.late, p.Now()-p.ticker.due)
 }
 
 // targets prefers the servers to which there are links already. Otherwise each

@@ -18,6 +18,10 @@ const (
 	MostLate = 5 * RoundTrip
 	// SickLasting is how long a server is late before it asks to lose its seats. Noisy neighbours and collections are over sooner.
 	SickLasting = 3 * Stall
+	// LagLate is the least lateness for which a region's clients leave it. A call meets it two or three times.
+	LagLate = 3 * SickLate
+	// StarvedDead replaces Dead for a server whose whole region is starved of CPU.
+	StarvedDead = 2 * Gossip
 	// SickLag is added to a sick server's estimate. It outweighs LateLag.
 	SickLag = 5 * LateLag
 )

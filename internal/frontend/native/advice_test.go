@@ -18,6 +18,7 @@ type membership struct {
 func (m *membership) Clock() uint64                            { return 0 }
 func (m *membership) Impaired() bool                           { return false }
 func (m *membership) Avoided() bool                            { return false }
+func (m *membership) RegionSlow() bool                         { return false }
 func (m *membership) Self() api.Member                         { return api.Member{ID: "self", Region: "a"} }
 func (m *membership) ClusterID() string                        { return "cluster" }
 func (m *membership) CutOff() bool                             { return false }

@@ -101,7 +101,7 @@ func (m Member) meta() []byte {
 	for _, field := range m.Public.fields() {
 		b = append(append(b, byte(len(*field))), *field...)
 	}
-	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable), flag(m.Stranded))
+	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable), flag(m.Stranded)|flag(m.Sickness.Lagging)<<1)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Unreached)), m.Nearest)
 }
@@ -144,7 +144,8 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	if m.Recoveries, errs[3] = binary.ReadUvarint(rest); errors.Join(errs[:]...) != nil {
 		return Member{}, errMalformed
 	}
-	m.ClockDoubt, m.Unreadable, m.Stranded, m.Replaces = flags[0], flags[1] == 1, flags[2] == 1, quorum.ServerID(replaces)
+	m.ClockDoubt, m.Unreadable, m.Stranded, m.Replaces = flags[0], flags[1] == 1, flags[2]&1 == 1, quorum.ServerID(replaces)
+	m.Sickness.Lagging = flags[2]>>1&1 == 1
 	if b = b[len(b)-rest.Len():]; len(b) >= 12 {
 		m.Unreached, m.Nearest = placement.Unreached(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])
 	}

@@ -32,6 +32,14 @@ var sicknessBugs = []bug{
 		"m.members.sickness.Sick() || ", ""},
 	{"a server that only gossips counts for a majority", "node/health.go",
 		"return up(id) && !h.Unreachable.Has(id) })", "return up(id) })"},
+	{"a starved region is voted out one by one", "node/failover.go",
+		" && !h.starved(region, id)", ""},
+	{"a starved region believes its own gossip", "node/heartbeats.go",
+		" || h.starved(region, 0)", ""},
+	{"a starved cluster waits for its dead", "health/lagging.go",
+		"timing.SickLate+2*usual", "timing.SickLate"},
+	{"a slow region keeps its clients", "health/judge.go",
+		"	j.reviewLag(now)\n", ""},
 }
 
 func TestSicknessBugsAreCaughtByScenes(t *testing.T) {
