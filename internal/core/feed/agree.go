@@ -64,9 +64,9 @@ func (f *Feed) dropIdleTallies() {
 // ViewChanged forgets the votes of the view before.
 func (f *Feed) ViewChanged() { clear(f.tallies) }
 
-// Heard counts a message that a member has sent in this copy's view.
-func (f *Feed) Heard(from quorum.ServerID, m *register.Message) {
-	if f.log == nil && len(f.waiting) == 0 || m.Origin != 0 || m.Flags&register.Tentative != 0 {
+// Heard counts a message if its sender was in this copy's view.
+func (f *Feed) Heard(from quorum.ServerID, epoch quorum.Epoch, m *register.Message) {
+	if f.log == nil && len(f.waiting) == 0 || epoch != f.reg.View().Epoch() || m.Origin != 0 || m.Flags&register.Tentative != 0 {
 		return
 	}
 	t := f.tallies[m.Name]
