@@ -85,6 +85,9 @@ Fourteen planted bugs are caught by seeds, the rarest by the 671st. Three more n
 
 The first 8,000 seeds found one real bug, before it was merged. A read of an object whose tombstone was not yet synced took the path that waits for a sweep, and that path reads the register alone.
 
+About 35,000 more seeds, on later builds, showed no wrong answer. Seven failed. In four, the catalogue of spaces had lost its own proposal on every disk, and stayed damaged.
+Two were the check of a restarted disk in a space that had just been founded. In one, the simulated operator never wrote a place's lost proposal off, because a member had been down the first time.
+
 Two stalls were found by reading and by load, also before it could be used. A snapshot began again whenever an object was overdue, so a busy log with a time to live could never be read. It now goes by the time at which it began.
 And a listing waited for every place with a live proposal, so it timed out after puts of 5,000 names with no tag. It now passes over those whose tag shows no commits.
 

@@ -147,6 +147,9 @@ func (w *world) noteDoubleDamage(p *process, o *object) {
 // overwriteLost writes each object that is promised to be readable only after a write.
 func (w *world) overwriteLost() {
 	w.awaitCatchUps()
+	if slices.ContainsFunc(w.places, func(o *place) bool { return o.stopped }) { // the operator had to wait for every member
+		w.overruleLostProposals()
+	}
 	if w.recordLost {
 		if later := 2*w.mix.Skew + 10*time.Second; w.mix.Walls == noClusterClock { // a lost record yields only to a write that is later by the clock
 			w.epoch += later
