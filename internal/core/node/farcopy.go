@@ -125,3 +125,8 @@ func (f *failover) replaceRestartingFarCopies() bool {
 	}
 	return ranker != nil
 }
+
+// cannotWaitFor reports whether a server should stand in before it is established. Until it does, calls leave the home or writes stop.
+func (s *shard) cannotWaitFor(id quorum.ServerID) bool {
+	return s.atHome(id) || s.space.Survive == space.Region
+}

@@ -191,6 +191,20 @@ func TestADeadFarCopyFailsNoWrite(t *testing.T) {
 	})
 }
 
+func TestANewServerStandsInForTheFarCopyAtOnce(t *testing.T) {
+	playWithFarCopy(t, space.Region, 3, func(s farScene) {
+		home, far := s.members()
+		s.addServer(far.region)
+		s.runFor(500 * ms)
+		for _, m := range s.machines[:s.mix.Servers] {
+			if m.region != "a" {
+				s.remove(m, "dies")
+			}
+		}
+		s.requireWithin(3*time.Second, home[0])
+	})
+}
+
 // Any other member that has announced a restart is waited for.
 func TestAFarCopyThatRestartsSlowlyFailsNoWrite(t *testing.T) {
 	playWithFarCopy(t, space.Region, 3, func(s farScene) {
