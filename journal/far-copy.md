@@ -39,13 +39,11 @@ Far first saved 4 ms of a write in its better run, about one quorum at home. But
   Instead the leaver keeps its copy, which `recover` already merges. The existing wait for a successor would not do: it ends with a timeout or a restart.
 - **"Members in two regions have caught up" would block every drain at home while the far region is dark.** A caught-up member in the leaver's own region replaces it just as well.
 - **Outdated gossip replaced a far copy at home.** No plan wants that, but 500 ordinary seeds with such a space had several. Writes stopped, and the leaver rightly kept its copy, so the plan could never give it the seat again. Now no server proposes such a configuration.
-- **A far copy that announces a restart is waited for,** for up to three minutes, like any member. But here writes wait too, so it gets a stand-in as soon as a dead one would.
+- **A far copy that announces a restart is waited for,** for up to three minutes, like any member. But here writes wait too, so it gets a stand-in as soon as a dead one would. For the same reason a server that has just started may stand in: a write had waited 4.8 s for one to be established.
 - **The waits can't be operations.** At 2,000 writes a second 80 would be open, which the batching takes for a pile-up, and which would keep as many old values in memory.
 - **With the far copy known to be down, a write is turned away before it is applied.** It then fails as unavailable, and readers see no value that can never be acknowledged.
 
 A far copy that dies leaves older writes only at home until its stand-in is backfilled. Only a second far copy would close that, and it is two losses.
-
-One wait is left. If a successor dies before it has caught up, its leaver keeps its copy, and so can't be a newcomer. The shard then needs some other server as a stand-in. Letting a removed copy reclaim its seat would end that.
 
 ## Rules for short round trips
 
@@ -72,5 +70,5 @@ Comparing digests was rejected as a measure: a busy shard's always differ.
 - `spec/regions.pml`: one handover has 113,393 states. Two have 30,884,532 and took 8 minutes, so that was run once. Five planted bugs are caught.
 - The simulator's oracle requires each acknowledged tag on disks in two regions, at every answer and every drop. `TestNoAcknowledgedWriteIsLostWithARegion` destroys the home as a storm ends, and recovers.
 - On real processes, `TestNoAcknowledgedWriteIsLostWithItsHome` fails as it should if its space is made to survive only a zone: 3 of 1,005 objects went back.
-- Of 1,500 ordinary seeds that were each given a homed space, none broke that oracle. 38 missed the test of progress, which expects a healthy majority to be enough. Most had the far copy kept down, or the shard founded in one region. Two had a leaver waiting for good: one as above, and one because a region was unknown, which is now refused too. Not all were traced.
+- 1,500 ordinary seeds were each given a homed space and heartbeats, and none broke that oracle. 25 missed the test of progress, which expects a healthy majority to be enough. In 20, only one region had a server up, and three are [the open bug](bugs/far-leaver-cannot-return.md). Two were not traced.
 - The storm's first runs failed for two reasons that were the test's. False gossip put servers in wrong regions, which real gossip never does. And a far copy had been wiped just before the home was destroyed.

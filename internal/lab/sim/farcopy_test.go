@@ -9,9 +9,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 const (
@@ -230,6 +232,30 @@ func TestAFarCopyStaysUntilItsSuccessorHasEveryWrite(t *testing.T) {
 		s.require(!s.chains[1].installed.Has(far.id) && !far.gone, "the far copy has not left its seat and kept its data")
 		s.loses = nil
 		s.awaitDone(handoverLimit, "the drain", func() bool { return far.gone })
+	})
+}
+
+func TestALeaverIsTheFarCopyAgainIfNobodyElseCanBe(t *testing.T) {
+	bug := openbug.Expect(t, "far-leaver-cannot-return")
+	playWithFarCopy(t, space.Region, 3, func(s farScene) {
+		home, far := s.members()
+		s.loses = is[*reconfig.Refresh]
+		others := slices.DeleteFunc(s.running(), func(p *process) bool { return p.region == "a" || p == far })
+		for _, p := range others {
+			members := s.reachableMembers(nil, p)
+			members[slices.IndexFunc(members, func(m node.Member) bool { return m.ID == far.id })].State = placement.Leaving
+			p.liedUntil = s.now + time.Minute
+			p.tell(members)
+		}
+		s.stepUntil(func() bool { return !s.chains[1].installed.Has(far.id) })
+		for _, p := range others {
+			s.remove(p.machine, "dies")
+		}
+		s.loses = nil
+		c := s.call(home[0], opWrite, s.object, callLimit, nil)
+		if s.runFor(callLimit + time.Second); c.status != register.OK {
+			bug.Errorf("%v fails, though %v is up and has a copy", c, far)
+		}
 	})
 }
 
