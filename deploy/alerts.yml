@@ -62,6 +62,23 @@ groups:
           summary: "{{ $value }} shards would not survive the loss of a zone."
           runbook: docs/runbook.md#a-lost-zone
 
+      # Each side of a cut finds the other's homes dark, so most must agree.
+      - alert: TheseusHomeDark
+        expr: quantile by (job, space, home) (0.5, theseus_space_home_dark * theseus_space_shards_lost) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Space {{ $labels.space }} is unavailable, because its home {{ $labels.home }} is dark."
+          runbook: docs/runbook.md#a-home-is-dark
+
+      - alert: TheseusSpaceAwayFromHome
+        expr: quantile by (job, space, home) (0.5, theseus_space_shards_away) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards of space {{ $labels.space }} have no majority in {{ $labels.home }}, so their calls cross regions."
+          runbook: docs/runbook.md#a-space-is-away-from-home
+
       - alert: TheseusServerSick
         expr: max by (job, server, peer_region, reason) (theseus_sick_servers) > 0
         for: 2m

@@ -76,6 +76,25 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'theseus_space_home_dark{job="c",instance="s",space="p",home="a"}', values: 0x5 1x5 0x20}
+      - {series: 'theseus_space_shards_lost{job="c",instance="s",space="p",home="a"}', values: 2x5 8x5 0x20}
+      - {series: 'theseus_space_shards_away{job="c",instance="s",space="p",home="a"}', values: 0x11 3x20}
+    alert_rule_test:
+      - {alertname: TheseusHomeDark, eval_time: 4m}
+      - alertname: TheseusHomeDark
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {job: c, space: p, home: a, severity: critical}
+            exp_annotations: {summary: "Space p is unavailable, because its home a is dark.", runbook: "docs/runbook.md#a-home-is-dark"}
+      - {alertname: TheseusSpaceAwayFromHome, eval_time: 15m}
+      - alertname: TheseusSpaceAwayFromHome
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: c, space: p, home: a, severity: warning}
+            exp_annotations: {summary: "3 shards of space p have no majority in a, so their calls cross regions.", runbook: "docs/runbook.md#a-space-is-away-from-home"}
+
+  - interval: 1m
+    input_series:
       - {series: 'theseus_sick_servers{job="c",instance="s",server="1f",peer_region="b",reason="slow disk"}', values: _x5 1 stale _x10 1x10}
       - {series: 'theseus_sick_servers{job="c",instance="t",server="1f",peer_region="b",reason="slow disk"}', values: _x17 1x10}
     alert_rule_test:

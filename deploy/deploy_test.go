@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
 	"github.com/theseus-mem/theseus/internal/lab/testutil"
@@ -51,7 +52,16 @@ func TestAlerts(t *testing.T) {
 }
 
 func TestServersExportTheMetricsThatAreNamed(t *testing.T) {
-	s := clustertest.Start(t, cluster.Options{Shards: 16, Secure: true}).Servers()[0]
+	c := clustertest.Start(t, cluster.Options{Shards: 16, Secure: true})
+	s := c.Servers()[0]
+	db, err := client.Dial(t.Context(), c.Target(), c.Login()...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	if _, err := db.CreateSpace(t.Context(), client.SpaceInfo{Name: "plaza", Home: s.Region, Survive: "zone", Shards: 1}); err != nil {
+		t.Fatal(err)
+	}
 	named := regexp.MustCompile(`theseus_[a-z_]+`).FindAllString(read(t, "alerts.yml")+read(t, "../docs/runbook.md")+read(t, "../docs/operating.md"), -1)
 	for began := time.Now(); ; time.Sleep(200 * time.Millisecond) {
 		metrics, err := s.Metrics(t.Context())

@@ -117,6 +117,7 @@ func (p planner) usual() []job {
 		shell("units/race", "./test.sh", "race", "units"),
 		shell("e2e/race", "./test.sh", "race", "clusters"),
 		shell("outside/upgrade", "./test.sh", "upgrade"),
+		shell("storm/homes", "env", "BINARY="+p.binary(), "test/storm/homes", "1", "1"),
 		shell("storm/lag", "env", "BINARY="+p.binary(), "test/storm/lag", "1", "1"),
 	}
 	for _, seed := range []string{"1", "2", "6"} {

@@ -37,7 +37,7 @@ func (m *machine) command(args ...string) *exec.Cmd {
 type server struct {
 	*machine
 	name, region, dir string
-	join              string
+	zone, join        string
 	gone              chan struct{} // closed once its disk is wiped
 
 	// These are under cluster.mu.
@@ -85,6 +85,9 @@ func startCluster(r *run) *cluster {
 	must(c.cli("init", "--replicas", fmt.Sprint(r.Copies), "--shards", fmt.Sprint(r.Shards)))
 	if !await(time.Minute, c.settled) {
 		panic("the new cluster did not settle")
+	}
+	if r.Survive != "" {
+		must(c.cli("space", "create", homeSpace, "--home", "a", "--survive", r.Survive, "--shards", fmt.Sprint(r.Shards)))
 	}
 	return c
 }
@@ -142,6 +145,7 @@ func (c *cluster) add(region string, oldAddress bool) *server {
 	shell("ip link set %s up", s.link)
 	s.dir = filepath.Join(c.dir, "disks", s.name)
 	c.locked(func() {
+		s.zone = c.emptiestZone(region)
 		c.servers, s.join = append(c.servers, s), stableName
 		if c.publish(); c.FixedJoin {
 			var addresses []string
@@ -157,7 +161,7 @@ func (c *cluster) add(region string, oldAddress bool) *server {
 }
 
 func (c *cluster) launch(s *server) *exec.Cmd {
-	args := []string{*binary, "server", "--data-dir", s.dir + "/data", "--region", s.region, "--join", s.join,
+	args := []string{*binary, "server", "--data-dir", s.dir + "/data", "--region", s.region, "--zone", s.zone, "--join", s.join,
 		"--listen", s.ip + ":7400", "--http", s.ip + ":7480", "--resp", s.ip + ":6380", "--notice", c.Notice.String(),
 		"--allow-faults", "--emulate-clock-error", s.clock.String(), "--insecure"}
 	if c.TLS {

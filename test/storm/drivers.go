@@ -54,7 +54,7 @@ func (r *run) dial(name, region string, opts ...client.Option) *native {
 	if err != nil {
 		panic(err)
 	}
-	return &native{c, "go-" + name + "-" + region}
+	return &native{c.Space(r.space()), "go-" + name + "-" + region}
 }
 
 func (n *native) do(ctx context.Context, o *op) {
@@ -124,6 +124,9 @@ type web struct {
 
 func (w *web) do(ctx context.Context, o *op) {
 	method, path, header, body := http.MethodGet, "/v1/objects/"+o.Key, http.Header{}, []byte(nil)
+	if w.Survive != "" {
+		path = "/v1/spaces/" + homeSpace + "/objects/" + o.Key
+	}
 	switch o.Kind {
 	case put, swap, create:
 		method, body = http.MethodPut, makeValue(o.Key, o.Value)
@@ -187,26 +190,28 @@ func (d *redis) do(ctx context.Context, o *op) { d.pipeline(ctx, []*op{o}) }
 func (d *redis) pipeline(ctx context.Context, ops []*op) {
 	var err error
 	var out []byte
-	fresh, lost := d.conn == nil, unknown
-	if fresh {
+	greetings, lost := 0, unknown
+	if d.conn == nil {
 		s := d.server()
 		d.name = "redis-" + s.name
 		if d.conn, err = (&net.Dialer{Timeout: time.Second}).Dial("tcp", s.ip+":6380"); err != nil {
 			lost = refused
 		} else if d.TLS {
 			d.conn, out = tls.Client(d.conn, d.tls), encode(out, "AUTH", d.token)
+			greetings++
 		}
-		d.in = bufio.NewReader(d.conn)
+		if d.in = bufio.NewReader(d.conn); err == nil && d.Survive != "" { // awaited, or a refusal would leave the calls in the default space
+			if err = d.send(ctx, encode(out, "SELECT", "1"), greetings+1); err != nil {
+				lost = refused
+			}
+			out, greetings = nil, 0
+		}
 	}
 	if err == nil {
 		for _, o := range ops {
 			out = encode(out, command(o)...)
 		}
-		deadline, _ := ctx.Deadline()
-		d.conn.SetDeadline(deadline)
-		if _, err = d.conn.Write(out); err == nil && fresh && d.TLS {
-			_, err = d.in.ReadString('\n')
-		}
+		err = d.send(ctx, out, greetings)
 	}
 	for _, o := range ops {
 		if o.Client = d.name; err == nil {
@@ -220,6 +225,20 @@ func (d *redis) pipeline(ctx context.Context, ops []*op) {
 		d.conn.Close()
 		d.conn = nil
 	}
+}
+
+// send writes commands, and requires OK of the first few.
+func (d *redis) send(ctx context.Context, out []byte, greetings int) error {
+	deadline, _ := ctx.Deadline()
+	d.conn.SetDeadline(deadline)
+	_, err := d.conn.Write(out)
+	for ; err == nil && greetings > 0; greetings-- {
+		var line string
+		if line, err = d.in.ReadString('\n'); err == nil && line != "+OK\r\n" {
+			err = errors.New(line)
+		}
+	}
+	return err
 }
 
 func command(o *op) []string {

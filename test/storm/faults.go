@@ -26,7 +26,7 @@ var faults = map[string]fault{
 }
 
 // No seed's plan has these: -plan names them.
-var aimedFaults = map[string]fault{"lag": (*chaos).lag}
+var aimedFaults = map[string]fault{"lag": (*chaos).lag, "zone": (*chaos).loseZone, "island": (*chaos).island, "move": (*chaos).moveHome}
 
 // Each of these cuts leaves every shard a majority. Regions a, b and c are 10.77.1, 10.77.2 and 10.77.3.
 var lasting = map[string]string{

@@ -49,6 +49,8 @@ type plan struct {
 	FixedJoin                        bool     // --join lists the servers of the time when a server first started, and is no DNS name
 	Overlap                          int      // faults at a time; with 1, no call of the Go client may fail
 	Clocks                           int      // how many may be wrong at once
+	Zones                            int      // in each region, or zero for each server its own
+	Survive                          string   // "zone" or "region" puts the load in a space with a home
 }
 
 // mostClocksWrong lets objects expire at any time.
@@ -178,6 +180,7 @@ func (r *run) play(dice *rand.Rand) {
 	if l.readBack(l.natives[2]); !healed {
 		return
 	}
+	c.checkShape()
 	l.checkWatches()
 	l.checkService()
 	unwatch()

@@ -92,7 +92,7 @@ func (c *cluster) readBackup(b backup) {
 			return
 		}
 		o := &op{Client: "backup", Key: key, Kind: get, Via: "backup", Start: b.start, End: b.end, Outcome: ok}
-		if object, err := db.Get(ctx, key); err == nil {
+		if object, err := db.Space(c.space()).Get(ctx, key); err == nil {
 			o.saw(object.Value)
 		} else if !errors.Is(err, client.ErrNotFound) {
 			c.broken("backup", "%s can't be read after a restore: %v", key, err)

@@ -15,6 +15,7 @@ import (
 // few states.
 type mix struct {
 	Replicas, Servers, Regions int
+	Zones                      int           // in each region; only the tests of homes set it
 	Shards, Objects            int           // of the default space
 	Spaces                     []space.Space // the others, in the order in which they are made
 

@@ -69,6 +69,9 @@ func (w *world) startCreators() {
 func (w *world) createSpace(p *process, index int, timeout time.Duration, done func(error)) {
 	sp := w.mix.Spaces[index]
 	sp.Number = index + 1
+	if made := w.spaces.agreed.Entries; index < len(made) {
+		sp.Home = made[index].Home // it may have been moved
+	}
 	p.run(func() {
 		w.logf(p.machine, "is asked for the space %v", sp)
 		p.node.CreateSpace(sp, timeout, func(err error) {

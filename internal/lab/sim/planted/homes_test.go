@@ -1,0 +1,21 @@
+package planted
+
+import "testing"
+
+// homeBugs give no wrong answer, but leave a shard in the wrong place.
+var homeBugs = []bug{
+	{"zones count for nothing", "placement/zone.go",
+		"max(others+1-max((members-1)/2, 1), 0)", "0 * (others + members)"},
+	{"a cut-off home takes its far copies in", "placement/plan.go",
+		" || in.Region == p.space.Home && b.lastAbroad(out)", ""},
+	{"any region will do for the far copy", "placement/home.go",
+		"bit(at.region != s.space.Far)", "0"},
+	{"a home waits for its dark far region", "node/failover.go",
+		"slices.Concat(outs, dark)", "outs"},
+	{"a newcomer at home is passed over", "node/failover.go",
+		" || s.atHome(id) && h.Declines(id, now)", ""},
+	{"a home is reported as a risk", "node/health.go",
+		`s.space.Home == "" && max(`, "max("},
+}
+
+func TestHomeBugsAreCaughtByScenes(t *testing.T) { requireScenesCatch(t, homeBugs, "TestHomes") }
