@@ -64,3 +64,5 @@ A drain's pace came from the mean size of a server's shards. Beside 2,048 empty 
 No call failed. Reads at home took 3.9 ms at p50, and about 9 at p99 in calm seconds. After the death the shards could lose another server in 1.7 s.
 That home's p99 was 61 to 379 ms for five seconds, and then 18 to 35 for five more, so under a round trip to the far region but not yet under 15 ms. The other homes' rose too, which points at the shared cores.
 At 2,750 calls a second those cores were saturated: p50 was 9 ms, and again no call failed.
+
+The first test on real servers made its space just after `init`, and was told that a region didn't exist: gossip still had its founders as waiting. The same race could have stored the wrong far region. Servers that are starting now count.

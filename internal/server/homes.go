@@ -23,10 +23,10 @@ import (
 
 func regionHash(name string) uint32 { return uint32(quorum.HashName(name)) }
 
-// liveRegions lists the regions that have a live server, in order, leaving out one.
-func liveRegions(running []mesh.Member, without string) (names []string) {
+// stayingRegions lists the regions that have a server which is not leaving, in order, but for one. Just after init, gossip may not yet say that it is live.
+func stayingRegions(running []mesh.Member, without string) (names []string) {
 	for _, m := range running {
-		if m.State == placement.Live && m.Region != without && !slices.Contains(names, m.Region) {
+		if m.State != placement.Leaving && m.Region != without && !slices.Contains(names, m.Region) {
 			names = append(names, m.Region)
 		}
 	}
@@ -35,7 +35,7 @@ func liveRegions(running []mesh.Member, without string) (names []string) {
 }
 
 func (s *Server) announceNearest() {
-	if nearest := s.mesh.Nearest(liveRegions(s.mesh.Members(), s.cfg.Region)); nearest != "" {
+	if nearest := s.mesh.Nearest(stayingRegions(s.mesh.Members(), s.cfg.Region)); nearest != "" {
 		s.mesh.Announce(func(self *mesh.Member) { self.Nearest = regionHash(nearest) })
 	}
 }
@@ -57,7 +57,7 @@ func (s *Server) farRegion(ctx context.Context, home string, survive space.Survi
 }
 
 func chooseFar(running []mesh.Member, home string, survive space.Survive) (far string, measured bool, err error) {
-	all, others := liveRegions(running, ""), liveRegions(running, home)
+	all, others := stayingRegions(running, ""), stayingRegions(running, home)
 	switch {
 	case !slices.Contains(all, home):
 		return "", false, fmt.Errorf("%w: no live server is in the region %+.80q; the regions are %s", api.ErrInvalid, home, strings.Join(all, ", "))
