@@ -60,7 +60,7 @@ No call failed, and every history was atomic.
 | no order at all | 57, 61, 61 | 98, 100, 103 | 63, 68, 69 |
 
 So in the three better runs, order costs almost nothing at p99. The two worse ones were slower in every region, and we didn't find out why. The target of 20 ms over the floor was met in one run of five, and without any order in one of three.
-To freeze puts, drop `tag.Time >= at` from `proposeAbove`. With 20 servers and 5,000 other calls a second the cores were overloaded: p99 was 2.8 s, and 4 calls of 146,052 failed. That run has no twin without chains.
+To freeze puts, drop `tag.Time >= at` from `proposeAbove`.
 
 **A room,** with two headsets that put at 60 Hz. Chains alone, while a watcher still waited for a read, took a pose from 23 to 39 updates seen a second in a, and from 12 to 38 in c. Its median delay fell from 118 to 66 ms, and from 212 to 110.
 With events that need no read, in three runs with one writer and one watcher, and no change of owner:
@@ -74,6 +74,22 @@ With events that need no read, in three runs with one writer and one watcher, an
 
 **Puts that seldom overlap cost the servers what they did:** 210 and 232 µs against 219 and 225, and 34.7 allocations against 34.6.
 **Puts at frame rate cost more, since they are no longer merged.** In twenty rooms of five in region c, a call took 489 µs of server CPU against 319, and 1.8 kB between regions against 384 B. That includes the events, of which there were over twice as many.
+
+## In an overload
+
+Merging sheds load: the slower the answers, the fewer the requests. Chains put that off until 16 are under way, so **a cluster that is short of CPU is slower with them.**
+A relay whose requests have lately had to queue now refuses followers, which their clients then merge. That wins back about half.
+
+| 500 headsets in c put at 60 Hz, with three servers and the generator on four cores | a put's median, ms | p99 |
+| --- | --- | --- |
+| one under way (`MaxChain = 1`) | 157, 171 | 243, 455 |
+| chains | 578 to 639, in four runs | 1,188 to 2,179 |
+| **chains, with followers refused** | 320, 375, 381 | 1,004 to 1,237 |
+
+No call failed. The sign of overload is a wait of a whole round trip, so an earlier one might win more. It wasn't tried.
+
+Before that rule, we also overloaded the cores with the hot object above, 20 servers and 5,000 other calls a second. Without chains, four runs had a p99 of 0.43 to 1.1 s, and no failure.
+With chains, four had 0.55 to 2.8 s, with 4 failed calls in one, and a fifth collapsed and failed 24,544. That was not measured again with the rule.
 
 ## Tests
 

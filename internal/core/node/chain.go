@@ -68,6 +68,12 @@ func (l *links) get(id tags.WriteID) (c *call, known bool) {
 	return c, known
 }
 
+// shedsFollower reports whether to refuse a write that can wait. In an overload its client had better merge it with the next ones.
+func (r *router) shedsFollower(req *Request) bool {
+	follows := req.Link.After != (tags.WriteID{}) || req.Update != nil && !req.Update.After.IsZero()
+	return follows && !req.Attempt.IsRetry() && r.admitter.isRecent(r.admitter.queuedAt)
+}
+
 // link joins a write to its chain. It reports false if the write must be refused.
 func (r *router) link(c *call) bool {
 	if c.req.Attempt.IsRetry() { // its tag range is after those of its predecessors
