@@ -13,7 +13,7 @@ var homeBugs = []bug{
 	{"a home waits for its dark far region", "node/failover.go",
 		"slices.Concat(outs, dark)", "outs"},
 	{"a newcomer at home is passed over", "node/failover.go",
-		" || s.atHome(id) && h.Declines(id, now)", ""},
+		" || s.cannotWaitFor(id) && h.Declines(id, now)", ""},
 	{"a home is reported as a risk", "node/health.go",
 		`s.space.Home == "" && max(`, "max("},
 }
