@@ -44,6 +44,9 @@ func (s *Store) SetRecord(key string, value []byte) uint64 {
 // and they will all be in one commit.
 func (s *Store) Flush() { s.queue.flush() }
 
+// Hurry lets the next commit begin without waiting out timing.CommitGap.
+func (s *Store) Hurry() { s.hurry.Wake() }
+
 // Backlog is the bytes queued and not yet synced. The store sets no bound on
 // it: the caller does, by refusing work.
 func (s *Store) Backlog() int { return int(s.queue.bytes.Load()) }

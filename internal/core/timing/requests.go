@@ -39,6 +39,10 @@ const (
 	TimerGrain = Slack / 5
 	// CommitGap is the least gap between the commits of a busy store. Each costs a sync and several wake-ups.
 	CommitGap = 3 * Slack / 10
+	// Near is the round trip below which a server's batching shows in a call's latency.
+	Near = Slack
+	// NearCheck is how often a busy shard asks whether its quorum is that near.
+	NearCheck = 5 * RoundTrip
 	// TagLead is the most that a guessed tag is dated ahead. It is more than the way between any two regions.
 	TagLead = 2 * RoundTrip
 	// Linger is how long an idle object keeps its value, and what it knows of its peers, in memory.
