@@ -55,4 +55,5 @@ Measured in all, at 30 Hz: 67.2 bytes a pose with 50 writers, 71.2 with 16, and 
 ## A crowd
 
 With 30 headsets at home, poses were seen 29.9 times a second, 22 ms late at the median and 45 at p99. The ball, which changes hands every 2 s, was seen 54.7 times, 34 and 84 ms late.
-With 200, nine servers and the clients used up the four cores, and poses were seen 8 times a second, 250 to 320 ms late. That run says nothing of the limit of a server.
+With 200, nine servers and the clients used up the four cores, and poses were seen 8 times a second. On 17 shared cores, `plaza` delivered 1.2 million events a second through three replacements, with no failure and no freeze over 306 ms.
+Headsets saw 29.7 poses a second, 28 ms late at the median and 83 at p99, and 53.0 balls, 42 and 144 ms late. That misses the aims of 50 ms and 54 balls. The writes alone took 14 and 63 ms.

@@ -596,7 +596,7 @@ var mutations = []struct {
 	{"events are acknowledged, and may come in parts", [3]mutation{
 		{"conn.go", "cn.acknowledge()", ""},
 		{"connection.ts", "this.enqueue(++this.lastID, { op: Op.Ack });", ""},
-		{"Events.cs", "parts = null;", ""},
+		{"Connection.cs", "Enqueue(new Request(Op.Ack), ++lastId);", "{ }"},
 	}},
 	{"a watch says which version it holds", [3]mutation{
 		{"watch.go", "req.Known = w.last.Version", ""},
@@ -604,7 +604,7 @@ var mutations = []struct {
 		{"ObjectWatch.cs", `Hex.Parse(shown ?? "")`, "null"},
 	}},
 	{"a place is sent only what it lacks", [3]mutation{
-		{"resume.go", "kept[i/8]>>(i%8)&1 != 0 && ", ""},
+		{"resume.go", "kept[i/8]>>(i%8)&1 != 0", "i >= 0"},
 		{"place.ts", "[state, unshown]", "[state, new Map(unshown)]"},
 		{"PlaceWatch.cs", "pending.Remove(e.Name);", "{ }"},
 	}},

@@ -108,6 +108,9 @@ func (f *Feed) followerOf(prefix string, cursor Cursor) *follower {
 		cursor.Log = 0 // nothing has been logged for it
 	}
 	w := &follower{prefix: prefix, cursor: cursor}
+	if len(log.followers) == f.host.Limits().Followers { // those who read a place once mustn't keep a watcher out
+		log.followers = slices.DeleteFunc(log.followers, func(w *follower) bool { return len(w.requests) == 0 && f.host.Now()-w.usedAt > timing.Retry })
+	}
 	if len(log.followers) < f.host.Limits().Followers {
 		log.followers = append(log.followers, w)
 	} else {
