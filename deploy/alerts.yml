@@ -87,6 +87,14 @@ groups:
           summary: "Server {{ $labels.server }} in region {{ $labels.peer_region }} is sick: {{ $labels.reason }}."
           runbook: docs/runbook.md#a-sick-server
 
+      - alert: TheseusRegionSlow
+        expr: max by (job) (theseus_region_slow) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A region is so slow that its clients are sent to the others."
+          runbook: docs/runbook.md#a-slow-region
+
       - alert: TheseusBackgroundWorkStarved
         expr: theseus_background_wait_seconds > 5
         for: 10m

@@ -107,6 +107,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'theseus_region_slow{job="c",instance="s"}', values: 0x5 1 0x10 1x10}
+    alert_rule_test:
+      - {alertname: TheseusRegionSlow, eval_time: 8m}
+      - alertname: TheseusRegionSlow
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {job: c, severity: warning}
+            exp_annotations: {summary: "A region is so slow that its clients are sent to the others.", runbook: "docs/runbook.md#a-slow-region"}
+
+  - interval: 1m
+    input_series:
       - {series: 'theseus_background_wait_seconds{job="c",instance="s",class="routine"}', values: 0x5 9x2 0x10 9x20}
     alert_rule_test:
       - {alertname: TheseusBackgroundWorkStarved, eval_time: 8m}

@@ -51,6 +51,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [overload](overload.md) | when to refuse |
 | [mesh](mesh.md) | links and gossip |
 | [sick-servers](sick-servers.md) | finding a server that is slow but alive, and replacing it |
+| [slow-regions](slow-regions.md) | a region whose every server is slow keeps its seats, and lends out its clients |
 | [spare-connections](spare-connections.md) | TCP's window, which made copying slow |
 | [fleet](fleet.md) | the storm of gossip that kept 600 servers from starting |
 | [restarting](restarting.md) | upgrades that move no data |

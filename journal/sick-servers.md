@@ -105,4 +105,4 @@ The load was `sick.json`'s for 65 s, with each fault lasting 22 s, and a fifth o
 | servers of a that lost their seats, of four | 3, 2, 4 | 4, 4, 4 |
 
 So both faults failed calls before, and starved servers lost their seats with no verdict of sickness: the failure detector votes them out. Under starved CPUs the new build may be worse, by 2.8 times at the median, but the ranges overlap.
-Nearly all failures are at the slow region's own clients, which stay there. The next things to try are to let them leave a region whose every server is slow, and to keep the detector from voting out a region one server at a time.
+Nearly all failures are at the slow region's own clients, which stay there. The next things to try are to let them leave a region whose every server is slow, and to keep the detector from voting out a region one server at a time. [Both were then built](slow-regions.md).

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 var (
@@ -126,4 +127,17 @@ func TestSickClusterDoesNotLag(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Here the observers are as starved as the accused.
+func TestSickHomeKeepsItsSeats(t *testing.T) {
+	m := withWard(12, 3)
+	m.Spaces = []space.Space{{Name: "homed", Home: "b", Survive: space.Zone, Shards: 8}}
+	playWith(t, m, func(s scene) {
+		s.createSpaces()
+		s.runFor(30 * time.Second)
+		w := newWard(s)
+		w.infectRegions(swamped, "b")
+		w.requireNoMoves(time.Minute)
+	})
 }
