@@ -13,18 +13,34 @@ namespace Theseus.Internal
 
     sealed class Response
     {
-        public readonly ulong Id, TokenLifeMs, TtlMs, Clock, Earliest, Sum, Receiving;
+        public readonly ulong Id, TtlMs, Clock, Earliest, Sum;
         public readonly Code Code;
         public readonly string Error = "", Version = "";
-        public readonly byte[] Value = Array.Empty<byte>(), Connection;
+        public readonly byte[] Value = Array.Empty<byte>();
         public readonly bool Goodbye, FrameChecksums, Full, NoSuchSpace, Found, Void, NotReady, More, Withdraws;
         public readonly int MaxChain;
-        public readonly Advice Advice;
-        public readonly byte[] Packed, Part;
         public readonly bool Whole, LastPart, WantsAck;
         public List<PlaceEntry> Entries; // null if there are none
-        public byte[] Kept;
         public bool PackedDamaged;
+        Seldom seldom;
+
+        public ulong TokenLifeMs { get { return seldom?.TokenLifeMs ?? 0; } private set { Rare.TokenLifeMs = value; } }
+        public ulong Receiving { get { return seldom?.Receiving ?? 0; } private set { Rare.Receiving = value; } }
+        public Advice Advice { get { return seldom?.Advice; } private set { Rare.Advice = value; } }
+        public byte[] Connection { get { return seldom?.Connection; } private set { Rare.Connection = value; } }
+        public byte[] Packed { get { return seldom?.Packed; } private set { Rare.Packed = value; } }
+        public byte[] Part { get { return seldom?.Part; } private set { Rare.Part = value; } }
+        public byte[] Kept { get { return seldom?.Kept; } set { Rare.Kept = value; } }
+
+        Seldom Rare => seldom = seldom ?? new Seldom();
+
+        /// <summary>Fields that no answer to a get or a put has, and that would add to its garbage.</summary>
+        sealed class Seldom
+        {
+            public ulong TokenLifeMs, Receiving;
+            public Advice Advice;
+            public byte[] Connection, Packed, Part, Kept;
+        }
 
         /// <summary>The success of a write.</summary>
         public Response(string version)
