@@ -63,10 +63,11 @@ func (p peer) denies(t interval) bool {
 	return !p.isSet && t.from-Tolerance > p.latest && !claimed
 }
 
-// denied reports whether any member that is heard denies a time.
+// denied reports whether any peer denies a time. One with no seat may still hold shards of another space.
+// Its clock has no part in a dispute, so if that is set, it denies any later time.
 func (c *Clock) denied(t interval) bool {
 	for id, p := range c.peers {
-		if p.denies(t) && c.voters.seats(id) {
+		if p.denies(t) || p.isSet && !c.voters.seats(id) && t.from-Tolerance > p.cluster.to {
 			return true
 		}
 	}

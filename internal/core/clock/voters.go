@@ -102,13 +102,14 @@ func (v *Voters) anyMajority(cs clocks, yes func(interval) bool) bool {
 }
 
 // ableWithout lists the members that are neither present nor stopped, of the shards in which those are a majority.
+// In a handover either configuration will do, since they may not have heard that it began, or have seen it end.
 func (v *Voters) ableWithout(present clocks, stopped quorum.Set) (able quorum.Set) {
 	if v == nil {
 		return nil
 	}
 	missing := func(id quorum.ServerID) bool { _, is := present[id]; return !is && !stopped.Has(id) }
 	for _, view := range v.views {
-		if !view.Quorum(missing) {
+		if !view.Current.Majority(missing) && !view.Newest().Majority(missing) {
 			continue
 		}
 		for _, id := range view.Members() {
