@@ -238,3 +238,15 @@ func (c timedCluster) gainALead() {
 		c.settle()
 	}
 }
+
+// With a lead, a word counts only once a quorum has saved it. That takes longer here than the operator's clock may differ.
+func TestAWordThatIsSlowToBeSavedIsNotRefused(t *testing.T) {
+	c := startTimed(t, "abc")
+	c.gainALead()
+	time.Sleep(2 * time.Second) // so that every server has saved it
+	c.killAll()
+	c.boot(c.all[:2]...)
+	c.requireWait(c.all[0])
+	must(t, c.all[1].SlowDisk(bounded(t), 3*time.Second))
+	must(t, c.pinned(c.all[0]).ConfirmTime(bounded(t)))
+}
