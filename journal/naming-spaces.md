@@ -27,6 +27,9 @@ Only the native protocol carries qualified names, and a token's check splits the
 
 The shard map keeps the default space's count where it was, and lists the others in a new field. The released clients already skip routes beyond that count.
 
+`theseus backup` of `c008a149` copies only the default space, and reports success: 4 objects of 13 in a test. The server can't refuse just that, as its hello and requests are those of
+any program that calls that client's `ListPage` and `GetMany`. To refuse every whole listing by an old client would break those programs as soon as a space is made.
+
 ## What went wrong
 
 - Rewriting `/v1/spaces/S/` to `/v1/` is short, but Go's mux answers an unclean path with a redirect, which would have led `/v1/spaces/S//objects` to the default space. Such paths are refused.

@@ -631,3 +631,14 @@ The runbook forbids that use of the command, and did before, so the milder scene
 
 `strand` read at a third server, and panicked in seed 7300031, where a wipe had left two. The newcomer is now added to its list, so it reads there in that case, and as before in any other. No limit, timing or draw changes.
 The same seed then reached the same fault, and held. A second reader found it as strict: the list is used only to choose that third server.
+
+## Clocks that deny a time, and conformance in a space
+
+Reviewed from the diffs of `1b0ca5ae` and `9532d6f5`, by a tester who wrote neither.
+
+| change | verdict |
+| --- | --- |
+| The simulated operator gives the word to an unset clock first, and restarts the set clocks rather than the confirmed ones | As strict: the waits and the oracle are the same, and the command's refusal gives the same advice. It may now restart a disputed server too, which the runbook allows |
+| `TestAnOperatorsWordEndsAQuorumsWaitWithALead` names the missing majority as stopped | The promise changed. It now requires the refusal too, and its bounds are the same |
+| Three planted bugs quote new source | The same bugs |
+| `TestCalls` shares its cases with `TestSpaces`, and the drivers take a space | As strict: the same eight cases, names and checks. `no_such_space` no longer passes for `invalid` |

@@ -17,6 +17,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After every machine was suspended at once, objects can be dated by the old time](suspended-cluster-dates-by-old-time.md) | the outside check |
 | fixed | [A step that undid a part of a lead passed for an outage](part-of-a-lead-undone.md) | a tester of the fixes |
 | fixed | [After `confirm-time`, a member that was only cut off expired a lock early](word-beside-cut-off-member.md) | a tester of the fixes |
+| fixed | [An update that waited behind a cut took a lock by a time that was denied](update-under-way-judges-in-doubt.md) | a tester of the fixes |
 | fixed | [Clocks that were known to be fast set the time at a cold start](known-fast-clocks-are-a-quorum.md) | the simulator |
 | fixed | [A suspension of under a second went unnoticed, and added to a lag](short-suspension-adds-to-lag.md) | the simulator |
 | fixed | [A slow pong at a cold start set the clock seconds behind](slow-reading-adds-to-lag.md) | the simulator |

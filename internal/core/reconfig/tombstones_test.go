@@ -50,6 +50,7 @@ func (s *stage) Now() time.Duration                          { return s.now }
 func (s *stage) Jitter(d time.Duration) time.Duration        { return d }
 func (s *stage) Unique() (boot, seq uint64)                  { s.seq++; return 1, s.seq }
 func (s *stage) SinceClockJump() time.Duration               { return time.Hour }
+func (s *stage) TimeConfirmed() bool                         { return true }
 func (s *stage) Space() *space.Space                         { return &s.space }
 func (s *stage) HedgeBudget() *register.HedgeBudget          { return new(register.HedgeBudget) }
 func (s *stage) KeepLogRecord(votelog.Record)                {}

@@ -18,6 +18,7 @@ func init() {
 type steadyHost struct{ register.Host }
 
 func (steadyHost) SinceClockJump() time.Duration { return time.Hour }
+func (steadyHost) TimeConfirmed() bool           { return true }
 
 type adder struct{ *update.Member }
 

@@ -76,6 +76,7 @@ func (s *stage) Limits() *limits.Limits             { return &limits.Default }
 func (s *stage) Now() time.Duration                 { return s.now }
 func (s *stage) Time() uint64                       { return s.time }
 func (s *stage) SinceClockJump() time.Duration      { return time.Hour }
+func (s *stage) TimeConfirmed() bool                { return true }
 func (s *stage) Unique() (boot, seq uint64)         { s.seq++; return 1, s.seq }
 func (s *stage) Unrepaired(string, bool)            {}
 func (s *stage) Indexed(register.Entry)             {}

@@ -89,7 +89,7 @@ func (s *sequencer) mayJudge(req request) bool {
 		case v.Value.Damaged && (step.Condition != IfUnreadable || step.Version != v.Tag):
 			s.ledger.drop(step.Name) // it may be repaired
 			return false
-		case req.update.Undated && v.Value.Expires != 0:
+		case req.update.Undated && v.Value.Expires != 0, s.dueInDoubt(v.Value):
 			return false
 		}
 	}
