@@ -112,6 +112,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [An add that was retried across an upgrade counted twice](chained-retry-across-upgrade.md) | CI |
 | fixed | [`status` said that shards were serving while every read failed](status-serving-behind-tcp-cut.md) | a tester |
 | fixed | [A new server never joined beside one that drops large packets](newcomer-beside-a-sick-server.md) | a tester |
 | fixed | [A flapping server was excused because it was copying](flapping-excused-by-copying.md) | a tester |

@@ -121,6 +121,19 @@ func followedPutsKeepTheirVersions(s scene) {
 	s.second.next(pb.Op_OP_UPDATE) // and no put is finished first
 }
 
+// A server gives a chained update another id. So one that was first sent to a server with no chains would be applied twice.
+func retryAfterAnUpgradeIsInNoChain(t *testing.T, l *language) {
+	fakes := newFakes(t, nil, "a", "a")
+	fakes[1].maxChain.Store(3)
+	s := scene{l.start(t).connect(fakes[0].target(l)), fakes[0], fakes[1], fakes[0].hello()}
+	s.send("add", ball, "delta=1")
+	first := s.nextAdd(1)
+	first.conn.Close()
+	if again := s.second.next(pb.Op_OP_UPDATE); again.Retry.Chained || !bytes.Equal(again.Retry.Id, first.Retry.Id) {
+		t.Errorf("%v was retried as %v", first.Retry, again.Retry)
+	}
+}
+
 func refusedPutSucceedsWithItsFollower(s scene) {
 	calls, sent := s.threePuts()
 	sent[0].reply(applied(1))

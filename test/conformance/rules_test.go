@@ -160,6 +160,7 @@ func TestRules(t *testing.T) {
 
 			"puts overlap, and end in order":                 chained(putsOverlap),
 			"other calls wait for a chain":                   chained(othersWaitForAChain),
+			"a retry after an upgrade is in no chain":        retryAfterAnUpgradeIsInNoChain,
 			"only a chain's last put may take a new version": chained(followedPutsKeepTheirVersions),
 			"a refused put succeeds with its follower":       chained(refusedPutSucceedsWithItsFollower),
 			"refused followers wait for their turn":          chained(refusedFollowersWait),

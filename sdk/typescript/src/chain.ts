@@ -64,9 +64,9 @@ export class Flight {
   }
 
   /** Completes an attempt. No times of a follower are earlier than its predecessor's. */
-  link(retry: Retry): Retry {
+  link(retry: Retry, maxChain: number): Retry {
     const { after } = this;
-    if (!after) return { ...retry, chained: true };
+    if (!after) return { ...retry, chained: maxChain > 0 }; // a server with no chains knows the write by another id
     return { ...retry, chained: true, after: after.id, afterBorn: after.born, born: Math.max(retry.born, after.born), until: Math.max(retry.until, after.until) };
   }
 
