@@ -6,6 +6,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A home that was set in a cluster of one region gave up its far copies at a short cut](late-far-region-given-up.md) | a tester of homes |
 | fixed | [A second loss threw away what the first recovery had left out](second-loss-drops-left-out-copy.md) | a tester of rescue |
 | fixed | [A saved version could go with a set-aside disk or with its long name, and `recover` kept quiet about a disk that it couldn't read](saved-version-lost-three-ways.md) | reading the code |
 | fixed | [Objects that were deleted just after `recover` were saved under `lost+found/`](merged-copy-saves-deleted-values.md) | a tester |

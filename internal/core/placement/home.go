@@ -92,8 +92,11 @@ func (b *bundle) abroad(without *holder) int {
 // home that is cut off thus keeps its far copies, and a space that survives its region always has two regions.
 func (b *bundle) lastAbroad(out *holder) bool {
 	s := &b.part.space
-	if s.Far == "" || out.Region == s.Home || b.abroad(out) > 0 {
+	if out.Region == s.Home || b.abroad(out) > 0 {
 		return false
+	}
+	if s.Far == "" { // the home was the only region when it was set, and may be so again
+		return out.Region != "" && !out.State.Up() && out.For < timing.DarkRegion
 	}
 	// A drain must end. So must the wait for a server that was never seen, and may have been at home.
 	return s.Survive == space.Region || !out.State.Up() && (out.Region != "" || out.For < timing.DarkRegion)

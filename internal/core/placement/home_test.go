@@ -196,6 +196,23 @@ func TestAHomeInAClusterOfOneRegion(t *testing.T) {
 	m.requireShape(homed, "aab")
 }
 
+// No far region is on record, so the planner can't tell one that is dark from one that has been retired.
+func TestAFarRegionThatCameLaterIsWaitedForLikeAnyDarkOne(t *testing.T) {
+	m := zonedModel(t, "a1 a2 a3", 3, 8)
+	homed := m.create("a", "", 32)
+	m.start("b1")
+	m.pass(time.Hour)
+	far := m.Servers[slices.IndexFunc(m.Servers, at("b"))].ID
+	if ids := StandIns(m.Cluster, 8, far); len(ids) > 0 {
+		t.Errorf("%v may stand in at home for the far copy", ids)
+	}
+	m.change(Absent, at("b"))
+	m.pass(timing.DarkRegion - time.Minute)
+	m.requireShape(homed, "aab")
+	m.pass(2 * time.Minute)
+	m.requireShape(homed, "aaa")
+}
+
 func TestADrainAtHomeStaysThereWhileTheFarCopyRestarts(t *testing.T) {
 	m := zonedModel(t, threeByThree, 3, 8)
 	homed := m.create("a", "b", 32)

@@ -93,7 +93,7 @@ func (v *vacancy) cost(region string) (cost int, ok bool) {
 	}
 	at.stays = v.out.Region == region && at.beside < len(v.others)
 	cost = v.shape.cost(at)
-	return cost, cost != noFarCopy || v.space.Far == "" || v.out.Region == region
+	return cost, cost != noFarCopy || v.out.Region == region || v.out.Region == "" && v.space.Far == ""
 }
 
 func (v *vacancy) crowding(in Server) int {
