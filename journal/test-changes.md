@@ -642,3 +642,19 @@ Reviewed from the diffs of `1b0ca5ae` and `9532d6f5`, by a tester who wrote neit
 | `TestAnOperatorsWordEndsAQuorumsWaitWithALead` names the missing majority as stopped | The promise changed. It now requires the refusal too, and its bounds are the same |
 | Three planted bugs quote new source | The same bugs |
 | `TestCalls` shares its cases with `TestSpaces`, and the drivers take a space | As strict: the same eight cases, names and checks. `no_such_space` no longer passes for `invalid` |
+
+## Spaces and homes in the simulator and the storm
+
+Reviewed from the diffs, by a tester who wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| `72248095`: an idle node may hold the catalogue | As strict. The allowance is computed from the catalogue on its disk, so it can't hide a leak that grows |
+| `b74ca285`: two seeds in eleven make spaces, and have at most two objects in the default one | Those seeds take another course, under every old check. None of the seeds in `sim_test.go` and `progress_test.go` is among them. The new limits on losses apply only to servers that have pledged |
+| `b74ca285`, `721fa4d0`: a new space's records are not judged before its catalogue is saved | As strict. The default space's shards are judged as before |
+| `b74ca285`: the catalogue was never damaged on every disk | **Looser, and `721fa4d0` took it back** |
+| `89c89037`: a twin that passes for proven and pledges is removed, and none is cloned during a pledge | Old scenes are unchanged. **It steers around a real gap,** which [the conditions](../docs/conditions.md) state: such a twin could share a seat in a new space |
+| `85a2c3a8`: a shard that is recovered with no survivor forgets the forger's tombstone too | Right. It did so for every other object |
+| `283c9252`, `e3f6bf31`: a server may stand in within 3 s of its start, at home or in a space that survives a region | As strict for shards with no home. The product now does that on purpose, and the checks of what a stand-in may vouch for are unchanged |
+| `283c9252`: false gossip keeps true regions beside a space that survives a region | Other runs draw the same dice. The promise rests on true regions, and gossip still omits servers and lies about their states |
+| `47f057a0`, `82996d45`: zones, a space for the storm's load, and a moved home | As strict. Old plans are unchanged, but that Redis's `AUTH` must now answer OK |
