@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -27,7 +28,13 @@ type sequence struct {
 	goalPasses moment
 
 	buried []*item // deleted, and to be forgotten once that has been published
+
+	dueAt     time.Time // no object expires before this. It is zero if none ever does
+	hastening int       // reads of overdue objects that are under way
 }
+
+// mostHastened bounds the objects in those reads.
+const mostHastened = 16 * api.MaxTransactionNames
 
 // keepUp is a step of the place's loop.
 func (s *sequence) keepUp(now time.Time) time.Time {
@@ -95,9 +102,46 @@ func (s *sequence) apply(o api.Object) {
 	if it.latest == nil || !bytes.Equal(it.latest.Version, o.Version) {
 		s.mirror.replace(it, &Entry{Name: it.name, Version: o.Version, Value: o.Value, Sum: o.Sum, Deleted: o.Deleted})
 	}
-	if o.Deleted {
+	if it.expires = (time.Time{}); o.Deleted {
 		s.buried = append(s.buried, it)
+	} else if o.TTL != 0 {
+		it.expires = time.Now().Add(o.TTL)
+		s.dueAt = sooner(s.dueAt, it.expires)
 	}
+}
+
+// hasten is a step of the place's loop. It reads the objects whose deletes are late, and so has them deleted ahead of their shard's backlog.
+func (s *sequence) hasten(now time.Time) time.Time {
+	if s.dueAt.IsZero() || s.hastening > 0 {
+		return time.Time{}
+	}
+	if lateAt := s.dueAt.Add(timing.SweepStagger); now.Before(lateAt) {
+		return lateAt
+	}
+	sponsor, found := s.crowd.sponsor(false)
+	if !found {
+		return now.Add(timing.Tick)
+	}
+	for steps := range slices.Chunk(s.takeLate(now), api.MaxTransactionNames) {
+		s.hastening++
+		sponsor.ChargePlace(len(steps))
+		s.hub.source.Do(api.Request{Op: api.Snapshot, Name: steps[0].Name, Steps: steps, Timeout: timing.WatchRead}, func(api.Result) {
+			s.inbox.post(func() { s.hastening-- })
+		})
+	}
+	return s.hasten(now)
+}
+
+// takeLate returns reads of objects that should have gone by now, and puts each of those off until it is late again.
+func (s *sequence) takeLate(now time.Time) (reads []api.Step) {
+	s.dueAt = time.Time{}
+	for name, it := range s.mirror.items {
+		if !it.expires.IsZero() && now.Sub(it.expires) >= timing.SweepStagger-timing.Tick && len(reads) < mostHastened {
+			reads, it.expires = append(reads, api.Step{Op: api.Get, Name: name}), now
+		}
+		s.dueAt = sooner(s.dueAt, it.expires)
+	}
+	return reads
 }
 
 func (s *sequence) forgetDeleted() {
@@ -134,7 +178,10 @@ func (s *sequence) replayed(res api.Result) {
 	for _, o := range res.Receipt.Objects {
 		s.apply(o)
 	}
-	if s.at = res.Receipt.Cursor; s.mirror.tooLarge() { // a Reset has no cursor
+	if s.at = res.Receipt.Cursor; res.Receipt.Reset {
+		s.at = api.Cursor{}
+	}
+	if s.mirror.tooLarge() {
 		s.crowd.dismiss(api.ErrPlaceTooLarge)
 	}
 	s.reachGoal()
