@@ -57,6 +57,7 @@ type cluster struct {
 	made     int
 	hosts    *os.File
 	backups  []backup // that were finished
+	banks    []*bank
 }
 
 func must(cmd *exec.Cmd) {
@@ -86,8 +87,12 @@ func startCluster(r *run) *cluster {
 	if !await(time.Minute, c.settled) {
 		panic("the new cluster did not settle")
 	}
+	create := []string{"space", "create", homeSpace, "--shards", fmt.Sprint(r.Shards), fmt.Sprint("--transactions=", r.Transactions)}
 	if r.Survive != "" {
-		must(c.cli("space", "create", homeSpace, "--home", "a", "--survive", r.Survive, "--shards", fmt.Sprint(r.Shards)))
+		create = append(create, "--home", "a", "--survive", r.Survive)
+	}
+	if r.space() == homeSpace {
+		must(c.cli(create...))
 	}
 	return c
 }

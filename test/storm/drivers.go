@@ -124,7 +124,7 @@ type web struct {
 
 func (w *web) do(ctx context.Context, o *op) {
 	method, path, header, body := http.MethodGet, "/v1/objects/"+o.Key, http.Header{}, []byte(nil)
-	if w.Survive != "" {
+	if w.space() == homeSpace {
 		path = "/v1/spaces/" + homeSpace + "/objects/" + o.Key
 	}
 	switch o.Kind {
@@ -200,7 +200,7 @@ func (d *redis) pipeline(ctx context.Context, ops []*op) {
 			d.conn, out = tls.Client(d.conn, d.tls), encode(out, "AUTH", d.token)
 			greetings++
 		}
-		if d.in = bufio.NewReader(d.conn); err == nil && d.Survive != "" { // awaited, or a refusal would leave the calls in the default space
+		if d.in = bufio.NewReader(d.conn); err == nil && d.space() == homeSpace { // awaited, or a refusal would leave the calls in the default space
 			if err = d.send(ctx, encode(out, "SELECT", "1"), greetings+1); err != nil {
 				lost = refused
 			}

@@ -8,11 +8,11 @@ import (
 	"time"
 )
 
-// With plan.Survive, the whole load is in this space, whose first home is region a. It is number 1 to Redis.
+// With plan.Survive or plan.Transactions, the whole load is in this space. Its first home, if any, is region a. It is number 1 to Redis.
 const homeSpace = "home"
 
 func (p plan) space() string {
-	if p.Survive == "" {
+	if p.Survive == "" && !p.Transactions {
 		return "default"
 	}
 	return homeSpace

@@ -132,6 +132,9 @@ func startLoad(watching context.Context, c *cluster) *load {
 	l.readMany()
 	l.changeExpiry()
 	l.own()
+	if l.Transactions {
+		l.openBanks()
+	}
 	l.spawn(3, time.Second, func(r *rand.Rand, _ driver, _ int) {
 		n := pick(r, l.natives)
 		l.list(n, "mix/", names("mix/", mixKeys))

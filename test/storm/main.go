@@ -51,6 +51,7 @@ type plan struct {
 	Clocks                           int      // how many may be wrong at once
 	Zones                            int      // in each region, or zero for each server its own
 	Survive                          string   // "zone" or "region" puts the load in a space with a home
+	Transactions                     bool     // puts the load in a space with transactions, and adds banks to it
 }
 
 // mostClocksWrong lets objects expire at any time.
@@ -178,6 +179,7 @@ func (r *run) play(dice *rand.Rand) {
 		c.readBackup(b)
 	}
 	if l.readBack(l.natives[2]); !healed {
+		c.checkBanks(l.natives[2])
 		return
 	}
 	c.checkShape()
@@ -191,6 +193,7 @@ func (r *run) play(dice *rand.Rand) {
 	if last.power(dice); heals("a last power cut") {
 		l.readBack(c.dial("last", "b"))
 	}
+	c.checkBanks(l.natives[2])
 }
 
 func main() {

@@ -87,6 +87,9 @@ func (c *cluster) readBackup(b backup) {
 		panic(err)
 	}
 	defer db.Close()
+	for _, bank := range c.banks {
+		bank.readAll(db.Space(c.space()), view{by: "backup", via: "all", start: b.start, end: b.end})
+	}
 	parallel(c.keys(), func(key string) {
 		if kind, _, _ := strings.Cut(key, "/"); !slices.Contains([]string{"hot", "own", "still", "counter"}, kind) {
 			return

@@ -28,6 +28,7 @@ var checks = []struct{ name, promises, unit string }{
 	{"keepttl", "P17", "changes of expiry"},
 	{"own", "P8", "owners' puts"},
 	{"backup", "P64 P66", "restored objects, each checked as a read"},
+	{"bank", "P80", "transfers and views of banks"},
 	{"deadline", "P33", "calls ended in time"},
 	{"onefault", "P38", "Go calls beside one fault"},
 	{"drain", "B5 B7 P41 P42 P43", "drains"},
@@ -58,7 +59,7 @@ func printReport() {
 		}
 	}
 	var unchecked []string
-	for _, promise := range append(names("B", 11)[1:], names("P", 80)[1:]...) {
+	for _, promise := range append(names("B", 11)[1:], names("P", 81)[1:]...) {
 		var held, broken []string
 		for _, c := range checks {
 			if !slices.Contains(strings.Fields(c.promises), promise) {
