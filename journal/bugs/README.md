@@ -114,6 +114,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | fixed | [An add that was retried across an upgrade counted twice](chained-retry-across-upgrade.md) | CI |
+| **open** | [A recovery from a copy that was catching up can leave parts of transactions](recovery-tears-transactions.md) | a model |
 | fixed | [`status` said that shards were serving while every read failed](status-serving-behind-tcp-cut.md) | a tester |
 | fixed | [A new server never joined beside one that drops large packets](newcomer-beside-a-sick-server.md) | a tester |
 | fixed | [A flapping server was excused because it was copying](flapping-excused-by-copying.md) | a tester |
@@ -215,6 +216,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [In a space with transactions, a server's watchers of a place could stop for good](sequenced-watch-stuck-after-reset.md) | the outside check |
 | fixed | [In Go, an owner's write could spin until its deadline](owner-write-spins.md) | a tester of the clients |
 | **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | fixed | [A dark region's copies are not made again while the other servers keep being replaced, restarted or paused](dark-region-wait-starts-again.md) | a tester of the core |
@@ -290,6 +292,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [In a space with transactions, a put of the largest value was refused as too large](late-large-put-refused.md) | a tester |
+| fixed | [In a space with transactions, watchers of a place heard of an expiry behind all the others](sequenced-expiry-late-for-watchers.md) | a tester |
 | fixed | [`put-back` didn't say why it had changed nothing](put-back-says-not-found.md) | a tester of rescue |
 | fixed | [The controller kept asking a server that was cut off, and ended no wait](controller-stays-with-cut-off-server.md) | a tester |
 | **open** | [Objects expire seconds late if the quorum's other member missed their puts](expiry-slow-beside-lagging-member.md) | a tester of the core |

@@ -109,7 +109,7 @@ func (s *sequencer) expire(steps []Step, now uint64) {
 	}
 }
 
-// mostCommitBytes bounds a transaction of several steps. A client's limits keep it far below that, unless it changes the expiry of large values.
+// mostCommitBytes bounds a commit of several objects. A client's limits keep it far below that, unless it changes the expiry of large values.
 const mostCommitBytes = 1 << 20
 
 // draft is a transaction that is being applied. Its versions have no tags yet, and so match no condition on a version.
@@ -146,7 +146,7 @@ func (d *draft) applyAll(steps []Step, now uint64) (int, Verdict) {
 		if verdict := d.apply(&steps[i], now); verdict != Applied {
 			return i, verdict
 		}
-		if i > 0 && d.commit.bytes() > mostCommitBytes {
+		if len(d.commit) > 1 && d.commit.bytes() > mostCommitBytes {
 			return i, TooLarge
 		}
 	}

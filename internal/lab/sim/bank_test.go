@@ -4,14 +4,18 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func playBank(t *testing.T, m mix, script func(scene, *place)) {
@@ -193,6 +197,55 @@ func TestASnapshotEndsWhileObjectsKeepExpiring(t *testing.T) {
 		s.tradeAt(s.machines[1].proc, c, callLimit)
 		if s.runFor(200 * ms); !c.succeeded {
 			s.failf("%v has not ended", c)
+		}
+	})
+}
+
+// The put reaches its sequencer after its range of tags has ended, as when it wakes an idle place.
+func TestALatePutMayHaveTheLargestValue(t *testing.T) {
+	playBank(t, plain, func(s scene, o *place) {
+		at, c := s.machines[0].proc, s.newTrade(o, putItem)
+		large := make([]byte, 1<<20)
+		c.steps[0].Value, c.steps[0].TTL = register.Value{Data: large, Sum: api.Checksum(large)}, 0
+		born := s.clientTime(at)
+		c.req.Value, c.req.Attempt = c.steps[0].Value, register.Attempt{ID: tags.WriteID{Boot: 1, Seq: 1}, Born: born, Until: born + 1}
+		s.runFor(10 * ms)
+		s.tradeAt(at, c, callLimit)
+		if s.stepUntil(func() bool { return c.open == 0 }); !c.succeeded {
+			s.failf("%v fails", c)
+		}
+	})
+}
+
+// The survivor misses a transfer, and stores a later transaction before it has fetched that one.
+func TestARecoveryFromACopyThatIsCatchingUpTearsNothing(t *testing.T) {
+	bug := openbug.Expect(t, "recovery-tears-transactions")
+	playBank(t, plain, func(s scene, o *place) {
+		sequencer, survivor := s.machines[0].proc, s.machines[1]
+		move := func(from, to int) {
+			c := s.newTrade(o, transfer)
+			c.steps = []update.Step{
+				{Name: o.accounts[from], Update: update.Update{Action: update.Add, Delta: -10}},
+				{Name: o.accounts[to], Update: update.Update{Action: update.Add, Delta: 10}},
+			}
+			c.req.Update = update.NewTransaction(c.steps)
+			c.req.Value = c.req.Update.Value
+			s.tradeAt(sequencer, c, callLimit)
+			s.awaitDone(callLimit, c, func() bool { return c.succeeded })
+		}
+		s.loses = func(k *packet) bool { return k.to == survivor.id }
+		move(0, 1)
+		s.runFor(1500 * ms)
+		s.loses = nil
+		move(1, 2)
+		s.runFor(20 * ms)
+		state, total := s.recoverPlace(o, survivor), 0
+		for _, name := range o.accounts {
+			gold, _ := strconv.Atoi(string(state[name].Value.Data))
+			total += gold
+		}
+		if total != 0 {
+			bug.Errorf("the accounts add up to %d", total)
 		}
 	})
 }
