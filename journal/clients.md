@@ -31,6 +31,7 @@ A put of 32 bytes allocated 15 KB, in tasks, timers, cancellation sources, memor
 state machine. The loop has a thread, and polls deadlines every 10 ms. Two more threads read and write the socket through reused buffers.
 On Mono 6.8 a put then allocates 848 bytes beyond its value, a get 861, and a put with a time to live in a stream 866 (`TestHeadset`).
 The last 270 came from `RunContinuationsAsynchronously`, and from a lambda in a generic method, which `mcs` doesn't cache.
+Chains, spaces and watches later took all three to 1,041-1,049 on a busy machine, past the test's limit. They are 835-849 on the same machine now that a name is encoded straight into the frame, and fields that few calls need are allocated only by those calls. The two changes were measured together.
 
 **With TLS the target of 1 KB is missed.** The bottleneck is Mono's `SslStream`: the same client makes 860 bytes without it. These are bytes for each call, in three runs on a real cluster.
 

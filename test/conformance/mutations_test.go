@@ -446,7 +446,7 @@ var mutations = []struct {
 	{"a held write has a limit of its own", [3]mutation{
 		{},
 		{},
-		{"Order.cs", " && Time.Now < call.HeldUntil", ""},
+		{"Order.cs", " && Time.Now < call.Held.Until", ""},
 	}},
 	{"a backlog keeps to the next server's limit", [3]mutation{
 		{"watchdog.go", "> maxUnderWay &&", "> 100*maxUnderWay &&"},

@@ -168,7 +168,7 @@ namespace Theseus
         {
             if (maxRate < 1 || maxRate > 1000) throw Requests.Invalid("maxRate is from 1 to 1000, not " + maxRate);
             name = Requests.Qualify(head, name);
-            var request = new Request(Op.Watch, Requests.EncodeName(name)) { Limit = (uint)maxRate };
+            var request = new Request(Op.Watch, Requests.CheckName(name)) { Limit = (uint)maxRate };
             return Start(name, changed, stop => ObjectWatch.Run(new Feed(steering, request), loop, sightings, name, changed, stop));
         }
 

@@ -39,6 +39,13 @@ namespace Theseus.Internal
         public Entry ToEntry() => Value == null ? null : new Entry(Value, Version, Expires);
     }
 
+    /// <summary>An answer that the application can't be shown yet.</summary>
+    sealed class HeldAnswer
+    {
+        public State State;
+        public double Until; // for a write, however often the place's state is overtaken
+    }
+
     /// <summary>In Merged, one request is being sent for the call and others.</summary>
     enum Phase : byte { Queued, Merged, HasTurn, Over }
 
@@ -54,8 +61,7 @@ namespace Theseus.Internal
         public bool ReadAgain; // it was sent in its turn
         public long Began; // by Sightings.Now
         public View View; // if it may read the object
-        public State Found; // by a read that is waiting for its turn, or left by a write that is held
-        public double HeldUntil; // at the latest, however often the place's state is overtaken
+        public HeldAnswer Held; // of a read that is waiting for its turn, or of a write that is waiting for a place
 
         public abstract void Complete(State state, Exception error);
 

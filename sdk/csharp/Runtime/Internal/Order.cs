@@ -116,7 +116,7 @@ namespace Theseus.Internal
                 Answer(call, state, error);
             }
             else if (call.Phase != Phase.HasTurn && error != null) Leave(call, error);
-            else if (call.Phase != Phase.HasTurn) call.Found = state;
+            else if (call.Phase != Phase.HasTurn) call.Held = new HeldAnswer { State = state };
             else if (call.Asked.IsWrite || call.ReadAgain || error != null) Settle(call, state, error, line.MadeAtTurn);
             else Check(call, state);
         }
@@ -208,7 +208,7 @@ namespace Theseus.Internal
                 if (sender.Asked.IsAdd || count > 1 && line.Group.Exists(call => !call.Asked.IsWrite)) sightings.Pin(name);
                 sender.Phase = Phase.HasTurn;
                 if (sender.Asked.IsWrite) sender.Send(Merge.RequestFor(line.Group));
-                else if (sender.Found.Version != null) Check(sender, sender.Found);
+                else if (sender.Held != null) Check(sender, sender.Held.State);
             }
             line.Advancing = false;
             if (line.Group.Count > 0) Extend(line);
@@ -260,9 +260,10 @@ namespace Theseus.Internal
             call.Withdraw();
             if (call.View != null) sightings.Close(call.View);
             call.View = null;
-            if (error == null && call.Asked.IsWrite && !call.Asked.IsAdd && (call.HeldUntil = sightings.HeldUntil(call.Name)) > 0)
+            var until = error == null && call.Asked.IsWrite && !call.Asked.IsAdd ? sightings.HeldUntil(call.Name) : 0;
+            if (until > 0)
             {
-                call.Found = state;
+                call.Held = new HeldAnswer { State = state, Until = until };
                 held.Add(call);
             }
             else Show(call, state, error);
@@ -296,8 +297,8 @@ namespace Theseus.Internal
 
         bool Release(Call call)
         {
-            if (!call.Over && Time.Now < call.HeldUntil && sightings.HeldUntil(call.Name) > 0) return false;
-            Show(call, call.Found, null);
+            if (!call.Over && Time.Now < call.Held.Until && sightings.HeldUntil(call.Name) > 0) return false;
+            Show(call, call.Held.State, null);
             return true;
         }
     }

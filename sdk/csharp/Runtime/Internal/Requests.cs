@@ -21,16 +21,16 @@ namespace Theseus.Internal
             update.TtlMs = ttl.HasValue ? (ulong)Math.Ceiling(ttl.Value.TotalMilliseconds) : 0;
             var plain = update.Verb <= Verb.Delete && update.Condition == null && !ttl.HasValue && !update.KeepTtl;
             var op = !plain ? Op.Update : update.Verb == Verb.Put ? Op.Put : update.Verb == Verb.Delete ? Op.Delete : Op.Get;
-            return new Request(op, EncodeName(name)) { Update = update, Value = update.Verb == Verb.Put ? CopyValue(value) : null };
+            return new Request(op, CheckName(name)) { Update = update, Value = update.Verb == Verb.Put ? CopyValue(value) : null };
         }
 
         public static Request WatchPlace(string prefix)
         {
-            var name = EncodeName(prefix);
+            CheckName(prefix);
             var open = prefix.IndexOf('{');
             if (open < 0 || prefix.IndexOf('}', open) < open + 2)
                 throw Invalid("\"" + Plain(prefix) + "\" is not within a place: the prefix must include a whole {tag}, as {plaza}/ does");
-            return new Request(Op.WatchPlace, name);
+            return new Request(Op.WatchPlace, prefix);
         }
 
         public static byte[] CopyValue(byte[] value)
@@ -72,14 +72,28 @@ namespace Theseus.Internal
             return escaped.Substring(0, end) + DecodePlain(name.Skip(end).ToArray());
         }
 
-        public static byte[] EncodeName(string name)
+        public static string CheckName(string name)
         {
             var end = HeadLength(name);
-            var plain = EncodePlain(name.Substring(end));
-            if (end == 0) return plain;
-            var bytes = new byte[end + plain.Length];
-            for (var i = 0; i < end; i++) bytes[i] = unchecked((byte)name[i]);
-            plain.CopyTo(bytes, end);
+            var length = EncodedLength(name) - end;
+            if (IsEscaped(name) && DecodeName(name.Skip(end).Select(c => unchecked((byte)c)).ToArray()) != name.Substring(end))
+                throw Invalid("a name must be a well-formed string, or come from a place");
+            if (length == 0 || length > Client.MaxName) throw Invalid($"a name is 1 to {Client.MaxName} bytes, not {length}");
+            return name;
+        }
+
+        /// <summary>Encodes a name straight into a frame, so that it makes no garbage.</summary>
+        public static void WriteName(ProtoWriter w, int start, string name)
+        {
+            var at = w.Skip(EncodedLength(name));
+            Encode(name, w.Buffer, at);
+            w.End(start);
+        }
+
+        public static byte[] EncodeName(string name)
+        {
+            var bytes = new byte[EncodedLength(name)];
+            Encode(name, bytes, 0);
             return bytes;
         }
 
@@ -99,20 +113,31 @@ namespace Theseus.Internal
             }
         }
 
-        static byte[] EncodePlain(string name)
+        /// <summary>Whether a name has a lone surrogate after its head.</summary>
+        static bool IsEscaped(string name)
         {
-            byte[] bytes;
-            try
+            for (var i = HeadLength(name); i < name.Length; i++)
             {
-                bytes = strictUtf8.GetBytes(name);
+                if (char.IsSurrogatePair(name, i)) i++;
+                else if (char.IsSurrogate(name[i])) return true;
             }
-            catch (ArgumentException)
-            {
-                bytes = name.Select(c => unchecked((byte)c)).ToArray();
-                if (DecodeName(bytes) != name) throw Invalid("a name must be a well-formed string, or come from a place");
-            }
-            if (bytes.Length == 0 || bytes.Length > Client.MaxName) throw Invalid($"a name is 1 to {Client.MaxName} bytes, not {bytes.Length}");
-            return bytes;
+            return false;
+        }
+
+        static int EncodedLength(string name)
+        {
+            if (IsEscaped(name)) return name.Length;
+            var length = name.Length;
+            for (var i = HeadLength(name); i < name.Length; i++)
+                length += name[i] < 0x80 ? 0 : name[i] < 0x800 || char.IsSurrogate(name[i]) ? 1 : 2;
+            return length;
+        }
+
+        static void Encode(string name, byte[] bytes, int at)
+        {
+            var raw = IsEscaped(name) ? name.Length : HeadLength(name);
+            for (var i = 0; i < raw; i++) bytes[at + i] = unchecked((byte)name[i]);
+            strictUtf8.GetBytes(name, raw, name.Length - raw, bytes, at + raw);
         }
     }
 }

@@ -13,17 +13,19 @@ namespace Theseus.Internal
 
     sealed class Response
     {
-        public readonly ulong Id, TtlMs, Clock, Earliest, Sum;
+        public readonly ulong Id, TtlMs, Clock, Sum;
         public readonly Code Code;
-        public readonly string Error = "", Version = "";
+        public readonly string Version = "";
         public readonly byte[] Value = Array.Empty<byte>();
         public readonly bool Goodbye, FrameChecksums, Full, NoSuchSpace, Found, Void, NotReady, More, Withdraws;
-        public readonly int MaxChain;
         public readonly bool Whole, LastPart, WantsAck;
         public List<PlaceEntry> Entries; // null if there are none
         public bool PackedDamaged;
         Seldom seldom;
 
+        public string Error { get { return seldom?.Error ?? ""; } private set { Rare.Error = value; } }
+        public ulong Earliest { get { return seldom?.Earliest ?? 0; } private set { Rare.Earliest = value; } }
+        public int MaxChain { get { return seldom?.MaxChain ?? 0; } private set { Rare.MaxChain = value; } }
         public ulong TokenLifeMs { get { return seldom?.TokenLifeMs ?? 0; } private set { Rare.TokenLifeMs = value; } }
         public ulong Receiving { get { return seldom?.Receiving ?? 0; } private set { Rare.Receiving = value; } }
         public Advice Advice { get { return seldom?.Advice; } private set { Rare.Advice = value; } }
@@ -37,7 +39,9 @@ namespace Theseus.Internal
         /// <summary>Fields that no answer to a get or a put has, and that would add to its garbage.</summary>
         sealed class Seldom
         {
-            public ulong TokenLifeMs, Receiving;
+            public string Error;
+            public ulong Earliest, TokenLifeMs, Receiving;
+            public int MaxChain;
             public Advice Advice;
             public byte[] Connection, Packed, Part, Kept;
         }
