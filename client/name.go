@@ -70,6 +70,11 @@ func (n stableName) isURL() bool {
 	return strings.HasPrefix(string(n), "http://") || strings.HasPrefix(string(n), "https://")
 }
 
+// Lookup returns the addresses that the target given to Dial stands for now.
+func (c *Client) Lookup(ctx context.Context) ([]string, error) {
+	return c.name.resolve(ctx, c.opts.credentials)
+}
+
 // resolve returns the addresses that the name stands for now.
 func (n stableName) resolve(ctx context.Context, cr credentials) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)

@@ -398,3 +398,4 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A test needed a newcomer to win a race](ci-newcomer-outrun.md) | CI |
 | fixed | [The race detector crashed in a test that runs in virtual time](ci-race-detector-crashes.md) | CI |
 | fixed | [A test looked for the backfill of a server that had never stood in](ci-stand-in-never-stood-in.md) | CI |
+| fixed | [`credentials check` passed while a server had the old keys](twin-hides-old-keys.md) | CI |
