@@ -13,6 +13,7 @@ import (
 type stream struct {
 	cn      *conn
 	id      uint64
+	name    []byte // or a place's prefix
 	started time.Time
 	// latest holds the newest response that hasn't been taken. It is closed when
 	// the connection is retired, something is damaged, or the application has fallen too far behind.
@@ -36,7 +37,7 @@ type placeEntry struct {
 }
 
 func (cn *conn) subscribe(req *pb.Request) *stream {
-	s := &stream{cn: cn, started: time.Now(), latest: make(chan pushed, 1)}
+	s := &stream{cn: cn, name: req.Name, started: time.Now(), latest: make(chan pushed, 1)}
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
 	if cn.retired {

@@ -58,3 +58,4 @@ The Go and TypeScript clients of `c008a149`, with routing, each made 1,200 calls
 
 Spaces share a connection, and a client takes calls that hang for a fault of its server. Under `theseus dev`, with one space's home killed, two Go clients read, wrote and watched there for 25 s,
 while they put in a space at home, one every 20 ms and one every 3 s. None of those 840 puts failed. But the clients moved 5 and 6 times, at times out of their region, and the slowest put took 154 ms against a median of 2.
+Clients now [probe the space that last served them](bugs/dark-space-moves-clients.md).

@@ -198,6 +198,21 @@ var mutations = []struct {
 		{"connection.ts", "this.succeededAt > started", "false"},
 		{"Watchdog.cs", " && Time.Now - succeededAt > took", ""},
 	}},
+	{"a call in a dark space is excused", [3]mutation{
+		{"watchdog.go", "|| cn.excused(", "|| false && cn.excused("},
+		{"connection.ts", "if (!this.excused(id, request)) return", "return"},
+		{"Connection.cs", "Excused(call.Id, call.Request.Name)", "call.Id == 0"},
+	}},
+	{"a watch in a dark space is excused", [3]mutation{
+		{"conn.go", " && !cn.excused(s.id, s.name)", ""},
+		{"connection.ts", " && !this.excused(response.id, watch.request)", ""},
+		{"Connection.cs", "if (Excused(id, name))", "if (id == 0)"},
+	}},
+	{"a refused probe excuses nothing", [3]mutation{
+		{"probe.go", " || code == pb.Code_CODE_DENIED", ""},
+		{"connection.ts", " || code === Code.Denied", ""},
+		{"Watchdog.cs", " || code == Code.Denied", ""},
+	}},
 	{"a server that is leaving is left", [3]mutation{
 		{"steer.go", "case cn.advice.Move:", "case false:"},
 		{"steering.ts", "if (this.current.advice.move)", "if (false)"},

@@ -66,6 +66,10 @@ func TestRules(t *testing.T) {
 			"another cluster is not used":           otherCluster,
 			"the connection's changes are reported": connectionIsReported,
 
+			"a call in a dark space is excused":  callInADarkSpace,
+			"a watch in a dark space is excused": watchInADarkSpace,
+			"a refused probe excuses nothing":    refusedProbe,
+
 			"waiting puts are merged":                  putsAreMerged,
 			"waiting adds are merged":                  addsAreMerged,
 			"conditions are not merged":                conditionsAreNotMerged,

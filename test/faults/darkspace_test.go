@@ -5,11 +5,9 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/core/space"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func TestADarkSpaceDrivesNoClientFromItsServer(t *testing.T) {
-	bug := openbug.Expect(t, "dark-space-moves-clients")
 	d := &disaster{testCluster: startWithHome(t, space.Zone)}
 	db := dial(t, d.Target(), client.WithRegion("b"))
 	d.strike(d.in("a")...)
@@ -23,6 +21,6 @@ func TestADarkSpaceDrivesNoClientFromItsServer(t *testing.T) {
 		}
 	}
 	if moves := db.Stats().Moves; moves > 2 {
-		bug.Errorf("the client has left %d healthy servers", moves)
+		t.Errorf("the client has left %d healthy servers", moves)
 	}
 }

@@ -15,6 +15,8 @@ const LAST_LOOK_MS = 50;
 export class Pace {
   /** Of the latest hello or ping. */
   roundTrip = 0;
+  /** The name of the latest answer or event, on any connection. */
+  servedName?: Uint8Array;
   private mean = 0;
   private deviation = 0;
   /** Of the latest read or write, on any connection. */

@@ -62,6 +62,15 @@ namespace Theseus.Internal
 
         public static string Plain(string name) => name.Substring(HeadLength(name));
 
+        public static bool SameSpace(string a, string b) => HeadLength(a) == HeadLength(b) && string.CompareOrdinal(a, 0, b, 0, HeadLength(a)) == 0;
+
+        /// <summary>A small read, by which to judge a server when other requests say nothing about it. The name may be the last probe's.</summary>
+        public static Request ProbeBeside(string name)
+        {
+            var asItIs = name.EndsWith("?", StringComparison.Ordinal) || EncodedLength(name) - HeadLength(name) >= Rules.MaxName;
+            return new Request(Op.Get, asItIs ? name : name + "?");
+        }
+
         static int HeadLength(string name) => name.StartsWith(headStart, StringComparison.Ordinal) ? name.IndexOf(HeadEnd, headStart.Length) + 1 : 0;
 
         public static string DecodeName(byte[] name)

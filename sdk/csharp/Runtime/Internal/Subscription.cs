@@ -19,11 +19,13 @@ namespace Theseus.Internal
         TheseusException failure;
 
         public readonly double Started = Time.Now;
+        public readonly string Name;
         public readonly Action Cancel;
 
-        public Subscription(Op op, Action cancel)
+        public Subscription(Op op, string name, Action cancel)
         {
             this.op = op;
+            Name = name;
             Cancel = cancel;
         }
 

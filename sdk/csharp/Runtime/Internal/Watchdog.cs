@@ -101,7 +101,7 @@ namespace Theseus.Internal
             if (pinged) return now - pingedAt > pace.PingWait + connection.Patience;
             // A server that is cut off from its peers answers pings, but holds requests until they time out.
             var cutoff = now - pace.Stall;
-            if (succeededAt < cutoff && movingAt < cutoff && connection.HasWaitedSince(cutoff) && pace.MayHop()) return true;
+            if (now - succeededAt > Rules.SlowFailureMs && movingAt < cutoff && connection.HasWaitedSince(cutoff) && succeededAt < cutoff && pace.MayHop()) return true;
             var urgent = asked || connection.AwaitsAnswers;
             if (urgent ? now - quietSince > pace.Overdue : connection.AwaitsEvents && now - quietSince >= Rules.WatchQuietMs)
             {
@@ -122,6 +122,9 @@ namespace Theseus.Internal
 
         /// <summary>Of the latest hello or ping.</summary>
         public double RoundTrip { get; private set; }
+
+        /// <summary>The name of the latest answer or event, on any connection.</summary>
+        public string ServedName { get; private set; }
 
         public double Overdue => Math.Min(Math.Max(Math.Max(mean + 4 * deviation, mean * 1.5), Rules.MinOverdueMs), Rules.MaxOverdueMs);
         public double PingWait => Math.Min(AfterAlarms(Rules.MinPingWaitMs + 3 * RoundTrip), Rules.MaxPingWaitMs);
@@ -154,6 +157,12 @@ namespace Theseus.Internal
             deviation += (Math.Abs(took - mean) - deviation) / 4;
             mean += (took - mean) / 8;
             RoundTrip = Math.Min(RoundTrip, mean + 4 * deviation); // a slower hello or ping was held up by its server
+        }
+
+        /// <summary>Remembers the last name that was served. A refusal forgets it, as a probe may be refused too.</summary>
+        public void NoteAnswer(string name, Code code)
+        {
+            if (code != Code.Unavailable && code != Code.Unknown) ServedName = code == Code.Invalid || code == Code.Denied ? null : name;
         }
 
         /// <summary>Notes an answer or a watch's event.</summary>
