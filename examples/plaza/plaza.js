@@ -1,15 +1,19 @@
 // Everything that the plaza asks of Theseus. scene.js only draws.
 //
+// It lives in a space whose home is region a, so a call from there needn't leave that region:
+//
+//   theseus space create plaza --home a --survive zone --shards 1
+//
 // Its objects are in one place, so one watch follows them all.
 //
 //   {plaza}/things/N      where a thing lies. Anyone writes it, and the last write wins.
-//   {plaza}/ball          where the ball lies. Only its owner writes it.
+//   {plaza}/ball          where the ball is. Only its owner writes it.
 //   {plaza}/ball/owner    who that is. `own` keeps this.
 //   {plaza}/score         the coins in the fountain. Everyone adds to it.
 //   {plaza}/visitors/ID   where a visitor is. It expires unless that visitor keeps writing it.
 //
 // No write is awaited. The client keeps each object's writes in order, and skips those that a later one replaces.
-import { ConditionFailedError, connect, OWNER_SUFFIX, TheseusError } from "./theseus.js";
+import { ConditionFailedError, connect, NoSuchSpaceError, OWNER_SUFFIX, TheseusError } from "./theseus.js";
 import * as scene from "./scene.js";
 
 const HEARTBEAT_MS = 1500;
@@ -19,10 +23,22 @@ const CATCH_UP_MS = 400;
 
 const region = new URLSearchParams(location.search).get("region") ?? "a";
 const onConnectionChange = (connected) => scene.showTrouble(connected ? "" : "Reconnecting…");
-const client = await connect(location.origin, { region, onConnectionChange }).catch((error) => {
+const cluster = await connect(location.origin, { region, onConnectionChange }).catch((error) => {
   scene.showTrouble(`Can't reach the cluster: ${error.message}`);
   throw error;
 });
+
+const client = cluster.space("plaza");
+
+// A space is an operator's to make. Here the first visitor has `theseus dev` do it.
+if (await client.get("{plaza}/score").then(() => false, (error) => error instanceof NoSuchSpaceError)) {
+  const made = await fetch("../dev/plaza", { method: "POST" });
+  if (!made.ok) {
+    const error = new Error(`Can't make the plaza's space: ${await made.text()}`);
+    scene.showTrouble(`${error.message} Reload to try again.`);
+    throw error;
+  }
+}
 
 const me = { ...scene.newVisitor(region), score: 0 };
 const tally = { writes: 0, failed: 0, took: [] };
@@ -75,25 +91,33 @@ for (const thing of scene.things) {
   follow(name, (place) => ((stored = place), moves || thing.show(stored)));
 }
 
-// The ball: its owner carries it, and it stays where its last owner left it.
+// The ball: its owner writes it in every frame, while carrying it and then until it has stopped rolling.
 const BALL = "{plaza}/ball";
 let ball = null; // the ownership, while this tab has it
-let grabs = Promise.resolve(); // the watch can show this tab as the owner before `own` has returned, so a release waits for these
+let holding = false; // the pointer is down on the ball
+let turns = Promise.resolve(); // a quick throw can end before `own` has returned, so grabs and throws wait for each other
+const moveBall = ({ x, y }) => ball && counted(ball.put(JSON.stringify({ x, y })));
 async function grab() {
-  const taken = await counted(client.own(BALL, JSON.stringify({ id: me.id, name: me.name }), PRESENCE_MS));
-  taken?.lost.addEventListener("abort", () => (ball = null));
-  ball ??= taken;
+  if (ball) return; // it has caught its own throw
+  ball = await counted(client.own(BALL, JSON.stringify({ id: me.id, name: me.name }), PRESENCE_MS));
+  ball?.lost.addEventListener("abort", () => (ball = null));
 }
-const carry = () => ball && counted(ball.put(JSON.stringify({ x: me.x, y: me.y })));
+async function letGo(path) {
+  for await (const place of path) {
+    if (!ball || holding) return;
+    moveBall(place);
+  }
+  if (ball) await counted(ball.release());
+}
 follow(BALL, scene.placeBall);
 follow(BALL + OWNER_SUFFIX, (owner) => scene.showOwner(owner, owner?.id === me.id));
 
 follow("{plaza}/score", scene.showTotal);
 
 scene.start(region, {
-  onGrab: () => (grabs = grabs.then(grab)),
-  onRelease: () => grabs.then(() => ball && counted(ball.release())),
-  onWalk: (place) => (Object.assign(me, place), publish(), carry()),
+  onGrab: () => ((holding = true), (turns = turns.then(grab))),
+  onThrow: (path) => ((holding = false), (turns = turns.then(() => letGo(path)))),
+  onWalk: (place) => (Object.assign(me, place), publish(), holding && moveBall(place)),
   onScore: () => (me.score++, publish(), counted(client.add("{plaza}/score", 1))),
 });
 setInterval(() => scene.showConnection(client.stats(), tally), 250);

@@ -1,13 +1,16 @@
 // Draws the plaza and follows the pointer. It knows nothing of Theseus.
+import { bounce, roll, Swing } from "./flight.js";
+
 const WIDTH = 900;
 const HEIGHT = 620;
+const MARGIN = 24;
 const FOUNTAIN = { x: WIDTH / 2, y: HEIGHT / 2, radius: 78 };
 const NAMES = ["Otter", "Heron", "Fox", "Wren", "Ibex", "Lynx", "Hare", "Newt", "Finch", "Seal", "Moth", "Stoat"];
 
 const $ = (id) => document.getElementById(id);
 const plaza = $("plaza");
 const clamp = (n, low, high) => Math.round(Math.min(Math.max(Number(n) || 0, low), high));
-const inside = ({ x, y }) => ({ x: clamp(x, 24, WIDTH - 24), y: clamp(y, 24, HEIGHT - 24) });
+const inside = ({ x, y }) => ({ x: clamp(x, MARGIN, WIDTH - MARGIN), y: clamp(y, MARGIN, HEIGHT - MARGIN) });
 const moveTo = (element, { x, y }) => (element.style.transform = `translate(${x}px, ${y}px)`);
 const colour = ({ hue }) => `hsl(${Number(hue) || 0} 65% 42%)`;
 const stamp = (id, layer) => $(layer).appendChild($(id).cloneNode(true)); // from the <defs>
@@ -108,12 +111,21 @@ export function showTotal(total) {
 
 const BALL_HOME = { x: WIDTH / 2, y: HEIGHT / 2 + 112 };
 const ball = stamp("ball", "things");
-let mine = false;
+const swing = new Swing();
 ball.id = "the-ball";
-ball.onclick = () => (mine ? handlers.onRelease() : handlers.onGrab());
+ball.onpointerdown = (event) => (ball.setPointerCapture(event.pointerId), noteSwing(event), handlers.onGrab());
+ball.onpointermove = ball.onpointerup = noteSwing;
+ball.onlostpointercapture = () => handlers.onThrow(offTheWalls(roll(swing.place, swing.velocity)));
+
+function noteSwing(event) {
+  swing.note({ ...pointer(event), at: event.timeStamp });
+}
+
+async function* offTheWalls(path) {
+  for await (const { x, y } of path) yield inside({ x: bounce(x, MARGIN, WIDTH - MARGIN), y: bounce(y, MARGIN, HEIGHT - MARGIN) });
+}
 
 export function showOwner(who, isMe) {
-  mine = isMe;
   $("holder").textContent = isMe ? "you" : (who?.name ?? "nobody");
 }
 

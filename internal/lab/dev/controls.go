@@ -23,6 +23,12 @@ func (f *fleet) controls() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /dev/servers", f.list)
 	mux.Handle("POST /dev/regions/{region}/add", f.action(func(r *http.Request) error { return f.add(r.PathValue("region")) }))
+	// It is no action, since the buttons mustn't wait for it while the cluster has no majority.
+	mux.HandleFunc("POST /dev/plaza", func(w http.ResponseWriter, r *http.Request) {
+		if err := f.createPlaza(r); err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+		}
+	})
 	for verb, do := range map[string]func(*cluster.Server) error{
 		"kill":    func(s *cluster.Server) error { s.Kill(); return nil },
 		"freeze":  func(s *cluster.Server) error { s.Pause(); return nil },

@@ -24,6 +24,11 @@ async function drag(page, selector, to) {
   await page.mouse.up();
 }
 
+async function grab(page) {
+  await page.hover("#the-ball");
+  await page.mouse.down();
+}
+
 test("two tabs share the plaza while the dashboard replaces, freezes and kills servers", { timeout: 300_000 }, async (t) => {
   const browser = await openBrowser(t);
   const [ada, bo] = [await visit(browser, `${url}/plaza/?region=a`), await visit(browser, `${url}/plaza/?region=c`)];
@@ -56,7 +61,7 @@ test("two tabs share the plaza while the dashboard replaces, freezes and kills s
   await press(b.id, "Kill");
   await dashboard.locator(`[data-id="${b.id}"][data-state="dead"]`).waitFor();
   assert.doesNotMatch(await dashboard.textContent("#headline"), /All data is safe/);
-  await shows(dashboard, "#headline", /Nothing is lost, but 2,048 shards are short of a copy/);
+  await shows(dashboard, "#headline", /Nothing is lost, but 2,049 shards are short of a copy/); // the plaza has one of its own
   await shows(dashboard, "#at-risk", "At risk: 0, 1");
   await press(c.id, "Freeze");
   await shows(dashboard, "#headline", "can't be read or written");
@@ -71,22 +76,47 @@ test("one of two visitors gets the ball, and both are gone once that tab closes"
   const pages = [await visit(browser, `${url}/plaza/?region=a`), await visit(browser, `${url}/plaza/?region=b`)];
   const visitors = (page) => page.locator("#visitors > g").count();
   await until("two visitors, and no earlier ones", async () => (await visitors(pages[0])) === 2 && (await visitors(pages[1])) === 2);
-  const click = (page) => page.locator("#the-ball").dispatchEvent("click");
   const holders = () => Promise.all(pages.map((page) => page.textContent("#holder")));
-  await Promise.all(pages.map(click));
+  await Promise.all(pages.map(grab));
   await until("a holder", async () => !(await holders()).includes("nobody"));
   assert.equal((await holders()).filter((name) => name === "you").length, 1);
   if ((await holders())[1] === "you") pages.reverse();
 
   const [first, second] = pages;
-  await click(first);
+  await Promise.all(pages.map((page) => page.mouse.up()));
   await shows(second, "#holder", "nobody");
-  await click(second);
+  await grab(second);
   await shows(second, "#holder", "you");
   await until("the other tab to see that", async () => !["you", "nobody"].includes(await first.textContent("#holder")));
   await second.close();
   await shows(first, "#holder", "nobody");
   await until("the visitor to expire", async () => (await visitors(first)) === 1);
+});
+
+test("a thrown ball bounces, comes to rest in both tabs, and can be thrown back", { timeout: 120_000 }, async (t) => {
+  const browser = await openBrowser(t);
+  const pages = [await visit(browser, `${url}/plaza/?region=a`), await visit(browser, `${url}/plaza/?region=c`)];
+  for (const page of pages) await shows(page, "#scores", "(you)");
+  const { status } = await (await fetch(`${url}/v1/overview`)).json();
+  assert.deepEqual(status.spaces.map(({ name, home }) => [name, home]), [["plaza", "a"]]);
+
+  const ballX = (page) => page.locator("#the-ball").evaluate((ball) => parseInt(ball.style.transform.match(/\d+/)[0]));
+  // At 2 units a millisecond it rolls for 891, and the walls are at 24 and 876.
+  for (const [page, from, to, rest] of [[pages[0], 400, 500, 361], [pages[1], 500, 400, 539]]) {
+    await grab(page);
+    await shows(page, "#holder", /^you$/);
+    // The events carry their own times, so the throw is the same on a busy machine.
+    const input = await browser.newCDPSession(page);
+    const began = Date.now() + 1000;
+    for (const [type, along, ms] of [["mouseMoved", from, 0], ["mouseMoved", to, 50], ["mouseReleased", to, 50]]) {
+      const { x, y } = await page.locator("#plaza").evaluate((plaza, along) => new DOMPoint(along, 450).matrixTransform(plaza.getScreenCTM()).toJSON(), along);
+      await input.send("Input.dispatchMouseEvent", { type, x, y, button: "left", timestamp: (began + ms) / 1000 });
+    }
+    for (const watcher of pages) {
+      await until("the ball to come to rest", async () => Math.abs((await ballX(watcher)) - rest) < 10 && (await watcher.textContent("#holder")) === "nobody");
+    }
+    await until("both tabs to agree", async () => (await ballX(pages[0])) === (await ballX(pages[1])));
+  }
 });
 
 // Real moves are too short to be sure of catching, so these two are staged in the overview.
