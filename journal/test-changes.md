@@ -658,3 +658,15 @@ Reviewed from the diffs, by a tester who wrote none of them.
 | `283c9252`, `e3f6bf31`: a server may stand in within 3 s of its start, at home or in a space that survives a region | As strict for shards with no home. The product now does that on purpose, and the checks of what a stand-in may vouch for are unchanged |
 | `283c9252`: false gossip keeps true regions beside a space that survives a region | Other runs draw the same dice. The promise rests on true regions, and gossip still omits servers and lies about their states |
 | `47f057a0`, `82996d45`: zones, a space for the storm's load, and a moved home | As strict. Old plans are unchanged, but that Redis's `AUTH` must now answer OK |
+
+## The simulator gains a bank
+
+Reviewed from reading, by a tester who wrote none of it.
+
+| change | verdict |
+| --- | --- |
+| One seed in eleven has a bank, and so at most two plain objects | No check is gone, and `TestSeeds` still requires every earlier mark. **Those seeds have a smaller plain workload,** and take another course |
+| `atAServer` and `clientTime` | The same expressions, moved |
+| `loseRegions` | The old test has the same seeds, course and marks |
+| `falseRegion` keeps regions true for a bank that survives one | The rule that such a space's other objects already had. No earlier seed has such a bank |
+| The operator returns to a place that stayed stopped (`63cbbcb0`) | Right: a place is promised to go on only after `put-back`. It acts only if no member can read a proposal that has commits. It does give that place a wait of its own for progress |

@@ -44,7 +44,7 @@ A recovery needed no code to apply proposals: the first read finds the survivor'
 | **Trim once every member that is up holds the commit** | The state after some transaction, if it was in step, or has been down ever since it was |
 | The same, while the survivor is catching up object by object | **Possibly a torn state** (`-DRECOVER -DBEHIND`) |
 
-The last row is not solved, and `recover` says so. It also covers an old copy merged with a stand-in's partial one. Two ways were worked out on paper and dropped:
+The last row is [not solved](bugs/recovery-tears-transactions.md), and `recover` says so. It also covers an old copy merged with a stand-in's partial one. Two ways were worked out on paper and dropped:
 
 - A copy takes a place only as a whole. A stand-in would then have to fetch a whole log before it could vote, and every kind of pull would need staging.
 - The proposal has a digest of the place, so that a tear is at least detected. That needs the old version of each name written, so a blind put or an append would need a read.
@@ -90,6 +90,16 @@ Two were the check of a restarted disk in a space that had just been founded. In
 
 Two stalls were found by reading and by load, also before it could be used. A snapshot began again whenever an object was overdue, so a busy log with a time to live could never be read. It now goes by the time at which it began.
 And a listing waited for every place with a live proposal, so it timed out after puts of 5,000 names with no tag. It now passes over those whose tag shows no commits.
+
+## What a tester found
+
+The outside check ran its whole load in such a space, with [three banks](../test/storm/README.md). Two of its first five seeds showed [watchers that stopped for good](bugs/sequenced-watch-stuck-after-reset.md).
+After that fix, seeds 4 to 11 held, and so did three with a home and `--survive region`: about 12,000 acknowledged transfers, and 1,500 of unknown outcome. None was torn, lost or repeated.
+
+A build whose default space has transactions put the existing tests of the three clients, Redis, HTTP and the command line through sequenced places. That needs only an overlay of `Catalogue.Table`.
+
+Probes found [a large put refused](bugs/late-large-put-refused.md), [late expiries](bugs/sequenced-expiry-late-for-watchers.md) and [a starved watch](bugs/own-adds-starve-whole-batches.md).
+Listings missed nothing under 100 writers of new places, but took up to 5 s for 7,400 names. A backup of 8,300 objects, half of them each in a tagged place, took 49 s. Both were on four overloaded cores.
 
 ## Not built
 

@@ -216,6 +216,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A client that never stops adding or committing starves its own watch of a sequenced place](own-adds-starve-whole-batches.md) | a tester |
 | fixed | [In a space with transactions, a server's watchers of a place could stop for good](sequenced-watch-stuck-after-reset.md) | the outside check |
 | fixed | [In Go, an owner's write could spin until its deadline](owner-write-spins.md) | a tester of the clients |
 | **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
