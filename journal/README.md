@@ -39,6 +39,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [homes-and-zones](homes-and-zones.md) | placing copies by zone, and each space by its home |
 | [near-peers](near-peers.md) | batching less where no round trip hides it |
 | [far-copy](far-copy.md) | keeping calls at home, and acknowledged writes in two regions |
+| [dark-homes](dark-homes.md) | what a dark home holds up, and a damaged catalogue |
 | [bootstrap](bootstrap.md) | an `init` that can be run again |
 | [spaces](spaces.md) | adding shards to a running cluster, and where their list is kept |
 | [recovery](recovery.md) | what `recover` must know before it acts |

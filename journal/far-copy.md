@@ -70,5 +70,6 @@ Comparing digests was rejected as a measure: a busy shard's always differ.
 - `spec/regions.pml`: one handover has 113,393 states. Two have 30,884,532 and took 8 minutes, so that was run once. Five planted bugs are caught.
 - The simulator's oracle requires each acknowledged tag on disks in two regions, at every answer and every drop. `TestNoAcknowledgedWriteIsLostWithARegion` destroys the home as a storm ends, and recovers.
 - On real processes, `TestNoAcknowledgedWriteIsLostWithItsHome` fails as it should if its space is made to survive only a zone: 3 of 1,005 objects went back.
-- 1,500 ordinary seeds were each given a homed space and heartbeats, and none broke that oracle. 25 missed the test of progress, which expects a healthy majority to be enough. In 20, only one region had a server up, and three are [the open bug](bugs/far-leaver-cannot-return.md). Two were not traced.
+- 1,500 ordinary seeds were each given a homed space and heartbeats, and none broke that oracle. 25 missed the test of progress, which expects a healthy majority to be enough. In 20, only one region had a server up, and three were [a bug](bugs/far-leaver-cannot-return.md). Two were not traced, and their numbers were not kept.
+  After the fix, another 1,500 such seeds had 11 misses with two regions up. In nine, one of those had only a draining server, which takes no seat. One is [the catalogue's](bugs/lost-proposal-slow-to-write-off.md). In the last, the leaver was voted out, but took itself for sick, and so reclaimed nothing.
 - The storm's first runs failed for two reasons that were the test's. False gossip put servers in wrong regions, which real gossip never does. And a far copy had been wiped just before the home was destroyed.

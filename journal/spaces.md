@@ -64,6 +64,6 @@ Two seeds in eleven make spaces in the storm, with rivals, and strike founders j
 
 ## What is left
 
-- If the object's value is damaged on every copy, spaces go on serving but none can be made or moved, and no rebooted disk is proven. The simulator doesn't do that. Any server's copy could replace it.
+- Damage to the object on every copy [is mended](dark-homes.md#a-damaged-catalogue).
 - A space can't be removed, renamed or resized.
 - 64 shards is the default by argument, not by measurement: it lets about twenty servers share a space evenly, and 1,000 such spaces fit the limit.

@@ -298,7 +298,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`put-back` didn't say why it had changed nothing](put-back-says-not-found.md) | a tester of rescue |
 | fixed | [The controller kept asking a server that was cut off, and ended no wait](controller-stays-with-cut-off-server.md) | a tester |
 | **open** | [Objects expire seconds late if the quorum's other member missed their puts](expiry-slow-beside-lagging-member.md) | a tester of the core |
-| **open** | [A far copy that has just left can't take its seat again](far-leaver-cannot-return.md) | the simulator |
+| fixed | [A far copy that had just left couldn't take its seat again](far-leaver-cannot-return.md) | the simulator |
+| **open** | [A lost proposal is slow to be written off beside a member that missed it](lost-proposal-slow-to-write-off.md) | the simulator |
 | fixed | [A client that uses a dark space keeps changing servers](dark-space-moves-clients.md) | a trial of spaces |
 | **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |

@@ -1,8 +1,9 @@
-# A far copy that has just left can't take its seat again
+# A far copy that had just left couldn't take its seat again
 
-**Open.** Failed calls. `TestALeaverIsTheFarCopyAgainIfNobodyElseCanBe` shows it.
+**Fixed.** Failed calls. `TestALeaverIsTheFarCopyAgainIfNobodyElseCanBe` shows it.
 
 In a space that survives a region, a far copy hands its seat over, and its successor dies before it has caught up. The leaver [rightly keeps its copy](../far-copy.md), and a server with a removed copy can be neither a newcomer nor a stand-in.
-If no other server is up outside the home, writes fail until one is. Nothing is lost. Three of 1,500 seeds with a homed space ended so.
+If no other server was up outside the home, writes failed until one was. Nothing was lost. Three of 1,500 seeds with a homed space ended so.
 
-The fix is to let a removed copy reclaim a seat, as one that was voted out does, with the same checks for a tombstone GC that it has missed.
+The plan was to let a removed copy reclaim a seat, which needs new changes of role. None was needed. A member that is asked for a refresh while no far copy is up proposes the same members, with the silent one marked as the leaver's stand-in.
+The leaver is then voted out, and reclaims as usual, with the check for a tombstone GC that it has missed. No safety rests on a mark, so no model changed.

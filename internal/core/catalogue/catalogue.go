@@ -20,7 +20,7 @@ type Catalogue struct {
 type Entry struct {
 	space.Space                     // without Number and First, which follow from the order
 	ID          uint32              // random, and not zero
-	Era         uint64              // how often the catalogue's shard had been recovered when the space was made
+	Era         uint64              // when the space was made: the recoveries of the catalogue's shard, above the catalogue's version
 	Layout      [][]quorum.ServerID // each shard's first members
 	Moves       uint64              // how often its home has changed
 }

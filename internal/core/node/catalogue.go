@@ -41,6 +41,7 @@ type cataloguer struct {
 	offerAt   time.Duration
 
 	lookups lookups
+	mender  mender
 	changes []*spaceChange // the first is under way
 }
 
@@ -135,6 +136,9 @@ func (c *cataloguer) receive(from quorum.ServerID, m *CatalogueNews) {
 	if len(c.changes) > 0 {
 		c.changes[0].count(from, m.Answer)
 	}
+	if ch := c.mender.change; ch != nil {
+		ch.count(from, m.Answer)
+	}
 }
 
 func (c *cataloguer) givePledge() {
@@ -146,6 +150,7 @@ func (c *cataloguer) givePledge() {
 
 // review does what rules 2 and 3 need at a tick, and reports whether either is waiting.
 func (c *cataloguer) review() (busy bool) {
+	c.mendIfDamaged()
 	unchecked := c.node.diskCheck.awaitsCatalogue
 	if unchecked && !c.lookups.reading {
 		c.refresh(timing.Stall, func(bool) {})

@@ -71,7 +71,7 @@ func (ch *spaceChange) end(err error) {
 		return
 	}
 	i := slices.Index(ch.changes, ch)
-	ch.done, ch.asking, ch.changes = nil, nil, slices.Delete(ch.changes, i, i+1)
+	ch.done, ch.asking, ch.changes = nil, nil, slices.DeleteFunc(ch.changes, func(other *spaceChange) bool { return other == ch })
 	if i == 0 && len(ch.changes) > 0 {
 		ch.After(0, ch.changes[0].try)
 	}
@@ -96,16 +96,21 @@ func (ch *spaceChange) tryLater() { ch.After(ch.jitter(timing.ShortPoll), ch.try
 
 // swap agrees on the version that follows base, and then runs agreed.
 func (ch *spaceChange) swap(next catalogue.Catalogue, agreed func()) {
+	condition := update.IfVersion
+	if ch.version.IsZero() {
+		condition = update.IfAbsent
+	}
+	ch.swapIf(condition, ch.version, next, agreed)
+}
+
+func (ch *spaceChange) swapIf(condition update.Condition, version register.Tag, next catalogue.Catalogue, agreed func()) {
 	encoded := next.Encode()
 	if _, err := catalogue.Decode(encoded); err != nil { // no server could get past it
 		ch.end(refuseSpace(err))
 		return
 	}
 	value := register.Value{Data: encoded, Sum: crc32.Checksum(encoded, crc32.MakeTable(crc32.Castagnoli))}
-	u := &update.Update{Action: update.Put, Condition: update.IfVersion, Version: ch.version, Value: value}
-	if ch.version.IsZero() {
-		u.Condition = update.IfAbsent
-	}
+	u := &update.Update{Action: update.Put, Condition: condition, Version: version, Value: value}
 	ch.swapped = true
 	ch.node.router.own(ch.shard(), Request{Op: Update, Name: register.CatalogueName, Value: u.Value, Update: u}, func(r Reply) {
 		if r.Status != register.OK || r.Verdict != update.Applied {

@@ -2,12 +2,15 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/catalogue"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/region"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -86,7 +89,14 @@ func (ch *spaceChange) draft(sp space.Space, founders quorum.Set) (catalogue.Ent
 	if layout == nil {
 		return catalogue.Entry{}, fmt.Errorf("%d copies need %d live servers, and there are %d", c.Replicas, c.Replicas, len(founders))
 	}
-	return catalogue.Entry{Space: sp, ID: ch.rand.Uint32() | 1, Era: ch.shard().View().Newest().Number / quorum.RecoveryLeap, Layout: layout}, nil
+	for _, members := range layout {
+		afar := func(id quorum.ServerID) bool { return region.Differ(c.Server(id).Region, c.Server(members[0]).Region) }
+		if sp.Survive == space.Region && !slices.ContainsFunc(members, afar) {
+			return catalogue.Entry{}, errors.New("to survive a region, a space needs copies in two, and the servers that can take them are in one")
+		}
+	}
+	era := ch.shard().View().Newest().Number/quorum.RecoveryLeap<<32 + ch.base.Version
+	return catalogue.Entry{Space: sp, ID: ch.rand.Uint32() | 1, Era: era, Layout: layout}, nil
 }
 
 func (ch *spaceChange) awaitFounders(name string) {

@@ -38,6 +38,8 @@ func (s *Shard) advance() {
 	case s.hasStaleMark():
 		// Propose the same members without the stand-in's mark, once the finished backfill is on disk.
 		s.afterSync(func() { s.Agreement.insist(s.nextConfig(rec.View.Current.Members)) })
+	case s.offer.ID != 0:
+		s.Agreement.insist(withMark(s.nextConfig(rec.View.Current.Members), s.offer))
 	case s.renewing:
 		s.Agreement.insist(s.nextConfig(rec.View.Current.Members))
 	default:

@@ -99,6 +99,38 @@ func (lv *leaver) countRefreshed(from quorum.ServerID, m *Refreshed) {
 	}
 }
 
+// offerSeatBack is for a leaver that asks for a refresh while no far copy is up. It must keep its copy, and so can be neither a
+// newcomer nor a stand-in, though it may be the only server left outside the home. So the far copy is marked as its stand-in,
+// which lets it reclaim the seat. A mark is only a hint, and a complete far copy that comes back takes it off again.
+func (s *Shard) offerSeatBack(leaver quorum.ServerID) {
+	view := s.record.View
+	afar := func(id quorum.ServerID) bool {
+		return region.Differ(s.host.Peer(id).Region, s.host.Peer(s.self).Region)
+	}
+	up := func(id quorum.ServerID) bool { return !s.host.Peer(id).Down }
+	if !s.Serves() || view.Joint() || s.repeater.isDue() || s.Agreement.hasRival() || !afar(leaver) || view.Has(leaver) || view.Current.StandInFor(leaver) != 0 {
+		return
+	}
+	var silent quorum.ServerID
+	for _, id := range view.Current.Members {
+		if afar(id) && up(id) {
+			return
+		}
+		if !up(id) && !up(view.Current.SeatOwner(id)) && s.host.Peer(id).Region != s.host.Peer(s.self).Region {
+			silent = id
+		}
+	}
+	if silent != 0 {
+		s.offer = quorum.StandIn{ID: silent, For: leaver}
+		s.advance()
+	}
+}
+
+func withMark(c quorum.Config, mark quorum.StandIn) quorum.Config {
+	c.StandIns = append(slices.DeleteFunc(c.StandIns, func(old quorum.StandIn) bool { return old.ID == mark.ID }), mark)
+	return c
+}
+
 // givesUpSecondRegion reports whether a shard that survives a region might come to lie in one, if these were its members.
 // No plan wants that, but one that is made on outdated gossip can ask for it. Writes would stop, and
 // if the leaver were the one server that could be the far copy again, it would keep its old copy for ever instead.

@@ -13,7 +13,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 const (
@@ -236,7 +235,6 @@ func TestAFarCopyStaysUntilItsSuccessorHasEveryWrite(t *testing.T) {
 }
 
 func TestALeaverIsTheFarCopyAgainIfNobodyElseCanBe(t *testing.T) {
-	bug := openbug.Expect(t, "far-leaver-cannot-return")
 	playWithFarCopy(t, space.Region, 3, func(s farScene) {
 		home, far := s.members()
 		s.loses = is[*reconfig.Refresh]
@@ -254,7 +252,7 @@ func TestALeaverIsTheFarCopyAgainIfNobodyElseCanBe(t *testing.T) {
 		s.loses = nil
 		c := s.call(home[0], opWrite, s.object, callLimit, nil)
 		if s.runFor(callLimit + time.Second); c.status != register.OK {
-			bug.Errorf("%v fails, though %v is up and has a copy", c, far)
+			s.failf("%v fails, though %v is up and has a copy", c, far)
 		}
 	})
 }
@@ -291,5 +289,16 @@ func TestCallsThatNeedAFarCopyOrRegionCrowdNoOthersOut(t *testing.T) {
 		}
 		s.runFor(time.Second)
 		s.requireWithin(atHome, home[0])
+	})
+}
+
+func TestNoSpaceThatSurvivesARegionIsFoundedWithoutAFarCopy(t *testing.T) {
+	m := withHeartbeats(9, 3)
+	m.Spaces = []space.Space{{Name: "plaza", Home: "a", Far: "b", Survive: space.Region, Shards: 1}}
+	playWith(t, m, func(s scene) {
+		until := s.now + 3*time.Second
+		s.loses = func(k *packet) bool { return is[*node.CatalogueNews](k) && k.from.region != "a" && s.now < until }
+		s.createSpaceAt(s.where("a")[0].id)
+		s.require(s.regionsOf(s.chains[1].configs[0]) != "aaa", "it is founded in its home alone")
 	})
 }
