@@ -19,7 +19,7 @@ const salvageFor = 15 * time.Minute
 
 func init() {
 	r := remote{pinned: true}
-	var lost []string
+	var lost, spaces []string
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Restart shards whose majority is gone for good, accepting the loss",
@@ -29,6 +29,7 @@ Without --accept-data-loss, this explains what would be lost and changes nothing
 		Args: operands(0, 0),
 	}
 	cmd.Flags().StringSliceVar(&lost, "accept-data-loss", nil, "the `IDs` of the servers that will never come back")
+	cmd.Flags().StringSliceVar(&spaces, "spaces", nil, "recover only the spaces with these `NAMES`, as when another's home may be only cut off (default: all)")
 	r.verb(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		status, err := r.operator(c).Status(ctx)
 		if err != nil {
@@ -44,7 +45,12 @@ Without --accept-data-loss, this explains what would be lost and changes nothing
 		}
 		ctx, cancel := context.WithTimeout(ctx, max(r.timeout, salvageFor))
 		defer cancel()
-		shards, err := c.Recover(ctx, ids)
+		var shards []int
+		if spaces != nil {
+			shards, err = c.RecoverSpaces(ctx, ids, spaces)
+		} else {
+			shards, err = c.Recover(ctx, ids)
+		}
 		if err != nil {
 			return err
 		}
@@ -143,7 +149,24 @@ If a server with a copy does come back later, what only it had is saved under lo
 Nothing has been changed. To go ahead:
 
   theseus recover --accept-data-loss %s
-`, s.Shards, shardList(s.Lost), orDamaged, serverTable(dead)+damagedServers(dead), strings.Join(ids, ","))
+`, s.Shards, shardList(s.Lost), orDamaged, serverTable(dead)+damagedServers(dead), strings.Join(ids, ",")) + warnOfDarkHomes(s)
+}
+
+func warnOfDarkHomes(s client.Status) string {
+	var names []string
+	for _, sp := range s.Spaces {
+		if sp.HomeDark && sp.Lost > 0 {
+			names = append(names, sp.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(`
+That also recovers these spaces, whose home is dark: %s.
+A home that is only cut off is still taking writes, and its spaces would have two histories.
+Unless it has stopped for good, add --spaces with the other spaces that you want to recover.
+`, strings.Join(names, ", "))
 }
 
 func lostIDs(s client.Status, names []string) ([]string, error) {

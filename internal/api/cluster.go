@@ -60,8 +60,8 @@ type Admin interface {
 	// SetReplicas changes the number of copies, and returns once that is durable. Once it has returned, it writes nothing more.
 	SetReplicas(ctx context.Context, replicas int) error
 	// Recover restarts the shards that lost their majority with the named
-	// servers, from whatever copies survive, and returns those shards.
-	Recover(ctx context.Context, lostServers []string) ([]int, error)
+	// servers, from whatever copies survive, and returns those shards. If spaces are named, it leaves the others alone.
+	Recover(ctx context.Context, lostServers, spaces []string) ([]int, error)
 	// Forget ends the waits for servers whose processes are dead and whose disks are destroyed.
 	// It returns the shards that it has left alone, because they have lost their majority.
 	Forget(ctx context.Context, servers []string) ([]int, error)
@@ -142,6 +142,18 @@ type Status struct {
 	Recovered map[int]uint64 `json:"recovered,omitempty"`
 
 	Self Report `json:"self"`
+}
+
+// CompleteButForDarkHomes is CopiesComplete without the shards that have stopped with their home. No wait
+// would give those another copy, and no restart elsewhere can cost them a quorum.
+func (s Status) CompleteButForDarkHomes() bool {
+	dark := 0
+	for _, sp := range s.Spaces {
+		if sp.HomeDark {
+			dark += sp.Lost
+		}
+	}
+	return s.CopiesComplete || dark > 0 && dark == len(s.Lost) && len(s.Degraded) == 0
 }
 
 // SpaceStatus counts the shards of one space that are in each kind of trouble.
@@ -234,6 +246,7 @@ type ServerStatus struct {
 	Capacity
 
 	Forgotten int `json:"forgotten,omitempty"` // those of its Shards in which damage to its disk has cost its vote
+	HomeDark  int `json:"home_dark,omitempty"` // those of its Shards that have stopped with their home
 	// Sick is why the server is much slower than the others of its region, or is empty. Evicted says that it is to hold no shard until it is well.
 	Sick    string `json:"sick"`
 	Evicted bool   `json:"evicted,omitempty"`

@@ -33,8 +33,10 @@ func (v *monitor) note(st api.Status, now time.Time) {
 	defer v.mu.Unlock()
 	v.latest = st
 	v.wasWhole = v.wasWhole || !v.wholeAt.IsZero() && now.Sub(v.wholeAt) >= wholeFor
-	going := func(row api.ServerStatus) bool { return row.Shards > 0 && row.State != api.Live }
-	if st.CopiesComplete && !slices.ContainsFunc(st.Servers, going) {
+	going := func(row api.ServerStatus) bool {
+		return row.Shards > 0 && row.State != api.Live && (row.State != api.Dead || row.Shards > row.HomeDark)
+	}
+	if st.CompleteButForDarkHomes() && !slices.ContainsFunc(st.Servers, going) {
 		v.wholeAt = cmp.Or(v.wholeAt, now)
 	} else {
 		v.wholeAt = time.Time{}

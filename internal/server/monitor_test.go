@@ -31,3 +31,20 @@ func TestAServerIsWholeOnceItsPredecessorsCopiesAreMadeAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerIsWholeBesideADarkHome(t *testing.T) {
+	for what, change := range map[string]func(*api.Status){
+		"":                               func(*api.Status) {},
+		"another shard is short":         func(st *api.Status) { st.Degraded = []int{0} },
+		"another shard is lost":          func(st *api.Status) { st.Lost = []int{0, 1} },
+		"a dead server has another seat": func(st *api.Status) { st.Servers[0].Shards++ },
+		"the far copy is draining":       func(st *api.Status) { st.Servers[0].State = api.Leaving },
+	} {
+		s, st := &Server{}, api.Status{Lost: []int{1}, Spaces: []api.SpaceStatus{{HomeDark: true, Lost: 1}},
+			Servers: []api.ServerStatus{{State: api.Dead, Shards: 1, HomeDark: 1}}}
+		change(&st)
+		if s.monitor.note(st, time.Now()); s.WholeNow() != (what == "") {
+			t.Errorf("%q: whole is %v", what, s.WholeNow())
+		}
+	}
+}

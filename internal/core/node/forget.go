@@ -36,7 +36,7 @@ func (n *Node) Forget(destroyed quorum.Set) (lost []quorum.Shard, err error) {
 			lost = append(lost, s.id)
 		}
 	}
-	n.excuse(holders, lost)
+	n.excuse(holders, slices.Sorted(slices.Values(slices.Concat(lost, n.recovery.Spared))))
 	return lost, nil
 }
 

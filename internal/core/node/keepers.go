@@ -62,7 +62,7 @@ func (k *keepers) forgetLeavers() {
 // missing returns a keeper that is neither running nor given up, or zero. Gossip can miss a short drain, so
 // a keeper is taken to have handed a copy on if the census has found a stray copy of that shard elsewhere.
 func (k *keepers) missing(lost quorum.Set, r *rescue.Recovery) quorum.ServerID {
-	unfound := func(id quorum.Shard) bool { return !k.served(id) && !r.HasStrayCopy(id) }
+	unfound := func(id quorum.Shard) bool { return !k.served(id) && !r.HasStrayCopy(id) && !r.Spares(id) }
 	for _, id := range slices.Sorted(maps.Keys(k.known)) {
 		if k.members.Gone(id) && !lost.Has(id) && slices.ContainsFunc(k.known[id], unfound) {
 			return id

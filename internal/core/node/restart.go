@@ -1,6 +1,10 @@
 package node
 
-import "github.com/theseus-mem/theseus/internal/core/quorum"
+import (
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
 
 // Restart says that the node is about to stop, and will be back with its disk.
 // Once gossip has spread that, the others work around it but leave it its shards.
@@ -30,9 +34,12 @@ func (n *Node) Needed() (shards int) {
 // Relaying reports whether a write that another server passed on is under way.
 func (n *Node) Relaying() bool { return !n.admitter.limiters[fromRelay].writes.Idle() }
 
-// Behind counts the copies that can't vote yet, or are waiting to be brought up to date.
+// Behind counts the copies that can't vote yet, or are waiting to be brought up to date. It leaves out those that wait for a dark home.
 func (n *Node) Behind() (behind int) {
 	for _, s := range n.shards.all {
+		if s.space.Home != "" && !n.members.hasQuorum(s) && !slices.ContainsFunc(n.members.running, func(m Member) bool { return m.Region == s.space.Home }) {
+			continue
+		}
 		if s.Muted() && s.Copy() != nil || s.HasAmnesia() && s.View().Has(n.id) || (s.lagging || !s.Complete()) && s.Serves() {
 			behind++
 		}

@@ -29,8 +29,15 @@ const (
 	AdminUnreadable = "unreadable" // nothing; api.Unreadable
 	AdminPutBack    = "put-back"   // api.Versioned; the saved value's name, as bytes
 
-	AdminTimeWithout = "time-without" // TimeWithout; nothing
+	AdminTimeWithout   = "time-without"   // TimeWithout; nothing
+	AdminRecoverSpaces = "recover-spaces" // RecoverSpaces; the shards recovered
 )
+
+// RecoverSpaces has the ids of lost servers, and the names of the spaces in which they are given up.
+type RecoverSpaces struct {
+	Lost   []string `json:"lost"`
+	Spaces []string `json:"spaces"`
+}
 
 // TimeWithout is the caller's wall clock, and the ids of servers that it knows to be stopped.
 type TimeWithout struct {

@@ -202,7 +202,7 @@ func (s *Server) Unreadable(context.Context) (api.Unreadable, error) { return ap
 
 func (s *Server) PutBack(context.Context, api.Versioned) ([]byte, error) { return nil, nil }
 
-func (s *Server) Recover(context.Context, []string) ([]int, error) { return nil, nil }
+func (s *Server) Recover(context.Context, []string, []string) ([]int, error) { return nil, nil }
 
 func (s *Server) Forget(context.Context, []string) ([]int, error) { return nil, nil }
 

@@ -82,6 +82,12 @@ func (s *Server) Ready(ctx context.Context) error {
 	return err
 }
 
+// Whole is Ready, and also requires that no shard is waiting for a copy.
+func (s *Server) Whole(ctx context.Context) error {
+	_, err := s.call(ctx, http.MethodGet, "/readyz?whole=now", nil)
+	return err
+}
+
 // Joined is Ready for a server whose shards may all have lost their majority.
 func (s *Server) Joined(ctx context.Context) error {
 	if err := s.Ready(ctx); err != nil && !strings.Contains(err.Error(), "no majority in reach") {

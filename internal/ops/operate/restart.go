@@ -102,7 +102,7 @@ func (o Operator) requireAllCopies(ctx context.Context) error {
 	}
 	statuses, err := o.askAll(ctx, known)
 	for _, status := range append(statuses, known) {
-		if len(status.Lost)+len(status.Degraded) > 0 {
+		if len(status.Lost)+len(status.Degraded) > 0 && !status.CompleteButForDarkHomes() {
 			return errors.New("waiting for every shard to have all its copies")
 		}
 	}
