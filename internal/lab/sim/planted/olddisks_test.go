@@ -51,7 +51,7 @@ var excusingBugs = []bug{
 	{"forget goes ahead while another holder is down", "node/rescue.go",
 		"!n.members.servers[s.ID].running && !lost.Has(s.ID)", "false"},
 	{"forget ends a wait in a shard that has lost its majority", "node/forget.go",
-		"n.excuse(holders, lost)", "n.excuse(holders, nil)"},
+		"slices.Concat(lost, n.recovery.Spared)", "n.recovery.Spared"},
 }
 
 func TestExcusingBugsAreCaught(t *testing.T) {
