@@ -29,3 +29,8 @@ A silent server with no known seat may still be alone in knowing a space. So an 
 ## Founding in one region
 
 If only the home's servers pledged within a second, a space that must survive its region was founded there alone, and its writes waited for a move. The maker now waits for a pledge from a second region.
+
+## Two tests that seemed to be flaky
+
+`TestSeedReplaysExactly` gave "two different traces" on seeds with transactions. The trace panicked on an operation that it had no name for, and the stack's addresses differed. It fails every time just before 49255a66, which fixed that.
+`TestCallsThatNeedAFarCopyOrRegionCrowdNoOthersOut` failed once, and the output was not kept. It then passed 940 times, and 30 traces of it were identical. No new loop over a map, in the core or the simulator, lets the order change a run's course.
