@@ -34,9 +34,12 @@ type counted struct {
 	value *register.Value // nil until this copy holds it
 }
 
+// Watched reports whether the named object is awaited, or under a prefix that is followed.
+func (f *Feed) Watched(name string) bool { return f.Awaited(name) || f.log.covers(name) }
+
 // tallyOf returns nil unless the named object is watched.
 func (f *Feed) tallyOf(name string) *tally {
-	if !f.Awaited(name) && !f.log.covers(name) {
+	if !f.Watched(name) {
 		return nil
 	}
 	if f.tallies == nil {
@@ -123,8 +126,18 @@ func (f *Feed) voteFor(t *tally, e register.Entry) {
 		f.doWithoutVotes(t, e, busy)
 		return
 	}
+	f.awaitVotes(t, e, busy, f.host.Now()+timing.Hiccup)
+}
+
+// awaitVotes does without them after a while. At home, late votes mostly mean that the servers are
+// busy. A read would wait for the same syncs and add to the load, so there it waits on, until the given time.
+func (f *Feed) awaitVotes(t *tally, e register.Entry, busy bool, until time.Duration) {
 	f.host.After(timing.FastPoll, func() {
-		if t.told.Less(e.Tag) {
+		switch {
+		case !t.told.Less(e.Tag):
+		case f.reg.HasHome() && f.host.Now() < until && f.reg.Propagating(e.Name, e.Tag):
+			f.awaitVotes(t, e, busy, until)
+		default:
 			f.doWithoutVotes(t, e, busy)
 		}
 	})

@@ -40,6 +40,8 @@ func (c *Copy) Indexed(e register.Entry) {
 
 func (c *Copy) Synced(e register.Entry) { c.Feed.Synced(e) }
 
+func (c *Copy) Watched(name string) bool { return c.Feed.Watched(name) }
+
 func (c *Copy) Release(name string) bool {
 	if c.Updates.Busy(name) || c.Updates.Keeps(name) || c.Feed.Awaited(name) {
 		return false

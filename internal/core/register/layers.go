@@ -29,6 +29,8 @@ type Observer interface {
 	Indexed(e Entry)
 	// Synced says that the copy now holds e.
 	Synced(e Entry)
+	// Watched reports whether somebody would like to know as soon as a quorum holds a version of the object.
+	Watched(name string) bool
 	// Release asks whether an idle object may go out of use. If so, it does.
 	Release(name string) bool
 }

@@ -41,7 +41,7 @@ const (
 	WantValue Flags = 1 << iota
 	// Again, with WantValue, says that a value sent long ago never came.
 	Again
-	// WantHolds, on a Store, asks to hear when it is synced.
+	// WantHolds, on a Store or an Accept, asks to hear when Tag is synced.
 	WantHolds
 	_
 	// WantConfirm, on a Probe, asks the receiver to confirm Tag (confirm.go).

@@ -44,6 +44,7 @@ func (s *stage) HedgeBudget() *HedgeBudget               { return &s.hedges }
 func (s *stage) Limits() *limits.Limits                  { return &limits.Default }
 func (s *stage) Now() time.Duration                      { return time.Second }
 func (s *stage) Time() uint64                            { return 100 }
+func (s *stage) Watched(string) bool                     { return false }
 func (s *stage) Indexed(Entry)                           {}
 func (s *stage) Synced(Entry)                            {}
 func (s *stage) Release(string) bool                     { return true }

@@ -79,6 +79,7 @@ func (s *stage) SinceClockJump() time.Duration      { return time.Hour }
 func (s *stage) TimeConfirmed() bool                { return true }
 func (s *stage) Unique() (boot, seq uint64)         { s.seq++; return 1, s.seq }
 func (s *stage) Unrepaired(string, bool)            {}
+func (s *stage) Watched(string) bool                { return false }
 func (s *stage) Indexed(register.Entry)             {}
 func (s *stage) Synced(register.Entry)              {}
 func (s *stage) Release(string) bool                { return false }
