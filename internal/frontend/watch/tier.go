@@ -10,6 +10,9 @@ import (
 const (
 	// batchGap is how long a crowded place's changes gather. Each batch costs a system call for every watcher.
 	batchGap = time.Second / 80
+	// slowFollowGap is the time between a place's Follows, unless a watcher's rate needs them sooner. It is
+	// longer than batchGap, so what a Follow brings is sent at once, and doesn't gather a second time.
+	slowFollowGap = batchGap * 6 / 5
 	// maxNumbered bounds the names that a watcher must remember.
 	maxNumbered = api.MaxPlaceObjects
 )
