@@ -74,6 +74,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [leaving-slow-servers](leaving-slow-servers.md) | when a client leaves a slow server by itself |
 | [routing](routing.md) | places, the shard map, and headsets that follow advice |
 | [live-rooms](live-rooms.md) | events without a read; rates, pacing, packing and resuming |
+| [small-rooms](small-rooms.md) | what a small watched put costs, and what could still be saved |
 | [watching](watching.md), [watching-places](watching-places.md) | watches as repeated reads; one watch for a whole place |
 | [naming-spaces](naming-spaces.md) | how tokens, clients, Redis, HTTP and backups name a space, and keep text from leaving one |
 | [redis](redis.md) | pipelines, commands that need the old value, and notifications |
