@@ -43,16 +43,19 @@ func TestADarkHomeHoldsUpNoRecoveryOfAnotherHome(t *testing.T) {
 		s.hearEveryone(far)
 		s.chains = nil // no majority chooses what it is about to enter
 		recoverIn := func(spaces ...string) ([]quorum.Shard, error) {
-			_, err := far.node.SpareAllBut(spaces)
-			s.require(err == nil, "a space is unknown")
+			if _, err := far.node.SpareAllBut(spaces); err != nil {
+				t.Fatal(err)
+			}
 			return far.node.Recover(lost)
 		}
 		for _, spaces := range [][]string{nil, {"default"}, {"lit", "dark"}} {
-			_, err := recoverIn(spaces...)
-			s.require(err != nil, fmt.Sprint("the dark home's copies are passed over in ", spaces))
+			if _, err := recoverIn(spaces...); err == nil {
+				t.Fatal("the dark home's copies are passed over in", spaces)
+			}
 		}
-		shards, err := recoverIn("lit")
-		s.require(slices.Equal(shards, []quorum.Shard{2}), fmt.Sprint("it recovers ", shards, err))
+		if shards, err := recoverIn("lit"); !slices.Equal(shards, []quorum.Shard{2}) {
+			t.Error("it recovers", shards, err)
+		}
 	})
 }
 
