@@ -57,3 +57,9 @@ Measured in all, at 30 Hz: 67.2 bytes a pose with 50 writers, 71.2 with 16, and 
 With 30 headsets at home, poses were seen 29.9 times a second, 22 ms late at the median and 45 at p99. The ball, which changes hands every 2 s, was seen 54.7 times, 34 and 84 ms late.
 With 200, nine servers and the clients used up the four cores, and poses were seen 8 times a second. On 17 shared cores, `plaza` delivered 1.2 million events a second through three replacements, with no failure and no freeze over 306 ms.
 Headsets saw 29.7 poses a second, 28 ms late at the median and 83 at p99, and 53.0 balls, 42 and 144 ms late. That misses the aims of 50 ms and 54 balls. The writes alone took 14 and 63 ms.
+
+## The example
+
+The plaza's space is made on the page's first visit. Making it as `theseus dev` starts would give every new cluster a second space, and one more way not to start.
+The thrower owns the ball until it stops, and writes every frame, so nobody else can catch it as it rolls. The page no longer glides between updates.
+In one throw, on three cores of a busy machine, Chromium tabs in a, b and c moved the ball 58, 59 and 60 times in its first second. Their writes took 8, 45 and 126 ms at the median.

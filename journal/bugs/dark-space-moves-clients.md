@@ -10,6 +10,8 @@ No call in the other space failed, but the slowest took 154 ms, against a median
 **Fix.** A client remembers the name of its latest answer or event. Trouble in any other space doesn't count against the server. It causes a small read beside that name, as a slow listing does, and that read counts.
 A server that really is cut off is therefore left up to a second later, by the rules' times, and only by a client whose waiting calls are all in other spaces. A client of one space behaves as before.
 
+The trial was repeated once with TypeScript clients, on a busy machine. Two without the fix moved 7 and 8 times, and their slowest put took 234 ms. Two with it, in the same run, never moved, and their slowest took 30.
+
 **What remains.** A client whose last success was in the space that went dark has nothing to compare with. It tries two other servers, and then one in 30 s, until another space answers it. So does one whose token may not read beside that name.
 
 **A wrong first try.** The probe's answer became the name last served, so each probe's name was a byte longer. The scripted server noticed.
