@@ -94,7 +94,8 @@ And a listing waited for every place with a live proposal, so it timed out after
 ## What a tester found
 
 The outside check ran its whole load in such a space, with [three banks](../test/storm/README.md). Two of its first five seeds showed [watchers that stopped for good](bugs/sequenced-watch-stuck-after-reset.md).
-After that fix, seeds 4 to 11 held, and so did three with a home and `--survive region`: about 12,000 acknowledged transfers, and 1,500 of unknown outcome. None was torn, lost or repeated.
+After that fix, seeds 4 to 15 held, the last four with five copies. So did three with a home and `--survive region`. Of 18,127 acknowledged transfers, and 2,246 of unknown outcome, none was torn, lost or repeated.
+Four recoveries under load, each from a lone survivor that was in step, left all of their 20 places whole.
 
 A build whose default space has transactions put the existing tests of the three clients, Redis, HTTP and the command line through sequenced places. That needs only an overlay of `Catalogue.Table`.
 
