@@ -86,15 +86,39 @@ A relay whose requests have lately had to queue now refuses followers, which the
 | chains | 578 to 639, in four runs | 1,188 to 2,179 |
 | **chains, with followers refused** | 320, 375, 381 | 1,004 to 1,237 |
 
-No call failed. The sign of overload is a wait of a whole round trip, so an earlier one might win more. It wasn't tried.
+No call failed. The sign of overload is a wait of a whole round trip. Earlier signs are tried below.
 
 Before that rule, we also overloaded the cores with the hot object above, 20 servers and 5,000 other calls a second. Without chains, four runs had a p99 of 0.43 to 1.1 s, and no failure.
-With chains, four had 0.55 to 2.8 s, with 4 failed calls in one, and a fifth collapsed and failed 24,544. That was not measured again with the rule.
+With chains, four had 0.55 to 2.8 s, with 4 failed calls in one, and a fifth collapsed and failed 24,544.
+
+**That collapse doesn't need chains, and the rule doesn't prevent it.** The same run was repeated while other tests shared the cores. Calls failed in five runs of five with the rule, in the one run with `MaxChain = 1`, and in two of five at `fe4c0029`.
+In each collapse that we looked into, the generator had under one core against the twenty servers, and ran seconds late. Its clients then gave up their servers, and failed to dial others.
+So that run measures starved clients. Whether this build tips over sooner than the old one is still open.
+
+With the generator on three cores of its own, and nine servers on one, nothing collapsed and no call failed. Here 100 of 600 clients write the hot object. Each cell is one run of 12 s, and gives all calls' p50/p99 in ms.
+
+| a relay refuses followers | 4,000 hot writes and 1,500 other calls a second | 7,000 and 1,500 | 7,000 and 5,000 | puts of 350 headsets at 60 Hz |
+| --- | --- | --- | --- | --- |
+| (`fe4c0029`) | 173/412 | 117/272 | 823/2,359 | |
+| (`MaxChain = 1`) | 173/430 | | | 145/212 |
+| **while requests queue** | 338/1,016 | 228/680 | 1,073/2,966 | 213/506 |
+| also while its writes take over 300 ms on average | 195/594 | 246/1,286 | | |
+| also while events wait over 10 ms for its loop | 164/473 | 206/635 | | 254/668 |
+| also for 2 s after they have | | 167/627 | | 159/326 |
+| always | | 152/348 | | 153/295 |
+
+So chains make an overload's p99 1.3 to 2.5 times as long. The earlier signs won in one column and not in the next, and their cost to a healthy room wasn't measured, so none was taken.
+[A patch](chains-overload.patch) has them all.
 
 ## Tests
 
 `spec/chain.pml` and `spec/after.pml` are searched in full, and catch their twelve planted bugs. The simulator's `TestChains` passed 15,000 seeds.
 It catches ten of the fourteen bugs that are planted in the code within 200 seeds. One took thousands, and has a script instead. Three have a scene, since its seeds have no sequenced places.
+
+A tester who wrote none of this drove all three clients at frame rate, with puts, adds, conditions, deletes and rival owners whose locks were deleted. Calls were cancelled and timed out, while servers and clients were frozen, and servers killed, restarted and drained.
+It checked each answer against its client's order, that no refused write was seen, that no get was older than an earlier event, and that every watch caught up with deletes and expiry.
+Eight runs of about a minute found nothing. They covered homes, sequenced places, values of up to 400 KB, and the TypeScript and C# clients of `c008a149`.
+The same check caught a relay that ignores `after`, and a copy that tells watchers without a quorum.
 
 ## What went wrong on the way
 

@@ -670,3 +670,16 @@ Reviewed from reading, by a tester who wrote none of it.
 | `loseRegions` | The old test has the same seeds, course and marks |
 | `falseRegion` keeps regions true for a bank that survives one | The rule that such a space's other objects already had. No earlier seed has such a bank |
 | The operator returns to a place that stayed stopped (`63cbbcb0`) | Right: a place is promised to go on only after `put-back`. It acts only if no member can read a proposal that has commits. It does give that place a wait of its own for progress |
+
+## Chains of writes, and watches of live rooms
+
+Reviewed from the diffs since `fe4c0029`, by a tester who wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| `unrenewedOwner` and `ownersLatePut` first answer the put with a failed condition | The behaviour changed: a put no longer waits for a periodic renewal. It ends up behind the same unanswered renewal, under the same checks and limits |
+| The scripted server's hello allows chains only if a rule asks | As strict for the old rules, which see the clients that they did. They say nothing of clients that chain, and only the new rules do |
+| The simulator lets a void put's value have a second tag | Only chained puts can be void. A run fails if any client is given the void tag, before or after |
+| An overheard answer to an `Await` is checked as a read that began at time 0 | Looser for those answers, as the promise is: an event may be late. It must be above the watcher's version, and later reads must not be older. Other answers are checked as before |
+| Seven mutations quote new source | By reading, each still breaks the same rule. The reviewer did not finish running them |
+| `call`, `attemptEnded`, `requireSimFails` and `relayDownlink` are split out; the churn's player takes a space; a hand-made `Ownership` has a new channel | As strict: the same dice, arguments and rates |

@@ -12,6 +12,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/core/update"
 	"github.com/theseus-mem/theseus/internal/lab/history"
 )
 
@@ -198,6 +200,50 @@ func TestALateFirstPutStaysBeforeItsFollower(t *testing.T) {
 			if read := want(register.OK, "a read", node.Request{Op: node.Read}); read.Version.Tag != last.Version.Tag {
 				s.failf("the object is at %v, and the last put made %v", read.Version.Tag, last.Version.Tag)
 			}
+		})
+	}
+}
+
+// An overloaded relay refuses a follower's first attempt, and nothing else, until the overload is over.
+func TestAnOverloadedRelayRefusesFollowers(t *testing.T) {
+	for _, op := range []node.Op{node.Write, node.Update} {
+		play(t, func(s scene) {
+			p, seq := s.listener(1), uint64(0)
+			want := func(status register.Status, what string, req node.Request) node.Request {
+				var reply *node.Reply
+				p.run(func() { p.do(req, func(r node.Reply) { reply = &r }) })
+				if s.awaitDone(callLimit, what, func() bool { return reply != nil }); reply.Status != status {
+					s.failf("with op %d, %s ends as %s", op, what, statusNames[reply.Status])
+				}
+				return req
+			}
+			following := func(before node.Request) node.Request {
+				seq++
+				a := register.Attempt{ID: tags.NewWriteID(1, seq), Born: p.Time(), Until: p.Time() + 1e6}
+				req := node.Request{Op: op, Name: "n", Attempt: a, Timeout: 5 * time.Second}
+				link := node.Link{ID: a.ID, After: before.Attempt.ID, AfterBorn: before.Attempt.Born}
+				if op == node.Write {
+					req.Value, req.Link = counterValue(int64(seq)), link
+				} else {
+					id := register.Tag{Time: a.Born, Boot: a.ID.Boot, Seq: a.ID.Seq}
+					req.Update = &update.Update{ID: id, After: link.Predecessor(), Action: update.Add, Delta: 1}
+				}
+				return req
+			}
+			last := want(register.OK, "a first write", following(node.Request{}))
+			want(register.OK, "a follower before the overload", following(last))
+
+			p.busyUntil = s.now + 2*timing.Queued
+			last = want(register.OK, "a write that has to queue", following(node.Request{}))
+			want(register.Unavailable, "a follower in the overload", following(last))
+			retry := following(last)
+			retry.Attempt.From, retry.Attempt.Until = retry.Attempt.Until, retry.Attempt.Until+1e6
+			want(register.OK, "a follower's retry in the overload", retry)
+			want(register.OK, "a first write in the overload", following(node.Request{}))
+
+			s.runFor(timing.Recent)
+			last = want(register.OK, "a first write afterwards", following(node.Request{}))
+			want(register.OK, "a follower afterwards", following(last))
 		})
 	}
 }
