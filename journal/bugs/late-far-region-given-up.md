@@ -8,3 +8,4 @@ When such a region returns, it drops its copies and is sent the whole space agai
 Both the planner and the choice of stand-ins took "no far region on record" to mean "no copy outside the home". They now go by where the missing server was.
 
 It is waited for as long as any dark region is, 15 minutes, and not for ever. An operator who has lost the only other region moves the space to the same home to get its third copy back, and that leaves the same record.
+A server that joins during the cut has never seen the far one, and takes it for a dead neighbour. In one run it brought one far copy of six home. So the manual says to set the home again once there is a second region.

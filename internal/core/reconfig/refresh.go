@@ -83,11 +83,18 @@ func (lv *leaver) keptForItsRegion() bool {
 	return !slices.ContainsFunc(lv.refreshed, beside) && !lv.copy.InTwoRegions(lv.refreshed.Has)
 }
 
-// askForRefresh is repeated with the leaver's other question.
+// askForRefresh is repeated with the leaver's other question. While a member that has yet to
+// answer is down, the others are asked again too, since only that makes them offer the seat back.
 func (lv *leaver) askForRefresh() {
-	if lv.keptForItsRegion() {
-		lv.tellAll(slices.DeleteFunc(slices.Clone(lv.record.View.Current.Members), lv.refreshed.Has), &Refresh{})
+	if !lv.keptForItsRegion() {
+		return
 	}
+	members := lv.record.View.Current.Members
+	asked := slices.DeleteFunc(slices.Clone(members), lv.refreshed.Has)
+	if slices.ContainsFunc(asked, func(id quorum.ServerID) bool { return lv.host.Peer(id).Down }) {
+		asked = members
+	}
+	lv.tellAll(asked, &Refresh{})
 }
 
 func (lv *leaver) countRefreshed(from quorum.ServerID, m *Refreshed) {

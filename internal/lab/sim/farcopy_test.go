@@ -235,6 +235,11 @@ func TestAFarCopyStaysUntilItsSuccessorHasEveryWrite(t *testing.T) {
 }
 
 func TestALeaverIsTheFarCopyAgainIfNobodyElseCanBe(t *testing.T) {
+	t.Run("no member has been refreshed", func(t *testing.T) { loseSuccessor(t, false) })
+	t.Run("the home has been refreshed", func(t *testing.T) { loseSuccessor(t, true) })
+}
+
+func loseSuccessor(t *testing.T, homeRefreshed bool) {
 	playWithFarCopy(t, space.Region, 3, func(s farScene) {
 		home, far := s.members()
 		s.loses = is[*reconfig.Refresh]
@@ -246,6 +251,10 @@ func TestALeaverIsTheFarCopyAgainIfNobodyElseCanBe(t *testing.T) {
 			p.tell(members)
 		}
 		s.stepUntil(func() bool { return !s.chains[1].installed.Has(far.id) })
+		if homeRefreshed {
+			s.loses = func(k *packet) bool { return is[*reconfig.Refresh](k) && s.disks[k.to].region != "a" }
+			s.runFor(2 * time.Second)
+		}
 		for _, p := range others {
 			s.remove(p.machine, "dies")
 		}
