@@ -89,6 +89,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [timing](timing.md) | every duration in one place |
 | [checking-histories](checking-histories.md) | an exact check of a million operations |
 | [test-changes](test-changes.md) | every change to a fault test, and its review |
+| [given-up](given-up.md) | tests that had been loosened and promises that had been narrowed, and what became of each |
 | [ci](ci.md) | running the tests side by side |
 | [undoing-fixes](undoing-fixes.md) | whether a fix's test fails without the fix |
 | [measuring](measuring.md) | the load generator |

@@ -683,3 +683,27 @@ Reviewed from the diffs since `fe4c0029`, by a tester who wrote none of them.
 | An overheard answer to an `Await` is checked as a read that began at time 0 | Looser for those answers, as the promise is: an event may be late. It must be above the watcher's version, and later reads must not be older. Other answers are checked as before |
 | Seven mutations quote new source | By reading, each still breaks the same rule. The reviewer did not finish running them |
 | `call`, `attemptEnded`, `requireSimFails` and `relayDownlink` are split out; the churn's player takes a space; a hand-made `Ownership` has a new channel | As strict: the same dice, arguments and rates |
+
+## The plaza's home, dark homes, and new tests that changed after they were written
+
+Reviewed from the diffs since `fe4c0029`, by a reader who wrote none of them and ran none.
+
+| change | verdict |
+| --- | --- |
+| `363fe3da`: the pages' tests count 2,049 shards, and take the ball with the mouse | As strict: the same faults, waits and assertions. **Their faults now strike a space with a home.** `churn.test.js`, `routing.test.js` and the conformance suite still strike that client in the default space |
+| `805ff639`, `d25194c4`: two expected failures become ordinary checks | Stricter, with the same limits |
+| `be69f2a8`, `4a976c7a`, `4d9e4233`, `b1a97f36`: three planted bugs and a mutation quote new source | The same bugs. `agrees != nil` is always true, and only keeps a variable in use |
+| `24029dab`: the storm gains banks | Only additions, which no old plan reaches |
+| `claims.pml` gains an operator's word and clocks that were seen fast | The rules follow the code. No old assertion, search or planted bug is gone |
+| The client may import `core/space`; the test of metrics first makes a space with a home | The first is a narrow exception, and the rest of the core stays banned. The second still requires every metric that is named |
+
+These tests are newer than `fe4c0029`, so each is compared with its own first form.
+
+| change | verdict |
+| --- | --- |
+| `bc214f29`: the long form of `TestNoTransactionIsTornLostOrRepeated` has two rounds of faults, where it had six | **Looser:** it no longer strikes region c. The commit also gave the test its cost in CI, and records no failure. The checks and the short form are the same |
+| `52ef5715`: two planted bugs of watchers are removed, as 500 seeds missed them | **Looser.** A unit test and `feed.pml` have both rules, but the bugs are not among `rareBugs`, so nothing shows that the unit test can fail |
+| `aa619449`, `b2e6dc0d`: four planted bugs are left to scenes | Each must still be caught. The torn recovery is now caught by any failure of its scenes, where it needed one message, which is **slightly looser** |
+| `721fa4d0`: `TestASpaceOutlivesEveryCopyOfTheCatalogue` uses a space with a home | Another scene: one of the catalogue's three members lives until the recovery. All survivors now reboot, and each read must have the last write |
+| `721fa4d0`: the catalogue's search with no bug needs `-full`; a scene's space has two shards | CI runs that search. The scene still requires the leaver to have a seat |
+| `117e95cf`, `96419775`: followed puts are retried; a scene reports through its test | The first follows the protocol, and now requires exact versions. The second has the same conditions |
