@@ -707,3 +707,4 @@ These tests are newer than `fe4c0029`, so each is compared with its own first fo
 | `721fa4d0`: `TestASpaceOutlivesEveryCopyOfTheCatalogue` uses a space with a home | Another scene: one of the catalogue's three members lives until the recovery. All survivors now reboot, and each read must have the last write |
 | `721fa4d0`: the catalogue's search with no bug needs `-full`; a scene's space has two shards | CI runs that search. The scene still requires the leaver to have a seat |
 | `117e95cf`, `96419775`: followed puts are retried; a scene reports through its test | The first follows the protocol, and now requires exact versions. The second has the same conditions |
+| `c980c2f4`: the scene of a far leaver gains a second case | Stricter. The first case is the old scene, unchanged |
