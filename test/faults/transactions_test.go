@@ -221,7 +221,7 @@ func TestNoTransactionIsTornLostOrRepeated(t *testing.T) {
 			c := start(t, cluster.Options{Servers: copies, Replicas: copies, Shards: 2, RTT: sized(nearRegions, cluster.ThreeRegions)})
 			c.createBank()
 			b, backup := startBank(c), filepath.Join(t.TempDir(), "backup")
-			for _, region := range sized([]string{"b"}, []string{"b", "a"}) { // the sequencer is usually in b
+			for _, region := range sized([]string{"b"}, []string{"b", "a", "c", "b", "b", "a"}) { // the sequencer is usually in b
 				for _, strike := range []func(*cluster.Server){
 					func(s *cluster.Server) { s.Kill(); b.awaitProgress(); c.boot(s) },
 					func(s *cluster.Server) { s.Pause(); b.awaitProgress(); s.Resume() },
