@@ -155,7 +155,7 @@ paths:
       summary: Read or watch every object under a prefix
       description: |
         Each value, and the absence of each other name, is what a read during the request could have returned.
-        Together they are no snapshot. More than 10,000 objects or 32 MiB is invalid.
+        Together they are a snapshot only in a space with transactions. More than 10,000 objects or 32 MiB is invalid.
 
         With `Accept: text/event-stream`, the answer is an event named `state`. Events named `changes` follow, in the
         same form, with the objects that were created, changed or deleted. Each object only goes forward, and may skip

@@ -11,6 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/tags"
@@ -178,6 +179,28 @@ func TestANewSequencerReadsAgainAfterAProposalThatItHadNotSeen(t *testing.T) {
 		s.runFor(2 * time.Second)
 		s.loses = nil
 		s.awaitDone(callLimit, late, func() bool { return late.succeeded })
+	})
+}
+
+// The others accept each proposal, but never learn that it is chosen, and nothing repairs their copies.
+func TestCommitsThatOnlyTheirSequencerStoredOutliveIt(t *testing.T) {
+	m := plain
+	m.Replicas, m.Servers = 5, 5
+	playBank(t, m, func(s scene, o *place) {
+		sequencer := s.machines[0].proc
+		s.trade(sequencer, o, appendEntry)
+		s.loses = func(k *packet) bool {
+			_, repairs := k.Body.(reconfig.Message)
+			return repairs || k.to != sequencer.id && loseVotesTo(s.listener(k.to).machine, update.Accepted)(k)
+		}
+		s.trade(sequencer, o, transfer)
+		for range 3 {
+			s.trade(sequencer, o, appendEntry)
+			s.runFor(700 * ms)
+		}
+		s.trade(sequencer, o, appendEntry)
+		s.loses = func(k *packet) bool { return k.from == sequencer || k.to == sequencer.id }
+		s.trade(s.machines[1].proc, o, auditWhole)
 	})
 }
 

@@ -243,6 +243,10 @@ var bugs = []bug{
 // rareBugs need so many coincidences that seeds within the budget miss them.
 // The scripts in the tests of packages register, update and reconfig must catch them instead.
 var rareBugs = []bug{
+	{"watchers count a member that spoke in another view", "feed/agree.go",
+		" || epoch != f.reg.View().Epoch()", ""},
+	{"watchers are given what only the old members hold", "feed/agree.go",
+		"c.votes.Carry(f.reg.View())", "c.votes.Carry(quorum.View{Current: f.reg.View().Current})"},
 	{"a put without a tag doesn't pass on its bound", "register/chain.go",
 		"Tag.Time+1, a.notBefore,", "Tag.Time+1,"},
 	{"a collected tombstone overwrites a retry", "register/inquiry.go",

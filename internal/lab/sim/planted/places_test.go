@@ -15,7 +15,6 @@ var placeBugs = []bug{
 	{"a member overlooks the commits that it has missed", "update/place.go", "!p.known || p.revision < t.base", "!p.known"},
 	{"a snapshot goes on after its member has missed commits", "update/place.go", "nil, 0\n\t\to.restartSnapshots()", "nil, 0"},
 	{"a member stores a proposal that it has only accepted", "update/acceptor.go", "o.noteProposal(proposal.Tag, accepted.version)", "o.store(accepted)"},
-	{"a commit leaves the proposal before a quorum holds it", "update/ledger.go", "if !view.Quorum(holds) ||", "if view.Joint() && false || !holds(s.self) ||"},
 	{"a sequencer reads only its own copy", "update/cache.go", "s.reg.ReadNow(name, register.HeadStart{TagWillDo: true}, req", "s.reg.Propagate(name, s.reg.Held(name), req"},
 	{"a transaction's outcome is not recorded", "update/steps.go", "s.outcomes.record(out)", ""},
 	{"a transaction is answered before it is chosen", "update/place.go", " && !chosen.Less(m.Ballot)", ""},
@@ -46,6 +45,7 @@ func TestBugsOfSequencedPlacesAreCaught(t *testing.T) {
 
 // placeSceneBugs are too rare for the seeds, and must be caught by the simulator's scenes.
 var placeSceneBugs = []bug{
+	{"a commit leaves the proposal before a quorum holds it", "update/ledger.go", "if !view.Quorum(holds) ||", "if view.Joint() && false || !holds(s.self) ||"},
 	{"a commit leaves the proposal before every member that is up holds it", "update/ledger.go", "patient && !s.allThatAreUp(holds)", "patient && false"},
 	{"a sequencer trusts reads from before the proposal that it adopts", "update/ledger.go", "l.forgetReads()", ""},
 	{"a commit leaves the proposal before two regions hold it", "update/ledger.go", " || s.reg.SurvivesRegion() && !s.reg.InTwoRegions(holds)", ""},
@@ -57,7 +57,7 @@ func TestRareBugsOfSequencedPlacesAreCaught(t *testing.T) {
 			if b.apply(t); !*full {
 				t.Skip("needs -full")
 			}
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "ARecoveryFindsWhole|ANewSequencerReadsAgainAfter|TransactionIsLostWithARegion").CombinedOutput()
+			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "ARecoveryFindsWhole|ANewSequencerReadsAgainAfter|TransactionIsLostWithARegion|OnlyTheirSequencerStored").CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Fatalf("not caught: %s", out)
 			}

@@ -117,7 +117,7 @@ func TestRareBugsAreCaughtByScripts(t *testing.T) {
 	for _, b := range rareBugs {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), filepath.Join(core, "register"), filepath.Join(core, "update"), filepath.Join(core, "reconfig"), filepath.Join(core, "rescue")).CombinedOutput()
+			out, _ := command("go", "test", "-vet=off", b.overlay(t), filepath.Join(core, "register"), filepath.Join(core, "update"), filepath.Join(core, "reconfig"), filepath.Join(core, "rescue"), filepath.Join(core, "feed")).CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Fatalf("not caught: %s", out)
 			}
