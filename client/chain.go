@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
@@ -49,13 +50,14 @@ type chain struct {
 
 // flight is one request of a chain. The order's mutex guards it. A nil flight is a request that is in no chain.
 type flight struct {
-	order *order
-	queue *queue
-	bytes int
-	after *pb.Retry     // the first attempt at its predecessor, until it has landed. Only its sender uses this
-	next  *flight       // a put's follower, once the chain is broken. Likewise
-	turn  chan struct{} // of a follower: closed when it is the first
-	ended chan struct{} // of a follower: closed when it has its result
+	order    *order
+	queue    *queue
+	bytes    int
+	deadline time.Time
+	after    *pb.Retry     // the first attempt at its predecessor, until it has landed. Only its sender uses this
+	next     *flight       // a put's follower, once the chain is broken. Likewise
+	turn     chan struct{} // of a follower: closed when it is the first
+	ended    chan struct{} // of a follower: closed when it has its result
 
 	first    *pb.Retry // its own first attempt, once that has been sent
 	maxChain int       // at that attempt's server
@@ -90,6 +92,24 @@ func (o *order) addFlight(q *queue, kind chainKind, bytes int) *flight {
 	}
 	q.flights = append(q.flights, f)
 	return f
+}
+
+// outlast keeps the newest request going while an earlier put may need to know its fate, even if its own calls have ended.
+func (f *flight) outlast(deadline time.Time, m *merger) {
+	q := f.queue
+	if f.deadline = deadline; len(q.flights) == 1 || q.kind != (chainKind{op: api.Put}) {
+		return
+	}
+	if before := q.flights[len(q.flights)-2]; before.deadline.After(deadline) {
+		f.deadline, m.deadline = before.deadline, before.deadline
+	}
+	end := m.end
+	m.end = func() {
+		go func() {
+			<-f.turn
+			end()
+		}()
+	}
 }
 
 // extend sends the group at the front of the queue, if that may follow the requests under way.

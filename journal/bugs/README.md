@@ -293,6 +293,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A put that was given up made the one before it unknown](given-up-follower-fails-put.md) | CI |
 | fixed | [In a space with transactions, a put of the largest value was refused as too large](late-large-put-refused.md) | a tester |
 | fixed | [In a space with transactions, watchers of a place heard of an expiry behind all the others](sequenced-expiry-late-for-watchers.md) | a tester |
 | fixed | [`put-back` didn't say why it had changed nothing](put-back-says-not-found.md) | a tester of rescue |

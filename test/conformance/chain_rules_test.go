@@ -160,11 +160,27 @@ func refusedFollowersWait(s scene) {
 	}
 }
 
+func followerThatIsGivenUpFailsNoPut(s scene) {
+	calls, sent := s.chain(pb.Op_OP_PUT, "put", ball, value("1"), value("2"))
+	s.do("cancel", "id="+calls[1].id)
+	calls[1].want("unknown")
+	sent[0].reply(unavailable())
+	s.nothingElse()
+	sent[1].reply(unavailable())
+	s.nextPut("1").reply(applied(1))
+	calls[0].want("ok", "version=01")
+	s.nothingElse()
+}
+
 func unknownFollowerEndsAPut(s scene) {
 	calls, sent := s.chain(pb.Op_OP_PUT, "put", ball, value("1"), value("2"))
 	s.do("cancel", "id="+calls[1].id)
 	calls[1].want("unknown")
 	sent[0].reply(unavailable())
+	sent[1].reply(inDoubt())
+	retry := s.first.next(pb.Op_OP_PUT)
+	s.wantRetry(sent[1], retry, false)
+	retry.reply(&pb.Response{Code: pb.Code_CODE_INVALID})
 	calls[0].want("unknown")
 	s.send("add", ball, "delta=1")
 	again := s.first.next(pb.Op_OP_PUT)

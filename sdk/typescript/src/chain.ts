@@ -15,6 +15,8 @@ export class Chain {
   readonly flights: Flight[] = [];
   /** An attempt has failed, so nothing more follows. */
   broken = false;
+  /** The latest deadline of any of its calls. */
+  until = 0;
   /** Rings when a request gets its result or the turn. */
   readonly changed = new Bell();
 
@@ -30,8 +32,10 @@ export class Chain {
     return !this.broken && flights.length < flights[flights.length - 1].maxChain && flights.reduce((sum, f) => sum + f.bytes, bytes) <= MAX_CHAIN_BYTES;
   }
 
-  add(bytes: number): Flight {
+  /** `leftMs` is how long the request's calls will wait. */
+  add(bytes: number, leftMs: number): Flight {
     const flight = new Flight(this, bytes, this.flights[this.flights.length - 1]?.first);
+    this.until = Math.max(this.until, performance.now() + leftMs);
     this.flights.push(flight);
     return flight;
   }
@@ -61,6 +65,17 @@ export class Flight {
 
   get follows(): boolean {
     return !!this.after;
+  }
+
+  /** For how many milliseconds an earlier put may need to know this request's fate, even if its own calls have ended. */
+  get neededMs(): number {
+    const { chain } = this;
+    return chain.kind === "overwrite" && chain.flights.indexOf(this) > 0 ? Math.max(0, chain.until - performance.now()) : 0;
+  }
+
+  async whenNotNeeded(then: () => void): Promise<void> {
+    while (this.neededMs > 0) await this.chain.changed.wait();
+    then();
   }
 
   /** Completes an attempt. No times of a follower are earlier than its predecessor's. */

@@ -1,3 +1,4 @@
+import type { Flight } from "./chain.js";
 import { UnavailableError } from "./errors.js";
 
 /** The end of a shared request that must be made anew. */
@@ -15,12 +16,20 @@ export class SharedRequest {
   /** Aborts when no write waits any more. */
   readonly signal = this.life.signal;
 
-  constructor(private writes: number) {}
+  constructor(
+    private writes: number,
+    private readonly flight?: Flight,
+  ) {}
 
   /** Is for a write that gives up. */
   leave(): void {
     this.outdated = true;
-    if (--this.writes === 0) this.life.abort();
+    if (--this.writes === 0) this.end();
+  }
+
+  private end(): void {
+    if (this.flight) void this.flight.whenNotNeeded(() => this.life.abort());
+    else this.life.abort();
   }
 
   /** Throws unless an attempt may be made. */

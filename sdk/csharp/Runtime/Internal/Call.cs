@@ -159,8 +159,14 @@ namespace Theseus.Internal
         public bool Leave()
         {
             Outdated = true;
-            if (--writes == 0) Deadline = 0;
+            if (--writes == 0) EndIfNotNeeded();
             return Sent;
+        }
+
+        /// <summary>Until a put has the turn, an earlier one may need to know its fate.</summary>
+        public void EndIfNotNeeded()
+        {
+            if (writes == 0 && (Asked.IsUpdate || Flight == null || Flight.Group.Count == 0)) Deadline = 0;
         }
 
         public override void Complete(State state, Exception error) { }

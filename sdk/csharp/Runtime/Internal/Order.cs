@@ -235,6 +235,7 @@ namespace Theseus.Internal
             TakeGroup(line, count, flight.Group);
             var sender = flight.Sender = mergedWrites.Take().For(line, flight.Group);
             sender.Flight = flight;
+            if (!sender.Asked.IsUpdate) sender.Deadline = Math.Max(sender.Deadline, tail.Sender.Deadline);
             flight.After = tail.First;
             flight.MadeAtTurn = line.Made;
             if (sender.Asked.IsAdd) tail.Readers = sightings.Repin(sender.Name);
@@ -250,6 +251,7 @@ namespace Theseus.Internal
             follower.Group.Clear();
             turns[follower.Sender.Name] = line.Head = follower.Sender;
             follower.Sender.Phase = Phase.HasTurn;
+            ((MergedWrite)follower.Sender).EndIfNotNeeded();
             follower.Sender.Land();
         }
 
