@@ -708,3 +708,15 @@ These tests are newer than `fe4c0029`, so each is compared with its own first fo
 | `721fa4d0`: the catalogue's search with no bug needs `-full`; a scene's space has two shards | CI runs that search. The scene still requires the leaver to have a seat |
 | `117e95cf`, `96419775`: followed puts are retried; a scene reports through its test | The first follows the protocol, and now requires exact versions. The second has the same conditions |
 | `c980c2f4`: the scene of a far leaver gains a second case | Stricter. The first case is the old scene, unchanged |
+
+## A follower that is given up, a bug that is left to a scene, and two restorations
+
+Reviewed from the diffs, by a reader who wrote none of them and ran none.
+
+| change | verdict |
+| --- | --- |
+| `ed947939`: in `unknownFollowerEndsAPut`, the cancelled follower is answered in doubt, and its retry is refused | As strict. A cancellation no longer ends the request, so the old scene demanded the bug. Every old check stays, and the retry is checked too. This rule and the new one only cancel: **neither lets a follower time out,** which is how the bug was seen |
+| `1931b33b`: "a commit leaves the proposal before a quorum holds it" moves from seeds to a scene | The same bug, and it must still be caught. **Looser about the seeds:** 5,000 missed it, and nothing now shows that random runs reach this loss. Like moves were rejected above, though seeds still caught those bugs. Any failure of four scenes counts as a catch |
+| `4d9e4233`: "a region outvotes a clock" becomes `agrees != nil` | As strict. That is always true, so the same condition is removed, and the bug builds again |
+| `1e9e5c35`: the long form of `TestNoTransactionIsTornLostOrRepeated` | **Restored:** the six rounds that `bc214f29` cut to two, in their old order |
+| `1931b33b`: the two planted bugs of watchers that `52ef5715` removed | **Restored,** among `rareBugs`, so unit tests must catch them, not seeds. One quotes `feed/agree.go`, where its check now is |
