@@ -150,3 +150,11 @@ Reading `test/outside` showed three more ways. It gave up its claim on the ports
 And its servers outlived a test that panicked or timed out. All three are closed, but we can't tell which caused the earlier failures.
 
 We did not find what once killed a frozen server there. Its servers now have process groups of their own, so a signal to the test's group can't reach them.
+
+## With spaces, homes, chains and transactions
+
+A run on an overloaded machine failed 16 of 440 jobs. It was worth it: it found [an add counted twice](bugs/chained-retry-across-upgrade.md), a rotation's check that missed a server, garbage in the C# client, a snippet that didn't run, and two planted bugs that were no longer caught.
+Five jobs seem to have failed for want of CPU. Four failed because we trimmed Go's build cache meanwhile: a file's age there doesn't say whether it is in use.
+
+A quiet run at `6cebe99e` took 24.5 minutes for 449 jobs, from a nearly empty cache. It failed two: [a put made unknown by its follower](bugs/given-up-follower-fails-put.md), and one of those planted bugs, which a scene now catches.
+The planted bugs take the last ten minutes, as each one builds the simulator again.

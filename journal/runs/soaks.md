@@ -181,3 +181,8 @@ These runs took only the seeds that run the cluster clock:
 
 In 2330023268 every clock is right and confirmed at the end. An idle server with no seat still holds the state of a rescue's merge (`rescue.eraState.merges`) after a minute. No answer is wrong.
 The seed fails the same check at `fe4c0029`, before these changes. The cause was not looked for.
+
+## With spaces, homes, chains and transactions
+
+At `4417ad07`, 30,000 seeds from 2400000000 gave no wrong answer, and two missed progress: in 2400016302 and 2400020239 no space could be made for a minute.
+Both have five copies and damage on four disks, like [`lost-proposal-slow-to-write-off`](../bugs/lost-proposal-slow-to-write-off.md). They were not traced further.
