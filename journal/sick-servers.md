@@ -48,7 +48,7 @@ No call failed in these runs, with either build. With 5% of its CPU, syncs of 20
 The p99 of all calls was 93 ms before the first event. It was back under 101 ms 20 s after each onset. Later windows of 5 s had 90 to 125 ms.
 
 At full size, on a shared machine, an early build failed no call and evicted the right servers. But p99 rose to 2.3 s while the first two lost their seats, and was calm only 30 s after the onset.
-Our guess is that the copying, once past its 15 s, counted as overdue and took all that the others had. An eviction's deadline now recedes. [On a quiet machine](../results/sick-servers.md) the worst 5 s of that half minute then had a p99 of 0.6 s. The machine changed too, so the guess is not proved.
+Our guess is that the copying, once past its 15 s, counted as overdue and took all that the others had. An eviction's deadline now recedes. [On a quiet machine](runs/sick-servers.md) the worst 5 s of that half minute then had a p99 of 0.6 s. The machine changed too, so the guess is not proved.
 An earlier run that was meant to test it shared its machine with CI. Its p99 was over 1 s before the first event, it never recovered, and we stopped it. Only the four sick servers had verdicts in it, but two asked to be evicted.
 So nobody now asks while its neighbours are 100 ms late.
 
@@ -70,7 +70,7 @@ So nobody now asks while its neighbours are 100 ms late.
 - A restart forgets the probation.
 - Probes cost bytes. By calculation, that is about 20 kB a second for a busy server with seven targets, half of that for an idle one, and 110 kB for a worried one.
 
-At full size, [slowing a whole region](../results/sick-servers.md#a-whole-region-is-slow) failed many calls, and with starved CPUs it cost that region's servers their seats in three runs of three. So the collapse below may not have been the test suite's doing.
+At full size, [slowing a whole region](runs/sick-servers.md#a-whole-region-is-slow) failed many calls, and with starved CPUs it cost that region's servers their seats in three runs of three. So the collapse below may not have been the test suite's doing.
 
 ## A tester's runs
 
@@ -95,7 +95,7 @@ Left as they are:
 
 ## Is a slow region worse than it was?
 
-[A whole region that is slow](../results/sick-servers.md#a-whole-region-is-slow) fails many calls. To see whether that is new, `98be7c48`, which judges nobody, and `648ee7d1` took turns on one quiet 32-core virtual machine.
+[A whole region that is slow](runs/sick-servers.md#a-whole-region-is-slow) fails many calls. To see whether that is new, `98be7c48`, which judges nobody, and `648ee7d1` took turns on one quiet 32-core virtual machine.
 The load was `sick.json`'s for 65 s, with each fault lasting 22 s, and a fifth of the histories checked. None had a violation.
 
 | three runs each | `98be7c48` | `648ee7d1` |
