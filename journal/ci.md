@@ -158,3 +158,5 @@ Five jobs seem to have failed for want of CPU. Four failed because we trimmed Go
 
 A quiet run at `6cebe99e` took 24.5 minutes for 449 jobs, from a nearly empty cache. It failed two: [a put made unknown by its follower](bugs/given-up-follower-fails-put.md), and one of those planted bugs, which a scene now catches.
 The planted bugs take the last ten minutes, as each one builds the simulator again.
+
+With both mended, all 449 passed at `e540b9b5` in 20 minutes 10 seconds, with a warm cache.
