@@ -16,6 +16,7 @@ type writeFlags struct {
 	opts              []client.WriteOption // what the rest ask for, once the command runs
 	version           string
 	ttl               time.Duration
+	keep              int64
 	ifAbsent, keepTTL bool
 }
 
@@ -43,6 +44,9 @@ func (w *writeFlags) parse(cmd *cobra.Command, _ []string) error {
 	}
 	if cmd.Flags().Changed("ttl") {
 		w.opts = append(w.opts, client.TTL(w.ttl))
+	}
+	if cmd.Flags().Changed("keep") {
+		w.opts = append(w.opts, client.Keep(w.keep))
 	}
 	if w.keepTTL {
 		w.opts = append(w.opts, client.KeepTTL())

@@ -3,6 +3,7 @@ package register
 import (
 	"slices"
 
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/siphash"
 )
@@ -89,7 +90,9 @@ func (x *index) Digest() Digest { return x.digest.sums }
 func (x *index) ClientsDigest() Digest {
 	d := x.digest
 	for name := range x.sorted.Under(InternalPrefix, "") {
-		d.replace(name, x.known.Get(name).latest, Tag{})
+		if !logs.IsRecord(name) {
+			d.replace(name, x.known.Get(name).latest, Tag{})
+		}
 	}
 	return d.sums
 }

@@ -33,6 +33,8 @@ type Frontend struct {
 	stopping atomic.Bool
 	running  sync.WaitGroup
 
+	multiGrace time.Duration // how long a connection that must end may take over its transaction
+
 	mu        sync.Mutex
 	listeners []net.Listener
 	conns     map[net.Conn]struct{}
@@ -41,7 +43,7 @@ type Frontend struct {
 // New returns a frontend.
 func New(backend api.Backend, hub *watch.Hub, gate *auth.Gate, log *slog.Logger) *Frontend {
 	return &Frontend{
-		backend: backend, hub: hub, gate: gate, log: log,
+		backend: backend, hub: hub, gate: gate, log: log, multiGrace: 2 * time.Second,
 		listings: make(chan struct{}, frontend.MaxSlowCalls), conns: make(map[net.Conn]struct{}),
 	}
 }

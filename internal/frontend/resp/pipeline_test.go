@@ -98,19 +98,27 @@ func TestDifferentKeysRunAtOnceAndAnswerInOrder(t *testing.T) {
 
 func TestTheWindowBoundsWhatIsUnderWay(t *testing.T) {
 	f := start(t)
-	var underWay atomic.Int64
+	var underWay, most atomic.Int64
 	f.server.Intercept(func(req api.Request, done func(api.Result)) {
-		if n := underWay.Add(1); n > windowKeys {
-			t.Errorf("%d requests are under way", n)
+		if n := underWay.Add(1); n > most.Load() {
+			t.Errorf("%d requests are under way, and only %d may be", n, most.Load())
 		}
 		time.AfterFunc(5*time.Millisecond, func() { underWay.Add(-1); f.Store.Do(req, done) })
 	})
-	ctx, p := t.Context(), f.goRedis(t, 2).Pipeline()
+	ctx, c := t.Context(), f.goRedis(t, 2)
+	p := c.Pipeline()
 	var keys []string
-	for i := range 5 * windowKeys {
+	for i := range 2 * commandKeys {
 		keys = append(keys, fmt.Sprint("key", i))
-		p.Get(ctx, keys[i])
+		if p.Get(ctx, keys[i]); i < windowKeys {
+			p.Set(ctx, keys[i], strings.Repeat("v", 2*windowReplyBytes/commandKeys), 0)
+		}
 	}
+	most.Store(commandKeys) // while there are no values
+	if err := c.MGet(ctx, keys...).Err(); err != nil {
+		t.Error(err)
+	}
+	most.Store(windowKeys)
 	p.MGet(ctx, keys...)
 	if _, err := p.Exec(ctx); err != redis.Nil {
 		t.Error(err)
