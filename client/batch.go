@@ -26,7 +26,6 @@ type batchRead struct {
 	ended     bool          // over is closed
 	lastHeld  chan struct{} // the gone of the latest call that waits for it
 
-	shows  *state // what its answer tells of the object
 	object Object
 	err    error
 	from   int // the follower whose answer that is, or 0
@@ -153,33 +152,12 @@ func (o *order) showAfterBatches(ctx context.Context, k *ticket, s state) bool {
 		switch r := c.read; {
 		case r.ended:
 		case c.number > r.from && s.absent:
-			r.object, r.err, r.from, r.shows = Object{}, ErrNotFound, c.number, new(s)
+			r.object, r.err, r.from = Object{}, ErrNotFound, c.number
 		case c.number > r.from:
 			r.object, r.err, r.from = s.Object.clone(), nil, c.number
-			r.shows = &state{Object: r.object, asked: s.asked, answered: s.answered}
 		}
 	}
 	return true
-}
-
-// found keeps the answer to a GetMany's own read, which is noted only as the GetMany returns.
-func (o *order) found(r *batchRead, s state) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if r.from == 0 {
-		r.shows = &s
-	}
-}
-
-// statesOf is what a GetMany would show now. It needs the mutex.
-func statesOf(reads []*batchRead) map[string]state {
-	states := make(map[string]state, len(reads))
-	for _, r := range reads {
-		if r.shows != nil {
-			states[r.name] = *r.shows
-		}
-	}
-	return states
 }
 
 // behindBatch is the error of a call that couldn't wait for a GetMany.

@@ -16,9 +16,9 @@ func TestAHastyFollowerIsSentWithTheDeadlineOfThePutBeforeIt(t *testing.T) {
 	hasty, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 
-	_, first := o.join(patient, put, new(ticket))
+	_, first := o.join(patient, put, new(ticket), nil)
 	first.sent(new(pb.Retry), &conn{maxChain: 2})
-	follower, _ := o.join(hasty, put, new(ticket))
+	follower, _ := o.join(hasty, put, new(ticket), nil)
 	if want, _ := patient.Deadline(); !follower.merger.deadline.Equal(want) {
 		t.Errorf("its request ends at %v, want %v", follower.merger.deadline, want)
 	}

@@ -18,8 +18,6 @@ type WriteOption struct {
 	ttl       time.Duration
 	hasTTL    bool
 	keepTTL   bool
-	keep      int64
-	hasKeep   bool
 }
 
 // IfVersion makes a write a compare-and-swap. The write is applied only if the
@@ -67,10 +65,6 @@ func applyOptions(req api.Request, opts []WriteOption) (api.Request, error) {
 			req.TTL, req.ExpiresBy = opt.ttl, opt.expiresBy
 		case opt.keepTTL:
 			req.KeepTTL = true
-		case opt.hasKeep && opt.keep <= 0:
-			return req, fmt.Errorf("%w: a log must keep at least one entry, not %d", ErrInvalid, opt.keep)
-		case opt.hasKeep:
-			req.Keep = opt.keep
 		}
 	}
 	return req, nil

@@ -15,7 +15,7 @@ type feed struct {
 	op     pb.Op
 	name   string
 	rate   uint32
-	view   *view             // restarts with each subscription; a log has none
+	view   *view             // restarts with each subscription
 	begin  func(*pb.Request) // is called before each subscription, and says what the watch has already
 
 	stream   *stream // nil between subscriptions
@@ -71,9 +71,7 @@ func (f *feed) try(ctx context.Context) (pushed, error) {
 		if err != nil {
 			return pushed{}, err
 		}
-		if f.view != nil {
-			f.view.restart()
-		}
+		f.view.restart()
 		f.begin(req)
 		f.stream = cn.subscribe(req)
 	}

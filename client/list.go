@@ -32,12 +32,10 @@ func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[string, erro
 		l := inner.newListing(prefix, "")
 		defer l.view.close()
 		l.mayHurry = true
-		for more, limit := true, firstPage; more; {
-			began, names := time.Now(), 0
-			if more, err = l.page(ctx, limit, func(name string) bool { names++; return yield(c.plain(name), nil) }); err != nil {
+		for more := true; more; {
+			if more, err = l.page(ctx, frontend.MaxPage, func(name string) bool { return yield(c.plain(name), nil) }); err != nil {
 				yield("", err)
 			}
-			limit = int(min(max(time.Duration(names)*pageTime/max(time.Since(began), 1), firstPage), maxPage))
 		}
 	}
 }
@@ -157,7 +155,7 @@ func (l *listing) ask(ctx context.Context, limit int) (names []string, err error
 		return nil, err
 	}
 	l.client.record.awaitHolds(ctx, l.view.name, true)
-	if l.view.awaitPins(ctx, nil) != nil {
+	if l.view.awaitPins(ctx, func(string) bool { return true }) != nil {
 		return nil, gaveUp(ctx, nil)
 	}
 	for _, name := range res.Names {
@@ -259,7 +257,7 @@ func (l *listing) takeDoubts(round int, took time.Duration) (doubts []doubt) {
 func (l *listing) read(ctx context.Context, doubts []doubt) error {
 	width := doubtsAtOnce
 	if slices.ContainsFunc(doubts, func(d doubt) bool { return len(d.known) == 0 }) {
-		width = readsAfterRefusal
+		width = narrow
 	}
 	for some := range slices.Chunk(doubts, width) {
 		errs := make([]error, len(some))

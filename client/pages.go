@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/frontend"
 )
 
 // A Client keeps so many listings between their pages, each for this long. Nothing says when a caller has left one.
@@ -24,8 +24,8 @@ type Page struct {
 	Cursor string
 }
 
-// ListPage is one step of List: up to limit names, or 1,000 if that is zero, and
-// never over 50,000. The first page has an empty cursor.
+// ListPage is one step of List: up to limit names, or 1,000 if that is zero or
+// more. The first page has an empty cursor.
 //
 // The pages make one listing, as List's do, if one Client takes each once, within ten minutes of the
 // last and beside at most 31 other such listings. Otherwise they may lack any name that was created meanwhile.
@@ -34,7 +34,9 @@ func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int)
 	if err != nil {
 		return Page{}, err
 	}
-	limit = api.PageLimit(limit)
+	if limit <= 0 || limit > frontend.MaxPage {
+		limit = frontend.MaxPage
+	}
 	l := c.parked.take(prefix, cursor)
 	resumed := l != nil
 	if !resumed {

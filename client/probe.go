@@ -19,7 +19,7 @@ func probeBeside(name string) *pb.Request {
 	return &pb.Request{Op: pb.Op_OP_GET, Name: []byte(name)}
 }
 
-// probe reads a name beside that of a page's request now and then. That shows whether the server has stalled, or the page is only slow.
+// probe reads a name under a listing's prefix now and then. That shows whether the server has stalled, or the page is only slow.
 func (cn *conn) probe(ctx context.Context, prefix string) {
 	for wait.Sleep(ctx, listProbe) {
 		cn.roundTrip(ctx, probeBeside(prefix), false)

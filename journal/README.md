@@ -11,8 +11,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 3. [retrying-writes](retrying-writes.md): how a write survives its coordinator, and still takes effect once.
 4. [stand-ins](stand-ins.md): why a dead server's vote is restored before its data.
 5. [event-loop](event-loop.md) and [log](log.md): the two changes that cut the cost of an operation.
-6. [simulator](simulator.md): how the protocol is tested.
-7. [bugs](bugs/README.md): each bug that lost data, gave a wrong answer or stopped progress, with its state. [The earliest](bugs/earlier.md) share one file.
+6. [simulator](simulator.md): how the protocol is tested. Then dip into the bugs: [the index](bugs/README.md) lists each recent one with its state, and [bugs](bugs/earlier.md) has the earlier ones.
 
 ## The present design
 
@@ -24,8 +23,6 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [protocol](protocol.md) | three corrections to the first plan ("the starting design"), found by working traces by hand |
 | [read-modify-write](read-modify-write.md) | compare-and-swap and add, by Paxos on each object |
 | [transactions](transactions.md) | one sequencer for each place: transactions, snapshots and an ordered feed |
-| [transactions everywhere](transactions-everywhere.md) | Redis's commands run against a draft; `WATCH` of an absent key; swaps by value; one strict JSON form |
-| [logs](logs.md) | hidden records with names of their own; the sequencer sweeps; followers have a position and no queue |
 | [expiry](expiry.md) | deleting 100,000 objects at one instant |
 | [clocks](clocks.md) | the cluster clock, and why only confirmed time deletes anything |
 | [clock claims](clock-claims.md) | how the time is found after an outage, and why lines and eras went |
@@ -46,7 +43,6 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [bootstrap](bootstrap.md) | an `init` that can be run again |
 | [spaces](spaces.md) | adding shards to a running cluster, and where their list is kept |
 | [recovery](recovery.md) | what `recover` must know before it acts |
-| [whole places](whole-places.md) | how a recovery proves that it serves no part of a transaction |
 
 | the server | |
 | --- | --- |
@@ -54,15 +50,10 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [copying-and-clients](copying-and-clients.md) | drains that paced themselves, and repair that filled a thin link |
 | [health](health.md) | one estimate of how soon each peer will answer |
 | [overload](overload.md) | when to refuse |
-| [two-loops](two-loops.md) | a second core for clients' connections, and what else a call's path costs |
-| [stalled-runs](stalled-runs.md) | telling a stalled machine from a slow server, and a starved client from a silent one |
 | [mesh](mesh.md) | links and gossip |
 | [sick-servers](sick-servers.md) | finding a server that is slow but alive, and replacing it |
-| [feeling-a-death](feeling-a-death.md) | what clients feel of a death or a drain, part by part |
-| [tail-of-churn](tail-of-churn.md) | which seconds make the p99 through churn, and a slow repair that did not come back |
 | [slow-regions](slow-regions.md) | a region whose every server is slow keeps its seats, and lends out its clients |
 | [spare-connections](spare-connections.md) | TCP's window, which made copying slow |
-| [separate-machines](separate-machines.md) | what only sixty machines could say about sick servers, homes and small values |
 | [fleet](fleet.md) | the storm of gossip that kept 600 servers from starting |
 | [restarting](restarting.md) | upgrades that move no data |
 | [stopped upgrades](stopped-upgrades.md) | why a release may refuse to run beside the one before |
@@ -70,14 +61,12 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [unauthenticated](unauthenticated.md) | a budget for callers with no token |
 | [full-servers](full-servers.md) | refusing growth before a disk or memory is full |
 | [backup](backup.md) | what a backup promises |
-| [slow-corners](slow-corners.md) | large pages for listings, a wider `GetMany`, quicker backups, and why a restore stays slow |
 | [assumptions](assumptions.md) | what Windows, Kubernetes, S3 and Redis libraries really do |
 
 | clients | |
 | --- | --- |
 | [client](client.md) | the Go client and the native frontend |
 | [clients](clients.md) | the C# client, and one conformance suite for all three |
-| [transactions-in-clients](transactions-in-clients.md) | a call on many names in queues of one name each, and appends that nobody awaits |
 | [typescript-client](typescript-client.md) | browsers and Node |
 | [order-of-calls](order-of-calls.md) | a queue for each object, and merged writes; ownership |
 | [chains](chains.md) | several puts, adds or owner's puts of one object under way |
@@ -85,13 +74,11 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [leaving-slow-servers](leaving-slow-servers.md) | when a client leaves a slow server by itself |
 | [routing](routing.md) | places, the shard map, and headsets that follow advice |
 | [live-rooms](live-rooms.md) | events without a read; rates, pacing, packing and resuming |
-| [trading](trading.md) | trades among rivals: starting from a watch, and claims for those that keep losing |
 | [small-rooms](small-rooms.md) | what a small watched put costs, and what could still be saved |
 | [watching](watching.md), [watching-places](watching-places.md) | watches as repeated reads; one watch for a whole place |
 | [naming-spaces](naming-spaces.md) | how tokens, clients, Redis, HTTP and backups name a space, and keep text from leaving one |
 | [redis](redis.md) | pipelines, commands that need the old value, and notifications |
 | [refusing](refusing.md) | what HTTP and Redis refuse, since they can't honour it |
-| [garbage](garbage.md) | reusing a call's structs; smaller indexes; copying a million objects |
 | [client-cost](client-cost.md) | attempts to make the Go client cheaper |
 | [dashboard](dashboard.md) | the page at `/` |
 
@@ -104,24 +91,10 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [test-changes](test-changes.md) | every change to a fault test, and its review |
 | [given-up](given-up.md) | tests that had been loosened and promises that had been narrowed, and what became of each |
 | [ci](ci.md) | running the tests side by side |
-| [unsteady-tests](unsteady-tests.md) | tests and seeds that have failed, and have no proven fix |
 | [undoing-fixes](undoing-fixes.md) | whether a fix's test fails without the fix |
 | [measuring](measuring.md) | the load generator |
 | [measuring-rooms](measuring-rooms.md) | how late a watcher sees each frame; reboots and evictions |
 | [comparing-with-etcd](comparing-with-etcd.md) | giving etcd a fair deal |
-
-## Options that lost
-
-Each was built and measured. Its patch applies to the code of its entry's time.
-
-| patch | what it tried | entry |
-| --- | --- | --- |
-| [chains-overload](chains-overload.patch) | ways to shorten an overload's tail while writes overlap | [chains](chains.md#in-an-overload) |
-| [far-first](far-first.patch) | offering a put to the far copy first | [far-copy](far-copy.md) |
-| [headroom](headroom.patch) | more room for the heap while a server copies | [garbage](garbage.md) |
-| [near-peers](near-peers.patch) | other amounts of batching within a region | [near-peers](near-peers.md) |
-| [small-rooms](small-rooms.patch) | savings in a small watched put | [small-rooms](small-rooms.md) |
-| [two-loops](two-loops.patch) | other ways to use a second core | [two-loops](two-loops.md) |
 
 ## Designs since replaced
 

@@ -76,7 +76,7 @@ We had guessed that members were waiting out a survivor's turn to invite. Traces
 | A stand-in lost the ballot to a drain. It refused the next invitation until its empty copy was retired, and its region had no other candidate | 1.5 s | It drops that copy at once, and a refused invitation is repeated after 0.5 s (`9c78637`) |
 | Nine servers made 1,800 handovers at once, and were short of CPU | about 0.6 s | Only the proposer announces the decision, and only a removed member is told of the installation. That is a third fewer messages (`0930563`) |
 
-The first and third were probably hidden in `417efe0`, which soon turned to a stand-in in another region. The time is now [1.9 to 2.5 s, against 2.2 to 2.8](runs/stand-ins.md#five-copies-against-417efe0).
+The first and third were probably hidden in `417efe0`, which soon turned to a stand-in in another region. The time is now [1.9 to 2.5 s, against 2.2 to 2.8](../results/stand-ins.md#five-copies-against-417efe0).
 
 ## Late drains of a whole region
 

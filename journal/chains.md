@@ -93,7 +93,7 @@ With chains, four had 0.55 to 2.8 s, with 4 failed calls in one, and a fifth col
 
 **That collapse doesn't need chains, and the rule doesn't prevent it.** The same run was repeated while other tests shared the cores. Calls failed in five runs of five with the rule, in the one run with `MaxChain = 1`, and in two of five at `fe4c0029`.
 In each collapse that we looked into, the generator had under one core against the twenty servers, and ran seconds late. Its clients then gave up their servers, and failed to dial others.
-So that run measures starved clients. [They no longer leave healthy servers](stalled-runs.md).
+So that run measures starved clients. Whether this build tips over sooner than the old one is still open.
 
 With the generator on three cores of its own, and nine servers on one, nothing collapsed and no call failed. Here 100 of 600 clients write the hot object. Each cell is one run of 12 s, and gives all calls' p50/p99 in ms.
 

@@ -160,10 +160,3 @@ A quiet run at `6cebe99e` took 24.5 minutes for 449 jobs, from a nearly empty ca
 The planted bugs take the last ten minutes, as each one builds the simulator again.
 
 With both mended, all 449 passed at `e540b9b5` in 20 minutes 10 seconds, with a warm cache.
-
-## A run that passed here, and then failed
-
-All 483 jobs passed at `8e3ab365`. The next run, of the same code on the same idle machine, failed six, and the change was refused.
-Two of them began within four seconds of each other, as the schedule reached its short jobs and the number running went from 15 to over 30. Of the 483, 313 had no measured cost, and counted as one core. Some use three.
-
-So the schedule now hands out 0.95 cores for each, not 1.15. No test's limits or load changed with that. It is slack, and no cure: the failures have causes of their own, which are in [bugs/](bugs).

@@ -36,19 +36,3 @@ So the CPU is the same, and on this busy host the gain in lateness is small: mos
 and the goroutines for calls about 1%. The rest is the kernel, TLS and the scheduler, as above.
 
 **A wrong start.** With 4 s of warm-up the generator ran hundreds of milliseconds late on half its cores, and the figures meant nothing. It is then still touching its heap for the first time, which is the likely cause.
-
-## Less garbage, and a warm heap
-
-A trace showed slow seconds that matched the generator's collections. A call still left 2.8 KB, and at 47,000 a second that fills the ballast in 16 s.
-The first 2 GB were also touched during the measured time, at about 3 ms for each MB in a virtual machine.
-
-The client now reuses its two messages and a map, and makes a context only for a read that has to queue. The generator's calls share a deadline if they begin within 5 ms, so a call has 4.995 to 5 s.
-It touches its heap and collects before the warm-up. Calls are timed and checked as before.
-
-| 16,000 calls a second from 6,000 clients, on six cores | before, one run | after, two runs |
-| --- | --- | --- |
-| bytes and allocations for a call | 2,780 and 25 | 1,160 and 12 |
-| cores | 1.57 | 1.53, 1.60 |
-
-So collections are under half as frequent, and **the CPU is the same.** The warm heap was not measured by itself. Whatever a benchmark gains from this is the generator's gain, and not the servers'.
-A call's channel is not pooled, since a channel that was made inside `testing/synctest` can't be used outside it.

@@ -47,7 +47,7 @@ Each row adds to the one above. The count leaves out the first 3 s, and the aim 
 | **routine work starts at 4 MB/s** | **2, 0, 0** | 164, 98, 121 | |
 
 **The constants were tuned on this one scene,** and its margin is thin. Two later runs missed the aim, with 10 and 4 slow seconds and a worst p99 of 264 and 178 ms. Other work was then using the same cores, at a load average over 100.
-The second was traced: the server's own timers were up to 51 ms late, and that lateness is taken off the delay, so it yielded late. Three runs on a machine of their own met the aim, with 0, 0 and 2 slow seconds, as did [later ones](../results/sick-servers.md#three-scenes-in-network-namespaces).
+The second was traced: the server's own timers were up to 51 ms late, and that lateness is taken off the delay, so it yielded late. [Three runs on a machine of their own](../results/sick-servers.md#repair-on-a-thin-link) met the aim.
 The unit tests try a model of links of 4, 12 and 120 MB/s.
 
 **Costs.** Repair on such a link takes longer: it gets from half to all of the link, where it had all. A server's first large copy takes about 2 s to reach a wide link's speed, and the server then remembers that.

@@ -24,7 +24,7 @@ For a value it merges the saved copies of every server that runs or has a seat, 
 
 The first draft asked only servers with seats. A scene showed that a space's founders have none, in the eyes of a member that hasn't heard of it.
 A silent server with no known seat may still be alone in knowing a space. So an entry's era now includes the catalogue's version, and a space that is made later wins, as after a recovery. `spec/catalogue.pml` doesn't model the mending.
-[One case was slow](bugs/lost-proposal-slow-to-write-off.md).
+[One case is slow](bugs/lost-proposal-slow-to-write-off.md).
 
 ## Founding in one region
 

@@ -115,7 +115,7 @@ So the server carries the 55,000 that were asked for. **Its limit is still about
 
 [The log's design](log.md#values-that-make-no-garbage) rejected counting references, and the core still counts none. Only `Result.Hold` shares a buffer, and a release that is missed makes only garbage. The simulator and a real server each catch a planted early reuse.
 
-We also thought of giving clients' sockets to several loops, with no helpers. That is simpler, but a server with little load would pay a wake-up for every answer. [A later design](two-loops.md) avoids that cost.
+We also thought of giving clients' sockets to several loops, with no helpers. That is simpler, but a server with little load would pay a wake-up for every answer. It was not built.
 
 ## When helpers start
 

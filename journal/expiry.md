@@ -34,7 +34,7 @@ Any other ballot is closed [when its object is idle](bugs/expiry-late-after-upda
 
 ## Measured
 
-[The runs](runs/updates.md#a-mass-expiry) have 100,000 objects on three servers. No call that was answered showed an overdue object. On a quiet machine watchers
+[The runs](../results/updates.md#a-mass-expiry) have 100,000 objects on three servers. No call that was answered showed an overdue object. On a quiet machine watchers
 heard within 0.93 s, which is little slack. The sweep of the whole mass takes about 2 s with one core for each server, and a listing of it waits that long.
 
 The sweeps of watched places end within about 0.3 s. What delays a watcher after that is its server's admission control: its reads queue with everyone else's, and a read
@@ -91,7 +91,7 @@ write that only a minority has seen to a new tag, and a reader must not have see
 A member that lags then objects to many objects. So an objection is now only a missing vote, and each object goes once any quorum has agreed to it.
 Spin searched that with a handover, and with two rival sequencers. A handover together with a rival was stopped after 12 minutes, without an error.
 
-The put's p99 is now a plain put's, and it takes about half of the CPU that it did ([runs](runs/expiry.md)). Sweeps stay as they were otherwise: locks and `EXPIRE` are still updates, and need their ballots closed.
+The put's p99 is now a plain put's, and it takes about half of the CPU that it did ([runs](../results/expiry.md)). Sweeps stay as they were otherwise: locks and `EXPIRE` are still updates, and need their ballots closed.
 
 **Watchers within a second, on any CPU,** was still missed then. A watched place could leave a large batch of tombstones to one index, and read none. That was built (`5b8e4a2`), showed no gain in
 seven runs, and was removed. Without the listing and the reads of the test, watchers on one core still heard after 1.0 to 2.4 s. The core is busy with the other 95,000 tombstones, which three processes each store.
@@ -113,7 +113,7 @@ Much of that time went on other work than the 5,000 watched objects. The index a
 | The window of 1,024 objects made five round trips of the watched ones | They have a wider window | 0.73 to 1.28, with a median of 0.89 |
 | | **all six** | **0.60 to 1.27, with a median of 0.83,** and once 2.85 |
 
-The gains of the last three rows are close to the noise. [The runs](runs/expiry.md#after-the-changes-for-watchers) have the counts. The second is now usually kept on one core, but with little slack: two runs of 18 missed it. On two cores watchers heard within 0.5 s.
+The gains of the last three rows are close to the noise. [The runs](../results/expiry.md#after-the-changes-for-watchers) have the counts. The second is now usually kept on one core, but with little slack: two runs of 18 missed it. On two cores watchers heard within 0.5 s.
 
 **Not built.** The server that holds a watch knows each object's time, and could tell the watcher by its own clock. But a renewal may just have been chosen, or a read at a slower clock may still return the value, and the watch would then have lied.
 In the runs that we traced, every member had the tombstones after about 0.35 s, and the rest goes on the index and on delivery. A sweeper that heard when a quorum had stored them could pass them on with no index. That needs a new message.

@@ -34,7 +34,7 @@ Not built: a cap on gossip's packets. It would slow the denials too, and turn ac
 **Memory that rose for an hour** was outside Go's heap, which points to the C allocator under Pebble's cache in a build with
 cgo. What we ship has no cgo. In that build, 228 replacements in ten minutes left resident memory at 84 to 96 MB with no trend, and heap profiles
 showed nothing that grew. Reading found one slow leak: after a restart, the ledger kept for ever the servers that had just gone.
-The whole hour, at 4726bf1, then held 144 to 145 MB from its tenth minute on ([figures](runs/large-fleets-and-churn.md)).
+The whole hour, at 4726bf1, then held 144 to 145 MB from its tenth minute on ([figures](../results/large-fleets-and-churn.md)).
 
 **Left as it is:** among 600, repair after a kill ends 2 s later than among 60, as memberlist's suspicion lasts 3 × log₁₀ N probes.
 Its only setting is that whole number, and at 2 it stops waiting for a second accuser. Taking a refused connection as proof of death

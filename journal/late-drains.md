@@ -61,7 +61,7 @@ In the four misses above, the leaver had stopped coordinating by 28 s.
 
 ## After the event loop
 
-On [a quarter fleet](runs/quarter-fleet.md#five-copies), three drains of eight still missed their notice. We sampled both ends of five more drains every 2 s.
+On [a quarter fleet](../results/quarter-fleet.md#five-copies), three drains of eight still missed their notice. We sampled both ends of five more drains every 2 s.
 
 **The limit is now the receiver's one writer.** In three of the drains it was 93 to 99% busy, at 150 to 230 MB/s. In the other two, on faster machines, it was under half busy.
 The scheduler allowed up to 400 MB/s, and the sender's queue was short. In a profile of a calm server, nearly half of the writer's time went on fresh pages for the page cache.

@@ -31,7 +31,7 @@ Six servers and the generator shared two cores of a busy machine, for 12 s, on t
 | poses in region c | 60 | 11.7 | 213 | 264 |
 | the ball in c | 60 | 3.9 | 404 | 1,098 |
 
-Trades and logs [came later](trading.md#how-a-trade-is-measured).
+Zones, homes, trades and logs are left out until the product has them, so a file that names them is refused.
 
 ## Reboots and evictions
 

@@ -122,7 +122,7 @@ Most refusals now come from the frontend's memory budget, so `theseus_refused_to
 
 ## While servers are replaced
 
-[The log](runs/surges.md#overload-while-servers-are-replaced) has every run.
+[The log](../results/surges.md#overload-while-servers-are-replaced) has every run.
 
 **A drain missed its notice.** The scheduler of background work ran 256 KB in each turn of the loop, whatever the deadline needed. An overloaded loop has few turns, so at 50 ms a turn that was 5 MB a second.
 A turn that is late now runs 256 KB for each 2 ms of its lateness (`336ff90`), if the rate allows. On a quarter fleet the slower drain went from over 30 s to under 20, and on one machine from 28 s to between 8 and 13.
@@ -146,3 +146,4 @@ Runs that served less also had more clients that moved, and a move repeats the c
   They probably come while capacity is measured, when 1,200 callers saturate the disk. They were not traced.
 - A path of over 600 ms is nearly a window long, so a gate opens slowly on it. In the model, going from idle to 10,000 a second at 620 ms
   refuses 23,000, where the old gate refused 5,000. Up to 500 ms it refuses none, where the old one refused up to 2,900.
+- A Go client whose process is starved of CPU may take healthy servers for silent. We infer that from the test's generator: once it yielded, unknown writes fell from 109,546 to 46.

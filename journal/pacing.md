@@ -1,6 +1,6 @@
 # Pacing copies
 
-[One scheduler](background.md) has since replaced `core/copyrate`. The deadlines are still those of this page, but for [a region of three](feeling-a-death.md#a-drain-in-a-region-of-three).
+[One scheduler](background.md) has since replaced `core/copyrate`. The deadlines are still those of this page.
 
 **The problem.** A drain moves 1.5 GB in 30 s through machines that are already sending 140 MB/s for clients. The first
 version copied at a fixed 100 MB/s, eight shards at a time. That was wrong both ways. With two servers a region, on machines

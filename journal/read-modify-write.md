@@ -101,7 +101,7 @@ One case is left. A tombstone GC within 10 s after a jump can date a whole shard
 
 ## Measured
 
-[The runs](runs/updates.md) were on a busy machine. An add's median is 90 / 90 / 130 ms, which is the arithmetic above plus 10.
+[The runs](../results/updates.md) were on a busy machine. An add's median is 90 / 90 / 130 ms, which is the arithmetic above plus 10.
 So the target of 70 / 70 / 110 at p99 is out of this design's reach, even in calm. With the scoreboard's events, p99 is about 400 / 450 / 550.
 
 The bottleneck of that tail is the change of view. In the second of a handover, the p99 of adds was 270 to 640 ms, and that of plain writes mostly under 110.
@@ -138,7 +138,7 @@ We traced the rest in the simulator, with the scoreboard's delays and an add eve
 | the stand-in for region a arrives | 409 / 370 / 373 | 246 / 206 / 201 | It got updates before it had heard of the sequencer, so it took over, and b took over again |
 | the sequencer dies | 616 / 651 / 713 | 522 / 587 / 713 | About 200 ms to suspect it, then a prepare and a proposal at 120 each. Region c pays another 120 for a read, and 120 for the way there and back |
 
-| attempt | p99 on [real servers](runs/updates.md#two-attempts-on-the-tail), when the sequencer is the one that dies |
+| attempt | p99 on [real servers](../results/updates.md#two-attempts-on-the-tail), when the sequencer is the one that dies |
 | --- | --- |
 | Before | 439 / 460 / 386 |
 | Votes count in the view in which they were cast, after the learner has moved on (`d8f3a0d`). `spec/update.pml` always allowed that | 368 / 417 / 437 |

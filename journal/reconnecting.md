@@ -16,7 +16,7 @@ That key lives long, so only TLS 1.3 may resume, which keeps forward secrecy. Se
 
 ## A crowd at busy servers
 
-**The problem.** Ten thousand new clients on a quarter fleet took 8.6 s, and 9,168 calls of connected clients failed. [The log](runs/surges.md) has every run below.
+**The problem.** Ten thousand new clients on a quarter fleet took 8.6 s, and 9,168 calls of connected clients failed. [The log](../results/surges.md) has every run below.
 
 **Half of it was the generator.** The new clients shared its process, so their handshakes made it late, and its connected clients took healthy servers for silent.
 Real headsets each have a processor. `bench load --phases connect` now plays the new clients on other machines. With the same servers, connected clients' worst p99 was 6 to 11 times calm

@@ -25,7 +25,7 @@ reserves room for its reply before it writes.
 
 ## Commands that need the old value
 
-`INCR`, `SET NX`, `EXPIRE`, `DEL` and [`SET IFEQ`](transactions-everywhere.md#a-swap) are each one update. `GETSET`, `APPEND` and the rest could have become updates too, at two round trips
+`INCR`, `SET NX`, `EXPIRE` and `DEL` are each one update. `GETSET`, `APPEND`, `SET IFEQ` and the rest could have become updates too, at two round trips
 rather than three (85 ms against 127). But each would be a new action in the peer protocol, and the record of outcomes would have to keep old values.
 They are a read and a conditional write instead. A failed condition returns the current version, so a retry needs no read. There is no backoff, as waiting
 would only make that version stale. Any other failure ends the command, so a write in doubt is never followed by a second.

@@ -159,7 +159,7 @@ at those a write is refused or left in doubt by design.
 A first form of the growth test only compared the last third of a run with the second. That can't see what multiplies, which is level at its cap by then, so no table may
 pass 4,000 items either. Tombstones did not pile up at 20 deletes a second: too few buckets differ between the copies at that rate.
 
-`test/churn` now makes the same comparison on real servers. It sees only what the metrics show, and [did not single out the vote log](runs/large-fleets-and-churn.md#six-minutes-of-fast-churn-with-a-verdict).
+`test/churn` now makes the same comparison on real servers. It sees only what the metrics show, and [did not single out the vote log](../results/large-fleets-and-churn.md#six-minutes-of-fast-churn-with-a-verdict).
 
 ## Not covered
 

@@ -5,7 +5,7 @@ everything: 9 to 19 s in all. With nine servers, two deaths three seconds apart 
 
 **The idea.** A configuration may be installed once a majority of it is filled, and after one death the survivors are that majority. So the
 newcomer needs no data, and a wrong verdict costs so little that the failure detector can be hasty.
-[The architecture page](../docs/architecture.md#when-a-server-dies) has the mechanism, and [the results](runs/stand-ins.md) have every run.
+[The architecture page](../docs/architecture.md#when-a-server-dies) has the mechanism, and [the results](../results/stand-ins.md) have every run.
 
 ## Choices
 

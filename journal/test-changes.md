@@ -720,127 +720,3 @@ Reviewed from the diffs, by a reader who wrote none of them and ran none.
 | `4d9e4233`: "a region outvotes a clock" becomes `agrees != nil` | As strict. That is always true, so the same condition is removed, and the bug builds again |
 | `1e9e5c35`: the long form of `TestNoTransactionIsTornLostOrRepeated` | **Restored:** the six rounds that `bc214f29` cut to two, in their old order |
 | `1931b33b`: the two planted bugs of watchers that `52ef5715` removed | **Restored,** among `rareBugs`, so unit tests must catch them, not seeds. One quotes `feed/agree.go`, where its check now is |
-
-## Logs
-
-Reviewed by a reader who wrote none of them. The failing seeds were replayed at `823d7fb8`. Each fix was switched on only once the storm had ended, so that the seed kept its course.
-
-| change | verdict |
-| --- | --- |
-| The old `Append` step is called `PutNext`; the simulator and the storm gain logs | As strict. Other seeds draw nothing new |
-| `606463f8`: the oracle judges a page by the state that its cursor names | **Stricter, and the old check was wrong.** It only adds a condition. Before, an empty page could match an earlier log of the same length, and the reader's next page, though right, was then judged against that log |
-| The storm's check of the order of appends leaves out `go-unordered` clients | Right: they promise no order, and every other check still covers their appends. The draft that failed was never committed, so only the result was read |
-| Seeds with logs copy at 2,000 bytes a second at least, not 200 | **Rejected, and undone.** It was a lighter workload, and the system was at fault. 17000002885 [fetched each value three times](bugs/comparisons-pile-up.md). 17000003297 and 17000008929 [paid for fetches that were dropped](bugs/unpaid-chunk-outlasts-pullers.md). All three pass at 200 with the fixes |
-
-The fourth seed, 17000008681, had nothing to do with the rate. The catalogue's proposal was lost, and can be written off only once a dead member has been replaced. A restart had made a survivor forget that member's region.
-An unknown region counts as dark, so nobody stood in, and the plan replaced the member at 65 s. **That is not fixed:** the same caution keeps a cluster that starts cold from voting out its slower servers.
-## Whole places
-
-Reviewed against `a7246072`, by a reader who wrote none of them.
-
-| change | verdict |
-| --- | --- |
-| `47fe5f99`: the check of a consent skips a merge's save | **The check was wrong, and both seeds were harmless.** Replayed at that commit, 7000100166 and 7000101497 each save a record that differs from the synced one only in its cutoff. The consent was an earlier process's, on an honest disk. **But the exception was too wide:** it compared only the members, after any shard's page, so the same consent in a later view could pass. The reviewer made it require the same view and shard. Nobody else has read that |
-| `TestARecoveryFromACopyThatIsCatchingUpTearsNothing` is no longer an open bug | Stricter, with the same steps and times. It no longer reaches a tear. `TestATornPlaceIsHeldBackUnlessPartsAreAccepted` does, and asserts that |
-| The seeds that lose a region accept parts of transactions | As strict: every restarted shard must still have each acknowledged write, and two checks are new. A seed in which no survivor knew the cluster now passes with nothing checked, where it panicked. The new check of holds excuses any seed with a second far disk |
-| `farcopy_test.go`, `transactions_recover_test.go` and the simulator's `recovery_test.go` passed the release flag for one commit | Restored |
-| `TestAFollowerIsToldOfARecovery` no longer passes that flag | Stricter |
-| `47fe5f99`: `TestUnconfirmedTimeJudgesNoUpdateThatWasUnderWay` gains a place | Stricter. Its first case is the old scene |
-
-## Transactions in every client, and reused objects
-
-Reviewed from the diffs since `a7246072`, by a reader who wrote none of them. Only the two planted bugs and the C# program below were run.
-
-| change | verdict |
-| --- | --- |
-| `c5a533e9`: before a space must be made within a minute, the simulator waited up to 20 for a dead member to be replaced | **Rejected, and undone.** It was a longer limit, given after a failure. Seed 2500378069 is the wait of 17000008681 above, and stays among the known issues |
-| The planted bug "an operation is remembered for ever" lost its map, and left ended operations open instead | **Looser, and restored.** That is caught as a tombstone that stays, so it no longer tested the check of memory. A pure leak is planted again, and that check catches it at seed 25. The other bug is kept too |
-| `ee9e93ea` (`standsInWithout`): a new stand-in may lack a version that its disk had before it had any seat | Right: the old check was wrong, as a stand-in may be empty. A quorum of the view must hold the version without it, so no vote is excused. The rule for counters was wider already |
-| `47fe5f99`, `82874aac`: a merge may save a consent again | Right, with the first reviewer's two further conditions. Only the same consent, in the same view and shard, that is already on a disk which hasn't gone back. It was checked when it was given |
-| `b86312c5`: the new check of gapless copies takes a saved version for no version | As strict. The name must then have been collected, and a saved version with a high tag no longer hides a gap |
-| Three expected failures become ordinary checks; `requireRecovered` is split up, and accepts parts | Stricter. Every lost shard is still checked, and a hold needs a cause. The old scene of a torn recovery no longer tears, and a new one requires that it does |
-| One transaction in four asks for a claim, one swap in three names a value, and some checks use `IfStillAbsent` | No dice are drawn, and no old check changes. **Those seeds take another course,** and have fewer swaps by version. The new condition may fail for no reason on a name with no record, as the conditions say |
-| `TestTheWindowBoundsWhatIsUnderWay` lets one `MGET` have 896 keys under way, not 128 | **Looser by design,** and only after a first window of small values. Pipelines and large values keep 128. Nothing tests small values that are followed by large ones |
-| The loop's tests also run on a guest loop; the test of a flood runs only on a lone one | As strict: the lone loop is the old case. No test floods a guest |
-| `watchBank` takes any call; `wholeBatchIsNeverTorn` gains a step; forged gossip has format 3 | Stricter, with the same patience. With format 2 the forgery would be dropped for its format, and not for its key |
-| The benchmark's calls share deadlines; its rooms' watchers share code | As strict. A call has up to 5 ms less, and never more |
-| The core may use SHA-256 and `maphash.Bytes`; the client may import `core/logs` | Narrow, and none does I/O |
-| Mutations and planted bugs quote moved source; test doubles gain methods and fields; a scene of claims shares its helper; the plaza has one more space and shard | The same bugs and assertions. Two groups of planted bugs may each be caught by one more scene |
-
-### The drivers that showed an object going backward
-
-Four seeds of `test/storm/headsets` failed, and then passed with changed drivers. The check itself is unchanged, and no older test uses the new options.
-
-**TypeScript's change is right.** The driver took a batch, slept through a pause, and printed it after later answers. The application had been given them in order.
-
-**So is C#'s,** though its cause had only been guessed. To test the guess, one client watched a counter and its place, while three loops made adds, commits, gets, snapshots, reads of the place and `TransactAsync`s.
-A second client kept adding. Every other callback took a millisecond. These are one run each, of 20 s on one core, with no faults:
-
-| where awaits go on | events | behind as the callback was started | behind as it ended | answers | behind |
-| --- | --- | --- | --- | --- | --- |
-| on the thread pool, as in the old driver | 2,934 | 0 | 34 | 3,545 | 30 |
-| on the callbacks' thread, as in Unity | 2,411 | 0 | 0 | 2,791 | 0 |
-| the same, with a `CallbackQueue` | 3,040 | 0 | 0 | 3,750 | 0 |
-
-So a game doesn't see it. **A program with no `SynchronizationContext` can,** as can Go's goroutines: a result is handed over in order, and another thread then runs first.
-The promise had not said that it is about the moment of handing over, and now does. To order such a program too, the client would have to run all its continuations on one thread, where one that blocked would stop the rest.
-
-## Copies with no record
-
-Both changes of `9407b011` were read by someone who didn't write them. `collectTombstones` now reaches the bank's space, which is stricter, and showed a bug.
-The scripted case "of unknown age" had required the merge that was the bug. It now requires it of a current member's disk, and a new test has the other side.
-
-## Since `9ce92ed0`
-
-Reviewed up to `33c89f64`, by a reader who wrote none of the changes, and who applied the first as its author had proposed it. Only the simulator was run. The rest was read.
-
-### A newcomer that lacks a version it had while warming
-
-**The check was wrong in seed 3001046268, and no write was at risk.** In the trace, s6 first has a seat in that shard at 11.77 s, and its disk last went back at 10.41 s. So it had acknowledged nothing there. All three old members have the version.
-Nothing relies on a warm-up: a joint view needs a majority of the old members, and the install needs a majority of the new ones to have filled from such a majority.
-
-`joinsWithout` no longer asks that the newcomer be a stand-in. It still asks that the lost disk had no seat, and that a quorum of each configuration has the version without it. So it excuses no vote.
-
-| planted bug | first caught, by the old check and the new | seeds of the first 400 that catch it now |
-| --- | --- | --- |
-| an old disk votes without catching up | 16 | 12 |
-| an old disk votes without pulling | 16 | 7 |
-| an old disk gives up on a member that is gone | 12 | 9 |
-| a disk is proven by its second start | 16 | 36 |
-
-Those builds also printed whenever the two checks differed. That was never, in the 1,600 runs. In 3001046268 it was only within the one joint view.
-
-### CI's schedule
-
-**A share of 0.95 is allowed.** No test's own limit, load, timing or seed changes. Tests meet less chance starvation, which none of them requires. It fixes none of the six failures.
-
-**Data in memory is allowed, but is weaker, and is no fix.** The four tests that failed assume that a majority of disks work, and no server may acknowledge a write while all stand still. That this was the cause is [inferred](bugs/ci-shared-disk-stalls.md), not measured.
-
-- No test was found to lose its premise, in a search of the tests for what depends on the disk. Power cuts shut down a real ext4, which still drops what wasn't synced. Slow syncs are injected, and full disks have mounts of their own. A kill never lost the page cache.
-- The short overload now runs in memory. It fails if nothing is refused, so it can't pass with no overload.
-- Most fault tests now seldom kill a server during a sync, or build up a queue behind one. Their reads never miss the cache, and don't use `RWF_NOWAIT`.
-- **Nothing replaces the chance stalls,** which found a real bug in that same run. A test that freezes every server's disk under load, and then checks answers, watches and recovery, is still owed.
-
-### Other tests
-
-| change | verdict |
-| --- | --- |
-| `TestEachSpaceHasNamesOfItsOwn` calls `Expire` once | Right, and stricter. Each call made an event, and each event a call. The expiry has the same limit, and the error is now checked |
-| The storm's operator accepts parts if a shard is held back | Right: the runbook asks for that, and the places must still pass every check. **Looser in one way:** a needless hold is now only counted |
-| `mayRedo`, in the new check of recoveries, also excuses a commit that was under way when the survivor stopped | Allowed. The recovery gives up all after that moment, the answer included, and the commit was then still open. But **the promise was narrowed after three seeds failed** |
-| The idle check has three messages; `checkShape` has its own name; helpers are shared in the storm, `setasidelate_test.go` and `allowance_test.go` | The same conditions |
-| `TestAGCTakesTheTagThatAMajorityCannotRead` and `TestWhichPlacesAreProvedWhole` gain cases | Stricter |
-| More tests are in `test/slow.txt` | Plain `./test.sh` checks less. CI doesn't read that file |
-| The benchmark's preloads and read-backs are wider | Every object is still visited. Only parts of over 100,000 objects change |
-
-### The product
-
-None of these changes a format on disk.
-
-| change | verdict |
-| --- | --- |
-| A checkpoint that doesn't fit is put off | No loss: only segments before the last finished checkpoint are freed. The reserve and the cleaner both leave more room than it asks for. While it waits, the tail's garbage stays, a missing copy of the checkpoint isn't mended, and an unreadable page stays in the tail. A start still makes one, room or not |
-| A recovery's proof looks at tombstones | It rejects all that it did before, and more. So it can only hold more shards back. No model has deletes |
-| A GC repeats a failed pull | At most three times, in the same era. The member still answers only once every pull has succeeded |
-| A claim's rest is bounded | It affects only whose turn it is |
-| A Redis subscription that can't begin ends its connection; padded numbers are decimal; `list` takes larger pages | No fault found |

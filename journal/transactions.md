@@ -44,7 +44,10 @@ A recovery needed no code to apply proposals: the first read finds the survivor'
 | **Trim once every member that is up holds the commit** | The state after some transaction, if it was in step, or has been down ever since it was |
 | The same, while the survivor is catching up object by object | **Possibly a torn state** (`-DRECOVER -DBEHIND`) |
 
-In the last case `recover` [holds the shard back](whole-places.md).
+The last row is [not solved](bugs/recovery-tears-transactions.md), and `recover` says so. It also covers an old copy merged with a stand-in's partial one. Two ways were worked out on paper and dropped:
+
+- A copy takes a place only as a whole. A stand-in would then have to fetch a whole log before it could vote, and every kind of pull would need staging.
+- The proposal has a digest of the place, so that a tear is at least detected. That needs the old version of each name written, so a blind put or an append would need a read.
 
 With `--survive region`, a commit leaves the proposal only once two regions hold it, and the answer waits until two regions have the proposal.
 
@@ -101,5 +104,8 @@ Listings missed nothing under 100 writers of new places, but took up to 5 s for 
 
 ## Not built
 
-- Chains of transactions, other than [appends](logs.md). An ordered client has one under way for each name.
+- The TypeScript and C# clients' calls, HTTP, Redis's `MULTI`, and the command line. `api.Commit`, `api.Snapshot` and `client/transactionorder.go` are the pattern.
+- A log's `Append` and `Follow`. The step exists, trims by count, and takes a time to live. A follower can read entries with `api.ReadPage`, and wait with `api.Replay`.
+- Chains of transactions. An ordered client has one under way for each name, so it appends to one log once a round trip.
+- [Turns among rivals](read-modify-write.md#turns-among-rivals). In a place, a far region can keep losing a contended condition. `Transact` backs off, and takes a new snapshot after each loss.
 - Proposals that leave out what a member is known to have.

@@ -10,7 +10,7 @@
  *
  * -DCOLLECT has no y, and collects x's tombstone.
  * -DRECOVER has no snapshots. It checks that any one member's objects and proposal are the state after some transaction.
- * That holds only for a member which is in step. -DBEHIND shows that one which copies single objects can be torn. gapless.pml tells the two apart.
+ * That holds only for a member which is in step. -DBEHIND shows a known limit: one that copies single objects can be torn.
  *
  * Planted bugs:
  *   NO_BARRIER   a snapshot doesn't wait for the proposals that a quorum has

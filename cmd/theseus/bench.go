@@ -94,7 +94,7 @@ func (l *localRun) do(cmd *cobra.Command, w *workload.Workload) error {
 	if err != nil {
 		return err
 	}
-	run, err := bench.Run(ctx, w, bench.Theseus{Cluster: processes, Routing: w.Routing, Spaces: w.Spaces()}, bench.Options{Sample: l.sample, Progress: cmd.OutOrStdout(), Disk: processes.Dir()})
+	run, err := bench.Run(ctx, w, bench.Theseus{Cluster: processes, Routing: w.Routing, Spaces: w.Spaces()}, bench.Options{Sample: l.sample, Progress: cmd.OutOrStdout()})
 	if ctx.Err() != nil {
 		return errors.Join(context.Cause(ctx), processes.Close())
 	}

@@ -16,7 +16,6 @@ type writeFlags struct {
 	opts              []client.WriteOption // what the rest ask for, once the command runs
 	version           string
 	ttl               time.Duration
-	keep              int64
 	ifAbsent, keepTTL bool
 }
 
@@ -44,9 +43,6 @@ func (w *writeFlags) parse(cmd *cobra.Command, _ []string) error {
 	}
 	if cmd.Flags().Changed("ttl") {
 		w.opts = append(w.opts, client.TTL(w.ttl))
-	}
-	if cmd.Flags().Changed("keep") {
-		w.opts = append(w.opts, client.Keep(w.keep))
 	}
 	if w.keepTTL {
 		w.opts = append(w.opts, client.KeepTTL())

@@ -42,7 +42,7 @@ func main() {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nRun '%s --help' to see the flags", err, cmd.CommandPath())
 	})
-	readAsTyped(root)
+	useLists(root)
 	root.SetArgs(allowNegativeDelta(os.Args[1:]))
 	if err := root.Execute(); err != nil {
 		if !errors.Is(err, errReported) {

@@ -23,17 +23,14 @@ func init() {
 
 Nothing changes, and the exit status is 7, if the object is no longer at VERSION or can be read again.
 So it never overwrites a later write. If the unreadable write had been acknowledged, it is undone.
-The exit status is 2 if no value is saved, as when the object was absent before. Write or delete it then.
-
-In a space with transactions, this undoes part of a transaction. If NAME is a place's tag,
-the place goes on without its last transactions, or with parts of them. Check its totals.`,
+The exit status is 2 if no value is saved, as when the object was absent before. Write or delete it then.`,
 		Args: operands(2, 2),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		name, err := url.PathUnescape(args[0])
 		if err != nil {
 			return fmt.Errorf("%w: the name must be percent-encoded, as 'theseus status' prints it: %w", client.ErrInvalid, err)
 		}
-		from, err := c.ForBackup().PutBack(ctx, name, args[1]) // it may be a log's record
+		from, err := c.PutBack(ctx, name, args[1])
 		if err != nil {
 			return err
 		}

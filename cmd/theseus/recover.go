@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,21 +20,16 @@ const salvageFor = 15 * time.Minute
 func init() {
 	r := remote{pinned: true}
 	var lost, spaces []string
-	var partial bool
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Restart shards whose majority is gone for good, accepting the loss",
 		Long: `Restart shards whose majority is gone for good, from whatever copies survive.
 
-Without --accept-data-loss, this explains what would be lost and changes nothing.
-
-A shard with transactions is restarted only if each of its places is proved whole. Any
-other is held back: it is named, it goes on refusing calls, and the exit status is 8.`,
+Without --accept-data-loss, this explains what would be lost and changes nothing.`,
 		Args: operands(0, 0),
 	}
 	cmd.Flags().StringSliceVar(&lost, "accept-data-loss", nil, "the `IDs` of the servers that will never come back")
 	cmd.Flags().StringSliceVar(&spaces, "spaces", nil, "recover only the spaces with these `NAMES`, as when another's home may be only cut off (default: all)")
-	cmd.Flags().BoolVar(&partial, partialFlag, false, "also restart the shards that were held back, though they may have parts of transactions")
 	r.verb(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		status, err := r.operator(c).Status(ctx)
 		if err != nil {
@@ -49,10 +45,12 @@ other is held back: it is named, it goes on refusing calls, and the exit status 
 		}
 		ctx, cancel := context.WithTimeout(ctx, max(r.timeout, salvageFor))
 		defer cancel()
-		if spaces != nil && len(spaces) == 0 {
-			return fmt.Errorf("%w: no space is named", client.ErrInvalid)
+		var shards []int
+		if spaces != nil {
+			shards, err = c.RecoverSpaces(ctx, ids, spaces)
+		} else {
+			shards, err = c.Recover(ctx, ids)
 		}
-		done, err := c.RecoverWith(ctx, client.Recovery{Lost: ids, Spaces: spaces, AcceptPartial: partial})
 		if err != nil {
 			return err
 		}
@@ -61,16 +59,25 @@ other is held back: it is named, it goes on refusing calls, and the exit status 
 			excused = "Copies that are catching up no longer wait for those servers.\n"
 		}
 		doubts, advice := findDoubts(ctx, c)
-		err = r.report(struct {
-			client.Recovered
-			InDoubt []string         `json:"in_doubt,omitempty"`
-			Disks   []unreadableDisk `json:"unreadable_disks,omitempty"`
-		}{done, doubts, d.Disks}, "Recovered %s.\n%s%s%s", shardList(done.Shards), excused+d.disks(), advice, explainUnproven(done, spaces))
-		if err == nil && len(done.HeldBack) > 0 {
-			return exitError{errReported, exitNoMajority}
-		}
-		return err
+		return r.report(struct {
+			Recovered []int            `json:"recovered"`
+			InDoubt   []string         `json:"in_doubt,omitempty"`
+			Disks     []unreadableDisk `json:"unreadable_disks,omitempty"`
+		}{shards, doubts, d.Disks}, "Recovered %s.\n%s%s", shardList(shards), excused+d.disks()+warnOfTears(ctx, c, shards), advice)
 	})
+}
+
+// warnOfTears names the spaces with transactions that have had a shard recovered.
+func warnOfTears(ctx context.Context, c *client.Client, shards []int) (warning string) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	spaces, _ := c.Spaces(ctx) // the recovery is done, with or without this advice
+	for _, s := range spaces {
+		if s.Transactions && slices.ContainsFunc(shards, func(shard int) bool { return s.First <= shard && shard < s.End() }) {
+			warning += fmt.Sprintf("If every surviving copy was still catching up, the space %s may now have parts of transactions. Check its totals, or restore a backup.\n", s)
+		}
+	}
+	return warning
 }
 
 // findDoubts lists the first of the values that a recovery has left in doubt, and says what to do about them.
@@ -142,7 +149,7 @@ If a server with a copy does come back later, what only it had is saved under lo
 Nothing has been changed. To go ahead:
 
   theseus recover --accept-data-loss %s
-`, s.Shards, shardList(s.Lost), orDamaged, serverTable(dead)+damagedServers(dead), strings.Join(ids, ",")) + warnOfDarkHomes(s) + heldBackAdvice(s)
+`, s.Shards, shardList(s.Lost), orDamaged, serverTable(dead)+damagedServers(dead), strings.Join(ids, ",")) + warnOfDarkHomes(s)
 }
 
 func warnOfDarkHomes(s client.Status) string {

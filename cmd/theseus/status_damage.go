@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/client"
-	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -16,8 +15,7 @@ type damage struct {
 	Objects []unreadableObject `json:"unreadable_objects,omitempty"`
 	Disks   []unreadableDisk   `json:"unreadable_disks,omitempty"`
 
-	unasked  string
-	inPlaces bool // some object is in a space with transactions
+	unasked string
 }
 
 type unreadableObject struct {
@@ -52,7 +50,6 @@ func surveyDamage(ctx context.Context, r *remote, c *client.Client, s client.Sta
 		}
 		for _, o := range u.Objects {
 			in, name := space.Split(string(o.Name))
-			d.inPlaces = d.inPlaces || slices.ContainsFunc(s.Spaces, func(sp api.SpaceStatus) bool { return sp.Name == in && sp.Transactions })
 			d.Objects = append(d.Objects, unreadableObject{in, name, o.Version, putBackCommand(string(o.Name), o.Version)})
 		}
 		for _, folder := range u.Disks {
@@ -77,9 +74,6 @@ func (d damage) String() (out string) {
 	if out != "" {
 		out = "These objects can't be read there. If that lasts with every server up, each one's command puts\n" +
 			"back the last value that was saved from before it. It never overwrites a later write.\n" + out
-	}
-	if d.inPlaces {
-		out += "In a space with transactions, such a command can leave part of a transaction. Check that place's totals afterwards.\n"
 	}
 	return out + d.disks()
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -34,9 +33,6 @@ func Plain(qualified string) string {
 // Quote puts a qualified name into a message.
 func Quote(qualified string) string {
 	in, name := space.Split(qualified)
-	if logs.IsRecord(name) {
-		return "a record of the log " + Quote(Within(qualified, logs.Owner))
-	}
 	if in == "" {
 		return fmt.Sprintf("%.80q", name)
 	}

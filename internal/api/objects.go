@@ -66,15 +66,8 @@ const (
 	// Replay has the whole transactions in a Range since its Cursor, and waits a little
 	// if there are none. If it then has none, none had ended when it began.
 	Replay
-	ReadLog // reads a page of a log (log.go)
-	Check   // a Step that has only a condition
-	PutNext // a Step that puts under a numbered name
-
-	// These are Steps on a log.
-
-	Append
-	Trim
-	DeleteLog
+	Check  // a Step that has only a condition
+	Append // a Step that adds an entry to a log
 )
 
 // Version identifies one write of an object. Applications treat it as opaque.
@@ -98,18 +91,14 @@ type Request struct {
 	Upload  time.Duration // how long a slow link has held the request up
 
 	// These make the request an update (update.go).
-	If       Condition
-	Match    Version       // for IfVersion
-	Compared []byte        // for IfValue
-	Delta    int64         // Add
-	TTL      time.Duration // Put, Add, Expire: servers delete the object after this long
-	KeepTTL  bool          // Put: leave the time to live as it is, as an Add without a TTL does
+	If      Condition
+	Match   Version       // for IfVersion
+	Delta   int64         // Add
+	TTL     time.Duration // Put, Add, Expire: servers delete the object after this long
+	KeepTTL bool          // Put: leave the time to live as it is, as an Add without a TTL does
 
-	Claim Claim     // Commit
-	Steps []Step    // Commit, Snapshot; lent like Value. Name is that of the first
-	Range *Range    // ReadPage, Replay
-	Log   *LogRange // ReadLog
-	Keep  int64     // of an Append that a client has yet to make a Step of
+	Steps []Step // Commit, Snapshot; lent like Value. Name is that of the first
+	Range *Range // ReadPage, Replay
 
 	// ExpiresBy, beside a TTL, is a reading of the cluster clock by which that ends, however long the write takes.
 	ExpiresBy uint64
@@ -149,22 +138,6 @@ type Page struct {
 	Shards int      `json:"-"`                // how many were scanned for it
 }
 
-// A page of a listing has up to DefaultPage names, unless its caller gives a limit.
-// It also ends with the name that takes it to MaxPageBytes.
-const (
-	DefaultPage  = 1000
-	MaxPage      = 50_000
-	MaxPageBytes = 768 << 10
-)
-
-// PageLimit is the most names that a page has if its caller asks for limit.
-func PageLimit(limit int) int {
-	if limit <= 0 {
-		return DefaultPage
-	}
-	return min(limit, MaxPage)
-}
-
 // WithDeleted, as a listing's first cursor, has it list deleted objects too, for as long as they are on record. Its later cursors start so as well.
 const WithDeleted = "!"
 
@@ -193,7 +166,7 @@ type Objects interface {
 	// must not block, but may call Do.
 	Do(req Request, done func(Result))
 
-	// List returns up to limit names that start with prefix; zero means DefaultPage. Over all its pages,
+	// List returns up to limit names that start with prefix. Over all its pages,
 	// a name that existed throughout appears once, and one that never did, never.
 	List(ctx context.Context, prefix, cursor string, limit int) (Page, error)
 }
@@ -226,8 +199,6 @@ func (r Request) Validate() error {
 		return r.validateTransaction()
 	} else if r.Op == ReadPage || r.Op == Replay {
 		return r.validateRange()
-	} else if r.Op == ReadLog {
-		return r.validateLogRead()
 	}
 	_, r.Name = space.Split(r.Name)
 	switch {

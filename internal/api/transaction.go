@@ -1,65 +1,29 @@
 package api
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // Limits on a Commit and a Snapshot.
 const (
 	MaxTransactionNames = 128
-	MaxTransactionSteps = logs.MostAppends
+	MaxTransactionSteps = 2 * MaxTransactionNames
 	MaxTransactionBytes = 256 << 10 // of names and values
 )
 
 // ErrNoTransactions refuses an operation that NeedsTransactions, in a space that was made without them.
-var ErrNoTransactions = fmt.Errorf("%w: this space has no transactions or logs; use one that was made with --transactions", ErrInvalid)
-
-// ErrValuesTooLarge refuses a Snapshot that fits in no reply, or a Commit that changes the expiry of too much.
-var ErrValuesTooLarge = fmt.Errorf("%w: the values that this would store or return take more than %d bytes", ErrInvalid, MaxValue)
-
-// Transaction is the request for a Commit or a Snapshot.
-func Transaction(op Op, steps []Step) Request {
-	req := Request{Op: op, Steps: steps}
-	if len(steps) > 0 {
-		req.Name = steps[0].Name
-	}
-	return req
-}
-
-// StepFailed reports whether a Commit has failed at the step that its Receipt names.
-func (r Result) StepFailed() bool {
-	return r.Receipt != nil && (errors.Is(r.Err, ErrConditionFailed) || errors.Is(r.Err, ErrNotANumber) || errors.Is(r.Err, ErrOverflow))
-}
-
-// ValidateTogether checks that one transaction may have all these names, which are distinct.
-func ValidateTogether(names []string) error {
-	if len(names) > MaxTransactionNames {
-		return fmt.Errorf("%w: a transaction or a snapshot has at most %d names, not %d", ErrInvalid, MaxTransactionNames, len(names))
-	}
-	for _, name := range names {
-		if !samePlace(names[0], name) {
-			return errTwoPlaces(names[0], name)
-		}
-	}
-	return nil
-}
-
-func errTwoPlaces(a, b string) error {
-	return fmt.Errorf("%w: %.80q and %.80q are not in one place: give all of a transaction's names the same {tag}", ErrInvalid, Plain(a), Plain(b))
-}
+var ErrNoTransactions = fmt.Errorf("%w: this space has no transactions", ErrInvalid)
 
 // A Step is one part of a Commit. Steps are applied in order, and each sees what those before it did.
 // If one fails, the Commit changes nothing, and ends as that step would by itself.
 type Step struct {
-	Op    Op     // Check, Put, Delete, Add, Expire, PutNext, Append, Trim or DeleteLog
+	Op    Op     // Check, Put, Delete, Add, Expire or Append
 	Name  string // qualified
-	Value []byte // Put, PutNext, Append
+	Value []byte // Put, Append
 	Sum   uint32
 
 	// These are as in a Request.
@@ -69,37 +33,22 @@ type Step struct {
 	TTL     time.Duration
 	KeepTTL bool
 
-	// These are for the Redis frontend. No client can send them.
-	ExpiresBy   uint64 // as in a Request
-	AbsentSince Cursor // of a Snapshot: a Check with IfAbsent also fails if the name may have been written since
-	TellsExpiry bool   // among the Totals, an Add's is followed by its counter's Expires
-
-	// A PutNext adds 1 to the counter Name, and puts Value, with its TTL, under EntryName(Entries, total).
+	// An Append adds 1 to the counter Name, and puts Value, with its TTL, under EntryName(Entries, total).
+	// If Keep is positive, it also deletes the entry that is so many before that one.
 	Entries string // qualified
-
-	Keep    int64 // Append: if positive, the log is trimmed to so many entries
-	Through int64 // Trim: the number of the last entry to drop
+	Keep    int64
 }
 
-// A Claim asks that, if a Commit's condition fails, others' writes of the names that it writes wait for its next try.
-type Claim struct {
-	ID     uint32        // the same in all tries of one transaction; zero if it asks for none
-	Losses uint32        // of those tries
-	For    time.Duration // how long the next will take to come
-}
-
-// EntryName is the name that a PutNext makes. The names sort as their numbers do.
+// EntryName is the name of a log's entry. The names sort as their numbers do.
 func EntryName(prefix string, number int64) string { return space.EntryName(prefix, number) }
 
-// Request is what the step would be by itself. One that has a value is a put, and any other that only a Commit can have is a delete.
+// Request is what the step would be by itself. An Append is the put of its entry, and a Check a delete.
 func (s Step) Request() Request {
-	r := Request{Op: s.Op, Name: s.Name, Value: s.Value, Sum: s.Sum, If: s.If, Match: s.Match, Delta: s.Delta, TTL: s.TTL, KeepTTL: s.KeepTTL, ExpiresBy: s.ExpiresBy}
+	r := Request{Op: s.Op, Name: s.Name, Value: s.Value, Sum: s.Sum, If: s.If, Match: s.Match, Delta: s.Delta, TTL: s.TTL, KeepTTL: s.KeepTTL}
 	switch s.Op {
-	case Check, Trim, DeleteLog:
+	case Check:
 		r.Op = Delete
 	case Append:
-		r.Op = Put
-	case PutNext:
 		r.Op, r.Name = Put, EntryName(s.Entries, 0)
 	}
 	return r
@@ -107,24 +56,21 @@ func (s Step) Request() Request {
 
 // Receipt is the part of a Result that only the operations of a space with transactions have.
 type Receipt struct {
-	Totals  []int64  // of an applied Commit's Adds, PutNexts and Appends, in order
+	Totals  []int64  // of an applied Commit's Adds and Appends, in order
 	Failed  int      // the index of the step at which a Commit failed. The Result has that step's object
-	Claimed bool     // that Commit has the Claim that it asked for
 	Objects []Object // that a Snapshot or a ReadPage found, by name. Those of a Replay are in order, and each transaction's share a Version
 
 	Cursor Cursor // the moment that the Objects lead up to
 	After  string // a ReadPage has more to come, beyond this plain name
 	Reset  bool   // a Replay's transactions are no longer known, so take a new snapshot
-
-	Log *LogPage // of a ReadLog
 }
 
-// Bytes is the size of the Objects' names and values, or of the Log.
+// Bytes is the size of the Objects' names and values.
 func (r *Receipt) Bytes() (n int) {
 	for _, o := range r.Objects {
 		n += len(o.Name) + len(o.Value)
 	}
-	return n + r.Log.Bytes()
+	return n
 }
 
 // Object is one version of an object, or its delete.
@@ -154,7 +100,7 @@ func (r Request) validateTransaction() error {
 		for _, name := range [...]string{s.Name, s.Request().Name} {
 			plain := Plain(name)
 			if !samePlace(name, r.Name) {
-				return errTwoPlaces(r.Name, name)
+				return fmt.Errorf("%w: %.80q and %.80q are not in one place: give all of a transaction's names the same {tag}", ErrInvalid, Plain(r.Name), plain)
 			}
 			if !names[name] {
 				names[name], size = true, size+len(plain)
@@ -170,22 +116,14 @@ func (r Request) validateTransaction() error {
 
 func (s Step) validate(in Op) error {
 	switch {
-	case in == Snapshot && s.Op != Get, in == Commit && (s.Op < Put || s.Op > Expire) && (s.Op < Check || s.Op > DeleteLog):
+	case in == Snapshot && s.Op != Get, in == Commit && (s.Op < Put || s.Op > Expire) && s.Op != Check && s.Op != Append:
 		return fmt.Errorf("%w: operation %d has no place here", ErrInvalid, s.Op)
-	case in == Commit && (logs.IsRecord(Plain(s.Name)) || logs.IsRecord(Plain(s.Request().Name))):
-		return errReserved
-	case s.Op != Trim && s.Through != 0:
-		return fmt.Errorf("%w: only a trim has a number to go through", ErrInvalid)
-	case s.Op.OnLog():
-		return s.validateOnLog()
 	case s.Op == Check && s.If == Always:
 		return fmt.Errorf("%w: a check needs a condition", ErrInvalid)
-	case len(s.Value) > 0 && s.Op != Put && s.Op != PutNext:
+	case len(s.Value) > 0 && s.Op != Put && s.Op != Append:
 		return fmt.Errorf("%w: only a put or an append has a value", ErrInvalid)
-	case s.Keep != 0:
-		return fmt.Errorf("%w: only an append has a count to keep", ErrInvalid)
-	case s.Op != PutNext && s.Entries != "", s.Op == PutNext && (s.KeepTTL || isEntry(s.Name, s.Entries)):
-		return fmt.Errorf("%w: only a numbered put has a prefix, and its counter is not one of the numbered names", ErrInvalid)
+	case s.Keep < 0, s.Op != Append && (s.Entries != "" || s.Keep != 0), s.Op == Append && (s.KeepTTL || isEntry(s.Name, s.Entries)):
+		return fmt.Errorf("%w: only an append has entries and a number of them to keep, and its counter is not one of them", ErrInvalid)
 	}
 	if err := (Request{Op: Get, Name: s.Name}).Validate(); err != nil {
 		return err
@@ -211,9 +149,9 @@ func spaceOf(qualified string) string {
 func (op Op) NeedsTransactions() bool { return op >= Commit }
 
 // Reads reports whether op never changes an object.
-func (op Op) Reads() bool { return op == Get || op >= Snapshot && op <= ReadLog }
+func (op Op) Reads() bool { return op == Get || op >= Snapshot && op <= Replay }
 
 // description has all of the step but its value, for a WriteID.
 func (s Step) description() []byte {
-	return fmt.Appendf(nil, "%d %q %d %x %d %d %t %q %d %d %d;", s.Op, s.Name, s.If, s.Match, s.Delta, s.TTL, s.KeepTTL, s.Entries, s.Keep, s.Through, len(s.Value))
+	return fmt.Appendf(nil, "%d %q %d %x %d %d %t %q %d %d;", s.Op, s.Name, s.If, s.Match, s.Delta, s.TTL, s.KeepTTL, s.Entries, s.Keep, len(s.Value))
 }

@@ -15,19 +15,10 @@ const (
 	IfVersion           // the object exists, and its version is the request's Match
 	IfAbsent
 	IfPresent
-	IfValue // the object exists, and its value is the request's Compared. Only the Redis frontend asks this
 )
 
 // MaxTTL bounds a time to live.
 const MaxTTL = 100 * 365 * 24 * time.Hour
-
-// TimeLeft is the TTL of a version that Expires then. It is positive for any that expires, even one that is overdue.
-func TimeLeft(expires, now uint64) time.Duration {
-	if expires == 0 {
-		return 0
-	}
-	return max(time.Duration(expires-min(expires, now))*time.Microsecond, time.Microsecond)
-}
 
 // ReservedPrefix starts the names that the servers keep for themselves.
 const ReservedPrefix = "\x00\xfftheseus\x00"
@@ -50,15 +41,13 @@ func (r Request) IsUpdate() bool {
 
 func (r Request) validateUpdate() error {
 	switch {
-	case strings.HasPrefix(r.Name, ReservedPrefix) && !r.isRestore():
+	case strings.HasPrefix(r.Name, ReservedPrefix):
 		return errReserved
-	case r.Keep != 0:
-		return fmt.Errorf("%w: only an append has a count to keep", ErrInvalid)
 	case r.Op == Get && (r.IsUpdate() || r.TTL != 0):
 		return fmt.Errorf("%w: a get has no condition or time to live", ErrInvalid)
 	case r.Retry.Withdraw && !r.IsUpdate() && r.Retry.From == 0:
 		return fmt.Errorf("%w: to withdraw a plain write needs the end of its attempt in doubt", ErrInvalid)
-	case r.If > IfValue:
+	case r.If > IfPresent:
 		return fmt.Errorf("%w: unknown condition %d", ErrInvalid, r.If)
 	case (r.If == IfVersion && !r.Retry.Follows()) != (len(r.Match) > 0):
 		return fmt.Errorf("%w: a condition on the version needs a version, and no other condition has one", ErrInvalid)

@@ -36,22 +36,12 @@ func (p *Pass) mayBeNew(name string) bool {
 	return !known
 }
 
-// spendNames admits names that are known to be new, all or none.
-func (p *Pass) spendNames(n int) error {
-	if limit := p.limits().NewNamesPerSecond; n > 0 && limit != math.MaxInt && !p.usage.spend(&p.usage.nameRate, time.Now(), n, limit) {
-		return p.gate.over(limit, "new names a second")
-	}
-	return nil
-}
-
 // noteName remembers a name, or refuses it if it is one new name too many.
 func (p *Pass) noteName(name string, isNew bool) error {
-	if isNew {
-		if err := p.spendNames(1); err != nil {
-			return err
-		}
+	u, limit := p.usage, p.limits().NewNamesPerSecond
+	if isNew && !u.spend(&u.nameRate, time.Now(), 1, limit) {
+		return p.gate.over(limit, "new names a second")
 	}
-	u := p.usage
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.knownNames == nil || len(u.knownNames) >= maxKnownNames {

@@ -21,7 +21,6 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -70,8 +69,7 @@ func (g *Grant) allows(right Right, name string) bool {
 	case Read:
 		return g.Admin || g.covers(g.Read, name)
 	case Write:
-		_, plain := space.Split(name)
-		return g.Admin || g.covers(g.Write, name) && !logs.IsRecord(plain) // only a restore writes those
+		return g.Admin || g.covers(g.Write, name)
 	}
 	return g.Admin || right == Holder || right == Anyone
 }
@@ -79,7 +77,6 @@ func (g *Grant) allows(right Right, name string) bool {
 // covers matches prefixes against the name within its space, so no prefix leads out of the grant's spaces.
 func (g *Grant) covers(prefixes []string, qualified string) bool {
 	in, name := space.Split(qualified)
-	name = logs.Owner(name)
 	return g.reaches(in) && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 

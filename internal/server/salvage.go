@@ -54,8 +54,7 @@ func (s *Server) surveySetAside(disks []store.SetAsideDisk) (copies map[quorum.S
 				spaceID = saved.ID(sp.Number)
 			}
 			copies[shard] = append(copies[shard], rescue.SetAsideCopy{
-				Disk: uint64(len(s.setAside)), Former: disk.ID, Cluster: config.Cluster(), Space: spaceID,
-				AsOf: d.record(shard).AsOf(disk.ID), UpTo: d.record(shard).UpTo(disk.ID),
+				Disk: uint64(len(s.setAside)), Former: disk.ID, Cluster: config.Cluster(), Space: spaceID, AsOf: d.record(shard).AsOf(disk.ID),
 			})
 		}
 		d.surveyed = true
@@ -127,7 +126,7 @@ func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Pag
 		return page, errMayPass
 	}
 	record, most := d.record(shard), limits.Default
-	page.AsOf, page.UpTo, page.Horizon = record.AsOf(d.ID), record.UpTo(d.ID), record.Horizon
+	page.AsOf, page.Horizon = record.AsOf(d.ID), record.Horizon
 	page.HasGaps = d.remains.HasGaps(shard) || record.View.Epoch() == 0
 	next, found := slices.BinarySearchFunc(d.names[shard], after, strings.Compare)
 	if found {

@@ -2,33 +2,24 @@ package server
 
 import (
 	"bytes"
-	"cmp"
-	"time"
+	"fmt"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/feed"
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
+var errTooLarge = fmt.Errorf("%w: the values that this would store or return take more than %d bytes", api.ErrInvalid, api.MaxValue)
+
 func transactionOf(req api.Request) *update.Update {
 	steps := make([]update.Step, len(req.Steps))
 	for i, s := range req.Steps {
 		u := updateOf(s.Request(), register.Value{Data: s.Value, Sum: s.Sum})
 		u.Action = actions[s.Op]
-		if s.AbsentSince != (api.Cursor{}) {
-			u.Condition, u.Version = update.IfStillAbsent, register.Tag{Time: s.AbsentSince.Next}
-		}
-		steps[i] = update.Step{Name: api.Plain(s.Name), Update: *u, Entries: api.Plain(s.Entries), Keep: s.Keep, TellsExpiry: s.TellsExpiry}
-		if s.Op.OnLog() {
-			steps[i].Name, steps[i].Delta = logs.HeadName(steps[i].Name), s.Through
-		}
-	}
-	if len(steps) > 0 {
-		steps[0].Claim = update.Claim(req.Claim)
+		steps[i] = update.Step{Name: api.Plain(s.Name), Update: *u, Entries: api.Plain(s.Entries), Keep: s.Keep}
 	}
 	return update.NewTransaction(steps)
 }
@@ -48,30 +39,6 @@ func translateRead(req api.Request, call *node.Request) {
 		call.Op = node.Replay
 	}
 	call.Prefix, call.After, call.Cursor, call.Known.Time = api.Plain(r.Prefix), r.After, feed.Cursor(r.Cursor), r.Until
-	call.Limit = r.Limit
-}
-
-// readLog is Do for a ReadLog.
-func (s *Server) readLog(req api.Request, done func(api.Result)) {
-	if err := req.Validate(); err != nil {
-		done(api.Result{Err: err})
-		return
-	}
-	deadline := time.Now().Add(min(cmp.Or(max(req.Timeout, 0), api.DefaultTimeout), api.MaxTimeout))
-	do := func(req api.Request, done func(api.Result)) {
-		if req.Timeout > 0 {
-			s.Do(req, done)
-		} else {
-			done(api.Result{Err: errNoQuorum})
-		}
-	}
-	api.LogReader{Do: do, Name: req.Name, Left: func() time.Duration { return time.Until(deadline) }}.Read(*req.Log, func(page *api.LogPage, err error) {
-		if err != nil {
-			done(api.Result{Err: err})
-		} else {
-			done(api.Result{Receipt: &api.Receipt{Log: page}})
-		}
-	})
 }
 
 // unpack takes the receipt out of a reply. What it leaves is the reply to the step that failed, if any.
@@ -90,7 +57,7 @@ func unpack(op api.Op, name string, r *node.Reply, now func() uint64) *api.Recei
 	}
 	receipt := update.ReceiptOf(r.Verdict, packed)
 	r.Version.Value = receipt.Found
-	return &api.Receipt{Totals: receipt.Totals, Failed: receipt.Failed, Claimed: receipt.Claimed}
+	return &api.Receipt{Totals: receipt.Totals, Failed: receipt.Failed}
 }
 
 // objectsOf puts the objects in the space of the given name.
@@ -101,7 +68,7 @@ func objectsOf(qualified string, found []update.Object, now uint64) []api.Object
 		v := o.Value
 		objects[i] = api.Object{
 			Name: space.Qualify(in, o.Name), Version: o.Tag.Append(nil), Value: bytes.Clone(v.Data), Sum: v.Sum, Deleted: v.Deleted,
-			TTL: api.TimeLeft(v.Expires, now), Expires: v.Expires,
+			TTL: timeLeft(v.Expires, now), Expires: v.Expires,
 		}
 	}
 	return objects

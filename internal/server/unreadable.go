@@ -3,13 +3,11 @@ package server
 import (
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
@@ -77,10 +75,6 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 	}
 	spaceName, plain := space.Split(name)
 	saved, value, err := s.lastDisplaced(ctx, quorum.Shard(in.Shard), members, plain, tag)
-	if logs.IsHead(plain) && (err == nil || errors.Is(err, api.ErrNotFound)) {
-		saved = "the log's entries"
-		value, err = s.rebuildHead(ctx, name, tag, value)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -93,37 +87,6 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 	}
 	s.log.Warn("an operator put a saved value back", "space", spaceName, "object", plain, "from", saved)
 	return []byte(saved), nil
-}
-
-// mostLogGap tells the tombstones of an earlier log of the same name from a log's own entries.
-const mostLogGap = 1 << 24
-
-// rebuildHead makes a head for the entries that a log has. None can be added meanwhile, since that needs the lost one.
-// An older head would lack the latest entries, and give their numbers out again, so it serves only to keep the numbering.
-func (s *Server) rebuildHead(ctx context.Context, name string, lost register.Tag, older register.Value) (register.Value, error) {
-	prefix := api.Within(api.Within(name, logs.Owner), logs.Prefix)
-	h, first := logs.New(lost.Time), uint64(0)
-	for cursor := api.WithDeleted; cursor != ""; { // such a listing deletes no overdue entry, which would need the head
-		page, err := s.List(ctx, prefix, cursor, 0)
-		if err != nil {
-			return register.Value{}, err
-		}
-		for _, entry := range page.Names {
-			if index, isEntry := logs.Index(api.Plain(entry)); isEntry {
-				if first == 0 || index-h.Last > mostLogGap {
-					first = index
-				}
-				h = logs.Around(first, index)
-			}
-		}
-		cursor = page.Cursor
-	}
-	if old, _ := logs.Decode(older.Data); old.Base < first && first <= old.Last {
-		h.Base = old.Base
-	}
-	h.Restored = lost.Time
-	data := h.Encode()
-	return register.Value{Data: data, Sum: api.Checksum(data)}, nil
 }
 
 // writeOff lets a sequenced place go on without a proposal that no member can read. It does nothing if one can.

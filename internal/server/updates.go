@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -14,12 +15,11 @@ var (
 	errOverflow   = fmt.Errorf("%w: the total would not fit in 64 bits", api.ErrOverflow)
 
 	actions = [...]update.Action{
-		api.Put: update.Put, api.Delete: update.Delete, api.Add: update.Add, api.Expire: update.SetExpiry, api.Check: update.Check, api.PutNext: update.PutNext,
-		api.Append: update.Append, api.Trim: update.Trim, api.DeleteLog: update.DeleteLog,
+		api.Put: update.Put, api.Delete: update.Delete, api.Add: update.Add, api.Expire: update.SetExpiry, api.Check: update.Check, api.Append: update.Append,
 	}
 
 	conditions = [...]update.Condition{
-		api.Always: update.Always, api.IfVersion: update.IfVersion, api.IfAbsent: update.IfAbsent, api.IfPresent: update.IfPresent, api.IfValue: update.IfValue,
+		api.Always: update.Always, api.IfVersion: update.IfVersion, api.IfAbsent: update.IfAbsent, api.IfPresent: update.IfPresent,
 	}
 )
 
@@ -33,9 +33,6 @@ func updateOf(req api.Request, value register.Value) *update.Update {
 		return transactionOf(req)
 	}
 	match, _ := tags.Parse(req.Match) // what isn't a version matches none
-	if req.If == api.IfValue {
-		match = update.Digest(req.Compared)
-	}
 	return &update.Update{
 		Action: actions[req.Op], Condition: conditions[req.If], Version: match,
 		Value: value, Delta: req.Delta, TTL: req.TTL, KeepExpiry: req.KeepTTL, ExpiresBy: req.ExpiresBy,
@@ -52,7 +49,15 @@ func verdictError(v update.Verdict) error {
 	case update.Overflow:
 		return errOverflow
 	case update.TooLarge:
-		return api.ErrValuesTooLarge
+		return errTooLarge
 	}
 	return api.ErrConditionFailed
+}
+
+// timeLeft is positive for any version that expires, even one that is overdue.
+func timeLeft(expires, now uint64) time.Duration {
+	if expires == 0 {
+		return 0
+	}
+	return max(time.Duration(expires-min(expires, now))*time.Microsecond, time.Microsecond)
 }

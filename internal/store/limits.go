@@ -12,9 +12,6 @@ const (
 	writeBytes    = 2 << 20 // a larger commit takes several writes
 	maxKeptBuffer = 4 << 20
 
-	// So many bytes pay for a sync, and don't wait out timing.CommitGap.
-	worthACommit = 128 << 10
-
 	// changeOverhead is what a queued change counts for besides its name and value.
 	changeOverhead = 128
 

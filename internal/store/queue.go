@@ -45,7 +45,7 @@ func (s *Store) SetRecord(key string, value []byte) uint64 {
 func (s *Store) Flush() { s.queue.flush() }
 
 // Hurry lets the next commit begin without waiting out timing.CommitGap.
-func (s *Store) Hurry() { s.queue.hurry.ring() }
+func (s *Store) Hurry() { s.hurry.Wake() }
 
 // Backlog is the bytes queued and not yet synced. The store sets no bound on
 // it: the caller does, by refusing work.
@@ -55,15 +55,13 @@ func (c *change) bytes() int64 { return int64(changeOverhead + len(c.name) + len
 
 // queue carries changes to the writer.
 type queue struct {
-	wake  *bell // changes have been flushed
-	hurry *bell // they are not to wait for company
+	wake  chan struct{}
 	bytes atomic.Int64
 
-	mu       sync.Mutex
-	changes  []change
-	flushed  int    // how many of changes the writer may take
-	gathered int64  // bytes added since the last take
-	seq      uint64 // of the last change added
+	mu      sync.Mutex
+	changes []change
+	flushed int    // how many of changes the writer may take
+	seq     uint64 // of the last change added
 }
 
 func (q *queue) add(c change) uint64 {
@@ -71,7 +69,6 @@ func (q *queue) add(c change) uint64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.changes = append(q.changes, c)
-	q.gathered += c.bytes()
 	q.seq++
 	return q.seq
 }
@@ -83,8 +80,9 @@ func (q *queue) flush() {
 		return
 	}
 	q.flushed = len(q.changes)
-	if q.wake.ring(); q.gathered >= worthACommit {
-		q.hurry.ring()
+	select {
+	case q.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -96,8 +94,5 @@ func (q *queue) take(spare []change) ([]change, uint64) {
 	taken, rest := q.changes[:q.flushed], q.changes[q.flushed:]
 	q.changes, q.flushed = append(spare[:0], rest...), 0
 	clear(rest)
-	q.gathered = 0
-	q.wake.clear()
-	q.hurry.clear()
 	return taken, q.seq - uint64(len(rest))
 }

@@ -25,7 +25,7 @@ func encodeGossip(m *node.Gossip) message {
 		p.Absences = append(p.Absences, &peerpb.Absence{Server: uint64(a.Server), Since: a.Since, Seen: a.Seen})
 	}
 	for _, c := range m.Strays {
-		p.Strays = append(p.Strays, &peerpb.StrayCopy{Shard: uint32(c.Shard), Disk: c.Disk, AsOf: c.AsOf, Sum: c.Sum, Orphan: c.Orphan, GivenUp: c.GivenUp})
+		p.Strays = append(p.Strays, &peerpb.StrayCopy{Shard: uint32(c.Shard), Disk: c.Disk, AsOf: c.AsOf, Sum: c.Sum, Orphan: c.Orphan})
 	}
 	return p
 }
@@ -45,7 +45,7 @@ func (d *decoder) gossip(b []byte) node.Envelope {
 		m.Absences = append(m.Absences, node.Absence{Server: quorum.ServerID(a.Server), Since: a.Since, Seen: a.Seen})
 	}
 	for _, c := range p.Strays {
-		m.Strays = append(m.Strays, rescue.StrayCopy{Shard: quorum.Shard(c.Shard), Source: reconfig.Source{Disk: c.Disk}, AsOf: c.AsOf, Sum: c.Sum, Orphan: c.Orphan, GivenUp: c.GivenUp})
+		m.Strays = append(m.Strays, rescue.StrayCopy{Shard: quorum.Shard(c.Shard), Source: reconfig.Source{Disk: c.Disk}, AsOf: c.AsOf, Sum: c.Sum, Orphan: c.Orphan})
 	}
 	return node.Envelope{Body: m}
 }

@@ -44,8 +44,6 @@ type Codec struct {
 	head    []byte
 	scratch []byte // names and tags, as the generated code wants them
 
-	packed packed
-
 	register peerpb.Register
 	request  peerpb.Request
 	reply    peerpb.Reply
@@ -78,7 +76,7 @@ func (c *Codec) Encode(e node.Envelope) (head, body []byte) {
 	case *node.Reply:
 		return c.frame(peerpb.FrameType_FRAME_TYPE_REPLY, c.encodeReply(e, m), m.Version.Value.Data)
 	case reconfig.Message:
-		return c.frame(peerpb.FrameType_FRAME_TYPE_RECONFIG, c.encodeReconfig(e, m), nil)
+		return c.frame(peerpb.FrameType_FRAME_TYPE_RECONFIG, encodeReconfig(e, m), nil)
 	case *node.Gossip:
 		return c.frame(peerpb.FrameType_FRAME_TYPE_GOSSIP, encodeGossip(m), nil)
 	case *detector.Heartbeat:

@@ -1,21 +1,12 @@
 # Bugs since `0160ef0`
 
-Each has a file of its own. They are grouped by harm, and the open ones are in bold. [Earlier bugs](earlier.md) share one file.
+Each has a file of its own. They are in the order of harm, with the open ones first. Earlier bugs are in [bugs.md](earlier.md).
 
 ## Lost data
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A leaver that ran out of notice kept its seats, and the next death took a majority](dead-leaver-keeps-seats.md) | a run on sixty machines |
-| fixed | [A backup had an untagged object without the log that the same transaction began](backup-tears-new-log.md) | a tester of transactions |
-| fixed | [A server that a recovery gave up threw away the log entries that only it had](given-up-log-entries-not-saved.md) | a tester of recoveries |
-| **open** | [After a recovery, an object showed a value that the check took for lost](update-returns-after-recovery.md) | the outside check |
-| fixed | [A recovery took a place for whole though it had a delete that had been given up](proof-passes-given-up-delete.md) | the outside check |
-| fixed | [A second recovery merged copies that were older than they looked](second-recovery-merges-undated-copy.md) | a tester of recoveries |
-| fixed | [An orphan or a set-aside disk brought back a put that a recovery had given up](orphan-brings-back-given-up-put.md) | a tester of recoveries |
-| fixed | [`forget` brought back writes that a recovery had given up](forget-merges-given-up-copy.md) | a tester of recoveries |
 | fixed | [A home that was set in a cluster of one region gave up its far copies at a short cut](late-far-region-given-up.md) | a tester of homes |
-| fixed | [`restore --existing keep` skipped a log that had just been deleted, and reported success](restore-skips-deleted-log.md) | a tester of transactions |
 | fixed | [A second loss threw away what the first recovery had left out](second-loss-drops-left-out-copy.md) | a tester of rescue |
 | fixed | [A saved version could go with a set-aside disk or with its long name, and `recover` kept quiet about a disk that it couldn't read](saved-version-lost-three-ways.md) | reading the code |
 | fixed | [Objects that were deleted just after `recover` were saved under `lost+found/`](merged-copy-saves-deleted-values.md) | a tester |
@@ -122,14 +113,8 @@ Each has a file of its own. They are grouped by harm, and the open ones are in b
 
 | state | bug | found by |
 | --- | --- | --- |
-| fixed | [After an outage of four seconds, go-redis and ioredis stayed connected with no subscription](refused-subscription-is-forgotten.md) | CI |
-| fixed | [A drain closed Redis connections inside a transaction, and some clients sent the rest elsewhere](redis-client-carries-on-lost-transaction.md) | a tester of the frontends |
-| fixed | [Two mistaken guards left a write with none](guards-dropped-silently.md) | a tester of the frontends |
-| fixed | [A follower that slept through a restore went on in the restored log, and skipped entries](follower-sleeps-through-restore.md) | a tester of transactions |
-| fixed | [In Go, a snapshot that waited for a `GetMany` could go backward](held-snapshot-overtaken.md) | reading the code |
 | fixed | [An add that was retried across an upgrade counted twice](chained-retry-across-upgrade.md) | CI |
-| fixed | [A recovery from a copy that was catching up could leave parts of transactions](recovery-tears-transactions.md) | a model |
-| fixed | [With five copies, a server that was given up kept its seat, and tore a place](given-up-server-keeps-seat.md) | a tester of recoveries |
+| **open** | [A recovery from a copy that was catching up can leave parts of transactions](recovery-tears-transactions.md) | a model |
 | fixed | [`status` said that shards were serving while every read failed](status-serving-behind-tcp-cut.md) | a tester |
 | fixed | [A new server never joined beside one that drops large packets](newcomer-beside-a-sick-server.md) | a tester |
 | fixed | [A flapping server was excused because it was copying](flapping-excused-by-copying.md) | a tester |
@@ -231,7 +216,7 @@ Each has a file of its own. They are grouped by harm, and the open ones are in b
 
 | state | bug | found by |
 | --- | --- | --- |
-| fixed | [A client that never stops adding or committing starves its own watch of a sequenced place](own-adds-starve-whole-batches.md) | a tester |
+| **open** | [A client that never stops adding or committing starves its own watch of a sequenced place](own-adds-starve-whole-batches.md) | a tester |
 | fixed | [In a space with transactions, a server's watchers of a place could stop for good](sequenced-watch-stuck-after-reset.md) | the outside check |
 | fixed | [In Go, an owner's write could spin until its deadline](owner-write-spins.md) | a tester of the clients |
 | **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
@@ -276,14 +261,11 @@ Each has a file of its own. They are grouped by harm, and the open ones are in b
 | fixed | [Deleting from full servers killed them, and they could not start again](store-cleaner-fills-disk.md) | the outside review |
 | fixed | [A burst of changes of expiry filled the disks, and those servers could not start again](store-expire-fills-disks.md) | the outside review |
 | fixed | [On half-full disks, one set-aside disk stopped every put in the cluster for good](store-set-aside-blocks-writes.md) | the outside review |
-| fixed | [A follower that fell behind a busy log's trim never got another entry](trimmed-follower-never-resumes.md) | a tester of transactions |
 | fixed | [Read errors under one object on two disks kept a rebooted server from voting](two-bad-sectors-stop-catch-up.md) | a tester of the fixes |
 | fixed | [Across a partial cut, rival sequencers starved each other](updates-duel-across-a-cut.md) | the outside review |
 | fixed | [With slow disks, rival updates of one object never ended](updates-duel-on-slow-disks.md) | a tester of the core |
 | fixed | [A backup to a web page succeeded, and three more faults at the edge of S3](backup-to-a-web-page.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
-| fixed | [A `Transact` inside another's function never ended](transact-waits-for-itself.md) | a tester of the main path |
-| fixed | [An orphan's saved log entries kept its shard short of a copy for minutes](saved-entries-block-repair.md) | the outside check |
 
 ## Security
 
@@ -311,29 +293,14 @@ Each has a file of its own. They are grouped by harm, and the open ones are in b
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A far region's `EXEC` can lose a hot key until its deadline](far-exec-loses-hot-key.md) | a developer |
-| fixed | [Redis transactions failed in three ways with no rival](redis-transactions-refused-without-cause.md) | a tester of the frontends |
-| fixed | [A starved server left writes unknown, beside a healthy majority](starved-server-leaves-writes-unknown.md) | the benchmark |
-| fixed | [A wide `GetMany` outran an ordinary token's rate, and then crawled to its deadline](getmany-outruns-token.md) | a tester of transactions |
 | fixed | [A put that was given up made the one before it unknown](given-up-follower-fails-put.md) | CI |
-| fixed | [An unreadable head stopped its log for good](unreadable-record-stops-log.md) | a tester of logs |
-| fixed | [Disks in their reserve took no trim of a log](reserve-stops-trims.md) | a tester of logs |
-| fixed | [A place waited for dead members to read a proposal that had nothing in it](empty-proposal-waits-for-dead-members.md) | the simulator |
-| fixed | [Behind a chunk that took long to pay for, every fetch was dropped](unpaid-chunk-outlasts-pullers.md) | the simulator |
-| fixed | [A member that was far behind paused at every page, and fetched each value several times](comparisons-pile-up.md) | the simulator |
-| fixed | [A tombstone GC that was outbid kept the next from beginning](outbid-gc-blocks-the-next.md) | the simulator |
-| fixed | [A stopped place didn't hear the operator's `put-back`](full-queue-drops-put-back.md) | the simulator |
-| fixed | [A place whose transactions waited for room took no more writes](crowded-place-never-resumes.md) | the simulator |
-| fixed | [With an ordinary token, a large place had no snapshot and no backup](large-snapshot-outruns-token.md) | a tester of transactions |
 | fixed | [In a space with transactions, a put of the largest value was refused as too large](late-large-put-refused.md) | a tester |
 | fixed | [In a space with transactions, watchers of a place heard of an expiry behind all the others](sequenced-expiry-late-for-watchers.md) | a tester |
 | fixed | [`put-back` didn't say why it had changed nothing](put-back-says-not-found.md) | a tester of rescue |
 | fixed | [The controller kept asking a server that was cut off, and ended no wait](controller-stays-with-cut-off-server.md) | a tester |
 | **open** | [Objects expire seconds late if the quorum's other member missed their puts](expiry-slow-beside-lagging-member.md) | a tester of the core |
 | fixed | [A far copy that had just left couldn't take its seat again](far-leaver-cannot-return.md) | the simulator |
-| **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | the simulator |
-| **open** | [A lost proposal delays a new space until every member is up](lost-proposal-delays-new-space.md) | the simulator |
-| fixed | [A lost proposal is slow to be written off beside a member that missed it](lost-proposal-slow-to-write-off.md) | the simulator |
+| **open** | [A lost proposal is slow to be written off beside a member that missed it](lost-proposal-slow-to-write-off.md) | the simulator |
 | fixed | [A client that uses a dark space keeps changing servers](dark-space-moves-clients.md) | a trial of spaces |
 | **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
@@ -426,14 +393,11 @@ Each has a file of its own. They are grouped by harm, and the open ones are in b
 | fixed | [`upgrade.sh` restarted pods while shards were short of a copy](upgrade-script-ignores-missing-copies.md) | a tester of the operator's tools |
 | fixed | [A mistyped region was silently a new one](mistyped-region.md) | the outside review |
 | fixed | [A second SIGTERM aborted a drain](second-sigterm-aborts-drain.md) | the outside review |
-| fixed | [Claims on one name after another kept a wide commit out](claims-starve-wide-write.md) | a tester of the main path |
 
 ## A fault of the test
 
 | state | bug | found by |
 | --- | --- | --- |
-| worked around | [A stall of CI's disk failed four tests](ci-shared-disk-stalls.md) | CI |
-| fixed | [A test kept renewing the object whose expiry it was waiting for](ci-watcher-renews-for-ever.md) | CI |
 | fixed | [A test needed a newcomer to win a race](ci-newcomer-outrun.md) | CI |
 | fixed | [The race detector crashed in a test that runs in virtual time](ci-race-detector-crashes.md) | CI |
 | fixed | [A test looked for the backfill of a server that had never stood in](ci-stand-in-never-stood-in.md) | CI |

@@ -2,7 +2,7 @@
 
 How Theseus compares with its first, two-phase version ([the baseline](baseline.md), commit `4202402`) and with etcd, on one machine.
 For separate machines and the full size, see [60 servers](sixty-servers.md); for long churn and large fleets, see
-[the fleet](large-fleets-and-churn.md).
+[the fleet](../../results/large-fleets-and-churn.md).
 
 ![p99 by region for Theseus, the baseline and etcd](images/p99-by-region.svg)
 

@@ -151,7 +151,7 @@ In each of the two, one server could not start because its port was in use. Othe
 | updates stay in order while clocks jump, and resume when they are set back | 6 with other faults, and 4 without | held |
 | rotation, a full cluster, and `recover` | 5, 4 and 4 | held |
 | nobody is shown an object after its time, and a rewritten one stays | one more run each, of 50,000 and 30,000 objects | held |
-| an object goes within a second of its time | the same, and one of 58,000 | **not in a mass expiry on two cores:** watchers heard after up to 1.9 s, and the 58,000 had gone after 5.9 s. Since `c79e136` they hear [within 0.5 s](updates.md#reads-that-hasten-the-sweep) |
+| an object goes within a second of its time | the same, and one of 58,000 | **not in a mass expiry on two cores:** watchers heard after up to 1.9 s, and the 58,000 had gone after 5.9 s. Since `c79e136` they hear [within 0.5 s](../../results/updates.md#reads-that-hasten-the-sweep) |
 
 One more run each of the limits, a recovery at a sleeper, power cuts under a time to live, adds under wrong clocks, one replayed put and an upgrade with faults also passed.
 
@@ -366,7 +366,7 @@ a retry that ignores earlier votes, a time to live that is tripled, and an owner
 
 ## The check of `d917d35`
 
-Someone who wrote none of the code repeated the check from `62bc39e` to `d917d35`. The requirements, the README and `docs/promises.md` promise nothing that the lists above lack.
+Someone who wrote none of the code repeated the check from `62bc39e` to `d917d35`. The brief, the README and `docs/promises.md` promise nothing that the lists above lack.
 **No answer was wrong, and no acknowledged write was lost.** These are the first losses of power since `52500ff`, which sends a verdict before its sync.
 
 Nine five-core virtual machines, in three sites 40, 80 and 120 ms apart, each ran a server of three clusters. One had 3 copies, and one had 5 copies and credentials.

@@ -84,59 +84,3 @@ Each fault lasted for about 1.26 million calls. The machine was not quiet in run
 Nearly all failures were at the slowed servers' own clients. The exceptions were 12,890 under the slow links in run 1, and 11 to 36 in each run under the starved CPUs. Failures stopped within a second or two of each fault's end.
 
 A false alarm is a running server that was voted out. So the starved servers were probably taken for dead, and not judged sick. Their logs were not kept. No shard was short of a copy under the slow links, and we don't know why calls failed there.
-
-## The whole of `sick.json`, at `363fe3da`
-
-On one 32-core virtual machine with a real disk. Every history was checked, and none had a violation. Twelve servers carry 31,500 calls a second from 8,000 clients, over 200,000 objects. From 20 to 110 s, two servers of one shard send everything 300 ms late.
-From 140 to 230 s, one server has 5% of its CPU, and another's syncs take 200 ms longer. A server is also replaced at 70 s and at 190 s.
-
-| target | result of three runs |
-| --- | --- |
-| no failed call | **Missed in one run:** 12 writes of 7,560,277 calls ended as unknown, under the starved CPU and the slow disk |
-| from 30 s after each onset, every region's p99 is within 1.25 times calm | **Missed in one of the two spans of each run:** 1.74, 1.45 and 1.38 times |
-
-Each p99 is of all calls in its span, in ms. Calm is the time before the first event.
-
-| run | stolen, s | failed calls | calm p99 | slow links, 50 to 110 s | CPU and disk, 170 to 230 s | worst 5 s of the run | longest stall of an object, s |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | 108 | 0 | 69 / 68 / 112 | **119 / 96 / 160** | 59 / 58 / 98 | 643 / 428 / 541 | 3.6 |
-| 2 | 96 | 0 | 58 / 58 / 99 | 65 / 63 / 115 | **84 / 82 / 125** | 594 / 444 / 688 | 2.5 |
-| 3 | 9 | **12** | 54 / 54 / 94 | 55 / 55 / 96 | **74 / 74 / 117** | 602 / 465 / 692 | 2.4 |
-
-Each run evicted the four sick servers and no other, voted a running server out once, and kept both notices. Run 3 was quiet, so its misses are not the host's.
-
-## Shortened runs, at `f8a306f5`
-
-Every history was checked, and none had a violation. Times are in ms.
-
-| target | result |
-| --- | --- |
-| no failed call | Met in all six runs. The slowest call took 4.1 s of its 5, at a starved server's own client |
-| from 30 s after each onset, every region's p99 is within 1.25 times calm | Met in six spans of nine. **Missed in three:** 1.95, 1.30 and 1.28 times. A server was being replaced in every span |
-
-```sh
-theseus bench sick --server-cores 2 --sample 1 --dir srv --duration 56s --set warmup_s=5 --set 'events=[
-  {"do":"throttle","at_s":6,"for_s":50,"cpu_share":0.05,"target":"region:a"},
-  {"do":"slow-disk","at_s":6,"for_s":50,"delay_ms":200,"target":"region:b"},
-  {"do":"replace","at_s":42,"notice_s":30,"target":"region:c"}]'
-```
-
-Twelve servers carry 31,500 calls a second from 8,000 clients, over 200,000 objects, on one 32-core virtual machine (AMD EPYC) that ran nothing else, with a real disk.
-One server has 5% of its CPU, and another's syncs take 200 ms longer. Calm is the time before that.
-
-| run | stolen, s | calm p99 | p99 from 36 to 56 s | worst 5 s | slowest call | a probe's slowest sync |
-| --- | --- | --- | --- | --- | --- | --- |
-| 1 | 2 | 50 / 50 / 91 | **98 / 94 / 145** | 963 / 416 / 358 | 2,886 | 57 |
-| 2 | 2 | 50 / 50 / 90 | 53 / 53 / 95 | 512 / 172 / 172 | 2,417 | 5 |
-| 3 | 1 | 50 / 50 / 90 | 55 / 55 / 96 | 1,901 / 171 / 167 | 3,785 | 6 |
-
-Three more runs had a fifth of the clients, the objects and the calls, but the same hot object, on six cores of a shared machine with disks in memory. From 8 to 53 s, two servers of one shard sent everything 300 ms late.
-The two faults above lasted from 60 to 105 s. Servers were replaced at 40 and 92 s.
-
-| run | calm p99 | slow links, 38 to 53 s | CPU and disk, 90 to 105 s | slowest call |
-| --- | --- | --- | --- | --- |
-| 4 | 48 / 48 / 88 | **62** / 59 / 103 | 52 / 52 / 93 | 4,127 |
-| 5 | 48 / 47 / 89 | 57 / 52 / 94 | 54 / 54 / 101 | 2,639 |
-| 6 | 47 / 47 / 87 | 54 / 52 / 91 | 58 / **60** / 103 | 2,703 |
-
-Each run evicted its sick servers and no other.

@@ -210,7 +210,7 @@ The warm-ups were 2 to 3 s, with no load before the first. The cores waited for 
 | 3 | 94 / 94 / 134 | **137 / 131 / 193** | 300 / 265 / 306 | 66 / 68 / 126 | 702 | 793 | 445 |
 
 In every run the total was exact (129,718 adds), nothing failed, every notice was kept, and there was no false alarm. After the death, another server could be lost
-in 1.4 s, and the copies were restored in 6.1 to 6.4 s. The runs share a seed, so the victim was in region c each time. [A death elsewhere costs more](updates.md#two-attempts-on-the-tail).
+in 1.4 s, and the copies were restored in 6.1 to 6.4 s. The runs share a seed, so the victim was in region c each time. [A death elsewhere costs more](../../results/updates.md#two-attempts-on-the-tail).
 
 ## The reports
 

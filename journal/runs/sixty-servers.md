@@ -21,7 +21,7 @@ Sixty servers on separate machines, 2 million objects, 40,000 connections and 30
 | 15, 30 and 60 servers | the highest rate a server at 60 is 85% of that at 15 | 10,000, 7,500 and 6,250 with p99 within twice its light-load figure: 62% | **missed** |
 | | headroom above 300,000 | 375,000 within that p99; 450,000 with none failed and a p99 of 314 ms | |
 
-Six hundred servers and the hour of churn are in [large-fleets-and-churn.md](large-fleets-and-churn.md).
+Six hundred servers and the hour of churn are in [large-fleets-and-churn.md](../../results/large-fleets-and-churn.md).
 Latencies are in ms, for regions a / b / c, whose floors are 40 / 40 / 80. A failure counts as infinitely slow.
 *Calm* in a ratio is the median of the three calm runs: 127 ms over all clients, and 118 / 102 / 133.
 

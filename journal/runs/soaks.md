@@ -180,96 +180,9 @@ These runs took only the seeds that run the cluster clock:
 | `9ca5090a`, or nearly | 2,000 each from 2320000000 and 2330000000 | 2330023268 |
 
 In 2330023268 every clock is right and confirmed at the end. An idle server with no seat still holds the state of a rescue's merge (`rescue.eraState.merges`) after a minute. No answer is wrong.
-The seed fails the same check at `fe4c0029`, before these changes. The state of an era that had ended was dropped only when it was next asked for, which a server with no copy never does. With that fixed at `fe4c0029`, the seed has the same trace, and passes.
+The seed fails the same check at `fe4c0029`, before these changes. The cause was not looked for.
 
 ## With spaces, homes, chains and transactions
 
 At `4417ad07`, 30,000 seeds from 2400000000 gave no wrong answer, and two missed progress: in 2400016302 and 2400020239 no space could be made for a minute.
-Both have five copies and damage on four disks, like [`lost-proposal-slow-to-write-off`](../bugs/lost-proposal-slow-to-write-off.md). That was their cause.
-
-At `a7430c1a`, over 60,000 seeds from 2500100000 gave no wrong answer, and two missed progress:
-
-- 2500129875 was a third cause of that same bug, and is fixed.
-- In 2500135914 one object can't be read while a member of five is dead. A write that was never acknowledged was damaged on its only disk. A server with no seat had taken its tag alone, and a mistaken recovery, which then stopped, merged that copy into a second member.
-  With the dead one those two are a majority, so nobody can show that the write didn't finish. It is the refusal of [a lone damaged write](../bugs/lone-damaged-write-after-power-cut.md), reached in another way. **Not fixed:** a merge that left the tag out could undo an acknowledged write, if the recovery went on.
-
-With objects reused, 2500227096 failed the check that a disk which went back votes with all that it had. The check was wrong. A server that had consented to stand in, and had no seat yet, was given a version by a mistaken recovery, and lost it.
-It then became a stand-in, which may be empty, and a quorum of both configurations had the version without it. The check now allows just that case, as it already did for counters.
-
-That run was stopped after some 70,000 seeds from 2500200000, with no other failure.
-
-Near `1810e601`, 100,000 seeds from 2500300000 gave no wrong answer, and three missed progress:
-
-| seed | |
-| --- | --- |
-| 2500378069 | The catalogue's proposal was lost while a member was dead, and the seed had no heartbeats, so the plan took a minute to replace it. A write-off needs every member. It still fails: a check that first waited for that replacement was less strict, and was not kept |
-| 2500385276 | An add is refused again and again, after clocks were an hour apart. It looks like the open [horizon that is ahead](../bugs/horizon-ahead-refuses-updates.md), but that was not confirmed |
-| 2500386121 | [A new bug](../bugs/new-space-waits-for-amnesiac.md), which is open |
-
-## With logs
-
-At `b9b18c42`, 18,000 seeds from 2700100000 passed. Of 9,000 with logs from 17000000000, at the old slowest copy rate, one [missed progress](../bugs/outbid-gc-blocks-the-next.md). With that fixed, it and 3,000 seeds from 2700500000 passed.
-
-Just before that commit, 17000002743 failed the check of gapless copies. The check was wrong. An orphan had saved a value under `lost+found/`, and its shard had since written, expired and collected that name.
-The check took the saved value for an old version of the place's. It now counts it as no record, and so still requires that the name was collected.
-
-30,000 seeds from 2500400000 then passed. At `7ce810e4`, the first 70,000 from 2500500000 gave no wrong answer, and one missed progress.
-In 2500520010 the last reads went to a server whose disk had gone back. It took itself for ready, and was then refused by a peer and wiped, with those reads under way. Nothing was changed for it.
-
-## After the fixes to second recoveries
-
-Of 100,000 seeds from 2900000000 at `9407b011`, only 2900081882 failed: an idle server held 230 items for its objects. Its index had eight names, one dead row and 16 slots that it no longer needed.
-**A wrong guess:** that those slots were the excess. `8e3ab365` drops them, and the seed still fails, with 187. So either the index has names that the disk lacks, or the bound leaves some out. That was not traced.
-
-A run from 2950000000 at `8e3ab365` was stopped after 60,000 seeds, for lack of time. In 2950037069 a space couldn't be made for a minute. That was not traced either.
-
-## Tracing the seeds that were left
-
-| at | seeds | failed |
-| --- | --- | --- |
-| `9ce92ed0` | 230,000 from 3000000000 | 3000003286 and 3000050627, both since fixed |
-| nearly `480d9936`, with both fixes | 100,000 from 3001000000 | 3001000452 and 3001046268. Both fail at `9ce92ed0` too. The first is not fixed, and the second was a wrong check |
-| `a9d50c33` | 60,000 from 3002000000 | 0 |
-
-Each run was stopped for a newer build or for lack of time, so the counts are rounded down. None gave a wrong answer.
-
-**2900081882 and 3000003286 were never about the index.** The check had one message for three limits, and we had guessed twice at the wrong one: those 187 items were allowed 350. The excess was one timer.
-A claim rests for three times as long as it lasted. The server's timer had leapt by minutes during a claim, as in a pause, so the rests were 24 and 8 minutes. A rest now counts no more than a claim may last.
-Each seed has the same trace with that fix, and ends sooner. The check now says which limit was passed, and names the callbacks.
-
-**3000050627 could make no space with every member up.** Writing off the catalogue's lost proposal needs a tombstone GC. A member that had missed the proposal takes its tag once a majority has reported it unreadable.
-But by then the pull from the first reporter has failed, so that member never answered the round, and the next came 10 s later. One earlier round was lost while a source was trying to retract the tag.
-Such a pull is now repeated, up to three times. The seed's trace is the same until the first repeat, at 52.5 s, and then it passes.
-A scene that restarted three members did not show this, for its write-off took under a second even without the fix. So the test is `TestAGCTakesTheTagThatAMajorityCannotRead`.
-
-These are not fixed:
-
-| seed | cause |
-| --- | --- |
-| 2950037069, 2500378069, 17000008681 | [A write-off needs every member](../bugs/lost-proposal-delays-new-space.md) |
-| 2500385276, 3001000452 | [A horizon that is ahead](../bugs/horizon-ahead-refuses-updates.md). In replays, `sweptAhead` refused 167 and 92 updates |
-| 2500386121 | [A founder with amnesia](../bugs/new-space-waits-for-amnesiac.md), which now has a test |
-| 2500135914 | A lone damaged write, as above. It was not traced again |
-| 2500520010 | As above, and as in 1600024782. A disk that had gone back counted as ready, and was refused by a peer 5 ms after it was sent three reads. The simulator has old disks meet every peer before the calls of its first healed phase, but not before those of its last |
-
-### A check that asks too much of a newcomer
-
-In 3001046268 a server "votes without" a version that it had before its disk went back. It had copied that version while it was warming, with no seat. After the rollback it warmed again, from a member that lagged, and was chosen.
-The check fails as it enters the joint view, before its fill. All three old members have the version, and the lost copy was never a vote.
-
-`neverCountedOn` allows just this for counters, but `standsInWithout` allowed it for plain objects only if the newcomer was a stand-in. Without that one condition, the seed passes every other check.
-After [a second reader's review](../test-changes.md#since-9ce92ed0), that condition was dropped, and the function became `joinsWithout`.
-
-## A retry beside a collected tombstone
-
-At `27fe3807`, one of 100,000 seeds from 4000000000 failed. In 4000025810 a retry asked two members that had just forgotten a tombstone, while the third sent it back.
-The query found nothing, so a guess that was too low passed for valid, and the write was acknowledged under it. That is fixed, and the seed passes. The fix has no model, and no test of its own. The four below fail without it too.
-
-With that fix, four of 100,000 from 4100000000 failed. They are not traced.
-
-```text
-seed 4100001424 at 1m11.2s: no progress: after 1m0s, a space can't be made: too few servers confirmed the change in time; it is safe to repeat
-seed 4100010768 at 18.140335s: s4 drops shard 1 while e6[1 5 4] may still need it
-seed 4100066176 at 1m1.830388s: no progress: update 41 (add u1) fails with a majority healthy
-seed 4100093900 at 1m8.3s: no progress: after 1m0s, s1 has not finished a handover of shard 2
-```
+Both have five copies and damage on four disks, like [`lost-proposal-slow-to-write-off`](../bugs/lost-proposal-slow-to-write-off.md). They were not traced further.

@@ -37,46 +37,7 @@ Testers have judged all of [the 89 promises](../../test/storm/PROMISES.md) sever
 | the same, with what other testers found in it | 57 | 30 | 2 |
 | `d2f428ce` | 51 | 37 | 1 |
 
-[`dfe4f64f` has its own table](promises-at-dfe4f64f.md).
-
-## Transactions over Redis, HTTP and the command line
-
-A tester who hadn't written them checked `75e63f08`, on one machine. Where two counts are given, the second is after its fixes.
-
-| promise | the record | result |
-| --- | --- | --- |
-| `EXEC` applies nothing after a watched key has changed, even back again | 8,840 and 3,553 `EXEC`s of `TestWatchesAndSwapsOverRedisThroughFaults`, in its long form: a kill, a pause, a cut and three replacements a run, with eager collection | Held. 2% of untouched watches were refused. With `IfStillAbsent` weakened to `IfAbsent`, the test gave 1,141 errors |
-| The same, through a recovery | 40 watches of redis-py, held while two servers of three were lost | The 30 that had changed or expired were refused, and the 10 others applied |
-| The same, when the client's server drains | Five stock clients behind a proxy | [Broken by ioredis and `redis-cli`](../bugs/redis-client-carries-on-lost-transaction.md) |
-| `SET IFEQ` applies once at most, and never after a refusal | 11,934 and 4,092 tries for a lock in those runs, in both kinds of space | Held |
-| A transaction is whole, and applied once at most; an HTTP follower skips nothing | 5,349 and 1,690 transfers of the developer's bank, with kills | Held |
-| The same for `theseus commit` and `follow` | 1,113 commits after the fixes, while each server was killed in turn | Held, and none failed |
-| A command that fails doesn't stop the others; deletes work when full; idle clients shut nobody out | Real servers for the first, and a mock for the rest. The second was tried again with names exhausted, but not with a full disk | [Broken, and fixed](../bugs/redis-transactions-refused-without-cause.md) |
-| A stalled HTTP follower stops no drain | One, that read nothing of 20 MB | The server exited 0 after 8.6 s |
-| Mistaken input is refused, with its cause | 35 forms of a saved file by both routes, and 25 typed steps and queries | Held, [but for false conditions](../bugs/guards-dropped-silently.md) |
-| With no `WATCH`, a rival only delays a transaction | 24 clients on one key, in three regions | [9 calls failed](../bugs/far-exec-loses-hot-key.md) |
-
-Tokens' rights were only read in the code, beside a run of the developer's test.
-
-## The main path, after reuse and the second loop
-
-A tester who wrote none of it ran the outside check on six shared cores, and read the changes for use after reuse.
-
-| build | runs | lost data or a wrong answer | did not heal |
-| --- | --- | --- | --- |
-| `155e9681`: TLS, five copies, a home, transactions and three clients; two runs with `-race` | 11 | none | 0 |
-| one just before `e4caed3f`, changed so that its second loop parts and rejoins several times a second; six runs with `-race` | 12 | none | [2](../bugs/saved-entries-block-repair.md) |
-| `2e1d4b05` | 4 | none | 0 |
-| with the fix in `b42957ae`: the two failed seeds, and four runs with the Go load alone; each had a recovery | 6 | none | 0 |
-
-Two more runs never began, as Mono's client couldn't connect in time while four started at once. Seed 55077 also passed once without the fix, so its later pass proves little.
-No race was reported. Racing servers that were offered 12,000 calls a second served 138, and that history was atomic too. The pools' memory was only read, not measured.
-
-**Older disks.** `TestUpgrade` lost nothing from `c008a149` or `a7246072`, in three runs each. But seed 0 first failed with both: calls outlived their deadlines by up to 3.2 s, beside three outside checks on the same cores.
-Unrelated calls ended in the same instants, as in a starved process. With less beside it, they were at most 0.37 s and 0.03 s late, and a profile showed no spinning.
-
-**`Transact`.** Reading found [a hang](../bugs/transact-waits-for-itself.md) and [a starved commit](../bugs/claims-starve-wide-write.md). Then 18 watching Go clients contended for six pairs of names, through six kills and two pauses. A third of them dawdled or gave up at random.
-No function saw a torn pair, a wrong time to live or an older version, and 687 first tries came from a watch. All 934 patient calls succeeded, the slowest in 10.4 s, and so did 319 wide commits. That check was not kept.
+[The last build has its own table](../../results/promises.md).
 
 ## Promises that are weaker than they were
 
@@ -118,39 +79,6 @@ These look like exceptions, but take nothing from the list. The limits on [a lis
 TypeScript's `expiresAt` and C#'s `Expires` [can be late](../bugs/backup-stretches-expiry.md), but were always given as "about when". A busy server puts off storing an expiry only while no client can tell.
 [`/v1/members` is not metered](../security.md), and a flood of it failed no call.
 
-## Transactions and logs in the three clients
-
-A tester who had written none of it checked [P79 to P86](../../test/storm/PROMISES.md) with `test/storm/headsets`, on four shared cores.
-
-| build | seeds | servers | a check failed |
-| --- | --- | --- | --- |
-| about `6164b6c9` | 1 to 4 | 3 | none |
-| with the first three fixes below | 5 to 14 | 6 | 4 seeds, by a fault of the drivers |
-| the same servers, with the drivers mended | 5 to 18 | 6 | none |
-| `28471440`, with TLS, tokens of 12 s and a home that moves | 21 to 24 | 6 | none |
-| `75e63f08` | 33 to 38 | 3 | none |
-
-In the last 24 runs the three clients made 308,000 calls, of which 27,500 ended as unknown. They were cut off, frozen or busy 243 times.
-
-The four failures were objects that seemed to go backward. Three times, TypeScript's driver printed a batch at the end of a pause, though it had been given it before.
-Once, C#'s printed an event 0.8 ms after a newer answer. It printed those from two threads, which we take to be the cause. Both now print in the order that the application sees, and the check is unchanged.
-
-Two bugs were planted for one run. A C# watch that ignores whole batches was caught. A TypeScript client that forgets its unknown commits was not, so the check is weak on requests that arrive late.
-
-| find | how |
-| --- | --- |
-| [A backup tore an object from its new log](../bugs/backup-tears-new-log.md) | reading, and then a test |
-| [A restore skipped a log that had just been deleted](../bugs/restore-skips-deleted-log.md) | the same |
-| [A follower slept through a restore](../bugs/follower-sleeps-through-restore.md) | the same |
-| [A trimmed follower never resumed](../bugs/trimmed-follower-never-resumes.md) | the notes of a run that passed |
-| [A wide `GetMany` outran its token, and filled a thin link](../bugs/getmany-outruns-token.md) | an ordinary token, and a link of 1 Mbit/s |
-| [A large place had no backup with an ordinary token](../bugs/large-snapshot-outruns-token.md) | an ordinary token |
-
-These held, in one run each: a listing of 30,000 names and a backup of 16 logs at 1 Mbit/s; a backup of a log of 30,000 entries in a busy place, whose restore was killed, refused, finished with `keep` and repeated with `overwrite`;
-and versions after a restore into a space with only an overdue object, a tombstone or a failed condition. `a7246072` refused that backup before it wrote anything.
-
-`Transact` met cuts only in Go. No listing was of more than 30,000 names, and none of those met a fault. In one run of seed 13 a drain ended about a minute after the last fault, and nobody has looked why.
-
 ## Seen once, and not explained
 
 - `TestOwnership/go`: on overloaded cores, the paused client said nothing after it was resumed. It then passed 96 times running, and 180 times beside busy loops.
@@ -163,37 +91,6 @@ and versions after a restore into a space with only an overdue object, a tombsto
 - `TestWatchesSurviveAChangeOfNetwork` failed in one run of 14, on saturated cores: its client didn't go back to its own server within 40 s.
 - While the host took 30% of the CPU, `TestAServerThatIsCutOffFromItsPeersFailsNoCall`, `TestABackupKeepsExpiry`, `TestAnOperatorsDay` and `TestObjectsExpireOnTimeThroughFaults` each failed once at `d2f428ce`, and then passed.
 - Before [a fix of the handoff](../bugs/updates-restart-handoff.md), one recovery read back 197 of 200 objects, with no clients. Four later runs found all.
-
-## Whole places, and `forget`
-
-By a tester who wrote none of [the proof](../whole-places.md). Three bugs were shown on real processes, each with a server that a recovery had given up:
-[`forget` merged its copy](../bugs/forget-merges-given-up-copy.md), [it kept a seat among five](../bugs/given-up-server-keeps-seat.md), and [it dropped its log entries](../bugs/given-up-log-entries-not-saved.md).
-
-Twelve clients then traded unevenly in eight places of four shards, over three emulated regions. Each commit moved gold, deleted and put an object, and appended an entry. Afterwards each served place had to equal the replay of its log,
-no entry could be skipped or changed, and a follower beyond the end had to be told. The last three scenes also required every acknowledged commit. All ran after the first two fixes, and six of each scene after the third.
-
-| scene | runs | with a shard held back | torn, changed or lost |
-| --- | --- | --- | --- |
-| two of three lost while the third catches up | 20 | 8 of the last 14 | 0 |
-| three of five lost during a drain and a catch-up | 12 | 0 of the last 6 | 0 |
-| one lost, and one set aside with a fifth of its log zeroed; in some, the third was down or is lost too | 22 | 16 | 0 |
-| `forget`, with one destroyed, one rebooted and one behind | 12 | 0 | 0 |
-| the same, after a rollback | 12 | 0 | 0 |
-| a home lost within 2.5 s of its far servers' restart or reboot | 12 | 1 | 0 |
-
-Six more runs rolled a disk back beside a loss. In five, no peer that was left had seen it further on, so it stayed a member, and `recover` rightly refused to give it up.
-
-- In the held run of the last scene, the far server had rebooted under a second before the loss, and was still catching up. That was not traced further.
-- A damaged disk with later writes is merged into a survivor even if that was whole. The whole, older state can't be had again.
-- With one disk destroyed and another gone back, `forget` still demands no proof. That is a majority, which [can't be detected](../../docs/conditions.md#a-disk-that-has-gone-back-in-time).
-
-**The simulator** ran 2,000 seeds of `TestNoRecoveryServesPartOfATransaction`, half with logs. They served 2,262 places, all whole, and held back 104 that were torn. In 1,000 of them the faults that spoil disks were switched on, for which the scene isn't made, and 14 of those ended early.
-Eleven named a server that was running. Three restarted a stale twin, which the oracle of old disks doesn't expect.
-
-**A large shard,** on four shared cores. With 200,000 names, `recover` took 0.6 s. With a million in one place, near a server's limit, it took 4.2 s, and one `status` call waited 2.3 s.
-The proof now walks sorted lists, where it built a map. Two runs then took 3.0 and 4.2 s, and the longest waits were 0.66 and 0.81 s. That may still get the server voted out of its other shards for a moment.
-
-**A downgrade,** with `a7246072` itself. A server that was upgraded alone went back. After all three had served, it refused each disk, and this release opened them again with the same totals.
 
 ## Leads that nobody has followed
 
@@ -215,12 +112,3 @@ These come from reading the code, unless they give a count.
 - A TypeScript listing whose loop awaits another listing may [race a delete](../bugs/ts-listing-races-delete.md). So may a Go listing, with a delete in another goroutine; that didn't show in 12,946 names.
 - With 65,536 shards, a restarted server had not caught up within a minute, so `restart --all` may time out.
 - Once each: a first `init` said "already initialised"; a place's watcher heard of expiries 5 s late after an outage; `credentials check` beside a paused server gave the old revision for two others.
-
-## The repeat after the last fixes
-
-The outside check of the main path was run again at `9407b011`, with 19 new seeds from 56000, beside a soak at low priority. They covered TLS, five copies, homes, transactions, logs and all three clients.
-Eighteen held, over 899,000 calls, and so did the upgrades from `c008a149` and `a7246072`. No seed showed a loss, a wrong answer or a race.
-
-**Seed 56037 broke the promises of progress.** It had three servers under the race detector, and a space with transactions. One disk was wiped, and the other two members were rebooted before it had been replaced.
-The check's operator ended their wait with `recover`, which could not prove the places whole, and held all four shards back. That operator never passes `--accept-partial-transactions`, so they stayed so, and two drains with them.
-Whether the places were really torn was not looked into. Neither the check nor the product was changed, and the seed was not run again.

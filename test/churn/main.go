@@ -3,7 +3,7 @@
 //
 // Unlike theseus bench it spares some servers, so that a slow leak has time to
 // show, sends deletes, and asks so little of the servers that their background
-// cost can be seen. See journal/runs/large-fleets-and-churn.md.
+// cost can be seen. See results/large-fleets-and-churn.md.
 package main
 
 import (

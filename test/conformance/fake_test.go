@@ -35,7 +35,6 @@ type fake struct {
 	maxChain  atomic.Uint32                // what its hello allows
 	ignored   atomic.Pointer[time.Time]    // when the first request came while it was silent
 	lateHello atomic.Int64                 // how long it takes over its next hello
-	pings     atomic.Int32                 // that it has answered
 	hellos    chan request
 	requests  chan request
 }
@@ -128,7 +127,6 @@ func (f *fake) serve(conn net.Conn) {
 			r.reply(&pb.Response{Advice: f.advice(), FrameChecksums: true, TokenLifeMs: tokenLife(r.Hello), Connection: []byte(f.self.Id), Withdraws: f.withdraws.Load(), MaxChain: f.maxChain.Load()})
 			f.hellos <- r
 		case r.Op == pb.Op_OP_PING:
-			f.pings.Add(1)
 			r.reply(&pb.Response{})
 		case r.Op != pb.Op_OP_UNWATCH:
 			f.requests <- r
@@ -154,13 +152,11 @@ func (f *fake) advice() *pb.Advice {
 	return &pb.Advice{Cluster: "fakes", Server: f.self, Servers: *f.ranking.Load(), Move: f.unwell.Load()}
 }
 
-const anyOp = pb.Op_OP_UNSPECIFIED
-
 func (f *fake) take(from chan request, op pb.Op) request {
 	f.t.Helper()
 	select {
 	case r := <-from:
-		if r.Op != op && op != anyOp {
+		if r.Op != op {
 			f.t.Fatalf("%s got %v, want %v", f.self.Id, r.Request, op)
 		}
 		return r

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -63,7 +62,7 @@ func TestMutations(t *testing.T) {
 				})
 			}
 		}
-		for _, row := range slices.Concat(mutations, transactionMutations) {
+		for _, row := range mutations {
 			rule := strings.ReplaceAll(row.rule, " ", "_")
 			try(row.rule, row.in[i], "^TestRules$/"+l.name+"/^"+regexp.QuoteMeta(rule)+"$", "--- FAIL: TestRules/"+l.name+"/"+rule)
 		}
@@ -78,14 +77,12 @@ var unordered = [3]mutation{
 	{"Order.cs", "turns.Add(call.Name, call);", ""},
 }
 
-// mutatedRule has, for a rule of TestRules, a change to each of the languages. It is empty where
+// mutations has, for a rule of TestRules, a change to each of the languages. It is empty where
 // the client lacks the rule, has it in two places or in shared code, or shows it only to its own tests.
-type mutatedRule struct {
+var mutations = []struct {
 	rule string
 	in   [3]mutation
-}
-
-var mutations = []mutatedRule{
+}{
 	{"a write in doubt is retried under its id", [3]mutation{
 		{"attempt.go", "From: a.from,", "From: 0,"},
 		{"attempts.ts", "from: this.from,", "from: 0,"},
@@ -182,7 +179,7 @@ var mutations = []mutatedRule{
 		{"Watchdog.cs", `connection.GiveUp("the server stopped answering");`, ""},
 	}},
 	{"a server that answers only pings is left", [3]mutation{
-		{"watchdog.go", "cn.client.pace.mayHop()", "false"},
+		{"watchdog.go", "return cn.client.pace.mayHop()", "return false"},
 		{"watchdog.ts", "|| !this.pace.mayHop())", "|| true)"},
 		{"Watchdog.cs", "&& pace.MayHop())", "&& false)"},
 	}},
@@ -225,11 +222,6 @@ var mutations = []mutatedRule{
 		{"steer.go", "case cn.advice.Impaired && ", "case false && "},
 		{"steering.ts", "=== this.fled ?", "?"},
 		{"Steering.cs", "current.Advice == fled ?", "true ?"},
-	}},
-	{"the round trip is measured again", [3]mutation{
-		{"conn.go", "cn.remeasure()", ""},
-		{"connection.ts", "if (this.remeasured ||", "if (!this.remeasured ||"},
-		{"Watchdog.cs", "if (pinged || Time.Now <= remeasureAt)", "if (!pinged || Time.Now <= remeasureAt)"},
 	}},
 	{"advice is followed, with its cookie", [3]mutation{
 		{"directory.go", "d.cookie = advice.Cookie", ""},
@@ -452,9 +444,9 @@ var mutations = []mutatedRule{
 		{"View.cs", "Earlier.seen = seen;", ""},
 	}},
 	{"a watch doesn't keep a place from its client", [3]mutation{
-		{"place.go", "r.awaitHolds(ctx, w.name, true)", ""},
-		{"place.ts", "concerns, !!this.shown)", "concerns, false)"},
-		{"PlaceWatch.cs", "if (started && overtaken == 0) await", "if (false) await"},
+		{"place.go", "w.client.record.awaitHolds(ctx, w.name, true)", ""},
+		{"place.ts", "return !!this.shown;", "return false;"},
+		{"PlaceWatch.cs", "if (started) await", "if (false) await"},
 	}},
 	{"a GetMany shows what a later get has", [3]mutation{
 		{"batch.go", "case c.number > r.from:", "case false:"},
@@ -463,7 +455,7 @@ var mutations = []mutatedRule{
 	}},
 	{"later writes return after a GetMany", [3]mutation{
 		{"batch.go", "r.closed || req.Op != api.Get ||", "r.closed ||"},
-		{"call.ts", "request.op !== Op.Get || (!!request.known", "(!!request.known"},
+		{"client.ts", "request.op !== Op.Get || (!!request.known", "(!!request.known"},
 		{},
 	}},
 	{"a held write has a limit of its own", [3]mutation{
@@ -502,8 +494,8 @@ var mutations = []mutatedRule{
 		{"Connection.cs", "if (!call.Request.IsWrite || ", "if (true || "},
 	}},
 	{"a failed condition orders events", [3]mutation{
-		{"objects.go", " && !errors.Is(err, ErrConditionFailed) {", " {"},
-		{"call.ts", "!state.verdict || !state.partial", "!state.verdict"},
+		{"objects.go", " || errors.Is(err, ErrConditionFailed) {", " {"},
+		{"client.ts", "!state.verdict || !state.partial", "!state.verdict"},
 		{"Order.cs", " || error is ConditionFailedException", ""},
 	}},
 	{"a watch is resumed, and repeats nothing", [3]mutation{
@@ -553,7 +545,7 @@ var mutations = []mutatedRule{
 	}},
 	{"damage is never delivered", [3]mutation{
 		{},
-		{"codec.ts", "if (this.checksummed && checksum(body)", "if (false && checksum(body)"},
+		{"wire.ts", "if (this.checksummed && checksum(body)", "if (false && checksum(body)"},
 		{"Frames.cs", "if (Checksummed && Crc32c", "if (false && Crc32c"},
 	}},
 	{"an update's damaged answer is not believed", [3]mutation{
@@ -598,7 +590,7 @@ var mutations = []mutatedRule{
 	}},
 	{"a greeting without checksums is refused", [3]mutation{
 		{"dial.go", "case res.FrameChecksums &&", "case false &&"},
-		{"codec.ts", "if (response.frameChecksums &&", "if (false &&"},
+		{"wire.ts", "if (response.frameChecksums &&", "if (false &&"},
 		{"Connection.cs", "if (response.FrameChecksums &&", "if (false &&"},
 	}},
 	{"a fallback to another region is reported", [3]mutation{
@@ -640,16 +632,6 @@ var mutations = []mutatedRule{
 		{"place.go", "whole && verdict != inOrder", "false"},
 		{"place.ts", "if (this.whole && doubt) return;", ""},
 		{"PlaceWatch.cs", " || whole && doubt", ""},
-	}},
-	{"a newer total waits for a whole batch", [3]mutation{
-		{"barrier.go", "} else if newer {", "} else if false {"},
-		{"barrier.ts", "else if (newer) return barrier;", "else if (newer && older) return barrier;"},
-		{"Order.cs", "Shows(state, error) && sightings.Barriers.Holding", "false"},
-	}},
-	{"an overtaken batch waits for the next", [3]mutation{
-		{"place.go", "append([]placeEntry{}, entries...)", "[]placeEntry{}"},
-		{"place.ts", "[...entries, ...this.pending!]", "this.pending"},
-		{"PlaceWatch.cs", "if (overtaken == 0) pending =", "pending ="},
 	}},
 	{"a token is renewed on its connection", [3]mutation{
 		{"steer.go", "cn.renewLater()", ""},

@@ -38,7 +38,6 @@ func TestRules(t *testing.T) {
 			"a silent server is left":                      silentServer,
 			"a server that answers only pings is left":     stalledServer,
 			"a server that gives a watch up is left":       watchGivenUp,
-			"the round trip is measured again":             remeasured,
 			"an impaired server is left":                   impairedServer,
 			"advice is followed, with its cookie":          followsAdvice,
 			"an overtaken event is not delivered":          overtakenEvent,
@@ -120,9 +119,6 @@ func TestRules(t *testing.T) {
 			"a watch says which version it holds":                 watchSaysWhatItHolds,
 			"a place is sent only what it lacks":                  placeKeepsWhatItHolds,
 			"packed entries are unpacked and checked":             packedEntries,
-			"a newer total waits for a whole batch":               newerTotalWaitsForBatch,
-			"an overtaken batch waits for the next":               overtakenBatchWaitsForNext,
-			"a newer GetMany waits for a whole batch":             getManyAndWholeBatch,
 			"a whole batch is never torn":                         wholeBatchIsNeverTorn,
 			"new counters don't keep a place from their client":   newCountersLeaveThePlace,
 			"a late answer to a put doesn't set a place back":     latePutLeavesThePlace,
@@ -137,38 +133,6 @@ func TestRules(t *testing.T) {
 			"Own is unavailable only once it has unlocked":        refusedSwap,
 			"an owner knows its own unanswered renewal":           lostRenewal(12, true),
 			"an owner doesn't take a namesake's lock for its own": lostRenewal(13, false),
-
-			"a commit in doubt is retried under its id":        commitIsRetried,
-			"a failed step ends a commit that is in doubt":     verdictEndsTheDoubt,
-			"a commit waits for the turn of all its names":     commitTakesEveryTurn,
-			"a commit is merged with nothing":                  commitIsNotMerged,
-			"commits in any order of names don't deadlock":     crossedCommits,
-			"a commit that has ended is not sent":              endedCommitIsNotSent,
-			"a commit finishes an unknown put first":           commitFinishesUnknown,
-			"a read behind a snapshot doesn't go back":         readFollowsSnapshot,
-			"a transaction that keeps losing asks for a claim": loserAsksForClaim,
-			"a client's transactions are not rivals":           ownTransactionsAreNoRivals,
-			"a transaction inside another ends":                nestedTransactionsEnd,
-			"a transaction starts from a watch":                transactionStartsFromWatch,
-			"an event waits for a snapshot":                    eventWaitsForSnapshot,
-			"a transaction's answer orders events":             transactionOrdersEvents,
-			"a transaction waits for a GetMany":                transactionWaitsForGetMany,
-			"a damaged snapshot is not believed":               damagedSnapshot,
-			"a place's pages are brought up to one moment":     pagesAreReplayed,
-			"a place's snapshot starts over, but not always":   snapshotStartsOver,
-			"a server that holds a page and a read is left":    stalledPage("snapshot_place", pb.Op_OP_READ_PAGE),
-
-			"waiting appends are sent together":             appendsAreBatched,
-			"a batch of appends keeps to the limits":        batchKeepsToTheLimits,
-			"a batch in doubt is retried as it was":         batchIsRetried,
-			"an append that has ended is not sent":          endedAppendIsNotSent,
-			"appends without their numbers are unknown":     appendWithoutNumber,
-			"a log says nothing of the object of its name":  logIsNoObject,
-			"a follower goes on after its last entry":       followerResumes,
-			"a follower takes no gap, repeat or damage":     followerChecksPages,
-			"a follower has what came before the log's end": followerEnds,
-			"a busy follower holds bounded memory":          busyFollower,
-			"a server that holds a log's page is left":      stalledPage("read_log", pb.Op_OP_READ_LOG),
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -212,10 +176,6 @@ func TestRules(t *testing.T) {
 			"every unknown add is withdrawn":                   chained(everyUnknownAddIsWithdrawn),
 			"an owner's chain is fenced":                       chained(ownersChainIsFenced),
 			"an owner's chain goes on in order":                chained(ownersChainGoesOn),
-			"a commit is in no chain":                          chained(commitIsNotMerged),
-			"an unknown commit is withdrawn, once":             chained(unknownCommitIsWithdrawn),
-			"appends overlap, and void ones are sent anew":     chained(appendsOverlap),
-			"every unknown append is withdrawn":                chained(everyUnknownAppendIsWithdrawn),
 		} {
 			t.Run(name, func(t *testing.T) { t.Parallel(); rule(t, l) })
 		}
@@ -355,14 +315,6 @@ func impairedServer(s scene) {
 	advice.Impaired = true
 	s.hello.push(&pb.Response{Advice: advice})
 	eventually(s.t, "the client has moved", func() bool { return s.do("server").Get("id") == s.second.self.Id })
-}
-
-func remeasured(s scene) {
-	time.Sleep(3100 * time.Millisecond)
-	s.send("get", ball)
-	if s.first.next(pb.Op_OP_GET); s.first.pings.Load() == 0 {
-		s.t.Error("no ping came before the call")
-	}
 }
 
 func followsAdvice(s scene) {

@@ -78,7 +78,7 @@ func startBank(c testCluster) *bank {
 func (b *bank) transfer(ctx context.Context, db *client.Client) {
 	pair, amount := rand.Perm(bankAccounts), 1+rand.Int64N(100)
 	from, to, entry := account(pair[0]), account(pair[1]), fmt.Sprint(pair[0], pair[1], amount, rand.Uint64())
-	note := client.PutNext(bankCounter, bankEntries, []byte(entry))
+	note := client.Append(bankCounter, bankEntries, []byte(entry), 0)
 	var done client.Committed
 	var err error
 	if amount%2 == 0 {

@@ -118,7 +118,6 @@ func (p planner) usual() []job {
 		shell("e2e/race", "./test.sh", "race", "clusters"),
 		shell("outside/upgrade", "./test.sh", "upgrade"),
 		shell("storm/homes", "env", "BINARY="+p.binary(), "test/storm/homes", "1", "1"),
-		shell("storm/transactions", "env", "BINARY="+p.binary(), "test/storm/run", "22", "1", "-for", "15s", "-plan", `{"Transactions":true,"Copies":3,"Servers":6,"Slower":4,"Large":false,"Longest":6}`),
 		shell("storm/lag", "env", "BINARY="+p.binary(), "test/storm/lag", "1", "1"),
 	}
 	for _, seed := range []string{"1", "2", "6"} {

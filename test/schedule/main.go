@@ -81,9 +81,6 @@ func command(args []string) error {
 	}
 	r := newRunner(os.Stdout, work, allowedCPUs())
 	r.verbose = mode == "open" && operand != ""
-	if mode == "full" {
-		r.scratch = makeScratch()
-	}
 	if mode == "speed" {
 		for i := range jobs {
 			jobs[i].manner = alone

@@ -23,7 +23,6 @@ const startGap = 200 * time.Millisecond
 type runner struct {
 	out     io.Writer
 	work    string
-	scratch string // for servers' data, if not empty
 	cpus    []int
 	began   time.Time
 	verbose bool // show the output of jobs that pass too
@@ -92,9 +91,6 @@ func (r *runner) launch(j job, cpus []int) (*exec.Cmd, error) {
 	// Tests build beside the server's program, so each job has a link of its own to it.
 	if own := filepath.Join(r.folder(j), "theseus"); os.Link(filepath.Join(r.work, "theseus"), own) == nil {
 		cmd.Env = append(cmd.Env, "THESEUS_TEST_BINARY="+own)
-	}
-	if r.scratch != "" && !j.keepsToDisk() {
-		cmd.Env = append(cmd.Env, "TMPDIR="+r.scratch)
 	}
 	cmd.Env = append(cmd.Env, j.env...)
 	log, err := os.Create(r.log(j))
@@ -208,7 +204,6 @@ func (r *runner) conclude(ended []result, report string) error {
 	}
 	if len(failed) == 0 && os.Getenv("THESEUS_KEEP_LOGS") == "" {
 		os.RemoveAll(r.work)
-		os.RemoveAll(r.scratch)
 	}
 	fmt.Fprintf(r.out, "%d passed, %d failed in %.0f s\n", len(ended)-len(failed), len(failed), time.Since(r.began).Seconds())
 	if len(failed) > 0 {

@@ -24,14 +24,12 @@ const banks = 3
 
 type bank struct {
 	*run
-	place   string
-	traders bool // it is theirs, and its transfers are in a log of its place
-	books        // under run.recording
+	place string
+	books // under run.recording
 }
 
 func (b *bank) account(i int) string { return fmt.Sprint(b.place, "/now/", i) }
 func (b *bank) counter() string      { return b.place + "/now/count" }
-func (b *bank) journal() string      { return b.place + "/journal" }
 func (b *bank) entries() string      { return b.place + "/log/" }
 
 func amount(o client.Object) int64 {
@@ -66,7 +64,7 @@ func (b *bank) transfer(ctx context.Context, r *rand.Rand, n *native) {
 	pair, gold := r.Perm(accounts), 1+r.Int64N(4)
 	from, to := b.account(pair[0]), b.account(pair[1])
 	t := transfer{by: n.name, entry: fmt.Sprint(pair[0], pair[1], gold, r.Uint64()), start: b.now()}
-	note := client.PutNext(b.counter(), b.entries(), []byte(t.entry))
+	note := client.Append(b.counter(), b.entries(), []byte(t.entry), 0)
 	hurried, cancel := context.WithTimeout(ctx, pick(r, []time.Duration{timeout, timeout, timeout, between(r, 1, 150)}))
 	defer cancel()
 	var done client.Committed
@@ -144,9 +142,6 @@ func (b *bank) readAll(db *client.Client, v view) (log []string) {
 	}
 	for n := int64(1); objects[client.EntryName(b.entries(), n)].Value != nil; n++ {
 		v.log = append(v.log, string(objects[client.EntryName(b.entries(), n)].Value))
-	}
-	if b.traders {
-		v.log = b.readJournal(db, amount(objects[b.counter()]), v.by == "backup")
 	}
 	if v.end == 0 {
 		v.end = b.now()

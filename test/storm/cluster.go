@@ -22,7 +22,7 @@ import (
 )
 
 // The checker sits on a bridge. Every machine is a network namespace plugged into that.
-const checkerIP, stableHost, stableName = "10.77.0.1", "all.theseus.test", stableHost + ":7400"
+const checkerIP, stableName = "10.77.0.1", "all.theseus.test:7400"
 
 type machine struct {
 	ip, link string
@@ -58,9 +58,6 @@ type cluster struct {
 	hosts    *os.File
 	backups  []backup // that were finished
 	banks    []*bank
-	chats    []*chat
-	headsets []*headset
-	stamps   stamps // under run.recording
 }
 
 func must(cmd *exec.Cmd) {
@@ -79,7 +76,7 @@ func startCluster(r *run) *cluster {
 	c.hosts, _ = os.Create(filepath.Join(r.dir, "hosts"))
 	shell("ip link set lo up; ip link add br0 address 02:00:00:00:00:01 type bridge; ip addr add %s/16 dev br0; ip link set br0 up; mount --bind %s /etc/hosts", checkerIP, c.hosts.Name())
 	if r.TLS {
-		must(exec.Command(*binary, "credentials", "new", r.dir+"/creds", "--host", stableHost))
+		must(exec.Command(*binary, "credentials", "new", r.dir+"/creds"))
 	}
 	r.loadCredentials()
 	for i := range r.Servers {
@@ -321,7 +318,9 @@ func (c *cluster) explain() string {
 
 func (c *cluster) stop() {
 	for _, s := range c.all() {
-		c.destroy(s)
+		c.locked(func() { s.doomed = true })
+		c.kill(s)
+		<-s.gone
 	}
 	logs, _ := filepath.Glob(c.dir + "/*.log")
 	for _, name := range logs {

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -17,7 +18,7 @@ var diskFaults = map[string]fault{"rot": (*chaos).rot, "olddisk": (*chaos).oldDi
 	"powerloss": (*chaos).powerLoss, "oldstay": (*chaos).oldStay}
 
 func (p plan) hurtsDisks() bool {
-	return p.Recoveries > 0 || slices.ContainsFunc(p.Faults, func(f string) bool { return diskFaults[f] != nil })
+	return slices.ContainsFunc(p.Faults, func(f string) bool { return diskFaults[f] != nil })
 }
 
 func (c *chaos) onDisk(r *rand.Rand, f func(s *server)) {
@@ -50,7 +51,20 @@ func (c *chaos) rot(r *rand.Rand) {
 			if len(files) == 0 {
 				continue
 			}
-			flipBits(r, pick(r, files))
+			f, err := os.OpenFile(pick(r, files), os.O_RDWR, 0)
+			if err != nil {
+				continue
+			}
+			if info, _ := f.Stat(); info.Size() > 16384 {
+				for range 300 {
+					var b [1]byte
+					at := r.Int64N(info.Size() - 8192)
+					f.ReadAt(b[:], at)
+					b[0] ^= 4
+					f.WriteAt(b[:], at)
+				}
+			}
+			f.Close()
 		}
 		if r.IntN(3) == 0 {
 			c.note("%s is killed with its rot", s.name)
@@ -58,23 +72,6 @@ func (c *chaos) rot(r *rand.Rand) {
 		}
 		time.Sleep(between(r, 0, 3000))
 	})
-}
-
-func flipBits(r *rand.Rand, name string) {
-	f, err := os.OpenFile(name, os.O_RDWR, 0)
-	if err != nil {
-		return
-	}
-	if info, _ := f.Stat(); info.Size() > 16384 {
-		for range 300 {
-			var b [1]byte
-			at := r.Int64N(info.Size() - 8192)
-			f.ReadAt(b[:], at)
-			b[0] ^= 4
-			f.WriteAt(b[:], at)
-		}
-	}
-	f.Close()
 }
 
 func (c *chaos) loseFile(r *rand.Rand) {
@@ -171,7 +168,8 @@ func (c *chaos) loseOne(r *rand.Rand, power bool) {
 		for _, o := range c.all() {
 			for _, w := range c.status(o).Waits {
 				if len(w.For) == 1 && w.For[0] == id && now.Self.ID != "" {
-					c.endWait(id, func() { c.strike("recover", "%s", id) })
+					out, err := c.cli("recover", "--accept-data-loss", id).CombinedOutput()
+					c.strike("recover", "%s: %v: %.200s", id, err, strings.ReplaceAll(string(out), "\n", " "))
 					time.Sleep(time.Second)
 					return false
 				}

@@ -26,7 +26,7 @@ var faults = map[string]fault{
 }
 
 // No seed's plan has these: -plan names them.
-var aimedFaults = map[string]fault{"lag": (*chaos).lag, "zone": (*chaos).loseZone, "island": (*chaos).island, "move": (*chaos).moveHome, "forget": (*chaos).forget}
+var aimedFaults = map[string]fault{"lag": (*chaos).lag, "zone": (*chaos).loseZone, "island": (*chaos).island, "move": (*chaos).moveHome}
 
 // Each of these cuts leaves every shard a majority. Regions a, b and c are 10.77.1, 10.77.2 and 10.77.3.
 var lasting = map[string]string{
@@ -43,7 +43,6 @@ type chaos struct {
 	tables, backupsBegun atomic.Int32
 	losses               chan struct{} // a slot for each disk that may be lost before the copies are complete again
 	skewed               chan struct{} // a slot for each clock that may be wrong
-	busy                 sync.Mutex    // held while a headset's application takes nothing
 }
 
 // storm makes faults until calmAt, and returns when all are undone.
@@ -55,13 +54,6 @@ func (c *cluster) storm(r *rand.Rand, l *load) {
 	shell("nft 'table bridge lasting { chain c { type filter hook forward priority 0; meta protocol ip numgen random mod 100 < %d drop; %s }; }'", c.Loss, lasting[c.Lasting])
 	time.AfterFunc(time.Until(c.calmAt), func() { shell("nft delete table bridge lasting") })
 	var running sync.WaitGroup
-	for i := range min(len(c.headsets), 2) {
-		running.Go(func() {
-			for own := rand.New(rand.NewPCG(c.Seed, uint64(2+i))); time.Now().Before(c.calmAt); time.Sleep(between(own, 1000, 4000)) {
-				ch.outage(own)
-			}
-		})
-	}
 	slots := make(chan struct{}, c.Overlap)
 	for ; time.Now().Before(c.calmAt); time.Sleep(between(r, 100, 1500)) {
 		name, own := pick(r, c.Faults), rand.New(rand.NewPCG(r.Uint64(), 0))
@@ -179,7 +171,9 @@ func (c *chaos) wipe(r *rand.Rand) {
 		return
 	}
 	c.strike("wipe", "%s (%s)", s.name, id)
-	c.destroy(s)
+	c.locked(func() { s.doomed = true })
+	c.kill(s)
+	<-s.gone
 	time.Sleep(between(r, 0, 4000))
 	c.add(s.region, r.IntN(2) == 0)
 	go func() {

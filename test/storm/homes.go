@@ -72,8 +72,8 @@ func (c *cluster) checkShape() {
 	if c.Survive == "" || c.Servers/len(regions) <= c.Copies/2 {
 		return
 	}
-	c.count("shape", 1)
+	c.count("shapes checked", 1)
 	if st := c.status(c.all()[0]); len(st.Spaces) != 1 || st.Spaces[0].Away+st.Spaces[0].NoFarCopy > 0 || c.Zones > 1 && len(st.ZoneExposed) > 0 {
-		c.broken("shape", "the space is out of shape in a settled cluster: %s", c.explain())
+		c.broken("heals", "the space is out of shape in a settled cluster: %s", c.explain())
 	}
 }

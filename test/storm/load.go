@@ -36,9 +36,6 @@ type load struct {
 	watching context.Context
 	rivals   sync.Map // bounds the calls under way on an object, so that the search for an order ends
 	shown    sync.Map // the last event of each watch, by client and key
-	lulls    []*lull
-	ledgers  []*ledger
-	lagging  atomic.Bool // a copy is missing the writes that a recovery will give up
 }
 
 func names(prefix string, n int) (all []string) {
@@ -137,13 +134,6 @@ func startLoad(watching context.Context, c *cluster) *load {
 	l.own()
 	if l.Transactions {
 		l.openBanks()
-		l.openChats()
-	}
-	if *drivers != "" {
-		l.openTraders()
-	}
-	if l.Lulls {
-		l.openLulls()
 	}
 	l.spawn(3, time.Second, func(r *rand.Rand, _ driver, _ int) {
 		n := pick(r, l.natives)

@@ -23,7 +23,6 @@ import (
 
 var (
 	binary   = flag.String("binary", "", "the theseus program")
-	drivers  = flag.String("drivers", "", "a folder with the three clients' drivers, which then join the banks and chats")
 	out      = flag.String("out", "", "the folder for results")
 	seed     = flag.Uint64("seed", 1, "chooses the cluster and the faults")
 	duration = flag.Duration("for", 45*time.Second, "how long faults go on")
@@ -52,9 +51,7 @@ type plan struct {
 	Clocks                           int      // how many may be wrong at once
 	Zones                            int      // in each region, or zero for each server its own
 	Survive                          string   // "zone" or "region" puts the load in a space with a home
-	Transactions                     bool     // puts the load in a space with transactions, and adds banks and chats to it
-	Lulls                            bool     // adds watched objects whose last write comes among the faults
-	Recoveries                       int      // so many majorities or homes are lost, in place of the usual load and faults
+	Transactions                     bool     // puts the load in a space with transactions, and adds banks to it
 }
 
 // mostClocksWrong lets objects expire at any time.
@@ -158,7 +155,6 @@ func (r *run) play(dice *rand.Rand) {
 	r.calmAt = time.Now().Add(time.Hour)
 	c := startCluster(r)
 	defer c.stop()
-	defer c.checkStamps()
 	watching, unwatch := context.WithCancel(context.Background())
 	defer unwatch()
 	l := startLoad(watching, c)
@@ -184,12 +180,10 @@ func (r *run) play(dice *rand.Rand) {
 	}
 	if l.readBack(l.natives[2]); !healed {
 		c.checkBanks(l.natives[2])
-		c.checkChats(l.natives[2])
 		return
 	}
 	c.checkShape()
 	l.checkWatches()
-	parallel(l.lulls, (*lull).check)
 	l.checkService()
 	unwatch()
 
@@ -200,7 +194,6 @@ func (r *run) play(dice *rand.Rand) {
 		l.readBack(c.dial("last", "b"))
 	}
 	c.checkBanks(l.natives[2])
-	c.checkChats(l.natives[2])
 }
 
 func main() {
@@ -217,15 +210,11 @@ func main() {
 		os.MkdirAll(r.dir, 0o755)
 		r.notes, _ = os.Create(r.dir + "/faults.txt")
 		r.note("%+v", r.plan)
-		if r.Recoveries > 0 {
-			r.playRecoveries(dice)
-		} else {
-			r.play(dice)
-		}
+		r.play(dice)
 	}
 	r.check()
 
-	text := fmt.Sprintf("%+v: %d ops in %.0f s\n", r.plan, len(r.ops)+r.Counts["lineage"]+r.Counts["diary"], r.now().Seconds())
+	text := fmt.Sprintf("%+v: %d ops in %.0f s\n", r.plan, len(r.ops), r.now().Seconds())
 	for check, all := range r.Broken {
 		text += fmt.Sprintf("  BROKEN %s, %d times: %s\n", check, len(all), strings.Join(all[:min(len(all), 2)], "\n  and "))
 		r.Broken[check] = all[:min(len(all), 20)]

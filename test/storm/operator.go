@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -32,31 +31,11 @@ func (c *cluster) operate(ctx context.Context) {
 		}
 		exists := func(s *server) bool { return strings.Contains(ids, c.status(s).Self.ID) } // true too if it doesn't answer
 		if ids != "" && ids == last && !slices.ContainsFunc(c.all(), exists) {
-			c.endWait(ids, func() { c.count("waits that an operator ended", 1) })
+			out, err := c.cli("recover", "--accept-data-loss", ids).CombinedOutput()
+			c.note("the operator gives up %s: %v: %s", ids, err, out)
+			c.count("waits that an operator ended", 1)
 		}
 		last = ids
-	}
-}
-
-const acceptParts = "--accept-partial-transactions"
-
-func (c *cluster) giveUp(ids string, flags ...string) (done client.Recovered) {
-	cmd := c.cli(append([]string{"recover", "--json", "--accept-data-loss", ids}, flags...)...)
-	cmd.Stderr = c.notes
-	out, err := cmd.Output()
-	json.Unmarshal(out, &done)
-	c.note("the operator gives up %s %v: %v: %.600s", ids, flags, err, fmt.Sprintf("%+v", done))
-	c.count("shards recovered", len(done.Shards))
-	c.count("shards held back", len(done.HeldBack))
-	return done
-}
-
-// endWait gives up servers that others wait for, and then follows "A shard is held back" in docs/runbook.md.
-// Only a minority of the disks is lost, so the places that it releases must pass every check all the same.
-func (c *cluster) endWait(ids string, ran func()) {
-	done := c.giveUp(ids)
-	if ran(); len(done.HeldBack) > 0 {
-		c.giveUp(ids, acceptParts)
 	}
 }
 
@@ -110,9 +89,6 @@ func (c *cluster) readBackup(b backup) {
 	defer db.Close()
 	for _, bank := range c.banks {
 		bank.readAll(db.Space(c.space()), view{by: "backup", via: "all", start: b.start, end: b.end})
-	}
-	for _, h := range c.chats {
-		h.readAll(db.Space(c.space()), reading{by: "backup", start: b.start})
 	}
 	parallel(c.keys(), func(key string) {
 		if kind, _, _ := strings.Cut(key, "/"); !slices.Contains([]string{"hot", "own", "still", "counter"}, kind) {

@@ -29,14 +29,6 @@ var checks = []struct{ name, promises, unit string }{
 	{"own", "P8", "owners' puts"},
 	{"backup", "P64 P66", "restored objects, each checked as a read"},
 	{"bank", "P80", "transfers and views of banks"},
-	{"log", "P81 P82 P83", "bursts of appends, pages and followed entries"},
-	{"mayfly", "P86", "entries and ends of a log that keeps being deleted"},
-	{"stamps", "P6 P79 P84 P85", "puts and reads by the three clients"},
-	{"lull", "P22 P24 P29 P82 P95", "watchers and followers of what was last written among the faults"},
-	{"shape", "P90 P91", "spaces with a home that took the load, and ended in shape"},
-	{"forget", "P101", "runs of forget under load"},
-	{"lineage", "P62 P63 P93 P94 P97 P98 P99", "commits and snapshots across recoveries"},
-	{"diary", "P62 P63 P93 P94 P99", "calls across recoveries"},
 	{"deadline", "P33", "calls ended in time"},
 	{"onefault", "P38", "Go calls beside one fault"},
 	{"drain", "B5 B7 P41 P42 P43", "drains"},
@@ -67,7 +59,7 @@ func printReport() {
 		}
 	}
 	var unchecked []string
-	for _, promise := range append(names("B", 11)[1:], names("P", 106)[1:]...) {
+	for _, promise := range append(names("B", 11)[1:], names("P", 81)[1:]...) {
 		var held, broken []string
 		for _, c := range checks {
 			if !slices.Contains(strings.Fields(c.promises), promise) {

@@ -5,7 +5,7 @@
 //
 //   - the round trip that the network has measured;
 //   - the Load that the server reports, on each of its heartbeats and replies;
-//   - the requests in flight to it, if they are overdue, and how long it has been silent since.
+//   - the requests in flight to it, if they are overdue.
 //
 // All of this is a hint. A wrong estimate costs time or bytes, and never an answer.
 // A Judge finds out whether its own server is sick. Whether a member is dead is decided by package detector.
@@ -38,16 +38,13 @@ func (p Peer) Delay(write bool) time.Duration {
 	switch {
 	case p.Suspect:
 		return p.RTT + time.Hour
-	case p.Impaired(), write && p.Sick == SlowDisk: // a read needs no sync
+	case p.Sick != Well && (write || p.Sick != SlowDisk): // a read needs no sync
 		return p.RTT + p.Lag + timing.SickLag
 	case write:
 		return p.RTT + p.Lag + p.SyncLag
 	}
 	return p.RTT + p.Lag
 }
-
-// Impaired reports whether the server is sick in a way that delays all its answers, and not only those that wait for its disk.
-func (p Peer) Impaired() bool { return p.Sick != Well && p.Sick != SlowDisk }
 
 // HardlyHears reports whether the server's disk is so slow that even reads wait for it (node/slowdisk.go).
 func (p Peer) HardlyHears() bool { return p.SyncLag >= timing.SlowSync }
@@ -84,7 +81,6 @@ type Record struct {
 	inFlight int  // requests that are waiting for its reply
 	late     bool // a request is overdue, and no answer has been timely since it was sent
 	timelyAt time.Duration
-	silentAt time.Duration // an answer was due then, and nothing has come since; or zero
 }
 
 // Report takes the server's Load. It is judged against the receiver's own, because
@@ -103,31 +99,17 @@ func (r *Record) Timely(now time.Duration) { r.timelyAt, r.late = now, false }
 // answered another since, since the fault may lie with another member of that request's shard.
 func (r *Record) Overdue(sentAt time.Duration) { r.late = r.late || r.timelyAt <= sentAt }
 
-// FellSilent notes that the server has sent nothing at all since an answer was due.
-func (r *Record) FellSilent(due time.Duration) {
-	if r.silentAt == 0 || due-r.silentAt >= timing.Recent {
-		r.silentAt = due
-	}
-}
-
-// Heard ends that silence.
-func (r *Record) Heard() { r.silentAt = 0 }
-
 // NeedsProbe reports whether the server is avoided, and has no request with which to show
 // that it has recovered. A client's call must not be risked on that.
 func (r *Record) NeedsProbe() bool { return r.late && r.inFlight == 0 }
 
 // Estimate adds the evidence to what the network has measured.
-// A queue counts for half, since a detour also costs bytes between regions. A silence is expected to last
-// as long again, so a hiccup is waited out, and a death is gone round once it has cost as much as the detour.
+// A queue counts for half, since a detour also costs bytes between regions.
 func (r *Record) Estimate(p Peer, now time.Duration) Peer {
 	left := max(timing.Recent-(now-r.reportedAt), 0).Seconds() / timing.Recent.Seconds()
 	p.Lag += time.Duration(float64(r.load.Wait) * left / 2)
 	if r.late {
 		p.Lag += timing.LateLag
-	}
-	if silence := now - r.silentAt; r.silentAt != 0 && silence < timing.Recent {
-		p.Lag += silence
 	}
 	if p.SyncLag = time.Duration(float64(r.load.Sync) * left); p.HardlyHears() {
 		p.Lag += timing.SlowSync

@@ -52,9 +52,8 @@ func (a *antiEntropy) peerReturned(id quorum.ServerID) {
 
 func (a *antiEntropy) enqueue(s *shard) {
 	if s.Serves() && !s.compareQueued {
-		if s.compareQueued = true; !s.beingCompared { // two at once would each fetch every value
-			a.queue = append(a.queue, s)
-		}
+		s.compareQueued = true
+		a.queue = append(a.queue, s)
 	}
 }
 
@@ -109,15 +108,12 @@ func (a *antiEntropy) startComparisons() {
 }
 
 func (a *antiEntropy) compare(s *shard) {
-	s.compareQueued, s.beingCompared = false, true
+	s.compareQueued = false
 	s.rescue.RepairDamaged()
 	s.Puller.AntiEntropy(func(ok bool) { // after a failure the rotation will try again
 		if ok {
 			s.lagging = s.lagging && s.compareQueued
 			s.GC.Collect(a.threshold(s), a.gcAge) // it needs every member, and each has just answered
-		}
-		if s.beingCompared = false; s.compareQueued {
-			a.queue = append(a.queue, s)
 		}
 		a.comparing--
 		a.After(0, a.startComparisons)

@@ -11,11 +11,9 @@ import (
 )
 
 const (
-	// In a small region a leaver has so many of the shards that a death anywhere leaves some depending on it. It plans
-	// for two fifths of its notice. In a smaller one, which a death may leave with no stand-in for it, it plans for one fifth.
+	// In a small region a leaver has so many of the shards that a death anywhere
+	// leaves some depending on it. It plans for a fifth of its notice.
 	smallRegion = 3
-	// That haste is given up if it needs more objects a second than this, which would leave clients too little of the loop.
-	mostHurried = 32 << 10
 
 	leastCopies, mostCopies = 8, 256
 	// The rate of a copy that is overdue is only a wish, so it must not open the window wide. wideCopies
@@ -33,7 +31,6 @@ type deadlines struct {
 	notice time.Duration
 
 	adjustedAt time.Duration
-	unhurried  bool        // see mostHurried
 	sizes      []shardSize // by the number of a space
 	// pressing lists the copies here that the plan is moving to another region or zone. The sources of
 	// other moves for balance have no deadline, but these shards are at risk, or far from their users.
@@ -42,9 +39,9 @@ type deadlines struct {
 
 // shardSize is the mean of a space's complete copies here. Shards are hash ranges, so the space's others are alike.
 type shardSize struct {
-	held           int
-	bytes, objects int
-	cost           int // with what their objects cost beside their bytes
+	held  int
+	bytes int
+	cost  int // with what their objects cost beside their bytes
 }
 
 func (d *deadlines) usualSize(s *shard) shardSize {
@@ -84,7 +81,6 @@ func (d *deadlines) adjust(moves ...[]intent) {
 	need := func(c background.Class, bytes int, left time.Duration) { needs.Rates[c] += rate(bytes, left) }
 	if d.background.Active() {
 		d.measureShards()
-		d.unhurried = float64(d.objectsToDrain(moves))/max(d.notice/5, timing.Overdue).Seconds() > mostHurried
 		for _, s := range d.pressing {
 			need(background.Routine, d.usualSize(s).bytes, timing.Notice)
 		}
@@ -126,18 +122,6 @@ func (d *deadlines) adjust(moves ...[]intent) {
 	d.background.Adjust(d.host.Pressure(), needs)
 }
 
-// objectsToDrain is about how many objects the drains that this server has a part in had to copy. A newcomer
-// counts those that it has already, so that it doesn't begin to hurry near the end, when it has most clients.
-func (d *deadlines) objectsToDrain(moves [][]intent) (objects int) {
-	for _, size := range d.sizes {
-		objects += size.held * size.objects
-	}
-	for _, m := range slices.Concat(moves...) {
-		objects += d.usualSize(d.shards.all[m.Shard]).objects
-	}
-	return objects
-}
-
 // cost is that of copying what this server has of a shard. With small objects, their number matters more than their bytes.
 func (d *deadlines) cost(s *shard) int {
 	if c := s.Copy(); c != nil {
@@ -151,11 +135,11 @@ func (d *deadlines) measureShards() {
 	for _, s := range d.shards.all {
 		if s.Serves() && s.Complete() {
 			sum := &d.sizes[s.space.Number]
-			*sum = shardSize{sum.held + 1, sum.bytes + int(s.Copy().Bytes()), sum.objects + s.Copy().Names(), sum.cost + d.cost(s)}
+			*sum = shardSize{sum.held + 1, sum.bytes + int(s.Copy().Bytes()), sum.cost + d.cost(s)}
 		}
 	}
 	for i, sum := range d.sizes {
-		d.sizes[i] = shardSize{sum.held, sum.bytes / max(sum.held, 1), sum.objects / max(sum.held, 1), sum.cost / max(sum.held, 1)}
+		d.sizes[i] = shardSize{sum.held, sum.bytes / max(sum.held, 1), sum.cost / max(sum.held, 1)}
 	}
 }
 
@@ -198,12 +182,8 @@ func (d *deadlines) backfillTimeLeft(s *shard) time.Duration {
 // drainTimeLeft plans to copy for half of the notice. The rest is for the last handovers, and for bad luck.
 // Half of a long notice is more than those need, so there the deadline recedes until a usual notice is left.
 func (d *deadlines) drainTimeLeft(age time.Duration) time.Duration {
-	switch {
-	case d.unhurried:
-	case d.members.neighbours < smallRegion:
+	if d.members.neighbours <= smallRegion {
 		return d.notice/5 - age
-	case d.members.neighbours == smallRegion:
-		return 2*d.notice/5 - age
 	}
 	return max(d.notice/2, (age+d.notice-timing.Notice)/2) - age
 }

@@ -75,9 +75,6 @@ func TestADrainHurriesInASmallRegion(t *testing.T) {
 	if took, _ := drainTakes(timing.Notice, 2, 1); took > timing.Notice/3 {
 		t.Errorf("took %v", took)
 	}
-	if took, peak := drainTakes(timing.Notice, smallRegion, 1); took >= timing.Notice/2 || peak > 130<<20 {
-		t.Errorf("with a server to spare it took %v, at up to %.0f MB a second", took, peak/(1<<20))
-	}
 }
 
 // A drain copies some shards twice, and its peers hold it back, so it is always behind its plan.

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
@@ -26,7 +25,7 @@ func (s *shard) Sequenced() bool { return s.space.Transactions }
 func (s *shard) MayDate() bool   { return s.node.host.TimeConfirmed() || s.node.host.TimeIsLowerBound() }
 
 func (r *Request) needsTransactions() bool {
-	return r.Op >= Snapshot && r.Op <= Replay || r.Op == Update && r.Update.Action == update.Transact || logs.IsRecord(r.Name)
+	return r.Op >= Snapshot && r.Op <= Replay || r.Op == Update && r.Update.Action == update.Transact
 }
 
 // asUpdate is for a plain write. The update has the write's id, and the Value is still the request's.
@@ -104,7 +103,7 @@ func (p *spread) findPlaces(after string) {
 		var places []string
 		for _, e := range page.Entries {
 			place := strings.TrimPrefix(e.Name, update.PlaceProposals)
-			if after = e.Name; !update.HasNoCommits(e.Tag) && (quorum.HashTag(place) != "" || p.req.lists(place) || p.req.lists(logs.HeadName(place))) {
+			if after = e.Name; !update.HasNoCommits(e.Tag) && (quorum.HashTag(place) != "" || p.req.lists(place)) {
 				places = append(places, place)
 			}
 		}
@@ -118,7 +117,7 @@ func (p *spread) findPlaces(after string) {
 	})
 }
 
-func (r *Request) lists(name string) bool { return logs.Covers(r.Name, name) && name > r.After }
+func (r *Request) lists(name string) bool { return strings.HasPrefix(name, r.Name) && name > r.After }
 
 // places spreads a window of them at a time.
 func (p *spread) places(places []string, then func()) {

@@ -3,7 +3,6 @@ package quorum
 import (
 	"strings"
 
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -29,7 +28,6 @@ func Locate(t *space.Table, qualified string) (shard Shard, name string, ok bool
 
 // Of returns the shard that holds a name.
 func (s Sharding) Of(name string) Shard {
-	name = logs.Owner(name)
 	if shard, ok := s.OfPrefix(name); ok {
 		return shard
 	}

@@ -61,7 +61,6 @@
 //	A leaver's writes may yet be retried.     finallog.go
 //	Deleted and expired objects take room.    tombstones.go, sweep.go
 //	A restore must not reuse versions.        floor.go, leftovers.go
-//	It may have missed a transaction.         gapless.go
 //	The shard has lost its majority.          orphan.go, overruled.go, and package rescue
 //
 // In the last case nothing here can go on, until an operator forces a new

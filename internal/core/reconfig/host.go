@@ -39,8 +39,6 @@ type Host interface {
 	Jitter(d time.Duration) time.Duration
 	// Entered reports a new view, before anything is sent in it.
 	Entered()
-	// EraEnded says that whatever was under way has ended (see Shard.Era).
-	EraEnded()
 	// Reached reports a step of a handover in which this server has a copy.
 	Reached(Step)
 }

@@ -132,10 +132,6 @@ func (ld *Loader) LoadForSalvage(names []string, done func(versions []register.V
 }
 
 func (ld *Loader) loadWithout(names []string, skip func(name string) bool, done func(versions []register.Version, refused []string)) {
-	if !slices.ContainsFunc(names, skip) {
-		ld.LoadUnlessRefused(names, func(versions []register.Version) { done(versions, nil) })
-		return
-	}
 	var wanted, refused []string
 	versions := make([]register.Version, len(names))
 	for i, name := range names {

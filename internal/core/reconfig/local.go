@@ -30,7 +30,6 @@ type parent interface {
 	Learn(quorum.View)
 	Receive(from quorum.ServerID, epoch quorum.Epoch, m Message)
 	advance()
-	mend()
 	openCopy()
 	endEra()
 	endCopy()
@@ -50,7 +49,6 @@ func (l *local) Era() uint64 { return l.era }
 
 func (l *local) beginEra() {
 	l.era++
-	l.host.EraEnded()
 	l.parent.endEra()
 }
 

@@ -2,10 +2,8 @@ package reconfig
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
@@ -36,7 +34,7 @@ func (sv *Saved) endCopy() { sv.handedOn = "" }
 // VersionedName has the tag in it. A name that would be too long is cut, and ends in its hash.
 func VersionedName(name string, tag register.Tag) string {
 	const longest = 900
-	if name = logs.Visible(name); len(name) > longest {
+	if len(name) > longest {
 		name = fmt.Sprintf("%s~%x", name[:longest], quorum.HashName(name))
 	}
 	return fmt.Sprintf("%s.%x", name, tag.Append(nil))
@@ -114,15 +112,10 @@ func (sv *Saved) Next() (register.Entry, bool) {
 	return register.Entry{}, false
 }
 
-// Upcoming returns what Next does, and the saved versions that follow it, up to so many in all.
-func (sv *Saved) Upcoming(most int) []register.Entry {
-	first, owes := sv.Next()
-	if !owes {
-		return nil
-	}
-	later, _ := sv.copy.Entries(first.Name, most-1, func(register.Entry) bool { return true })
-	later = slices.DeleteFunc(later, func(e register.Entry) bool { return !IsSaved(e.Name, e.Tag) || e.Damaged })
-	return slices.Insert(later, 0, first)
+// IsNext reports whether e is what Next returns.
+func (sv *Saved) IsNext(e register.Entry) bool {
+	next, _ := sv.Next()
+	return next == e
 }
 
 // Owed reports whether the copy must stay for the sake of a saved version.
@@ -133,7 +126,7 @@ func (sv *Saved) Owed() bool {
 
 // HandedOn says that a quorum has the value that Next has named, or has deleted it.
 func (sv *Saved) HandedOn(e register.Entry) {
-	if next, _ := sv.Next(); next == e {
+	if sv.IsNext(e) {
 		sv.handedOn = e.Name
 	}
 }

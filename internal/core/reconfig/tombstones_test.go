@@ -53,14 +53,12 @@ func (s *stage) SinceClockJump() time.Duration               { return time.Hour 
 func (s *stage) TimeConfirmed() bool                         { return true }
 func (s *stage) Space() *space.Space                         { return &s.space }
 func (s *stage) HedgeBudget() *register.HedgeBudget          { return new(register.HedgeBudget) }
-func (s *stage) Unanswered(quorum.ServerID, time.Duration)   {}
 func (s *stage) KeepLogRecord(votelog.Record)                {}
 func (s *stage) Limits() *limits.Limits                      { return &limits.Default }
 func (s *stage) SaveRecord(Record)                           {}
 func (s *stage) Remove(string)                               {}
 func (s *stage) Failing(quorum.ServerID) bool                { return false }
 func (s *stage) Entered()                                    {}
-func (s *stage) EraEnded()                                   {}
 func (s *stage) Reached(Step)                                {}
 
 func (s *stage) runFor(d time.Duration) {
@@ -284,21 +282,5 @@ func TestAMemberObjectsToSweepingAVersionThatItLacks(t *testing.T) {
 	member.hear(1, &Sweep{ID: 1, Entries: []register.Entry{{Name: "k", Tag: register.Tag{Time: 5}}}, Ballots: []register.Tag{{}}})
 	if len(last[*Objections](member.told).Entries) != 1 {
 		t.Fatal("it agreed")
-	}
-}
-
-func TestAFailedGCOfALargeShardDoesNotWaitForAFill(t *testing.T) {
-	s := newStage(1, stable(1, 1, 2, 3), tombstone)
-	s.GC.Collect(1, 0)
-	s.othersHold()
-	s.othersHold()
-	for i := range 4 * limits.Default.ListingPage {
-		s.Copy().Keep(strconv.Itoa(i), ghost)
-	}
-	for _, id := range s.View().Current.Members[1:] {
-		s.hear(id, &Listing{ID: s.Puller.pulls[0].id})
-	}
-	if s.runFor(timing.CollectStep + timing.Resend); last[*Prepare](s.told) == nil || s.GC.round != nil {
-		t.Fatal("the round has made no proposal, or still keeps the next from beginning")
 	}
 }

@@ -3,7 +3,6 @@ package register
 import (
 	"slices"
 
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/siphash"
 )
@@ -90,9 +89,7 @@ func (x *index) Digest() Digest { return x.digest.sums }
 func (x *index) ClientsDigest() Digest {
 	d := x.digest
 	for name := range x.sorted.Under(InternalPrefix, "") {
-		if !logs.IsRecord(name) {
-			d.replace(name, x.known.Get(name).latest, Tag{})
-		}
+		d.replace(name, x.known.Get(name).latest, Tag{})
 	}
 	return d.sums
 }

@@ -47,25 +47,11 @@ func (r *Replica) earnHedge(op *operation) {
 	op.hedging.freeAt = now + min(timing.Stall, (op.deadline-now)/2)
 }
 
-// noteUnanswered lets all the server's next operations learn from one whose query is overdue. They can then go
-// round a member that has died at once, and need no hedge.
-func (r *Replica) noteUnanswered(op *operation) {
-	now := r.host.Now()
-	if op.queried || now >= op.deadline {
-		return
-	}
-	for _, id := range op.asked {
-		if !op.votes.Has(id) {
-			r.host.Unanswered(id, now-op.timeout+r.host.Peer(id).RTT)
-		}
-	}
-}
-
 // mayHedge reports whether an overdue operation may resend now, and pays for that.
 func (r *Replica) mayHedge(op *operation) bool {
 	h, spent, now := &op.hedging, r.spentOn(op), r.host.Now()
 	// In these cases waiting is known to be of no use.
-	if op.inquiry() != nil || r.mustRestart(op) || h.paid == 0 && slices.ContainsFunc(op.asked, r.failing) {
+	if op.inquiry() != nil || r.mustRestart(op) || slices.ContainsFunc(op.asked, r.suspect) && h.paid == 0 {
 		h.freeAt = now
 	}
 	if now >= h.freeAt {
@@ -79,11 +65,6 @@ func (r *Replica) mayHedge(op *operation) bool {
 	}
 	*spent, h.paid = *spent+hedgeCost, h.paid+hedgeCost
 	return true
-}
-
-func (r *Replica) failing(id quorum.ServerID) bool {
-	p := r.host.Peer(id)
-	return p.Suspect || p.Impaired()
 }
 
 // refundHedges is for an operation that has succeeded. Its hedges were useful if this

@@ -47,15 +47,15 @@ func (r *Replica) inquire(op *operation) {
 		r.relyOn(op, id)
 		r.ask(op, id, 0)
 	}
-	r.owner.RaiseCutoff(w.attempt.From, op.pin(func() {
+	r.owner.RaiseCutoff(w.attempt.From, func() {
 		// The promise may be durable already, and the operation is in the middle of an event.
-		r.host.After(0, op.pin(func() {
+		r.host.After(0, func() {
 			if !op.ended && w.inquiry == inq {
 				inq.Add(r.self, op.object.held, r.reportOn(op.object, w.attempt))
 				r.advance(op.object)
 			}
-		}))
-	}))
+		})
+	})
 }
 
 // answerInquiry answers once the promise is on disk.
@@ -116,9 +116,6 @@ func (r *Replica) advanceInquiry(op *operation, settled Tag) {
 	case o.latest.IsZero() && r.underFloor(earlier):
 		// The earlier tag may have been deleted, and the tombstone dropped since. To
 		// store the value now could bring it back, and to leave it could lose it.
-		r.endIfOverwritten(op, settled)
-	case op.highest.IsZero() && r.underFloor(earlier) && !voted.Valid && inq.Stored != earlier:
-		// The same, but the tombstone has come back here since the query. That missed it, so it doesn't show the guess valid.
 		r.endIfOverwritten(op, settled)
 	case voted.Valid || inq.Stored == earlier || !earlier.Less(op.highest):
 		if r.missedByGC(o, earlier) {

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -15,10 +14,8 @@ import (
 // InternalPrefix starts the names of internal objects, which clients may not use or see.
 const InternalPrefix = "\x00\xfftheseus\x00"
 
-// Internal reports whether name is an internal object's. The records of logs are hidden too, but are kept as clients' objects are.
-func Internal(name string) bool {
-	return Reserved(name) && name != CatalogueName && !logs.IsRecord(name)
-}
+// Internal reports whether name is an internal object's.
+func Internal(name string) bool { return Reserved(name) && name != CatalogueName }
 
 // CatalogueName names the catalogue of spaces. Clients can't use or see it, but it is kept, repaired and updated as their objects are.
 const CatalogueName = InternalPrefix + "catalogue"
@@ -38,18 +35,6 @@ type Observer interface {
 	Release(name string) bool
 }
 
-// Auditor hears of a copy's changes before they are made, and so before they are saved.
-type Auditor interface {
-	// Replacing says that a name is about to get another tag, or with the zero Version to lose its record. It may only look at the copy.
-	Replacing(name string, v Version)
-}
-
-func (r *Replica) replacing(name string, v Version) {
-	if r.Auditor != nil {
-		r.Auditor.Replacing(name, v)
-	}
-}
-
 // Payload is a message of another protocol, which the register only carries.
 type Payload interface{ String() string }
 
@@ -67,7 +52,7 @@ func (r *Replica) NearestQuorum() []quorum.ServerID {
 // Held is the named object's latest tag that is synced here.
 func (r *Replica) Held(name string) Tag {
 	if r.inUse(name) {
-		return r.objects.find(name).held
+		return r.objects[name].held
 	}
 	return r.known.Get(name).latest
 }
@@ -165,8 +150,8 @@ func (r *Replica) KeepChosen(name string, v Version, reportTo quorum.ServerID) {
 func (r *Replica) Publish(name string, v Version) {
 	r.Keep(name, v)
 	for id := range r.view.Others(r.self) {
-		r.send(r.objects.find(name), id, Message{Kind: Store, Tag: v.Tag, Value: v.Value})
-		p := r.objects.find(name).peer(id)
+		r.send(r.objects[name], id, Message{Kind: Store, Tag: v.Tag, Value: v.Value})
+		p := r.objects[name].peer(id)
 		p.has, p.sentAt = p.has.Max(v.Tag), r.host.Now()
 	}
 }

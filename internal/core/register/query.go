@@ -6,7 +6,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // query is an operation's first phase.
@@ -25,12 +24,16 @@ type query struct {
 }
 
 func (r *Replica) startQuery(op *operation) {
+	if op.write == nil || op.round != op.write.offer.round {
+		delete(r.rounds, op.round)
+	}
 	boot, seq := r.host.Unique()
 	if op.write == nil || op.round == 0 { // a write's offer may outlive the query that it was part of
 		op.began = r.view
 	}
 	op.query = query{round: boot + seq, span: r.view, votes: op.votes[:0], highest: op.highest}
 	op.asked, op.unconfirmed = op.asked[len(op.asked):], false // an offer may share the old set
+	r.rounds[op.round] = op
 	r.vote(op, quorum.Vote{By: r.self, ConfigRange: r.configRange}, op.object.held)
 }
 
@@ -45,7 +48,6 @@ func (r *Replica) askNearest(op *operation) {
 		r.relyOn(op, id)
 		if !op.queried {
 			r.ask(op, id, 0)
-			r.sendAhead(op, id)
 		}
 	}
 }
@@ -63,7 +65,7 @@ func (r *Replica) nearestQuorum(o *object, buf []quorum.ServerID, view quorum.Vi
 	buf = health.Rank(buf, slices.DeleteFunc(append(others[:0], view.Members()...), has), func(id quorum.ServerID) time.Duration {
 		delay := r.delayOf(id, write)
 		if !write && view.Newest().IsStandIn(id) {
-			delay += min(delay, timing.PassingLag) // it has to be sent the value, and to sync it
+			delay *= 2 // it probably lacks the value, which a second round trip must then write back
 		}
 		if o != nil && o.silent.Has(id) {
 			delay += time.Minute
@@ -97,8 +99,8 @@ func (r *Replica) ask(op *operation, id quorum.ServerID, flags Flags) {
 func (r *Replica) answered(o *object, p *peer, m *Message) {
 	p.has = p.has.Max(m.Tag)
 	p.willReport = p.willReport.Max(m.Tag)
-	op := o.inRound(m.Round)
-	if op == nil || op.round != m.Round {
+	op := r.rounds[m.Round]
+	if op == nil || op.object != o || op.round != m.Round {
 		return
 	}
 	if inq := op.inquiry(); inq != nil && m.Report != nil {

@@ -63,14 +63,14 @@ func (r *Replica) AwaitTwoRegions(name string, tag Tag, deadline time.Duration, 
 		return
 	}
 	ws.asking = true
-	r.host.After(0, o.pin(func() {
+	r.host.After(0, func() {
 		if ws.asking = false; r.closed {
 			return
 		}
 		if r.advanceRegions(o); o.regions == ws && ws.asked.Less(ws.highest()) {
 			r.askRegions(o, false)
 		}
-	}))
+	})
 }
 
 func (ws *regionWaits) highest() (tag Tag) {
@@ -148,7 +148,7 @@ func (r *Replica) askRegions(o *object, again bool) {
 }
 
 func (r *Replica) repeatToRegions(o *object, ws *regionWaits) {
-	r.host.After(timing.SlowPoll, o.pin(func() {
+	r.host.After(timing.SlowPoll, func() {
 		if r.closed || o.regions != ws {
 			return
 		}
@@ -159,7 +159,7 @@ func (r *Replica) repeatToRegions(o *object, ws *regionWaits) {
 			r.askRegions(o, true)
 		}
 		r.repeatToRegions(o, ws)
-	}))
+	})
 }
 
 // giveUpRegions makes the object's waits end at its next event.
@@ -173,7 +173,7 @@ func (o *object) giveUpRegions() {
 
 // LongestRegionWait is the age of the oldest call of AwaitTwoRegions that has yet to end.
 func (r *Replica) LongestRegionWait() (longest time.Duration) {
-	for _, o := range r.objects.all {
+	for _, o := range r.busy {
 		if o.regions != nil {
 			longest = max(longest, r.host.Now()-o.regions.list[0].since)
 		}

@@ -32,10 +32,7 @@ type actor struct {
 	// near is the peer that it prefers.
 	near quorum.ServerID
 	// far is a peer that it suspects.
-	far quorum.ServerID
-	// late is a peer whose every answer is overdue, and sick is what that peer says of itself.
-	late  quorum.ServerID
-	sick  health.Cause
+	far   quorum.ServerID
 	adder Adder
 }
 
@@ -47,9 +44,6 @@ func (a *actor) Send(to quorum.ServerID, m Message) bool {
 func (a *actor) Peer(id quorum.ServerID) health.Peer {
 	if id == a.far {
 		return health.Peer{Suspect: true, Timeout: time.Second}
-	}
-	if id == a.late {
-		return health.Peer{Timeout: -time.Second, Sick: a.sick}
 	}
 	if id == a.near {
 		return health.Peer{Timeout: time.Second}
@@ -189,7 +183,7 @@ func TestAReportStopsTheReadsUnderWay(t *testing.T) {
 	c.copies[1].near = 3
 	retried := c.write(1, "v", retry)
 	c.deliver(func(l letter) bool { return l.from != 2 && l.to != 2 && l.Kind != Offer })
-	c.copies[3].objects.find("k").peer(1).holds = Tag{} // as if server 1's word had not come yet
+	c.copies[3].objects["k"].peer(1).holds = Tag{} // as if server 1's word had not come yet
 	c.oneWay(2, 3)
 	c.among(1, 3)
 	c.requireOneVersion(read, retried)
@@ -200,7 +194,7 @@ func TestAnExpiredRangeStarvesNoBatch(t *testing.T) {
 	c := newCast(t, 1, 2, 3)
 	c.write(1, "h", rival)
 	c.among(1, 2, 3)
-	o := c.copies[1].objects.find("k")
+	o := c.copies[1].objects["k"]
 	o.writes.freeAt = time.Hour
 	honest := c.write(1, "v", Attempt{ID: tags.NewWriteID(3, 1), Born: 90, Until: 4000})
 	c.write(1, "x", Attempt{ID: tags.NewWriteID(4, 1), Born: 1, Until: 2})
@@ -242,7 +236,7 @@ func (c *cast) forgetfulRetry(floor uint64) *ending {
 	}
 	retried := c.write(1, "v", retry)
 	c.among(1, 2)
-	c.copies[1].objects.find("k").open[0].inquiry().resends = maxInquiryResends
+	c.copies[1].objects["k"].open[0].inquiry().resends = maxInquiryResends
 	return retried
 }
 
@@ -392,7 +386,7 @@ func TestARetryOutlivesADeathAndAChangeOfCopiesTogether(t *testing.T) {
 		c := castOf(t, old)
 		c.write(1, "v", first)
 		c.oneWay(1, 2)
-		proposed := c.copies[1].objects.find("k").open[0].write.tagProposal.Tag
+		proposed := c.copies[1].objects["k"].open[0].write.tagProposal.Tag
 		c.changeCopies(old, next)
 		c.mail = nil
 		for _, id := range []quorum.ServerID{4, 5} {
@@ -475,32 +469,9 @@ func TestAnAttemptGivesUpAnOfferThatWasPassedToAnotherMember(t *testing.T) {
 	c.oneWay(1, 2)
 	c.copies[3].Keep("k", Version{Tag{Time: 500}, Value{Data: []byte("h")}})
 	c.copies[1].far = 4
-	c.copies[1].resend(c.copies[1].objects.find("k").open[0])
+	c.copies[1].resend(c.copies[1].objects["k"].open[0])
 	if c.among(1, 2, 3); write.Result == nil || write.Status != Unknown {
 		t.Fatalf("the attempt has ended as %+v", write.Result)
-	}
-}
-
-// A starved member is seconds behind. It is never silent, since it is still answering earlier messages.
-func TestAnAttemptGivesUpAnOfferToAMemberThatIsSickOrHasLeft(t *testing.T) {
-	for name, fault := range map[string]func(*actor){
-		"only slow": nil,
-		"sick":      func(a *actor) { a.sick = health.SlowLink },
-		"left":      func(a *actor) { a.SetView(quorum.View{Current: config(3, 1, 3)}, always) },
-	} {
-		c := newCast(t, 1, 2, 3)
-		write, coordinator := c.write(1, "v", first), c.copies[1]
-		c.copies[3].Keep("k", Version{Tag{Time: 500}, Value{Data: []byte("h")}})
-		if c.among(); fault != nil {
-			fault(coordinator)
-		}
-		o := coordinator.objects.find("k")
-		coordinator.resend(o.open[0])
-		coordinator.hear(2, Message{Kind: Holds, ConfigRange: always})
-		coordinator.late = 2
-		if c.among(1, 3); (write.Result != nil && write.Status == Unknown) != (fault != nil) {
-			t.Errorf("%s: the attempt has ended as %+v", name, write.Result)
-		}
 	}
 }
 
@@ -528,7 +499,7 @@ func TestARetryAdoptsAGuessThatGotItsVotesTooLate(t *testing.T) {
 	c.copies[3].Log.ForgotUntil(first.Until)
 	write := c.write(1, "v", first)
 	c.mail = nil // the offer is lost, so no verdict comes
-	c.copies[1].resend(c.copies[1].objects.find("k").open[0])
+	c.copies[1].resend(c.copies[1].objects["k"].open[0])
 	c.copies[1].RaiseCutoff(first.Until, func() {})
 	if c.among(1, 2, 3); write.Result == nil || write.Status != Unknown {
 		t.Fatalf("the attempt has ended as %+v", write.Result)

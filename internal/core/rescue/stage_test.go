@@ -49,7 +49,6 @@ func (s *stage) SinceClockJump() time.Duration               { return time.Hour 
 func (s *stage) TimeConfirmed() bool                         { return true }
 func (s *stage) Space() *space.Space                         { return &s.space }
 func (s *stage) HedgeBudget() *register.HedgeBudget          { return new(register.HedgeBudget) }
-func (s *stage) Unanswered(quorum.ServerID, time.Duration)   {}
 func (s *stage) PageTimes() *PageTimes                       { return &s.pages }
 func (s *stage) KeepLogRecord(votelog.Record)                {}
 func (s *stage) Limits() *limits.Limits                      { return &limits.Default }
@@ -58,12 +57,6 @@ func (s *stage) Remove(string)                               {}
 func (s *stage) Failing(quorum.ServerID) bool                { return false }
 func (s *stage) Entered()                                    {}
 func (s *stage) Reached(reconfig.Step)                       {}
-
-func (s *stage) EraEnded() {
-	if s.rescue != nil {
-		s.rescue.EndEra()
-	}
-}
 
 func (s *stage) runFor(d time.Duration) {
 	for end := s.now + d; s.now <= end; {

@@ -3,13 +3,10 @@ package space
 import (
 	"fmt"
 	"strings"
-
-	"github.com/theseus-mem/theseus/internal/core/logs"
 )
 
 // PlaceOf is what the names of one transaction have in common: their "{tag}". A name with no tag is a place of its own.
 func PlaceOf(name string) string {
-	name = logs.Owner(name)
 	if open := strings.IndexByte(name, '{'); open >= 0 {
 		if length := strings.IndexByte(name[open:], '}'); length > 1 {
 			return name[open : open+length+1]
@@ -18,5 +15,5 @@ func PlaceOf(name string) string {
 	return name
 }
 
-// EntryName is the name that a PutNext makes. The names sort as their numbers do.
+// EntryName is the name of a log's entry. The names sort as their numbers do.
 func EntryName(prefix string, number int64) string { return fmt.Sprintf("%s%019d", prefix, number) }

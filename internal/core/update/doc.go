@@ -45,12 +45,9 @@
 //   - Nobody else writes the place, so the sequencer reads a name once in its ballot (cache.go).
 //   - An update is a list of steps (transaction.go, steps.go). The versions that it makes are a commit, and share a rising revision.
 //   - A proposal has every commit after its base. The base rises once a quorum has stored those (ledger.go).
-//   - A transaction that keeps losing gets a claim on its names, in place of a turn (claims.go).
 //   - An answer travels with its proposal, and counts as soon as that is chosen (place.go). That is one round trip.
 //   - So a commit may be only in the proposal, and no read of the register alone can be shown. Member.Snapshot
 //     also waits for the proposals that a quorum has (snapshot.go). Member.Replay gives the commits that follow (replay.go).
-//
-// log.go has the steps on a log, and package logs the records that they write.
 //
 // spec/ledger.pml and spec/retire.pml model that, and journal/transactions.md has the reasons.
 //

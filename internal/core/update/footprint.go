@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
@@ -35,7 +34,7 @@ func FootprintOf(m *register.Message) Footprint {
 		_, commits := ProposedCommits(register.Version{Tag: m.Tag, Value: m.Value})
 		if len(commits) == 0 {
 			return StoresOutcomes
-		} else if !slices.ContainsFunc(slices.Concat(commits...), func(o Object) bool { return !o.Value.Deleted && !logs.IsHead(o.Name) }) { // a trim rewrites the head
+		} else if !slices.ContainsFunc(slices.Concat(commits...), func(o Object) bool { return !o.Value.Deleted }) {
 			return StoresDelete
 		}
 	case carried && payload.Kind == Propose:

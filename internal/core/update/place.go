@@ -39,7 +39,7 @@ func (m *Member) Subject(name string) string {
 // place is what a member has learned of a sequenced place, and who waits for more. None of it is durable.
 //
 // Invariant: once known is set, history has exactly the place's commits after from, up to revision. No other
-// commit up to revision is ever chosen. Those up to base are on a quorum, and from is no later than base. Of those, history may lack any that only sweep a log.
+// commit up to revision is ever chosen. Those up to base are on a quorum, and from is no later than base.
 type place struct {
 	known                bool
 	proposal             register.Tag // the latest that is known to be chosen, or a tombstone
@@ -108,7 +108,6 @@ func (o *object) noteRetired(proposal register.Entry) {
 // learn is for a place's proposal that is chosen. The member stores its versions, and answers those who waited for it.
 func (o *object) learn(p acceptedProposal) {
 	o.store(p)
-	o.Coverage.learned(o.name, p.tail)
 	o.extendHistory(p.tag, p.tail, true)
 	for _, sub := range slices.Clone(o.submitted) {
 		o.releaseOutcome(sub, p.tag)
@@ -159,9 +158,7 @@ func (o *object) extendHistory(proposal register.Tag, t tail, live bool) {
 	}
 	p.proposal, p.live, p.base, p.revision = proposal, live, max(p.base, t.base), max(p.revision, t.revision)
 	for len(p.history) > 0 && p.history[0].Revision() <= p.base && (now >= p.followedUntil || p.historyBytes > o.limits.Place.HistoryBytes) {
-		if p.historyBytes -= p.history[0].bytes(); !p.history[0].onlySweeps() {
-			p.from = p.history[0].Revision()
-		}
+		p.from, p.historyBytes = p.history[0].Revision(), p.historyBytes-p.history[0].bytes()
 		p.history[0], p.history = nil, p.history[1:]
 	}
 	if p.keptUntil = 0; live {

@@ -2,9 +2,9 @@ package update
 
 import (
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
@@ -75,7 +75,7 @@ func (f *follower) advance() {
 func (f *follower) take() (commits []Commit) {
 	room := f.limits.Place.PageBytes
 	for _, c := range after(f.place.history, f.since.Revision) {
-		if c = slices.DeleteFunc(slices.Clone(c), func(o Object) bool { return !logs.Covers(f.prefix, o.Name) }); len(c) == 0 {
+		if c = slices.DeleteFunc(slices.Clone(c), func(o Object) bool { return !strings.HasPrefix(o.Name, f.prefix) }); len(c) == 0 {
 			continue
 		}
 		if room -= c.bytes(); room < 0 && len(commits) > 0 {

@@ -67,23 +67,22 @@ func (s *stage) Load(name string, done func(register.Version)) {
 	s.After(0, func() { done(s.disk[name]) })
 }
 
-func (s *stage) AfterSync(f func())                        { s.After(0, f) }
-func (s *stage) After(d time.Duration, f func())           { s.timers = append(s.timers, timer{s.now + d, f}) }
-func (s *stage) KeepLogRecord(votelog.Record)              {}
-func (s *stage) Space() *space.Space                       { return &s.space }
-func (s *stage) HedgeBudget() *register.HedgeBudget        { return &s.hedges }
-func (s *stage) Unanswered(quorum.ServerID, time.Duration) {}
-func (s *stage) Limits() *limits.Limits                    { return &limits.Default }
-func (s *stage) Now() time.Duration                        { return s.now }
-func (s *stage) Time() uint64                              { return s.time }
-func (s *stage) SinceClockJump() time.Duration             { return time.Hour }
-func (s *stage) TimeConfirmed() bool                       { return true }
-func (s *stage) Unique() (boot, seq uint64)                { s.seq++; return 1, s.seq }
-func (s *stage) Unrepaired(string, bool)                   {}
-func (s *stage) Watched(string) bool                       { return false }
-func (s *stage) Indexed(register.Entry)                    {}
-func (s *stage) Synced(register.Entry)                     {}
-func (s *stage) Release(string) bool                       { return false }
+func (s *stage) AfterSync(f func())                 { s.After(0, f) }
+func (s *stage) After(d time.Duration, f func())    { s.timers = append(s.timers, timer{s.now + d, f}) }
+func (s *stage) KeepLogRecord(votelog.Record)       {}
+func (s *stage) Space() *space.Space                { return &s.space }
+func (s *stage) HedgeBudget() *register.HedgeBudget { return &s.hedges }
+func (s *stage) Limits() *limits.Limits             { return &limits.Default }
+func (s *stage) Now() time.Duration                 { return s.now }
+func (s *stage) Time() uint64                       { return s.time }
+func (s *stage) SinceClockJump() time.Duration      { return time.Hour }
+func (s *stage) TimeConfirmed() bool                { return true }
+func (s *stage) Unique() (boot, seq uint64)         { s.seq++; return 1, s.seq }
+func (s *stage) Unrepaired(string, bool)            {}
+func (s *stage) Watched(string) bool                { return false }
+func (s *stage) Indexed(register.Entry)             {}
+func (s *stage) Synced(register.Entry)              {}
+func (s *stage) Release(string) bool                { return false }
 
 // run runs the timers that are due.
 func (s *stage) run() {

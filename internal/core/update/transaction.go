@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
@@ -16,13 +15,10 @@ type Step struct {
 	Name string
 	Update
 
-	// A PutNext adds 1 to Name, and puts its Value, with its TTL, under space.EntryName(Entries, total).
-	// If Keep is positive, it also deletes the name that is so many before that one, and an Append trims its log to so many entries.
+	// An Append adds 1 to Name, and puts its Value, with its TTL, under space.EntryName(Entries, total).
+	// If Keep is positive, it also deletes the entry that is so many before that one.
 	Entries string
 	Keep    int64
-
-	TellsExpiry bool // in the Receipt, an Add's total is followed by the time at which its counter expires, or zero
-	Claim       Claim
 }
 
 // NewTransaction returns the update that applies the steps. Its Value is their encoding, so it travels like a put's.
@@ -30,14 +26,12 @@ type Step struct {
 func NewTransaction(steps []Step) *Update {
 	u, b := &Update{Action: Transact}, []byte{}
 	for _, s := range steps {
-		b = append(appendString(b, s.Name), byte(s.Action), byte(s.Condition), flag(s.KeepExpiry)|flag(s.TellsExpiry)<<1|flag(s.Claim.ID != 0)<<2)
+		b = append(appendString(b, s.Name), byte(s.Action), byte(s.Condition), flag(s.KeepExpiry))
 		b = appendValue(appendTag(b, s.Version), s.Value)
 		for _, n := range [...]uint64{uint64(s.Delta), uint64(s.TTL), s.ExpiresBy, uint64(s.Keep)} {
 			b = binary.AppendUvarint(b, n)
 		}
-		if b = appendString(b, s.Entries); s.Claim.ID != 0 {
-			b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.Claim.ID)), uint64(s.Claim.Losses)), uint64(s.Claim.For))
-		}
+		b = appendString(b, s.Entries)
 		u.TTL = max(u.TTL, s.TTL) // which says that the update needs the time
 	}
 	u.Value = valueOf(b)
@@ -58,24 +52,18 @@ func (u *Update) Steps(name string) (steps []Step) {
 		if u.Action > SetExpiry {
 			return nil
 		}
-		if index, isEntry := logs.Index(name); isEntry {
-			return entrySteps(Step{Name: name, Update: *u}, index)
-		}
 		return []Step{{Name: name, Update: *u}}
 	}
 	d, place := decoder{b: u.Value.Data}, space.PlaceOf(name)
 	for len(d.b) > 0 {
 		s := Step{Name: d.string()}
 		kinds := d.bytes(3)
-		s.Action, s.Condition, s.KeepExpiry, s.TellsExpiry = Action(kinds[0]), Condition(kinds[1]), kinds[2]&1 != 0, kinds[2]&2 != 0
+		s.Action, s.Condition, s.KeepExpiry = Action(kinds[0]), Condition(kinds[1]), kinds[2] != 0
 		s.Version, s.Value = d.tag(), d.value()
 		s.Delta, s.TTL, s.ExpiresBy, s.Keep = int64(d.uvarint()), time.Duration(d.uvarint()), d.uvarint(), int64(d.uvarint())
-		if s.Entries = d.string(); kinds[2]&4 != 0 {
-			s.Claim = Claim{uint32(d.uvarint()), uint32(d.uvarint()), time.Duration(d.uvarint())}
-		}
-		known := s.Action >= Put && s.Action <= SetExpiry || s.Action == Check || s.Action.OnLog() && logs.IsHead(s.Name) ||
-			s.Action == PutNext && space.PlaceOf(space.EntryName(s.Entries, 1)) == place
-		if d.failed || !known || s.Condition > IfPresent && s.Condition != IfStillAbsent || space.PlaceOf(s.Name) != place {
+		s.Entries = d.string()
+		known := s.Action >= Put && s.Action <= SetExpiry || s.Action == Check || s.Action == Append && space.PlaceOf(space.EntryName(s.Entries, 1)) == place
+		if d.failed || !known || s.Condition > IfPresent || space.PlaceOf(s.Name) != place {
 			return nil
 		}
 		steps = append(steps, s)
@@ -88,7 +76,7 @@ func (u *Update) OnlyDeletes(name string) bool {
 	if u.Action != Transact {
 		return u.Action == Delete
 	}
-	return !slices.ContainsFunc(u.Steps(name), func(s Step) bool { return !s.Action.Deletes() && s.Action != Check })
+	return !slices.ContainsFunc(u.Steps(name), func(s Step) bool { return s.Action != Delete && s.Action != Check })
 }
 
 // blind reports whether the step does the same whatever it finds.
@@ -99,17 +87,16 @@ func (s *Step) blind() bool {
 // A Receipt is what a transaction's Result has in place of a value. If the transaction was applied, the Result's tag
 // is that of every version that it made. Otherwise it is the tag of the version that stood in its way.
 type Receipt struct {
-	Totals  []int64        // if it was applied: of each Add, PutNext and Append, in order
-	Failed  int            // otherwise: which step failed
-	Found   register.Value // and what that step's name holds
-	Claimed bool           // and whether it has the claim that it asked for
+	Totals []int64        // if it was applied: of each Add and Append, in order
+	Failed int            // otherwise: which step failed
+	Found  register.Value // and what that step's name holds
 }
 
 // ReceiptOf decodes the Result of a transaction whose Status is OK.
 func ReceiptOf(verdict Verdict, value register.Value) (r Receipt) {
 	d := decoder{b: value.Data}
 	if verdict != Applied {
-		return Receipt{Failed: int(d.uvarint()), Found: d.value(), Claimed: d.bytes(1)[0] != 0}
+		return Receipt{Failed: int(d.uvarint()), Found: d.value()}
 	}
 	for len(d.b) > 0 && !d.failed {
 		r.Totals = append(r.Totals, d.varint())
@@ -118,9 +105,9 @@ func ReceiptOf(verdict Verdict, value register.Value) (r Receipt) {
 }
 
 // failure is the Result of an update whose step has failed at that version.
-func (u *Update) failure(step int, found register.Version, verdict Verdict, claimed bool) Result {
+func (u *Update) failure(step int, found register.Version, verdict Verdict) Result {
 	if u.Action == Transact {
-		receipt := valueOf(append(appendValue(binary.AppendUvarint(nil, uint64(step)), found.Value), flag(claimed)))
+		receipt := valueOf(appendValue(binary.AppendUvarint(nil, uint64(step)), found.Value))
 		receipt.Expires = found.Value.Expires // a server that doesn't know the time must not pass it on
 		found.Value = receipt
 	}

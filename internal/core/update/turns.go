@@ -42,16 +42,8 @@ type turn struct {
 	number uint64 // of the waits that have ended
 }
 
-// queue is the condition under which an update contends. A swap is a swap, whether it names a version or a value.
-func (u *Update) queue() Condition {
-	if u.Condition == IfValue {
-		return IfVersion
-	}
-	return u.Condition
-}
-
 func (u *Update) contends() bool {
-	return u.Action == Put && (u.queue() == IfVersion || u.queue() == IfAbsent)
+	return u.Action == Put && (u.Condition == IfVersion || u.Condition == IfAbsent)
 }
 
 func (l loser) due(c Condition) bool { return l.condition == c && l.passed >= turnAfter }
@@ -70,16 +62,16 @@ func (s *sequencer) noteOutcome(req request, res Result) {
 	if !u.contends() || res.Status != register.OK {
 		return
 	}
-	same := func(l loser) bool { return l.origin == req.origin && l.condition == u.queue() }
+	same := func(l loser) bool { return l.origin == req.origin && l.condition == u.Condition }
 	if res.Verdict != Applied {
 		if !slices.ContainsFunc(*ls, same) {
-			*ls = append(*ls, loser{origin: req.origin, condition: u.queue()})
+			*ls = append(*ls, loser{origin: req.origin, condition: u.Condition})
 		}
 		return
 	}
 	*ls = slices.DeleteFunc(*ls, same)
 	for i, l := range *ls {
-		if l.condition == u.queue() {
+		if l.condition == u.Condition {
 			(*ls)[i].passed = min(l.passed+1, turnAfter)
 		}
 	}
@@ -116,7 +108,7 @@ func (s *sequencer) takeTurn(req request, now uint64) (res Result, decided bool)
 func (s *sequencer) outOfTurn(req request) bool {
 	ls, u := &s.outcomes.losers, req.update
 	*ls = slices.DeleteFunc(*ls, func(l loser) bool { return !s.inView(l.origin) || s.host.Peer(l.origin).Suspect })
-	next := ls.next(u.queue())
+	next := ls.next(u.Condition)
 	if next == 0 || !u.holdsFor(s.base()) {
 		return false
 	}
@@ -138,7 +130,7 @@ func (s *sequencer) awaitTurn(until time.Duration) {
 		switch {
 		case s.turn.number != number:
 		case s.host.Now() >= until:
-			s.forfeit(s.turn.held[0].update.queue())
+			s.forfeit(s.turn.held[0].update.Condition)
 			s.proposeSoon()
 		default:
 			if s.awaitTurn(until); len(s.unchosen) == 0 {

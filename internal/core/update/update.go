@@ -1,8 +1,6 @@
 package update
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"hash/crc32"
 	"strconv"
 	"time"
@@ -63,21 +61,10 @@ const (
 
 	Transact // applies the steps in Value (transaction.go)
 	Check    // a step that has only a condition
-	PutNext  // a step that puts under a numbered name
+	Append   // a step that adds an entry to a log
 	// advance is not a client's. It changes nothing, and has later revisions come after Version.Time.
 	advance
-
-	// Steps on a log (log.go).
-
-	Append
-	Trim // through the number Delta
-	DeleteLog
-	// checkEntry is never sent. It fails unless the log has an entry at the index Delta.
-	checkEntry
 )
-
-// Deletes reports whether the action only makes room.
-func (a Action) Deletes() bool { return a == Delete || a == Trim || a == DeleteLog }
 
 // Condition is what an Update requires. The numbers are part of the wire format.
 type Condition uint8
@@ -91,10 +78,6 @@ const (
 	IfExpiresAt
 	// IfUnreadable is an operator's. It holds if the object is at Version, and no member can supply that value.
 	IfUnreadable
-	// IfStillAbsent is for a Check. It holds if the object is absent, and is known not to have been written after the revision Version.Time.
-	IfStillAbsent
-	// IfValue holds if the object exists, and Version is its value's Digest.
-	IfValue
 )
 
 // Verdict is what became of an Update whose Status is OK. Unless the update was
@@ -131,7 +114,7 @@ func (u *Update) Valid() bool {
 	if u.Action == Transact || u.Action == advance {
 		return true
 	}
-	return u.Action >= Put && u.Action <= SetExpiry && (u.Condition <= IfExpiresAt || u.Condition == IfValue || u.Condition == IfUnreadable && u.Action == Put) && u.TTL >= 0
+	return u.Action >= Put && u.Action <= SetExpiry && (u.Condition <= IfExpiresAt || u.Condition == IfUnreadable && u.Action == Put) && u.TTL >= 0
 }
 
 // Clone returns a copy that has its own value.
@@ -181,20 +164,12 @@ func (u *Update) holdsFor(v register.Version) bool {
 	switch u.Condition {
 	case IfVersion:
 		return u.Version == v.Tag
-	case IfValue: // the checksum spares a loser the digest
-		return u.Version.Bump == v.Value.Sum && u.Version == Digest(v.Value.Data)
 	case IfUnreadable:
 		return u.Version == v.Tag && v.Value.Damaged
 	case IfExpiresAt:
 		return u.Version.Time == v.Value.Expires
 	}
 	return u.Condition != IfAbsent
-}
-
-// Digest stands for a value in a condition. It is the value's SHA-256 and checksum, in the shape of a tag.
-func Digest(value []byte) register.Tag {
-	hash, word := sha256.Sum256(value), binary.BigEndian.Uint64
-	return register.Tag{Time: word(hash[:]), Boot: word(hash[8:]), Seq: word(hash[16:]), RMW: word(hash[24:]), Bump: valueOf(value).Sum}
 }
 
 // sum follows Redis: a number has no sign but a minus, no spaces and no leading zeros.

@@ -3,7 +3,6 @@ package update
 import (
 	"math"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -109,21 +108,5 @@ func TestAVoteCountsInItsOwnViewAlone(t *testing.T) {
 		if chosen := !s.copy.Entry("k").Tag.IsZero(); chosen != !votedIn.Joint() {
 			t.Errorf("a vote that was cast in %v: chosen=%v", votedIn, chosen)
 		}
-	}
-}
-
-func TestAValueWithTheSameChecksumIsNoMatch(t *testing.T) {
-	seen := map[uint32][]byte{}
-	for n := uint64(0); ; n++ {
-		value := valueOf(strconv.AppendUint(nil, n*0x9e3779b97f4a7c15, 36))
-		twin, found := seen[value.Sum]
-		if seen[value.Sum] = value.Data; !found {
-			continue
-		}
-		u := Update{Action: Put, Condition: IfValue, Version: Digest(twin)}
-		if u.holdsFor(register.Version{Value: value}) || !u.holdsFor(register.Version{Value: valueOf(twin)}) {
-			t.Errorf("%q and %q are not told apart", twin, value.Data)
-		}
-		return
 	}
 }

@@ -132,15 +132,9 @@ func (l *Log) trimLater() {
 	l.trimming = true
 	l.host.After(timing.RetryWindow/4, func() {
 		oldest := l.host.Now() - timing.RetryWindow
-		room := l.entries[:0]
 		for len(l.entries) > 0 && l.entries[0].at <= oldest {
 			l.dropOldest()
 		}
-		// The rest move down, so that a steady log makes no garbage, and one that had a burst gives its memory back.
-		if len(l.entries) < cap(room)/4 {
-			room = nil
-		}
-		l.entries = append(room, l.entries...)
 		for ; len(l.departures) > 0 && l.departures[0].at <= oldest; l.departures = l.departures[1:] {
 			l.forget(l.departures[0].seen)
 		}

@@ -29,9 +29,15 @@ const (
 	AdminUnreadable = "unreadable" // nothing; api.Unreadable
 	AdminPutBack    = "put-back"   // api.Versioned; the saved value's name, as bytes
 
-	AdminTimeWithout = "time-without" // TimeWithout; nothing
-	AdminRecoverWith = "recover-with" // api.Recovery; api.Recovered
+	AdminTimeWithout   = "time-without"   // TimeWithout; nothing
+	AdminRecoverSpaces = "recover-spaces" // RecoverSpaces; the shards recovered
 )
+
+// RecoverSpaces has the ids of lost servers, and the names of the spaces in which they are given up.
+type RecoverSpaces struct {
+	Lost   []string `json:"lost"`
+	Spaces []string `json:"spaces"`
+}
 
 // TimeWithout is the caller's wall clock, and the ids of servers that it knows to be stopped.
 type TimeWithout struct {
@@ -62,10 +68,6 @@ func SetError(res *pb.Response, err error) {
 		kind = api.ErrInvalid
 	}
 	res.NoSuchSpace = kind == api.ErrInvalid && errors.Is(err, api.ErrNoSpace)
-	res.LogGone = kind == api.ErrInvalid && errors.Is(err, api.ErrLogGone)
-	if trimmed, is := errors.AsType[*api.TrimmedError](err); is {
-		res.TrimmedNext = trimmed.Next
-	}
 	res.Code, res.NotReady = codes[kind], kind == api.ErrUnavailable && errors.Is(err, api.ErrNotReady)
 	if kind != api.ErrNotFound {
 		res.Error = err.Error()
@@ -86,10 +88,6 @@ func Error(res *pb.Response) error {
 			return &remoteError{api.ErrFull, res.Error}
 		} else if res.NoSuchSpace {
 			return &remoteError{api.ErrNoSpace, res.Error}
-		} else if res.TrimmedNext > 0 {
-			return &api.TrimmedError{Next: res.TrimmedNext}
-		} else if res.LogGone {
-			return api.ErrLogGone
 		}
 	}
 	for kind, code := range codes {

@@ -6,7 +6,6 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"sync"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/bufpool"
@@ -77,8 +76,7 @@ func (r *Reader) Response() (*pb.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	res := responses.Get().(*pb.Response)
-	res.Value = bufpool.Get(len(body))[:0] // the decoder appends to it
+	res := &pb.Response{Value: bufpool.Get(len(body))[:0]} // the decoder appends to it
 	if err := res.UnmarshalVT(body); err != nil {
 		return nil, fmt.Errorf("%w: %v", ErrMalformed, err)
 	}
@@ -87,14 +85,6 @@ func (r *Reader) Response() (*pb.Response, error) {
 		res.Value = nil
 	}
 	return res, nil
-}
-
-var responses = sync.Pool{New: func() any { return new(pb.Response) }}
-
-// Recycle gives back a response to which nothing refers any more. What its fields refer to stays the caller's.
-func Recycle(res *pb.Response) {
-	*res = pb.Response{}
-	responses.Put(res)
 }
 
 // body borrows a small frame from the reader's buffer. A large one is read into a pooled buffer.

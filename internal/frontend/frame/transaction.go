@@ -17,15 +17,12 @@ var transactionOps = map[api.Op]pb.Op{
 func EncodeTransaction(req api.Request) *pb.Request {
 	wire := &pb.Request{Op: transactionOps[req.Op], Name: []byte(req.Name)}
 	for _, s := range req.Steps {
-		step := &pb.Step{Name: []byte(s.Name), Value: s.Value, Sum: s.Sum, Entries: []byte(s.Entries), Keep: s.Keep, Through: s.Through}
+		step := &pb.Step{Name: []byte(s.Name), Value: s.Value, Sum: s.Sum, Entries: []byte(s.Entries), Keep: s.Keep}
 		if s.Op != api.Get {
 			step.Update = EncodeUpdate(s.Request())
 			step.Update.Action = actions[s.Op]
 		}
 		wire.Steps = append(wire.Steps, step)
-	}
-	if k := req.Claim; k.ID != 0 {
-		wire.Claim = &pb.Claim{Id: k.ID, Losses: k.Losses, Ms: uint32(Milliseconds(k.For))}
 	}
 	if r := req.Range; r != nil {
 		wire.Range = &pb.Range{Prefix: []byte(r.Prefix), After: []byte(r.After), Era: r.Cursor.Log, Revision: r.Cursor.Next, Until: r.Until}
@@ -51,12 +48,9 @@ func DecodeTransaction(wire *pb.Request, req *api.Request) error {
 			return fmt.Errorf("%w: the value of step %d doesn't match its checksum", api.ErrUnavailable, i)
 		}
 		req.Steps = append(req.Steps, api.Step{
-			Op: u.Op, Name: string(s.Name), Value: s.Value, Sum: s.Sum, Entries: string(s.Entries), Keep: s.Keep, Through: s.Through,
+			Op: u.Op, Name: string(s.Name), Value: s.Value, Sum: s.Sum, Entries: string(s.Entries), Keep: s.Keep,
 			If: u.If, Match: u.Match, Delta: u.Delta, TTL: u.TTL, KeepTTL: u.KeepTTL,
 		})
-	}
-	if k := wire.Claim; k != nil {
-		req.Claim = api.Claim{ID: k.Id, Losses: k.Losses, For: time.Duration(k.Ms) * time.Millisecond}
 	}
 	if r := wire.Range; r != nil {
 		req.Range = &api.Range{Prefix: string(r.Prefix), After: string(r.After), Cursor: api.Cursor{Log: r.Era, Next: r.Revision}, Until: r.Until}
@@ -64,12 +58,12 @@ func DecodeTransaction(wire *pb.Request, req *api.Request) error {
 	return nil
 }
 
-// EncodeReceipt returns nil for nil, and for that of a ReadLog.
+// EncodeReceipt returns nil for nil.
 func EncodeReceipt(r *api.Receipt) *pb.Receipt {
-	if r == nil || r.Log != nil {
+	if r == nil {
 		return nil
 	}
-	wire := &pb.Receipt{Totals: r.Totals, Failed: uint32(r.Failed), Claimed: r.Claimed, Era: r.Cursor.Log, Revision: r.Cursor.Next, After: []byte(r.After), StartOver: r.Reset}
+	wire := &pb.Receipt{Totals: r.Totals, Failed: uint32(r.Failed), Era: r.Cursor.Log, Revision: r.Cursor.Next, After: []byte(r.After), StartOver: r.Reset}
 	for _, o := range r.Objects {
 		wire.Objects = append(wire.Objects, &pb.Entry{Name: []byte(o.Name), Version: o.Version, Sum: o.Sum, Deleted: o.Deleted, Value: o.Value, TtlMs: Milliseconds(o.TTL)})
 	}
@@ -79,7 +73,7 @@ func EncodeReceipt(r *api.Receipt) *pb.Receipt {
 // DecodeReceipt is the inverse of EncodeReceipt, but never returns nil.
 func DecodeReceipt(wire *pb.Receipt) *api.Receipt {
 	r := &api.Receipt{
-		Totals: wire.GetTotals(), Failed: int(wire.GetFailed()), Claimed: wire.GetClaimed(), After: string(wire.GetAfter()), Reset: wire.GetStartOver(),
+		Totals: wire.GetTotals(), Failed: int(wire.GetFailed()), After: string(wire.GetAfter()), Reset: wire.GetStartOver(),
 		Cursor: api.Cursor{Log: wire.GetEra(), Next: wire.GetRevision()},
 	}
 	for _, e := range wire.GetObjects() {

@@ -13,8 +13,7 @@ import (
 var (
 	actions = []pb.Action{
 		api.Put: pb.Action_ACTION_PUT, api.Delete: pb.Action_ACTION_DELETE, api.Add: pb.Action_ACTION_ADD, api.Expire: pb.Action_ACTION_EXPIRE,
-		api.Check: pb.Action_ACTION_CHECK, api.PutNext: pb.Action_ACTION_PUT_NEXT,
-		api.Append: pb.Action_ACTION_APPEND, api.Trim: pb.Action_ACTION_TRIM, api.DeleteLog: pb.Action_ACTION_DELETE_LOG,
+		api.Check: pb.Action_ACTION_CHECK, api.Append: pb.Action_ACTION_APPEND,
 	}
 	conditions = []pb.Condition{
 		api.Always: pb.Condition_CONDITION_NONE, api.IfVersion: pb.Condition_CONDITION_VERSION,

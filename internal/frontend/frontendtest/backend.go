@@ -58,7 +58,7 @@ func (s *Store) Apply(req api.Request) api.Result {
 		}
 		return res
 	}
-	if old, ok := s.objects[req.Name]; !holds(req, ok && old.Err == nil, old) {
+	if old, ok := s.objects[req.Name]; !holds(req, ok && old.Err == nil, old.Version) {
 		old.Found, old.Err = ok && old.Err == nil, api.ErrConditionFailed
 		return old
 	}
@@ -73,12 +73,10 @@ func (s *Store) Apply(req api.Request) api.Result {
 	return api.Result{Version: res.Version}
 }
 
-func holds(req api.Request, exists bool, old api.Result) bool {
+func holds(req api.Request, exists bool, version api.Version) bool {
 	switch req.If {
 	case api.IfVersion:
-		return exists && bytes.Equal(old.Version, req.Match)
-	case api.IfValue:
-		return exists && bytes.Equal(old.Value, req.Compared)
+		return exists && bytes.Equal(version, req.Match)
 	case api.IfAbsent:
 		return !exists
 	case api.IfPresent:
@@ -204,9 +202,7 @@ func (s *Server) Unreadable(context.Context) (api.Unreadable, error) { return ap
 
 func (s *Server) PutBack(context.Context, api.Versioned) ([]byte, error) { return nil, nil }
 
-func (s *Server) Recover(context.Context, api.Recovery) (api.Recovered, error) {
-	return api.Recovered{}, nil
-}
+func (s *Server) Recover(context.Context, []string, []string) ([]int, error) { return nil, nil }
 
 func (s *Server) Forget(context.Context, []string) ([]int, error) { return nil, nil }
 

@@ -114,11 +114,11 @@ func encodeEntries(batch *watch.Batch, pack bool) []byte {
 	for _, e := range batch.Entries {
 		if !pack {
 			e.Number = 0
-		} else if e.Known && !e.Expires {
+		} else if e.Known {
 			packer.Add(e.Number, e.Version, e.Value, e.Sum)
 			continue
 		}
-		res.Entries = append(res.Entries, &pb.Entry{Name: []byte(e.Name), Number: e.Number, Version: e.Version, Sum: e.Sum, Deleted: e.Deleted, Value: e.Value, Expires: e.Expires})
+		res.Entries = append(res.Entries, &pb.Entry{Name: []byte(e.Name), Number: e.Number, Version: e.Version, Sum: e.Sum, Deleted: e.Deleted, Value: e.Value})
 	}
 	res.Packed = packer.Bytes
 	encoded, _ := res.MarshalVT() // these messages have nothing that can fail

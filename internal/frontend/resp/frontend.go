@@ -33,8 +33,6 @@ type Frontend struct {
 	stopping atomic.Bool
 	running  sync.WaitGroup
 
-	multiGrace time.Duration // how long a connection that must end may take over its transaction
-
 	mu        sync.Mutex
 	listeners []net.Listener
 	conns     map[net.Conn]struct{}
@@ -43,7 +41,7 @@ type Frontend struct {
 // New returns a frontend.
 func New(backend api.Backend, hub *watch.Hub, gate *auth.Gate, log *slog.Logger) *Frontend {
 	return &Frontend{
-		backend: backend, hub: hub, gate: gate, log: log, multiGrace: 2 * time.Second,
+		backend: backend, hub: hub, gate: gate, log: log,
 		listings: make(chan struct{}, frontend.MaxSlowCalls), conns: make(map[net.Conn]struct{}),
 	}
 }

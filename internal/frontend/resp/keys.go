@@ -10,7 +10,7 @@ import (
 )
 
 func exists(c *call) any {
-	found, _ := c.eachKey(func(c *call, key string) any {
+	found, _ := c.eachKey(func(key string) any {
 		return c.inspect(key, func(o object) any { return count(o.exists) })
 	})
 	if err := firstError(found); err != nil {
@@ -28,12 +28,13 @@ func typeOf(c *call) any {
 	})
 }
 
-// del replies UNKNOWN if only some keys are deleted, since any other error says that nothing changed.
+// del deletes each key by itself. If only some are deleted, the reply is UNKNOWN,
+// since any other error says that nothing changed.
 func del(c *call) any {
 	if err := c.permit(auth.Write); err != nil {
 		return err
 	}
-	_, deleted := c.eachKey((*call).deleteKey)
+	_, deleted := c.eachKey(c.deleteKey)
 	err := firstError(deleted)
 	if err == nil {
 		return sum(deleted)
@@ -77,7 +78,7 @@ func delEX(c *call) any {
 		return errSyntax
 	}
 	o := setOptions{condition: condition, compared: c.args[2]}
-	return c.modifyFrom(o.only(), func(old object) (*api.Request, any) {
+	return c.modify(func(old object) (*api.Request, any) {
 		if !old.exists || !o.holdFor(old) {
 			return nil, 0
 		}

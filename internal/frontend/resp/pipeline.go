@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend"
@@ -18,9 +20,6 @@ const (
 	windowKeys       = 128
 	windowArgBytes   = 4 << 20
 	windowReplyBytes = 8 << 20
-
-	// A command works on so many keys at once, if a first window of them had small values.
-	commandKeys = 896
 
 	// goroutineCost is charged for each key under way, and for each subscription.
 	goroutineCost = 2 * frontend.RequestCost
@@ -64,9 +63,6 @@ type call struct {
 	reply  any
 	date   uint64      // by the cluster clock, if the command names one for its key to expire
 	read   *sharedRead // what a GET found
-
-	drafting func(api.Request) api.Result // takes the requests of a command that is part of a transaction
-	prepaid  bool                         // an earlier run of it holds the memory for its reply
 }
 
 // sharedRead is a read that began after the call numbered covers had been received.
@@ -191,9 +187,6 @@ func (c *call) run(command func(*call) any) {
 
 // hold reserves memory for a part of the reply. A command must do so before it changes anything.
 func (c *call) hold(n int) bool {
-	if c.prepaid {
-		return true
-	}
 	all := &c.session.pipeline.replyBytes
 	if all.Add(int64(n)) > windowReplyBytes && !wait.Closed(c.oldest) || !c.session.account.TakeForReply(n) {
 		all.Add(-int64(n))
@@ -226,14 +219,32 @@ func (c *call) readOrShare() *sharedRead {
 	return &sharedRead{c.get(c.keys[0]), covers}
 }
 
-// widen takes the memory for more keys at once, if those of the first window had small values. It returns how many more.
-func (c *call) widen() int {
-	width := min(len(c.keys)-windowKeys, commandKeys, c.session.pass.ShareOfRequests())
-	more := width - windowKeys
-	if more <= 0 || int(c.held.Load())/windowKeys*width > windowReplyBytes || !c.session.account.Take(more*goroutineCost) {
-		return 0
+// eachKey runs do for every key, several at once, and returns the results in order.
+// A key that is named twice is done once.
+func (c *call) eachKey(do func(key string) any) (results []any, distinct []any) {
+	if len(c.keys) == 1 {
+		results = []any{do(c.keys[0])}
+		return results, results
 	}
-	return more
+	index := make(map[string]int, len(c.keys))
+	distinct = make([]any, len(c.keys))
+	var running errgroup.Group
+	running.SetLimit(c.width)
+	for _, key := range c.keys {
+		if _, twice := index[key]; !twice {
+			i := len(index)
+			index[key] = i
+			running.Go(func() error {
+				distinct[i] = do(key)
+				return nil
+			})
+		}
+	}
+	running.Wait()
+	for _, key := range c.keys {
+		results = append(results, distinct[index[key]])
+	}
+	return results, distinct[:len(index)]
 }
 
 // permit checks every key before any is touched, so that a refused command changes nothing.

@@ -98,27 +98,19 @@ func TestDifferentKeysRunAtOnceAndAnswerInOrder(t *testing.T) {
 
 func TestTheWindowBoundsWhatIsUnderWay(t *testing.T) {
 	f := start(t)
-	var underWay, most atomic.Int64
+	var underWay atomic.Int64
 	f.server.Intercept(func(req api.Request, done func(api.Result)) {
-		if n := underWay.Add(1); n > most.Load() {
-			t.Errorf("%d requests are under way, and only %d may be", n, most.Load())
+		if n := underWay.Add(1); n > windowKeys {
+			t.Errorf("%d requests are under way", n)
 		}
 		time.AfterFunc(5*time.Millisecond, func() { underWay.Add(-1); f.Store.Do(req, done) })
 	})
-	ctx, c := t.Context(), f.goRedis(t, 2)
-	p := c.Pipeline()
+	ctx, p := t.Context(), f.goRedis(t, 2).Pipeline()
 	var keys []string
-	for i := range 2 * commandKeys {
+	for i := range 5 * windowKeys {
 		keys = append(keys, fmt.Sprint("key", i))
-		if p.Get(ctx, keys[i]); i < windowKeys {
-			p.Set(ctx, keys[i], strings.Repeat("v", 2*windowReplyBytes/commandKeys), 0)
-		}
+		p.Get(ctx, keys[i])
 	}
-	most.Store(commandKeys) // while there are no values
-	if err := c.MGet(ctx, keys...).Err(); err != nil {
-		t.Error(err)
-	}
-	most.Store(windowKeys)
 	p.MGet(ctx, keys...)
 	if _, err := p.Exec(ctx); err != redis.Nil {
 		t.Error(err)

@@ -11,7 +11,7 @@ import (
 )
 
 // minPage overrides a smaller COUNT, which is only a hint, since each page costs a round trip.
-const minPage, defaultCount = 100, 10_000
+const minPage = 100
 
 var errCursor = invalid("invalid cursor: it is too old, or from another server; start again at 0")
 
@@ -33,7 +33,7 @@ func (s *session) scan(args [][]byte) any {
 	if !ok {
 		return errCursor
 	}
-	pattern, limit, wantsStrings := "*", int64(defaultCount), true
+	pattern, limit, wantsStrings := "*", int64(frontend.MaxPage), true
 	for args = args[1:]; len(args) > 0; args = args[2:] {
 		switch word := strings.ToUpper(string(args[0])); {
 		case len(args) == 1:
@@ -66,7 +66,7 @@ func (s *session) scan(args [][]byte) any {
 	if err != nil {
 		return err
 	}
-	page, err := frontend.List(ctx, s.objects, prefix, cursor, int(min(max(limit, minPage), api.MaxPage)))
+	page, err := frontend.List(ctx, s.objects, prefix, cursor, int(min(max(limit, minPage), frontend.MaxPage)))
 	if err != nil {
 		return err
 	}

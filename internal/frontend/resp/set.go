@@ -60,14 +60,6 @@ func (o setOptions) holdFor(old object) bool {
 	return true
 }
 
-// only returns the one state in which the condition holds, or nil if there are more.
-func (o setOptions) only() *object {
-	if o.condition != "NX" && o.condition != "IFEQ" {
-		return nil
-	}
-	return &object{exists: o.condition == "IFEQ", value: o.compared}
-}
-
 func (o setOptions) request(value []byte) *api.Request {
 	if o.ttl < 0 {
 		return &api.Request{Op: api.Delete}
@@ -96,7 +88,7 @@ func (c *call) set(value []byte, o setOptions) any {
 		}
 		return c.write(req, okay, nil)
 	}
-	return c.modifyFrom(o.only(), func(old object) (write *api.Request, reply any) {
+	return c.modify(func(old object) (write *api.Request, reply any) {
 		if o.holdFor(old) {
 			write, reply = o.request(value), okay
 		}

@@ -23,7 +23,6 @@ type Entry struct {
 	Value   []byte
 	Sum     uint32
 	Deleted bool
-	Expires bool // in a space with transactions: it has a time to live
 
 	// Number, unless it is 0, stands for Name from this entry on. Known says that the watcher has been told so before.
 	Number uint32

@@ -19,7 +19,8 @@ var errDamaged = fmt.Errorf("%w: a value was damaged on its way here", api.ErrUn
 // event "state", and an event "changes" of the same form follows for each batch.
 func (d *Frontend) place(w http.ResponseWriter, r *http.Request) {
 	if r.Method != http.MethodGet {
-		refuseMethod(w, "GET")
+		w.Header().Set("Allow", "GET")
+		writeJSON(w, http.StatusMethodNotAllowed, problem{"invalid", "use GET"})
 		return
 	}
 	prefix, err := qualify(r, strings.TrimPrefix(r.URL.Path, placesPath))

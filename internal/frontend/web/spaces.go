@@ -40,15 +40,13 @@ func enterSpace(r *http.Request) (*http.Request, error) {
 	return r, nil
 }
 
-// hasName reports whether a path ends in the name of an object, a place or a log.
+// hasName reports whether a path ends in the name of an object or a place.
 func hasName(path string) bool {
-	return strings.HasPrefix(path, objectsPath) || strings.HasPrefix(path, placesPath) || strings.HasPrefix(path, logsPath)
+	return strings.HasPrefix(path, objectsPath) || strings.HasPrefix(path, placesPath)
 }
 
 // qualify is for every name or prefix that a request gives.
-func qualify(r *http.Request, name string) (string, error) { return api.Qualify(spaceOf(r), name) }
-
-func spaceOf(r *http.Request) string {
+func qualify(r *http.Request, name string) (string, error) {
 	in, _ := r.Context().Value(spaceKey{}).(string)
-	return in
+	return api.Qualify(in, name)
 }

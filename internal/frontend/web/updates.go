@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/frontend"
 )
 
 // ttlHeader tells how many seconds an object has left.
@@ -91,11 +92,21 @@ func (d *Frontend) conditionFailed(w http.ResponseWriter, r *http.Request, res a
 		problem
 		Found bool    `json:"found"`
 		Value *string `json:"value_base64,omitempty"`
-	}{problem: problem{Error: "condition_failed", Message: "the condition did not hold, so nothing was changed"}, Found: res.Found}
+	}{problem: problem{"condition_failed", "the condition did not hold, so nothing was changed"}, Found: res.Found}
+	cost := 3 * len(res.Value) // in base64, and again in the encoder's buffer
+	account := d.budget.Open().Bill(passOf(r))
+	if !account.Take(cost) {
+		return frontend.ErrBusy
+	}
+	defer account.Give(cost)
 	if res.Found {
 		body.Value = new(base64.StdEncoding.EncodeToString(res.Value))
 		setVersion(w.Header(), res.Version)
 		setTTL(w.Header(), res.TTL)
 	}
-	return d.writeValues(w, r, http.StatusPreconditionFailed, body)
+	_ = account.AwaitClient(http.NewResponseController(w).SetWriteDeadline, func() error { // a failure means that the client has gone
+		writeJSON(w, http.StatusPreconditionFailed, body)
+		return nil
+	})
+	return nil
 }

@@ -22,7 +22,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/fleet"
 	"github.com/theseus-mem/theseus/internal/lab/bench/load"
-	"github.com/theseus-mem/theseus/internal/lab/bench/probe"
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 )
@@ -43,7 +42,6 @@ type System interface {
 type Options struct {
 	Sample   int // see load.Histories; zero keeps every object's history
 	Progress io.Writer
-	Disk     string // a folder on the servers' disk, for package probe; may be empty
 }
 
 // Run starts the servers, plays the workload and reads everything back.
@@ -75,11 +73,6 @@ func Run(ctx context.Context, w *workload.Workload, system System, opts Options)
 		return nil, err
 	}
 
-	clients.warmHeap(ctx)
-	machine, err := probe.Start(opts.Disk)
-	if err != nil {
-		return nil, err
-	}
 	run := &record.Run{Workload: w, Start: time.Now(), System: system.Name(), Hosts: make([]record.Host, 1)}
 	timeline := log.follow(w, run.Start)
 	var hosting sync.WaitGroup
@@ -88,7 +81,6 @@ func Run(ctx context.Context, w *workload.Workload, system System, opts Options)
 	clients.play(ctx, timeline, run)
 	hosting.Wait() // so that the read-back comes after the last disk is wiped
 	clients.readBack(ctx, run)
-	run.Probes = []record.Probe{machine.Stop(run.Start, timeline.Time(0))}
 	clients.addHistories(run)
 	return run, context.Cause(ctx)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/echo"
 	"github.com/theseus-mem/theseus/internal/lab/bench/load"
-	"github.com/theseus-mem/theseus/internal/lab/bench/probe"
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 	"github.com/theseus-mem/theseus/internal/lab/history"
@@ -46,11 +45,6 @@ func Drive(ctx context.Context, w *workload.Workload, opts DriveOptions) (*recor
 			return nil, err
 		}
 	}
-	if opts.Play {
-		meanwhile, cancel := context.WithDeadline(ctx, opts.Start.Add(-time.Second))
-		clients.warmHeap(meanwhile)
-		cancel()
-	}
 	run := &record.Run{Workload: w, Start: opts.Start, System: opts.System}
 	timeline := log.follow(w, opts.Start)
 	if late := time.Since(opts.Start); (opts.Play || opts.Arrive) && late > 0 {
@@ -61,10 +55,6 @@ func Drive(ctx context.Context, w *workload.Workload, opts DriveOptions) (*recor
 		if prober, err = echo.Probe(ctx, opts.Echo, clients.histories.Timed.Now); err != nil {
 			return nil, err
 		}
-	}
-	machine, err := probe.Start(opts.Disk)
-	if err != nil {
-		return nil, err
 	}
 	var arriving sync.WaitGroup
 	if opts.Arrive {
@@ -79,7 +69,6 @@ func Drive(ctx context.Context, w *workload.Workload, opts DriveOptions) (*recor
 		timeline.Wait(ctx, w.Duration+1)
 		clients.readBack(ctx, run)
 	}
-	run.Probes = []record.Probe{machine.Stop(run.Start, timeline.Time(0))}
 	clients.addHistories(run)
 	if prober != nil {
 		addEcho(run, prober, clients.histories.Timed.At(timeline.Time(0)))

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/fleet"
-	"github.com/theseus-mem/theseus/internal/lab/bench/probe"
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
@@ -79,12 +78,7 @@ func Host(ctx context.Context, w *workload.Workload, opts HostOptions) (_ *recor
 	if late := timeline.Now(); late > 0 {
 		return nil, fmt.Errorf("the servers were ready %.1f s after the end of the warm-up: choose a later start", late)
 	}
-	machine, err := probe.Start(processes.Dir())
-	if err != nil {
-		return nil, err
-	}
 	run := &record.Run{Workload: w, Start: opts.Start, System: systemName, Hosts: []record.Host{servers.Run(ctx, timeline)}}
-	run.Probes = []record.Probe{machine.Stop(run.Start, timeline.Time(0))}
 	return run, context.Cause(ctx)
 }
 

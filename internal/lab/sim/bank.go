@@ -17,12 +17,12 @@ import (
 )
 
 // Some seeds also have sequenced places. Each has accounts whose sum is zero, items that come and go, and
-// numbered names. Traders make every kind of call on them, and send each change again as the counters' clients do.
+// a log. Traders make every kind of call on them, and send each change again as the counters' clients do.
 
 // FirstBankSeed begins a range in which every seed has them, for soaks and planted bugs.
 const FirstBankSeed = 7_000_000_000
 
-func hasBank(seed uint64) bool { return seed%11 == 5 || seed/1e9 == FirstBankSeed/1e9 || hasLogs(seed) }
+func hasBank(seed uint64) bool { return seed%11 == 5 || seed/1e9 == FirstBankSeed/1e9 }
 
 type tradeKind int
 
@@ -85,9 +85,7 @@ func (w *world) drawBank() {
 		w.tradeWeights[kind] = oneOf(w.dice, 0, 1, 1, 4)
 	}
 	w.tradeWeights[oneOf(w.dice, transfer, transfer, checkedTransfer, swapItems)] += 6
-	if w.tradeWeights[audit] += 3; hasLogs(w.seed) {
-		w.tradeWeights[transfer] += 12
-	}
+	w.tradeWeights[audit] += 3
 	w.tradeAgain, w.expiring, w.lull = oneOf[perMille](w.dice, 0, 200, 600), oneOf[perMille](w.dice, 0, 0, 400), oneOf[perMille](w.dice, 0, 0, 100)
 	if l := &w.mix.Limits.Place; w.chance(600) {
 		for _, limit := range []*int{&l.ProposalBytes, &l.TotalsBytes, &l.CacheBytes, &l.HistoryBytes, &l.PageBytes} {
@@ -115,7 +113,6 @@ func (w *world) startTraders() {
 	for range oneOf(w.dice, 2, 4, 8) {
 		w.after(w.upTo(200*ms), w.trader)
 	}
-	w.startLogReaders()
 	w.repeat(w.mix.HandoverGap, func(p *process) { w.provokeHandover(p, oneOf(w.dice, w.places...).shard) })
 	if w.mix.DamageOnRead > 0 {
 		w.repeat(time.Second, w.damagePlace)
@@ -180,9 +177,6 @@ func (w *world) newTrade(o *place, kind tradeKind) *trade {
 	default:
 		u := new(c.steps[0].Update)
 		if kind != updateItem {
-			if c.number%4 == 0 { // so the next such call comes back for the claim, or replaces it, or waits it out
-				c.steps[0].Claim = update.Claim{ID: uint32(1 + c.number/8%2), Losses: uint32(c.number), For: time.Duration(c.number%300) * ms}
-			}
 			u = update.NewTransaction(c.steps)
 		}
 		u.ID = register.Tag{Boot: 3, Seq: uint64(c.number)}
@@ -212,17 +206,13 @@ func (w *world) drawSteps(c *trade) []update.Step {
 	remove, check := update.Update{Action: update.Delete}, update.Update{Action: update.Check}
 	switch c.kind {
 	case transfer:
-		return append([]update.Step{add(from, -amount), add(to, amount)}, w.drawLogSteps(c)...)
+		return []update.Step{add(from, -amount), add(to, amount)}
 	case checkedTransfer:
-		watch := ifUnchanged(item, check)
-		if watch.Condition == update.IfAbsent && c.number%2 == 0 { // since the latest snapshot
-			watch.Condition, watch.Version = update.IfStillAbsent, register.Tag{Time: o.passed}
-		}
-		return []update.Step{watch, ifUnchanged(from, check), add(from, -amount), add(to, amount)}
+		return []update.Step{ifUnchanged(item, check), ifUnchanged(from, check), add(from, -amount), add(to, amount)}
 	case swapItems:
 		return []update.Step{ifUnchanged(item, remove), {Name: other, Update: put}}
 	case appendEntry:
-		put.Action = update.PutNext
+		put.Action = update.Append
 		return []update.Step{{Name: o.prefix + "log", Update: put, Entries: o.prefix + "e", Keep: 2}}
 	case putItem:
 		return []update.Step{{Name: item, Update: put}}
@@ -290,7 +280,11 @@ func (p *process) inShard(s quorum.Shard, f func()) {
 // readPlace runs an api.PlaceReader, as a watch or a backup would, and gives done what it finds as one page.
 func (w *world) readPlace(p *process, o *place, of node.Request, done func(node.Reply)) {
 	do := func(req api.Request, done func(api.Result)) {
-		call := nodeRead(req)
+		r := req.Range
+		call := node.Request{Op: node.SnapshotPage, Name: req.Name, Prefix: r.Prefix, After: r.After, Timeout: req.Timeout}
+		if req.Op == api.Replay {
+			call.Op, call.Cursor, call.Known.Time = node.Replay, feed.Cursor(r.Cursor), r.Until
+		}
 		p.run(func() {
 			p.node.DoInShard(o.shard, call, func(r node.Reply) {
 				res := resultOf(r)

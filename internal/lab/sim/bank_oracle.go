@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/feed"
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -56,9 +55,6 @@ type chosenCommit struct {
 	update.Commit
 	state placeState // after it
 	by    *trade
-
-	log     logModel // after it
-	numbers []int64  // of its appends
 }
 
 type placeState map[string]register.Version
@@ -117,7 +113,7 @@ func (o *place) upTo(revision uint64) int {
 
 func (w *world) placeOf(name string) *place {
 	for _, o := range w.places {
-		if strings.HasPrefix(logs.Owner(name), o.prefix) {
+		if strings.HasPrefix(name, o.prefix) {
 			return o
 		}
 	}
@@ -212,10 +208,7 @@ func (w *world) choose(o *place, proposal register.Tag) {
 		o.commits = append(o.commits, c)
 		w.logf(nil, "revision %d of %q is chosen", commit.Revision(), o.prefix)
 		w.markIf(commit.Revision() <= proposal.Time, "a commit is chosen by a later ballot")
-		if len(withoutLogs(commit)) > 0 {
-			w.explain(o, before, c)
-		}
-		w.extendLog(o, c)
+		w.explain(o, before, c)
 	}
 }
 
@@ -262,15 +255,12 @@ func (c *trade) outcome(s placeState) (writes placeState, totals []int64, failed
 		if step.Condition == update.IfAbsent && !v.Value.Deleted || step.Condition == update.IfVersion && (v.Value.Deleted || v.Tag != step.Version) {
 			return nil, nil, i
 		}
-		if step.Condition == update.IfStillAbsent && (!v.Value.Deleted || v.Tag.Time > step.Version.Time) {
-			return nil, nil, i
-		}
 		switch step.Action {
 		case update.Add:
 			add(name, step.Delta)
 		case update.Delete:
 			writes[name] = placeState{}.of(name)
-		case update.PutNext:
+		case update.Append:
 			number := add(name, 1)
 			if name = space.EntryName(step.Entries, number); number > step.Keep {
 				writes[space.EntryName(step.Entries, number-step.Keep)] = placeState{}.of(name)
@@ -285,7 +275,6 @@ func (c *trade) outcome(s placeState) (writes placeState, totals []int64, failed
 
 func (c *trade) makes(before placeState, commit update.Commit) bool {
 	writes, _, _ := c.outcome(before)
-	commit = withoutLogs(commit)
 	return len(writes) == len(commit) && !slices.ContainsFunc(commit, func(v update.Object) bool {
 		want, has := writes[v.Name]
 		return !has || want.Value.Deleted != v.Value.Deleted || !bytes.Equal(want.Value.Data, v.Value.Data) || (want.Value.Expires == 0) != (v.Value.Expires == 0)
@@ -349,9 +338,6 @@ func (w *world) checkChange(c *trade, r node.Reply) {
 	if r.Verdict != update.Applied {
 		fails := func(s placeState) bool {
 			_, _, failed := c.outcome(s)
-			if c.steps[receipt.Failed].Condition == update.IfStillAbsent && r.Version.Tag.IsZero() {
-				failed = receipt.Failed // a collection may have dropped the proof
-			}
 			return failed == receipt.Failed && shows(register.Version{Tag: r.Version.Tag, Value: receipt.Found}, s.of(c.steps[failed].Name))
 		}
 		if !o.was(c.since, fails) {
@@ -369,7 +355,7 @@ func (w *world) checkChange(c *trade, r node.Reply) {
 	for _, v := range o.commits[index].Commit {
 		w.noteAcknowledged(v.Name, acknowledgement{o.shard, v.Tag, func(d *disk) register.Tag { return o.tagOn(d, v.Name) }})
 	}
-	if _, totals, _ := c.outcome(o.stateAfter(index)); !slices.Equal(append(totals, o.commits[index].numbers...), receipt.Totals) {
+	if _, totals, _ := c.outcome(o.stateAfter(index)); !slices.Equal(totals, receipt.Totals) {
 		w.failf("%v is told the totals %v, not %v", c, receipt.Totals, totals)
 	}
 }

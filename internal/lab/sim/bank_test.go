@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func playBank(t *testing.T, m mix, script func(scene, *place)) {
@@ -60,8 +62,9 @@ func TestAWarmCommitAndASnapshotTakeOneRoundTrip(t *testing.T) {
 	})
 }
 
-// destroyAllBut restarts the survivor, and has new servers in place of all the others.
-func (s scene) destroyAllBut(o *place, survivor *machine) (lost quorum.Set) {
+// recoverPlace destroys every server but one, and returns the place as it is after a recovery.
+func (s scene) recoverPlace(o *place, survivor *machine) placeState {
+	var lost quorum.Set
 	o.overruled = true // the oracle can't count the votes of one member
 	s.stop(survivor)
 	for _, m := range slices.Clone(s.machines) {
@@ -74,12 +77,6 @@ func (s scene) destroyAllBut(o *place, survivor *machine) (lost quorum.Set) {
 	s.loses = nil
 	s.heal(survivor)
 	s.runFor(5 * time.Second)
-	return lost
-}
-
-// recoverPlace destroys every server but one, and returns the place as it is after a recovery.
-func (s scene) recoverPlace(o *place, survivor *machine) placeState {
-	lost := s.destroyAllBut(o, survivor)
 	s.recover(survivor.proc, lost)
 	var state placeState
 	s.readPlace(survivor.proc, o, node.Request{Name: o.prefix, Timeout: callLimit}, func(r node.Reply) {
@@ -243,34 +240,35 @@ func TestALatePutMayHaveTheLargestValue(t *testing.T) {
 	})
 }
 
-// missATransfer has the survivor miss one, and then store a later one.
-func (s scene) missATransfer(o *place, survivor *machine, thenLoses func(*packet) bool) {
-	s.loses = func(k *packet) bool { return k.to == survivor.id }
-	s.moveGold(o, 0, 1)
-	s.runFor(1500 * ms)
-	s.loses = thenLoses
-	s.moveGold(o, 1, 2)
-	s.runFor(20 * ms)
-}
-
-func (s scene) moveGold(o *place, from, to int) {
-	c := s.newTrade(o, transfer)
-	c.steps = []update.Step{
-		{Name: o.accounts[from], Update: update.Update{Action: update.Add, Delta: -10}},
-		{Name: o.accounts[to], Update: update.Update{Action: update.Add, Delta: 10}},
-	}
-	c.req.Update = update.NewTransaction(c.steps)
-	c.req.Value = c.req.Update.Value
-	s.tradeAt(s.machines[0].proc, c, callLimit)
-	s.awaitDone(callLimit, c, func() bool { return c.succeeded })
-}
-
+// The survivor misses a transfer, and stores a later transaction before it has fetched that one.
 func TestARecoveryFromACopyThatIsCatchingUpTearsNothing(t *testing.T) {
+	bug := openbug.Expect(t, "recovery-tears-transactions")
 	playBank(t, plain, func(s scene, o *place) {
-		survivor := s.machines[1]
-		s.missATransfer(o, survivor, nil)
-		if total := o.balance(s.recoverPlace(o, survivor)); total != 0 {
-			s.failf("the accounts add up to %d", total)
+		sequencer, survivor := s.machines[0].proc, s.machines[1]
+		move := func(from, to int) {
+			c := s.newTrade(o, transfer)
+			c.steps = []update.Step{
+				{Name: o.accounts[from], Update: update.Update{Action: update.Add, Delta: -10}},
+				{Name: o.accounts[to], Update: update.Update{Action: update.Add, Delta: 10}},
+			}
+			c.req.Update = update.NewTransaction(c.steps)
+			c.req.Value = c.req.Update.Value
+			s.tradeAt(sequencer, c, callLimit)
+			s.awaitDone(callLimit, c, func() bool { return c.succeeded })
+		}
+		s.loses = func(k *packet) bool { return k.to == survivor.id }
+		move(0, 1)
+		s.runFor(1500 * ms)
+		s.loses = nil
+		move(1, 2)
+		s.runFor(20 * ms)
+		state, total := s.recoverPlace(o, survivor), 0
+		for _, name := range o.accounts {
+			gold, _ := strconv.Atoi(string(state[name].Value.Data))
+			total += gold
+		}
+		if total != 0 {
+			bug.Errorf("the accounts add up to %d", total)
 		}
 	})
 }

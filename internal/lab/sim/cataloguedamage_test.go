@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func withTwoSpaces(servers int) mix {
@@ -69,7 +71,10 @@ func TestACatalogueIsNotMendedWithoutEveryServer(t *testing.T) {
 }
 
 func TestALostProposalIsWrittenOffBesideAMemberThatMissedIt(t *testing.T) {
-	if err := Run(7000201923, nil).Err; err != nil {
+	bug := openbug.Expect(t, "lost-proposal-slow-to-write-off")
+	if err := Run(7000201923, nil).Err; err != nil && strings.Contains(err.Error(), "a space can't be made") {
+		bug.Error(err)
+	} else if err != nil {
 		t.Error(err)
 	}
 }

@@ -50,7 +50,7 @@ func (s scene) requireLevel(replace func(scene, *machine)) {
 		largest := map[string]int{}
 		for _, p := range s.running() {
 			f := footprintOf(p.node)
-			sizes := map[string]int{"callbacks": len(f.callbacks), "objects on disk": len(p.disk.others), "ledger on disk": len(p.disk.ledger)}
+			sizes := map[string]int{"callbacks": f.callbacks, "objects on disk": len(p.disk.others), "ledger on disk": len(p.disk.ledger)}
 			for table, items := range f.items {
 				sizes[table.String()] = items
 			}

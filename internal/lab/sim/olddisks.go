@@ -180,7 +180,7 @@ func (w *world) checkCaughtUp(p *process, s quorum.Shard) {
 	now := *p.disk
 	now.unwound = nil
 	for _, o := range w.objects {
-		if had, has := o.tagOn(old), o.tagOn(&now); o.shard == s && had == o.told && has.Less(had) && !w.joinsWithout(p, o) {
+		if had, has := o.tagOn(old), o.tagOn(&now); o.shard == s && had == o.told && has.Less(had) {
 			w.failf("%v votes without %s at %v, which it had before it went back", p, o.name, had)
 		}
 	}
@@ -189,14 +189,6 @@ func (w *world) checkCaughtUp(p *process, s quorum.Shard) {
 			w.failf("%v votes without %s at %v, which it had before it went back", p, o.name, had)
 		}
 	}
-}
-
-// joinsWithout reports whether p had no seat when its disk went back, and a quorum holds an object's latest
-// version without it. Its lost copy was then no vote. A stand-in may be empty, and a newcomer may have warmed from a member that lags.
-func (w *world) joinsWithout(p *process, o *object) bool {
-	view := p.node.View(o.shard)
-	holds := func(id quorum.ServerID) bool { return id != p.id && !o.tagOn(w.disks[id]).Less(o.told) }
-	return !p.disk.unwound.records[o.shard].View.Has(p.id) && view.Quorum(holds)
 }
 
 // neverCountedOn reports whether a quorum holds a counter's latest version without p, and p's lost copy of it was no vote:

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path"
 	"reflect"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -110,13 +109,8 @@ func (w *world) leftOver() string {
 				rest += items
 			}
 		}
-		switch {
-		case len(f.callbacks) > 1:
-			return fmt.Sprintf("idle %v holds more callbacks than its ticker: %v, and %v", p, f.callbacks, f.items)
-		case objects > w.objectItems(p.disk):
-			return fmt.Sprintf("idle %v holds %d items for objects, and may hold %d: %v", p, objects, w.objectItems(p.disk), f.items)
-		case rest > limit+p.catalogueItems():
-			return fmt.Sprintf("idle %v holds %d items beside those for objects, and may hold %d: %v", p, rest, limit+p.catalogueItems(), f.items)
+		if f.callbacks > 1 || rest > limit+p.catalogueItems() || objects > w.objectItems(p.disk) {
+			return fmt.Sprintf("idle %v holds %d callbacks beside its ticker, %d items for objects and %d others: %v", p, f.callbacks-1, objects, rest, f.items)
 		}
 	}
 	return ""
@@ -142,7 +136,7 @@ func (w *world) objectItems(d *disk) (items int) {
 // table that hasn't been written yet.
 type footprint struct {
 	visited   map[uintptr]bool
-	callbacks []string // the names of their functions
+	callbacks int
 	items     map[table]int
 }
 
@@ -165,7 +159,7 @@ var serverIDType = reflect.TypeFor[quorum.ServerID]()
 func (f *footprint) add(t table, v reflect.Value) {
 	switch kind := v.Kind(); {
 	case kind == reflect.Func && !v.IsNil():
-		f.callbacks = append(f.callbacks, path.Base(runtime.FuncForPC(v.Pointer()).Name()))
+		f.callbacks++
 	case kind == reflect.Pointer && !v.IsNil() && !f.visited[v.Pointer()]:
 		f.visited[v.Pointer()] = true
 		f.add(t, v.Elem())

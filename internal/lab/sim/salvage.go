@@ -29,7 +29,7 @@ func (m *machine) setAsideCopies() map[quorum.Shard][]rescue.SetAsideCopy {
 	copies := map[quorum.Shard][]rescue.SetAsideCopy{}
 	for s, r := range m.setAside.records {
 		if r.Since != 0 || r.Orphan != 0 {
-			copies[quorum.Shard(s)] = []rescue.SetAsideCopy{{Disk: 1, Former: m.setAside.former, AsOf: r.AsOf(m.setAside.former), UpTo: r.UpTo(m.setAside.former)}}
+			copies[quorum.Shard(s)] = []rescue.SetAsideCopy{{Disk: 1, Former: m.setAside.former, AsOf: r.AsOf(m.setAside.former)}}
 		}
 	}
 	return copies
@@ -38,7 +38,7 @@ func (m *machine) setAsideCopies() map[quorum.Shard][]rescue.SetAsideCopy {
 // LoadSetAside reads one object a page.
 func (p *process) LoadSetAside(_ uint64, s quorum.Shard, after string, done func(reconfig.Page)) {
 	r := p.setAside.records[s]
-	page := reconfig.Page{AsOf: r.AsOf(p.setAside.former), UpTo: r.UpTo(p.setAside.former), Horizon: r.Horizon}
+	page := reconfig.Page{AsOf: r.AsOf(p.setAside.former), Horizon: r.Horizon}
 	for _, o := range p.w.objects {
 		v := p.setAside.objects[o.index]
 		if o.shard != s || o.name <= after || v.Tag.IsZero() {

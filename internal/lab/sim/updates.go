@@ -46,13 +46,12 @@ type updaters struct {
 
 // counterCall is one operation on a counter, with all its attempts.
 type counterCall struct {
-	number   int
-	op       counterOp
-	counter  *counter
-	req      node.Request
-	told     register.Tag // the counter's, when the call began
-	began    uint64       // the true time then
-	compared int64        // by a swap that names a value, and not a version
+	number  int
+	op      counterOp
+	counter *counter
+	req     node.Request
+	told    register.Tag // the counter's, when the call began
+	began   uint64       // the true time then
 
 	open      int    // attempts under way
 	succeeded bool   // the latest attempt to end did
@@ -107,9 +106,6 @@ func (w *world) updater() {
 		c := w.newCounterCall(o, counterOp(w.weighted(w.weights[:])))
 		if u := c.req.Update; u != nil && w.resend == 0 {
 			u.ID = register.Tag{} // the server makes the id
-		}
-		if u, told := c.req.Update, o.versions[o.told]; c.op == putIfVersion && told != nil && c.number%3 == 0 {
-			u.Condition, u.Version, c.compared = update.IfValue, update.Digest(counterValue(told.total).Data), told.total
 		}
 		w.attempt(c, w.mix.Timeout)
 		for c.req.Op == node.Update && w.chance(w.resend) {

@@ -108,8 +108,7 @@ func (w *world) checkCounterReply(c *counterCall, r node.Reply) {
 	case u == nil:
 	case r.Verdict != update.Applied:
 		holds := u.Condition == update.Always || u.Condition == update.IfAbsent && v.Value.Deleted ||
-			u.Condition == update.IfVersion && u.Version == v.Tag && !v.Value.Deleted ||
-			u.Condition == update.IfValue && string(v.Value.Data) == strconv.FormatInt(c.compared, 10)
+			u.Condition == update.IfVersion && u.Version == v.Tag && !v.Value.Deleted
 		if holds || !c.tag.IsZero() {
 			w.failf("%v fails its condition at %v, having been applied at %v", c, v.Tag, c.tag)
 		}
@@ -197,7 +196,7 @@ func (w *world) baseOfLeap(o *counter, tag register.Tag, s *counterVersion) regi
 			case c.op == deleteIfVersion:
 				return s.deleted && c.req.Update.Version == t
 			}
-			return s.total == c.amount() && (c.op == putIfAbsent && base.deleted || c.op == putIfVersion && (c.req.Update.Version == t || c.findsItsValue(base)))
+			return s.total == c.amount() && (c.op == putIfAbsent && base.deleted || c.op == putIfVersion && c.req.Update.Version == t)
 		}
 		expired := s.deleted && s.by == nil && base.expires != 0
 		if plainOf(t) == plainOf(tag) && t.Less(tag) && (base.told || expired || slices.ContainsFunc(w.updates, explains)) {
@@ -205,10 +204,6 @@ func (w *world) baseOfLeap(o *counter, tag register.Tag, s *counterVersion) regi
 		}
 	}
 	return plainOf(tag)
-}
-
-func (c *counterCall) findsItsValue(v *counterVersion) bool {
-	return c.req.Update.Condition == update.IfValue && !v.deleted && v.total == c.compared
 }
 
 // plainOf is the tag of the plain write that a version descends from.
@@ -246,7 +241,6 @@ func (w *world) checkStep(o *counter, baseTag register.Tag, base *counterVersion
 	case baseTag.Less(c.told):
 		w.failf("%v is applied to %v, though it began after a client was told of %v", c, baseTag, c.told)
 	case u.Condition == update.IfVersion && (u.Version != baseTag || base != nil && base.deleted),
-		u.Condition == update.IfValue && base != nil && !c.findsItsValue(base),
 		u.Condition == update.IfAbsent && base != nil && !base.deleted:
 		w.failf("%v is applied to %v, which fails its condition", c, baseTag)
 	}

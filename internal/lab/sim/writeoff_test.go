@@ -207,37 +207,3 @@ func TestALostProposalThatIsDatedAheadStopsNoUpdate(t *testing.T) {
 		s.checkCounters()
 	})
 }
-
-// With four other copies, a stand-in would leave its backfill to the plan for up to a minute, and no GC begins beside it.
-func TestALostProposalHastensABackfill(t *testing.T) {
-	m := withHeartbeats(6, 1)
-	m.Replicas = 5
-	playWith(t, m, func(s scene) {
-		o, _, _ := s.loseAdd(5)
-		s.healEveryServer()
-		s.runFor(10 * time.Second)
-		s.voteOut(s.listener(s.installed().Members[4]), time.Hour)
-		s.attemptAt(s.member(0), s.newCounterCall(o, addTo), time.Second)
-		s.runFor(time.Second)
-		s.require(len(s.installed().StandIns) == 0, "the stand-in puts off its backfill")
-		s.require(s.addsSoon(o), "adds fail after the backfill")
-	})
-}
-
-// The proposal has no commits, and the member that can read an older one can't repair it. The third is dead.
-func TestADamagedEmptyProposalDoesNotWaitForADeadMember(t *testing.T) {
-	playBank(t, plain, func(s scene, o *place) {
-		damaged, older, record := s.machines[0], s.machines[1], update.PlaceProposals+o.prefix
-		s.trade(damaged.proc, o, transfer)
-		s.loses = loseVotesTo(older, update.Propose)
-		s.stepUntil(func() bool { return update.HasNoCommits(damaged.disk.others[record].Tag) })
-		s.stop(damaged)
-		s.remove(s.machines[2], "dies")
-		proposal := damaged.disk.others[record]
-		proposal.damaged, s.loses = true, nil
-		damaged.disk.others[record] = proposal
-		s.heal(damaged)
-		s.runFor(time.Second)
-		s.trade(older.proc, o, transfer)
-	})
-}

@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
-	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
@@ -57,10 +56,6 @@ const (
 	partBytes = 32 << 20 // a part ends with the object that takes it past this
 	batchSize = 32       // names in one GetMany
 
-	// What one connection may have under way, less room for a listing and for values that are larger than those before.
-	mostRequests = frontend.MaxRequests - batchSize
-	mostBytes    = frontend.ConnectionBytes * 3 / 4
-
 	callTimeout = 20 * time.Second
 	firstPause  = 50 * time.Millisecond
 	maxPause    = 2 * time.Second
@@ -83,12 +78,12 @@ func (o Options) retry(ctx context.Context, call func(context.Context) error) er
 	}
 }
 
-// list gives visit each page of up to limit names, until it returns false.
-func (o Options) list(ctx context.Context, c Cluster, prefix string, limit int, visit func(names []string) bool) error {
+// list gives visit each page of names, until it returns false.
+func (o Options) list(ctx context.Context, c Cluster, prefix string, visit func(names []string) bool) error {
 	for cursor := ""; ; {
 		var page client.Page
 		err := o.retry(ctx, func(ctx context.Context) (err error) {
-			page, err = c.ListPage(ctx, prefix, cursor, limit)
+			page, err = c.ListPage(ctx, prefix, cursor, 0)
 			return err
 		})
 		if cursor = page.Cursor; err != nil || !visit(page.Names) || cursor == "" {

@@ -20,12 +20,11 @@ import (
 // form that `sha256sum -c` reads. The checksums are written last, so a backup
 // without them is unfinished. A part is a run of objects. Each is a name and a value,
 // both after their length, and then when it expires, in Unix milliseconds or 0 for never.
-// Numbers are uvarints. A name in a space is qualified. Format 3 has no logs, format 2 no spaces, and format 1 no expiry either.
+// Numbers are uvarints. A name in a space is qualified. Format 2 had no spaces, and format 1 no expiry either.
 const (
-	format        = 4
-	loglessFormat = 3 // is still written where it will do, so that the release before can restore it
-	manifestFile  = "manifest.json"
-	sumsFile      = "SHA256SUMS"
+	format       = 3
+	manifestFile = "manifest.json"
+	sumsFile     = "SHA256SUMS"
 )
 
 // The reasons to refuse a backup. Test with errors.Is.

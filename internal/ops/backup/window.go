@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
-	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
@@ -18,14 +17,12 @@ type window struct {
 	mu                sync.Mutex
 	freed             sync.Cond
 	limit, most, used int
-	size              int       // the mean of recent values, in bytes
 	readAt            time.Time // when any reader last got on
 	wary              bool      // a read has timed out, so a few small values must not open the window wide again
 }
 
 const (
 	firstWindow = 8
-	sizeMemory  = 64 // values
 	quickRead   = callTimeout / 10
 	slowRead    = callTimeout / 4
 )
@@ -40,23 +37,12 @@ func newWindow(most int) *window {
 func (w *window) take(wanted int) (n, limit int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for w.used >= w.width() {
+	for w.used >= w.limit {
 		w.freed.Wait()
 	}
-	n = min(wanted, w.width()-w.used)
+	n = min(wanted, w.limit-w.used)
 	w.used += n
-	return n, w.width()
-}
-
-// width is the limit, unless so many values would be more than a server holds for a connection.
-func (w *window) width() int { return min(w.limit, mostBytes/(w.size+frontend.RequestCost)) }
-
-func (w *window) noteSizes(found map[string]client.Object) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, object := range found {
-		w.size += (len(object.Value) - w.size) / sizeMemory
-	}
+	return n, w.limit
 }
 
 // give ends what take began, and returns for how long no reader has got on.
@@ -94,7 +80,6 @@ func (o Options) readWithin(ctx context.Context, get getter, w *window, names []
 		found, err := get(limited, names[:n]...)
 		cancel()
 		took, gotOn := time.Since(began), err == nil || len(found) > 0
-		w.noteSizes(found)
 		stalled := w.give(n, limit, took, gotOn)
 		if gotOn {
 			failed, pause = 0, firstPause

@@ -69,14 +69,6 @@ const (
 	Op_OP_READ_PAGE Op = 15
 	// The transactions in a `range` since a moment. It waits a little if there are none.
 	Op_OP_REPLAY Op = 16
-	// The next three are for logs, which also need such a space. OP_COMMIT writes them.
-	// Answered many times under its id, with CODE_OK and a `log` that starts where the one before it ended.
-	// Only the first may have no entries. Any other code ends it, and so does OP_UNWATCH.
-	Op_OP_FOLLOW Op = 17
-	// Answered once, with a `log`.
-	Op_OP_READ_LOG Op = 18
-	// OP_LIST for the names of logs.
-	Op_OP_LIST_LOGS Op = 19
 	// Answers the oldest Response.wants_ack that has had no answer. Not answered.
 	Op_OP_ACK Op = 20
 )
@@ -101,9 +93,6 @@ var (
 		14: "OP_SNAPSHOT",
 		15: "OP_READ_PAGE",
 		16: "OP_REPLAY",
-		17: "OP_FOLLOW",
-		18: "OP_READ_LOG",
-		19: "OP_LIST_LOGS",
 		20: "OP_ACK",
 	}
 	Op_value = map[string]int32{
@@ -124,9 +113,6 @@ var (
 		"OP_SNAPSHOT":    14,
 		"OP_READ_PAGE":   15,
 		"OP_REPLAY":      16,
-		"OP_FOLLOW":      17,
-		"OP_READ_LOG":    18,
-		"OP_LIST_LOGS":   19,
 		"OP_ACK":         20,
 	}
 )
@@ -256,12 +242,7 @@ const (
 	// Only in a Step: changes nothing.
 	Action_ACTION_CHECK Action = 5
 	// Only in a Step: adds 1, and puts the step's value under `entries` followed by the total in 19 digits.
-	Action_ACTION_PUT_NEXT Action = 6
-	// The rest are only in a Step, whose name is a log's. This one adds the step's value, and its total is the entry's number.
-	Action_ACTION_APPEND Action = 7
-	// Drops the entries up to and including `through`.
-	Action_ACTION_TRIM       Action = 8
-	Action_ACTION_DELETE_LOG Action = 9
+	Action_ACTION_APPEND Action = 6
 )
 
 // Enum value maps for Action.
@@ -273,10 +254,7 @@ var (
 		3: "ACTION_ADD",
 		4: "ACTION_EXPIRE",
 		5: "ACTION_CHECK",
-		6: "ACTION_PUT_NEXT",
-		7: "ACTION_APPEND",
-		8: "ACTION_TRIM",
-		9: "ACTION_DELETE_LOG",
+		6: "ACTION_APPEND",
 	}
 	Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -285,10 +263,7 @@ var (
 		"ACTION_ADD":         3,
 		"ACTION_EXPIRE":      4,
 		"ACTION_CHECK":       5,
-		"ACTION_PUT_NEXT":    6,
-		"ACTION_APPEND":      7,
-		"ACTION_TRIM":        8,
-		"ACTION_DELETE_LOG":  9,
+		"ACTION_APPEND":      6,
 	}
 )
 
@@ -387,18 +362,15 @@ type Request struct {
 	Hello *Hello `protobuf:"bytes,7,opt,name=hello,proto3" json:"hello,omitempty"`
 	// LIST: from the page before, or empty.
 	Cursor []byte `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// LIST: the most names to return (default 1,000, most 50,000). A page may have fewer.
-	// READ_LOG: the most entries to return (default and most: 1,000).
+	// LIST: the most names to return (default and most: 1,000).
 	// WATCH: the most events a second (default 30, most 1,000).
 	// WATCH_PLACE: likewise for each object (default 60, most 120).
 	Limit uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
 	// WATCH_PLACE: a random seed, and then a digest of each name and version that the client holds. Each has eight bytes.
-	Held   []byte    `protobuf:"bytes,40,opt,name=held,proto3" json:"held,omitempty"`
-	Update *Update   `protobuf:"bytes,30,opt,name=update,proto3" json:"update,omitempty"`
-	Steps  []*Step   `protobuf:"bytes,70,rep,name=steps,proto3" json:"steps,omitempty"`
-	Range  *Range    `protobuf:"bytes,71,opt,name=range,proto3" json:"range,omitempty"`
-	Log    *LogRange `protobuf:"bytes,72,opt,name=log,proto3" json:"log,omitempty"`
-	Claim  *Claim    `protobuf:"bytes,80,opt,name=claim,proto3" json:"claim,omitempty"`
+	Held   []byte  `protobuf:"bytes,40,opt,name=held,proto3" json:"held,omitempty"`
+	Update *Update `protobuf:"bytes,30,opt,name=update,proto3" json:"update,omitempty"`
+	Steps  []*Step `protobuf:"bytes,70,rep,name=steps,proto3" json:"steps,omitempty"`
+	Range  *Range  `protobuf:"bytes,71,opt,name=range,proto3" json:"range,omitempty"`
 	// PUT and DELETE: makes the write safe to send again. Only for a server that gives its clock.
 	Retry         *Retry `protobuf:"bytes,12,opt,name=retry,proto3" json:"retry,omitempty"`
 	Value         []byte `protobuf:"bytes,15,opt,name=value,proto3" json:"value,omitempty"`
@@ -523,20 +495,6 @@ func (x *Request) GetSteps() []*Step {
 func (x *Request) GetRange() *Range {
 	if x != nil {
 		return x.Range
-	}
-	return nil
-}
-
-func (x *Request) GetLog() *LogRange {
-	if x != nil {
-		return x.Log
-	}
-	return nil
-}
-
-func (x *Request) GetClaim() *Claim {
-	if x != nil {
-		return x.Claim
 	}
 	return nil
 }
@@ -809,12 +767,9 @@ type Step struct {
 	Update *Update                `protobuf:"bytes,2,opt,name=update,proto3" json:"update,omitempty"`
 	Value  []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	Sum    uint32                 `protobuf:"fixed32,4,opt,name=sum,proto3" json:"sum,omitempty"`
-	// For ACTION_PUT_NEXT.
-	Entries []byte `protobuf:"bytes,5,opt,name=entries,proto3" json:"entries,omitempty"`
-	// For ACTION_APPEND: if positive, the log is trimmed to so many entries.
-	Keep int64 `protobuf:"varint,6,opt,name=keep,proto3" json:"keep,omitempty"`
-	// For ACTION_TRIM.
-	Through       int64 `protobuf:"varint,7,opt,name=through,proto3" json:"through,omitempty"`
+	// For ACTION_APPEND. If `keep` is positive, the entry that is so many before the new one is deleted.
+	Entries       []byte `protobuf:"bytes,5,opt,name=entries,proto3" json:"entries,omitempty"`
+	Keep          int64  `protobuf:"varint,6,opt,name=keep,proto3" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -891,202 +846,6 @@ func (x *Step) GetKeep() int64 {
 	return 0
 }
 
-func (x *Step) GetThrough() int64 {
-	if x != nil {
-		return x.Through
-	}
-	return 0
-}
-
-// LogRange is where FOLLOW and READ_LOG start.
-type LogRange struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// An entry's number, or 0, or -1 to start at the oldest entry that is kept.
-	After int64 `protobuf:"zigzag64,1,opt,name=after,proto3" json:"after,omitempty"`
-	// From the page before, if there was one.
-	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	// Pass over entries that have gone, in place of ending with trimmed_next.
-	SkipGaps      bool `protobuf:"varint,3,opt,name=skip_gaps,json=skipGaps,proto3" json:"skip_gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LogRange) Reset() {
-	*x = LogRange{}
-	mi := &file_client_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LogRange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LogRange) ProtoMessage() {}
-
-func (x *LogRange) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LogRange.ProtoReflect.Descriptor instead.
-func (*LogRange) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *LogRange) GetAfter() int64 {
-	if x != nil {
-		return x.After
-	}
-	return 0
-}
-
-func (x *LogRange) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *LogRange) GetSkipGaps() bool {
-	if x != nil {
-		return x.SkipGaps
-	}
-	return false
-}
-
-// LogPage is a run of a log's entries, with no gap.
-type LogPage struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Opaque. It tells this log from any other that has had its name.
-	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The number of the log's newest entry, or 0 if there is no log.
-	Last int64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	// The number of the first of the `entries`, or that it would have.
-	First         int64       `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
-	Entries       []*LogEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LogPage) Reset() {
-	*x = LogPage{}
-	mi := &file_client_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LogPage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LogPage) ProtoMessage() {}
-
-func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
-func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *LogPage) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *LogPage) GetLast() int64 {
-	if x != nil {
-		return x.Last
-	}
-	return 0
-}
-
-func (x *LogPage) GetFirst() int64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *LogPage) GetEntries() []*LogEntry {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-type LogEntry struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Value []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
-	// The CRC-32C of the value, as its writer made it.
-	Sum           uint32 `protobuf:"fixed32,2,opt,name=sum,proto3" json:"sum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LogEntry) Reset() {
-	*x = LogEntry{}
-	mi := &file_client_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LogEntry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LogEntry) ProtoMessage() {}
-
-func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
-func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *LogEntry) GetValue() []byte {
-	if x != nil {
-		return x.Value
-	}
-	return nil
-}
-
-func (x *LogEntry) GetSum() uint32 {
-	if x != nil {
-		return x.Sum
-	}
-	return 0
-}
-
 // Range is the names that start with `prefix`, in the place of the request's `name`.
 type Range struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1104,7 +863,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +875,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +888,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Range) GetPrefix() []byte {
@@ -1181,16 +940,14 @@ type Receipt struct {
 	// READ_PAGE: empty after the last page.
 	After []byte `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
 	// REPLAY: those transactions are no longer known. Read the pages again.
-	StartOver bool `protobuf:"varint,7,opt,name=start_over,json=startOver,proto3" json:"start_over,omitempty"`
-	// COMMIT: its condition has failed, and it has the claim that it asked for. Try again at once.
-	Claimed       bool `protobuf:"varint,8,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	StartOver     bool `protobuf:"varint,7,opt,name=start_over,json=startOver,proto3" json:"start_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +959,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +972,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Receipt) GetTotals() []int64 {
@@ -1267,77 +1024,6 @@ func (x *Receipt) GetStartOver() bool {
 	return false
 }
 
-func (x *Receipt) GetClaimed() bool {
-	if x != nil {
-		return x.Claimed
-	}
-	return false
-}
-
-// Claim asks that, if this COMMIT's condition fails, others' writes of the names that it writes wait for its next try.
-type Claim struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random, not 0, and the same in all tries of one transaction.
-	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// How many of those have lost. A claim with more replaces one with fewer.
-	Losses uint32 `protobuf:"varint,2,opt,name=losses,proto3" json:"losses,omitempty"`
-	// How long the next try will take to come. A server allows at most 1,000.
-	Ms            uint32 `protobuf:"varint,3,opt,name=ms,proto3" json:"ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Claim) Reset() {
-	*x = Claim{}
-	mi := &file_client_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Claim) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Claim) ProtoMessage() {}
-
-func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
-func (*Claim) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Claim) GetId() uint32 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Claim) GetLosses() uint32 {
-	if x != nil {
-		return x.Losses
-	}
-	return 0
-}
-
-func (x *Claim) GetMs() uint32 {
-	if x != nil {
-		return x.Ms
-	}
-	return 0
-}
-
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1.
@@ -1370,7 +1056,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1068,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1081,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hello) GetVersion() uint32 {
@@ -1518,8 +1204,6 @@ type Response struct {
 	Withdraws bool `protobuf:"varint,50,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
 	// HELLO: how many writes of one object may be under way, each `after` the last.
 	MaxChain uint32 `protobuf:"varint,60,opt,name=max_chain,json=maxChain,proto3" json:"max_chain,omitempty"`
-	// HELLO: the token's limit of requests a second, or 0 if it has none.
-	RequestsPerS uint32 `protobuf:"varint,85,opt,name=requests_per_s,json=requestsPerS,proto3" json:"requests_per_s,omitempty"`
 	// With id 0, for a client that asked in its hello: more of the request with this id has arrived, but not all.
 	Receiving uint64 `protobuf:"varint,51,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	// With CODE_UNAVAILABLE: no attempt with this retry id is ever applied, so the write
@@ -1533,11 +1217,6 @@ type Response struct {
 	// WATCH_PLACE. A frame names an object at most once.
 	Entries []*Entry `protobuf:"bytes,40,rep,name=entries,proto3" json:"entries,omitempty"`
 	Receipt *Receipt `protobuf:"bytes,70,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Log     *LogPage `protobuf:"bytes,71,opt,name=log,proto3" json:"log,omitempty"`
-	// With CODE_INVALID: the entry that was due has been trimmed or has expired, and the log goes on at this number.
-	TrimmedNext int64 `protobuf:"varint,72,opt,name=trimmed_next,json=trimmedNext,proto3" json:"trimmed_next,omitempty"`
-	// With CODE_INVALID: the log with the request's `id` has been deleted, or may have lost entries in a recovery.
-	LogGone bool `protobuf:"varint,73,opt,name=log_gone,json=logGone,proto3" json:"log_gone,omitempty"`
 	// WATCH_PLACE: the first state, or a batch that is `whole`, goes on in the next frame.
 	More bool `protobuf:"varint,41,opt,name=more,proto3" json:"more,omitempty"`
 	// WATCH_PLACE: show all of this batch, or none of it.
@@ -1559,7 +1238,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1250,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1263,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1727,13 +1406,6 @@ func (x *Response) GetMaxChain() uint32 {
 	return 0
 }
 
-func (x *Response) GetRequestsPerS() uint32 {
-	if x != nil {
-		return x.RequestsPerS
-	}
-	return 0
-}
-
 func (x *Response) GetReceiving() uint64 {
 	if x != nil {
 		return x.Receiving
@@ -1774,27 +1446,6 @@ func (x *Response) GetReceipt() *Receipt {
 		return x.Receipt
 	}
 	return nil
-}
-
-func (x *Response) GetLog() *LogPage {
-	if x != nil {
-		return x.Log
-	}
-	return nil
-}
-
-func (x *Response) GetTrimmedNext() int64 {
-	if x != nil {
-		return x.TrimmedNext
-	}
-	return 0
-}
-
-func (x *Response) GetLogGone() bool {
-	if x != nil {
-		return x.LogGone
-	}
-	return false
 }
 
 func (x *Response) GetMore() bool {
@@ -1867,16 +1518,14 @@ type Entry struct {
 	// Unless it is 0, it stands for the name in this watch's later `packed` entries.
 	Number uint32 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	// In a Receipt: as in a Response.
-	TtlMs uint64 `protobuf:"varint,70,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	// In a batch that is `whole`: the object has a time to live. Such an entry is never `packed`.
-	Expires       bool `protobuf:"varint,71,opt,name=expires,proto3" json:"expires,omitempty"`
+	TtlMs         uint64 `protobuf:"varint,70,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1537,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1550,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entry) GetName() []byte {
@@ -1953,13 +1602,6 @@ func (x *Entry) GetTtlMs() uint64 {
 	return 0
 }
 
-func (x *Entry) GetExpires() bool {
-	if x != nil {
-		return x.Expires
-	}
-	return false
-}
-
 // Advice tells a client where to connect. It is sent again whenever it changes.
 type Advice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1985,7 +1627,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +1639,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +1652,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Advice) GetCluster() string {
@@ -2078,7 +1720,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +1732,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +1745,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -2146,7 +1788,7 @@ type Space struct {
 
 func (x *Space) Reset() {
 	*x = Space{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +1800,7 @@ func (x *Space) String() string {
 func (*Space) ProtoMessage() {}
 
 func (x *Space) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +1813,7 @@ func (x *Space) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Space.ProtoReflect.Descriptor instead.
 func (*Space) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Space) GetName() string {
@@ -2205,7 +1847,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +1859,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +1872,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Route) GetServer() *Server {
@@ -2261,7 +1903,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +1915,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +1928,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Server) GetId() string {
@@ -2321,7 +1963,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\x0etheseus.client\"\xac\x04\n" +
+	"\fclient.proto\x12\x0etheseus.client\"\xd3\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x12.theseus.client.OpR\x02op\x12\x12\n" +
@@ -2336,9 +1978,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04held\x18( \x01(\fR\x04held\x12.\n" +
 	"\x06update\x18\x1e \x01(\v2\x16.theseus.client.UpdateR\x06update\x12*\n" +
 	"\x05steps\x18F \x03(\v2\x14.theseus.client.StepR\x05steps\x12+\n" +
-	"\x05range\x18G \x01(\v2\x15.theseus.client.RangeR\x05range\x12*\n" +
-	"\x03log\x18H \x01(\v2\x18.theseus.client.LogRangeR\x03log\x12+\n" +
-	"\x05claim\x18P \x01(\v2\x15.theseus.client.ClaimR\x05claim\x12+\n" +
+	"\x05range\x18G \x01(\v2\x15.theseus.client.RangeR\x05range\x12+\n" +
 	"\x05retry\x18\f \x01(\v2\x15.theseus.client.RetryR\x05retry\x12\x14\n" +
 	"\x05value\x18\x0f \x01(\fR\x05value\"\xfc\x01\n" +
 	"\x05Retry\x12\x0e\n" +
@@ -2366,33 +2006,20 @@ const file_client_proto_rawDesc = "" +
 	"\x06lowest\x18\a \x01(\x12R\x06lowest\x12\x18\n" +
 	"\ahighest\x18\b \x01(\x12R\ahighest\x12\x1d\n" +
 	"\n" +
-	"expires_by\x18\t \x01(\x06R\texpiresBy\"\xba\x01\n" +
+	"expires_by\x18\t \x01(\x06R\texpiresBy\"\xa0\x01\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12.\n" +
 	"\x06update\x18\x02 \x01(\v2\x16.theseus.client.UpdateR\x06update\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\aR\x03sum\x12\x18\n" +
 	"\aentries\x18\x05 \x01(\fR\aentries\x12\x12\n" +
-	"\x04keep\x18\x06 \x01(\x03R\x04keep\x12\x18\n" +
-	"\athrough\x18\a \x01(\x03R\athrough\"M\n" +
-	"\bLogRange\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x12R\x05after\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1b\n" +
-	"\tskip_gaps\x18\x03 \x01(\bR\bskipGaps\"w\n" +
-	"\aLogPage\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x03R\x05first\x122\n" +
-	"\aentries\x18\x04 \x03(\v2\x18.theseus.client.LogEntryR\aentries\"2\n" +
-	"\bLogEntry\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\fR\x05value\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\aR\x03sum\"y\n" +
+	"\x04keep\x18\x06 \x01(\x03R\x04keep\"y\n" +
 	"\x05Range\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x10\n" +
 	"\x03era\x18\x03 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x06R\brevision\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x06R\x05until\"\xe7\x01\n" +
+	"\x05until\x18\x05 \x01(\x06R\x05until\"\xcd\x01\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06totals\x18\x01 \x03(\x12R\x06totals\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\rR\x06failed\x12/\n" +
@@ -2401,12 +2028,7 @@ const file_client_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x06R\brevision\x12\x14\n" +
 	"\x05after\x18\x06 \x01(\fR\x05after\x12\x1d\n" +
 	"\n" +
-	"start_over\x18\a \x01(\bR\tstartOver\x12\x18\n" +
-	"\aclaimed\x18\b \x01(\bR\aclaimed\"?\n" +
-	"\x05Claim\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
-	"\x06losses\x18\x02 \x01(\rR\x06losses\x12\x0e\n" +
-	"\x02ms\x18\x03 \x01(\rR\x02ms\"\xc4\x02\n" +
+	"start_over\x18\a \x01(\bR\tstartOver\"\xc4\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x16\n" +
@@ -2418,7 +2040,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06cookie\x18\x15 \x01(\fR\x06cookie\x12\x1b\n" +
 	"\tshard_map\x18\x16 \x01(\bR\bshardMap\x12!\n" +
 	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\x12!\n" +
-	"\fpaced_events\x18( \x01(\bR\vpacedEvents\"\xf1\b\n" +
+	"\fpaced_events\x18( \x01(\bR\vpacedEvents\"\xe2\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -2442,17 +2064,13 @@ const file_client_proto_rawDesc = "" +
 	"connection\x18\x11 \x01(\fR\n" +
 	"connection\x12\x1c\n" +
 	"\twithdraws\x182 \x01(\bR\twithdraws\x12\x1b\n" +
-	"\tmax_chain\x18< \x01(\rR\bmaxChain\x12$\n" +
-	"\x0erequests_per_s\x18U \x01(\rR\frequestsPerS\x12\x1c\n" +
+	"\tmax_chain\x18< \x01(\rR\bmaxChain\x12\x1c\n" +
 	"\treceiving\x183 \x01(\x04R\treceiving\x12\x12\n" +
 	"\x04void\x18  \x01(\bR\x04void\x12\x1b\n" +
 	"\tnot_ready\x18! \x01(\bR\bnotReady\x125\n" +
 	"\tshard_map\x18\x14 \x01(\v2\x18.theseus.client.ShardMapR\bshardMap\x12/\n" +
 	"\aentries\x18( \x03(\v2\x15.theseus.client.EntryR\aentries\x121\n" +
-	"\areceipt\x18F \x01(\v2\x17.theseus.client.ReceiptR\areceipt\x12)\n" +
-	"\x03log\x18G \x01(\v2\x17.theseus.client.LogPageR\x03log\x12!\n" +
-	"\ftrimmed_next\x18H \x01(\x03R\vtrimmedNext\x12\x19\n" +
-	"\blog_gone\x18I \x01(\bR\alogGone\x12\x12\n" +
+	"\areceipt\x18F \x01(\v2\x17.theseus.client.ReceiptR\areceipt\x12\x12\n" +
 	"\x04more\x18) \x01(\bR\x04more\x12\x14\n" +
 	"\x05whole\x18* \x01(\bR\x05whole\x12\x12\n" +
 	"\x04kept\x18+ \x01(\fR\x04kept\x12\x16\n" +
@@ -2460,7 +2078,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04part\x18- \x01(\fR\x04part\x12\x1b\n" +
 	"\tlast_part\x18. \x01(\bR\blastPart\x12\x1b\n" +
 	"\twants_ack\x18/ \x01(\bR\bwantsAck\x12\x14\n" +
-	"\x05value\x18\x0f \x01(\fR\x05value\"\xc0\x01\n" +
+	"\x05value\x18\x0f \x01(\fR\x05value\"\xa6\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12\x10\n" +
@@ -2468,8 +2086,7 @@ const file_client_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\rR\x06number\x12\x15\n" +
-	"\x06ttl_ms\x18F \x01(\x04R\x05ttlMs\x12\x18\n" +
-	"\aexpires\x18G \x01(\bR\aexpires\"\xe2\x01\n" +
+	"\x06ttl_ms\x18F \x01(\x04R\x05ttlMs\"\xe2\x01\n" +
 	"\x06Advice\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12.\n" +
 	"\x06server\x18\x02 \x01(\v2\x16.theseus.client.ServerR\x06server\x120\n" +
@@ -2494,7 +2111,7 @@ const file_client_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04http\x18\x04 \x01(\tR\x04http*\xc2\x02\n" +
+	"\x04http\x18\x04 \x01(\tR\x04http*\x90\x02\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_HELLO\x10\x01\x12\v\n" +
@@ -2516,10 +2133,7 @@ const file_client_proto_rawDesc = "" +
 	"\tOP_COMMIT\x10\r\x12\x0f\n" +
 	"\vOP_SNAPSHOT\x10\x0e\x12\x10\n" +
 	"\fOP_READ_PAGE\x10\x0f\x12\r\n" +
-	"\tOP_REPLAY\x10\x10\x12\r\n" +
-	"\tOP_FOLLOW\x10\x11\x12\x0f\n" +
-	"\vOP_READ_LOG\x10\x12\x12\x10\n" +
-	"\fOP_LIST_LOGS\x10\x13\x12\n" +
+	"\tOP_REPLAY\x10\x10\x12\n" +
 	"\n" +
 	"\x06OP_ACK\x10\x14*\xe5\x01\n" +
 	"\x04Code\x12\v\n" +
@@ -2534,7 +2148,7 @@ const file_client_proto_rawDesc = "" +
 	"\x15CODE_CONDITION_FAILED\x10\b\x12\x15\n" +
 	"\x11CODE_NOT_A_NUMBER\x10\t\x12\x11\n" +
 	"\rCODE_OVERFLOW\x10\n" +
-	"*\xc8\x01\n" +
+	"*\x8b\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2543,11 +2157,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"ACTION_ADD\x10\x03\x12\x11\n" +
 	"\rACTION_EXPIRE\x10\x04\x12\x10\n" +
-	"\fACTION_CHECK\x10\x05\x12\x13\n" +
-	"\x0fACTION_PUT_NEXT\x10\x06\x12\x11\n" +
-	"\rACTION_APPEND\x10\a\x12\x0f\n" +
-	"\vACTION_TRIM\x10\b\x12\x15\n" +
-	"\x11ACTION_DELETE_LOG\x10\t*c\n" +
+	"\fACTION_CHECK\x10\x05\x12\x11\n" +
+	"\rACTION_APPEND\x10\x06*c\n" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x15\n" +
 	"\x11CONDITION_VERSION\x10\x01\x12\x14\n" +
@@ -2567,7 +2178,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_client_proto_goTypes = []any{
 	(Op)(0),          // 0: theseus.client.Op
 	(Code)(0),        // 1: theseus.client.Code
@@ -2577,51 +2188,43 @@ var file_client_proto_goTypes = []any{
 	(*Retry)(nil),    // 5: theseus.client.Retry
 	(*Update)(nil),   // 6: theseus.client.Update
 	(*Step)(nil),     // 7: theseus.client.Step
-	(*LogRange)(nil), // 8: theseus.client.LogRange
-	(*LogPage)(nil),  // 9: theseus.client.LogPage
-	(*LogEntry)(nil), // 10: theseus.client.LogEntry
-	(*Range)(nil),    // 11: theseus.client.Range
-	(*Receipt)(nil),  // 12: theseus.client.Receipt
-	(*Claim)(nil),    // 13: theseus.client.Claim
-	(*Hello)(nil),    // 14: theseus.client.Hello
-	(*Response)(nil), // 15: theseus.client.Response
-	(*Entry)(nil),    // 16: theseus.client.Entry
-	(*Advice)(nil),   // 17: theseus.client.Advice
-	(*ShardMap)(nil), // 18: theseus.client.ShardMap
-	(*Space)(nil),    // 19: theseus.client.Space
-	(*Route)(nil),    // 20: theseus.client.Route
-	(*Server)(nil),   // 21: theseus.client.Server
+	(*Range)(nil),    // 8: theseus.client.Range
+	(*Receipt)(nil),  // 9: theseus.client.Receipt
+	(*Hello)(nil),    // 10: theseus.client.Hello
+	(*Response)(nil), // 11: theseus.client.Response
+	(*Entry)(nil),    // 12: theseus.client.Entry
+	(*Advice)(nil),   // 13: theseus.client.Advice
+	(*ShardMap)(nil), // 14: theseus.client.ShardMap
+	(*Space)(nil),    // 15: theseus.client.Space
+	(*Route)(nil),    // 16: theseus.client.Route
+	(*Server)(nil),   // 17: theseus.client.Server
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: theseus.client.Request.op:type_name -> theseus.client.Op
-	14, // 1: theseus.client.Request.hello:type_name -> theseus.client.Hello
+	10, // 1: theseus.client.Request.hello:type_name -> theseus.client.Hello
 	6,  // 2: theseus.client.Request.update:type_name -> theseus.client.Update
 	7,  // 3: theseus.client.Request.steps:type_name -> theseus.client.Step
-	11, // 4: theseus.client.Request.range:type_name -> theseus.client.Range
-	8,  // 5: theseus.client.Request.log:type_name -> theseus.client.LogRange
-	13, // 6: theseus.client.Request.claim:type_name -> theseus.client.Claim
-	5,  // 7: theseus.client.Request.retry:type_name -> theseus.client.Retry
-	2,  // 8: theseus.client.Update.action:type_name -> theseus.client.Action
-	3,  // 9: theseus.client.Update.condition:type_name -> theseus.client.Condition
-	6,  // 10: theseus.client.Step.update:type_name -> theseus.client.Update
-	10, // 11: theseus.client.LogPage.entries:type_name -> theseus.client.LogEntry
-	16, // 12: theseus.client.Receipt.objects:type_name -> theseus.client.Entry
-	1,  // 13: theseus.client.Response.code:type_name -> theseus.client.Code
-	17, // 14: theseus.client.Response.advice:type_name -> theseus.client.Advice
-	18, // 15: theseus.client.Response.shard_map:type_name -> theseus.client.ShardMap
-	16, // 16: theseus.client.Response.entries:type_name -> theseus.client.Entry
-	12, // 17: theseus.client.Response.receipt:type_name -> theseus.client.Receipt
-	9,  // 18: theseus.client.Response.log:type_name -> theseus.client.LogPage
-	21, // 19: theseus.client.Advice.server:type_name -> theseus.client.Server
-	21, // 20: theseus.client.Advice.servers:type_name -> theseus.client.Server
-	20, // 21: theseus.client.ShardMap.routes:type_name -> theseus.client.Route
-	19, // 22: theseus.client.ShardMap.spaces:type_name -> theseus.client.Space
-	21, // 23: theseus.client.Route.server:type_name -> theseus.client.Server
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	8,  // 4: theseus.client.Request.range:type_name -> theseus.client.Range
+	5,  // 5: theseus.client.Request.retry:type_name -> theseus.client.Retry
+	2,  // 6: theseus.client.Update.action:type_name -> theseus.client.Action
+	3,  // 7: theseus.client.Update.condition:type_name -> theseus.client.Condition
+	6,  // 8: theseus.client.Step.update:type_name -> theseus.client.Update
+	12, // 9: theseus.client.Receipt.objects:type_name -> theseus.client.Entry
+	1,  // 10: theseus.client.Response.code:type_name -> theseus.client.Code
+	13, // 11: theseus.client.Response.advice:type_name -> theseus.client.Advice
+	14, // 12: theseus.client.Response.shard_map:type_name -> theseus.client.ShardMap
+	12, // 13: theseus.client.Response.entries:type_name -> theseus.client.Entry
+	9,  // 14: theseus.client.Response.receipt:type_name -> theseus.client.Receipt
+	17, // 15: theseus.client.Advice.server:type_name -> theseus.client.Server
+	17, // 16: theseus.client.Advice.servers:type_name -> theseus.client.Server
+	16, // 17: theseus.client.ShardMap.routes:type_name -> theseus.client.Route
+	15, // 18: theseus.client.ShardMap.spaces:type_name -> theseus.client.Space
+	17, // 19: theseus.client.Route.server:type_name -> theseus.client.Server
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2635,7 +2238,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

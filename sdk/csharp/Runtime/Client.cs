@@ -16,7 +16,7 @@ namespace Theseus
     /// A call fails with TheseusException. If it is cancelled it throws OperationCanceledException, and has
     /// changed nothing; but a cancelled write that had been sent fails with Error.Unknown.
     /// </summary>
-    public sealed partial class Client : IDisposable
+    public sealed class Client : IDisposable
     {
         public const int MaxName = Rules.MaxName;
         public const int MaxValue = Rules.MaxValue;
@@ -27,8 +27,7 @@ namespace Theseus
         readonly PlaceReads placeReads;
         readonly Action<object> join;
         readonly double timeoutMs;
-        readonly Sightings sightings;
-        readonly Rivals rivals = new Rivals();
+        readonly Sightings sightings = new Sightings();
         // Starts the names of this client's space. Space copies the other fields, so they must all be readonly.
         string head = "";
 
@@ -37,7 +36,6 @@ namespace Theseus
             if (options.Timeout <= TimeSpan.Zero || options.Timeout.TotalMilliseconds > int.MaxValue)
                 throw Requests.Invalid("Timeout must be above zero and under 24 days, not " + options.Timeout);
             loop = new Loop(options);
-            sightings = new Sightings(loop);
             steering = new Steering(target, options, loop);
             order = new Order(loop, sightings);
             placeReads = new PlaceReads(steering, sightings);
@@ -177,7 +175,7 @@ namespace Theseus
         /// <summary>
         /// Returns every object whose name starts with prefix, in about one round trip to a quorum. The prefix must
         /// include a whole {tag}, as "{plaza}/" does. Each value, and the absence of each other name, is what a get
-        /// during the call could have returned; together they are a snapshot only in a space with transactions. Expiry times are left out.
+        /// during the call could have returned; together they are no snapshot. Expiry times are left out.
         /// </summary>
         public Task<IReadOnlyDictionary<string, Entry>> GetPlaceAsync(string prefix, CancellationToken cancel = default(CancellationToken))
         {

@@ -1,9 +1,8 @@
 // How a watch's events travel: see "Little in flight", "Packed entries" and "Resuming" in docs/protocol.md.
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import { checksum } from "./checksum.js";
-import { concat, decodeResponse, fromHex, toHex } from "./codec.js";
 import { encodeName } from "./name.js";
-import type { PlaceEntry, Response } from "./wire.js";
+import { concat, decodeResponse, fromHex, type PlaceEntry, type Response, toHex } from "./wire.js";
 
 /** The flags in the head of a packed entry, below its number. */
 const [HAS_SIZE, HAS_COUNT, VERBATIM, FLAG_BITS] = [1, 2, 4, 3];

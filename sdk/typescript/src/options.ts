@@ -39,27 +39,6 @@ export interface PutOptions extends ConditionOptions, TtlOptions {
   keepTtl?: boolean;
 }
 
-export interface AppendOptions extends CallOptions {
-  /** Trims the log to so many of its newest entries. */
-  keep?: number;
-  /** This entry goes after this long. */
-  ttlMs?: number;
-}
-
-export interface FollowOptions {
-  /** The number of the last entry that the caller has, or 0 for all. Without it, the first entry is the oldest that is kept. */
-  after?: number;
-  /** Passes over entries that have been trimmed, in place of throwing TrimmedError. The entries' numbers show any gap. */
-  skipGaps?: boolean;
-  /** Ends the loop, without an error. */
-  signal?: AbortSignal;
-}
-
-export interface ReadLogOptions extends CallOptions, Pick<FollowOptions, "after"> {
-  /** The most entries: 1,000 by default and at most. */
-  limit?: number;
-}
-
 /** `signal` covers only the first connection; `timeoutMs` also sets the default for calls. */
 export interface ConnectOptions extends CallOptions {
   /** The region whose servers to use while it can. The default is that of the first to answer. */
@@ -103,7 +82,7 @@ export interface WatchOptions {
 }
 
 export interface ListOptions extends CallOptions {
-  /** The most names to fetch at a time, up to 50,000. By default that is 1,000 at first, and more if they come quickly. */
+  /** The most names to fetch at a time: 1,000 by default and at most. */
   pageSize?: number;
 }
 

@@ -8,22 +8,10 @@ export const MAX_FRAME = 1114112;
 // The time that a call has if its caller gives it none, and the most that a server gives it.
 export const DEFAULT_TIMEOUT_MS = 5000;
 export const MAX_TIMEOUT_MS = 60000;
-// The limits of a transaction. Its bytes are those of its names and values.
-export const MAX_TRANSACTION_NAMES = 128;
-export const MAX_TRANSACTION_STEPS = 256;
-export const MAX_TRANSACTION_BYTES = 262144;
-// How often the snapshot of a place may start, if the servers keep dropping transactions that it needs.
-export const MAX_SNAPSHOT_STARTS = 4;
 // The longest time to live.
 export const MAX_TTL_MS = 3153600000000;
 // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
 export const MAX_UNTAKEN = 20000;
-// The longest name of a log, in bytes, and the most entries in a page.
-export const MAX_LOG_NAME = 960;
-export const MAX_LOG_PAGE = 1000;
-// Bytes of a log that may wait for the application, and what each entry counts beside its value.
-export const MAX_UNTAKEN_LOG_BYTES = 4194304;
-export const LOG_ENTRY_BYTES = 64;
 // Objects that the watch of a place may say it has already.
 export const MAX_HELD = 10000;
 // The bounds on how long writes, events and listings may wait for a place's first state, once that has been overtaken.
@@ -40,21 +28,6 @@ export const MAX_LIST_PASSES = 3;
 export const MAX_LIST_ROUNDS = 10;
 // How many of those it reads at once, if it knows their versions and so expects no values.
 export const DOUBTS_AT_ONCE = 64;
-// The bounds on the names that a listing asks for at once.
-export const FIRST_PAGE = 1000;
-export const MAX_PAGE = 50000;
-// Between those, it asks for what the link and the application would get through in this time, at the last page's pace.
-export const PAGE_TIME_MS = 1000;
-// The reads that a GetMany has under way at first, and once one has been refused. The latter fit a connection's allowance whatever their sizes.
-export const FIRST_READS = 128;
-export const READS_AFTER_REFUSAL = 8;
-// It makes more at once if values as large as any so far would fit in these bytes, and its client has fewer than so many such reads under way.
-export const MAX_READ_BYTES = 8388608;
-export const MAX_READS = 896;
-// It makes no more than have been answered, on average, in this time. On a thin link, other calls wait behind them.
-export const MAX_READ_BACKLOG_MS = 1000;
-// Such reads keep to this share of the token's rate of requests. The rest is left for other calls.
-export const READ_RATE_PERCENT = 90;
 // How long one attempt at a write has to itself. Within its tag range the server can get
 // round a dead peer. The client's next attempt waits the range out.
 export const MIN_RANGE_MS = 500;
@@ -88,11 +61,6 @@ export const MIN_WATCH_PAUSE_MS = 25;
 export const MAX_WATCH_PAUSE_MS = 2000;
 // A swap takes a tenth of a second or more between regions, so dozens of rivals must back off over seconds.
 export const MAX_UPDATE_PAUSE_MS = 4000;
-// A transaction that has lost so often asks for a claim, of so many times as long as its last commit took. Only if it gets none does it back off.
-export const CLAIM_AFTER = 3;
-export const CLAIM_TRIPS = 4;
-// A transaction whose function runs for this long lets its client's later ones go ahead. It may be waiting for one of them.
-export const SLOW_CHANGE_MS = 1000;
 // An owner renews its lock this often in each time to live.
 export const RENEWALS_PER_TTL = 3;
 // Timers stand still while a device sleeps, so an owner looks at the wall clock this often. If that says that its lock has expired, it has this long to renew it.
@@ -137,8 +105,6 @@ export const MAX_OVERDUE_MS = 1000;
 // The bounds on how long that ping may take.
 export const MIN_PING_WAIT_MS = 200;
 export const MAX_PING_WAIT_MS = 5000;
-// The age of a connection at which a ping measures its round trip again.
-export const REMEASURE_AFTER_MS = 3000;
 // To leave throws a slow upload away. So the ping may also take as long as that has, up to this.
 export const MAX_UPLOAD_PAUSE_MS = 2000;
 // How long a connection that only watches may be silent before it is pinged.

@@ -9,29 +9,16 @@ export interface State {
   entry: Entry | null;
   /** No more than the version is known. */
   partial?: boolean;
-  /** Of an entry of a whole batch: the object has a time to live. */
-  expires?: boolean;
   /** The servers decided that the update changes nothing. */
   verdict?: TheseusError;
-  /** Of the entries that appends have made. Their state says nothing of the object of that name. */
-  numbers?: number[];
   /** When its request was sent and answered, if it is a server's own answer. The call may have waited before and after. */
   asked?: number;
   answered?: number;
 }
 
-export const expiry = (ttlMs?: number): number | null => (ttlMs ? Date.now() + ttlMs : null);
+const expiry = (ttlMs?: number) => (ttlMs ? Date.now() + ttlMs : null);
 
-export const isAbsent = (state: State): boolean => !state.entry && !state.partial;
-
-/** In a queue, only appends have steps, since other transactions send their own requests. */
-export const isAppend = (request: Request): boolean => !!request.steps;
-
-export function stateOf(request: Request, { code, version, value, ttlMs, found, error, receipt }: Response): State {
-  if (isAppend(request)) {
-    if (receipt?.totals.length !== request.steps!.length) throw new UnknownOutcomeError("the answer lacks the entries' numbers");
-    return { version: "", entry: null, partial: true, numbers: receipt.totals.map(Number) };
-  }
+export function stateOf(request: Request, { code, version, value, ttlMs, found, error }: Response): State {
   const entry = new Entry(value, version, expiry(ttlMs));
   switch (code) {
     case Code.NotFound:

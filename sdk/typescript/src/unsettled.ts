@@ -1,9 +1,9 @@
 import type { Attempts } from "./attempts.js";
 import { MAX_UNSETTLED, MAX_UNSETTLED_BYTES } from "./rules.js";
-import { Action, namesOf, Op, type Request, sizeOf } from "./wire.js";
+import { Action, type Request } from "./wire.js";
 
 /** It is false for a put that has only a time to live, though that is sent as `Op.Update`. */
-export const isUpdate = ({ op, update }: Request): boolean => op === Op.Commit || (!!update && (update.action !== Action.Put || !!update.condition || !!update.keepTtl));
+export const isUpdate = ({ update }: Request) => !!update && (update.action !== Action.Put || !!update.condition || !!update.keepTtl);
 
 interface UnknownWrite {
   request: Request;
@@ -23,22 +23,13 @@ export class Unsettled {
     return this.writes.get(name);
   }
 
-  /** A commit is noted under each of its names, which share its size. */
-  remember(request: Request, attempts: Attempts): void {
-    const names = namesOf(request);
-    for (const name of names) {
-      const before = isUpdate(request) ? this.get(name) : undefined;
-      this.set(name, { request, attempts, before, bytes: Math.ceil(sizeOf(request) / names.length) + (before?.bytes ?? 0) });
-    }
+  remember(name: string, request: Request, attempts: Attempts): void {
+    const before = isUpdate(request) ? this.get(name) : undefined;
+    this.set(name, { request, attempts, before, bytes: (request.value?.length ?? 0) + (before?.bytes ?? 0) });
     for (const oldest of this.writes.keys()) {
       if (this.bytes <= MAX_UNSETTLED_BYTES && this.writes.size <= MAX_UNSETTLED) break;
       this.set(oldest, undefined);
     }
-  }
-
-  /** A commit that is settled for one of its names is settled for all. */
-  forget(request: Request): void {
-    for (const name of namesOf(request)) if (this.get(name)?.request === request) this.set(name, undefined);
   }
 
   set(name: string, write: UnknownWrite | undefined): void {

@@ -1,13 +1,23 @@
-// The messages of proto/client.proto.
+// The messages of proto/client.proto. Fields are mapped by hand, because
+// generated code needs a runtime several times the size of this whole client.
+import { BinaryReader, BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import type { Flight } from "./chain.js";
+import { checksum } from "./checksum.js";
 import type { Gate } from "./gate.js";
 import { decodeName } from "./name.js";
 import type { Server, Version } from "./options.js";
 import type { Send } from "./order.js";
+import { MAX_FRAME } from "./rules.js";
 
-export enum Op { Hello = 1, Ping, Get, Put, Delete, List, Watch, Unwatch, Auth = 10, Update, WatchPlace, Commit, Snapshot, ReadPage, Replay, Follow, ReadLog, ListLogs, Ack }
+const PROTOCOL_VERSION = 1;
+/** A plain header is the length. A checksummed one is its complement, the length, and the body's CRC-32C. */
+const HEADER = 4;
+const CHECKSUMMED_HEADER = 12;
+const DAMAGED = "a frame was damaged in transit";
+
+export enum Op { Hello = 1, Ping, Get, Put, Delete, List, Watch, Unwatch, Auth = 10, Update, WatchPlace, Ack = 20 }
 export enum Code { OK, NotFound, Unavailable, Unknown, Invalid, Unchanged, Unauthenticated, Denied, ConditionFailed, NotANumber, Overflow }
-export enum Action { Put = 1, Delete, Add, Expire, Check, Append = 7, Trim, DeleteLog }
+export enum Action { Put = 1, Delete, Add, Expire }
 export enum Condition { None, Version, Absent, Present }
 
 export interface Hello {
@@ -47,41 +57,6 @@ export interface Update {
   keepTtl?: boolean;
 }
 
-export interface WireStep {
-  name: Uint8Array;
-  update?: Update;
-  value?: Uint8Array;
-  sum?: number;
-  keep?: number;
-  through?: number;
-}
-
-export interface LogRange {
-  after: number;
-  id: bigint;
-  skipGaps?: boolean;
-}
-
-export interface WireLogPage {
-  id: bigint;
-  first: number;
-  last: number;
-  entries: Summed[];
-}
-
-export interface Summed {
-  value: Uint8Array;
-  sum: number;
-}
-
-export interface Range {
-  prefix: Uint8Array;
-  after?: Uint8Array;
-  era?: bigint;
-  revision?: bigint;
-  until?: bigint;
-}
-
 export interface Request {
   op: Op;
   name?: Uint8Array;
@@ -94,10 +69,6 @@ export interface Request {
   held?: Uint8Array;
   retry?: Retry;
   update?: Update;
-  steps?: WireStep[];
-  claim?: { id: number; losses: number; ms: number };
-  range?: Range;
-  log?: LogRange;
   value?: Uint8Array;
   // The rest are not sent.
   gate?: Gate;
@@ -128,31 +99,18 @@ export interface ShardMap {
   routes: Route[];
 }
 
-export interface Route {
+interface Route {
   server: Server;
   shards: number[];
 }
 
 export interface PlaceEntry {
-  expires?: boolean;
   name: string;
   version: Version;
   sum: number;
   deleted: boolean;
   value: Uint8Array;
   number?: number;
-  ttlMs?: number;
-}
-
-export interface Receipt {
-  totals: bigint[];
-  failed: number;
-  claimed?: boolean;
-  objects: PlaceEntry[];
-  era: bigint;
-  revision: bigint;
-  after?: Uint8Array;
-  startOver?: boolean;
 }
 
 export interface Response {
@@ -176,17 +134,12 @@ export interface Response {
   connection?: Uint8Array;
   withdraws?: boolean;
   maxChain?: number;
-  requestsPerS?: number;
   receiving?: number;
   void?: boolean;
   notReady?: boolean;
   ttlMs?: number;
   found?: boolean;
   entries?: PlaceEntry[];
-  receipt?: Receipt;
-  log?: WireLogPage;
-  trimmedNext?: number;
-  logGone?: boolean;
   more?: boolean;
   whole?: boolean;
   kept?: Uint8Array;
@@ -201,34 +154,211 @@ export function blankResponse(): Response {
   return { id: 0, code: Code.OK, error: "", version: "", sum: 0, goodbye: false, names: [], value: new Uint8Array() };
 }
 
-export function blankReceipt(): Receipt {
-  return { totals: [], failed: 0, objects: [], era: 0n, revision: 0n };
-}
-
 export function isWrite(request: Request): boolean {
-  return request.op === Op.Put || request.op === Op.Delete || request.op === Op.Update || request.op === Op.Commit;
+  return request.op === Op.Put || request.op === Op.Delete || request.op === Op.Update;
 }
 
-export function isOnLog(action: Action): boolean {
-  return action >= Action.Append;
+/** Returns a whole frame. */
+export function encode(id: number, r: Request, checksummed = false): Uint8Array {
+  const { Varint, LengthDelimited, Bit32, Bit64 } = WireType;
+  const header = checksummed ? CHECKSUMMED_HEADER : HEADER;
+  const w = new BinaryWriter().raw(new Uint8Array(header));
+  w.tag(1, Varint).uint64(id).tag(2, Varint).uint32(r.op);
+  if (r.name) w.tag(3, LengthDelimited).bytes(r.name);
+  if (r.timeoutMs) w.tag(4, Varint).uint32(r.timeoutMs);
+  if (r.sum) w.tag(5, Bit32).fixed32(r.sum);
+  if (r.known) w.tag(6, LengthDelimited).bytes(fromHex(r.known));
+  if (r.hello) {
+    w.tag(7, LengthDelimited).fork().tag(1, Varint).uint32(PROTOCOL_VERSION);
+    w.tag(2, LengthDelimited).string(r.hello.cluster).tag(3, LengthDelimited).string(r.hello.region);
+    w.tag(4, Varint).uint32(r.hello.key).tag(5, LengthDelimited).string(r.hello.token).tag(6, Varint).bool(true);
+    if (r.hello.followPlaces) w.tag(20, Varint).bool(true);
+    if (r.hello.cookie) w.tag(21, LengthDelimited).bytes(r.hello.cookie);
+    if (r.hello.shardMap) w.tag(22, Varint).bool(true);
+    w.tag(23, Varint).bool(true); // upload_notes
+    w.tag(40, Varint).bool(true); // paced_events
+    w.join();
+  }
+  if (r.cursor) w.tag(8, LengthDelimited).bytes(r.cursor);
+  if (r.limit) w.tag(9, Varint).uint32(r.limit);
+  if (r.held) w.tag(40, LengthDelimited).bytes(r.held);
+  if (r.retry) {
+    w.tag(12, LengthDelimited).fork().tag(1, LengthDelimited).bytes(r.retry.id).tag(2, Bit64).fixed64(r.retry.born);
+    w.tag(3, Bit64).fixed64(r.retry.from).tag(4, Bit64).fixed64(r.retry.until).tag(5, LengthDelimited).bytes(r.retry.connection);
+    if (r.retry.withdraw) w.tag(6, Varint).bool(true);
+    if (r.retry.chained) w.tag(7, Varint).bool(true);
+    if (r.retry.after) w.tag(8, LengthDelimited).bytes(r.retry.after).tag(9, Bit64).fixed64(r.retry.afterBorn!);
+    if (r.retry.followed) w.tag(10, Varint).bool(true);
+    w.join();
+  }
+  if (r.update) {
+    const { action, condition, match = "", delta = 0n, ttlMs = 0, keepTtl = false, lowest, highest } = r.update;
+    w.tag(30, LengthDelimited).fork().tag(1, Varint).uint32(action).tag(2, Varint).uint32(condition).tag(3, LengthDelimited).bytes(fromHex(match));
+    w.tag(4, Varint).sint64(delta).tag(5, Varint).uint64(ttlMs).tag(6, Varint).bool(keepTtl);
+    if (lowest) w.tag(7, Varint).sint64(lowest);
+    if (highest) w.tag(8, Varint).sint64(highest);
+    w.join();
+  }
+  if (r.value) w.tag(15, LengthDelimited).bytes(r.value);
+  const frame = w.finish();
+  const size = frame.length - header;
+  const words = checksummed ? [~size, size, checksum(frame.subarray(header))] : [size];
+  words.forEach((word, i) => new DataView(frame.buffer, frame.byteOffset).setUint32(4 * i, word));
+  return frame;
 }
 
-/** Whether its latency is typical of reads and writes. */
-export function isTimed(request: Request): boolean {
-  return request.op === Op.Get || request.op === Op.Snapshot || isWrite(request);
+type Fields<T> = Record<number, (message: T, r: BinaryReader) => void>;
+
+function decode<T>(bytes: Uint8Array, fields: Fields<T>, message: T): T {
+  for (const r = new BinaryReader(bytes); r.pos < r.len; ) {
+    const [field, type] = r.tag();
+    if (field in fields) fields[field](message, r);
+    else r.skip(type, field);
+  }
+  return message;
 }
 
-/** Whether it may be slow at a healthy server. */
-export function isPage({ op, range }: Request): boolean {
-  return op === Op.List || op === Op.ListLogs || op === Op.ReadLog || !!range;
+const serverFields: Fields<Server> = {
+  1: (m, r) => (m.id = r.string()),
+  2: (m, r) => (m.region = r.string()),
+  4: (m, r) => (m.http = r.string()),
+};
+
+const readServer = (r: BinaryReader) => decode(r.bytes(), serverFields, { id: "", region: "", http: "" });
+
+const adviceFields: Fields<Advice> = {
+  1: (m, r) => (m.cluster = r.string()),
+  2: (m, r) => (m.server = readServer(r)),
+  3: (m, r) => m.servers.push(readServer(r)),
+  4: (m, r) => (m.move = r.bool()),
+  20: (m, r) => (m.cookie = r.bytes().slice()),
+  5: (m, r) => (m.impaired = r.bool()),
+  21: (m, r) => (m.hurry = r.bool()),
+};
+
+const routeFields: Fields<Route> = {
+  1: (m, r) => (m.server = readServer(r)),
+  2: (m, r) => {
+    for (const packed = new BinaryReader(r.bytes()); packed.pos < packed.len; ) m.shards.push(packed.uint32());
+  },
+};
+
+const spaceFields: Fields<Space> = {
+  1: (m, r) => (m.name = r.string()),
+  2: (m, r) => (m.first = r.uint32()),
+  3: (m, r) => (m.shards = r.uint32()),
+};
+
+const shardMapFields: Fields<ShardMap> = {
+  1: (m, r) => (m.shards = r.uint32()),
+  4: (m, r) => m.spaces.push(decode(r.bytes(), spaceFields, { name: "", first: 0, shards: 0 })),
+  3: (m, r) => m.routes.push(decode(r.bytes(), routeFields, { server: { id: "", region: "", http: "" }, shards: [] })),
+};
+
+const entryFields: Fields<PlaceEntry> = {
+  1: (m, r) => (m.name = decodeName(r.bytes())),
+  2: (m, r) => (m.version = toHex(r.bytes())),
+  3: (m, r) => (m.sum = r.fixed32()),
+  4: (m, r) => (m.deleted = r.bool()),
+  5: (m, r) => (m.value = r.bytes().slice()),
+  6: (m, r) => (m.number = r.uint32()),
+};
+
+const responseFields: Fields<Response> = {
+  1: (m, r) => (m.id = Number(r.uint64())),
+  2: (m, r) => (m.code = r.uint32()),
+  3: (m, r) => (m.error = r.string()),
+  4: (m, r) => (m.version = toHex(r.bytes())),
+  5: (m, r) => (m.sum = r.fixed32()),
+  6: (m, r) => (m.advice = decode(r.bytes(), adviceFields, { cluster: "", servers: [], move: false })),
+  7: (m, r) => (m.goodbye = r.bool()),
+  8: (m, r) => m.names.push(decodeName(r.bytes())),
+  9: (m, r) => (m.cursor = r.bytes().slice()),
+  10: (m, r) => (m.tokenLifeMs = Number(r.uint64())),
+  11: (m, r) => (m.frameChecksums = r.bool()),
+  12: (m, r) => (m.full = r.bool()),
+  190: (m, r) => (m.noSuchSpace = r.bool()),
+  13: (m, r) => (m.clock = Number(r.fixed64())),
+  32: (m, r) => (m.void = r.bool()),
+  33: (m, r) => (m.notReady = r.bool()),
+  16: (m, r) => (m.earliest = Number(r.fixed64())),
+  17: (m, r) => (m.connection = r.bytes().slice()),
+  // A copy, so that `value.buffer` is the value alone and keeps nothing else alive.
+  15: (m, r) => (m.value = r.bytes().slice()),
+  20: (m, r) => (m.shardMap = decode(r.bytes(), shardMapFields, { shards: 0, spaces: [], routes: [] })),
+  30: (m, r) => (m.ttlMs = Number(r.uint64())),
+  31: (m, r) => (m.found = r.bool()),
+  40: (m, r) => (m.entries ??= []).push(decode(r.bytes(), entryFields, { name: "", version: "", sum: 0, deleted: false, value: new Uint8Array() })),
+  41: (m, r) => (m.more = r.bool()),
+  42: (m, r) => (m.whole = r.bool()),
+  43: (m, r) => (m.kept = r.bytes()),
+  44: (m, r) => (m.packed = r.bytes()),
+  45: (m, r) => (m.part = r.bytes()),
+  46: (m, r) => (m.lastPart = r.bool()),
+  47: (m, r) => (m.wantsAck = r.bool()),
+  50: (m, r) => (m.withdraws = r.bool()),
+  51: (m, r) => (m.receiving = Number(r.uint64())),
+  60: (m, r) => (m.maxChain = r.uint32()),
+};
+
+export function decodeResponse(body: Uint8Array): Response {
+  return decode(body, responseFields, blankResponse());
 }
 
-/** The objects that a request is a call on, each once. */
-export function namesOf(request: Request): string[] {
-  return request.steps ? [...new Set(request.steps.map(({ name }) => decodeName(name)))] : [decodeName(request.name!)];
+/** Cuts the byte stream into responses: a WebSocket message may hold several, or part of one. */
+export class Decoder {
+  /** The server has sent a checksummed frame, so every later frame in either direction must be one. */
+  checksummed = false;
+
+  private chunks: Uint8Array[] = [];
+  private size = 0;
+  private needed = HEADER;
+
+  /** Throws if the stream is malformed or damaged. */
+  *read(chunk: Uint8Array): Generator<Response> {
+    this.chunks.push(chunk);
+    this.size += chunk.length;
+    if (this.size < this.needed) return;
+    let rest = concat(this.chunks);
+    while (rest.length >= (this.needed = this.frameSize(rest))) {
+      const body = rest.subarray(this.checksummed ? CHECKSUMMED_HEADER : HEADER, this.needed);
+      if (this.checksummed && checksum(body) !== wordAt(rest, 8)) throw new Error(DAMAGED);
+      const response = decodeResponse(body);
+      if (response.frameChecksums && !this.checksummed) throw new Error(DAMAGED); // the server didn't see our offer of checksums
+      yield response;
+      rest = rest.subarray(this.needed);
+    }
+    this.chunks = rest.length > 0 ? [rest] : [];
+    this.size = rest.length;
+  }
+
+  /** The size of the next frame with its header, as far as it can be told yet. */
+  private frameSize(bytes: Uint8Array): number {
+    this.checksummed ||= bytes[0] === 0xff;
+    const header = this.checksummed ? CHECKSUMMED_HEADER : HEADER;
+    if (bytes.length < header) return header;
+    const size = wordAt(bytes, this.checksummed ? 4 : 0);
+    if (this.checksummed && wordAt(bytes, 0) !== ~size >>> 0) throw new Error(DAMAGED);
+    if (size > MAX_FRAME) throw new Error(`a frame of ${size} bytes is too large`);
+    return header + size;
+  }
 }
 
-/** The bytes of its values. */
-export function sizeOf({ value, steps }: Request): number {
-  return steps?.reduce((sum, step) => sum + (step.value?.length ?? 0), 0) ?? value?.length ?? 0;
+function wordAt(bytes: Uint8Array, offset: number): number {
+  return new DataView(bytes.buffer, bytes.byteOffset).getUint32(offset);
+}
+
+export function concat(parts: Uint8Array[]): Uint8Array {
+  if (parts.length === 1) return parts[0];
+  const whole = new Uint8Array(parts.reduce((size, part) => size + part.length, 0));
+  parts.reduce((at, part) => (whole.set(part, at), at + part.length), 0);
+  return whole;
+}
+
+export function toHex(bytes: Uint8Array): string {
+  return bytes.reduce((hex, byte) => hex + byte.toString(16).padStart(2, "0"), "");
+}
+
+export function fromHex(hex: string): Uint8Array {
+  return Uint8Array.from(hex.match(/../g) ?? [], (pair) => parseInt(pair, 16));
 }

@@ -7,10 +7,8 @@ import { join, resolve } from "node:path";
 import { test } from "node:test";
 import WebSocket from "ws";
 import { ConditionFailedError, connect, InvalidError, MAX_VALUE, NotANumberError, OverflowError } from "../dist/index.js";
-import { Decoder, encode } from "../dist/codec.js";
+import { Decoder, encode } from "../dist/wire.js";
 import { url } from "./cluster.js";
-
-execFileSync(process.env.THESEUS_BIN, ["space", "create", "market", "--transactions", "--shards", "2", "--addr", url]);
 
 async function open(t, target, options) {
   const db = await connect(target, { timeoutMs: 30_000, ...options });
@@ -67,22 +65,6 @@ test("conditions, adds and expiry", async (t) => {
 
   await Promise.all([..."abcd"].map((letter, i) => (i % 2 ? db : other).update("word", (word) => (word?.text() ?? "") + letter)));
   assert.deepEqual([...(await db.update("word", () => undefined)).text()].sort(), [..."abcd"]);
-});
-
-test("a mistake that types would catch changes nothing in a transaction or a log", async (t) => {
-  const db = (await open(t, url)).space("market");
-  const [name, put] = ["{typo}/a", { op: "put", name: "{typo}/b", value: "" }];
-  for (const [step, message] of [
-    [{ op: "delete", name, if_absent: true }, /takes no "if_absent"/], [{ op: "delete", name, ifVersion: undefined }, /ifVersion/], [{ op: "set", name }, /op is one of/],
-    [{ op: "put", name, value: {} }, /JSON.stringify/], [{ op: "add", name, delta: "1" }, /whole number/], [{ op: "trim", name }, /through/],
-  ]) await assert.rejects(db.transact([name], () => [put, step]), { code: "invalid", message, step: { index: 1, name } });
-  await assert.rejects(db.commit(put, put), /in an array/);
-  await assert.rejects(db.commit([put, null]), InvalidError);
-  await assert.rejects(db.snapshot(name), /in an array/);
-  await assert.rejects(db.append(name, "", { ifAbsent: true }), /takes no "ifAbsent"/);
-  await assert.rejects(db.follow(name, 3).next(), /\{ after: 3 \}/);
-  await assert.rejects(db.readLog(name, { after: "3" }), /not a string/);
-  assert.deepEqual([await db.snapshotPlace(name), await db.listLogs(name)], [new Map(), []]);
 });
 
 test("list and getMany", async (t) => {

@@ -304,7 +304,7 @@ test("a listing takes in more new names than its view holds", async () => {
     const record = new Record();
     const stored = ["m", "n"];
     let [names, begun] = [[], 0];
-    const ask = async (_limit, cursor) => (cursor ? { names: stored.filter((name) => name > "m") } : (begun++, { names: stored.filter((name) => name <= "m"), cursor: [1] }));
+    const ask = async (cursor) => (cursor ? { names: stored.filter((name) => name > "m") } : (begun++, { names: stored.filter((name) => name <= "m"), cursor: [1] }));
     for await (const name of listing(new View(record, Reader.Listing, ""), ask, assert.fail)) {
       if (names.push(name) > 1) continue;
       for (let i = 0; i < created; i++) {
@@ -366,7 +366,7 @@ test("a listing doesn't settle a doubt with the version of a delete", async () =
 test("a page is not in doubt for what an older listing lacked", async () => {
   const record = new Record();
   const older = new View(record, Reader.Listing, "");
-  const ask = async (_limit, cursor) => (cursor ? { names: ["new"] } : (older.showRest(new Set()), { names: [], cursor: [1] }));
+  const ask = async (cursor) => (cursor ? { names: ["new"] } : (older.showRest(new Set()), { names: [], cursor: [1] }));
   const names = [];
   for await (const name of listing(new View(record, Reader.Listing, ""), ask, assert.fail)) names.push(name);
   assert.deepEqual(names, ["new"]);

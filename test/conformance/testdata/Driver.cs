@@ -19,20 +19,12 @@ static class Driver
     static Thread game;
     static Client root;
 
-    // With the argument "one-thread", calls and their awaits are on the main thread too, so it prints in the order in which a game sees things.
-    static void Main(string[] args)
+    static void Main()
     {
         game = Thread.CurrentThread;
-        var oneThread = args.Contains("one-thread");
-        if (oneThread) SynchronizationContext.SetSynchronizationContext(callbacks);
         var input = new Thread(() =>
         {
-            for (string line; (line = Console.ReadLine()) != null;)
-            {
-                var words = line.Split(' ');
-                if (oneThread && words[1] != "resume" && words[1] != "pause") callbacks.Post(_ => Answer(words), null);
-                else Answer(words);
-            }
+            for (string line; (line = Console.ReadLine()) != null;) Answer(line.Split(' '));
         });
         input.Start();
         while (!input.Join(10))
@@ -54,8 +46,7 @@ static class Driver
         catch (TheseusException e)
         {
             var status = Regex.Replace(e.Error.ToString(), "(?<=.)[A-Z]", "_$0").ToLowerInvariant();
-            Say(words[0], status, Field("message", e.Message) + Object((e as ConditionFailedException)?.Current)
-                + (e.Step == null ? "" : " step=" + e.Step + Field("name", e.StepName)) + (e is TrimmedException ? " next=" + ((TrimmedException)e).Next : ""));
+            Say(words[0], status, Field("message", e.Message) + Object((e as ConditionFailedException)?.Current));
         }
     }
 
@@ -63,9 +54,12 @@ static class Driver
     {
         var name = arg("name");
         var client = arg("space") == null ? root : root.Space(arg("space"));
-        var value = Bytes(arg("value") ?? "");
-        var ttl = TtlOf(arg);
-        var condition = ConditionOf(arg);
+        var hex = arg("value") ?? "";
+        var value = Enumerable.Range(0, hex.Length / 2).Select(i => Convert.ToByte(hex.Substring(2 * i, 2), 16)).ToArray();
+        var ttl = arg("ttl") == null ? (TimeSpan?)null : TimeSpan.FromMilliseconds(double.Parse(arg("ttl")));
+        var condition = arg("if_version") != null ? Condition.IfVersion(arg("if_version"))
+            : arg("if") == "absent" ? Condition.IfAbsent
+            : arg("if") == "present" ? Condition.IfPresent : null;
         switch (verb)
         {
             case "connect":
@@ -84,27 +78,6 @@ static class Driver
             case "expire": return Field("version", await client.ExpireAsync(name, ttl, condition));
             case "append": await client.UpdateAsync(name, old => old == null ? value : old.Value.Concat(value).ToArray()); return "";
             case "get_place": return Place(await client.GetPlaceAsync(name));
-            case "commit": return Result(await client.CommitAsync(Steps(arg), Cancellable(id)));
-            case "snapshot": return Place((await client.SnapshotAsync(name.Split(','))).Where(e => e.Value != null));
-            case "snapshot_place": return Place(await client.SnapshotPlaceAsync(name, arg("prefix")));
-            case "nest":
-                return Result(await Task.Run(() => client.TransactAsync(new[] { name }, now =>
-                {
-                    client.TransactAsync(new[] { name }, inner => null).Wait();
-                    return new[] { Step.Delete(name) };
-                })));
-            case "move":
-                return Result(await client.TransactAsync(new[] { name, arg("to") }, now =>
-                    now[name] == null || now[arg("to")] != null && arg("replace") == null ? null : Steps(arg).Concat(new[] { Step.Delete(name), Step.Put(arg("to"), now[name].Value) })));
-            case "log_append": return " number=" + await client.AppendAsync(name, value, Number(arg("keep")), ttl, Cancellable(id));
-            case "read_log":
-                var page = await client.ReadLogAsync(name, Number(arg("after")), int.Parse(arg("limit") ?? "1000"));
-                return string.Concat(page.Entries.Select(e => Field("@" + e.Number, "") + Hex(e.Value))) + " last=" + page.Last;
-            case "follow":
-                await (watches[id] = client.Follow(name, e => CalledBack(id, "event", $" number={e.Number} value={Hex(e.Value)}", arg("throw")), Number(arg("after")), arg("skip_gaps") != null)).Ended;
-                return "";
-            case "trim": await client.TrimAsync(name, long.Parse(arg("through"))); return "";
-            case "delete_log": await client.DeleteLogAsync(name); return "";
             case "watch": await (watches[id] = client.Watch(name, entry => CalledBack(id, "event", Object(entry), arg("throw")))).Ended; return "";
             case "watch_place": await (watches[id] = client.WatchPlace(name, changes => CalledBack(id, "event", Place(changes), arg("throw")), int.Parse(arg("rate") ?? "60"))).Ended; return "";
             case "own":
@@ -127,35 +100,6 @@ static class Driver
             default: throw new ArgumentException(verb);
         }
     }
-
-    static byte[] Bytes(string hex) => Enumerable.Range(0, hex.Length / 2).Select(i => Convert.ToByte(hex.Substring(2 * i, 2), 16)).ToArray();
-
-    static long? Number(string text) => text == null ? (long?)null : long.Parse(text);
-
-    static TimeSpan? TtlOf(Func<string, string> arg) => arg("ttl") == null ? (TimeSpan?)null : TimeSpan.FromMilliseconds(double.Parse(arg("ttl")));
-
-    static Condition ConditionOf(Func<string, string> arg) => arg("if_version") != null ? Condition.IfVersion(arg("if_version"))
-        : arg("if") == "absent" ? Condition.IfAbsent
-        : arg("if") == "present" ? Condition.IfPresent : null;
-
-    static IEnumerable<Step> Steps(Func<string, string> all)
-    {
-        for (var i = 0; all(i + ".op") != null; i++)
-        {
-            Func<string, string> arg = key => all(i + "." + key);
-            var name = arg("name");
-            switch (arg("op"))
-            {
-                case "check": yield return Step.Check(name, ConditionOf(arg)); break;
-                case "put": yield return Step.Put(name, Bytes(arg("value")), ConditionOf(arg), TtlOf(arg), arg("keep_ttl") != null); break;
-                case "delete": yield return Step.Delete(name, ConditionOf(arg)); break;
-                case "append": yield return Step.Append(name, Bytes(arg("value")), Number(arg("keep")), TtlOf(arg)); break;
-                case "add": yield return Step.Add(name, long.Parse(arg("delta")), ConditionOf(arg), TtlOf(arg)); break;
-            }
-        }
-    }
-
-    static string Result(Committed done) => done == null ? "" : Field("version", done.Version) + Field("totals", string.Join(" ", done.Totals));
 
     static CancellationToken Cancellable(string id) => (writes[id] = new CancellationTokenSource()).Token;
 
@@ -204,6 +148,6 @@ static class Driver
     static string Object(Entry entry) => entry == null ? "" : $" value={Hex(entry.Value)} version={entry.Version}"
         + (entry.Expires == null ? "" : " ttl=" + (long)(entry.Expires.Value - DateTime.UtcNow).TotalMilliseconds);
 
-    static string Place(IEnumerable<KeyValuePair<string, Entry>> entries) =>
+    static string Place(IReadOnlyDictionary<string, Entry> entries) =>
         string.Concat(entries.Select(e => Field("@" + e.Key, "") + (e.Value == null ? "-" : Hex(e.Value.Value))));
 }

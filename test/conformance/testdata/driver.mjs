@@ -19,38 +19,14 @@ function say(id, status, fields = {}) {
   console.log([id, status, ...pairs.map((pair) => pair.map(encodeURIComponent).join("="))].join(" "));
 }
 
-const committed = (done) => (done ? { version: done.version, totals: done.totals.join(" ") } : {});
-
-function optionsOf(args) {
-  const options = "if" in args ? { ifAbsent: args.if === "absent", ifPresent: args.if === "present" } : {};
-  if ("if_version" in args) options.ifVersion = args.if_version;
-  if ("ttl" in args) options.ttlMs = Number(args.ttl);
-  if ("keep_ttl" in args) options.keepTtl = true;
-  if ("keep" in args) options.keep = Number(args.keep);
-  return options;
-}
-
-function steps(args) {
-  const all = [];
-  for (const [key, text] of Object.entries(args)) {
-    const [i, own] = key.split(".");
-    if (own) (all[i] ??= {})[own] = text;
-  }
-  return all.map((step) => ({
-    op: step.op, name: step.name, ...optionsOf(step),
-    ...("value" in step && { value: Buffer.from(step.value, "hex") }),
-    ...("delta" in step && { delta: BigInt(step.delta) }),
-  }));
-}
-
 async function call(id, verb, args) {
   const { name } = args;
   const client = "space" in args ? connected.space(args.space) : connected;
   const value = Buffer.from(args.value ?? "", "hex");
   const ttlMs = args.ttl && Number(args.ttl);
-  const after = args.after && Number(args.after);
   const { signal } = cancels.set(id, new AbortController()).get(id);
-  const options = { signal, ...optionsOf(args) };
+  const options = { signal, ifAbsent: args.if === "absent", ifPresent: args.if === "present", ttlMs, keepTtl: !!args.keep_ttl };
+  if ("if_version" in args) options.ifVersion = args.if_version;
   switch (verb) {
     case "connect":
       connected = await connect(args.target, {
@@ -69,31 +45,10 @@ async function call(id, verb, args) {
     case "expire": return { version: await client.expire(name, ttlMs ?? null, options) };
     case "append": return void (await client.update(name, (old) => Buffer.concat([old?.value ?? Buffer.alloc(0), value])));
     case "get_place": return place(await client.getPlace(name));
-    case "get_many":
-    case "snapshot": {
+    case "get_many": {
       const names = name.split(",");
-      return place((await client[verb === "snapshot" ? verb : "getMany"](names)).flatMap((entry, i) => (entry ? [[names[i], entry]] : [])));
+      return place((await client.getMany(names)).flatMap((entry, i) => (entry ? [[names[i], entry]] : [])));
     }
-    case "commit": return committed(await client.commit(steps(args), { signal }));
-    case "snapshot_place": return place(await client.snapshotPlace(name, args.prefix));
-    case "nest": return committed(await client.transact([name], () => client.transact([name], () => []).then(() => [{ op: "delete", name }])));
-    case "move":
-      return committed(await client.transact([name, args.to], ([item, taken]) =>
-        (item && (!taken || args.replace) ? [...steps(args), { op: "delete", name }, { op: "put", name: args.to, value: item.value }] : [])));
-    case "log_append": return { number: await client.append(name, value, options) };
-    case "read_log": {
-      const { entries, last } = await client.readLog(name, { after, limit: args.limit && Number(args.limit) });
-      return { ...place(entries.map((entry) => [entry.number, entry])), last };
-    }
-    case "follow":
-      for await (const entry of client.follow(name, { after, signal, skipGaps: "skip_gaps" in args })) {
-        await paused;
-        say(id, "event", { number: entry.number, value: hex(entry.value) });
-      }
-      return {};
-    case "trim": return client.trim(name, Number(args.through));
-    case "delete_log": return client.deleteLog(name);
-    case "list_logs": return { names: await client.listLogs(name) };
     case "list": {
       const names = {};
       for await (const found of client.list(name)) names[`@${found}`] = "";
@@ -104,9 +59,8 @@ async function call(id, verb, args) {
       return {};
     case "watch_place":
       for await (const changes of client.watchPlace(name, { signal, maxRate: args.rate && Number(args.rate) })) {
-        if (!args.prompt) await paused;
+        await paused;
         say(id, "event", place(changes));
-        if (args.prompt) await paused;
       }
       return {};
     case "own": {
@@ -127,7 +81,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   const [id, verb, ...pairs] = line.split(" ");
   call(id, verb, Object.fromEntries(pairs.map((pair) => pair.split("=").map(decodeURIComponent)))).then(
     (fields) => say(id, "ok", fields),
-    (error) => say(id, error.code ?? "crashed", { message: error.message, next: error.next, step: error.step?.index, name: error.step?.name, ...object(error.current) }),
+    (error) => say(id, error.code ?? "crashed", { message: error.message, ...object(error.current) }),
   ).finally(() => cancels.delete(id));
 }
 process.exit();

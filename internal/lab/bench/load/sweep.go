@@ -66,9 +66,9 @@ type visit func(ctx context.Context, c *client, object int) error
 func (g *Generator) sweep(ctx context.Context, done *atomic.Int64, visit visit) error {
 	first, last := g.w.Slice(g.part, g.w.AllObjects())
 	group, visiting := errgroup.WithContext(ctx)
-	width := min(max((last-first)/sweepTrips, minSweepWidth), maxSweepWidth)
-	if !g.w.Routing { // which has a few clients, each with many connections
-		width = min(width, 4*len(g.clients))
+	width := min(sweepWidth, 4*len(g.clients))
+	if g.w.Routing { // a few clients, each with many connections
+		width = sweepWidth
 	}
 	group.SetLimit(width)
 	for object := first; object < last && visiting.Err() == nil; object++ {

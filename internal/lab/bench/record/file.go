@@ -81,7 +81,6 @@ func Merge(runs ...*Run) (*Run, error) {
 		all.Arrivals = append(all.Arrivals, run.Arrivals...)
 		all.ReadBacks = append(all.ReadBacks, run.ReadBacks...)
 		all.Machines = append(all.Machines, run.Machines...)
-		all.Probes = append(all.Probes, run.Probes...)
 		all.Hosts = append(all.Hosts, run.Hosts...)
 	}
 	all.Timed, all.Untimed = history.Merge(timed...), history.Merge(untimed...)

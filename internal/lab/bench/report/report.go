@@ -32,8 +32,7 @@ type Report struct {
 	SwapsWon     map[string]float64        `json:"swaps_won_by_region,omitempty"` // the share of that region's swaps
 	Counters     []Counter                 `json:"counters,omitempty"`
 
-	Rooms   []Room    `json:"rooms,omitempty"`
-	Commits []Commits `json:"commits,omitempty"`
+	Rooms []Room `json:"rooms,omitempty"`
 
 	Cost             Cost     `json:"cost"`
 	Servers          []Server `json:"servers"`
@@ -47,7 +46,6 @@ type Report struct {
 	RefusedForgets   int      `json:"refused_forgets"`
 
 	Generators Generators `json:"generators"`
-	Machines   Machines   `json:"machines"`
 	Plots      []Plot     `json:"plots"`
 }
 
@@ -76,7 +74,6 @@ func New(run *record.Run) *Report {
 	r.addLatencies(run)
 	r.addSteady(run)
 	r.addRooms(run)
-	r.addCommits(run)
 	r.addTraffic(run)
 	r.addRoomFailures(run)
 	r.addUpdates(run)
@@ -86,7 +83,6 @@ func New(run *record.Run) *Report {
 	r.addWarnings()
 	r.Generators = generators(run)
 	r.plotLateness(run)
-	r.addMachines(run)
 	return r
 }
 
@@ -111,11 +107,11 @@ func generators(run *record.Run) Generators {
 		late.Merge(load.Late)
 		g.Clients += load.Clients
 	}
+	g.LateP50, g.LateP99, g.LateMost = Millis(late.Quantile(0.5)), Millis(late.Quantile(0.99)), Millis(late.Quantile(1))
 	for _, rooms := range run.Rooms {
 		late.Merge(rooms.Late)
 		g.Clients += rooms.Players
 	}
-	g.LateP50, g.LateP99, g.LateMost = Millis(late.Quantile(0.5)), Millis(late.Quantile(0.99)), Millis(late.Quantile(1))
 	for _, m := range run.Machines {
 		g.Cores += m.CPU
 		g.Busiest = max(g.Busiest, m.CPU/float64(m.Cores))

@@ -139,7 +139,6 @@ func (r *Report) facts() (t table) {
 	g := r.Generators
 	t.row("generators\t%d clients; late by %v ms at p50, %v at p99, %v at most; %.1f cores used, the busiest at %.0f%% of its machine",
 		g.Clients, g.LateP50, g.LateP99, g.LateMost, g.Cores, 100*g.Busiest)
-	r.machineFacts(&t)
 	if g.Echoed {
 		t.row("network\t%s; clocks known to within %v ms", networkStalls(g.Stalls), g.ClockError)
 	}

@@ -129,7 +129,6 @@ var bugs = []bug{
 		"ForgotUntil(n.timeBound.atStart)", "ForgotUntil(0)"},
 
 	// Updates.
-	{"a swap takes any value for the one that it names", "update/update.go", "u.Version.Bump == v.Value.Sum && u.Version == Digest(v.Value.Data)", "true"},
 	{"an update is not read for", "update/sequencer.go",
 		"	done := s.whenRead(", "	if !s.current.Tag.IsZero() {\n s.ready = append(s.ready, req)\n s.proposeSoon()\n return\n }\n	done := s.whenRead("},
 	{"an update is redone on a newer plain write", "update/sequencer.go",
@@ -229,11 +228,8 @@ var bugs = []bug{
 		"b.AfterSync(func() {", "b.After(0, func() {"},
 
 	// Leaks and stalls.
-	{"an operation is remembered for ever", "register/operation.go", // it changes no message, so only the check of memory can notice
-		"	op.ended, op.callers = true, nil\n",
-		"	op.ended, op.callers = true, nil\n	if r.sentAhead == nil { r.sentAhead = map[string]struct{}{} }\n	r.sentAhead[string(rune(len(r.sentAhead)))] = struct{}{}\n"},
-	{"an operation that has ended stays open", "register/operation.go",
-		"op.closed = op.ended", "op.closed = false"},
+	{"an operation is remembered for ever", "register/operation.go",
+		"	delete(r.rounds, op.round)\n", ""},
 	{"lagging copies are never repaired", "node/antientropy.go",
 		"if s.Serves() && !s.compareQueued {", "if false {"},
 

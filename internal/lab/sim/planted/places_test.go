@@ -22,8 +22,6 @@ var placeBugs = []bug{
 	{"a sequencer forgets a version that is only in the proposal", "update/cache.go", " && v.Tag.Time <= l.base", " && v.Tag.Time != 0"},
 	{"a sweep deletes an object of a place", "expiry/schedule.go", "case s.updates.Sequenced():", "case false:"},
 	{"a listing doesn't wait for commits", "node/index.go", "req.Op = Index; !s.Sequenced()", "req.Op = Index; true"},
-	{"a name that was put and deleted counts as still absent", "update/steps.go", " && written <= s.Version.Time", " && written >= 0"},
-	{"a pull from before a gap closes it", "reconfig/gapless.go", " || g.gaps != l.Coverage().Gaps()", ""},
 	{"a late write undoes its client's next", "update/steps.go", "late := u.Until != 0 && u.Until <= l.revision", "late := false"},
 }
 
@@ -49,7 +47,6 @@ func TestBugsOfSequencedPlacesAreCaught(t *testing.T) {
 var placeSceneBugs = []bug{
 	{"a commit leaves the proposal before a quorum holds it", "update/ledger.go", "if !view.Quorum(holds) ||", "if view.Joint() && false || !holds(s.self) ||"},
 	{"a commit leaves the proposal before every member that is up holds it", "update/ledger.go", "patient && !s.allThatAreUp(holds)", "patient && false"},
-	{"a name whose tombstone was collected counts as still absent", "update/steps.go", "written = justBefore(d.floor)", "written = 0"},
 	{"a sequencer trusts reads from before the proposal that it adopts", "update/ledger.go", "l.forgetReads()", ""},
 	{"a commit leaves the proposal before two regions hold it", "update/ledger.go", " || s.reg.SurvivesRegion() && !s.reg.InTwoRegions(holds)", ""},
 }
@@ -60,7 +57,7 @@ func TestRareBugsOfSequencedPlacesAreCaught(t *testing.T) {
 			if b.apply(t); !*full {
 				t.Skip("needs -full")
 			}
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "ARecoveryFindsWhole|ANewSequencerReadsAgainAfter|TransactionIsLostWithARegion|OnlyTheirSequencerStored|IsNotStillAbsent").CombinedOutput()
+			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "ARecoveryFindsWhole|ANewSequencerReadsAgainAfter|TransactionIsLostWithARegion|OnlyTheirSequencerStored").CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Fatalf("not caught: %s", out)
 			}

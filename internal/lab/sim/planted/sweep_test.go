@@ -19,7 +19,7 @@ var sweepBugs = []bug{
 		"v.Tag.Time + uint64(", "w.attempt.Until + uint64("},
 	{"a sequencer goes on under a closed ballot", "update/sequencer.go",
 		"			s.sequencer = nil\n			s.reg.Publish(", "			s.reg.Publish("},
-	{"a read returns an overdue value", "node/job.go",
+	{"a read returns an overdue value", "node/coordinator.go",
 		"if reads && ", "if false && reads && "},
 }
 

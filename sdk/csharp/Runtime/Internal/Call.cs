@@ -65,7 +65,7 @@ namespace Theseus.Internal
 
         public abstract void Complete(State state, Exception error);
 
-        public virtual void Send(Request request)
+        public void Send(Request request)
         {
             if (request.Owner != null) request = request.Owner.Fence(request, Follows);
             if (request != null) Run(request);
@@ -74,7 +74,7 @@ namespace Theseus.Internal
 
         public void Withdraw() => Stop();
 
-        public virtual void Tick()
+        public void Tick()
         {
             if (Running) Poll();
             else if (!Over || Phase == Phase.HasTurn && Asked.Owner != null) return; // that owner is renewing its lock
@@ -87,9 +87,14 @@ namespace Theseus.Internal
             var state = default(State);
             if (r != null)
             {
-                error = r.Verdict(out state);
-                if (Asked.IsAppend) error = Appends.Read(Request, r, out state);
-                else if (error == null && Asked.IsWrite) state = State.LeftBy(Asked, r.Version, r.Value, state.Expires);
+                state = new State { Version = r.Version, Value = r.Code == Code.Ok || r.Found ? r.Value : null, Expires = State.Expiry(r.TtlMs) };
+                if (r.Code == Code.ConditionFailed) error = new ConditionFailedException(state.ToEntry());
+                else if (r.Code == Code.NotANumber || r.Code == Code.Overflow)
+                {
+                    error = new TheseusException(r.Code == Code.Overflow ? Error.Overflow : Error.NotANumber, r.Error);
+                    state = new State { Version = "", Partial = true };
+                }
+                else if (Asked.IsWrite) state = State.LeftBy(Asked, r.Version, r.Value, state.Expires);
             }
             if (Asked.Owner?.SendsAgain(this, state, error) != true) Order.Ended(this, state, error);
         }

@@ -12,22 +12,10 @@ namespace Theseus.Internal
         // The time that a call has if its caller gives it none, and the most that a server gives it.
         public const double DefaultTimeoutMs = 5000;
         public const double MaxTimeoutMs = 60000;
-        // The limits of a transaction. Its bytes are those of its names and values.
-        public const int MaxTransactionNames = 128;
-        public const int MaxTransactionSteps = 256;
-        public const int MaxTransactionBytes = 262144;
-        // How often the snapshot of a place may start, if the servers keep dropping transactions that it needs.
-        public const int MaxSnapshotStarts = 4;
         // The longest time to live.
         public const double MaxTtlMs = 3153600000000;
         // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
         public const int MaxUntaken = 20000;
-        // The longest name of a log, in bytes, and the most entries in a page.
-        public const int MaxLogName = 960;
-        public const int MaxLogPage = 1000;
-        // Bytes of a log that may wait for the application, and what each entry counts beside its value.
-        public const int MaxUntakenLogBytes = 4194304;
-        public const int LogEntryBytes = 64;
         // Objects that the watch of a place may say it has already.
         public const int MaxHeld = 10000;
         // The bounds on how long writes, events and listings may wait for a place's first state, once that has been overtaken.
@@ -44,21 +32,6 @@ namespace Theseus.Internal
         public const int MaxListRounds = 10;
         // How many of those it reads at once, if it knows their versions and so expects no values.
         public const int DoubtsAtOnce = 64;
-        // The bounds on the names that a listing asks for at once.
-        public const int FirstPage = 1000;
-        public const int MaxPage = 50000;
-        // Between those, it asks for what the link and the application would get through in this time, at the last page's pace.
-        public const double PageTimeMs = 1000;
-        // The reads that a GetMany has under way at first, and once one has been refused. The latter fit a connection's allowance whatever their sizes.
-        public const int FirstReads = 128;
-        public const int ReadsAfterRefusal = 8;
-        // It makes more at once if values as large as any so far would fit in these bytes, and its client has fewer than so many such reads under way.
-        public const int MaxReadBytes = 8388608;
-        public const int MaxReads = 896;
-        // It makes no more than have been answered, on average, in this time. On a thin link, other calls wait behind them.
-        public const double MaxReadBacklogMs = 1000;
-        // Such reads keep to this share of the token's rate of requests. The rest is left for other calls.
-        public const int ReadRatePercent = 90;
         // How long one attempt at a write has to itself. Within its tag range the server can get
         // round a dead peer. The client's next attempt waits the range out.
         public const double MinRangeMs = 500;
@@ -92,11 +65,6 @@ namespace Theseus.Internal
         public const double MaxWatchPauseMs = 2000;
         // A swap takes a tenth of a second or more between regions, so dozens of rivals must back off over seconds.
         public const double MaxUpdatePauseMs = 4000;
-        // A transaction that has lost so often asks for a claim, of so many times as long as its last commit took. Only if it gets none does it back off.
-        public const int ClaimAfter = 3;
-        public const int ClaimTrips = 4;
-        // A transaction whose function runs for this long lets its client's later ones go ahead. It may be waiting for one of them.
-        public const double SlowChangeMs = 1000;
         // An owner renews its lock this often in each time to live.
         public const int RenewalsPerTtl = 3;
         // Timers stand still while a device sleeps, so an owner looks at the wall clock this often. If that says that its lock has expired, it has this long to renew it.
@@ -141,8 +109,6 @@ namespace Theseus.Internal
         // The bounds on how long that ping may take.
         public const double MinPingWaitMs = 200;
         public const double MaxPingWaitMs = 5000;
-        // The age of a connection at which a ping measures its round trip again.
-        public const double RemeasureAfterMs = 3000;
         // To leave throws a slow upload away. So the ping may also take as long as that has, up to this.
         public const double MaxUploadPauseMs = 2000;
         // How long a connection that only watches may be silent before it is pinged.

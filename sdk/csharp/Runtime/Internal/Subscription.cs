@@ -11,8 +11,6 @@ namespace Theseus.Internal
     /// </summary>
     sealed class Subscription
     {
-        const string Behind = "the application has fallen too far behind";
-
         readonly Op op;
         readonly Bell arrived = new Bell();
         readonly Events events = new Events();
@@ -34,35 +32,19 @@ namespace Theseus.Internal
         /// <summary>The entries that have arrived intact, and that Next hasn't returned.</summary>
         public IEnumerable<PlaceEntry> Untaken => entries.Values;
 
-        public bool Arriving => latest?.More == true;
-
         public void Offer(Response response)
         {
             if ((response = events.Read(response)) == null) return;
             failure = failure ?? response.Failure(op);
-            if (op == Op.Follow)
-            {
-                OfferPage(response);
-                return;
-            }
             if (failure == null) response.Entries?.ForEach(entry => entries[entry.Name] = entry);
             response.Kept = response.Kept ?? latest?.Kept;
             latest = response;
             if (entries.Count > Rules.MaxUntaken)
             {
-                failure = failure ?? new TheseusException(Error.Unavailable, Behind);
+                failure = failure ?? new TheseusException(Error.Unavailable, "the application has fallen too far behind");
                 entries.Clear();
                 Cancel();
             }
-            arrived.Ring();
-        }
-
-        /// <summary>A log's pages are joined. Those that have arrived intact are taken before any failure.</summary>
-        void OfferPage(Response response)
-        {
-            if (failure == null && (response.Log == null || latest?.Log.Join(response.Log) == false)) failure = new TheseusException(Error.Unavailable, "a page of the log came out of order");
-            if (failure == null && (latest = latest ?? response).Log.Bytes > Rules.MaxUntakenLogBytes) failure = new TheseusException(Error.Unavailable, Behind);
-            if (failure != null) Cancel();
             arrived.Ring();
         }
 
@@ -78,7 +60,7 @@ namespace Theseus.Internal
         {
             while (failure == null && (latest == null || latest.More) && !stop.IsCancellationRequested) await arrived.Wait(stop);
             if (stop.IsCancellationRequested) return null;
-            if (failure != null && latest?.Log == null) throw failure;
+            if (failure != null) throw failure;
             var response = latest;
             latest = null;
             if (op == Op.WatchPlace) response.Entries = new List<PlaceEntry>(entries.Values);
@@ -97,9 +79,6 @@ namespace Theseus.Internal
 
         /// <summary>Whether the latest response was the first of its subscription.</summary>
         public bool Fresh { get; private set; }
-
-        /// <summary>Whether part of the next response has come.</summary>
-        public bool Arriving => subscription?.Arriving == true;
 
         /// <summary>Why the last subscription ended.</summary>
         public string Trouble { get; private set; }

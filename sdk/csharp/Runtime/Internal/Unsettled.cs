@@ -1,5 +1,4 @@
 using System.Collections.Generic;
-using System.Linq;
 
 namespace Theseus.Internal
 {
@@ -13,8 +12,7 @@ namespace Theseus.Internal
         public Request Next; // the later write that is waiting for this one to be settled, if any
         public UnknownWrite Before; // the update before this one in its chain, if that is unknown too. Whatever settles a put settles those before it
 
-        /// <summary>A commit is noted under each of its names, which share its size.</summary>
-        public int Bytes => Request.Size / Request.Names.Count() + (Before?.Bytes ?? 0);
+        public int Bytes => (Request.Value?.Length ?? 0) + (Before?.Bytes ?? 0);
     }
 
     /// <summary>Has each name's last writes, if those ended as unknown. See "Order" in docs/protocol.md.</summary>
@@ -30,22 +28,12 @@ namespace Theseus.Internal
             return byName.TryGetValue(name, out node) ? node.Value : null;
         }
 
-        /// <summary>Returns a write that must not undo this one, if there is any.</summary>
-        public UnknownWrite Before(Request write) => write.Steps == null ? Get(write.Name) : write.Names.Select(Get).FirstOrDefault(found => found != null);
-
         public void Remember(UnknownWrite write)
         {
             Forget(write.Name);
             byName[write.Name] = byAge.AddLast(write);
             bytes += write.Bytes;
             while (bytes > Rules.MaxUnsettledBytes || byName.Count > Rules.MaxUnsettled) Forget(byAge.First.Value.Name);
-        }
-
-        /// <summary>A commit that is settled for one of its names is settled for all.</summary>
-        public void Forget(Request write)
-        {
-            foreach (var name in write.Names)
-                if (Get(name)?.Request == write) Forget(name);
         }
 
         public void Forget(string name)

@@ -42,8 +42,6 @@ namespace Theseus.Internal
         // A place's first state has been overtaken. A busy client's writes and events would overtake the next one too, for ever.
         // So until this time they wait. Writes may, as they show no value, and events are checked afterwards.
         public double HoldsUntil;
-        public Dictionary<string, State> Objects; // of a place, for TransactAsync: see KeepObject
-        public bool Whole; // its subscription has shown a whole batch, so all that is newer than those is in seen
         public View Earlier; // see KeepEarlier
         public View Previous, Next; // of the same name
 
@@ -64,22 +62,6 @@ namespace Theseus.Internal
 
         public IEnumerable<string> Names => seen?.Keys ?? Enumerable.Empty<string>();
 
-        /// <summary>The state with the highest version that has been shown of a name, or an absence.</summary>
-        public State Newest(string name) => Find(name).State;
-
-        /// <summary>Is for a change that the view's watch shows, as part of a whole batch. A client that never calls TransactAsync keeps nothing.</summary>
-        public void KeepObject(string name, State state, bool expires)
-        {
-            if (state.IsAbsent || expires || !sightings.Transacts) Objects?.Remove(name);
-            else (Objects = Objects ?? new Dictionary<string, State>())[name] = state.Copy();
-        }
-
-        public bool IsCurrent(string name)
-        {
-            var g = Find(name);
-            return Whole && !Full && Objects?.ContainsKey(name) == true && g.Gone + g.There == 0 && string.CompareOrdinal(g.State.Version, Objects[name].Version) <= 0;
-        }
-
         public bool Covers(string name) => name.StartsWith(Name, StringComparison.Ordinal);
 
         /// <summary>Must be called before the reader asks again.</summary>
@@ -89,7 +71,7 @@ namespace Theseus.Internal
             {
                 seen = swept = null;
                 bytes = 0;
-                Full = Whole = false;
+                Full = false;
                 AsOf = Began = sightings.Now();
             }
         }

@@ -22,7 +22,6 @@ namespace Theseus.Internal
         double movingAt; // when more of an unfinished frame last came. Answers may be behind that frame
         ulong pingId;
         double quietSince, pingedAt, succeededAt, tickedAt = Time.Now, judgeFrom;
-        double remeasureAt = Time.Now + Rules.RemeasureAfterMs;
         int slowFailures;
         // A run of slow answers: how many, since when, and how much of that time was spent in the middle of frames.
         int slowAnswers;
@@ -39,15 +38,6 @@ namespace Theseus.Internal
             if (asked) return;
             asked = true;
             quietSince = Time.Now;
-        }
-
-        /// <summary>Sends one ping once the connection has settled. The hello's round trip is far too long if many clients connected at once.</summary>
-        public void Remeasure()
-        {
-            if (pinged || Time.Now <= remeasureAt) return;
-            remeasureAt = double.PositiveInfinity;
-            pingedAt = Time.Now;
-            pingId = connection.Ping();
         }
 
         public void Heard()
