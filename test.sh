@@ -4,6 +4,7 @@
 #   (none)           unit tests, the simulator, and faults on real clusters, but for some slow tests
 #   all              those with the slow tests, and then lint and race
 #   lint             Go, TypeScript, JavaScript, C# and shell (test/lint/run), and the Helm chart
+#   quotes           check that every planted bug and mutant still fits the code; run it before each merge
 #   race             the race detector, in tests and in real servers; needs a C compiler
 #   full [PATTERN]   what CI runs: all, the -full and -long forms, and open, as jobs side by side
 #   open [PATTERN]   the tests of docs/known-issues.md, to see which bugs still show
@@ -89,6 +90,12 @@ lint() {
 	step "the chart" go -C deploy/helm test -count=1 .
 }
 
+quotes() {
+	step "the text of the core's planted bugs" run -short ./internal/lab/sim/planted
+	step "the text of the server's planted bugs and the clients' mutants" \
+		run -short -run '^(TestEarlyReuseBugsAreCaught|TestMutations)$' ./internal/server ./test/conformance
+}
+
 # race [units|clusters]: a test that is built with -race builds its servers so, and fails on a report in their logs.
 race() {
 	[ "$1" = clusters ] || step "unit tests, racing" run -race -short "${units[@]}" $(packages unit)
@@ -121,11 +128,12 @@ case ${1:-tests} in
 tests) quick ;;
 all) tests && lint && race '' ;;
 lint) lint ;;
+quotes) quotes ;;
 race) race "${2:-}" ;;
 upgrade) step "upgrade from $oldest" upgrade ;;
 release) step "a release" release ;;
 full | open | speed | jobs | learn) schedule "$@"; exit ;;
-*) sed -n '2,16s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;
+*) sed -n '2,17s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;
 esac
 
 [ ${#failed[@]} = 0 ] || printf 'FAILED: %s\n' "${failed[@]}"

@@ -116,6 +116,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 func TestRareBugsAreCaughtByScripts(t *testing.T) {
 	for _, b := range rareBugs {
 		t.Run(b.name, func(t *testing.T) {
+			if b.apply(t); testing.Short() {
+				return
+			}
 			t.Parallel()
 			out, _ := command("go", "test", "-vet=off", b.overlay(t), filepath.Join(core, "register"), filepath.Join(core, "update"), filepath.Join(core, "reconfig"), filepath.Join(core, "rescue"), filepath.Join(core, "feed")).CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
