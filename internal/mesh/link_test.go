@@ -186,7 +186,7 @@ func TestStrangersAtThePort(t *testing.T) {
 	if got := <-firstBytes; string(got) != "Client" {
 		t.Errorf("the client's handler read %q", got)
 	}
-	if _, answer := impersonate(t, a, func(g *greeting) { g.Version, g.Oldest = 9, 8 }); answer.Refusal != "version" {
+	if _, answer := impersonate(t, a, func(g *greeting) { g.Version, g.Oldest = wireVersion+2, wireVersion+1 }); answer.Refusal != "version" {
 		t.Errorf("a future version got %+v", answer)
 	}
 	if _, answer := impersonate(t, a, func(g *greeting) { g.Want++ }); answer.Refusal == "" {
