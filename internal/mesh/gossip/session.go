@@ -56,6 +56,9 @@ func (s *session) stale() bool {
 	return s.staleLocked()
 }
 
+// over reports whether the session has been replaced, or is about to be.
+func (s *session) over() bool { return s != s.g.current() || s.stale() }
+
 func (s *session) staleLocked() bool {
 	return len(s.others) > 0 && s.g.now()-s.heardAt > staleAfter
 }

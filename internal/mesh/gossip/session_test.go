@@ -1,11 +1,14 @@
 package gossip
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hashicorp/memberlist"
 
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -76,4 +79,24 @@ func TestTheLossOfTheOnlyPeerIsPassedOn(t *testing.T) {
 	if losses := string(g.current().LocalState(true)); !strings.Contains(losses, peer.Address) || strings.Contains(losses, "Dormant") {
 		t.Errorf("a newcomer is told only of %s", losses)
 	}
+}
+
+func TestAListFromBeforeAPauseIsNotDialled(t *testing.T) {
+	g, peer, dials := alone(t, 1), Member{ID: 2, Address: "127.0.0.1:1"}, 0
+	g.cfg.Dial = func(context.Context, string) (net.Conn, Member, error) {
+		dials++
+		return nil, Member{}, net.ErrClosed
+	}
+	expect := func(s *session, when string, want int) {
+		dials = 0
+		if _, err := s.DialAddressTimeout(memberlist.Address{Addr: peer.Address, Name: peer.name()}, time.Second); err == nil || dials != want {
+			t.Errorf("%s, it dialled %d times: %v", when, dials, err)
+		}
+	}
+	old := g.current()
+	old.others[peer.name()], old.heardAt = peer, g.now()-2*staleAfter
+	expect(old, "on waking", 0)
+	g.restartIfStale()
+	expect(old, "once replaced", 0)
+	expect(g.current(), "with a fresh list", 1)
 }

@@ -114,6 +114,10 @@ func (g *Gossip) hear(e envelope, from net.Addr) *session {
 // cluster yet could be captured by one that used to own its address.
 func (s *session) DialAddressTimeout(address memberlist.Address, timeout time.Duration) (net.Conn, error) {
 	g := s.g
+	if s.over() {
+		// memberlist's timers all ring after a pause, and would each try a server that may have been retired.
+		return nil, errors.New("the list of members is out of date")
+	}
 	deadline := time.Now().Add(max(timeout, g.Timeout()))
 	ctx, cancel := context.WithDeadline(g.ctx, deadline)
 	defer cancel()
@@ -126,7 +130,7 @@ func (s *session) DialAddressTimeout(address memberlist.Address, timeout time.Du
 		return nil, err
 	}
 	expected := address.Name == "" || found.ID == wanted.ID || (found.Cluster != 0 && found.Cluster == g.cluster())
-	if !expected || found.ID == g.id() || s != g.current() || s.stale() {
+	if !expected || found.ID == g.id() || s.over() {
 		_ = conn.Close()
 		return nil, fmt.Errorf("no use for server %s at %s", found.ID, address.Addr)
 	}
