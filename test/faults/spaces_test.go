@@ -75,13 +75,17 @@ func TestEachSpaceHasNamesOfItsOwn(t *testing.T) {
 	if total, err := city.Add(ctx, longest, 7); total != 7 {
 		t.Errorf("an add gave %d: %v", total, err)
 	}
+	expire := sync.OnceFunc(func() { // the watch shows each Expire, so one for each event would renew the object for ever
+		_, err := city.Expire(ctx, longest, 50*time.Millisecond)
+		must(t, err)
+	})
 	for changes, err := range city.WatchPlace(ctx, "{plaza}") {
 		if must(t, err); len(changes) != 1 || changes[0].Name != longest {
 			t.Fatalf("a watch saw %v", changes)
 		} else if changes[0].Absent {
 			break
 		}
-		city.Expire(ctx, longest, 50*time.Millisecond)
+		expire()
 	}
 	var names []string
 	for page, err := (client.Page{}), error(nil); names == nil || page.Cursor != ""; names = append(names, page.Names...) {

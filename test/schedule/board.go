@@ -5,8 +5,8 @@ import "slices"
 const (
 	// Below this many cores, the machine is not divided, and a job that only computes takes all of it.
 	divisible = 16
-	// Costs are half as much again as jobs use, so a little more is handed out than there is.
-	usualShare     = 1.15
+	// Costs are half as much again as jobs use, but that is a mean: a short job spends most of its CPU in a few seconds.
+	usualShare     = 0.95
 	quietCores     = 4
 	backgroundPart = 8
 )

@@ -64,12 +64,13 @@ func expiry(s site) {
 	}
 }
 
-// renewal outlives two tokens on one connection.
+// renewal outlives two tokens on one connection. A client also gives up a connection on which a ping has had no
+// answer, which happens on a busy machine. Only such a silence excuses a new connection, and that must then last as long.
 func renewal(s site) {
-	const name = "renewal/1"
+	const name, leastPingWait = "renewal/1", 200 * time.Millisecond
 	var asked atomic.Int64
 	db := s.dial(client.WithTokenSource(func(context.Context) (string, error) {
-		if asked.Add(1) == 2 {
+		if asked.Add(1)%2 == 0 {
 			return "", errors.New("the token service is down")
 		}
 		return s.token(auth.Grant{Read: under(name), Write: under(name), Expires: time.Now().Add(2 * shortLife)}), nil
@@ -77,14 +78,22 @@ func renewal(s site) {
 	next, stop := iter.Pull2(db.Watch(bounded(s.t), name))
 	defer stop()
 	next()
-	for i, began := 0, time.Now(); time.Since(began) < 2*shortLife+auth.ReviewEvery; i++ {
-		must(db.Put(bounded(s.t), name, fmt.Append(nil, i)))(s.t)
+	ctx, dials, slowRound := bounded(s.t), db.Stats().Dials, -1
+	for i, connected := 0, time.Now(); time.Since(connected) < 2*shortLife+auth.ReviewEvery; i++ {
+		sent := time.Now()
+		must(db.Put(ctx, name, fmt.Append(nil, i)))(s.t)
 		if event, err, _ := next(); string(event.Value) != fmt.Sprint(i) {
 			s.t.Fatalf("event %d was %q, %v", i, event.Value, err)
 		}
-	}
-	if stats := db.Stats(); stats.Dials != 1 {
-		s.t.Errorf("the connection didn't last: %+v", stats)
+		if time.Since(sent) >= leastPingWait {
+			slowRound = i
+		}
+		if stats := db.Stats(); stats.Dials != dials {
+			if i > slowRound+1 { // the answer may have come just as the client gave up
+				s.t.Fatalf("the connection didn't last: %+v", stats)
+			}
+			dials, connected = stats.Dials, time.Now()
+		}
 	}
 }
 
