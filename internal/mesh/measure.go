@@ -88,5 +88,11 @@ func (s *samples) add(sample time.Duration) {
 	s.deviant = (sample - s.rtt).Abs() > s.rtt/2+tickEvery
 }
 
+// floor is what the latest round trips would have taken without jitter. A queue delays them all, and jitter only some.
+// The quickest of so few is still above that by about their spread.
+func (s *samples) floor() time.Duration {
+	return slices.Min(s.recent[:min(s.count, window)]) - s.spread
+}
+
 // unsettled reports whether more samples are wanted soon, even on an idle link.
 func (s *samples) unsettled() bool { return s.count < 2*window || s.deviant }

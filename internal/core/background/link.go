@@ -20,7 +20,7 @@ const (
 // the link carried at that point it creeps back, and beyond it rises ever faster, as in CUBIC. See journal/copying-and-clients.md.
 //
 // A delay that stays when copying yields has another cause, such as a longer route, a starved processor, or clients
-// that fill the link themselves. It is then taken as usual, so that repair gets its share and ends.
+// that fill the link themselves. It is then taken as usual, so that copying gets its share and ends.
 type link struct {
 	least, thin, most float64
 	rate              float64

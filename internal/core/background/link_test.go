@@ -71,12 +71,14 @@ func TestADelayThatCopyingDidNotCauseIsOutlasted(t *testing.T) {
 	}
 }
 
-func TestOnlyADrainsDeadlineOutranksTheLink(t *testing.T) {
-	s := newServer()
-	for range patience - 1 {
-		s.Adjust(Pressure{LinkQueue: time.Second, Copied: s.copied + mb}, Needs{Rates: [Classes]float64{Urgent: 90 * mb}, Drain: 30 * mb})
-	}
-	if urgent, routine := s.LinkRate(Urgent), s.LinkRate(Routine); urgent != 30*mb || routine != mb {
-		t.Errorf("%.0f and %.0f bytes a second", urgent, routine)
+func TestOnlyAFirmDeadlineOutranksTheLink(t *testing.T) {
+	for firm, want := range map[bool]float64{true: 90 * mb, false: mb} {
+		s := newServer()
+		for range patience - 1 {
+			s.Adjust(Pressure{LinkQueue: time.Second, Copied: s.copied + mb}, Needs{Rates: [Classes]float64{Urgent: 90 * mb}, Firm: firm})
+		}
+		if urgent, routine := s.LinkRate(Urgent), s.LinkRate(Routine); urgent != want || routine != mb {
+			t.Errorf("firm: %v; %.0f and %.0f bytes a second", firm, urgent, routine)
+		}
 	}
 }

@@ -6,8 +6,8 @@
 // The Scheduler finds each class's spare rate as a congestion controller would. It raises that rate
 // while nothing else holds the work back, and lowers it when the processor, the disk or clients'
 // latency shows a queue. CockroachDB's elastic admission control works in the same way. Work with a
-// deadline goes first, and exceeds the spare rate by as much as the deadline needs. Only a drain's
-// deadline, which others enforce, may also exceed what the server's link carries without a queue (link.go).
+// deadline goes first, and exceeds the spare rate by as much as the deadline needs. The deadline
+// of a drain or a repair may also exceed what the server's link carries without a queue (link.go).
 //
 // Invariant: each class always has a rate above zero, so nothing starves. No promise depends on any
 // rate. journal/background.md has the measurements.
@@ -201,9 +201,9 @@ func (s *Scheduler) LinkRate(c Class) float64 {
 	case s.yields(c):
 		return s.link.rate / 4
 	case c == Urgent && len(s.queues[Routine].slices) > 0:
-		return max(s.link.rate*3/4, s.needs.Drain)
+		return max(s.link.rate*3/4, s.needs.ofLink())
 	case c == Urgent:
-		return max(s.link.rate, s.needs.Drain)
+		return max(s.link.rate, s.needs.ofLink())
 	}
 	return s.link.rate
 }
@@ -223,7 +223,16 @@ func (s *Scheduler) NoteLatency(took time.Duration) { s.felt.add(latencies{1, to
 // Needs are the rates at which work would meet its deadlines.
 type Needs struct {
 	Rates [Classes]float64
-	Drain float64 // the part of the urgent rate that is for servers that are leaving
+	Firm  bool // some of the urgent work is a drain or a repair, rather than an eviction
+}
+
+// ofLink is the rate that urgent work gets even if the link has a queue. Evictions wait in the same
+// line as the work with a firm deadline, and would delay it if their part were left out.
+func (n Needs) ofLink() float64 {
+	if !n.Firm {
+		return 0
+	}
+	return n.Rates[Urgent]
 }
 
 // Adjust sets the rates.

@@ -61,6 +61,14 @@ func (d *deadlines) class(s *shard) background.Class {
 	return background.Routine
 }
 
+// firm reports whether a shard has lost a copy, or is about to. Its deadline then outranks every reason to yield.
+func (d *deadlines) firm(s *shard) bool {
+	going := func(id quorum.ServerID) bool {
+		return d.members.state(id) == placement.Absent || d.members.Draining(id)
+	}
+	return s.shortSince != 0 || slices.ContainsFunc(s.View().Current.Members, going)
+}
+
 // window is how many shards like s this server may copy in at once: what its rate can finish in timing.CopyWithin.
 func (d *deadlines) window(c background.Class, s *shard) int {
 	size := max(d.usualSize(s).bytes, 1)
@@ -75,10 +83,13 @@ func (d *deadlines) adjust(moves ...[]intent) {
 	}
 	d.adjustedAt = d.Now()
 	var needs background.Needs
-	rate := func(bytes int, left time.Duration) float64 {
-		return float64(d.background.Cost(background.Work{Bytes: bytes, Handovers: 1})) / max(left, timing.Overdue).Seconds()
+	need := func(c background.Class, bytes int, left time.Duration) {
+		needs.Rates[c] += float64(d.background.Cost(background.Work{Bytes: bytes, Handovers: 1})) / max(left, timing.Overdue).Seconds()
 	}
-	need := func(c background.Class, bytes int, left time.Duration) { needs.Rates[c] += rate(bytes, left) }
+	needUrgently := func(s *shard, bytes int, left time.Duration) {
+		need(background.Urgent, bytes, left)
+		needs.Firm = needs.Firm || d.firm(s)
+	}
 	if d.background.Active() {
 		d.measureShards()
 		for _, s := range d.pressing {
@@ -94,26 +105,22 @@ func (d *deadlines) adjust(moves ...[]intent) {
 				usual := d.usualSize(s).cost
 				cost = max(usual-cost, max(usual, cost)/8)
 			}
-			if need(background.Urgent, cost, left); d.members.Draining(d.id) || d.members.Draining(s.StandsInFor()) {
-				needs.Drain += rate(cost, left)
-			}
+			needUrgently(s, cost, left)
 		}
 		for _, m := range slices.Concat(moves...) {
 			s := d.shards.all[m.Shard]
 			cost := max(d.usualSize(s).cost, d.cost(s)) // a place may be far above the mean, and is then taken to be half copied
 			switch {
 			case m.Relief && s.shortSince != 0:
-				need(background.Urgent, cost, d.backfillTimeLeft(s))
+				needUrgently(s, cost, d.backfillTimeLeft(s))
 			case m.Reason == placement.Drain:
 				left := d.drainTimeLeft(d.members.notLiveFor(m.Out))
 				if m.Eviction {
 					left = d.evictionTimeLeft(m.Out)
 				}
-				if need(background.Urgent, cost, left); d.members.Draining(m.Out) {
-					needs.Drain += rate(cost, left)
-				}
+				needUrgently(s, cost, left)
 			case m.Reason == placement.Rereplicate:
-				need(background.Urgent, cost, timing.Rereplicate-d.members.notLiveFor(m.Out))
+				needUrgently(s, cost, timing.Rereplicate-d.members.notLiveFor(m.Out))
 			case m.Out != 0 && !m.Narrowing:
 				need(background.Routine, d.usualSize(s).bytes, timing.Balance)
 			}

@@ -124,3 +124,44 @@ func TestADrainsPaceCountsItsObjects(t *testing.T) {
 		}
 	}
 }
+
+// queuedHost's link seems to have a queue whenever anything is copied.
+type queuedHost struct {
+	busyHost
+	copied uint64
+}
+
+func (h *queuedHost) Pressure() background.Pressure {
+	h.copied += 1 << 20
+	return background.Pressure{LinkQueue: time.Second, Copied: h.copied}
+}
+
+func TestARepairsDeadlineOutranksTheLink(t *testing.T) {
+	const megabytes = 200
+	for name, config := range map[string]quorum.Config{
+		"a stand-in":    {Number: 1, Members: []quorum.ServerID{1, 2, 3}, StandIns: []quorum.StandIn{{ID: 3, For: 9}}},
+		"a dead member": {Number: 1, Members: []quorum.ServerID{1, 2, 9}},
+	} {
+		h := &queuedHost{}
+		h.now = time.Second
+		n := New(Config{ID: 1, Region: "a", Boot: 7}, h)
+		n.members.update([]Member{{ID: 1, State: placement.Live}, {ID: 2, State: placement.Live}, {ID: 3, State: placement.Live}})
+		n.shards.spaces = space.NewTable(space.Space{Shards: 1})
+		s := &shard{node: n, space: n.shards.spaces.Named("")}
+		s.Shard = reconfig.NewShard(1, s, reconfig.Record{View: quorum.View{Current: config}, Since: 1})
+		n.shards.all = []*shard{s}
+		s.Wake()
+		n.backfill.viewChanged(s, false)
+		for i := range megabytes {
+			s.Copy().Restore(register.Entry{Name: fmt.Sprint(i), Tag: register.Tag{Time: 1}, Size: 1 << 20})
+		}
+		n.background.Submit(background.Urgent, nil)
+		for range 10 {
+			h.now += timing.Adjust
+			n.deadlines.adjust()
+		}
+		if takes := (megabytes << 20) / n.background.LinkRate(background.Urgent); takes > timing.Rereplicate.Seconds() {
+			t.Errorf("with %s, the copy is sent in %.0f s", name, takes)
+		}
+	}
+}
