@@ -226,5 +226,13 @@ func (d *Detector) Convicted(c quorum.Config, self, member quorum.ServerID, now 
 
 // Accuses reports whether id is responsive, and finds the member silent.
 func (d *Detector) Accuses(id, member quorum.ServerID, now time.Duration) bool {
-	return d.Responsive(id, now) && slices.Contains(d.peers[id].report.Silent, member)
+	return slices.Contains(d.AccusedBy(id, now), member)
+}
+
+// AccusedBy lists the peers that id finds silent, if it is responsive itself. The caller must not change the list.
+func (d *Detector) AccusedBy(id quorum.ServerID, now time.Duration) []quorum.ServerID {
+	if !d.Responsive(id, now) {
+		return nil
+	}
+	return d.peers[id].report.Silent
 }

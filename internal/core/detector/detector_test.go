@@ -47,8 +47,20 @@ func TestARegionIsLeftAloneInProportionToItsDarkness(t *testing.T) {
 		for now := time.Duration(0); now <= dark; now += 200 * time.Millisecond {
 			d.NoteDark("c", now)
 		}
-		if !d.WasDark("c", dark+hold) || d.WasDark("c", dark+hold+1) || d.WasDark("b", dark) {
+		if !d.BehindCut(1, "c", dark+hold) || d.BehindCut(1, "c", dark+hold+1) || d.BehindCut(1, "b", dark) {
 			t.Errorf("after %v of darkness, the hold is not %v", dark, hold)
 		}
+	}
+}
+
+func TestOnlyDarknessLengthensAHold(t *testing.T) {
+	d := New(timing.Dead)
+	for _, from := range []time.Duration{0, 4 * time.Second} {
+		for now := from; now <= from+time.Second; now += 200 * time.Millisecond {
+			d.NoteDark("c", now)
+		}
+	}
+	if end := (5 + 2*holdFactor) * time.Second; !d.BehindCut(1, "c", end) || d.BehindCut(1, "c", end+1) {
+		t.Error("two spells of a second are not held as one of two")
 	}
 }

@@ -18,13 +18,15 @@ func (n *Node) Restart() {
 // Needed counts the shards that have a quorum now, and would lack one without this
 // node. A stand-in doesn't excuse a complete copy, which its backfill may need.
 func (n *Node) Needed() (shards int) {
+	prospects := n.prospects()
 	for _, s := range n.shards.all {
 		up := func(id quorum.ServerID) bool {
 			return !n.members.peer(id).Suspect && !s.rescue.ForgottenBy(id) && !s.rescue.CatchingUp().Has(id)
 		}
 		v := s.View()
-		otherUp := func(id quorum.ServerID) bool { return id != n.id && up(id) && !v.Newest().IsStandIn(id) }
-		if v.Has(n.id) && v.Quorum(up) && !v.Quorum(otherUp) {
+		otherUp := func(id quorum.ServerID) bool { return id != n.id && v.Has(id) && up(id) && !v.Newest().IsStandIn(id) }
+		stops := func(view quorum.View) bool { return !view.Quorum(otherUp) }
+		if v.Has(n.id) && v.Quorum(up) && slices.ContainsFunc(prospects.views(s), stops) {
 			shards++
 		}
 	}

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+)
+
+func TestStandInsReplaceAServerThatDiesAfterItsCutHasHealed(t *testing.T) {
+	playWith(t, withHeartbeats(6, 3), func(s scene) {
+		member := s.member(0)
+		for _, p := range s.running() {
+			p.liedUntil = s.now + time.Minute // gossip lists everyone, so the plan stays out of it
+			for _, to := range s.machines {
+				if (p.region == member.region) != (to.region == member.region) {
+					s.cut(p.machine, to, 20*time.Second, false)
+				}
+			}
+		}
+		s.runFor(22 * time.Second)
+		s.require(s.standIns() == 0, "the cut was taken for a death")
+		s.voteOut(member, time.Hour)
+	})
+}
+
+// strandProposal has a newcomer in a region fall silent as it takes a seat. Only the last member in turn has accepted its proposal.
+func (s scene) strandProposal(region string) (newcomer *process) {
+	s.addServer(region)
+	newcomer = s.machines[len(s.machines)-1].proc
+	s.drain(s.member(0).machine)
+	for end := s.now + time.Minute; s.marks[string(reconfig.Prepared)] == 0; s.runFor(ms / 2) {
+		s.require(s.now < end, "the newcomer proposed nothing")
+		if s.member(0).disk.records[0].Promised.Round > 0 {
+			s.cut(newcomer.machine, s.member(0).machine, time.Hour, false)
+			s.cut(newcomer.machine, s.member(1).machine, time.Hour, false)
+		}
+	}
+	newcomer.pause(time.Hour)
+	s.runFor(10 * ms)
+	s.require(slices.Contains(s.member(2).disk.records[0].Proposal, newcomer.id), "the proposal was not accepted")
+	return newcomer
+}
+
+func TestStandInsLeaveNoProposalOfADeadNewcomer(t *testing.T) {
+	playWith(t, withHeartbeats(3, 1), func(s scene) {
+		newcomer := s.strandProposal("a")
+		s.runFor(1400 * ms)
+		s.require(!slices.Contains(s.member(2).disk.records[0].Proposal, newcomer.id), "the proposal is still undecided")
+	})
+}
+
+// The newcomer's region seems dark, so nobody hurries to finish its proposal.
+func TestStandInsAreAwaitedForADeadNewcomersProposal(t *testing.T) {
+	playWith(t, withHeartbeats(3, 1), func(s scene) {
+		newcomer := s.strandProposal("b")
+		s.runFor(1300 * ms)
+		s.require(slices.Contains(s.member(2).disk.records[0].Proposal, newcomer.id), "the scene needs the proposal to be undecided")
+		for _, p := range []*process{s.member(1), s.member(2)} {
+			h := p.node.Health()
+			s.require(len(h.Exposed) == 1 && len(h.Degraded) == 1, p.String()+" says that another server can be lost")
+			s.require(p.node.Needed() == 1, p.String()+" would restart")
+		}
+	})
+}
