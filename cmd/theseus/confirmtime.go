@@ -26,7 +26,7 @@ machine's, no machine's clock can vouch for the time, and most shards must have 
 If the missing servers are then a majority of any shard, it is refused until you name them. That
 says that they are stopped. If they are only cut off, objects can expire early when they are back.
 
-STOPPED-SERVER is an id or the start of one.`,
+STOPPED-SERVER is an id, or six or more of its first digits.`,
 		Args: operands(0, math.MaxInt),
 	}
 	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {

@@ -21,7 +21,7 @@ func init() {
 		Short: "Make a server hand everything over and exit",
 		Long: `Make a server hand everything over and exit, as SIGTERM does, and follow it until
 it has stopped and its disk can be wiped. See that nothing starts it again, as it would
-take shards. SERVER is an address, an id or the start of one; see 'theseus status'.`,
+take shards. SERVER is HOST:PORT, an id, or six or more of its first digits; see 'theseus status'.`,
 		Args: operands(1, 1),
 	}
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return as soon as the server has been asked")
@@ -52,6 +52,7 @@ func startDrain(ctx context.Context, r *remote, c *client.Client, name string) (
 	if server.State == api.Dead || server.State == api.Restarting {
 		return server, fmt.Errorf("server %s is %s, so it can't be drained; unless it comes back, its copies are rebuilt from the others", server.ID, server.State)
 	}
+	fmt.Fprintf(os.Stderr, "%s: draining the server at %s, in region %s\n", server.ID, server.Address, server.Region)
 	ctx, cancel := r.limit(ctx)
 	defer cancel()
 	return server, c.Drain(ctx, server.ID)

@@ -27,7 +27,7 @@ It is safe to repeat. It is refused while a named server runs, or while another 
 shards is down and not named. It restarts no shard that has lost its majority: the exit
 status is 8 if there are any, and 'theseus recover' is for those.
 
-SERVER is an id or the start of one.`,
+SERVER is an id, or six or more of its first digits.`,
 		Args: operands(1, math.MaxInt),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		status, err := r.operator(c).Status(ctx)
