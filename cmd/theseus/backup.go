@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,7 +42,7 @@ other's old.`,
 		if out, err := os.Stdout.Stat(); args[0] == backup.Pipe && err == nil && out.Mode()&os.ModeCharDevice != 0 {
 			return errors.New("standard output is a terminal or a device: send it to a file or a pipe")
 		}
-		signal.Ignore(syscall.SIGPIPE) // a reader that has gone is then an error like any other
+		outliveReaders() // a reader that has gone is then an error like any other
 		opts.Progress = showProgress("copied", 0)
 		m, err := backup.Take(ctx, c, args[0], prefix, opts)
 		if errors.Is(err, client.ErrDenied) && len(opts.Spaces) == 0 {

@@ -60,7 +60,7 @@ func (f *controllerFlags) controller() (c *controller.Controller, err error) {
 	c = &controller.Controller{Every: time.Second, Timeout: f.timeout, Dial: func(ctx context.Context) (controller.Cluster, error) {
 		return client.Dial(ctx, f.addr, append(f.login.options(), client.Pinned())...)
 	}}
-	if c.Log, err = newLogger("info", f.logFormat); err != nil {
+	if c.Log, err = startLog("info", f.logFormat); err != nil {
 		return nil, err
 	}
 	switch {

@@ -35,6 +35,7 @@ freeze and replace servers, and an example application at /plaza/.`,
 			if opts.Servers < opts.Replicas {
 				return fmt.Errorf("%d copies need at least %d servers", opts.Replicas, opts.Replicas)
 			}
+			outliveReaders()
 			ctx := untilInterrupted(cmd)
 			starting, cancel := context.WithTimeout(ctx, devStartTimeout)
 			defer cancel()

@@ -44,10 +44,8 @@ func main() {
 	})
 	useLists(root)
 	root.SetArgs(allowNegativeDelta(os.Args[1:]))
-	if err := root.Execute(); err != nil {
-		if !errors.Is(err, errReported) {
-			fmt.Fprintln(os.Stderr, "theseus:", err)
-		}
+	err := root.Execute()
+	if endLog(err); err != nil {
 		os.Exit(exitCode(err))
 	}
 }

@@ -17,7 +17,7 @@ var layers = []struct {
 }{
 	{"the allocator", []string{"bufpool"}},
 	{"the core", []string{"core"}},
-	{"a server's parts", []string{"api", "auth", "frontend", "loop", "mesh", "socket", "store", "textfile", "tick", "wait", "wire"}},
+	{"a server's parts", []string{"api", "auth", "frontend", "logqueue", "loop", "mesh", "socket", "store", "textfile", "tick", "wait", "wire"}},
 	{"the server and the client", []string{"server", "client"}},
 	{"an operator's tools", []string{"ops"}},
 	{"what runs and judges clusters", []string{"lab", "examples", "workloads"}},
