@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -23,16 +24,28 @@ func (l list) Set(text string) error {
 	return l.Value.Set(strings.Join(items, ","))
 }
 
-// useLists makes a list of every flag that is a slice of strings, in cmd and below.
-func useLists(cmd *cobra.Command) {
+// decimal is a flag's whole number. pflag alone would take 010 for octal.
+type decimal struct{ pflag.Value }
+
+var zeroPadded = regexp.MustCompile(`^([+-]?)0+(\d)`)
+
+func (d decimal) Set(text string) error {
+	return d.Value.Set(zeroPadded.ReplaceAllString(text, "$1$2"))
+}
+
+// readAsTyped makes a list of every flag that is a slice of strings, and a decimal of every whole number, in cmd and below.
+func readAsTyped(cmd *cobra.Command) {
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		if f.Value.Type() == "stringSlice" {
+		switch f.Value.Type() {
+		case "int", "int32", "int64", "uint", "uint32", "uint64":
+			f.Value = decimal{f.Value}
+		case "stringSlice":
 			f.Value = list{f.Value}
 			f.DefValue = strings.TrimPrefix(f.DefValue, "[]") // or the help would show it
 		}
 	})
 	for _, verb := range cmd.Commands() {
-		useLists(verb)
+		readAsTyped(verb)
 	}
 }
 
