@@ -42,7 +42,7 @@ func main() {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nRun '%s --help' to see the flags", err, cmd.CommandPath())
 	})
-	useLists(root)
+	readAsTyped(root)
 	root.SetArgs(allowNegativeDelta(os.Args[1:]))
 	err := root.Execute()
 	if endLog(err); err != nil {
