@@ -38,13 +38,16 @@ func (p Peer) Delay(write bool) time.Duration {
 	switch {
 	case p.Suspect:
 		return p.RTT + time.Hour
-	case p.Sick != Well && (write || p.Sick != SlowDisk): // a read needs no sync
+	case p.Impaired(), write && p.Sick == SlowDisk: // a read needs no sync
 		return p.RTT + p.Lag + timing.SickLag
 	case write:
 		return p.RTT + p.Lag + p.SyncLag
 	}
 	return p.RTT + p.Lag
 }
+
+// Impaired reports whether the server is sick in a way that delays all its answers, and not only those that wait for its disk.
+func (p Peer) Impaired() bool { return p.Sick != Well && p.Sick != SlowDisk }
 
 // HardlyHears reports whether the server's disk is so slow that even reads wait for it (node/slowdisk.go).
 func (p Peer) HardlyHears() bool { return p.SyncLag >= timing.SlowSync }

@@ -51,7 +51,7 @@ func (r *Replica) earnHedge(op *operation) {
 func (r *Replica) mayHedge(op *operation) bool {
 	h, spent, now := &op.hedging, r.spentOn(op), r.host.Now()
 	// In these cases waiting is known to be of no use.
-	if op.inquiry() != nil || r.mustRestart(op) || slices.ContainsFunc(op.asked, r.suspect) && h.paid == 0 {
+	if op.inquiry() != nil || r.mustRestart(op) || h.paid == 0 && slices.ContainsFunc(op.asked, r.failing) {
 		h.freeAt = now
 	}
 	if now >= h.freeAt {
@@ -65,6 +65,11 @@ func (r *Replica) mayHedge(op *operation) bool {
 	}
 	*spent, h.paid = *spent+hedgeCost, h.paid+hedgeCost
 	return true
+}
+
+func (r *Replica) failing(id quorum.ServerID) bool {
+	p := r.host.Peer(id)
+	return p.Suspect || p.Impaired()
 }
 
 // refundHedges is for an operation that has succeeded. Its hedges were useful if this

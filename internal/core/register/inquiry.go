@@ -117,6 +117,9 @@ func (r *Replica) advanceInquiry(op *operation, settled Tag) {
 		// The earlier tag may have been deleted, and the tombstone dropped since. To
 		// store the value now could bring it back, and to leave it could lose it.
 		r.endIfOverwritten(op, settled)
+	case op.highest.IsZero() && r.underFloor(earlier) && !voted.Valid && inq.Stored != earlier:
+		// The same, but the tombstone has come back here since the query. That missed it, so it doesn't show the guess valid.
+		r.endIfOverwritten(op, settled)
 	case voted.Valid || inq.Stored == earlier || !earlier.Less(op.highest):
 		if r.missedByGC(o, earlier) {
 			r.endIfOverwritten(op, settled)

@@ -32,7 +32,10 @@ type actor struct {
 	// near is the peer that it prefers.
 	near quorum.ServerID
 	// far is a peer that it suspects.
-	far   quorum.ServerID
+	far quorum.ServerID
+	// late is a peer whose every answer is overdue, and sick is what that peer says of itself.
+	late  quorum.ServerID
+	sick  health.Cause
 	adder Adder
 }
 
@@ -44,6 +47,9 @@ func (a *actor) Send(to quorum.ServerID, m Message) bool {
 func (a *actor) Peer(id quorum.ServerID) health.Peer {
 	if id == a.far {
 		return health.Peer{Suspect: true, Timeout: time.Second}
+	}
+	if id == a.late {
+		return health.Peer{Timeout: -time.Second, Sick: a.sick}
 	}
 	if id == a.near {
 		return health.Peer{Timeout: time.Second}
@@ -475,6 +481,29 @@ func TestAnAttemptGivesUpAnOfferThatWasPassedToAnotherMember(t *testing.T) {
 	}
 }
 
+// A starved member is seconds behind. It is never silent, since it is still answering earlier messages.
+func TestAnAttemptGivesUpAnOfferToAMemberThatIsSickOrHasLeft(t *testing.T) {
+	for name, fault := range map[string]func(*actor){
+		"only slow": nil,
+		"sick":      func(a *actor) { a.sick = health.SlowLink },
+		"left":      func(a *actor) { a.SetView(quorum.View{Current: config(3, 1, 3)}, always) },
+	} {
+		c := newCast(t, 1, 2, 3)
+		write, coordinator := c.write(1, "v", first), c.copies[1]
+		c.copies[3].Keep("k", Version{Tag{Time: 500}, Value{Data: []byte("h")}})
+		if c.among(); fault != nil {
+			fault(coordinator)
+		}
+		o := coordinator.objects["k"]
+		coordinator.resend(o.open[0])
+		coordinator.hear(2, Message{Kind: Holds, ConfigRange: always})
+		coordinator.late = 2
+		if c.among(1, 3); (write.Result != nil && write.Status == Unknown) != (fault != nil) {
+			t.Errorf("%s: the attempt has ended as %+v", name, write.Result)
+		}
+	}
+}
+
 // Four members are on the way from three to five. Two of them are no majority, though only two are missing.
 func TestARetryTakesANewTagOnlyOnceAQuorumHasPassedTheGuess(t *testing.T) {
 	c := castOf(t, config(1, 1, 2, 3, 4))
@@ -524,5 +553,17 @@ func TestAnOfferAvoidsAMemberThatOnlyItsCoordinatorSuspects(t *testing.T) {
 	write := c.write(1, "v", first)
 	if c.among(1, 2, 3, 5); write.Result == nil || write.Status != OK {
 		t.Fatalf("the attempt has ended as %+v", write.Result)
+	}
+}
+
+// A query that finds no record doesn't show that the earlier attempt's guess was above the object's last delete.
+func TestARetryAdoptsNoGuessUnderATombstoneThatItsQueryMissed(t *testing.T) {
+	const floor = 2000
+	c := newCast(t, 1, 2, 3)
+	retried, deleted := c.forgetfulRetry(floor), Tag{Time: floor - 1, Boot: 7}
+	c.copies[1].objects["k"].open[0].write.attempt.Prior = Tag{Time: first.Born, Boot: 1}
+	c.copies[1].Receive(3, &Message{Kind: Store, Name: "k", Tag: deleted, Value: Value{Deleted: true}, Held: deleted, ConfigRange: always})
+	if c.among(1, 2); retried.Result != nil && retried.Status == OK {
+		t.Errorf("the retry has succeeded as %v, under the delete at %v", retried.Version.Tag, deleted)
 	}
 }
