@@ -13,35 +13,44 @@ import (
 )
 
 // crowdedDisk has been filled into a store's reserve by another program.
-type crowdedDisk struct{ vfs.FS }
+type crowdedDisk struct {
+	vfs.FS
+	free uint64
+}
 
-func (crowdedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: 35 << 20, TotalBytes: 256 << 20}, nil
+func (d crowdedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.free, TotalBytes: 256 << 20}, nil
+}
+
+func crowdedServer(t *testing.T, free uint64) *Server {
+	t.Helper()
+	disk, err := store.Open(store.Options{Dir: "/data", Region: "a", FS: crowdedDisk{vfs.NewMem(), free}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { disk.Close() })
+	disk.RefreshSpace()
+	return &Server{store: disk}
+}
+
+// updateMessage has a proposal, which begins with the tag of its version. All zeros changes nothing, and a tag with no value deletes.
+func updateMessage(t *testing.T, kind update.Kind, time byte, want update.Footprint) node.Envelope {
+	t.Helper()
+	proposal := register.Value{Data: append([]byte{time}, make([]byte, 15)...)}
+	m := &register.Message{Kind: register.Carrier, Name: "lock", Value: proposal, Payload: &update.Message{Kind: kind}}
+	if got := update.FootprintOf(m); got != want {
+		t.Fatalf("a %v has the footprint %d, not %d", m.Payload, got, want)
+	}
+	return node.Envelope{Body: m}
 }
 
 // The test asks only which of a peer's messages the server would drop. An update whose messages a majority drops ends as unknown.
 func TestFailedConditionsInTheReserveStopNoConditionalDelete(t *testing.T) {
 	bug := openbug.Expect(t, "reserve-allowance-stops-conditions")
-	disk, err := store.Open(store.Options{Dir: "/data", Region: "a", FS: crowdedDisk{vfs.NewMem()}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer disk.Close()
-	disk.RefreshSpace()
-	s := &Server{store: disk}
-
-	// A proposal begins with the tag of its version. All zeros changes nothing, and a tag with no value deletes.
-	message := func(kind update.Kind, time byte, want update.Footprint) node.Envelope {
-		proposal := register.Value{Data: append([]byte{time}, make([]byte, 15)...)}
-		m := &register.Message{Kind: register.Carrier, Name: "lock", Value: proposal, Payload: &update.Message{Kind: kind}}
-		if got := update.FootprintOf(m); got != want {
-			t.Fatalf("a %v has the footprint %d, not %d", m.Payload, got, want)
-		}
-		return node.Envelope{Body: m}
-	}
-	failure, deletion := message(update.Propose, 0, update.StoresOutcomes), message(update.Propose, 1, update.StoresDelete)
-	promise := message(update.Promise, 0, update.LeadsToProposal) // with the last proposal of an object that has had an update lately
-	if space := disk.Space(); space.Free >= space.Reserve || s.overflows(promise) || s.overflows(deletion) {
+	s := crowdedServer(t, 35<<20)
+	failure, deletion := updateMessage(t, update.Propose, 0, update.StoresOutcomes), updateMessage(t, update.Propose, 1, update.StoresDelete)
+	promise := updateMessage(t, update.Promise, 0, update.LeadsToProposal) // with the last proposal of an object that has had an update lately
+	if space := s.store.Space(); space.Free >= space.Reserve || s.overflows(promise) || s.overflows(deletion) {
 		t.Fatalf("the disk is not in its reserve, or takes no conditional delete at all: %+v", space)
 	}
 
@@ -58,5 +67,16 @@ func TestFailedConditionsInTheReserveStopNoConditionalDelete(t *testing.T) {
 	}
 	if s.overflows(deletion) {
 		t.Error("a proposal to delete is dropped")
+	}
+}
+
+func TestTheLastOfTheReserveStopsNoConditionalDelete(t *testing.T) {
+	bug := openbug.Expect(t, "reserve-allowance-stops-conditions")
+	deletion := updateMessage(t, update.Propose, 1, update.StoresDelete)
+	if crowdedServer(t, 35<<20).overflows(deletion) {
+		t.Error("a proposal to delete is dropped with 35 MiB free")
+	}
+	if crowdedServer(t, 30<<20).overflows(deletion) {
+		bug.Error("a proposal to delete is dropped with 30 MiB free, though the store runs down to 24")
 	}
 }

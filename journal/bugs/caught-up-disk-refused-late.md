@@ -17,5 +17,9 @@ if the catch-up left out an excused or an older member, or if another of its cop
 
 **Not tried.** Refusing such a disk only in the peer's own shards, or putting the refusal off until the disk's shards can spare it. Neither has been modelled.
 
-**Tests.** `TestAMemberOfAnotherShardAdmitsADiskThatHasCaughtUp` in the simulator, an expected failure, shows the peer with a seat. The other open cases have no test.
+**Tests.** `TestAMemberOfAnotherShardAdmitsADiskThatHasCaughtUp` in the simulator, an expected failure, shows the peer with a seat. `TestASpareAdmitsADiskThatHasLostAStartAndCaughtUp` shows the lost start. The case of missed deletes has no test.
 The fixed case has `TestADiskThatHasCaughtUpIsNotRefusedForItsPast`, `TestADiskThatGoesBackAfterItsCatchUpIsRefused`, and a planted bug.
+
+**The excused member's case did not show,** by a slip. If nothing is left to sync, `catchUpIsSynced` runs `wakeShards` within itself. The inner call clears `excused`, and the outer one then notes a complete catch-up, so a peer with no seat forgives the disk.
+With `!muted && !c.allWorking` as the last condition there, the same scene set the disk aside. That change was not kept: it would widen this bug, and was not soaked.
+By reading, the slip risks no answer. The disk already votes on the operator's word, and a peer with no seat that forgives it knows as much as a new server.

@@ -15,5 +15,9 @@ With that added, `spec/sweep.pml` passed without a handover, and failed if one s
 A fix must also keep `Horizon.Expired` out of the pulls that don't replace a member's vote, and a handover would still spread it.
 That wouldn't help where a majority has swept, and `TestAHorizonThatIsAheadDeletesNothingEarly` requires the refusal there.
 
+**Designed, and not built.** With every member up, a sequencer could write the sweep off as it does [a lost proposal](lost-open-record-stops-listings.md). Each member promises from behind a fence that it has no tombstone, and ignores `Swept` while a ballot is open.
+The next version then leaps over the tombstone's tag. That covers a majority's horizon too. It needs a model, an oracle that knows the leap, and new forms of the two tests that require the refusal.
+With a member down the refusal would stay, for that member may have the tombstone, and a read could return it just before the add's version is stored. The check of progress is made with members down, so some seeds would still fail.
+
 **Test.** `TestOneMembersHorizonThatIsAheadRefusesNoAdd` in the simulator, an expected failure. It is a scene, since changes to the core reshuffle the seeds.
 The check of progress doesn't allow for the refusal, so a soak may meet it again.

@@ -13,4 +13,4 @@ Once it is spent the server drops them. It also drops promises that carry a prop
 **Not tried.** Giving the allowance back as those records are cleaned away, or taking promises in and judging only the proposal that follows.
 
 **Test.** `TestFailedConditionsInTheReserveStopNoConditionalDelete` in `internal/server`, an expected failure. It asks one server which messages it drops, and makes no client's call.
-It doesn't cover the last 8 MiB of the reserve, in which all conditional deletes end as unknown.
+`TestTheLastOfTheReserveStopsNoConditionalDelete` does the same for the last 8 MiB of the reserve, in which all conditional deletes end as unknown.

@@ -17,4 +17,4 @@ Three of 167 grants came 8 to 9 s after the one before, all within 0.1 s of the 
 
 **What held.** Three servers on one core were paused at random, for 0.1 to 0.9 s at a time, for 45 s. None of 3,738 pairs of calls with a time to live failed, and none of 3,751 at `fe4c0029`. A pause moves the timer and the wall clock alike, so the limit of 100 ms doesn't apply.
 
-**Tests.** `TestUnconfirmedTimeJudgesNoUpdateThatWasUnderWay`, `internal/core/clock/seats_test.go` and `TestAWordThatIsSlowToBeSavedIsNotRefused`. The check in places has none of its own, and the models have none of these.
+**Tests.** `TestUnconfirmedTimeJudgesNoUpdateThatWasUnderWay`, `internal/core/clock/seats_test.go` and `TestAWordThatIsSlowToBeSavedIsNotRefused`. The first covers a place too. `spec/word.pml` has the recheck, the handover and the server with no seat, each as a planted bug. The slow word is only a wrong message, which no model expresses.

@@ -26,21 +26,7 @@ func TestAMemberOfAnotherShardAdmitsADiskThatHasCaughtUp(t *testing.T) {
 		s.do(old.id, opWrite)
 		snapshot := old.disk.clone()
 		s.do(old.id, opWrite)
-		s.require(s.handshake(peer.proc, old.proc) && peer.proc.node.NoteProgress(old.id, old.disk.lineage.Running().Boot, old.disk.progress), "no link")
-		s.runFor(5 * time.Second)
-		for _, m := range s.machines {
-			s.stop(m)
-		}
-		s.require(peer.disk.ledger[old.id].Progress > snapshot.progress, "the peer has no evidence")
-		s.rewind(old, snapshot)
-		for _, m := range s.machines {
-			if m != peer {
-				m.disk.ledger = maps.Clone(m.disk.ledger)
-				delete(m.disk.ledger, old.id)
-				s.start(m)
-			}
-		}
-		s.awaitDone(10*time.Second, "the catch-up", func() bool { return old.proc.node.DiskProven() })
+		s.goBackSeenOnlyBy(peer, old, snapshot)
 		s.remove(dying, "dies")
 		s.do(stayer.id, opWrite) // by the vote of the disk that has caught up
 
@@ -52,4 +38,41 @@ func TestAMemberOfAnotherShardAdmitsADiskThatHasCaughtUp(t *testing.T) {
 		}
 		s.do(old.id, opWrite)
 	})
+}
+
+// As above, but the server that returns has no seat. Its mark is from a start that the disk has lost altogether.
+func TestASpareAdmitsADiskThatHasLostAStartAndCaughtUp(t *testing.T) {
+	bug := openbug.Expect(t, "caught-up-disk-refused-late")
+	playWith(t, withServers(4), func(s scene) {
+		old, spare := s.member(0).machine, s.outsider().machine
+		s.do(old.id, opWrite)
+		snapshot := old.disk.clone()
+		s.crash(old, ms)
+		s.runFor(5 * time.Second)
+		s.do(old.id, opWrite)
+		s.goBackSeenOnlyBy(spare, old, snapshot)
+		s.start(spare)
+		if s.handshake(spare.proc, old.proc); old.gone {
+			bug.Error("the disk is set aside, though it has all that it ever promised")
+		}
+	})
+}
+
+// goBackSeenOnlyBy has a disk go back and catch up, while the one peer that saw it get further is stopped.
+func (s scene) goBackSeenOnlyBy(peer, old *machine, snapshot *disk) {
+	s.require(s.handshake(peer.proc, old.proc) && peer.proc.node.NoteProgress(old.id, old.disk.lineage.Running().Boot, old.disk.progress), "no link")
+	s.runFor(5 * time.Second)
+	for _, m := range s.machines {
+		s.stop(m)
+	}
+	s.require(peer.disk.ledger[old.id].Progress > snapshot.progress, "the peer has no evidence")
+	s.rewind(old, snapshot)
+	for _, m := range s.machines {
+		if m != peer {
+			m.disk.ledger = maps.Clone(m.disk.ledger)
+			delete(m.disk.ledger, old.id)
+			s.start(m)
+		}
+	}
+	s.awaitDone(10*time.Second, "the catch-up", func() bool { return old.proc.node.DiskProven() })
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
@@ -224,27 +225,30 @@ func TestUnconfirmedTimeThatLastsStopsAnUpdateAtACopyThatLacksTheExpiry(t *testi
 
 // A server that ran on behind a cut has a later time. Its update waits for the others, whose return puts that time in doubt.
 func TestUnconfirmedTimeJudgesNoUpdateThatWasUnderWay(t *testing.T) {
-	play(t, func(s scene) {
-		late, cut := s.listener(1), true
-		s.loses = func(k *packet) bool { return cut && (k.from == late || k.to == late.id) }
-		lock := func(p *process) *node.Reply {
-			got, u := new(node.Reply), &update.Update{Action: update.Put, Condition: update.IfAbsent, TTL: 10 * time.Second}
-			p.run(func() {
-				p.node.DoInShard(0, node.Request{Op: node.Update, Name: "lock", Update: u, Timeout: 3 * time.Second}, func(r node.Reply) { *got = r })
-			})
-			return got
-		}
-		granted := func(r *node.Reply) bool {
-			return r.Status == register.OK && r.Verdict == update.Applied && !r.Version.Tag.IsZero()
-		}
-		first := lock(s.listener(2))
-		s.runFor(time.Second)
-		s.require(granted(first), "the lock was not granted")
-		late.skew = 15 * time.Second
-		second := lock(late)
-		s.runFor(10 * ms)
-		cut, late.skew, late.unconfirmed = false, 0, unconfirmed{never, late.skew}
-		s.runFor(4 * time.Second)
-		s.require(!granted(second), "the lock has a second holder")
-	})
+	t.Run("an object", func(t *testing.T) { play(t, func(s scene) { s.lockBehindACut(0) }) })
+	t.Run("a place", func(t *testing.T) { playBank(t, plain, func(s scene, _ *place) { s.lockBehindACut(1) }) })
+}
+
+func (s scene) lockBehindACut(shard quorum.Shard) {
+	late, cut := s.listener(1), true
+	s.loses = func(k *packet) bool { return cut && (k.from == late || k.to == late.id) }
+	lock := func(p *process) *node.Reply {
+		got, u := new(node.Reply), &update.Update{Action: update.Put, Condition: update.IfAbsent, TTL: 10 * time.Second}
+		p.run(func() {
+			p.node.DoInShard(shard, node.Request{Op: node.Update, Name: "lock", Update: u, Timeout: 3 * time.Second}, func(r node.Reply) { *got = r })
+		})
+		return got
+	}
+	granted := func(r *node.Reply) bool {
+		return r.Status == register.OK && r.Verdict == update.Applied && !r.Version.Tag.IsZero()
+	}
+	first := lock(s.listener(2))
+	s.runFor(time.Second)
+	s.require(granted(first), "the lock was not granted")
+	late.skew = 15 * time.Second
+	second := lock(late)
+	s.runFor(10 * ms)
+	cut, late.skew, late.unconfirmed = false, 0, unconfirmed{never, late.skew}
+	s.runFor(4 * time.Second)
+	s.require(!granted(second), "the lock has a second holder")
 }
