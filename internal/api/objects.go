@@ -138,7 +138,7 @@ type Page struct {
 	Shards int      `json:"-"`                // how many were scanned for it
 }
 
-// WithDeleted, as a listing's first cursor, has it list deleted objects too, for as long as they are on record. Its later cursors start so as well.
+// WithDeleted, as a listing's first cursor, has it list places rather than objects, including those whose deletes are still on record. Its later cursors start so as well.
 const WithDeleted = "!"
 
 type scanMeterKey struct{}
