@@ -47,7 +47,7 @@ Each row adds to the one above. The count leaves out the first 3 s, and the aim 
 | **routine work starts at 4 MB/s** | **2, 0, 0** | 164, 98, 121 | |
 
 **The constants were tuned on this one scene,** and its margin is thin. Two later runs missed the aim, with 10 and 4 slow seconds and a worst p99 of 264 and 178 ms. Other work was then using the same cores, at a load average over 100.
-The second was traced: the server's own timers were up to 51 ms late, and that lateness is taken off the delay, so it yielded late. [Three runs on a machine of their own](../results/sick-servers.md#repair-on-a-thin-link) met the aim.
+The second was traced: the server's own timers were up to 51 ms late, and that lateness is taken off the delay, so it yielded late. [Three runs on a machine of their own](#repair-on-a-thin-link) met the aim.
 The unit tests try a model of links of 4, 12 and 120 MB/s.
 
 **Costs.** Repair on such a link takes longer: it gets from half to all of the link, where it had all. A server's first large copy takes about 2 s to reach a wide link's speed, and the server then remembers that.
@@ -57,3 +57,18 @@ A queue that is wrongly blamed on copying halves the rate, which then needs half
 **A drain's deadline still outranks the link,** since the platform enforces it. So a drain that doesn't fit its notice fills the link, even if it came from `theseus drain`.
 
 **Left.** A thin link between two regions delays only some peers, and is not seen.
+
+## Repair on a thin link
+
+These runs are of `1339aeef`. This is the scene above: six servers with links of 100 Mbit/s, of which one dies and is replaced. Its script is not in this repository.
+The aim is at most two seconds in which the p99 of that region's reads is over three times calm, leaving out the first 3 s. It was met each time, and no call failed.
+
+| run | calm p99, ms | worst second, ms | seconds over |
+| --- | --- | --- | --- |
+| 1 | 42 | 110 | 0 |
+| 2 | 42 | 84 | 0 |
+| 3 | 42 | 322 | 2 |
+
+## Repair no longer yields to the link
+
+The gain above was given up: [a delay that was wrongly blamed on copying left shards short for minutes](bugs/jitter-makes-repair-crawl.md). Only evictions and routine work now yield.

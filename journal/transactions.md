@@ -60,7 +60,7 @@ A place that has been idle for a second has none.
 ## Backups
 
 A place's names needn't share a prefix (`bag/{r}/ada`, `gold/{r}`), so a page of a place searches its shard's index. That is quadratic in the places of a shard, and was not measured on a large space.
-A listing can miss a place whose only object moves to an earlier name, so the backup lists tombstones too. It could still miss such a place if that tombstone were collected between two pages of one shard.
+A listing can miss a place whose only object moves to an earlier name, so the backup lists tombstones too. It still missed such a place if that tombstone was collected between two pages, and so [now lists places](bugs/backup-misses-moved-place.md).
 
 ## Measured
 

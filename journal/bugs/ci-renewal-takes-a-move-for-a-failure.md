@@ -1,0 +1,8 @@
+# The test of a token's renewal failed when its client dialled twice
+
+**Fixed.** A fault of the test. Found by CI, in `TestAttacks/renewal` on a busy machine.
+
+**Cause.** The test required one connection throughout, beside other cases that load the same server. But a client gives up a connection whose ping has had no answer for 200 ms, by design.
+That run kept no trace, so this is inferred. The other way would be a late renewal, which has over a second to spare.
+
+**Fix.** A new connection is excused only straight after a put and its event took 200 ms, and must then itself outlive its first token. Every second request for a token now fails, where only one did.

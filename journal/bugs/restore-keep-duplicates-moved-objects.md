@@ -1,0 +1,21 @@
+# `restore --existing keep` undid half of a transaction
+
+**Fixed.** Wrong answer. Found by an outside tester.
+
+**How it showed.** A backup had the only sword in one bag, and a transaction then moved it to another. After the restore both had it.
+
+**Cause.** The restore decided name by name, so it kept the transaction's put and undid its delete. `overwrite` never deletes, and so did the same.
+
+**Fix.** Before it writes anything, a restore compares each place that the cluster has with the backup's (`backup/occupied.go`). It writes a place only if that will then be just as the backup has it.
+Otherwise `keep` leaves the place alone and says so, and `overwrite` is refused.
+
+An interrupted restore must still be finished by `keep`. We first thought that this needed a mark on half-written places. It doesn't: such a place has only objects that the backup has too, unchanged.
+A place that has had nothing but deletes looks the same, and goes back whole to the backup's state.
+
+`overwrite` could have deleted the other objects. But a restore has always promised to delete nothing, and a refusal can be undone.
+
+**Cost.** One more pass over the backup, and a snapshot of each place that both have. After a shard was lost, a place that an application has written since gets nothing back from `keep`.
+
+**Still open.** A restore writes a place's objects one by one, so an application that runs meanwhile can see it in part.
+
+**Test.** `TestARestoreMixesNoPlace`.
