@@ -24,6 +24,28 @@ func Qualify(in, name string) (string, error) {
 	return space.Qualify(in, name), nil
 }
 
+// ValidatePrefix checks a qualified prefix. Every name and prefix from a client passes through it on its way to the core,
+// which takes one that is reserved for its own.
+func ValidatePrefix(qualified string) error {
+	switch in, plain := space.Split(qualified); {
+	case len(in) > space.MaxName:
+		return NoSpace(in)
+	case strings.HasPrefix(plain, ReservedPrefix):
+		return errReserved
+	case len(plain) > MaxName:
+		return fmt.Errorf("%w: a prefix is at most %d bytes, not %d", ErrInvalid, MaxName, len(plain))
+	}
+	return nil
+}
+
+// ValidateName is ValidatePrefix for the name of an object.
+func ValidateName(qualified string) error {
+	if n := len(Plain(qualified)); n == 0 || n > MaxName {
+		return fmt.Errorf("%w: a name is 1 to %d bytes, not %d", ErrInvalid, MaxName, n)
+	}
+	return ValidatePrefix(qualified)
+}
+
 // Plain undoes Qualify.
 func Plain(qualified string) string {
 	_, name := space.Split(qualified)

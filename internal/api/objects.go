@@ -10,7 +10,7 @@ import (
 	"hash/crc32"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/api/operation"
 )
 
 // Limits on what a client may send.
@@ -193,21 +193,22 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum is the CRC-32C that covers a value from its writer to its reader.
 func Checksum(value []byte) uint32 { return crc32.Checksum(value, castagnoli) }
 
-// Validate checks the limits on names and values.
+// Validate checks the request against its operation, and against the limits on names and values.
 func (r Request) Validate() error {
-	if r.Op == Commit || r.Op == Snapshot {
-		return r.validateTransaction()
-	} else if r.Op == ReadPage || r.Op == Replay {
-		return r.validateRange()
-	}
-	_, r.Name = space.Split(r.Name)
-	switch {
-	case r.Op < Get || r.Op > Expire:
+	op := r.Operation()
+	if op == nil {
 		return fmt.Errorf("%w: unknown operation %d", ErrInvalid, r.Op)
-	case len(r.Name) == 0 || len(r.Name) > MaxName:
-		return fmt.Errorf("%w: a name is 1 to %d bytes, not %d", ErrInvalid, MaxName, len(r.Name))
-	case len(r.Value) > MaxValue:
-		return fmt.Errorf("%w: a value is at most %d bytes, not %d", ErrInvalid, MaxValue, len(r.Value))
 	}
-	return cmp.Or(r.Retry.validate(), r.validateUpdate())
+	var err error
+	switch {
+	case op.Fields&operation.Steps != 0:
+		err = r.validateTransaction()
+	case op.Fields&operation.Range != 0:
+		err = r.validateRange()
+	case len(r.Value) > MaxValue:
+		err = fmt.Errorf("%w: a value is at most %d bytes, not %d", ErrInvalid, MaxValue, len(r.Value))
+	default:
+		err = cmp.Or(ValidateName(r.Name), r.Retry.validate(), r.validateUpdate())
+	}
+	return cmp.Or(err, ValidateFields(op, r.fields()))
 }

@@ -62,13 +62,10 @@ type Hints struct {
 
 // ValidatePlace checks that all the names which start with prefix are in one place.
 func ValidatePlace(prefix string) error {
+	if err := ValidatePrefix(prefix); err != nil {
+		return err
+	}
 	prefix = Plain(prefix)
-	if strings.HasPrefix(prefix, ReservedPrefix) {
-		return errReserved
-	}
-	if len(prefix) > MaxName {
-		return fmt.Errorf("%w: a prefix is at most %d bytes, not %d", ErrInvalid, MaxName, len(prefix))
-	}
 	_, rest, _ := strings.Cut(prefix, "{")
 	if strings.Index(rest, "}") < 1 {
 		return fmt.Errorf("%w: %.80q is not within a place: the prefix must include a whole {tag}, as {plaza}/ does", ErrInvalid, prefix)

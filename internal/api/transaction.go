@@ -125,7 +125,7 @@ func (s Step) validate(in Op) error {
 	case s.Keep < 0, s.Op != Append && (s.Entries != "" || s.Keep != 0), s.Op == Append && (s.KeepTTL || isEntry(s.Name, s.Entries)):
 		return fmt.Errorf("%w: only an append has entries and a number of them to keep, and its counter is not one of them", ErrInvalid)
 	}
-	if err := (Request{Op: Get, Name: s.Name}).Validate(); err != nil {
+	if err := ValidateName(s.Name); err != nil {
 		return err
 	}
 	return s.Request().Validate()

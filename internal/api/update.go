@@ -3,7 +3,6 @@ package api
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 )
 
@@ -41,8 +40,6 @@ func (r Request) IsUpdate() bool {
 
 func (r Request) validateUpdate() error {
 	switch {
-	case strings.HasPrefix(r.Name, ReservedPrefix):
-		return errReserved
 	case r.Op == Get && (r.IsUpdate() || r.TTL != 0):
 		return fmt.Errorf("%w: a get has no condition or time to live", ErrInvalid)
 	case r.Retry.Withdraw && !r.IsUpdate() && r.Retry.From == 0:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/api/operation"
 )
 
 // Limits bound what one subject may ask of one server, over all its tokens,
@@ -31,12 +32,12 @@ var DefaultLimits = Limits{
 }
 
 const (
-	// listCost is the requests that a page of a listing counts as: it asks many shards.
-	listCost = 20
-	// The page is also charged for what it took: so many requests for each shard, and one for so many names.
+	// A page of a listing is also charged for what it took: so many requests for each shard, and one for so many names.
 	scanCost, namesPerRequest = 3, 10
 	// A subject's places may cost placeReadsPerRequest times its rate of requests, and have maxPlacePages pages of names under way.
 	placeReadsPerRequest, maxPlacePages = 8, 32
+	// pagesPerList times Limits.Lists pages of places' values may be under way.
+	pagesPerList = 8
 	// backlogFactor times Limits.Bytes may be read ahead of a subject's Redis commands.
 	backlogFactor = 4
 	// renewalsPerSecond is apart from the limit on requests: checking a signature costs more than a read.
@@ -68,17 +69,29 @@ func (l Limits) filled(admin bool) Limits {
 	return l
 }
 
+// slots is how many a subject may hold in a pool.
+func (l *Limits) slots(pool operation.Pool) int {
+	switch pool {
+	case operation.NoPool:
+		return math.MaxInt
+	case operation.Pages:
+		return min(l.Lists, math.MaxInt/pagesPerList) * pagesPerList
+	}
+	return l.Lists
+}
+
 // usage is what one subject has on this server.
 type usage struct {
 	passes int // guarded by the gate's mutex
 
 	mu                                           sync.Mutex
-	connections, watches, requests, lists, bytes int
+	connections, watches, requests, bytes        int
+	slots                                        [operation.Pools]int
 	keptAlive                                    int // HTTP connections
 	backlog                                      int // bytes, divided by backlogFactor
 	watched                                      int // bytes
 	placePages                                   int // under way
-	listRate, placeRate                          meter
+	listRate, placeRate, stepRate                meter
 	requestRate, byteRate, renewalRate, nameRate meter
 	knownNames                                   map[uint64]struct{} // hashes of names that are not new
 }
@@ -122,7 +135,7 @@ func (u *usage) charge(m *meter, n, perSecond int) {
 func (u *usage) idle(now time.Time) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.passes+u.keptAlive+u.requests+u.bytes+u.backlog+u.watched == 0 && now.After(u.listRate.paidAt) && now.After(u.placeRate.paidAt) &&
+	return u.passes+u.keptAlive+u.requests+u.bytes+u.backlog+u.watched == 0 && now.After(u.listRate.paidAt) && now.After(u.placeRate.paidAt) && now.After(u.stepRate.paidAt) &&
 		now.After(u.requestRate.paidAt) && now.After(u.byteRate.paidAt) && now.After(u.renewalRate.paidAt) && now.After(u.nameRate.paidAt)
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/api/operation"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -31,17 +32,17 @@ const (
 	maxLife = 3653 * 24 * time.Hour
 )
 
-// Right is something that a token may grant.
-type Right int
+// Right is something that a token can allow.
+type Right = operation.Right
 
-// The rights. Admin includes all the others, and Write doesn't include Read.
+// The rights, which package operation explains.
 const (
-	Admin   Right = iota
-	Monitor       // status and metrics
-	Read          // get, watch and list, under prefixes
-	Write         // put and delete, under prefixes
-	Holder        // comes with any valid token
-	Anyone        // needs no token
+	Admin   = operation.Admin
+	Monitor = operation.Monitor
+	Read    = operation.Read
+	Write   = operation.Write
+	Holder  = operation.Holder
+	Anyone  = operation.Anyone
 )
 
 // Grant is what a token says.

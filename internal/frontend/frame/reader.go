@@ -4,10 +4,12 @@ package frame
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/api/operation"
 	"github.com/theseus-mem/theseus/internal/bufpool"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -24,7 +26,10 @@ const (
 // ErrMalformed is wrapped by errors about bytes that are not a proper frame.
 var ErrMalformed = fmt.Errorf("%w: malformed frame", api.ErrInvalid)
 
-// Reader reads frames, for a goroutine that may block. Call Next, then one of Request and Response.
+// ErrNoHello refuses a first frame.
+var ErrNoHello = fmt.Errorf("%w: the first frame must be a hello", api.ErrInvalid)
+
+// Reader reads frames, for a goroutine that may block. Call Next, then one of Hello, Request and Response.
 type Reader struct {
 	Decoder
 	buf  *bufio.Reader
@@ -55,13 +60,29 @@ func (r *Reader) ReadAhead() []byte {
 	return b
 }
 
+// Hello is Request for a first frame, whose sender has yet to show a token. It decodes nothing else.
+func (r *Reader) Hello(req *pb.Request) error {
+	return r.request(req, func(o Outline) error {
+		if o.Op != pb.Op_OP_HELLO || o.Fields&operation.Greeting == 0 {
+			return ErrNoHello
+		}
+		return o.Validate()
+	})
+}
+
 // Request decodes the frame. The byte and string fields of req last only until the next call.
-func (r *Reader) Request(req *pb.Request) error {
+func (r *Reader) Request(req *pb.Request) error { return r.request(req, Outline.Validate) }
+
+func (r *Reader) request(req *pb.Request, validate func(Outline) error) error {
 	body, _, err := r.body()
 	if err != nil {
 		return err
 	}
-	return r.Decoder.Request(body, req)
+	outline, err := r.Outline(body)
+	if err = cmp.Or(err, validate(outline)); err != nil {
+		return err
+	}
+	return DecodeRequest(body, req)
 }
 
 // Response decodes the frame into a message that belongs to the caller. Its value is a pooled buffer.

@@ -21,17 +21,17 @@ import (
 
 // Frontend serves Redis clients.
 type Frontend struct {
-	backend  api.Backend
-	hub      *watch.Hub
-	gate     *auth.Gate
-	log      *slog.Logger
-	budget   frontend.Budget
-	watches  frontend.Budget // apart from budget, since a subscription lasts for as long as its client likes
-	backlogs atomic.Int64    // bytes
-	cursors  cursors
-	listings chan struct{} // one for each under way
-	stopping atomic.Bool
-	running  sync.WaitGroup
+	backend   api.Backend
+	hub       *watch.Hub
+	gate      *auth.Gate
+	log       *slog.Logger
+	budget    frontend.Budget
+	watches   frontend.Budget // apart from budget, since a subscription lasts for as long as its client likes
+	backlogs  atomic.Int64    // bytes
+	cursors   cursors
+	slowCalls frontend.SlowCalls
+	stopping  atomic.Bool
+	running   sync.WaitGroup
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -40,10 +40,7 @@ type Frontend struct {
 
 // New returns a frontend.
 func New(backend api.Backend, hub *watch.Hub, gate *auth.Gate, log *slog.Logger) *Frontend {
-	return &Frontend{
-		backend: backend, hub: hub, gate: gate, log: log,
-		listings: make(chan struct{}, frontend.MaxSlowCalls), conns: make(map[net.Conn]struct{}),
-	}
+	return &Frontend{backend: backend, hub: hub, gate: gate, log: log, conns: make(map[net.Conn]struct{})}
 }
 
 // Serve accepts clients until the listener is closed, as it is by Shutdown.

@@ -250,7 +250,7 @@ func (c *call) eachKey(do func(key string) any) (results []any, distinct []any) 
 // permit checks every key before any is touched, so that a refused command changes nothing.
 func (c *call) permit(right auth.Right) error {
 	for _, key := range c.keys {
-		if err := (api.Request{Op: api.Get, Name: key}).Validate(); err != nil {
+		if err := api.ValidateName(key); err != nil {
 			return err
 		}
 		if err := c.session.pass.Permit(right, key); err != nil {

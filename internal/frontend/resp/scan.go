@@ -53,12 +53,6 @@ func (s *session) scan(args [][]byte) any {
 	if !wantsStrings {
 		return []any{"0", []any{}}
 	}
-	select {
-	case s.frontend.listings <- struct{}{}:
-		defer func() { <-s.frontend.listings }()
-	default:
-		return frontend.ErrBusy
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), frontend.Timeout)
 	defer cancel()
 	prefix, _ := literalPrefix(pattern)
@@ -66,7 +60,7 @@ func (s *session) scan(args [][]byte) any {
 	if err != nil {
 		return err
 	}
-	page, err := frontend.List(ctx, s.objects, prefix, cursor, int(min(max(limit, minPage), frontend.MaxPage)))
+	page, err := s.frontend.slowCalls.List(ctx, s.pass, s.frontend.backend, prefix, cursor, int(min(max(limit, minPage), frontend.MaxPage)))
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/api/operation"
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
@@ -84,7 +85,7 @@ func (h *Hub) WatchPlaceWith(prefix string, opts PlaceOptions, pass *auth.Pass, 
 	if err := api.ValidatePlace(prefix); err != nil {
 		return nil, err
 	}
-	if err := pass.StartWatch(prefix); err != nil {
+	if err := pass.StartWatch(operation.WatchPlace, prefix); err != nil {
 		return nil, err
 	}
 	h.mu.Lock()
