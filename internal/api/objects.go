@@ -123,9 +123,10 @@ type Result struct {
 	TTL   time.Duration // what is left of the time to live of the value that was found, or zero
 	// Expires is when that ends, by the cluster clock. It is not sent to clients.
 	Expires uint64
-	// Rewritten is the size of the value that a change of expiry has stored again, or may have. Nor is this sent.
+	// Rewritten is the size of the value that a change of expiry has stored again, or may have. For a Commit it
+	// covers all that was stored or read beyond the request's own bytes. Nor is this sent.
 	Rewritten int
-	// Unsent is the size of a value that a withdrawal has read, and has no use for. Nor is this sent.
+	// Unsent is the size of the values that were read and are not returned, as by a withdrawal. Nor is this sent.
 	Unsent int
 
 	Receipt *Receipt // if the Op NeedsTransactions, and the servers have agreed on its outcome

@@ -18,6 +18,9 @@ const (
 // ErrNoTransactions refuses an operation that NeedsTransactions, in a space that was made without them.
 var ErrNoTransactions = fmt.Errorf("%w: this space has no transactions", ErrInvalid)
 
+// ErrTooLarge refuses a Snapshot or a Commit for the size of the values that it has found.
+var ErrTooLarge = fmt.Errorf("%w: the values that this would store or return take more than %d bytes", ErrInvalid, MaxValue)
+
 // A Step is one part of a Commit. Steps are applied in order, and each sees what those before it did.
 // If one fails, the Commit changes nothing, and ends as that step would by itself.
 type Step struct {

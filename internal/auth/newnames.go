@@ -36,12 +36,22 @@ func (p *Pass) mayBeNew(name string) bool {
 	return !known
 }
 
-// noteName remembers a name, or refuses it if it is one new name too many.
-func (p *Pass) noteName(name string, isNew bool) error {
-	u, limit := p.usage, p.limits().NewNamesPerSecond
-	if isNew && !u.spend(&u.nameRate, time.Now(), 1, limit) {
+// spendNames counts new names, unless the subject has made too many lately.
+func (p *Pass) spendNames(n int) error {
+	if u, limit := p.usage, p.limits().NewNamesPerSecond; n > 0 && !u.spend(&u.nameRate, time.Now(), n, limit) {
 		return p.gate.over(limit, "new names a second")
 	}
+	return nil
+}
+
+// noteName remembers a name, or refuses it if it is one new name too many.
+func (p *Pass) noteName(name string, isNew bool) error {
+	if isNew {
+		if err := p.spendNames(1); err != nil {
+			return err
+		}
+	}
+	u := p.usage
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.knownNames == nil || len(u.knownNames) >= maxKnownNames {
@@ -54,7 +64,7 @@ func (p *Pass) noteName(name string, isNew bool) error {
 // writeIfAllowed reads the name, and then makes the write within what is left of its time.
 // A delete counts too, as it leaves a tombstone.
 func (g guarded) writeIfAllowed(req api.Request, done func(api.Result)) {
-	deadline := time.Now().Add(cmp.Or(req.Timeout, api.DefaultTimeout))
+	deadline := deadlineOf(req)
 	req.Value = bytes.Clone(req.Value)
 	g.admitName(req.Name, req.Timeout, func(err error) { g.doUnless(err, req, deadline, done) })
 }
@@ -68,6 +78,10 @@ func (g guarded) admitName(name string, timeout time.Duration, done func(error))
 		}
 		done(err)
 	})
+}
+
+func deadlineOf(req api.Request) time.Time {
+	return time.Now().Add(cmp.Or(req.Timeout, api.DefaultTimeout))
 }
 
 func (g guarded) doUnless(refusal error, req api.Request, deadline time.Time, done func(api.Result)) {

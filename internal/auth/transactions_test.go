@@ -3,9 +3,11 @@ package auth
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/api/operation"
 )
 
 // empty has no objects, and takes every write.
@@ -39,6 +41,9 @@ func TestEachStepOfATransactionNeedsItsOwnRights(t *testing.T) {
 		"a snapshot":                   {api.ErrDenied, api.Request{Op: api.Snapshot, Name: shown, Steps: []api.Step{{Op: api.Get, Name: shown}, {Op: api.Get, Name: drop}}}},
 		"a page":                       {api.ErrDenied, api.Request{Op: api.ReadPage, Name: shown, Range: &api.Range{Prefix: "{r}/"}}},
 		"a replay":                     {api.ErrDenied, api.Request{Op: api.Replay, Name: shown, Range: &api.Range{}}},
+		"a page of another place":      {api.ErrDenied, api.Request{Op: api.ReadPage, Name: "users/ann", Range: &api.Range{Prefix: shown}}},
+		"a replay of another place":    {api.ErrDenied, api.Request{Op: api.Replay, Name: "{other}", Range: &api.Range{Prefix: shown}}},
+		"a page with steps":            {api.ErrInvalid, api.Request{Op: api.ReadPage, Name: shown, Range: &api.Range{Prefix: shown}, Steps: []api.Step{own}}},
 		"a replay of what it may read": {nil, api.Request{Op: api.Replay, Name: "{r}", Range: &api.Range{Prefix: shown}}},
 	} {
 		token, _ := Sign(signingKey, Grant{
@@ -53,6 +58,85 @@ func TestEachStepOfATransactionNeedsItsOwnRights(t *testing.T) {
 		guarded{pass: pass, all: empty{}}.Do(c.req, func(res api.Result) { answer <- res.Err })
 		if err := <-answer; !errors.Is(err, c.want) {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// limitedTo returns a pass that may read everything, and write under the prefixes.
+func limitedTo(t *testing.T, limits Limits, write ...string) *Pass {
+	token, _ := Sign(signingKey, Grant{Subject: "ada", Expires: time.Now().Add(time.Hour), Read: []string{""}, Write: write, Limits: limits})
+	pass, err := testGate().Enter(token)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return pass
+}
+
+func commitThrough(objects api.Objects, steps ...api.Step) api.Result {
+	answer := make(chan api.Result, 1)
+	objects.Do(api.Request{Op: api.Commit, Name: steps[0].Name, Steps: steps}, func(res api.Result) { answer <- res })
+	return <-answer
+}
+
+func TestEveryAppendCountsAsANewName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := limitedTo(t, Limits{NewNamesPerSecond: 5}, "").Objects(empty{})
+		commitThrough(objects, api.Step{Op: api.Put, Name: api.EntryName("{r}/log/", 0)})
+		made := 2 // with the counter
+		for range 100 {
+			if commitThrough(objects, api.Step{Op: api.Append, Name: "{r}/count", Entries: "{r}/log/"}).Err == nil {
+				made++
+			}
+		}
+		if made != 5 {
+			t.Errorf("it made %d names at once", made)
+		}
+	})
+}
+
+// onlySnapshots has one object, and fails whatever could store something.
+type onlySnapshots struct{ api.Objects }
+
+func (onlySnapshots) Do(req api.Request, done func(api.Result)) {
+	if req.Op != api.Snapshot {
+		done(api.Result{Err: api.ErrFull})
+		return
+	}
+	done(api.Result{Receipt: &api.Receipt{Objects: []api.Object{{Name: "{r}/door", Version: api.Version{1}, Value: []byte("open")}}}})
+}
+
+func TestAReadersChecksStoreNothing(t *testing.T) {
+	objects := limitedTo(t, Limits{}).Objects(onlySnapshots{})
+	check := func(name string, condition api.Condition, match ...byte) api.Step {
+		return api.Step{Op: api.Check, Name: "{r}/" + name, If: condition, Match: match}
+	}
+	if res := commitThrough(objects, check("door", api.IfPresent), check("door", api.IfVersion, 1), check("lock", api.IfAbsent)); res.Err != nil {
+		t.Errorf("checks that hold: %v", res.Err)
+	}
+	for _, s := range []api.Step{check("door", api.IfAbsent), check("door", api.IfVersion, 2), check("lock", api.IfPresent), check("lock", api.IfVersion, 1)} {
+		res := commitThrough(objects, check("door", api.IfPresent), s)
+		if exists := s.Name == "{r}/door"; res.Err != api.ErrConditionFailed || res.Receipt.Failed != 1 || res.Found != exists || exists != (string(res.Value) == "open") {
+			t.Errorf("%+v: %+v", s, res)
+		}
+	}
+}
+
+func TestStepsAreChargedBeforeTheyAreDecoded(t *testing.T) {
+	pass := limitedTo(t, Limits{RequestsPerSecond: 1})
+	if first, second := pass.AdmitSteps(256), pass.AdmitSteps(256); first != nil || !errors.Is(second, api.ErrUnavailable) {
+		t.Errorf("%v, and then %v", first, second)
+	}
+}
+
+func TestASubjectHasFewSlotsInEachPool(t *testing.T) {
+	pass := limitedTo(t, Limits{RequestsPerSecond: 1 << 30})
+	for op, want := range map[*operation.Operation]int{operation.Spaces: 4, operation.List: 4, operation.Replay: 32} {
+		got := 0
+		for pass.Begin(op, "") == nil {
+			got++
+		}
+		if got != want {
+			t.Errorf("%s: %d are under way", op.Name, got)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"fmt"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/feed"
@@ -11,8 +10,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
-
-var errTooLarge = fmt.Errorf("%w: the values that this would store or return take more than %d bytes", api.ErrInvalid, api.MaxValue)
 
 func transactionOf(req api.Request) *update.Update {
 	steps := make([]update.Step, len(req.Steps))

@@ -49,7 +49,7 @@ func verdictError(v update.Verdict) error {
 	case update.Overflow:
 		return errOverflow
 	case update.TooLarge:
-		return errTooLarge
+		return api.ErrTooLarge
 	}
 	return api.ErrConditionFailed
 }

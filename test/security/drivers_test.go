@@ -102,6 +102,9 @@ func hello(token string) *pb.Request {
 }
 
 func request(op pb.Op, name string) *pb.Request {
+	if op != put {
+		return &pb.Request{Op: op, Name: []byte(name)}
+	}
 	return &pb.Request{Op: op, Name: []byte(name), Value: []byte(written), Sum: api.Checksum([]byte(written))}
 }
 

@@ -65,7 +65,7 @@ func (s *shard) read(name string, known register.Tag, deadline time.Duration, do
 	case !s.Sequenced():
 		own.Read(name, known, deadline, done)
 	default:
-		own.Updates.Snapshot(s.selectNames([]string{name}, known, deadline), deadline, func(state update.State) {
+		own.Updates.Snapshot(s.selectName(name, known, deadline), deadline, func(state update.State) {
 			res := register.Result{Status: state.Status, Version: state.Objects[name]}
 			if res.Unchanged = res.Version.Tag == known && !known.IsZero(); res.Unchanged {
 				res.Version.Value.Data, res.Version.Value.Sum = nil, 0

@@ -1,0 +1,153 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+const (
+	// maxUpdateBytes bounds the values of the updates that a coordinator has under way. Every member
+	// stores them twice, even if it has called itself full since, so a disk's margin must have room for that.
+	maxUpdateBytes = 8 << 20
+	// maxReadBytes bounds the values that its snapshots and transactions are reading, and maxPlaceReadBytes those of one place.
+	maxReadBytes, maxPlaceReadBytes = 32 << 20, 8 << 20
+	// A request for no more than smallValueBytes never waits. The limiter bounds the number of those.
+	smallValueBytes = 8 << 10
+
+	maxWaitingClaims, maxWaitingInPlace = 4096, 256
+	maxWaitingBytes                     = 64 << 20
+)
+
+// valueBudget makes requests for large values take turns, so that a burst of them fills neither memory nor disks.
+// The limiter can't do that: it admits a second's work, and a relay doesn't know an object's size.
+type valueBudget struct {
+	*env
+	limit int
+
+	charges      []*charge // oldest first
+	bytes        int
+	waiting      []waitingClaim // oldest first
+	waitingBytes int
+	places       map[placeKey]placeUse
+	starting     bool // the request that is asking has had its wait
+	polling      bool
+}
+
+func newValueBudget(e *env, limit int) *valueBudget {
+	return &valueBudget{env: e, limit: limit, places: map[placeKey]placeUse{}}
+}
+
+// A claim is what a request needs of a budget. If it names a place, it is within that place's share too.
+type claim struct {
+	bytes int
+	place placeKey
+}
+
+type placeKey struct {
+	shard *shard
+	name  string
+}
+
+type placeUse struct{ bytes, waiting int }
+
+// charge lapses after timing.MaxWait, so that a shard with no quorum doesn't hold up the others for long.
+type charge struct {
+	claim
+	until time.Duration
+}
+
+type waitingClaim struct {
+	place         placeKey
+	held          int
+	until         time.Duration
+	start, refuse func()
+}
+
+// take reports whether a request may start now. If so, its charge is to be released when it ends.
+func (b *valueBudget) take(c claim) (*charge, bool) {
+	if c.bytes <= smallValueBytes {
+		return nil, true
+	}
+	if !b.starting && (b.places[c.place].waiting > 0 || !b.hasRoom(c.place)) {
+		return nil, false
+	}
+	charged := &charge{c, b.Now() + timing.MaxWait}
+	b.charges = append(b.charges, charged)
+	b.count(c.place, c.bytes, 0)
+	return charged, true
+}
+
+func (b *valueBudget) release(c *charge) {
+	if c == nil {
+		return
+	}
+	if i := slices.Index(b.charges, c); i >= 0 {
+		b.charges = slices.Delete(b.charges, i, i+1)
+		b.count(c.place, -c.bytes, 0)
+	}
+}
+
+func (b *valueBudget) count(place placeKey, bytes, waiting int) {
+	use := b.places[place]
+	b.bytes, use.bytes, use.waiting = b.bytes+bytes, use.bytes+bytes, use.waiting+waiting
+	if b.places[place] = use; use == (placeUse{}) {
+		delete(b.places, place)
+	}
+}
+
+func (b *valueBudget) hasRoom(place placeKey) bool {
+	for len(b.charges) > 0 && b.charges[0].until <= b.Now() {
+		b.release(b.charges[0])
+	}
+	return b.bytes < b.limit && (place.shard == nil || b.places[place].bytes < maxPlaceReadBytes)
+}
+
+// wait calls either start or refuse, now or later. held is the bytes that the request holds meanwhile.
+func (b *valueBudget) wait(c claim, held int, deadline time.Duration, start, refuse func()) {
+	if len(b.waiting) >= maxWaitingClaims || b.waitingBytes+held > maxWaitingBytes || c.place.shard != nil && b.places[c.place].waiting >= maxWaitingInPlace {
+		refuse()
+		return
+	}
+	until := b.Now() + min((deadline-b.Now())/2, timing.MaxWait)
+	b.waiting, b.waitingBytes = append(b.waiting, waitingClaim{c.place, held, until, start, refuse}), b.waitingBytes+held
+	b.count(c.place, 0, 1)
+	b.poll()
+}
+
+func (b *valueBudget) poll() {
+	if b.polling || len(b.waiting) == 0 {
+		return
+	}
+	b.polling = true
+	b.After(timing.QueuePoll, func() {
+		b.polling = false
+		b.advance()
+		b.poll()
+	})
+}
+
+// advance refuses the requests that have waited too long, and starts the oldest for which there is room.
+func (b *valueBudget) advance() {
+	all, now := b.waiting, b.Now()
+	left := all[:0]
+	b.waiting = nil // what ends here may begin another wait
+	for _, w := range all {
+		late := w.until <= now
+		if !late && (!b.hasRoom(w.place) || b.host.Busy(w.place.shard == nil)) {
+			left = append(left, w)
+			continue
+		}
+		b.waitingBytes -= w.held
+		if b.count(w.place, 0, -1); late {
+			w.refuse()
+			continue
+		}
+		b.starting = true
+		w.start()
+		b.starting = false
+	}
+	clear(all[len(left):])
+	b.waiting = append(left, b.waiting...)
+}
