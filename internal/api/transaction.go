@@ -66,6 +66,9 @@ type Receipt struct {
 	Cursor Cursor // the moment that the Objects lead up to
 	After  string // a ReadPage has more to come, beyond this plain name
 	Reset  bool   // a Replay's transactions are no longer known, so take a new snapshot
+
+	// Time is the cluster clock when a read was answered, or zero if that is in doubt. It is not sent to clients.
+	Time uint64
 }
 
 // Bytes is the size of the Objects' names and values.

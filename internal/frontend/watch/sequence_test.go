@@ -1,10 +1,12 @@
 package watch_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +23,7 @@ type backlogged struct {
 	objects   map[string]api.Object
 	deletes   []api.Object
 	snapshots int
+	inDoubt   bool   // about the time
 	dropped   uint64 // so many of the deletes can no longer be replayed
 }
 
@@ -36,6 +39,9 @@ func (b *backlogged) Do(req api.Request, done func(api.Result)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	r := api.Receipt{Cursor: api.Cursor{Server: 1}} // which the router adds to every answer
+	if !b.inDoubt {
+		r.Time = 1 + uint64(time.Since(b.began).Microseconds())
+	}
 	switch req.Op {
 	case api.ReadPage:
 		r.Objects = slices.Collect(maps.Values(b.objects))
@@ -58,7 +64,7 @@ func (b *backlogged) Do(req api.Request, done func(api.Result)) {
 }
 
 func (b *backlogged) put(name string, ttl time.Duration) {
-	b.objects["{p}/"+name] = api.Object{Name: "{p}/" + name, Version: api.Version{1}, Value: []byte("1"), TTL: ttl}
+	b.objects["{p}/"+name] = api.Object{Name: "{p}/" + name, Version: api.Version{1}, Value: []byte("1"), TTL: ttl, Expires: uint64(ttl.Microseconds())}
 }
 
 func (b *backlogged) remove(name string) {
@@ -110,6 +116,55 @@ func TestWatchersOfASequencedPlaceDontWaitForOtherExpiries(t *testing.T) {
 		defer place.mu.Unlock()
 		if most := 2 * 5000 / api.MaxTransactionNames; place.snapshots > most {
 			t.Errorf("that took %d snapshots, and %d would do", place.snapshots, most)
+		}
+	})
+}
+
+func TestANewcomerIsShownNothingThatAReadWouldNotShow(t *testing.T) {
+	for _, inDoubt := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(5 * time.Second) })
+			place := &backlogged{began: time.Now(), objects: map[string]api.Object{}, inDoubt: inDoubt}
+			place.put("door", 0)
+			place.put("key", time.Hour)
+			place.put("lock", time.Second)
+			s := scene{t: t, hub: watch.NewHub(place)}
+			first := s.view()
+			first.wantAfter(time.Second+time.Millisecond, "door:1 key:1 lock:1")
+			newcomer := s.view()
+			for ; !newcomer.hasState && newcomer.err == nil; newcomer.take() {
+				time.Sleep(time.Millisecond)
+			}
+			if !inDoubt {
+				newcomer.wantAfter(0, "door:1 key:1")
+			} else if !errors.Is(newcomer.err, api.ErrUnavailable) {
+				t.Errorf("without the time, it was shown %v", newcomer.values)
+			}
+			first.wantAfter(time.Second, "door:1 key:1")
+		})
+	}
+}
+
+// endless is a sequenced place that always has another page.
+type endless struct {
+	backlogged
+	pages atomic.Int64
+}
+
+func (e *endless) Do(_ api.Request, done func(api.Result)) {
+	name := fmt.Sprint("{p}/", e.pages.Add(1))
+	page := api.Receipt{Objects: []api.Object{{Name: name, Version: api.Version{1}}}, After: name, Cursor: api.Cursor{Log: 1}}
+	time.AfterFunc(trip, func() { done(api.Result{Receipt: &page}) })
+}
+
+func TestALoadEndsWithItsLastWatcher(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		place := &endless{}
+		v := scene{t: t, hub: watch.NewHub(place)}.view()
+		time.Sleep(3 * trip / 2)
+		v.watch.Stop()
+		if time.Sleep(time.Hour); place.pages.Load() > 2 {
+			t.Errorf("%d pages were read", place.pages.Load())
 		}
 	})
 }
