@@ -102,6 +102,14 @@ func (c *rawCaller) sendLast(t *testing.T, request []byte) {
 	}
 }
 
+func pauseEveryThread(s *cluster.Server) {
+	s.Pause()
+	for !s.Paused() {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(100 * time.Millisecond) // for every thread to stop
+}
+
 // Callers send puts to a frozen server, and give up. A server can't tell a close from the close of one side, which lets
 // the test see when it has dealt with each. Other callers close their side as they send, and must still be served.
 func TestAWriteIsNotStartedAfterItsCallerHasGivenUp(t *testing.T) {
@@ -125,11 +133,7 @@ func TestAWriteIsNotStartedAfterItsCallerHasGivenUp(t *testing.T) {
 					halfClosed["half-closed-"+door] = callRaw(t, frozen, door, config, token)
 				}
 			}
-			frozen.Pause()
-			for !frozen.Paused() {
-				time.Sleep(time.Millisecond)
-			}
-			time.Sleep(100 * time.Millisecond) // for every thread to stop
+			pauseEveryThread(frozen)
 			for name, caller := range impatient {
 				caller.Write(caller.put(name))
 			}
@@ -195,4 +199,48 @@ func TestACallerThatClosesAsItSendsIsServedOverTLS(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A frozen server's buffers fill, so the callers' closes can't reach it. Other callers give up without closing.
+func TestAWriteIsNotStartedIfItsCallerMayHaveGivenUpUnseen(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{Shards: 4})
+	frozen, large := c.Servers()[0], strings.Repeat("v", 200_000)
+	type write struct{ name, door, request string }
+	overHTTP := func(name, value string) write {
+		return write{name, "http", fmt.Sprintf("PUT /v1/objects/%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", name, len(value), value)}
+	}
+	overRedis := func(name, value string, times int) write {
+		set := fmt.Sprintf("*3\r\n$3\r\nSET\r\n$%d\r\n%s\r\n$%d\r\n%s\r\n", len(name), name, len(value), value)
+		return write{name, "redis", strings.Repeat(set, times) + "QUIT\r\n"}
+	}
+	db, err := c.Servers()[1].Dial(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	giveUp := func(limit time.Duration, closes bool, writes ...write) {
+		callers := make([]*rawCaller, len(writes))
+		for i, w := range writes {
+			callers[i] = callRaw(t, frozen, w.door, nil, "none")
+			callers[i].tcp.SetWriteBuffer(1 << 20)
+		}
+		pauseEveryThread(frozen)
+		for i, w := range writes {
+			io.WriteString(callers[i], w.request)
+		}
+		if time.Sleep(limit); closes {
+			for _, caller := range callers {
+				caller.tcp.CloseWrite()
+			}
+		}
+		frozen.Resume()
+		for i, w := range writes {
+			answer, _ := io.ReadAll(callers[i].in)
+			if _, err := db.Get(bounded(t), w.name); !errors.Is(err, client.ErrNotFound) || !strings.Contains(string(answer), "the write") {
+				t.Errorf("%s: a read gave %v, after the answer %.300q", w.name, err, answer)
+			}
+		}
+	}
+	giveUp(600*time.Millisecond, true, overHTTP("large-http", large), overRedis("large-redis", large, 1), overRedis("pipeline", large[:1000], 200))
+	giveUp(1500*time.Millisecond, false, overHTTP("open-http", "v"), overRedis("open-redis", "v", 1))
 }

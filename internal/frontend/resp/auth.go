@@ -100,7 +100,7 @@ func (s *session) admit(token string) error {
 		pass.Close()
 		return err
 	}
-	s.pass, s.objects = pass, s.caller.Guard(pass.Objects(s.frontend.backend))
+	s.pass, s.objects = pass, pass.Objects(s.caller.Guard(s.frontend.backend)) // the pass may read before it writes
 	s.account.Bill(pass)
 	s.watching.Bill(pass)
 	return nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/bufpool"
 )
 
 // A blocking client writes a whole pipeline before it reads a reply. If the server read nothing
@@ -99,22 +100,40 @@ func (b *backlog) readAhead() {
 			b.changed.Wait()
 			continue
 		}
-		if !b.take() { // before the read, whose bytes must be kept
-			return
-		}
-		n, err := b.read(buffer)
-		if last := len(b.chunks) - 1; n == 0 || b.closed {
-			b.give()
-		} else if last >= 0 && n <= cap(b.chunks[last])-len(b.chunks[last]) {
-			b.chunks[last] = append(b.chunks[last], buffer[:n]...)
-			b.give()
-		} else {
-			b.keep(buffer[:n])
-		}
-		if err != nil {
+		if _, ok := b.readChunk(buffer); !ok {
 			return
 		}
 	}
+}
+
+// readMore is for the session's own goroutine. It reads ahead once, and returns how many bytes that brought.
+func (b *backlog) readMore(pass *auth.Pass) int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.pass = pass; b.reading {
+		return 0
+	}
+	buffer := bufpool.Get(backlogChunk)
+	defer bufpool.Put(buffer)
+	n, _ := b.readChunk(buffer)
+	return n
+}
+
+// readChunk needs the mutex. It reports whether there may be more to read, and room for it.
+func (b *backlog) readChunk(buffer []byte) (n int, ok bool) {
+	if !b.take() { // before the read, whose bytes must be kept
+		return 0, false
+	}
+	n, err := b.read(buffer)
+	if last := len(b.chunks) - 1; n == 0 || b.closed {
+		b.give()
+	} else if last >= 0 && n <= cap(b.chunks[last])-len(b.chunks[last]) {
+		b.chunks[last] = append(b.chunks[last], buffer[:n]...)
+		b.give()
+	} else {
+		b.keep(buffer[:n])
+	}
+	return n, err == nil
 }
 
 // keep fills the last chunk, and begins another with the rest.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/socket/hangup"
 )
 
 // The reasons for which a client is not admitted.
@@ -37,6 +38,7 @@ const (
 type Conn struct {
 	net.Conn
 	tcp     *net.TCPConn
+	input   hangup.Input
 	limiter *Limiter
 	port    *listener
 	source  netip.Addr
@@ -116,16 +118,19 @@ func (c *Conn) AdmitPeer() {
 
 func (c *Conn) Read(b []byte) (int, error) {
 	if !c.metered.Load() {
-		return c.Conn.Read(b)
+		return c.input.Read(c.tcp, b)
 	}
 	left := int(maxHandshakeBytes - c.read.Load())
 	if left <= 0 {
 		return 0, errTooManyBytes
 	}
-	n, err := c.Conn.Read(b[:min(len(b), left)])
+	n, err := c.input.Read(c.tcp, b[:min(len(b), left)])
 	c.read.Add(int64(n))
 	return n, err
 }
+
+// Input is for package hangup.
+func (c *Conn) Input() *hangup.Input { return &c.input }
 
 // SyscallConn implements syscall.Conn.
 func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.tcp.SyscallConn() }

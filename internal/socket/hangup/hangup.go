@@ -9,10 +9,22 @@ import (
 	"crypto/tls"
 	"net"
 	"syscall"
+	"time"
 )
 
-// Abandoned is GaveUp for a connection. Layers above TCP must have a NetConn method.
+// A caller that closes this long after its last request, and has been sent nothing since, was waiting for an answer.
+const patience = 20 * time.Millisecond
+
+// Abandoned is GaveUp for a connection, with all that its Input knows. Layers above TCP must have a NetConn method.
 func Abandoned(conn net.Conn) (gone bool) {
+	if in := inputOf(conn); in != nil && (in.gone.Load() || in.heldUp.Load() && stateOf(conn).closed) {
+		return true
+	}
+	return control(conn, func(fd int, secure bool) { gone = GaveUp(fd, secure) }) || gone
+}
+
+// control calls f with the connection's socket, if it has one. It reports whether that has been closed.
+func control(conn net.Conn, f func(fd int, secure bool)) (closed bool) {
 	for secure := false; ; {
 		switch c := conn.(type) {
 		case interface{ NetConn() net.Conn }:
@@ -20,7 +32,7 @@ func Abandoned(conn net.Conn) (gone bool) {
 			conn, secure = c.NetConn(), secure || isTLS
 		case syscall.Conn:
 			raw, err := c.SyscallConn()
-			return err != nil || raw.Control(func(fd uintptr) { gone = GaveUp(int(fd), secure) }) != nil || gone
+			return err != nil || raw.Control(func(fd uintptr) { f(int(fd), secure) }) != nil
 		default:
 			return false
 		}

@@ -6,12 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// A caller that closes this long after its last request, and has been sent nothing since, was waiting for an answer.
-	patience = 20 * time.Millisecond
-	// One that has been sent something may take this long, and a round trip, just to acknowledge it.
-	delayedAck = 250 * time.Millisecond
-)
+// A caller that has been sent something may take this long, and a round trip, just to acknowledge it.
+const delayedAck = 250 * time.Millisecond
 
 // GaveUp reports whether the caller at a TCP socket has reset it, or has closed it after waiting. Once the server
 // has answered, it may report false again. TLS says goodbye in bytes, which hide when the last request came,

@@ -1,0 +1,87 @@
+package hangup
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A server that has been silent for longSilence, with input waiting, may have outlasted its caller's time limit.
+	longSilence = 100 * time.Millisecond
+	// After staleAfter it is taken to have, even with no sign of a close.
+	staleAfter = time.Second
+)
+
+// Read is conn.Read, and must be the only way in which conn is read.
+func (in *Input) Read(conn *net.TCPConn, b []byte) (n int, err error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	began := time.Now()
+	err = raw.Read(func(fd uintptr) bool {
+		in.look(int(fd), began)
+		var failure error
+		n, failure = unix.Read(int(fd), b)
+		if n > 0 {
+			in.lastRead, in.staleBytes = time.Now(), max(0, in.staleBytes-n)
+		}
+		return failure != unix.EAGAIN
+	})
+	if err != nil || n <= 0 {
+		return conn.Read(b) // which puts the end or the failure in package net's terms
+	}
+	return n, nil
+}
+
+// look comes before each read. The reader has been waiting since began.
+func (in *Input) look(fd int, began time.Time) {
+	if time.Since(in.lastRead) < patience && !in.stale.Load() {
+		return
+	}
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return
+	}
+	// The newest bytes came so long ago, and the caller has heard nothing for silent.
+	lay, silent := milliseconds(info.Last_data_recv), milliseconds(info.Last_data_sent)
+	stoodStill := lay >= patience && silent >= longSilence && info.Notsent_bytes == 0 && info.Unacked == 0
+	answered := in.stale.Load() && in.staleBytes == 0 && info.Bytes_sent > in.sentBefore
+	if !stoodStill && !answered {
+		return
+	}
+	s := socketState(fd)
+	if s.unread == 0 {
+		return
+	}
+	if answered {
+		in.stale.Store(false)
+	}
+	if !stoodStill {
+		return
+	}
+	if s.unread >= Plenty {
+		in.heldUp.Store(true)
+	}
+	if s.closed && lay-milliseconds(info.Last_ack_recv) > patience {
+		in.gone.Store(true)
+	}
+	// Bytes that came while the reader was busy have only waited their turn in a pipeline.
+	if min(lay, silent) >= staleAfter && (in.lastRead.IsZero() || time.Since(began) >= staleAfter) {
+		in.staleBytes, in.sentBefore = s.unread, info.Bytes_sent
+		in.stale.Store(true)
+	}
+}
+
+func milliseconds(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
+
+func socketState(fd int) state {
+	unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ) // first, so that a close which comes with the last bytes isn't missed
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return state{}
+	}
+	return state{info.State != unix.BPF_TCP_ESTABLISHED, unread, time.Duration(info.Rtt) * time.Microsecond}
+}
