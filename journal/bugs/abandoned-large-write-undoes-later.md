@@ -1,0 +1,25 @@
+# A large write whose caller had hung up undid that caller's later one
+
+**Fixed.** Lost data. Found by an outside tester.
+
+**How it showed.** A Redis or HTTP caller sent 200 kB to a paused server, closed after 0.6 s, and wrote again elsewhere. The server woke, and applied the first write.
+
+**Cause.** [The earlier fix](write-outlives-its-caller.md) took an open connection for a waiting caller. But a close queues behind the bytes that a full buffer holds back, and then arrives with them.
+
+**Fix.** Before each read, a connection asks the kernel how long its input has lain there (`hangup.Input`). If the caller has heard nothing for 100 ms meanwhile:
+
+- With 16 KiB or more unread, any close that follows means that the caller gave up. Redis first reads ahead until the input runs dry, so that a long pipeline can't hide one.
+- A close over 20 ms after the last bytes counts. Before, it took 250 ms if the request had closely followed a reply.
+- After a second, the write is refused even with no close, since a pool or a proxy may keep the connection.
+
+| option | why not |
+| --- | --- |
+| a timer that notices the server's pauses | it would wake an idle server ten times a second, and can't tell which bytes lay through one |
+| refuse whenever a buffer was full | every hiccup would fail a bulk load |
+| ask the kernel only as the write starts | reading has let newer bytes in by then, which reset its times |
+
+**What is left.** A write that had begun, and one that the network held up. One whose caller gives up within a second and keeps its connection. A large native write with no `retry`, which none of our clients sends.
+
+**Cost.** A caller that waits out a freeze of over a second gets *unavailable*, and must send its write again. So does one that closes its side right behind a large write, if the server stalls for 100 ms just then. A read after 20 ms of quiet takes one more system call.
+
+**Test.** `TestAWriteIsNotStartedIfItsCallerMayHaveGivenUpUnseen`.
