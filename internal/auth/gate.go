@@ -131,7 +131,10 @@ func (g *Gate) current(v *verified, now time.Time) error {
 	return err
 }
 
+// ErrOverLimit refuses what a token's limits don't allow.
+var ErrOverLimit = fmt.Errorf("%w: this client is at its limit", api.ErrUnavailable)
+
 func (g *Gate) over(limit int, what string) error {
 	g.Limited.Add(1)
-	return fmt.Errorf("%w: this client is at its limit of %d %s", api.ErrUnavailable, limit, what)
+	return fmt.Errorf("%w of %d %s", ErrOverLimit, limit, what)
 }

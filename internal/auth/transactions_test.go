@@ -140,3 +140,25 @@ func TestASubjectHasFewSlotsInEachPool(t *testing.T) {
 		}
 	}
 }
+
+// crowdedPlace has twenty pages of 2,000 objects.
+type crowdedPlace struct{ api.Objects }
+
+func (crowdedPlace) Do(req api.Request, done func(api.Result)) {
+	page := api.Receipt{Objects: make([]api.Object, 2000), Cursor: api.Cursor{Log: 1}}
+	if len(req.Range.After) < 19 {
+		page.After = req.Range.After + "x"
+	}
+	done(api.Result{Receipt: &page})
+}
+
+func TestAnOrdinaryTokenReadsAPlaceOfManyPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ended := make(chan error, 1)
+		reader := api.PlaceReader{Do: limitedTo(t, Limits{}).Objects(crowdedPlace{}).Do, Name: "{r}/", Prefix: "{r}/"}
+		reader.Read(func(_ *api.PlaceState, err error) { ended <- err })
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	})
+}

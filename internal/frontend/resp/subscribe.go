@@ -1,12 +1,14 @@
 package resp
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
@@ -53,7 +55,7 @@ func (s *session) subscribe(command string, args [][]byte) {
 		for _, sub := range fresh {
 			s.closeFeed(sub)
 		}
-		s.fail(err)
+		s.refuseSubscription(err)
 		return
 	}
 	for _, arg := range args {
@@ -63,6 +65,17 @@ func (s *session) subscribe(command string, args [][]byte) {
 		}
 		s.reply(push{strings.ToLower(command), arg, len(s.subscriptions)})
 	}
+}
+
+// refuseSubscription ends the connection with no reply if the trouble is the cluster's. Libraries subscribe again
+// by themselves when they reconnect, but not after an error, which their users may never see.
+func (s *session) refuseSubscription(err error) {
+	if !errors.Is(err, api.ErrUnavailable) || errors.Is(err, auth.ErrOverLimit) {
+		s.fail(err)
+		return
+	}
+	s.frontend.log.Debug("a Redis subscription could not begin", "error", err)
+	s.quit = true
 }
 
 // openAll starts the watches that the session lacks, and waits for their states.
