@@ -51,6 +51,10 @@ func (t Tag) Max(u Tag) Tag {
 // IsZero reports whether t stands for no write at all.
 func (t Tag) IsZero() bool { return t == Tag{} }
 
+// RenewalMark is the lower half of the RMW that a change of expiry gives to t's successor, in a sequenced place.
+// No other write's has the top bit set. See "Updates" in docs/protocol.md.
+func (t Tag) RenewalMark() uint32 { return 1<<31 | uint32(t.Time%(1<<30)) }
+
 // Append encodes t so that byte order is tag order.
 func (t Tag) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, t.Time)
