@@ -207,3 +207,21 @@ func TestALostProposalThatIsDatedAheadStopsNoUpdate(t *testing.T) {
 		s.checkCounters()
 	})
 }
+
+// The proposal has no commits, and the member that can read an older one can't repair it. The third is dead.
+func TestADamagedEmptyProposalDoesNotWaitForADeadMember(t *testing.T) {
+	playBank(t, plain, func(s scene, o *place) {
+		damaged, older, record := s.machines[0], s.machines[1], update.PlaceProposals+o.prefix
+		s.trade(damaged.proc, o, transfer)
+		s.loses = loseVotesTo(older, update.Propose)
+		s.stepUntil(func() bool { return update.HasNoCommits(damaged.disk.others[record].Tag) })
+		s.stop(damaged)
+		s.remove(s.machines[2], "dies")
+		proposal := damaged.disk.others[record]
+		proposal.damaged, s.loses = true, nil
+		damaged.disk.others[record] = proposal
+		s.heal(damaged)
+		s.runFor(time.Second)
+		s.trade(older.proc, o, transfer)
+	})
+}
