@@ -2,6 +2,7 @@ package reconfig
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -112,10 +113,15 @@ func (sv *Saved) Next() (register.Entry, bool) {
 	return register.Entry{}, false
 }
 
-// IsNext reports whether e is what Next returns.
-func (sv *Saved) IsNext(e register.Entry) bool {
-	next, _ := sv.Next()
-	return next == e
+// Upcoming returns what Next does, and the saved versions that follow it, up to so many in all.
+func (sv *Saved) Upcoming(most int) []register.Entry {
+	first, owes := sv.Next()
+	if !owes {
+		return nil
+	}
+	later, _ := sv.copy.Entries(first.Name, most-1, func(register.Entry) bool { return true })
+	later = slices.DeleteFunc(later, func(e register.Entry) bool { return !IsSaved(e.Name, e.Tag) || e.Damaged })
+	return slices.Insert(later, 0, first)
 }
 
 // Owed reports whether the copy must stay for the sake of a saved version.
@@ -126,7 +132,7 @@ func (sv *Saved) Owed() bool {
 
 // HandedOn says that a quorum has the value that Next has named, or has deleted it.
 func (sv *Saved) HandedOn(e register.Entry) {
-	if sv.IsNext(e) {
+	if next, _ := sv.Next(); next == e {
 		sv.handedOn = e.Name
 	}
 }

@@ -1,6 +1,8 @@
 package rescue
 
 import (
+	"slices"
+
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -25,10 +27,11 @@ type inclusion struct {
 
 // tellIncluded is called just before a view is forced.
 func (r *Recovery) tellIncluded(s *Shard, lost quorum.Set) {
-	config := s.shard.LeapTo(r.heirs(s, lost))
+	heirs := r.heirs(s, lost)
+	config := s.shard.LeapTo(heirs)
 	for _, c := range r.sources(s, lost) {
 		v := s.findSalvage(reconfig.ForRecovery, c.Source)
-		if c.Disk != 0 || v == nil || v.taken == (register.Digest{}) {
+		if c.Disk != 0 || slices.Contains(heirs, c.Server) || v == nil || v.taken == (register.Digest{}) {
 			continue
 		}
 		if m := (&reconfig.Included{Digest: v.taken, Config: config}); c.Server == s.self {

@@ -12,8 +12,6 @@ import (
 // wornHeir is a heirStage whose disk puts off every load of "k".
 type wornHeir struct{ heirStage }
 
-func (s wornHeir) Alias(name, of string) { s.saved[name] = s.saved[of] }
-
 func (s wornHeir) LoadMany(names []string, done func([]register.Version)) {
 	if !slices.Contains(names, "k") {
 		s.heirStage.LoadMany(names, done)

@@ -34,20 +34,12 @@ func (s *Shard) dateForLate(page *reconfig.Page) {
 func (s *Shard) takeLate(j *merge, page *reconfig.Page, known register.Horizon) {
 	own := s.shard.Copy()
 	for _, o := range page.Objects {
-		switch have, tag := own.Entry(o.Name), o.Version.Tag; {
-		case have.Damaged && have.Tag == tag:
-			own.Keep(o.Name, o.Version)
-		case have.Damaged && tag.Less(have.Tag):
-			s.shard.Saved.KeepDisplaced(o.Name, o.Version) // as if it had come first
-		case !have.Tag.Less(tag) || o.Name == piecedMarker.Name:
-			s.saveLeftOut(page, o)
-		case reconfig.IsSaved(o.Name, tag) || s.takesInPlace(j, page, o):
-			own.Keep(o.Name, o.Version)
+		have := own.Entry(o.Name).Tag
+		switch r := s.take(j, page, known, o); {
+		case r == superseded || !have.Less(o.Version.Tag):
+		case r == inPlace:
 			s.host.Reached(reconfig.TookLate)
-		case have.Tag.IsZero() && o.Version.Value.Deleted || s.fateOf(j, page, known, o) == deleted:
-			s.saveLeftOut(page, o)
-		default:
-			s.shard.Saved.KeepDisplaced(o.Name, o.Version)
+		case !have.IsZero() || !o.Version.Value.Deleted:
 			if !j.partial {
 				s.host.Reached(reconfig.SavedLate)
 			}
@@ -66,13 +58,13 @@ func (s *Shard) takeLate(j *merge, page *reconfig.Page, known register.Horizon) 
 // mayBeOld reports whether this copy may have forgotten a fence or a cutoff.
 func (s *Shard) mayBeOld() bool { return s.shard.Muted() && !s.host.DiskProven() }
 
-func (s *Shard) takesInPlace(j *merge, page *reconfig.Page, o reconfig.Object) bool {
+func (s *Shard) takesInPlace(j *merge, page *reconfig.Page, name string, tag register.Tag) bool {
 	own, view := s.shard.Copy(), s.shard.View()
 	switch {
-	case j.source.Disk != 0 || own.Withholds(o.Name):
+	case j.source.Disk != 0 || own.Withholds(name) || name == piecedMarker.Name:
 		return false
 	case page.Votes && (view.Has(j.source.Server) || s.shard.StandsInFor() == j.source.Server):
 		return true
 	}
-	return !s.mayBeOld() && !reconfig.Overrules(view, page.AsOf) && own.TakesLate(o.Name, o.Version.Tag, page.AsOf)
+	return !s.mayBeOld() && s.takesAsAStore(page, name, tag)
 }

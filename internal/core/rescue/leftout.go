@@ -9,6 +9,8 @@ import (
 // source or as the target. The other copy then lacks a name because it never had it, and its updates were made without that value.
 //
 // Invariant: a merge saves each value of an overruled copy that it drops or passes over, unless a later write replaces it.
+//
+// The gate sees to that if the copies differ in Horizon.Recovered. They don't if both are overruled, or if a release up to a7246072 made the recovery.
 
 // saveLeftOut is told of a version in the source's page that this copy doesn't take.
 func (s *Shard) saveLeftOut(page *reconfig.Page, o reconfig.Object) {

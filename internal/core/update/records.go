@@ -66,11 +66,6 @@ func (m *Member) LastBallot(name string) (ballot register.Tag, open bool) {
 	return ballot, !ballot.IsZero() && ballot != closed(ballot)
 }
 
-// LastProposal is the ballot of the named object's proposal, even if that is retired, or zero.
-func (m *Member) LastProposal(name string) register.Tag {
-	return ballotOf(m.reg.Entry(proposalPrefix + name).Tag)
-}
-
 // BallotRecord reports whether the named record is the promise or the proposal of an object, and of which.
 func BallotRecord(record string) (name string, isPromise, isProposal bool) {
 	if name, isPromise = strings.CutPrefix(record, promisePrefix); !isPromise {

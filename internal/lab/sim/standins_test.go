@@ -26,7 +26,9 @@ func (s scene) member(i int) *process { return s.listener(s.chains[0].configs[0]
 func (s scene) standIns() int { return s.marks[string(reconfig.StandingIn)] }
 
 func (s scene) require(ok bool, otherwise string) {
-	if !ok {
+	if !ok && s.chains == nil {
+		s.failf("%s", otherwise)
+	} else if !ok {
 		s.failf("%s; the shard is on %v", otherwise, quorum.View{Current: s.installed()})
 	}
 }

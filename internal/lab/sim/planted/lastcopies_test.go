@@ -2,8 +2,8 @@ package planted
 
 func init() {
 	bugs = append(bugs,
-		bug{"a late merge ignores every guard", "rescue/late.go",
-			"own.TakesLate(o.Name, o.Version.Tag, page.AsOf)", "true"},
+		bug{"a late merge ignores every guard", "rescue/gate.go",
+			"own.TakesLate(name, tag, page.AsOf)", "own != nil"},
 		bug{"a late merge ignores the fence", "register/horizon.go",
 			"return !r.fenced(m) && ", "return "},
 		bug{"a late merge ignores a flush", "register/horizon.go",
@@ -22,8 +22,8 @@ func init() {
 			"; !s.shard.Serves() {", "; !page.Votes {"},
 		bug{"a stand-in takes a handoff from a copy that has missed deletes", "rescue/late.go",
 			" && !r.MissedDeletes", ""},
-		bug{"a late merge puts an overruled copy's values in their places", "rescue/late.go",
-			" && !reconfig.Overrules(view, page.AsOf)", ""},
+		bug{"a late merge puts an overruled copy's values in their places", "rescue/gate.go",
+			"!reconfig.Overrules(view, page.AsOf)", "view.Epoch() > 0"},
 		bug{"a former member's partial copy keeps its fence as an orphan", "reconfig/state.go",
 			"r.Horizon.Fence = 0 // as above", "_ = r"},
 		bug{"a copy with an unread value counts as merged", "rescue/merge.go",

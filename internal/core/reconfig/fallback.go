@@ -1,0 +1,54 @@
+package reconfig
+
+import (
+	"strings"
+
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// A merge saves the values of a copy from before a recovery under other names (rescue/gate.go). But all that is left from since
+// may be a warm-up or a stand-in's copy, whose lack of a name says nothing. An earlier value is then better than none.
+// Whether a whole copy survives is known only when the next view is forced, so until then each such value has a marker.
+//
+// Invariant: an earlier value returns to its name only as a view is forced, and only if no whole copy
+// has been merged, and no copy has had a record of that name since.
+
+// fallbackPrefix begins a marker: a tombstone with the version's tag. As an object it is durable, and is handed on, and the highest tag wins.
+const fallbackPrefix = register.InternalPrefix + "-f "
+
+// MarkFallback says that the version may return to its name. For a delete, that means that no earlier one does.
+func (sv *Saved) MarkFallback(name string, tag register.Tag) {
+	if !register.Reserved(name) {
+		sv.copy.Keep(fallbackPrefix+name, register.Version{Tag: tag, Value: register.Value{Deleted: true}})
+	}
+}
+
+// IsFallbackMarker reports whether MarkFallback made the named object.
+func IsFallbackMarker(name string) bool { return strings.HasPrefix(name, fallbackPrefix) }
+
+// settleFallbacks drops every marker. Unless the copy is whole, it first moves the marked values to the names that it has no record of.
+func (sv *Saved) settleFallbacks(whole bool) {
+	for after, more := fallbackPrefix, true; more; {
+		var markers []register.Entry
+		markers, more = sv.copy.Entries(after, savedPage, func(register.Entry) bool { return true })
+		for _, marker := range markers {
+			name, isMarker := strings.CutPrefix(marker.Name, fallbackPrefix)
+			if !isMarker {
+				return
+			}
+			if saved := sv.copy.Entry(sv.find(name, marker.Tag)); !whole && saved.Tag == marker.Tag && sv.copy.Entry(name).Tag.IsZero() {
+				sv.KeepUnreadAs(name, saved.Name)
+				sv.remove(saved)
+			}
+			sv.remove(marker)
+			after = marker.Name
+		}
+	}
+}
+
+// remove leaves a version that is in use. A saved value then stays under both names, and a marker is collected like any tombstone.
+func (sv *Saved) remove(e register.Entry) {
+	if sv.copy.Forget(e) {
+		sv.host.Remove(e.Name)
+	}
+}

@@ -1,0 +1,59 @@
+package reconfig
+
+import (
+	"github.com/theseus-mem/theseus/internal/core/invariant"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+)
+
+// A recovery forces a configuration whose number is a multiple of quorum.RecoveryLeap. Its heirs save that number as
+// Horizon.Recovered, and every later member inherits it with the horizon. A shard's number can pass such a multiple
+// unaided too, so only what a copy has saved tells which recoveries it has been through.
+//
+// Invariant: a copy that has been through a recovery hears no message from before it.
+
+// Force starts the sequence of configurations anew with members, without agreement. It breaks the
+// promises for whatever only the lost members knew, so only an operator may ask
+// for it. With no members, this server starts the shard again, empty.
+func (s *Shard) Force(members []quorum.ServerID) {
+	if len(members) == 0 {
+		members = []quorum.ServerID{s.self}
+		s.Salvage.Open() // an empty orphan, which Learn makes the member's copy
+	}
+	s.unmute()
+	s.past = Past{}
+	s.Leap(members)
+}
+
+// Leap is Force for a shard whose members can still catch up with each other. A muted copy stays so until it has.
+func (s *Shard) Leap(members []quorum.ServerID) {
+	s.Learn(quorum.View{Current: quorum.Config{Number: s.LeapTo(members), Members: members}})
+}
+
+// LeapTo is the number that a recovery would force.
+func (s *Shard) LeapTo(members []quorum.ServerID) uint64 {
+	// Rival recoveries must not give one epoch to two views, or neither would
+	// ever give way. Nor may a recovery that is made again from a copy of a disk.
+	spread, _ := s.host.Unique() // differs in each start
+	for _, id := range members {
+		spread = quorum.Mix(spread + uint64(id))
+	}
+	return (s.record.View.Newest().Number/quorum.RecoveryLeap + 2 + spread%quorum.RecoveryLeap) * quorum.RecoveryLeap
+}
+
+// inherit is for an heir that is about to enter its first view after a recovery, which may be later than the forced one.
+func (s *Shard) inherit(view quorum.View) {
+	r, forced := &s.record, view.Current.Number/quorum.RecoveryLeap*quorum.RecoveryLeap
+	if forced <= r.View.Newest().Number {
+		return // the copy is merely ancient
+	}
+	s.Saved.settleFallbacks(s.Salvage.Vouched().Fence != 0)
+	h := register.Horizon{RecoveredAt: s.host.Time(), Fence: forced - 1}
+	if len(view.Members()) == 1 {
+		h.Collected = r.Horizon.Floor // which is above all that any of its sources had collected
+	}
+	r.Horizon, r.Vouched = r.Horizon.Max(h), Vouched{}
+	r.Horizon.Recovered = forced // all heirs must agree on it, whatever a set-aside disk has brought
+	invariant.Check(r.Horizon.Fence < view.Current.Number, "an heir's fence shuts out no other heir")
+	s.copy.SetHorizon(s.copyHorizon())
+}

@@ -1,0 +1,73 @@
+package planted
+
+import (
+	"strings"
+	"testing"
+)
+
+// eraBugs break the rules of journal/eras.md. Each is listed under the simulator's tests that must catch it.
+var eraBugs = map[string][]bug{
+	"TestRecoveryAfterRecovery": {
+		{"a merge compares tags across a recovery", "rescue/gate.go",
+			"case page.Horizon.Recovered != 0:", "case true:\n\t\treturn 0"},
+		{"an heir doesn't record its recovery", "reconfig/force.go",
+			"r.Horizon.Recovered = forced", "_ = forced"},
+	},
+	"AfterARecovery|NoFlushedPut": {
+		{"a sequencer adopts a version from before a recovery", "update/prepare.go",
+			"s.beforeRecovery(version.Tag)", "false"},
+		{"a retry from before a recovery counts as a new update", "update/prepare.go",
+			"s.reg.Horizon().RecoveredAt", "0"},
+		{"a recovery that is made again has the same number", "reconfig/force.go",
+			"spread, _ := s.host.Unique()", "spread := uint64(0)"},
+		{"forget merges as a recovery does, with no regard for flushes", "rescue/gate.go",
+			"case !s.heedsFlushes(j, page, known, name, tag):", "case false:"},
+		{"the first heir takes in no other heir's copy", "rescue/leavers.go",
+			"id == heirs[0]", "slices.Contains(heirs, id)"},
+		{"the heirs are not made equal", "rescue/merge.go",
+			"done: m.Source == ", "done: m.Purpose == reconfig.ForLevelling || m.Source == "},
+		{"lost servers keep their seats", "rescue/level.go",
+			"\treturn heirs\n", "\treturn append(heirs, lost...)\n"},
+	},
+}
+
+func init() {
+	rareBugs = append(rareBugs,
+		bug{"an heir hears messages from before its recovery", "reconfig/force.go",
+			", Fence: forced - 1", ""},
+		bug{"a sole heir creates objects at its whole source's Collected", "reconfig/force.go",
+			"h.Collected = r.Horizon.Floor", "_ = h"},
+		bug{"a copy doesn't save what it has been vouched for", "reconfig/orphan.go",
+			"r.Vouched = vouched.with(h)", "r.Vouched = vouched"},
+		bug{"an heir's low floor goes unnoticed", "rescue/outdated.go",
+			" || own.Horizon.Floor < whole.Collected", ""},
+		bug{"a copy that was given up vouches for deletes", "rescue/merge.go",
+			"known = register.Horizon{}", "_ = known"},
+		bug{"a tag alone passes by the gate", "rescue/unread.go",
+			"r == superseded || r == putAside", "r == superseded"},
+		bug{"a recovery takes a put that an update has overtaken", "rescue/gate.go",
+			"return (flushed || ", "return (false && flushed || "},
+		bug{"a scrap from since a recovery hides a whole copy from before", "reconfig/fallback.go",
+			"; !whole && ", "; false && "},
+		bug{"values from before a recovery return beside a whole copy", "reconfig/fallback.go",
+			"; !whole && ", "; "},
+	)
+}
+
+func TestEraBugsAreCaught(t *testing.T) {
+	for tests, bugs := range eraBugs {
+		for _, b := range bugs {
+			t.Run(b.name, func(t *testing.T) {
+				if b.apply(t); !*full {
+					t.Skip("needs -full")
+				}
+				t.Parallel()
+				out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", tests).CombinedOutput()
+				if !strings.Contains(string(out), "--- FAIL") {
+					t.Fatalf("not caught: %.2000s", out)
+				}
+				t.Logf("%.300s", out)
+			})
+		}
+	}
+}
