@@ -720,3 +720,17 @@ Reviewed from the diffs, by a reader who wrote none of them and ran none.
 | `4d9e4233`: "a region outvotes a clock" becomes `agrees != nil` | As strict. That is always true, so the same condition is removed, and the bug builds again |
 | `1e9e5c35`: the long form of `TestNoTransactionIsTornLostOrRepeated` | **Restored:** the six rounds that `bc214f29` cut to two, in their old order |
 | `1931b33b`: the two planted bugs of watchers that `52ef5715` removed | **Restored,** among `rareBugs`, so unit tests must catch them, not seeds. One quotes `feed/agree.go`, where its check now is |
+
+## The tests that the rules of recovery changed
+
+Those of `e57f8d5e` about eras, the gate and levelling. Reviewed and run by a developer who didn't write them.
+
+| change | verdict |
+| --- | --- |
+| `fence_test.go` reads the pair from `Vouched`, and wants the higher `Collected` | Stricter. The pair must still be the whole source's. The old check demanded [a bug](bugs/recover-lowers-versions.md) |
+| The simulator's `recover` notes the survivors' best versions before the merges too | Stricter. Merges now change members, so a look afterwards alone would miss what they drop |
+| `awaitSalvage` waits for the census, where it failed at once | **Slightly looser:** an answer that is outdated during the merges is asked for again, within the same limit. The command itself would refuse, and say to try again |
+| A dark home's scene calls `Forget` once before it waits for the merges | As strict. The server does the same, and the call that is judged is unchanged |
+| The operator of a lost region names every server that `recover` asks about, in any order | As strict. It still names only destroyed disks |
+| The unknown purpose in `wire` is one past the new last | The same check |
+| "an old orphan keeps deleted objects" quotes another line | The same condition is removed |

@@ -1,0 +1,11 @@
+# A repeated `recover` gave out one version for two values
+
+**Fixed.** Wrong answer. Found by an outside tester, on real processes.
+
+**How it showed.** A survivor's disk is copied, recovered, used and lost. After a recovery from the copy, 15 had the version that 110 had had. A cached read was confirmed, and a swap succeeded.
+
+**Cause.** Updates number their versions by the recovery's leap, which depended only on the old view and the heirs.
+
+**Fix.** The leap also depends on the start of the server that forces it. Nothing survives that knows of the first recovery, so only chance can keep them apart. They collide once in 65,536 times.
+
+**Test.** `TestNoVersionIsUsedAgainAfterARecoveryFromACopyOfADisk`.
