@@ -39,7 +39,8 @@ func (s *Shard) takeLate(j *merge, page *reconfig.Page, known register.Horizon) 
 		case r == superseded || !have.Less(o.Version.Tag):
 		case r == inPlace:
 			s.host.Reached(reconfig.TookLate)
-		case !have.IsZero() || !o.Version.Value.Deleted:
+		case have.IsZero() && o.Version.Value.Deleted || s.fateOf(j, page, known, o.Name, o.Version.Tag) == deleted: // no keeper would place it either
+		default:
 			if !j.partial {
 				s.host.Reached(reconfig.SavedLate)
 			}

@@ -46,7 +46,9 @@ func TestAnOperatorIsHeardByAPlaceWhoseQueueIsFull(t *testing.T) {
 		s.every(100*ms, func(int) {
 			if p := s.machines[0].proc; !o.overruled || o.stopped {
 				u := &update.Update{Action: update.Put, Condition: update.IfVersion, Version: register.Tag{Time: 1}}
-				p.run(func() { p.do(node.Request{Op: node.Update, Name: o.prefix, Update: u, Timeout: 5 * time.Second}, func(node.Reply) {}) })
+				p.run(func() {
+					p.do(node.Request{Op: node.Update, Name: o.prefix, Update: u, Timeout: 5 * time.Second}, func(node.Reply) {})
+				})
 			}
 		})
 		s.runFor(10 * time.Second)
