@@ -102,12 +102,10 @@ race() {
 	[ "$1" = units ] || step "real clusters, racing" run -race "${clusters[@]}" ./test/e2e
 }
 
-# The release before this one. Its disks must open, and its three clients must work.
-oldest=c008a149
-
+# upgrade COMMIT: the disks of that release must open, and its three clients must work.
 upgrade() (
 	old=$(mktemp -d) && trap 'rm -rf "$old"' EXIT &&
-		git archive "$oldest" | tar -x -C "$old" && go build -C "$old" -o theseus ./cmd/theseus &&
+		git archive "$1" | tar -x -C "$old" && go build -C "$old" -o theseus ./cmd/theseus &&
 		run ./test/outside -run Upgrade -seeds 2 -from "$old/theseus" &&
 		go build -o "$old/newer" ./cmd/theseus && cd "$old" &&
 		run ./test/outside -run PromisesHoldThroughFaults -seeds 1 -typescript -csharp -binary "$old/newer"
@@ -130,7 +128,7 @@ all) tests && lint && race '' ;;
 lint) lint ;;
 quotes) quotes ;;
 race) race "${2:-}" ;;
-upgrade) step "upgrade from $oldest" upgrade ;;
+upgrade) for from in ${2:-c008a149 a7246072}; do step "upgrade from $from" upgrade "$from"; done ;;
 release) step "a release" release ;;
 full | open | speed | jobs | learn) schedule "$@"; exit ;;
 *) sed -n '2,17s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;

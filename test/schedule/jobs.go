@@ -116,7 +116,8 @@ func (p planner) usual() []job {
 		uncached("units", p.paths(unit), "-p=3"),
 		shell("units/race", "./test.sh", "race", "units"),
 		shell("e2e/race", "./test.sh", "race", "clusters"),
-		shell("outside/upgrade", "./test.sh", "upgrade"),
+		shell("outside/upgrade/c008a149", "./test.sh", "upgrade", "c008a149"),
+		shell("outside/upgrade/a7246072", "./test.sh", "upgrade", "a7246072"),
 		shell("storm/homes", "env", "BINARY="+p.binary(), "test/storm/homes", "1", "1"),
 		shell("storm/lag", "env", "BINARY="+p.binary(), "test/storm/lag", "1", "1"),
 	}
