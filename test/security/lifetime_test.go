@@ -65,27 +65,29 @@ func expiry(s site) {
 }
 
 // renewal outlives two tokens on one connection. A client also gives up a connection on which a ping has had no
-// answer, which happens on a busy machine. Only such a silence excuses a new connection, and that must then last as long.
+// answer, which happens on a busy machine. Only such a silence, under a token that is still good, excuses a new connection, and that must then last as long.
 func renewal(s site) {
 	const name, leastPingWait = "renewal/1", 200 * time.Millisecond
-	var asked atomic.Int64
+	var asked, expires atomic.Int64 // the latter of the newest token, in Unix seconds
 	db := s.dial(client.WithTokenSource(func(context.Context) (string, error) {
-		if asked.Add(1)%2 == 0 {
+		if asked.Add(1) == 2 {
 			return "", errors.New("the token service is down")
 		}
-		return s.token(auth.Grant{Read: under(name), Write: under(name), Expires: time.Now().Add(2 * shortLife)}), nil
+		ends := time.Now().Add(2 * shortLife)
+		expires.Store(ends.Unix())
+		return s.token(auth.Grant{Read: under(name), Write: under(name), Expires: ends}), nil
 	}))
 	next, stop := iter.Pull2(db.Watch(bounded(s.t), name))
 	defer stop()
 	next()
 	ctx, dials, slowRound := bounded(s.t), db.Stats().Dials, -1
 	for i, connected := 0, time.Now(); time.Since(connected) < 2*shortLife+auth.ReviewEvery; i++ {
-		sent := time.Now()
+		sent, left := time.Now(), time.Until(time.Unix(expires.Load(), 0))
 		must(db.Put(ctx, name, fmt.Append(nil, i)))(s.t)
 		if event, err, _ := next(); string(event.Value) != fmt.Sprint(i) {
 			s.t.Fatalf("event %d was %q, %v", i, event.Value, err)
 		}
-		if time.Since(sent) >= leastPingWait {
+		if time.Since(sent) >= leastPingWait && left > leastPingWait {
 			slowRound = i
 		}
 		if stats := db.Stats(); stats.Dials != dials {
