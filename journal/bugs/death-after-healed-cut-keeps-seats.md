@@ -10,4 +10,6 @@ The time between two spells of darkness also counted as dark.
 **Fix.** The hold ends for each server once it has been heard since the darkness (`Detector.BehindCut`), as a member and as a candidate. Only darkness lengthens it.
 We ask for one message and not for a steady run: a conviction still needs a majority of the shard, and a wrong one costs only copying.
 
+**Limit.** A tester of the fixes showed that a server which dies *during* the cut is still waited for, for up to a minute, unless the plan replaces it first. It can't be told from one whose links have yet to heal. `status` counts its shards as exposed meanwhile.
+
 **Tests.** `TestStandInsReplaceAServerThatDiesAfterItsCutHasHealed`, with a planted bug, and `TestOnlyDarknessLengthensAHold`.

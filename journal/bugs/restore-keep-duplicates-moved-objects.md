@@ -14,8 +14,18 @@ A place that has had nothing but deletes looks the same, and goes back whole to 
 
 `overwrite` could have deleted the other objects. But a restore has always promised to delete nothing, and a refusal can be undone.
 
-**Cost.** One more pass over the backup, and a snapshot of each place that both have. After a shard was lost, a place that an application has written since gets nothing back from `keep`.
+**Cost.** One more pass over the backup, and a listing of the space, whose tagged names are kept in memory. After a shard was lost, a place that an application has written since gets nothing back from `keep`.
 
-**Still open.** A restore writes a place's objects one by one, so an application that runs meanwhile can see it in part.
+**Still open.** A restore writes a place's objects one by one, so an application that runs meanwhile can see it in part, and can leave it mixed for good.
 
-**Test.** `TestARestoreMixesNoPlace`.
+**The first fix was broken by a tester of the fixes,** in five ways.
+
+| find | outcome |
+| --- | --- |
+| It took a snapshot of every place, so one damaged value stopped an `overwrite` that would have mended it | Fixed. Names decide, and `keep` reads values only of a place that lacks some objects and has no new ones |
+| Those snapshots timed out on a slow link | Fixed likewise. The reads that are left go through the window |
+| `overwrite` skipped an object whose saved copy had expired, and left its newer value | Fixed. That is refused. One that expires during the restore is still written |
+| `keep` went through a place that was whole, and undid a move that was made meanwhile | Fixed. Such a place is not written |
+| A backup of a `--prefix` undoes a move out of that prefix | Left. Such a backup has only that part of each place, by its user's choice. If the other parts counted as changes, a second prefix could not be restored beside the first |
+
+**Tests.** `TestARestoreMixesNoPlace`, `TestAnOverwriteLeavesNoNewerValueInPlaceOfAnExpiredOne`, `TestARestoreFetchesNoValueOfAPlaceThatLacksNothing`.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/core/space"
@@ -135,4 +136,33 @@ func TestARestoreMixesNoPlace(t *testing.T) {
 	must(t, err)
 	expect("after overwrite", "{moved}", map[string]string{"{moved}/ada": "sword"})
 	expect("after overwrite", "{sold}", map[string]string{"{sold}/potion": "1", "{sold}/gold": "0"})
+}
+
+func TestAnOverwriteLeavesNoNewerValueInPlaceOfAnExpiredOne(t *testing.T) {
+	t.Parallel()
+	const life = 5 * time.Second
+	g := startGameSpace(t)
+	g.commit(client.Put("{auction}/purse", []byte("100")), client.Put("{auction}/bid", []byte("0"), client.TTL(life)))
+	b := backedUp(t, g.db)
+	g.commit(client.Put("{auction}/purse", []byte("60")), client.Put("{auction}/bid", []byte("40")))
+	time.Sleep(life)
+	if out, err := b.Restore(bounded(t), g.db, backup.Overwrite, restoreOptions); !errors.Is(err, backup.ErrMixedPlace) || out.Written > 0 {
+		t.Errorf("overwrite did %+v: %v", out, err)
+	}
+}
+
+// Values may be damaged, or too large for the restore's link.
+func TestARestoreFetchesNoValueOfAPlaceThatLacksNothing(t *testing.T) {
+	t.Parallel()
+	const size = 200 << 10
+	g := startGameSpace(t)
+	g.commit(client.Put("{room}/mesh", make([]byte, size)))
+	b := backedUp(t, g.db)
+	for _, existing := range []backup.Existing{backup.Keep, backup.Overwrite} {
+		db := dial(t, g.Target())
+		out, err := b.Restore(bounded(t), db, existing, restoreOptions)
+		if must(t, err); out.Kept+out.Written != 1 || db.Stats().BytesReceived >= size {
+			t.Errorf("%s did %+v, and fetched %d bytes", existing, out, db.Stats().BytesReceived)
+		}
+	}
 }

@@ -6,11 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -18,7 +20,7 @@ import (
 // To decide name by name would mix two moments, and so undo half of a transaction.
 
 // ErrMixedPlace says that a restore changed nothing, because it could have overwritten only a part of a place.
-var ErrMixedPlace = errors.New("a place has objects that the backup's copy of it lacks")
+var ErrMixedPlace = errors.New("a place has objects that the backup's copy of it lacks, or has only as expired")
 
 // place is a {tag} in a space.
 type place struct{ space, tag string }
@@ -28,46 +30,50 @@ func placeOf(qualified string) place {
 	return place{in, space.PlaceOf(name)}
 }
 
+// nameSet has plain names.
+type nameSet = map[string]bool
+
 // judgePlaces finds the places that are to be kept as they are, or refuses the restore. It changes nothing.
 func (r *restorer) judgePlaces(ctx context.Context, b *Backup, present []space.Space) error {
 	occupied, err := r.occupiedPlaces(ctx, b.Manifest, present)
 	if err != nil || len(occupied) == 0 {
 		return err
 	}
+	r.occupied = occupied
 	judges, judging := errgroup.WithContext(ctx)
 	judges.SetLimit(max(1, min(r.Parallel, placesAtOnce)))
 	readErr := b.eachPlace(judging, occupied, func(p place, saved map[string]client.Object) {
-		judges.Go(func() error {
-			current, err := r.snapshot(judging, r.cluster.(catalogued).Space(p.space), p.tag, string(b.Prefix))
-			if err == nil {
-				err = r.judgePlace(p, current, saved)
-			}
-			return inSpace(p.space, err)
-		})
+		judges.Go(func() error { return inSpace(p.space, r.judgePlace(judging, p, saved)) })
 	})
 	return cmp.Or(judges.Wait(), readErr)
 }
 
-// occupiedPlaces lists the cluster's places, in the spaces that have transactions both there and in the backup.
-func (r *restorer) occupiedPlaces(ctx context.Context, m Manifest, present []space.Space) (map[place]bool, error) {
-	occupied := map[place]bool{}
+// occupiedPlaces lists the cluster's tagged names, in the spaces that have transactions both there and in the backup.
+func (r *restorer) occupiedPlaces(ctx context.Context, m Manifest, present []space.Space) (map[place]nameSet, error) {
+	occupied := map[place]nameSet{}
 	for _, s := range present {
 		if !s.Transactions || !slices.ContainsFunc(m.Spaces, func(was space.Space) bool { return was.Name == s.Name && was.Transactions }) {
 			continue
 		}
-		others := untagged{r.cluster.(catalogued).Space(s.Name), map[string]struct{}{}}
-		if err := r.list(ctx, others, string(m.Prefix), func([]string) bool { return true }); err != nil {
+		err := r.list(ctx, within(r.cluster, s.Name), string(m.Prefix), func(names []string) bool {
+			for _, name := range slices.DeleteFunc(names, func(name string) bool { return quorum.HashTag(name) == "" }) {
+				p := place{s.Name, space.PlaceOf(name)}
+				if occupied[p] == nil {
+					occupied[p] = nameSet{}
+				}
+				occupied[p][name] = true
+			}
+			return true
+		})
+		if err != nil {
 			return nil, inSpace(s.Name, err)
-		}
-		for tag := range others.places {
-			occupied[place{s.Name, tag}] = true
 		}
 	}
 	return occupied, nil
 }
 
 // eachPlace visits the objects of each wanted place, by their plain names. A backup has them next to each other.
-func (b *Backup) eachPlace(ctx context.Context, wanted map[place]bool, visit func(place, map[string]client.Object)) error {
+func (b *Backup) eachPlace(ctx context.Context, wanted map[place]nameSet, visit func(place, map[string]client.Object)) error {
 	var current place
 	objects := map[string]client.Object{}
 	endPlace := func() {
@@ -77,7 +83,7 @@ func (b *Backup) eachPlace(ctx context.Context, wanted map[place]bool, visit fun
 		}
 	}
 	err := b.each(ctx, func(qualified string, object client.Object) error {
-		if p := placeOf(qualified); wanted[p] {
+		if p := placeOf(qualified); wanted[p] != nil {
 			if p != current {
 				endPlace()
 			}
@@ -93,40 +99,51 @@ func (b *Backup) eachPlace(ctx context.Context, wanted map[place]bool, visit fun
 }
 
 // judgePlace lets a place be written only if it will then be just as the backup has it. So Keep finishes one that a restore has begun.
-func (r *restorer) judgePlace(p place, current, saved map[string]client.Object) error {
-	for name, is := range current {
-		was, inBackup := saved[name]
-		switch {
-		case r.existing == Overwrite && !inBackup:
+// Values are read only where names can't decide: they may be large, or damaged.
+func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]client.Object) (err error) {
+	current, all := r.occupied[p], len(saved)
+	maps.DeleteFunc(saved, func(_ string, object client.Object) bool { return expired(object) })
+	lacking := len(saved)
+	for name := range current {
+		if _, inBackup := saved[name]; inBackup {
+			lacking--
+		} else if r.existing == Overwrite {
 			return fmt.Errorf("%w, such as %.80q", ErrMixedPlace, name)
-		case r.existing == Keep && (!inBackup || !same(is, was)):
-			r.keepPlace(p, current, saved)
-			return nil
 		}
 	}
-	return nil
-}
-
-// same allows for the time that a restore's write, and each read, may add to an expiry.
-func same(a, b client.Object) bool {
-	return bytes.Equal(a.Value, b.Value) && a.Expires.Sub(b.Expires).Abs() <= callTimeout
-}
-
-func (r *restorer) keepPlace(p place, current, saved map[string]client.Object) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.keptPlaces[p] = true
-	before := r.outcome.LeftOut
-	for name, object := range saved {
-		if _, exists := current[name]; exists {
-			r.outcome.Kept++
-		} else if expired(object) {
-			r.outcome.Expired++
-		} else {
-			r.outcome.LeftOut++
+	write := r.existing == Overwrite
+	if !write && lacking > 0 && len(current)+lacking == len(saved) {
+		write, err = r.unchanged(ctx, p, saved)
+	}
+	if write || err != nil {
+		return err
+	}
+	return r.note(func(o *Outcome) {
+		r.keptPlaces[p] = true
+		o.Kept += int64(len(saved) - lacking)
+		o.Expired += int64(all - len(saved))
+		if o.LeftOut += int64(lacking); lacking > 0 {
+			o.LeftOutOf = append(o.LeftOutOf, space.Qualify(p.space, p.tag))
 		}
-	}
-	if r.outcome.LeftOut > before {
-		r.outcome.LeftOutOf = append(r.outcome.LeftOutOf, space.Qualify(p.space, p.tag))
-	}
+	})
+}
+
+// unchanged reports whether all of a place's objects are as the backup has them. It
+// allows for the time that a restore's write, and each read, may add to an expiry.
+func (r *restorer) unchanged(ctx context.Context, p place, saved map[string]client.Object) (bool, error) {
+	same := true
+	err := r.readWithin(ctx, within(r.cluster, p.space).GetMany, r.window, slices.Collect(maps.Keys(r.occupied[p])), func(found map[string]client.Object) error {
+		for name, is := range found {
+			same = same && bytes.Equal(is.Value, saved[name].Value) && is.Expires.Sub(saved[name].Expires).Abs() <= callTimeout
+		}
+		return nil
+	})
+	return same, err
+}
+
+// leavesOut reports whether an object has expired, and need not be written. One that does so after its
+// place was judged must still overwrite the cluster's, or a newer value would stay among the backup's.
+func (r *restorer) leavesOut(qualified string, object client.Object) bool {
+	_, name := space.Split(qualified)
+	return expired(object) && (r.existing != Overwrite || !r.occupied[placeOf(qualified)][name])
 }
