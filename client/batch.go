@@ -85,27 +85,35 @@ func (o *order) removeBatch(reads []*batchRead) {
 	}
 }
 
-// followBatches is for a call that is about to join. It needs the mutex, but lets go of it to start a read that is due first.
-func (o *order) followBatches(ctx context.Context, req api.Request, k *ticket) {
-	own, _ := ctx.Value(batchReadKey{}).(*batchRead)
-	ahead := func() []*batchRead {
-		reads := o.batches[req.Name]
-		if i := slices.Index(reads, own); i >= 0 {
-			return reads[:i]
-		}
-		return reads
+// batchesAhead returns the reads of a name that come before a call. own is set if that is such a read itself.
+func (o *order) batchesAhead(name string, own *batchRead) []*batchRead {
+	reads := o.batches[name]
+	if i := slices.Index(reads, own); i >= 0 {
+		return reads[:i]
 	}
-	for reads := ahead(); len(reads) > 0 && !reads[len(reads)-1].joined; reads = ahead() {
+	return reads
+}
+
+// startBatches has those reads join their queue. It needs the mutex, and reports whether it had to let go of it.
+func (o *order) startBatches(name string, own *batchRead) (unlocked bool) {
+	for reads := o.batchesAhead(name, own); len(reads) > 0 && !reads[len(reads)-1].joined; reads = o.batchesAhead(name, own) {
 		last := reads[len(reads)-1]
 		o.mu.Unlock()
 		last.start()
 		o.mu.Lock()
-		last.joined = true // even if its name is invalid
+		last.joined, unlocked = true, true // even if its name is invalid
 	}
+	return unlocked
+}
+
+// followBatches is for a call that is about to join. It needs the mutex, but lets go of it to start a read that is due first.
+func (o *order) followBatches(ctx context.Context, req api.Request, k *ticket) {
+	own, _ := ctx.Value(batchReadKey{}).(*batchRead)
+	o.startBatches(req.Name, own)
 	if own != nil {
 		own.joined = true
 	}
-	for _, r := range ahead() {
+	for _, r := range o.batchesAhead(req.Name, own) {
 		r.followers++
 		r.closed = r.closed || req.Op != api.Get || len(req.Known) > 0 && len(k.cached.Version) == 0
 		k.ahead = append(k.ahead, claim{r, r.followers, r.closed})

@@ -35,7 +35,7 @@ func IfPresent() WriteOption { return WriteOption{condition: api.IfPresent} }
 func TTL(ttl time.Duration) WriteOption { return WriteOption{ttl: ttl, hasTTL: true} }
 
 // TTLUntil is TTL for a restore, which knows the cluster clock. The time to live
-// ends when that reads clock at the latest, however long the write takes.
+// ends when that reads clock at the latest, however long the write takes. No Step takes it.
 func TTLUntil(ttl time.Duration, clock uint64) WriteOption {
 	return WriteOption{ttl: ttl, hasTTL: true, expiresBy: clock}
 }

@@ -3,12 +3,11 @@ package client
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 )
 
 // A pin stands for calls under way whose answers can't be asked for again: adds, reads between
-// merged writes, and those of a GetMany. An event could be newer than those answers, so it waits for them.
+// merged writes, those of a GetMany, and wide calls. An event could be newer than those answers, so it waits for them.
 type pin struct {
 	name  string
 	calls int // that haven't returned. The record's mutex guards it
@@ -44,6 +43,34 @@ func (r *record) unpin(p *pin) {
 	}
 }
 
+// pinAll pins a wide call's footprint, until its function is called.
+func (r *record) pinAll(f footprint) (unpin func()) {
+	var ofNames, ofScopes []*pin
+	for _, name := range f.names {
+		ofNames = append(ofNames, r.pin(nil, name))
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.widePins == nil {
+		r.widePins = map[*pin]scope{}
+	}
+	for _, names := range f.scopes {
+		p := &pin{done: make(chan struct{})}
+		ofScopes, r.widePins[p] = append(ofScopes, p), names
+	}
+	return func() {
+		for _, p := range ofNames {
+			r.unpin(p)
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, p := range ofScopes {
+			delete(r.widePins, p)
+			close(p.done)
+		}
+	}
+}
+
 // awaitPins waits for the pins that there are now. A later one's request is sent after the reader's result has
 // arrived, and so can't be behind it. For a prefix, concerns says which names matter.
 func (v *view) awaitPins(ctx context.Context, concerns func(name string) bool) error {
@@ -56,6 +83,11 @@ func (v *view) awaitPins(ctx context.Context, concerns func(name string) bool) e
 			if v.covers(name) && concerns(name) {
 				pins = append(pins, ofName...)
 			}
+		}
+	}
+	for p, names := range v.record.widePins {
+		if names.covers(v.name) || concerns != nil && names.overlaps(v.scope) {
+			pins = append(pins, p)
 		}
 	}
 	// Those calls will often overtake the event. A watch that then always asked again might never show anything.
@@ -98,7 +130,7 @@ func (r *record) awaitHolds(ctx context.Context, name string, isPrefix bool) {
 	var holds []hold
 	r.mu.Lock()
 	for v := range r.byPrefix {
-		if v.hold.over != nil && (v.covers(name) || isPrefix && strings.HasPrefix(v.name, name)) {
+		if v.hold.over != nil && (v.covers(name) || isPrefix && v.overlaps(under(name))) {
 			holds = append(holds, v.hold)
 		}
 	}

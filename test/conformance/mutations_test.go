@@ -72,7 +72,7 @@ func TestMutations(t *testing.T) {
 
 // unordered sends every call at once.
 var unordered = [3]mutation{
-	{"order.go", "if c.opts.unordered {", "if true {"},
+	{"order.go", "if c.opts.unordered &&", "if true ||"},
 	{"order.ts", "return queue.run(", "return this.send("},
 	{"Order.cs", "turns.Add(call.Name, call);", ""},
 }
@@ -304,7 +304,7 @@ var mutations = []struct {
 		{"Order.cs", "if (last.Version == null ||", "if (true ||"},
 	}},
 	{"a write follows an earlier read", [3]mutation{
-		{"order.go", "if c.opts.unordered {", "if req.Op == api.Get {"},
+		{"order.go", "if c.opts.unordered &&", "if req.Op == api.Get &&"},
 		{"order.ts", "    const queue =", "    if (request.op === Op.Get) return this.send(request, deadline);\n    const queue ="},
 		{"Order.cs", "turns.Add(call.Name, call);", "if (call.Asked.IsWrite) turns.Add(call.Name, call);"},
 	}},
@@ -369,7 +369,7 @@ var mutations = []struct {
 		{"Exchange.cs", "error == null && request.IsWrite", "error == null && earlier != null"},
 	}},
 	{"every unknown add is withdrawn", [3]mutation{
-		{"unsettled.go", "before != nil && isUpdate(req)", "false"},
+		{"unsettled.go", "if w.plain {", "if true {"},
 		{"unsettled.ts", "isUpdate(request) ? this.get", "false ? this.get"},
 		{"Exchange.cs", "Before = request.IsUpdate ?", "Before = false ?"},
 	}},
@@ -414,7 +414,7 @@ var mutations = []struct {
 		{"PlaceReads.cs", "line.Begun < ", "line.Running < "},
 	}},
 	{"an owner swaps only under its lock", [3]mutation{
-		{"own.go", "err := o.renew(ownCall{ctx});", "err := ctx.Err();"},
+		{"own.go", "err := o.renew(ctx);", "err := ctx.Err();"},
 		{"own.ts", "await this.renew(until, signal).catch((error) => {", "await Promise.resolve().catch((error) => {"},
 		{"../Ownership.cs", "if (!await Renew(stop)) throw", "if (false) throw"},
 	}},
@@ -474,14 +474,24 @@ var mutations = []struct {
 		{"Exchange.cs", "? 0 : earlier.End; //", "? 0 : 0UL; //"},
 	}},
 	{"an update finishes an unknown put first", [3]mutation{
-		{"unsettled.go", "case !isUpdate(req):", "case true:"},
+		{"unsettled.go", "case w.plain && !isUpdate(req):", "case w.plain:"},
 		{"retry.ts", "else if (!isUpdate(next))", "else"},
 		{"Exchange.cs", " || wanted.IsUpdate)", ")"},
 	}},
 	{"an owner doesn't take a namesake's lock for its own", [3]mutation{
-		{"own.go", " || !bytes.Equal(predecessor(failed.Current.Version), o.lock)", ""},
-		{"own.ts", " || predecessor(current.version) !== this.lock", ""},
-		{"../Ownership.cs", " || Merge.Predecessor(current.Version) != lockVersion", ""},
+		{"own.go", " || !renews(failed.Current.Version, o.lock)", ""},
+		{"own.ts", "return predecessor(version) === old", "return predecessor(version) >= old"},
+		{"../Ownership.cs", " || !Renews(current.Version, lockVersion)", ""},
+	}},
+	{"an owner knows its renewal in a sequenced place", [3]mutation{
+		{"own.go", "== oldTag.RenewalMark()", "== oldTag.RenewalMark()+1"},
+		{"own.ts", "% 2 ** 30", "% 2 ** 31"},
+		{"../Ownership.cs", "% (1u << 30)", "% (1u << 31)"},
+	}},
+	{"a listing gives no name of another space", [3]mutation{
+		{"scope.go", "in == s.space &&", "in >= s.space &&"},
+		{"name.ts", " && name.startsWith(HEAD_START) === prefix.startsWith(HEAD_START)", ""},
+		{},
 	}},
 	{"a write without retries pings first", [3]mutation{
 		{"retry.go", "if write && !cn.alive(ctx)", "if false"},

@@ -133,6 +133,11 @@ func TestRules(t *testing.T) {
 			"Own is unavailable only once it has unlocked":        refusedSwap,
 			"an owner knows its own unanswered renewal":           lostRenewal(12, true),
 			"an owner doesn't take a namesake's lock for its own": lostRenewal(13, false),
+			"an owner knows its renewal in a sequenced place":     lostSequencedRenewal(true),
+			"an owner knows a namesake's in a sequenced place":    lostSequencedRenewal(false),
+			"a renewal waits for no later GetMany":                renewalWaitsForNoGetMany,
+			"a listing gives no name of another space":            listingGivesNoOtherSpacesName,
+			"a listing hides nothing in another space":            listingHidesNoOtherSpace,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

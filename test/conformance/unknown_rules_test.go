@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/tags"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -136,6 +137,57 @@ func lostRenewal(version byte, own bool) func(scene) {
 		s.nextUpdate("ball", pb.Action_ACTION_PUT, 1).reply(applied(2))
 		c.want("ok")
 	}
+}
+
+// lostSequencedRenewal is lostRenewal where each version has a new time. The namesake has renewed its lock too.
+func lostSequencedRenewal(own bool) func(scene) {
+	return func(s scene) {
+		const renew = pb.Action_ACTION_EXPIRE
+		taken := tags.Tag{Time: 0x6_1234_fedc_ba98, RMW: 1}
+		renewed := taken
+		if !own {
+			renewed.Time += 1000
+		}
+		lock := tags.Tag{Time: taken.Time + 6e6, RMW: uint64(renewed.RenewalMark())}.Append(nil)
+		owner := s.send("own", "name=ball", "label=ada", "ttl=600000")
+		s.first.next(pb.Op_OP_GET).reply(found("a", 1))
+		s.nextUpdate("ball/owner", pb.Action_ACTION_PUT).reply(&pb.Response{Version: taken.Append(nil)})
+		s.nextUpdate("ball", pb.Action_ACTION_PUT, 1).reply(applied(2))
+		owner.want("event")
+		put := s.send("owner_put", "id="+owner.id, value("mine"))
+		s.nextUpdate("ball", pb.Action_ACTION_PUT, 2).reply(conflict("a plain put", 3))
+		s.leaveUnknown(s.nextUpdate("ball/owner", renew, taken.Append(nil)...))
+		put.want("unavailable")
+
+		release, failure := s.send("release", "id="+owner.id), conflict("ada", 0)
+		failure.Version = lock
+		if s.nextUpdate("ball/owner", pb.Action_ACTION_DELETE, taken.Append(nil)...).reply(failure); own {
+			s.nextUpdate("ball/owner", pb.Action_ACTION_DELETE, lock...).reply(applied(0xff))
+		}
+		release.want("ok")
+		s.nothingElse()
+	}
+}
+
+// renewalWaitsForNoGetMany has a put repeat its swap, while a later GetMany waits for it.
+func renewalWaitsForNoGetMany(s scene) {
+	if s.language.name == "csharp" {
+		s.t.Skip("it has no GetMany")
+	}
+	owner, swap := s.locked("600000")
+	swap.reply(applied(1))
+	owner.want("event")
+	put := s.send("owner_put", "id="+owner.id, value("mine"))
+	swap = s.nextUpdate("ball", pb.Action_ACTION_PUT, 1)
+	many := s.send("get_many", "name=ball,ball/owner")
+	for range 2 {
+		s.first.next(pb.Op_OP_GET).reply(found("ada", 11))
+	}
+	swap.reply(conflict("a plain put", 2))
+	s.nextUpdate("ball/owner", pb.Action_ACTION_EXPIRE, 11).reply(applied(12))
+	s.nextUpdate("ball", pb.Action_ACTION_PUT, 2).reply(applied(3))
+	put.want("ok")
+	many.want("ok")
 }
 
 // The locks last far longer than the test would wait.

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/frontend/frame"
+)
+
+// SnapshotPlace returns a place's objects as they all were at one moment, however many there are. It needs a space that was made with
+// transactions. place is any name with the place's {tag}, and only names that start with prefix are read.
+//
+// It needn't wait for this client's earlier calls, but shows nothing older than they have. If the
+// client has seen a newer state meanwhile, its other calls on the place wait while the snapshot catches up.
+func (c *Client) SnapshotPlace(ctx context.Context, place, prefix string) (map[string]Object, error) {
+	inner, place, err := c.resolve(place)
+	if err == nil {
+		_, prefix, err = c.resolve(prefix)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p := &placeSnapshot{client: inner, place: place, prefix: prefix, expiries: map[string]time.Time{}}
+	if err := p.take(ctx); err != nil {
+		return nil, err
+	}
+	return c.plainKeys(p.objects), nil
+}
+
+// placeSnapshot is one call of SnapshotPlace.
+type placeSnapshot struct {
+	client        *Client
+	place, prefix string
+	view          *view
+	state         *api.PlaceState
+	expiries      map[string]time.Time // by version, and then name
+	objects       map[string]Object    // what it has shown
+}
+
+func (p *placeSnapshot) take(ctx context.Context) error {
+	c, names := p.client, under(p.prefix)
+	names.place = placeOf(p.place).place
+	p.view = c.record.openScope(aListing, p.prefix, names)
+	defer p.view.close()
+	if err := p.read(ctx); err != nil {
+		return err
+	}
+	if !c.opts.unordered && p.view.awaitPins(ctx, func(string) bool { return true }) != nil {
+		return gaveUp(ctx, nil)
+	}
+	if p.show(!c.opts.unordered) {
+		return nil
+	}
+	// A busy client would overtake every further try too.
+	return c.exclusively(ctx, footprint{scopes: []scope{placeOf(p.place)}}, func() error {
+		p.view.restart()
+		err := p.catchUp(ctx)
+		if err == nil {
+			p.show(false)
+		}
+		return err
+	})
+}
+
+func (p *placeSnapshot) ask(ctx context.Context, req api.Request) (*api.Receipt, error) {
+	if err := req.Validate(); err != nil {
+		return nil, err
+	}
+	res, err := p.client.sendTransaction(ctx, req, frame.EncodeTransaction(req))
+	for name, o := range res.objects {
+		if !o.Expires.IsZero() {
+			p.expiries[string(o.Version)+name] = o.Expires
+		}
+	}
+	return res.Receipt, err
+}
+
+func (p *placeSnapshot) read(ctx context.Context) (err error) {
+	do := func(req api.Request, done func(api.Result)) {
+		receipt, err := p.ask(ctx, req)
+		done(api.Result{Err: err, Receipt: receipt})
+	}
+	api.PlaceReader{Do: do, Name: p.place, Prefix: p.prefix}.Read(func(state *api.PlaceState, failure error) { p.state, err = state, failure })
+	return err
+}
+
+// catchUp replays the transactions up to the present. A page beyond the last name tells when that is.
+func (p *placeSnapshot) catchUp(ctx context.Context) error {
+	var last string
+	for name := range p.state.Objects {
+		last = max(last, api.Plain(name))
+	}
+	page, err := p.ask(ctx, api.Request{Op: api.ReadPage, Name: p.place, Range: &api.Range{Prefix: p.prefix, After: last}})
+	if err != nil {
+		return err
+	}
+	for now := page.Cursor; p.state.Cursor.Log == now.Log; {
+		if p.state.Cursor.Next >= now.Next {
+			return nil
+		}
+		replayed, err := p.ask(ctx, api.Request{Op: api.Replay, Name: p.place, Range: &api.Range{Prefix: p.prefix, Cursor: p.state.Cursor, Until: now.Next}})
+		if err != nil {
+			return err
+		}
+		for _, o := range replayed.Objects {
+			p.state.Apply(o)
+		}
+		p.state.Cursor = replayed.Cursor
+	}
+	return p.read(ctx) // the servers no longer have those transactions
+}
+
+// show notes the state in the record. With check, it does nothing and returns false if the state may have been overtaken.
+func (p *placeSnapshot) show(check bool) bool {
+	p.objects = make(map[string]Object, len(p.state.Objects))
+	names := digests{}
+	for name, o := range p.state.Objects {
+		p.objects[name] = Object{Value: o.Value, Version: o.Version, Expires: p.expiries[string(o.Version)+name]}
+		names.add(name)
+	}
+	p.client.record.mu.Lock()
+	defer p.client.record.mu.Unlock()
+	if check && !p.view.admitsAll(p.objects) {
+		return false
+	}
+	for name, o := range p.objects {
+		p.view.show(name, state{Object: o})
+	}
+	p.view.sweep(names.has, true)
+	return true
+}

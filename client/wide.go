@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/api"
+)
+
+// A wide call is one on several names: a Commit, a Snapshot, or the end of a SnapshotPlace. It joins the queues of its whole
+// footprint at one instant, so every queue has its calls in the order in which they were made, and no two wait for each other.
+//
+// A scope has too many names for a queue each. The call joins those that exist, and is put first in any that is made while it lasts.
+
+type wideCall struct {
+	footprint
+	turns []*turn // the order's mutex guards it
+}
+
+// turn is a wide call's place in one name's queue.
+type turn struct {
+	ticket
+	name   string
+	waiter *waiter // nil if it had the turn at once
+}
+
+// exclusively runs ask once the earlier calls on the footprint have ended. Later calls and events wait
+// until it has returned, so nothing overtakes its answer. It must note in the record what that shows.
+func (c *Client) exclusively(ctx context.Context, f footprint, ask func() error) error {
+	if c.opts.unordered {
+		announceJoined(ctx)
+		return ask()
+	}
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	call := &wideCall{footprint: f}
+	turns := c.turns.joinAll(ctx, call)
+	defer c.turns.leaveAll(call)
+	announceJoined(ctx)
+	for _, t := range turns {
+		if t.waiter != nil && !c.turns.await(ctx, t.waiter) {
+			return t.waiter.err
+		}
+		if len(t.ahead) > 0 && !c.turns.showAfterBatches(ctx, &t.ticket, state{partial: true}) {
+			return behindBatch(ctx, false)
+		}
+	}
+	defer c.record.pinAll(f)()
+	return ask()
+}
+
+// joinAll returns the turns to wait for. In a queue that is made later, only wide calls are ahead, and those are ahead in one of these too.
+func (o *order) joinAll(ctx context.Context, call *wideCall) []*turn {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	var names []string
+	for unlocked := true; unlocked; {
+		names, unlocked = o.namesIn(call.footprint), false
+		for _, name := range names {
+			unlocked = o.startBatches(name, nil) || unlocked
+		}
+	}
+	for _, name := range names {
+		t := &turn{name: name}
+		o.followBatches(ctx, t.request(), &t.ticket)
+		o.seatWideCalls(name)
+		o.seat(call, t)
+	}
+	if len(call.scopes) > 0 {
+		o.spanning = append(o.spanning, call)
+	}
+	return slices.Clone(call.turns)
+}
+
+// namesIn lists a footprint's names, with those of its scopes that have calls under way.
+func (o *order) namesIn(f footprint) []string {
+	names := slices.Clone(f.names)
+	if len(f.scopes) > 0 {
+		busy := slices.AppendSeq(slices.Collect(maps.Keys(o.queues)), maps.Keys(o.batches))
+		names = append(names, slices.DeleteFunc(busy, func(name string) bool { return !f.spans(name) })...)
+	}
+	for _, s := range f.scopes {
+		names = append(names, s.standIn())
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// seatWideCalls comes before any call joins a name's queue. If there is none yet, the wide calls that span the name begin it.
+func (o *order) seatWideCalls(name string) {
+	if _, exists := o.queues[name]; exists {
+		return
+	}
+	for _, call := range o.spanning {
+		if call.spans(name) {
+			o.seat(call, &turn{name: name})
+		}
+	}
+}
+
+func (o *order) seat(call *wideCall, t *turn) {
+	t.waiter, _ = o.enqueue(context.Background(), t.request(), nil, nil)
+	call.turns = append(call.turns, t)
+}
+
+// request stands for the wide call in the queue. It is never merged, and is in no chain.
+func (t *turn) request() api.Request { return api.Request{Op: api.Commit, Name: t.name} }
+
+// leaveAll takes a wide call out of all its queues at one instant, however it has ended.
+func (o *order) leaveAll(call *wideCall) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.spanning = slices.DeleteFunc(o.spanning, func(other *wideCall) bool { return other == call })
+	for _, t := range call.turns {
+		switch t.leave(); {
+		case t.waiter == nil || t.waiter.phase == hasTurn:
+			o.next(t.name, state{partial: true}, nil, 0) // so the reads that wait are made again
+		case t.waiter.phase == queued:
+			o.dequeue(t.waiter)
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package conformance
+
+import (
+	"github.com/theseus-mem/theseus/internal/core/space"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+)
+
+func listingGivesNoOtherSpacesName(s scene) {
+	if s.language.name == "csharp" {
+		s.t.Skip("it has no listings")
+	}
+	list := s.send("list", "name=")
+	page := s.first.next(pb.Op_OP_LIST)
+	get := s.send("get", "space=game", ball)
+	s.first.next(pb.Op_OP_GET).reply(found("1", 1))
+	get.want("ok")
+	page.reply(&pb.Response{})
+	if a := list.want("ok"); len(a.Values) > 0 {
+		s.t.Errorf("the default space is empty, but was listed as %v", a)
+	}
+}
+
+func listingHidesNoOtherSpace(s scene) {
+	if s.language.name == "csharp" {
+		s.t.Skip("it has no listings")
+	}
+	name := space.Qualify("game", "{plaza}/ball")
+	list := s.send("list", "space=game", "name=")
+	page := s.first.next(pb.Op_OP_LIST)
+	place := s.send("get_place", "space=game", "name={plaza}/")
+	state := s.first.next(pb.Op_OP_WATCH_PLACE)
+	ofDefault := s.send("list", "name=")
+	s.first.next(pb.Op_OP_LIST).reply(&pb.Response{})
+	ofDefault.want("ok")
+	state.reply(&pb.Response{Entries: []*pb.Entry{entry(name, "1", 1)}})
+	place.want("ok", "@{plaza}/ball="+hexOf("1"))
+	page.reply(&pb.Response{Names: [][]byte{[]byte(name), []byte(space.Qualify("game", "score"))}})
+	list.want("ok", "@{plaza}/ball=", "@score=")
+}
