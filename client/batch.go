@@ -26,6 +26,7 @@ type batchRead struct {
 	ended     bool          // over is closed
 	lastHeld  chan struct{} // the gone of the latest call that waits for it
 
+	shows  *state // what its answer tells of the object
 	object Object
 	err    error
 	from   int // the follower whose answer that is, or 0
@@ -38,6 +39,7 @@ type ticket struct {
 	cached   Object     // the value of the version that the request knows, if the client has it
 	owner    *Ownership // whose put it is
 	pin      *pin
+	joined   moment // when it took its place in the order, or zero if it took none
 	deadline time.Time
 
 	ahead   []claim
@@ -62,7 +64,7 @@ type claim struct {
 }
 
 // addBatch gives all the reads their places at one instant. So two calls of GetMany never wait for each other.
-func (o *order) addBatch(reads []*batchRead) {
+func (o *order) addBatch(reads []*batchRead) (joined moment) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.batches == nil {
@@ -71,6 +73,7 @@ func (o *order) addBatch(reads []*batchRead) {
 	for _, r := range reads {
 		o.batches[r.name] = append(o.batches[r.name], r)
 	}
+	return o.record.now()
 }
 
 func (o *order) removeBatch(reads []*batchRead) {
@@ -160,12 +163,33 @@ func (o *order) showAfterBatches(ctx context.Context, k *ticket, s state) bool {
 		switch r := c.read; {
 		case r.ended:
 		case c.number > r.from && s.absent:
-			r.object, r.err, r.from = Object{}, ErrNotFound, c.number
+			r.object, r.err, r.from, r.shows = Object{}, ErrNotFound, c.number, new(s)
 		case c.number > r.from:
 			r.object, r.err, r.from = s.Object.clone(), nil, c.number
+			r.shows = &state{Object: r.object, asked: s.asked, answered: s.answered}
 		}
 	}
 	return true
+}
+
+// found keeps the answer to a GetMany's own read, which is noted only as the GetMany returns.
+func (o *order) found(r *batchRead, s state) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if r.from == 0 {
+		r.shows = &s
+	}
+}
+
+// statesOf is what a GetMany would show now. It needs the mutex.
+func statesOf(reads []*batchRead) map[string]state {
+	states := make(map[string]state, len(reads))
+	for _, r := range reads {
+		if r.shows != nil {
+			states[r.name] = *r.shows
+		}
+	}
+	return states
 }
 
 // behindBatch is the error of a call that couldn't wait for a GetMany.

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAHastyFollowerIsSentWithTheDeadlineOfThePutBeforeIt(t *testing.T) {
-	o, put := &order{queues: map[string]*queue{}}, api.Request{Op: api.Put, Name: "ball"}
+	o, put := &order{queues: map[string]*queue{}, record: new(record)}, api.Request{Op: api.Put, Name: "ball"}
 	patient, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
 	hasty, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -155,7 +155,7 @@ func (l *listing) ask(ctx context.Context, limit int) (names []string, err error
 		return nil, err
 	}
 	l.client.record.awaitHolds(ctx, l.view.name, true)
-	if l.view.awaitPins(ctx, func(string) bool { return true }) != nil {
+	if l.view.awaitPins(ctx, nil) != nil {
 		return nil, gaveUp(ctx, nil)
 	}
 	for _, name := range res.Names {

@@ -11,7 +11,7 @@ import (
 
 // strandedOwner owns an object through a client that has no server. With a rejection, its calls fail at once.
 func strandedOwner(t *testing.T, ttl time.Duration, rejection error) *Ownership {
-	c := &Client{session: &session{life: t.Context(), rejected: rejection, turns: order{queues: map[string]*queue{}}}}
+	c := &Client{session: &session{life: t.Context(), rejected: rejection, turns: order{queues: map[string]*queue{}, record: new(record)}}}
 	o := &Ownership{client: c, name: "ball", ttl: ttl, lock: Version{1}, renewed: time.Now(), ended: make(chan struct{}), wake: make(chan struct{}, 1), locking: make(chan struct{}, 1)}
 	o.held, o.end = context.WithCancel(c.life)
 	go o.keep()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -9,17 +10,54 @@ import (
 // A pin stands for calls under way whose answers can't be asked for again: adds, reads between
 // merged writes, those of a GetMany, and wide calls. An event could be newer than those answers, so it waits for them.
 type pin struct {
-	name  string
-	calls int // that haven't returned. The record's mutex guards it
-	done  chan struct{}
+	name   string // or manyNames
+	names  scope  // with manyNames
+	since  moment
+	answer *state // that waits to be shown, if the pin is for one
+	calls  int    // that haven't returned. The record's mutex guards it
+	done   chan struct{}
 }
+
+// manyNames is where the pins of scopes are kept. No object has this name.
+const manyNames = ""
 
 // pin adds a call to p, or to a new pin if p is nil.
 func (r *record) pin(p *pin, name string) *pin {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.addPin(p, name)
+}
+
+// pinAll pins a wide call's footprint.
+func (r *record) pinAll(f footprint) (pins []*pin) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, name := range f.names {
+		pins = append(pins, r.addPin(nil, name))
+	}
+	for _, names := range f.scopes {
+		p := r.addPin(nil, manyNames)
+		p.names, pins = names, append(pins, p)
+	}
+	return pins
+}
+
+// pinAnswers is for answers that have come, and must wait. It takes the place of their calls' other pins, so that a batch can see which is older.
+func (r *record) pinAnswers(states map[string]state, joined moment, replaced ...*pin) (pins []*pin) {
+	defer r.unpin(replaced...)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.holding.Add(int32(len(states)))
+	for name, s := range states {
+		p := r.addPin(nil, name)
+		p.since, p.answer, pins = joined, &state{Object: Object{Version: bytes.Clone(s.Version)}, absent: s.absent}, append(pins, p)
+	}
+	return pins
+}
+
+func (r *record) addPin(p *pin, name string) *pin {
 	if p == nil {
-		if p = (&pin{name: name, done: make(chan struct{})}); r.pins == nil {
+		if p = (&pin{name: name, since: r.now(), done: make(chan struct{})}); r.pins == nil {
 			r.pins = map[string][]*pin{}
 		}
 		r.pins[name] = append(r.pins[name], p)
@@ -28,71 +66,42 @@ func (r *record) pin(p *pin, name string) *pin {
 	return p
 }
 
-func (r *record) unpin(p *pin) {
-	if p == nil {
-		return
+// unpin takes a call from each pin that isn't nil.
+func (r *record) unpin(pins ...*pin) {
+	for _, p := range pins {
+		if p != nil {
+			r.release(p)
+		}
 	}
+}
+
+func (r *record) release(p *pin) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p.calls--; p.calls > 0 {
 		return
 	}
-	close(p.done)
+	if close(p.done); p.answer != nil {
+		r.holding.Add(-1)
+	}
 	if r.pins[p.name] = slices.DeleteFunc(r.pins[p.name], func(other *pin) bool { return other == p }); len(r.pins[p.name]) == 0 {
 		delete(r.pins, p.name)
 	}
 }
 
-// pinAll pins a wide call's footprint, until its function is called.
-func (r *record) pinAll(f footprint) (unpin func()) {
-	var ofNames, ofScopes []*pin
-	for _, name := range f.names {
-		ofNames = append(ofNames, r.pin(nil, name))
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.widePins == nil {
-		r.widePins = map[*pin]scope{}
-	}
-	for _, names := range f.scopes {
-		p := &pin{done: make(chan struct{})}
-		ofScopes, r.widePins[p] = append(ofScopes, p), names
-	}
-	return func() {
-		for _, p := range ofNames {
-			r.unpin(p)
-		}
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		for _, p := range ofScopes {
-			delete(r.widePins, p)
-			close(p.done)
+// awaitPins waits for the pins of the calls that have begun. A later one's request is sent after the reader's result has
+// arrived, and so can't be behind it. For a prefix, matters says which to wait for.
+func (v *view) awaitPins(ctx context.Context, matters func(*pin) bool) error {
+	arrived := v.record.now()
+	for pins := v.pinsBefore(arrived, matters); len(pins) > 0; pins = v.pinsBefore(arrived, matters) {
+		if err := awaitAll(ctx, pins); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
-// awaitPins waits for the pins that there are now. A later one's request is sent after the reader's result has
-// arrived, and so can't be behind it. For a prefix, concerns says which names matter.
-func (v *view) awaitPins(ctx context.Context, concerns func(name string) bool) error {
-	var pins []*pin
-	v.record.mu.Lock()
-	if concerns == nil {
-		pins = slices.Clone(v.record.pins[v.name])
-	} else {
-		for name, ofName := range v.record.pins {
-			if v.covers(name) && concerns(name) {
-				pins = append(pins, ofName...)
-			}
-		}
-	}
-	for p, names := range v.record.widePins {
-		if names.covers(v.name) || concerns != nil && names.overlaps(v.scope) {
-			pins = append(pins, p)
-		}
-	}
-	// Those calls will often overtake the event. A watch that then always asked again might never show anything.
-	v.keeps = v.keeps || v.kind == aWatch && len(pins) > 0
-	v.record.mu.Unlock()
+func awaitAll(ctx context.Context, pins []*pin) error {
 	for _, p := range pins {
 		select {
 		case <-p.done:
@@ -101,6 +110,29 @@ func (v *view) awaitPins(ctx context.Context, concerns func(name string) bool) e
 		}
 	}
 	return nil
+}
+
+func (v *view) pinsBefore(arrived moment, matters func(*pin) bool) (pins []*pin) {
+	v.record.mu.Lock()
+	defer v.record.mu.Unlock()
+	if v.kind == aWatch {
+		pins = slices.Clone(v.record.pins[v.name])
+	} else {
+		for name, ofName := range v.record.pins {
+			if name != manyNames && v.covers(name) {
+				pins = append(pins, ofName...)
+			}
+		}
+	}
+	pins = slices.DeleteFunc(pins, func(p *pin) bool { return p.since > arrived || matters != nil && !matters(p) })
+	for _, p := range v.record.pins[manyNames] {
+		if p.since < arrived && (p.names.covers(v.name) || v.kind != aWatch && p.names.overlaps(v.scope)) {
+			pins = append(pins, p)
+		}
+	}
+	// Those calls will often overtake the event. A watch that then always asked again might never show anything.
+	v.keeps = v.keeps || v.kind == aWatch && len(pins) > 0
+	return pins
 }
 
 // hold keeps back what could overtake a place's first state again.
@@ -115,8 +147,10 @@ func (v *view) holdOthers(took time.Duration) {
 	if v.hold.over == nil {
 		v.hold.over = make(chan struct{})
 	}
-	v.hold.until = time.Now().Add(min(max(2*took, placeHold), maxPlaceHold))
+	v.hold.until = time.Now().Add(holdFor(took))
 }
+
+func holdFor(took time.Duration) time.Duration { return min(max(2*took, placeHold), maxPlaceHold) }
 
 func (v *view) releaseOthers() {
 	if v.hold.over != nil {

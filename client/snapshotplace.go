@@ -46,14 +46,22 @@ func (p *placeSnapshot) take(ctx context.Context) error {
 	if err := p.read(ctx); err != nil {
 		return err
 	}
-	if !c.opts.unordered && p.view.awaitPins(ctx, func(string) bool { return true }) != nil {
+	if c.record.isHolding() {
+		c.record.awaitBarriers(ctx, p.versions())
+	}
+	if !c.opts.unordered && p.view.awaitPins(ctx, nil) != nil {
 		return gaveUp(ctx, nil)
 	}
 	if p.show(!c.opts.unordered) {
 		return nil
 	}
 	// A busy client would overtake every further try too.
-	return c.exclusively(ctx, footprint{scopes: []scope{placeOf(p.place)}}, func() error {
+	whole := footprint{scopes: []scope{placeOf(p.place)}}
+	return c.exclusively(ctx, whole, func(joined moment) error {
+		if p.view.awaitPins(ctx, func(held *pin) bool { return held.answer != nil && held.since < joined }) != nil {
+			return gaveUp(ctx, nil)
+		}
+		defer c.record.unpin(c.record.pinAll(whole)...)
 		p.view.restart()
 		err := p.catchUp(ctx)
 		if err == nil {
@@ -61,6 +69,14 @@ func (p *placeSnapshot) take(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+func (p *placeSnapshot) versions() map[string]state {
+	states := make(map[string]state, len(p.state.Objects))
+	for name, o := range p.state.Objects {
+		states[name] = versionOnly(o.Version, false)
+	}
+	return states
 }
 
 func (p *placeSnapshot) ask(ctx context.Context, req api.Request) (*api.Receipt, error) {

@@ -60,8 +60,23 @@ func TestTheLastOfSeveralPagesOvertakesNoGet(t *testing.T) {
 func TestAPingThatSpansANapLengthensNoTagRange(t *testing.T) {
 	var p pace
 	p.echoed(time.Millisecond)
-	before := p.tagRange(0)
-	if p.echoed(20 * time.Second); p.tagRange(0) != before {
-		t.Errorf("the range grew from %v to %v", before, p.tagRange(0))
+	before := p.tagRange(0, time.Minute)
+	if p.echoed(20 * time.Second); p.tagRange(0, time.Minute) != before {
+		t.Errorf("the range grew from %v to %v", before, p.tagRange(0, time.Minute))
+	}
+}
+
+func TestATagRangeLeavesTimeForARetry(t *testing.T) {
+	var p pace
+	p.answered(2 * time.Second)
+	p.echoed(time.Second)
+	for left, want := range map[time.Duration]time.Duration{
+		time.Minute:     maxRange + time.Second,
+		4 * time.Second: 2 * time.Second,
+		time.Second:     minRange + time.Second,
+	} {
+		if got := p.tagRange(1, left); got != want {
+			t.Errorf("with %v left the range is %v, and not %v", left, got, want)
+		}
 	}
 }

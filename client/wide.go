@@ -15,7 +15,8 @@ import (
 
 type wideCall struct {
 	footprint
-	turns []*turn // the order's mutex guards it
+	joined moment
+	turns  []*turn // the order's mutex guards it
 }
 
 // turn is a wide call's place in one name's queue.
@@ -25,12 +26,12 @@ type turn struct {
 	waiter *waiter // nil if it had the turn at once
 }
 
-// exclusively runs ask once the earlier calls on the footprint have ended. Later calls and events wait
-// until it has returned, so nothing overtakes its answer. It must note in the record what that shows.
-func (c *Client) exclusively(ctx context.Context, f footprint, ask func() error) error {
+// exclusively runs ask once the earlier calls on the footprint have their answers, and has the later ones wait until it has returned.
+// ask is told when the call joined the order, or zero if the client keeps none.
+func (c *Client) exclusively(ctx context.Context, f footprint, ask func(joined moment) error) error {
 	if c.opts.unordered {
 		announceJoined(ctx)
-		return ask()
+		return ask(0)
 	}
 	ctx, cancel := bounded(ctx)
 	defer cancel()
@@ -46,8 +47,7 @@ func (c *Client) exclusively(ctx context.Context, f footprint, ask func() error)
 			return behindBatch(ctx, false)
 		}
 	}
-	defer c.record.pinAll(f)()
-	return ask()
+	return ask(call.joined)
 }
 
 // joinAll returns the turns to wait for. In a queue that is made later, only wide calls are ahead, and those are ahead in one of these too.
@@ -67,7 +67,7 @@ func (o *order) joinAll(ctx context.Context, call *wideCall) []*turn {
 		o.seatWideCalls(name)
 		o.seat(call, t)
 	}
-	if len(call.scopes) > 0 {
+	if call.joined = o.record.now(); len(call.scopes) > 0 {
 		o.spanning = append(o.spanning, call)
 	}
 	return slices.Clone(call.turns)

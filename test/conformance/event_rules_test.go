@@ -3,6 +3,7 @@ package conformance
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -146,6 +147,82 @@ func wholeBatchIsNeverTorn(s scene) {
 	s.first.next(pb.Op_OP_GET).reply(found("1", 4))
 	get.want("ok")
 	subscription.reply(&pb.Response{Entries: bags("1", "0", 3), Whole: true})
-	s.first.next(pb.Op_OP_WATCH_PLACE).reply(&pb.Response{Entries: bags("0", "1", 4), Whole: true})
+	subscription = s.first.next(pb.Op_OP_WATCH_PLACE)
+	subscription.reply(&pb.Response{Entries: bags("0", "1", 4), Whole: true})
 	w.want("event", "@{p}1=30", "@{p}2=31")
+
+	get = s.send("get", "name={p}2") // a batch that has passed this version without it will never catch up
+	s.first.next(pb.Op_OP_GET).reply(found("1", 6))
+	get.want("ok")
+	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{p}1", "1", 7), entry("{p}2", "0", 5)}, Whole: true})
+	s.first.next(pb.Op_OP_WATCH_PLACE).reply(&pb.Response{Entries: bags("0", "1", 8), Whole: true})
+	w.want("event", "@{p}1=30", "@{p}2=31")
+}
+
+// watchScore returns a function that sends a whole batch, in which the score and the other objects have one value and version.
+func (s scene) watchScore() (w *call, push func(version byte, others ...string)) {
+	w = s.send("watch_place", "name={p}")
+	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+	push = func(version byte, others ...string) {
+		batch := &pb.Response{Whole: true}
+		for _, name := range append(others, "{p}score") {
+			batch.Entries = append(batch.Entries, entry(name, fmt.Sprint(version), version))
+		}
+		subscription.reply(batch)
+		s.barrier()
+	}
+	push(1)
+	w.want("event", "@{p}score=31")
+	return w, push
+}
+
+// addScore returns a function that answers the add.
+func (s scene) addScore() (c *call, answer func(total byte)) {
+	c = s.send("add", "name={p}score", "delta=1")
+	add := s.nextAdd(1)
+	return c, func(total byte) { add.reply(found(fmt.Sprint(total), total)) }
+}
+
+func newerTotalWaitsForBatch(s scene) {
+	w, push := s.watchScore()
+	add, answer := s.addScore()
+	push(2, "{p}bag")
+	s.nothingElse()
+	answer(3)
+	w.want("event", "@{p}score=32", "@{p}bag=32")
+	add.want("ok", "total=3")
+}
+
+func getManyAndWholeBatch(s scene) {
+	if s.language.name == "csharp" {
+		s.t.Skip("it has no GetMany")
+	}
+	w, push := s.watchScore()
+	for _, versions := range [][3]byte{{2, 3, 3}, {5, 4, 6}} { // the second GetMany is on both sides of its batch
+		many := s.send("get_many", "name={p}score,{p}bag")
+		reads := []request{s.first.next(pb.Op_OP_GET), s.first.next(pb.Op_OP_GET)}
+		push(versions[0], "{p}bag")
+		s.nothingElse()
+		for i, read := range reads {
+			read.reply(found(fmt.Sprint(versions[1+i]), versions[1+i]))
+		}
+		many.want("ok")
+	}
+	w.want("event", "@{p}score=32", "@{p}bag=32")
+	push(6, "{p}bag")
+	w.want("event", "@{p}score=36", "@{p}bag=36")
+}
+
+func overtakenBatchWaitsForNext(s scene) {
+	w, push := s.watchScore()
+	add, answer := s.addScore()
+	answer(3)
+	add.want("ok", "total=3")
+	push(2, "{p}bag")
+	add, answer = s.addScore()
+	answer(4)
+	push(5)
+	add.want("ok", "total=4")
+	w.want("event", "@{p}score=35", "@{p}bag=32")
+	s.nothingElse()
 }

@@ -444,9 +444,9 @@ var mutations = []struct {
 		{"View.cs", "Earlier.seen = seen;", ""},
 	}},
 	{"a watch doesn't keep a place from its client", [3]mutation{
-		{"place.go", "w.client.record.awaitHolds(ctx, w.name, true)", ""},
-		{"place.ts", "return !!this.shown;", "return false;"},
-		{"PlaceWatch.cs", "if (started) await", "if (false) await"},
+		{"place.go", "r.awaitHolds(ctx, w.name, true)", ""},
+		{"place.ts", "concerns, !!this.shown)", "concerns, false)"},
+		{"PlaceWatch.cs", "if (started && overtaken == 0) await", "if (false) await"},
 	}},
 	{"a GetMany shows what a later get has", [3]mutation{
 		{"batch.go", "case c.number > r.from:", "case false:"},
@@ -455,7 +455,7 @@ var mutations = []struct {
 	}},
 	{"later writes return after a GetMany", [3]mutation{
 		{"batch.go", "r.closed || req.Op != api.Get ||", "r.closed ||"},
-		{"client.ts", "request.op !== Op.Get || (!!request.known", "(!!request.known"},
+		{"call.ts", "request.op !== Op.Get || (!!request.known", "(!!request.known"},
 		{},
 	}},
 	{"a held write has a limit of its own", [3]mutation{
@@ -504,8 +504,8 @@ var mutations = []struct {
 		{"Connection.cs", "if (!call.Request.IsWrite || ", "if (true || "},
 	}},
 	{"a failed condition orders events", [3]mutation{
-		{"objects.go", " || errors.Is(err, ErrConditionFailed) {", " {"},
-		{"client.ts", "!state.verdict || !state.partial", "!state.verdict"},
+		{"objects.go", " && !errors.Is(err, ErrConditionFailed) {", " {"},
+		{"call.ts", "!state.verdict || !state.partial", "!state.verdict"},
 		{"Order.cs", " || error is ConditionFailedException", ""},
 	}},
 	{"a watch is resumed, and repeats nothing", [3]mutation{
@@ -642,6 +642,16 @@ var mutations = []struct {
 		{"place.go", "whole && verdict != inOrder", "false"},
 		{"place.ts", "if (this.whole && doubt) return;", ""},
 		{"PlaceWatch.cs", " || whole && doubt", ""},
+	}},
+	{"a newer total waits for a whole batch", [3]mutation{
+		{"barrier.go", "} else if newer {", "} else if false {"},
+		{"barrier.ts", "else if (newer) return barrier;", "else if (newer && older) return barrier;"},
+		{"Order.cs", "Shows(state, error) && sightings.Barriers.Holding", "false"},
+	}},
+	{"an overtaken batch waits for the next", [3]mutation{
+		{"place.go", "append([]placeEntry{}, entries...)", "[]placeEntry{}"},
+		{"place.ts", "[...entries, ...this.pending!]", "this.pending"},
+		{"PlaceWatch.cs", "if (overtaken == 0) pending =", "pending ="},
 	}},
 	{"a token is renewed on its connection", [3]mutation{
 		{"steer.go", "cn.renewLater()", ""},

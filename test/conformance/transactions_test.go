@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,7 +16,6 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // balances are those of accounts that add up to zero.
@@ -34,17 +35,17 @@ func (b *balances) take(a answer, prefix string) (total int) {
 
 func TestAWriterWatchesTransactionsWhole(t *testing.T) {
 	t.Parallel()
-	watchBank(t, waitLimit, t.Errorf, "put", "avatar", value("here"))
+	watchBank(t, "put", "name={tag}/avatar", value("here"))
 }
 
 func TestAnAdderWatchesTransactionsWhole(t *testing.T) {
-	bug := openbug.Expect(t, "own-adds-starve-whole-batches")
-	watchBank(t, 5*time.Second, bug.Errorf, "add", "score", "delta=1")
+	t.Parallel()
+	watchBank(t, "add", "name={tag}/score", "delta=1")
 }
 
 // watchBank has a headset make a call in every frame, in the place that it watches, so that its answers overtake parts of its batches.
 // Some transfers have a large receipt, so that their batches come in parts.
-func watchBank(t *testing.T, patience time.Duration, starved func(string, ...any), verb, name, argument string) {
+func watchBank(t *testing.T, verb string, arguments ...string) {
 	opts := options(3)
 	opts.RTT = cluster.ThreeRegions
 	c := clustertest.Start(t, opts)
@@ -55,7 +56,13 @@ func watchBank(t *testing.T, patience time.Duration, starved func(string, ...any
 		prefix := "{" + l.name + "}/"
 		account := func(i int) string { return fmt.Sprint(prefix, i) }
 		headset := l.start(t).connect(l.target("http", c.Servers()...), "region=c")
+		args := []string{"space=bank"}
+		for _, argument := range arguments {
+			args = append(args, strings.Replace(argument, "{tag}/", prefix, 1))
+		}
 		playing, stop := context.WithCancel(t.Context())
+		var calls []*call
+		var shown []answer
 		var all sync.WaitGroup
 		defer all.Wait()
 		defer stop()
@@ -67,29 +74,51 @@ func watchBank(t *testing.T, patience time.Duration, starved func(string, ...any
 					steps = append(steps, client.Put(account(1)+"/receipt", make([]byte, 100<<10)))
 				}
 				all.Go(func() { banker.Space("bank").Commit(playing, steps...) })
-				headset.send(verb, "space=bank", "name="+prefix+name, argument)
+				calls = append(calls, headset.send(verb, args...))
 				time.Sleep(16 * time.Millisecond)
 			}
 		})
 		must(banker.Space("bank").Commit(t.Context(), client.Add(account(0), -1), client.Add(account(1), 1)))(t)
-		headset.do(verb, "space=bank", "name="+prefix+name, argument)
+		headset.do(verb, args...)
 		var watched balances
 		place := headset.send("watch_place", "space=bank", "name="+prefix, "rate=5")
 		for batches := range 10 {
 			select {
 			case batch := <-place.lines:
-				if batch.status != "event" || watched.take(batch, prefix) != 0 {
+				if shown = append(shown, batch); batch.status != "event" || watched.take(batch, prefix) != 0 {
 					t.Fatalf("%v leaves the accounts at %v", batch, watched)
 				}
-			case <-time.After(patience):
-				starved("%s: the watch stops after %d batches", l.name, batches)
+			case <-time.After(waitLimit):
+				t.Errorf("%s: the watch stops after %d batches", l.name, batches)
 				return
 			}
 		}
 		if read := new(balances); read.take(headset.do("get_place", "space=bank", "name="+prefix), prefix) != 0 {
 			t.Fatalf("the place has the accounts at %v", *read)
 		}
+		stop()
+		all.Wait()
+		for _, c := range calls {
+			shown = append(shown, c.want("ok"))
+		}
+		if l.name == "typescript" { // the other drivers print from several threads
+			wantRising(t, shown, "@"+prefix+"score")
+		}
 	})
+}
+
+// wantRising requires that totals, and a counter's values in a place, were printed in order.
+func wantRising(t *testing.T, shown []answer, key string) {
+	slices.SortStableFunc(shown, func(a, b answer) int { return a.at.Compare(b.at) })
+	highest := 0
+	for _, a := range shown {
+		watched, _ := hex.DecodeString(a.Get(key))
+		if total, err := strconv.Atoi(a.Get("total") + string(watched)); err == nil && total < highest {
+			t.Fatalf("%v came after %d", a, highest)
+		} else if err == nil {
+			highest = total
+		}
+	}
 }
 
 // TestALateCommitUndoesNoLaterWrite is TestALateWriteUndoesNoLaterOne for a transaction. The later write is of its second name.

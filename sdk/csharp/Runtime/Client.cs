@@ -27,7 +27,7 @@ namespace Theseus
         readonly PlaceReads placeReads;
         readonly Action<object> join;
         readonly double timeoutMs;
-        readonly Sightings sightings = new Sightings();
+        readonly Sightings sightings;
         // Starts the names of this client's space. Space copies the other fields, so they must all be readonly.
         string head = "";
 
@@ -37,6 +37,7 @@ namespace Theseus
                 throw Requests.Invalid("Timeout must be above zero and under 24 days, not " + options.Timeout);
             loop = new Loop(options);
             steering = new Steering(target, options, loop);
+            sightings = new Sightings(loop);
             order = new Order(loop, sightings);
             placeReads = new PlaceReads(steering, sightings);
             join = call => order.Join((Call)call);

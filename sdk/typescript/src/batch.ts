@@ -3,6 +3,7 @@
 // So from then on the calls on that object take effect as usual, but return after the `getMany`.
 import { Entry } from "./entry.js";
 import { UnavailableError, UnknownOutcomeError } from "./errors.js";
+import type { State } from "./state.js";
 import { type Deadline, within } from "./time.js";
 
 /** A `getMany`'s read of one object. */
@@ -12,7 +13,7 @@ export class BatchRead {
   /** To later calls' answers, as one of those calls may change the object, or bring no value. */
   closed = false;
   /** What to show in place of the read's own answer, and the follower that gave it. */
-  instead?: { answer: Entry | null; from: number };
+  instead?: { answer: Entry | null; state: State; from: number };
   /** From then on its followers must not await even a microtask, or a call that never had to wait could overtake them. */
   released = false;
   private resolve!: () => void;
@@ -65,9 +66,10 @@ export async function awaitBatches(claims: Claim[], deadline: Deadline, wrote: b
 }
 
 /** Gives a get's answer to the reads that it has overtaken. */
-export function shareWithBatches(claims: Claim[], entry: Entry | null): void {
+export function shareWithBatches(claims: Claim[], state: State, entry: Entry | null): void {
   for (const { read, number, waits } of claims) {
     if (waits || number < (read.instead?.from ?? 0)) continue;
-    read.instead = { answer: entry && new Entry(entry.value.slice(), entry.version, entry.expiresAt), from: number };
+    const answer = entry && new Entry(entry.value.slice(), entry.version, entry.expiresAt);
+    read.instead = { answer, state: { ...state, entry: answer, partial: false }, from: number };
   }
 }

@@ -22,7 +22,7 @@ export abstract class Feed<T> {
   constructor(
     private readonly steering: Steering,
     private readonly request: Request,
-    private readonly signal: AbortSignal,
+    protected readonly signal: AbortSignal,
     /** Restarts with each subscription. By default, nothing can overtake the feed. */
     readonly view = new View(new Record(), Reader.Place, ""),
   ) {}
@@ -35,9 +35,9 @@ export abstract class Feed<T> {
   /** Returns what may be delivered at this instant, if anything. */
   abstract take(): T | undefined;
 
-  /** Whether the next result waits for another place's first state. */
-  protected get yields(): boolean {
-    return true;
+  /** Waits for what must be shown before the result that has been gathered. */
+  protected awaitOthers(concerns: (name: string) => boolean): Promise<unknown> {
+    return this.view.settled(this.signal, concerns);
   }
 
   get over(): boolean {
@@ -50,7 +50,7 @@ export abstract class Feed<T> {
     try {
       while (!this.over) {
         const concerns = this.gather();
-        await (concerns ? this.view.settled(this.signal, concerns, this.yields) : this.wait());
+        await (concerns ? this.awaitOthers(concerns) : this.wait());
         const item = concerns && !this.over ? this.take() : undefined;
         if (item !== undefined) yield present(item);
       }

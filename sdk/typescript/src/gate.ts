@@ -1,4 +1,5 @@
 import { UnavailableError } from "./errors.js";
+import type { State } from "./state.js";
 
 /** How many of getMany's reads are under way at once; and how many once the server has refused one, as it does when they are large. */
 const WIDE = 128;
@@ -6,6 +7,8 @@ const NARROW = 8;
 
 /** Limits the requests of one `getMany`. They wait here with their places in the order taken. */
 export class Gate {
+  /** What its reads have found, by name. That is noted only as the `getMany` returns. */
+  readonly found = new Map<string, State>();
   /** The first. No request is started after it. */
   private failure?: unknown;
   private width = WIDE;

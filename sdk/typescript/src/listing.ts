@@ -3,10 +3,10 @@
 // Its view collects the names that other calls show, and that it hasn't given. Those come after the server's last page,
 // or sooner if they are many. If the view overflows all the same, the listing makes another pass through the server's pages.
 import { UnavailableError } from "./errors.js";
-import { ABSENT, isAbsent, PRESENT, Verdict, type View } from "./record.js";
+import { ABSENT, PRESENT, Verdict, type View } from "./record.js";
 import type { Version } from "./options.js";
 import { DOUBTS_AT_ONCE, MAX_LIST_PASSES, MAX_LIST_ROUNDS, MAX_SIGHTINGS } from "./rules.js";
-import type { State } from "./state.js";
+import { isAbsent, type State } from "./state.js";
 import { ownTask } from "./time.js";
 import type { Response } from "./wire.js";
 

@@ -1,14 +1,15 @@
 // The watch of a place is a series of subscriptions, each on one connection. A subscription
 // starts with a state that is at least as new as all that the earlier ones delivered. Where another
 // call has overtaken an entry, the watch shows that call's result instead, or else subscribes afresh.
+import { Barrier, type States } from "./barrier.js";
 import { Entry } from "./entry.js";
 import { digests } from "./events.js";
 import { Feed } from "./feed.js";
 import type { Version } from "./options.js";
-import { ABSENT, isAbsent, Verdict } from "./record.js";
+import { ABSENT, holdFor, Verdict } from "./record.js";
 import { MAX_HELD } from "./rules.js";
-import type { State } from "./state.js";
-import { ownTask } from "./time.js";
+import { isAbsent, type State } from "./state.js";
+import { ownTask, within } from "./time.js";
 import type { PlaceEntry, Response } from "./wire.js";
 
 /** Objects by name, with null for one that has been deleted. */
@@ -30,6 +31,12 @@ export class PlaceWatch extends Feed<Changes> {
   /** The latest of each object that hasn't been taken, so a slow loop costs little memory. Undefined until the subscription's state has come. */
   private pending?: Map<string, State>;
   private gathered?: Map<string, State>;
+  /** How far the subscription has got, and had got with what is gathered. A state tells of no deletions, so until it has `changed` it may be newer than its highest version. */
+  private at = { highest: "", changed: false };
+  private gatheredAt = this.at;
+  private barrier?: Barrier;
+  /** See `catchUp`. */
+  private overtaken?: { since: number; limit: ReturnType<typeof setTimeout> };
   /** The version of each object that the application knows as present. Undefined until the first state is taken. */
   private shown?: Map<string, Version>;
 
@@ -43,6 +50,8 @@ export class PlaceWatch extends Feed<Changes> {
     const shown = this.shown ?? new Map<string, Version>();
     const isNews = (name: string, state: State) => (isAbsent(state) ? shown.has(name) : state.version !== shown.get(name));
     for (const name of first ? view.seen.keys() : []) pending.set(name, pending.get(name) ?? ABSENT);
+    if (this.whole && [...pending].some(([name, state]) => (first || isNews(name, state)) && this.isOvertaken(name, state))) return void this.catchUp(pending);
+    this.stopWaiting();
     let [again, doubt] = [false, view.full];
     for (const [name, received] of pending) {
       const [state, verdict] = first || isNews(name, received) ? view.judge(name, received) : [received, Verdict.InOrder];
@@ -73,19 +82,62 @@ export class PlaceWatch extends Feed<Changes> {
     return first || changes.size > 0 ? changes : undefined;
   }
 
-  protected override get yields(): boolean {
-    return !!this.shown;
+  override cancel(): void {
+    super.cancel();
+    this.stopWaiting();
+  }
+
+  protected override async awaitOthers(concerns: (name: string) => boolean): Promise<unknown> {
+    const { view, signal, gathered } = this;
+    if (!this.whole || !this.gatheredAt.changed) return view.settled(signal, concerns, !!this.shown);
+    const hold = this.shown && !this.overtaken && view.record.holdOn(view.name, true);
+    if (hold) await within(signal, hold).catch(() => {});
+    const barrier = this.raise(gathered!);
+    await view.record.barriers.awaitBarriers(gathered!, signal);
+    return view.settled(signal, concerns, false, barrier);
+  }
+
+  private raise(entries: States): Barrier {
+    const { barriers } = this.view.record;
+    barriers.lift(this.barrier);
+    this.barrier = new Barrier(this.view.name, new Map(entries), this.gatheredAt.highest, !this.shown, !!this.overtaken);
+    barriers.raise(this.barrier, holdFor(this.overtaken ? performance.now() - this.overtaken.since : 0));
+    return this.barrier;
+  }
+
+  /** Returns whether a whole batch's entry is older than something that has been shown, and that the subscription is yet to bring. */
+  private isOvertaken(name: string, state: State): boolean {
+    const other = this.view.seen.get(name)?.state;
+    return !!other && other.version > this.gatheredAt.highest && !(isAbsent(other) && isAbsent(state));
+  }
+
+  /** Keeps a whole batch until the changes that have overtaken it come. If they don't, the watch subscribes afresh. */
+  private catchUp(entries: Map<string, State>): void {
+    const since = this.overtaken?.since ?? performance.now();
+    clearTimeout(this.overtaken?.limit);
+    this.overtaken = { since, limit: setTimeout(() => this.cancel(), holdFor(performance.now() - since)) };
+    this.pending = new Map([...entries, ...this.pending!]);
+    if (this.gatheredAt.changed) this.raise(entries);
+  }
+
+  private stopWaiting(): void {
+    const { barrier } = this;
+    clearTimeout(this.overtaken?.limit);
+    this.overtaken = this.barrier = undefined;
+    if (barrier) void ownTask().then(() => this.view.record.barriers.lift(barrier)); // once the application has the batch
   }
 
   protected gather() {
     const { pending, shown } = this;
-    if (!pending || (shown && pending.size === 0)) return;
-    [this.gathered, this.pending] = [pending, new Map()];
+    if (!pending || this.at === this.gatheredAt || (shown && pending.size === 0 && !this.overtaken)) return;
+    [this.gathered, this.gatheredAt, this.pending] = [pending, this.at, new Map()];
+    clearTimeout(this.overtaken?.limit);
     return (name: string) => !shown || pending.has(name);
   }
 
   protected begin() {
     const { unshown } = this;
+    this.stopWaiting();
     const shown = Array.from(this.shown ?? [], ([name, version]) => ({ name, version, sum: 0, deleted: false, value: NO_VALUE }));
     this.held = [...unshown.values(), ...shown.filter(({ name }) => !unshown.has(name))].filter(({ deleted }) => !deleted).slice(0, MAX_HELD);
     [this.state, this.pending, this.partial] = [new Map(), undefined, []];
@@ -94,6 +146,7 @@ export class PlaceWatch extends Feed<Changes> {
 
   protected receive(event: Response): void {
     const { state, unshown } = this;
+    clearTimeout(this.overtaken?.limit);
     for (const entry of event.entries ?? []) {
       if (state) for (const entries of [state, unshown]) entries.set(entry.name, entry);
       else this.partial.push(entry);
@@ -108,8 +161,10 @@ export class PlaceWatch extends Feed<Changes> {
       this.unshown = new Map([...state].filter(([, { value }]) => value !== NO_VALUE));
       [entries, this.state] = [state.values(), undefined];
     }
+    this.at = { highest: state ? "" : this.at.highest, changed: !state };
     for (const { name, deleted, value, version } of entries) {
-      if (deleted && !this.shown?.has(name) && !this.gathered?.has(name)) this.pending?.delete(name);
+      if (version > this.at.highest) this.at.highest = version;
+      if (!this.overtaken && deleted && !this.shown?.has(name) && !this.gathered?.has(name)) this.pending?.delete(name);
       else this.pending?.set(name, { version, entry: deleted ? null : new Entry(value, version) });
     }
   }

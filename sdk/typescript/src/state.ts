@@ -46,3 +46,5 @@ export function leftBy({ op, value, update }: Request, version: Version, total: 
 export function copy({ version, entry, partial }: State): State {
   return { version, partial, entry: entry && new Entry(entry.value.slice(), version, entry.expiresAt) };
 }
+
+export const isAbsent = (state: State): boolean => !state.entry && !state.partial;

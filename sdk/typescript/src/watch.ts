@@ -7,8 +7,8 @@
 import { Entry } from "./entry.js";
 import { Feed } from "./feed.js";
 import type { Version } from "./options.js";
-import { isAbsent, Verdict } from "./record.js";
-import type { State } from "./state.js";
+import { Verdict } from "./record.js";
+import { isAbsent, type State } from "./state.js";
 import { Code, type Response } from "./wire.js";
 
 export class Watch extends Feed<Entry | null> {
@@ -28,6 +28,12 @@ export class Watch extends Feed<Entry | null> {
     view.show(view.name, state);
     this.delivered = state.entry && state.version;
     return state.entry;
+  }
+
+  protected override async awaitOthers(concerns: (name: string) => boolean): Promise<unknown> {
+    const { barriers } = this.view.record;
+    if (barriers.holding) await barriers.awaitBarriers(new Map([[this.view.name, this.gathered!]]), this.signal);
+    return super.awaitOthers(concerns);
   }
 
   protected gather() {

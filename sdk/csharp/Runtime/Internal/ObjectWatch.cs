@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Generic;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -47,6 +48,7 @@ namespace Theseus.Internal
                     state = new State { Version = pushed.Version, Value = pushed.Code == Code.NotFound ? null : pushed.Value };
                     if (repeats()) continue;
                     await sightings.AwaitHolds(name, false, stop);
+                    if (sightings.Barriers.Holding) await sightings.Barriers.AwaitBarriers(new Dictionary<string, State> { [name] = state }, stop);
                     await sightings.AwaitPins(view, pinned => pinned == name, stop);
                     if (check(true)) await loop.CallBack(deliver, stop);
                     if (!usable) feed.Dispose();

@@ -273,7 +273,19 @@ namespace Theseus.Internal
 
         void Show(Call call, State state, Exception error)
         {
-            if (state.Version != null && (error == null || error is ConditionFailedException)) sightings.NoteCall(call.Name, state, call.Began);
+            if (Shows(state, error) && sightings.Barriers.Holding) ShowInOrder(call, state, error);
+            else ShowNow(call, state, error);
+        }
+
+        static bool Shows(State state, Exception error) => state.Version != null && (error == null || error is ConditionFailedException);
+
+        // A method of its own, since its closure is garbage.
+        void ShowInOrder(Call call, State state, Exception error) =>
+            sightings.Barriers.Pass(call, new Dictionary<string, State> { [call.Name] = state }, call.Began, () => ShowNow(call, state, error));
+
+        void ShowNow(Call call, State state, Exception error)
+        {
+            if (Shows(state, error)) sightings.NoteCall(call.Name, state, call.Began);
             call.Complete(state, error);
             call.Asked.Owner?.EndPut();
         }

@@ -32,6 +32,8 @@ namespace Theseus.Internal
         /// <summary>The entries that have arrived intact, and that Next hasn't returned.</summary>
         public IEnumerable<PlaceEntry> Untaken => entries.Values;
 
+        public bool Arriving => latest?.More == true;
+
         public void Offer(Response response)
         {
             if ((response = events.Read(response)) == null) return;
@@ -79,6 +81,9 @@ namespace Theseus.Internal
 
         /// <summary>Whether the latest response was the first of its subscription.</summary>
         public bool Fresh { get; private set; }
+
+        /// <summary>Whether part of the next response has come.</summary>
+        public bool Arriving => subscription?.Arriving == true;
 
         /// <summary>Why the last subscription ended.</summary>
         public string Trouble { get; private set; }

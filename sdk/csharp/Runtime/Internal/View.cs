@@ -62,6 +62,9 @@ namespace Theseus.Internal
 
         public IEnumerable<string> Names => seen?.Keys ?? Enumerable.Empty<string>();
 
+        /// <summary>The state with the highest version that has been shown of a name, or an absence.</summary>
+        public State Newest(string name) => Find(name).State;
+
         public bool Covers(string name) => name.StartsWith(Name, StringComparison.Ordinal);
 
         /// <summary>Must be called before the reader asks again.</summary>
