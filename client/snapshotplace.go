@@ -57,7 +57,7 @@ func (p *placeSnapshot) take(ctx context.Context) error {
 	}
 	// A busy client would overtake every further try too.
 	whole := footprint{scopes: []scope{placeOf(p.place)}}
-	return c.exclusively(ctx, whole, func(joined moment) error {
+	return c.exclusively(ctx, whole, func(ctx context.Context, joined moment) error {
 		if p.view.awaitPins(ctx, func(held *pin) bool { return held.answer != nil && held.since < joined }) != nil {
 			return gaveUp(ctx, nil)
 		}

@@ -15,8 +15,9 @@ import (
 
 type wideCall struct {
 	footprint
-	joined moment
-	turns  []*turn // the order's mutex guards it
+	waiting context.Context // for its turns
+	joined  moment
+	turns   []*turn // the order's mutex guards it
 }
 
 // turn is a wide call's place in one name's queue.
@@ -28,30 +29,31 @@ type turn struct {
 
 // exclusively runs ask once the earlier calls on the footprint have their answers, and has the later ones wait until it has returned.
 // ask is told when the call joined the order, or zero if the client keeps none.
-func (c *Client) exclusively(ctx context.Context, f footprint, ask func(joined moment) error) error {
+func (c *Client) exclusively(ctx context.Context, f footprint, ask func(ctx context.Context, joined moment) error) error {
 	if c.opts.unordered {
 		announceJoined(ctx)
-		return ask(0)
+		return ask(ctx, 0)
 	}
-	ctx, cancel := bounded(ctx)
+	waiting, cancel := bounded(ctx)
 	defer cancel()
-	call := &wideCall{footprint: f}
-	turns := c.turns.joinAll(ctx, call)
+	call := &wideCall{footprint: f, waiting: waiting}
+	turns := c.turns.joinAll(call)
 	defer c.turns.leaveAll(call)
 	announceJoined(ctx)
 	for _, t := range turns {
-		if t.waiter != nil && !c.turns.await(ctx, t.waiter) {
+		if t.waiter != nil && !c.turns.await(waiting, t.waiter) {
 			return t.waiter.err
 		}
-		if len(t.ahead) > 0 && !c.turns.showAfterBatches(ctx, &t.ticket, state{partial: true}) {
-			return behindBatch(ctx, false)
+		if len(t.ahead) > 0 && !c.turns.showAfterBatches(waiting, &t.ticket, state{partial: true}) {
+			return behindBatch(waiting, false)
 		}
+		ctx = c.turns.markIfLate(ctx, t.waiter)
 	}
-	return ask(call.joined)
+	return ask(ctx, call.joined)
 }
 
 // joinAll returns the turns to wait for. In a queue that is made later, only wide calls are ahead, and those are ahead in one of these too.
-func (o *order) joinAll(ctx context.Context, call *wideCall) []*turn {
+func (o *order) joinAll(call *wideCall) []*turn {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	var names []string
@@ -63,7 +65,7 @@ func (o *order) joinAll(ctx context.Context, call *wideCall) []*turn {
 	}
 	for _, name := range names {
 		t := &turn{name: name}
-		o.followBatches(ctx, t.request(), &t.ticket)
+		o.followBatches(call.waiting, t.request(), &t.ticket)
 		o.seatWideCalls(name)
 		o.seat(call, t)
 	}
@@ -100,7 +102,7 @@ func (o *order) seatWideCalls(name string) {
 }
 
 func (o *order) seat(call *wideCall, t *turn) {
-	t.waiter, _ = o.enqueue(context.Background(), t.request(), nil, nil)
+	t.waiter, _ = o.enqueue(call.waiting, t.request(), nil, nil)
 	call.turns = append(call.turns, t)
 }
 

@@ -151,15 +151,12 @@ func TestAnOwnerLooksAtItsLockWhenItWakes(t *testing.T) {
 		t.Run(l.name, func(t *testing.T) {
 			t.Parallel()
 			l.prepare(t)
-			dir := t.TempDir()
-			slept, m := filepath.Join(dir, "slept"), sleepers[i]
-			m.wrong = fmt.Sprintf(m.wrong, slept)
-			sleeper := &language{name: l.name, webSocket: l.webSocket, command: must(l.build(dir, m))(t)}
+			sleeper, wake := buildSleeper(t, i)
 			robbed, robbedOwner := hastyOwner(t, sleeper, "1800000")
 			offline, offlineOwner := hastyOwner(t, sleeper, "1800000")
 			misled, misledOwner := hastyOwner(t, sleeper, "1800000")
 			offline.disconnect()
-			check(t, os.WriteFile(slept, nil, 0o600))
+			wake()
 
 			misled.nextUpdate("ball/owner", pb.Action_ACTION_EXPIRE, 11).reply(applied(12)) // its clock has only been set
 			robbed.nextUpdate("ball/owner", pb.Action_ACTION_EXPIRE, 11).reply(conflict("bo", 13))
@@ -169,6 +166,37 @@ func TestAnOwnerLooksAtItsLockWhenItWakes(t *testing.T) {
 			put := misled.send("owner_put", "id="+misledOwner.id, value("still mine"))
 			misled.nextUpdate("ball", pb.Action_ACTION_PUT, 1).reply(applied(2))
 			put.want("ok")
+		})
+	}
+}
+
+// buildSleeper returns the i'th language with a wall clock that leaps when wake is called.
+func buildSleeper(t *testing.T, i int) (sleeper *language, wake func()) {
+	l, dir := languages[i], t.TempDir()
+	slept, m := filepath.Join(dir, "slept"), sleepers[i]
+	m.wrong = fmt.Sprintf(m.wrong, slept)
+	sleeper = &language{name: l.name, webSocket: l.webSocket, command: must(l.build(dir, m))(t)}
+	return sleeper, func() { check(t, os.WriteFile(slept, nil, 0o600)) }
+}
+
+// The leap makes a renewal due at once. The pause after it may last for minutes.
+func TestAReleaseEndsThePauseAfterAFailedRenewal(t *testing.T) {
+	t.Parallel()
+	for i, l := range languages {
+		t.Run(l.name, func(t *testing.T) {
+			t.Parallel()
+			l.prepare(t)
+			sleeper, wake := buildSleeper(t, i)
+			s, owner := hastyOwner(t, sleeper, "10000000")
+			wake()
+			s.nextUpdate("ball/owner", pb.Action_ACTION_EXPIRE, 11).reply(&pb.Response{Code: pb.Code_CODE_DENIED})
+			release := s.send("release", "id="+owner.id)
+			r := s.first.next(pb.Op_OP_UPDATE)
+			for ; r.Update.Action == pb.Action_ACTION_EXPIRE; r = s.first.next(pb.Op_OP_UPDATE) { // the pause may also be very short
+				r.reply(&pb.Response{Code: pb.Code_CODE_DENIED})
+			}
+			r.reply(applied(12))
+			release.want("ok")
 		})
 	}
 }

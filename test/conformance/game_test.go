@@ -49,6 +49,7 @@ func TestNothingGoesBackwardAfterALongFrame(t *testing.T) {
 	csharp.prepare(t)
 	dir := filepath.Dir(csharp.command[1])
 	check(t, run(".", "mcs", "-out:"+dir+"/LongFrame.exe", "-r:"+dir+"/Theseus.dll", "testdata/LongFrame.cs"))
+	check(t, run(".", "mcs", "-out:"+dir+"/LateAwait.exe", "-r:"+dir+"/Theseus.dll", "testdata/LateAwait.cs"))
 	c := clustertest.Start(t, options(3))
 	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer stop()
@@ -56,5 +57,8 @@ func TestNothingGoesBackwardAfterALongFrame(t *testing.T) {
 		if out, err := exec.CommandContext(ctx, "mono", dir+"/LongFrame.exe", c.Servers()[0].Address, "{"+lines+"}/", lines).CombinedOutput(); err != nil {
 			t.Errorf("%s: %v: %s", lines, err, out)
 		}
+	}
+	if out, err := exec.CommandContext(ctx, "mono", dir+"/LateAwait.exe", c.Servers()[0].Address).CombinedOutput(); err != nil {
+		t.Errorf("a late await: %v: %s", err, out)
 	}
 }

@@ -653,6 +653,21 @@ var mutations = []struct {
 		{"place.ts", "[...entries, ...this.pending!]", "this.pending"},
 		{"PlaceWatch.cs", "if (overtaken == 0) pending =", "pending ="},
 	}},
+	{"a backlog behind an unknown write drains", [3]mutation{
+		{"unsettled.go", "case ctx.Value(lateKey{}) != nil:", "case false:"},
+		{"retry.ts", "if (next.late)", "if (false)"},
+		{"Exchange.cs", "if (Late)", "if (Late && Follows)"},
+	}},
+	{"a delete ends an ownership", [3]mutation{
+		{"own.go", "; s.absent {", "; false {"},
+		{"own.ts", "this.taken && !current", "!this.taken && !current"},
+		{"../Ownership.cs", "Taken != null && current", "Taken == null && current"},
+	}},
+	{"an owner that created its object looks at its lock", [3]mutation{
+		{"own.go", "versionBefore(created, 0)", "created"},
+		{"own.ts", "if (creates) o.version", "if (!creates) o.version"},
+		{"../Ownership.cs", "version == null ? Merge", "version != null ? Merge"},
+	}},
 	{"a token is renewed on its connection", [3]mutation{
 		{"steer.go", "cn.renewLater()", ""},
 		{"steering.ts", "void renewToken(", "void Array.of("},

@@ -259,10 +259,8 @@ func ownerIsFenced(s scene) {
 }
 
 func unrenewedOwner(s scene) {
-	owner := s.send("own", "name=ball", "label=ada", "ttl=1200")
-	s.first.next(pb.Op_OP_GET).reply(&pb.Response{Code: pb.Code_CODE_NOT_FOUND})
-	s.nextUpdate("ball/owner", pb.Action_ACTION_PUT).reply(applied(11))
-	s.nextUpdate("ball", pb.Action_ACTION_PUT).reply(applied(1))
+	owner, swap := s.locked("1200")
+	swap.reply(applied(1))
 	owner.want("event", value(""))
 	s.nextUpdate("ball/owner", pb.Action_ACTION_EXPIRE, 11) // and no answer
 	began, put := time.Now(), s.send("owner_put", "id="+owner.id, value("late"))

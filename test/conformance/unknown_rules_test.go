@@ -68,6 +68,50 @@ func updateWithdrawsOldUnknown(t *testing.T, l *language) {
 	c.want("ok", "total=1")
 }
 
+// The first three writes have 20 s. The first ends as unknown after 11, when one more has just been made.
+func backlogDrains(t *testing.T, l *language) {
+	s := scene{driver: l.start(t), first: newFakes(t, nil, "a")[0]}
+	s.first.withdraws.Store(true)
+	s.do("connect", "target="+s.first.target(l), "timeout=20000")
+	write := func(text string) *call { return s.send("put", ball, value(text), "if=present") }
+	unknown, late := write("unknown"), []*call{write("late"), write("late")}
+	s.first.next(pb.Op_OP_UPDATE)
+	s.nothingElse()
+	for began := time.Now(); time.Since(began) < 11*time.Second; time.Sleep(50 * time.Millisecond) {
+		s.send("delete", "name=another") // so that the client stays
+		s.first.skipTo(func(r request) bool { return r.Op == pb.Op_OP_DELETE }).reply(applied(1))
+	}
+	fresh := write("fresh")
+	s.send("delete", "name=another")
+	s.first.skipTo(func(r request) bool { return r.Op == pb.Op_OP_DELETE }).reply(applied(1))
+	s.do("cancel", "id="+unknown.id)
+	s.first.skipTo(func(r request) bool { return r.Retry.GetWithdraw() }).reply(&pb.Response{})
+	next := s.first.next(pb.Op_OP_UPDATE)
+	if string(next.Value) != "fresh" {
+		t.Fatalf("%v was sent with little of its time left", next.Request)
+	}
+	next.reply(applied(2))
+	fresh.want("ok")
+	for _, c := range late {
+		c.want("unavailable")
+	}
+}
+
+// skipTo leaves the requests before the wanted one unanswered.
+func (f *fake) skipTo(wanted func(request) bool) request {
+	f.t.Helper()
+	for timeout := time.After(waitLimit); ; {
+		select {
+		case r := <-f.requests:
+			if wanted(r) {
+				return r
+			}
+		case <-timeout:
+			f.t.Fatal("the wanted request never came")
+		}
+	}
+}
+
 func addsHaveBounds(s scene) {
 	held := s.hold()
 	for _, delta := range []string{"5", "-12", "8"} {
@@ -93,9 +137,9 @@ func addWithoutTotal(s scene) {
 // locked starts an Own, gives it the lock with version 11, and returns its swap.
 func (s scene) locked(ttl string) (*call, request) {
 	owner := s.send("own", "name=ball", "label=ada", "ttl="+ttl)
-	s.first.next(pb.Op_OP_GET).reply(&pb.Response{Code: pb.Code_CODE_NOT_FOUND})
+	s.first.next(pb.Op_OP_GET).reply(found("", 0))
 	s.nextUpdate("ball/owner", pb.Action_ACTION_PUT).reply(applied(11))
-	return owner, s.nextUpdate("ball", pb.Action_ACTION_PUT)
+	return owner, s.nextUpdate("ball", pb.Action_ACTION_PUT, 0)
 }
 
 func unknownSwap(s scene) {

@@ -154,7 +154,7 @@ namespace Theseus
         /// <summary>
         /// Takes an object, and keeps it until ReleaseAsync, or until it can't renew its lock within ttl. An absent object is
         /// created empty. If another has it, this throws ConditionFailedException, whose Current has that owner's label.
-        /// The object outlasts its owners. Nobody may delete it while it has one. After Error.Unknown
+        /// The object outlasts its owners. If it is deleted or expires, the next put ends the ownership. After Error.Unknown
         /// the caller owns nothing, but the object may have been created, and may stay locked for ttl.
         /// </summary>
         public Task<Ownership> OwnAsync(string name, string label, TimeSpan ttl, CancellationToken cancel = default(CancellationToken)) =>
@@ -184,17 +184,18 @@ namespace Theseus
             try
             {
                 Requests.WatchPlace(prefix = Requests.Qualify(head, prefix)); // which checks it
+                var task = call.Begin();
                 loop.Run(async () =>
                 {
                     using (var deadline = new Deadline(timeoutMs, cancel)) await placeReads.Get(prefix, call, deadline);
                     return true;
                 });
+                return task;
             }
             catch (TheseusException e)
             {
-                call.Done.SetException(e);
+                return Task.FromException<IReadOnlyDictionary<string, Entry>>(e);
             }
-            return call.Done.Task;
         }
 
         /// <summary>
@@ -239,13 +240,14 @@ namespace Theseus
                 call.Asked = Requests.OnObject(call.Name = Requests.Qualify(head, name), update, ttl, value);
                 call.Asked.Owner = owner;
                 call.Began = sightings.Now();
+                var task = call.Begin();
                 loop.Post(join, call);
+                return task;
             }
             catch (TheseusException e)
             {
-                call.Done.SetException(e);
+                return Task.FromException<T>(e);
             }
-            return call.Done.Task;
         }
 
         Watch Start(string name, object callback, Func<CancellationToken, Task> watch)

@@ -73,6 +73,8 @@ export interface Request {
   // The rest are not sent.
   gate?: Gate;
   flight?: Flight;
+  /** Not sent. It has spent most of its time waiting for its turn, and keeps others waiting. */
+  late?: boolean;
   /** Runs the request, if it is an owner's put. */
   owner?: (send: Send, ...call: Parameters<Send>) => ReturnType<Send>;
 }

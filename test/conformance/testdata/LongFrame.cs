@@ -9,8 +9,7 @@ class LongFrame
 {
     static readonly List<string> shown = new List<string>();
 
-    // This is an await that began before its answer came. A real one runs on at once if its thread was held up until then.
-    static void Await<T>(Task<T> call, Action<T> then) => call.GetAwaiter().OnCompleted(() => then(call.Result));
+    static async void Await<T>(Task<T> call, Action<T> then) => then(await call);
 
     static void Settle(Task call)
     {

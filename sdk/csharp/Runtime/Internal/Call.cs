@@ -56,6 +56,7 @@ namespace Theseus.Internal
         public Request Asked;
         public Line Line; // null while it has been the only call on its name
         public int Number;
+        public double QueuedAt;
         public Phase Phase;
         public bool Alone; // it must not be merged
         public bool ReadAgain; // it was sent in its turn
@@ -104,6 +105,16 @@ namespace Theseus.Internal
     {
         public readonly TaskCompletionSource<T> Done = new TaskCompletionSource<T>();
         public Func<State, T> Result;
+        Delivery<T> delivery;
+
+        /// <summary>Returns the application's task. It must be called on the caller's thread, before the call goes to the loop.</summary>
+        public Task<T> Begin()
+        {
+            var context = SynchronizationContext.Current;
+            if (context == null || context.GetType() == typeof(SynchronizationContext)) return Done.Task; // the thread pool keeps no order
+            delivery = new Delivery<T>(Done.Task, context, Cancel.CanBeCanceled);
+            return delivery.Task;
+        }
 
         public override void Complete(State state, Exception error)
         {
@@ -122,6 +133,7 @@ namespace Theseus.Internal
                 Done.SetException(e);
             }
             SynchronizationContext.SetSynchronizationContext(context);
+            delivery?.Post();
         }
     }
 

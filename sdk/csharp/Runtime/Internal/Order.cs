@@ -90,6 +90,7 @@ namespace Theseus.Internal
                 ahead.Line.Group.Add(ahead);
             }
             call.Line = ahead.Line;
+            call.QueuedAt = Time.Now;
             call.Number = ++call.Line.Made;
             call.Line.Waiting.Add(call);
             if (!call.Asked.IsWrite) call.Send(call.Asked);
@@ -205,6 +206,7 @@ namespace Theseus.Internal
                 if (count > 1 && !sender.Over) calls.Add(sender = mergedWrites.Take().For(line, line.Group));
                 turns[name] = line.Head = sender;
                 sender.Flight = null;
+                sender.Late = count == 1 && line.Waiting.Count > 0 && sender.Deadline - Time.Now < Time.Now - sender.QueuedAt;
                 if (sender.Asked.IsAdd || count > 1 && line.Group.Exists(call => !call.Asked.IsWrite)) sightings.Pin(name);
                 sender.Phase = Phase.HasTurn;
                 if (sender.Asked.IsWrite) sender.Send(Merge.RequestFor(line.Group));

@@ -1,0 +1,41 @@
+package conformance
+
+import (
+	"bytes"
+
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+)
+
+// A put on condition of absence could land after any later owner's delete.
+func deleteEndsOwnership(s scene) {
+	owner, swap := s.locked("600000")
+	swap.reply(applied(1))
+	owner.want("event")
+	put := s.send("owner_put", "id="+owner.id, value("mine"))
+	swap = s.nextUpdate("ball", pb.Action_ACTION_PUT, 1)
+	waiting := s.send("owner_put", "id="+owner.id, value("mine too"))
+	s.nothingElse()
+	swap.reply(&pb.Response{Code: pb.Code_CODE_CONDITION_FAILED})
+	s.nextUpdate("ball/owner", pb.Action_ACTION_DELETE, 11).reply(applied(12))
+	put.want("condition_failed")
+	waiting.want("condition_failed")
+	owner.want("ok")
+	s.nothingElse()
+}
+
+// The object is created late, after another owner has come and deleted it.
+func creatorLooksAtItsLock(s scene) {
+	owner := s.send("own", "name=ball", "label=ada", "ttl=600000")
+	s.first.next(pb.Op_OP_GET).reply(&pb.Response{Code: pb.Code_CODE_NOT_FOUND})
+	s.nextUpdate("ball/owner", pb.Action_ACTION_PUT).reply(applied(11))
+	s.nextUpdate("ball", pb.Action_ACTION_PUT).reply(applied(5))
+	owner.want("event")
+	put := s.send("owner_put", "id="+owner.id, value("mine"))
+	swap := s.first.next(pb.Op_OP_UPDATE)
+	if swap.Update.Condition != pb.Condition_CONDITION_VERSION || bytes.Equal(swap.Update.Match, []byte{5}) {
+		s.t.Fatalf("%v would be applied, though the lock may be another's", swap.Request)
+	}
+	swap.reply(conflict("", 5))
+	s.nextUpdate("ball/owner", pb.Action_ACTION_EXPIRE, 11).reply(conflict("bo", 13))
+	put.want("condition_failed")
+}

@@ -1,0 +1,48 @@
+// A game awaits a get only after its answer has come, while an earlier answer waits for the next frame.
+using System;
+using System.Collections.Generic;
+using System.Threading;
+using System.Threading.Tasks;
+using Theseus;
+
+class LateAwait
+{
+    static readonly List<string> shown = new List<string>();
+
+    static async Task Show(Task<Entry> read)
+    {
+        try
+        {
+            shown.Add((await read).Text);
+        }
+        catch (OperationCanceledException) when (read.IsCanceled)
+        {
+            shown.Add("cancelled");
+        }
+    }
+
+    static int Main(string[] args) // the target
+    {
+        var frames = new CallbackQueue(); // stands for Unity's context
+        Action<Task> playUntil = task => { for (; !task.IsCompleted; Thread.Sleep(16)) frames.Run(); };
+        using (var db = Client.ConnectAsync(args[0], new Options { Timeout = TimeSpan.FromSeconds(20) }).Result)
+        {
+            SynchronizationContext.SetSynchronizationContext(frames);
+            db.PutAsync("score", "1").Wait();
+            var first = Show(db.GetAsync("score"));
+            db.PutAsync("score", "2").Wait();
+            var read = db.GetAsync("score");
+            db.PutAsync("score", "3").Wait(); // which ends after the get has its answer
+            playUntil(Task.WhenAll(first, Show(read)));
+
+            playUntil(Show(db.GetAsync("score", new CancellationToken(true))));
+            var tooLate = new CancellationTokenSource();
+            read = db.GetAsync("score", tooLate.Token);
+            db.PutAsync("score", "4").Wait();
+            tooLate.Cancel();
+            playUntil(Show(read));
+        }
+        Console.WriteLine(string.Join(" ", shown));
+        return string.Join(" ", shown) == "1 2 cancelled 3" ? 0 : 1;
+    }
+}
