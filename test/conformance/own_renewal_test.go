@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
 )
 
 // TestAnOwnerOutlastsTheLostAnswerToARenewal loses an owner's link for 11 s, just before the answer to a renewal. The lock has
@@ -64,6 +67,23 @@ func TestAnOwnerOutlastsTheLostAnswerToARenewal(t *testing.T) {
 			t.Error(summary)
 		} else {
 			t.Log(summary)
+		}
+	}
+}
+
+func TestARenewalNamesTheVersionBeforeIt(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, options(3))
+	ctx, cancel := context.WithTimeout(t.Context(), waitLimit)
+	defer cancel()
+	db := must(client.Dial(ctx, c.Target()))(t).Space("game")
+	defer db.Close()
+	must(db.CreateSpace(ctx, client.SpaceInfo{Name: "game", Shards: 1, Transactions: true}))(t)
+	taken, _ := tags.Parse(must(db.Put(ctx, "ball/owner", []byte("ada"), client.TTL(time.Hour)))(t))
+	for _, isFirst := range []bool{true, false} {
+		renewed, _ := tags.Parse(must(db.Expire(ctx, "ball/owner", time.Hour))(t))
+		if (uint32(renewed.RMW) == taken.RenewalMark()) != isFirst {
+			t.Errorf("the lock was taken as %v, and renewed as %v; the first renewal: %t", taken, renewed, isFirst)
 		}
 	}
 }

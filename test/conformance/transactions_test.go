@@ -43,6 +43,42 @@ func TestAnAdderWatchesTransactionsWhole(t *testing.T) {
 	watchBank(t, "add", "name={tag}/score", "delta=1")
 }
 
+// The client's appends trim the entries of its batches, and its adds overtake their counters.
+func TestACommitterWatchesTransactionsWhole(t *testing.T) {
+	t.Parallel()
+	opts := options(3)
+	opts.RTT = cluster.ThreeRegions
+	c := clustertest.Start(t, opts)
+	for prefix, opts := range map[string][]client.Option{"{ordered}/": nil, "{unordered}/": {client.Unordered()}} {
+		db := must(client.Dial(t.Context(), c.Target(), opts...))(t)
+		defer db.Close()
+		playing, stop := context.WithTimeout(t.Context(), 2*waitLimit)
+		must(db.CreateSpace(playing, client.SpaceInfo{Name: "bank", Shards: 1, Transactions: true}))(t)
+		var loops sync.WaitGroup
+		for range 8 {
+			loops.Go(func() {
+				for playing.Err() == nil {
+					db.Space("bank").Commit(playing, client.Add(prefix+"score", 1), client.Append(prefix+"count", prefix+"log/", nil, 1))
+				}
+			})
+		}
+		place, batches := map[string]string{}, 0
+		for changes, err := range db.Space("bank").WatchPlace(playing, prefix, client.AtMost(5)) {
+			for _, change := range changes {
+				place[change.Name] = string(change.Value)
+			}
+			if err != nil || place[prefix+"score"] != place[prefix+"count"] {
+				t.Errorf("%s: batch %d leaves %v: %v", prefix, batches, place, err)
+			}
+			if batches++; batches == 20 {
+				break
+			}
+		}
+		stop()
+		loops.Wait()
+	}
+}
+
 // watchBank has a headset make a call in every frame, in the place that it watches, so that its answers overtake parts of its batches.
 // Some transfers have a large receipt, so that their batches come in parts.
 func watchBank(t *testing.T, verb string, arguments ...string) {
