@@ -3,7 +3,6 @@ package client
 import (
 	"strings"
 
-	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -20,8 +19,8 @@ type scope struct {
 func under(prefix string) scope {
 	in, plain := space.Split(prefix)
 	s := scope{space: in, prefix: plain}
-	if quorum.HashTag(plain) != "" { // so every name under it has that tag
-		s.place = space.PlaceOf(plain)
+	if place := space.PlaceOf(plain); place != plain { // it has a {tag}, and so has every name under it
+		s.place = place
 	}
 	return s
 }

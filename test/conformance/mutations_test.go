@@ -484,7 +484,7 @@ var mutations = []struct {
 		{"../Ownership.cs", " || !Renews(current.Version, lockVersion)", ""},
 	}},
 	{"an owner knows its renewal in a sequenced place", [3]mutation{
-		{"own.go", "== oldTag.RenewalMark()", "== oldTag.RenewalMark()+1"},
+		{"own.go", "%(1<<30)", "%(1<<31)"},
 		{"own.ts", "% 2 ** 30", "% 2 ** 31"},
 		{"../Ownership.cs", "% (1u << 30)", "% (1u << 31)"},
 	}},
