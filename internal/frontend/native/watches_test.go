@@ -3,6 +3,7 @@ package native_test
 import (
 	"fmt"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"weak"
 
@@ -34,13 +35,10 @@ func (c *raw) ping() {
 func TestDroppedWatchesDontStopAConnection(t *testing.T) {
 	s := frontendtest.NewCluster(t).Add("a")
 	c := withShutWindow(t, s)
-	read := make(chan struct{}, frontend.MaxWatches)
+	var read atomic.Uint64
 	s.Intercept(func(req api.Request, done func(api.Result)) {
 		if done(api.Result{Err: api.ErrNotFound}); !req.Await {
-			select {
-			case read <- struct{}{}:
-			default:
-			}
+			read.Add(1)
 		}
 	})
 	const watches = frontend.MaxWatches - 1
@@ -49,10 +47,8 @@ func TestDroppedWatchesDontStopAConnection(t *testing.T) {
 		for id := first; id < first+watches; id++ {
 			c.Write(encode(&pb.Request{Id: id, Op: pb.Op_OP_WATCH, Name: fmt.Append(nil, id)}))
 		}
-		for range watches {
-			<-read
-		}
 		c.ping()
+		frontendtest.Eventually(t, "every watch has an event", func() bool { return read.Load() >= (round+1)*watches })
 		for id := first; id < first+watches; id++ {
 			c.Write(encode(&pb.Request{Id: id, Op: pb.Op_OP_UNWATCH}))
 		}
