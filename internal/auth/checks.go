@@ -12,7 +12,9 @@ import (
 // write none of its names mustn't be able to store anything, so its commit is answered from a snapshot.
 
 func (p *Pass) mayWriteAny(steps []api.Step) bool {
-	return slices.ContainsFunc(steps, func(s api.Step) bool { return p.Grants(Write, s.Name) })
+	return slices.ContainsFunc(steps, func(s api.Step) bool {
+		return p.Grants(Write, s.Name) || s.Op == api.Append && p.Grants(Write, s.Entries)
+	})
 }
 
 // checkBySnapshot is for a valid commit whose steps are all checks.

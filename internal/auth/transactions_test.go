@@ -162,3 +162,22 @@ func TestAnOrdinaryTokenReadsAPlaceOfManyPages(t *testing.T) {
 		}
 	})
 }
+
+func TestAWithdrawalNeedsOnlyTheRightToWrite(t *testing.T) {
+	token, _ := Sign(signingKey, Grant{Subject: "ada", Expires: time.Now().Add(time.Hour), Write: []string{"{r}/own"}, Limits: Limits{ValueBytes: 1}})
+	pass, _ := testGate().Enter(token)
+	for name, want := range map[string]error{"{r}/own": nil, "{r}/other": api.ErrDenied} {
+		for _, req := range []api.Request{
+			{Op: api.Delete, Name: name, If: api.IfPresent},
+			{Op: api.Put, Name: name, Value: []byte("large")},
+			{Op: api.Commit, Name: "{r}/lost", Steps: []api.Step{{Op: api.Put, Name: "{r}/lost"}, {Op: api.Add, Name: name}}},
+		} {
+			req.Retry = api.Retry{Born: 1, From: 2, Until: 3, Withdraw: true}
+			pass.Objects(empty{}).Do(req, func(res api.Result) {
+				if !errors.Is(res.Err, want) {
+					t.Errorf("operation %d on %s: %v", req.Op, name, res.Err)
+				}
+			})
+		}
+	}
+}
