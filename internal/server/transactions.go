@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/feed"
@@ -46,15 +47,36 @@ func unpack(op api.Op, name string, r *node.Reply, now func() uint64) *api.Recei
 	packed := r.Version.Value
 	r.Result = register.Result{Version: register.Version{Tag: r.Version.Tag}}
 	if op.Reads() {
-		receipt := &api.Receipt{Objects: objectsOf(name, update.DecodeObjects(packed), now()), Cursor: api.Cursor(r.Cursor), Reset: r.Reset}
+		receipt := &api.Receipt{Cursor: api.Cursor(r.Cursor), Reset: r.Reset}
 		if r.More {
 			receipt.After = r.Entries[0].Name
 		}
+		commits := update.DecodeCommits(packed)
+		if n := fitInFrame(commits); n < len(commits) && op == api.Replay {
+			commits, receipt.Cursor.Next = commits[:n], commits[n-1].Revision()
+		} else if n < len(commits) && op == api.ReadPage {
+			commits, receipt.After = commits[:n], commits[n-1][0].Name
+		}
+		receipt.Objects = objectsOf(name, slices.Concat(commits...), now())
 		return receipt
 	}
 	receipt := update.ReceiptOf(r.Verdict, packed)
 	r.Version.Value = receipt.Found
 	return &api.Receipt{Totals: receipt.Totals, Failed: receipt.Failed}
+}
+
+// fitInFrame is how many of the commits a client's frame has room for, and at least one. The core counts plain names, which may be far shorter.
+func fitInFrame(commits []update.Commit) int {
+	room := api.MaxValue * 3 / 4
+	for i, c := range commits {
+		for _, o := range c {
+			room -= o.Bytes() + space.MaxQualifier
+		}
+		if room < 0 {
+			return max(i, 1)
+		}
+	}
+	return len(commits)
 }
 
 // objectsOf puts the objects in the space of the given name.

@@ -3,8 +3,11 @@ package security
 import (
 	"io"
 	"strings"
+	"testing"
 
 	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
 )
 
 func (r redis) expect(command, want string) {
@@ -85,4 +88,24 @@ func redisPatterns(s site) {
 	s.put(place+"1"+long, "w")
 	listener.reply()
 	login("listener").expect("GET "+place, "-UNAVAILABLE")
+}
+
+func TestRedisPatternsKeepToTheSelectedSpace(t *testing.T) {
+	s := visit(t, clustertest.Start(t, options()))
+	for _, in := range []string{"paris", "rome"} {
+		must(s.admin.CreateSpace(bounded(t), space.Space{Name: in, Shards: 1}))(t)
+	}
+	must(s.admin.Space("paris").Put(bounded(t), "{room}/"+strings.Repeat("f", 100), nil))(t)
+	token := s.token(auth.Grant{Read: under(""), Spaces: []string{"paris", "rome"}})
+	r := s.redis()
+	r.expect("AUTH "+token, "+OK")
+	r.expect("SELECT 1", "+OK")
+	r.expect("SCAN 0 MATCH {room}/*[0123456789abcdef]", "*2")
+
+	const subscribe = "PSUBSCRIBE __keyspace@*__:{room}/*\r\n"
+	conn := s.connect(s.RESP, s.tls)
+	io.WriteString(conn, "HELLO 3 AUTH default "+token+"\r\nSELECT 1\r\n"+subscribe+"SELECT 2\r\n"+subscribe+"QUIT\r\n")
+	if replies, _ := io.ReadAll(conn); strings.Count(string(replies), "psubscribe") != 1 {
+		t.Errorf("only the first subscription should be confirmed: %q", replies)
+	}
 }

@@ -66,11 +66,10 @@ func (s *session) scan(args [][]byte) any {
 	}
 	var names []any
 	for _, name := range page.Names {
-		name = api.Plain(name)
 		if ok, err := s.match(pattern, name); err != nil {
 			return err
 		} else if ok {
-			names = append(names, name)
+			names = append(names, api.Plain(name))
 		}
 	}
 	return []any{strconv.FormatUint(s.frontend.cursors.number(s.cursorOwner(), page.Cursor), 10), names}

@@ -17,9 +17,10 @@ import (
 const keyspaceStart, keyspaceEnd = "__keyspace@", "__:"
 
 var (
-	errChannel = invalid("the only channels are %s, with a space's number for the 0", database{}.channel("KEY"))
-	errPattern = invalid("a pattern must name one key, or start with a place, as %s does", database{}.channel("{plaza}/*"))
-	errTooMany = invalid("a connection has at most %d subscriptions", frontend.MaxWatches)
+	errChannel       = invalid("the only channels are %s, with a space's number for the 0", database{}.channel("KEY"))
+	errPattern       = invalid("a pattern must name one key, or start with a place, as %s does", database{}.channel("{plaza}/*"))
+	errOtherDatabase = invalid("this pattern still follows the database that was selected when it was subscribed to; unsubscribe first")
+	errTooMany       = invalid("a connection has at most %d subscriptions", frontend.MaxWatches)
 )
 
 // topic is a channel or a pattern, as the client wrote it.
@@ -83,6 +84,9 @@ func (s *session) openAll(args [][]byte, isPattern bool) (map[topic]*subscriptio
 	fresh := make(map[topic]*subscription)
 	for _, arg := range args {
 		t := topic{string(arg), isPattern}
+		if old := s.subscriptions[t]; old != nil && strings.HasPrefix(t.text, keyspaceStart+"*") && (old.database != s.database || s.unselected) {
+			return fresh, errOtherDatabase
+		}
 		if s.subscriptions[t] != nil || fresh[t] != nil {
 			continue
 		}
@@ -207,7 +211,7 @@ func (s *session) pushAll(sub *subscription, changes []change) error {
 		}
 		if !sub.isPattern {
 			s.reply(push{"message", sub.text, event})
-		} else if ok, err := s.match(sub.keys, key); err != nil {
+		} else if ok, err := s.match(sub.keys, c.key); err != nil {
 			return err
 		} else if ok {
 			s.reply(push{"pmessage", sub.text, sub.database.channel(key), event})
