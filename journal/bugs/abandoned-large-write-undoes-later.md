@@ -18,7 +18,10 @@
 | refuse whenever a buffer was full | every hiccup would fail a bulk load |
 | ask the kernel only as the write starts | reading has let newer bytes in by then, which reset its times |
 
-**What is left.** A write that had begun, and one that the network held up. One whose caller gives up within a second and keeps its connection. A large native write with no `retry`, which none of our clients sends.
+We gave up 72 writes at a paused server, after 0.15 to 0.45 s: small, large and pipelined, on old and new connections. Before, 36 undid a later write, and now none does.
+The tester had also seen a small put do so, once in five tries. Our 24 small ones never did, on either build. It may have begun before its server stopped.
+
+**What is left.** [A write that had begun, or whose caller gives up unseen within a second](unanswered-write-undoes-later.md). The native frontend applies only the rules about closes, and doesn't read ahead. Our own clients' writes have tag ranges, and need neither.
 
 **Cost.** A caller that waits out a freeze of over a second gets *unavailable*, and must send its write again. So does one that closes its side right behind a large write, if the server stalls for 100 ms just then. A read after 20 ms of quiet takes one more system call.
 

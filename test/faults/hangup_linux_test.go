@@ -21,6 +21,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/ops/credentials"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -241,6 +242,30 @@ func TestAWriteIsNotStartedIfItsCallerMayHaveGivenUpUnseen(t *testing.T) {
 			}
 		}
 	}
-	giveUp(600*time.Millisecond, true, overHTTP("large-http", large), overRedis("large-redis", large, 1), overRedis("pipeline", large[:1000], 200))
+	native := nativeFrame(&pb.Request{Id: 2, Op: pb.Op_OP_PUT, Name: []byte("native"), Value: []byte(large), Sum: api.Checksum([]byte(large))})
+	giveUp(600*time.Millisecond, true, write{"native", "native", string(native)},
+		overHTTP("large-http", large), overRedis("large-redis", large, 1), overRedis("pipeline", large[:1000], 200))
 	giveUp(1500*time.Millisecond, false, overHTTP("open-http", "v"), overRedis("open-redis", "v", 1))
+}
+
+// The caller gives up soon, and keeps its connection.
+func TestAWriteThatIsGivenUpUnseenUndoesNoLaterOne(t *testing.T) {
+	bug := openbug.Expect(t, "unanswered-write-undoes-later")
+	c := clustertest.Start(t, cluster.Options{Shards: 4})
+	frozen := c.Servers()[0]
+	db, err := c.Servers()[1].Dial(t.Context())
+	must(t, err)
+	defer db.Close()
+	caller := callRaw(t, frozen, "redis", nil, "none")
+	pauseEveryThread(frozen)
+	io.WriteString(caller, "SET x earlier\r\nQUIT\r\n")
+	time.Sleep(100 * time.Millisecond) // the caller's time limit
+	_, err = db.Put(bounded(t), "x", []byte("later"))
+	frozen.Resume()
+	must(t, err)
+	io.Copy(io.Discard, caller.in)
+	found, err := db.Get(bounded(t), "x")
+	if must(t, err); string(found.Value) != "later" {
+		bug.Errorf("the object holds %q", found.Value)
+	}
 }

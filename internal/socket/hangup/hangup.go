@@ -17,10 +17,7 @@ const patience = 20 * time.Millisecond
 
 // Abandoned is GaveUp for a connection, with all that its Input knows. Layers above TCP must have a NetConn method.
 func Abandoned(conn net.Conn) (gone bool) {
-	if in := inputOf(conn); in != nil && (in.gone.Load() || in.heldUp.Load() && stateOf(conn).closed) {
-		return true
-	}
-	return control(conn, func(fd int, secure bool) { gone = GaveUp(fd, secure) }) || gone
+	return control(conn, func(fd int, secure bool) { gone = inputOf(conn).GaveUp(fd, secure) }) || gone
 }
 
 // control calls f with the connection's socket, if it has one. It reports whether that has been closed.

@@ -37,6 +37,11 @@ func inputOf(conn net.Conn) *Input {
 	}
 }
 
+// GaveUp is the function of that name, with what the input has shown. The Input may be nil.
+func (in *Input) GaveUp(fd int, secure bool) bool {
+	return in != nil && (in.gone.Load() || in.heldUp.Load() && socketState(fd).closed) || GaveUp(fd, secure)
+}
+
 // InDoubt reports whether a caller that is not known to have given up may have done so unseen. Ask Abandoned first.
 func InDoubt(conn net.Conn) bool {
 	in := inputOf(conn)

@@ -14,7 +14,7 @@ const (
 	staleAfter = time.Second
 )
 
-// Read is conn.Read, and must be the only way in which conn is read.
+// Read is conn.Read, after a look at what is waiting.
 func (in *Input) Read(conn *net.TCPConn, b []byte) (n int, err error) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
@@ -34,6 +34,13 @@ func (in *Input) Read(conn *net.TCPConn, b []byte) (n int, err error) {
 		return conn.Read(b) // which puts the end or the failure in package net's terms
 	}
 	return n, nil
+}
+
+// BeforeRead takes the place of Read for a reader that has the descriptor, and never waits.
+func (in *Input) BeforeRead(fd int) {
+	now := time.Now()
+	in.look(fd, now)
+	in.lastRead, in.staleBytes = now, 0
 }
 
 // look comes before each read. The reader has been waiting since began.
