@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -214,6 +215,10 @@ func (r readings) ofHomes(out scrape) {
 	var lags map[string]time.Duration
 	r.event(func() { lags = r.node.FarLags() })
 	for name, lag := range lags {
-		out.gauge("theseus_far_copy_lag_seconds", "The age of the oldest write coordinated here that no copy outside the home has confirmed.", lag.Seconds(), "space", name)
+		seconds := lag.Seconds()
+		if lag == node.UnboundedLag {
+			seconds = math.Inf(1)
+		}
+		out.gauge("theseus_far_copy_lag_seconds", "The age of the oldest write that the copies outside the home may lack, as far as this server knows.", seconds, "space", name)
 	}
 }

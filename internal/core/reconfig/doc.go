@@ -54,6 +54,8 @@
 //
 //	A member has died.                        standin.go
 //	It was only slow, and is back.            reclaim.go
+//	May a copy without a seat go?             release.go, refresh.go
+//	It may not, and its server is needed.     sift.go
 //	Its disk may have gone back in time.      catchup.go
 //	Its disk has lost part of the shard.      amnesia.go
 //	A value can't be read.                    damage.go, loader.go, shrink.go

@@ -23,7 +23,7 @@ func (s *Shard) advance() {
 	case s.role == roleCandidate:
 		s.Agreement.insist(s.nextConfig(rec.Consent))
 	case s.role == roleRemoved:
-		s.leaver.askForRefresh()
+		s.leaver.askForRefresh(rec.View.Current.Members)
 		if !s.finalLog.isSyncing() { // the question follows the log, so that the answer can say whether that has come
 			s.tellAll(rec.View.Current.Members, &CheckView{})
 		}

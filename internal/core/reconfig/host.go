@@ -76,6 +76,7 @@ const (
 	KeptTagAlone Step = "kept a tag alone" // a pull took a version whose value no member could supply
 
 	Orphaned Step = "orphaned" // an orphan was made; it ends as Abandoned, unless a recovery takes it
+	Sifted   Step = "sifted"   // an orphan has given up all that the members lack, and may become a warm-up
 
 	TookLate       Step = "took a last copy late"  // a copy with a vote took in a version from a handoff
 	SavedLate      Step = "saved a late value"     // it could not, and has saved the value under another name

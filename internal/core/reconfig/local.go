@@ -30,6 +30,9 @@ type parent interface {
 	Learn(quorum.View)
 	Receive(from quorum.ServerID, epoch quorum.Epoch, m Message)
 	advance()
+	mayDrop() bool
+	makeRoom() bool
+	expectData()
 	openCopy()
 	endEra()
 	endCopy()

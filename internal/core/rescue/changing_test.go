@@ -12,6 +12,7 @@ import (
 // besideAKeeper is a lastMember whose one keeper stays.
 type besideAKeeper struct{ lastMember }
 
+func (besideAKeeper) Leavers() []quorum.ServerID   { return nil }
 func (besideAKeeper) Gone(id quorum.ServerID) bool { return id != 1 && id != 4 }
 
 // busyLeaver is a last member whose copies keep changing.

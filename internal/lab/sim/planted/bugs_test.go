@@ -197,13 +197,8 @@ var bugs = []bug{
 	// Announced restarts.
 	{"a restart is waited for without end", "placement/hold.go",
 		"Restarting: timing.Restart", "Restarting: 1000 * timing.Restart"},
-	{"a restart gives up a copy that it has consented to", "node/restart.go",
-		"	n.mover.abandonUnplanned(nil)\n", `	for _, s := range n.shards.all {
-			if s.Copy() != nil && !s.View().Has(n.env.id) {
-				s.Abandon()
-			}
-		}
-`},
+	{"a restart gives up a copy that it has consented to", "reconfig/record.go",
+		"	if r.Warming != 0 {\n", "	if r.Consent != nil {\n r = Record{View: r.View}\n}\n	if r.Warming != 0 {\n"},
 
 	// Disks and beginnings.
 	{"a ledger ignores how far a start got", "rollback/lineage.go",

@@ -1,0 +1,69 @@
+package reconfig
+
+import (
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
+
+// Any copy may turn out to be the last, whatever its role, and however little of the shard it has.
+// Gossip, a timeout and a new view can all be older than the loss of every member.
+//
+// Invariant: a copy that has objects is dropped only on the members' answers to questions that it has asked since it last
+// took in data. local.drop asserts that. A drain ends only when its copies have been dropped, or handed on (rescue/handoff.go).
+//
+// spec/release.pml models this.
+
+// mayDrop is the one test of whether a copy may go.
+func (lv *leaver) mayDrop() bool {
+	view := lv.record.View
+	switch lv.role {
+	case roleWarming, roleCandidate:
+		return lv.copy.Names() == 0
+	case roleOrphan:
+		return view.Quorum(lv.installed.Has) && !lv.owesData()
+	case roleRemoved:
+		return view.Current.Majority(lv.installed.Has) && !lv.owesData()
+	}
+	return lv.role == roleRetiring // it has passed as a removed copy, in this view
+}
+
+// owesData reports whether the copy may have something that a working majority is no proof of.
+func (lv *leaver) owesData() bool {
+	return lv.hasUnsaved() || lv.keptForItsRegion()
+}
+
+// hasUnsaved reports whether the copy has values that it must first write to the shard under other names.
+func (lv *leaver) hasUnsaved() bool { return lv.salvage.Overruled() || lv.saved.Owed() }
+
+// forgetAnswers is for a copy that is about to take in data, of which they say nothing.
+func (lv *leaver) forgetAnswers() { lv.installed, lv.refreshed, lv.refreshID = nil, nil, 0 }
+
+func (s *Shard) mayDrop() bool { return s.leaver.mayDrop() }
+
+// expectData is called before a salvage adds to the copy.
+func (s *Shard) expectData() {
+	if s.Orphaned() {
+		s.leaver.forgetAnswers()
+		s.sifter.cancel()
+	}
+}
+
+// ReleaseOrphan drops an orphan if the members that have answered its probe allow that, and otherwise asks for what is missing.
+// It asks no member that is draining: that may be the very server whose copy this is, and which has said that it can be killed.
+func (s *Shard) ReleaseOrphan(answered, draining quorum.Set) {
+	if s.leaver.installed = slices.Clone(answered); s.mayDrop() {
+		s.abandon()
+	} else if s.record.View.Quorum(answered.Has) {
+		s.leaver.askForRefresh(slices.DeleteFunc(slices.Clone(s.record.View.Current.Members), draining.Has))
+	}
+}
+
+// GiveUp ends a warm-up. What it has copied may be all that is left, so that goes only as an orphan does.
+func (nc *Newcomer) GiveUp() {
+	if nc.parent.mayDrop() {
+		nc.abandon()
+	} else {
+		nc.orphanWarmUp()
+	}
+}
