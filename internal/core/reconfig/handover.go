@@ -33,6 +33,8 @@ func (s *Shard) advance() {
 		s.filler.fill()
 	case rec.Proposal != nil:
 		s.Agreement.insist(quorum.Config{Number: rec.View.Current.Number + 1, Members: rec.Proposal, StandIns: rec.ProposalStandIns})
+	case s.hasStaleMark() && !s.hasCaughtUp():
+		s.refresher.consider(s.self, &Refresh{})
 	case s.hasStaleMark() && !s.Agreement.hasProposed() && s.Agreement.awaitsSwap(rec.View.Current.Members):
 		// The mark can wait, and a swap can't (see yieldToSwap).
 	case s.hasStaleMark():

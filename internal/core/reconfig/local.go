@@ -20,9 +20,10 @@ type local struct {
 	role   Role
 	voice  voice
 
-	era      uint64 // see Era
-	rangeEnd uint64 // the last configuration in which the copy's answers count
-	past     Past   // zero once the copy has been woken
+	era        uint64       // see Era
+	rangeEnd   uint64       // the last configuration in which the copy's answers count
+	caughtUpIn quorum.Epoch // see noteCaughtUp
+	past       Past         // zero once the copy has been woken
 }
 
 // parent is all that a part may ask of the Shard as a whole.

@@ -78,6 +78,37 @@ func TestAFarCopyThatTakesItsSeatBackCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 	})
 }
 
+// Five copies and three servers at home make two far copies. Only the one that is removed has confirmed the write.
+func TestAFarCopyThatOutlastsAnotherCountsOnlyOnceItHasCaughtUp(t *testing.T) {
+	outlasted := false
+	for laggard := range 2 {
+		playWithFarCopy(t, space.Region, 5, func(s farScene) {
+			for _, m := range s.where("a")[:2] {
+				s.drain(m)
+				s.awaitDone(handoverLimit, "the drain", func() bool { return m.gone })
+			}
+			s.runFor(time.Minute)
+			home, _ := s.members()
+			far := slices.DeleteFunc(slices.Clone(s.chains[1].installed.Members), func(id quorum.ServerID) bool { return s.disks[id].region == "a" })
+			s.starveAllBut(s.listener(far[1-laggard]))
+			s.doTo(s.object, home[0].id, opWrite)
+			s.askReplicas(home[0], 3)
+			s.awaitDone(handoverLimit, "the removal", func() bool { return !s.chains[1].installed.Has(far[0]) || !s.chains[1].installed.Has(far[1]) })
+			if s.runFor(20 * time.Second); s.chains[1].installed.Has(far[laggard]) {
+				outlasted = true
+				s.require(home[0].node.Health().Spaces[1].NoFarCopy == 1, "a far copy that lacks a write is counted")
+				s.require(home[0].node.View(1).Predecessors().Has(far[1-laggard]), "a recovery would not ask for the removed copy")
+			}
+			s.loses = nil
+			s.awaitFarCopy(home[0])
+			s.awaitDone(handoverLimit, "the fall to three copies", func() bool { return len(s.chains[1].installed.Members) == 3 })
+		})
+	}
+	if !outlasted {
+		t.Error("the laggard was removed both times")
+	}
+}
+
 func TestTheLagCoversAFarCopyThatHasNotCaughtUp(t *testing.T) {
 	playWithFarCopy(t, space.Zone, 3, func(s farScene) {
 		began := s.now
