@@ -15,7 +15,7 @@ func init() {
 			"return current.Majority(pulled.Has)", "return current.Has(nc.self)"},
 		bug{"a newcomer warms from a stand-in", "reconfig/warm.go",
 			" fromComplete: true,", ""},
-		bug{"a configuration doesn't mark its stand-in", "reconfig/standin.go",
+		bug{"a configuration doesn't mark its stand-in", "reconfig/marks.go",
 			"if !l.Complete() && !current.Has(l.self) {", "if false {"},
 		bug{"a proposal loses its marks on being adopted", "reconfig/agree.go",
 			", StandIns: rec.ProposalStandIns", ""},
