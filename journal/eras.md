@@ -39,7 +39,8 @@ The prototype ended all nine bugs, and passed the simulator. Reading it, and a t
 - It let `recover` place a flushed put over a later add, as `forget` had.
 - A copy that was given up still vouched for its own deletes, and so dropped a later set-aside disk's objects.
 - That even an empty stand-in outranks a whole, earlier copy seemed a fair cost. [It emptied most of a shard](bugs/recover-prefers-scrap-to-whole-copy.md).
-- So did counting [a copy without a record](bugs/recover-puts-damaged-survivor-aside.md) as given up, and leaving [older releases' recoveries](bugs/upgrade-forgets-earlier-recovery.md) alone.
+- It took the leap's random part from the server that was asked, so [a repeated command made rival views](bugs/repeated-recover-overrules-later-writes.md).
+- It seemed fair to count [a copy without a record](bugs/recover-puts-damaged-survivor-aside.md) as given up, and to leave [older releases' recoveries](bugs/upgrade-forgets-earlier-recovery.md) alone.
 
 ## Costs
 

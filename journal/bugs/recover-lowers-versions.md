@@ -8,4 +8,7 @@
 
 **Fix.** `Vouched` has the first job. `Collected` rises to every source's, and a sole heir raises it to its floor.
 
+**A false lead.** The tester's script once timed out on the prototype, waiting for 1,500 tombstones to go. Its first step alone does that on `a7246072` too, where two such runs ended with 54 and 38 left.
+A round takes only tombstones that are old enough, and fewer than 64 start no other.
+
 **Test.** `TestAnHeirCreatesObjectsAboveAllThatItsSourcesCollected`.

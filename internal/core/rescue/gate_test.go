@@ -122,7 +122,7 @@ func TestAnEarlierCopyFillsTheGapsOnlyIfNoLaterOneIsWhole(t *testing.T) {
 		outsider := reconfig.Record{View: stable(recoveredTo, 2)}
 		heir := newLateStage(outsider, true).takeIn(reconfig.ForRecovery, merged(outsider, tc.pages...).handedOn())
 		heir.runFor(5 * time.Second)
-		heir.Force([]quorum.ServerID{1})
+		heir.Force([]quorum.ServerID{1}, 1)
 		heir.runFor(0)
 		heir.requireK(t, what, tc.want, tc.saved...)
 	}
@@ -200,7 +200,7 @@ func TestAnHeirCreatesObjectsAboveAllThatItsSourcesCollected(t *testing.T) {
 	keeper := merged(outsider, reconfig.Page{AsOf: 3, Horizon: afterGC}, setAside)
 	for what, orphan := range map[string]heirStage{"the keeper": keeper, "the next keeper": merged(outsider, keeper.handedOn())} {
 		heir := newLateStage(orphan.Record(), true)
-		if heir.Force([]quorum.ServerID{1}); heir.Copy().Horizon().Collected < 40 {
+		if heir.Force([]quorum.ServerID{1}, 1); heir.Copy().Horizon().Collected < 40 {
 			t.Errorf("%s has the horizon %+v", what, heir.Copy().Horizon())
 		}
 	}
@@ -209,7 +209,7 @@ func TestAnHeirCreatesObjectsAboveAllThatItsSourcesCollected(t *testing.T) {
 // One heir has missed the last handover before the recovery, and hears of it only in a later view.
 func TestAllHeirsRecordTheSameRecovery(t *testing.T) {
 	first := newLateStage(reconfig.Record{View: stable(5, 1, 2, 3), Since: 1}, true)
-	first.Force([]quorum.ServerID{1, 2})
+	first.Force([]quorum.ServerID{1, 2}, 1)
 	forced := first.View().Current.Number
 	second := newLateStage(reconfig.Record{View: stable(4, 1, 2, 3), Since: 1}, true)
 	second.Learn(stable(forced+1, 1, 2, 4))

@@ -25,10 +25,8 @@ type inclusion struct {
 	holds  bool // this copy had that digest in such a view
 }
 
-// tellIncluded is called just before a view is forced.
-func (r *Recovery) tellIncluded(s *Shard, lost quorum.Set) {
-	heirs := r.heirs(s, lost)
-	config := s.shard.LeapTo(heirs)
+// tellIncluded is called just before the configuration with this number is forced.
+func (r *Recovery) tellIncluded(s *Shard, lost quorum.Set, heirs []quorum.ServerID, config uint64) {
 	for _, c := range r.sources(s, lost) {
 		v := s.findSalvage(reconfig.ForRecovery, c.Source)
 		if c.Disk != 0 || slices.Contains(heirs, c.Server) || v == nil || v.taken == (register.Digest{}) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
@@ -112,6 +113,30 @@ func TestNoVersionIsUsedAgainAfterARecoveryFromACopyOfADisk(t *testing.T) {
 		s.recoverFrom(survivor)
 		s.require(s.addToX(survivor, 5) != first, "two values have one version")
 		s.requireCount(survivor, 15)
+	})
+}
+
+// The server that is asked first has no copy, and dies before the heir has heard of its view. It returns once the shard has gone on.
+func TestARepeatedCommandOverrulesNoWriteAfterARecovery(t *testing.T) {
+	play(t, func(s scene) {
+		heir := s.machines[0]
+		s.setX(heir, 10)
+		s.destroy(s.machines[1].id, s.machines[2].id)
+		s.addServer(heir.region)
+		asked := s.machines[1]
+		forced := func(m *machine) uint64 { return m.proc.node.View(0).Current.Number / quorum.RecoveryLeap }
+		s.loses = func(*packet) bool { return forced(asked) > 0 }
+		s.acceptLossAt(asked)
+		first := forced(asked)
+		s.require(forced(heir) == 0, "the heir has heard of the first recovery")
+		s.stop(asked)
+		s.loses = nil
+		s.acceptLossAt(heir)
+		s.require(forced(heir) == first, "the same recovery has made two views")
+		s.addToX(heir, 5)
+		s.start(asked)
+		s.runFor(time.Minute)
+		s.requireCount(asked, 15)
 	})
 }
 
