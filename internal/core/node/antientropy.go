@@ -52,8 +52,9 @@ func (a *antiEntropy) peerReturned(id quorum.ServerID) {
 
 func (a *antiEntropy) enqueue(s *shard) {
 	if s.Serves() && !s.compareQueued {
-		s.compareQueued = true
-		a.queue = append(a.queue, s)
+		if s.compareQueued = true; !s.beingCompared { // two at once would each fetch every value
+			a.queue = append(a.queue, s)
+		}
 	}
 }
 
@@ -108,12 +109,15 @@ func (a *antiEntropy) startComparisons() {
 }
 
 func (a *antiEntropy) compare(s *shard) {
-	s.compareQueued = false
+	s.compareQueued, s.beingCompared = false, true
 	s.rescue.RepairDamaged()
 	s.Puller.AntiEntropy(func(ok bool) { // after a failure the rotation will try again
 		if ok {
 			s.lagging = s.lagging && s.compareQueued
 			s.GC.Collect(a.threshold(s), a.gcAge) // it needs every member, and each has just answered
+		}
+		if s.beingCompared = false; s.compareQueued {
+			a.queue = append(a.queue, s)
 		}
 		a.comparing--
 		a.After(0, a.startComparisons)

@@ -2,6 +2,7 @@ package reconfig
 
 import (
 	"slices"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -18,8 +19,9 @@ type source struct {
 	leaver *leaver
 }
 
-// A Fetch for nothing but damaged values looks again this often, while they are repaired.
-const repairPolls = 8
+// A Fetch for nothing but damaged values waits this long for their repair. It is a time and
+// not a count of polls, since late timers would make those outlast the puller's patience.
+const repairWait = 8 * timing.Tick
 
 // mayAnswer reports whether a pull may have what this copy has. One that has missed deletes would bring their values back.
 func (src *source) mayAnswer(catchUp bool, predecessor quorum.ServerID) bool {
@@ -55,7 +57,7 @@ func (src *source) fetch(to quorum.ServerID, m *Fetch) {
 		}
 	}
 	if !m.Paced {
-		src.sendValues(to, m, count, repairPolls)
+		src.sendValues(to, m, count, src.host.Now()+repairWait)
 		return
 	}
 	// A puller that has given up asks again. Answering its old requests too would keep
@@ -65,7 +67,7 @@ func (src *source) fetch(to quorum.ServerID, m *Fetch) {
 		if src.host.Now()-queuedAt > timing.PacedPull {
 			return background.Work{}
 		}
-		src.sendValues(to, m, count, repairPolls)
+		src.sendValues(to, m, count, src.host.Now()+repairWait)
 		return background.Work{Objects: count, Bytes: sent, Way: background.Outward}
 	})
 }
@@ -75,7 +77,7 @@ func (src *source) fetch(to quorum.ServerID, m *Fetch) {
 // A damaged value goes back too, and is repaired meanwhile. It must not simply be
 // left out, or the puller would count this copy as pulled without it. If all the
 // values stay damaged the answer is Unreadable, and the puller turns to another member.
-func (src *source) sendValues(to quorum.ServerID, m *Fetch, count, polls int) {
+func (src *source) sendValues(to quorum.ServerID, m *Fetch, count int, until time.Duration) {
 	names := make([]string, count)
 	for i := range names {
 		names[i] = m.Entries[i].Name
@@ -100,9 +102,9 @@ func (src *source) sendValues(to quorum.ServerID, m *Fetch, count, polls int) {
 		case count == 0 || len(unreadable) < count:
 			src.host.Tell(to, reply)
 		case count < len(m.Entries):
-			src.sendValues(to, m, min(2*count, len(m.Entries)), polls) // what didn't fit may be readable
-		case polls > 0:
-			src.after(timing.Tick, func() { src.sendValues(to, m, count, polls-1) })
+			src.sendValues(to, m, min(2*count, len(m.Entries)), until) // what didn't fit may be readable
+		case src.host.Now() < until:
+			src.after(timing.Tick, func() { src.sendValues(to, m, count, until) })
 		default:
 			if slices.ContainsFunc(names, src.copy.Withholds) {
 				unreadable = nil // a tag that is being retracted must not spread

@@ -284,3 +284,19 @@ func TestAMemberObjectsToSweepingAVersionThatItLacks(t *testing.T) {
 		t.Fatal("it agreed")
 	}
 }
+
+func TestAFailedGCOfALargeShardDoesNotWaitForAFill(t *testing.T) {
+	s := newStage(1, stable(1, 1, 2, 3), tombstone)
+	s.GC.Collect(1, 0)
+	s.othersHold()
+	s.othersHold()
+	for i := range 4 * limits.Default.ListingPage {
+		s.Copy().Keep(strconv.Itoa(i), ghost)
+	}
+	for _, id := range s.View().Current.Members[1:] {
+		s.hear(id, &Listing{ID: s.Puller.pulls[0].id})
+	}
+	if s.runFor(timing.CollectStep + timing.Resend); last[*Prepare](s.told) == nil || s.GC.round != nil {
+		t.Fatal("the round has made no proposal, or still keeps the next from beginning")
+	}
+}

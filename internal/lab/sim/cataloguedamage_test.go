@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func withTwoSpaces(servers int) mix {
@@ -71,10 +69,7 @@ func TestACatalogueIsNotMendedWithoutEveryServer(t *testing.T) {
 }
 
 func TestALostProposalIsWrittenOffBesideAMemberThatMissedIt(t *testing.T) {
-	bug := openbug.Expect(t, "lost-proposal-slow-to-write-off")
-	if err := Run(7000201923, nil).Err; err != nil && strings.Contains(err.Error(), "a space can't be made") {
-		bug.Error(err)
-	} else if err != nil {
+	if err := Run(7000201923, nil).Err; err != nil {
 		t.Error(err)
 	}
 }

@@ -225,3 +225,19 @@ func TestADamagedEmptyProposalDoesNotWaitForADeadMember(t *testing.T) {
 		s.trade(older.proc, o, transfer)
 	})
 }
+
+// With four other copies, a stand-in would leave its backfill to the plan for up to a minute, and no GC begins beside it.
+func TestALostProposalHastensABackfill(t *testing.T) {
+	m := withHeartbeats(6, 1)
+	m.Replicas = 5
+	playWith(t, m, func(s scene) {
+		o, _, _ := s.loseAdd(5)
+		s.healEveryServer()
+		s.runFor(10 * time.Second)
+		s.voteOut(s.listener(s.installed().Members[4]), time.Hour)
+		s.attemptAt(s.member(0), s.newCounterCall(o, addTo), time.Second)
+		s.runFor(time.Second)
+		s.require(len(s.installed().StandIns) == 0, "the stand-in puts off its backfill")
+		s.require(s.addsSoon(o), "adds fail after the backfill")
+	})
+}
