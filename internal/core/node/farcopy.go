@@ -21,6 +21,7 @@ type farReply struct {
 	copy     *reconfig.Copy
 	op       Op
 	name     string
+	steps    []update.Step // of a transaction whose lag is measured; without their values
 	deadline time.Duration
 	to       requester
 
@@ -37,7 +38,7 @@ func (c *coordinator) runWithFarCopy(s *shard, req *Request, began time.Duration
 	if s.space.Survive == space.Region && !s.Copy().InTwoRegions(func(id quorum.ServerID) bool { return !c.members.peer(id).Down }) {
 		to.receiveReply(Reply{ID: req.ID, Result: register.Result{Status: register.Moved}})
 	} else {
-		c.run(s, req, began, &farReply{shard: s, op: req.Op, name: req.Name, deadline: began + req.Timeout, to: to})
+		c.run(s, req, began, &farReply{shard: s, op: req.Op, name: req.Name, steps: stepsToFollow(s, req), deadline: began + req.Timeout, to: to})
 	}
 	return true
 }
@@ -46,7 +47,9 @@ func (f *farReply) receiveReply(reply Reply) {
 	tag := reply.Version.Tag
 	if reply.Status != register.OK || f.shard.space.Survive == space.Zone {
 		if reply.Status == register.OK && reply.Verdict == update.Applied {
-			f.shard.node.farLag.follow(f.shard, f.name, tag)
+			for _, name := range f.written(reply) {
+				f.shard.node.farLag.follow(f.shard, name, tag)
+			}
 		}
 		f.to.receiveReply(reply)
 		return
@@ -66,6 +69,24 @@ func (f *farReply) receiveReply(reply Reply) {
 	default:
 		f.copy.AwaitTwoRegions(f.name, tag, f.deadline, f.held)
 	}
+}
+
+func stepsToFollow(s *shard, req *Request) (steps []update.Step) {
+	if s.space.Survive == space.Zone && req.Op == Update && req.Update.Action == update.Transact {
+		for _, step := range req.Update.Steps(req.Name) {
+			step.Value = register.Value{} // which is only lent
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
+// written lists the objects to which a call has given the tag in its reply. The far copy may have any of them without the others.
+func (f *farReply) written(reply Reply) []string {
+	if f.steps == nil {
+		return []string{f.name}
+	}
+	return update.ReceiptOf(reply.Verdict, reply.Version.Value).Written(f.steps)
 }
 
 // awaitLatest waits for the version that a read finds, which is no older than any that the call has left on a quorum.

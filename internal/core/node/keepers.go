@@ -18,7 +18,7 @@ import (
 // recovery overlooks all the same is saved under other names (rescue/overruled.go).
 type keepers struct {
 	*env
-	known      map[quorum.ServerID][]quorum.Shard
+	known      map[quorum.ServerID][]rescue.StrayCopy
 	announceAt time.Duration
 }
 
@@ -28,8 +28,8 @@ func (k *keepers) announce(leaving bool) {
 		return
 	}
 	k.announceAt = k.Now() + timing.Resend
-	maps.DeleteFunc(k.known, func(_ quorum.ServerID, shards []quorum.Shard) bool {
-		return !slices.ContainsFunc(shards, func(id quorum.Shard) bool { return !k.served(id) })
+	maps.DeleteFunc(k.known, func(_ quorum.ServerID, copies []rescue.StrayCopy) bool {
+		return !slices.ContainsFunc(copies, func(c rescue.StrayCopy) bool { return !k.served(c.Shard) })
 	})
 	kept := slices.DeleteFunc(rescue.Strays(k.shards.rescue), func(c rescue.StrayCopy) bool { return k.served(c.Shard) })
 	for _, m := range k.members.running {
@@ -49,20 +49,20 @@ func (k *keepers) receive(from quorum.ServerID, g *Gossip) {
 	k.known[from] = nil
 	for _, c := range g.Strays {
 		if int(c.Shard) < len(k.shards.all) {
-			k.known[from] = append(k.known[from], c.Shard)
+			k.known[from] = append(k.known[from], c)
 		}
 	}
 }
 
 // forgetLeavers is for a new list of the running servers.
 func (k *keepers) forgetLeavers() {
-	maps.DeleteFunc(k.known, func(id quorum.ServerID, _ []quorum.Shard) bool { return k.members.state(id) == placement.Leaving })
+	maps.DeleteFunc(k.known, func(id quorum.ServerID, _ []rescue.StrayCopy) bool { return k.members.state(id) == placement.Leaving })
 }
 
 // missing returns a keeper that is neither running nor given up, or zero. Gossip can miss a short drain, so
-// a keeper is taken to have handed a copy on if the census has found a stray copy of that shard elsewhere.
+// a keeper is taken to have handed a copy on if the census has found the same versions elsewhere.
 func (k *keepers) missing(lost quorum.Set, r *rescue.Recovery) quorum.ServerID {
-	unfound := func(id quorum.Shard) bool { return !k.served(id) && !r.HasStrayCopy(id) && !r.Spares(id) }
+	unfound := func(c rescue.StrayCopy) bool { return !k.served(c.Shard) && !r.HasFound(c) && !r.Spares(c.Shard) }
 	for _, id := range slices.Sorted(maps.Keys(k.known)) {
 		if k.members.Gone(id) && !lost.Has(id) && slices.ContainsFunc(k.known[id], unfound) {
 			return id

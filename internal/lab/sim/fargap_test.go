@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -109,6 +108,26 @@ func TestAFarCopyThatOutlastsAnotherCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 	}
 }
 
+// Halfway through the move, the old home and the new one acknowledge writes without the far copy.
+func TestAFarCopyThatAMovePassesByCountsOnlyOnceItHasCaughtUp(t *testing.T) {
+	playWithFarCopy(t, space.Region, 3, func(s farScene) {
+		home, far := s.members()
+		newHome := map[string]string{"b": "c", "c": "b"}[far.region]
+		s.loses = func(k *packet) bool { return k.Shard == 1 && k.to == far.id && carriesValues(k.Envelope) }
+		s.moveSpace(home[0], s.mix.Spaces[0], newHome)
+		s.stepUntil(func() bool { return s.regionsOf(s.chains[1].installed) == "abc" })
+		home, _ = s.members()
+		s.doTo(s.object, home[0].id, opWrite)
+		s.runFor(time.Minute)
+		s.require(s.chains[1].installed.Has(far.id) && !s.chains[1].installed.Has(home[0].id), "the move has not passed the far copy by")
+		s.requireShortOfFarCopy()
+		s.require(far.node.View(1).Predecessors().Has(home[0].id), "a recovery would not ask for the old home's copy")
+		s.loses = nil
+		s.awaitDone(handoverLimit, "the catching up", func() bool { return far.node.Health().Settled() })
+		s.require(s.object.tagOn(far.disk) == s.object.told, "the far copy lacks the write")
+	})
+}
+
 func TestTheLagCoversAFarCopyThatHasNotCaughtUp(t *testing.T) {
 	playWithFarCopy(t, space.Zone, 3, func(s farScene) {
 		began := s.now
@@ -156,10 +175,7 @@ func TestARecoveryAsksForEveryFormerFarCopy(t *testing.T) {
 						named.Add(other.id)
 					}
 				}
-				p.run(func() {
-					_, err := p.node.Salvage(named)
-					s.require(err != nil && strings.Contains(err.Error(), m.id.String()+" is down too"), fmt.Sprint("without ", m, " the recovery says ", err))
-				})
+				s.requireRecoveryAsksFor(p, named, m)
 			}
 		})
 	}

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,5 +90,33 @@ func TestALeaverTakesALastCopyAndReleasesNobody(t *testing.T) {
 		s.runFor(30 * time.Second)
 		s.require(o.tagOn(second.disk) == o.told, "the last copy is on one draining server alone")
 		s.require(!first.gone && !second.gone && !handedOn(first) && !handedOn(second), "one leaver counts on the other")
+	})
+}
+
+func TestAWarmUpExcusesNoKeeperFromARecovery(t *testing.T) {
+	m := plain
+	m.Objects, m.Limits.FetchNames = 2, 1
+	playWith(t, m, func(s scene) {
+		newcomer, leaver, lost := s.warmHalfway(), s.member(2).machine, slices.Clone(s.installed().Members)
+		s.stop(newcomer)
+		s.destroy(lost[0], lost[1])
+		s.addServer(leaver.region)
+		keeper := s.machines[len(s.machines)-1]
+		s.runFor(time.Minute)
+		s.require(handedOn(leaver), "the leaver has found no keeper")
+		s.remove(leaver, "runs out of notice")
+		s.start(newcomer)
+		s.runFor(20 * time.Second)
+		s.stop(keeper)
+		p := s.anyReadyAfter(20 * time.Second)
+		s.hearEveryone(p)
+		s.requireRecoveryAsksFor(p, lost, keeper)
+	})
+}
+
+func (s scene) requireRecoveryAsksFor(at *process, lost quorum.Set, m *machine) {
+	at.run(func() {
+		_, err := at.node.Salvage(lost)
+		s.require(err != nil && strings.Contains(err.Error(), m.id.String()+" is down too"), fmt.Sprint("without ", m, " the recovery says ", err))
 	})
 }

@@ -28,6 +28,10 @@ var releaseBugs = []bug{
 		", s.unfilledFor())", ")"},
 	{"the lag counts on a leaver that is gone", "node/farlag.go",
 		"return UnboundedLag", "break"},
+	{"the lag follows only a transaction's first object", "node/farcopy.go",
+		"if f.steps == nil {", "if true {"},
+	{"any stray copy excuses a keeper", "rescue/recovery.go",
+		"found.Sum == c.Sum", "true"},
 	{"an orphan keeps what no member has", "reconfig/pull.go",
 		"run.narrow(p.lacked)", "run.narrow(nil)"},
 	{"an orphan blocks the last server outside the home", "reconfig/sift.go",
@@ -35,5 +39,5 @@ var releaseBugs = []bug{
 }
 
 func TestReleaseBugsAreCaughtByScenes(t *testing.T) {
-	requireScenesCatch(t, releaseBugs, "Release|FarCopy")
+	requireScenesCatch(t, releaseBugs, "Release|FarCopy|AWarmUp")
 }
