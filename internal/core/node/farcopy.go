@@ -36,6 +36,9 @@ func (c *coordinator) runWithFarCopy(s *shard, req *Request, began time.Duration
 		return false
 	}
 	if s.space.Survive == space.Region && !s.Copy().InTwoRegions(func(id quorum.ServerID) bool { return !c.members.peer(id).Down }) {
+		if req.Salvaged {
+			return false
+		}
 		to.receiveReply(Reply{ID: req.ID, Result: register.Result{Status: register.Moved}})
 	} else {
 		c.run(s, req, began, &farReply{shard: s, op: req.Op, name: req.Name, steps: stepsToFollow(s, req), deadline: began + req.Timeout, to: to})
