@@ -22,7 +22,10 @@ type keepers struct {
 	announceAt time.Duration
 }
 
-// announce says what this server keeps, unless it is leaving and so hands that on.
+// handingOn is announced in place of its copies by a keeper that is leaving, since gossip can miss a short drain. No copy is of age zero.
+var handingOn = []rescue.StrayCopy{{}}
+
+// announce says what this server keeps.
 func (k *keepers) announce(leaving bool) {
 	if k.Now() < k.announceAt {
 		return
@@ -32,8 +35,11 @@ func (k *keepers) announce(leaving bool) {
 		return !slices.ContainsFunc(copies, func(c rescue.StrayCopy) bool { return !k.served(c.Shard) })
 	})
 	kept := slices.DeleteFunc(rescue.Strays(k.shards.rescue), func(c rescue.StrayCopy) bool { return k.served(c.Shard) })
+	if leaving && len(kept) > 0 {
+		kept = handingOn
+	}
 	for _, m := range k.members.running {
-		if len(kept) > 0 && !leaving && m.ID != k.id {
+		if len(kept) > 0 && m.ID != k.id {
 			k.host.Send(m.ID, Envelope{Body: &Gossip{Strays: kept, Replication: k.shards.config.Replication}})
 		}
 	}
@@ -48,7 +54,7 @@ func (k *keepers) receive(from quorum.ServerID, g *Gossip) {
 	}
 	k.known[from] = nil
 	for _, c := range g.Strays {
-		if int(c.Shard) < len(k.shards.all) {
+		if int(c.Shard) < len(k.shards.all) && c.AsOf != 0 {
 			k.known[from] = append(k.known[from], c)
 		}
 	}
@@ -59,8 +65,8 @@ func (k *keepers) forgetLeavers() {
 	maps.DeleteFunc(k.known, func(id quorum.ServerID, _ []rescue.StrayCopy) bool { return k.members.state(id) == placement.Leaving })
 }
 
-// missing returns a keeper that is neither running nor given up, or zero. Gossip can miss a short drain, so
-// a keeper is taken to have handed a copy on if the census has found the same versions elsewhere.
+// missing returns a keeper that is neither running nor given up, or zero. A keeper
+// is taken to have handed a copy on if the census has found the same versions elsewhere.
 func (k *keepers) missing(lost quorum.Set, r *rescue.Recovery) quorum.ServerID {
 	unfound := func(c rescue.StrayCopy) bool { return !k.served(c.Shard) && !r.HasFound(c) && !r.Spares(c.Shard) }
 	for _, id := range slices.Sorted(maps.Keys(k.known)) {

@@ -114,7 +114,7 @@ func TestAFarCopyThatAMovePassesByCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 		home, far := s.members()
 		newHome := map[string]string{"b": "c", "c": "b"}[far.region]
 		s.loses = func(k *packet) bool { return k.Shard == 1 && k.to == far.id && carriesValues(k.Envelope) }
-		s.moveSpace(home[0], s.mix.Spaces[0], newHome)
+		home[0].run(func() { home[0].node.MoveSpace("plaza", newHome, far.region, callLimit, func(error) {}) })
 		s.stepUntil(func() bool { return s.regionsOf(s.chains[1].installed) == "abc" })
 		home, _ = s.members()
 		s.doTo(s.object, home[0].id, opWrite)

@@ -36,21 +36,21 @@ func lagAfter(t *testing.T, farLoses func(*packet) bool, steps ...update.Step) (
 	return highest
 }
 
-var appendEntry = update.Step{Name: "{log}/head", Entries: "{log}/entry/", Update: update.Update{Action: update.Append, Value: counterValue(1)}}
+var appendToLog = update.Step{Name: "{log}/head", Entries: "{log}/entry/", Update: update.Update{Action: update.Append, Value: counterValue(1)}}
 
 func TestTheFarCopysLagCoversEveryObjectOfATransaction(t *testing.T) {
 	allButTheHead := func(k *packet) bool {
 		m, ok := k.Body.(*register.Message)
-		return ok && m.Name != appendEntry.Name || is[*reconfig.Values](k)
+		return ok && m.Name != appendToLog.Name || is[*reconfig.Values](k)
 	}
-	if lag := lagAfter(t, allButTheHead, appendEntry); lag < 3*time.Second {
+	if lag := lagAfter(t, allButTheHead, appendToLog); lag < 3*time.Second {
 		t.Errorf("the lag is %v, though the far copy has lacked the entry for 3 s", lag)
 	}
 }
 
 func TestTheFarCopysLagIgnoresAnObjectThatIsOnlyChecked(t *testing.T) {
 	check := update.Step{Name: "{log}/closed", Update: update.Update{Action: update.Check, Condition: update.IfAbsent}}
-	if lag := lagAfter(t, func(*packet) bool { return false }, check, appendEntry); lag > 0 {
+	if lag := lagAfter(t, func(*packet) bool { return false }, check, appendToLog); lag > 0 {
 		t.Errorf("the lag of a healthy far copy is %v", lag)
 	}
 }
