@@ -23,7 +23,7 @@ func TestATransactionThatWaitsForRoomGoesOnHoweverThatIsMade(t *testing.T) {
 		large.steps[0].Value = large.req.Value
 		s.tradeAt(sequencer, large, 5*time.Second)
 		s.stepUntil(func() bool { return large.open == 0 })
-		s.require(large.succeeded && s.now-began < 3*time.Second, "it has waited for its sequencer to be replaced")
+		s.require(large.succeeded && s.now-began < 1500*ms, "it has waited for its sequencer to be replaced")
 	})
 }
 
