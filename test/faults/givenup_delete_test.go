@@ -20,6 +20,7 @@ func TestASecondRecoveryServesNoDeleteThatTheFirstGaveUp(t *testing.T) {
 	d.move(returner, third, 5)
 	pay()
 	d.awaitAccount(returner, payee)
+	d.syncAllBut(others[1])
 	member.Kill()
 	_, err := d.pinned(returner).Space("bank").Commit(bounded(t), client.Delete(third), client.Add(payee, 5))
 	must(t, err)

@@ -24,6 +24,7 @@ func afterAFirstRecovery(t *testing.T) secondLoss {
 	pay()
 	d.awaitEqualCopies([]string{"counter"})
 	d.awaitAccount(others[0], payee)
+	d.syncAllBut(others[1])
 	member.Kill()
 	set("100")
 	for range 10 {

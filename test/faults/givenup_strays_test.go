@@ -40,6 +40,7 @@ func TestASecondRecoveryUndoesNoUpdateWithAGivenUpPut(t *testing.T) {
 			}
 			set("1")
 			c.awaitEqualCopies([]string{"counter"})
+			c.syncAllBut(dead)
 			member.Kill()
 			set("100")
 			returner.Kill()
@@ -144,6 +145,7 @@ func TestForgetTakesNothingThatWasGivenUpFromAnOrphan(t *testing.T) {
 			set("1")
 			pay()
 			d.awaitAccount(returner, payee)
+			d.syncAllBut(others[1])
 			member.Kill()
 			set("100")
 			pay()

@@ -35,6 +35,19 @@ func (d *disaster) awaitAccount(at *cluster.Server, name string) {
 	})
 }
 
+// syncAllBut makes a write that needs every other member. So those have synced all that an inspection has shown them to have.
+func (c testCluster) syncAllBut(minority ...*cluster.Server) {
+	for _, s := range minority {
+		s.Pause()
+		defer s.Resume()
+	}
+	db := c.pinned(slices.DeleteFunc(c.Running(), func(s *cluster.Server) bool { return slices.Contains(minority, s) })[0])
+	eventually(c.t, "a write", func() error {
+		_, err := db.Put(c.t.Context(), "synced", nil)
+		return err
+	})
+}
+
 // A server that a recovery gave up comes back while a rebooted member waits, so it can't yet save what only it has.
 func TestForgetBringsBackNothingThatARecoveryGaveUp(t *testing.T) {
 	if !*full {
@@ -50,6 +63,7 @@ func TestForgetBringsBackNothingThatARecoveryGaveUp(t *testing.T) {
 	set("1")
 	pay()
 	d.awaitAccount(others[0], payee)
+	d.syncAllBut(others[1])
 	survivor.Kill()
 	set("100")
 	pay()
@@ -96,6 +110,7 @@ func TestASecondRecoveryMixesInNothingThatTheFirstGaveUp(t *testing.T) {
 	d, survivor, others, pay := bankOfThree(t)
 	pay()
 	d.awaitAccount(others[0], payee)
+	d.syncAllBut(others[1])
 	survivor.Kill()
 	for range 10 {
 		pay()
@@ -128,6 +143,7 @@ func TestAServerThatWasGivenUpBringsNoPartOfATransactionBack(t *testing.T) {
 	behind, old, lost := d.Servers()[:2], d.Servers()[2], d.Servers()[3:]
 	d.move(old, payee, 10)
 	d.awaitAccount(old, payee)
+	d.syncAllBut(lost...)
 	for _, s := range behind {
 		s.Kill()
 	}

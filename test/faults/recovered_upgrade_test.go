@@ -52,6 +52,7 @@ func TestDisksThatAnOlderReleaseRecoveredOpenWhole(t *testing.T) {
 	set("1")
 	c.awaitEqualCopies([]string{"counter"})
 	lost := []string{returner.ID(), dead.ID()}
+	c.syncAllBut(dead)
 	member.Kill()
 	set("100")
 	returner.Kill()
