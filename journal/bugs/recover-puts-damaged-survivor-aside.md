@@ -8,4 +8,7 @@
 
 **Fix.** Not if the view names its server, since a recovery leaves no seat to a copy that it gives up.
 
-**Test.** `TestAMemberThatHasLostItsRecordIsNotGivenUp`.
+A second tester got round that by draining the damaged server first, as its orphan has no seat. So a version in any copy of unknown age also counts if its tag shows that it was made since the recovery.
+The older values in such an orphan are still only saved, even if no whole copy survives.
+
+**Tests.** `TestAMemberThatHasLostItsRecordIsNotGivenUp`, `TestAnOrphanOfAMemberWithNoRecordKeepsItsLaterWrites`.

@@ -14,7 +14,7 @@ import (
 
 const recoveredTo = 4 * quorum.RecoveryLeap
 
-var sinceRecovery = register.Horizon{Recovered: recoveredTo, Fence: recoveredTo - 1}
+var sinceRecovery = register.Horizon{Recovered: recoveredTo, RecoveredAt: 25, Fence: recoveredTo - 1}
 
 // at is a plain write.
 func at(time uint64, value string) register.Version {
@@ -101,6 +101,8 @@ func TestAPutThatAnOlderReleaseGaveUpUndoesNoLaterAdd(t *testing.T) {
 		s.requireK(t, route, "15", "100")
 	}
 	memberOf(pageWithK(recoveredTo+3, register.Horizon{}, at(10, "10"))).takeIn(reconfig.ForRecovery, givenUp).requireK(t, "with no add", "10", "100")
+	givenUp.AsOf = reconfig.Oldest
+	memberOf(later).takeIn(reconfig.ForCatchUp, givenUp).requireK(t, "forget, beside a copy of unknown age", "15", "100")
 }
 
 func TestAnEarlierCopyFillsTheGapsOnlyIfNoLaterOneIsWhole(t *testing.T) {
@@ -152,6 +154,19 @@ func TestAMemberThatHasLostItsRecordIsNotGivenUp(t *testing.T) {
 	amnesiac := pageWithK(reconfig.Oldest, register.Horizon{}, at(20, "20"))
 	amnesiac.Votes = true
 	memberOf(pageWithK(recoveredTo+3, sinceRecovery, at(10, "10"))).takeIn(reconfig.ForRecovery, amnesiac).requireK(t, "recover", "20")
+}
+
+// The same member has drained, and its copy's keeper has no seat.
+func TestAnOrphanOfAMemberWithNoRecordKeepsItsLaterWrites(t *testing.T) {
+	behind, deleted := pageWithK(recoveredTo+3, sinceRecovery, at(10, "10")), at(30, "")
+	deleted.Value.Deleted = true
+	for _, v := range []register.Version{at(30, "30"), updated(at(10, ""), recoveredTo, "15"), deleted} {
+		for route, s := range everyRoute(behind, pageWithK(reconfig.Oldest, register.Horizon{}, v)) {
+			if route != "forget" { // which has the write on a member that hasn't lost it
+				s.requireK(t, route, string(v.Value.Data))
+			}
+		}
+	}
 }
 
 func TestAFlushedPutUndoesNoLaterAdd(t *testing.T) {

@@ -72,6 +72,7 @@ func TestWhatALateMergeTakes(t *testing.T) {
 		"a write under the floor":            {member(register.Horizon{Floor: 10}), false, former, page, "saved", false},
 		"a value that has been deleted":      {member(register.Horizon{Floor: 10, Fence: 5, Collected: 10}), false, former, page, "nowhere", true},
 		"onto a disk that may be old":        {member(register.Horizon{}), true, former, page, "saved", false},
+		"of unknown age, after a recovery":   {recovered, false, former, reconfig.Page{AsOf: reconfig.Oldest, Objects: k}, "saved", false},
 		"from before a recovery":             {recovered, false, former, page, "saved", false},
 		"from a set-aside disk":              {member(register.Horizon{}), false, reconfig.Source{Server: 9, Disk: 1}, page, "saved", false},
 		"a member's, into an empty newcomer": {newcomer, false, seated, reconfig.Page{AsOf: 6, Votes: true, Objects: k}, "in place", true},

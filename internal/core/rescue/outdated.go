@@ -25,8 +25,8 @@ func (s *Shard) makeWay(j *merge, page *reconfig.Page) bool {
 	switch recoveries := s.compareRecoveries(page); {
 	case j.keepsPromises() || recoveries < 0:
 		return true
-	case recoveries > 0:
-		return s.dropGivenUp(j, page)
+	case recoveries > 0 && !s.dropGivenUp(j, page):
+		return false
 	}
 	return s.dropOvertaken(j, page) && (!s.isOutdatedBy(page) || s.dropCollected(j, page))
 }
@@ -71,13 +71,15 @@ func tagsIn(page *reconfig.Page) map[string]register.Tag {
 	return tags
 }
 
-// dropGivenUp is for a source that has been through a later recovery. It saves and drops every version that the source lacks.
+// dropGivenUp is for a source that has been through a later recovery. It saves and drops every earlier version that the source lacks.
 func (s *Shard) dropGivenUp(j *merge, page *reconfig.Page) bool {
 	theirs, readable := tagsIn(page), tagsIn(&reconfig.Page{Objects: page.Objects})
 	return s.inRange(j, page, func(entries []register.Entry) bool {
 		for _, e := range entries {
 			switch {
 			case theirs[e.Name] == e.Tag || reconfig.IsSaved(e.Name, e.Tag) || reconfig.IsFallbackMarker(e.Name):
+				continue
+			case madeSince(page.Horizon, s.shard.AsOf(), s.shard.Record().Horizon, e.Name, e.Tag):
 				continue
 			case e.Deleted || e.Damaged:
 			case hasCommits(e.Name, e.Tag):

@@ -9,7 +9,7 @@ func init() {
 		bug{"a late merge ignores a flush", "register/horizon.go",
 			" && !r.fromFormerMember(m) && ", " && "},
 		bug{"a late merge trusts a former member like a member", "rescue/late.go",
-			"(view.Has(j.source.Server) || s.shard.StandsInFor() == j.source.Server)", "true"},
+			"(view.Has(j.source.Server) || s.shard.StandsInFor() == j.source.Server)", "view.Epoch() > 0"},
 	)
 	rareBugs = append(rareBugs,
 		bug{"a late merge trusts its old disk", "rescue/late.go",
