@@ -668,6 +668,21 @@ var mutations = []struct {
 		{"own.ts", "if (creates) o.version", "if (!creates) o.version"},
 		{"../Ownership.cs", "version == null ? Merge", "version != null ? Merge"},
 	}},
+	{"a denied withdrawal settles nothing", [3]mutation{
+		{"unsettled.go", " || errors.Is(err, ErrDenied)", ""},
+		{"retry.ts", "error instanceof InvalidError)", "error instanceof InvalidError || isFinal(error))"},
+		{"Exchange.cs", "kind == Error.Invalid)", "kind == Error.Denied)"},
+	}},
+	{"a binary name stays in its place", [3]mutation{
+		{},
+		{"name.ts", "name.charCodeAt(same) >= 0x80", "name.charCodeAt(same) < 0"},
+		{"Requests.cs", "name[i] >= 0x80 &&", "i < 0 &&"},
+	}},
+	{"Own ends with its lock", [3]mutation{
+		{"own.go", "locked, cancel := context.WithDeadline(ctx, o.expires())", "locked, cancel := context.WithCancel(ctx)"},
+		{"own.ts", "Math.min(until, o.expires)", "until"},
+		{},
+	}},
 	{"a token is renewed on its connection", [3]mutation{
 		{"steer.go", "cn.renewLater()", ""},
 		{"steering.ts", "void renewToken(", "void Array.of("},

@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"bytes"
+	"testing"
 
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -38,4 +39,13 @@ func creatorLooksAtItsLock(s scene) {
 	swap.reply(conflict("", 5))
 	s.nextUpdate("ball/owner", pb.Action_ACTION_EXPIRE, 11).reply(conflict("bo", 13))
 	put.want("condition_failed")
+}
+
+// A later answer might come after a rival had taken the object.
+func ownEndsWithItsLock(t *testing.T, l *language) {
+	s := scene{driver: l.start(t), first: newFakes(t, nil, "a")[0]}
+	s.do("connect", "target="+s.first.target(l), "timeout=600000")
+	owner, _ := s.locked("3000")
+	s.first.silent.Store(true)
+	owner.want("unknown")
 }

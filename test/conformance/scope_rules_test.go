@@ -37,3 +37,18 @@ func listingHidesNoOtherSpace(s scene) {
 	page.reply(&pb.Response{Names: [][]byte{[]byte(name), []byte(space.Qualify("game", "score"))}})
 	list.want("ok", "@{plaza}/ball=", "@score=")
 }
+
+// The name isn't UTF-8, so as a string it doesn't start with its prefix.
+func binaryNameStaysInItsPlace(s scene) {
+	const prefix, binary, text = "{café}/", "{café}/\xff", "{café}/a"
+	w := s.send("watch_place", "name="+prefix)
+	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+	subscription.reply(&pb.Response{})
+	w.want("event")
+	read := s.send("get_place", "name="+prefix)
+	s.first.next(pb.Op_OP_WATCH_PLACE).reply(&pb.Response{Entries: []*pb.Entry{entry(text, "3", 3)}})
+	read.want("ok")
+	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry(binary, "deleted since", 1)}})
+	s.first.next(pb.Op_OP_WATCH_PLACE).reply(&pb.Response{Entries: []*pb.Entry{entry(text, "3", 3)}})
+	w.want("event", "@"+text+"=33")
+}

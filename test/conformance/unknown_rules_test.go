@@ -68,6 +68,20 @@ func updateWithdrawsOldUnknown(t *testing.T, l *language) {
 	c.want("ok", "total=1")
 }
 
+func deniedWithdrawal(s scene) {
+	add := s.send("add", ball, "delta=1")
+	s.nextAdd(1)
+	s.do("cancel", "id="+add.id)
+	add.want("unknown")
+	put := s.send("put", ball, value("refused"))
+	s.nextAdd(1).reply(&pb.Response{Code: pb.Code_CODE_DENIED})
+	s.nothingElse()
+	put.want("denied")
+	s.send("put", ball, value("later"))
+	s.nextAdd(1).reply(&pb.Response{})
+	s.nextPut("later")
+}
+
 // The first three writes have 20 s. The first ends as unknown after 11, when one more has just been made.
 func backlogDrains(t *testing.T, l *language) {
 	s := scene{driver: l.start(t), first: newFakes(t, nil, "a")[0]}

@@ -64,6 +64,18 @@ namespace Theseus.Internal
 
         public static bool SameSpace(string a, string b) => HeadLength(a) == HeadLength(b) && string.CompareOrdinal(a, 0, b, 0, HeadLength(a)) == 0;
 
+        /// <summary>Compares their bytes. One of the two may be escaped, and so spell the same high bytes in another way.</summary>
+        public static bool IsUnder(string name, string prefix)
+        {
+            for (var i = 0; i < prefix.Length; i++)
+            {
+                if (i == name.Length) return false;
+                if (name[i] == prefix[i]) continue;
+                return name[i] >= 0x80 && prefix[i] >= 0x80 && Escape(EncodeName(name)).StartsWith(Escape(EncodeName(prefix)), StringComparison.Ordinal);
+            }
+            return true;
+        }
+
         /// <summary>A small read, by which to judge a server when other requests say nothing about it. The name may be the last probe's.</summary>
         public static Request ProbeBeside(string name)
         {

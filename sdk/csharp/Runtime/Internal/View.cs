@@ -65,7 +65,7 @@ namespace Theseus.Internal
         /// <summary>The state with the highest version that has been shown of a name, or an absence.</summary>
         public State Newest(string name) => Find(name).State;
 
-        public bool Covers(string name) => name.StartsWith(Name, StringComparison.Ordinal);
+        public bool Covers(string name) => Requests.IsUnder(name, Name);
 
         /// <summary>Must be called before the reader asks again.</summary>
         public void Restart()
@@ -188,7 +188,7 @@ namespace Theseus.Internal
             g = new Sighting();
             foreach (var prefix in swept)
             {
-                if (!name.StartsWith(prefix.Key, StringComparison.Ordinal)) continue;
+                if (!Requests.IsUnder(name, prefix.Key)) continue;
                 g.Noted = g.Gone = Math.Max(g.Gone, prefix.Value.Gone);
                 g.Fresh |= prefix.Value.Fresh;
             }
