@@ -29,3 +29,5 @@ We first meant to send each batch's revision. The highest version in a batch of 
 So a state holds nothing back, and is overtaken once at most before a change makes it exact.
 
 The price is paid by a client that writes in every frame: its answers can come a batch's period and a round trip late. Its writes are sent, and seen by others, as before.
+
+An `Unordered` client's answers wait too, since [its commits now reach the record](unordered-commit-watch-goes-backward.md). `TestACommitterWatchesTransactionsWhole` covers both kinds.

@@ -35,12 +35,11 @@ func (b *balances) take(a answer, prefix string) (total int) {
 
 func TestAWriterWatchesTransactionsWhole(t *testing.T) {
 	t.Parallel()
-	watchBank(t, "put", "name={tag}/avatar", value("here"))
+	watchBank(t, waitLimit, "put", "name={tag}/avatar", value("here"))
 }
 
 func TestAnAdderWatchesTransactionsWhole(t *testing.T) {
-	t.Parallel()
-	watchBank(t, "add", "name={tag}/score", "delta=1")
+	watchBank(t, 5*time.Second, "add", "name={tag}/score", "delta=1")
 }
 
 // The client's appends trim the entries of its batches, and its adds overtake their counters.
@@ -81,7 +80,7 @@ func TestACommitterWatchesTransactionsWhole(t *testing.T) {
 
 // watchBank has a headset make a call in every frame, in the place that it watches, so that its answers overtake parts of its batches.
 // Some transfers have a large receipt, so that their batches come in parts.
-func watchBank(t *testing.T, verb string, arguments ...string) {
+func watchBank(t *testing.T, patience time.Duration, verb string, arguments ...string) {
 	opts := options(3)
 	opts.RTT = cluster.ThreeRegions
 	c := clustertest.Start(t, opts)
@@ -124,7 +123,7 @@ func watchBank(t *testing.T, verb string, arguments ...string) {
 				if shown = append(shown, batch); batch.status != "event" || watched.take(batch, prefix) != 0 {
 					t.Fatalf("%v leaves the accounts at %v", batch, watched)
 				}
-			case <-time.After(waitLimit):
+			case <-time.After(patience):
 				t.Errorf("%s: the watch stops after %d batches", l.name, batches)
 				return
 			}
