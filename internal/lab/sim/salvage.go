@@ -12,11 +12,11 @@ type setAsideDisk struct {
 	*disk
 }
 
-// checkOrphan requires that only a recovery gives an orphan a vote. An orphan may be a copy of
+// checkOrphan requires that only a recovery gives an orphan a vote, unless it has been sifted. An orphan may be a copy of
 // a server that left long ago, and so may hold values whose tombstones have been collected.
 func (w *world) checkOrphan(p *process, s quorum.Shard, r reconfig.Record) {
 	recovered := r.Since >= quorum.RecoveryLeap && len(r.View.Members()) == 1 && r.View.Has(p.id)
-	if p.orphan[s] && r.Orphan == 0 && r.Since != 0 && !recovered {
+	if p.orphan[s] && r.Orphan == 0 && (r.Since != 0 || r.Warming != 0) && !recovered && w.seat(p.id, s).sifted != r.View.Epoch() {
 		w.failf("%v gives its orphan of shard %d a vote, without a recovery", p, s)
 	}
 	p.orphan[s] = r.Orphan != 0
