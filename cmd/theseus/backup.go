@@ -66,7 +66,7 @@ other's old.`,
 			if err != nil {
 				return err
 			}
-			fmt.Printf("The backup is whole: %s.\n", describeBackup(b.Manifest))
+			fmt.Fprintf(stdout, "The backup is whole: %s.\n", describeBackup(b.Manifest))
 			return b.Close()
 		},
 	})

@@ -39,7 +39,9 @@ func (r *remote) complete(cmd *cobra.Command, args []string, typed string) ([]co
 		if err != nil || len(names) == 200 {
 			break
 		}
-		names = append(names, name)
+		if printable(name) == name {
+			names = append(names, name)
+		}
 	}
 	return names, directive
 }

@@ -8,7 +8,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 
@@ -34,7 +33,7 @@ func init() {
 		Use:   "version",
 		Short: "Print this program's version; 'status' shows each server's",
 		Args:  cobra.NoArgs,
-		Run:   func(*cobra.Command, []string) { fmt.Println("theseus version", server.Release()) },
+		Run:   func(*cobra.Command, []string) { fmt.Fprintln(stdout, "theseus version", server.Release()) },
 	})
 }
 
@@ -44,26 +43,10 @@ func main() {
 	})
 	readAsTyped(root)
 	root.SetArgs(allowNegativeDelta(os.Args[1:]))
-	err := root.Execute()
+	root.SetOut(stdout)
+	cmd, err := root.ExecuteC()
+	err = conclude(cmd, err, stdout.failure())
 	if endLog(err); err != nil {
 		os.Exit(exitCode(err))
 	}
-}
-
-// errReported ends a command that has already said why.
-var errReported = errors.New("reported")
-
-// exitError gives an error an exit status other than 1.
-type exitError struct {
-	error
-	code int
-}
-
-func (e exitError) Unwrap() error { return e.error }
-
-func exitCode(err error) int {
-	if e, ok := errors.AsType[exitError](err); ok {
-		return e.code
-	}
-	return 1
 }

@@ -41,7 +41,7 @@ func watchPlace(ctx context.Context, r *remote, c *client.Client, prefix string,
 func printChange(r *remote, change client.Change) error {
 	described := describe(change.Name, change.Object, change.Absent)
 	if change.Absent {
-		return r.report(described, "%s (absent)\n", change.Name)
+		return r.report(described, "%s (absent)\n", printable(change.Name))
 	}
-	return r.report(described, "%s\t%s\n", change.Name, bytes.TrimSuffix(change.Value, []byte("\n")))
+	return r.report(described, "%s\t%s\n", printable(change.Name), bytes.TrimSuffix(change.Value, []byte("\n")))
 }

@@ -21,18 +21,6 @@ import (
 // defaultAddress is where clients look for a server when told nothing else.
 const defaultAddress = "127.0.0.1:7400"
 
-// Exit statuses that scripts can tell apart.
-const (
-	exitNotFound    = 2
-	exitUnavailable = 3
-	exitUnknown     = 4
-	exitRefused     = 5
-	exitKeepDisk    = 6
-	exitCondition   = 7
-	exitNoMajority  = 8
-	exitRestart     = 75 // EX_TEMPFAIL; not 0, which means that the disk can be wiped
-)
-
 // remote holds the flags of a verb that talks to a running cluster.
 type remote struct {
 	addr    string
@@ -143,9 +131,9 @@ func (r *remote) limit(ctx context.Context) (context.Context, context.CancelFunc
 // report prints v as JSON if that was asked for, or else the text, if there is any.
 func (r *remote) report(v any, format string, args ...any) error {
 	if r.json {
-		return json.NewEncoder(os.Stdout).Encode(v)
+		return json.NewEncoder(stdout).Encode(v)
 	}
-	_, err := fmt.Printf(format, args...)
+	_, err := fmt.Fprintf(stdout, format, args...)
 	return err
 }
 
