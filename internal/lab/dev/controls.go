@@ -16,6 +16,7 @@ type child struct {
 	Region  string `json:"region"`
 	Running bool   `json:"running"`
 	Frozen  bool   `json:"frozen"`
+	Leaving bool   `json:"leaving"` // it has been replaced
 }
 
 // controls serves the dashboard's buttons, which exist in no server.
@@ -79,7 +80,7 @@ func (f *fleet) list(w http.ResponseWriter, _ *http.Request) {
 	children := []child{}
 	for _, s := range f.cluster.Servers() {
 		if n := f.note(s); n.id != "" {
-			children = append(children, child{n.id, s.Region, s.Running(), s.Paused()})
+			children = append(children, child{n.id, s.Region, s.Running(), s.Paused(), n.leaving})
 		}
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -71,6 +71,17 @@ test("two tabs share the plaza while the dashboard replaces, freezes and kills s
   await totalIs(4);
 });
 
+test("a killed server that the cluster has forgotten can be restarted, until it is replaced", { timeout: 120_000 }, async (t) => {
+  const dashboard = await visit(await openBrowser(t), url);
+  const dev = await (await fetch(`${url}/dev/servers`)).json();
+  const killed = { id: "0123456789abcdef", region: "a", running: false, frozen: false, leaving: false };
+  await dashboard.route("**/dev/servers", (route) => route.fulfill({ json: { ...dev, servers: [...dev.servers, killed] } }));
+  const restart = dashboard.locator(`[data-id="${killed.id}"] button`, { hasText: "Restart" });
+  await restart.waitFor();
+  killed.leaving = true;
+  await restart.waitFor({ state: "detached" });
+});
+
 test("one of two visitors gets the ball, and both are gone once that tab closes", { timeout: 120_000 }, async (t) => {
   const browser = await openBrowser(t);
   const pages = [await visit(browser, `${url}/plaza/?region=a`), await visit(browser, `${url}/plaza/?region=b`)];
