@@ -25,7 +25,8 @@ func init() {
 		Short: "Copy a running cluster's objects to a new folder, a pipe or object storage",
 		Long: `Copy a running cluster's objects to a new folder, to standard output as a tar
 archive, or to a new path in object storage, with checksums. The backup has every
-space with its settings, so the token must reach them all, unless --space names some.
+space with its settings, unless --space names some. If the token doesn't reach them
+all, it has those that the token does reach, and the exit status is 5.
 
 Object storage is found and entered as by AWS's own tools: through the AWS_
 variables, the files in ~/.aws, or the role of the pod or machine.
@@ -43,12 +44,15 @@ other's old.`,
 			return errors.New("standard output is a terminal or a device: send it to a file or a pipe")
 		}
 		outliveReaders() // a reader that has gone is then an error like any other
-		opts.Progress = showProgress("copied", 0)
+		opts.Progress, opts.Reach = showProgress("copied", 0), r.login.reach()
 		m, err := backup.Take(ctx, c, args[0], prefix, opts)
 		if errors.Is(err, client.ErrDenied) && len(opts.Spaces) == 0 {
 			return fmt.Errorf("%w\nTo back up only some spaces, name them with --space, as in --space default", err)
 		} else if err != nil {
 			return err
+		}
+		if m.Partial {
+			return fmt.Errorf("%w: backed up only %s\nSign a token that names every space, or choose some with --space, as in --space default", client.ErrDenied, describeBackup(m))
 		}
 		if args[0] == backup.Pipe {
 			os.Stdout = os.Stderr // for the report
@@ -97,6 +101,9 @@ func describeBackup(m backup.Manifest) string {
 		objects += " in " + count(len(m.Spaces), "space")
 	} else if name := m.Spaces[0].Name; name != "" {
 		objects += fmt.Sprintf(" in space %q", name)
+	}
+	if m.Partial {
+		objects += " (without the spaces that its token didn't reach)"
 	}
 	return fmt.Sprintf("%s, %s, each as of %s or later", objects, byteSize(m.Bytes), m.Began.Format(time.RFC3339))
 }

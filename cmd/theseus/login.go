@@ -1,9 +1,15 @@
 package main
 
 import (
+	"strings"
+
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/spf13/pflag"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/textfile"
 )
 
 // login holds the flags with which a verb gets into a secured cluster.
@@ -25,4 +31,27 @@ func (l *login) options() (opts []client.Option) {
 		opts = append(opts, client.WithTokenFile(l.tokenFile))
 	}
 	return opts
+}
+
+// reach returns the spaces to which the token says that it is confined, or nil if it isn't or can't be read. Only servers verify it.
+func (l *login) reach() []string {
+	if l.ca == "" { // a cluster without credentials ignores tokens
+		return nil
+	}
+	token := l.token
+	if token == "" {
+		text, _ := textfile.Read(l.tokenFile) // dialling reports a failure
+		token = string(text)
+	}
+	var claims struct {
+		jwt.RegisteredClaims
+		auth.Grant
+	}
+	if _, _, err := jwt.NewParser().ParseUnverified(strings.TrimSpace(token), &claims); err != nil || claims.Admin {
+		return nil
+	}
+	if len(claims.Spaces) == 0 {
+		return []string{space.Default}
+	}
+	return claims.Spaces
 }

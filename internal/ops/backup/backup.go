@@ -41,6 +41,8 @@ type Options struct {
 	LowerVersions bool
 
 	Spaces []string // the only ones to take or restore; none means all
+	// Reach is the spaces that the token names, if that is known. If all are wanted and there are others, Take copies these, as a Partial backup.
+	Reach []string
 	// OtherSpaces lets a restore use the cluster's spaces as they are, and number new ones as they come. It is off because a Redis
 	// client could then select other data, or a space promise less than it did. Turn it on for a cluster in other regions. See journal/naming-spaces.md.
 	OtherSpaces bool

@@ -46,6 +46,8 @@ type Manifest struct {
 	// Spaces are those whose objects it has, by number.
 	Spaces []space.Space `json:"spaces"`
 	Tally
+	// Partial says that every space was wanted, and that the token reached only some.
+	Partial bool `json:"partial,omitempty"`
 }
 
 func partFile(i int) string { return fmt.Sprintf("part-%06d", i+1) }

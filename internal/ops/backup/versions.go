@@ -67,8 +67,8 @@ func (o Options) raiseVersions(ctx context.Context, c versioned, r client.Raise)
 		case err != nil:
 		case r.Left == 0:
 			return r.Floor, lead, nil
-		case early > max(o.Timeout, 2*time.Second):
-			return 0, 0, fmt.Errorf("%w: its clock is %v behind the backup's newest version", ErrLowerVersions, early.Round(time.Second))
+		case o.tooEarly(early) != nil:
+			return 0, 0, o.tooEarly(early)
 		case early > 0 || fewest == 0 || r.Left < fewest:
 			fewest, progressAt = r.Left, time.Now()
 		default:
@@ -89,15 +89,43 @@ func (o Options) raiseVersions(ctx context.Context, c versioned, r client.Raise)
 	}
 }
 
+// tooEarly refuses a floor that the cluster clock won't reach within Timeout.
+func (o Options) tooEarly(by time.Duration) error {
+	if by > max(o.Timeout, 2*time.Second) {
+		return fmt.Errorf("%w: its clock is %v behind the backup's newest version", ErrLowerVersions, by.Round(time.Second))
+	}
+	return nil
+}
+
+// readClock needs what a raise does: an administrator's token, and a confirmed clock.
+func readClock(ctx context.Context, c versioned) (time.Time, error) {
+	r, err := c.RaiseVersions(ctx, client.Raise{Floor: math.MaxInt64}) // a floor that is still to come only reads the clock
+	return time.UnixMicro(int64(r.Now)), err
+}
+
+// checkClock fails if the clock or the token would make raiseVersions fail. It changes nothing.
+func (o Options) checkClock(ctx context.Context, c versioned, floor uint64) error {
+	return o.retry(ctx, func(ctx context.Context) error {
+		now, err := readClock(ctx, c)
+		if errors.Is(err, client.ErrUnknown) {
+			err = fmt.Errorf("%w: %v", client.ErrUnavailable, err)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrLowerVersions, err)
+		}
+		return o.tooEarly(time.UnixMicro(int64(floor)).Sub(now))
+	})
+}
+
 // clockLead is the lead that raiseVersions returns, for a restore that raises nothing. It is nil unless the
 // token is an administrator's and the clock is confirmed: by any other reading, objects might expire early.
 func (o Options) clockLead(ctx context.Context, c versioned) *time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, min(o.Timeout, readClockWithin))
 	defer cancel()
 	asked := time.Now()
-	r, err := c.RaiseVersions(ctx, client.Raise{Floor: math.MaxInt64}) // a floor that is still to come only reads the clock
+	now, err := readClock(ctx, c)
 	if err != nil {
 		return nil
 	}
-	return new(time.UnixMicro(int64(r.Now)).Sub(asked))
+	return new(now.Sub(asked))
 }
