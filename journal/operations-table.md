@@ -5,7 +5,7 @@ and those that came with spaces and transactions lacked some.
 
 **The decision.** `internal/api/operation` has a row for each operation: its fields, its right, its cost and its pool. Three places read it.
 
-- `frame.Outline` walks a request's bytes without decoding them, and refuses an operation or a field that the table lacks. It stops at 257 steps, or at 33 fields in any message.
+- `frame.Outline` walks a request's bytes without decoding them, and refuses an operation or a field that the table lacks. It stops at 257 steps, or at 65 other fields.
 - `Request.Validate` does the same for what Redis and HTTP build.
 - `Pass.begin` checks the right, charges the cost and takes the subject's slot. `SlowCalls` shares a frontend's slots among spaces or subjects.
 
@@ -23,6 +23,13 @@ What a request reads is known only to its coordinator. That claims the bytes fro
 
 Unknown fields within a hello are still ignored, since that is how a newer client offers a feature. A new field of `Request` must now be offered there first.
 
-**What it costs.** One more pass over each request's fields, which wasn't measured. A subject may have 32 pages or replays of places under way at a server, where it could have 1,024.
+**Wrong first tries.** A tester of the change found each of these within half an hour.
+
+- The budget for reads was shared by place, 8 MiB of 32, as a coordinator knew no subject. But a token has any number of places, and delayed another's calls by 1.8 s. And a hot place of 400 clients failed 294 commits in 12,000.
+  A request now carries a digest of its subject, in a field that older servers ignore for such requests.
+- A subject had 32 slots for pages and 4 for surveys. That refused 18 of 50 ordinary calls of `SnapshotPlace`. The budget and the price bound those well enough.
+- Each message could have 32 fields, and so a frame 256 × 32 × 32. Walking them took 6 ms. The bound now covers nested fields, and steps are looked into only once they are paid for.
+
+**What it costs.** One more pass over each request's fields, which wasn't measured. A subject may have 128 replays of places under way at a server, where it could have 1,024.
 
 **What is left.** A snapshot starts a delete for each overdue object that it finds, with no bound but its page. One commit may read 128 values of 1 MiB at once, and pays afterwards.

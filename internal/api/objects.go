@@ -89,6 +89,7 @@ type Request struct {
 	Retry   Retry         // Put, Delete
 	Timeout time.Duration // zero is DefaultTimeout
 	Upload  time.Duration // how long a slow link has held the request up
+	Payer   uint64        // a digest of the token's subject, whose share of the servers' budgets it uses; or zero
 
 	// These make the request an update (update.go).
 	If      Condition

@@ -23,7 +23,7 @@ func (g guarded) checkBySnapshot(commit api.Request, done func(api.Result)) {
 		done(api.Result{Receipt: &api.Receipt{}})
 		return
 	}
-	snapshot := api.Request{Op: api.Snapshot, Name: commit.Name, Timeout: commit.Timeout}
+	snapshot := api.Request{Op: api.Snapshot, Name: commit.Name, Timeout: commit.Timeout, Payer: commit.Payer}
 	for _, s := range commit.Steps {
 		snapshot.Steps = append(snapshot.Steps, api.Step{Op: api.Get, Name: s.Name})
 	}

@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"strings"
@@ -46,7 +48,8 @@ func (g *Gate) Enter(token string) (*Pass, error) {
 	defer g.mu.Unlock()
 	u := g.subjects[v.Subject]
 	if u == nil {
-		u = new(usage)
+		digest := sha256.Sum256([]byte(v.Subject))
+		u = &usage{payer: binary.BigEndian.Uint64(digest[:]) | 1}
 		g.subjects[v.Subject] = u
 	}
 	u.passes++

@@ -36,8 +36,8 @@ const (
 	scanCost, namesPerRequest = 3, 10
 	// A subject's places may cost placeReadsPerRequest times its rate of requests, and have maxPlacePages pages of names under way.
 	placeReadsPerRequest, maxPlacePages = 8, 32
-	// pagesPerList times Limits.Lists pages of places' values may be under way.
-	pagesPerList = 8
+	// replaysPerList times Limits.Lists replays may be under way. One commit can end them all, each with a copy of it.
+	replaysPerList = 32
 	// backlogFactor times Limits.Bytes may be read ahead of a subject's Redis commands.
 	backlogFactor = 4
 	// renewalsPerSecond is apart from the limit on requests: checking a signature costs more than a read.
@@ -72,17 +72,18 @@ func (l Limits) filled(admin bool) Limits {
 // slots is how many a subject may hold in a pool.
 func (l *Limits) slots(pool operation.Pool) int {
 	switch pool {
-	case operation.NoPool:
-		return math.MaxInt
-	case operation.Pages:
-		return min(l.Lists, math.MaxInt/pagesPerList) * pagesPerList
+	case operation.Listings:
+		return l.Lists
+	case operation.Replays:
+		return min(l.Lists, math.MaxInt/replaysPerList) * replaysPerList
 	}
-	return l.Lists
+	return math.MaxInt // a frontend shares the others among subjects
 }
 
 // usage is what one subject has on this server.
 type usage struct {
-	passes int // guarded by the gate's mutex
+	passes int    // guarded by the gate's mutex
+	payer  uint64 // see api.Request
 
 	mu                                           sync.Mutex
 	connections, watches, requests, bytes        int

@@ -98,7 +98,7 @@ func TestEveryAppendCountsAsANewName(t *testing.T) {
 type onlySnapshots struct{ api.Objects }
 
 func (onlySnapshots) Do(req api.Request, done func(api.Result)) {
-	if req.Op != api.Snapshot {
+	if req.Op != api.Snapshot || req.Payer == 0 {
 		done(api.Result{Err: api.ErrFull})
 		return
 	}
@@ -130,7 +130,7 @@ func TestStepsAreChargedBeforeTheyAreDecoded(t *testing.T) {
 
 func TestASubjectHasFewSlotsInEachPool(t *testing.T) {
 	pass := limitedTo(t, Limits{RequestsPerSecond: 1 << 30})
-	for op, want := range map[*operation.Operation]int{operation.Spaces: 4, operation.List: 4, operation.Replay: 32} {
+	for op, want := range map[*operation.Operation]int{operation.List: 4, operation.Replay: 128} {
 		got := 0
 		for pass.Begin(op, "") == nil {
 			got++
@@ -178,6 +178,17 @@ func TestAWithdrawalNeedsOnlyTheRightToWrite(t *testing.T) {
 					t.Errorf("operation %d on %s: %v", req.Op, name, res.Err)
 				}
 			})
+		}
+	}
+}
+
+func TestOrdinaryBurstsOfPagesAndSurveysAreAdmitted(t *testing.T) {
+	for _, op := range []*operation.Operation{operation.ReadPage, operation.Spaces} {
+		pass := limitedTo(t, Limits{})
+		for range 50 {
+			if err := pass.Begin(op, ""); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** Before an update starts in a sequenced place, it claims the sizes of the values that its steps read, from the budget that snapshots use. The coordinator does so, which also bounds the answers that a sequencer sends it. A token pays for what a commit reads beyond the 2 MiB that a sequencer keeps.
 
-**Cost.** Commits that depend on large values take turns, 8 MiB at a time in a place. One commit may still read 128 values together, since a transaction may check that many.
+**Cost.** A subject's commits that depend on large values take turns, 16 MiB at a time, even if their checks pass. By arithmetic, that is 180 checks of 1 MiB a second over a round trip of 90 ms. One commit may still read 128 values together, since a transaction may check that many.
 
 **Test.** `TestSmallTransactionsOnLargeValuesFitInMemory` and `TestATransactionIsChargedForWhatItReadsAndStores`.

@@ -8,6 +8,6 @@
 
 **Fix.** By the [table of operations](../operations-table.md), calls for the spaces or the status cost 20 requests, and have a pool of their own. So has a Redis `SELECT` of an unknown number. An administrator's go to the operators' pool.
 
-**Cost.** A subject that is no administrator may have only `lists` such calls under way.
+**Cost.** None beyond those 20.
 
-**Test.** `TestSurveysLeaveTheOperatorsSlotsAlone` and `TestASubjectHasFewSlotsInEachPool`.
+**Test.** `TestSurveysLeaveTheOperatorsSlotsAlone`.

@@ -109,3 +109,10 @@ func TestRedisPatternsKeepToTheSelectedSpace(t *testing.T) {
 		t.Errorf("only the first subscription should be confirmed: %q", replies)
 	}
 }
+
+func TestASubscriptionBeyondATokensBytesGetsAnError(t *testing.T) {
+	s := visit(t, clustertest.Start(t, options()))
+	r := s.redis()
+	r.expect("AUTH "+s.token(auth.Grant{Read: under(""), Limits: auth.Limits{Bytes: 1000}}), "+OK")
+	r.expect("SUBSCRIBE __keyspace@0__:x", "-UNAVAILABLE")
+}

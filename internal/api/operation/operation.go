@@ -46,7 +46,7 @@ type Pool uint8
 
 const (
 	NoPool    Pool = iota // only the limits on requests and memory apply
-	Pages                 // of a place's values
+	Replays               // of a place's transactions
 	Listings              // pages of names
 	Surveys               // questions to the whole cluster that need no administrator
 	Operators             // administrators' calls, which nobody else can crowd out
@@ -68,8 +68,8 @@ var (
 
 	Commit   = &Operation{"a commit", Name | Steps | Retry, Holder, 0, NoPool}
 	Snapshot = &Operation{"a snapshot", Name | Steps, Read, 0, NoPool}
-	ReadPage = &Operation{"a page of a place", Name | Range, Read, 20, Pages}
-	Replay   = &Operation{"a replay", Name | Range, Read, 1, Pages}
+	ReadPage = &Operation{"a page of a place", Name | Range, Read, 20, NoPool}
+	Replay   = &Operation{"a replay", Name | Range, Read, 1, Replays}
 
 	List       = &Operation{"a listing", Name | Cursor | Limit, Read, 20, Listings}
 	Watch      = &Operation{"a watch", Name | Known | Limit, Read, 1, NoPool}

@@ -2,8 +2,9 @@ package node
 
 import (
 	"slices"
+	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
@@ -38,14 +39,39 @@ func (c *coordinator) billed(cost updateCost) int {
 	return cost.stored + max(0, cost.read-c.limits.Place.CacheBytes)
 }
 
-// budgetFor picks one budget, since an update that waited in two could lose its turn in each for ever.
-func (c *coordinator) budgetFor(s *shard, name string, cost updateCost) (*valueBudget, claim) {
-	if cost.stored > smallValueBytes {
-		return c.updates, claim{bytes: max(cost.stored, cost.read)}
+// claimToRead counts no more than a whole share, so that one request can't keep other payers waiting.
+func (r *Request) claimToRead(bytes int) claim {
+	if r.Sum == 0 {
+		return claim{bytes: bytes}
 	}
-	return c.reads, s.claimToRead(name, cost.read)
+	return claim{min(bytes, maxPayerReadBytes), payer(r.Sum)}
 }
 
-func (s *shard) claimToRead(name string, bytes int) claim {
-	return claim{bytes, placeKey{s, space.PlaceOf(name)}}
+// runUpdate starts an update once both budgets have room for it. After a wait it passes through run again.
+func (c *coordinator) runUpdate(s *shard, req *Request, began time.Duration, to requester) {
+	id, deadline, cost := req.ID, began+req.Timeout, s.costOf(req.Name, req.Update)
+	take := func(budget *valueBudget, claim claim) (*charge, bool) {
+		charged, ok := budget.take(claim)
+		if !ok {
+			kept := req.clone()
+			budget.wait(claim, len(req.Update.Value.Data), deadline, func() { c.run(s, kept, began, to) }, func() {
+				to.receiveReply(Reply{ID: id, Result: register.Result{Status: register.Unavailable}})
+			})
+		}
+		return charged, ok
+	}
+	reading, ok := take(c.reads, req.claimToRead(cost.read))
+	if !ok {
+		return
+	}
+	storing, ok := take(c.updates, claim{bytes: cost.stored})
+	if !ok {
+		c.reads.release(reading)
+		return
+	}
+	s.Copy().Updates.Update(req.Name, req.Update, deadline, func(res update.Result) {
+		c.reads.release(reading)
+		c.updates.release(storing)
+		to.receiveReply(Reply{ID: id, Result: res.Result, Verdict: res.Verdict, Size: c.billed(cost)})
+	})
 }

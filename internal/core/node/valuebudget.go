@@ -11,46 +11,45 @@ const (
 	// maxUpdateBytes bounds the values of the updates that a coordinator has under way. Every member
 	// stores them twice, even if it has called itself full since, so a disk's margin must have room for that.
 	maxUpdateBytes = 8 << 20
-	// maxReadBytes bounds the values that its snapshots and transactions are reading, and maxPlaceReadBytes those of one place.
-	maxReadBytes, maxPlaceReadBytes = 32 << 20, 8 << 20
+	// maxReadBytes bounds the values that its snapshots and transactions are reading, and maxPayerReadBytes those of one subject.
+	maxReadBytes, maxPayerReadBytes = 128 << 20, 16 << 20
 	// A request for no more than smallValueBytes never waits. The limiter bounds the number of those.
 	smallValueBytes = 8 << 10
 
-	maxWaitingClaims, maxWaitingInPlace = 4096, 256
-	maxWaitingBytes                     = 64 << 20
+	maxWaitingClaims = 4096
+	maxWaitingBytes  = 64 << 20
 )
 
 // valueBudget makes requests for large values take turns, so that a burst of them fills neither memory nor disks.
 // The limiter can't do that: it admits a second's work, and a relay doesn't know an object's size.
 type valueBudget struct {
 	*env
-	limit int
+	limit     int
+	forWrites bool
 
 	charges      []*charge // oldest first
 	bytes        int
 	waiting      []waitingClaim // oldest first
 	waitingBytes int
-	places       map[placeKey]placeUse
+	payers       map[payer]payerUse
 	starting     bool // the request that is asking has had its wait
 	polling      bool
 }
 
-func newValueBudget(e *env, limit int) *valueBudget {
-	return &valueBudget{env: e, limit: limit, places: map[placeKey]placeUse{}}
+func newValueBudget(e *env, limit int, forWrites bool) *valueBudget {
+	return &valueBudget{env: e, limit: limit, forWrites: forWrites, payers: map[payer]payerUse{}}
 }
 
-// A claim is what a request needs of a budget. If it names a place, it is within that place's share too.
+// A claim is what a request needs of a budget. If it has a payer, it is within that one's share too.
 type claim struct {
 	bytes int
-	place placeKey
+	payer payer
 }
 
-type placeKey struct {
-	shard *shard
-	name  string
-}
+// payer stands for a token's subject, or is zero.
+type payer uint64
 
-type placeUse struct{ bytes, waiting int }
+type payerUse struct{ bytes, waiting int }
 
 // charge lapses after timing.MaxWait, so that a shard with no quorum doesn't hold up the others for long.
 type charge struct {
@@ -59,7 +58,7 @@ type charge struct {
 }
 
 type waitingClaim struct {
-	place         placeKey
+	payer         payer
 	held          int
 	until         time.Duration
 	start, refuse func()
@@ -70,12 +69,12 @@ func (b *valueBudget) take(c claim) (*charge, bool) {
 	if c.bytes <= smallValueBytes {
 		return nil, true
 	}
-	if !b.starting && (b.places[c.place].waiting > 0 || !b.hasRoom(c.place)) {
+	if !b.starting && (b.payers[c.payer].waiting > 0 || !b.hasRoom(c.payer)) {
 		return nil, false
 	}
 	charged := &charge{c, b.Now() + timing.MaxWait}
 	b.charges = append(b.charges, charged)
-	b.count(c.place, c.bytes, 0)
+	b.count(c.payer, c.bytes, 0)
 	return charged, true
 }
 
@@ -85,34 +84,34 @@ func (b *valueBudget) release(c *charge) {
 	}
 	if i := slices.Index(b.charges, c); i >= 0 {
 		b.charges = slices.Delete(b.charges, i, i+1)
-		b.count(c.place, -c.bytes, 0)
+		b.count(c.payer, -c.bytes, 0)
 	}
 }
 
-func (b *valueBudget) count(place placeKey, bytes, waiting int) {
-	use := b.places[place]
+func (b *valueBudget) count(payer payer, bytes, waiting int) {
+	use := b.payers[payer]
 	b.bytes, use.bytes, use.waiting = b.bytes+bytes, use.bytes+bytes, use.waiting+waiting
-	if b.places[place] = use; use == (placeUse{}) {
-		delete(b.places, place)
+	if b.payers[payer] = use; use == (payerUse{}) {
+		delete(b.payers, payer)
 	}
 }
 
-func (b *valueBudget) hasRoom(place placeKey) bool {
+func (b *valueBudget) hasRoom(payer payer) bool {
 	for len(b.charges) > 0 && b.charges[0].until <= b.Now() {
 		b.release(b.charges[0])
 	}
-	return b.bytes < b.limit && (place.shard == nil || b.places[place].bytes < maxPlaceReadBytes)
+	return b.bytes < b.limit && (payer == 0 || b.payers[payer].bytes < maxPayerReadBytes)
 }
 
 // wait calls either start or refuse, now or later. held is the bytes that the request holds meanwhile.
 func (b *valueBudget) wait(c claim, held int, deadline time.Duration, start, refuse func()) {
-	if len(b.waiting) >= maxWaitingClaims || b.waitingBytes+held > maxWaitingBytes || c.place.shard != nil && b.places[c.place].waiting >= maxWaitingInPlace {
+	if len(b.waiting) >= maxWaitingClaims || b.waitingBytes+held > maxWaitingBytes {
 		refuse()
 		return
 	}
 	until := b.Now() + min((deadline-b.Now())/2, timing.MaxWait)
-	b.waiting, b.waitingBytes = append(b.waiting, waitingClaim{c.place, held, until, start, refuse}), b.waitingBytes+held
-	b.count(c.place, 0, 1)
+	b.waiting, b.waitingBytes = append(b.waiting, waitingClaim{c.payer, held, until, start, refuse}), b.waitingBytes+held
+	b.count(c.payer, 0, 1)
 	b.poll()
 }
 
@@ -135,12 +134,12 @@ func (b *valueBudget) advance() {
 	b.waiting = nil // what ends here may begin another wait
 	for _, w := range all {
 		late := w.until <= now
-		if !late && (!b.hasRoom(w.place) || b.host.Busy(w.place.shard == nil)) {
+		if !late && (!b.hasRoom(w.payer) || b.host.Busy(b.forWrites)) {
 			left = append(left, w)
 			continue
 		}
 		b.waitingBytes -= w.held
-		if b.count(w.place, 0, -1); late {
+		if b.count(w.payer, 0, -1); late {
 			w.refuse()
 			continue
 		}

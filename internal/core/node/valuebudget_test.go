@@ -7,10 +7,11 @@ import (
 
 func (*clockOnly) Busy(bool) bool { return false }
 
-func TestOnePlaceLeavesRoomForOthersToRead(t *testing.T) {
+func TestOneSubjectLeavesRoomForOthersToRead(t *testing.T) {
 	e, h := newTestEnv()
-	b, s := newValueBudget(e, maxReadBytes), &shard{}
-	greedy, other := s.claimToRead("{a}/x", 1<<20), s.claimToRead("{b}/x", 1<<20)
+	b := newValueBudget(e, maxReadBytes, false)
+	greedy, other := (&Request{Sum: 1}).claimToRead(1<<20), (&Request{Sum: 2}).claimToRead(1<<20)
+	b.take((&Request{Sum: 3}).claimToRead(128 << 20))
 	var charges []*charge
 	refused := 0
 	var read func()
@@ -24,11 +25,11 @@ func TestOnePlaceLeavesRoomForOthersToRead(t *testing.T) {
 	for range 1000 {
 		read()
 	}
-	if _, ok := b.take(other); !ok || len(charges) != 8 || refused != 1000-8-maxWaitingInPlace {
+	if _, ok := b.take(other); !ok || len(charges) != 16 || refused > 0 {
 		t.Fatalf("%d have started, and %d were refused; another place may start: %v", len(charges), refused, ok)
 	}
 	b.release(charges[0])
-	if h.runFor(e, time.Second); len(charges) != 9 {
+	if h.runFor(e, time.Second); len(charges) != 17 {
 		t.Errorf("%d have started after one ended", len(charges))
 	}
 }

@@ -16,10 +16,10 @@ import (
 // The numbers of those fields of a Request that its outline tells of.
 const idField, opField, stepsField = 1, 2, 70
 
-// mostFields bounds those of any message in a request, repeats and unknown ones included. Steps are counted apart.
-const mostFields = 32
+// mostFields bounds those of a request and of the messages within it, repeats and unknown ones included. Each step is counted apart, up to mostStepFields.
+const mostFields, mostStepFields = 64, 24
 
-var errBadField = fmt.Errorf("%w: a field is cut short or of an unknown type, or a message has over %d", ErrMalformed, mostFields)
+var errBadField = fmt.Errorf("%w: a field is cut short or of an unknown type, or there are too many", ErrMalformed)
 
 var operations = [...]*operation.Operation{
 	pb.Op_OP_HELLO: operation.Hello, pb.Op_OP_AUTH: operation.Auth, pb.Op_OP_PING: operation.Ping, pb.Op_OP_ACK: operation.Ack,
@@ -84,11 +84,22 @@ func (s shape) field(number protowire.Number) shapeField {
 	return *s[number]
 }
 
-// fits reports whether a message, and each within it, has no more than mostFields.
-func (s shape) fits(message []byte) bool {
-	for count := 0; s != nil && len(message) > 0; count++ {
+// fits takes the fields of a message, and of those within it, out of room. It reports whether there was enough.
+func (s shape) fits(message []byte, room *int) bool {
+	for s != nil && len(message) > 0 {
 		f, ok := cutField(&message)
-		if !ok || count == mostFields || !s.field(f.number).inner.fits(f.bytes) {
+		if *room--; !ok || *room < 0 || !s.field(f.number).inner.fits(f.bytes, room) {
+			return false
+		}
+	}
+	return true
+}
+
+// stepsFit looks into a request's steps, which its outline only counts, as they have yet to be paid for.
+func stepsFit(body []byte) bool {
+	for len(body) > 0 {
+		f, ok := cutField(&body)
+		if room := mostStepFields; !ok || f.number == stepsField && !requestShape[stepsField].inner.fits(f.bytes, &room) {
 			return false
 		}
 	}
@@ -131,10 +142,14 @@ type Outline struct {
 }
 
 func outlineOf(body []byte) (o Outline, err error) {
-	for count := 0; len(body) > 0 && o.Steps <= api.MaxTransactionSteps; count++ {
+	for room := mostFields; len(body) > 0 && o.Steps <= api.MaxTransactionSteps; {
 		f, ok := cutField(&body)
 		described := requestShape.field(f.number)
-		if !ok || count-o.Steps == mostFields || !described.inner.fits(f.bytes) {
+		if ok && f.number != stepsField {
+			room--
+			ok = room >= 0 && described.inner.fits(f.bytes, &room)
+		}
+		if !ok {
 			return o, errBadField
 		}
 		switch o.Fields |= described.belongsTo; f.number {

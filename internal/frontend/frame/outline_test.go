@@ -59,6 +59,7 @@ func TestARequestIsJudgedBeforeItIsDecoded(t *testing.T) {
 		"a negative op":         {withSteps(-1, 0), api.ErrInvalid},
 		"an unknown field":      {append(field(999, nil), commit...), api.ErrInvalid},
 		"repeats":               {append(bytes.Clone(junk), commit...), ErrMalformed},
+		"repeats of repeats":    {append(field(stepsField, bytes.Repeat(field(2, junk[:40]), 20)), commit...), ErrMalformed},
 		"repeats within a step": {append(field(stepsField, field(2, junk)), commit...), ErrMalformed},
 	} {
 		var err error
@@ -66,6 +67,9 @@ func TestARequestIsJudgedBeforeItIsDecoded(t *testing.T) {
 			var o Outline
 			if o, err = new(Decoder).Outline(c.body); err == nil {
 				err = o.Validate()
+			}
+			if err == nil && c.want != nil {
+				err = o.Decode(c.body, new(pb.Request))
 			}
 		})
 		if !errors.Is(err, c.want) || allocations > 20 {

@@ -82,7 +82,7 @@ func (r *Reader) request(req *pb.Request, validate func(Outline) error) error {
 	if err = cmp.Or(err, validate(outline)); err != nil {
 		return err
 	}
-	return DecodeRequest(body, req)
+	return outline.Decode(body, req)
 }
 
 // Response decodes the frame into a message that belongs to the caller. Its value is a pooled buffer.

@@ -71,7 +71,7 @@ func (s *session) subscribe(command string, args [][]byte) {
 // refuseSubscription ends the connection with no reply if the trouble is the cluster's. Libraries subscribe again
 // by themselves when they reconnect, but not after an error, which their users may never see.
 func (s *session) refuseSubscription(err error) {
-	if !errors.Is(err, api.ErrUnavailable) || errors.Is(err, auth.ErrOverLimit) {
+	if !errors.Is(err, api.ErrUnavailable) || errors.Is(err, auth.ErrOverLimit) || errors.Is(err, frontend.ErrNoRoomToWatch) {
 		s.fail(err)
 		return
 	}
