@@ -26,7 +26,7 @@ Unknown fields within a hello are still ignored, since that is how a newer clien
 **Wrong first tries.** A tester of the change found each of these within half an hour.
 
 - The budget for reads was shared by place, 8 MiB of 32, as a coordinator knew no subject. But a token has any number of places, and delayed another's calls by 1.8 s. And a hot place of 400 clients failed 294 commits in 12,000.
-  A request now carries a digest of its subject, in a field that older servers ignore for such requests.
+  A request now carries a digest of its subject, in a field that older servers ignore for such requests. That alone left a delay of 1.4 s, which ended once only 64 of a subject's requests could wait, each holding a permit of the limiter.
 - A subject had 32 slots for pages and 4 for surveys. That refused 18 of 50 ordinary calls of `SnapshotPlace`. The budget and the price bound those well enough.
 - Each message could have 32 fields, and so a frame 256 × 32 × 32. Walking them took 6 ms. The bound now covers nested fields, and steps are looked into only once they are paid for.
 

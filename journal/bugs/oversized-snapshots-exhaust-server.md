@@ -10,6 +10,6 @@
 
 To refuse by the sizes in the copy's index would be simpler, but wrong. That copy may have missed the commit which shrank the values, and *invalid* is final. So only values at the snapshot's own moment count, and it starts over if those fit after all.
 
-**Cost.** A large snapshot may wait for its turn. It is *unavailable* after 2 s of that.
+**Cost.** A large snapshot may wait for its turn. It is *unavailable* after 2 s of that, or if 64 of its subject's are waiting already.
 
 **Test.** `TestSmallTransactionsOnLargeValuesFitInMemory` and `TestOneSubjectLeavesRoomForOthersToRead`.

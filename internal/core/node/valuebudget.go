@@ -16,8 +16,10 @@ const (
 	// A request for no more than smallValueBytes never waits. The limiter bounds the number of those.
 	smallValueBytes = 8 << 10
 
-	maxWaitingClaims = 4096
-	maxWaitingBytes  = 64 << 20
+	// maxWaitingOfPayer is small, since a request that waits here holds a permit of the limiter, which all subjects share.
+	maxWaitingOfPayer = 64
+	maxWaitingClaims  = 4096
+	maxWaitingBytes   = 64 << 20
 )
 
 // valueBudget makes requests for large values take turns, so that a burst of them fills neither memory nor disks.
@@ -105,7 +107,7 @@ func (b *valueBudget) hasRoom(payer payer) bool {
 
 // wait calls either start or refuse, now or later. held is the bytes that the request holds meanwhile.
 func (b *valueBudget) wait(c claim, held int, deadline time.Duration, start, refuse func()) {
-	if len(b.waiting) >= maxWaitingClaims || b.waitingBytes+held > maxWaitingBytes {
+	if len(b.waiting) >= maxWaitingClaims || b.waitingBytes+held > maxWaitingBytes || c.payer != 0 && b.payers[c.payer].waiting >= maxWaitingOfPayer {
 		refuse()
 		return
 	}

@@ -25,7 +25,7 @@ func TestOneSubjectLeavesRoomForOthersToRead(t *testing.T) {
 	for range 1000 {
 		read()
 	}
-	if _, ok := b.take(other); !ok || len(charges) != 16 || refused > 0 {
+	if _, ok := b.take(other); !ok || len(charges) != 16 || refused != 1000-16-maxWaitingOfPayer {
 		t.Fatalf("%d have started, and %d were refused; another place may start: %v", len(charges), refused, ok)
 	}
 	b.release(charges[0])
