@@ -6,6 +6,6 @@
 
 **Cause.** Updates number their versions by the recovery's leap, which depended only on the old view and the heirs.
 
-**Fix.** The leap also depends on a random number that names the first heir's process. [The asked server's would not do](repeated-recover-overrules-later-writes.md). Nothing survives that knows of the first recovery, so only chance can keep them apart. They collide once in 65,536 times.
+**Fix.** The leap also depends on a random number that the first heir draws. [The asked server's would not do](repeated-recover-overrules-later-writes.md). Nothing survives that knows of the first recovery, so only chance can keep them apart. They collide once in 65,536 times, and always if the disk was copied between an interrupted `recover` and its repeat.
 
 **Test.** `TestNoVersionIsUsedAgainAfterARecoveryFromACopyOfADisk`.

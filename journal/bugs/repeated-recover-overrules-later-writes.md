@@ -7,8 +7,10 @@ When the first server returned, its view was the higher in about half of the run
 
 **Cause.** The fix for [a reused version](recover-reuses-version.md) made the leap depend on the process that forced it.
 
-**Fix.** It depends on the first heir's process, which every server names alike. A recovery from a copy of a disk still has another.
+**Fix.** The first heir draws a nonce, and keeps it on disk for as long as its view lasts. Every server that is asked gets it from there. A copy of the disk from before has none, and draws another.
 
-**What remains.** If the heir restarts between the two commands too, they are different recoveries, as they are if their heirs differ. To end that, the heir would have to force the view itself. That has not been tried.
+**A first try** used the number that names the heir's process. It failed if the heir restarted between the two commands too.
+
+**Cost.** A round trip and a sync for each shard, if there is nothing to merge.
 
 **Test.** `TestARepeatedCommandOverrulesNoWriteAfterARecovery`.

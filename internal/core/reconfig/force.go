@@ -15,27 +15,36 @@ import (
 // Force starts the sequence of configurations anew with members, without agreement. It breaks the
 // promises for whatever only the lost members knew, so only an operator may ask
 // for it. With no members, this server starts the shard again, empty.
-func (s *Shard) Force(members []quorum.ServerID, start uint64) {
+func (s *Shard) Force(members []quorum.ServerID, nonce uint64) {
 	if len(members) == 0 {
 		members = []quorum.ServerID{s.self}
 		s.Salvage.Open() // an empty orphan, which Learn makes the member's copy
 	}
 	s.unmute()
 	s.past = Past{}
-	s.Leap(members, start)
+	s.Leap(members, nonce)
 }
 
 // Leap is Force for a shard whose members can still catch up with each other. A muted copy stays so until it has.
-func (s *Shard) Leap(members []quorum.ServerID, start uint64) {
-	s.Learn(quorum.View{Current: quorum.Config{Number: s.LeapTo(members, start), Members: members}})
+func (s *Shard) Leap(members []quorum.ServerID, nonce uint64) {
+	s.Learn(quorum.View{Current: quorum.Config{Number: s.LeapTo(members, nonce), Members: members}})
 }
 
-// LeapTo is the number that a recovery would force. The start names the running process of the first heir.
+// Nonce draws the copy's Record.Nonce, unless it has one. It must be synced before another server hears it.
+func (sa *Salvage) Nonce() uint64 {
+	if sa.record.Nonce == 0 {
+		sa.record.Nonce, _ = sa.host.Unique() // differs in each start
+		sa.save()
+	}
+	return sa.record.Nonce
+}
+
+// LeapTo is the number that a recovery would force. The nonce is the first heir's.
 //
 // Rival recoveries must not give one epoch to two views, or neither would ever give way. Nor may a recovery that is made
 // again from a copy of the heir's disk. But one that is repeated at another server, as the heir never heard of it, must be the same view.
-func (s *Shard) LeapTo(members []quorum.ServerID, start uint64) uint64 {
-	spread := start
+func (s *Shard) LeapTo(members []quorum.ServerID, nonce uint64) uint64 {
+	spread := nonce
 	for _, id := range members {
 		spread = quorum.Mix(spread + uint64(id))
 	}

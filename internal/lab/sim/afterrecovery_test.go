@@ -130,7 +130,10 @@ func TestARepeatedCommandOverrulesNoWriteAfterARecovery(t *testing.T) {
 		first := forced(asked)
 		s.require(forced(heir) == 0, "the heir has heard of the first recovery")
 		s.stop(asked)
+		s.stop(heir)
 		s.loses = nil
+		s.start(heir)
+		s.addServer(heir.region)
 		s.acceptLossAt(heir)
 		s.require(forced(heir) == first, "the same recovery has made two views")
 		s.addToX(heir, 5)
