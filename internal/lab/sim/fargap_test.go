@@ -219,18 +219,58 @@ func TestAnOldOrphanBecomesTheFarCopyWithoutAGapOrADeletedValue(t *testing.T) {
 		keeper := s.handOnFarCopy()
 		s.stop(keeper)
 		s.awaitFarCopy(home[0])
-		s.doTo(deleted, home[0].id, opDelete)
-		s.awaitDone(time.Hour, "the collection", func() bool { return home[0].disk.objects[deleted.index].Tag.IsZero() })
-		s.runFor(5 * time.Second)
+		s.deleteAndCollectAt(home[0], deleted)
 		s.require(!keeper.disk.objects[deleted.index].Tag.IsZero(), "the orphan has no deleted value")
-		for _, p := range s.running() {
-			if p.region != "a" {
-				s.remove(p.machine, "dies")
-			}
-		}
-		s.start(keeper)
-		s.awaitFarCopy(home[0])
+		s.requireFarCopyOn(keeper)
 		s.require(s.marks[string(reconfig.Sifted)] > 0 && keeper.disk.objects[deleted.index].Tag.IsZero(), "the deleted value has a vote")
+	})
+}
+
+func (s farScene) deleteAndCollectAt(p *process, o *object) {
+	s.doTo(o, p.id, opDelete)
+	s.awaitDone(time.Hour, "the collection", func() bool { return p.disk.objects[o.index].Tag.IsZero() })
+	s.runFor(5 * time.Second)
+}
+
+// requireFarCopyOn destroys every other server outside the home, and starts m.
+func (s farScene) requireFarCopyOn(m *machine) {
+	home, _ := s.members()
+	for _, p := range s.running() {
+		if p.region != "a" {
+			s.remove(p.machine, "dies")
+		}
+	}
+	s.start(m)
+	s.awaitFarCopy(home[0])
+	s.doTo(s.object, home[0].id, opWrite)
+}
+
+func TestAFormerFarCopyThatMissedACollectionIsTheFarCopyAgain(t *testing.T) {
+	playWithFarCopy(t, space.Region, 3, func(s farScene) {
+		home, first := s.members()
+		deleted := s.objects[2]
 		s.doTo(s.object, home[0].id, opWrite)
+		s.doTo(deleted, home[0].id, opWrite)
+		s.stop(first.machine)
+		s.awaitFarCopy(home[0])
+		s.deleteAndCollectAt(home[0], deleted)
+		s.requireFarCopyOn(first.machine)
+		s.require(first.disk.objects[deleted.index].Tag.IsZero(), "the deleted value has a vote")
+	})
+}
+
+func TestAStandInThatWasNeverFilledIsTheFarCopyAgain(t *testing.T) {
+	playWithFarCopy(t, space.Region, 3, func(s farScene) {
+		home, first := s.members()
+		s.loses = func(k *packet) bool { return is[*reconfig.List](k) && k.from.region != "a" && k.from.id != first.id }
+		s.stop(first.machine)
+		s.doTo(s.object, home[0].id, opWrite)
+		_, standIn := s.members()
+		s.stop(standIn.machine)
+		s.start(first.machine)
+		s.awaitFarCopy(home[0])
+		s.loses = nil
+		s.require(standIn.disk.records[1].StandsInFor != 0, "the stand-in was filled")
+		s.requireFarCopyOn(standIn.machine)
 	})
 }

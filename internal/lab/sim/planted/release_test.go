@@ -34,6 +34,10 @@ var releaseBugs = []bug{
 		"found.Sum == c.Sum", "true"},
 	{"an orphan keeps what no member has", "reconfig/pull.go",
 		"run.narrow(p.lacked)", "run.narrow(nil)"},
+	{"a far copy that missed a collection blocks its server", "reconfig/sift.go",
+		"s.OrphanIfFormer()", ""},
+	{"a far copy that was never filled blocks its server", "reconfig/reclaim.go",
+		" || nc.copy.HasHome()", ""},
 	{"an orphan blocks the last server outside the home", "reconfig/sift.go",
 		"s.sifter.begin()", ""},
 }
