@@ -45,7 +45,7 @@ Sifting must replace a version, and not drop it and fetch later. An unfinished w
 
 - The prototype still dropped a warm-up on a new view, and a stand-in that was passed over. It also dropped an orphan whose disk had forgotten that it had joined, just before that disk was set aside.
 - Its mark named one leaver. Each server in a chain of unfilled stand-ins has confirmed writes that no other has, so a mark now has room for four beside the owner.
-- I took newcomers for the only source of gaps. A tester showed that [a removal](bugs/recover-skips-removed-far-copy.md) and [a move](bugs/recover-skips-old-home-after-move.md) make them too. Marks are now set where every configuration is made.
+- I took newcomers for the only source of gaps. A tester showed that [a removal](bugs/recover-skips-removed-far-copy.md) and [a move](bugs/recover-skips-old-home-after-move.md) make them too. Marks are now set where every configuration is made. That marks a far newcomer in the view twice over, so two planted bugs survived until the scenes looked at its disk too.
 - A keeper first turned an invitation down while it was being sifted. An empty server then got the seat, and `recover` asked for the wiped far copy, so the tester's script gave no verdict. The keeper now answers once it is sifted.
 
 ## Review of the tests that the prototype changed

@@ -44,6 +44,11 @@ func (s farScene) requireShortOfFarCopy() {
 	}
 }
 
+// Only the disk's own record keeps a newcomer from warming from the copy.
+func (s farScene) requireGapOn(d *disk) {
+	s.require(d.records[1].StandsInFor != 0, "a disk that lacks a write calls its copy complete")
+}
+
 func TestANewFarCopyCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 	playWithFarCopy(t, space.Region, 3, func(s farScene) {
 		home, leaver := s.handOverBehind()
@@ -51,6 +56,7 @@ func TestANewFarCopyCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 		s.stop(leaver.machine)
 		s.crash(successor.machine, ms)
 		s.runFor(time.Minute)
+		s.requireGapOn(successor.disk)
 		s.requireShortOfFarCopy()
 		s.loses = nil
 		s.awaitFarCopy(home[0])
@@ -71,6 +77,7 @@ func TestAFarCopyThatTakesItsSeatBackCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 		s.doTo(s.object, home[0].id, opWrite)
 		s.runFor(time.Minute)
 		s.require(s.chains[1].installed.Has(far.id) && s.object.tagOn(far.disk) != s.object.told, "it has not come back without the write")
+		s.requireGapOn(far.disk)
 		s.requireShortOfFarCopy()
 		s.loses = nil
 		s.awaitFarCopy(home[0])
