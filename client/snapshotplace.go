@@ -83,7 +83,11 @@ func (p *placeSnapshot) ask(ctx context.Context, req api.Request) (*api.Receipt,
 	if err := req.Validate(); err != nil {
 		return nil, err
 	}
-	res, err := p.client.sendTransaction(ctx, req, frame.EncodeTransaction(req))
+	var res transacted
+	err := api.Paced(ctx, func(ctx context.Context) (err error) {
+		res, err = p.client.sendTransaction(ctx, req, frame.EncodeTransaction(req))
+		return err
+	})
 	for name, o := range res.objects {
 		if !o.Expires.IsZero() {
 			p.expiries[string(o.Version)+name] = o.Expires

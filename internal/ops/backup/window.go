@@ -105,8 +105,7 @@ func (o Options) readWithin(ctx context.Context, get getter, w *window, names []
 	return nil
 }
 
-// look repeats a read that asks whether one object exists. The value comes too if it does,
-// so a restore that expects objects gives a window. Otherwise w is nil.
+// look repeats a read of one object, or of one page of a place. A caller that expects values gives a window. Otherwise w is nil.
 func (o Options) look(ctx context.Context, w *window, name string, read func(context.Context) error) error {
 	if w == nil {
 		return o.retry(ctx, read)
