@@ -31,6 +31,7 @@ type prober struct {
 	timeBound  *timeBound
 
 	roundAt    time.Duration
+	asked      int           // then
 	stall      time.Duration // the worst since then
 	handled    uint64        // likewise: clients' calls, and peers' messages about objects
 	heardAt    time.Duration
@@ -42,7 +43,8 @@ func (p *prober) review(state placement.State) (soon bool) {
 	now := p.Now()
 	p.stall = max(p.stall, p.ticker.late)
 	testing := p.judge.Worried(now) || now < p.askedUntil
-	soon = testing || p.handled > 0
+	// Lateness is measured from the quickest probe, so a fault that came before a target's first would never show.
+	soon = testing || p.handled > 0 || state == placement.Live && len(p.targets()) > p.asked
 	if gap := now - p.roundAt; gap < timing.ProbeRound || !soon && gap < timing.IdleProbeRound {
 		return soon
 	}
@@ -58,6 +60,7 @@ func (p *prober) review(state placement.State) (soon bool) {
 		targets = p.targets()
 	}
 	probe := p.judge.Ask(targets, now)
+	p.asked = len(targets)
 	for _, t := range targets {
 		p.host.Send(t.ID, Envelope{Body: &probe})
 	}

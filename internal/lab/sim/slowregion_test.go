@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 var (
@@ -140,4 +141,38 @@ func TestSickHomeKeepsItsSeats(t *testing.T) {
 		w.infectRegions(swamped, "b")
 		w.requireNoMoves(time.Minute)
 	})
+}
+
+func TestSickRegionIsFoundInAClusterThatHasJustStarted(t *testing.T) {
+	for wait := time.Duration(0); wait < 2*timing.IdleProbeRound; wait += 250 * ms {
+		slowRegionSoonAfterInit(t, wait)
+	}
+}
+
+func slowRegionSoonAfterInit(t *testing.T, beforeInit time.Duration) {
+	w := newWorld(1, nil)
+	w.mix = withWard(6, 3)
+	err := w.try(func() {
+		w.startFounders()
+		w.runFor(beforeInit)
+		w.createObjects()
+		w.gossip()
+		w.initUntilStarted()
+		w.runFor(600 * ms)
+		slow := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.region != "a" })
+		for _, from := range slow {
+			for _, to := range w.machines {
+				from.route(to.id).calm = 300 * ms
+			}
+		}
+		w.runFor(20 * time.Second)
+		for _, m := range slow {
+			if !m.proc.node.Sickness().Lagging {
+				w.failf("%v takes its slow links for long ones", m)
+			}
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 }
