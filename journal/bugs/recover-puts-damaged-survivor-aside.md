@@ -9,6 +9,7 @@
 **Fix.** Not if the view names its server, since a recovery leaves no seat to a copy that it gives up.
 
 A second tester got round that by draining the damaged server first, as its orphan has no seat. So a version in any copy of unknown age also counts if its tag shows that it was made since the recovery.
-The older values in such an orphan are still only saved, even if no whole copy survives.
+The same tester then had the damaged copy replaced by a stand-in, which was half filled at the loss. About 80 of 200 objects from before the first recovery left their names.
+Such a copy now [fills the gaps](recover-prefers-scrap-to-whole-copy.md) too.
 
-**Tests.** `TestAMemberThatHasLostItsRecordIsNotGivenUp`, `TestAnOrphanOfAMemberWithNoRecordKeepsItsLaterWrites`.
+**Tests.** `TestAMemberThatHasLostItsRecordIsNotGivenUp`, `TestAnOrphanOfAMemberWithNoRecordKeepsItsLaterWrites`, `TestACopyWithNoRecordFillsAStandInsGaps`.

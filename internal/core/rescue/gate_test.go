@@ -169,6 +169,32 @@ func TestAnOrphanOfAMemberWithNoRecordKeepsItsLaterWrites(t *testing.T) {
 	}
 }
 
+func TestACopyWithNoRecordFillsAStandInsGaps(t *testing.T) {
+	outsider := reconfig.Record{View: stable(recoveredTo, 2)}
+	standIn := reconfig.Page{AsOf: recoveredTo + 1, Horizon: register.Horizon{Recovered: recoveredTo, RecoveredAt: 25}}
+	damaged := pageWithK(reconfig.Oldest, register.Horizon{}, at(10, "10"))
+	for order, pages := range map[string][]reconfig.Page{"the stand-in first": {standIn, damaged}, "the stand-in second": {damaged, standIn}} {
+		heir := newLateStage(outsider, true).takeIn(reconfig.ForRecovery, merged(outsider, pages...).handedOn())
+		heir.runFor(5 * time.Second)
+		heir.Force([]quorum.ServerID{1}, 1)
+		heir.requireK(t, order, "10")
+	}
+}
+
+// The servers that were given up ran on behind a cut, so their put is dated after the recovery. One of them has lost its record since.
+func TestAPutFromBehindACutLosesNoAdd(t *testing.T) {
+	proposal := reconfig.Object{Name: update.ProposalRecord("k"), Version: register.Version{Tag: register.Tag{Time: 40, Boot: 1, RMW: 41}}}
+	later := pageWithK(recoveredTo+3, sinceRecovery, updated(at(10, "10"), recoveredTo, "15"), proposal)
+	for route, s := range everyRoute(later, pageWithK(reconfig.Oldest, register.Horizon{}, at(30, "100"))) {
+		s.requireK(t, "before the add, "+route, "15", "100")
+	}
+	for route, s := range everyRoute(later, pageWithK(reconfig.Oldest, register.Horizon{}, at(50, "100"))) {
+		if route != "forget" { // nothing tells it from a put that the survivor has missed
+			s.requireK(t, "after the add, "+route, "100", "15")
+		}
+	}
+}
+
 func TestAFlushedPutUndoesNoLaterAdd(t *testing.T) {
 	add, former := updated(at(10, "10"), 3, "15"), pageWithK(2, register.Horizon{}, at(20, "100"))
 	proposal := reconfig.Object{Name: update.ProposalRecord("k"), Version: register.Version{Tag: register.Tag{Time: 15, Boot: 1, RMW: 30}}}

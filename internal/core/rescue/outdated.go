@@ -88,7 +88,7 @@ func (s *Shard) dropGivenUp(j *merge, page *reconfig.Page) bool {
 			case !register.Reserved(e.Name) && !replaces(readable[e.Name], e.Tag):
 				s.shard.Saved.KeepUnread(e.Name)
 			}
-			if fillsGaps(s.shard.AsOf(), page.Horizon) {
+			if fillsGaps(s.shard.AsOf(), s.shard.Record().Horizon, page.Horizon) {
 				s.shard.Saved.MarkFallback(e.Name, e.Tag)
 			}
 			if !s.drop(j, e) {
@@ -106,7 +106,7 @@ func (s *Shard) dropOwnProposal(j *merge, e register.Entry, page *reconfig.Page)
 		if versions[0].Tag != e.Tag || s.awaiting(j.source.Server, page) != j {
 			return
 		}
-		s.putAside(reconfig.Object{Name: e.Name, Version: versions[0]}, fillsGaps(s.shard.AsOf(), page.Horizon))
+		s.putAside(reconfig.Object{Name: e.Name, Version: versions[0]}, fillsGaps(s.shard.AsOf(), s.shard.Record().Horizon, page.Horizon))
 		if s.drop(j, e) {
 			s.mergePage(j.source.Server, page)
 		}
