@@ -26,7 +26,8 @@ type batchRead struct {
 	ended     bool          // over is closed
 	lastHeld  chan struct{} // the gone of the latest call that waits for it
 
-	shows  *state // what its answer tells of the object
+	ahead  []claim // its own places behind earlier calls of GetMany
+	shows  *state  // what its answer tells of the object
 	object Object
 	err    error
 	from   int // the follower whose answer that is, or 0
@@ -72,6 +73,7 @@ func (o *order) addBatch(reads []*batchRead) (joined moment) {
 	}
 	for _, r := range reads {
 		o.batches[r.name] = append(o.batches[r.name], r)
+		o.busy.count(r.name, 1)
 	}
 	return o.record.now()
 }
@@ -82,6 +84,7 @@ func (o *order) removeBatch(reads []*batchRead) {
 	for _, r := range reads {
 		r.ended = true
 		close(r.over)
+		o.busy.count(r.name, -1)
 		if o.batches[r.name] = slices.DeleteFunc(o.batches[r.name], func(other *batchRead) bool { return other == r }); len(o.batches[r.name]) == 0 {
 			delete(o.batches, r.name)
 		}
@@ -151,15 +154,14 @@ func (o *order) showAfterBatches(ctx context.Context, k *ticket, s state) bool {
 		case <-ctx.Done():
 		}
 	}
-	if s.partial {
-		s.Object = k.cached
-	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if slices.ContainsFunc(k.ahead, func(c claim) bool { return c.waits && !c.read.ended }) {
-		return false
-	}
-	for _, c := range k.ahead {
+	return !slices.ContainsFunc(k.ahead, func(c claim) bool { return c.waits && !c.read.ended })
+}
+
+// share gives an answer to the reads that it overtakes. That is only as it is shown, or they could show it ahead of older answers that wait. It needs the mutex.
+func share(ahead []claim, s state) {
+	for _, c := range ahead {
 		switch r := c.read; {
 		case r.ended:
 		case c.number > r.from && s.absent:
@@ -169,15 +171,14 @@ func (o *order) showAfterBatches(ctx context.Context, k *ticket, s state) bool {
 			r.shows = &state{Object: r.object, asked: s.asked, answered: s.answered}
 		}
 	}
-	return true
 }
 
 // found keeps the answer to a GetMany's own read, which is noted only as the GetMany returns.
-func (o *order) found(r *batchRead, s state) {
+func (o *order) found(r *batchRead, s state, ahead []claim) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if r.from == 0 {
-		r.shows = &s
+		r.shows, r.ahead = &s, ahead
 	}
 }
 

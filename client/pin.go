@@ -10,15 +10,15 @@ import (
 // A pin stands for calls under way whose answers can't be asked for again: adds, reads between
 // merged writes, those of a GetMany, and wide calls. An event could be newer than those answers, so it waits for them.
 type pin struct {
-	name   string // or manyNames
-	names  scope  // with manyNames
+	name   string
+	names  *scope // if it is for more than that name
 	since  moment
 	answer *state // that waits to be shown, if the pin is for one
 	calls  int    // that haven't returned. The record's mutex guards it
 	done   chan struct{}
 }
 
-// manyNames is where the pins of scopes are kept. No object has this name.
+// manyNames is where the pins of places are kept. No object has this name. A log's are under its stand-in.
 const manyNames = ""
 
 // pin adds a call to p, or to a new pin if p is nil.
@@ -36,8 +36,12 @@ func (r *record) pinAll(f footprint) (pins []*pin) {
 		pins = append(pins, r.addPin(nil, name))
 	}
 	for _, names := range f.scopes {
-		p := r.addPin(nil, manyNames)
-		p.names, pins = names, append(pins, p)
+		name := manyNames
+		if names.isLog {
+			name = names.standIn()
+		}
+		p := r.addPin(nil, name)
+		p.names, pins = &names, append(pins, p)
 	}
 	return pins
 }
@@ -116,20 +120,21 @@ func (v *view) pinsBefore(arrived moment, matters func(*pin) bool) (pins []*pin)
 	v.record.mu.Lock()
 	defer v.record.mu.Unlock()
 	if v.kind == aWatch {
-		pins = slices.Clone(v.record.pins[v.name])
+		pins = slices.Concat(v.record.pins[v.name], v.record.pins[manyNames])
+		if log, isEntry := logOf(v.name); isEntry {
+			pins = append(pins, v.record.pins[log.standIn()]...)
+		}
+		pins = slices.DeleteFunc(pins, func(p *pin) bool { return p.name != v.name && (p.names == nil || !p.names.covers(v.name)) })
 	} else {
 		for name, ofName := range v.record.pins {
-			if name != manyNames && v.covers(name) {
-				pins = append(pins, ofName...)
+			for _, p := range ofName {
+				if p.names == nil && v.covers(name) || p.names != nil && p.names.overlaps(v.scope) {
+					pins = append(pins, p)
+				}
 			}
 		}
 	}
-	pins = slices.DeleteFunc(pins, func(p *pin) bool { return p.since > arrived || matters != nil && !matters(p) })
-	for _, p := range v.record.pins[manyNames] {
-		if p.since < arrived && (p.names.covers(v.name) || v.kind != aWatch && p.names.overlaps(v.scope)) {
-			pins = append(pins, p)
-		}
-	}
+	pins = slices.DeleteFunc(pins, func(p *pin) bool { return p.since > arrived || p.names == nil && matters != nil && !matters(p) })
 	// Those calls will often overtake the event. A watch that then always asked again might never show anything.
 	v.keeps = v.keeps || v.kind == aWatch && len(pins) > 0
 	return pins

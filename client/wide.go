@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -25,6 +26,29 @@ type turn struct {
 	ticket
 	name   string
 	waiter *waiter // nil if it had the turn at once
+}
+
+// busyEntries counts, by log and then by name, the queues and the reads of a GetMany.
+type busyEntries map[scope]map[string]int
+
+func (b *busyEntries) count(name string, change int) {
+	log, isEntry := logOf(name)
+	if !isEntry {
+		return
+	}
+	if *b == nil {
+		*b = busyEntries{}
+	}
+	if (*b)[log] == nil {
+		(*b)[log] = map[string]int{}
+	}
+	entries := (*b)[log]
+	if entries[name] += change; entries[name] == 0 {
+		delete(entries, name)
+	}
+	if len(entries) == 0 {
+		delete(*b, log)
+	}
 }
 
 // exclusively runs ask once the earlier calls on the footprint have their answers, and has the later ones wait until it has returned.
@@ -69,8 +93,11 @@ func (o *order) joinAll(call *wideCall) []*turn {
 		o.seatWideCalls(name)
 		o.seat(call, t)
 	}
-	if call.joined = o.record.now(); len(call.scopes) > 0 {
-		o.spanning = append(o.spanning, call)
+	if call.joined = o.record.now(); o.spanning == nil {
+		o.spanning = map[scope][]*wideCall{}
+	}
+	for _, s := range call.scopes {
+		o.spanning[s] = append(o.spanning[s], call)
 	}
 	return slices.Clone(call.turns)
 }
@@ -78,12 +105,14 @@ func (o *order) joinAll(call *wideCall) []*turn {
 // namesIn lists a footprint's names, with those of its scopes that have calls under way.
 func (o *order) namesIn(f footprint) []string {
 	names := slices.Clone(f.names)
-	if len(f.scopes) > 0 {
-		busy := slices.AppendSeq(slices.Collect(maps.Keys(o.queues)), maps.Keys(o.batches))
-		names = append(names, slices.DeleteFunc(busy, func(name string) bool { return !f.spans(name) })...)
-	}
 	for _, s := range f.scopes {
-		names = append(names, s.standIn())
+		if names = append(names, s.standIn()); s.isLog {
+			names = slices.AppendSeq(names, maps.Keys(o.busy[s]))
+			continue
+		}
+		// Few calls span a place, and an index of places would cost every call.
+		busy := slices.AppendSeq(slices.Collect(maps.Keys(o.queues)), maps.Keys(o.batches))
+		names = append(names, slices.DeleteFunc(busy, func(name string) bool { return !s.covers(name) })...)
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
@@ -91,13 +120,14 @@ func (o *order) namesIn(f footprint) []string {
 
 // seatWideCalls comes before any call joins a name's queue. If there is none yet, the wide calls that span the name begin it.
 func (o *order) seatWideCalls(name string) {
-	if _, exists := o.queues[name]; exists {
+	if _, exists := o.queues[name]; exists || len(o.spanning) == 0 {
 		return
 	}
-	for _, call := range o.spanning {
-		if call.spans(name) {
-			o.seat(call, &turn{name: name})
-		}
+	log, _ := logOf(name)
+	calls := slices.Concat(o.spanning[log], o.spanning[placeOf(name)])
+	slices.SortFunc(calls, func(a, b *wideCall) int { return cmp.Compare(a.joined, b.joined) })
+	for _, call := range calls {
+		o.seat(call, &turn{name: name})
 	}
 }
 
@@ -113,7 +143,11 @@ func (t *turn) request() api.Request { return api.Request{Op: api.Commit, Name: 
 func (o *order) leaveAll(call *wideCall) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.spanning = slices.DeleteFunc(o.spanning, func(other *wideCall) bool { return other == call })
+	for _, s := range call.scopes {
+		if o.spanning[s] = slices.DeleteFunc(o.spanning[s], func(other *wideCall) bool { return other == call }); len(o.spanning[s]) == 0 {
+			delete(o.spanning, s)
+		}
+	}
 	for _, t := range call.turns {
 		switch t.leave(); {
 		case t.waiter == nil || t.waiter.phase == hasTurn:

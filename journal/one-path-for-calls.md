@@ -21,7 +21,7 @@ Their names aren't known until the answer comes.
 | --- | --- |
 | One queue for all names that end in 19 digits after one prefix | Names that end in a timestamp would wait for each other, in programs that never append |
 | One queue for each place | Calls on different objects would wait for each other |
-| **The append joins the entries' queues that exist, and is put first in any that is made while it lasts** | Built. A client that doesn't append pays nothing |
+| **The append joins the entries' queues that exist, and is put first in any that is made while it lasts** | Built, at first [without an index](bugs/appends-never-recover-from-stall.md) |
 
 ## A type for names
 

@@ -226,3 +226,33 @@ func overtakenBatchWaitsForNext(s scene) {
 	w.want("event", "@{p}score=35", "@{p}bag=32")
 	s.nothingElse()
 }
+
+// Two later gets wait behind a batch. If the GetMany took the second's answer, the first would go backward.
+func heldGetSharesNothing(s scene) {
+	if s.language.name != "typescript" {
+		s.t.Skip("only its driver prints answers in the order in which the application gets them")
+	}
+	_, push := s.watchScore()
+	add, answer := s.addScore()
+	answer(3)
+	add.want("ok", "total=3")
+	many := s.send("get_many", "name={p}score,slow")
+	quick, slow := s.first.next(pb.Op_OP_GET), s.first.next(pb.Op_OP_GET)
+	if string(quick.Name) == "slow" {
+		quick, slow = slow, quick
+	}
+	quick.reply(found("3", 3))
+	gets := []*call{s.send("get", "name={p}score"), s.send("get", "name={p}score")}
+	earlier, later := s.first.next(pb.Op_OP_GET), s.first.next(pb.Op_OP_GET)
+	push(2)
+	earlier.reply(found("5", 5))
+	later.reply(found("6", 6))
+	time.Sleep(50 * time.Millisecond)
+	slow.reply(found("1", 1))
+	time.Sleep(50 * time.Millisecond)
+	push(7)
+	all, first := many.want("ok"), gets[0].want("ok", value("5"))
+	if all.Get("@{p}score") == hexOf("6") && all.at.Before(first.at) {
+		s.t.Error("the GetMany gave 6, and then a get 5")
+	}
+}

@@ -141,6 +141,7 @@ func TestRules(t *testing.T) {
 			"a delete ends an ownership":                          deleteEndsOwnership,
 			"an owner that created its object looks at its lock":  creatorLooksAtItsLock,
 			"a binary name stays in its place":                    binaryNameStaysInItsPlace,
+			"a held get gives a GetMany nothing":                  heldGetSharesNothing,
 			"a renewal waits for no later GetMany":                renewalWaitsForNoGetMany,
 			"a listing gives no name of another space":            listingGivesNoOtherSpacesName,
 			"a listing hides nothing in another space":            listingHidesNoOtherSpace,

@@ -42,7 +42,6 @@ export class Calls {
         if (unpin) held = barriers.hold(new Map([[name, state]]), began);
         await awaitBatches(ahead!, new Deadline(deadline.left, options.signal), request.op !== Op.Get && !state.verdict);
       }
-      if (ahead) shareWithBatches(ahead, state, state.partial ? cached! : state.entry);
       const hold = !state.verdict && request.op !== Op.Get && request.update?.action !== Action.Add && this.record.holdOn(name);
       if (hold) {
         const rest = new Deadline(deadline.left, options.signal);
@@ -54,6 +53,12 @@ export class Calls {
     } finally {
       held?.release();
       this.record.countCall(name, -1);
+    }
+    if (ahead) {
+      // Only as it is shown, or a `getMany` could show it ahead of older answers that wait.
+      const share = () => shareWithBatches(ahead, state, state.partial ? cached! : state.entry);
+      if (request.gate) request.gate.shares.push(share);
+      else share();
     }
     if (request.gate) request.gate.found.set(name, state);
     else if (shows(state)) this.record.noteCall(name, state, began);

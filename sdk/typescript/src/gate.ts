@@ -9,6 +9,8 @@ const NARROW = 8;
 export class Gate {
   /** What its reads have found, by name. That is noted only as the `getMany` returns. */
   readonly found = new Map<string, State>();
+  /** Likewise, these give its answers to earlier calls of `getMany`. */
+  readonly shares: (() => void)[] = [];
   /** The first. No request is started after it. */
   private failure?: unknown;
   private width = WIDE;

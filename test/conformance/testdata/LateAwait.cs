@@ -41,8 +41,21 @@ class LateAwait
             db.PutAsync("score", "4").Wait();
             tooLate.Cancel();
             playUntil(Show(read));
+
+            // A continuation that is no await. It must be there before its answer, which it is if an earlier put hasn't ended yet.
+            for (var inTime = false; !inTime;)
+            {
+                var ahead = Task.Factory.StartNew(() => db.PutAsync("score", "4", Condition.IfPresent), TaskCreationOptions.LongRunning).Result;
+                var counts = false;
+                first = db.GetAsync("score").ContinueWith(get => { if (counts) shown.Add(get.Result.Text); }, TaskScheduler.FromCurrentSynchronizationContext());
+                counts = inTime = !ahead.IsCompleted;
+            }
+            db.PutAsync("score", "5").Wait();
+            var second = Show(db.GetAsync("score"));
+            db.PutAsync("score", "6").Wait();
+            playUntil(Task.WhenAll(first, second));
         }
         Console.WriteLine(string.Join(" ", shown));
-        return string.Join(" ", shown) == "1 2 cancelled 3" ? 0 : 1;
+        return string.Join(" ", shown) == "1 2 cancelled 3 4 5" ? 0 : 1;
     }
 }

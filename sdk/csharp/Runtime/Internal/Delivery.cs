@@ -1,13 +1,14 @@
 using System;
 using System.Collections.Generic;
+using System.Reflection;
 using System.Threading;
 using System.Threading.Tasks;
 
 namespace Theseus.Internal
 {
     /// <summary>
-    /// The task of a call that was made in a context, such as a game's thread. It ends in that context, behind the earlier answers.
-    /// If it ended at once, an await that began afterwards would go ahead of those.
+    /// The task of a call that was made in a context, such as a game's thread. Its answer takes one place in that context's queue.
+    /// If something waits for the task, it ends at once, and that is posted. Otherwise its end is, or an await that began afterwards would go ahead of earlier answers.
     /// </summary>
     sealed class Delivery<T>
     {
@@ -27,7 +28,11 @@ namespace Theseus.Internal
         public Task<T> Task { get; }
 
         /// <summary>Is called once the answer is there.</summary>
-        public void Post() => context.Post(self => ((Delivery<T>)self).End(), this);
+        public void Post()
+        {
+            if (OnDemand.HasContinuation(Task)) OnDemand.Scheduler.Run(Task, NoInlining.Context);
+            else context.Post(self => ((Delivery<T>)self).End(), this);
+        }
 
         void End() => OnDemand.Scheduler.Run(Task, context);
 
@@ -49,6 +54,11 @@ namespace Theseus.Internal
     sealed class OnDemand : TaskScheduler
     {
         public static readonly OnDemand Scheduler = new OnDemand();
+
+        // No public member tells. On a runtime without this field, awaits still keep their order, but other continuations come late.
+        static readonly FieldInfo continuations = typeof(Task).GetField("m_continuationObject", BindingFlags.Instance | BindingFlags.NonPublic);
+
+        public static bool HasContinuation(Task task) => continuations?.GetValue(task) != null;
 
         /// <summary>What awaits the task in that context goes on at once. Anything else is posted.</summary>
         public bool Run(Task task, SynchronizationContext context)
