@@ -22,8 +22,8 @@ type Caller struct {
 }
 
 // CallerAt is for a connection that a goroutine reads.
-func CallerAt(conn net.Conn) *Caller {
-	return &Caller{Abandoned: func() bool { return hangup.Abandoned(conn) }, inDoubt: func() bool { return hangup.InDoubt(conn) }}
+func CallerAt(conn net.Conn, inDoubt func(net.Conn) bool) *Caller {
+	return &Caller{Abandoned: func() bool { return hangup.Abandoned(conn) }, inDoubt: func() bool { return inDoubt(conn) }}
 }
 
 // Gone looks at the connection, unless it knows already.

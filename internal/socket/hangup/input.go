@@ -13,12 +13,14 @@ const Plenty = 16 << 10
 //
 // An open connection is no proof of a caller. Its close queues behind whatever a full buffer holds back, and a proxy may never pass it on.
 type Input struct {
-	gone   atomic.Bool // the caller closed while its bytes lay unread
-	heldUp atomic.Bool // Plenty of them did, so a close may be hidden
-	stale  atomic.Bool // they lay for so long that any caller may have given up
+	gone    atomic.Bool // the caller closed while its bytes lay unread
+	heldUp  atomic.Bool // Plenty of them did, so a close may be hidden
+	covered atomic.Bool // and Uncover has yet to look for it
+	stale   atomic.Bool // they lay for so long that any caller may have given up
 
 	// Only reads touch these.
 	lastRead   time.Time
+	behind     bool   // the last read may have left some bytes, so a full buffer is only back-pressure
 	staleBytes int    // that have yet to be read
 	sentBefore uint64 // bytes, when those were found
 }
@@ -42,43 +44,47 @@ func (in *Input) GaveUp(fd int, secure bool) bool {
 	return in != nil && (in.gone.Load() || in.heldUp.Load() && socketState(fd).closed) || GaveUp(fd, secure)
 }
 
-// InDoubt reports whether a caller that is not known to have given up may have done so unseen. Ask Abandoned first.
-func InDoubt(conn net.Conn) bool {
+// Stale reports whether the input lay unread for so long that its caller may have given up without closing. Ask Abandoned first.
+func Stale(conn net.Conn) bool {
 	in := inputOf(conn)
-	if in == nil || !in.stale.Load() && !in.heldUp.Load() {
-		return false
-	}
-	s := stateOf(conn)
-	if in.heldUp.Load() && (s.closed || s.unread >= Plenty) {
-		return true
-	}
-	in.heldUp.Store(false)
-	return in.stale.Load() && !s.closed // or else it closed as it sent
+	return in != nil && in.stale.Load() && !stateOf(conn).closed // or else it closed as it sent
 }
 
-// Uncover lets a close through that a full buffer may be hiding, for a reader whose requests come in long pipelines.
-// readAhead must take bytes off the connection without acting on them, and return how many. It is called only when there are some.
+// InDoubt is Stale for a reader that can't Uncover. It also reports whether a close may still be hidden behind further requests.
+func InDoubt(conn net.Conn) bool {
+	if in := inputOf(conn); in != nil && in.heldUp.Load() {
+		if s := stateOf(conn); s.closed || s.unread >= Plenty {
+			return true
+		}
+		in.heldUp.Store(false)
+	}
+	return Stale(conn)
+}
+
+// Uncover lets a close through that a full buffer may be hiding, for a reader whose requests come in long pipelines. It reads on for as long as bytes come.
+// readAhead must take some off the connection without acting on them, and return how many. It is called only when there are some.
 func Uncover(conn net.Conn, readAhead func() int) {
-	const mostUnsent = 16 << 20 // that a caller's kernel holds for a socket that it has closed
-	in := inputOf(conn)
-	if in == nil || !in.heldUp.Load() {
+	const (
+		mostUnsent = 16 << 20        // that a caller's kernel holds for a socket that it has closed
+		mostDelay  = 2 * time.Second // for a caller that is there, and never pauses
+	)
+	if in := inputOf(conn); in == nil || !in.covered.Swap(false) {
 		return
 	}
-	s := stateOf(conn)
-	for total, round := 0, Plenty; !s.closed && total < mostUnsent; s = stateOf(conn) {
+	began, total, quiet := time.Now(), 0, false
+	for s := stateOf(conn); !s.closed && total < mostUnsent && time.Since(began) < mostDelay; s = stateOf(conn) {
 		if s.unread > 0 {
 			n := readAhead()
-			if total, round = total+n, round+n; n == 0 {
-				return // there is no room, so the doubt stays
+			if total, quiet = total+n, false; n == 0 { // there is no room
+				return
 			}
-		} else if round < Plenty {
-			break
+		} else if quiet {
+			return
 		} else {
-			round = 0
-			time.Sleep(s.roundTrip + patience/2)
+			quiet = true
+			time.Sleep(s.roundTrip + 2*patience)
 		}
 	}
-	in.heldUp.Store(s.closed)
 }
 
 // state is a socket's at one moment.

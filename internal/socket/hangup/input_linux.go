@@ -20,12 +20,11 @@ func (in *Input) Read(conn *net.TCPConn, b []byte) (n int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	began := time.Now()
 	err = raw.Read(func(fd uintptr) bool {
-		in.look(int(fd), began)
+		in.look(int(fd))
 		var failure error
 		n, failure = unix.Read(int(fd), b)
-		if n > 0 {
+		if in.behind = n == len(b); n > 0 {
 			in.lastRead, in.staleBytes = time.Now(), max(0, in.staleBytes-n)
 		}
 		return failure != unix.EAGAIN
@@ -38,13 +37,12 @@ func (in *Input) Read(conn *net.TCPConn, b []byte) (n int, err error) {
 
 // BeforeRead takes the place of Read for a reader that has the descriptor, and never waits.
 func (in *Input) BeforeRead(fd int) {
-	now := time.Now()
-	in.look(fd, now)
-	in.lastRead, in.staleBytes = now, 0
+	in.look(fd)
+	in.lastRead, in.staleBytes = time.Now(), 0
 }
 
-// look comes before each read. The reader has been waiting since began.
-func (in *Input) look(fd int, began time.Time) {
+// look comes before each read.
+func (in *Input) look(fd int) {
 	if time.Since(in.lastRead) < patience && !in.stale.Load() {
 		return
 	}
@@ -69,14 +67,15 @@ func (in *Input) look(fd int, began time.Time) {
 	if !stoodStill {
 		return
 	}
-	if s.unread >= Plenty {
+	if s.unread >= Plenty && !in.behind {
+		in.covered.Store(true)
 		in.heldUp.Store(true)
 	}
 	if s.closed && lay-milliseconds(info.Last_ack_recv) > patience {
 		in.gone.Store(true)
 	}
-	// Bytes that came while the reader was busy have only waited their turn in a pipeline.
-	if min(lay, silent) >= staleAfter && (in.lastRead.IsZero() || time.Since(began) >= staleAfter) {
+	// Bytes behind others that the reader had left have only waited their turn in a pipeline.
+	if min(lay, silent) >= staleAfter && !in.behind {
 		in.staleBytes, in.sentBefore = s.unread, info.Bytes_sent
 		in.stale.Store(true)
 	}

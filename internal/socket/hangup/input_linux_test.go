@@ -1,0 +1,65 @@
+package hangup
+
+import (
+	"net"
+	"testing"
+	"time"
+)
+
+type watched struct {
+	*net.TCPConn
+	input Input
+}
+
+func (w *watched) Input() *Input { return &w.input }
+
+func (w *watched) take(bytes int) int {
+	n, _ := w.input.Read(w.TCPConn, make([]byte, bytes))
+	return n
+}
+
+// withPlentyUnread returns both ends of a connection.
+func withPlentyUnread(t *testing.T) (server *watched, caller *net.TCPConn) {
+	port, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer port.Close()
+	server = &watched{}
+	if caller, err = net.DialTCP("tcp", nil, port.Addr().(*net.TCPAddr)); err == nil {
+		server.TCPConn, err = port.AcceptTCP()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { server.Close(); caller.Close() })
+	for caller.Write(make([]byte, 2*Plenty)); stateOf(server).unread < 2*Plenty; {
+		time.Sleep(time.Millisecond)
+	}
+	return server, caller
+}
+
+func TestACloseCountsThoughASlowLinkBringsItLate(t *testing.T) {
+	server, caller := withPlentyUnread(t)
+	time.Sleep(2 * longSilence)
+	server.take(1)
+	Uncover(server, func() int { return server.take(Plenty) })
+	caller.Write([]byte("the rest"))
+	for caller.CloseWrite(); !stateOf(server).closed; {
+		time.Sleep(time.Millisecond)
+	}
+	if !Abandoned(server) {
+		t.Error("the caller is taken to have closed as it sent")
+	}
+}
+
+func TestBackPressureRaisesNoDoubt(t *testing.T) {
+	server, _ := withPlentyUnread(t)
+	server.take(1)
+	server.input.heldUp.Store(false) // in case this machine has stalled already
+	server.input.stale.Store(false)
+	time.Sleep(2 * longSilence)
+	if server.take(1); InDoubt(server) {
+		t.Error("a caller is doubted whose pipeline only waits its turn")
+	}
+}
