@@ -80,3 +80,25 @@ func TestTheLastOfTheReserveStopsNoConditionalDelete(t *testing.T) {
 		bug.Error("a proposal to delete is dropped with 30 MiB free, though the store runs down to 24")
 	}
 }
+
+// placeProposal has one commit, which puts a value of that size.
+func placeProposal(size int) node.Envelope {
+	put := update.Object{Name: "{p}/x", Version: register.Version{Tag: register.Tag{Time: 1}, Value: register.Value{Data: make([]byte, size)}}}
+	value := register.Value{Data: append([]byte{0, 1}, update.EncodeCommits([]update.Commit{{put}}).Data...)} // after its base and its revision
+	name := register.InternalPrefix + "q{p}"
+	return node.Envelope{Body: &register.Message{Kind: register.Carrier, Name: name, Tag: put.Tag, Value: value, Payload: &update.Message{Kind: update.Propose}}}
+}
+
+// Until such a proposal is chosen, its place serves no read and no delete.
+func TestASmallPutUnderWayIsSettledInTheReserve(t *testing.T) {
+	if crowdedServer(t, 36<<20).overflows(placeProposal(100)) {
+		t.Error("its proposal is dropped")
+	}
+}
+
+func TestALargePutUnderWayIsSettledInTheReserve(t *testing.T) {
+	bug := openbug.Expect(t, "full-disks-stop-a-place")
+	if crowdedServer(t, 36<<20).overflows(placeProposal(1 << 20)) {
+		bug.Error("its proposal is dropped")
+	}
+}

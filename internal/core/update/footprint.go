@@ -14,7 +14,7 @@ const (
 	StoresNothing   Footprint = iota
 	LeadsToProposal           // a promise: its receiver stores what it then proposes
 	StoresDelete              // a proposal to delete the object
-	StoresOutcomes            // a page, or a proposal that changes nothing, as when a condition has failed
+	StoresOutcomes            // a page, or a proposal that changes nothing, as when a condition has failed; or a place's small one
 	StoresValue               // a client's value
 )
 
@@ -36,6 +36,8 @@ func FootprintOf(m *register.Message) Footprint {
 			return StoresOutcomes
 		} else if !slices.ContainsFunc(slices.Concat(commits...), func(o Object) bool { return !o.Value.Deleted }) {
 			return StoresDelete
+		} else if len(m.Value.Data) <= smallProposal {
+			return StoresOutcomes // every later proposal repeats these commits, so to drop them would stop the place's reads and deletes
 		}
 	case carried && payload.Kind == Propose:
 		if v, ok := proposedVersion(m.Value); ok && v.Tag.IsZero() {
@@ -45,4 +47,21 @@ func FootprintOf(m *register.Message) Footprint {
 		}
 	}
 	return StoresValue
+}
+
+// smallProposal is as much as a place may have under way, and still settle it within its disks' reserves.
+const smallProposal = 128 << 10
+
+// outgrowsDisk reports whether a place's next proposal, with the first n updates that are ready, must wait for room.
+// Full peers would drop it, and each repeat would take as much again of this member's own reserve.
+func (s *sequencer) outgrowsDisk(n int) bool {
+	if s.ledger == nil {
+		return false
+	}
+	size := s.ledger.bytes
+	for _, req := range s.ready[:n] {
+		size += len(req.update.Value.Data)
+	}
+	disk, finite := s.host.(interface{ OutOfRoom() bool })
+	return size > smallProposal && finite && disk.OutOfRoom()
 }

@@ -1,0 +1,14 @@
+# A put that is under way when the disks fill stops its place's reads and deletes
+
+**Open** for large puts, and fixed for small ones. Failed calls. Found by an outside tester.
+
+**How it showed.** Another program filled all three disks into their reserves, while small puts went to a space with transactions. One or two places of twelve then served no get or delete, and the space had no listing.
+
+**Cause.** A sequencer accepts its own proposal, and its full peers drop it. Every later proposal repeats that commit, and a read waits for it to be chosen.
+
+**Fix.** A full server takes a place's proposal of up to 128 KiB, out of the allowance of 1 MiB that failed conditions use. All twelve places then served, in one run.
+
+**What is left.** A larger proposal is still dropped, and so is any once that allowance is spent. The reserve has about 8 MB to spare, and each such put needs its size twice.
+To give the commit up instead would need a new ballot that leaves out the one member which has accepted it. That hasn't been built.
+
+**Test.** `TestASmallPutUnderWayIsSettledInTheReserve`. `TestALargePutUnderWayIsSettledInTheReserve` is expected to fail.
