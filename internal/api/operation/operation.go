@@ -59,7 +59,7 @@ var (
 	Auth    = &Operation{"a renewal of the token", Greeting, Holder, 0, NoPool}
 	Ping    = &Operation{"a ping", 0, Holder, 0, NoPool}
 	Ack     = &Operation{"an acknowledgement", 0, Holder, 0, NoPool}
-	Unwatch = &Operation{"an unwatch", 0, Holder, 0, NoPool}
+	Unwatch = &Operation{"an unwatch", Name, Holder, 0, NoPool} // it may repeat its watch's name. A refusal would leave that running
 
 	Get    = &Operation{"a get", Name | Known, Read, 1, NoPool}
 	Put    = &Operation{"a put", Name | Value | Retry, Write, 1, NoPool}

@@ -51,16 +51,17 @@ func TestARequestIsJudgedBeforeItIsDecoded(t *testing.T) {
 		body []byte
 		want error
 	}{
-		"the most steps":        {withSteps(pb.Op_OP_COMMIT, api.MaxTransactionSteps), nil},
-		"too many steps":        {withSteps(pb.Op_OP_COMMIT, 370_000), api.ErrInvalid},
-		"a page with a step":    {withSteps(pb.Op_OP_READ_PAGE, 1), api.ErrInvalid},
-		"a replay with a step":  {withSteps(pb.Op_OP_REPLAY, 1), api.ErrInvalid},
-		"a hello with a step":   {withSteps(pb.Op_OP_HELLO, 1), api.ErrInvalid},
-		"a negative op":         {withSteps(-1, 0), api.ErrInvalid},
-		"an unknown field":      {append(field(999, nil), commit...), api.ErrInvalid},
-		"repeats":               {append(bytes.Clone(junk), commit...), ErrMalformed},
-		"repeats of repeats":    {append(field(stepsField, bytes.Repeat(field(2, junk[:40]), 20)), commit...), ErrMalformed},
-		"repeats within a step": {append(field(stepsField, field(2, junk)), commit...), ErrMalformed},
+		"the most steps":         {withSteps(pb.Op_OP_COMMIT, api.MaxTransactionSteps), nil},
+		"too many steps":         {withSteps(pb.Op_OP_COMMIT, 370_000), api.ErrInvalid},
+		"a page with a step":     {withSteps(pb.Op_OP_READ_PAGE, 1), api.ErrInvalid},
+		"a replay with a step":   {withSteps(pb.Op_OP_REPLAY, 1), api.ErrInvalid},
+		"a hello with a step":    {withSteps(pb.Op_OP_HELLO, 1), api.ErrInvalid},
+		"an unwatch with a name": {append(field(3, []byte("x")), withSteps(pb.Op_OP_UNWATCH, 0)...), nil},
+		"a negative op":          {withSteps(-1, 0), api.ErrInvalid},
+		"an unknown field":       {append(field(999, nil), commit...), api.ErrInvalid},
+		"repeats":                {append(bytes.Clone(junk), commit...), ErrMalformed},
+		"repeats of repeats":     {append(field(stepsField, bytes.Repeat(field(2, junk[:40]), 20)), commit...), ErrMalformed},
+		"repeats within a step":  {append(field(stepsField, field(2, junk)), commit...), ErrMalformed},
 	} {
 		var err error
 		allocations := testing.AllocsPerRun(3, func() {
