@@ -62,6 +62,19 @@ func (s *sequencer) outgrowsDisk(n int) bool {
 	for _, req := range s.ready[:n] {
 		size += len(req.update.Value.Data)
 	}
-	disk, finite := s.host.(interface{ OutOfRoom() bool })
+	return s.lacksRoomFor(size)
+}
+
+// lacksRoomToStore reports whether a chosen proposal's commits must stay in it for now, as far as this member is concerned.
+func (m *Member) lacksRoomToStore(commits []Commit) bool {
+	size := 0
+	for _, c := range commits {
+		size += c.bytes()
+	}
+	return m.lacksRoomFor(size)
+}
+
+func (m *Member) lacksRoomFor(size int) bool {
+	disk, finite := m.host.(interface{ OutOfRoom() bool })
 	return size > smallProposal && finite && disk.OutOfRoom()
 }

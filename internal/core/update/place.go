@@ -117,6 +117,9 @@ func (o *object) learn(p acceptedProposal) {
 
 // store tells the sequencer once this copy holds all of a chosen proposal's versions. Like a vote, that counts in one view.
 func (o *object) store(p acceptedProposal) {
+	if o.lacksRoomToStore(p.tail.commits) {
+		return
+	}
 	vouches, epoch := len(p.tail.commits) > 0, o.epoch()
 	for _, c := range slices.Backward(p.tail.commits) {
 		for _, v := range c {

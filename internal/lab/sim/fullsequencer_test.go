@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,26 +9,44 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
-func TestASequencerInItsReserveStoresNoLargeProposal(t *testing.T) {
+// The disks reach their reserves before a large put begins, or once a member has accepted it.
+func TestADiskInItsReserveStoresNoLargeCommit(t *testing.T) {
 	m := plain
 	m.Spaces = []space.Space{{Name: "s0", Shards: 1, Transactions: true}}
-	playWith(t, m, func(s scene) {
-		s.createSpaces()
-		for _, m := range s.machines {
-			m.proc.outOfRoom = true
-		}
-		p, data := s.listener(1), make([]byte, 1<<20)
-		put := node.Request{Op: node.Write, Name: space.Qualify("s0", "{p}/x"), Value: register.Value{Data: data, Sum: api.Checksum(data)}, Timeout: 5 * time.Second}
-		p.run(func() { p.do(put, func(node.Reply) {}) })
-		s.runFor(10 * time.Second)
-		for _, m := range s.machines {
-			for name, o := range m.disk.others {
-				if len(o.Value.Data) >= len(data) {
-					s.failf("%v has stored %q", m.id, name)
+	for _, accepted := range []bool{false, true} {
+		playWith(t, m, func(s scene) {
+			s.createSpaces()
+			setFull := func(full bool) {
+				for _, m := range s.machines {
+					m.proc.outOfRoom = full
 				}
 			}
-		}
-	})
+			stored := func(name string) bool {
+				return slices.ContainsFunc(s.machines, func(m *machine) bool { return len(m.disk.others[name].Value.Data) >= 1<<20 })
+			}
+			put := func(name string, size int, done func(node.Reply)) {
+				p, data := s.listener(1), make([]byte, size)
+				req := node.Request{Op: node.Write, Name: space.Qualify("s0", name), Value: register.Value{Data: data, Sum: api.Checksum(data)}, Timeout: 5 * time.Second}
+				p.run(func() { p.do(req, done) })
+			}
+			setFull(!accepted)
+			if put("{p}/x", 1<<20, func(node.Reply) {}); accepted {
+				for limit := s.now + time.Second; !stored(update.PlaceProposals+"{p}") && s.now < limit; {
+					s.runFor(ms)
+				}
+				setFull(true)
+			}
+			s.runFor(6 * time.Second)
+			s.require(!stored("{p}/x") && stored(update.PlaceProposals+"{p}") == accepted, "a full disk has taken the value")
+
+			setFull(false)
+			served := false
+			put("{p}/y", 1, func(r node.Reply) { served = r.Status == register.OK })
+			s.runFor(6 * time.Second)
+			s.require(served && stored("{p}/x") == accepted, "the place has not gone on from where it was")
+		})
+	}
 }
