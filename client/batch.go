@@ -131,7 +131,7 @@ func (o *order) followBatches(ctx context.Context, req api.Request, k *ticket) {
 		}
 	}
 	if k.gone != nil && (mayRead(req) || req.Op == api.Add) {
-		k.heldPin = o.record.pin(nil, req.Name)
+		k.heldPin = o.record.pinEarly(req.Name)
 	}
 	k.deadline, _ = ctx.Deadline()
 }

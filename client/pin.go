@@ -12,6 +12,7 @@ import (
 type pin struct {
 	name   string
 	names  *scope // if it is for more than that name
+	early  bool   // its call may not have had its turn yet
 	since  moment
 	answer *state // that waits to be shown, if the pin is for one
 	calls  int    // that haven't returned. The record's mutex guards it
@@ -26,6 +27,15 @@ func (r *record) pin(p *pin, name string) *pin {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.addPin(p, name)
+}
+
+// pinEarly is pin for a call that is only now joining the order.
+func (r *record) pinEarly(name string) *pin {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.addPin(nil, name)
+	p.early = true
+	return p
 }
 
 // pinAll pins a wide call's footprint.

@@ -55,13 +55,24 @@ func (p *placeSnapshot) take(ctx context.Context) error {
 	if p.show(!c.opts.unordered) {
 		return nil
 	}
-	// A busy client would overtake every further try too.
-	whole := footprint{scopes: []scope{placeOf(p.place)}}
-	return c.exclusively(ctx, whole, func(ctx context.Context, joined moment) error {
-		if p.view.awaitPins(ctx, func(held *pin) bool { return held.answer != nil && held.since < joined }) != nil {
+	objects, err := c.catchUps.share(ctx, names, func(asking func()) (map[string]Object, error) {
+		err := p.showInTurn(ctx, asking)
+		return p.objects, err
+	})
+	p.objects = objects
+	return err
+}
+
+// showInTurn catches up while the client's other calls on the place wait, or those would overtake every further try too.
+func (p *placeSnapshot) showInTurn(ctx context.Context, asking func()) error {
+	c, whole := p.client, footprint{scopes: []scope{placeOf(p.place)}}
+	return c.exclusively(ctx, whole, func(ctx context.Context, _ moment) error {
+		// The earlier calls have passed their turns on, but may not have returned.
+		if p.view.awaitPins(ctx, func(other *pin) bool { return !other.early }) != nil {
 			return gaveUp(ctx, nil)
 		}
 		defer c.record.unpin(c.record.pinAll(whole)...)
+		asking()
 		p.view.restart()
 		err := p.catchUp(ctx)
 		if err == nil {
