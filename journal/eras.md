@@ -53,6 +53,7 @@ The prototype ended all nine bugs, and passed the simulator. Reading it, and a t
 ## What is checked
 
 `spec/eras.pml` has the three rules for one object, with atomic merges. `TestRecoveryAfterRecovery` loses a majority four times in each seed, with sleepers, drains and restarts. Its seeds catch planted bugs of the first two rules.
-They have no collections, old disks or transactions, and the third rule's bugs are left to a scene.
+Comparing tags across a recovery failed 7 seeds of 300. The default 40 once missed that, so a planted bug gets up to 1,000.
+The seeds have no collections, old disks or transactions, and the third rule's bugs are left to a scene.
 
 One hole is known by reading only. A server is given up, joins again, and its disk then goes back to before the recovery, unnoticed by any peer. It would take itself for an heir.

@@ -66,7 +66,7 @@ func TestEraBugsAreCaught(t *testing.T) {
 					t.Skip("needs -full")
 				}
 				t.Parallel()
-				out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", tests).CombinedOutput()
+				out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", tests, "-eras", "1000").CombinedOutput()
 				if !strings.Contains(string(out), "--- FAIL") {
 					t.Fatalf("not caught: %.2000s", out)
 				}
