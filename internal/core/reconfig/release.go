@@ -17,16 +17,19 @@ import (
 // mayDrop is the one test of whether a copy may go.
 func (lv *leaver) mayDrop() bool {
 	view := lv.record.View
-	switch lv.role {
-	case roleWarming, roleCandidate:
+	switch {
+	case lv.is(roleWarming, roleCandidate):
 		return lv.copy.Names() == 0
-	case roleOrphan:
+	case lv.AwaitsQuorum():
 		return view.Quorum(lv.installed.Has) && !lv.owesData()
-	case roleRemoved:
+	case lv.role == roleRemoved:
 		return view.Current.Majority(lv.installed.Has) && !lv.owesData()
 	}
 	return lv.role == roleRetiring // it has passed as a removed copy, in this view
 }
+
+// AwaitsQuorum reports whether the copy is an orphan that a quorum can release. One with amnesia must withdraw first.
+func (l *local) AwaitsQuorum() bool { return l.role == roleOrphan }
 
 // owesData reports whether the copy may have something that a working majority is no proof of.
 func (lv *leaver) owesData() bool {
