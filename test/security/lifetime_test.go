@@ -68,9 +68,10 @@ func expiry(s site) {
 // answer, which happens on a busy machine. Only such a silence, under a token that is still good, excuses a new connection, and that must then last as long.
 func renewal(s site) {
 	const name, leastPingWait = "renewal/1", 200 * time.Millisecond
-	var asked, expires atomic.Int64 // the latter of the newest token, in Unix seconds
+	var expires atomic.Int64 // of the newest token, in Unix seconds
+	var down atomic.Bool     // for each connection's first renewal
 	db := s.dial(client.WithTokenSource(func(context.Context) (string, error) {
-		if asked.Add(1) == 2 {
+		if down.Swap(false) {
 			return "", errors.New("the token service is down")
 		}
 		ends := time.Now().Add(2 * shortLife)
@@ -80,6 +81,7 @@ func renewal(s site) {
 	next, stop := iter.Pull2(db.Watch(bounded(s.t), name))
 	defer stop()
 	next()
+	down.Store(true)
 	ctx, dials, slowRound := bounded(s.t), db.Stats().Dials, -1
 	for i, connected := 0, time.Now(); time.Since(connected) < 2*shortLife+auth.ReviewEvery; i++ {
 		sent, left := time.Now(), time.Until(time.Unix(expires.Load(), 0))
@@ -95,6 +97,7 @@ func renewal(s site) {
 				s.t.Fatalf("the connection didn't last: %+v", stats)
 			}
 			dials, connected = stats.Dials, time.Now()
+			down.Store(true)
 		}
 	}
 }
