@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"strings"
+	"sync/atomic"
 
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/spf13/pflag"
@@ -13,7 +15,10 @@ import (
 )
 
 // login holds the flags with which a verb gets into a secured cluster.
-type login struct{ ca, token, tokenFile string }
+type login struct {
+	ca, token, tokenFile string
+	lastRead             atomic.Pointer[string] // from tokenFile, which may be a pipe that can't be read again
+}
 
 func (l *login) register(f *pflag.FlagSet) {
 	f.StringVar(&l.ca, "ca", "", "the cluster's ca.pem; turns on TLS")
@@ -28,9 +33,15 @@ func (l *login) options() (opts []client.Option) {
 	if l.token != "" {
 		opts = append(opts, client.WithToken(l.token))
 	} else if l.tokenFile != "" {
-		opts = append(opts, client.WithTokenFile(l.tokenFile))
+		opts = append(opts, client.WithTokenSource(l.readToken))
 	}
 	return opts
+}
+
+func (l *login) readToken(context.Context) (string, error) {
+	text, err := textfile.Read(l.tokenFile)
+	l.lastRead.Store(new(string(text)))
+	return string(text), err
 }
 
 // reach returns the spaces to which the token says that it is confined, or nil if it isn't or can't be read. Only servers verify it.
@@ -39,9 +50,8 @@ func (l *login) reach() []string {
 		return nil
 	}
 	token := l.token
-	if token == "" {
-		text, _ := textfile.Read(l.tokenFile) // dialling reports a failure
-		token = string(text)
+	if read := l.lastRead.Load(); read != nil {
+		token = *read
 	}
 	var claims struct {
 		jwt.RegisteredClaims
