@@ -28,4 +28,6 @@ A place that has had nothing but deletes looks the same, and goes back whole to 
 | `keep` went through a place that was whole, and undid a move that was made meanwhile | Fixed. Such a place is not written |
 | A backup of a `--prefix` undoes a move out of that prefix | Left. Such a backup has only that part of each place, by its user's choice. If the other parts counted as changes, a second prefix could not be restored beside the first |
 
-**Tests.** `TestARestoreMixesNoPlace`, `TestAnOverwriteLeavesNoNewerValueInPlaceOfAnExpiredOne`, `TestARestoreFetchesNoValueOfAPlaceThatLacksNothing`.
+A second tester then showed that a listing can miss an object that moves, so that its place seems only to lack one. A place that is about to be completed is therefore confirmed by a snapshot. `overwrite` still trusts the listing.
+
+**Tests.** `TestARestoreKeepsAPlaceWhoseNewObjectItsListingMissed`, `TestARestoreMixesNoPlace`, `TestAnOverwriteLeavesNoNewerValueInPlaceOfAnExpiredOne`, `TestARestoreFetchesNoValueOfAPlaceThatLacksNothing`.

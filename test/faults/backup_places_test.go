@@ -166,3 +166,29 @@ func TestARestoreFetchesNoValueOfAPlaceThatLacksNothing(t *testing.T) {
 		}
 	}
 }
+
+// overtaken is a cluster in which something happens once a restore has listed a space, and turns to it again.
+type overtaken struct {
+	*client.Client
+	turns   *int
+	happens func()
+}
+
+func (c overtaken) Space(name string) *client.Client {
+	if *c.turns++; *c.turns == 2 {
+		c.happens()
+	}
+	return c.Client.Space(name)
+}
+
+func TestARestoreKeepsAPlaceWhoseNewObjectItsListingMissed(t *testing.T) {
+	t.Parallel()
+	g := startGameSpace(t)
+	g.commit(client.Put("{room}/floor", nil), client.Put("{room}/ada/sword", nil))
+	b := backedUp(t, g.db)
+	g.commit(client.Delete("{room}/ada/sword"))
+	c := overtaken{g.db, new(int), func() { g.commit(client.Put("{room}/bob/sword", nil)) }}
+	if out, err := b.Restore(bounded(t), c, backup.Keep, restoreOptions); err != nil || out.Written > 0 {
+		t.Errorf("keep did %+v: %v", out, err)
+	}
+}

@@ -43,7 +43,7 @@ func (r *restorer) judgePlaces(ctx context.Context, b *Backup, present []space.S
 	judges, judging := errgroup.WithContext(ctx)
 	judges.SetLimit(max(1, min(r.Parallel, placesAtOnce)))
 	readErr := b.eachPlace(judging, occupied, func(p place, saved map[string]client.Object) {
-		judges.Go(func() error { return inSpace(p.space, r.judgePlace(judging, p, saved)) })
+		judges.Go(func() error { return inSpace(p.space, r.judgePlace(judging, p, string(b.Prefix), saved)) })
 	})
 	return cmp.Or(judges.Wait(), readErr)
 }
@@ -100,7 +100,7 @@ func (b *Backup) eachPlace(ctx context.Context, wanted map[place]nameSet, visit 
 
 // judgePlace lets a place be written only if it will then be just as the backup has it. So Keep finishes one that a restore has begun.
 // Values are read only where names can't decide: they may be large, or damaged.
-func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]client.Object) (err error) {
+func (r *restorer) judgePlace(ctx context.Context, p place, prefix string, saved map[string]client.Object) (err error) {
 	current, all := r.occupied[p], len(saved)
 	maps.DeleteFunc(saved, func(_ string, object client.Object) bool { return expired(object) })
 	lacking := len(saved)
@@ -113,7 +113,7 @@ func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]cli
 	}
 	write := r.existing == Overwrite
 	if !write && lacking > 0 && len(current)+lacking == len(saved) {
-		write, err = r.unchanged(ctx, p, saved)
+		write, err = r.unchanged(ctx, p, prefix, saved)
 	}
 	if write || err != nil {
 		return err
@@ -128,17 +128,16 @@ func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]cli
 	})
 }
 
-// unchanged reports whether all of a place's objects are as the backup has them. It
-// allows for the time that a restore's write, and each read, may add to an expiry.
-func (r *restorer) unchanged(ctx context.Context, p place, saved map[string]client.Object) (bool, error) {
-	same := true
-	err := r.readWithin(ctx, within(r.cluster, p.space).GetMany, r.window, slices.Collect(maps.Keys(r.occupied[p])), func(found map[string]client.Object) error {
-		for name, is := range found {
-			same = same && bytes.Equal(is.Value, saved[name].Value) && is.Expires.Sub(saved[name].Expires).Abs() <= callTimeout
+// unchanged reports whether all of a place's objects are as the backup has them. It takes a snapshot, since the
+// listing may have missed one that moved. It allows for the time that a restore's write, and each read, may add to an expiry.
+func (r *restorer) unchanged(ctx context.Context, p place, prefix string, saved map[string]client.Object) (bool, error) {
+	current, err := r.snapshot(ctx, r.cluster.(catalogued).Space(p.space), r.window, p.tag, prefix)
+	for name, is := range current {
+		if was, inBackup := saved[name]; !inBackup || !bytes.Equal(is.Value, was.Value) || is.Expires.Sub(was.Expires).Abs() > callTimeout {
+			return false, nil
 		}
-		return nil
-	})
-	return same, err
+	}
+	return err == nil, err
 }
 
 // leavesOut reports whether an object has expired, and need not be written. One that does so after its
