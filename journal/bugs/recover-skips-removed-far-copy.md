@@ -7,7 +7,8 @@
 **Cause.** Only a newcomer was marked, and a removal has none.
 
 **Fix.** `nextConfig` marks the far members that stay whenever one goes without a successor. A marked member of a shard with a home pulls from a majority before it takes the mark off, even if its copy is complete. See [the rule](../releasing-copies.md).
+That was not enough: with four members, three complete ones at home still passed for all the copies, and `status` cleared the disk. A shard with a home is now short of a copy while any mark names a former member.
 
-**Cost.** One more comparison and one more handover for such a removal.
+**Cost.** One more comparison and one more handover for such a removal. The fall from four copies to three waits until the far copy has caught up.
 
-**Test.** `TestAFarCopyThatOutlastsAnotherCountsOnlyOnceItHasCaughtUp`.
+**Test.** `TestAFarCopyThatOutlastsAnotherCountsOnlyOnceItHasCaughtUp`. The tester's script waited for three copies, which now come only once the danger has passed. It was rerun waiting for the far copy's removal instead.

@@ -102,7 +102,7 @@ func TestAFarCopyThatOutlastsAnotherCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 			s.awaitDone(handoverLimit, "the removal", func() bool { return !s.chains[1].installed.Has(far[0]) || !s.chains[1].installed.Has(far[1]) })
 			if s.runFor(20 * time.Second); s.chains[1].installed.Has(far[laggard]) {
 				outlasted = true
-				s.require(home[0].node.Health().Spaces[1].NoFarCopy == 1, "a far copy that lacks a write is counted")
+				s.requireShortOfFarCopy()
 				s.require(home[0].node.View(1).Predecessors().Has(far[1-laggard]), "a recovery would not ask for the removed copy")
 			}
 			s.loses = nil
