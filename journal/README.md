@@ -42,6 +42,8 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [dark-homes](dark-homes.md) | what a dark home holds up, and a damaged catalogue |
 | [bootstrap](bootstrap.md) | an `init` that can be run again |
 | [spaces](spaces.md) | adding shards to a running cluster, and where their list is kept |
+| [eras](eras.md) | three rules for recovery |
+| [releasing-copies](releasing-copies.md) | only the members' answers release a copy; marks on far copies |
 | [recovery](recovery.md) | what `recover` must know before it acts |
 
 | the server | |
@@ -58,6 +60,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [restarting](restarting.md) | upgrades that move no data |
 | [stopped upgrades](stopped-upgrades.md) | why a release may refuse to run beside the one before |
 | [security](security.md) | TLS, tokens and rotation |
+| [operations-table](operations-table.md) | one table of what each request may carry, needs and costs |
 | [unauthenticated](unauthenticated.md) | a budget for callers with no token |
 | [full-servers](full-servers.md) | refusing growth before a disk or memory is full |
 | [backup](backup.md) | what a backup promises |
@@ -68,6 +71,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [client](client.md) | the Go client and the native frontend |
 | [clients](clients.md) | the C# client, and one conformance suite for all three |
 | [typescript-client](typescript-client.md) | browsers and Node |
+| [one-path-for-calls](one-path-for-calls.md) | rules that no call of a client can go around |
 | [order-of-calls](order-of-calls.md) | a queue for each object, and merged writes; ownership |
 | [chains](chains.md) | several puts, adds or owner's puts of one object under way |
 | [reconnecting](reconnecting.md) | connections that come all at once |
@@ -91,6 +95,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [test-changes](test-changes.md) | every change to a fault test, and its review |
 | [given-up](given-up.md) | tests that had been loosened and promises that had been narrowed, and what became of each |
 | [ci](ci.md) | running the tests side by side |
+| [unreleased-work](unreleased-work.md) | the features in `f371c098`, and what became of its fixes |
 | [undoing-fixes](undoing-fixes.md) | whether a fix's test fails without the fix |
 | [measuring](measuring.md) | the load generator |
 | [measuring-rooms](measuring-rooms.md) | how late a watcher sees each frame; reboots and evictions |

@@ -734,3 +734,22 @@ Those of `e57f8d5e` about eras, the gate and levelling. Reviewed and run by a de
 | The operator of a lost region names every server that `recover` asks about, in any order | As strict. It still names only destroyed disks |
 | The unknown purpose in `wire` is one past the new last | The same check |
 | "an old orphan keeps deleted objects" quotes another line | The same condition is removed |
+
+## Other tests that changed after `a7246072`
+
+Judged by testers who wrote none of the changes, mostly by reading.
+
+| change | verdict |
+| --- | --- |
+| `TestEachSpaceHasNamesOfItsOwn` calls `Expire` once | Stricter, and the old test was wrong |
+| `TestAttacks/renewal` excuses a move from a silent server | **Looser.** Two reviewers each planted a bug that it missed. [It was tightened for both](bugs/ci-renewal-takes-a-move-for-a-failure.md), and the last form is unreviewed |
+| `TestOnlyAFirmDeadlineOutranksTheLink` | As strict, for a rule that changed. The old test wasn't wrong |
+| Security's `request` sends a value only with puts; the watches' fake has a clock; the hang-up tests share a helper | As strict |
+| `TestEachStepOfATransactionNeedsItsOwnRights`, `LongFrame.cs`, the game, whole batches and the adder | Stricter. The old `LongFrame.cs` hid a bug |
+| `locked` and `unrenewedOwner` start from an object that exists | **Slightly looser:** they no longer cover an absent one |
+| The Go mutant "a failed condition orders events" | **Slightly looser:** it breaks one more thing |
+| `checkConsent` looks at the first save | **Slightly looser,** with reason. It has been tightened since |
+| The planted "recovery drops a warm-up" and "without the keeper" | **Looser:** they plant broader bugs. The reviewer's narrow forms were caught, but for a drop from memory alone |
+| The assertion in `retire` | **Looser:** it repeats its caller's test |
+
+Not reviewed: planted bugs that were reworded after CI failed to catch three, and the budget of 1,000 seeds for those of recovery.

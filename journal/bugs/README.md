@@ -6,6 +6,35 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A large write whose caller had hung up undid that caller's later one](abandoned-large-write-undoes-later.md) | an outside tester |
+| fixed | [A backup succeeded without a place that always had an object](backup-misses-moved-place.md) | an outside tester |
+| fixed | [A put from behind a cut undid a later add, once its copy had lost its record](damaged-given-up-copy-undoes-add.md) | a tester of the fixes |
+| fixed | [After a token was narrowed, an unknown update undid a later put](denied-withdrawal-forgets-unknown-write.md) | a tester |
+| fixed | [A last copy was lost because the only other server was draining too](draining-server-takes-no-last-copy.md) | an outside tester |
+| fixed | [A far copy's drain ended with its successor far behind, and the lag read zero](far-copy-lag-hides-unfinished-handover.md) | an outside tester |
+| fixed | [The far copy's lag read zero while it lacked most of each transaction](far-lag-ignores-rest-of-transaction.md) | a tester of the fixes |
+| fixed | [After a truthful `forget`, a flushed put undid a later add](forget-undoes-add.md) | an outside tester |
+| fixed | [A copy that was given up threw away the commits in its proposals](given-up-commits-not-saved.md) | a developer |
+| fixed | [Copies that a recovery had given up tore places and undid adds](given-up-copies-return.md) | a tester |
+| fixed | [A far copy that had been handed on was dropped before there was another](handed-on-far-copy-dropped.md) | an outside tester |
+| fixed | [A newcomer that restarted dropped the last copy of a shard](left-out-copy-dropped.md) | an outside tester |
+| fixed | [A newcomer dropped the last copy of a shard, and its drain exited 0](newcomer-drops-last-copy.md) | an outside tester |
+| fixed | [The `backup` of a release before spaces left them out, and reported success](old-backup-skips-spaces.md) | an outside tester |
+| fixed | [`recover` went ahead without a shard's keeper, if any other server had a scrap of it](recover-ignores-known-keeper.md) | an outside tester |
+| fixed | [A second `recover` preferred a scrap to a whole, earlier copy](recover-prefers-scrap-to-whole-copy.md) | a tester |
+| fixed | [In a shard that had been recovered, `recover` ignored a damaged member's writes](recover-puts-damaged-survivor-aside.md) | a tester |
+| fixed | [`recover` left seats to the lost servers, whose return undid an add](recover-seats-lost-servers.md) | an outside tester |
+| fixed | [After a `space move`, `status` cleared the only far copy of some writes, and `recover` ignored it](recover-skips-old-home-after-move.md) | a tester of the fixes |
+| fixed | [After `replicas 3`, `status` cleared the only far copy of some writes, and `recover` ignored it](recover-skips-removed-far-copy.md) | a tester of the fixes |
+| fixed | [`recover` restarted a shard from an empty stand-in, without asking for the far copy](recover-skips-voted-out-far-copy.md) | an outside tester |
+| fixed | [A cut-off home answered Redis writes that had nothing left to change](redis-no-op-skips-far-copy.md) | an outside tester |
+| fixed | [The same `recover`, run twice, made rival views, and the first undid later writes](repeated-recover-overrules-later-writes.md) | a tester |
+| fixed | [A second `recover` undid an add that its survivor had](second-recover-undoes-writes.md) | an outside tester |
+| **open** | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
+| fixed | [An unknown `Append` undid its client's later put](unknown-append-undoes-later-put.md) | an outside tester |
+| fixed | [With `Unordered`, a former owner's put overwrote the new owner's](unordered-owner-unfenced.md) | an outside tester |
+| fixed | [A recovery from before an upgrade didn't count, so a second one undid an add](upgrade-forgets-earlier-recovery.md) | a tester |
+| fixed | [`status ID` cleared a former far copy's disk while its successor lacked writes](wipe-cleared-before-far-copy-caught-up.md) | an outside tester |
 | fixed | [A home that was set in a cluster of one region gave up its far copies at a short cut](late-far-region-given-up.md) | a tester of homes |
 | fixed | [A second loss threw away what the first recovery had left out](second-loss-drops-left-out-copy.md) | a tester of rescue |
 | fixed | [A saved version could go with a set-aside disk or with its long name, and `recover` kept quiet about a disk that it couldn't read](saved-version-lost-three-ways.md) | reading the code |
@@ -113,6 +142,38 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
+| fixed | [An add that was applied exited 1](applied-add-exits-1.md) | an outside tester |
+| fixed | [Beside cancelled adds, a get missed its client's earlier add](cancelled-add-makes-get-stale.md) | an outside tester |
+| fixed | [`credentials check` passed while servers had other keys](credentials-check-passes-other-keys.md) | an outside tester |
+| fixed | [In C#, `ContinueWith` on the game's scheduler went backward](csharp-continuation-goes-backward.md) | a tester of the fixes |
+| fixed | [In C#, a late `await` made an object go backward](csharp-late-await-goes-backward.md) | an outside tester |
+| fixed | [A listing of the default space emptied a `GetPlace` in another](default-listing-empties-getplace.md) | an outside tester |
+| fixed | [A listing of the default space hid other spaces' objects, and gave their names](default-listing-hides-other-spaces.md) | an outside tester |
+| fixed | [`theseus drain a2` drained another machine](drain-by-host-name-hits-other-server.md) | an outside tester |
+| fixed | [A binary name went backward under a prefix that isn't ASCII](escaped-name-leaves-its-place.md) | a tester |
+| fixed | [An unknown add was applied after its client's later put](follower-forgets-unknown-add.md) | an outside tester |
+| fixed | [With transactions, a place's state showed objects whose time was over](getplace-shows-expired-object.md) | an outside tester |
+| fixed | [A held get returned an older value than a finished `GetMany`](held-get-goes-backward-after-getmany.md) | a tester of the fixes |
+| fixed | [A total was older than a finished `SnapshotPlace`](held-total-goes-backward-after-snapshotplace.md) | a tester of the fixes |
+| fixed | [`list` printed a name with a line end as two names](list-prints-name-as-two.md) | an outside tester |
+| fixed | [An heir with an old disk brought deleted objects back](old-heir-undeletes.md) | an outside tester |
+| fixed | [`Own` succeeded after a rival had taken the object](own-returns-after-rival.md) | a tester |
+| fixed | [With transactions, an owner didn't know its own lock after a lost answer](owner-disowns-its-own-lock.md) | an outside tester |
+| fixed | [After a delete, a former owner's put could take effect](owner-unfenced-by-delete.md) | an outside tester |
+| fixed | [A watch showed an object that its client's commit had found absent](passed-check-unknown-to-watches.md) | an outside tester |
+| fixed | [After `recover`, a name was created again with a lower version](recover-lowers-versions.md) | an outside tester |
+| fixed | [A repeated `recover` gave out one version for two values](recover-reuses-version.md) | an outside tester |
+| fixed | [After an outage of four seconds, go-redis and ioredis stayed connected with no subscription](refused-subscription-is-forgotten.md) | CI |
+| fixed | [A stand-in that restarted during `recover` brought deleted objects back](restarted-heir-undeletes.md) | an outside tester |
+| fixed | [`restore --existing keep` undid half of a transaction](restore-keep-duplicates-moved-objects.md) | an outside tester |
+| **open** | [Snapshots show parts of transactions during a restore](restore-shows-torn-transactions.md) | an outside tester |
+| fixed | [A retried write was acknowledged under a version older than the object's last delete](retry-adopts-guess-under-tombstone.md) | the simulator |
+| fixed | [A `Snapshot` behind a `GetMany` was older than a finished `Get`](snapshot-behind-getmany-goes-backward.md) | an outside tester |
+| fixed | [A watch showed an older value than a finished `SnapshotPlace`](snapshotplace-unknown-to-watches.md) | an outside tester |
+| fixed | [An `Unordered` client's watch was older than its finished commit](unordered-commit-watch-goes-backward.md) | an outside tester |
+| fixed | [An add that was retried across a recovery counted twice](update-applied-twice-after-home-lost.md) | an outside tester |
+| fixed | [An add that `recover` seemed to lose took effect later](update-lands-after-recover.md) | an outside tester |
 | fixed | [An add that was retried across an upgrade counted twice](chained-retry-across-upgrade.md) | CI |
 | **open** | [A recovery from a copy that was catching up can leave parts of transactions](recovery-tears-transactions.md) | a model |
 | fixed | [`status` said that shards were serving while every read failed](status-serving-behind-tcp-cut.md) | a tester |
@@ -216,7 +277,27 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A client that never stops adding or committing starves its own watch of a sequenced place](own-adds-starve-whole-batches.md) | a tester |
+| fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
+| fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |
+| fixed | [A checkpoint could take a nearly full disk's last room, and stop its server](checkpoint-fills-disk.md) | not recorded |
+| fixed | [A server whose log had lost its reader died at its next line](closed-log-kills-servers.md) | an outside tester |
+| fixed | [A place whose transactions waited for room took no more writes](crowded-place-never-resumes.md) | not recorded |
+| fixed | [After a failed renewal, C#'s `ReleaseAsync` slept](csharp-release-sleeps-after-outage.md) | an outside tester |
+| fixed | [A stopped place didn't hear the operator's `put-back`](full-queue-drops-put-back.md) | not recorded |
+| fixed | [One listing with a reserved prefix crashed a server](listing-reserved-prefix-crashes-servers.md) | an outside tester |
+| fixed | [A former far copy that had missed a collection could never be the far copy again](outdated-far-copy-blocks-its-seat.md) | a tester of the fixes |
+| fixed | [Snapshots that were too large were read whole before they were refused](oversized-snapshots-exhaust-server.md) | an outside tester |
+| fixed | [A connection with paced events stopped for good](paced-connection-deadlocks.md) | an outside tester |
+| fixed | [A page that carried steps froze a server](read-page-steps-freeze-server.md) | an outside tester |
+| fixed | [`recover` hung in a cluster that was half upgraded](recover-hangs-in-rolling-upgrade.md) | a tester |
+| fixed | [A home that came back after its recovery left shards on one copy for good](returned-home-blocks-recovered-shards.md) | a tester |
+| fixed | [An orphan's saved values kept its shard short of a copy for minutes](saved-entries-block-repair.md) | the outside check |
+| fixed | [A server whose log wasn't read hung](stalled-log-hangs-servers.md) | an outside tester |
+| fixed | [A far stand-in that had lost its seat before it was filled could never be the far copy again](unfilled-far-copy-blocks-its-seat.md) | a tester of the fixes |
+| fixed | [Enough unknown commits hung all of a Go client's writes](unknown-commits-hang-client.md) | an outside tester |
+| fixed | [With transactions, writers drove a filling server through its reserve](writers-stop-full-servers.md) | an outside tester |
+| fixed | [Writes after an unknown commit failed, or crashed the application](writes-after-unknown-commit-fail.md) | an outside tester |
+| fixed | [A client that never stops adding or committing starves its own watch of a sequenced place](own-adds-starve-whole-batches.md) | a tester |
 | fixed | [In a space with transactions, a server's watchers of a place could stop for good](sequenced-watch-stuck-after-reset.md) | the outside check |
 | fixed | [In Go, an owner's write could spin until its deadline](owner-write-spins.md) | a tester of the clients |
 | **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
@@ -271,6 +352,17 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [One reader's dropped watches made a server refuse others'](abandoned-place-loads-refuse-watches.md) | an outside tester |
+| fixed | [After one put, a log's appends escaped the limit on new names](append-escapes-new-names-limit.md) | an outside tester |
+| fixed | [A dropped watch of a place kept the place's values in memory](dropped-place-watches-fill-server.md) | an outside tester |
+| fixed | [A transaction's change of expiry escaped the byte rate](expire-step-escapes-limits.md) | an outside tester |
+| fixed | [Tiny commits whose checks failed each held a copy of a large value](failed-commits-copy-large-value.md) | an outside tester |
+| fixed | [Refused commits with many steps held up a server](frames-of-steps-starve-server.md) | an outside tester |
+| fixed | [A page's receipt told when a forbidden object was written](page-tells-write-times-of-forbidden-names.md) | an outside tester |
+| fixed | [A read-only token's commits filled the memory for names](read-only-checks-fill-names.md) | an outside tester |
+| fixed | [A read-only token's small snapshots took gigabytes, free of charge](read-only-token-fills-servers.md) | an outside tester |
+| fixed | [Any token could keep an operator's commands out](spaces-call-locks-operator-out.md) | an outside tester |
+| fixed | [Steps in a hello took memory before any token was shown](tokenless-hello-with-steps-takes-memory.md) | an outside tester |
 | fixed | [A token wasn't charged for the values that its changes of expiry stored](expiry-escapes-byte-rate.md) | a tester of the fixes |
 | fixed | [A withdrawal read the whole value, and nobody was charged](flush-escapes-byte-rate.md) | a tester of security |
 | fixed | [An admitted HTTP connection could have any number of forged tokens checked](http-forged-tokens.md) | a tester of security |
@@ -293,6 +385,41 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A starved server left writes unknown, beside a healthy majority](starved-server-leaves-writes-unknown.md) | a benchmark |
+| fixed | [A backup of a space with transactions failed on a slow link](backup-of-places-fails-on-slow-link.md) | an outside tester |
+| fixed | [Overtaken snapshots of a place piled up, and failed calls](catch-ups-pile-up.md) | a tester |
+| fixed | [A transaction that began with a check made a healthy far copy's lag read over a second](checked-name-fakes-far-lag.md) | a tester of the fixes |
+| fixed | [A step accepted `TTLUntil`, and ignored its clock](commit-step-ignores-ttluntil.md) | an outside tester |
+| fixed | [A member that was far behind paused at every page, and fetched each value several times](comparisons-pile-up.md) | the simulator |
+| fixed | [Listings of a space with a dark home failed every other space's](dark-home-stops-other-listings.md) | an outside tester |
+| fixed | [A dead newcomer was seated after `status` had said that another server could be lost](dead-newcomer-is-seated.md) | an outside tester |
+| fixed | [For a minute after a cut had healed, a death in that region got no stand-in](death-after-healed-cut-keeps-seats.md) | an outside tester |
+| fixed | [A place waited for dead members to read a proposal that had nothing in it](empty-proposal-waits-for-dead-members.md) | the simulator |
+| **open** | [A put that is under way when the disks fill stops its place's reads and deletes](full-disks-stop-a-place.md) | an outside tester |
+| fixed | [A `GetMany` of an object and its lock deadlocked the owner's put](getmany-deadlocks-owner.md) | an outside tester |
+| fixed | [Jitter between regions slowed a dead server's repair to 1 MB/s](jitter-makes-repair-crawl.md) | an outside tester |
+| fixed | [The dashboard's Restart button went seconds after Kill](killed-server-loses-restart-button.md) | an outside tester |
+| fixed | [With an ordinary token, a large place had no snapshot and no backup](large-snapshot-outruns-token.md) | a developer |
+| fixed | [In a space with a long name, a replay overflowed its frame](long-space-name-overflows-replay.md) | an outside tester |
+| **open** | [A lost proposal delays a new space until every member is up](lost-proposal-delays-new-space.md) | the simulator |
+| fixed | [A mass expiry in a space with transactions failed other spaces' calls](mass-expiry-with-transactions-fails-other-spaces.md) | an outside tester |
+| fixed | [`backup` failed on a cluster of a release before spaces](new-backup-refuses-old-cluster.md) | an outside tester |
+| fixed | [Making a space stopped the backups of all the data](new-space-fails-backups.md) | an outside tester |
+| **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | not recorded |
+| fixed | [A tombstone GC that was outbid kept the next from beginning](outbid-gc-blocks-the-next.md) | the simulator |
+| fixed | [A place's watch ignored its rate for an object that came and went](place-rate-ignored-for-deletes.md) | an outside tester |
+| fixed | [A place within the limits was refused as too large](place-within-limit-refused-as-too-large.md) | an outside tester |
+| fixed | [In a space, a Redis pattern that the token could use was denied](redis-pattern-denied-in-space.md) | an outside tester |
+| fixed | [A region that became slow in a cluster's first two seconds was taken for a distant one](region-slow-before-first-probe.md) | a developer |
+| fixed | [Under load, repair after two deaths took several times as long as at `c008a149`](repair-slower-than-last-release.md) | an outside tester |
+| fixed | [A restore with writes of unknown outcome exited 1](restore-exits-1-with-unknown-writes.md) | an outside tester |
+| fixed | [A refused restore left some spaces made](restore-half-creates-spaces.md) | an outside tester |
+| fixed | [With transactions, a place's watch sent a third more than its rate](sequenced-watch-exceeds-its-rate.md) | an outside tester |
+| fixed | [A server that woke could try a retired one three times](sleeper-dials-from-old-list.md) | CI |
+| fixed | [A transaction on an object and its lock deadlocked the owner's put](snapshot-deadlocks-owner.md) | an outside tester |
+| fixed | [After `SELECT`, a confirmed `*` subscription still followed the earlier space](star-subscription-stays-in-old-space.md) | an outside tester |
+| fixed | [A starved server's clients left writes unknown](tag-range-outlasts-call.md) | a developer |
+| fixed | [After an outage, a steady stream of updates failed for good](updates-never-recover-from-outage.md) | an outside tester |
 | fixed | [A put that was given up made the one before it unknown](given-up-follower-fails-put.md) | CI |
 | fixed | [In a space with transactions, a put of the largest value was refused as too large](late-large-put-refused.md) | a tester |
 | fixed | [In a space with transactions, watchers of a place heard of an expiry behind all the others](sequenced-expiry-late-for-watchers.md) | a tester |
@@ -300,7 +427,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [The controller kept asking a server that was cut off, and ended no wait](controller-stays-with-cut-off-server.md) | a tester |
 | **open** | [Objects expire seconds late if the quorum's other member missed their puts](expiry-slow-beside-lagging-member.md) | a tester of the core |
 | fixed | [A far copy that had just left couldn't take its seat again](far-leaver-cannot-return.md) | the simulator |
-| **open** | [A lost proposal is slow to be written off beside a member that missed it](lost-proposal-slow-to-write-off.md) | the simulator |
+| fixed | [A lost proposal is slow to be written off beside a member that missed it](lost-proposal-slow-to-write-off.md) | the simulator |
 | fixed | [A client that uses a dark space keeps changing servers](dark-space-moves-clients.md) | a trial of spaces |
 | **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
@@ -398,6 +525,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [The test of a token's renewal failed when its client dialled twice](ci-renewal-takes-a-move-for-a-failure.md) | a tester of the fixes |
+| fixed | [A test kept renewing the object whose expiry it was waiting for](ci-watcher-renews-for-ever.md) | CI |
 | fixed | [A test needed a newcomer to win a race](ci-newcomer-outrun.md) | CI |
 | fixed | [The race detector crashed in a test that runs in virtual time](ci-race-detector-crashes.md) | CI |
 | fixed | [A test looked for the backfill of a server that had never stood in](ci-stand-in-never-stood-in.md) | CI |

@@ -43,3 +43,19 @@ These loads have no updates, listings, watches or reboots, where most of the fix
 
 `TestSleepersCatchUpInOneJump -full` ran once at `dfe4f64f`, not three times. After 51 reconfigurations the server answered in 174 ms, each of 3,000 clients made at most one attempt on a retired server, and no call failed.
 It passed twice at `87c5a804`. At `d2f428ce` it failed its one run, on eight cores of which the host took 38%: some waking clients failed their first read.
+
+## The fixes after `a7246072`
+
+```sh
+taskset -c 0-7 theseus bench driftline --scale 0.15 --set hot.0.objects=1 --server-cores 2 --server-cpus 8-31 --dir srv \
+  --set warmup_s=10 --duration 55s --set events.0.at_s=10 --set events.1.at_s=47
+```
+
+Nine servers carry 47,000 calls a second, while three are replaced and one dies. The builds took turns on a quiet machine of 32 cores, each under its own generator. No history had a violation.
+
+| build | p99, ms | worst 5 s, ms | failed calls | µs a call | most memory, MB | copies restored, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a7246072` | 4,424, 126, 139 | calls failed, 177, 313 | 5,247, 0, 0 | 202, 175, 178 | 312, 244, 282 | 11.6, 12.1, 11.9 |
+| `803130b4` | 117, 148, 170 | 150, 257, 287 | 0, 0, 0 | 181, 183, 185 | 256, 310, 306 | 10.8, 11.1, 11.0 |
+
+The first run stalled during its first drain, and we don't know why. Against the other two, the fixes cost about 4% more CPU. The median p99 is 6% higher, which is within the runs' spread.
