@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+)
+
+// A shard has lost every copy. A recovery and its repeat at another server end before either hears of the other.
+func TestAnInterruptedRecoveryAndItsRepeatLoseNoLaterWrite(t *testing.T) {
+	bug := openbug.Expect(t, "interrupted-recover-races")
+	for _, recoveries := range []int{1, 2} {
+		playWith(t, withServers(6), func(s scene) {
+			lost := s.installed().Members
+			s.destroy(lost...)
+			s.runFor(time.Minute)
+			s.chains = nil // its oracle knows of no recovery
+			asked := s.running()[:recoveries]
+			for _, p := range asked {
+				s.hearEveryone(p)
+				s.awaitSalvage(p, lost)
+			}
+			var acknowledged []string
+			for _, p := range asked {
+				p.run(func() {
+					_, err := p.node.Recover(lost)
+					s.require(err == nil, fmt.Sprint("recover: ", err))
+					name := fmt.Sprint("after-", p.id)
+					p.do(node.Request{Op: node.Write, Name: name, Value: text("kept"), Timeout: callLimit}, func(r node.Reply) {
+						if r.Status == register.OK {
+							acknowledged = append(acknowledged, name)
+						}
+					})
+				})
+			}
+			s.runFor(time.Minute)
+			s.require(len(acknowledged) > 0, "no write was acknowledged")
+			for _, name := range acknowledged {
+				r := s.ask(asked[0], node.Request{Op: node.Read, Name: name})
+				s.require(r.Status == register.OK, "a read fails")
+				if string(r.Version.Value.Data) != "kept" {
+					s.require(recoveries > 1, "a write is lost after a single recovery")
+					bug.Errorf("%s was acknowledged after the recovery, and reads as %q", name, r.Version.Value.Data)
+				}
+			}
+		})
+	}
+}
