@@ -1,0 +1,30 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+)
+
+func TestNoStepFromThreeCopiesToFiveDependsOnOneZone(t *testing.T) {
+	bug := openbug.Expect(t, "change-of-copies-hangs-on-one-zone")
+	m := zonedModel(t, "a1 a1 a2 a2 a3 a3", 3, 1)
+	m.pass(time.Hour)
+	check := func(errorf func(string, ...any)) {
+		config := m.Views[0].Current
+		for _, zone := range []string{"1", "2", "3"} {
+			if !config.Majority(func(id quorum.ServerID) bool { return m.Server(id).Zone != zone }) {
+				errorf("with %d members, the shard has no majority without zone %s", len(config.Members), zone)
+			}
+		}
+	}
+	check(t.Errorf)
+	m.Replicas, m.afterMove = 5, func(quorum.Shard) { check(bug.Errorf) }
+	m.pass(time.Hour)
+	if members := m.Views[0].Current.Members; len(members) != 5 {
+		t.Fatalf("the change ends with %d members", len(members))
+	}
+	check(t.Errorf)
+}
