@@ -1,0 +1,36 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+)
+
+// refillsRegionC drains region d, if there is one. Then c's only server dies, and the plan is made by a replacement that never saw it.
+func refillsRegionC(t *testing.T, servers string) bool {
+	m := zonedModel(t, servers, 3, 4)
+	m.pass(time.Hour)
+	m.change(Leaving, at("d"))
+	m.pass(time.Hour)
+	m.change(Absent, at("d"))
+	m.pass(time.Hour)
+	m.requireAllLive()
+
+	m.change(Absent, at("c"))
+	m.pass(15 * time.Second)
+	replacement := m.add("c")
+	m.Servers = unseen(m.Servers)
+	m.pass(30 * time.Second)
+	return m.loads()[replacement] == len(m.Views)
+}
+
+func TestAReplacementIsFilledSoonAfterARegionWasRetired(t *testing.T) {
+	bug := openbug.Expect(t, "replacement-waits-for-retired-region")
+	if !refillsRegionC(t, "a b c") {
+		t.Fatal("the replacement waits, though no region was retired")
+	}
+	if !refillsRegionC(t, "a b c d") {
+		bug.Error("after 30 s, the replacement has not been given the dead server's shards")
+	}
+}
