@@ -1,0 +1,85 @@
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+	"github.com/theseus-mem/theseus/internal/loop"
+)
+
+// answerOneLookup is a DNS server on a stream, for which every name has just that IPv4 address.
+func answerOneLookup(c net.Conn, ip net.IP) {
+	defer c.Close()
+	const header, typeA = 12, 1
+	var size uint16
+	if binary.Read(c, binary.BigEndian, &size) != nil {
+		return
+	}
+	query := make([]byte, size)
+	if _, err := io.ReadFull(c, query); err != nil {
+		return
+	}
+	afterName := header + bytes.IndexByte(query[header:], 0) + 1
+	answer := append([]byte{query[0], query[1], 0x85, 0x80, 0, 1, 0, 0, 0, 0, 0, 0}, query[header:afterName+4]...)
+	if binary.BigEndian.Uint16(query[afterName:]) == typeA {
+		answer[7] = 1 // the count of records
+		answer = slices.Concat(answer, []byte{0xc0, header, 0, typeA, 0, 1, 0, 0, 0, 0, 0, 4}, ip.To4())
+	}
+	c.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(answer))), answer...))
+}
+
+func TestAnAdvertisedNameIsFollowedWhenItMoves(t *testing.T) {
+	bug := openbug.Expect(t, "stale-name-advertised-for-good")
+	var named atomic.Value
+	named.Store(net.IPv4(127, 0, 0, 2)) // the old machine, which nothing dials
+	system := net.DefaultResolver
+	t.Cleanup(func() { net.DefaultResolver = system })
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go answerOneLookup(far, named.Load().(net.IP))
+		return near, nil
+	}}
+
+	cfg := Config{Handler: new(node), State: placement.Live, Self: Hello{ID: 1, Cluster: 7, Region: "a", Lineage: rollback.Lineage{}.Restart(1, 0)}}
+	cfg.Listener, cfg.Packets = listen(t, "")
+	own := cfg.Listener.Addr().(*net.TCPAddr)
+	cfg.Advertise = fmt.Sprint("a1.theseus.test.:", own.Port)
+	var err error
+	if cfg.Loop, err = loop.New(); err != nil {
+		t.Fatal(err)
+	}
+	cfg.Loop.Start(nil)
+	t.Cleanup(cfg.Loop.Close)
+	m, err := New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(m.Close)
+	m.Start()
+	eventually(t, "the server lists itself", func() bool { return len(m.Members()) == 1 })
+
+	leadsHere := func(address string) bool {
+		resolved, err := net.ResolveTCPAddr("tcp", address)
+		return err == nil && resolved.IP.Equal(own.IP)
+	}
+	if named.Store(own.IP); !leadsHere(cfg.Advertise) {
+		t.Fatal("the name has not moved")
+	}
+	for moved := time.Now(); !leadsHere(m.Members()[0].Address); time.Sleep(50 * time.Millisecond) {
+		if time.Since(moved) > 3*time.Second {
+			bug.Errorf("the server at %v still advertises %s", own, m.Members()[0].Address)
+			return
+		}
+	}
+}
