@@ -169,6 +169,9 @@ func (r *Replica) endIfOverwritten(op *operation, settled Tag) {
 	if inq.resends == 0 || inq.resends < maxInquiryResends && slices.ContainsFunc(inq.Awaited(r.view), alive) {
 		return // a report, or the log of a member that has left, may yet come
 	}
+	if r.view.Has(r.self) && !inq.Answered.Has(r.self) {
+		return // this member's own is sure to, however slow its disk is
+	}
 	settled.RMW = 0 // a read-modify-write would have had to see this write's value
 	// The query may have missed a tombstone under the floor, which is then no later write.
 	// Neither is the base at the floor that an update makes up when it finds no record.

@@ -567,3 +567,16 @@ func TestARetryAdoptsNoGuessUnderATombstoneThatItsQueryMissed(t *testing.T) {
 		t.Errorf("the retry has succeeded as %v, under the delete at %v", retried.Version.Tag, deleted)
 	}
 }
+
+// The coordinator's own report waits for a sync, which can outlast all the resends.
+func TestARetryKeepsItsVersionWhileItsOwnReportIsToCome(t *testing.T) {
+	const floor = 2000
+	c := newCast(t, 1, 2, 3)
+	retried, later := c.forgetfulRetry(floor), Tag{Time: floor + 1, Boot: 7}
+	inq := c.copies[1].objects["k"].open[0].inquiry()
+	inq.Answered = inq.Answered.Without(1)
+	c.copies[1].Receive(3, &Message{Kind: Store, Name: "k", Tag: later, Value: Value{Data: []byte("h")}, Held: later, ConfigRange: always})
+	if c.among(1, 2); retried.Result != nil && retried.Status == OK {
+		t.Errorf("the retry has succeeded as %v", retried.Version.Tag)
+	}
+}
