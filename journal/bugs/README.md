@@ -6,6 +6,11 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [Mending a damaged catalogue drops a confirmed space](catalogue-mend-forgets-space.md) | an outside tester |
+| **open** | [The controller forgets a server that runs on after its pod was deleted by force](controller-forgets-force-deleted-pod.md) | an outside tester |
+| **open** | [The controller forgets a live server whose Node object was deleted](controller-forgets-live-server.md) | an outside tester |
+| **open** | [An interrupted `recover` races its repeat, and later writes vanish](interrupted-recover-races.md) | an outside tester |
+| **open** | [After `recover`, one fast clock is believed against two right ones](recover-believes-fast-clock.md) | an outside tester |
 | fixed | [A large write whose caller had hung up undid that caller's later one](abandoned-large-write-undoes-later.md) | an outside tester |
 | fixed | [A backup succeeded without a place that always had an object](backup-misses-moved-place.md) | an outside tester |
 | fixed | [A put from behind a cut undid a later add, once its copy had lost its record](damaged-given-up-copy-undoes-add.md) | a tester of the fixes |
@@ -142,6 +147,12 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [One `fetch` of an add counts twice when its server dies](browser-add-counts-twice.md) | an outside tester |
+| **open** | [An interrupted `replicas 3` undoes a later, confirmed `replicas 5`](late-replicas-change.md) | an outside tester |
+| **open** | [`put-back` brings back a value that was overwritten and deleted](put-back-undeletes.md) | an outside tester |
+| **open** | [A value that was read goes back after its home is destroyed](read-shows-write-that-home-loses.md) | an outside tester |
+| **open** | [The restore of a prefix undoes half of a transaction](restore-of-prefix-duplicates-moved-object.md) | a tester of the fixes |
+| **open** | [One add is counted twice across the upgrade from c008a149](upgrade-counts-add-twice.md) | an outside tester |
 | fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
 | fixed | [An add that was applied exited 1](applied-add-exits-1.md) | an outside tester |
 | fixed | [Beside cancelled adds, a get missed its client's earlier add](cancelled-add-makes-get-stale.md) | an outside tester |
@@ -277,6 +288,10 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
+| **open** | [A dead far copy gets no stand-in while the last server outside the home drains](far-copy-not-replaced.md) | an outside tester |
+| **open** | [A rebooted server waits for a member whose disk has been set aside](reboot-beside-death-waits.md) | an outside tester |
+| **open** | [After `confirm-time` beside a cut-off home, the heal leaves every server in doubt](word-beside-running-home-never-heals.md) | an outside tester |
 | fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
 | fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |
 | fixed | [A checkpoint could take a nearly full disk's last room, and stop its server](checkpoint-fills-disk.md) | not recorded |
@@ -385,6 +400,30 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A backup never finishes a large place that is being written](backup-livelocks-on-large-place.md) | an outside tester |
+| **open** | [A backup of places fails on a slow link if they are written at all](backup-of-written-places-fails-on-slow-link.md) | a tester of the fixes |
+| **open** | [Puts at frame rate build a backlog on a thin uplink, and fail](chains-flood-thin-uplink.md) | an outside tester |
+| **open** | [During `replicas 5`, the loss of one zone takes shards' majorities](change-of-copies-hangs-on-one-zone.md) | an outside tester |
+| **open** | [A client stays in a cut-off region, though it can reach the others](client-stays-in-cut-off-region.md) | an outside tester |
+| **open** | [A cut-off home never saves its clock, so its updates fail after a restart](cut-off-home-saves-no-time.md) | an outside tester |
+| **open** | [A cut-off home can't read a place once one of its objects expires](cut-off-home-stops-reading-a-place.md) | an outside tester |
+| **open** | [A server that dies during a cut gets no stand-in after the heal](death-during-cut-keeps-seats.md) | a tester of the fixes |
+| **open** | [The death of a far copy fails writes that another server's death would not](far-copy-death-fails-writes.md) | an outside tester |
+| **open** | [A far copy stays behind a link that carries heartbeats but no data](far-copy-stays-behind-bad-link.md) | an outside tester |
+| **open** | [Behind a load balancer, one frozen server fails TypeScript calls](frozen-server-behind-balancer-fails-calls.md) | an outside tester |
+| **open** | [A far copy's full disk makes the home refuse writes that never wait for it](full-far-copy-stops-home-writes.md) | an outside tester |
+| **open** | [A server whose disk hangs counts as a vote](hung-disk-counts-as-vote.md) | an outside tester |
+| **open** | [With a lead, a cold start drops the time that a home used alone](lead-resumes-before-homes-time.md) | an outside tester |
+| **open** | [After a cut of 15 minutes, far copies are made again at home](long-cut-brings-far-copy-home.md) | an outside tester |
+| **open** | [During a move, a far copy in a dark region gets no stand-in](move-gets-no-far-stand-in.md) | an outside tester |
+| **open** | [A server that joins during a cut brings the far copies home](newcomer-brings-far-copy-home.md) | an outside tester |
+| **open** | [`recover` doesn't name the objects that it leaves in doubt in a named space](recover-hides-doubts-in-spaces.md) | an outside tester |
+| **open** | [Once a region has been retired, a dead server's replacement stays empty for a minute](replacement-waits-for-retired-region.md) | an outside tester |
+| **open** | [A sick far copy that is alone in its region is never replaced](slow-far-copy-never-replaced.md) | an outside tester |
+| fixed | [A slow sync could cost a retried put its version](slow-sync-costs-put-its-version.md) | CI |
+| **open** | [A snapshot whose values fit the limit is refused](snapshot-within-limit-refused.md) | an outside tester |
+| **open** | [On c008a149 servers, a space that doesn't exist lists as empty](space-of-old-cluster-lists-as-empty.md) | an outside tester |
+| **open** | [A server that starts before its name has moved advertises the old address for good](stale-name-advertised-for-good.md) | an outside tester |
 | fixed | [A starved server left writes unknown, beside a healthy majority](starved-server-leaves-writes-unknown.md) | a benchmark |
 | fixed | [A backup of a space with transactions failed on a slow link](backup-of-places-fails-on-slow-link.md) | an outside tester |
 | fixed | [Overtaken snapshots of a place piled up, and failed calls](catch-ups-pile-up.md) | a tester |

@@ -67,3 +67,14 @@ Each run is from a clean clone and an empty build cache, with Node, Mono, Spin a
 | `89c9a05b`, with a warm build cache | **17 min 35 s** | **Passed** |
 
 Failures 1, 3, 6 and 7 are in forms that `./test.sh` doesn't run. The others can fail it too.
+
+## After `a7246072`
+
+Both runs shared their machine with other work.
+
+| commit | result | failure | cause |
+| --- | --- | --- | --- |
+| `37fe3e12` | 4 of 483 failed, in 33 minutes | `TestWatchesThatAreDroppedLateKeepToTheByteRate` | The new table of operations refused an unwatch that had a name |
+| | | Three groups of planted bugs | One had too few seeds, and one had gained a second guard. The third was new, and was mended with the second |
+| `201b15f4` | Stopped early; the host took up to 19% | `TestADeathFailsNoOperation` | [A put lost its version](../bugs/slow-sync-costs-put-its-version.md) |
+| | | `TestARestartAnswersEveryRedisCommandThatItApplied` | **Not fixed.** That restart took 6.6 s, where the other four took 2.2, and 30 commands were applied unanswered. We infer that the disk stalled for longer than a restart waits for its requests |
