@@ -9,3 +9,6 @@ So it is if the write had begun before the server froze, or if the network held 
 
 **Attempts.** A server starts no write [after a close](write-outlives-its-caller.md), [behind a hidden one, or after it has lain for a second](abandoned-large-write-undoes-later.md).
 A shorter limit would fail writes at every hiccup, and none helps against the network. A whole fix needs the caller's part, as our own clients' tag ranges are.
+
+**A further way, with no test.** A tester of the fixes paused a server in the middle of a Redis pipeline of over 128 commands. The caller kept its connection, and wrote the same keys elsewhere: all 500 of those writes were undone.
+`a7246072` does the same. By reading, input is never taken for stale while the last read filled its buffer (`socket/hangup/input_linux.go`), so the freeze passes for back-pressure. The process's own stall would tell them apart.

@@ -77,4 +77,4 @@ Both runs shared their machine with other work.
 | `37fe3e12` | 4 of 483 failed, in 33 minutes | `TestWatchesThatAreDroppedLateKeepToTheByteRate` | The new table of operations refused an unwatch that had a name |
 | | | Three groups of planted bugs | One had too few seeds, and one had gained a second guard. The third was new, and was mended with the second |
 | `201b15f4` | Stopped early; the host took up to 19% | `TestADeathFailsNoOperation` | [A put lost its version](../bugs/slow-sync-costs-put-its-version.md) |
-| | | `TestARestartAnswersEveryRedisCommandThatItApplied` | **Not fixed.** That restart took 6.6 s, where the other four took 2.2, and 30 commands were applied unanswered. We infer that the disk stalled for longer than a restart waits for its requests |
+| | | `TestARestartAnswersEveryRedisCommandThatItApplied`, and in the same seconds `TestARestartKeepsItsShardsAndItsTurn` | **Not fixed.** That restart took 6.6 s, where the other four took 2.2, and 30 commands were applied unanswered. We infer that the disk stalled for longer than a restart waits for its requests |
