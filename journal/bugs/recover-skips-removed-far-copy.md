@@ -12,3 +12,5 @@ That was not enough: with four members, three complete ones at home still passed
 **Cost.** One more comparison and one more handover for such a removal. The fall from four copies to three waits until the far copy has caught up.
 
 **Test.** `TestAFarCopyThatOutlastsAnotherCountsOnlyOnceItHasCaughtUp`. The tester's script waited for three copies, which now come only once the danger has passed. It was rerun waiting for the far copy's removal instead.
+
+The finder's script waited for three copies, which now come only after the catch-up. A tester who didn't write the fix made it wait for the removal instead, and the bug was absent in one run.

@@ -14,3 +14,5 @@ When the first server returned, its view was the higher in about half of the run
 **Cost.** A round trip and a sync for each shard, if there is nothing to merge.
 
 **Test.** `TestARepeatedCommandOverrulesNoWriteAfterARecovery`.
+
+The finder's script cut off the fix's new request, and so gave no verdict. A tester who didn't write the fix mended it. Two runs of five then gave a verdict, and both passed. Nobody has seen the mended script fail.

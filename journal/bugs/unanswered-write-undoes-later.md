@@ -12,3 +12,5 @@ A shorter limit would fail writes at every hiccup, and none helps against the ne
 
 **A further way, with no test.** A tester of the fixes paused a server in the middle of a Redis pipeline of over 128 commands. The caller kept its connection, and wrote the same keys elsewhere: all 500 of those writes were undone.
 `a7246072` does the same. By reading, input is never taken for stale while the last read filled its buffer (`socket/hangup/input_linux.go`), so the freeze passes for back-pressure. The process's own stall would tell them apart.
+
+**And another.** The same tester showed that a large write whose caller has closed still starts at 400 kbit/s, though not at 10 Mbit/s. By reading, `Uncover` stops looking for the close after 2 s, and then lets the writes go ahead.
