@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -334,7 +335,10 @@ func TestNearlyFullDiskStopsEarly(t *testing.T) {
 }
 
 // Each write is well within the limit, but the commit's together take twice as long.
-func TestALargeCommitOnASlowDiskIsNoStall(t *testing.T) {
+// Time is simulated, so that only the disk's delays count, and no wait for a processor does.
+func TestALargeCommitOnASlowDiskIsNoStall(t *testing.T) { synctest.Test(t, commitMuchOnASlowDisk) }
+
+func commitMuchOnASlowDisk(t *testing.T) {
 	const tick, values = 100 * time.Millisecond, 2 * stallTicks
 	var slow atomic.Bool
 	r := mustOpen(t, Options{tick: tick, FS: before(vfs.NewMem(), func(op errorfs.Op) error {

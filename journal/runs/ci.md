@@ -70,7 +70,7 @@ Failures 1, 3, 6 and 7 are in forms that `./test.sh` doesn't run. The others can
 
 ## After `a7246072`
 
-Both runs shared their machine with other work.
+The first two runs shared their machine with other work.
 
 | commit | result | failure | cause |
 | --- | --- | --- | --- |
@@ -78,3 +78,5 @@ Both runs shared their machine with other work.
 | | | Three groups of planted bugs | One had too few seeds, and one had gained a second guard. The third was new, and was mended with the second |
 | `201b15f4` | Stopped early; the host took up to 19% | `TestADeathFailsNoOperation` | [A put lost its version](../bugs/slow-sync-costs-put-its-version.md) |
 | | | `TestARestartAnswersEveryRedisCommandThatItApplied`, and in the same seconds `TestARestartKeepsItsShardsAndItsTurn` | **Not fixed.** That restart took 6.6 s, where the other four took 2.2, and 30 commands were applied unanswered. We infer that the disk stalled for longer than a restart waits for its requests |
+| `b89da00b` | Stopped early, alone on its machine | `TestTenThousandCallersWithNoToken` | **Not fixed.** [The disk stalled](../bugs/ci-shared-disk-stalls.md) |
+| `dd7d55d9` | The same | `TestALargeCommitOnASlowDiskIsNoStall`, under the race detector | Its disk is in memory, so we infer that a wait for a processor used up its limit of a second. It now runs in simulated time, with the same limit and delays |
