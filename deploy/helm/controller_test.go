@@ -44,8 +44,7 @@ func TestTheControllerHasOnlyTheRightsThatItUses(t *testing.T) {
 		"ClusterRole [] [nodes persistentvolumes] [] [get]",
 		"Role [] [configmaps] [theseus-machines] [get patch]",
 		"Role [] [persistentvolumeclaims] [] [get]",
-		"Role [] [pods] [] [get list]",
-		"Role kube-node-lease[coordination.k8s.io] [leases] [] [get]",
+		"Role [] [pods] [] [get list watch]",
 	}) || !slices.Contains(configMaps, "theseus-machines") || pod.Spec.ServiceAccountName != "theseus-controller" {
 		t.Errorf("%s has the rights %q, beside %v", pod.Spec.ServiceAccountName, rights, configMaps)
 	}

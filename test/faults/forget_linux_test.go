@@ -141,7 +141,7 @@ func TestTheControllerWaitsForKubernetesToSaySo(t *testing.T) {
 	api.Delete(kubemock.Pods+pod, kubemock.Claims+pod, kubemock.Volumes+pod)
 	stillWaits("the process may be running")
 	api.Break(kubemock.Nodes+pod, http.NotFound)
-	api.Delete(kubemock.Nodes + pod)
+	api.TakeOutOfService(pod)
 	stillWaits("the API doesn't answer")
 	api.Break(kubemock.Nodes+pod, nil)
 	c.awaitKey(other, "old")

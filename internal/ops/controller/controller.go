@@ -3,7 +3,7 @@
 // A server that has died can no longer say where it ran, and its address may be another's by then. So the controller
 // notes each server's machine while the server answers, and keeps those notes outside the cluster, where they outlive a power cut.
 //
-// Invariant: a server is named only if the platform has just said, of the noted machine, that the
+// Invariant: a server is named only if the platform has said, of the noted machine, that the
 // process is dead and the disk destroyed. No note, an error and a timeout all mean that it is not.
 package controller
 
@@ -17,6 +17,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
@@ -29,11 +31,23 @@ type Platform interface {
 	Destroyed(ctx context.Context, machine string) (bool, error)
 }
 
+// Watcher is a Platform that shows some of its proof only for a moment.
+type Watcher interface {
+	// Watch looks out for that for a while. It is called again when it returns.
+	Watch(ctx context.Context) error
+}
+
 // ErrNeverKnown is Locate's answer for a disk of which the platform could never say that it is destroyed.
 var ErrNeverKnown = errors.New("it will never be forgotten by itself")
 
+// errNotOurs is logged for a server that the platform doesn't know.
+var errNotOurs = errors.New("it is not this platform's, so this controller will never forget it")
+
 // Machines has what Locate said, by the server's id.
 type Machines map[string]string
+
+// destroyedMachine replaces the note of a machine that is destroyed, since platforms soon forget those. No machine's name has space around it.
+const destroyedMachine = " destroyed "
 
 // Store keeps the Machines while the controller is not running.
 type Store interface {
@@ -56,6 +70,8 @@ const (
 	forgetFor = time.Minute
 	// lostPause keeps shards that only 'recover' can help from costing a census at each look.
 	lostPause = 10 * time.Second
+	// maxQuestions is how many servers the platform is asked about at once. A hook may take a core and 70 MB.
+	maxQuestions = 8
 )
 
 // Controller is set up by its exported fields.
@@ -86,9 +102,9 @@ func (c *Controller) Run(ctx context.Context) error {
 	}
 	c.machines, c.located, c.problems = Machines{}, map[string]sighting{}, map[string]string{}
 	maps.Copy(c.machines, saved)
-	var both sync.WaitGroup // apart, so that a server which is slow to locate delays no other's 'forget'
-	both.Go(func() { c.poll(ctx, "can't end a wait", c.forgetDestroyed) })
-	both.Go(func() {
+	var loops sync.WaitGroup // apart, so that a server which is slow to locate delays no other's 'forget'
+	loops.Go(func() { c.poll(ctx, "can't end a wait", c.forgetDestroyed) })
+	loops.Go(func() {
 		c.poll(ctx, "can't note the servers' machines", func(ctx context.Context, db Cluster, status client.Status) error {
 			machines := c.locateAll(ctx, db, status)
 			if maps.Equal(machines, saved) {
@@ -103,7 +119,12 @@ func (c *Controller) Run(ctx context.Context) error {
 			return err
 		})
 	})
-	both.Wait()
+	if watcher, is := c.Platform.(Watcher); is {
+		for again := true; again; again = wait.Sleep(ctx, c.Every) {
+			c.report(ctx, "can't watch the platform", "", watcher.Watch(ctx))
+		}
+	}
+	loops.Wait()
 	return nil
 }
 
@@ -137,34 +158,43 @@ func (c *Controller) poll(ctx context.Context, failure string, step func(context
 	}
 }
 
-// forgetDestroyed asks about every stopped server, awaited or not, since the command is refused while one that holds shards is left out.
-func (c *Controller) forgetDestroyed(ctx context.Context, db Cluster, status client.Status) error {
-	if len(status.WaitingFor) == 0 {
-		return nil
-	}
+// destroyed asks about every stopped server, awaited or not. The command is refused while one that holds shards is left out,
+// and the platform may no longer know once a wait has begun.
+func (c *Controller) destroyed(ctx context.Context, status client.Status) (ids []string) {
 	c.mu.Lock()
 	stopped := maps.Clone(c.machines)
 	c.mu.Unlock()
 	for _, server := range running(status) {
 		delete(stopped, server.ID)
 	}
-	var destroyed []string
-	var all sync.WaitGroup
+	var all errgroup.Group
+	all.SetLimit(maxQuestions)
 	for id, machine := range stopped {
-		all.Go(func() {
-			is, err := within(ctx, c.Timeout, func(ctx context.Context) (bool, error) { return c.Platform.Destroyed(ctx, machine) })
-			if c.report(ctx, "can't tell whether a server is destroyed", id, err); is && err == nil {
-				c.mu.Lock()
-				defer c.mu.Unlock()
-				destroyed = append(destroyed, id)
+		all.Go(func() error {
+			if machine != destroyedMachine {
+				is, err := within(ctx, c.Timeout, func(ctx context.Context) (bool, error) { return c.Platform.Destroyed(ctx, machine) })
+				if c.report(ctx, "can't tell whether a server is destroyed", id, err); !is || err != nil {
+					return nil
+				}
 			}
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if c.machines[id] == machine { // or else it has just been found elsewhere
+				c.machines[id], ids = destroyedMachine, append(ids, id)
+			}
+			return nil
 		})
 	}
 	all.Wait()
+	slices.Sort(ids)
+	return ids
+}
+
+func (c *Controller) forgetDestroyed(ctx context.Context, db Cluster, status client.Status) error {
+	destroyed := c.destroyed(ctx, status)
 	if !slices.ContainsFunc(destroyed, func(id string) bool { return slices.Contains(status.WaitingFor, id) }) {
 		return nil
 	}
-	slices.Sort(destroyed)
 	lost, err := within(ctx, forgetFor, func(ctx context.Context) ([]int, error) { return db.Forget(ctx, destroyed) })
 	switch {
 	case err != nil:
@@ -180,7 +210,8 @@ func (c *Controller) forgetDestroyed(ctx context.Context, db Cluster, status cli
 
 // locateAll brings the notes up to date, and returns a copy.
 func (c *Controller) locateAll(ctx context.Context, db Cluster, status client.Status) Machines {
-	var all sync.WaitGroup
+	var all errgroup.Group
+	all.SetLimit(maxQuestions)
 	located := map[string]sighting{}
 	for _, server := range running(status) {
 		if last := c.located[server.ID]; last.address == server.Address && time.Since(last.at) < locateEvery {
@@ -189,20 +220,24 @@ func (c *Controller) locateAll(ctx context.Context, db Cluster, status client.St
 			c.mu.Unlock()
 			continue
 		}
-		all.Go(func() {
+		all.Go(func() error {
 			machine, err := within(ctx, c.Timeout, func(ctx context.Context) (string, error) { return c.locate(ctx, db, server) })
+			if err == nil && machine == "" {
+				err = fmt.Errorf("%s: %w", server.Address, errNotOurs)
+			}
 			c.report(ctx, "can't tell which machine a server is on", server.ID, err)
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			last, seen := c.located[server.ID]
 			switch {
-			case err == nil || errors.Is(err, ErrNeverKnown):
+			case err == nil || errors.Is(err, ErrNeverKnown) || errors.Is(err, errNotOurs):
 				located[server.ID], c.machines[server.ID] = sighting{server.Address, time.Now()}, machine
-			case seen && last.address != server.Address:
+			case seen && last.address != server.Address, last.at.IsZero() && c.machines[server.ID] == destroyedMachine:
 				c.machines[server.ID] = "" // its old machine may well be destroyed
 			case seen:
 				located[server.ID] = last
 			}
+			return nil
 		})
 	}
 	all.Wait()
@@ -249,7 +284,7 @@ func (c *Controller) report(ctx context.Context, problem, server string, err err
 	case err == nil:
 		delete(c.problems, subject)
 	case ctx.Err() == nil && c.problems[subject] != err.Error():
-		if len(c.problems) >= maxProblems {
+		if len(c.problems) >= maxRemembered {
 			clear(c.problems)
 		}
 		c.problems[subject] = err.Error()
@@ -257,8 +292,8 @@ func (c *Controller) report(ctx context.Context, problem, server string, err err
 	}
 }
 
-// maxProblems bounds what is remembered of servers that have long gone.
-const maxProblems = 10_000
+// maxRemembered bounds what is remembered of servers that have long gone.
+const maxRemembered = 10_000
 
 func running(status client.Status) (members []client.Member) {
 	for _, server := range status.Servers {

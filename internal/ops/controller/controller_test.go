@@ -1,12 +1,16 @@
 package controller
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
@@ -131,5 +135,47 @@ func TestTheControllerLeavesAServerThatIsCutOff(t *testing.T) {
 			t.Fatal("it still asks the first server")
 		}
 		return nil
+	})
+}
+
+// EC2 shows a terminated instance for an hour, and Kubernetes its proof for seconds.
+func TestAVerdictOutlastsThePlatformsMemory(t *testing.T) {
+	w := &world{destroyed: map[string]error{"m": nil}}
+	c, stopped := w.controller(Machines{"s": "m"}), map[string]string{"s": ""}
+	if err := c.forgetDestroyed(t.Context(), w, listing(stopped)); err != nil || len(w.forgotten) > 0 {
+		t.Fatal(w.forgotten, err)
+	}
+	clear(w.destroyed)
+	restarted := w.controller(c.locateAll(t.Context(), w, listing(stopped)))
+	if err := restarted.forgetDestroyed(t.Context(), w, listing(stopped, "s")); err != nil || len(w.forgotten) != 1 {
+		t.Error(w.forgotten, err)
+	}
+	if notes := restarted.locateAll(t.Context(), w, listing(map[string]string{"s": "a:1"})); len(notes) > 0 {
+		t.Errorf("a server that runs again is still noted: %q", notes)
+	}
+}
+
+// slowPlatform knows no server, and takes a second to say so.
+type slowPlatform struct{ Platform }
+
+func (slowPlatform) Locate(context.Context, client.Member) (string, error) {
+	time.Sleep(time.Second)
+	return "", nil
+}
+
+func TestFewServersAreLocatedAtOnceAndStrangersAreLogged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		w, servers := new(world), map[string]string{}
+		c := w.controller(Machines{})
+		c.Platform, c.Log = slowPlatform{}, slog.New(slog.NewTextHandler(&log, nil))
+		for i := range 200 {
+			servers[fmt.Sprint(i)] = fmt.Sprint("a:", i)
+		}
+		began := time.Now()
+		c.locateAll(t.Context(), w, listing(servers))
+		if took, logged := time.Since(began), strings.Count(log.String(), errNotOurs.Error()); took != 200/maxQuestions*time.Second || logged != 200 {
+			t.Errorf("it took %v, and logged %d", took, logged)
+		}
 	})
 }

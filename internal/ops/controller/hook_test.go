@@ -49,6 +49,7 @@ func TestTheHookForEC2(t *testing.T) {
 *private-ip-address*) answer='i-of-another-vpc\tvol-3\n' ;;
 *describe-instances*instance-id,Values=i-1\ *) answer=$STATE ;;
 *describe-volumes*volume-id,Values=vol-1,vol-2\ *) answer=$VOLUMES ;;
+*list-volumes-in-recycle-bin*) answer=$BINNED ;;
 *) answer= ;;
 esac
 [ "$answer" != fails ] && printf "$answer"`)
@@ -77,5 +78,15 @@ esac
 		if got, err := hook.Destroyed(t.Context(), "i-1 vol-1,vol-2"); got != c.want {
 			t.Errorf("%+v: %v, %v", c, got, err)
 		}
+	}
+	t.Setenv("STATE", "terminated")
+	for binned, want := range map[string]bool{`vol-9\tvol-2\n`: false, "fails": false, `vol-11\tvol-22\n`: true} {
+		t.Setenv("BINNED", binned)
+		if got, err := hook.Destroyed(t.Context(), "i-1 vol-1,vol-2"); got != want {
+			t.Errorf("with %q in the Recycle Bin: %v, %v", binned, got, err)
+		}
+	}
+	if got, err := hook.Locate(t.Context(), client.Member{Address: "a1.example.com:7400"}); got != "" || err == nil {
+		t.Errorf("at a public name: %q, %v", got, err)
 	}
 }

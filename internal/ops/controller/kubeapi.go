@@ -15,6 +15,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 // API makes the few requests that the controller needs. Kubernetes' own client would be larger than the rest of the program.
@@ -54,7 +55,7 @@ func InCluster(folder, release string) (*Kubernetes, error) {
 }
 
 func (a *API) get(ctx context.Context, resource string, object any) error {
-	return a.do(ctx, http.MethodGet, resource, nil, object)
+	return a.do(ctx, http.MethodGet, resource, nil, func(answer *json.Decoder) error { return answer.Decode(object) })
 }
 
 func (a *API) patch(ctx context.Context, resource string, operations any) error {
@@ -62,10 +63,37 @@ func (a *API) patch(ctx context.Context, resource string, operations any) error 
 	if err != nil {
 		return err
 	}
-	return a.do(ctx, http.MethodPatch, resource, body, &struct{}{})
+	return a.do(ctx, http.MethodPatch, resource, body, func(answer *json.Decoder) error { return answer.Decode(&struct{}{}) })
 }
 
-func (a *API) do(ctx context.Context, method, resource string, body []byte, object any) error {
+// watchFor is how long one watch lasts. A connection that has died unnoticed is given up a little later.
+const watchFor = time.Minute
+
+// watch shows each state of the objects that a query selects, down to the last of one that is deleted.
+func watch[T any](ctx context.Context, a *API, query string, see func(T)) error {
+	ctx, cancel := context.WithTimeout(ctx, watchFor+watchFor/4)
+	defer cancel()
+	return a.do(ctx, http.MethodGet, fmt.Sprintf("%s&watch=true&timeoutSeconds=%.0f", query, watchFor.Seconds()), nil, func(events *json.Decoder) error {
+		for {
+			var event struct {
+				Type   string
+				Object json.RawMessage
+			}
+			if err := events.Decode(&event); err == io.EOF {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			var object T
+			if event.Type == "ERROR" || json.Unmarshal(event.Object, &object) != nil {
+				return fmt.Errorf("the watch of %s gave %.300q", query, event.Object)
+			}
+			see(object)
+		}
+	})
+}
+
+func (a *API) do(ctx context.Context, method, resource string, body []byte, read func(*json.Decoder) error) error {
 	token, err := os.ReadFile(a.tokenFile) // the kubelet renews it
 	if err != nil {
 		return err
@@ -83,7 +111,7 @@ func (a *API) do(ctx context.Context, method, resource string, body []byte, obje
 	defer response.Body.Close()
 	decoder := json.NewDecoder(io.LimitReader(response.Body, maxResponse))
 	if response.StatusCode == http.StatusOK {
-		return decoder.Decode(object)
+		return read(decoder)
 	}
 	// A proxy, or a path that the API doesn't serve, gives 404 too. Only a Status that names the object says that it has gone.
 	var status struct {

@@ -3,37 +3,41 @@ package controller
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/theseus-mem/theseus/client"
 )
 
-// Kubernetes is the Platform and the Store of one release of the chart. It reads no node's
-// conditions: a node that is NotReady may be cut off, with its pods still running.
+// Kubernetes is the Platform and the Store of one release of the chart. kubeproof.go has what it takes for proof.
 type Kubernetes struct {
 	API       *API
 	Namespace string
 	Release   string
 
-	renewals sync.Map // by a pod's UID, when its node had last renewed its lease as the pod was first found gone
+	fates fates
 }
 
-// podMachine is what Locate returns, as JSON.
+// podMachine is what Locate returns, as JSON. Names are reused, so each goes with a UID.
 type podMachine struct {
-	Pod    string `json:"pod"`
-	UID    string `json:"uid"`
-	Node   string `json:"node"`
-	Volume string `json:"volume,omitempty"` // the PersistentVolume; without one, the disk goes with the pod
+	Pod       string `json:"pod"`
+	UID       string `json:"uid"`
+	Node      string `json:"node"`
+	NodeUID   string `json:"node_uid"`
+	Volume    string `json:"volume,omitempty"` // the PersistentVolume; without one, the disk goes with the pod
+	VolumeUID string `json:"volume_uid,omitempty"`
+}
+
+type metadata struct {
+	Name, UID  string
+	Finalizers []string
 }
 
 type pod struct {
-	Metadata struct{ Name, UID string }
+	Metadata metadata
 	Spec     struct {
 		NodeName   string
 		Volumes    []podVolume
@@ -41,7 +45,25 @@ type pod struct {
 			Env []struct{ Name, Value string }
 		}
 	}
-	Status struct{ Phase, PodIP string }
+	Status struct {
+		Phase, PodIP      string
+		Conditions        []reason
+		ContainerStatuses []struct{ State struct{ Terminated *reason } }
+	}
+}
+
+type reason struct{ Reason string }
+
+type node struct {
+	Metadata metadata
+	Spec     struct{ Taints []taint }
+}
+
+type taint struct{ Key string }
+
+type persistentVolume struct {
+	Metadata metadata
+	Spec     struct{ PersistentVolumeReclaimPolicy string }
 }
 
 // isAt compares the whole public name, as the chart gives it. Other clusters may have pods of the same name, under other domains.
@@ -62,6 +84,15 @@ type podVolume struct {
 	PersistentVolumeClaim *struct{ ClaimName string }
 }
 
+const (
+	nodesPath   = "/api/v1/nodes/"
+	volumesPath = "/api/v1/persistentvolumes/"
+)
+
+func (k *Kubernetes) podsPath() string {
+	return k.path("pods?" + url.Values{"labelSelector": {"app.kubernetes.io/name=theseus,app.kubernetes.io/instance=" + k.Release}}.Encode())
+}
+
 func (k *Kubernetes) path(resource string) string {
 	return "/api/v1/namespaces/" + k.Namespace + "/" + resource
 }
@@ -73,8 +104,7 @@ func (k *Kubernetes) Locate(ctx context.Context, server client.Member) (string, 
 		return "", err
 	}
 	var pods struct{ Items []pod }
-	selector := url.Values{"labelSelector": {"app.kubernetes.io/name=theseus,app.kubernetes.io/instance=" + k.Release}}
-	if err := k.API.get(ctx, k.path("pods?"+selector.Encode()), &pods); err != nil {
+	if err := k.API.get(ctx, k.podsPath(), &pods); err != nil {
 		return "", err
 	}
 	found := slices.DeleteFunc(pods.Items, func(p pod) bool { return p.Status.Phase != "Running" || !p.isAt(host) })
@@ -85,14 +115,29 @@ func (k *Kubernetes) Locate(ctx context.Context, server client.Member) (string, 
 	if len(found) > 1 || p.Spec.NodeName == "" {
 		return "", fmt.Errorf("%d pods are at %s", len(found), host)
 	}
-	volume, err := k.volumeOf(ctx, p)
-	if err != nil {
+	var n node
+	if err := k.API.get(ctx, nodesPath+p.Spec.NodeName, &n); err != nil {
 		return "", err
 	}
-	text, err := json.Marshal(podMachine{Pod: p.Metadata.Name, UID: p.Metadata.UID, Node: p.Spec.NodeName, Volume: volume})
+	m := podMachine{Pod: p.Metadata.Name, UID: p.Metadata.UID, Node: p.Spec.NodeName, NodeUID: n.Metadata.UID}
+	if m.Volume, err = k.volumeOf(ctx, p); err != nil {
+		return "", err
+	}
+	if m.Volume != "" {
+		var v persistentVolume
+		if err := k.API.get(ctx, volumesPath+m.Volume, &v); err != nil {
+			return "", err
+		}
+		if !v.goesWithItsDisk() {
+			return "", fmt.Errorf("%w: volume %s lacks the reclaim policy Delete or its provisioner's finalizer, so its disk could outlive it", ErrNeverKnown, m.Volume)
+		}
+		m.VolumeUID = v.Metadata.UID
+	}
+	text, err := json.Marshal(m)
 	return string(text), err
 }
 
+// volumeOf names a pod's PersistentVolume. An emptyDir has none.
 func (k *Kubernetes) volumeOf(ctx context.Context, p pod) (string, error) {
 	i := slices.IndexFunc(p.Spec.Volumes, func(v podVolume) bool { return v.Name == "data" })
 	if i >= 0 && p.Spec.Volumes[i].EmptyDir != nil {
@@ -102,58 +147,11 @@ func (k *Kubernetes) volumeOf(ctx context.Context, p pod) (string, error) {
 		return "", fmt.Errorf("pod %s has no claim or emptyDir named data", p.Metadata.Name)
 	}
 	var claim struct{ Spec struct{ VolumeName string } }
-	if err := k.API.get(ctx, k.path("persistentvolumeclaims/"+p.Spec.Volumes[i].PersistentVolumeClaim.ClaimName), &claim); err != nil {
-		return "", err
+	err := k.API.get(ctx, k.path("persistentvolumeclaims/"+p.Spec.Volumes[i].PersistentVolumeClaim.ClaimName), &claim)
+	if err == nil && claim.Spec.VolumeName == "" {
+		err = fmt.Errorf("the claim of pod %s is not bound", p.Metadata.Name)
 	}
-	var volume struct {
-		Spec struct{ PersistentVolumeReclaimPolicy string }
-	}
-	if err := k.API.get(ctx, "/api/v1/persistentvolumes/"+claim.Spec.VolumeName, &volume); err != nil {
-		return "", err
-	}
-	if policy := volume.Spec.PersistentVolumeReclaimPolicy; policy != "Delete" {
-		return "", fmt.Errorf("%w: volume %s has the reclaim policy %q, so its disk would outlive it", ErrNeverKnown, claim.Spec.VolumeName, policy)
-	}
-	return claim.Spec.VolumeName, nil
-}
-
-// Destroyed implements Platform.
-func (k *Kubernetes) Destroyed(ctx context.Context, machine string) (bool, error) {
-	var m podMachine
-	if err := json.Unmarshal([]byte(machine), &m); err != nil || m.Pod == "" || m.UID == "" || m.Node == "" {
-		return false, fmt.Errorf("%.80q names no pod", machine)
-	}
-	if m.Volume != "" {
-		if gone, err := isGone(k.API.get(ctx, "/api/v1/persistentvolumes/"+m.Volume, &struct{}{})); !gone {
-			return false, err
-		}
-	}
-	return k.isDead(ctx, m)
-}
-
-// isDead needs more than that the pod has gone, for a pod can be deleted by force while its node is cut off. Either
-// its node has been deleted, as a provider does once the machine is no more, or its kubelet has been in touch since.
-func (k *Kubernetes) isDead(ctx context.Context, m podMachine) (bool, error) {
-	if gone, err := isGone(k.API.get(ctx, "/api/v1/nodes/"+m.Node, &struct{}{})); gone || err != nil {
-		return gone, err
-	}
-	var p pod
-	if gone, err := isGone(k.API.get(ctx, k.path("pods/"+m.Pod), &p)); err != nil || !gone && (p.Metadata.UID == m.UID || p.Metadata.UID == "") {
-		return false, err
-	}
-	var lease struct{ Spec struct{ RenewTime string } }
-	if err := k.API.get(ctx, "/apis/coordination.k8s.io/v1/namespaces/kube-node-lease/leases/"+m.Node, &lease); err != nil {
-		return false, err
-	}
-	first, _ := k.renewals.LoadOrStore(m.UID, lease.Spec.RenewTime)
-	return lease.Spec.RenewTime != "" && lease.Spec.RenewTime != first, nil
-}
-
-func isGone(err error) (bool, error) {
-	if errors.Is(err, errNoSuchObject) {
-		return true, nil
-	}
-	return false, err
+	return claim.Spec.VolumeName, err
 }
 
 // configMap has the Machines, one to a key.

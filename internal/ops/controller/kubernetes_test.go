@@ -6,9 +6,11 @@ import (
 	"maps"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/testutil/kubemock"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const podName = "theseus-0"
@@ -41,49 +43,81 @@ func locatePod(t *testing.T, k *Kubernetes) string {
 	return machine
 }
 
+// Each step is followed by a look, and only the last may find the machine destroyed.
 func TestWhatKubernetesTakesForDestroyed(t *testing.T) {
+	type step = func(*kubemock.Mock)
+	deletes := func(paths ...string) step { return func(m *kubemock.Mock) { m.Delete(paths...) } }
+	edits := func(path string, pairs ...string) step { return func(m *kubemock.Mock) { m.Edit(path, pairs...) } }
+	notReady := func(m *kubemock.Mock) { m.SetReady(podName, "Unknown") }
+	renews := func(m *kubemock.Mock) { m.Renew(podName, 1) }
+	ends := func(m *kubemock.Mock) { m.End(podName) }
+	outOfService := func(m *kubemock.Mock) { m.TakeOutOfService(podName) }
+	replaced := edits(itsPod, "first", "second")
 	for _, c := range []struct {
-		name, policy       string
-		deleted            []string
-		replaced, kubelets bool // a new pod has its name; the node's kubelet is in touch
-		want               bool
+		name, policy string
+		steps        []step
+		want         bool
 	}{
-		{name: "the pod runs", kubelets: true},
-		{name: "its node is NotReady"},
-		{name: "it is deleted by force from a node that is NotReady", deleted: []string{itsPod}},
-		{name: "it is replaced while its node is NotReady", replaced: true},
-		{name: "it is deleted from a node that works", deleted: []string{itsPod}, kubelets: true, want: true},
-		{name: "it is replaced on a node that works", replaced: true, kubelets: true, want: true},
-		{name: "its node is deleted", deleted: []string{itsNode}, want: true},
-		{name: "its volume outlives its node", policy: "Delete", deleted: []string{itsPod, itsNode}},
-		{name: "its volume outlives its claim", policy: "Delete", deleted: []string{itsPod, itsNode, itsClaim}},
-		{name: "its volume is deleted, and its node is NotReady", policy: "Delete", deleted: []string{itsPod, itsClaim, itsVolume}},
-		{name: "its volume and its node are deleted", policy: "Delete", deleted: []string{itsPod, itsClaim, itsVolume, itsNode}, want: true},
+		{"the pod runs", "", []step{renews}, false},
+		{"its node is NotReady", "", []step{notReady}, false},
+		{"it is deleted by force from a node that is NotReady", "", []step{notReady, deletes(itsPod)}, false},
+		{"it is replaced while its node is NotReady", "", []step{notReady, replaced}, false},
+		{"it is deleted by force from a node that works", "", []step{deletes(itsPod), renews}, false},
+		{"it is replaced by force on a node that works", "", []step{replaced, renews}, false},
+		{"its node is deleted", "", []step{deletes(itsNode), deletes(itsPod)}, false},
+		{"its successor ends", "", []step{replaced, ends}, false},
+		{"it crashes, and is collected with its node", "", []step{edits(itsPod, `"running"`, `"terminated"`), deletes(itsNode),
+			edits(itsPod, `"Running"`, `"Failed"`, `"conditions": []`, `"conditions": [{"reason": "DeletionByPodGC"}]`), deletes(itsPod)}, false},
+		{"a kubelet can't find it", "", []step{edits(itsPod, `"Running"`, `"Failed"`, `"running": {}`, `"terminated": {"reason": "ContainerStatusUnknown"}`)}, false},
+		{"another node of that name is out of service", "", []step{edits(itsNode, "a-node", "another"), outOfService, deletes(itsPod)}, false},
+		{"its kubelet sees it end", "", []step{ends}, true},
+		{"it is deleted from a node that is out of service", "", []step{notReady, outOfService, deletes(itsPod)}, true},
+		{"it is replaced while its node is out of service", "", []step{notReady, outOfService, replaced}, true},
+		{"its volume outlives its node and its claim", "Delete", []step{ends, deletes(itsPod, itsNode), deletes(itsClaim)}, false},
+		{"its volume is deleted, and then its node", "Delete", []step{notReady, deletes(itsPod, itsClaim, itsVolume), deletes(itsNode)}, false},
+		{"its volume is retained after all", "Delete", []step{ends, edits(itsVolume, "Delete", "Retain"), deletes(itsPod, itsClaim, itsVolume)}, false},
+		{"a successor had its volume", "Delete", []step{outOfService, replaced, deletes(itsPod, itsClaim, itsVolume)}, false},
+		{"it ends, and its volume is deleted", "Delete", []step{ends, deletes(itsPod, itsNode), deletes(itsClaim, itsVolume)}, true},
+		{"it ends, and its volume's name is reused", "Delete", []step{ends, deletes(itsPod), edits(itsVolume, "a-volume", "another")}, true},
+		{"its node was out of service, and its volume is deleted", "Delete", []step{outOfService, deletes(itsPod), deletes(itsNode), deletes(itsClaim, itsVolume)}, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			m, k := onKubernetes(t, c.policy)
 			machine := locatePod(t, k)
-			if c.replaced {
-				m.AddPod(podName, "second", "10.0.0.1", c.policy)
-			}
-			if !c.kubelets {
-				m.SetReady(podName, "Unknown")
-			}
-			m.Delete(c.deleted...)
-			var got bool
-			for second := range 3 {
-				var err error
-				if got, err = k.Destroyed(t.Context(), machine); err != nil || got && !c.want {
-					t.Fatal(got, err)
+			for i, step := range c.steps {
+				step(m)
+				if got, err := k.Destroyed(t.Context(), machine); err != nil || got != (c.want && i == len(c.steps)-1) {
+					t.Fatalf("after step %d: %v, %v", i+1, got, err)
 				}
-				if c.kubelets {
-					m.Renew(podName, 1+second)
-				}
-			}
-			if got != c.want {
-				t.Error("it is not taken for destroyed")
 			}
 		})
+	}
+}
+
+// A kubelet deletes a pod as soon as it has reported its end.
+func TestAPodsEndIsSeenBetweenTwoLooks(t *testing.T) {
+	m, k := onKubernetes(t, "")
+	m.AddPod("theseus-1", "forced", "10.0.0.2", "")
+	forced, err := k.Locate(t.Context(), client.Member{Address: "10.0.0.2:7400"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	machine := locatePod(t, k)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	go k.Watch(ctx)
+	for m.Reads(kubemock.Watches) == 0 && wait.Sleep(ctx, time.Millisecond) {
+	}
+	m.Delete(kubemock.Pods + "theseus-1")
+	m.End(podName)
+	m.Delete(itsPod)
+	for destroyed := false; !destroyed; wait.Sleep(ctx, time.Millisecond) {
+		if destroyed, err = k.Destroyed(ctx, machine); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if destroyed, err := k.Destroyed(ctx, forced); destroyed || err != nil {
+		t.Errorf("a pod that was deleted by force: %v, %v", destroyed, err)
 	}
 }
 
@@ -107,11 +141,12 @@ func TestNoFailureOfKubernetesMeansDestroyed(t *testing.T) {
 			return func(_ http.ResponseWriter, r *http.Request) { timeOut(); <-r.Context().Done() }
 		},
 	} {
-		for _, path := range []string{itsNode, itsVolume} {
+		for _, path := range []string{itsNode, itsVolume, itsPod} {
 			t.Run(name, func(t *testing.T) {
 				m, k := onKubernetes(t, "Delete")
 				machine := locatePod(t, k)
-				m.Delete(itsPod, itsClaim, itsVolume, itsNode)
+				m.TakeOutOfService(podName)
+				m.Delete(itsPod, itsClaim, itsVolume)
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
 				m.Break(path, fault(cancel))
@@ -137,6 +172,10 @@ func TestKubernetesLocatesOnlyItsOwnPods(t *testing.T) {
 	m.AddPod(podName, "first", "10.0.0.1", "Retain")
 	if got, err := k.Locate(t.Context(), client.Member{Address: "10.0.0.1:7400"}); got != "" || !errors.Is(err, ErrNeverKnown) {
 		t.Errorf("with a disk that outlives its volume: %q, %v", got, err)
+	}
+	m.Edit(itsVolume, "Retain", "Delete", "external-provisioner.volume.kubernetes.io/finalizer", "kubernetes.io/pv-protection")
+	if got, err := k.Locate(t.Context(), client.Member{Address: "10.0.0.1:7400"}); got != "" || !errors.Is(err, ErrNeverKnown) {
+		t.Errorf("with a volume that can go before its disk: %q, %v", got, err)
 	}
 }
 

@@ -1,10 +1,6 @@
 package controller
 
-import (
-	"testing"
-
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
-)
+import "testing"
 
 // destroyedAfterDeleting removes API objects. The kubelet goes on renewing its lease, and never reports that the container has ended.
 func destroyedAfterDeleting(t *testing.T, objects ...string) bool {
@@ -25,21 +21,19 @@ func destroyedAfterDeleting(t *testing.T, objects ...string) bool {
 }
 
 func TestARunningPodOutlivesItsNodeObject(t *testing.T) {
-	bug := openbug.Expect(t, "controller-forgets-live-server")
 	if destroyedAfterDeleting(t) {
 		t.Fatal("the server is taken for destroyed, though nothing was deleted")
 	}
 	if destroyedAfterDeleting(t, itsNode) {
-		bug.Error("the server is taken for destroyed, though its pod is Running and its lease advances")
+		t.Error("the server is taken for destroyed, though its pod is Running and its lease advances")
 	}
 }
 
 func TestAServerMayOutliveAPodThatIsDeletedByForce(t *testing.T) {
-	bug := openbug.Expect(t, "controller-forgets-force-deleted-pod")
 	if destroyedAfterDeleting(t) {
 		t.Fatal("the server is taken for destroyed, though nothing was deleted")
 	}
 	if destroyedAfterDeleting(t, itsPod) {
-		bug.Error("the server is taken for destroyed, though nothing says that its container has ended")
+		t.Error("the server is taken for destroyed, though nothing says that its container has ended")
 	}
 }

@@ -63,7 +63,7 @@ kind: Role
 metadata:
   name: {{ $name }}
 rules:
-  - {apiGroups: [""], resources: [pods], verbs: [get, list]}
+  - {apiGroups: [""], resources: [pods], verbs: [get, list, watch]}
   - {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [get]}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [{{ .Release.Name }}-machines], verbs: [get, patch]}
 ---
@@ -72,22 +72,6 @@ kind: RoleBinding
 metadata:
   name: {{ $name }}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $name }}}
-subjects: [{{ toJson $subject }}]
----
-apiVersion: rbac.authorization.k8s.io/v1
-kind: Role
-metadata:
-  name: {{ $wide | quote }}
-  namespace: kube-node-lease
-rules:
-  - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [get]}
----
-apiVersion: rbac.authorization.k8s.io/v1
-kind: RoleBinding
-metadata:
-  name: {{ $wide | quote }}
-  namespace: kube-node-lease
-roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $wide | quote }}}
 subjects: [{{ toJson $subject }}]
 ---
 apiVersion: rbac.authorization.k8s.io/v1

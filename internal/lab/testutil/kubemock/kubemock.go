@@ -27,6 +27,7 @@ const (
 	Volumes = "/api/v1/persistentvolumes/"
 	Nodes   = "/api/v1/nodes/"
 	Leases  = "/apis/coordination.k8s.io/v1/namespaces/kube-node-lease/leases/"
+	Watches = "watches" // for Reads
 
 	configMap = "/api/v1/namespaces/games/configmaps/" + Release + "-machines"
 	token     = "the-mock's-token"
@@ -41,13 +42,15 @@ type Mock struct {
 	objects map[string]string // JSON, by path
 	faults  map[string]http.HandlerFunc
 	reads   map[string]int
+	events  []string      // of pods
+	changed chan struct{} // closed at the next event
 }
 
 // New starts a Mock that has no pods.
 func New(t *testing.T) *Mock {
-	m := &Mock{Account: t.TempDir(), objects: map[string]string{configMap: "{}"}, faults: map[string]http.HandlerFunc{}, reads: map[string]int{}}
+	m := &Mock{Account: t.TempDir(), objects: map[string]string{configMap: "{}"}, faults: map[string]http.HandlerFunc{}, reads: map[string]int{}, changed: make(chan struct{})}
 	server := httptest.NewTLSServer(http.HandlerFunc(m.serve))
-	t.Cleanup(server.Close)
+	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
 	m.Host, m.Port, _ = net.SplitHostPort(server.Listener.Addr().String())
 	authority := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
 	for name, text := range map[string]string{"ca.crt": string(authority), "namespace": "games", "token": token} {
@@ -64,9 +67,10 @@ func (m *Mock) AddPod(name, uid, ip, reclaimPolicy string) {
 	if reclaimPolicy != "" {
 		disk = fmt.Sprintf(`"persistentVolumeClaim": {"claimName": %q}`, name)
 		m.Set(Claims+name, fmt.Sprintf(`{"spec": {"volumeName": %q}}`, name))
-		m.Set(Volumes+name, fmt.Sprintf(`{"spec": {"persistentVolumeReclaimPolicy": %q}}`, reclaimPolicy))
+		m.Set(Volumes+name, fmt.Sprintf(`{"metadata": {"uid": "a-volume", "finalizers": ["external-provisioner.volume.kubernetes.io/finalizer"]},
+			"spec": {"persistentVolumeReclaimPolicy": %q}}`, reclaimPolicy))
 	}
-	m.Set(Pods+name, fmt.Sprintf(`{"metadata": {"name": %q, "uid": %q}, "status": {"phase": "Running", "podIP": %q},
+	m.Set(Pods+name, fmt.Sprintf(`{"metadata": {"name": %q, "uid": %q}, "status": {"phase": "Running", "podIP": %q, "conditions": [], "containerStatuses": [{"state": {"running": {}}}]},
 		"spec": {"containers": [{"env": [{"name": "POD_NAME", "valueFrom": {}}, {"name": "THESEUS_PUBLIC_HOST", "value": "$(POD_NAME).xr.example.com"}]}],
 		"nodeName": %[1]q, "volumes": [{"name": "pod", "downwardAPI": {}}, {"name": "data", %[4]s}]}}`, name, uid, ip, disk))
 	m.SetReady(name, "True")
@@ -75,7 +79,29 @@ func (m *Mock) AddPod(name, uid, ip, reclaimPolicy string) {
 
 // SetReady sets a node's condition to "True", "False" or "Unknown".
 func (m *Mock) SetReady(node, status string) {
-	m.Set(Nodes+node, fmt.Sprintf(`{"status": {"conditions": [{"type": "Ready", "status": %q}]}}`, status))
+	m.Set(Nodes+node, fmt.Sprintf(`{"metadata": {"uid": "a-node"}, "spec": {"taints": []}, "status": {"conditions": [{"type": "Ready", "status": %q}]}}`, status))
+}
+
+// TakeOutOfService gives a node the taint that says that its machine is off.
+func (m *Mock) TakeOutOfService(node string) {
+	m.Edit(Nodes+node, `"taints": []`, `"taints": [{"key": "node.kubernetes.io/out-of-service", "effect": "NoExecute"}]`)
+}
+
+// End has a pod's kubelet report that its container has ended for good.
+func (m *Mock) End(pod string) {
+	m.Edit(Pods+pod, `"Running"`, `"Failed"`, `"running": {}`, `"terminated": {"exitCode": 137, "reason": "Error"}`)
+}
+
+// Edit replaces text in an object. It takes pairs of old and new text.
+func (m *Mock) Edit(path string, pairs ...string) {
+	m.mu.Lock()
+	object := m.objects[path]
+	m.mu.Unlock()
+	edited := strings.NewReplacer(pairs...).Replace(object)
+	if edited == object {
+		panic(fmt.Sprintf("%s has none of %q", path, pairs))
+	}
+	m.Set(path, edited)
 }
 
 // Renew has a node's kubelet renew its lease, at some second.
@@ -88,6 +114,32 @@ func (m *Mock) Set(path, object string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.objects[path] = object
+	m.announce("MODIFIED", path)
+}
+
+func (m *Mock) announce(kind, path string) {
+	if object, exists := m.objects[path]; exists && strings.HasPrefix(path, Pods) {
+		m.events = append(m.events, fmt.Sprintf(`{"type": %q, "object": %s}`, kind, object))
+		close(m.changed)
+		m.changed = make(chan struct{})
+	}
+}
+
+// stream sends the events of pods, from the given one on.
+func (m *Mock) stream(w http.ResponseWriter, r *http.Request, next int) {
+	for {
+		m.mu.Lock()
+		events, changed := m.events[next:], m.changed
+		m.mu.Unlock()
+		next += len(events)
+		io.WriteString(w, strings.Join(events, "\n"))
+		http.NewResponseController(w).Flush()
+		select {
+		case <-changed:
+		case <-r.Context().Done():
+			return
+		}
+	}
 }
 
 // Delete removes objects.
@@ -95,6 +147,7 @@ func (m *Mock) Delete(paths ...string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, path := range paths {
+		m.announce("DELETED", path)
 		delete(m.objects, path)
 	}
 }
@@ -142,6 +195,12 @@ func (m *Mock) serve(w http.ResponseWriter, r *http.Request) {
 		io.WriteString(w, m.objects[configMap])
 	case r.Method != http.MethodGet:
 		Refuse(w, http.StatusForbidden, "Forbidden", path.Base(r.URL.Path))
+	case r.URL.Path+"/" == Pods && r.URL.Query().Get("watch") == "true":
+		m.reads[Watches]++
+		next := len(m.events)
+		m.mu.Unlock()
+		defer m.mu.Lock()
+		m.stream(w, r, next)
 	case r.URL.Path+"/" == Pods:
 		var items []string
 		for path, pod := range m.objects {
