@@ -28,4 +28,4 @@ A monitoring token may see the status and no names, so they come from a second c
 
 The simulator's scenes passed, while real servers put back an empty value. On the wire an update's value travels as the request's, which we had left unset, and the simulator doesn't encode its messages.
 
-A displaced delete is not saved. So if an earlier incident has left a saved value behind, the command brings that back. It prints the name that it used, and the runbook says to tidy up.
+At first the command took any saved value below the unreadable one, and so [undid deletes](bugs/put-back-undeletes.md).

@@ -47,9 +47,12 @@ SERVER is an id, or six or more of its first digits.`,
 		result := struct {
 			Forgotten []string `json:"forgotten"`
 			Lost      []int    `json:"lost"`
-		}{ids, lost}
-		if len(lost) == 0 {
-			return r.report(result, "No server waits for %s any longer.\n", strings.Join(ids, ", "))
+			InDoubt   []string `json:"in_doubt,omitempty"`
+		}{Forgotten: ids, Lost: lost}
+		if len(lost) == 0 { // otherwise no listing would end, and 'recover' names them
+			var advice string
+			result.InDoubt, advice = findDoubts(ctx, c)
+			return r.report(result, "No server waits for %s any longer.\n%s", strings.Join(ids, ", "), advice)
 		}
 		return cmp.Or(r.report(result, "No shard that has a majority waits for %s any longer.\nLeft alone, for lack of a majority: %s. See 'theseus recover'.\n",
 			strings.Join(ids, ", "), shardList(lost)), error(exitError{errReported, exitNoMajority}))

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -33,6 +34,9 @@ The exit status is 2 if no value is saved, as when the object was absent before.
 		from, err := c.PutBack(ctx, name, args[1])
 		if err != nil {
 			return err
+		}
+		if name == register.CatalogueName {
+			return r.report(map[string]string{"name": name}, "The list of spaces can be read again. It has those that the running servers know of.\n")
 		}
 		if from == "" {
 			return r.report(map[string]string{"name": name}, "The place %q serves again. Its last transactions may be lost, in whole or in part.\n", name)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/rescue"
 )
 
 // salvageFor is how long the cluster is given to merge the surviving copies.
@@ -78,34 +77,6 @@ func warnOfTears(ctx context.Context, c *client.Client, shards []int) (warning s
 		}
 	}
 	return warning
-}
-
-// findDoubts lists the first of the values that a recovery has left in doubt, and says what to do about them.
-func findDoubts(ctx context.Context, c *client.Client) (names []string, advice string) {
-	const most = 20
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	for name, err := range c.List(ctx, rescue.InDoubt) {
-		if err != nil && len(names) == 0 {
-			return nil, fmt.Sprintf("Objects may have been left in doubt. Once every shard serves, run 'theseus list %s'.\n", rescue.InDoubt)
-		}
-		if err != nil || len(names) == most {
-			advice += "  ...\n"
-			break
-		}
-		names, advice = append(names, name), advice+fmt.Sprintf("  %q\n", name)
-	}
-	if len(names) == 0 {
-		return nil, ""
-	}
-	return names, fmt.Sprintf(`
-The surviving disks don't show whether some objects had been deleted. Those are now absent,
-and each one's value is saved as %[1]sNAME.VERSION.N:
-
-%[2]s
-'theseus list %[1]s' lists them all. Put back those that should
-exist, and delete the saved values. If one is a lock, its holder may still be at work.
-`, rescue.InDoubt, advice)
 }
 
 func explainRecovery(s client.Status) string {

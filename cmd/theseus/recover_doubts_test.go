@@ -8,11 +8,9 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func TestRecoverNamesTheDoubtsOfEverySpace(t *testing.T) {
-	bug := openbug.Expect(t, "recover-hides-doubts-in-spaces")
 	ctx := t.Context()
 	c, err := client.Dial(ctx, frontendtest.NewCluster(t).Add("a").Member.Address)
 	if err != nil {
@@ -34,6 +32,6 @@ func TestRecoverNamesTheDoubtsOfEverySpace(t *testing.T) {
 		t.Fatal("an object in doubt in the default space is not named")
 	}
 	if !isNamed(c.Space("game"), "lock") {
-		bug.Error("an object in doubt in a named space is not named")
+		t.Error("an object in doubt in a named space is not named")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -66,7 +67,11 @@ func surveyDamage(ctx context.Context, r *remote, c *client.Client, s client.Sta
 func (d damage) String() (out string) {
 	const most = 20
 	for _, o := range d.Objects[:min(len(d.Objects), most)] {
-		out += fmt.Sprintf("  %q\n    %s\n", o.Name, o.PutBack)
+		what := fmt.Sprintf("%q", o.Name)
+		if o.Name == register.CatalogueName {
+			what = "The list of spaces. Bring every server back first: a space that only absent servers know of would be lost."
+		}
+		out += fmt.Sprintf("  %s\n    %s\n", what, o.PutBack)
 	}
 	if len(d.Objects) > most {
 		out += "  ...; --json has more\n"

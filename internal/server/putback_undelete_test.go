@@ -10,13 +10,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // An earlier incident has left an object's first value under lost+found/. The object is then overwritten and deleted.
 // The test asks only which value put-back would choose, if the write after that delete were unreadable.
 func TestPutBackChoosesNoValueFromBeforeADelete(t *testing.T) {
-	bug := openbug.Expect(t, "put-back-undeletes")
 	servers := startSettled(t, "a", "b", "c")
 	s, ctx := servers[0], t.Context()
 	do := func(req node.Request) (r node.Reply) {
@@ -41,19 +39,21 @@ func TestPutBackChoosesNoValueFromBeforeADelete(t *testing.T) {
 	}
 	old := valueOf("old")
 	first := write(old)
-	saved := reconfig.LostAndFoundFolder + reconfig.VersionedName("x", first) + ".1"
-	for quorum.ShardOf(saved, shards) != shard {
-		saved += "0"
-	}
+	between := write(register.Value{Deleted: true})
+	second := write(valueOf("newer"))
 	peer, _ := servers[1].Status(ctx)
 	from, err := quorum.ParseServerID(peer.Self.ID)
 	if err != nil {
 		t.Fatal(err)
 	}
-	plant := func() {
+	plant := func(folder string, tag register.Tag, value register.Value) {
+		saved := reconfig.LostAndFoundFolder + folder + reconfig.DisplacedName("x", tag, second) + ".1"
+		for quorum.ShardOf(saved, shards) != shard {
+			saved += "0"
+		}
 		configs := quorum.ConfigRange{From: view.Current.Number, To: view.Current.Number + 1}
 		s.node.Receive(from, node.Envelope{Shard: shard, Epoch: view.Epoch(),
-			Body: &register.Message{Kind: register.Store, Name: saved, Tag: first, Value: old, ConfigRange: configs}})
+			Body: &register.Message{Kind: register.Store, Name: saved, Tag: tag, Value: value, ConfigRange: configs}})
 	}
 	choose := func(unreadable register.Tag) (value register.Value) {
 		frontendtest.Eventually(t, "every member's answer", func() bool {
@@ -63,14 +63,16 @@ func TestPutBackChoosesNoValueFromBeforeADelete(t *testing.T) {
 		})
 		return value
 	}
-	second := write(valueOf("newer"))
 	frontendtest.Eventually(t, "the first value to be found saved", func() bool {
-		return s.event(plant) && string(choose(second).Data) == "old"
+		return s.event(func() { plant("", first, old) }) && string(choose(second).Data) == "old"
 	})
 
 	afterDelete := write(register.Value{Deleted: true})
 	afterDelete.Time++
 	if value := choose(afterDelete); len(value.Data) > 0 {
-		bug.Errorf("%q would be put back, though it was overwritten and then deleted", value.Data)
+		t.Errorf("%q would be put back, though it was overwritten and then deleted", value.Data)
 	}
+	frontendtest.Eventually(t, "another member's displaced delete to rule the first value out", func() bool {
+		return s.event(func() { plant(reconfig.DeletedFolder, between, register.Value{}) }) && len(choose(second).Data) == 0
+	})
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -49,6 +50,9 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 	if !ok {
 		return nil, fmt.Errorf("%w: %.80q is not a version", api.ErrInvalid, object.Version)
 	}
+	if name == register.CatalogueName {
+		return nil, s.putBackCatalogue(ctx, tag)
+	}
 	in, err := s.Inspect(ctx, name)
 	if err != nil {
 		return nil, err
@@ -78,15 +82,30 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 	if err != nil {
 		return nil, err
 	}
-	r, err := s.askNode(ctx, func(done func(node.Reply)) { s.node.PutBack(name, tag, value, done) })
-	switch {
-	case err != nil || r.Status != register.OK:
-		return nil, fmt.Errorf("%w: the shard has not agreed in time; it is safe to run this again", api.ErrUnknown)
-	case r.Verdict != update.Applied:
-		return nil, api.ErrConditionFailed
+	if err := s.replaceUnreadable(ctx, func(done func(node.Reply)) { s.node.PutBack(name, tag, value, done) }); err != nil {
+		return nil, err
 	}
 	s.log.Warn("an operator put a saved value back", "space", spaceName, "object", plain, "from", saved)
 	return []byte(saved), nil
+}
+
+func (s *Server) putBackCatalogue(ctx context.Context, unreadable register.Tag) error {
+	err := s.replaceUnreadable(ctx, func(done func(node.Reply)) { s.node.PutBackCatalogue(unreadable, done) })
+	if err == nil {
+		s.log.Warn("an operator put the list of spaces back; any that only absent servers knew of is lost")
+	}
+	return err
+}
+
+// replaceUnreadable waits for the update that begin makes.
+func (s *Server) replaceUnreadable(ctx context.Context, begin func(done func(node.Reply))) error {
+	switch r, err := s.askNode(ctx, begin); {
+	case err != nil || r.Status != register.OK:
+		return fmt.Errorf("%w: the shard has not agreed in time; it is safe to run this again", api.ErrUnknown)
+	case r.Verdict != update.Applied:
+		return api.ErrConditionFailed
+	}
+	return nil
 }
 
 // writeOff lets a sequenced place go on without a proposal that no member can read. It does nothing if one can.
@@ -99,8 +118,21 @@ func (s *Server) writeOff(ctx context.Context, place string, proposal register.T
 	return nil
 }
 
-// lastDisplaced finds an object's latest saved version below tag. It asks every member, since only one may have it yet.
-func (s *Server) lastDisplaced(ctx context.Context, shard quorum.Shard, members []quorum.ServerID, name string, tag register.Tag) (saved string, value register.Value, err error) {
+// lastDisplaced finds the latest version that an unreadable one has displaced, unless that is a delete. It asks every member, since only one may have it yet.
+func (s *Server) lastDisplaced(ctx context.Context, shard quorum.Shard, members []quorum.ServerID, name string, unreadable register.Tag) (string, register.Value, error) {
+	value, err := s.lastDisplacedIn(ctx, reconfig.LostAndFoundFolder, shard, members, name, unreadable)
+	if err != nil {
+		return "", register.Value{}, err
+	}
+	deleted, err := s.lastDisplacedIn(ctx, reconfig.LostAndFoundFolder+reconfig.DeletedFolder, shard, members, name, unreadable)
+	if err != nil || !deleted.Version.Tag.Less(value.Version.Tag) {
+		return "", register.Value{}, cmp.Or(err, api.ErrNotFound)
+	}
+	return value.Name, value.Version.Value, nil
+}
+
+// lastDisplacedIn checks each tag, since clients can write such names too, and another object's name may begin with this one's.
+func (s *Server) lastDisplacedIn(ctx context.Context, folder string, shard quorum.Shard, members []quorum.ServerID, name string, unreadable register.Tag) (last reconfig.Object, err error) {
 	ask := func(id quorum.ServerID, req node.Request) (node.Reply, error) {
 		req.Timeout = api.DefaultTimeout
 		r, err := s.askNode(ctx, func(done func(node.Reply)) { s.node.DoAt(id, shard, req, done) })
@@ -109,46 +141,31 @@ func (s *Server) lastDisplaced(ctx context.Context, shard quorum.Shard, members 
 		}
 		return r, nil
 	}
-	var best register.Tag
+	versioned := reconfig.VersionedName(name, register.Tag{})
+	prefix := folder + versioned[:strings.LastIndexByte(versioned, '.')+1]
 	for _, id := range members {
 		for page, after := (node.Reply{More: true}), ""; page.More; {
-			if page, err = ask(id, node.Request{Op: node.Scan, Name: displacedPrefix(name), After: after, Limit: node.MaxScan}); err != nil {
-				return "", value, err
+			if page, err = ask(id, node.Request{Op: node.Scan, Name: prefix, After: after, Limit: node.MaxScan}); err != nil {
+				return last, err
 			}
 			for _, found := range slices.Backward(page.Names) {
 				after = max(after, found)
-				claimed, ok := displacedTag(name, found)
-				if !ok || !best.Less(claimed) || !claimed.Less(tag) {
+				version, _, _ := strings.Cut(strings.TrimPrefix(found, prefix), ".")
+				claimed, ok := parseVersion(version)
+				if !ok || !last.Version.Tag.Less(claimed) || !strings.HasPrefix(found, folder+reconfig.DisplacedName(name, claimed, unreadable)+".") {
 					continue
 				}
 				r, err := ask(id, node.Request{Op: node.Read, Name: found})
 				if err != nil {
-					return "", value, err
+					return last, err
 				}
 				if r.Version.Tag == claimed {
-					saved, value, best = found, r.Version.Value, claimed
+					last = reconfig.Object{Name: found, Version: r.Version}
 				}
 			}
 		}
 	}
-	if saved == "" {
-		err = api.ErrNotFound
-	}
-	return saved, value, err
-}
-
-// displacedPrefix begins the names of an object's versions that a tag without a value has displaced (reconfig/saved.go).
-func displacedPrefix(name string) string {
-	versioned := reconfig.VersionedName(name, register.Tag{})
-	return reconfig.LostAndFoundFolder + versioned[:strings.LastIndexByte(versioned, '.')+1]
-}
-
-// displacedTag is the version that a name with that prefix claims to have. Whoever reads it must check the tag,
-// since clients can write such names too, and another object's name may begin with this one's.
-func displacedTag(name, saved string) (register.Tag, bool) {
-	version, _, numbered := strings.Cut(strings.TrimPrefix(saved, displacedPrefix(name)), ".")
-	tag, ok := parseVersion(version)
-	return tag, ok && numbered
+	return last, nil
 }
 
 func parseVersion(version string) (register.Tag, bool) {

@@ -1,11 +1,17 @@
 # An interrupted `recover` races its repeat, and later writes vanish
 
-**Open.** Lost data. Found by an outside tester.
+**Fixed.** Lost data. Found by an outside tester.
 
 **How it shows.** A shard has lost every copy. `recover` waits for a paused server, is interrupted, and is repeated through another server. Objects that were acknowledged afterwards read as absent, and are under `lost+found/`.
 
 **Cause.** A recovery goes on when its caller has gone. With no heir, each of the two servers forces itself as the sole member, and acknowledges writes until the higher view overrules the other.
 
-**Known fix.** End an operator's verb with its caller. Choose an empty shard's heir from the census, so that two recoveries of one loss force the same view.
+**Fix.** There are three parts, since a server can't always tell that its caller has gone.
 
-**Test.** `TestAnInterruptedRecoveryAndItsRepeatLoseNoLaterWrite`, in the simulator, shows the race and the lost write. It has no caller to hang up, so only the second half of the fix would make it pass.
+- Every operator's verb ends when its caller hangs up.
+- A recovery's census ends any other at the servers that it asks ([census.go](../../internal/core/node/census.go)). Each needs the other's answer, so two never both force a view while their servers hear each other. `forget` forces none, and takes no part.
+- An empty shard restarts on the first live server, whichever was asked.
+
+**Cost.** Two `recover` commands that begin together may both fail, and must be repeated.
+
+**Test.** `TestAnInterruptedRecoveryAndItsRepeatLoseNoLaterWrite` and `TestARecoveryGivesWayToALaterOne` in the simulator, each with a planted bug.

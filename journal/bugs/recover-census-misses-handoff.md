@@ -8,7 +8,7 @@
 
 **Fix.** If a server goes while the census waits for it, every other is asked again (`RecountIfAnyHasLeft`). One that goes after it has answered, and before its copy is merged, already made `recover` refuse.
 
-**What is left.** An answer doesn't say which question it is for. One that was under way all through the handoff and the exit would still count. The orphan's values are then [saved under `lost+found/`](known-recover-drops-orphan.md).
+At first an answer didn't say which question it was for, so one that was under way all through the handoff and the exit still counted. Each round of a census now has a number (`TestACensusCountsNoAnswerToAnEarlierOne`).
 
 **Cost.** One more round of the census, after such an exit.
 

@@ -12,7 +12,7 @@ import (
 
 // Catalogue lists every space but the default one, in order of creation. Its slices are never changed.
 type Catalogue struct {
-	Version uint64 // rises with each change that is agreed
+	Version uint64 // rises with each change that is agreed, to at least the RMW of the tag that the change gives the object
 	Entries []Entry
 }
 

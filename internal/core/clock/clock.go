@@ -199,7 +199,7 @@ func (c *Clock) Status() Status {
 		return TooFewClocks
 	case c.Set:
 		return Disputed
-	case len(c.setClocks()) > 0: // and it may not take their time
+	case c.doubtsHeirs(), len(c.setClocks()) > 0: // and it may not take their time
 		return WallsDisagree
 	}
 	if _, agree := c.voteWithLags(c.walls()); !agree && c.hearsQuorum() {

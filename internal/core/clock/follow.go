@@ -23,7 +23,7 @@ func (c *Clock) follow(now time.Duration) time.Duration {
 		slewed := own + min(max(now-c.movedAt, 0), slewFor)/slew
 		target = max(target, min(passed, max(slewed, c.first.to)))
 	}
-	if walls.earliest() >= own+Tolerance && c.voters.allIn(walls) {
+	if walls.earliest() >= own+Tolerance && c.voters.allIn(walls) && !c.restsOnHeirs() {
 		target = max(target, walls.earliest())
 	}
 	if !c.first.within(target, Jump) {

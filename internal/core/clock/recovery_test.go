@@ -282,3 +282,26 @@ func TestNewcomersDoNotOutvoteASurvivorsLead(t *testing.T) {
 		}
 	}
 }
+
+// The survivor's wall clock was fast before the loss, and ignored. It runs on, or restarts, with no other server in reach.
+func TestALoneHeirDoesNotBelieveAClockThatWasFast(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := newTimeWorld(1, 3)
+		w.moveTo(1, w.servers...)
+		survivor := w.servers[2]
+		survivor.wrong = 2 * time.Hour
+		for _, s := range w.servers {
+			w.boot(s)
+		}
+		w.runFor(10*time.Second, noCheck)
+		w.stop(w.servers[0])
+		if w.stop(w.servers[1]); restarts {
+			w.boot(survivor)
+		}
+		w.runFor(time.Minute, noCheck)
+		w.recoverAt(survivor)
+		if w.runFor(time.Minute, noCheck); survivor.Confirmed && w.lead(survivor) > Tolerance {
+			t.Errorf("restarts %v: the confirmed time is %v ahead", restarts, w.lead(survivor))
+		}
+	}
+}

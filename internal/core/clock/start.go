@@ -83,6 +83,9 @@ func (c *Clock) elect(refused clocks, now time.Duration) (offset time.Duration, 
 			return 0, false
 		}
 	}
+	if c.doubtsHeirs() {
+		return 0, false
+	}
 	passed, agree := c.claimed()
 	if c.lowerBound < passed+Tolerance { // a later one is a time that was left behind
 		passed = max(passed, c.lowerBound)
@@ -103,10 +106,33 @@ func (c *Clock) elect(refused clocks, now time.Duration) (offset time.Duration, 
 	return offset, ok
 }
 
+// restsOnHeirs reports whether the wall clocks' vote counts only because of a recovery, which must not make a minority of them enough.
+func (c *Clock) restsOnHeirs() bool {
+	passed, _ := c.voters.vote(c.walls())
+	return c.voters.needsHeirs(c.walls(), func(w interval) bool { return w.to >= passed-Tolerance })
+}
+
+// doubtsHeirs reports whether anything speaks against such a vote: the wall clock of any server, with a seat or without,
+// or that every wall clock was fast before. The doubt ends when the shards have been copied again, or on an operator's word.
+func (c *Clock) doubtsHeirs() bool {
+	if c.lowerBound <= 0 || !c.restsOnHeirs() {
+		return false
+	}
+	passed, _ := c.voters.vote(c.walls())
+	allWereFast := true
+	for _, p := range c.everyClock() {
+		if !p.wall.within(passed, Tolerance) {
+			return true
+		}
+		allWereFast = allWereFast && p.standing == wasFast
+	}
+	return allWereFast
+}
+
 // awaitsOthers reports whether a process that has just started should first look for a member that has kept running.
 // That member's time is worth more than either the wall clocks or the saved time, if those are far apart.
 func (c *Clock) awaitsOthers(passed, now time.Duration) bool {
-	return now < timing.Stall && c.lowerBound > 0 && (passed-c.lowerBound).Abs() > timing.SweepLead && !c.voters.allIn(c.walls())
+	return now < timing.Stall && c.lowerBound > 0 && (passed-c.lowerBound).Abs() > timing.SweepLead && (!c.voters.allIn(c.walls()) || c.restsOnHeirs())
 }
 
 // electByAll may leave an outage out, so two servers could get different results. Only the first member tries, which is a hub.

@@ -25,6 +25,7 @@ type Voters struct {
 type weightedView struct {
 	quorum.View
 	shards int
+	heirs  bool // a recovery has left too few members for one wrong clock to be a minority
 }
 
 // NewVoters takes the views of all shards, or none if there is no cluster yet. The result never changes.
@@ -38,7 +39,9 @@ func NewVoters(self quorum.ServerID, views []quorum.View) *Voters {
 				v.members.Add(id)
 			}
 		}
-		v.views[index[key]].shards++
+		same := &v.views[index[key]]
+		same.shards++
+		same.heirs = same.heirs || len(view.Current.Members) < 3 && view.Current.Number >= quorum.RecoveryLeap
 		v.epochs += view.Epoch()
 	}
 	slices.Sort(v.members)
@@ -94,6 +97,17 @@ func (v *Voters) count(cs clocks, yes func(interval) bool) (with, without int) {
 func (v *Voters) quorum(cs clocks, yes func(interval) bool) bool {
 	with, without := v.count(cs, yes)
 	return with > without
+}
+
+// needsHeirs reports whether these clocks are a quorum only because a recovery has left some shards very few members.
+func (v *Voters) needsHeirs(cs clocks, yes func(interval) bool) bool {
+	if v == nil {
+		return false
+	}
+	with, without := v.count(cs, yes)
+	recovered := Voters{views: slices.DeleteFunc(slices.Clone(v.views), func(w weightedView) bool { return !w.heirs })}
+	ofHeirs, _ := recovered.count(cs, yes)
+	return with-ofHeirs <= without+ofHeirs && with > without
 }
 
 func (v *Voters) anyMajority(cs clocks, yes func(interval) bool) bool {

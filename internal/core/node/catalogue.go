@@ -71,14 +71,18 @@ func (c *cataloguer) save() { c.wrote(c.host.SaveCatalogue(SavedCatalogue{c.know
 func (c *cataloguer) pledgeIsOpen() bool { return c.pledge > c.known.Version }
 
 // adopt takes in an encoded catalogue that has been agreed. It reports false if the node must not go on with it.
-func (c *cataloguer) adopt(encoded []byte) bool {
-	if len(encoded) == 0 || string(encoded) == string(c.encoded) {
+func (c *cataloguer) adopt(encoded []byte) bool { return c.adoptValue(encoded, register.Tag{}) }
+
+// adoptValue is adopt for what the object has at this tag.
+func (c *cataloguer) adoptValue(encoded []byte, tag register.Tag) bool {
+	if len(encoded) == 0 || string(encoded) == string(c.encoded) && c.includes(tag) {
 		return true
 	}
 	other, err := catalogue.Decode(encoded)
 	if err != nil || c.node.departed {
 		return false
 	}
+	other.Version = max(other.Version, tag.RMW)
 	merged, overruled := c.known.Merge(other)
 	if overruled { // this disk's shards have numbers that now belong to another space
 		c.node.Depart()
@@ -100,6 +104,9 @@ func (c *cataloguer) adopt(encoded []byte) bool {
 	c.node.directory.spacesChanged()
 	return true
 }
+
+// includes reports whether this server knows all that the object had at a tag. Only updates write it, and each raises the RMW.
+func (c *cataloguer) includes(tag register.Tag) bool { return c.known.Version >= tag.RMW }
 
 // offer starts an exchange with a peer whose catalogue is different.
 func (c *cataloguer) offer(to quorum.ServerID) {
@@ -177,7 +184,7 @@ func (c *cataloguer) read(done func(version register.Tag, ok bool)) {
 		if r.Version.Value.Deleted {
 			r.Version = register.Version{}
 		}
-		ok := r.Status == register.OK && c.adopt(r.Version.Value.Data)
+		ok := r.Status == register.OK && c.adoptValue(r.Version.Value.Data, r.Version.Tag)
 		c.checked = c.checked || ok
 		done(r.Version.Tag, ok)
 	})

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,7 +15,10 @@ import (
 // No client can write the catalogue's object, so a member does that if the value or its proposal stays damaged.
 //
 // A value that no member can read is made again from the servers' own copies. Every server that runs or has a seat
-// must first have given its own. If only other servers knew of a space, it yields to any that is made later (catalogue.Entry.Era).
+// must first have given its own.
+//
+// Invariant: only an operator replaces the value by a catalogue that may lack some of it. A space
+// that only absent servers knew of then yields to any that is made later (catalogue.Entry.Era).
 
 // mender is a member's attempt at that.
 type mender struct {
@@ -46,8 +50,40 @@ func (c *cataloguer) mendIfDamaged() {
 		return
 	}
 	ch.poll(false, c.everyoneIn, func(quorum.Set) {
-		ch.swapIf(update.IfUnreadable, value.Tag, c.known.Next(), func() { ch.end(nil) })
+		if c.includes(value.Tag) {
+			ch.replaceUnreadable(value.Tag)
+		}
 	})
+}
+
+func (ch *spaceChange) replaceUnreadable(tag register.Tag) {
+	ch.swapIf(update.IfUnreadable, tag, ch.known.Next(), func() { ch.end(nil) })
+}
+
+// PutBackCatalogue is PutBack for the catalogue, which gets all that the servers know, though none may have this version.
+func (n *Node) PutBackCatalogue(unreadable register.Tag, done func(Reply)) {
+	defer n.finishEvent()
+	reply := status(register.Unavailable)
+	if !n.shards.started() {
+		done(reply)
+		return
+	}
+	ch := &spaceChange{cataloguer: n.cataloguer, decide: func(ch *spaceChange) { ch.end(ErrSpaceRefused) }} // it has been read
+	m := &n.cataloguer.mender
+	if m.change != nil {
+		m.change.end(ErrSpaceUnanswered)
+	}
+	m.change = ch
+	ch.done = func(err error) {
+		if m.change = nil; err == nil {
+			reply.Status, reply.Verdict = register.OK, update.Applied
+		} else if errors.Is(err, ErrSpaceRefused) {
+			reply.Status, reply.Verdict = register.OK, update.ConditionFailed
+		}
+		done(reply)
+	}
+	n.After(timing.Gossip, func() { ch.end(ErrSpaceUnanswered) })
+	ch.poll(false, ch.everyoneIn, func(quorum.Set) { ch.replaceUnreadable(unreadable) })
 }
 
 func (c *cataloguer) everyoneIn(answered quorum.Set) bool {

@@ -146,7 +146,7 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 	}
 	n.handoff.Shards, n.lostAndFound.Shards = n.shards.rescue, n.shards.rescue
 	if grows && n.recovery != nil {
-		n.BeginRecovery() // the census must cover the new shards
+		n.restartCensus() // the census must cover the new shards
 	}
 	n.heartbeats.outdated = true
 	n.host.SpacesChanged(n.shards.spaces)

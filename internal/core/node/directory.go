@@ -156,7 +156,7 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 	}
 	if behind || g.Sum != 0 && len(g.Epochs) > 0 {
 		reply.Epochs, reply.Strays, reply.Amnesia = d.epochs(), rescue.Strays(d.shards.rescue), d.shards.amnesia()
-		reply.Wait = d.waits.own()
+		reply.Wait, reply.Counted = d.waits.own(), g.Census.Round
 	}
 	if len(reply.Epochs)+len(reply.Views)+len(reply.Absences) > 0 {
 		d.send(from, reply)
@@ -165,8 +165,10 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 }
 
 // askForViews asks a peer for its newer views, and for its epochs as proof that there are no more.
-func (d *directory) askForViews(peer quorum.ServerID) {
-	d.send(peer, &Gossip{Sum: d.checksum(), Epochs: d.epochs(), Strays: rescue.Strays(d.shards.rescue), Amnesia: d.shards.amnesia(), Wait: d.waits.own()})
+func (d *directory) askForViews(peer quorum.ServerID) { d.askInCensus(peer, Census{}) }
+
+func (d *directory) askInCensus(peer quorum.ServerID, c Census) {
+	d.send(peer, &Gossip{Census: c, Sum: d.checksum(), Epochs: d.epochs(), Strays: rescue.Strays(d.shards.rescue), Amnesia: d.shards.amnesia(), Wait: d.waits.own()})
 }
 
 // askForCluster is for a server that has no directory yet. It asks a server that

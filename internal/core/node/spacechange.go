@@ -115,7 +115,7 @@ func (ch *spaceChange) swapIf(condition update.Condition, version register.Tag, 
 	ch.node.router.own(ch.shard(), Request{Op: Update, Name: register.CatalogueName, Value: u.Value, Update: u}, func(r Reply) {
 		if r.Status != register.OK || r.Verdict != update.Applied {
 			ch.tryLater()
-		} else if ch.adopt(encoded) && ch.done != nil {
+		} else if ch.adoptValue(encoded, r.Version.Tag) && ch.done != nil {
 			agreed()
 		}
 	})

@@ -95,7 +95,7 @@ func (ch *spaceChange) draft(sp space.Space, founders quorum.Set) (catalogue.Ent
 			return catalogue.Entry{}, errors.New("to survive a region, a space needs copies in two, and the servers that can take them are in one")
 		}
 	}
-	era := ch.shard().View().Newest().Number/quorum.RecoveryLeap<<32 + ch.base.Version
+	era := max(ch.shard().View().Newest().Number/quorum.RecoveryLeap<<32, ch.base.Version)
 	return catalogue.Entry{Space: sp, ID: ch.rand.Uint32() | 1, Era: era, Layout: layout}, nil
 }
 

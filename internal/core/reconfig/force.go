@@ -14,12 +14,8 @@ import (
 
 // Force starts the sequence of configurations anew with members, without agreement. It breaks the
 // promises for whatever only the lost members knew, so only an operator may ask
-// for it. With no members, this server starts the shard again, empty.
+// for it.
 func (s *Shard) Force(members []quorum.ServerID, nonce uint64) {
-	if len(members) == 0 {
-		members = []quorum.ServerID{s.self}
-		s.Salvage.Open() // an empty orphan, which Learn makes the member's copy
-	}
 	s.unmute()
 	s.past = Past{}
 	s.Leap(members, nonce)

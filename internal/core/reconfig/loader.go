@@ -66,12 +66,12 @@ func (ld *Loader) anyLongRefused() bool {
 
 // loadToDisplace calls done once, with the tag of a version of the named object and a way to save that version
 // under "lost+found/" at once. It doesn't wait for a value that has long been refused, which is saved unread.
-func (ld *Loader) loadToDisplace(name string, done func(tag register.Tag, save func())) {
+func (ld *Loader) loadToDisplace(name string, unreadable register.Tag, done func(tag register.Tag, save func())) {
 	ended := false
 	ld.LoadInEra([]string{name}, func(versions []register.Version) {
 		if v := versions[0]; !ended {
 			ended = true
-			done(v.Tag, func() { ld.saved.KeepDisplaced(name, v) })
+			done(v.Tag, func() { ld.saved.KeepDisplaced(name, v, unreadable) })
 		}
 	})
 	var poll func()
@@ -80,7 +80,7 @@ func (ld *Loader) loadToDisplace(name string, done func(tag register.Tag, save f
 		case ended:
 		case ld.longRefused(name):
 			ended = true
-			done(ld.copy.Entry(name).Tag, func() { ld.saved.KeepUnread(name) })
+			done(ld.copy.Entry(name).Tag, func() { ld.saved.keepDisplacedUnread(name, unreadable) })
 		default:
 			ld.after(timing.Retry, poll)
 		}

@@ -98,7 +98,7 @@ func (ps *polls) hearAnswer(from quorum.ServerID, m *PollAnswer) {
 		var v register.Version
 		if len(m.Objects) > 0 {
 			v = m.Objects[0].Version
-			ps.saved.KeepDisplaced(d.Name, v)
+			ps.saved.KeepDisplaced(d.Name, v, d.Tag)
 		}
 		d = ps.withOwnAnswer(d.with(said))
 		ps.keep(d)

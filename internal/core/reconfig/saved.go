@@ -55,14 +55,45 @@ func (sv *Saved) Name(versioned string, tag register.Tag) string {
 	return name
 }
 
-// KeepDisplaced saves a version that is older than a tag without a value.
-func (sv *Saved) KeepDisplaced(name string, v register.Version) {
-	if !v.Tag.IsZero() && !v.Value.Damaged && !v.Value.Deleted && !register.Internal(name) {
-		sv.copy.Keep(sv.Name(VersionedName(name, v.Tag), v.Tag), v)
+// KeepAside saves a value that can't have its own name.
+func (sv *Saved) KeepAside(name string, v register.Version) {
+	if !v.Value.Deleted {
+		sv.keepAs(VersionedName(name, v.Tag), name, v)
 	}
 }
 
-// KeepUnread is KeepDisplaced for the named object's latest version, whose bytes stay where they are.
+// DisplacedName is VersionedName for a version that gives way to a tag without a value. It has
+// a hash of that tag, so that nothing is put back which an earlier incident has left.
+func DisplacedName(name string, tag, unreadable register.Tag) string {
+	return fmt.Sprintf("%s.%d", VersionedName(name, tag), quorum.HashName(string(unreadable.Append(nil)))>>32)
+}
+
+// DeletedFolder follows LostAndFoundFolder in the name of a displaced delete. That is saved as an empty value, since a tombstone would be collected.
+const DeletedFolder = "deleted/"
+
+// KeepDisplaced saves a version that is older than a tag without a value. Another member may have missed a delete, so that is saved too.
+func (sv *Saved) KeepDisplaced(name string, v register.Version, unreadable register.Tag) {
+	if displaced := DisplacedName(name, v.Tag, unreadable); v.Value.Deleted {
+		sv.keepAs(DeletedFolder+displaced, name, register.Version{Tag: v.Tag})
+	} else {
+		sv.keepAs(displaced, name, v)
+	}
+}
+
+func (sv *Saved) keepAs(versioned, name string, v register.Version) {
+	if !v.Tag.IsZero() && !v.Value.Damaged && !register.Internal(name) {
+		sv.copy.Keep(sv.Name(versioned, v.Tag), v)
+	}
+}
+
+// keepDisplacedUnread is KeepDisplaced for the named object's latest version, whose bytes stay where they are.
+func (sv *Saved) keepDisplacedUnread(name string, unreadable register.Tag) {
+	if tag := sv.copy.Entry(name).Tag; !register.Internal(name) {
+		sv.KeepUnreadAs(sv.Name(DisplacedName(name, tag, unreadable), tag), name)
+	}
+}
+
+// KeepUnread is KeepAside for the named object's latest version, whose bytes stay where they are.
 func (sv *Saved) KeepUnread(name string) {
 	if tag := sv.copy.Entry(name).Tag; !register.Internal(name) {
 		sv.KeepUnreadAs(sv.Name(VersionedName(name, tag), tag), name)

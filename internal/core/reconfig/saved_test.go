@@ -24,8 +24,8 @@ func newFoundStage(view quorum.View) foundStage {
 func TestAVersionIsSavedAgainAfterItsDelete(t *testing.T) {
 	s, v := newFoundStage(stable(1, 1, 2, 3)), version(9)
 	for round := range uint64(3) {
-		s.Saved.KeepDisplaced("k", v)
-		s.Saved.KeepDisplaced("k", v)
+		s.Saved.KeepAside("k", v)
+		s.Saved.KeepAside("k", v)
 		live, _ := s.Copy().Entries("", 10, func(e register.Entry) bool { return !e.Deleted })
 		if len(live) != 1 || live[0].Tag != v.Tag {
 			t.Fatalf("after %d deletes, the copy has %v", round, live)

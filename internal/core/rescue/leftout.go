@@ -15,7 +15,7 @@ import (
 // saveLeftOut is told of a version in the source's page that this copy doesn't take.
 func (s *Shard) saveLeftOut(page *reconfig.Page, o reconfig.Object) {
 	if reconfig.Overrules(s.shard.View(), page.AsOf) && !replaces(s.shard.Copy().Entry(o.Name).Tag, o.Version.Tag) {
-		s.shard.Saved.KeepDisplaced(o.Name, o.Version)
+		s.shard.Saved.KeepAside(o.Name, o.Version)
 	}
 }
 

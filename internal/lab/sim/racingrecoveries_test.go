@@ -7,12 +7,10 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A shard has lost every copy. A recovery and its repeat at another server end before either hears of the other.
 func TestAnInterruptedRecoveryAndItsRepeatLoseNoLaterWrite(t *testing.T) {
-	bug := openbug.Expect(t, "interrupted-recover-races")
 	for _, recoveries := range []int{1, 2} {
 		playWith(t, withServers(6), func(s scene) {
 			lost := s.installed().Members
@@ -44,9 +42,46 @@ func TestAnInterruptedRecoveryAndItsRepeatLoseNoLaterWrite(t *testing.T) {
 				s.require(r.Status == register.OK, "a read fails")
 				if string(r.Version.Value.Data) != "kept" {
 					s.require(recoveries > 1, "a write is lost after a single recovery")
-					bug.Errorf("%s was acknowledged after the recovery, and reads as %q", name, r.Version.Value.Data)
+					s.failf("%s was acknowledged after the recovery, and reads as %q", name, r.Version.Value.Data)
 				}
 			}
 		})
 	}
+}
+
+// The two may choose different heirs, as when a survivor begins to drain between them.
+func TestARecoveryGivesWayToALaterOne(t *testing.T) {
+	playWith(t, withServers(6), func(s scene) {
+		lost := s.installed().Members[:2]
+		s.destroy(lost...)
+		s.runFor(time.Minute)
+		s.chains = nil // its oracle knows of no recovery
+		first, second := s.running()[0], s.running()[1]
+		for _, p := range []*process{first, second} {
+			p.run(p.node.BeginRecovery)
+			p.run(p.node.ExcludeRivals)
+			s.awaitCensus(p)
+			s.awaitSalvage(p, lost)
+		}
+		for _, p := range []*process{first, second} {
+			p.run(func() {
+				_, err := p.node.Recover(lost)
+				s.require((err == nil) == (p == second), fmt.Sprintf("recover at %v: %v", p, err))
+			})
+		}
+	})
+}
+
+// The first answer was under way while its sender may have been handed a copy.
+func TestACensusCountsNoAnswerToAnEarlierOne(t *testing.T) {
+	play(t, func(s scene) {
+		p := s.running()[0]
+		p.run(func() {
+			p.node.BeginRecovery()
+			p.node.AskUnheard()
+			p.node.BeginRecovery()
+		})
+		s.runFor(50 * ms)
+		p.run(func() { s.require(len(p.node.AskUnheard()) == 2, "a server counts as heard before it is asked") })
+	})
 }

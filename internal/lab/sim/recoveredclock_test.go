@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/clock"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A power cut destroys two of three disks. The survivor starts with a fast clock, beside two empty servers whose clocks are right.
 func TestARecoveryDoesNotConfirmOneFastClock(t *testing.T) {
-	bug := openbug.Expect(t, "recover-believes-fast-clock")
 	m := plain
 	m.Walls, m.Skew = wrongMinority, clock.Tolerance
 	for _, fast := range []time.Duration{0, 2 * time.Hour} {
@@ -33,7 +31,7 @@ func TestARecoveryDoesNotConfirmOneFastClock(t *testing.T) {
 				s.require(fast > 0 || p.TimeConfirmed(), "the time is in doubt, though every clock is right")
 				if lead := p.keeper.At(p.timer()) - s.epoch - s.now; p.TimeConfirmed() && lead > earliness {
 					s.require(fast > 0, "the time is ahead, though every clock is right")
-					bug.Errorf("%v has confirmed a time that is %v ahead", p, lead)
+					s.failf("%v has confirmed a time that is %v ahead", p, lead)
 				}
 			}
 		})

@@ -13,6 +13,22 @@ var eraBugs = map[string][]bug{
 		{"an heir doesn't record its recovery", "reconfig/force.go",
 			"r.Horizon.Recovered = forced", "_ = forced"},
 	},
+	"AMendedCatalogue": {
+		{"a catalogue is mended from older copies", "node/cataloguemend.go",
+			"if c.includes(value.Tag) {", "if true {"},
+	},
+	"ConfirmOneFastClock": {
+		{"one heir's wall clock is a quorum", "clock/start.go",
+			"if c.doubtsHeirs() {", "if false {"},
+	},
+	"InterruptedRecovery|GivesWayToALaterOne|CensusCounts": {
+		{"an empty shard restarts on the server that was asked", "rescue/recovery.go",
+			"range fullLast(r.fleet.Live(), r.fleet.Full)", "range []quorum.ServerID{r.self}"},
+		{"a recovery goes on beside a later one", "node/census.go",
+			"if rival.Exclusive && ", "if false && "},
+		{"a census counts any answer", "node/node.go",
+			" && m.Counted == n.census.Round", ""},
+	},
 	"AfterARecovery|NoFlushedPut": {
 		{"a sequencer adopts a version from before a recovery", "update/prepare.go",
 			"s.beforeRecovery(version.Tag)", "false"},
@@ -21,7 +37,7 @@ var eraBugs = map[string][]bug{
 		{"a recovery that is made again has the same number", "reconfig/force.go",
 			"spread := nonce", "spread := uint64(0)"},
 		{"each server that is asked forces another number", "rescue/recovery.go",
-			"heirs[0] == r.self", "true"},
+			"heirs[0] == r.self && s.shard.Copy() != nil", "true"},
 		{"an heir draws another nonce in each start", "reconfig/force.go",
 			"sa.record.Nonce == 0", "true"},
 		{"forget merges as a recovery does, with no regard for flushes", "rescue/gate.go",
