@@ -12,7 +12,7 @@ import (
 // ErrAbandoned refuses a write whose caller has hung up. That caller may have written again elsewhere, and this would undo it.
 var ErrAbandoned = fmt.Errorf("%w: the connection was closed before the write began; keep it open until the answer", api.ErrUnavailable)
 
-var errWaitedTooLong = fmt.Errorf("%w: the write lay unread for so long that its caller may have given it up; send it again", api.ErrUnavailable)
+var errWaitedTooLong = fmt.Errorf("%w: the write had to wait for so long that its caller may have given it up; send it again", api.ErrUnavailable)
 
 // Caller remembers that a connection's other end has given up, since the signs of that pass once the server answers.
 type Caller struct {

@@ -10,7 +10,7 @@ So it is if the write had begun before the server froze, or if the network held 
 **Attempts.** A server starts no write [after a close](write-outlives-its-caller.md), [behind a hidden one, or after it has lain for a second](abandoned-large-write-undoes-later.md).
 A shorter limit would fail writes at every hiccup, and none helps against the network. A whole fix needs the caller's part, as our own clients' tag ranges are.
 
-**A further way, with no test.** A tester of the fixes paused a server in the middle of a Redis pipeline of over 128 commands. The caller kept its connection, and wrote the same keys elsewhere: all 500 of those writes were undone.
-`a7246072` does the same. By reading, input is never taken for stale while the last read filled its buffer (`socket/hangup/input_linux.go`), so the freeze passes for back-pressure. The process's own stall would tell them apart.
+**Why no server can end it.** Take two runs. In one, a caller's write is held up, and it gives up and writes again elsewhere. In the other, a second caller makes that later write, and only then does the first send its own.
+Every server gets the same bytes at the same times. In the second run the write must be applied, or no plain `SET` could ever succeed. So it is in the first.
 
-**And another.** The same tester showed that a large write whose caller has closed still starts at 400 kbit/s, though not at 10 Mbit/s. By reading, `Uncover` stops looking for the close after 2 s, and then lets the writes go ahead.
+A tester showed that at 400 kbit/s, where a large write and its close take seconds to cross, and arrive together. [A freeze in the middle of a pipeline](freeze-in-pipeline-undoes-later-writes.md) can be told, and is fixed.

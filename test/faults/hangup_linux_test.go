@@ -248,6 +248,43 @@ func TestAWriteIsNotStartedIfItsCallerMayHaveGivenUpUnseen(t *testing.T) {
 	giveUp(1500*time.Millisecond, false, overHTTP("open-http", "v"), overRedis("open-redis", "v", 1))
 }
 
+// The server freezes while a pipeline waits its turn, partly read. Its peers are paused meanwhile, so that the pipeline stands still.
+func TestAFreezeInALongPipelineStartsNoMoreOfItsWrites(t *testing.T) {
+	const blockers, later = 200, 5000 // more than run at once, and more than a socket holds
+	c := clustertest.Start(t, cluster.Options{Shards: 4})
+	frozen, peers := c.Servers()[0], c.Servers()[1:]
+	caller := callRaw(t, frozen, "redis", nil, "none")
+	caller.in.ReadString('\n')
+	caller.tcp.SetWriteBuffer(1 << 20)
+	var pipeline strings.Builder
+	for i := range blockers + later {
+		fmt.Fprintf(&pipeline, "SET key-%030d earlier\r\n", i)
+	}
+	for _, s := range peers {
+		pauseEveryThread(s)
+	}
+	io.WriteString(caller, pipeline.String())
+	time.Sleep(100 * time.Millisecond) // for the server to begin
+	pauseEveryThread(frozen)
+	for _, s := range peers {
+		s.Resume()
+	}
+	time.Sleep(1500 * time.Millisecond) // the caller's time limit
+	frozen.Resume()
+	for i := range blockers + later {
+		if answer, err := caller.in.ReadString('\n'); err != nil || i >= blockers && !strings.Contains(answer, "may have given it up") {
+			t.Fatalf("write %d: %q, %v", i, answer, err)
+		}
+	}
+	eventually(t, "a new write on that connection", func() error {
+		io.WriteString(caller, "SET fresh v\r\n")
+		if answer, err := caller.in.ReadString('\n'); answer != "+OK\r\n" {
+			return fmt.Errorf("%q, %v", answer, err)
+		}
+		return nil
+	})
+}
+
 // The caller gives up soon, and keeps its connection.
 func TestAWriteThatIsGivenUpUnseenUndoesNoLaterOne(t *testing.T) {
 	bug := openbug.Expect(t, "unanswered-write-undoes-later")

@@ -8,6 +8,10 @@ import "net"
 func GaveUp(fd int, secure bool) bool { return false }
 
 // Read is conn.Read.
-func (*Input) Read(conn *net.TCPConn, b []byte) (int, error) { return conn.Read(b) }
+func (in *Input) Read(conn *net.TCPConn, b []byte) (int, error) {
+	n, err := conn.Read(b)
+	in.readAt.Store(processPulse().beat())
+	return n, err
+}
 
 func socketState(int) state { return state{} }

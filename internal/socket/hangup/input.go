@@ -13,16 +13,18 @@ const Plenty = 16 << 10
 //
 // An open connection is no proof of a caller. Its close queues behind whatever a full buffer holds back, and a proxy may never pass it on.
 type Input struct {
-	gone    atomic.Bool // the caller closed while its bytes lay unread
-	heldUp  atomic.Bool // Plenty of them did, so a close may be hidden
-	covered atomic.Bool // and Uncover has yet to look for it
-	stale   atomic.Bool // they lay for so long that any caller may have given up
+	gone    atomic.Bool   // the caller closed while its bytes lay unread
+	heldUp  atomic.Bool   // Plenty of them did, so a close may be hidden
+	covered atomic.Bool   // and Uncover has yet to look for it
+	stale   atomic.Bool   // they lay for so long that any caller may have given up
+	readAt  atomic.Uint64 // the pulse's number at the last Read
 
 	// Only reads touch these.
 	lastRead   time.Time
-	behind     bool   // the last read may have left some bytes, so a full buffer is only back-pressure
-	staleBytes int    // that have yet to be read
-	sentBefore uint64 // bytes, when those were found
+	behind     bool      // the last read may have left some bytes, so a full buffer is only back-pressure
+	staleBytes int       // that have yet to be read
+	sentBefore uint64    // bytes, when those were found
+	restBy     time.Time // until when the rest of their pipeline, which a full buffer held back, may follow them
 }
 
 // inputOf returns nil if no layer of the connection has an Input.
@@ -44,10 +46,13 @@ func (in *Input) GaveUp(fd int, secure bool) bool {
 	return in != nil && (in.gone.Load() || in.heldUp.Load() && socketState(fd).closed) || GaveUp(fd, secure)
 }
 
-// Stale reports whether the input lay unread for so long that its caller may have given up without closing. Ask Abandoned first.
+// frozen reports whether the process has stood still since the last Read.
+func (in *Input) frozen() bool { return in.readAt.Load() != processPulse().beat() }
+
+// Stale reports whether the input has lain, read or unread, for so long that its caller may have given up without closing. Ask Abandoned first.
 func Stale(conn net.Conn) bool {
 	in := inputOf(conn)
-	return in != nil && in.stale.Load() && !stateOf(conn).closed // or else it closed as it sent
+	return in != nil && (in.stale.Load() || in.frozen()) && !stateOf(conn).closed // or else it closed as it sent
 }
 
 // InDoubt is Stale for a reader that can't Uncover. It also reports whether a close may still be hidden behind further requests.
@@ -68,7 +73,7 @@ func Uncover(conn net.Conn, readAhead func() int) {
 		mostUnsent = 16 << 20        // that a caller's kernel holds for a socket that it has closed
 		mostDelay  = 2 * time.Second // for a caller that is there, and never pauses
 	)
-	if in := inputOf(conn); in == nil || !in.covered.Swap(false) {
+	if in := inputOf(conn); in == nil || in.stale.Load() || !in.covered.Swap(false) { // to read past stale bytes would let them pass for fresh
 		return
 	}
 	began, total, quiet := time.Now(), 0, false

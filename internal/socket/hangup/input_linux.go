@@ -21,11 +21,15 @@ func (in *Input) Read(conn *net.TCPConn, b []byte) (n int, err error) {
 		return 0, err
 	}
 	err = raw.Read(func(fd uintptr) bool {
-		in.look(int(fd))
+		beat := processPulse().beat()
+		if in.look(int(fd)); beat != in.readAt.Load() {
+			in.lookAfterFreeze(int(fd))
+		}
 		var failure error
 		n, failure = unix.Read(int(fd), b)
 		if in.behind = n == len(b); n > 0 {
 			in.lastRead, in.staleBytes = time.Now(), max(0, in.staleBytes-n)
+			in.readAt.Store(beat)
 		}
 		return failure != unix.EAGAIN
 	})
@@ -53,7 +57,8 @@ func (in *Input) look(fd int) {
 	// The newest bytes came so long ago, and the caller has heard nothing for silent.
 	lay, silent := milliseconds(info.Last_data_recv), milliseconds(info.Last_data_sent)
 	stoodStill := lay >= patience && silent >= longSilence && info.Notsent_bytes == 0 && info.Unacked == 0
-	answered := in.stale.Load() && in.staleBytes == 0 && info.Bytes_sent > in.sentBefore
+	restComes := in.behind || time.Now().Before(in.restBy) && time.Since(in.lastRead) < delayedAck+time.Duration(info.Rtt)*time.Microsecond
+	answered := in.stale.Load() && in.staleBytes == 0 && !restComes && info.Bytes_sent > in.sentBefore
 	if !stoodStill && !answered {
 		return
 	}
@@ -76,9 +81,23 @@ func (in *Input) look(fd int) {
 	}
 	// Bytes behind others that the reader had left have only waited their turn in a pipeline.
 	if min(lay, silent) >= staleAfter && !in.behind {
-		in.staleBytes, in.sentBefore = s.unread, info.Bytes_sent
-		in.stale.Store(true)
+		in.markStale(s.unread, info)
 	}
+}
+
+// lookAfterFreeze is for what look lets pass: bytes that had been waiting their turn, and those whose caller has been sent late answers since.
+func (in *Input) lookAfterFreeze(fd int) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if unread := socketState(fd).unread; err == nil && unread > 0 && (in.behind || milliseconds(info.Last_data_recv) >= staleAfter) {
+		if in.markStale(unread, info); in.behind && unread >= Plenty {
+			in.restBy = time.Now().Add(staleAfter)
+		}
+	}
+}
+
+func (in *Input) markStale(unread int, info *unix.TCPInfo) {
+	in.staleBytes, in.sentBefore = unread, info.Bytes_sent
+	in.stale.Store(true)
 }
 
 func milliseconds(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }

@@ -1,0 +1,42 @@
+package hangup
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/tick"
+)
+
+const pulseEvery = staleAfter / 4
+
+// pulse notices when the whole process has stood still. A socket's times can't tell that from back-pressure, and know nothing of bytes that had been read.
+type pulse struct {
+	began   time.Time
+	last    atomic.Int64 // since began
+	freezes atomic.Uint64
+}
+
+var processPulse = sync.OnceValue(func() *pulse {
+	p := &pulse{began: time.Now()}
+	p.run()
+	return p
+})
+
+func (p *pulse) run() {
+	p.beat()
+	time.AfterFunc(tick.Until(pulseEvery), p.run)
+}
+
+// beat returns a number that rises with each freeze. Whoever wakes first notices it.
+func (p *pulse) beat() uint64 {
+	now := time.Since(p.began)
+	gap := now - time.Duration(p.last.Load())
+	if gap >= staleAfter {
+		p.freezes.Add(1)
+	}
+	if gap >= patience {
+		p.last.Store(int64(now))
+	}
+	return p.freezes.Load()
+}
