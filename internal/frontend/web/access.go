@@ -64,12 +64,18 @@ func (d *Frontend) turnAway(w http.ResponseWriter, r *http.Request, err error) {
 // admit lifts the bounds on unauthenticated connections from the one that carried r.
 func admit(w http.ResponseWriter, r *http.Request, pass *auth.Pass) error {
 	keepAlive, err := connOf(r).admit(pass)
-	if keepAlive {
+	if keepAlive && !fromBrowser(r) {
 		w.Header().Del("Connection") // which ServeHTTP has set to close
 	} else {
 		w.Header().Set("Connection", "close")
 	}
 	return err
+}
+
+// fromBrowser reports whether a request's connection must carry no other. If one that has been used
+// before closes without an answer, a browser sends even a POST again, and no page can prevent that.
+func fromBrowser(r *http.Request) bool {
+	return r.Header.Get("Origin") != "" || strings.HasPrefix(r.UserAgent(), "Mozilla/")
 }
 
 // checkOrigin refuses foreign pages, and tells the browser what others may do.

@@ -13,7 +13,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
 	"github.com/theseus-mem/theseus/internal/frontend/watch"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // postAsChromium is one fetch, and reports whether it succeeded. Chromium repeats even a POST if a connection that it has reused closes before the answer.
@@ -37,7 +36,6 @@ func postAsChromium(ctx context.Context, server *httptest.Server, path string) b
 }
 
 func TestOneFetchOfAnAddCountsOnce(t *testing.T) {
-	bug := openbug.Expect(t, "browser-add-counts-twice")
 	const add = "/v1/objects/score?add=1"
 	backend := frontendtest.NewCluster(t).Add("a")
 	server := httptest.NewServer(New(backend, watch.NewHub(backend), nil, frontend.Origins{}, frontendtest.Quiet))
@@ -53,6 +51,6 @@ func TestOneFetchOfAnAddCountsOnce(t *testing.T) {
 		t.Fatal("the first add has not counted once")
 	}
 	if succeeded := postAsChromium(t.Context(), server, add); applied.Load() > 2 {
-		bug.Errorf("two fetches made %d adds; the second's success is %v", applied.Load(), succeeded)
+		t.Errorf("two fetches made %d adds; the second's success is %v", applied.Load(), succeeded)
 	}
 }
