@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // A server with no chains ignores the mark, and records the outcome under another id than the one that newer servers look for.
 func TestAChainedAddInDoubtGoesToNoServerWithoutChains(t *testing.T) {
-	bug := openbug.Expect(t, "upgrade-counts-add-twice")
 	server := func(maxChain int) *conn {
 		cn := &conn{client: &Client{session: new(session)}, maxChain: maxChain}
 		cn.clock.reading, cn.clock.at = 1e15, time.Now()
@@ -28,6 +26,6 @@ func TestAChainedAddInDoubtGoesToNoServerWithoutChains(t *testing.T) {
 		t.Error("the add is not retried at a server with chains")
 	}
 	if resentTo(server(0)) {
-		bug.Error("the add is sent again, to a server that knows it by another id")
+		t.Error("the add is sent again, to a server that knows it by another id")
 	}
 }
