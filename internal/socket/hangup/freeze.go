@@ -8,7 +8,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/tick"
 )
 
-const pulseEvery = staleAfter / 4
+const (
+	// A caller whose input has waited for staleAfter is taken to have given up, even with no sign of a close.
+	staleAfter = time.Second
+	pulseEvery = staleAfter / 4
+)
 
 // pulse notices when the whole process has stood still. A socket's times can't tell that from back-pressure, and know nothing of bytes that had been read.
 type pulse struct {

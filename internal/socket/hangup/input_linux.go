@@ -7,12 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// A server that has been silent for longSilence, with input waiting, may have outlasted its caller's time limit.
-	longSilence = 100 * time.Millisecond
-	// After staleAfter it is taken to have, even with no sign of a close.
-	staleAfter = time.Second
-)
+// A server that has been silent for longSilence, with input waiting, may have outlasted its caller's time limit.
+const longSilence = 100 * time.Millisecond
 
 // Read is conn.Read, after a look at what is waiting.
 func (in *Input) Read(conn *net.TCPConn, b []byte) (n int, err error) {
