@@ -47,6 +47,9 @@ The next goes only when it has caught up and every shard has all its copies.`,
 			return err
 		}
 		err = r.operator(c).Roll(ctx, ids, wait, func(news string) { fmt.Fprintln(os.Stderr, news) })
+		if _, begun := errors.AsType[operate.Stopped](err); begun {
+			return afterChange(err)
+		}
 		skipped, finished := errors.AsType[operate.Skipped](err)
 		if err != nil && !finished {
 			return plainly(err)
@@ -64,7 +67,11 @@ The next goes only when it has caught up and every shard has all its copies.`,
 		if err := r.report(ids, "Restarted %s.\n", count(len(ids), "server")); err != nil || len(skipped.Gone) == 0 {
 			return err
 		}
-		return fmt.Errorf("not restarted, because they left meanwhile: %s\nOne that was only paused or cut off will come back as it was. See 'theseus status', and restart it then", strings.Join(skipped.Gone, ", "))
+		err = fmt.Errorf("not restarted, because they left meanwhile: %s\nOne that was only paused or cut off will come back as it was. See 'theseus status', and restart it then", strings.Join(skipped.Gone, ", "))
+		if len(ids) > 0 {
+			return afterChange(err)
+		}
+		return err
 	})
 }
 

@@ -64,7 +64,7 @@ func refusalOf(err error) string {
 }
 
 func (m *Mesh) greeting(s step) greeting {
-	return greeting{Version: wireVersion, Oldest: oldestWireVersion, Step: s, Hello: m.hello(), Address: m.address}
+	return greeting{Version: wireVersion, Oldest: oldestWireVersion, Step: s, Hello: m.hello(), Address: m.gossip.Address().String()}
 }
 
 func (m *Mesh) compatible(theirs greeting) bool {

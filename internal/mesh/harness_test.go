@@ -29,6 +29,7 @@ func TestMain(m *testing.M) {
 
 // node is a mesh on loopback with a handler that records everything.
 type node struct {
+	address string
 	*Mesh
 	id       quorum.ServerID
 	progress atomic.Uint64
@@ -125,7 +126,9 @@ func prepare(t testing.TB, options ...option) *node {
 	for _, apply := range options {
 		apply(&cfg)
 	}
-	cfg.Listener, cfg.Packets = listen(t, cfg.Advertise)
+	if cfg.Listener == nil {
+		cfg.Listener, cfg.Packets = listen(t, cfg.Advertise)
+	}
 	var err error
 	if cfg.Loop, err = loop.New(); err != nil {
 		t.Fatal(err)
@@ -135,7 +138,7 @@ func prepare(t testing.TB, options ...option) *node {
 	if n.Mesh, err = New(cfg); err != nil {
 		t.Fatal(err)
 	}
-	n.id = cfg.Self.ID
+	n.id, n.address = cfg.Self.ID, n.gossip.Address().String()
 	t.Cleanup(n.Close)
 	return n
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
 	"syscall"
 	"time"
 
@@ -119,32 +118,4 @@ func peek(conn net.Conn) (byte, error) {
 		err = io.EOF
 	}
 	return b[0], err
-}
-
-// advertised turns an address into one that other machines can dial.
-func advertised(address string) (string, error) {
-	resolved, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil {
-		return "", err
-	}
-	ip := resolved.AddrPort().Addr().Unmap()
-	if !ip.IsValid() || ip.IsUnspecified() {
-		if ip, err = ownIP(); err != nil {
-			return "", err
-		}
-	}
-	return netip.AddrPortFrom(ip, uint16(resolved.Port)).String(), nil
-}
-
-// ownIP picks this machine's first address, preferring IPv4.
-func ownIP() (netip.Addr, error) {
-	addresses, err := net.InterfaceAddrs()
-	best := netip.AddrFrom4([4]byte{127, 0, 0, 1})
-	for _, address := range addresses {
-		prefix, err := netip.ParsePrefix(address.String())
-		if ip := prefix.Addr(); err == nil && ip.IsGlobalUnicast() && (best.IsLoopback() || (best.Is6() && ip.Is4())) {
-			best = ip
-		}
-	}
-	return best, err
 }

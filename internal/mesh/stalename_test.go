@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -14,7 +15,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/loop"
 )
 
@@ -39,10 +39,10 @@ func answerOneLookup(c net.Conn, ip net.IP) {
 	c.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(answer))), answer...))
 }
 
-func TestAnAdvertisedNameIsFollowedWhenItMoves(t *testing.T) {
-	bug := openbug.Expect(t, "stale-name-advertised-for-good")
+// resolveAllTo gives every name the address in the returned value, until the test ends.
+func resolveAllTo(t *testing.T, ip net.IP) *atomic.Value {
 	var named atomic.Value
-	named.Store(net.IPv4(127, 0, 0, 2)) // the old machine, which nothing dials
+	named.Store(ip)
 	system := net.DefaultResolver
 	t.Cleanup(func() { net.DefaultResolver = system })
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
@@ -50,7 +50,43 @@ func TestAnAdvertisedNameIsFollowedWhenItMoves(t *testing.T) {
 		go answerOneLookup(far, named.Load().(net.IP))
 		return near, nil
 	}}
+	return &named
+}
 
+// A name passes from one machine to the next, after the next has started.
+func TestAnAdvertisedNameIsFollowedOnlyToItsOwnServer(t *testing.T) {
+	oldIP, newIP := net.IPv4(127, byte(1+rand.N(250)), byte(rand.N(250)), 1), net.IPv4(127, byte(1+rand.N(250)), byte(rand.N(250)), 2)
+	if probe, err := net.Listen("tcp", oldIP.String()+":0"); err != nil {
+		t.Skip("needs several loopback addresses")
+	} else {
+		probe.Close()
+	}
+	named, port := resolveAllTo(t, oldIP), 0
+	behindName := func(ip net.IP) option {
+		return func(c *Config) {
+			c.Listener, c.Packets = listen(t, fmt.Sprint(ip, ":", port))
+			port = c.Listener.Addr().(*net.TCPAddr).Port
+			c.Advertise = fmt.Sprint("a1.theseus.test.:", port)
+		}
+	}
+	peer := start(t)
+	old := start(t, behindName(oldIP), join(peer))
+	next := start(t, behindName(newIP), join(peer))
+	listedAt := func(n *node, ip net.IP) bool {
+		return slices.ContainsFunc(peer.Members(), func(m Member) bool { return m.ID == n.id && m.Address == fmt.Sprint(ip, ":", port) })
+	}
+	eventually(t, "both are listed at the old address", func() bool { return listedAt(old, oldIP) && listedAt(next, oldIP) })
+	named.Store(newIP)
+	eventually(t, "the newcomer is listed at its own", func() bool { return listedAt(next, newIP) })
+	converge(t, peer, old, next)
+	linkUp(t, peer, next)
+	if address, moved := old.newAddressOf("a1.theseus.test."); moved || !listedAt(old, oldIP) {
+		t.Errorf("the old server follows its name to %v", address)
+	}
+}
+
+func TestAnAdvertisedNameIsFollowedWhenItMoves(t *testing.T) {
+	named := resolveAllTo(t, net.IPv4(127, 0, 0, 2)) // the old machine, which nothing dials
 	cfg := Config{Handler: new(node), State: placement.Live, Self: Hello{ID: 1, Cluster: 7, Region: "a", Lineage: rollback.Lineage{}.Restart(1, 0)}}
 	cfg.Listener, cfg.Packets = listen(t, "")
 	own := cfg.Listener.Addr().(*net.TCPAddr)
@@ -78,7 +114,7 @@ func TestAnAdvertisedNameIsFollowedWhenItMoves(t *testing.T) {
 	}
 	for moved := time.Now(); !leadsHere(m.Members()[0].Address); time.Sleep(50 * time.Millisecond) {
 		if time.Since(moved) > 3*time.Second {
-			bug.Errorf("the server at %v still advertises %s", own, m.Members()[0].Address)
+			t.Errorf("the server at %v still advertises %s", own, m.Members()[0].Address)
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -89,10 +90,17 @@ func (s *Server) runMonitor() {
 	var members *liveList
 	var views uint64
 	var troubled []node.Trouble
+	var warnedAt time.Time
 	for at := time.Now(); s.pulse(timing.IdleTick); {
 		var entered uint64
 		var nowTroubled []node.Trouble
-		s.event(func() { entered, nowTroubled = s.node.ViewsEntered(), s.node.Troubles() })
+		var silent []node.SilentMember
+		s.event(func() {
+			entered, nowTroubled, silent = s.node.ViewsEntered(), s.node.Troubles(), s.node.SilentMembers()
+		})
+		if time.Since(warnedAt) >= timing.Report && s.warnOfSeats(silent) {
+			warnedAt = time.Now()
+		}
 		if before.Settled && members == s.live.Load() && views == entered && slices.Equal(troubled, nowTroubled) && time.Since(at) < timing.Report {
 			continue
 		}
@@ -110,6 +118,17 @@ func (s *Server) runMonitor() {
 		s.logWait(before, now)
 		before = now
 	}
+}
+
+// warnOfSeats names each server that should have been replaced by now, and reports whether there is one.
+func (s *Server) warnOfSeats(silent []node.SilentMember) (warned bool) {
+	for _, m := range silent {
+		if m.For >= timing.Gossip {
+			s.log.Warn("a silent peer still has seats", "peer", m.ID, "silent_for", m.For.Round(time.Second), "because", fmt.Sprint(m.Seats))
+			warned = true
+		}
+	}
+	return warned
 }
 
 func (s *Server) logPeers(before, now []api.ServerStatus) {

@@ -56,15 +56,15 @@ func encodeReplication(r node.Replication) *peerpb.Replication {
 	if r == (node.Replication{}) {
 		return nil
 	}
-	return &peerpb.Replication{Replicas: uint32(r.Replicas), Version: r.Version, By: uint64(r.By)}
+	return &peerpb.Replication{Replicas: uint32(r.Replicas), Version: r.Version, By: uint64(r.By), Promised: r.Promised}
 }
 
 func (d *decoder) replication(p *peerpb.Replication) node.Replication {
 	if p == nil {
 		return node.Replication{}
 	}
-	d.require(p.Replicas == 3 || p.Replicas == 5, "bad number of copies")
-	return node.Replication{Replicas: int(p.Replicas), Version: p.Version, By: quorum.ServerID(p.By)}
+	d.require(p.Replicas == 3 || p.Replicas == 5 || p.Replicas == 0 && p.Version == 0 && p.By == 0, "bad number of copies")
+	return node.Replication{Replicas: int(p.Replicas), Version: p.Version, By: quorum.ServerID(p.By), Promised: p.Promised}
 }
 
 func encodeDigestKey(key register.DigestKey) []uint64 {

@@ -15,7 +15,7 @@ The messages are as they were, so no model changes.
 
 **Cost.** An interrupted `replicas` is no longer finished for its caller. Its outcome was unknown before too. A pause costs one more round trip.
 
-**Limit.** As with any write of unknown outcome, one that its server wrote just before it died, was paused or was cut off can take effect when that server returns.
+**Limit.** One that its server wrote just before it died, was paused or was cut off can take effect when that server returns, [unless a later one has](late-replicas-change.md).
 And a change goes on until its server has seen the hang-up: for some milliseconds, or up to 15 s if the caller is cut off.
 
 **Test.** `TestAnInterruptedChangeOfCopiesUndoesNoLaterOne` on real processes, and `TestAChangeOfCopiesIsNotWrittenAfterItsDeadline` and `TestAChangeOfCopiesCanBeWithdrawnAfterAPause` in the simulator. Each fails without its part of the fix.

@@ -36,6 +36,7 @@ type Judge struct {
 	reported     time.Duration
 	deafAt       time.Duration // the latest round in which no peer had been heard
 	reviewedAt   time.Duration
+	hungUntil    time.Duration
 
 	verdict Sickness
 	cut     bool          // as in Sickness
@@ -91,7 +92,7 @@ func NewJudge(region string) *Judge {
 
 // Verdict is what the server should say of itself.
 func (j *Judge) Verdict() Sickness {
-	v := Sickness{Cut: j.cut, Lagging: j.lag.lagging}
+	v := Sickness{Cut: j.cut, Hung: j.reviewedAt < j.hungUntil, Lagging: j.lag.lagging}
 	if j.told {
 		v.Cause, v.Lasting = j.verdict.Cause, j.verdict.Lasting
 	} else if j.cut { // It may be the others that have died, so this is not held against the server afterwards.
@@ -139,7 +140,11 @@ func (j *Judge) Review(own Own, now time.Duration) {
 	} else if prompt {
 		j.acquit(now)
 	}
-	if stillLate || j.verdict.Sick() || j.unanswered(now) >= timing.Retry {
+	// A freeze lengthens a sync too. A disk that is known to be at fault gets less benefit of the doubt.
+	if sync := own.Sync - own.Stall; sync >= timing.HungSync || sync > timing.MostLate && j.verdict.Cause == SlowDisk {
+		j.hungUntil = now + 2*timing.HungSync // by when the next has been tried
+	}
+	if stillLate || j.verdict.Sick() || now < j.hungUntil || j.unanswered(now) >= timing.Retry {
 		j.worriedUntil = now + window*timing.ProbeRound
 	}
 	j.reviewLag(now)

@@ -37,8 +37,17 @@ type Sickness struct {
 	Cause   Cause
 	Cut     bool // no probe gets through just now, so it can take no part in a call
 	Lasting bool // it should lose its seats. Package placement decides whether it does
+	Hung    bool // a sync has lately taken so long that calls can't wait for it. That alone is no sickness, since every disk may be as slow
 	Lagging bool // it is much slower than the other regions (lagging.go). That alone is no sickness
 }
 
 // Sick reports whether there is a verdict.
 func (s Sickness) Sick() bool { return s.Cause != Well }
+
+// Reason is what an operator is told, and is empty if nothing is wrong.
+func (s Sickness) Reason() string {
+	if s.Hung && !s.Sick() {
+		return SlowDisk.Reason()
+	}
+	return s.Cause.Reason()
+}

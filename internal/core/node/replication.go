@@ -23,17 +23,28 @@ type Replication struct {
 	Replicas int
 	Version  uint64
 	By       quorum.ServerID // breaks a tie
+	Promised uint64          // the highest version that a change has taken, which it may never have written
 }
 
 func (r Replication) older(than Replication) bool {
 	return slices.Compare([]uint64{r.Version, uint64(r.By), uint64(r.Replicas)}, []uint64{than.Version, uint64(than.By), uint64(than.Replicas)}) < 0
 }
 
+func (r Replication) merged(other Replication) Replication {
+	promised := max(r.Promised, other.Promised)
+	if r.older(other) {
+		r = other
+	}
+	r.Promised = promised
+	return r
+}
+
 // replication keeps the cluster's number of copies, as a last-writer-wins register.
 //
-// Every server has the register on its disk, and every Gossip carries it. A change is
-// an ABD write: it first hears from a quorum, so that it takes a higher version than
-// any finished change, and then waits until a quorum has synced it. The quorum is every
+// Every server has the register on its disk, and every Gossip carries it. A change has
+// three phases: it hears from a quorum, has a quorum sync its choice of a higher version, and
+// only then writes. So it also outranks an interrupted change that is on one disk alone
+// (spec/copies.pml). The quorum is every
 // server that is up, provided that those include a majority of each shard of the default space. A change
 // therefore survives whatever that space survives, and the smaller side of a partition
 // can't make one.
@@ -48,7 +59,8 @@ type replication struct {
 
 type replicationChange struct {
 	replicas int
-	written  Replication // zero during the query
+	version  uint64 // zero during the query
+	written  bool
 	round    uint64
 	answered quorum.Set
 	lookedAt time.Duration // by advance, which persist calls well within timing.Stall
@@ -153,7 +165,7 @@ func (r *replication) persist(c *replicationChange) {
 }
 
 func (r *replication) giveUp() {
-	if r.change.written == (Replication{}) {
+	if !r.change.written {
 		r.finish(fmt.Errorf("%w: too few servers answered in time", ErrReplicasRefused))
 	} else {
 		r.finish(errors.New("too few servers confirmed the change in time; it may still take effect"))
@@ -167,15 +179,15 @@ func (r *replication) receive(from quorum.ServerID, g *Gossip) {
 	if g.Ask != 0 {
 		answer := &Gossip{Replication: held, Answer: g.Ask}
 		r.AfterSync(func() { r.host.Send(from, Envelope{Body: answer}) })
-	} else if g.Replication.older(held) {
+	} else if g.Replication != held {
 		r.host.Send(from, Envelope{Body: &Gossip{Replication: held}})
 	}
 	r.count(from, g.Answer)
 }
 
 func (r *replication) adopt(value Replication) {
-	if config := &r.shards.config; config.Replication.older(value) {
-		config.Replication = value
+	if config := &r.shards.config; config.Replication.merged(value) != config.Replication {
+		config.Replication = config.Replication.merged(value)
 		r.wrote(r.host.SaveClusterConfig(*config))
 		r.mover.replanSoon()
 	}
@@ -193,16 +205,20 @@ func (r *replication) advance() {
 	paused := r.Now()-c.lookedAt > timing.Stall
 	c.lookedAt = r.Now()
 	switch {
-	case c.written == Replication{} && paused && r.Now() < c.deadline:
+	case !c.written && paused && r.Now() < c.deadline:
 		// The caller may have gone meanwhile, and made its next change without this server.
-		// Its withdrawal waits among the answers, and a new query gives that time to come.
+		// Its withdrawal waits among the answers, and a new round gives that time to come.
 		r.startPhase()
 	case len(r.silent()) > 0 || !r.carried(c.answered.Has):
-	case c.written == Replication{} && r.Now() > c.deadline: // this server was paused
+	case !c.written && r.Now() > c.deadline: // this server was paused
 		r.giveUp()
-	case c.written == Replication{}:
-		c.written = Replication{Replicas: c.replicas, Version: held.Version + 1, By: r.id}
-		r.adopt(c.written)
+	case c.version == 0:
+		c.version = max(held.Promised, held.Version) + 1
+		r.adopt(Replication{Promised: c.version})
+		r.startPhase()
+	case !c.written:
+		c.written = true
+		r.adopt(Replication{Replicas: c.replicas, Version: c.version, By: r.id})
 		r.startPhase()
 	case held.Replicas != c.replicas:
 		r.finish(fmt.Errorf("%w, and is now %d", ErrReplicasOverruled, held.Replicas))

@@ -18,15 +18,13 @@ func (n *Node) Restart() {
 // Needed counts the shards that have a quorum now, and would lack one without this
 // node. A stand-in doesn't excuse a complete copy, which its backfill may need.
 func (n *Node) Needed() (shards int) {
-	prospects := n.prospects()
+	voters := n.voters()
 	for _, s := range n.shards.all {
-		up := func(id quorum.ServerID) bool {
-			return !n.members.peer(id).Suspect && !s.rescue.ForgottenBy(id) && !s.rescue.CatchingUp().Has(id)
-		}
-		v := s.View()
-		otherUp := func(id quorum.ServerID) bool { return id != n.id && v.Has(id) && up(id) && !v.Newest().IsStandIn(id) }
-		stops := func(view quorum.View) bool { return !view.Quorum(otherUp) }
-		if v.Has(n.id) && v.Quorum(up) && slices.ContainsFunc(prospects.views(s), stops) {
+		v, up := s.View(), voters.having(s, voteCutOff)
+		late := func(id quorum.ServerID) bool { return n.members.peer(id).Suspect }
+		answers := func(id quorum.ServerID) bool { return up(id) && !late(id) }
+		gone := func(id quorum.ServerID) bool { return id == n.id || late(id) || v.Newest().IsStandIn(id) }
+		if v.Has(n.id) && v.Quorum(answers) && !voters.goesOnWithout(s, gone) {
 			shards++
 		}
 	}

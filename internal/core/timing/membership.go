@@ -12,6 +12,8 @@ const (
 	ProposerHold = 2 * Swap
 	// Exposure is how long a shard typically lacks a dead member's vote.
 	Exposure = Dead + 12*RoundTrip
+	// Unseat is the longest that a dead member should keep a seat: the wait for a starved region, and two tries at a swap.
+	Unseat = StarvedDead + Gossip
 	// Active is how long a server stays alert after news. It is longer than any delay that the plan applies to a live server.
 	Active = 3 * IdleTick
 )

@@ -16,6 +16,8 @@ const (
 	Hiccup = RoundTrip
 	// MostLate is the most that one sample counts for.
 	MostLate = 5 * RoundTrip
+	// HungSync is the sync for which a server no longer counts as a spare vote. A call may need two or three in a row.
+	HungSync = Stall
 	// SickLasting is how long a server is late before it asks to lose its seats. Noisy neighbours and collections are over sooner.
 	SickLasting = 3 * Stall
 	// LagLate is the least lateness for which a region's clients leave it. A call meets it two or three times.

@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A server dies with a change to three copies on its disk alone. It returns after a change to five has been confirmed.
 func TestAnInterruptedChangeOfCopiesUndoesNoLaterOne(t *testing.T) {
-	bug := openbug.Expect(t, "late-replicas-change")
 	playWith(t, withServers(7), func(s scene) {
 		steady, dying := s.machines[0], s.machines[6] // the higher id wins a tie
 		s.loses = func(k *packet) bool {
@@ -28,7 +26,7 @@ func TestAnInterruptedChangeOfCopiesUndoesNoLaterOne(t *testing.T) {
 		s.start(dying)
 		s.runFor(time.Minute)
 		if copies := steady.disk.clusterConfig.Copies(); copies != 5 {
-			bug.Errorf("five copies were confirmed last, and the cluster wants %d", copies)
+			t.Errorf("five copies were confirmed last, and the cluster wants %d", copies)
 		}
 	})
 }

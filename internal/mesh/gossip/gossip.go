@@ -47,7 +47,7 @@ type Config struct {
 // Gossip is one server's part in the gossip.
 type Gossip struct {
 	cfg     Config
-	address netip.AddrPort
+	address atomic.Pointer[netip.AddrPort]
 	ctx     context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -82,9 +82,10 @@ func New(cfg Config) (*Gossip, error) {
 		}
 	}
 	g := &Gossip{
-		cfg: cfg, address: address, self: cfg.Self, nudge: wait.NewSignal(),
+		cfg: cfg, self: cfg.Self, nudge: wait.NewSignal(),
 		lost: map[string]loss{}, trying: map[string]bool{},
 	}
+	g.address.Store(&address)
 	g.ctx, g.stop = context.WithCancel(context.Background())
 	for _, address := range cfg.Remembered {
 		g.noteLoss(address, loss{})
@@ -103,7 +104,7 @@ func (g *Gossip) Start() {
 }
 
 // Members lists the servers thought alive, this one included, in order of ID.
-// Of two boots of one server, only the later is listed.
+// Of two boots or addresses of one server, only the later is listed.
 func (g *Gossip) Members() []Member {
 	g.mu.Lock()
 	members := append(make([]Member, 0, 1+len(g.session.others)), g.self)
@@ -114,7 +115,7 @@ func (g *Gossip) Members() []Member {
 	}
 	g.mu.Unlock()
 	slices.SortFunc(members, func(a, b Member) int {
-		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.Number, a.Number), cmp.Compare(a.Boot, b.Boot))
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.Number, a.Number), cmp.Compare(a.Boot, b.Boot), cmp.Compare(b.Moves, a.Moves))
 	})
 	return slices.CompactFunc(members, func(a, b Member) bool { return a.ID == b.ID })
 }
@@ -222,16 +223,20 @@ func (g *Gossip) upkeep() {
 // starts memberlist afresh. Otherwise the server would spread its outdated list on its
 // return: it would accuse live servers, and announce dead ones as alive.
 func (g *Gossip) restartIfStale() {
-	old := g.current()
-	if !old.stale() {
-		return
+	if g.current().stale() {
+		g.cfg.Logger.Warn("no other server has been heard for a while; looking for the cluster again")
+		g.restart()
 	}
+}
+
+// restart replaces the session. The caller holds g.life.
+func (g *Gossip) restart() {
+	old := g.current()
 	fresh, err := g.newSession()
 	if err != nil {
 		g.cfg.Logger.Error("cannot restart gossip", "error", err)
 		return
 	}
-	g.cfg.Logger.Warn("no other server has been heard for a while; looking for the cluster again")
 	g.mu.Lock()
 	g.session = fresh
 	for _, m := range old.others {
@@ -241,4 +246,19 @@ func (g *Gossip) restartIfStale() {
 	g.mu.Unlock()
 	_ = old.list.Shutdown()
 	g.cfg.Changed()
+}
+
+// Address is where this server says that it is. It takes no lock.
+func (g *Gossip) Address() netip.AddrPort { return *g.address.Load() }
+
+// Move changes this server's address. Memberlist lets no live node move, so the server joins again under a new name.
+func (g *Gossip) Move(address netip.AddrPort) {
+	g.life.Lock()
+	defer g.life.Unlock()
+	if g.left {
+		return
+	}
+	g.address.Store(&address)
+	g.Update(func(self *Member) { self.Address, self.Moves = address.String(), self.Moves+1 })
+	g.restart()
 }

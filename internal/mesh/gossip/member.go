@@ -26,6 +26,7 @@ type Member struct {
 	Sickness   health.Sickness
 	Bytes      int64
 	Number     uint64 // of this boot in its disk's lineage
+	Moves      uint64 // how often its address has changed in this boot
 	ClockError int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
 	ClockDoubt uint8  // a clock.Status
 	Unreadable bool   // it has damaged values that no peer has yet replaced
@@ -75,20 +76,23 @@ const (
 var errMalformed = errors.New("malformed gossip")
 
 // name is the member's name in memberlist. The boot makes a restart a new node,
-// which never conflicts with the old. The region is there because a name is all
+// which never conflicts with the old, and so does a move. The region is there because a name is all
 // that the transport is told of a packet's destination.
-func (m Member) name() string { return fmt.Sprintf("%s.%x.%s", m.ID, m.Boot, m.Region) }
+func (m Member) name() string { return fmt.Sprintf("%s.%x.%x.%s", m.ID, m.Boot, m.Moves, m.Region) }
 
 func parseName(name string) (m Member, err error) {
-	parts := strings.SplitN(name, ".", 3)
-	if len(parts) != 3 {
+	parts := strings.SplitN(name, ".", 4)
+	if len(parts) != 4 {
 		return m, errMalformed
 	}
-	m.Region = parts[2]
+	m.Region = parts[3]
 	if m.ID, err = quorum.ParseServerID(parts[0]); err != nil {
 		return m, err
 	}
-	m.Boot, err = strconv.ParseUint(parts[1], 16, 64)
+	if m.Boot, err = strconv.ParseUint(parts[1], 16, 64); err != nil {
+		return m, err
+	}
+	m.Moves, err = strconv.ParseUint(parts[2], 16, 64)
 	return m, err
 }
 
@@ -101,7 +105,7 @@ func (m Member) meta() []byte {
 	for _, field := range m.Public.fields() {
 		b = append(append(b, byte(len(*field))), *field...)
 	}
-	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable), flag(m.Stranded)|flag(m.Sickness.Lagging)<<1)
+	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable), flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Unreached)), m.Nearest)
 }
@@ -145,7 +149,7 @@ func parseNode(n *memberlist.Node) (Member, error) {
 		return Member{}, errMalformed
 	}
 	m.ClockDoubt, m.Unreadable, m.Stranded, m.Replaces = flags[0], flags[1] == 1, flags[2]&1 == 1, quorum.ServerID(replaces)
-	m.Sickness.Lagging = flags[2]>>1&1 == 1
+	m.Sickness.Lagging, m.Sickness.Hung = flags[2]>>1&1 == 1, flags[2]>>2&1 == 1
 	if b = b[len(b)-rest.Len():]; len(b) >= 12 {
 		m.Unreached, m.Nearest = placement.Unreached(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])
 	}

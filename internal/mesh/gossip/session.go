@@ -17,6 +17,7 @@ import (
 // session is one run of memberlist, and serves as its delegates and transport.
 type session struct {
 	g       *Gossip
+	name    string // this server's
 	list    *memberlist.Memberlist
 	packets chan *memberlist.Packet
 	streams chan net.Conn
@@ -40,7 +41,10 @@ func (g *Gossip) newSession() (*session, error) {
 		packets: make(chan *memberlist.Packet, packetQueue), streams: make(chan net.Conn),
 	}
 	c := tuned()
-	c.Name = g.cfg.Self.name()
+	g.mu.Lock()
+	s.name = g.self.name()
+	g.mu.Unlock()
+	c.Name = s.name
 	c.Transport, c.Delegate, c.Events, c.Alive = s, s, s, s
 	c.DisableTcpPingsForNode = func(string) bool { return !g.Starved() }
 	c.Logger = slog.NewLogLogger(g.cfg.Logger.Handler(), slog.LevelDebug)
@@ -156,7 +160,7 @@ func (s *session) record(n *memberlist.Node, alive bool) {
 	if err != nil {
 		return
 	}
-	if n.Name == g.cfg.Self.name() {
+	if n.Name == s.name {
 		s.notePublished(m)
 		return
 	}

@@ -17,7 +17,7 @@ var _ memberlist.NodeAwareTransport = (*session)(nil)
 
 // FinalAdvertiseAddr implements memberlist.Transport.
 func (s *session) FinalAdvertiseAddr(string, int) (net.IP, int, error) {
-	return s.g.address.Addr().AsSlice(), int(s.g.address.Port()), nil
+	return s.g.Address().Addr().AsSlice(), int(s.g.Address().Port()), nil
 }
 
 // PacketCh implements memberlist.Transport.

@@ -22,6 +22,11 @@ func (s Skipped) Error() string {
 	return "not restarted: " + strings.Join(slices.Concat(s.Gone, s.Draining), ", ")
 }
 
+// Stopped ends a Roll that has failed after it asked some server to restart.
+type Stopped struct{ error }
+
+func (s Stopped) Unwrap() error { return s.error }
+
 var errGone, errDraining = errors.New("gone"), errors.New("draining")
 
 // Roll restarts servers in place, one at a time, and gives each up to timeout. It stops
@@ -42,6 +47,9 @@ func (o Operator) Roll(ctx context.Context, ids []string, timeout time.Duration,
 			case errors.Is(err, errDraining):
 				skipped.Draining = append(skipped.Draining, id)
 			case err != nil:
+				if done > 0 {
+					err = Stopped{err}
+				}
 				return fmt.Errorf("stopped at server %s, after %d of %d: %w", id, done, len(ids), err)
 			default:
 				done++
@@ -78,7 +86,9 @@ func (o Operator) restart(ctx context.Context, id string, tell func(string)) err
 	began := time.Now()
 	asking, cancel := context.WithTimeout(ctx, o.Timeout)
 	defer cancel()
-	if err := o.Cluster.Restart(asking, id); err != nil {
+	if err := o.Cluster.Restart(asking, id); errors.Is(err, client.ErrUnknown) {
+		return Stopped{err}
+	} else if err != nil {
 		return err
 	}
 	var after api.Report
@@ -86,10 +96,11 @@ func (o Operator) restart(ctx context.Context, id string, tell func(string)) err
 		after, err = o.requireRestarted(ctx, before.Self)
 		return err
 	})
-	if err == nil {
-		tell(fmt.Sprintf("back and caught up after %v, on release %s", time.Since(began).Round(100*time.Millisecond), after.Release))
+	if err != nil {
+		return Stopped{err}
 	}
-	return err
+	tell(fmt.Sprintf("back and caught up after %v, on release %s", time.Since(began).Round(100*time.Millisecond), after.Release))
+	return nil
 }
 
 // requireAllCopies passes once every server reports that no shard is short of a copy, so

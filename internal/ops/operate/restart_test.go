@@ -37,3 +37,16 @@ func TestARollRestartsOrNamesAServerThatSeemedToHaveLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestARollThatFailsSaysWhetherItHasRestartedAnything(t *testing.T) {
+	for _, short := range []bool{true, false} {
+		p := pair() // whose servers never come back
+		if short {
+			p.at["b:1"].Degraded = []int{3}
+		}
+		err := Operator{p, time.Minute}.Roll(t.Context(), []string{idA}, 500*time.Millisecond, func(string) {})
+		if _, begun := errors.AsType[Stopped](err); err == nil || begun != (len(p.restarted) > 0) || short && begun {
+			t.Errorf("short=%v: restarted %v, and ended with %#v", short, p.restarted, err)
+		}
+	}
+}

@@ -44,9 +44,9 @@ var sceneBugs = []bug{
 	{"one member's word convicts another", "detector/detector.go",
 		"return id == self || d.Accuses", "return true || d.Accuses"},
 	{"a cut-off region is replaced", "node/failover.go",
-		"return responsive && !h.BehindCut(id, region, now)", "return true"},
-	{"the ragged end of a cut is taken for deaths", "node/failover.go",
-		"return responsive && !h.BehindCut(id, region, now)", "return responsive"},
+		`server.regionHold == ""`, "true"},
+	{"the ragged end of a cut is taken for deaths", "node/holds.go",
+		"case h.BehindCut(id, region, now):", "case false:"},
 	{"a server that is back from a cut is still waited for", "detector/regions.go",
 		"p == nil || p.heardAt <= r.until", "p == nil || true"},
 	{"the newcomer of an accepted proposal is not watched", "node/heartbeats.go",
@@ -62,7 +62,7 @@ var sceneBugs = []bug{
 	{"the health counts a stand-in as a copy", "node/health.go",
 		" && !view.Current.IsStandIn(id)", ""},
 	{"a restart counts a stand-in as a copy", "node/restart.go",
-		" && !v.Newest().IsStandIn(id)", ""},
+		" || v.Newest().IsStandIn(id)", ""},
 }
 
 func TestStandInBugsAreCaughtByScenes(t *testing.T) {
