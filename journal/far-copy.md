@@ -16,7 +16,7 @@ And every timeout and ranking had been tuned for a nearest quorum that is 40 ms 
 The wait sits on the coordinator's reply (`node/farcopy.go`), which every success passes, however it came about. No state of a write or a sequencer changed.
 It needs only each server's own region, so a `space move` that half of the servers have heard of is no special case. A configuration in one region simply acknowledges nothing.
 
-The price is that a read may return a write that is not yet in two regions. Far first would avoid that only for calm puts, so it could not be promised either way.
+The price was that a read could return a write that was not yet in two regions. Far first would avoid that only for calm puts. [Such reads now wait](shown.md).
 
 ### Against far first
 

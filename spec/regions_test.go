@@ -13,3 +13,15 @@ func TestRegions(t *testing.T) {
 		{defines: "-DMAJORITY_RELEASES", bug: true},
 	})
 }
+
+func TestShown(t *testing.T) {
+	check(t, "shown.pml", []search{
+		{},
+		{defines: "-DNEVER_EXPIRES_ALONE", bug: true},
+		{defines: "-DANY_WORD_CLEARS", bug: true},
+		{defines: "-DTRACK_FROM_THE_END", bug: true},
+		{defines: "-DLIST_UNSYNCED", bug: true},
+		{defines: "-DIGNORE_AHEAD", bug: true},
+		{defines: "-DANY_EXPIRY_SHOWS", bug: true},
+	})
+}

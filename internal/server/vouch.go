@@ -112,7 +112,7 @@ func (s *Server) readOrHandBack(d *setAsideDisk, shard quorum.Shard, objects []r
 	s.event(func() {
 		at := s.reader(shard)
 		for _, o := range objects {
-			s.node.DoAt(at, shard, node.Request{Op: node.Read, Name: o.Name, Timeout: api.DefaultTimeout}, func(r node.Reply) {
+			s.node.DoAt(at, shard, node.Request{Op: node.Read, Name: o.Name, Timeout: api.DefaultTimeout, Salvaged: true}, func(r node.Reply) {
 				if r.Status == register.OK && reconfig.IsSaved(o.Name, o.Version.Tag) && r.Version.Tag.Less(o.Version.Tag) {
 					s.post(func() { s.writeSaved(shard, o, results) })
 				} else if results <- r.Status == register.OK; r.Status != register.OK {

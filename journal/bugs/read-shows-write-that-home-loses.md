@@ -1,11 +1,13 @@
-# A value that was read goes back after its home is destroyed
+# A value that was read went back after its home was destroyed
 
-**Open.** Wrong answer. Found by an outside tester.
+**Fixed.** Wrong answer. Found by an outside tester.
 
-**How it shows.** Under `--survive region`, a home is cut off and takes a put within the next second. A read at home returns the new value. The home is destroyed, and after `recover` a read returns the old one.
+**How it showed.** Under `--survive region`, a home was cut off and took a put within the next second. A read at home returned the new value. The home was destroyed, and after `recover` a read returned the old one.
 
-**Cause.** Only calls that change something wait for two regions (`node/farcopy.go`). A read ends on the home's majority, which has the unacknowledged write. This was read in the code, and not proved by a patch.
+**Cause.** Only calls that change something waited for two regions. A read ended on the home's majority, which had the unacknowledged write. So did listings, watches and snapshots.
 
-**Known fix.** Show no version until two regions are known to hold it, and remember that for each object, so that settled objects are still read at home. Listings, watches and snapshots need the same rule.
+**Fix.** No answer shows a version until two regions hold it. Each member remembers which of its versions they may not, so settled objects are still read at home. [The decision](../shown.md) has the rule, its cost, and one gap that is left.
 
-**Test.** `TestAValueThatWasReadOutlivesItsHome` in the simulator, an expected failure. Its control has no cut, and must pass.
+**Tests.** `TestAValueThatWasReadOutlivesItsHome` and the rest of the simulator's `shown_test.go`, its oracle in `TestNoAcknowledgedWriteIsLostWithARegion`, and `spec/shown.pml`.
+
+`TestOnlyWritesWaitForTheFarCopy` required a hot object's reads to stay at home, which was the bug. Its successor, `TestOnlyWritesAndTheirReadersWaitForTheFarCopy`, gives them a write's time, and holds the reads of a settled object to the old limit at every server of the home.

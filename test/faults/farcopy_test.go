@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -69,14 +68,14 @@ func TestNoAcknowledgedWriteIsLostWithItsHome(t *testing.T) {
 	l.stop()
 	l.check()
 
-	at, recovered := d.Running()[0], l.history.Now()
+	at := d.Running()[0]
 	d.acceptOnceGone(at)
 	_, err := dial(t, at.Address).MoveSpace(bounded(t), homedSpace, "b")
 	must(t, err)
 	db := dial(t, at.Address).Space(homedSpace)
 	l.readBack(db)
 	l.insist(db, history.Put, span(hotObject, 1+busyObjects)...)
-	must(t, history.Check(withoutUnacknowledgedReads(l.history.History(), recovered), history.Options{}).Err())
+	must(t, history.Check(l.history.History(), history.Options{}).Err())
 	eventually(t, "an add", func() error {
 		total, err := db.Add(bounded(t), "counter", 0)
 		if err == nil && (total < added.Load() || total > mayBeAdded.Load()) {
@@ -95,20 +94,6 @@ func (d *disaster) acceptOnceGone(at *cluster.Server) {
 		}
 		return nil
 	})
-}
-
-// withoutUnacknowledgedReads leaves out the reads before a recovery that may have seen a write which was never acknowledged.
-func withoutUnacknowledgedReads(h history.History, recovered int64) history.History {
-	acknowledged := map[[2]uint64]bool{}
-	for _, op := range h.Ops {
-		if op.Kind == history.Put && op.Outcome == history.OK {
-			acknowledged[[2]uint64{op.Object, op.Value}] = true
-		}
-	}
-	h.Ops = slices.DeleteFunc(h.Ops, func(op history.Op) bool {
-		return op.Kind == history.Get && op.Start < recovered && (op.Outcome != history.OK || !acknowledged[[2]uint64{op.Object, op.Value}])
-	})
-	return h
 }
 
 // farLag is the most that any server of the home reports.

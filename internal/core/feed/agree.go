@@ -105,7 +105,28 @@ func (f *Feed) count(name string, t *tally, c *counted, vote quorum.Vote) (agree
 func (f *Feed) tell(name string, t *tally, v register.Version) {
 	t.told = t.told.Max(v.Tag)
 	t.forget(v.Tag)
-	f.publish(name, v)
+	f.publishOnceSafe(name, v)
+}
+
+// publishOnceSafe waits for a second region where a read would. In a place, only a read knows what to wait for.
+func (f *Feed) publishOnceSafe(name string, v register.Version) {
+	e, epoch := entryOf(name, v), f.reg.View().Epoch()
+	switch {
+	case f.owner.MayShow(e):
+		f.publish(name, v)
+	case f.host.Space().Transactions || !f.owner.Serves():
+		f.hint(e)
+	default:
+		f.reg.AwaitSafe(name, v.Tag, f.host.Now()+timing.Follow, func(safe bool) {
+			f.host.After(0, func() { // its callback must not call into the copy
+				if safe && f.reg.View().Epoch() == epoch {
+					f.publish(name, v)
+				} else {
+					f.hint(e)
+				}
+			})
+		})
+	}
 }
 
 func (t *tally) forget(upTo register.Tag) {

@@ -18,6 +18,10 @@ func (stillHost) After(time.Duration, func())        {}
 func (stillHost) Limits() *limits.Limits             { return &limits.Limits{} }
 func (stillHost) HedgeBudget() *register.HedgeBudget { return nil }
 
+type noHome struct{ Owner }
+
+func (noHome) MayShow(register.Entry) bool { return true }
+
 // The simulator's seeds seldom reach these. spec/feed.pml shows what each would break.
 func TestOnlyAQuorumThatHeldOneVersionInOneViewAgrees(t *testing.T) {
 	view := quorum.View{Current: quorum.Config{Number: 1, Members: []quorum.ServerID{1, 2, 3}}, Next: quorum.Config{Number: 2, Members: []quorum.ServerID{1, 2, 4}}}
@@ -38,7 +42,7 @@ func TestOnlyAQuorumThatHeldOneVersionInOneViewAgrees(t *testing.T) {
 	} {
 		reg := register.NewReplica(1, stillHost{}, nil, nil)
 		reg.SetView(view, both)
-		f, agreed := New(stillHost{}, reg, nil), false
+		f, agreed := New(stillHost{}, reg, noHome{}), false
 		f.AwaitAgreed("k", register.Tag{}, time.Second, nil, func(register.Version) { agreed = true })
 		own := f.tallyOf("k").find(tag)
 		own.value, own.votes = &register.Value{}, quorum.Votes{{By: 1, ConfigRange: both}}

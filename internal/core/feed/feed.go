@@ -23,8 +23,11 @@ type Feed struct {
 	tallies map[string]*tally // of the watched objects that have changed lately; nil if there are none
 }
 
-// Owner says whether the copy may coordinate reads.
-type Owner interface{ Serves() bool }
+// Owner says whether the copy may coordinate reads, and whether they may return a version without asking another region.
+type Owner interface {
+	Serves() bool
+	MayShow(register.Entry) bool
+}
 
 type waiter struct {
 	changed func()
@@ -118,5 +121,9 @@ func (f *Feed) publish(name string, v register.Version) {
 	for _, w := range f.take(name, func(w *waiter) bool { return w.agreed != nil && w.above.Less(v.Tag) }) {
 		w.agreed(v)
 	}
-	f.append(change{register.Entry{Name: name, Tag: v.Tag, Size: len(v.Value.Data), Deleted: v.Value.Deleted}, &v.Value})
+	f.append(change{entryOf(name, v), &v.Value})
+}
+
+func entryOf(name string, v register.Version) register.Entry {
+	return register.Entry{Name: name, Tag: v.Tag, Size: len(v.Value.Data), Deleted: v.Value.Deleted}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/admission"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
@@ -41,7 +42,7 @@ func needsFarCopy(s *shard, op Op) bool { return s.space.Survive == space.Region
 
 // farWait is the most that a second region should add to a call.
 func (r *router) farWait(c *call) (wait time.Duration) {
-	if needsFarCopy(c.shard, c.req.Op) {
+	if needsFarCopy(c.shard, c.req.Op) || c.shard.space.Survive == space.Region && c.req.Op.showsValues() {
 		for _, id := range c.shard.View().Members() {
 			wait = max(wait, r.members.peer(id).Timeout)
 		}
@@ -65,9 +66,8 @@ func (a *admitter) sourceOf(from source, s *shard, op Op) source {
 	}
 	view, home := s.View(), a.members.homeOf(s)
 	answers := func(id quorum.ServerID) bool { return !a.members.peer(id).Suspect }
-	answersAfar := func(id quorum.ServerID) bool { return a.members.Region(id) != home && answers(id) }
 	switch {
-	case !view.Quorum(answers), needsFarCopy(s, op) && !slices.ContainsFunc(view.Members(), answersAfar):
+	case !view.Quorum(answers), needsFarCopy(s, op) && !a.members.answersAfar(s):
 		return forStoppedShard
 	case home == "" || home != a.region:
 		return from
@@ -75,6 +75,28 @@ func (a *admitter) sourceOf(from source, s *shard, op Op) source {
 		return fromClientAtHome
 	}
 	return fromRelayAtHome
+}
+
+func (m *membership) answersAfar(s *shard) bool {
+	home := m.homeOf(s)
+	return slices.ContainsFunc(s.View().Members(), func(id quorum.ServerID) bool { return m.Region(id) != home && !m.peer(id).Suspect })
+}
+
+// mayWaitAside is for a read that the members at home have turned away, perhaps for want of a far copy (shown.go). If none answers,
+// the read gives its room back to those that need none. It reports false if there are too many like it.
+func (r *router) mayWaitAside(c *call) bool {
+	if c.aside || c.permit.Weight() == 0 || c.shard.space.Survive != space.Region || r.members.answersAfar(c.shard) {
+		return true
+	}
+	if slices.ContainsFunc(c.shard.View().Members(), func(id quorum.ServerID) bool { return !c.tried.Has(id) && !r.members.peer(id).Suspect }) {
+		return true
+	}
+	aside := admission.NewPermit(r.admitter.limiter(forStoppedShard, c.req.Op), len(c.req.Value.Data), r.Now())
+	if c.aside = aside.TryAcquire(); c.aside {
+		c.permit.Release(r.Now(), false)
+		c.permit = aside
+	}
+	return c.aside
 }
 
 // visits keeps links open to the servers of the homes that this server's clients visit. A call

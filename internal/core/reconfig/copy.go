@@ -72,6 +72,9 @@ func (c *Copy) SetView(view quorum.View, configRange quorum.ConfigRange) {
 // Serves reports whether the copy may coordinate operations.
 func (c *Copy) Serves() bool { return c.shard.copy == c && c.shard.Serves() }
 
+// MayShow reports whether a client may be told of a version that a quorum holds, without a word from another region.
+func (c *Copy) MayShow(e register.Entry) bool { return c.Updates.MayShow(e) }
+
 // Idle reports whether the copy is coordinating nothing.
 func (c *Copy) Idle() bool { return c.Replica.Idle() && c.Updates.Idle() }
 

@@ -38,7 +38,12 @@ func (src *source) list(to quorum.ServerID, m *List) {
 	incomplete := !src.Complete() // read before the sync, so that a complete copy is so on disk
 	src.afterSync(func() {
 		entries, more := src.copy.Differences(m.Digest, m.After, src.host.Limits().ListingPage)
-		src.host.Tell(to, &Listing{ID: m.ID, Digest: src.copy.Digest(), Entries: entries, More: more, Horizon: src.record.Horizon, Seen: src.copy.Log.Seen(), Incomplete: incomplete, CatchUp: m.CatchUp})
+		listing := &Listing{ID: m.ID, Digest: src.copy.Digest(), Entries: entries, More: more, Horizon: src.record.Horizon, Seen: src.copy.Log.Seen(), Incomplete: incomplete, CatchUp: m.CatchUp}
+		if src.copy.SurvivesRegion() { // a comparer takes each of these tags to be on disk
+			src.afterSync(func() { src.host.Tell(to, listing) })
+		} else {
+			src.host.Tell(to, listing)
+		}
 	})
 }
 

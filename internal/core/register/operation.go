@@ -71,7 +71,7 @@ func (r *Replica) begin(op *operation) {
 
 // advance moves the object's operations on after anything has changed.
 func (r *Replica) advance(o *object) {
-	if len(o.open) > 0 {
+	if r.advanceExposure(o); len(o.open) > 0 {
 		settled := r.settled(o)
 		for _, op := range o.open {
 			switch {

@@ -13,8 +13,8 @@ import (
 // A shard with a home has a majority in one region, so a write can end there, and be lost with that region.
 // AwaitTwoRegions is a further phase, after the write has ended: it waits until members in two regions hold its tag.
 //
-// The rule names no home and no far copy, so servers need not agree on those. Nor does it change what a read
-// may return. Handovers keep the tag in two regions (reconfig/refresh.go), and spec/regions.pml checks both.
+// The rule names no home and no far copy, so servers need not agree on those.
+// Handovers keep the tag in two regions (reconfig/refresh.go), and spec/regions.pml checks both.
 
 // SurvivesRegion reports whether the shard's acknowledged writes must outlast any one region.
 func (r *Replica) SurvivesRegion() bool { return r.host.Space().Survive == space.Region }
@@ -35,6 +35,21 @@ func (r *Replica) InTwoRegions(yes func(quorum.ServerID) bool) bool {
 	return false
 }
 
+// TwoRegionsAnswer reports whether a wait for two regions is likely to end.
+func (r *Replica) TwoRegionsAnswer() bool {
+	return r.InTwoRegions(func(id quorum.ServerID) bool { return id == r.self || !r.suspect(id) })
+}
+
+// InOneRegion reports whether every member is known to be in the same region, as after a recovery.
+func (r *Replica) InOneRegion() bool {
+	unplaced := func(id quorum.ServerID) bool { return r.host.Peer(id).Region == "" }
+	return !r.InTwoRegions(func(quorum.ServerID) bool { return true }) && !slices.ContainsFunc(r.view.Members(), unplaced)
+}
+
+// HidesExposed reports whether clients may be shown only safe versions (exposure.go).
+// A shard that lies in one region takes no writes, and shows what it has.
+func (r *Replica) HidesExposed() bool { return r.SurvivesRegion() && !r.InOneRegion() }
+
 // regionWaits is an object's calls of AwaitTwoRegions. They are no operations, as they last far
 // longer than those do at home, and would count as a pile-up and keep old values in memory.
 type regionWaits struct {
@@ -47,19 +62,29 @@ type regionWaits struct {
 type regionWait struct {
 	tag             Tag
 	since, deadline time.Duration
+	impatient       bool // see AwaitSafe
 	done            func(held bool)
 }
 
 // AwaitTwoRegions calls done once members in two regions hold tag or a higher one, or else at the deadline or soon after.
 // A quorum must hold it already. This may be called from a callback of the copy, but done must not call back into the copy.
 func (r *Replica) AwaitTwoRegions(name string, tag Tag, deadline time.Duration, done func(held bool)) {
+	r.awaitRegions(name, regionWait{tag, r.host.Now(), deadline, false, done})
+}
+
+// AwaitSafe is AwaitTwoRegions for a reader. It also gives up when the members of all regions but one are suspects.
+func (r *Replica) AwaitSafe(name string, tag Tag, deadline time.Duration, done func(safe bool)) {
+	r.awaitRegions(name, regionWait{tag, r.host.Now(), deadline, true, done})
+}
+
+func (r *Replica) awaitRegions(name string, wait regionWait) {
 	o := r.activate(name)
 	if o.regions == nil {
 		o.regions = &regionWaits{epoch: r.view.Epoch()}
 		r.repeatToRegions(o, o.regions)
 	}
 	ws := o.regions
-	if ws.list = append(ws.list, regionWait{tag, r.host.Now(), deadline, done}); ws.asking {
+	if ws.list = append(ws.list, wait); ws.asking {
 		return
 	}
 	ws.asking = true
@@ -111,10 +136,12 @@ func (r *Replica) advanceRegions(o *object) {
 	if ws == nil {
 		return
 	}
-	held, now := r.heldInTwoRegions(o), r.host.Now()
+	held, now, hopeful := r.heldInTwoRegions(o), r.host.Now(), r.TwoRegionsAnswer()
 	ws.list = slices.DeleteFunc(ws.list, func(w regionWait) bool {
 		reached := !held.Less(w.tag)
-		if !reached && now < w.deadline {
+		if reached {
+			r.noteSafe(o, w.tag)
+		} else if now < w.deadline && (hopeful || !w.impatient) {
 			return false
 		}
 		w.done(reached)
@@ -128,7 +155,7 @@ func (r *Replica) advanceRegions(o *object) {
 }
 
 // askRegions has the members that could end the waits say when they hold the tag. They have
-// normally been sent the value already, by whoever accepted the write, so it goes only again.
+// normally been sent the value already, by whoever accepted the write, so it goes only again, or to a stand-in.
 func (r *Replica) askRegions(o *object, again bool) {
 	ws := o.regions
 	ws.asked, ws.epoch = ws.highest(), r.view.Epoch()
@@ -139,7 +166,7 @@ func (r *Replica) askRegions(o *object, again bool) {
 			r.send(o, id, Message{Kind: Query, Flags: WantValue | Again, Tag: o.latest})
 		case !r.vouchedBy(o, id).Less(ws.asked):
 		case has && r.view.Has(r.self) && r.beside(id):
-		case again && r.overdue(p) && !o.damaged:
+		case (again || has && p.has.Less(ws.asked) && r.view.Newest().IsStandIn(id)) && r.overdue(p) && !o.damaged:
 			r.push(o, p, WantHolds)
 		default:
 			r.send(o, id, Message{Kind: Probe, Tag: ws.asked})

@@ -91,6 +91,9 @@ func (o *object) voteFor(proposal register.Version, accepted acceptedProposal, k
 // countVote stores a proposal's version if the vote makes it chosen, and lets its sequencer answer.
 func (o *object) countVote(epoch quorum.Epoch, by quorum.ServerID, tag register.Tag) {
 	p, chosen := o.learner.count(o.reg.View(), epoch, by, tag)
+	if o.place != nil {
+		defer o.noteSafeVotes()
+	}
 	if !chosen {
 		return
 	}

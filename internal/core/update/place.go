@@ -49,6 +49,9 @@ type place struct {
 	history              []Commit
 	historyBytes         int
 
+	safe    uint64            // two regions have the commits up to this revision (exposure.go)
+	exposed []exposedProposal // that brought the later ones, oldest first
+
 	keptUntil     time.Duration // to forget a live place would cost its next read a proposal
 	followedUntil time.Duration // until then, history keeps commits from before base
 
@@ -72,6 +75,7 @@ func (o *object) forgetPlace() {
 	p := o.place
 	p.known, p.live, p.proposal, p.era = false, false, register.Tag{}, o.era()
 	p.from, p.base, p.revision, p.history, p.historyBytes = 0, 0, 0, nil, 0
+	p.safe, p.exposed = 0, nil
 	o.noteRetired(o.reg.Entry(proposalPrefix + o.name))
 }
 
@@ -148,6 +152,9 @@ func (o *object) extendHistory(proposal register.Tag, t tail, live bool) {
 	if !p.known || p.revision < t.base {
 		p.known, p.from, p.revision, p.history, p.historyBytes = true, t.base, t.base, nil, 0
 		o.restartSnapshots()
+	}
+	if o.reg.SurvivesRegion() {
+		p.noteExposed(proposal, t)
 	}
 	for _, c := range after(t.commits, p.revision) {
 		c = slices.Clone(c)

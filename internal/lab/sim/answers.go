@@ -99,6 +99,7 @@ func (w *world) checkReply(c *call, r node.Reply) {
 		w.markIf(stored, "writes merged")
 	case !absent:
 		w.checkVersion(c.at, o, r.Version) // one that was overwritten at once may be on no disk
+		w.noteShown(o, tag)
 		o.cached = append(o.cached, r.Version)
 		if !r.Version.Value.Deleted {
 			w.checkRevealed(w.calls[numberOf(r.Version.Value)], tag)
@@ -149,12 +150,12 @@ func (w *world) checkScan(c *call, r node.Reply) {
 func (w *world) checkListedDurably(c *call, o *object, listed bool) {
 	for tag, v := range o.stored {
 		holds := func(id quorum.ServerID) bool { return !o.tagOn(w.disks[id]).Less(tag) }
-		if v.Deleted != listed && !tag.Less(c.told[o.index]) && w.chains[o.shard].installed.Majority(holds) {
+		if v.Deleted != listed && !tag.Less(c.told[o.index]) && w.chains[o.shard].installed.Majority(holds) && w.outlastsAnyRegion(o, tag) {
 			return
 		}
 	}
 	if listed {
-		w.failf("%v lists %s, on the strength of a put that no majority has synced", c, o.name)
+		w.failf("%v lists %s, on the strength of a put that too few have synced", c, o.name)
 	}
-	w.failf("%v leaves out %s, on the strength of a tombstone that no majority has synced", c, o.name)
+	w.failf("%v leaves out %s, on the strength of a tombstone that too few have synced", c, o.name)
 }

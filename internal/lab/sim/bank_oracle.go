@@ -318,6 +318,8 @@ func (w *world) checkTrade(c *trade, r node.Reply) {
 		return shows(r.Version, v) || r.Unchanged && v.Tag == c.req.Known && r.Version.Tag == v.Tag
 	}):
 		w.failf("%v finds %v, which was not the latest at any moment of it", c, r.Version.Tag)
+	default:
+		w.notePlaceShown(o, c.req.Name, o.upTo(r.Version.Tag.Time))
 	}
 }
 
@@ -368,9 +370,13 @@ func (w *world) checkSnapshot(c *trade, r node.Reply) {
 	}
 	at := o.upTo(r.Cursor.Next)
 	want := maps.Clone(o.stateAfter(at))
-	maps.DeleteFunc(want, func(name string, v register.Version) bool {
-		return v.Value.Deleted || c.kind == audit && !slices.Contains(c.names, name) || c.kind == auditWhole && !strings.HasPrefix(name, c.req.Name)
+	maps.DeleteFunc(want, func(name string, _ register.Version) bool {
+		return c.kind == audit && !slices.Contains(c.names, name) || c.kind == auditWhole && !strings.HasPrefix(name, c.req.Name)
 	})
+	for _, name := range slices.Sorted(maps.Keys(want)) {
+		w.notePlaceShown(o, name, at)
+	}
+	maps.DeleteFunc(want, func(_ string, v register.Version) bool { return v.Value.Deleted })
 	switch o.passed = max(o.passed, r.Cursor.Next); {
 	case o.balance(got) != 0:
 		w.failf("%v finds that the accounts add up to %d", c, o.balance(got))
@@ -424,5 +430,8 @@ func (w *world) checkReplay(o *place, prefix string, since int, from feed.Cursor
 		w.failf("a follower of %q is sent %v from revision %d to %d, and not %v", prefix, r.Commits(), from.Next, r.Cursor.Next, want)
 	}
 	o.passed = max(o.passed, r.Cursor.Next)
+	for _, v := range slices.Concat(want...) {
+		w.notePlaceShown(o, v.Name, o.upTo(v.Tag.Time))
+	}
 	w.markIf(len(want) > 0, "a follower is sent a commit")
 }

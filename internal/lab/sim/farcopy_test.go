@@ -29,9 +29,18 @@ type farScene struct {
 
 func playWithFarCopy(t *testing.T, survive space.Survive, copies int, script func(farScene)) {
 	t.Helper()
+	playFar(t, farMix(survive, copies), script)
+}
+
+func farMix(survive space.Survive, copies int) mix {
 	m := plain
 	m.Replicas, m.Servers, m.Regions, m.Silence = copies, 3*copies, 3, 800*ms
 	m.Spaces = []space.Space{{Name: "plaza", Home: "a", Survive: survive, Shards: 1}}
+	return m
+}
+
+func playFar(t *testing.T, m mix, script func(farScene)) {
+	t.Helper()
 	playWith(t, m, func(s scene) {
 		for _, from := range s.machines {
 			for _, to := range s.machines {
@@ -43,7 +52,11 @@ func playWithFarCopy(t *testing.T, survive space.Survive, copies int, script fun
 		s.counters = append(s.counters, s.newCounter("u0"))
 		s.createSpaces()
 		s.runFor(20 * time.Second)
-		script(farScene{s, s.objects[1], s.counters[1]})
+		if m.Spaces[0].Transactions { // which has neither
+			script(farScene{scene: s})
+		} else {
+			script(farScene{s, s.objects[1], s.counters[1]})
+		}
 	})
 }
 
@@ -147,7 +160,7 @@ func TestTheFarCopyCatchesUpOnLostMessages(t *testing.T) {
 	})
 }
 
-func TestOnlyWritesWaitForTheFarCopy(t *testing.T) {
+func TestOnlyWritesAndTheirReadersWaitForTheFarCopy(t *testing.T) {
 	for _, copies := range []int{3, 5} {
 		playWithFarCopy(t, space.Region, copies, func(s farScene) {
 			home, _ := s.members()
@@ -161,11 +174,21 @@ func TestOnlyWritesWaitForTheFarCopy(t *testing.T) {
 			}
 			rival()
 			for rivals > 0 {
-				if write, read, add := s.timed(home[0]); read > atHome || max(write, add) > farTrip+atHome {
+				if write, read, add := s.timed(home[0]); max(write, read, add) > farTrip+atHome {
 					s.failf("a write took %v, a read %v and an add %v", write, read, add)
 				}
 			}
 			s.runFor(time.Second)
+			for _, writer := range home {
+				_, read, _ := s.timed(writer)
+				s.require(read <= atHome, "a writer's own read has left the home")
+				s.runFor(2 * farTrip)
+				for _, m := range s.where("a") {
+					c := s.call(m.proc, opRead, s.object, time.Second, nil)
+					s.runFor(atHome)
+					s.require(c.ended && c.status == register.OK, "a read of a settled object has left the home")
+				}
+			}
 		})
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // homeLayout is a cluster whose regions may differ in size, with a space of one shard whose home is a.
@@ -26,15 +25,18 @@ func newHomeLayout(regions string, survive space.Survive) homeLayout {
 	return homeLayout{mix: m, regions: regions}
 }
 
-// homeTrial is one of the two runs of an open bug's scene.
+// reporter is a test, or an *openbug.Bug while its bug is open.
+type reporter interface{ Error(args ...any) }
+
+// homeTrial is one of the two runs of a bug's scene.
 type homeTrial struct {
 	farScene
 	triggered bool
-	bug       *openbug.Bug
+	bug       reporter
 }
 
 // compare plays the script without the bug's trigger, as a control, and then with it.
-func (l homeLayout) compare(t *testing.T, bug *openbug.Bug, script func(homeTrial)) {
+func (l homeLayout) compare(t *testing.T, bug reporter, script func(homeTrial)) {
 	t.Helper()
 	for _, triggered := range []bool{false, true} {
 		w := newWorld(1, nil)

@@ -88,6 +88,7 @@ func (w *world) checkReadable(p *process, x *indexer, v feed.Readable) {
 	}
 	o := w.objects[i]
 	w.mark("followed a value")
+	w.noteShown(o, v.Tag)
 	if w.checkVersion(p, o, v.Version); !v.Value.Deleted {
 		w.checkRevealed(w.calls[numberOf(v.Value)], v.Tag)
 	}
@@ -137,6 +138,9 @@ func (p *process) indexFrom(x *indexer, first node.Reply, deadline time.Duration
 				holds := func(id quorum.ServerID) bool { return !o.tagOn(p.w.disks[id]).Less(e.Tag) }
 				if !p.dead && o.name == e.Name && r.Agreed[i] && !p.w.chains[o.shard].installed.Majority(holds) {
 					p.w.failf("%v's index calls %s agreed at %v, which no majority has synced", p, o.name, e.Tag)
+				}
+				if !p.dead && o.name == e.Name && r.Agreed[i] && e.Deleted {
+					p.w.noteShown(o, e.Tag)
 				}
 			}
 		}

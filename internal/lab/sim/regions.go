@@ -9,23 +9,55 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
-// This file is the oracle of shards that survive a region: what a write or an update was answered
-// with is on disks in two regions, from then on. A disk that a fault has destroyed still counts.
+// This file is the oracle of shards that survive a region: what any call was answered with is on disks
+// in two regions, from then on. A disk that a fault has destroyed still counts. For an expiry, the version that expired will do.
 
-// acknowledgement is the newest tag of one object that a write or an update has been answered with.
+// acknowledgement is the newest tag of one object that a call has been answered with.
 type acknowledgement struct {
 	shard quorum.Shard
 	tag   register.Tag
 	tagOn func(*disk) register.Tag
 }
 
-// noteAcknowledged takes the answer to a write or an update.
+// noteAcknowledged takes an answer of any kind.
 func (w *world) noteAcknowledged(name string, a acknowledgement) {
 	if w.survivesRegion(a.shard) && w.acknowledged[name].tag.Less(a.tag) {
 		w.acknowledged[name] = a
 		w.mark("acknowledged in two regions")
 		w.checkTwoRegions(a.shard)
 	}
+}
+
+func (w *world) noteShown(o *object, tag register.Tag) {
+	w.noteAcknowledged(o.name, acknowledgement{o.shard, tag, o.tagOn})
+}
+
+func (w *world) noteCounterShown(o *counter, v register.Version) {
+	before := v.Tag
+	before.RMW--
+	if base := o.versions[before]; v.Value.Deleted && base != nil && base.expires != 0 && base.expires <= w.latestTime {
+		v.Tag = before
+	}
+	w.noteAcknowledged(o.name, acknowledgement{o.shard, v.Tag, o.tagOn})
+}
+
+// notePlaceShown is for an answer that shows an object as it was after so many commits.
+func (w *world) notePlaceShown(o *place, name string, commits int) {
+	v := o.stateAfter(commits).of(name)
+	if v.Tag.IsZero() {
+		return
+	}
+	if before := o.stateAfter(o.upTo(v.Tag.Time) - 1).of(name); v.Value.Deleted && before.Value.Overdue(w.latestTime) {
+		v = before
+	}
+	for _, part := range o.commits[o.upTo(v.Tag.Time)-1].Commit {
+		w.noteAcknowledged(part.Name, acknowledgement{o.shard, part.Tag, func(d *disk) register.Tag { return o.tagOn(d, part.Name) }})
+	}
+}
+
+// outlastsAnyRegion holds of every version, unless its shard survives a region.
+func (w *world) outlastsAnyRegion(o *object, tag register.Tag) bool {
+	return !w.survivesRegion(o.shard) || len(w.regionsWith(acknowledgement{o.shard, tag, o.tagOn})) > 1
 }
 
 func (w *world) survivesRegion(s quorum.Shard) bool {
@@ -50,17 +82,19 @@ func (w *world) falseRegion(id quorum.ServerID, region string) string {
 // checkTwoRegions also runs whenever a disk drops the shard's objects.
 func (w *world) checkTwoRegions(s quorum.Shard) {
 	for _, name := range slices.Sorted(maps.Keys(w.acknowledged)) {
-		a, regions := w.acknowledged[name], map[string]bool{}
-		if a.shard != s {
-			continue
-		}
-		for _, d := range w.disksWith(a) {
-			regions[d.region] = true
-		}
-		if len(regions) < 2 {
-			w.failf("%s was acknowledged at %v, which only disks in %v have", name, a.tag, slices.Collect(maps.Keys(regions)))
+		if a := w.acknowledged[name]; a.shard == s && len(w.regionsWith(a)) < 2 {
+			w.failf("a client was told of %s at %v, which only disks in %v have", name, a.tag, w.regionsWith(a))
 		}
 	}
+}
+
+func (w *world) regionsWith(a acknowledgement) (regions []string) {
+	for _, d := range w.disksWith(a) {
+		if !slices.Contains(regions, d.region) {
+			regions = append(regions, d.region)
+		}
+	}
+	return regions
 }
 
 // disksWith leaves out the disks of servers that have drained.

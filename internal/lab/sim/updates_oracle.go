@@ -83,7 +83,9 @@ func (w *world) checkCounterReply(c *counterCall, r node.Reply) {
 		}
 		return
 	}
-	if c.req.Op != node.Read {
+	if c.req.Op == node.Read {
+		w.noteCounterShown(o, v)
+	} else {
 		w.noteAcknowledged(o.name, acknowledgement{o.shard, v.Tag.Max(c.told), o.tagOn})
 	}
 	if v.Tag.IsZero() && c.req.Op == node.Write {

@@ -1,0 +1,55 @@
+package reconfig
+
+import (
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+// comparer finds out which of a copy's versions are exposed (register/exposure.go), when the copy has started or taken its seat.
+// Until then each read asks another region. A sequenced place needs none of this, since its proposal tells.
+type comparer struct {
+	*local
+	puller *Puller
+
+	begun bool // in this era
+}
+
+func (c *comparer) endEra() { c.begun = false }
+
+func (c *comparer) begin() {
+	if !c.begun && c.Serves() && c.copy.SurvivesRegion() && !c.copy.Updates.Sequenced() && !c.copy.KnowsExposure() && !c.record.View.Joint() {
+		c.begun = true
+		c.after(0, c.compare)
+	}
+}
+
+// compare leaves out the stand-ins, beside which every version would seem exposed.
+func (c *comparer) compare() {
+	current, era := c.record.View.Current, c.era
+	enough := func(yes func(quorum.ServerID) bool) bool { return current.Majority(yes) && c.copy.InTwoRegions(yes) }
+	able := func(id quorum.ServerID) bool { return !current.IsStandIn(id) && !c.host.Peer(id).Suspect }
+	switch {
+	case c.copy.InOneRegion() || current.IsStandIn(c.self): // only a new view changes that
+		return
+	case !enough(able):
+		c.after(timing.SlowPoll, c.compare)
+		return
+	}
+	g := &gather{paced: true, giveUp: true, fromComplete: true, findsAhead: true, enough: func(pulled quorum.Set) bool { return enough(pulled.Has) }}
+	for _, id := range current.Members {
+		if !able(id) {
+			g.failed.Add(id)
+		}
+	}
+	g.done = func(ok bool) {
+		switch {
+		case c.era != era:
+		case ok:
+			c.afterSync(func() { c.copy.EndComparison(g.ahead) })
+		default:
+			c.after(timing.Retry, c.compare)
+		}
+	}
+	c.copy.BeginComparison()
+	c.puller.gather(g)
+}
