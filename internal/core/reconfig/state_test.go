@@ -64,6 +64,7 @@ func TestAnyViewSuitsAnyRole(t *testing.T) {
 		{role: roleVotedOut, record: Record{View: replaced, Since: 1}},
 		{role: roleVotedOut, record: Record{View: replaced, Since: 1, StandsInFor: 5}},
 		{role: roleReclaiming, record: Record{View: replaced, Since: 1}, then: (*local).beginReclaiming},
+		{role: roleReclaiming, record: Record{View: replaced, Since: 1, StandsInFor: 5}, then: (*local).beginReclaiming},
 		{role: roleRemoved, record: Record{View: without, Since: 1}},
 		{role: roleRemoved, record: Record{View: without, Since: 1, StandsInFor: 5}},
 		{role: roleRetiring, record: Record{View: without, Since: 1}, then: (*local).beginRetiring},
