@@ -44,7 +44,7 @@ A recovery needed no code to apply proposals: the first read finds the survivor'
 | **Trim once every member that is up holds the commit** | The state after some transaction, if it was in step, or has been down ever since it was |
 | The same, while the survivor is catching up object by object | **Possibly a torn state** (`-DRECOVER -DBEHIND`) |
 
-The last row is [not solved](bugs/recovery-tears-transactions.md), and `recover` says so. It also covers an old copy merged with a stand-in's partial one. Two ways were worked out on paper and dropped:
+A recovery [holds such a place back](whole-places.md). It also covers an old copy merged with a stand-in's partial one. Two ways were worked out on paper and dropped:
 
 - A copy takes a place only as a whole. A stand-in would then have to fetch a whole log before it could vote, and every kind of pull would need staging.
 - The proposal has a digest of the place, so that a tear is at least detected. That needs the old version of each name written, so a blind put or an append would need a read.

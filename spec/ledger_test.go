@@ -26,3 +26,16 @@ func TestRetire(t *testing.T) {
 		{defines: "-DPENDING", bug: true},
 	})
 }
+
+func TestGapless(t *testing.T) {
+	check(t, "gapless.pml", []search{
+		{},
+		{defines: "-DIN_STEP"},
+		{defines: "-DNO_MARK", bug: true},
+		{defines: "-DLATE_UNMARK", bug: true},
+		{defines: "-DSTALE_PULL", bug: true},
+		{defines: "-DNO_MAJORITY", bug: true},
+		{defines: "-DALL_STORED", bug: true},
+		{defines: "-DNO_AHEAD", bug: true},
+	})
+}

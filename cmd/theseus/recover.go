@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -58,25 +57,14 @@ Without --accept-data-loss, this explains what would be lost and changes nothing
 			excused = "Copies that are catching up no longer wait for those servers.\n"
 		}
 		doubts, advice := findDoubts(ctx, c)
+		held := findHeldPlaces(ctx, &r, c, status) // the heirs have answered those listings, and so have their holds
 		return r.report(struct {
-			Recovered []int            `json:"recovered"`
-			InDoubt   []string         `json:"in_doubt,omitempty"`
-			Disks     []unreadableDisk `json:"unreadable_disks,omitempty"`
-		}{shards, doubts, d.Disks}, "Recovered %s.\n%s%s", shardList(shards), excused+d.disks()+warnOfTears(ctx, c, shards), advice)
+			Recovered []int              `json:"recovered"`
+			InDoubt   []string           `json:"in_doubt,omitempty"`
+			Held      []unreadableObject `json:"held_places,omitempty"`
+			Disks     []unreadableDisk   `json:"unreadable_disks,omitempty"`
+		}{shards, doubts, held, d.Disks}, "Recovered %s.\n%s%s", shardList(shards), excused+d.disks()+explainHolds(held), advice)
 	})
-}
-
-// warnOfTears names the spaces with transactions that have had a shard recovered.
-func warnOfTears(ctx context.Context, c *client.Client, shards []int) (warning string) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	spaces, _ := c.Spaces(ctx) // the recovery is done, with or without this advice
-	for _, s := range spaces {
-		if s.Transactions && slices.ContainsFunc(shards, func(shard int) bool { return s.First <= shard && shard < s.End() }) {
-			warning += fmt.Sprintf("If every surviving copy was still catching up, the space %s may now have parts of transactions. Check its totals, or restore a backup.\n", s)
-		}
-	}
-	return warning
 }
 
 func explainRecovery(s client.Status) string {

@@ -14,6 +14,7 @@ import (
 // damage names what the servers can't read.
 type damage struct {
 	Objects []unreadableObject `json:"unreadable_objects,omitempty"`
+	Held    []unreadableObject `json:"held_places,omitempty"`
 	Disks   []unreadableDisk   `json:"unreadable_disks,omitempty"`
 
 	unasked string
@@ -61,6 +62,8 @@ func surveyDamage(ctx context.Context, r *remote, c *client.Client, s client.Sta
 		return cmp.Or(cmp.Compare(a.Space, b.Space), cmp.Compare(a.Name, b.Name), cmp.Compare(b.Version, a.Version))
 	})
 	d.Objects = slices.CompactFunc(d.Objects, func(a, b unreadableObject) bool { return a.Space == b.Space && a.Name == b.Name })
+	d.Held = slices.DeleteFunc(slices.Clone(d.Objects), func(o unreadableObject) bool { return !o.isHold() })
+	d.Objects = slices.DeleteFunc(d.Objects, unreadableObject.isHold)
 	return d
 }
 
@@ -80,7 +83,7 @@ func (d damage) String() (out string) {
 		out = "These objects can't be read there. If that lasts with every server up, each one's command puts\n" +
 			"back the last value that was saved from before it. It never overwrites a later write.\n" + out
 	}
-	return out + d.disks()
+	return out + explainHolds(d.Held) + d.disks()
 }
 
 // disks is the part that a recovery must mention.

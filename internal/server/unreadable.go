@@ -57,6 +57,9 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 	if err != nil {
 		return nil, err
 	}
+	if update.IsHold(tag) {
+		return nil, s.releasePlace(ctx, name, tag)
+	}
 	if s.KnownSpaces().OfShard(in.Shard).Transactions && update.IsProposal(tag) {
 		return nil, s.writeOff(ctx, name, tag)
 	}
@@ -93,6 +96,14 @@ func (s *Server) putBackCatalogue(ctx context.Context, unreadable register.Tag) 
 	err := s.replaceUnreadable(ctx, func(done func(node.Reply)) { s.node.PutBackCatalogue(unreadable, done) })
 	if err == nil {
 		s.log.Warn("an operator put the list of spaces back; any that only absent servers knew of is lost")
+	}
+	return err
+}
+
+func (s *Server) releasePlace(ctx context.Context, place string, hold register.Tag) error {
+	err := s.replaceUnreadable(ctx, func(done func(node.Reply)) { s.node.ReleasePlace(place, hold, done) })
+	if err == nil {
+		s.log.Warn("an operator let a place go on, though it may have parts of transactions", "place", api.Quote(place))
 	}
 	return err
 }

@@ -1,12 +1,13 @@
-# A recovery from a copy that was catching up can leave parts of transactions
+# A recovery from a copy that was catching up served parts of transactions
 
-**Open.** Wrong answer, only after `recover --accept-data-loss`. `TestARecoveryFromACopyThatIsCatchingUpTearsNothing` shows it.
+**Fixed.** Wrong answer. Found by a developer of transactions.
 
-A member is away for over a second, so the commits that it misses leave the proposal. It returns and stores later ones, and fetches what it missed one object at a time. If every other copy is lost before it has finished,
-the recovered place has some of a transaction's objects and not the others. In the test, accounts that always added up to 0 add up to 10. The place serves that state.
-`recover` warns of every recovered space with transactions, and can't tell which places are torn, if any.
+**How it showed.** A member was away for over a second, so the commits that it missed left the proposal. It returned, stored later ones, and fetched the rest one object at a time. Every other copy was lost before it had finished.
+After `recover`, accounts that always added up to 0 added up to 10, and the place served that state.
 
-The loss of the home alone doesn't do this to a space with `--survive region`, because no commit leaves the proposal until the far copy has stored it.
+**Cause.** No copy recorded whether it had missed a commit.
 
-No copy records whether it has missed a commit. To name the torn places, a member would need a mark of its own on disk, set before it stores anything beyond a gap, and cleared by a whole pull that began later.
-Handovers, orphans and set-aside disks would all have to carry it. To stop every place instead would also stop those that `--survive region` promises whole. [Two other ways](../transactions.md#recovery) were dropped earlier.
+**Fix.** Each copy does now. A recovery [holds back each place that it can't prove whole](../whole-places.md), and names it with a `put-back` command that releases it.
+
+**Test.** `TestARecoveryFromACopyThatIsCatchingUpTearsNothing` passes because a copy now mends a gap at once. `TestATornPlaceIsHeldBackUntilItIsReleased` loses those pulls too, and `TestNoRecoveryServesPartOfATransaction` has random losses.
+`TestATornPlaceIsHeldBackUntilAnOperatorReleasesIt` runs real servers.

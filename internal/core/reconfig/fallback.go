@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"iter"
 	"strings"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -28,20 +29,42 @@ func IsFallbackMarker(name string) bool { return strings.HasPrefix(name, fallbac
 
 // settleFallbacks drops every marker. Unless the copy is whole, it first moves the marked values to the names that it has no record of.
 func (sv *Saved) settleFallbacks(whole bool) {
-	for after, more := fallbackPrefix, true; more; {
-		var markers []register.Entry
-		markers, more = sv.copy.Entries(after, savedPage, func(register.Entry) bool { return true })
-		for _, marker := range markers {
-			name, isMarker := strings.CutPrefix(marker.Name, fallbackPrefix)
-			if !isMarker {
-				return
+	for name, marker := range sv.markers(fallbackPrefix) {
+		if saved, returns := sv.fallback(name, marker.Tag); !whole && returns {
+			sv.KeepUnreadAs(name, saved.Name)
+			sv.remove(saved)
+		}
+		sv.remove(marker)
+	}
+}
+
+// Fallbacks lists the names that would get an earlier value, if the copy is not whole.
+func (sv *Saved) Fallbacks() (names []string) {
+	for name, marker := range sv.markers(fallbackPrefix) {
+		if _, returns := sv.fallback(name, marker.Tag); returns {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (sv *Saved) fallback(name string, tag register.Tag) (saved register.Entry, returns bool) {
+	saved = sv.copy.Entry(sv.find(name, tag))
+	return saved, saved.Tag == tag && sv.copy.Entry(name).Tag.IsZero()
+}
+
+// markers gives each entry under a prefix, with the rest of its name.
+func (sv *Saved) markers(prefix string) iter.Seq2[string, register.Entry] {
+	return func(yield func(string, register.Entry) bool) {
+		for after, more := prefix, true; more; {
+			var page []register.Entry
+			page, more = sv.copy.Entries(after, savedPage, func(register.Entry) bool { return true })
+			for _, marker := range page {
+				if name, isMarker := strings.CutPrefix(marker.Name, prefix); !isMarker || !yield(name, marker) {
+					return
+				}
+				after = marker.Name
 			}
-			if saved := sv.copy.Entry(sv.find(name, marker.Tag)); !whole && saved.Tag == marker.Tag && sv.copy.Entry(name).Tag.IsZero() {
-				sv.KeepUnreadAs(name, saved.Name)
-				sv.remove(saved)
-			}
-			sv.remove(marker)
-			after = marker.Name
 		}
 	}
 }

@@ -53,6 +53,7 @@ func (s *Shard) inherit(view quorum.View) {
 	if forced <= r.View.Newest().Number {
 		return // the copy is merely ancient
 	}
+	s.Saved.holdUnproven()
 	s.Saved.settleFallbacks(s.Salvage.Vouched().Fence != 0)
 	h := register.Horizon{RecoveredAt: s.host.Time(), Fence: forced - 1}
 	if len(view.Members()) == 1 {

@@ -11,6 +11,7 @@ import (
 // again until the view moves on. Every step is idempotent, so lost messages and
 // restarts need no other handling.
 func (s *Shard) advance() {
+	s.mend()
 	rec := s.record
 	switch {
 	case s.role == roleAmnesia:

@@ -31,6 +31,7 @@ type parent interface {
 	Learn(quorum.View)
 	Receive(from quorum.ServerID, epoch quorum.Epoch, m Message)
 	advance()
+	mend()
 	mayDrop() bool
 	makeRoom() bool
 	expectData()

@@ -155,3 +155,15 @@ func (r *Replica) Publish(name string, v Version) {
 		p.has, p.sentAt = p.has.Max(v.Tag), r.host.Now()
 	}
 }
+
+// Auditor hears of a copy's changes before they are made, and so before they are saved.
+type Auditor interface {
+	// Replacing says that a name is about to get another tag, or with the zero Version to lose its record. It may only look at the copy.
+	Replacing(name string, v Version)
+}
+
+func (r *Replica) replacing(name string, v Version) {
+	if r.Auditor != nil {
+		r.Auditor.Replacing(name, v)
+	}
+}

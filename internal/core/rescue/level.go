@@ -13,10 +13,12 @@ import (
 //
 // Invariant: a forced view names no lost server, and each of its members has all that the recovery has merged.
 
-// level passes the first heir's copy down the line.
-func (r *Recovery) level(s *Shard, heirs []quorum.ServerID) (done bool, err error) {
+// level passes the first heir's copy down the line. The id stands for all that has gone into that copy.
+func (r *Recovery) level(s *Shard, heirs []quorum.ServerID, id uint64) (done bool, err error) {
 	for i := 1; i < len(heirs); i++ {
-		switch state := s.salvage(reconfig.ForLevelling, reconfig.Source{Server: heirs[i-1]}, heirs[i], 0); {
+		id = idAfter(id, uint64(heirs[i-1]))
+		s.salvageWithID(reconfig.ForLevelling, reconfig.Source{Server: heirs[i-1]}, heirs[i], id)
+		switch state := s.salvage(reconfig.ForLevelling, reconfig.Source{Server: heirs[i-1]}, heirs[i], id); {
 		case state == unanswered && r.fleet.Full(heirs[i]):
 			if s.cancelSalvage(reconfig.ForLevelling); !s.era().cramped.Add(heirs[i]) {
 				return false, fmt.Errorf("server %v has no room for shard %d: enlarge its disk, and try again", heirs[i], s.id)

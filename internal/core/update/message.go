@@ -85,6 +85,7 @@ func (m *Member) Receive(from quorum.ServerID, carrier *register.Message) {
 
 func (o *object) receive(m received) {
 	switch from := m.sender.By; {
+	case o.isHeld(o.name):
 	case m.Kind == Outcome:
 		o.receiveOutcome(m)
 	case m.Kind == Outbid:

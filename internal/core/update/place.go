@@ -94,6 +94,7 @@ func (m *Member) Keeps(name string) bool {
 //
 // A member may miss all of a place's proposals. It can't miss their tombstone, which is collected only once every member has it.
 func (m *Member) Indexed(e register.Entry) {
+	m.noteHold(e)
 	if e.Deleted && strings.HasPrefix(e.Name, PlaceProposals) {
 		if o := m.objects[e.Name[len(proposalPrefix):]]; o != nil {
 			o.noteRetired(e)
@@ -111,7 +112,10 @@ func (o *object) noteRetired(proposal register.Entry) {
 
 // learn is for a place's proposal that is chosen. The member stores its versions, and answers those who waited for it.
 func (o *object) learn(p acceptedProposal) {
-	o.store(p)
+	if !o.lacksRoomToStore(p.tail.commits) {
+		o.store(p)
+		o.Coverage.learned(o.name, p.tail)
+	}
 	o.extendHistory(p.tag, p.tail, true)
 	for _, sub := range slices.Clone(o.submitted) {
 		o.releaseOutcome(sub, p.tag)
@@ -121,9 +125,6 @@ func (o *object) learn(p acceptedProposal) {
 
 // store tells the sequencer once this copy holds all of a chosen proposal's versions. Like a vote, that counts in one view.
 func (o *object) store(p acceptedProposal) {
-	if o.lacksRoomToStore(p.tail.commits) {
-		return
-	}
 	vouches, epoch := len(p.tail.commits) > 0, o.epoch()
 	for _, c := range slices.Backward(p.tail.commits) {
 		for _, v := range c {

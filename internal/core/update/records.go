@@ -102,7 +102,7 @@ func (m *Member) Retire(record string, timeout time.Duration) (name string, star
 	}
 	// Only a new ballot is late enough to retire the state. A rival that has just
 	// prepared one is left to finish.
-	if m.reg.Entry(promisePrefix+name).Tag.Time+micros(timeout) > m.host.Time() || m.Busy(name) {
+	if m.reg.Entry(promisePrefix+name).Tag.Time+micros(timeout) > m.host.Time() || m.Busy(name) || m.isHeld(name) {
 		return "", false
 	}
 	o := m.open(name)

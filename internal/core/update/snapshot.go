@@ -79,7 +79,7 @@ func (s *snapshot) begin() {
 	switch {
 	case s.done == nil || s.attempt != nil:
 		return
-	case !s.inView(s.self):
+	case !s.inView(s.self) || s.isHeld(s.name):
 		s.end(State{Status: register.Moved})
 		return
 	case s.probe == nil:

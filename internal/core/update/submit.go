@@ -43,6 +43,10 @@ func (m *Member) Update(name string, u *Update, deadline time.Duration, done fun
 		done(ended(register.Unavailable))
 		return
 	}
+	if m.isHeld(m.Subject(name)) {
+		done(ended(register.Moved))
+		return
+	}
 	o := m.open(m.Subject(name))
 	boot, seq := m.host.Unique()
 	sub := &submission{update: u.Clone(), round: boot + seq, deadline: deadline, done: done}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func playBank(t *testing.T, m mix, script func(scene, *place)) {
@@ -62,9 +60,7 @@ func TestAWarmCommitAndASnapshotTakeOneRoundTrip(t *testing.T) {
 	})
 }
 
-// recoverPlace destroys every server but one, and returns the place as it is after a recovery.
-func (s scene) recoverPlace(o *place, survivor *machine) placeState {
-	var lost quorum.Set
+func (s scene) destroyAllBut(o *place, survivor *machine) (lost quorum.Set) {
 	o.overruled = true // the oracle can't count the votes of one member
 	s.stop(survivor)
 	for _, m := range slices.Clone(s.machines) {
@@ -77,6 +73,12 @@ func (s scene) recoverPlace(o *place, survivor *machine) placeState {
 	s.loses = nil
 	s.heal(survivor)
 	s.runFor(5 * time.Second)
+	return lost
+}
+
+// recoverPlace destroys every server but one, and returns the place as it is after a recovery.
+func (s scene) recoverPlace(o *place, survivor *machine) placeState {
+	lost := s.destroyAllBut(o, survivor)
 	s.recover(survivor.proc, lost)
 	var state placeState
 	s.readPlace(survivor.proc, o, node.Request{Name: o.prefix, Timeout: callLimit}, func(r node.Reply) {
@@ -236,39 +238,6 @@ func TestALatePutMayHaveTheLargestValue(t *testing.T) {
 		s.tradeAt(at, c, callLimit)
 		if s.stepUntil(func() bool { return c.open == 0 }); !c.succeeded {
 			s.failf("%v fails", c)
-		}
-	})
-}
-
-// The survivor misses a transfer, and stores a later transaction before it has fetched that one.
-func TestARecoveryFromACopyThatIsCatchingUpTearsNothing(t *testing.T) {
-	bug := openbug.Expect(t, "recovery-tears-transactions")
-	playBank(t, plain, func(s scene, o *place) {
-		sequencer, survivor := s.machines[0].proc, s.machines[1]
-		move := func(from, to int) {
-			c := s.newTrade(o, transfer)
-			c.steps = []update.Step{
-				{Name: o.accounts[from], Update: update.Update{Action: update.Add, Delta: -10}},
-				{Name: o.accounts[to], Update: update.Update{Action: update.Add, Delta: 10}},
-			}
-			c.req.Update = update.NewTransaction(c.steps)
-			c.req.Value = c.req.Update.Value
-			s.tradeAt(sequencer, c, callLimit)
-			s.awaitDone(callLimit, c, func() bool { return c.succeeded })
-		}
-		s.loses = func(k *packet) bool { return k.to == survivor.id }
-		move(0, 1)
-		s.runFor(1500 * ms)
-		s.loses = nil
-		move(1, 2)
-		s.runFor(20 * ms)
-		state, total := s.recoverPlace(o, survivor), 0
-		for _, name := range o.accounts {
-			gold, _ := strconv.Atoi(string(state[name].Value.Data))
-			total += gold
-		}
-		if total != 0 {
-			bug.Errorf("the accounts add up to %d", total)
 		}
 	})
 }

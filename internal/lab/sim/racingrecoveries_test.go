@@ -85,3 +85,25 @@ func TestACensusCountsNoAnswerToAnEarlierOne(t *testing.T) {
 		p.run(func() { s.require(len(p.node.AskUnheard()) == 2, "a server counts as heard before it is asked") })
 	})
 }
+
+// Both censuses end before either recovery has chosen an heir.
+func TestAnInterruptedRecoveryOfAnEmptyShardForcesTheSameViewAsItsRepeat(t *testing.T) {
+	playWith(t, withServers(6), func(s scene) {
+		lost := s.installed().Members
+		s.destroy(lost...)
+		s.runFor(time.Minute)
+		s.chains = nil // its oracle knows of no recovery
+		first, second := s.running()[0], s.running()[1]
+		s.hearEveryone(first)
+		s.hearEveryone(second)
+		s.awaitSalvage(first, lost)
+		s.awaitSalvage(second, lost)
+		for _, p := range []*process{first, second} {
+			p.run(func() {
+				shards, err := p.node.Recover(lost)
+				s.require(len(shards) == 1, fmt.Sprint("recover: ", err))
+			})
+		}
+		s.require(first.node.View(0).Epoch() == second.node.View(0).Epoch(), "they force rival views")
+	})
+}

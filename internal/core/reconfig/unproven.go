@@ -1,0 +1,36 @@
+package reconfig
+
+import (
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
+)
+
+// A recovery may be abandoned, and the majority return. So a place that it can't prove whole only gets a
+// marker, which is a tombstone. That reaches the other heirs as any object does, and becomes a hold as the view is forced.
+
+const unprovenPrefix = register.InternalPrefix + "-u "
+
+// mostHolds bounds what an operator must release in one shard. Beyond it, one hold covers them all.
+const mostHolds = 16
+
+// MarkUnproven replaces the markers of any earlier attempt.
+func (sv *Saved) MarkUnproven(places []string) {
+	for _, marker := range sv.markers(unprovenPrefix) {
+		sv.remove(marker)
+	}
+	wholeShard := len(places) > mostHolds
+	if wholeShard {
+		places = places[:1]
+	}
+	for _, place := range places {
+		time := max(sv.host.Time(), sv.record.Horizon.Floor, sv.copy.Entry(update.HoldRecord(place)).Tag.Time) + 1
+		sv.copy.Keep(unprovenPrefix+place, register.Version{Tag: update.HoldTag(time, wholeShard), Value: register.Value{Deleted: true}})
+	}
+}
+
+func (sv *Saved) holdUnproven() {
+	for place, marker := range sv.markers(unprovenPrefix) {
+		sv.copy.Keep(update.HoldRecord(place), register.Version{Tag: marker.Tag})
+		sv.remove(marker)
+	}
+}

@@ -1,0 +1,97 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/lab/cluster"
+)
+
+// awaitCopies waits until every member has the latest version of an object in the bank.
+func (d *disaster) awaitCopies(at *cluster.Server, name string) {
+	t, db := d.testCluster.t, d.pinned(at).Space("bank")
+	eventually(t, "every copy of "+name, func() error {
+		in, err := db.Inspect(bounded(t), name)
+		if err == nil && slices.ContainsFunc(in.Copies, func(c client.Copy) bool { return !c.Answered || c.Version != in.Copies[0].Version }) {
+			err = fmt.Errorf("the copies are %+v", in.Copies)
+		}
+		return err
+	})
+}
+
+func TestASurvivorThatWasDownGivesAWholePlaceAtOnce(t *testing.T) {
+	t.Parallel()
+	d, survivor, others, pay := bankOfThree(t)
+	pay()
+	d.awaitCopies(others[0], payee)
+	survivor.Kill()
+	pay()
+	d.strike(others...)
+	must(t, survivor.Start(bounded(t)))
+	d.add("a")
+	d.acceptOnceGone(survivor)
+	gold, err := d.pinned(survivor).Space("bank").Snapshot(bounded(t), payer, payee)
+	if must(t, err); amountOf(gold[payer]) != -10 || amountOf(gold[payee]) != 10 {
+		t.Errorf("the place is recovered as %v", gold)
+	}
+}
+
+// The survivor catches up in the order of the names, and has much to copy between the two accounts.
+func TestATornPlaceIsHeldBackUntilAnOperatorReleasesIt(t *testing.T) {
+	t.Parallel()
+	d, survivor, others, pay := bankOfThree(t)
+	pay()
+	d.awaitCopies(others[0], payee)
+	survivor.Kill()
+	pay()
+	db := d.pinned(others[0]).Space("bank")
+	for i := range 64 {
+		_, err := db.Put(bounded(t), fmt.Sprint("m/{b}/", i), make([]byte, 256<<10))
+		must(t, err)
+	}
+	for _, s := range others {
+		must(t, s.SetFaults(bounded(t), cluster.Faults{DelayMS: 400}))
+	}
+	must(t, survivor.Start(bounded(t)))
+	d.awaitCopies(others[0], payer)
+	d.strike(others...)
+	d.add("a")
+	d.add("b")
+
+	var out string
+	eventually(t, "the recovery", func() error {
+		var code int
+		if out, code = theseus(t, "", "recover", "--addr", survivor.Address, "--accept-data-loss", strings.Join(d.lost, ",")); code != 0 {
+			return errors.New(out)
+		}
+		return nil
+	})
+	db = d.pinned(survivor).Space("bank")
+	release := regexp.MustCompile(`put-back %7Bb%7D .+`).FindString(out)
+	gold, err := db.Snapshot(t.Context(), payer, payee)
+	if release == "" { // on a busy machine the survivor may have caught up before the loss
+		if must(t, err); amountOf(gold[payer]) != -20 || amountOf(gold[payee]) != 20 {
+			t.Fatalf("the place is served as %v, and recover says:\n%s", gold, out)
+		}
+		t.Skip("the survivor was not torn")
+	}
+	if t.Log(out); !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("a snapshot of the place gives %v, %v", gold, err)
+	}
+	must(t, d.WaitAllSettled(bounded(t)))
+	if status, _ := theseus(t, "", "status", "--addr", survivor.Address); !strings.Contains(status, release) {
+		t.Errorf("status says:\n%s", status)
+	}
+	if out, code := theseus(t, "", append(strings.Fields(release), "--addr", survivor.Address)...); code != 0 {
+		t.Fatalf("the release exits with %d: %s", code, out)
+	}
+	gold, err = db.Snapshot(bounded(t), payer, payee)
+	if must(t, err); amountOf(gold[payer]) != -20 || amountOf(gold[payee]) < 10 {
+		t.Errorf("the survivor had half of the second payment, and the place is released as %v", gold)
+	}
+}
