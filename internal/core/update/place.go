@@ -48,6 +48,7 @@ type place struct {
 	from, base, revision uint64
 	history              []Commit
 	historyBytes         int
+	pins                 pins
 
 	safe    uint64            // two regions have the commits up to this revision (exposure.go)
 	exposed []exposedProposal // that brought the later ones, oldest first
@@ -76,6 +77,7 @@ func (o *object) forgetPlace() {
 	p.known, p.live, p.proposal, p.era = false, false, register.Tag{}, o.era()
 	p.from, p.base, p.revision, p.history, p.historyBytes = 0, 0, 0, nil, 0
 	p.safe, p.exposed = 0, nil
+	p.pins = pins{}
 	o.noteRetired(o.reg.Entry(proposalPrefix + o.name))
 }
 
@@ -87,7 +89,7 @@ func (m *Member) ChosenProposal(name string) (record string, tag register.Tag) {
 // Keeps reports whether the named object's state should stay, although it is not Busy.
 func (m *Member) Keeps(name string) bool {
 	o := m.objects[name]
-	return o != nil && o.place != nil && m.host.Now() < max(o.place.keptUntil, o.place.followedUntil)
+	return o != nil && o.place != nil && m.host.Now() < max(o.place.keptUntil, o.place.followedUntil, o.place.pins.until)
 }
 
 // Indexed must be told of each version that the copy takes in. It doesn't call back into the copy.
@@ -150,6 +152,9 @@ func (o *object) extendHistory(proposal register.Tag, t tail, live bool) {
 	if !p.proposal.Less(proposal) {
 		return
 	}
+	if t.base > p.revision || now >= p.pins.until {
+		p.pins = pins{}
+	}
 	if !p.known || p.revision < t.base {
 		p.known, p.from, p.revision, p.history, p.historyBytes = true, t.base, t.base, nil, 0
 		o.restartSnapshots()
@@ -170,6 +175,7 @@ func (o *object) extendHistory(proposal register.Tag, t tail, live bool) {
 	p.proposal, p.live, p.base, p.revision = proposal, live, max(p.base, t.base), max(p.revision, t.revision)
 	for len(p.history) > 0 && p.history[0].Revision() <= p.base && (now >= p.followedUntil || p.historyBytes > o.limits.Place.HistoryBytes) {
 		p.from, p.historyBytes = p.history[0].Revision(), p.historyBytes-p.history[0].bytes()
+		p.pins.take(p.history[0], 2*o.limits.Place.HistoryBytes)
 		p.history[0], p.history = nil, p.history[1:]
 	}
 	if p.keptUntil = 0; live {

@@ -28,7 +28,8 @@ type follower struct {
 }
 
 // Replay reports the commits under a prefix in the named object's place, since a position. If there are none it waits for one, or for the place to reach
-// the revision until, unless that is zero. After timing.Follow it makes sure that it has missed none, and answers anyway. done must not call back into the copy.
+// the revision until, unless that is zero. After timing.Follow it makes sure that it has missed none, and answers anyway.
+// With an until, versions may be left out that are replaced by then. done must not call back into the copy.
 func (m *Member) Replay(name, prefix string, since Position, until uint64, deadline time.Duration, done func(Replayed)) {
 	f := &follower{object: m.open(m.Subject(name)), prefix: prefix, since: since, until: until, done: done}
 	p, wait := f.place, min(timing.Follow, (deadline-m.host.Now())/2)
@@ -62,29 +63,39 @@ func (f *follower) advance() {
 	case !f.inView(f.self):
 		f.end(Replayed{Status: register.Moved})
 	case !p.known:
+	case f.since.Era == p.era && f.isPinned():
+		f.end(f.take(p.pins.following(f.since.Revision, p.from)))
 	case f.since.Era != p.era || f.since.Revision < p.from:
 		f.end(Replayed{Reset: true})
 	default:
-		if commits := f.take(); len(commits) > 0 || f.checked || f.until != 0 && f.since.Revision >= f.until {
-			f.end(Replayed{Commits: commits, Position: f.since})
+		if r := f.take(after(p.history, f.since.Revision), p.revision); len(r.Commits) > 0 || r.Reset || f.checked || f.until != 0 && f.since.Revision >= f.until {
+			f.end(r)
 		}
 	}
 }
 
-// take moves the follower on, as far as one reply can take it.
-func (f *follower) take() (commits []Commit) {
+// isPinned reports whether the follower is behind the history, and the pins can lead it to a moment of the place.
+func (f *follower) isPinned() bool {
+	p := f.place
+	return f.since.Revision < min(p.from, f.until) && p.pins.reachesBackTo(f.since.Revision) && p.pins.has(f.until)
+}
+
+// take moves the follower on through the commits that lead up to a revision, as far as one reply can take it.
+func (f *follower) take(next []Commit, upTo uint64) (r Replayed) {
 	room := f.limits.Place.PageBytes
-	for _, c := range after(f.place.history, f.since.Revision) {
+	for _, c := range next {
 		if c = slices.DeleteFunc(slices.Clone(c), func(o Object) bool { return !strings.HasPrefix(o.Name, f.prefix) }); len(c) == 0 {
 			continue
 		}
-		if room -= c.bytes(); room < 0 && len(commits) > 0 {
-			return commits
+		if room -= c.bytes(); room < 0 && len(r.Commits) > 0 {
+			upTo = 0
+			break
 		}
-		commits, f.since.Revision = append(commits, c), c.Revision()
+		r.Commits, f.since.Revision = append(r.Commits, c), c.Revision()
 	}
-	f.since.Revision = max(f.since.Revision, f.place.revision)
-	return commits
+	f.since.Revision = max(f.since.Revision, upTo)
+	r.Position = f.since
+	return r
 }
 
 func (f *follower) end(r Replayed) {

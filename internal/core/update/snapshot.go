@@ -33,6 +33,8 @@ type State struct {
 	Status   register.Status
 	Objects  map[string]register.Version
 	Position Position
+	// Pin, if it is called at once, lets a Replay with an end begin or end at the Position for timing.Pin, however busy the place is.
+	Pin func()
 }
 
 // snapshot reads a place at one position. It has three parts, side by side:
@@ -138,7 +140,8 @@ func (s *snapshot) advance() {
 		if s.Followed {
 			p.followedUntil = s.host.Now() + timing.ChangeLog
 		}
-		s.end(State{Objects: a.objects, Position: Position{p.era, p.revision}})
+		pin := func() { p.pins.add(p.revision, s.host.Now()+timing.Pin) }
+		s.end(State{Objects: a.objects, Position: Position{p.era, p.revision}, Pin: pin})
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/feed"
 	"github.com/theseus-mem/theseus/internal/core/node"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // readPlaceSlowly reads a place of several pages as a backup does. Each answer takes a while to arrive, and so many transfers commit meanwhile.
@@ -36,9 +36,23 @@ func readPlaceSlowly(t *testing.T, transit time.Duration, transfers int) (outrun
 			s.runFor(step)
 			done(res)
 		}
-		api.PlaceReader{Do: do, Name: o.prefix, Prefix: o.prefix}.Read(func(_ *api.PlaceState, err error) {
+		api.PlaceReader{Do: do, Name: o.prefix, Prefix: o.prefix}.Read(func(state *api.PlaceState, err error) {
 			if outrun = err != nil; outrun && !strings.Contains(err.Error(), "changed faster") {
 				s.failf("the reading fails: %v", err)
+			}
+			if outrun {
+				return
+			}
+			want := map[string]string{}
+			for _, c := range o.commits[:o.upTo(state.Cursor.Next)] {
+				for _, v := range c.Commit {
+					if want[v.Name] = string(v.Tag.Append(nil)); v.Value.Deleted || !strings.HasPrefix(v.Name, o.prefix) {
+						delete(want, v.Name)
+					}
+				}
+			}
+			if !maps.EqualFunc(state.Objects, want, func(got api.Object, version string) bool { return string(got.Version) == version }) {
+				s.failf("the reader has %v, and not %x", state.Objects, want)
 			}
 		})
 	})
@@ -46,21 +60,19 @@ func readPlaceSlowly(t *testing.T, transit time.Duration, transfers int) (outrun
 }
 
 func TestAPlaceIsReadThoughItsWritesOutgrowItsHistory(t *testing.T) {
-	bug := openbug.Expect(t, "backup-livelocks-on-large-place")
 	if readPlaceSlowly(t, time.Second, 1) {
 		t.Error("one transfer for each page outruns the reader")
 	}
 	if readPlaceSlowly(t, time.Second, 100) {
-		bug.Error("the place keeps its size, but is never read to its end")
+		t.Error("the place keeps its size, but is never read to its end")
 	}
 }
 
 func TestASeldomWrittenPlaceIsReadOverASlowLink(t *testing.T) {
-	bug := openbug.Expect(t, "backup-of-written-places-fails-on-slow-link")
 	if readPlaceSlowly(t, 12*time.Second, 0) || readPlaceSlowly(t, time.Second, 1) {
 		t.Error("the reader gives up on an idle place, or on a quick link")
 	}
 	if readPlaceSlowly(t, 12*time.Second, 1) {
-		bug.Error("with one transfer in 12 s, the place changed faster than it could be read")
+		t.Error("with one transfer in 12 s, the place changed faster than it could be read")
 	}
 }

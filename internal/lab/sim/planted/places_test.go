@@ -45,6 +45,7 @@ func TestBugsOfSequencedPlacesAreCaught(t *testing.T) {
 
 // placeSceneBugs are too rare for the seeds, and must be caught by the simulator's scenes.
 var placeSceneBugs = []bug{
+	{"pins forget the commits that leave the history", "update/place.go", "p.pins.take(p.history[0], 2*o.limits.Place.HistoryBytes)", ""},
 	{"a commit leaves the proposal before a quorum holds it", "update/ledger.go", "if !view.Quorum(holds) ||", "if view.Joint() && false || !holds(s.self) ||"},
 	{"a commit leaves the proposal before every member that is up holds it", "update/ledger.go", "patient && !s.allThatAreUp(holds)", "patient && false"},
 	{"a sequencer trusts reads from before the proposal that it adopts", "update/ledger.go", "l.forgetReads()", ""},
@@ -57,7 +58,7 @@ func TestRareBugsOfSequencedPlacesAreCaught(t *testing.T) {
 			if b.apply(t); !*full {
 				t.Skip("needs -full")
 			}
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "ARecoveryFindsWhole|ANewSequencerReadsAgainAfter|TransactionIsLostWithARegion|OnlyTheirSequencerStored").CombinedOutput()
+			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-run", "ARecoveryFindsWhole|ANewSequencerReadsAgainAfter|TransactionIsLostWithARegion|OnlyTheirSequencerStored|OutgrowItsHistory|AClosedPlace").CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Fatalf("not caught: %s", out)
 			}
