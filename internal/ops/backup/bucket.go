@@ -94,19 +94,24 @@ func awsSettings(ctx context.Context) (aws.Config, error) {
 	return settings, nil
 }
 
-// first returns the first object whose name starts with prefix, if there is any.
+// first returns the first object whose name starts with prefix, if there is any. A page may be empty, and yet not the last.
 func (b *bucket) first(ctx context.Context, prefix string) (found []types.Object, err error) {
-	err = b.request(ctx, func(ctx context.Context, _ func()) error {
-		page, err := b.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.prefix + prefix), MaxKeys: new(int32(1))})
-		if err != nil {
-			return err
-		}
-		if page.Name == nil && page.IsTruncated == nil { // the library takes any web page for an empty listing
-			return errors.New("the endpoint answers, but not as S3 does")
-		}
-		found = page.Contents
-		return nil
-	})
+	query := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.prefix + prefix), MaxKeys: new(int32(1))}
+	for more := true; more && len(found) == 0 && err == nil; {
+		err = b.request(ctx, func(ctx context.Context, _ func()) error {
+			page, err := b.client.ListObjectsV2(ctx, query)
+			if err != nil {
+				return err
+			}
+			found, more = page.Contents, aws.ToBool(page.IsTruncated)
+			endless := more && len(found) == 0 && aws.ToString(page.NextContinuationToken) == aws.ToString(query.ContinuationToken)
+			if page.Name == nil && page.IsTruncated == nil || endless { // the library takes any web page for an empty listing
+				return errors.New("the endpoint answers, but not as S3 does")
+			}
+			query.ContinuationToken = page.NextContinuationToken
+			return nil
+		})
+	}
 	return found, err
 }
 

@@ -319,3 +319,20 @@ func TestASlowDownloadIsNoStall(t *testing.T) {
 		t.Errorf("got %d bytes: %v", len(content), err)
 	}
 }
+
+func TestAnEmptyPageIsNoEmptyPath(t *testing.T) {
+	startStorage(t, func(w http.ResponseWriter, r *http.Request, storage http.Handler) {
+		r.Header.Del("If-None-Match")
+		query := r.URL.Query()
+		if query.Has("list-type") && !query.Has("continuation-token") {
+			io.WriteString(w, "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken></ListBucketResult>")
+			return
+		}
+		query.Del("continuation-token")
+		r.URL.RawQuery = query.Encode()
+		storage.ServeHTTP(w, r)
+	})
+	if first, second := backUpAndVerify(t), backUpAndVerify(t); first != nil || !errors.Is(second, errTaken) {
+		t.Errorf("the first backup: %v; the second: %v", first, second)
+	}
+}
