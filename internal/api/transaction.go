@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,11 +31,12 @@ type Step struct {
 	Sum   uint32
 
 	// These are as in a Request.
-	If      Condition
-	Match   Version
-	Delta   int64
-	TTL     time.Duration
-	KeepTTL bool
+	If        Condition
+	Match     Version
+	Delta     int64
+	TTL       time.Duration
+	KeepTTL   bool
+	ExpiresBy uint64
 
 	// An Append adds 1 to the counter Name, and puts Value, with its TTL, under EntryName(Entries, total).
 	// If Keep is positive, it also deletes the entry that is so many before that one.
@@ -47,7 +49,7 @@ func EntryName(prefix string, number int64) string { return space.EntryName(pref
 
 // Request is what the step would be by itself. An Append is the put of its entry, and a Check a delete.
 func (s Step) Request() Request {
-	r := Request{Op: s.Op, Name: s.Name, Value: s.Value, Sum: s.Sum, If: s.If, Match: s.Match, Delta: s.Delta, TTL: s.TTL, KeepTTL: s.KeepTTL}
+	r := Request{Op: s.Op, Name: s.Name, Value: s.Value, Sum: s.Sum, If: s.If, Match: s.Match, Delta: s.Delta, TTL: s.TTL, KeepTTL: s.KeepTTL, ExpiresBy: s.ExpiresBy}
 	switch s.Op {
 	case Check:
 		r.Op = Delete
@@ -55,6 +57,11 @@ func (s Step) Request() Request {
 		r.Op, r.Name = Put, EntryName(s.Entries, 0)
 	}
 	return r
+}
+
+// HasDate reports whether the request, or one of its steps, has an ExpiresBy.
+func (r *Request) HasDate() bool {
+	return r.ExpiresBy != 0 || slices.ContainsFunc(r.Steps, func(s Step) bool { return s.ExpiresBy != 0 })
 }
 
 // Receipt is the part of a Result that only the operations of a space with transactions have.

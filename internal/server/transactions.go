@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -11,6 +12,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
+
+var errHalfRestored = fmt.Errorf("%w: a restore has written only a part of this place; if it was interrupted, run it again", api.ErrUnavailable)
 
 func transactionOf(req api.Request) *update.Update {
 	steps := make([]update.Step, len(req.Steps))

@@ -26,7 +26,7 @@ func (d *decoder) consensus(p *peerpb.Consensus, value register.Value) register.
 	if p == nil {
 		return nil
 	}
-	d.require(p.Status <= uint32(update.Void) && p.Verdict <= uint32(update.TooLarge), "unknown outcome")
+	d.require(p.Status <= uint32(update.Void) && p.Verdict <= uint32(update.HalfRestored), "unknown outcome")
 	return &update.Message{
 		Kind: update.Kind(p.Kind), Round: p.Round, Damaged: p.Damaged, Fenced: p.Fenced,
 		Update: d.update(p.Update, value), Timeout: min(time.Duration(p.TimeoutUs)*time.Microsecond, api.MaxTimeout),

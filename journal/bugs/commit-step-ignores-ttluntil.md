@@ -4,10 +4,10 @@
 
 **How it showed.** An object that should have gone after 2 s had an hour to live.
 
-**Cause.** A step has no field for that clock, and the option was dropped.
+**Cause.** A step had no field for that clock, and the option was dropped.
 
-**Fix.** The commit is refused as invalid. The option is for restores, which make no commits.
+**Fix.** We first refused such a commit. Restores now make commits, so a step carries the clock.
 
 **Cost.** None.
 
-**Test.** `TestAStepRefusesTTLUntil`.
+**Test.** `TestAStepSendsTheClockOfTTLUntil`.

@@ -16,7 +16,7 @@ A place that has had nothing but deletes looks the same, and goes back whole to 
 
 **Cost.** One more pass over the backup, and a listing of the space, whose tagged names are kept in memory. After a shard was lost, a place that an application has written since gets nothing back from `keep`.
 
-**Still open.** A restore writes a place's objects one by one, so an application that runs meanwhile can see it in part, and can leave it mixed for good.
+A later fix [writes each place at one moment](restore-shows-torn-transactions.md), and another [looks beyond a prefix](restore-of-prefix-duplicates-moved-object.md).
 
 **The first fix was broken by a tester of the fixes,** in five ways.
 

@@ -1,11 +1,13 @@
 # The restore of a prefix undoes half of a transaction
 
-**Open.** Wrong answer. Found by a tester of the fixes.
+**Fixed.** Wrong answer. Found by a tester of the fixes.
 
 **How it showed.** After `backup --prefix waiting/`, a transaction moved `waiting/{order}` to `done/{order}`. `restore --existing keep` succeeded, and the order was then both waiting and done.
 
 **Cause.** `occupiedPlaces` and `judgePlaces` look only under the backup's prefix, so the place seems empty.
 
-**Known fix.** Judge a place by all its objects, whatever the prefix. This has not been tried.
+**Fix.** A place is judged by all its objects. If it has some beyond the prefix, the default refuses, and `keep` leaves it alone and says so.
 
-**Test.** `TestARestoreOfAPrefixBringsNoMovedObjectBack`, which is expected to fail.
+**What is left.** `overwrite` still replaces only the prefix's part, at the operator's word. Otherwise backups of two prefixes could never be put together again.
+
+**Test.** `TestARestoreOfAPrefixBringsNoMovedObjectBack`.

@@ -201,9 +201,14 @@ func TestARenewalWaitsForNoLaterCommit(t *testing.T) {
 	commit.want(nil)
 }
 
-func TestAStepRefusesTTLUntil(t *testing.T) {
+func TestAStepSendsTheClockOfTTLUntil(t *testing.T) {
 	s := newGoScene(t)
-	commit := s.commit(client.Put("{p}/ball", nil, client.TTLUntil(time.Hour, s.first.now())))
-	s.nothingElse()
-	commit.want(client.ErrInvalid)
+	date := s.first.now()
+	commit := s.commit(client.Put("{p}/ball", nil, client.TTLUntil(time.Hour, date)))
+	sent := s.first.next(pb.Op_OP_COMMIT)
+	if got := sent.Steps[0].Update.ExpiresBy; got != date {
+		t.Errorf("the step expires by %d, and not %d", got, date)
+	}
+	sent.reply(applied(5))
+	commit.want(nil)
 }

@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"github.com/theseus-mem/theseus/client"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/ops/backup"
 )
 
 func TestARestoreOfAPrefixBringsNoMovedObjectBack(t *testing.T) {
-	bug := openbug.Expect(t, "restore-of-prefix-duplicates-moved-object")
 	g := startGameSpace(t)
 	copiesAfterRestore := func(order, prefix string) int {
 		g.commit(client.Put("waiting/"+order, nil))
@@ -29,6 +27,6 @@ func TestARestoreOfAPrefixBringsNoMovedObjectBack(t *testing.T) {
 		t.Errorf("after the restore of a whole backup, the place has %d objects", n)
 	}
 	if copiesAfterRestore("{second}", "waiting/") == 2 {
-		bug.Error("the order is both waiting and done")
+		t.Error("the order is both waiting and done")
 	}
 }

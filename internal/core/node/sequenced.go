@@ -75,6 +75,14 @@ func (s *shard) read(name string, known register.Tag, deadline time.Duration, do
 	}
 }
 
+// replyToRead is for the result of a read or a snapshot.
+func replyToRead(id uint64, res register.Result) Reply {
+	if res.Status == update.Closed {
+		return Reply{ID: id, Result: register.Result{Status: register.Unavailable}, Verdict: update.HalfRestored}
+	}
+	return Reply{ID: id, Result: res}
+}
+
 // spread has a quorum store every commit under a prefix that was chosen before it began.
 type spread struct {
 	*coordinator

@@ -29,7 +29,7 @@ const (
 	Notice
 	// Stored says that its sender holds the versions of the place's chosen proposal with that Tag, whose revision is Round.
 	Stored
-	// Probe asks for a Probed, which has the tag of the sender's proposal for the place.
+	// Probe asks for a Probed, which has the tag of the sender's proposal for the place. Its Ballot and Verdict are those of the place's mark.
 	Probe
 	Probed
 )

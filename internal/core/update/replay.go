@@ -82,8 +82,11 @@ func (f *follower) isPinned() bool {
 
 // take moves the follower on through the commits that lead up to a revision, as far as one reply can take it.
 func (f *follower) take(next []Commit, upTo uint64) (r Replayed) {
-	room := f.limits.Place.PageBytes
+	room, mark := f.limits.Place.PageBytes, f.markName()
 	for _, c := range next {
+		if c.touchesMark(mark) {
+			return Replayed{Reset: true}
+		}
 		if c = slices.DeleteFunc(slices.Clone(c), func(o Object) bool { return !strings.HasPrefix(o.Name, f.prefix) }); len(c) == 0 {
 			continue
 		}

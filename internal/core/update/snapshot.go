@@ -51,12 +51,14 @@ type snapshot struct {
 	deadline time.Duration
 	done     func(State) // nil once it has ended
 	probe    *probe
+	mark     string           // the name of the object that closes the place to it, if any
 	attempt  *snapshotAttempt // nil while it waits to start over
 }
 
 type snapshotAttempt struct {
 	objects map[string]register.Version
 	hasRead bool
+	mark    markState
 	newest  uint64 // the latest revision that it has read
 }
 
@@ -66,12 +68,16 @@ type probe struct {
 	from      quorum.Set
 	highest   register.Tag
 	collected uint64
+	mark      markState
 	complete  bool
 }
 
 // Snapshot reads some of a sequenced place's objects at one moment. done must not call back into the copy.
 func (m *Member) Snapshot(of Selection, deadline time.Duration, done func(State)) {
 	s := &snapshot{object: m.open(m.Subject(of.Place)), Selection: of, deadline: deadline, done: done}
+	if mark := s.markName(); of.Read != nil && of.Place != mark {
+		s.mark = mark
+	}
 	s.place.snapshots = append(s.place.snapshots, s)
 	s.begin()
 	s.watch()
@@ -84,7 +90,7 @@ func (s *snapshot) begin() {
 	case !s.inView(s.self) || s.isHeld(s.name):
 		s.end(State{Status: register.Moved})
 		return
-	case s.probe == nil:
+	case s.probe == nil, s.mark != "": // the probe is its read of the mark
 		s.probe = s.nextProbe()
 	}
 	a := &snapshotAttempt{objects: map[string]register.Version{}, hasRead: s.Read == nil}
@@ -119,6 +125,9 @@ func (s *snapshot) note(c Commit) {
 		if a := s.attempt; a != nil && s.Covers(o.Name) && !o.Tag.Less(a.objects[o.Name].Tag) {
 			a.objects[o.Name] = o.Version
 		}
+		if a := s.attempt; a != nil && o.Name == s.mark {
+			a.mark.raise(markState{o.Tag, !o.Value.Deleted})
+		}
 	}
 }
 
@@ -136,7 +145,15 @@ func (s *snapshot) behind() bool {
 }
 
 func (s *snapshot) advance() {
+	if a := s.attempt; a != nil && s.mark != "" {
+		a.mark.raise(s.probe.mark)
+		a.newest = max(a.newest, a.mark.tag.Time)
+	}
 	if a, p := s.attempt, s.place; a != nil && a.hasRead && s.probe.complete && !s.behind() {
+		if a.mark.present {
+			s.end(State{Status: Closed})
+			return
+		}
 		if s.Followed {
 			p.followedUntil = s.host.Now() + timing.ChangeLog
 		}
@@ -222,7 +239,12 @@ func (o *object) nextProbe() *probe {
 
 func (o *object) answerProbe(m received) {
 	latest := register.Version{Tag: o.reg.Entry(proposalPrefix + o.name).Tag}
-	o.send(m.sender.By, latest, Message{Kind: Probed, Round: m.Round, Collected: o.reg.Horizon().Collected})
+	mark := o.reg.Entry(o.markName())
+	answer := Message{Kind: Probed, Round: m.Round, Collected: o.reg.Horizon().Collected, Ballot: mark.Tag}
+	if !mark.Tag.IsZero() && !mark.Deleted {
+		answer.Verdict = HalfRestored
+	}
+	o.send(m.sender.By, latest, answer)
 }
 
 // countProbed counts an answer for its probe, and for those that were sent earlier.
@@ -230,6 +252,7 @@ func (o *object) countProbed(m received) {
 	p := o.place
 	for _, q := range p.probes[:1+slices.IndexFunc(p.probes, func(q *probe) bool { return q.round == m.Round })] {
 		q.highest, q.collected = q.highest.Max(m.Tag), max(q.collected, m.Collected)
+		q.mark.raise(markState{m.Ballot, m.Verdict == HalfRestored})
 		if q.from.Add(m.sender.By); o.reg.View().Quorum(q.from.Has) {
 			q.complete = true
 			o.noteRest(q)

@@ -19,6 +19,8 @@ type Step struct {
 	// If Keep is positive, it also deletes the entry that is so many before that one.
 	Entries string
 	Keep    int64
+
+	guards bool // it is the sequencer's own (closed.go)
 }
 
 // NewTransaction returns the update that applies the steps. Its Value is their encoding, so it travels like a put's.

@@ -90,7 +90,8 @@ const (
 	ConditionFailed
 	NotANumber
 	Overflow
-	TooLarge // a transaction would store too much, or a snapshot of names return too much
+	TooLarge     // a transaction would store too much, or a snapshot of names return too much
+	HalfRestored // the place is closed (closed.go)
 )
 
 // An update may also end with one of these statuses.

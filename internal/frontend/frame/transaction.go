@@ -49,7 +49,7 @@ func DecodeTransaction(wire *pb.Request, req *api.Request) error {
 		}
 		req.Steps = append(req.Steps, api.Step{
 			Op: u.Op, Name: string(s.Name), Value: s.Value, Sum: s.Sum, Entries: string(s.Entries), Keep: s.Keep,
-			If: u.If, Match: u.Match, Delta: u.Delta, TTL: u.TTL, KeepTTL: u.KeepTTL,
+			If: u.If, Match: u.Match, Delta: u.Delta, TTL: u.TTL, KeepTTL: u.KeepTTL, ExpiresBy: u.ExpiresBy,
 		})
 	}
 	if r := wire.Range; r != nil {

@@ -22,8 +22,16 @@ import (
 // ErrMixedPlace says that a restore changed nothing, because it could have overwritten only a part of a place.
 var ErrMixedPlace = errors.New("a place has objects that the backup's copy of it lacks, or has only as expired")
 
+// ErrOtherRestore says that a restore changed nothing, because it can't finish a place without mixing two moments.
+var ErrOtherRestore = errors.New("another restore has written only a part of a place")
+
 // place is a {tag} in a space.
 type place struct{ space, tag string }
+
+func (p place) String() string { return space.Qualify(p.space, p.tag) }
+
+// isClosed reports whether an earlier restore had left the place in part when it was judged.
+func (r *restorer) isClosed(p place) bool { return r.occupied[p][space.RestoreMark(p.tag)] }
 
 func placeOf(qualified string) place {
 	in, name := space.Split(qualified)
@@ -42,20 +50,25 @@ func (r *restorer) judgePlaces(ctx context.Context, b *Backup, present []space.S
 	r.occupied = occupied
 	judges, judging := errgroup.WithContext(ctx)
 	judges.SetLimit(max(1, min(r.Parallel, placesAtOnce)))
-	readErr := b.eachPlace(judging, occupied, func(p place, saved map[string]client.Object) {
-		judges.Go(func() error { return inSpace(p.space, r.judgePlace(judging, p, string(b.Prefix), saved)) })
+	readErr := r.eachUnit(judging, b, func(p place, saved map[string]client.Object) error {
+		if occupied[p] != nil {
+			judges.Go(func() error { return inSpace(p.space, r.judgePlace(judging, p, saved)) })
+		}
+		return nil
 	})
 	return cmp.Or(judges.Wait(), readErr)
 }
 
-// occupiedPlaces lists the cluster's tagged names, in the spaces that have transactions both there and in the backup.
+// occupiedPlaces lists the cluster's tagged names. Those beyond the backup's prefix count too, since a transaction may
+// have moved an object there. Only Overwrite lets them be, so that backups of two prefixes can be restored side by side.
 func (r *restorer) occupiedPlaces(ctx context.Context, m Manifest, present []space.Space) (map[place]nameSet, error) {
+	prefixes := []string{""}
+	if r.existing == Overwrite && len(m.Prefix) > 0 {
+		prefixes = []string{string(m.Prefix), space.MarksPrefix}
+	}
 	occupied := map[place]nameSet{}
 	for _, s := range present {
-		if !s.Transactions || !slices.ContainsFunc(m.Spaces, func(was space.Space) bool { return was.Name == s.Name && was.Transactions }) {
-			continue
-		}
-		err := r.list(ctx, within(r.cluster, s.Name), string(m.Prefix), func(names []string) bool {
+		note := func(names []string) bool {
 			for _, name := range slices.DeleteFunc(names, func(name string) bool { return quorum.HashTag(name) == "" }) {
 				p := place{s.Name, space.PlaceOf(name)}
 				if occupied[p] == nil {
@@ -64,44 +77,38 @@ func (r *restorer) occupiedPlaces(ctx context.Context, m Manifest, present []spa
 				occupied[p][name] = true
 			}
 			return true
-		})
-		if err != nil {
-			return nil, inSpace(s.Name, err)
+		}
+		for i := 0; i < len(prefixes) && r.sequenced[s.Name]; i++ {
+			if err := r.list(ctx, within(r.cluster, s.Name), prefixes[i], note); err != nil {
+				return nil, inSpace(s.Name, err)
+			}
 		}
 	}
 	return occupied, nil
 }
 
-// eachPlace visits the objects of each wanted place, by their plain names. A backup has them next to each other.
-func (b *Backup) eachPlace(ctx context.Context, wanted map[place]nameSet, visit func(place, map[string]client.Object)) error {
-	var current place
-	objects := map[string]client.Object{}
-	endPlace := func() {
-		if len(objects) > 0 {
-			visit(current, objects)
-			objects = map[string]client.Object{}
+// mayFinish fails unless the place was closed by a restore like this one.
+func (r *restorer) mayFinish(ctx context.Context, p place) error {
+	found, err := r.read(ctx, within(r.cluster, p.space), space.RestoreMark(p.tag))
+	for _, mark := range found {
+		if !bytes.Equal(mark.Value, r.mark) {
+			return fmt.Errorf("%w: %.80q, from %.80q", ErrOtherRestore, p.tag, mark.Value)
 		}
-	}
-	err := b.each(ctx, func(qualified string, object client.Object) error {
-		if p := placeOf(qualified); wanted[p] != nil {
-			if p != current {
-				endPlace()
-			}
-			_, name := space.Split(qualified)
-			current, objects[name] = p, object
-		}
-		return nil
-	})
-	if err == nil {
-		endPlace()
 	}
 	return err
 }
 
-// judgePlace lets a place be written only if it will then be just as the backup has it. So Keep finishes one that a restore has begun.
+// judgePlace lets a place be written only if it will then be just as the backup has it. So Keep completes one that only lacks objects.
 // Values are read only where names can't decide: they may be large, or damaged.
-func (r *restorer) judgePlace(ctx context.Context, p place, prefix string, saved map[string]client.Object) (err error) {
-	current, all := r.occupied[p], len(saved)
+func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]client.Object) (err error) {
+	switch {
+	case r.existing != Keep && r.existing != Overwrite:
+		return fmt.Errorf("%w in the place %.80q", ErrNotEmpty, p.tag)
+	case r.existing == Keep && r.isClosed(p):
+		return r.mayFinish(ctx, p)
+	}
+	current, all := maps.Clone(r.occupied[p]), len(saved)
+	delete(current, space.RestoreMark(p.tag))
 	maps.DeleteFunc(saved, func(_ string, object client.Object) bool { return expired(object) })
 	lacking := len(saved)
 	for name := range current {
@@ -113,7 +120,7 @@ func (r *restorer) judgePlace(ctx context.Context, p place, prefix string, saved
 	}
 	write := r.existing == Overwrite
 	if !write && lacking > 0 && len(current)+lacking == len(saved) {
-		write, err = r.unchanged(ctx, p, prefix, saved)
+		write, err = r.unchanged(ctx, p, saved)
 	}
 	if write || err != nil {
 		return err
@@ -122,16 +129,14 @@ func (r *restorer) judgePlace(ctx context.Context, p place, prefix string, saved
 		r.keptPlaces[p] = true
 		o.Kept += int64(len(saved) - lacking)
 		o.Expired += int64(all - len(saved))
-		if o.LeftOut += int64(lacking); lacking > 0 {
-			o.LeftOutOf = append(o.LeftOutOf, space.Qualify(p.space, p.tag))
-		}
+		o.leaveOut(p, lacking)
 	})
 }
 
 // unchanged reports whether all of a place's objects are as the backup has them. It takes a snapshot, since the
 // listing may have missed one that moved. It allows for the time that a restore's write, and each read, may add to an expiry.
-func (r *restorer) unchanged(ctx context.Context, p place, prefix string, saved map[string]client.Object) (bool, error) {
-	current, err := r.snapshot(ctx, r.cluster.(catalogued).Space(p.space), r.window, p.tag, prefix)
+func (r *restorer) unchanged(ctx context.Context, p place, saved map[string]client.Object) (bool, error) {
+	current, err := r.snapshot(ctx, r.cluster.(catalogued).Space(p.space), r.window, p.tag, "")
 	for name, is := range current {
 		if was, inBackup := saved[name]; !inBackup || !bytes.Equal(is.Value, was.Value) || is.Expires.Sub(was.Expires).Abs() > callTimeout {
 			return false, nil
