@@ -1,6 +1,9 @@
 package faults
 
 import (
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/theseus-mem/theseus/client"
@@ -28,5 +31,42 @@ func TestARestoreOfAPrefixBringsNoMovedObjectBack(t *testing.T) {
 	}
 	if copiesAfterRestore("{second}", "waiting/") == 2 {
 		t.Error("the order is both waiting and done")
+	}
+}
+
+// Each object moves between the two ends of a listing of several pages, which then misses some of the places.
+func TestARestoreKeepsPlacesWhoseOnlyObjectsMove(t *testing.T) {
+	t.Parallel()
+	const places = 24
+	g := startGameSpace(t)
+	for i := range places {
+		g.commit(client.Put(fmt.Sprintf("saved/{%d}", i), nil))
+	}
+	b := backedUp(t, g.db)
+	for first := 0; first < 3000; first += 100 {
+		var steps []client.Step
+		for i := range 100 {
+			steps = append(steps, client.Put(fmt.Sprint("middle/{filler}/", first+i), nil))
+		}
+		g.commit(steps...)
+	}
+	var movers sync.WaitGroup
+	var restored atomic.Bool
+	for i := range places {
+		here, there := fmt.Sprintf("a/{%d}", i), fmt.Sprintf("z/{%d}", i)
+		g.commit(client.Delete(fmt.Sprintf("saved/{%d}", i)), client.Put(here, nil))
+		movers.Go(func() {
+			for ; !restored.Load(); here, there = there, here {
+				if _, err := g.game.Commit(bounded(t), client.Delete(here), client.Put(there, nil)); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	out, err := b.Restore(bounded(t), dial(t, g.Target()), backup.Keep, restoreOptions)
+	restored.Store(true)
+	if movers.Wait(); err != nil || out.Written > 0 {
+		t.Errorf("keep did %+v: %v", out, err)
 	}
 }

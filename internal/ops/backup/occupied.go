@@ -68,20 +68,35 @@ func (r *restorer) occupiedPlaces(ctx context.Context, m Manifest, present []spa
 	}
 	occupied := map[place]nameSet{}
 	for _, s := range present {
-		note := func(names []string) bool {
-			for _, name := range slices.DeleteFunc(names, func(name string) bool { return quorum.HashTag(name) == "" }) {
-				p := place{s.Name, space.PlaceOf(name)}
-				if occupied[p] == nil {
-					occupied[p] = nameSet{}
-				}
-				occupied[p][name] = true
-			}
-			return true
+		if !r.sequenced[s.Name] {
+			continue
 		}
-		for i := 0; i < len(prefixes) && r.sequenced[s.Name]; i++ {
-			if err := r.list(ctx, within(r.cluster, s.Name), prefixes[i], note); err != nil {
-				return nil, inSpace(s.Name, err)
+		db := r.cluster.(catalogued).Space(s.Name)
+		namesIn := func(tag string) nameSet {
+			p := place{s.Name, tag}
+			if occupied[p] == nil {
+				occupied[p] = nameSet{}
 			}
+			return occupied[p]
+		}
+		var err error
+		if r.existing == Keep { // a listing of names can miss all of a place whose objects move
+			all := untagged{db, map[string]struct{}{}}
+			err = r.list(ctx, all, "", func([]string) bool { return true })
+			for tag := range all.places {
+				namesIn(tag)
+			}
+		}
+		for i := 0; i < len(prefixes) && err == nil; i++ {
+			err = r.list(ctx, db, prefixes[i], func(names []string) bool {
+				for _, name := range slices.DeleteFunc(names, func(name string) bool { return quorum.HashTag(name) == "" }) {
+					namesIn(space.PlaceOf(name))[name] = true
+				}
+				return true
+			})
+		}
+		if err != nil {
+			return nil, inSpace(s.Name, err)
 		}
 	}
 	return occupied, nil
