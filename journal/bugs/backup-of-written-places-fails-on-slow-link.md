@@ -6,6 +6,6 @@
 
 **Cause.** A member keeps a place's commits for `timing.ChangeLog`, 5 s, after a page. The 16 readers take turns page by page, so the next page comes too late and the place starts over.
 
-**Fix.** [A page's revision is pinned](backup-livelocks-on-large-place.md) for a minute.
+**Fix.** [A page's revision is pinned](backup-livelocks-on-large-place.md) for 40 s.
 
 **Test.** `TestASeldomWrittenPlaceIsReadOverASlowLink`. It runs one `PlaceReader` in the simulator, with late pages.

@@ -89,7 +89,7 @@ const (
 	// ChangeLog is how long a copy goes on logging changes after the last such request.
 	ChangeLog = 10 * Follow
 	// Pin is how long a member waits for the reader of a place to ask for its next page.
-	Pin = 12 * ChangeLog
+	Pin = 8 * ChangeLog
 	// Recheck is how often a watch asks a quorum, since the copy that it follows can miss a write.
 	Recheck = 3 * Follow
 	// WatchGap is the least gap between a watch's reads.
