@@ -138,7 +138,7 @@ func (c *Clock) latestUsed() (used time.Duration) {
 		if s.from <= used || c.voters.quorum(stops, func(i interval) bool { return i.to < s.from-Tolerance }) {
 			continue
 		}
-		if c.voters.anyMajority(stops, func(i interval) bool { return i.from <= 0 || i.from >= s.from-Tolerance }) {
+		if c.voters.everySpace().anyMajority(stops, func(i interval) bool { return i.from <= 0 || i.from >= s.from-Tolerance }) {
 			used = s.from
 		}
 	}

@@ -19,6 +19,7 @@ package clock
 import (
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
@@ -134,6 +135,7 @@ func (c *Clock) NoteShown(at time.Duration) { c.shownAt = max(c.shownAt, at) }
 // CheckGap is rule 5, and must come before a look at the State. The clock resumes from the last time that it has shown.
 // So nobody reads a time that has leapt, and a call that was under way is not dated before its start.
 func (c *Clock) CheckGap(now time.Duration) {
+	c.check()
 	wall := c.wall()
 	if !c.HasGap(now, wall) {
 		c.NoteShown(now)
@@ -160,6 +162,7 @@ func (c *Clock) adjust(now time.Duration) {
 	target, set := time.Duration(0), true
 	if c.Set {
 		target = c.follow(now)
+		invariant.Check(target <= c.Offset+2*Tolerance || c.quorumHasReached(target), "no minority takes a set clock far forward")
 	} else {
 		target, set = c.start(now)
 	}
@@ -177,6 +180,18 @@ func (c *Clock) adjust(now time.Duration) {
 		c.kept, c.lag, c.led, c.skipped = 0, 0, false, false
 	}
 	c.Confirmed = set && c.settle() && c.undisputed()
+}
+
+func (c *Clock) quorumHasReached(offset time.Duration) bool {
+	reached := beyond(c.Offset, offset)
+	return c.voters.quorum(c.setClocks(), reached) || c.voters.quorum(c.walls(), reached)
+}
+
+// check asserts what holds between any two calls.
+func (c *Clock) check() {
+	invariant.Check(!c.Confirmed || c.Set && c.standing == sure, "only a set clock is confirmed, and never a proposal")
+	invariant.Check(!c.Set || c.kept == 0 && c.lag == 0 && !c.led && !c.skipped, "a set clock has no use for what it knew before")
+	invariant.Check(c.Set || c.knownStopped == nil, "an operator's word ends with the time that it gave")
 }
 
 // Status says whether a clock is confirmed, and if not, why.

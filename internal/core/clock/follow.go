@@ -40,12 +40,18 @@ func (c *Clock) earlierWord(set clocks) (offset time.Duration, given bool) {
 			offset = min(offset, i.to)
 		}
 	}
-	return offset, offset < c.Offset && !c.voters.quorum(set, func(i interval) bool { return i.within(c.Offset, Tolerance) })
+	return offset, offset < c.Offset && !c.voters.quorum(set, c.agrees)
 }
 
 // followMany takes a large step back with the majority of some shard. One forward ends lives early, and needs a quorum.
+//
+// One region may have most of the servers, and so the median. It gives way to a quorum, unless that is about to step back to its time.
 func (c *Clock) followMany(set clocks) time.Duration {
 	own := c.Offset
+	if theirs, agree := c.voters.vote(set); agree && (theirs < own-Tolerance || theirs > own+Tolerance && !c.voters.anyMajority(set, c.agrees)) &&
+		!c.voters.quorum(set, c.agrees) {
+		return theirs
+	}
 	median := set.median().clamp(own)
 	with, without := c.voters.count(set, beyond(own, median))
 	if (median-own).Abs() <= Tolerance || with > without || with > 0 && median < own {
@@ -82,18 +88,30 @@ func (c *Clock) followOne(peer interval, passed time.Duration, agree bool) time.
 // undisputed is rule 4. A set clock that differs is outvoted only by more clocks, which are also a
 // majority of some shard. So the servers of one region are never enough, however many they are.
 //
-// A member whose clock is unset still votes on objects. So if it denies this time, that takes such a majority too.
+// A member whose clock is unset still votes on objects. If it denies this time, that takes the majority of a shard of any space.
+// No earlier time can have been confirmed without one of those (settle).
 func (c *Clock) undisputed() bool {
-	own, set := c.Offset, c.setClocks()
-	against := c.rivals(set)
-	agrees := func(i interval) bool { return i.within(own, Tolerance) }
-	return against == 0 && !c.denied(interval{own, own}) || 2*against < len(set) && c.voters.anyMajority(set, agrees)
+	set := c.setClocks()
+	if against := c.rivals(set); against > 0 {
+		return 2*against < len(set) && c.voters.anyMajority(set, c.agrees)
+	}
+	if !c.denied(interval{c.Offset, c.Offset}) {
+		return true
+	}
+	for id, p := range c.peers { // with a seat in the default space or without
+		if p.isSet {
+			set[id] = p.cluster
+		}
+	}
+	return c.voters.anyMajority(set, c.agrees) || c.rivals(set) == 0 && c.voters.everySpace().anyMajority(set, c.agrees)
 }
+
+func (c *Clock) agrees(i interval) bool { return i.within(c.Offset, Tolerance) }
 
 // rivals counts the clocks that differ from this one.
 func (c *Clock) rivals(set clocks) (n int) {
 	for _, i := range set {
-		if !i.within(c.Offset, Tolerance) {
+		if !c.agrees(i) {
 			n++
 		}
 	}

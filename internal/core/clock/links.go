@@ -41,7 +41,7 @@ func (w Wants) Servers(reachable func(quorum.ServerID) bool) []quorum.ServerID {
 		}
 	}
 	if w.all || slices.Contains(hubs, w.voters.self) {
-		return w.voters.members
+		return w.voters.everySpace().members
 	}
 	return hubs
 }
@@ -51,5 +51,5 @@ func (c *Clock) Members() quorum.Set {
 	if c.voters == nil {
 		return nil
 	}
-	return c.voters.members
+	return c.voters.everySpace().members
 }

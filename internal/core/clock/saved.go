@@ -21,7 +21,7 @@ func (s Saved) leadUnknown() bool { return s.Led && s.Lead == 0 }
 func (c *Clock) ToSave(now time.Duration) (Saved, bool) {
 	c.CheckGap(now)
 	switch {
-	case !c.voters.anyMajority(c.walls(), heard):
+	case !c.voters.everySpace().anyMajority(c.walls(), heard):
 		return c.saved, false
 	case c.Confirmed || c.proposing():
 		lead, led := c.leadToSave()

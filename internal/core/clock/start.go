@@ -148,7 +148,7 @@ func (c *Clock) electByAll(now time.Duration) (offset time.Duration, ok bool) {
 		}
 	}
 	passed, agree := c.voteWithLags(walls)
-	return max(passed, c.latestUsed(), c.agreedClaim(walls)), agree && c.voters.allIn(walls)
+	return max(passed, c.latestUsed(), c.agreedClaim(walls)), agree && c.voters.allIn(walls) && c.voters.everySpace().allIn(c.walls())
 }
 
 // foundsTime reports whether all the members are heard, and none has ever had the time. Then nothing has been

@@ -1,7 +1,7 @@
 package clock
 
 import (
-	"fmt"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sort"
@@ -19,6 +19,7 @@ type Voters struct {
 	members quorum.Set // in order
 	views   []weightedView
 	epochs  quorum.Epoch // the sum over all shards, which every change of view raises
+	all     *Voters      // see everySpace; nil if there is only one
 }
 
 // weightedView stands for all the shards that have the same members.
@@ -28,11 +29,14 @@ type weightedView struct {
 	heirs  bool // a recovery has left too few members for one wrong clock to be a minority
 }
 
-// NewVoters takes the views of all shards, or none if there is no cluster yet. The result never changes.
-func NewVoters(self quorum.ServerID, views []quorum.View) *Voters {
+// NewVoters takes the views of the default space's shards, or none if there is no cluster yet, and then those of other spaces. The result never changes.
+func NewVoters(self quorum.ServerID, views []quorum.View, others ...quorum.View) *Voters {
 	v, index := &Voters{self: self}, map[string]int{}
+	if len(others) > 0 {
+		v.all = NewVoters(self, slices.Concat(views, others))
+	}
 	for _, view := range views {
-		key := fmt.Sprint(view.Current.Members, view.Next.Members)
+		key := membersKey(view)
 		if _, seen := index[key]; !seen {
 			index[key], v.views = len(v.views), append(v.views, weightedView{View: view})
 			for _, id := range view.Members() {
@@ -46,6 +50,23 @@ func NewVoters(self quorum.ServerID, views []quorum.View) *Voters {
 	}
 	slices.Sort(v.members)
 	return v
+}
+
+func membersKey(view quorum.View) string {
+	key := []byte{byte(len(view.Current.Members))}
+	for _, id := range slices.Concat(view.Current.Members, view.Next.Members) {
+		key = binary.BigEndian.AppendUint64(key, uint64(id))
+	}
+	return string(key)
+}
+
+// everySpace has the shards of all spaces. Only the default one votes on what the time is, since one region may be a majority of any other.
+// But the majority of any shard can date objects by itself. So whatever asks which times have been used, or may be in use, counts these.
+func (v *Voters) everySpace() *Voters {
+	if v == nil || v.all == nil {
+		return v
+	}
+	return v.all
 }
 
 func (v *Voters) selfID() quorum.ServerID {
@@ -115,14 +136,14 @@ func (v *Voters) anyMajority(cs clocks, yes func(interval) bool) bool {
 	return with > 0
 }
 
-// ableWithout lists the members that are neither present nor stopped, of the shards in which those are a majority.
+// ableWithout lists the members that are neither present nor stopped, of every space's shards in which those are a majority.
 // In a handover either configuration will do, since they may not have heard that it began, or have seen it end.
 func (v *Voters) ableWithout(present clocks, stopped quorum.Set) (able quorum.Set) {
 	if v == nil {
 		return nil
 	}
 	missing := func(id quorum.ServerID) bool { _, is := present[id]; return !is && !stopped.Has(id) }
-	for _, view := range v.views {
+	for _, view := range v.everySpace().views {
 		if !view.Current.Majority(missing) && !view.Newest().Majority(missing) {
 			continue
 		}

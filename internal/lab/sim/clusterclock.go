@@ -50,7 +50,8 @@ func (p *process) beat() {
 	w, k := p.w, p.keeper
 	if views := p.node.ViewsEntered() + uint64(p.node.Shards()); views != k.views {
 		k.views = views
-		k.SetVoters(clock.NewVoters(p.id, p.node.ClockViews()), p.timer())
+		voting, others := p.node.ClockViews()
+		k.SetVoters(clock.NewVoters(p.id, voting, others...), p.timer())
 	}
 	k.Beat(p.timer())
 	k.peers = slices.DeleteFunc(k.peers, func(peer *process) bool {

@@ -135,7 +135,8 @@ func TestSpaceHasNoSayInTheClockOrTheNumberOfCopies(t *testing.T) {
 		s.destroy(s.chains[1].installed.Members...)
 		s.runFor(callLimit)
 		p, changed := s.member(0), false
-		s.require(len(p.node.Health().Lost) == 1 && len(p.node.ClockViews()) == 1, "the space has not stopped, or it votes on the time")
+		voting, _ := p.node.ClockViews()
+		s.require(len(p.node.Health().Lost) == 1 && len(voting) == 1, "the space has not stopped, or it votes on the time")
 		p.run(func() { p.node.SetReplicas(3, callLimit, func(err error) { changed = err == nil }) })
 		s.awaitDone(callLimit, "the change of copies", func() bool { return changed })
 	})

@@ -19,3 +19,21 @@ var homeBugs = []bug{
 }
 
 func TestHomeBugsAreCaughtByScenes(t *testing.T) { requireScenesCatch(t, homeBugs, "TestHomes") }
+
+// homeTimeBugs have the cluster clock overlook a home's majority.
+var homeTimeBugs = []bug{
+	{"a cut-off home saves no time", "clock/saved.go",
+		"c.voters.everySpace().anyMajority(", "c.voters.anyMajority("},
+	{"the time that a home has used alone is dropped", "clock/claim.go",
+		"c.voters.everySpace().anyMajority(", "c.voters.anyMajority("},
+	{"a word overlooks a running home", "clock/voters.go",
+		"range v.everySpace().views", "range v.views"},
+	{"one denial outweighs a home", "clock/follow.go",
+		"c.voters.everySpace().anyMajority(", "c.voters.anyMajority("},
+	{"most servers outweigh a quorum", "clock/follow.go",
+		"theirs < own-Tolerance || ", ""},
+}
+
+func TestHomeTimeBugsAreCaughtByScenes(t *testing.T) {
+	requireScenesCatch(t, homeTimeBugs, "AWord.*CutOffHome|CutOffHome(Adds|Keeps)|HomeUsedAlone")
+}

@@ -1,12 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/clock"
 	"github.com/theseus-mem/theseus/internal/core/space"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // clockedHomeLayout runs the cluster clock in every server.
@@ -52,10 +53,9 @@ func (s homeTrial) addForAMinute() {
 
 // In the control the operator gives no word.
 func TestAWordBesideACutOffHomeLeavesNoDoubtAfterTheHeal(t *testing.T) {
-	bug := openbug.Expect(t, "word-beside-running-home-never-heals")
 	l := clockedHomeLayout("aaabc", time.Hour)
 	l.Shards = 12 // so that every server's clock counts
-	l.compare(t, bug, func(s homeTrial) {
+	l.compare(t, t, func(s homeTrial) {
 		s.leaveALead()
 		b, c := s.where("b")[0], s.where("c")[0]
 		s.cutOff("a", 25*time.Second)
@@ -72,8 +72,7 @@ func TestAWordBesideACutOffHomeLeavesNoDoubtAfterTheHeal(t *testing.T) {
 
 // In the control the cut begins only at the restart.
 func TestACutOffHomeAddsAfterItRestarts(t *testing.T) {
-	bug := openbug.Expect(t, "cut-off-home-saves-no-time")
-	clockedHomeLayout("aabc", 0).compare(t, bug, func(s homeTrial) {
+	clockedHomeLayout("aabc", 0).compare(t, t, func(s homeTrial) {
 		if s.triggered {
 			s.cutOff("a", time.Hour)
 		}
@@ -87,8 +86,7 @@ func TestACutOffHomeAddsAfterItRestarts(t *testing.T) {
 
 // In the control all servers stop together.
 func TestALeadResumesFromTheTimeThatAHomeUsedAlone(t *testing.T) {
-	bug := openbug.Expect(t, "lead-resumes-before-homes-time")
-	clockedHomeLayout("aabc", time.Hour).compare(t, bug, func(s homeTrial) {
+	clockedHomeLayout("aabc", time.Hour).compare(t, t, func(s homeTrial) {
 		s.leaveALead()
 		if s.triggered {
 			s.stop(s.where("b")[0])
@@ -99,5 +97,45 @@ func TestALeadResumesFromTheTimeThatAHomeUsedAlone(t *testing.T) {
 		s.awaitDone(time.Minute, "the wait for the time", s.allHaveTheTime)
 		s.runFor(5 * time.Second)
 		s.expect(s.addsAtHome(), "every server is up and has the time, but an add fails")
+	})
+}
+
+// The home's servers are most of the cluster's. The trigger is a second word, which falsely names them as stopped.
+func TestAWordAsksAboutACutOffHomeAndTheHealEndsEvenAFalseOne(t *testing.T) {
+	l := clockedHomeLayout("aaabc", time.Hour)
+	l.Shards = 12
+	l.compare(t, t, func(s homeTrial) {
+		s.leaveALead()
+		b, c := s.where("b")[0], s.where("c")[0]
+		s.cutOff("a", 30*time.Second)
+		s.crash(b, 8*time.Second)
+		s.crash(c, 8*time.Second)
+		s.runFor(13 * time.Second)
+		missing, asks := errors.AsType[clock.MissingError](b.proc.keeper.Confirm(s.epoch+s.now, b.proc.timer()))
+		s.require(asks, "the word is taken, though the home may be running")
+		if s.triggered {
+			s.require(b.proc.keeper.Confirm(s.epoch+s.now, b.proc.timer(), missing.Servers...) == nil, "the second word is refused")
+			s.awaitDone(5*time.Second, "the wait for the time", b.proc.TimeConfirmed)
+		}
+		s.runFor(time.Minute)
+		s.expect(s.allHaveTheTime(), "long after the heal, the time is in doubt")
+	})
+}
+
+// In the control the server's clock is right.
+func TestACutOffHomeKeepsTheTimeWhenOneServerRestartsWithASlowClock(t *testing.T) {
+	l := clockedHomeLayout("aaabc", 0)
+	l.Shards, l.Spaces[0].Shards, l.Walls = 12, 6, wrongMinority
+	l.compare(t, t, func(s homeTrial) {
+		home := s.where("a")
+		s.cutOff("a", time.Hour)
+		s.stop(home[0])
+		s.runFor(20 * time.Second)
+		if s.triggered {
+			home[0].wallError = -10 * time.Second
+		}
+		s.start(home[0])
+		s.runFor(20 * time.Second)
+		s.expect(home[1].proc.TimeConfirmed() && home[2].proc.TimeConfirmed(), "the servers that ran on have lost the time")
 	})
 }
