@@ -24,6 +24,11 @@ func TestLostRecord(t *testing.T) {
 		{defines: "-DANY_START", bug: true},
 		{defines: "-DMAJORITY", bug: true},
 		{defines: "-DSTILL_LEARNING", bug: true},
+		{defines: "-DSWEEP", long: true},
+		{defines: "-DSWEEP -DMAJORITY", bug: true},
+		{defines: "-DSWEEP -DANY_START", bug: true},
+		{defines: "-DSWEEP -DOLD_SWEEP", bug: true},
+		{defines: "-DSWEEP -DNEW_SWEEP", bug: true},
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // This file says what a shard that survives a region may show: safe versions (register/exposure.go), and their expiries.
@@ -36,9 +37,10 @@ func (m *Member) MayShow(e register.Entry) bool {
 	return !safe.Tag.Less(e.Tag) || e.Deleted && e.Tag == m.TombstoneAfter(safe.Tag).Tag && m.hasExpired(safe)
 }
 
+// hasExpired allows for a sweeper whose clock is just ahead, but not for one that was set back (swept.go).
 func (m *Member) hasExpired(e register.Entry) bool {
-	v := register.Value{Expires: e.Expires}
-	return v.Overdue(m.reg.Horizon().Expired) || m.host.TimeConfirmed() && v.Overdue(m.host.Time())
+	v, now := register.Value{Expires: e.Expires}, m.host.Time()
+	return m.host.TimeConfirmed() && v.Overdue(now) || v.Overdue(min(m.reg.Horizon().Expired, now+micros(timing.SlowPoll)))
 }
 
 // retiredAfter reports whether a version's place has come to rest since, which takes every commit out of its proposal.

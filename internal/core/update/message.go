@@ -32,9 +32,12 @@ const (
 	// Probe asks for a Probed, which has the tag of the sender's proposal for the place. Its Ballot and Verdict are those of the place's mark.
 	Probe
 	Probed
+	// CheckSweeps asks for a SweepsChecked. Both have the sequencer's ballot in Tag. See swept.go.
+	CheckSweeps
+	SweepsChecked
 )
 
-var kindNames = [...]string{"?", "submit", "outcome", "prepare", "promise", "propose", "accepted", "outbid", "notice", "stored", "probe", "probed"}
+var kindNames = [...]string{"?", "submit", "outcome", "prepare", "promise", "propose", "accepted", "outbid", "notice", "stored", "probe", "probed", "check sweeps", "sweeps checked"}
 
 // Message is about one object. It travels as the payload of a register's message, which has the
 // name, a Tag and a Value. So it passes the same checks, and is evidence of what its sender holds.
@@ -50,10 +53,10 @@ type Message struct {
 
 	Reach     time.Duration // Prepare, Propose: see Member.reach
 	Ballot    register.Tag  // Promise. A stuck Prepare: the highest proposal, if no quorum can read. Outcome: see holdOutcome
-	Damaged   bool          // Promise: the sender can read only the tag of its proposal. Prepare: the sender is stuck
-	Fenced    bool          // Promise: see lost.go
+	Damaged   bool          // Promise: the sender can read only the tag of its proposal. Prepare, CheckSweeps: the sender is stuck
+	Fenced    bool          // Promise, SweepsChecked: see lost.go
 	Collected uint64        // Promise: the sender's Horizon.Collected
-	Expired   uint64        // Promise: the sender's Horizon.Expired
+	Expired   uint64        // Promise: the sender's Horizon.Expired. SweepsChecked: what this view has added to that
 }
 
 func (m *Message) String() string {
@@ -102,6 +105,10 @@ func (o *object) receive(m received) {
 		o.accept(m)
 	case m.Kind == Promise && m.Epoch == o.epoch() && o.sequencer != nil:
 		o.sequencer.countPromise(m)
+	case m.Kind == CheckSweeps:
+		o.answerSweepCheck(m)
+	case m.Kind == SweepsChecked && m.Epoch == o.epoch() && o.sequencer != nil:
+		o.sequencer.countSweepCheck(m)
 	case o.place == nil:
 	case m.Kind == Probe:
 		o.answerProbe(m)

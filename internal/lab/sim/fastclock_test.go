@@ -7,13 +7,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // Two clocks are an hour fast, and server 2 agrees to a sweep by server 1. No answer arrives, so nothing
 // is swept, and no other horizon rises. Then the clocks are set right, and every server is up.
 func TestOneMembersHorizonThatIsAheadRefusesNoAdd(t *testing.T) {
-	bug := openbug.Expect(t, "horizon-ahead-refuses-updates")
 	leased(t, 10*time.Minute, func(s scene, o *counter) {
 		sweeper, member := s.listener(1), s.listener(2)
 		s.loses = func(k *packet) bool {
@@ -30,9 +28,7 @@ func TestOneMembersHorizonThatIsAheadRefusesNoAdd(t *testing.T) {
 		}
 
 		s.runFor(5 * time.Minute)
-		if !s.succeedsAt(member, s.newCounterCall(o, addTo)) {
-			bug.Error("five minutes after every clock was set right, an add fails")
-		}
+		s.requireAddKeepsCount(member, o)
 		s.runFor(6 * time.Minute)
 		s.require(s.succeedsAt(member, s.newCounterCall(o, addTo)), "an add failed after the counter's time")
 	})
@@ -44,7 +40,7 @@ func (s scene) retriedAt(p *process) register.Status {
 	c := &call{number: len(s.calls), kind: opWrite, object: s.objects[0], at: p, start: s.instant}
 	s.prepare(c, 5*time.Second)
 	s.calls, s.open = append(s.calls, c), append(s.open, c)
-	born := s.trueTime() - uint64(time.Second.Microseconds())
+	born := p.Time() - uint64(time.Second.Microseconds())
 	until := born + uint64(s.mix.TagRange.Microseconds())
 	c.retrying = &retrying{attempt: register.Attempt{ID: tags.NewWriteID(1, 1), Born: born, From: until, Until: until}, deadline: s.now + 5*time.Second}
 	s.sendAttempt(c, p)

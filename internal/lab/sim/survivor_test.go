@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
@@ -41,12 +42,19 @@ func TestALoneServersSweepBindsNobody(t *testing.T) {
 	})
 }
 
-// A majority has swept, so that binds. The add can't be made, but it must not end the counter's life.
+// requireAddKeepsCount requires an add to succeed, and to be the direct successor of the version that server 1 has.
+func (s scene) requireAddKeepsCount(p *process, o *counter) {
+	before, add := s.disks[1].others[o.name], s.newCounterCall(o, addTo)
+	s.require(!before.Value.Deleted && s.succeedsAt(p, add), "every server is up, but an add fails")
+	s.require(add.tag.RMW == before.Tag.RMW+1 && p.disk.others[o.name].Value.Expires == before.Value.Expires, "an add took the counter for expired")
+}
+
+// A majority has swept, but not this counter.
 func TestAHorizonThatIsAheadDeletesNothingEarly(t *testing.T) {
 	leased(t, 10*time.Minute, func(s scene, _ *counter) {
 		s.mix.Unconfirmed = false // the first counter does go early, by the true time
 		o := s.sweptByALostTime(1, 2)
-		s.require(!s.succeedsAt(s.listener(1), s.newCounterCall(o, addTo)), "an add took the counter for expired")
+		s.requireAddKeepsCount(s.listener(1), o)
 		s.runFor(time.Minute)
 		s.require(s.succeedsAt(s.listener(1), s.newCounterCall(o, addTo)), "an add failed after the counter's time")
 	})
@@ -66,11 +74,8 @@ func TestAHorizonThatIsAheadBySecondsDeletesNothingEarly(t *testing.T) {
 		put := s.newCounterCall(o, writeCounter)
 		put.req.Attempt.TTL = 3 * time.Second
 		s.require(s.succeedsAt(s.listener(1), put), "the put failed")
-		add := s.newCounterCall(o, addTo)
-		s.attemptAt(s.listener(1), add, time.Second)
-		s.runFor(time.Second)
+		s.requireAddKeepsCount(s.listener(1), o)
 		s.require(untilHorizon() > time.Second, "the counter's time is over")
-		s.require(!add.succeeded, "an add took the counter for expired")
 		s.runFor(5 * time.Second)
 		s.require(s.succeedsAt(s.listener(1), s.newCounterCall(o, addTo)), "an add failed after the counter's time")
 	})
@@ -88,4 +93,45 @@ func TestAHorizonThatIsAheadLetsNoOldExpiryDeleteARenewal(t *testing.T) {
 		s.runFor(2 * time.Second)
 		s.require(!p.disk.others[o.name].Value.Deleted, "the renewed counter was deleted")
 	})
+}
+
+// A first add has the members raise a fence. In that view they all agree to a sweep, whose last step is lost, and the clocks are set back.
+// It may yet arrive, so the next add must wait for another GC, which is held up.
+// So too if they restart, or if it has reached server 3, which then can't be heard.
+func TestAHorizonThatIsAheadBindsWhileItsSweepMayTakeEffect(t *testing.T) {
+	for _, c := range []struct {
+		reaches quorum.ServerID
+		restart bool
+	}{{}, {restart: true}, {reaches: 3}} {
+		reaches := c.reaches
+		leased(t, 10*time.Minute, func(s scene, _ *counter) {
+			s.mix.Unconfirmed = false
+			o, p := s.sweptByALostTime(1, 2), s.listener(1)
+			s.requireAddKeepsCount(p, o)
+			s.runFor(time.Second)
+			agreed := false
+			s.loses = func(k *packet) bool {
+				agreed = agreed || is[*reconfig.Objections](k) && k.to == 3
+				return is[*reconfig.Swept](k) || is[*reconfig.Objections](k) && k.to != reaches || is[*register.Message](k)
+			}
+			setClocks := func(skew time.Duration) {
+				for _, p := range s.running() {
+					p.skew = skew
+				}
+			}
+			setClocks(time.Minute)
+			s.stepUntil(func() bool { return agreed && (reaches == 0 || s.disks[3].others[o.name].Value.Deleted) })
+			setClocks(0)
+			s.runFor(3 * time.Second)
+			s.loses = func(k *packet) bool { return k.from.id == reaches || is[*reconfig.Hold](k) }
+			if c.restart {
+				for _, m := range s.machines {
+					s.crash(m, 0)
+				}
+				s.runFor(10 * time.Second)
+			}
+			add := s.newCounterCall(o, addTo)
+			s.require(!s.succeedsAt(s.listener(1), add), "an add has taken the tombstone's tag")
+		})
+	}
 }

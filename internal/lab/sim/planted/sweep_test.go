@@ -43,3 +43,15 @@ func TestSweepBugsAreCaught(t *testing.T) {
 		})
 	}
 }
+
+// horizonBugs are in a sequencer's way past a horizon that is ahead.
+var horizonBugs = []bug{
+	{"a restarted member answers for the sweeps of this view", "update/swept.go",
+		"o.fencedIn == o.epoch() && ", ""},
+	{"a member forgets the sweeps of this view", "reconfig/sweep.go",
+		"sw.copy.Updates.NoteSweep(m.Expired)", ""},
+}
+
+func TestHorizonBugsAreCaughtByScenes(t *testing.T) {
+	requireScenesCatch(t, horizonBugs, "HorizonThatIsAhead")
+}
