@@ -16,3 +16,6 @@ A log would have to know each write's line of time, which tags don't carry. That
 **Test.** `TestAVoteByATimeThatWasGivenUpFailsNoRetry`, which is expected to fail. It plays the retry between real copies, and takes the step of the clock as given.
 
 **Narrowed** by [claims](../clock-claims.md). With a lead, an outage now counts, so in this scene the third server gives up no time (`TestWithALeadAServerThatRanOnAloneGivesUpNoTime`). It still does if every clock was ahead and is set right in a long outage, or on an operator's word.
+
+**Narrowed again.** In the simulator, with the real cluster clock and a word, a minute of puts at the lone server took its time bound 50 s further, and the retry ended as unknown. A server now begins no write while too many of the shard's members are neither in the gossip nor linked (`runsAlone` in `core/node/timebound.go`).
+`TestPutsAtAServerThatRanOnAloneFailNoLaterRetry` fails without that. What is left is the few seconds before the others are given up, and a server that reboots after it has served some other shard by the later time.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/theseus-mem/theseus/internal/core/timing"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -31,6 +33,14 @@ func (b *timeBound) covers(t uint64) bool {
 		b.raise(max(t, b.host.Time()) + 2*micros(timing.BoundLead))
 	}
 	return t <= b.synced
+}
+
+// runsAlone reports whether too many of a shard's members are neither in the gossip nor linked. Such a server must begin no write.
+// It could finish none, and the others may resume from an earlier time. Its bound, its votes and its cutoff would then be in the future.
+func (e *env) runsAlone(s *shard) bool {
+	return !s.View().Quorum(func(id quorum.ServerID) bool {
+		return id == e.id || e.members.Up(id) || slices.Contains(e.host.Linked(), id)
+	})
 }
 
 // coversSeen is covers for a time that a peer has only seen. If that is in the future, it is probably the bound of a server
