@@ -10,6 +10,7 @@ import (
 
 // An Extent says which of a place's commits a copy holds: all up to the revision Through, except perhaps those of its gap.
 // To hold a commit is to have each of its versions or a later one, or to have collected the tombstone.
+// For a far copy, the version that has expired stands for its expiry (exposure.go).
 type Extent struct {
 	Through            uint64
 	GapAfter, GapUntil uint64 // zero if there is no gap

@@ -24,6 +24,9 @@ func (w *world) checkGapless(p *process) {
 		state := o.stateAfter(o.upTo(base))
 		for _, name := range slices.Sorted(maps.Keys(state)) {
 			want, has := state[name], p.disk.others[name].Tag
+			if w.survivesRegion(o.shard) {
+				want = w.beforeExpiry(o, name, want)
+			}
 			if reconfig.IsSaved(name, has) { // which is no version of the place's
 				has = register.Tag{}
 			}

@@ -47,12 +47,18 @@ func (w *world) notePlaceShown(o *place, name string, commits int) {
 	if v.Tag.IsZero() {
 		return
 	}
-	if before := o.stateAfter(o.upTo(v.Tag.Time) - 1).of(name); v.Value.Deleted && before.Value.Overdue(w.latestTime) {
-		v = before
-	}
+	v = w.beforeExpiry(o, name, v)
 	for _, part := range o.commits[o.upTo(v.Tag.Time)-1].Commit {
 		w.noteAcknowledged(part.Name, acknowledgement{o.shard, part.Tag, func(d *disk) register.Tag { return o.tagOn(d, part.Name) }})
 	}
+}
+
+// beforeExpiry is the version that a second region needs in place of v, which a commit has made. It makes its own expiries.
+func (w *world) beforeExpiry(o *place, name string, v register.Version) register.Version {
+	if before := o.stateAfter(o.upTo(v.Tag.Time) - 1).of(name); v.Value.Deleted && before.Value.Overdue(w.latestTime) {
+		return before
+	}
+	return v
 }
 
 // outlastsAnyRegion holds of every version, unless its shard survives a region.
