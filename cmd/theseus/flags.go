@@ -14,10 +14,16 @@ import (
 
 // list is a flag's list of addresses, hosts or ids. Commas, spaces and line ends all separate
 // its items, and a slash at the end of one is dropped. pflag alone would keep the spaces, and only the first line.
-type list struct{ pflag.Value }
+type list struct {
+	pflag.Value
+	narrows bool // without it the command applies to everything, so an unset variable must not pass for that
+}
 
 func (l list) Set(text string) error {
 	items := strings.Fields(strings.ReplaceAll(text, ",", " "))
+	if l.narrows && len(items) == 0 {
+		return errors.New("it names no space; the default space is called default")
+	}
 	for i := range items {
 		items[i] = strings.TrimSuffix(items[i], "/")
 	}
@@ -40,7 +46,7 @@ func readAsTyped(cmd *cobra.Command) {
 		case "int", "int32", "int64", "uint", "uint32", "uint64":
 			f.Value = decimal{f.Value}
 		case "stringSlice":
-			f.Value = list{f.Value}
+			f.Value = list{f.Value, f.Name == "space" || f.Name == "spaces"}
 			f.DefValue = strings.TrimPrefix(f.DefValue, "[]") // or the help would show it
 		}
 	})

@@ -17,3 +17,16 @@ func TestAPaddedNumberIsDecimal(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyListOfSpacesIsNotAll(t *testing.T) {
+	for flag, refused := range map[string]bool{"space": true, "spaces": true, "join": false} {
+		for _, typed := range []string{"", " ,\r"} {
+			verb := &cobra.Command{}
+			verb.Flags().StringSlice(flag, nil, "")
+			readAsTyped(verb)
+			if err := verb.ParseFlags([]string{"--" + flag, typed}); (err != nil) != refused {
+				t.Errorf("--%s %q: %v", flag, typed, err)
+			}
+		}
+	}
+}
