@@ -11,14 +11,14 @@ import (
 // updateCost is the bytes of the values that an update involves, by one copy's index. They may be far more than it brings.
 type updateCost struct {
 	stored int // if it is applied. A change of expiry stores the object's value again
-	read   int // by a place's sequencer, which answers a failure with a copy of one of them
+	read   int // by its sequencer, which answers a failure with a copy of one of them
 }
 
 func (s *shard) costOf(name string, u *update.Update) updateCost {
 	own, cost := s.Copy(), updateCost{stored: len(u.Value.Data)}
 	if !s.Sequenced() {
-		if u.Action == update.SetExpiry {
-			cost.stored = own.Entry(name).Size
+		if cost.read = own.Entry(name).Size; u.Action == update.SetExpiry {
+			cost.stored = cost.read
 		}
 		return cost
 	}
@@ -64,7 +64,7 @@ func (c *coordinator) runUpdate(s *shard, req *Request, began time.Duration, to 
 	if !ok {
 		return
 	}
-	storing, ok := take(c.updates, claim{bytes: cost.stored})
+	storing, ok := take(c.updates, claim{cost.stored, payer(req.Sum)})
 	if !ok {
 		c.reads.release(reading)
 		return

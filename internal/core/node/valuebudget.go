@@ -11,7 +11,9 @@ const (
 	// maxUpdateBytes bounds the values of the updates that a coordinator has under way. Every member
 	// stores them twice, even if it has called itself full since, so a disk's margin must have room for that.
 	maxUpdateBytes = 8 << 20
-	// maxReadBytes bounds the values that its snapshots and transactions are reading, and maxPayerReadBytes those of one subject.
+	// maxPayerUpdateBytes leaves others some room, even if one subject's last claim was for the largest value.
+	maxPayerUpdateBytes = 6 << 20
+	// maxReadBytes bounds the values that its snapshots and updates are reading, and maxPayerReadBytes those of one subject.
 	maxReadBytes, maxPayerReadBytes = 128 << 20, 16 << 20
 	// A request for no more than smallValueBytes never waits. The limiter bounds the number of those.
 	smallValueBytes = 8 << 10
@@ -27,6 +29,7 @@ const (
 type valueBudget struct {
 	*env
 	limit     int
+	share     int // of one payer
 	forWrites bool
 
 	charges      []*charge // oldest first
@@ -38,8 +41,8 @@ type valueBudget struct {
 	polling      bool
 }
 
-func newValueBudget(e *env, limit int, forWrites bool) *valueBudget {
-	return &valueBudget{env: e, limit: limit, forWrites: forWrites, payers: map[payer]payerUse{}}
+func newValueBudget(e *env, limit, share int, forWrites bool) *valueBudget {
+	return &valueBudget{env: e, limit: limit, share: share, forWrites: forWrites, payers: map[payer]payerUse{}}
 }
 
 // A claim is what a request needs of a budget. If it has a payer, it is within that one's share too.
@@ -102,7 +105,7 @@ func (b *valueBudget) hasRoom(payer payer) bool {
 	for len(b.charges) > 0 && b.charges[0].until <= b.Now() {
 		b.release(b.charges[0])
 	}
-	return b.bytes < b.limit && (payer == 0 || b.payers[payer].bytes < maxPayerReadBytes)
+	return b.bytes < b.limit && (payer == 0 || b.payers[payer].bytes < b.share)
 }
 
 // wait calls either start or refuse, now or later. held is the bytes that the request holds meanwhile.

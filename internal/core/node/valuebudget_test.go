@@ -9,7 +9,7 @@ func (*clockOnly) Busy(bool) bool { return false }
 
 func TestOneSubjectLeavesRoomForOthersToRead(t *testing.T) {
 	e, h := newTestEnv()
-	b := newValueBudget(e, maxReadBytes, false)
+	b := newValueBudget(e, maxReadBytes, maxPayerReadBytes, false)
 	greedy, other := (&Request{Sum: 1}).claimToRead(1<<20), (&Request{Sum: 2}).claimToRead(1<<20)
 	b.take((&Request{Sum: 3}).claimToRead(128 << 20))
 	var charges []*charge
