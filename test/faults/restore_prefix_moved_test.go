@@ -70,3 +70,16 @@ func TestARestoreKeepsPlacesWhoseOnlyObjectsMove(t *testing.T) {
 		t.Errorf("keep did %+v: %v", out, err)
 	}
 }
+
+func TestASavedValueDoesNotKeepItsPlaceFromBeingRestored(t *testing.T) {
+	t.Parallel()
+	g := startGameSpace(t)
+	g.commit(client.Put("{bank}/ada", nil), client.Put("{bank}/bob", nil))
+	b := backedUp(t, g.db)
+	for _, existing := range []backup.Existing{backup.Keep, backup.Overwrite} {
+		g.commit(client.Delete("{bank}/ada"), client.Delete("{bank}/bob"), client.Put("lost+found/{bank}/ada.01", nil))
+		if out, err := b.Restore(bounded(t), g.db, existing, restoreOptions); err != nil || out.Written != 2 {
+			t.Errorf("%s did %+v: %v", existing, out, err)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // A copy saves a version that it is about to lose as an object under "lost+found/", with the same tag. That is
@@ -18,7 +19,7 @@ import (
 //     deleted it (rescue/saved.go). A handover doesn't see to that, since it pulls from a majority only.
 
 // LostAndFoundFolder begins the name of each saved version.
-const LostAndFoundFolder = "lost+found/"
+const LostAndFoundFolder = space.LostAndFound
 
 // savedPage is how many names are looked at in one go.
 const savedPage = 16

@@ -18,8 +18,12 @@ func PlaceOf(name string) string {
 // EntryName is the name of a log's entry. The names sort as their numbers do.
 func EntryName(prefix string, number int64) string { return fmt.Sprintf("%s%019d", prefix, number) }
 
-// MarksPrefix starts the name of every RestoreMark.
-const MarksPrefix = "lost+found/restoring/"
+const (
+	// LostAndFound starts the names of the objects that Theseus itself writes for an operator.
+	LostAndFound = "lost+found/"
+	// MarksPrefix starts the name of every RestoreMark.
+	MarksPrefix = LostAndFound + "restoring/"
+)
 
 // RestoreMark names the object that closes a sequenced place while a restore has written only a part of it. A name without a tag has none.
 func RestoreMark(name string) string {

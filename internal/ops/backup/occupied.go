@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -123,7 +124,7 @@ func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]cli
 		return r.mayFinish(ctx, p)
 	}
 	current, all := maps.Clone(r.occupied[p]), len(saved)
-	delete(current, space.RestoreMark(p.tag))
+	dropLostAndFound(current, saved)
 	maps.DeleteFunc(saved, func(_ string, object client.Object) bool { return expired(object) })
 	lacking := len(saved)
 	for name := range current {
@@ -148,10 +149,19 @@ func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]cli
 	})
 }
 
+// dropLostAndFound leaves out what a recovery or a restore has put in a place since the backup. No application has changed the place by that.
+func dropLostAndFound[V any](current map[string]V, saved map[string]client.Object) {
+	maps.DeleteFunc(current, func(name string, _ V) bool {
+		_, inBackup := saved[name]
+		return !inBackup && strings.HasPrefix(name, space.LostAndFound)
+	})
+}
+
 // unchanged reports whether all of a place's objects are as the backup has them. It takes a snapshot, since the
 // listing may have missed one that moved. It allows for the time that a restore's write, and each read, may add to an expiry.
 func (r *restorer) unchanged(ctx context.Context, p place, saved map[string]client.Object) (bool, error) {
 	current, err := r.snapshot(ctx, r.cluster.(catalogued).Space(p.space), r.window, p.tag, "")
+	dropLostAndFound(current, saved)
 	for name, is := range current {
 		if was, inBackup := saved[name]; !inBackup || !bytes.Equal(is.Value, was.Value) || is.Expires.Sub(was.Expires).Abs() > callTimeout {
 			return false, nil
