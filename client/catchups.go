@@ -9,54 +9,71 @@ import (
 // the place's other calls waiting, so one for every snapshot would be a queue that never drains.
 type catchUps struct {
 	mu   sync.Mutex
-	next map[scope][]chan map[string]Object // those that wait for one which hasn't asked yet
+	next map[scope][]*sharer // those that wait for one which hasn't asked yet
 }
 
-// share runs lead, or takes the result of another that hasn't yet called asking. That result is new enough for both.
-func (c *catchUps) share(ctx context.Context, names scope, lead func(asking func()) (map[string]Object, error)) (map[string]Object, error) {
-	for result := c.join(names); result != nil; result = c.join(names) {
+// sharer is a call that waits for another's catching up.
+type sharer struct {
+	result chan map[string]Object // is closed if that fails
+	left   chan struct{}
+}
+
+// A catchUp calls asking just before it asks. If it succeeds, it calls hand while the place's other calls still wait.
+type catchUp func(asking func(), hand func(map[string]Object)) error
+
+// share runs lead, or gives take a copy of the result of another that hasn't yet called asking. That result is new enough for both.
+func (c *catchUps) share(ctx context.Context, names scope, lead catchUp, take func(map[string]Object)) error {
+	left := make(chan struct{})
+	defer close(left)
+	for s := c.join(names, left); s != nil; s = c.join(names, left) {
 		select {
-		case objects, succeeded := <-result:
+		case objects, succeeded := <-s.result:
 			if succeeded {
-				return objects, nil
+				own := make(map[string]Object, len(objects))
+				for name, o := range objects {
+					own[name] = o.clone()
+				}
+				take(own)
+				return nil
 			}
 		case <-ctx.Done():
-			return nil, gaveUp(ctx, nil)
+			return gaveUp(ctx, nil)
 		}
 	}
-	others := sync.OnceValue(func() []chan map[string]Object {
+	others := sync.OnceValue(func() []*sharer {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		defer delete(c.next, names)
 		return c.next[names]
 	})
-	objects, err := lead(func() { others() })
-	for _, result := range others() {
-		if err == nil {
-			own := make(map[string]Object, len(objects))
-			for name, o := range objects {
-				own[name] = o.clone()
-			}
-			result <- own
+	err := lead(func() { others() }, func(objects map[string]Object) {
+		for _, s := range others() {
+			s.result <- objects
 		}
-		close(result)
+		take(objects)
+		for _, s := range others() {
+			<-s.left
+		}
+	})
+	for _, s := range others() {
+		close(s.result)
 	}
-	return objects, err
+	return err
 }
 
 // join returns nil if the caller must lead.
-func (c *catchUps) join(names scope) chan map[string]Object {
+func (c *catchUps) join(names scope, left chan struct{}) *sharer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.next == nil {
-		c.next = map[scope][]chan map[string]Object{}
+		c.next = map[scope][]*sharer{}
 	}
 	waiting, led := c.next[names]
 	if !led {
 		c.next[names] = nil
 		return nil
 	}
-	result := make(chan map[string]Object, 1)
-	c.next[names] = append(waiting, result)
-	return result
+	s := &sharer{make(chan map[string]Object, 1), left}
+	c.next[names] = append(waiting, s)
+	return s
 }

@@ -22,10 +22,9 @@ func (c *Client) SnapshotPlace(ctx context.Context, place, prefix string) (map[s
 		return nil, err
 	}
 	p := &placeSnapshot{client: inner, place: place, prefix: prefix, expiries: map[string]time.Time{}}
-	if err := p.take(ctx); err != nil {
-		return nil, err
-	}
-	return c.plainKeys(p.objects), nil
+	var objects map[string]Object
+	err = p.take(ctx, func(shown map[string]Object) { objects = c.plainKeys(shown) })
+	return objects, err
 }
 
 // placeSnapshot is one call of SnapshotPlace.
@@ -38,7 +37,7 @@ type placeSnapshot struct {
 	objects       map[string]Object    // what it has shown
 }
 
-func (p *placeSnapshot) take(ctx context.Context) error {
+func (p *placeSnapshot) take(ctx context.Context, give func(map[string]Object)) error {
 	c, names := p.client, under(p.prefix)
 	names.place = placeOf(p.place).place
 	p.view = c.record.openScope(aListing, p.prefix, names)
@@ -53,18 +52,14 @@ func (p *placeSnapshot) take(ctx context.Context) error {
 		return gaveUp(ctx, nil)
 	}
 	if p.show(!c.opts.unordered) {
+		give(p.objects)
 		return nil
 	}
-	objects, err := c.catchUps.share(ctx, names, func(asking func()) (map[string]Object, error) {
-		err := p.showInTurn(ctx, asking)
-		return p.objects, err
-	})
-	p.objects = objects
-	return err
+	return c.catchUps.share(ctx, names, func(asking func(), hand func(map[string]Object)) error { return p.showInTurn(ctx, asking, hand) }, give)
 }
 
 // showInTurn catches up while the client's other calls on the place wait, or those would overtake every further try too.
-func (p *placeSnapshot) showInTurn(ctx context.Context, asking func()) error {
+func (p *placeSnapshot) showInTurn(ctx context.Context, asking func(), hand func(map[string]Object)) error {
 	c, whole := p.client, footprint{scopes: []scope{placeOf(p.place)}}
 	return c.exclusively(ctx, whole, func(ctx context.Context, _ moment) error {
 		// The earlier calls have passed their turns on, but may not have returned.
@@ -77,6 +72,7 @@ func (p *placeSnapshot) showInTurn(ctx context.Context, asking func()) error {
 		err := p.catchUp(ctx)
 		if err == nil {
 			p.show(false)
+			hand(p.objects)
 		}
 		return err
 	})
