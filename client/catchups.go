@@ -18,11 +18,11 @@ type sharer struct {
 	left   chan struct{}
 }
 
-// A catchUp calls asking just before it asks. If it succeeds, it calls hand while the place's other calls still wait.
-type catchUp func(asking func(), hand func(map[string]Object)) error
+// A leading calls asking just before it asks. If it succeeds, it calls hand while the place's other calls still wait.
+type leading func(asking func(), hand func(map[string]Object)) error
 
 // share runs lead, or gives take a copy of the result of another that hasn't yet called asking. That result is new enough for both.
-func (c *catchUps) share(ctx context.Context, names scope, lead catchUp, take func(map[string]Object)) error {
+func (c *catchUps) share(ctx context.Context, names scope, lead leading, take func(map[string]Object)) error {
 	left := make(chan struct{})
 	defer close(left)
 	for s := c.join(names, left); s != nil; s = c.join(names, left) {

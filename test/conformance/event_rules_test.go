@@ -256,3 +256,37 @@ func heldGetSharesNothing(s scene) {
 		s.t.Error("the GetMany gave 6, and then a get 5")
 	}
 }
+
+func refusedAddOrdersEvents(s scene) {
+	w := s.send("watch", ball)
+	subscription := s.first.next(pb.Op_OP_WATCH)
+	subscription.reply(found("1", 1))
+	w.want("event", value("1"))
+	c := s.send("add", ball, "delta=1")
+	s.first.next(pb.Op_OP_UPDATE).reply(&pb.Response{Code: pb.Code_CODE_NOT_A_NUMBER, Version: []byte{3}})
+	c.want("not_a_number")
+	subscription.reply(found("2", 2))
+	s.first.next(pb.Op_OP_WATCH).reply(found("closed", 3))
+	w.want("event", value("closed"))
+}
+
+// The subscription ends while an overtaken batch waits, and the new state takes longer than that wait.
+func slowStateAfterOvertakenBatch(s scene) {
+	w := s.send("watch_place", "name={p}")
+	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{p}score", "1", 1), entry("{p}sword", "1", 1)}, Whole: true})
+	w.want("event")
+	add, answer := s.addScore()
+	answer(3)
+	add.want("ok")
+	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{p}score", "2", 2)}, Whole: true})
+	s.nothingElse()
+	subscription.reply(&pb.Response{Code: pb.Code_CODE_UNAVAILABLE})
+	subscription = s.first.next(pb.Op_OP_WATCH_PLACE)
+	for i := range 15 {
+		subscription.reply(&pb.Response{Entries: []*pb.Entry{entry(fmt.Sprint("{p}mesh", i), "4", 4)}, Whole: true, More: true})
+		time.Sleep(100 * time.Millisecond)
+	}
+	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{p}score", "3", 3)}, Whole: true})
+	w.want("event", "@{p}sword=-", "@{p}score=33")
+}

@@ -503,9 +503,14 @@ var mutations = []struct {
 		{"connection.ts", "if (!call.sent || ", "if (true || "},
 		{"Connection.cs", "if (!call.Request.IsWrite || ", "if (true || "},
 	}},
+	{"a refused add orders events", [3]mutation{
+		{"objects.go", "case isVerdict(err):", "case false:"},
+		{"call.ts", " || !!state.version", ""},
+		{"Order.cs", ` || state.Partial && state.Version != ""`, ""},
+	}},
 	{"a failed condition orders events", [3]mutation{
-		{"objects.go", " && !errors.Is(err, ErrConditionFailed) {", " {"},
-		{"call.ts", "!state.verdict || !state.partial", "!state.verdict"},
+		{"objects.go", " && !isVerdict(err) {", " {"},
+		{"call.ts", "!state.verdict || !state.partial || !!state.version", "!state.verdict"},
 		{"Order.cs", " || error is ConditionFailedException", ""},
 	}},
 	{"a watch is resumed, and repeats nothing", [3]mutation{

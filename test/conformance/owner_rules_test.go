@@ -49,3 +49,12 @@ func ownEndsWithItsLock(t *testing.T, l *language) {
 	s.first.silent.Store(true)
 	owner.want("unknown")
 }
+
+func releaseEndsInTime(s scene) {
+	owner, swap := s.locked("600000")
+	swap.reply(applied(1))
+	owner.want("event")
+	s.first.silent.Store(true)
+	s.second.silent.Store(true)
+	s.send("release", "id="+owner.id).want("unknown")
+}

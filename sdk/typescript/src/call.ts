@@ -67,4 +67,4 @@ export class Calls {
   }
 }
 
-const shows = (state: State): boolean => !state.verdict || !state.partial;
+const shows = (state: State): boolean => !state.verdict || !state.partial || !!state.version;

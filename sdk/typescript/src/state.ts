@@ -29,7 +29,7 @@ export function stateOf(request: Request, { code, version, value, ttlMs, found, 
       return { version, entry: found ? entry : null, verdict: new ConditionFailedError(found ? entry : null) };
     case Code.NotANumber:
     case Code.Overflow:
-      return { version: "", entry: null, partial: true, verdict: new (code === Code.Overflow ? OverflowError : NotANumberError)(error) };
+      return { version, entry: null, partial: true, verdict: new (code === Code.Overflow ? OverflowError : NotANumberError)(error) };
   }
   if (request.update?.action === Action.Add && !/^-?\d{1,19}$/.test(entry.text())) throw new UnknownOutcomeError("the server answered an add without a total");
   return request.op === Op.Get ? { version, entry } : leftBy(request, version, value, entry.expiresAt);

@@ -93,7 +93,7 @@ namespace Theseus.Internal
                 else if (r.Code == Code.NotANumber || r.Code == Code.Overflow)
                 {
                     error = new TheseusException(r.Code == Code.Overflow ? Error.Overflow : Error.NotANumber, r.Error);
-                    state = new State { Version = "", Partial = true };
+                    state = new State { Version = r.Version, Partial = true };
                 }
                 else if (Asked.IsWrite) state = State.LeftBy(Asked, r.Version, r.Value, state.Expires);
             }

@@ -77,6 +77,7 @@ namespace Theseus.Internal
         readonly Steering steering;
         readonly Request request;
         Subscription subscription;
+        bool answered; // Next has returned one of the subscription's responses
         int failures;
 
         /// <summary>Whether the latest response was the first of its subscription.</summary>
@@ -108,11 +109,13 @@ namespace Theseus.Internal
                 TheseusException failure;
                 try
                 {
-                    Fresh = subscription == null;
-                    if (Fresh) Begin?.Invoke(request);
+                    answered &= subscription != null;
+                    Fresh = !answered;
+                    if (subscription == null) Begin?.Invoke(request);
                     subscription = subscription ?? (await steering.Current(stop))?.Subscribe(request);
                     var response = subscription == null ? null : await subscription.Next(stop);
                     failures = 0;
+                    answered |= response != null;
                     return response;
                 }
                 catch (TheseusException e)
