@@ -82,6 +82,9 @@ func followDrain(ctx context.Context, r *remote, c *client.Client, id string) er
 	if err != nil {
 		return fmt.Errorf("stopped following; the drain goes on. Keep the disk until 'theseus status %s' says otherwise", id)
 	}
+	if last.Stuck {
+		return exitError{fmt.Errorf("the drain of server %s can't end now: %s\nIt exits by itself then. Keep its disk", id, last.Reason), exitKeepDisk}
+	}
 	if last.Self != nil {
 		return exitError{fmt.Errorf("keep the disk of server %s: %s\nIf it is to leave, stop whatever starts it, and drain it again", id, last.Reason), exitKeepDisk}
 	}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/paxos"
@@ -118,6 +119,9 @@ func encodeClusterConfig(c node.ClusterConfig) *peerpb.ClusterConfig {
 		Started: c.Started, Promised: encodeBallot(c.Promised), Accepted: encodeBallot(c.Accepted), Replication: encodeReplication(c.Replication),
 		DigestKey: encodeDigestKey(c.DigestKey),
 	}
+	for _, in := range c.Placed {
+		p.Placed = append(p.Placed, &peerpb.ClusterConfig_Placed{Region: in.Region, Servers: convert[uint64](in.Servers)})
+	}
 	for _, members := range c.Layout {
 		for _, id := range members {
 			p.Layout = append(p.Layout, uint32(slices.Index(c.Founders, id)))
@@ -134,6 +138,9 @@ func (d *decoder) clusterConfig(p *peerpb.ClusterConfig) node.ClusterConfig {
 		ID: p.Id, Replicas: int(p.Replicas), Regions: int(p.Regions), Founders: convert[quorum.ServerID](p.Founders), Absent: convert[quorum.ServerID](p.Absent),
 		Started: p.Started, Acceptor: paxos.Acceptor{Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted)}, Replication: d.replication(p.Replication),
 		DigestKey: d.digestKey(p.DigestKey),
+	}
+	for _, in := range p.Placed {
+		c.Placed = append(c.Placed, node.Placed{Region: strings.Clone(in.Region), Servers: convert[quorum.ServerID](in.Servers)})
 	}
 	d.require(c.ID != 0 && c.Replicas > 0 && len(p.Layout) > 0 && len(p.Layout)%c.Replicas == 0 && len(p.Layout)/c.Replicas <= node.MaxShards, "bad cluster config")
 	d.require(!slices.ContainsFunc(p.Layout, func(i uint32) bool { return int(i) >= len(p.Founders) }), "bad layout")

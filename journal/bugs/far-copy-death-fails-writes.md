@@ -1,11 +1,11 @@
 # The death of a far copy fails writes that another server's death would not
 
-**Open.** Failed calls. Found by an outside tester.
+**Fixed.** Failed calls. Found by an outside tester.
 
 **How it shows.** Under `--survive region`, the far copy is killed. With a deadline of 800 ms, two or three of 197 puts ended as unknown. The default deadline hides the pause of about a second.
 
-**Cause.** Every answer waits for the one far copy, and a stand-in is invited only after the heartbeat timeout. This was read in the code, and not proved by a patch.
+**Cause.** Every answer waits for the one far copy, and a stand-in is invited only after the heartbeat timeout.
 
-**Known fix.** Keep a second far copy, or let an overdue write be confirmed by a standby outside the home that a recovery also reads.
+**Fix.** A member whose write has waited a quarter of a second for a silent far copy invites a stand-in on its own word. So no write fails whose deadline is 0.7 s plus five round trips between regions. A shorter one still can, and only a second far copy would meet it. [The rule](../far-seat.md) has the numbers.
 
-**Test.** `TestAFarCopysDeathFailsNoWriteWithAShortDeadline` in the simulator, an expected failure. Its control kills a member at home, and must pass.
+**Test.** `TestAFarCopysDeathFailsNoWriteWithAShortDeadline` in the simulator failed before the fix. Its control kills a member at home.

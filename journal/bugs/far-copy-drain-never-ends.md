@@ -6,6 +6,8 @@
 
 **Cause.** The planner moves no shard that lacks a majority, and a drain ends only when no seat is left. That was [a choice](../dark-homes.md), since a home that returns may need the vote.
 
-**Known fix.** Let the server go once its copy is handed on, and have the home do without its vote. Or have `theseus drain` stop and say why it can't finish, which would need another test.
+**What was fixed.** `theseus drain` no longer hangs. Once the server has had nothing but votes left for 30 s, the command says so and exits 6 (`TestADrainThatWaitsForAMajorityIsNotFollowedForEver`).
+
+**Why the server stays.** Its exit 0 says that nothing depends on its disk. Only a majority can move a vote, and the dark home is that majority. If the home comes back a server short, this vote is the shard's quorum, and without it an operator must accept a loss. So no exit is known that is both early and true.
 
 **Test.** `TestAFarCopysDrainEndsWhileItsHomeIsDark` in the simulator, an expected failure. Its control leaves the home up, and must pass.

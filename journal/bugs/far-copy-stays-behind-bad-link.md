@@ -1,11 +1,11 @@
 # A far copy stays behind a link that carries heartbeats but no data
 
-**Open.** Failed calls. Found by an outside tester.
+**Fixed.** Failed calls. Found by an outside tester.
 
 **How it shows.** Under `--survive region`, the way to the far region drops packets over 1,200 bytes. Every put of 4 KB ended as unknown for the 60 s watched. A third region was healthy, and `status` reported nothing.
 
-**Cause.** `node/failover.go` replaces a far copy only if its heartbeats stop, and a server is sick only if it fails most of its peers. This was read in the code, and not proved by a patch.
+**Cause.** `node/failover.go` replaces a far copy only if its heartbeats stop, and a server is sick only if it fails most of its peers.
 
-**Known fix.** Judge a far copy by whether it confirms writes, and replace it in another region if it doesn't.
+**Fix.** A far copy that leaves a write unconfirmed for 3 s gets a stand-in. The seat returns only to a server that has exchanged a large probe with the home. [The rule](../far-seat.md) has the details.
 
-**Test.** `TestAFarCopyBehindALinkThatLosesDataIsReplaced` in the simulator, an expected failure. Its control cuts the far region off altogether, and must pass.
+**Test.** `TestAFarCopyBehindALinkThatLosesDataIsReplaced` in the simulator failed before the fix. Its control cuts the far region off altogether.

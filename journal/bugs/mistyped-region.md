@@ -16,7 +16,7 @@ so `status`, the metric and the alert for shards that would not survive a region
 
 **Not chosen.** Folding case everywhere would have mended such clusters unasked. But clients, metrics and emulated round trips compare names too, and all would have needed it.
 
-**Left.** Regions' names are not saved. So `A` is let in while all of region a is dark, if the server that it asks has started since. `status` then names the clash. A wrong letter is still a new region.
+**Left.** At first regions' names were not saved, so `A` was let in while all of region a was dark, if the server that it asked had started since. [They are now](../far-seat.md#regions-on-disk). A wrong letter is still a new region.
 A cluster that was founded with four names goes on sizing its groups for four regions.
 
 **Test.** `region_test.go`, in `test/faults` and in `internal/server`.

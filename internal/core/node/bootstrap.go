@@ -87,6 +87,7 @@ func (b *bootstrap) draft(replicas, shards int) (ClusterConfig, error) {
 		return ClusterConfig{}, fmt.Errorf("%w: the regions %+q and %+q differ only in case or stray characters; correct --region where it is wrong, and restart those servers", ErrCannotBootstrap, one, other)
 	}
 	c.ID, c.Regions, c.Layout = b.rand.Uint64()|1, len(slices.Compact(regions)), placement.Layout(founders, shards, replicas)
+	c.Placed = placedOf(founders)
 	return c, nil
 }
 

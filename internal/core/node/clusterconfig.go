@@ -21,7 +21,7 @@ const (
 
 // ClusterConfig is what a cluster was created with. Until it has Started, it is
 // only this server's state as a Paxos acceptor in a bootstrap. Once it has
-// Started, only its Replication and DigestKey change.
+// Started, only its Replication, DigestKey and Placed change.
 type ClusterConfig struct {
 	ID       uint64 // zero if no proposal has been accepted
 	Replicas int
@@ -36,6 +36,8 @@ type ClusterConfig struct {
 	Replication Replication // overrides Replicas, which stays the width of Layout
 
 	DigestKey register.DigestKey // a secret of the servers; see digestkey.go
+
+	Placed []Placed // where the members are, as far as this server knows; see placed.go
 }
 
 // Copies is how many members each shard should have now.

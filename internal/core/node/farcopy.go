@@ -39,6 +39,7 @@ func (c *coordinator) runWithFarCopy(s *shard, req *Request, began time.Duration
 		if req.Salvaged {
 			return false
 		}
+		s.node.failover.far.noteRefusal(s)
 		to.receiveReply(Reply{ID: req.ID, Result: register.Result{Status: register.Moved}})
 	} else {
 		c.run(s, req, began, &farReply{shard: s, op: req.Op, name: req.Name, steps: stepsToFollow(s, req), deadline: began + req.Timeout, to: to})
@@ -48,6 +49,9 @@ func (c *coordinator) runWithFarCopy(s *shard, req *Request, began time.Duration
 
 func (f *farReply) receiveReply(reply Reply) {
 	tag := reply.Version.Tag
+	if reply.Status == register.OK && f.op.mutates() && reply.Verdict == update.Applied {
+		f.shard.node.failover.far.time(f.shard, f.name, tag)
+	}
 	if reply.Status != register.OK || f.shard.space.Survive == space.Zone {
 		if reply.Status == register.OK && reply.Verdict == update.Applied {
 			for _, name := range f.written(reply) {

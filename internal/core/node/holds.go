@@ -92,7 +92,7 @@ func (f *failover) shardHold(s *shard, out quorum.ServerID) Hold {
 		return HoldNoQuorum
 	case s.View().Joint():
 		return HoldHandover
-	case out != f.id && !f.heartbeats.Convicted(s.View().Current, f.id, out, f.Now()) && !f.restartStopsWrites(s, out):
+	case !f.convicted(s, out) && !f.far.convicts(s, out):
 		return HoldNoVerdict
 	case !s.Inviter.CanInvite():
 		return HoldProposal

@@ -133,6 +133,9 @@ func (p *prober) count(e Envelope) {
 
 func (p *prober) receive(from quorum.ServerID, m *health.Probe) {
 	now := p.Now()
+	if p.members.noteCarried(from, m) {
+		return
+	}
 	if m.Answer != nil {
 		p.judge.Answered(from, m.Seq, *m.Answer, now)
 		return

@@ -30,6 +30,15 @@ func (r *reach) begun(s *shard) {
 	}
 }
 
+// proves reports whether values are known to get to the shard's home and back, if this server would be its far copy.
+func (r *reach) proves(s *shard) bool {
+	proven := len(s.unprovenWays()) == 0
+	if !proven && r.beyond == nil {
+		r.beyond, r.since = s, r.Now()
+	}
+	return proven
+}
+
 // review runs at each tick.
 func (r *reach) review(stalled bool) {
 	r.arriving = slices.DeleteFunc(r.arriving, func(s *shard) bool { return s.Copy() == nil || s.View().Has(r.id) })
@@ -39,7 +48,7 @@ func (r *reach) review(stalled bool) {
 	linked := quorum.Set(r.host.Linked())
 	answers := func(id quorum.ServerID) bool { return linked.Has(id) && !r.host.Peer(id).Suspect }
 	outOfReach := func(s *shard) bool {
-		return !s.View().Has(r.id) && !s.View().Current.Majority(answers) && r.members.hasQuorum(s)
+		return !s.View().Has(r.id) && (!s.View().Current.Majority(answers) || s.Copy() == nil && len(s.unprovenWays()) > 0) && r.members.hasQuorum(s)
 	}
 	if r.beyond != nil && outOfReach(r.beyond) && (!stalled || r.stranded) {
 		r.stranded = r.Now()-r.since >= timing.Gossip // by when gossip would have given up members that are dead
@@ -47,7 +56,8 @@ func (r *reach) review(stalled bool) {
 			r.host.Connect(id)
 		}
 		if r.stranded {
-			r.survey(answers)
+			unproven := r.beyond.unprovenWays()
+			r.survey(func(id quorum.ServerID) bool { return answers(id) && !unproven.Has(id) })
 		}
 		return
 	}

@@ -55,11 +55,6 @@ func (s *shard) atHome(id quorum.ServerID) bool {
 	return s.space.Home != "" && server != nil && server.region == s.space.Home
 }
 
-// hasFarCopy reports whether this server serves the shard at its home, and id is a member elsewhere.
-func (s *shard) hasFarCopy(id quorum.ServerID) bool {
-	return s.space.Home == s.node.region && s.Serves() && s.View().Current.Has(id) && !s.atHome(id)
-}
-
 // dependsOnAZone reports whether some zone has several members of a view, and so many that the others are no quorum.
 func dependsOnAZone(c placement.Cluster, v quorum.View) bool {
 	var buf [8]placement.Server

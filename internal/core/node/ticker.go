@@ -16,6 +16,7 @@ type ticker struct {
 	last, due time.Duration
 	late      time.Duration // by which the latest tick missed its time
 	wokenAt   time.Duration
+	stalledAt time.Duration // when the server last came out of a freeze
 	slowest   time.Duration // if set, replaces timing.IdleTick
 	// brisk halves the gap between ticks. The usual one is the period of a CPU quota, under which no tick would be late.
 	brisk bool
@@ -65,7 +66,7 @@ func (t *ticker) tick() {
 	now := t.Now()
 	stalled := t.last != 0 && now-t.last > timing.Stall
 	if stalled {
-		t.wokenAt = now
+		t.wokenAt, t.stalledAt = now, now
 	}
 	if t.last != 0 {
 		t.late = now - t.due

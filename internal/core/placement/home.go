@@ -90,16 +90,16 @@ func (b *bundle) abroad(without *holder) int {
 
 // lastAbroad reports whether out's seat must not go to the home, since it may be the only one outside. A
 // home that is cut off thus keeps its far copies, and a space that survives its region always has two regions.
+// A region that is unknown is never taken for the home.
 func (b *bundle) lastAbroad(out *holder) bool {
 	s := &b.part.space
-	if out.Region == s.Home || b.abroad(out) > 0 {
+	if out.lastRegion() == s.Home || b.abroad(out) > 0 {
 		return false
 	}
 	if s.Far == "" { // the home was the only region when it was set, and may be so again
-		return out.Region != "" && !out.State.Up() && out.For < timing.DarkRegion
+		return !out.State.Up() && out.For < timing.DarkRegion
 	}
-	// A drain must end. So must the wait for a server that was never seen, and may have been at home.
-	return s.Survive == space.Region || !out.State.Up() && (out.Region != "" || out.For < timing.DarkRegion)
+	return s.Survive == space.Region || !out.State.Up() // a drain must end
 }
 
 // keepsShape reports whether a shard with a home should move from out to in at once, rather than hope for a better server.

@@ -363,3 +363,32 @@ func BenchmarkPlan(b *testing.B) {
 		}
 	}
 }
+
+func TestAnUnknownRegionIsNotTakenForTheHome(t *testing.T) {
+	for far, waited := range map[string]time.Duration{"": timing.DarkRegion - time.Minute, "b": time.Hour} {
+		m := zonedModel(t, "a1 a2 a3 b1", 3, 8)
+		homed := m.create("a", far, 32)
+		m.pass(time.Hour)
+		i := slices.IndexFunc(m.Servers, at("b"))
+		dark := m.Servers[i].ID
+		m.change(Absent, at("b"))
+		m.Servers[i].Region = ""
+		if ids := StandIns(m.Cluster, 8, dark); len(ids) > 0 {
+			t.Errorf("%v may stand in at home for the far copy", ids)
+		}
+		m.pass(waited)
+		if slices.ContainsFunc(m.viewsOf(m.Spaces[homed]), func(v quorum.View) bool { return !v.Has(dark) }) {
+			t.Errorf("with %q as its far region, a far copy has come home after %v", far, waited)
+		}
+	}
+}
+
+func TestAFullFarCopyGoesToAnyRegionButTheHome(t *testing.T) {
+	for servers, shape := range map[string]string{"a1 a2 a3 b1 c1": "aac", "a1 a2 a3 b1": "aab"} {
+		m := zonedModel(t, servers, 3, 8)
+		homed := m.create("a", "b", 8)
+		m.Servers[slices.IndexFunc(m.Servers, at("b"))].Room = Full
+		m.pass(time.Hour)
+		m.requireShape(homed, shape)
+	}
+}

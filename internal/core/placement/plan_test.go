@@ -158,12 +158,12 @@ func TestJointShardIsLeftAlone(t *testing.T) {
 	}
 }
 
-// unseen is servers as one sees them that never heard of the absent.
+// unseen is servers as one sees them that never saw the absent.
 func unseen(servers []Server) []Server {
 	servers = slices.Clone(servers)
 	for i, s := range servers {
 		if s.State == Absent {
-			servers[i].Region = ""
+			servers[i].Region, servers[i].Recorded = "", s.lastRegion()
 		}
 	}
 	return servers

@@ -39,10 +39,22 @@ func (p *planner) shed(r *region) {
 			} else if len(b.standIns) > 0 {
 				continue // a move for balance would wait for them
 			}
-			if in := p.pick(r, b, out, Balance); in != nil && b.accepts(in, out) && b.idle() {
+			if in := p.roomFor(b, out); in != nil && b.accepts(in, out) && b.idle() {
 				p.move(b, out, in, move)
 				break
 			}
 		}
 	}
+}
+
+// roomFor picks a successor for a full server, in its region. A far copy may go to any other but the home.
+func (p *planner) roomFor(b *bundle, out *holder) *holder {
+	in := p.pick(out.region, b, out, Balance)
+	if in != nil || !p.homed() || out.Region == p.space.Home {
+		return in
+	}
+	if in, cost := p.destination(b, out, Balance); cost <= fartherCopy {
+		return in
+	}
+	return nil
 }

@@ -10,7 +10,8 @@ import (
 
 // StandIns ranks the live servers that could take out's seat in a shard.
 //
-// Sick servers come last. Of the others, the regions in which the seat costs least come first, then zones that it doesn't crowd,
+// A draining server is listed, last, only for a far seat that writes wait for. Sick servers come just before.
+// Of the others, the regions in which the seat costs least come first, then zones that it doesn't crowd,
 // and out's own region wins a tie, so the shard keeps its shape. Within a region, servers with room come
 // first, and of those the emptier. out's groups are dealt to these in turn, so they copy in
 // parallel and none becomes a hot spot. The order ignores out's other stand-ins, so that
@@ -20,11 +21,11 @@ func StandIns(c Cluster, shard quorum.Shard, out quorum.ServerID) []quorum.Serve
 	vacant := vacancyOf(c, shape{sp, c.Replicas}, config, out)
 	var candidates []candidate
 	for i, s := range c.Servers {
-		if s.State != Live || s.Room == Full || config.Has(s.ID) {
+		if s.State != Live && (s.State != Leaving || !vacant.stopsWrites()) || s.Room == Full || config.Has(s.ID) {
 			continue
 		}
 		if cost, ok := vacant.cost(s.Region); ok {
-			fit := [...]int{bit(s.Sickness.Sick()), cost, bit(s.Room != Roomy && s.Region != vacant.out.Region), vacant.crowding(s), bit(s.Region != vacant.out.Region), int(s.Room)}
+			fit := [...]int{2*bit(s.State != Live) + bit(s.Sickness.Sick()), cost, bit(s.Room != Roomy && s.Region != vacant.out.Region), vacant.crowding(s), bit(s.Region != vacant.out.Region), int(s.Room)}
 			candidates = append(candidates, candidate{&c.Servers[i], fit})
 		}
 	}
@@ -93,7 +94,13 @@ func (v *vacancy) cost(region string) (cost int, ok bool) {
 	}
 	at.stays = v.out.Region == region && at.beside < len(v.others)
 	cost = v.shape.cost(at)
-	return cost, cost != noFarCopy || v.out.Region == region || v.out.Region == "" && v.space.Far == ""
+	confines := cost == noFarCopy || v.homed() && at.beside == len(v.others) // the latter in the old home, during a move
+	return cost, !confines || v.out.lastRegion() == region
+}
+
+// stopsWrites reports whether the shard takes no writes while the seat is vacant.
+func (v *vacancy) stopsWrites() bool {
+	return v.space.Survive == space.Region && !slices.ContainsFunc(v.others, func(s Server) bool { return s.Region != v.others[0].Region })
 }
 
 func (v *vacancy) crowding(in Server) int {

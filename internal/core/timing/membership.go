@@ -14,6 +14,12 @@ const (
 	Exposure = Dead + 12*RoundTrip
 	// Unseat is the longest that a dead member should keep a seat: the wait for a starved region, and two tries at a swap.
 	Unseat = StarvedDead + Gossip
+	// FarSilent is how long a write waits for a far copy that sends nothing, beyond a round trip, before another is sought. It outlasts a TCP retransmission.
+	FarSilent = 5 * RoundTrip / 2
+	// FarConfirm is the same for one that still answers. It outlasts two slow syncs, and leaves time for a swap within a call's usual deadline.
+	FarConfirm = 3 * Retry
+	// FarLag takes its place if no write waits for the far copy.
+	FarLag = 2 * Gossip
 	// Active is how long a server stays alert after news. It is longer than any delay that the plan applies to a live server.
 	Active = 3 * IdleTick
 )

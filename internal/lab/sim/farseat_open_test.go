@@ -27,10 +27,9 @@ func TestAFarCopysDrainEndsWhileItsHomeIsDark(t *testing.T) {
 }
 
 func TestAServerThatJoinsDuringACutLeavesTheFarCopyAbroad(t *testing.T) {
-	bug := openbug.Expect(t, "newcomer-brings-far-copy-home")
 	l := newHomeLayout("aaa", space.Zone)
 	l.Spaces[0].Shards = 6
-	l.compare(t, bug, func(s homeTrial) {
+	l.compare(t, t, func(s homeTrial) {
 		s.addServer("b")
 		s.awaitDone(handoverLimit, "the far copy", s.hasEveryFarCopy)
 		s.runFor(20 * time.Second)
@@ -46,8 +45,7 @@ func TestAServerThatJoinsDuringACutLeavesTheFarCopyAbroad(t *testing.T) {
 }
 
 func TestARestartDuringALongCutLeavesTheFarCopyAbroad(t *testing.T) {
-	bug := openbug.Expect(t, "long-cut-brings-far-copy-home")
-	newHomeLayout("aaab", space.Zone).compare(t, bug, func(s homeTrial) {
+	newHomeLayout("aaab", space.Zone).compare(t, t, func(s homeTrial) {
 		s.cutOff("b", time.Hour)
 		s.runFor(12 * time.Second)
 		for _, m := range s.where("a") {

@@ -109,11 +109,22 @@ func (w *world) leftOver() string {
 				rest += items
 			}
 		}
-		if f.callbacks > 1 || rest > limit+p.catalogueItems() || objects > w.objectItems(p.disk) {
+		if f.callbacks > 1 || rest > limit+p.catalogueItems()+p.placedItems() || objects > w.objectItems(p.disk) {
 			return fmt.Sprintf("idle %v holds %d callbacks beside its ticker, %d items for objects and %d others: %v", p, f.callbacks-1, objects, rest, f.items)
 		}
 	}
 	return ""
+}
+
+// placedItems is what an idle node holds for the regions that it has saved: each region, and each server once.
+func (p *process) placedItems() int {
+	var servers quorum.Set
+	for _, in := range p.disk.clusterConfig.Placed {
+		for _, id := range in.Servers {
+			servers.Add(id)
+		}
+	}
+	return len(p.disk.clusterConfig.Placed) + len(servers)
 }
 
 // objectItems is what an idle node may hold for the objects on its disk: for each, its entries in

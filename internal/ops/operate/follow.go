@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 const (
@@ -18,8 +19,9 @@ const (
 
 // Follow tells of each change in a member that has been asked to drain. It ends when the server
 // has stopped, and its disk can be wiped or is only a spare; or when it has started again.
+// It also ends when the server has been Stuck for a whole notice, since that lasts for as long as a majority is away.
 func (o Operator) Follow(ctx context.Context, id string, tell func(Verdict)) (v Verdict, err error) {
-	f := follower{Operator: o, id: id, began: time.Now(), upAt: time.Now()}
+	f := follower{Operator: o, id: id, began: time.Now(), upAt: time.Now(), workingAt: time.Now()}
 	err = await(ctx, func(string) { tell(v) }, func() error {
 		var over bool
 		if v, over = f.look(ctx); over {
@@ -34,7 +36,8 @@ type follower struct {
 	Operator
 	id          string
 	began, upAt time.Time
-	last        Verdict // on the server's own word
+	workingAt   time.Time // when it last had something to hand over
+	last        Verdict   // on the server's own word
 	wasGone     bool
 }
 
@@ -55,7 +58,11 @@ func (f *follower) look(ctx context.Context) (v Verdict, over bool) {
 			return Verdict{ID: f.id, Self: v.Self, Reason: "it has started again, and is no longer draining"}, true
 		}
 		f.last, f.upAt = v, time.Now()
-		return v, false
+		if v.Self.HandedOn == 0 || v.Self.HandedOn < v.Self.Copies {
+			f.workingAt = time.Now()
+		}
+		v.Stuck = time.Since(f.workingAt) >= timing.Notice
+		return v, v.Stuck
 	}
 	if f.wasGone = f.wasGone || v.stopped; !v.stopped {
 		f.upAt = time.Now()

@@ -48,3 +48,19 @@ func TestADrainedServerThatStartsAgainIsNotClearedForWiping(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainThatWaitsForAMajorityIsNotFollowedForEver(t *testing.T) {
+	for _, handedOn := range []int{2, 3} {
+		bubble.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			p := pair()
+			self := &p.at["b:1"].Self
+			self.State, self.Copies, self.HandedOn = api.Leaving, 3, handedOn
+			v, err := Operator{p, time.Minute}.Follow(ctx, idB, func(Verdict) {})
+			if stuck := handedOn == 3; v.CanBe || v.Stuck != stuck || (err == nil) != stuck {
+				t.Errorf("with %d of 3 copies handed on: %+v, %v", handedOn, v, err)
+			}
+		})
+	}
+}

@@ -54,7 +54,7 @@ var sceneBugs = []bug{
 	{"a proposal that only another member accepted is ignored", "node/prospects.go",
 		"if !fellows[id].Has(peer) {", "if false {"},
 	{"a voted-out server never takes its seat back", "node/backfill.go",
-		"case s.Newcomer.CanReclaim() && b.live && !b.members.sickness.Sick():", "case false:"},
+		"case s.Newcomer.CanReclaim() && b.shouldReclaim(s):", "case false:"},
 	{"a voted-out server tries only once", "reconfig/reclaim.go",
 		"nc.pauseReclaiming", "func() {}"},
 	{"a drain holds its seats until it is killed", "node/failover.go",

@@ -8,15 +8,13 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The drainer can't leave, since the only server that could take its far copies is dead.
 func TestTheLastServerAbroadStandsInThoughItDrains(t *testing.T) {
-	bug := openbug.Expect(t, "far-copy-not-replaced")
 	l := newHomeLayout("aaabb", space.Region)
 	l.Spaces[0].Shards = 4
-	l.compare(t, bug, func(s homeTrial) {
+	l.compare(t, t, func(s homeTrial) {
 		s.remove(s.listener(s.membersIn("b", s.object.shard)[0]).machine, "dies")
 		last := s.where("b")[0]
 		if s.triggered {
@@ -29,8 +27,7 @@ func TestTheLastServerAbroadStandsInThoughItDrains(t *testing.T) {
 }
 
 func TestALoneFarCopyWithASlowDiskIsReplaced(t *testing.T) {
-	bug := openbug.Expect(t, "slow-far-copy-never-replaced")
-	newHomeLayout("aaabcc", space.Region).compare(t, bug, func(s homeTrial) {
+	newHomeLayout("aaabcc", space.Region).compare(t, t, func(s homeTrial) {
 		home, far := s.members()
 		s.require(far.region == "b", "the far copy is not alone in its region")
 		if !s.triggered {
@@ -44,8 +41,7 @@ func TestALoneFarCopyWithASlowDiskIsReplaced(t *testing.T) {
 
 // In the control the link loses everything.
 func TestAFarCopyBehindALinkThatLosesDataIsReplaced(t *testing.T) {
-	bug := openbug.Expect(t, "far-copy-stays-behind-bad-link")
-	newHomeLayout("aaabbcc", space.Region).compare(t, bug, func(s homeTrial) {
+	newHomeLayout("aaabbcc", space.Region).compare(t, t, func(s homeTrial) {
 		home, far := s.members()
 		s.loses = func(k *packet) bool {
 			return k.from.region == "a" && s.disks[k.to].region == far.region && isLarge(k)
@@ -67,8 +63,7 @@ func (s homeTrial) writesAfterTwoMinutes(at *process) (ok bool) {
 
 // No copied values reach the new home, which stands for a move with much to copy.
 func TestADarkFarCopyGetsAStandInDuringAMove(t *testing.T) {
-	bug := openbug.Expect(t, "move-gets-no-far-stand-in")
-	newHomeLayout("aaabccc", space.Region).compare(t, bug, func(s homeTrial) {
+	newHomeLayout("aaabccc", space.Region).compare(t, t, func(s homeTrial) {
 		home, far := s.members()
 		s.doTo(s.objects[1], home[0].id, opWrite)
 		s.loses = func(k *packet) bool { return is[*reconfig.Values](k) && s.disks[k.to].region == "c" }
@@ -83,8 +78,7 @@ func TestADarkFarCopyGetsAStandInDuringAMove(t *testing.T) {
 }
 
 func TestAFullFarCopyStopsNoWriteThatStaysAtHome(t *testing.T) {
-	bug := openbug.Expect(t, "full-far-copy-stops-home-writes")
-	newHomeLayout("aaabc", space.Zone).compare(t, bug, func(s homeTrial) {
+	newHomeLayout("aaabc", space.Zone).compare(t, t, func(s homeTrial) {
 		home, far := s.members()
 		if s.triggered {
 			s.fillToReserve(far.machine)
@@ -98,8 +92,7 @@ func TestAFullFarCopyStopsNoWriteThatStaysAtHome(t *testing.T) {
 
 // In the control a member at home dies.
 func TestAFarCopysDeathFailsNoWriteWithAShortDeadline(t *testing.T) {
-	bug := openbug.Expect(t, "far-copy-death-fails-writes")
-	newHomeLayout("aaabbc", space.Region).compare(t, bug, func(s homeTrial) {
+	newHomeLayout("aaabbc", space.Region).compare(t, t, func(s homeTrial) {
 		home, victim := s.members()
 		if !s.triggered {
 			victim = home[1]
