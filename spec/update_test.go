@@ -32,6 +32,14 @@ func TestLostRecord(t *testing.T) {
 	})
 }
 
+func TestDisplacedProposal(t *testing.T) {
+	check(t, "displaced.pml", []search{
+		{},
+		{defines: "-DANY_ROUND", bug: true},
+		{defines: "-DCOLLECTS", bug: true},
+	})
+}
+
 func TestOutcomes(t *testing.T) {
 	check(t, "outcomes.pml", []search{
 		{},

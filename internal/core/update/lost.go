@@ -20,7 +20,8 @@ import (
 // A lost version may still be on a former member's disk, which a recovery would merge. So the next version
 // leaps above it, and the lost proposal is replaced only by one that has such a version.
 //
-// A place's proposal may be alone in having a transaction that was acknowledged. So it is written off only on an operator's word.
+// A place's proposal may be alone in having a transaction that was acknowledged. So it is written off only on an operator's word,
+// and the commits of the proposal that it has displaced are kept (displaced.go).
 //
 // spec/lostrecord.pml models this.
 

@@ -97,6 +97,9 @@ func (m *Member) Keeps(name string) bool {
 // A member may miss all of a place's proposals. It can't miss their tombstone, which is collected only once every member has it.
 func (m *Member) Indexed(e register.Entry) {
 	m.noteHold(e)
+	if IsDisplaced(e) {
+		m.fencedIn = 0
+	}
 	if e.Deleted && strings.HasPrefix(e.Name, PlaceProposals) {
 		if o := m.objects[e.Name[len(proposalPrefix):]]; o != nil {
 			o.noteRetired(e)

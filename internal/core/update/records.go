@@ -93,6 +93,11 @@ func (m *Member) Undecided(name string) bool {
 // Retire starts to delete a proposal or a page whose expiry has passed. If that needs a
 // ballot, Retire returns the name of the object that is now Busy with it.
 func (m *Member) Retire(record string, timeout time.Duration) (name string, started bool) {
+	if strings.HasPrefix(record, displacedPrefix) {
+		if record = m.toRetireFor(record); record == "" {
+			return "", false
+		}
+	}
 	name, isProposal := strings.CutPrefix(record, proposalPrefix)
 	if !isProposal {
 		tag := m.reg.Entry(record).Tag

@@ -56,7 +56,7 @@ func (o *object) noteProposal(proposal register.Tag, version register.Version) {
 // KeepsTombstone is Undecided, but for a proposal that is known to have no version.
 func (m *Member) KeepsTombstone(name string) bool {
 	if !m.Undecided(name) {
-		return false
+		return m.hasDisplaced(name)
 	}
 	idle, is := m.restoring.idle[name] // never a promise, which stays as long as its object's proposal
 	return !is || !m.isRestoring() || idle != m.reg.Entry(proposalPrefix+name).Tag

@@ -21,6 +21,12 @@ var writeOffBugs = []bug{
 		"s.tellTooOld(answers)", ""},
 	{"a write-off answers a withdrawal", "update/lost.go",
 		" && a.update.holdsFor(s.current)", ""},
+	{"a catch-up drops the proposal that it displaces", "reconfig/unreadable.go",
+		"pr.copy.Updates.KeepDisplaced(records[i], v)", "_, _ = i, v"},
+	{"a write-off stores the commits of a rival ballot", "update/displaced.go",
+		"if len(later) > 0 {", "if len(later) < 0 {"},
+	{"tombstones are collected beside a displaced proposal", "update/redate.go",
+		"return m.hasDisplaced(name)", "return false"},
 }
 
 func TestWriteOffBugsAreCaught(t *testing.T) {
