@@ -56,4 +56,4 @@ The prototype ended all nine bugs, and passed the simulator. Reading it, and a t
 Comparing tags across a recovery failed 7 seeds of 300. The default 40 once missed that, so a planted bug gets up to 1,000.
 The seeds have no collections, old disks or transactions, and the third rule's bugs are left to a scene.
 
-One hole is known by reading only. A server is given up, joins again, and its disk then goes back to before the recovery, unnoticed by any peer. It would take itself for an heir.
+A disk that went back to before a recovery [took itself for an heir](bugs/given-up-disk-becomes-heir.md), so heirs are now marked.

@@ -65,7 +65,6 @@ A second failed on the oracle, which let an orphan drop only what a collected to
 
 - A stand-in that has yet to copy the shard refuses all old objects from a former member that it doesn't stand in for, and saves them. It is therefore asked last.
 - A set-aside disk's values are never put in place by a late merge, only saved, so its server's drain goes on waiting for a keeper.
-- A server that is draining too takes nothing.
 
 ## An attack on real processes
 

@@ -26,9 +26,7 @@ func encodeGossip(m *node.Gossip) message {
 	for _, a := range m.Absences {
 		p.Absences = append(p.Absences, &peerpb.Absence{Server: uint64(a.Server), Since: a.Since, Seen: a.Seen})
 	}
-	for _, c := range m.Strays {
-		p.Strays = append(p.Strays, &peerpb.StrayCopy{Shard: uint32(c.Shard), Disk: c.Disk, AsOf: c.AsOf, Sum: c.Sum, Orphan: c.Orphan})
-	}
+	p.Strays, p.Keepers = each(m.Strays, encodeStray), each(m.Keepers, encodeStray)
 	return p
 }
 
@@ -47,10 +45,17 @@ func (d *decoder) gossip(b []byte) node.Envelope {
 	for _, a := range p.Absences {
 		m.Absences = append(m.Absences, node.Absence{Server: quorum.ServerID(a.Server), Since: a.Since, Seen: a.Seen})
 	}
-	for _, c := range p.Strays {
-		m.Strays = append(m.Strays, rescue.StrayCopy{Shard: quorum.Shard(c.Shard), Source: reconfig.Source{Disk: c.Disk}, AsOf: c.AsOf, Sum: c.Sum, Orphan: c.Orphan})
-	}
+	m.Strays, m.Keepers = each(p.Strays, decodeStray), each(p.Keepers, decodeStray)
 	return node.Envelope{Body: m}
+}
+
+func encodeStray(c rescue.StrayCopy) *peerpb.StrayCopy {
+	return &peerpb.StrayCopy{Shard: uint32(c.Shard), Server: uint64(c.Server), Disk: c.Disk, AsOf: c.AsOf, Sum: c.Sum, Orphan: c.Orphan}
+}
+
+func decodeStray(p *peerpb.StrayCopy) rescue.StrayCopy {
+	source := reconfig.Source{Server: quorum.ServerID(p.Server), Disk: p.Disk}
+	return rescue.StrayCopy{Shard: quorum.Shard(p.Shard), Source: source, AsOf: p.AsOf, Sum: p.Sum, Orphan: p.Orphan}
 }
 
 func encodeReplication(r node.Replication) *peerpb.Replication {

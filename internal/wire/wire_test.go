@@ -30,7 +30,7 @@ var (
 	ballot        = paxos.Ballot{Round: 1, Boot: 2}
 	clusterConfig = node.ClusterConfig{ID: 7, Replicas: 3, Regions: 2, Founders: members, Layout: [][]quorum.ServerID{{3, 1, 2}, members}, Started: true,
 		DigestKey: register.DigestKey{8, 9}, Absent: members[:1], Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}}
-	record     = reconfig.Record{View: view, Since: 2, Gapless: true, Awaited: true, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Consent: members, Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}, Proposal: members, Tentatives: tentatives, OwesReread: true, MissedDeletes: true, Past: reconfig.Past{Config: 7, LastMember: 6}}
+	record     = reconfig.Record{View: view, Since: 2, Heir: true, Gapless: true, Awaited: true, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Consent: members, Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}, Proposal: members, Tentatives: tentatives, OwesReread: true, MissedDeletes: true, Past: reconfig.Past{Config: 7, LastMember: 6}}
 	tentatives = []reconfig.Tentative{{Name: "n", Tag: tag, Polls: []reconfig.Poll{{Config: view.Current, Lacking: members[:1]}}, Fallback: tag, FallbackDeleted: true}}
 	attempt    = register.Attempt{ID: tags.WriteID{Boot: 1, Seq: 2}, Born: 3, From: 4, Until: 5, Prior: tag}
 	views      = []node.ShardView{{Shard: 1, View: view}}
@@ -55,7 +55,7 @@ func samples() []node.Envelope {
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Moved, Version: version, Unchanged: true}, Names: []string{"a"}, More: true, Tentative: true, Size: 3, Cost: 7}),
 		{Body: &node.Gossip{Sum: 1, Epochs: []quorum.Epoch{2}, Views: views, DigestKey: register.DigestKey{8, 9}}},
 		{Body: &node.Gossip{Strays: []rescue.StrayCopy{{Shard: 1, AsOf: 2, Sum: 3, Orphan: true}, {Source: reconfig.Source{Disk: 1}}}}},
-		{Body: &node.Gossip{Census: node.Census{Round: 5, Exclusive: true}, Counted: 6}},
+		{Body: &node.Gossip{Census: node.Census{Round: 5, Exclusive: true}, Counted: 6, Keepers: []rescue.StrayCopy{{Source: reconfig.Source{Server: 7}, AsOf: 2}}}},
 		{Body: &node.Gossip{Absences: []node.Absence{{Server: 3, Since: 9, Seen: true}, {Server: 4, Since: 1}}}},
 		{Body: &node.Gossip{Wait: &node.Wait{Shards: []quorum.Shard{0, 7}, For: quorum.Set{3}}}},
 		{Body: &detector.Heartbeat{Silent: []quorum.ServerID{7}, Probe: true, Available: true, Sick: health.SlowDisk}},

@@ -14,6 +14,6 @@ So reads of the object fail until it is written or the value can be read. The ne
 **Cost.** While a shard that has ever been recovered has two members, a damaged write that really was unfinished is not retracted either. A listing that covers the object fails until the shard has had a handover or the object is written.
 An I/O error holds up that handover, as it does with one heir. No format or message changes. An heir of an older release still retracts. The Spin models have no recovery, and are unchanged.
 
-**Not tried.** Three or more heirs, which takes five copies and a loss in the middle of a handover. Lost servers then make up the numbers, so the heirs alone disprove nothing, but we have not tested what follows their replacement.
+Heirs are [now made equal](../eras.md), so that each has the tag, however many there are (`TestThreeHeirsRetractNoAcknowledgedWrite`).
 
 **Tests.** `TestARecoveryWithTwoHeirsRetractsNoAcknowledgedWrite` in the simulator, and `TestARecoveryWithTwoHeirsServesNoOlderValue` on real processes.

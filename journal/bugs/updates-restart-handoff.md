@@ -10,6 +10,6 @@ With 400 MB on loopback and 300 updates a second, `recover` found 2,384 of 4,000
 **Fix.** A handoff runs to its end. If the copy has changed since it began, it is *outdated*, and still doesn't count as safe. It is repeated at the same keeper, but only while fewer than four handoffs are under way, the oldest first (`rescue/handoff.go`).
 All objects then survived in both cases, and with 256 shards. `spec/orphan.pml` is as it was, since it lets a handoff begin again at any time, or never.
 
-**Cost.** Copies that have changed are sent again four at a time, and no longer 32. As before, while updates keep coming the leaver keeps sending, and may never log that its data is safe.
+**Cost.** Copies that have changed are sent again four at a time, and no longer 32. As before, while updates keep coming the leaver keeps sending.
 
 **Tests.** `rescue/changing_test.go`, and `TestFailingUpdatesHoldUpNoSalvage` in the simulator, with a planted bug.

@@ -24,10 +24,11 @@ func (n *Node) BeginRecovery() {
 func (n *Node) ExcludeRivals() { n.census.Exclusive = true }
 
 // EndRecovery drops the census, whether or not it has been used.
-func (n *Node) EndRecovery() { n.recovery = nil }
+func (n *Node) EndRecovery() { n.recovery, n.keepers.hearsay = nil, nil }
 
 func (n *Node) restartCensus() {
 	n.recovery = rescue.NewRecovery(n.id, n.members, n.shards.rescue)
+	n.keepers.hearsay = map[rescue.StrayCopy]bool{}
 	n.nextCensusRound()
 }
 

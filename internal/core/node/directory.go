@@ -28,6 +28,7 @@ type directory struct {
 	*env
 	waits      *waits
 	cataloguer *cataloguer
+	keepers    *keepers
 
 	rumours    []quorum.Shard // whose views have changed since the last tick
 	sum        uint64         // see checksum; zero if it must be worked out again
@@ -157,6 +158,9 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 	if behind || g.Sum != 0 && len(g.Epochs) > 0 {
 		reply.Epochs, reply.Strays, reply.Amnesia = d.epochs(), rescue.Strays(d.shards.rescue), d.shards.amnesia()
 		reply.Wait, reply.Counted = d.waits.own(), g.Census.Round
+		if g.Census.Round != 0 {
+			reply.Keepers = d.keepers.absent()
+		}
 	}
 	if len(reply.Epochs)+len(reply.Views)+len(reply.Absences) > 0 {
 		d.send(from, reply)

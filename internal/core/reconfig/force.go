@@ -26,9 +26,10 @@ func (s *Shard) Leap(members []quorum.ServerID, nonce uint64) {
 	s.Learn(quorum.View{Current: quorum.Config{Number: s.LeapTo(members, nonce), Members: members}})
 }
 
-// Nonce draws the copy's Record.Nonce, unless it has one. It must be synced before another server hears it.
+// Nonce draws the copy's Record.Nonce, unless it has one, and so makes it an heir. It must be synced before another server hears it.
 func (sa *Salvage) Nonce() uint64 {
 	if sa.record.Nonce == 0 {
+		sa.record.Heir = true
 		sa.record.Nonce, _ = sa.host.Unique() // differs in each start
 		sa.save()
 	}
@@ -47,6 +48,13 @@ func (s *Shard) LeapTo(members []quorum.ServerID, nonce uint64) uint64 {
 	return (s.record.View.Newest().Number/quorum.RecoveryLeap + 2 + spread%quorum.RecoveryLeap) * quorum.RecoveryLeap
 }
 
+// forgotRecovery reports whether a server that has just started has a seat beyond a recovery, with a copy that was no heir of that.
+// Its disk has then gone back, to a copy that was given up, or to one that lacks what was merged.
+func (l *local) forgotRecovery(view quorum.View) bool {
+	r := l.record
+	return l.Muted() && r.Since != 0 && !r.Heir && view.Has(l.self) && view.Current.Number > r.View.Newest().Number+quorum.RecoveryLeap
+}
+
 // inherit is for an heir that is about to enter its first view after a recovery, which may be later than the forced one.
 func (s *Shard) inherit(view quorum.View) {
 	r, forced := &s.record, view.Current.Number/quorum.RecoveryLeap*quorum.RecoveryLeap
@@ -54,12 +62,13 @@ func (s *Shard) inherit(view quorum.View) {
 		return // the copy is merely ancient
 	}
 	s.Saved.holdUnproven()
+	s.Saved.settleDeferred(s.Salvage.Vouched())
 	s.Saved.settleFallbacks(s.Salvage.Vouched().Fence != 0)
 	h := register.Horizon{RecoveredAt: s.host.Time(), Fence: forced - 1}
 	if len(view.Members()) == 1 {
 		h.Collected = r.Horizon.Floor // which is above all that any of its sources had collected
 	}
-	r.Horizon, r.Vouched = r.Horizon.Max(h), Vouched{}
+	r.Horizon, r.Vouched, r.Heir = r.Horizon.Max(h), Vouched{}, false
 	r.Horizon.Recovered = forced // all heirs must agree on it, whatever a set-aside disk has brought
 	invariant.Check(r.Horizon.Fence < view.Current.Number, "an heir's fence shuts out no other heir")
 	s.copy.SetHorizon(s.copyHorizon())

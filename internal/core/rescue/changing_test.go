@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // besideAKeeper is a lastMember whose one keeper stays.
@@ -106,5 +107,18 @@ func TestShardsWithoutAKeeperHoldUpNoOtherHandoff(t *testing.T) {
 		}
 		l.answerMerged(0, m)
 		l.change()
+	}
+}
+
+func TestFailingUpdatesLeaveAHandoffSafe(t *testing.T) {
+	for proposer, safe := range map[uint64]int{1: 1, 2: 0} {
+		l := newBusyLeaver(1)
+		first, proposal := l.tick()[0], version(1)
+		proposal.Tag.Boot = proposer
+		l.stages[0].Copy().Keep(update.ProposalRecord("counter"), proposal)
+		l.answerMerged(0, first)
+		if _, handedOn := l.Outstanding(); handedOn != safe {
+			t.Errorf("after a proposal of server %d, %d copies count as safe", proposer, handedOn)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // A server has one copy of a shard. One that has a seat, or may have been chosen for one, can't become an orphan: the
@@ -16,6 +17,7 @@ import (
 //
 // It takes no horizon and no tag alone, and drops nothing. A value that it must refuse is saved under
 // "lost+found/", unless it is known to have been deleted. spec/successor.pml models this.
+// A recovery then puts it in its place, and so too a delete (reconfig/deferred.go).
 
 func (s *Shard) hasSeatOrConsent() bool {
 	r := s.shard.Record()
@@ -45,6 +47,7 @@ func (s *Shard) takeLate(j *merge, page *reconfig.Page, known register.Horizon) 
 				s.host.Reached(reconfig.SavedLate)
 			}
 			j.partial = true
+			s.deferToRecovery(j, page, o)
 		}
 	}
 	lacks := func(e register.Entry) bool {
@@ -54,6 +57,14 @@ func (s *Shard) takeLate(j *merge, page *reconfig.Page, known register.Horizon) 
 	j.partial = j.partial || s.mayBeOld() || slices.ContainsFunc(page.Unread, lacks)
 	j.pageID = 0
 	s.endPage(j, &reconfig.Page{After: page.After, More: page.More})
+}
+
+// deferToRecovery leaves out what a recovery might not trust, and what could tear a place.
+func (s *Shard) deferToRecovery(j *merge, page *reconfig.Page, o reconfig.Object) {
+	tears := s.host.Space().Transactions && update.MayTear(o.Name)
+	if j.source.Disk == 0 && s.compareRecoveries(page) == 0 && !register.Reserved(o.Name) && !tears {
+		s.shard.Saved.Defer(o.Name, o.Version)
+	}
 }
 
 // mayBeOld reports whether this copy may have forgotten a fence or a cutoff.

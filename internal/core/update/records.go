@@ -74,6 +74,12 @@ func BallotRecord(record string) (name string, isPromise, isProposal bool) {
 	return name, isPromise, isProposal
 }
 
+// NeedsNoQuorum reports whether a member may store this record though nothing can be chosen: a promise, or its own proposal.
+func NeedsNoQuorum(e register.Entry, member quorum.ServerID) bool {
+	_, isPromise, isProposal := BallotRecord(e.Name)
+	return isPromise || isProposal && ownerOf(e.Tag) == member
+}
+
 // promised is the lowest ballot that this member may accept. A promise is stored as a
 // tombstone, and so may have been collected. Horizon.Floor is above every such promise.
 func (o *object) promised() register.Tag {

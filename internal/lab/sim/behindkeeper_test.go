@@ -12,13 +12,17 @@ import (
 // installBehind drains a member. Its successor misses a write after the warm-up, and the other two members install it
 // before it has filled. From then on it gets no listing, and the leaver hears their answers only if released is set.
 func (s scene) installBehind(released bool) (leaver, successor *machine, acknowledged register.Tag) {
+	return s.installBehindA(opWrite, released)
+}
+
+func (s scene) installBehindA(missed opKind, released bool) (leaver, successor *machine, acknowledged register.Tag) {
 	leaver = s.member(0).machine
 	s.do(leaver.id, opWrite)
 	s.drain(leaver)
 	s.addServer(leaver.region)
 	successor = s.awaitMachine(func(m *machine) bool { return m.disk.records[0].Consent != nil })
 	s.loses = func(k *packet) bool { return k.to == successor.id || k.from.id == successor.id }
-	s.do(leaver.id, opWrite)
+	s.do(leaver.id, missed)
 	acknowledged = leaver.disk.objects[0].Tag
 	s.loses = func(k *packet) bool {
 		return is[*reconfig.Listing](k) && k.to == successor.id || is[*reconfig.IsInstalled](k) && !released

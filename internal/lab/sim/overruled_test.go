@@ -28,12 +28,14 @@ func (s scene) leaveOnlyAnOrphan() (keeper *machine) {
 	return s.awaitMachine(func(m *machine) bool { return m.disk.records[0].Orphan != 0 })
 }
 
-// recoverWithout recovers at a server that has just restarted, and so has never heard of what the sleeper keeps.
+// recoverWithout recovers once every server has restarted, and so has forgotten what the sleeper keeps.
 func (s scene) recoverWithout(sleeper *machine) {
 	s.stop(sleeper)
 	at := s.other(sleeper).machine
-	s.stop(at)
-	s.start(at)
+	for _, p := range s.running() {
+		s.stop(p.machine)
+		s.start(p.machine)
+	}
 	s.runFor(time.Minute)
 	s.recoverTo(at.proc, make([]register.Version, len(s.objects)))
 	s.runFor(time.Minute)
@@ -77,6 +79,21 @@ func TestARecoveryWaitsForTheKeeperOfAnOrphan(t *testing.T) {
 		s.runFor(time.Minute)
 		for _, m := range s.machines {
 			s.require(len(m.disk.others) == 0 && m.disk.records[0].Orphan == 0, "a copy that was merged is saved again, or kept")
+		}
+	})
+}
+
+func TestARecoveryWaitsForAKeeperThatOnlyOtherServersKnowOf(t *testing.T) {
+	play(t, func(s scene) {
+		keeper := s.leaveOnlyAnOrphan()
+		at := s.other(keeper).machine
+		s.stop(keeper)
+		s.stop(at)
+		s.start(at)
+		s.runFor(time.Minute)
+		s.hearEveryone(at.proc)
+		if _, err := at.proc.node.Salvage(at.proc.node.View(0).Members()); err == nil || !strings.Contains(err.Error(), keeper.id.String()) {
+			s.failf("recover should ask for %v, and says: %v", keeper, err)
 		}
 	})
 }

@@ -63,6 +63,9 @@ func (p *process) Alias(s quorum.Shard, name, of string) uint64 {
 	if isPlain(of) {
 		v = p.latest(p.w.object(of))
 	}
+	if isPlain(name) { // a saved value returns to its name
+		return p.Put(s, name, v)
+	}
 	p.w.mark("saved unread")
 	return p.write(change{what: name, name: name, version: v, apply: func() {
 		saved := otherObject{Version: v, shard: s, damaged: v.Value.Damaged}

@@ -13,6 +13,14 @@ var eraBugs = map[string][]bug{
 		{"an heir doesn't record its recovery", "reconfig/force.go",
 			"r.Horizon.Recovered = forced", "_ = forced"},
 	},
+	"AnHeirPlaces|ForAnHeir|OnlyOtherServersKnowOf": {
+		{"what a late merge refused stays refused", "reconfig/force.go",
+			"s.Saved.settleDeferred(s.Salvage.Vouched())", ""},
+		{"any copy with a seat is an heir", "reconfig/shard.go",
+			" || s.forgotRecovery(view)", ""},
+		{"a census tells nothing of absent keepers", "node/node.go",
+			"n.keepers.noteAbsent(m.Keepers)", ""},
+	},
 	"AMendedCatalogue": {
 		{"a catalogue is mended from older copies", "node/cataloguemend.go",
 			"if c.includes(value.Tag) {", "if true {"},
