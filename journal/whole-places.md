@@ -20,6 +20,7 @@ The mark and the proof come from [the unreleased work](unreleased-work.md).
 Which places have gaps is kept in memory. After the merges, the first heir reads each source's tags and extents, and [chains them](../internal/core/rescue/proof.go).
 
 A read could bring a far copy one version of a commit whose proposal it had missed. So it [first reads a quorum's proposal](../internal/core/reconfig/ahead.go).
+An expiry doesn't wait for the far copy, which may so keep an overdue object and its mark. No read shows that object.
 
 ## What becomes of the others
 

@@ -51,7 +51,7 @@ func (w *world) loseTheBank() {
 	w.storm()
 	members := slices.Clone(w.chains[1].installed.Members)
 	w.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	torn := func(id quorum.ServerID) bool { return !w.places[0].isWhole(w.stateOn(w.places[0], id)) }
+	torn := func(id quorum.ServerID) bool { return !w.places[0].isWhole(w.stateOn(w.places[0], id), w.latestTime) }
 	if i := slices.IndexFunc(members, torn); i >= 0 {
 		members[0], members[i] = members[i], members[0]
 	}
@@ -96,8 +96,8 @@ func (w *world) stateOn(o *place, heirs ...quorum.ServerID) placeState {
 }
 
 // isWhole reports whether a state is that after some transaction. A recovery may choose a proposal that no quorum had.
-func (o *place) isWhole(state placeState) bool {
-	same := func(other placeState) bool { return maps.EqualFunc(state.live(), other.live(), sameVersion) }
+func (o *place) isWhole(state placeState, now uint64) bool {
+	same := func(other placeState) bool { return maps.EqualFunc(state.live(now), other.live(now), sameVersion) }
 	for _, t := range o.proposed {
 		after := maps.Clone(o.stateAfter(o.upTo(t.base)))
 		for _, v := range slices.Concat(t.commits...) {
@@ -110,9 +110,11 @@ func (o *place) isWhole(state placeState) bool {
 	return o.was(0, same)
 }
 
-func (s placeState) live() placeState {
+func (s placeState) live(now uint64) placeState {
 	s = maps.Clone(s)
-	maps.DeleteFunc(s, func(_ string, v register.Version) bool { return v.Value.Deleted })
+	maps.DeleteFunc(s, func(_ string, v register.Version) bool {
+		return v.Value.Deleted || v.Value.Expires != 0 && v.Value.Expires <= now
+	})
 	return s
 }
 
@@ -134,7 +136,7 @@ func (w *world) checkRecoveredPlaces(p *process, restarted []quorum.Shard) (anyH
 		}
 		heirs := p.node.View(o.shard).Members()
 		held := !slices.ContainsFunc(heirs, func(id quorum.ServerID) bool { return !o.isHeldOn(w.disks[id]) })
-		switch whole := o.isWhole(w.stateOn(o, heirs...)); {
+		switch whole := o.isWhole(w.stateOn(o, heirs...), w.latestTime); {
 		case !held && !whole:
 			w.failf("%q is recovered as %v, which has part of a transaction", o.prefix, w.stateOn(o, heirs...))
 		case !held:
