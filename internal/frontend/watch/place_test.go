@@ -442,3 +442,32 @@ func TestAWatchEndsIfAnObjectMayHaveComeAndGoneUnseen(t *testing.T) {
 		})
 	}
 }
+
+// unmade is a store whose space exists only once it has been made.
+type unmade struct {
+	*distant
+	made *atomic.Bool
+}
+
+func (u unmade) Index(prefix, after string, known []api.Hint, timeout time.Duration, done func(api.Hints)) {
+	if u.made.Load() {
+		u.distant.Index(prefix, after, known, timeout, done)
+	} else {
+		time.AfterFunc(trip, func() { done(api.Hints{Err: api.NoSpace("new")}) })
+	}
+}
+
+func TestALaterWatcherIsNotToldThatThereIsNoSuchSpace(t *testing.T) {
+	play(t, always(trip), func(s scene) {
+		store := unmade{s.distant, new(atomic.Bool)}
+		s.hub = watch.NewHub(store)
+		earlier := s.view()
+		time.Sleep(trip / 2)
+		store.made.Store(true)
+		s.set("a", "1")
+		s.view().wantAfter(5*trip, "a:1")
+		if earlier.take(); !errors.Is(earlier.err, api.ErrNoSpace) {
+			t.Errorf("the earlier watcher got %v", earlier.err)
+		}
+	})
+}
