@@ -82,7 +82,7 @@ func renewal(s site) {
 	defer stop()
 	next()
 	down.Store(true)
-	ctx, dials, slowRound := bounded(s.t), db.Stats().Dials, -1
+	ctx, dials, slowRound := bounded(s.t), db.Stats().Dials, -2
 	for i, connected := 0, time.Now(); time.Since(connected) < 2*shortLife+auth.ReviewEvery; i++ {
 		sent, left := time.Now(), time.Until(time.Unix(expires.Load(), 0))
 		must(db.Put(ctx, name, fmt.Append(nil, i)))(s.t)
