@@ -45,6 +45,14 @@ func (p *placeSnapshot) take(ctx context.Context, give func(map[string]Object)) 
 	if err := p.read(ctx); err != nil {
 		return err
 	}
+	if api.WantsNamesOnly(ctx) {
+		names := make(map[string]Object, len(p.state.Objects))
+		for name := range p.state.Objects {
+			names[name] = Object{}
+		}
+		give(names)
+		return nil
+	}
 	if c.record.isHolding() {
 		c.record.awaitBarriers(ctx, p.versions())
 	}
@@ -90,6 +98,7 @@ func (p *placeSnapshot) ask(ctx context.Context, req api.Request) (*api.Receipt,
 	if err := req.Validate(); err != nil {
 		return nil, err
 	}
+	req.Range.NamesOnly = api.WantsNamesOnly(ctx)
 	var res transacted
 	err := api.Paced(ctx, func(ctx context.Context) (err error) {
 		res, err = p.client.sendTransaction(ctx, req, frame.EncodeTransaction(req))

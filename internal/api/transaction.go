@@ -121,10 +121,15 @@ func (r Request) validateTransaction() error {
 		}
 		size += len(s.Value)
 	}
-	if len(names) > MaxTransactionNames || size > MaxTransactionBytes {
+	if len(names) > MaxTransactionNames || size > MaxTransactionBytes && !r.restoresOneObject() {
 		return fmt.Errorf("%w: a transaction has at most %d names and %d bytes, not %d and %d", ErrInvalid, MaxTransactionNames, MaxTransactionBytes, len(names), size)
 	}
 	return r.Retry.validate()
+}
+
+// restoresOneObject reports whether a commit is a put and the check of its place's mark. That may be as large as any put.
+func (r Request) restoresOneObject() bool {
+	return len(r.Steps) == 2 && r.Steps[0].Op == Put && r.Steps[1].Op == Check && Plain(r.Steps[1].Name) == space.RestoreMark(Plain(r.Name))
 }
 
 func (s Step) validate(in Op) error {

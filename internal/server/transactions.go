@@ -40,6 +40,7 @@ func translateRead(req api.Request, call *node.Request) {
 		call.Op = node.Replay
 	}
 	call.Prefix, call.After, call.Cursor, call.Known.Time = api.Plain(r.Prefix), r.After, feed.Cursor(r.Cursor), r.Until
+	call.NamesOnly = r.NamesOnly
 }
 
 // unpack takes the receipt out of a reply. What it leaves is the reply to the step that failed, if any.

@@ -6,8 +6,6 @@
 
 **Cause.** Only the places that the listing of names had shown were [judged](restore-keep-duplicates-moved-objects.md). An object that moves behind the cursor isn't listed.
 
-**Fix.** `keep` also lists places, as a backup does, and takes a snapshot of each that seems empty.
-
-**Cost.** A second listing.
+**Fix.** We first listed places too, as a backup does. Now [every place is judged again once it is closed](restore-mixes-written-place.md), which needs no such listing.
 
 **Test.** `TestARestoreKeepsPlacesWhoseOnlyObjectsMove`.

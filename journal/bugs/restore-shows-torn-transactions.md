@@ -6,7 +6,7 @@
 
 **Cause.** A restore puts each object by itself, into a space that already serves. One that is interrupted leaves places in part until it is run again.
 
-**Fix.** A restore writes a place in one transaction if that can hold it. Otherwise the first transaction also makes a mark, an object in that place, and the last deletes it. Servers show nothing of a place that has its mark (`update/closed.go`).
+**Fix.** A restore first makes a mark, an object in the place. It then judges the place and writes it, and its last transaction deletes the mark. Servers show nothing of a place that has its mark (`update/closed.go`).
 
 | how to hide a large place | verdict |
 | --- | --- |
@@ -19,9 +19,9 @@
 A snapshot already asks a quorum for their proposals, so the answers carry the mark too, and no message is added. A sequencer reads it once in its ballot, beside the first name that it needs.
 A snapshot used to keep its probe when it started over. It could then miss a mark that had left the proposal meanwhile (`closed.pml -DKEEPS_PROBE`).
 
-The mark names its backup, and whether that overwrites. `keep` finishes only its own work, since it can't tell what else the place holds.
+**The first form** closed only large places, and trusted the judgement made when the restore began. A tester of the fix broke it in [four ways](restore-mixes-written-place.md).
 
-**Cost.** A large place is written 127 objects to a round trip, where hundreds were under way before. Small places take one write each.
+**Cost.** Each place takes two writes and a page of its shard's index, with 64 places at a time. A large one is written 127 objects to a round trip. The first unconditional commit of a sequencer waits for one read. None of this has been timed.
 
 **What is left.** Listings, the watch of a single object, and the failure of a conditional delete can show an object early. Plain puts and deletes are still applied to a closed place.
 

@@ -83,3 +83,16 @@ func TestASavedValueDoesNotKeepItsPlaceFromBeingRestored(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreKeepsAPlaceThatChangesAfterItsListing(t *testing.T) {
+	t.Parallel()
+	g := startGameSpace(t)
+	g.commit(client.Put("waiting/{order}", nil))
+	b := backedUp(t, g.db)
+	c := overtaken{g.db, new(int), func() { g.commit(client.Delete("waiting/{order}"), client.Put("done/{order}", nil)) }}
+	out, err := b.Restore(bounded(t), c, backup.Overwrite, restoreOptions)
+	must(t, err)
+	if objects, err := g.game.SnapshotPlace(bounded(t), "{order}", ""); err != nil || len(objects) != 1 || len(out.LeftOutOf) != 1 {
+		t.Errorf("the place has %v, %v, after %+v", objects, err, out)
+	}
+}

@@ -45,13 +45,13 @@ func TestNoSnapshotShowsPartOfARestoredTransaction(t *testing.T) {
 	}
 }
 
-// interruptedRestore stops a restore as soon as it has closed the place.
+// interruptedRestore stops a restore as soon as it has written a part of the place.
 func interruptedRestore(t *testing.T, to gameSpace, b *backup.Backup, existing backup.Existing) {
 	ctx, interrupt := context.WithCancel(bounded(t))
 	defer interrupt()
 	go func() {
 		for ctx.Err() == nil {
-			if _, err := to.game.Get(ctx, space.RestoreMark("{bank}")); err == nil {
+			if mark, _ := to.game.Get(ctx, space.RestoreMark("{bank}")); len(mark.Value) > 0 {
 				interrupt()
 			}
 		}
@@ -86,6 +86,12 @@ func TestAHalfRestoredPlaceIsClosedUntilItIsFinished(t *testing.T) {
 			return c.Snapshot(ctx, "{bank}/0", "{bank}/9999")
 		},
 		"the place": func(ctx context.Context, c *client.Client) (any, error) { return c.SnapshotPlace(ctx, "{bank}", "") },
+		"a creation": func(ctx context.Context, c *client.Client) (any, error) {
+			return c.Put(ctx, "{bank}/9999", nil, client.IfAbsent())
+		},
+		"a move": func(ctx context.Context, c *client.Client) (any, error) {
+			return c.Commit(ctx, client.Delete("{bank}/9999"), client.Put("{bank}/moved", nil))
+		},
 		"a check": func(ctx context.Context, c *client.Client) (any, error) {
 			return c.Commit(ctx, client.Check("{bank}/9999", client.IfAbsent()))
 		},
@@ -105,7 +111,7 @@ func TestAHalfRestoredPlaceIsClosedUntilItIsFinished(t *testing.T) {
 		if existing == backup.Overwrite {
 			interruptedRestore(t, to, b, existing)
 		}
-		out, err := b.Restore(bounded(t), to.db, existing, restoreOptions)
+		out, err := b.Restore(bounded(t), to.db, backup.Keep, restoreOptions)
 		must(t, err)
 		objects, err := to.game.SnapshotPlace(bounded(t), "{bank}", "")
 		if must(t, err); len(objects) != small+large || out.Written+out.Kept != small+large || string(objects["{bank}/0"].Value) != "1" || objects["{bank}/0"].TTL() == 0 {

@@ -7,10 +7,10 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
-// A restore writes a large place in many transactions. The first makes the place's mark (space.RestoreMark), and the last deletes it.
+// A restore judges and writes a place in several steps. The first makes the place's mark (space.RestoreMark), and the last deletes it.
 //
 // Invariant: no answer shows a place as it is while it has its mark. spec/closed.pml models that.
-// Writes that show nothing are still applied, and so are those that name the mark.
+// Nor is any transaction applied. The exceptions are requests that name the mark, and plain puts and deletes.
 
 // Closed is the Status of a State that can't be shown for that reason. No message has it.
 const Closed = Void + 1
@@ -29,24 +29,22 @@ func (m *markState) raise(to markState) {
 	}
 }
 
-// withMark adds a step that has the sequencer read the mark, if the answer would show anything.
+// withMark adds a step that has the sequencer read the mark, unless the update is an exception.
 // The delete of one version is spared, since expiry and withdrawals must go on.
 func (s *sequencer) withMark(u *Update, steps []Step) []Step {
 	mark := s.markName()
 	if mark == "" || u.Action == Delete && u.Condition == IfVersion ||
-		!slices.ContainsFunc(steps, func(step Step) bool { return !step.blind() }) ||
+		len(steps) == 0 || u.Action != Transact && steps[0].blind() ||
 		slices.ContainsFunc(steps, func(step Step) bool { return step.Name == mark }) {
 		return steps
 	}
 	return append(steps, Step{Name: mark, Update: Update{Action: Check}, guards: true})
 }
 
-// closedTo reports whether a request that would end with the verdict must be refused. A lone put may
-// still create an object, which is how a restore writes one that is too large for a transaction.
-func (s *sequencer) closedTo(req request, verdict Verdict) bool {
-	creates := req.update.Action == Put && req.update.Condition == IfAbsent && verdict == Applied
+// closedTo reports whether a request must be refused.
+func (s *sequencer) closedTo(req request) bool {
 	last := req.steps[len(req.steps)-1]
-	return last.guards && !s.ledger.known[last.Name].Value.Deleted && !creates
+	return last.guards && !s.ledger.known[last.Name].Value.Deleted
 }
 
 // touchesMark reports whether a commit closes or opens its place.

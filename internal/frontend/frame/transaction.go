@@ -25,7 +25,7 @@ func EncodeTransaction(req api.Request) *pb.Request {
 		wire.Steps = append(wire.Steps, step)
 	}
 	if r := req.Range; r != nil {
-		wire.Range = &pb.Range{Prefix: []byte(r.Prefix), After: []byte(r.After), Era: r.Cursor.Log, Revision: r.Cursor.Next, Until: r.Until}
+		wire.Range = &pb.Range{Prefix: []byte(r.Prefix), After: []byte(r.After), Era: r.Cursor.Log, Revision: r.Cursor.Next, Until: r.Until, NamesOnly: r.NamesOnly}
 	}
 	return wire
 }
@@ -53,7 +53,7 @@ func DecodeTransaction(wire *pb.Request, req *api.Request) error {
 		})
 	}
 	if r := wire.Range; r != nil {
-		req.Range = &api.Range{Prefix: string(r.Prefix), After: string(r.After), Cursor: api.Cursor{Log: r.Era, Next: r.Revision}, Until: r.Until}
+		req.Range = &api.Range{Prefix: string(r.Prefix), After: string(r.After), Cursor: api.Cursor{Log: r.Era, Next: r.Revision}, Until: r.Until, NamesOnly: r.NamesOnly}
 	}
 	return nil
 }

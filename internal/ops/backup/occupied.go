@@ -23,9 +23,6 @@ import (
 // ErrMixedPlace says that a restore changed nothing, because it could have overwritten only a part of a place.
 var ErrMixedPlace = errors.New("a place has objects that the backup's copy of it lacks, or has only as expired")
 
-// ErrOtherRestore says that a restore changed nothing, because it can't finish a place without mixing two moments.
-var ErrOtherRestore = errors.New("another restore has written only a part of a place")
-
 // place is a {tag} in a space.
 type place struct{ space, tag string }
 
@@ -73,25 +70,15 @@ func (r *restorer) occupiedPlaces(ctx context.Context, m Manifest, present []spa
 			continue
 		}
 		db := r.cluster.(catalogued).Space(s.Name)
-		namesIn := func(tag string) nameSet {
-			p := place{s.Name, tag}
-			if occupied[p] == nil {
-				occupied[p] = nameSet{}
-			}
-			return occupied[p]
-		}
 		var err error
-		if r.existing == Keep { // a listing of names can miss all of a place whose objects move
-			all := untagged{db, map[string]struct{}{}}
-			err = r.list(ctx, all, "", func([]string) bool { return true })
-			for tag := range all.places {
-				namesIn(tag)
-			}
-		}
 		for i := 0; i < len(prefixes) && err == nil; i++ {
 			err = r.list(ctx, db, prefixes[i], func(names []string) bool {
 				for _, name := range slices.DeleteFunc(names, func(name string) bool { return quorum.HashTag(name) == "" }) {
-					namesIn(space.PlaceOf(name))[name] = true
+					p := place{s.Name, space.PlaceOf(name)}
+					if occupied[p] == nil {
+						occupied[p] = nameSet{}
+					}
+					occupied[p][name] = true
 				}
 				return true
 			})
@@ -103,25 +90,26 @@ func (r *restorer) occupiedPlaces(ctx context.Context, m Manifest, present []spa
 	return occupied, nil
 }
 
-// mayFinish fails unless the place was closed by a restore like this one.
+// mayFinish fails if this restore can't take over a place that is closed.
 func (r *restorer) mayFinish(ctx context.Context, p place) error {
-	found, err := r.read(ctx, within(r.cluster, p.space), space.RestoreMark(p.tag))
-	for _, mark := range found {
-		if !bytes.Equal(mark.Value, r.mark) {
-			return fmt.Errorf("%w: %.80q, from %.80q", ErrOtherRestore, p.tag, mark.Value)
-		}
+	name := space.RestoreMark(p.tag)
+	found, err := r.read(ctx, within(r.cluster, p.space), name)
+	if value := found[name].Value; len(value) > 0 {
+		_, err = r.mark.succeed(p, value)
 	}
 	return err
 }
 
-// judgePlace lets a place be written only if it will then be just as the backup has it. So Keep completes one that only lacks objects.
-// Values are read only where names can't decide: they may be large, or damaged.
-func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]client.Object) (err error) {
-	switch {
-	case r.existing != Keep && r.existing != Overwrite:
+// judgePlace goes by names alone, since values may be large, or damaged. Keep goes on with a place that only lacks objects.
+// A placeWriter judges each again, once it is closed.
+func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]client.Object) error {
+	if r.existing != Keep && r.existing != Overwrite {
 		return fmt.Errorf("%w in the place %.80q", ErrNotEmpty, p.tag)
-	case r.existing == Keep && r.isClosed(p):
-		return r.mayFinish(ctx, p)
+	}
+	if r.isClosed(p) {
+		if err := r.mayFinish(ctx, p); err != nil || r.existing == Keep {
+			return err
+		}
 	}
 	current, all := maps.Clone(r.occupied[p]), len(saved)
 	dropLostAndFound(current, saved)
@@ -134,12 +122,8 @@ func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]cli
 			return fmt.Errorf("%w, such as %.80q", ErrMixedPlace, name)
 		}
 	}
-	write := r.existing == Overwrite
-	if !write && lacking > 0 && len(current)+lacking == len(saved) {
-		write, err = r.unchanged(ctx, p, saved)
-	}
-	if write || err != nil {
-		return err
+	if r.existing == Overwrite || lacking > 0 && len(current)+lacking == len(saved) {
+		return nil
 	}
 	return r.note(func(o *Outcome) {
 		r.keptPlaces[p] = true
@@ -157,22 +141,7 @@ func dropLostAndFound[V any](current map[string]V, saved map[string]client.Objec
 	})
 }
 
-// unchanged reports whether all of a place's objects are as the backup has them. It takes a snapshot, since the
-// listing may have missed one that moved. It allows for the time that a restore's write, and each read, may add to an expiry.
-func (r *restorer) unchanged(ctx context.Context, p place, saved map[string]client.Object) (bool, error) {
-	current, err := r.snapshot(ctx, r.cluster.(catalogued).Space(p.space), r.window, p.tag, "")
-	dropLostAndFound(current, saved)
-	for name, is := range current {
-		if was, inBackup := saved[name]; !inBackup || !bytes.Equal(is.Value, was.Value) || is.Expires.Sub(was.Expires).Abs() > callTimeout {
-			return false, nil
-		}
-	}
-	return err == nil, err
-}
-
-// leavesOut reports whether an object has expired, and need not be written. One that does so after its
-// place was judged must still overwrite the cluster's, or a newer value would stay among the backup's.
-func (r *restorer) leavesOut(qualified string, object client.Object) bool {
-	_, name := space.Split(qualified)
-	return expired(object) && (r.existing != Overwrite || !r.occupied[placeOf(qualified)][name])
+// sameObject allows for the time that a restore's write, and each read, may add to an expiry.
+func sameObject(is, was client.Object) bool {
+	return bytes.Equal(is.Value, was.Value) && is.Expires.Sub(was.Expires).Abs() <= callTimeout
 }

@@ -31,120 +31,173 @@ func (r *restorer) eachUnit(ctx context.Context, b *Backup, visit func(place, ma
 	return visit(current, objects)
 }
 
-func (r *restorer) restoreUnit(ctx context.Context, p place, objects map[string]client.Object) (err error) {
-	names := slices.Sorted(maps.Keys(objects))
-	unit := space.Qualify(p.space, names[0])
-	if len(names) == 1 && !r.isClosed(p) {
-		err = r.restore(ctx, unit, objects[names[0]])
-	} else {
-		w := &placeWriter{restorer: r, place: p, db: r.cluster.(catalogued).Space(p.space), objects: objects, left: names, closed: r.isClosed(p)}
-		unit, err = p.String(), w.write(ctx)
+// closes reports whether a place is restored as a whole. A tag that is too long for a mark leaves no room for many names.
+func (r *restorer) closes(p place) bool {
+	mark := space.RestoreMark(p.tag)
+	return r.sequenced[p.space] && mark != "" && len(mark) <= client.MaxName
+}
+
+func (r *restorer) restoreUnit(ctx context.Context, p place, objects map[string]client.Object) error {
+	if r.closes(p) {
+		w := &placeWriter{restorer: r, place: p, db: r.cluster.(catalogued).Space(p.space), objects: objects, markName: space.RestoreMark(p.tag), mark: r.mark}
+		return restoring(p.String(), w.write(ctx))
 	}
-	if err != nil {
-		return fmt.Errorf("restoring %s: %w", api.Quote(unit), err)
+	for name, object := range objects {
+		qualified := space.Qualify(p.space, name)
+		if err := r.restore(ctx, qualified, object); err != nil {
+			return restoring(qualified, err)
+		}
 	}
 	return nil
 }
 
-// placeWriter makes a place appear at one moment. If one transaction can't hold it, the first closes it with its mark, and the last opens it.
+func restoring(name string, err error) error {
+	if err != nil {
+		return fmt.Errorf("restoring %s: %w", api.Quote(name), err)
+	}
+	return nil
+}
+
+// placeWriter makes a place appear at one moment. It closes the place, judges it as it then is, and opens it with its last write.
+// Each write is on condition that the mark is still its own.
 type placeWriter struct {
 	*restorer
 	place
-	db      *client.Client
-	objects map[string]client.Object
-	left    []string // to be written
-	closed  bool
+	db       *client.Client
+	objects  map[string]client.Object
+	markName string
+	mark     mark
+
+	left    []string       // to be written
+	closing client.Version // of the mark, while the place is closed
+	begun   bool           // the mark is not empty
 }
 
 func (w *placeWriter) write(ctx context.Context) error {
-	if all := len(w.left); w.existing != Overwrite {
-		w.left = slices.DeleteFunc(w.left, func(name string) bool { return w.occupied[w.place][name] })
-		w.note(func(o *Outcome) { o.Kept += int64(all - len(w.left)) })
+	defer w.leave(ctx)
+	err := w.retry(ctx, w.close)
+	if err == nil {
+		err = w.judge(ctx)
 	}
-	for len(w.left) > 0 || w.closed {
-		var sent []string
-		err := w.retry(ctx, func(ctx context.Context) (err error) {
-			sent, err = w.sendSome(ctx)
+	for err == nil && w.closing != nil {
+		err = w.retry(ctx, w.sendSome)
+	}
+	if errors.Is(err, client.ErrUnknown) {
+		return w.note(func(o *Outcome) { o.Doubtful = append(o.Doubtful, w.place.String()) })
+	}
+	return err
+}
+
+// close takes over any mark that it may. An interruption doesn't cut its write short, since the mark could then not be removed.
+func (w *placeWriter) close(ctx context.Context) error {
+	condition, value := client.IfAbsent(), []byte(nil)
+	for ctx.Err() == nil {
+		version, err := w.db.Put(context.WithoutCancel(ctx), w.markName, value, condition)
+		found, conflict := errors.AsType[*client.ConditionError](err)
+		if !conflict {
+			w.closing, w.begun = version, len(value) > 0
 			return err
-		})
-		switch {
-		case errors.Is(err, client.ErrConditionFailed):
-			w.yield(err)
-		case err == nil, errors.Is(err, client.ErrUnknown) && w.seenWhole(ctx, sent):
-			w.left = w.left[len(sent):]
-			w.note(func(o *Outcome) { o.Written += int64(len(sent)) })
-		case errors.Is(err, client.ErrUnknown):
-			return w.note(func(o *Outcome) { o.Doubtful = append(o.Doubtful, w.place.String()) })
-		default:
-			return err
+		}
+		if condition, value = client.IfAbsent(), found.Current.Value; found.Found {
+			condition = client.IfVersion(found.Current.Version)
+		}
+		if w.mark = w.restorer.mark; len(value) > 0 {
+			if w.mark, err = w.mark.succeed(w.place, value); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	return context.Cause(ctx)
 }
 
-// sendSome makes one write, of the first objects that are left.
-func (w *placeWriter) sendSome(ctx context.Context) (sent []string, err error) {
-	mark := space.RestoreMark(w.tag)
-	closes := len(mark) <= client.MaxName // a longer tag leaves no room for many names
-	steps := w.fitting(api.MaxTransactionNames, api.MaxTransactionBytes)
-	if w.closed || len(steps) < len(w.left) {
-		steps = w.fitting(api.MaxTransactionNames-1, api.MaxTransactionBytes-len(mark)-len(w.mark))
+// leave opens a place in which nothing has been written.
+func (w *placeWriter) leave(ctx context.Context) {
+	if w.closing != nil && (w.begun || w.db.Delete(context.WithoutCancel(ctx), w.markName, client.IfVersion(w.closing)) != nil) {
+		w.note(func(o *Outcome) { o.Closed = append(o.Closed, w.place.String()) })
 	}
-	sent, closes = w.left[:len(steps)], closes && len(steps) < len(w.left)
-	switch {
-	case len(sent) == 0 && len(w.left) > 0 && closes == w.closed: // no transaction has room for it
-		large := w.objects[w.left[0]]
-		_, err = w.db.Put(ctx, w.left[0], large.Value, w.optionsFor(large)...)
-		return w.left[:1], err
-	case closes:
-		steps = append(steps, client.Put(mark, w.mark))
-	case w.closed:
-		steps = append(steps, client.Delete(mark))
-	case len(steps) == 0:
-		return nil, nil
-	}
-	if _, err = w.db.Commit(ctx, steps...); err == nil {
-		w.closed = closes
-		w.note(func(o *Outcome) { o.ClosedPlace = o.ClosedPlace || closes })
-	}
-	return sent, err
 }
 
-// fitting returns the puts of as many objects as there is room for, and drops those among them that have expired.
-func (w *placeWriter) fitting(names, bytes int) (steps []client.Step) {
-	for n := 0; n < min(names, len(w.left)); n = len(steps) {
-		name := w.left[n]
-		object := w.objects[name]
-		if w.leavesOut(space.Qualify(w.space, name), object) {
-			copy(w.left[1:], w.left[:n])
-			w.left = w.left[1:]
-			w.note(func(o *Outcome) { o.Expired++ })
-			continue
+// judge decides what is left to write. Applications may have changed the place since judgePlaces saw it.
+func (w *placeWriter) judge(ctx context.Context) error {
+	prefix := ""
+	if w.mark.Overwrite {
+		prefix = string(w.mark.Prefix)
+	}
+	if w.mark.Overwrite || w.begun {
+		ctx = api.WithNamesOnly(ctx)
+	}
+	current, err := w.snapshot(ctx, w.db, w.window, w.markName, prefix)
+	if err != nil {
+		return err
+	}
+	dropLostAndFound(current, w.objects)
+	changed := false
+	for name, is := range current {
+		was, inBackup := w.objects[name]
+		changed = changed || !inBackup || !w.mark.Overwrite && !sameObject(is, was)
+	}
+	changed = changed && !w.begun
+	return w.note(func(o *Outcome) {
+		for _, name := range slices.Sorted(maps.Keys(w.objects)) {
+			if _, exists := current[name]; exists && (changed || !w.mark.Overwrite) {
+				o.Kept++
+			} else if !exists && expired(w.objects[name]) {
+				o.Expired++
+			} else {
+				w.left = append(w.left, name)
+			}
 		}
-		if bytes -= len(name) + len(object.Value); bytes < 0 {
-			break
-		}
-		steps = append(steps, client.Put(name, object.Value, w.optionsFor(object)...))
-	}
-	return steps
-}
-
-// yield is for an object that an application has made since the place was judged. A place that is still untouched is left to it.
-func (w *placeWriter) yield(err error) {
-	taken := 0
-	if failed, ok := errors.AsType[*client.StepError](err); ok {
-		taken = failed.Step
-	}
-	w.left = slices.Delete(w.left, taken, taken+1)
-	w.note(func(o *Outcome) {
-		if o.Kept++; !w.closed {
+		if changed {
 			o.leaveOut(w.place, len(w.left))
+			if len(w.left) == 0 && w.mark.Overwrite {
+				o.LeftOutOf = append(o.LeftOutOf, w.place.String())
+			}
 			w.left = nil
 		}
 	})
 }
 
-// seenWhole is for a write of unknown outcome.
-func (w *placeWriter) seenWhole(ctx context.Context, sent []string) bool {
-	return !w.closed && len(sent) == len(w.left) && w.seenToHold(ctx, space.Qualify(w.space, sent[0]), w.objects[sent[0]])
+// sendSome makes one commit, of the first objects that are left.
+func (w *placeWriter) sendSome(ctx context.Context) error {
+	value, own := w.mark.encode(), client.IfVersion(w.closing)
+	n := w.fitting(api.MaxTransactionBytes - len(w.markName) - len(value))
+	withMark, opens := client.Put(w.markName, value, own), n == len(w.left)
+	large := n == 0 && !opens && w.begun
+	if opens {
+		withMark = client.Delete(w.markName, own)
+	} else if large {
+		n, withMark = 1, client.Check(w.markName, own)
+	}
+	var steps []client.Step
+	for _, name := range w.left[:n] {
+		steps = append(steps, client.Put(name, w.objects[name].Value, w.optionsFor(w.objects[name], w.mark.Overwrite)...))
+	}
+	done, err := w.db.Commit(ctx, append(steps, withMark)...)
+	failed, _ := errors.AsType[*client.StepError](err)
+	switch {
+	case failed != nil && failed.Step < n: // a plain put has made that object meanwhile
+		w.left = slices.Delete(w.left, failed.Step, failed.Step+1)
+		return w.note(func(o *Outcome) { o.Kept++ })
+	case failed != nil:
+		return errors.New("another restore has taken the place over, or its mark was deleted")
+	case err != nil:
+		return err
+	case opens:
+		w.closing = nil
+	case !large:
+		w.closing, w.begun = done.Version, true
+	}
+	w.left = w.left[n:]
+	return w.note(func(o *Outcome) { o.Written += int64(n) })
+}
+
+// fitting is how many of the objects that are left a commit has room for, beside the mark.
+func (w *placeWriter) fitting(bytes int) int {
+	most := min(api.MaxTransactionNames-1, len(w.left))
+	for n, name := range w.left[:most] {
+		if bytes -= len(name) + len(w.objects[name].Value); bytes < 0 {
+			return n
+		}
+	}
+	return most
 }

@@ -856,7 +856,9 @@ type Range struct {
 	Era      uint64 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
 	Revision uint64 `protobuf:"fixed64,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// REPLAY: if set, wait for nothing beyond this revision.
-	Until         uint64 `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
+	Until uint64 `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
+	// READ_PAGE: leave the values out. A restore uses this.
+	NamesOnly     bool `protobuf:"varint,6,opt,name=names_only,json=namesOnly,proto3" json:"names_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -924,6 +926,13 @@ func (x *Range) GetUntil() uint64 {
 		return x.Until
 	}
 	return 0
+}
+
+func (x *Range) GetNamesOnly() bool {
+	if x != nil {
+		return x.NamesOnly
+	}
+	return false
 }
 
 type Receipt struct {
@@ -2013,13 +2022,15 @@ const file_client_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\aR\x03sum\x12\x18\n" +
 	"\aentries\x18\x05 \x01(\fR\aentries\x12\x12\n" +
-	"\x04keep\x18\x06 \x01(\x03R\x04keep\"y\n" +
+	"\x04keep\x18\x06 \x01(\x03R\x04keep\"\x98\x01\n" +
 	"\x05Range\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x10\n" +
 	"\x03era\x18\x03 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x06R\brevision\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x06R\x05until\"\xcd\x01\n" +
+	"\x05until\x18\x05 \x01(\x06R\x05until\x12\x1d\n" +
+	"\n" +
+	"names_only\x18\x06 \x01(\bR\tnamesOnly\"\xcd\x01\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06totals\x18\x01 \x03(\x12R\x06totals\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\rR\x06failed\x12/\n" +

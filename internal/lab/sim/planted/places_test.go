@@ -46,7 +46,7 @@ func TestBugsOfSequencedPlacesAreCaught(t *testing.T) {
 // placeSceneBugs are too rare for the seeds, and must be caught by the simulator's scenes.
 var placeSceneBugs = []bug{
 	{"a snapshot misses a mark that has left the proposal", "update/snapshot.go", "a.mark.raise(s.probe.mark)", ""},
-	{"an update is judged in a closed place", "update/steps.go", "closed := s.closedTo(req, verdict)", "closed := false"},
+	{"an update is judged in a closed place", "update/steps.go", "closed := s.closedTo(req)", "closed := false"},
 	{"a follower is led into a closed place", "update/replay.go", "if c.touchesMark(mark) {", "if c.touchesMark(mark) && false {"},
 	{"pins forget the commits that leave the history", "update/place.go", "p.pins.take(p.history[0], 2*o.limits.Place.HistoryBytes)", ""},
 	{"a commit leaves the proposal before a quorum holds it", "update/ledger.go", "if !view.Quorum(holds) ||", "if view.Joint() && false || !holds(s.self) ||"},
