@@ -44,6 +44,10 @@ func TestAClosedPlaceShowsNothing(t *testing.T) {
 		if r := ask(1, node.Request{Op: node.Replay, Cursor: before}); !r.Reset {
 			s.failf("a follower is sent %v", r.Commits())
 		}
+		expiry := &update.Update{Action: update.Delete, Condition: update.IfExpiresAt, Version: register.Tag{Time: 1}}
+		if r := ask(1, node.Request{Op: node.Update, Update: expiry}); r.Verdict != update.ConditionFailed {
+			s.failf("an expiry that isn't due ends as %+v", r)
+		}
 		s.runFor(3 * time.Second)
 		s.start(s.machines[2])
 		s.stepUntil(func() bool { return s.machines[2].proc != nil })
