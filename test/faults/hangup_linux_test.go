@@ -285,6 +285,20 @@ func TestAFreezeInALongPipelineStartsNoMoreOfItsWrites(t *testing.T) {
 	})
 }
 
+func TestLaterCommandsDoNotMakeAWriteSeemFresh(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{Shards: 4})
+	frozen := c.Servers()[0]
+	caller := callRaw(t, frozen, "redis", nil, "none")
+	pauseEveryThread(frozen)
+	io.WriteString(caller, "SET x earlier\r\n")
+	time.Sleep(1500 * time.Millisecond) // the caller's time limit
+	io.WriteString(caller, "QUIT\r\n")
+	frozen.Resume()
+	if answer, _ := io.ReadAll(caller.in); !strings.Contains(string(answer), "may have given it up") {
+		t.Errorf("the answers were %q", answer)
+	}
+}
+
 // The caller gives up soon, and keeps its connection.
 func TestAWriteThatIsGivenUpUnseenUndoesNoLaterOne(t *testing.T) {
 	bug := openbug.Expect(t, "unanswered-write-undoes-later")

@@ -16,9 +16,9 @@ const (
 
 // pulse notices when the whole process has stood still. A socket's times can't tell that from back-pressure, and know nothing of bytes that had been read.
 type pulse struct {
-	began   time.Time
-	last    atomic.Int64 // since began
-	freezes atomic.Uint64
+	began time.Time
+	last  atomic.Int64 // since began
+	thaw  atomic.Int64 // likewise, when the latest freeze was noticed
 }
 
 var processPulse = sync.OnceValue(func() *pulse {
@@ -32,15 +32,17 @@ func (p *pulse) run() {
 	time.AfterFunc(tick.Until(pulseEvery), p.run)
 }
 
-// beat returns a number that rises with each freeze. Whoever wakes first notices it.
-func (p *pulse) beat() uint64 {
+// beat returns a number that changes with each freeze. Whoever wakes first notices it.
+func (p *pulse) beat() int64 {
 	now := time.Since(p.began)
 	gap := now - time.Duration(p.last.Load())
 	if gap >= staleAfter {
-		p.freezes.Add(1)
+		p.thaw.Store(int64(now))
 	}
 	if gap >= patience {
 		p.last.Store(int64(now))
 	}
-	return p.freezes.Load()
+	return p.thaw.Load()
 }
+
+func (p *pulse) sinceThaw() time.Duration { return time.Since(p.began) - time.Duration(p.thaw.Load()) }

@@ -13,11 +13,11 @@ const Plenty = 16 << 10
 //
 // An open connection is no proof of a caller. Its close queues behind whatever a full buffer holds back, and a proxy may never pass it on.
 type Input struct {
-	gone    atomic.Bool   // the caller closed while its bytes lay unread
-	heldUp  atomic.Bool   // Plenty of them did, so a close may be hidden
-	covered atomic.Bool   // and Uncover has yet to look for it
-	stale   atomic.Bool   // they lay for so long that any caller may have given up
-	readAt  atomic.Uint64 // the pulse's number at the last Read
+	gone    atomic.Bool  // the caller closed while its bytes lay unread
+	heldUp  atomic.Bool  // Plenty of them did, so a close may be hidden
+	covered atomic.Bool  // and Uncover has yet to look for it
+	stale   atomic.Bool  // they lay for so long that any caller may have given up
+	readAt  atomic.Int64 // the pulse's number at the last Read
 
 	// Only reads touch these.
 	lastRead   time.Time

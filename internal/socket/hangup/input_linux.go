@@ -81,10 +81,10 @@ func (in *Input) look(fd int) {
 	}
 }
 
-// lookAfterFreeze is for what look lets pass: bytes that had been waiting their turn, and those whose caller has been sent late answers since.
+// lookAfterFreeze takes all input for stale if any may have come before the freeze ended. The kernel dates only the newest byte.
 func (in *Input) lookAfterFreeze(fd int) {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if unread := socketState(fd).unread; err == nil && unread > 0 && (in.behind || milliseconds(info.Last_data_recv) >= staleAfter) {
+	if unread := socketState(fd).unread; err == nil && unread > 0 && (in.behind || milliseconds(info.Last_data_recv)+longSilence >= processPulse().sinceThaw()) {
 		if in.markStale(unread, info); in.behind && unread >= Plenty {
 			in.restBy = time.Now().Add(staleAfter)
 		}
