@@ -38,6 +38,13 @@ groups:
           summary: "No server of region {{ $labels.peer_region }} is up."
           runbook: docs/runbook.md#a-dark-region
 
+      - alert: TheseusDeadServerKeepsSeats
+        expr: max by (job) (theseus_silent_member_seconds) > 15
+        labels: {severity: critical}
+        annotations:
+          summary: "A server has been silent for {{ $value }} s, and no stand-in has its seats."
+          runbook: docs/runbook.md#a-dead-server
+
       - alert: TheseusShortOfCopies
         expr: quantile by (job) (0.5, theseus_shards_degraded) > 0
         for: 10m

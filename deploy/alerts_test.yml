@@ -65,6 +65,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'theseus_silent_member_seconds{job="c",instance="s"}', values: 0 2 0 40 100}
+    alert_rule_test:
+      - {alertname: TheseusDeadServerKeepsSeats, eval_time: 1m}
+      - alertname: TheseusDeadServerKeepsSeats
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: c, severity: critical}
+            exp_annotations: {summary: "A server has been silent for 40 s, and no stand-in has its seats.", runbook: "docs/runbook.md#a-dead-server"}
+
+  - interval: 1m
+    input_series:
       - {series: 'theseus_shards_zone_exposed{job="c",instance="s"}', values: 0x5 7x2 0x10 7x20}
     alert_rule_test:
       - {alertname: TheseusCannotLoseAZone, eval_time: 8m}

@@ -123,7 +123,7 @@ func (s *Server) runMonitor() {
 // warnOfSeats names each server that should have been replaced by now, and reports whether there is one.
 func (s *Server) warnOfSeats(silent []node.SilentMember) (warned bool) {
 	for _, m := range silent {
-		if m.For >= timing.Gossip {
+		if m.For >= timing.Gossip && !m.InDarkRegion() {
 			s.log.Warn("a silent peer still has seats", "peer", m.ID, "silent_for", m.For.Round(time.Second), "because", fmt.Sprint(m.Seats))
 			warned = true
 		}

@@ -203,6 +203,15 @@ func (r readings) ofPeers(out scrape) {
 		out.gauge("theseus_peer_rtt_seconds", "Mean round trip to a region's servers.", total[region].Seconds()/float64(n), "peer_region", region)
 	}
 	out.gauge("theseus_peers_suspect", "Live servers that are unreachable from here, or late in answering.", float64(suspects))
+	var longest time.Duration
+	r.event(func() {
+		for _, m := range r.node.SilentMembers() {
+			if !m.InDarkRegion() {
+				longest = max(longest, m.For)
+			}
+		}
+	})
+	out.gauge("theseus_silent_member_seconds", "The longest silence of a server that still shares a shard with this one, unless its whole region is silent.", longest.Seconds())
 	stats := r.mesh.Stats()
 	out.gauge("theseus_peer_links", "Open connections to other servers.", float64(stats.Links))
 	out.counter("theseus_peer_dropped_frames_total", "Messages to other servers that were dropped unsent.", float64(stats.Dropped))

@@ -35,6 +35,7 @@ import (
 // Heartbeat says that its sender is running.
 type Heartbeat struct {
 	Silent    []quorum.ServerID // the sender's peers that it has not heard for the timeout
+	Missing   []quorum.ServerID // servers of its own region that it has long probed in vain, since others find them silent
 	Probe     bool              // asks for a heartbeat in return
 	Available bool              // the sender would accept an invitation to stand in
 	Load      health.Load
@@ -159,6 +160,11 @@ func (d *Detector) Abstain(stall, now time.Duration) {
 	for _, id := range d.watched {
 		p := d.peers[id]
 		p.countFrom = min(now, max(p.heardAt, p.countFrom)+stall)
+	}
+	for _, p := range d.peers {
+		if p.askedAt != 0 {
+			p.askedAt = min(now, p.askedAt+stall)
+		}
 	}
 }
 

@@ -32,6 +32,9 @@ type SilentMember struct {
 	Seats map[Hold]int
 }
 
+// InDarkRegion reports whether it is waited for with its whole region, which may last for timing.DarkRegion.
+func (m SilentMember) InDarkRegion() bool { return m.Seats[HoldDarkRegion] > 0 }
+
 // SilentMembers lists them by id. It leaves out those that have announced a restart.
 func (n *Node) SilentMembers() (silent []SilentMember) {
 	for _, id := range n.heartbeats.silent {
@@ -77,7 +80,7 @@ func (f *failover) regionHold(id quorum.ServerID) Hold {
 	switch {
 	case !responsive:
 		return HoldDarkRegion
-	case h.BehindCut(id, region, now):
+	case h.behindCut(id):
 		return HoldHealingRegion
 	case h.starved(region, id):
 		return HoldStarvedRegion

@@ -64,3 +64,67 @@ func TestStandInsAreAwaitedForADeadNewcomersProposal(t *testing.T) {
 		}
 	})
 }
+
+// In a large fleet the candidate has a link only to the leaver, which has probed it. The other members see nothing wrong.
+func TestStandInsNeedNoLinksBeforeTheyAreInvited(t *testing.T) {
+	playWith(t, withHeartbeats(60, 3), func(s scene) {
+		leaver := s.member(0)
+		for _, p := range s.running() {
+			p.liedUntil = s.now + time.Hour // so no successor takes its seats in time
+		}
+		s.drain(leaver.machine)
+		leaver.run(func() { leaver.node.ExpectKill(2 * time.Second) })
+		s.runFor(time.Second - ms)
+		for _, p := range s.running() {
+			p.met = nil // as idle links do close
+		}
+		s.runFor(400 * ms)
+		s.require(!s.installed().Has(leaver.id), "the leaver has found no stand-in")
+	})
+}
+
+func TestStandInsAreInvitedAgainAtOnceIfTheFirstDiesAsItProposes(t *testing.T) {
+	playWith(t, withHeartbeats(12, 3), func(s scene) {
+		leaver := s.member(0)
+		for _, p := range s.running() {
+			p.liedUntil = s.now + time.Hour
+		}
+		s.drain(leaver.machine)
+		leaver.run(func() { leaver.node.ExpectKill(6 * time.Second) })
+		s.stepUntil(func() bool { return leaver.disk.records[0].Promised.Round > 0 })
+		first := slices.IndexFunc(s.machines, func(m *machine) bool { return m.disk.records[0].Consent != nil })
+		s.remove(s.machines[first], "dies")
+		s.runFor(2500 * ms)
+		s.require(!s.installed().Has(leaver.id), "the leaver waits for a dead proposer")
+	})
+}
+
+// The survivors are too busy to answer each other's pulls for a while. Their patience grows meanwhile.
+func TestStandInsAreInstalledSoonAfterAnOverloadEnds(t *testing.T) {
+	for overload := 40 * time.Second; overload < 100*time.Second; overload += 10 * time.Second {
+		m := withHeartbeats(9, 3)
+		m.Replicas = 5
+		playWith(t, m, func(s scene) {
+			var deadAskedAt time.Duration
+			puller := s.member(2)
+			s.loses = func(k *packet) bool {
+				if k.from == puller && is[*reconfig.List](k) && k.Epoch%2 == 1 {
+					if !s.disks[k.to].lost && deadAskedAt != 0 {
+						s.require(s.now-deadAskedAt < 5*time.Second, "a fill has waited long for the dead")
+						deadAskedAt = 0
+					} else if s.disks[k.to].lost && deadAskedAt == 0 {
+						deadAskedAt = s.now
+					}
+				}
+				return is[*reconfig.Listing](k)
+			}
+			dead := []*machine{s.member(0).machine, s.member(1).machine}
+			for _, m := range dead {
+				s.remove(m, "dies")
+			}
+			s.runFor(overload)
+			s.loses = nil
+			s.await(time.Minute, s.deadSeat)
+		})
+	}
+}

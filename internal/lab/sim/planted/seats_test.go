@@ -21,3 +21,23 @@ var copiesBugs = []bug{
 func TestBugsOfChangesOfCopiesAreCaughtByScenes(t *testing.T) {
 	requireScenesCatch(t, copiesBugs, "ChangeOfCopies")
 }
+
+var holdBugs = []bug{
+	{"a stand-in waits for links that nothing opens", "reconfig/warm.go",
+		"now >= nc.dialAt", "false"},
+	{"a neighbour forgets the dead in each stall", "node/neighbours.go",
+		"h.Now() + timing.Gossip", "h.Now()"},
+	{"the first server to return convicts the rest", "node/neighbours.go",
+		"len(h.sought) > present", "false"},
+	{"a dead proposer is left time", "reconfig/agree.go",
+		" && !ag.rivalIsSilent()", ""},
+	{"a fill is patient with the dead", "reconfig/pull.go",
+		"!peer.Down || p.overtaken", "true || p.overtaken"},
+}
+
+func TestBugsOfHoldsAreCaughtByScenes(t *testing.T) { requireScenesCatch(t, holdBugs, "TestStandIns") }
+
+func TestAHoldWithoutEvidenceIsCaughtBySeeds(t *testing.T) {
+	requireScenesCatch(t, []bug{{"no neighbour's word ends the hold after a cut", "node/neighbours.go",
+		"return h.Misses(m.ID, id, now)", "return false"}}, "WhateverCameBefore")
+}

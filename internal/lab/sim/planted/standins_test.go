@@ -46,7 +46,7 @@ var sceneBugs = []bug{
 	{"a cut-off region is replaced", "node/failover.go",
 		`server.regionHold == ""`, "true"},
 	{"the ragged end of a cut is taken for deaths", "node/holds.go",
-		"case h.BehindCut(id, region, now):", "case false:"},
+		"case h.behindCut(id):", "case false:"},
 	{"a server that is back from a cut is still waited for", "detector/regions.go",
 		"p == nil || p.heardAt <= r.until", "p == nil || true"},
 	{"the newcomer of an accepted proposal is not watched", "node/heartbeats.go",
