@@ -99,9 +99,15 @@ func (m *model) apply(move Move) {
 	if in := m.Servers[m.find(move.In)]; move.In != 0 && in.State != Live || c.Has(move.In) || move.Out != 0 && !c.Has(move.Out) {
 		m.t.Fatalf("%+v takes %v to %+v", move, c, in)
 	}
-	members := slices.DeleteFunc(slices.Clone(c.Members), func(id quorum.ServerID) bool { return id == move.Out })
+	members := slices.DeleteFunc(slices.Clone(c.Members), func(id quorum.ServerID) bool { return id == move.Out || id == move.With })
 	if move.In != 0 {
 		members = append(members, move.In)
+		m.moves++
+	}
+	if move.With != 0 && (c.Has(move.With) != (move.In == 0) || move.With == move.In+move.Out) {
+		m.t.Fatalf("%+v doesn't fit %v", move, c)
+	} else if move.With != 0 && move.In != 0 {
+		members = append(members, move.With)
 		m.moves++
 	}
 	m.Views[move.Shard].Current = quorum.Config{Number: c.Number + 1, Members: members}

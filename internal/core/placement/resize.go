@@ -11,27 +11,52 @@ const leastSafe = 3
 // grow adds a member to a bundle that has too few, as after a recovery or when the
 // number of copies has been raised.
 //
-// Growing from three to five copies most of the cluster's data, so the fourth member
-// is added at the gentle pace of balance. The fifth then follows urgently, because
-// four members can lose no more than three can, and have more ways to lose them.
+// Four members can lose no more than three can, and two of them would share a zone or a region. So three
+// become five in one move. That copies most of the cluster's data, and goes at the gentle pace of balance.
 func (p *planner) grow(b *bundle) {
-	why := Rereplicate
-	if len(b.members) == leastSafe && b.allLive() {
-		why = Balance
+	in, _ := p.destination(b, nil, Rereplicate)
+	if in == nil {
+		return
 	}
-	if in, _ := p.destination(b, nil, Rereplicate); in != nil {
-		p.busy = true
-		p.move(b, nil, in, Move{Reason: why})
+	m := Move{Reason: Rereplicate}
+	if len(b.members) == leastSafe && p.Replicas > leastSafe+1 {
+		if b.allLive() {
+			m.Reason = Balance
+		}
+		b.add(in)
+		second, _ := p.destination(b, nil, Rereplicate)
+		if b.remove(in); second == nil {
+			return
+		}
+		b.add(second)
+		m.With, second.region.copying = second.ID, true
 	}
+	p.busy = true
+	p.move(b, nil, in, m)
 }
 
-// shrink removes a member from a bundle that has too many. It removes one that is
-// down or leaving, if that has found no successor. Otherwise it removes one from the
-// region that needs it least, and of those from the zone with the most and the fullest server.
+// shrink removes a member from a bundle that has too many, or two at once of five.
 func (p *planner) shrink(b *bundle) {
 	if len(b.members) <= p.Replicas || b.count(isLive) == 0 {
 		return
 	}
+	out, m := p.leastNeeded(b), Move{Reason: Balance}
+	if out != nil && len(b.members) == leastSafe+2 && p.Replicas == leastSafe {
+		first := out
+		b.remove(first)
+		if m.With, out = first.ID, p.leastNeeded(b); out == nil {
+			b.add(first)
+		}
+	}
+	if out != nil {
+		p.busy = true
+		p.move(b, out, nil, m)
+	}
+}
+
+// leastNeeded is a member that is down or leaving, if that has found no successor. Otherwise it is from the
+// region that needs it least, and of those from the zone with the most and the fullest server. It is nil if that one can't go yet.
+func (p *planner) leastNeeded(b *bundle) *holder {
 	rank := func(h *holder) []int {
 		if p.homed() && !h.in(h.region) {
 			return []int{2, int(b.rank(h.ID) >> 33)} // not everyone knows its region
@@ -41,28 +66,9 @@ func (p *planner) shrink(b *bundle) {
 	}
 	out := slices.MaxFunc(b.members, func(x, y *holder) int { return slices.Compare(rank(x), rank(y)) })
 	if (isLive(out) || b.due(out)) && !b.lastAbroad(out) {
-		p.busy = true
-		out, in := p.beforeRemoval(b, out)
-		p.move(b, out, in, Move{Reason: Balance})
+		return out
 	}
-}
-
-// beforeRemoval returns the move that must come first, if out's removal would leave b depending on a zone:
-// five members can have two in one, and four can't. Otherwise it returns out, with no successor.
-func (p *planner) beforeRemoval(b *bundle, out *holder) (first, in *holder) {
-	if !b.allLive() || len(b.members) == p.Replicas+1 {
-		return out, nil
-	}
-	b.remove(out)
-	defer b.add(out)
-	for _, first := range b.members {
-		if crowding := b.crowding(first.zone, first); b.uncrowds(first.region, first, crowding) {
-			if in := p.pick(first.region, b, first, Balance); in != nil && in != out && b.crowding(in.zone, first) < crowding && (in.zone == nil || in.zone != out.zone) {
-				return first, in
-			}
-		}
-	}
-	return out, nil
+	return nil
 }
 
 // proposer is the member that carries out a move with no newcomer.

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func TestNoStepFromThreeCopiesToFiveDependsOnOneZone(t *testing.T) {
-	bug := openbug.Expect(t, "change-of-copies-hangs-on-one-zone")
 	m := zonedModel(t, "a1 a1 a2 a2 a3 a3", 3, 1)
 	m.pass(time.Hour)
 	check := func(errorf func(string, ...any)) {
@@ -21,10 +19,14 @@ func TestNoStepFromThreeCopiesToFiveDependsOnOneZone(t *testing.T) {
 		}
 	}
 	check(t.Errorf)
-	m.Replicas, m.afterMove = 5, func(quorum.Shard) { check(bug.Errorf) }
+	m.Replicas, m.afterMove = 5, func(quorum.Shard) { check(t.Errorf) }
 	m.pass(time.Hour)
 	if members := m.Views[0].Current.Members; len(members) != 5 {
 		t.Fatalf("the change ends with %d members", len(members))
 	}
-	check(t.Errorf)
+	m.Replicas = 3
+	m.pass(time.Hour)
+	if members := m.Views[0].Current.Members; len(members) != 3 {
+		t.Fatalf("the change back ends with %d members", len(members))
+	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // A zone is servers of one region that may fail together. A shard should keep a majority without any one
-// zone. Each move changes one member, and none that can wait makes that worse, so it holds in joint views too.
+// zone. No move that can wait makes that worse, so it holds in joint views too.
 //
 // No more than that is asked. To spread the copies as widely as possible would send a
 // copy of every shard to a zone that has a single server, where two larger zones are enough.

@@ -54,6 +54,7 @@
 //
 //	A member has died.                        standin.go
 //	It was only slow, and is back.            reclaim.go
+//	Three copies are to become five.          pair.go
 //	May a copy without a seat go?             release.go, refresh.go
 //	It may not, and its server is needed.     sift.go
 //	Its disk may have gone back in time.      catchup.go

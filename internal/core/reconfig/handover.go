@@ -22,7 +22,9 @@ func (s *Shard) advance() {
 	case s.is(roleVotedOut, roleReclaiming):
 		return // the copy is kept until the stand-in's is complete
 	case s.role == roleCandidate:
-		s.Agreement.insist(s.nextConfig(rec.Consent))
+		if members := s.Newcomer.membersToPropose(); members != nil {
+			s.Agreement.insist(s.nextConfig(members))
+		}
 	case s.role == roleRemoved:
 		s.leaver.askForRefresh(rec.View.Current.Members)
 		if !s.finalLog.isSyncing() { // the question follows the log, so that the answer can say whether that has come

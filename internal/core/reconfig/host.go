@@ -32,6 +32,8 @@ type Host interface {
 	LostAndFound(name string) string
 	// MayStandIn reports whether this server may take a seat before it has the data.
 	MayStandIn() bool
+	// Leaving reports whether this server is draining.
+	Leaving() bool
 	// Failing reports whether a peer has just fallen silent, so that its seats may be about to be swapped.
 	Failing(quorum.ServerID) bool
 

@@ -23,12 +23,20 @@ func (l *local) nextConfig(members []quorum.ServerID) quorum.Config {
 		}
 	}
 	var heirs []quorum.ServerID // to whatever a leaver has kept outside the home
-	if !l.Complete() && !current.Has(l.self) {
+	if !l.Complete() && !current.Has(l.self) && next.Has(l.self) {
 		next.StandIns = append(next.StandIns, quorum.StandIn{ID: l.self, For: current.SeatOwner(l.record.StandsInFor)})
 		heirs = append(heirs, l.self)
 	}
-	out := slices.IndexFunc(current.Members, func(id quorum.ServerID) bool { return !next.Has(id) })
-	if out < 0 || !l.copy.HasHome() {
+	if !l.copy.HasHome() {
+		return next
+	}
+	for _, id := range members {
+		if id != l.self && !current.Has(id) { // the first of a pair, which may be a far copy
+			next = withMark(next, next.MarkOf(id))
+		}
+	}
+	outs := slices.DeleteFunc(slices.Clone(current.Members), next.Has)
+	if len(outs) == 0 {
 		return next
 	}
 	if far := l.farMembers(next); len(far) < len(members) && (heirs == nil || !far.Has(l.self)) &&
@@ -36,7 +44,9 @@ func (l *local) nextConfig(members []quorum.ServerID) quorum.Config {
 		heirs = append(heirs, far...) // a far copy goes without a successor, or the home has moved
 	}
 	for _, id := range heirs {
-		next = withMark(next, next.MarkOf(id).Succeeding(current, current.Members[out]))
+		for _, out := range outs {
+			next = withMark(next, next.MarkOf(id).Succeeding(current, out))
+		}
 	}
 	return next
 }

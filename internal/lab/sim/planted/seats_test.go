@@ -16,6 +16,14 @@ func TestBugsOfSpareVotesAreCaughtByScenes(t *testing.T) {
 var copiesBugs = []bug{
 	{"a change of copies promises no version", "node/replication.go",
 		"		r.adopt(Replication{Promised: c.version})\n", ""},
+	{"three copies become four", "placement/resize.go",
+		"p.Replicas > leastSafe+1", "false"},
+	{"five copies become four", "placement/resize.go",
+		"len(b.members) == leastSafe+2", "false"},
+	{"the first of a pair proposes the second", "reconfig/pair.go",
+		"case second == 0:", "case true:"},
+	{"the first of a pair waits for ever", "reconfig/pair.go",
+		"return slices.Clone(nc.record.View.Current.Members)", "return slices.Clone([]quorum.ServerID(nil))"},
 }
 
 func TestBugsOfChangesOfCopiesAreCaughtByScenes(t *testing.T) {
