@@ -175,10 +175,11 @@ func TestADamagedWriteHoldsUpNoFallToThreeCopies(t *testing.T) {
 	playWith(t, m, func(s scene) {
 		s.do(1, opWrite)
 		acknowledged := s.objects[0].told
+		fifth := s.member(4)
+		s.forget(fifth, 0) // so that it withdraws, as a fall itself has no step with four
+		s.stepUntil(func() bool { return len(s.installed().Members) == 4 })
+		s.remove(fifth.machine, "is retired")
 		s.askReplicas(s.member(0), 3)
-		for len(s.installed().Members) == 5 {
-			s.runFor(ms)
-		}
 		s.require(s.installed().Has(s.member(0).id), "the writer has been removed")
 		s.stop(s.listener(s.installed().Members[3]).machine)
 		s.runFor(100 * ms)

@@ -78,6 +78,29 @@ func TestAReturningMemberUndoesADisplacement(t *testing.T) {
 	}
 }
 
+// A power cut may keep any number of the changes with which a copy takes a tag alone.
+func TestAPowerCutLeavesADisplacementTentative(t *testing.T) {
+	for kept := range 4 {
+		playWith(t, withServers(4), func(s scene) {
+			s.do(s.member(0).id, opWrite)
+			acknowledged, absent := s.objects[0].told, s.member(2).machine
+			damaged := s.loseLoneWrite()
+			s.stop(absent)
+			s.start(damaged)
+			for end := s.now + 5*time.Minute; s.marks[string(reconfig.KeptTagAlone)] == 0; s.runFor(ms / 2) {
+				s.require(s.now < end, "no tag has travelled alone")
+			}
+			for _, p := range s.running() {
+				p.commit(min(kept, len(p.unsynced)))
+				p.unsynced = nil
+			}
+			s.cutPower(nil)
+			s.start(absent)
+			s.requireVersion(acknowledged)
+		})
+	}
+}
+
 func (s scene) keepReading(until time.Duration) {
 	if s.now < until {
 		s.atAnyServer(func(p *process) { s.call(p, opRead, s.objects[0], 2*time.Second, nil) })
