@@ -23,7 +23,7 @@ func (s *Server) CreateSpace(ctx context.Context, sp api.Space) (api.Space, erro
 			return api.Space{}, err
 		}
 	}
-	return s.changeSpace(ctx, sp.Name, func(timeout time.Duration, done func(error)) { s.node.CreateSpace(sp, timeout, done) })
+	return s.changeSpace(ctx, sp.Name, func(timeout time.Duration, done func(error)) func() { return s.node.CreateSpace(sp, timeout, done) })
 }
 
 func (s *Server) MoveSpace(ctx context.Context, name, home string) (api.Space, error) {
@@ -38,7 +38,9 @@ func (s *Server) MoveSpace(ctx context.Context, name, home string) (api.Space, e
 	if err != nil {
 		return api.Space{}, err
 	}
-	return s.changeSpace(ctx, name, func(timeout time.Duration, done func(error)) { s.node.MoveSpace(name, home, far, timeout, done) })
+	return s.changeSpace(ctx, name, func(timeout time.Duration, done func(error)) func() {
+		return s.node.MoveSpace(name, home, far, timeout, done)
+	})
 }
 
 func (s *Server) ListSpaces(ctx context.Context) ([]api.Space, error) {
@@ -58,7 +60,7 @@ func (s *Server) KnownSpaces() *space.Table { return s.spaces.Load() }
 func (h host) SpacesChanged(t *space.Table) { h.spaces.Store(t) }
 
 // changeSpace gives the node no longer than the caller waits, since a move that was tried again later could undo the caller's next.
-func (s *Server) changeSpace(ctx context.Context, name string, change func(timeout time.Duration, done func(error))) (api.Space, error) {
+func (s *Server) changeSpace(ctx context.Context, name string, change func(timeout time.Duration, done func(error)) (withdraw func())) (api.Space, error) {
 	if !s.Ready() {
 		return api.Space{}, errNotReady
 	}
@@ -66,7 +68,9 @@ func (s *Server) changeSpace(ctx context.Context, name string, change func(timeo
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = min(timeout, time.Until(deadline)*9/10)
 	}
-	err := s.decide(ctx, func(done func(error)) { change(timeout, done) }, node.ErrSpaceRefused)
+	withdraw := func() {}
+	defer s.event(func() { withdraw() })
+	err := s.decide(ctx, func(done func(error)) { withdraw = change(timeout, done) }, node.ErrSpaceRefused)
 	if errors.Is(err, node.ErrSpaceUnanswered) {
 		err = fmt.Errorf("%w: %w, as too few servers answer", api.ErrUnavailable, node.ErrSpaceUnanswered)
 	}

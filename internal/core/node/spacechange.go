@@ -47,21 +47,25 @@ type poll struct {
 	then     func(quorum.Set)
 }
 
-func (c *cataloguer) change(timeout time.Duration, decide func(*spaceChange), done func(error)) {
+// change returns an event that ends it early, for a caller that no longer waits: a later try could undo that caller's next change.
+func (c *cataloguer) change(timeout time.Duration, decide func(*spaceChange), done func(error)) (withdraw func()) {
 	if !c.shards.started() || len(c.changes) >= maxSpaceChanges {
 		done(fmt.Errorf("%w: this server is in no cluster yet, or has too many changes to make", ErrSpaceUnanswered))
-		return
+		return func() {}
 	}
 	ch := &spaceChange{cataloguer: c, decide: decide, done: done}
-	c.After(timeout, func() {
-		if ch.swapped {
-			ch.end(errors.New("too few servers confirmed the change in time; it is safe to repeat"))
-		} else {
-			ch.end(fmt.Errorf("%w: too few servers answered in time", ErrSpaceUnanswered))
-		}
-	})
+	c.After(timeout, ch.giveUp)
 	if c.changes = append(c.changes, ch); len(c.changes) == 1 {
 		ch.try()
+	}
+	return func() { c.node.Run(ch.giveUp) }
+}
+
+func (ch *spaceChange) giveUp() {
+	if ch.swapped {
+		ch.end(errors.New("too few servers confirmed the change in time; it is safe to repeat"))
+	} else {
+		ch.end(fmt.Errorf("%w: too few servers answered in time", ErrSpaceUnanswered))
 	}
 }
 

@@ -12,21 +12,22 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/region"
 	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // This file has an operator's changes of the spaces.
 
 // CreateSpace makes a space, unless it exists with the same settings. It calls done once a quorum of each of its shards has
 // founded it. If Shards is zero, any number will do. If Number is not, it must be the one that the space gets.
-func (n *Node) CreateSpace(wanted space.Space, timeout time.Duration, done func(error)) {
+func (n *Node) CreateSpace(wanted space.Space, timeout time.Duration, done func(error)) (withdraw func()) {
 	defer n.finishEvent()
 	sp := wanted
 	sp.Number, sp.First, sp.Shards = 0, 0, cmp.Or(sp.Shards, space.DefaultShards)
 	if err := sp.Check(); err != nil {
 		done(refuseSpace(err))
-		return
+		return func() {}
 	}
-	n.cataloguer.change(timeout, func(ch *spaceChange) {
+	return n.cataloguer.change(timeout, func(ch *spaceChange) {
 		if has := n.Spaces().Named(sp.Name); has != nil && !satisfies(*has, wanted) {
 			ch.end(refuseSpace(fmt.Errorf("the space %q exists, with other settings", sp.Name)))
 		} else if has != nil { // writing the object again mends it, after a recovery or after damage to its last proposal
@@ -106,9 +107,10 @@ func (ch *spaceChange) awaitFounders(name string) {
 }
 
 // MoveSpace gives a space that has a home another one, and a region for its far copies. It calls done once that is agreed. The plan then moves the shards.
-func (n *Node) MoveSpace(name, home, far string, timeout time.Duration, done func(error)) {
+func (n *Node) MoveSpace(name, home, far string, timeout time.Duration, done func(error)) (withdraw func()) {
 	defer n.finishEvent()
-	n.cataloguer.change(timeout, func(ch *spaceChange) {
+	asked, known := n.Now(), n.cataloguer.known
+	return n.cataloguer.change(timeout, func(ch *spaceChange) {
 		sp := n.Spaces().Named(name)
 		if sp == nil || sp.Home == "" {
 			ch.end(refuseSpace(fmt.Errorf("%.80q is not a space that was made with a home", cmp.Or(name, space.Default))))
@@ -116,6 +118,13 @@ func (n *Node) MoveSpace(name, home, far string, timeout time.Duration, done fun
 		}
 		next := ch.base.Next() // even for the same home, so that an earlier move that is still in doubt can't land afterwards
 		e := &next.Entries[sp.Number-1]
+		if !ch.swapped && n.Now()-asked < timing.Stall {
+			known = ch.base // this server may have been behind when it was asked
+		}
+		if sp.Number <= len(known.Entries) && e.Moves != known.Entries[sp.Number-1].Moves && e.Home != home {
+			ch.overtaken(fmt.Errorf("someone else has moved the space to %q meanwhile", e.Home))
+			return
+		}
 		e.Home, e.Far, e.Moves = home, far, e.Moves+1
 		if err := e.Check(); err != nil {
 			ch.end(refuseSpace(err))
@@ -123,4 +132,12 @@ func (n *Node) MoveSpace(name, home, far string, timeout time.Duration, done fun
 		}
 		ch.swap(next, func() { ch.poll(false, func(quorum.Set) bool { return true }, func(quorum.Set) { ch.end(nil) }) })
 	}, done)
+}
+
+// overtaken ends a slow change that would undo a later one. Its caller may have gone unnoticed, and have made that one.
+func (ch *spaceChange) overtaken(by error) {
+	if !ch.swapped {
+		by = refuseSpace(by)
+	}
+	ch.end(by)
 }

@@ -49,3 +49,14 @@ func TestAHoldWithoutEvidenceIsCaughtBySeeds(t *testing.T) {
 	requireScenesCatch(t, []bug{{"no neighbour's word ends the hold after a cut", "node/neighbours.go",
 		"return h.Misses(m.ID, id, now)", "return false"}}, "WhateverCameBefore")
 }
+
+var lateMoveBugs = []bug{
+	{"a change of spaces outlives its caller", "node/spacechange.go",
+		"c.node.Run(ch.giveUp)", ""},
+	{"a slow move goes on top of a later one", "node/spaces.go",
+		" && e.Home != home {", " && false {"},
+}
+
+func TestBugsOfLateMovesAreCaughtByScenes(t *testing.T) {
+	requireScenesCatch(t, lateMoveBugs, "InterruptedMove")
+}
