@@ -16,7 +16,7 @@ func init() {
 		bug{"a newcomer warms from a stand-in", "reconfig/warm.go",
 			" fromComplete: true,", ""},
 		bug{"a configuration doesn't mark its stand-in", "reconfig/marks.go",
-			"if !l.Complete() && !current.Has(l.self) {", "if false {"},
+			"if !l.Complete() && !current.Has(l.self) && next.Has(l.self) {", "if false {"},
 		bug{"a proposal loses its marks on being adopted", "reconfig/agree.go",
 			", StandIns: rec.ProposalStandIns", ""},
 		bug{"a voted-out server drops its copy before the backfill", "reconfig/state.go",
