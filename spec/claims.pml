@@ -19,9 +19,11 @@
  *   AHEAD     every wall clock is ahead and believed, and each is set right at any moment
  *   AGAIN     with LEAD or AHEAD: once all are right, one wall clock at a time may go wrong
  *   WORD      with LEAD: an operator confirms the time of any two, while the third may run on
+ *   STEPS     with WORD: a wall clock may be set forward by a short outage's length while its server is down, and words are counted
  *   SEEN_FAST two wall clocks go fast, and stay so over restarts, but each server has first saved that
  * Planted bugs:
  *   NO_DENIAL      a clock that waits denies no time
+ *   ANY_WORDS      a claim accounts for a time that has missed a word
  *   TRUST_FAST     a wall clock that was fast is sure
  *   TRUST_LEAD     a saved lead is always believed
  *   TRUST_SHORT    it is believed after a short outage
@@ -81,7 +83,8 @@ byte mode[N], faults;
 short wall[N], time[N], lead[N], stopped[N], least = FIRST;
 bool skipped[N], tentative[N], fresh[N];
 short savedTime[N], savedLead[N];
-bool savedLed[N];
+bool savedLed[N], stepped;
+byte words[N], savedWords[N];
 
 short claim[N], latest[N]; /* these follow from the rest */
 byte is[N];
@@ -133,6 +136,10 @@ inline update() {
 #define confirmed(a) (mode[a] == SET && !tentative[a])
 inline setTo(t, wary) {
 	fresh[i] = false; time[i] = t; tentative[i] = wary; mode[i] = SET; lead[i] = 0; skipped[i] = false;
+#ifdef STEPS
+	if :: mode[j] == SET && time[j] == time[i] -> words[i] = MAX(words[i], words[j]) :: else fi;
+	if :: mode[k] == SET && time[k] == time[i] -> words[i] = MAX(words[i], words[k]) :: else fi;
+#endif
 	assert(FIRST != 0 || time[i] == 0);
 	if
 	:: confirmed(i) && DATES ->
@@ -157,15 +164,20 @@ inline stepTo(w) {
 
 inline restart(outage) {
 	faults++;
-	savedTime[i] = MAX(savedTime[i] - outage, LEAST);
+	savedTime[i] = MAX(savedTime[i] - outage, LEAST); words[i] = savedWords[i];
 	mode[i] = RESTARTED; time[i] = 0; tentative[i] = false; skipped[i] = false; lead[i] = MAX(savedLead[i], 0); stopped[i] = savedTime[i];
 #if defined(RUNNING) || defined(SLOW)
 	wall[i] = 0;
 #endif
 }
 
-#define denies(a, t) (mode[a] != SET && t > latest[a] && (is[a] != UNSURE || t != claim[a]))
-#define accounted(p) (time[p] <= latest[i] || time[p] <= heard || mode[i] == RESTARTED && is[i] == UNSURE && (time[p] == claim[i] || tentative[p] && time[p] < claim[i]))
+#ifdef ANY_WORDS
+#define claims(a, p) (time[p] == claim[a])
+#else
+#define claims(a, p) (time[p] == claim[a] && words[a] <= words[p])
+#endif
+#define denies(a, p) (mode[a] != SET && time[p] > latest[a] && (is[a] != UNSURE || !claims(a, p)))
+#define accounted(p) (time[p] <= latest[i] || time[p] <= heard || mode[i] == RESTARTED && is[i] == UNSURE && (claims(i, p) || tentative[p] && time[p] < claim[i]))
 #ifdef ANY_PEER
 #define mayTake(p) true
 #else
@@ -191,7 +203,7 @@ inline restart(outage) {
 
 /* With one other heard, or both. If the median wall clock is behind too, the lead is no more than over that one. */
 inline save() {
-	fresh[i] = tentative[i]; savedTime[i] = time[i]; savedLead[i] = time[i] - wall[i];
+	fresh[i] = tentative[i]; savedTime[i] = time[i]; savedLead[i] = time[i] - wall[i]; savedWords[i] = words[i];
 	if
 	:: walls = MAX(wall[i], wall[j])
 	:: walls = MAX(wall[i], wall[k])
@@ -212,13 +224,16 @@ inline newcomer() {
 
 /* The outage is left out, though only p is heard. */
 inline word(p) {
+#ifdef STEPS
+	words[i] = MAX(words[i], words[p]) + 1;
+#endif
 	time[i] = (mode[p] == SET -> stopped[i] : MIN(stopped[i], stopped[p])); time[i] = MAX(time[i], wall[i]);
 	setTo(time[i], WARY)
 }
 #ifdef NO_DENIAL
 #define votes(p) (mode[p] != SET)
 #else
-#define votes(p) (mode[p] != SET && !denies(p, time[i]))
+#define votes(p) (mode[p] != SET && !denies(p, i))
 #endif
 
 proctype server(byte i) {
@@ -227,6 +242,9 @@ end:
 	/* Faults. */
 	:: { faults < FAULTS -> restart(SHORT) }
 	:: { faults < FAULTS -> restart(LONG) }
+#ifdef STEPS
+	:: { faults < FAULTS && !stepped -> stepped = true; savedLead[i] = savedLead[i] + SHORT; restart(SHORT) }
+#endif
 	:: { faults < FAULTS && mode[i] == SET -> /* a suspension */
 		faults++; unset(); time[i]--; stopped[i]--; skipped[i] = true
 	}
@@ -283,8 +301,8 @@ end:
 #define settles(a) (hasSaved(i) && hasSaved(a) || confirmed(a) && time[a] == time[i])
 	:: { mode[i] == SET && tentative[i] && (settles(j) || settles(k)) -> setTo(time[i], false) }
 #ifdef WORD
-	:: { mode[i] != SET && wall[i] == 0 && (mode[j] != SET || denies(i, time[j])) -> word(j) }
-	:: { mode[i] != SET && wall[i] == 0 && (mode[k] != SET || denies(i, time[k])) -> word(k) }
+	:: { mode[i] != SET && wall[i] == 0 && (mode[j] != SET || denies(i, j)) -> word(j) }
+	:: { mode[i] != SET && wall[i] == 0 && (mode[k] != SET || denies(i, k)) -> word(k) }
 	:: { confirmed(i) && (votes(j) || votes(k)) -> assert(time[i] <= least) }
 #endif
 #ifdef WITHOUT_ALL

@@ -22,14 +22,14 @@
 **What needs the operator's word.** Let the missing servers be a majority of some shard. In one history they are dead, and slow wall clocks were set right by ten minutes in an instant's outage. Only the saved time is safe.
 In another the outage took ten minutes, and they ran on and still serve that shard. The servers that are heard have the same disks and readings in both, so they must choose the saved time in both, or wait.
 In the second, the missing ones have heard nothing new, and are promised that their shard works with its majority. So there are two confirmed times, each with a majority behind it. Dates don't say which clock gave them, so what the earlier dates, the later can delete.
-Unless dates carry that, only waiting is safe. So `confirm-time` refuses, and prints the command that names those servers as stopped. A word that is false can still expire objects early.
+Unless dates carry that, only waiting is safe. So `confirm-time` refuses, and prints the command that names those servers as stopped. A word that was false could still expire objects early, [until words were counted](time-left-behind-passes-for-current.md).
 
 **Found on the way,** by reading the previous fix:
 
 - A second `confirm-time`, as after a timeout, confirmed a proposal that no quorum had saved.
 - If all clocks were ahead and were set right in the outage, the word left the outage out and was no proposal at all.
 - A second word took the later time if the first had used up the lead.
-- A restarted server took the later time if its wall clock had been set back, or forward by more than the outage that was left out. It now takes a lone peer's lead only if that is its own claim, to a second. A step of just that outage's length still fools it.
+- A restarted server took the later time if its wall clock had been set back, or forward by more than the outage that was left out. It now takes a lone peer's lead only if that is its own claim, to a second. A step of just that outage's length still fooled it.
 - A shard's majority that had run on, and then *stopped*, brought its time back at the next election by all members. A time beyond a quorum's claims no longer counts as used.
 - A set clock that stepped back to a proposal stayed sure, and so settled it. It now proposes too. This one has no test of its own.
 

@@ -29,7 +29,7 @@ const (
 	vouchedProposal                 // the same, but with a lead, and its time is not yet on a quorum of disks
 )
 
-// claim gives an offset, and the latest that a peer may have if this server's clocks are not at fault. See peer.denies.
+// claim gives an offset, and the latest that a peer may have if this server's clocks are not at fault. See denies.
 func (c *Clock) claim() (offset, latest time.Duration, is Standing) {
 	wall := c.wall()
 	switch offset = wall + c.ahead; {
@@ -58,16 +58,19 @@ func (c *Clock) claim() (offset, latest time.Duration, is Standing) {
 }
 
 // denies reports whether an unset clock can't account for so late a time. It may have resumed from an earlier one, and stored what that dated.
-func (p peer) denies(t interval) bool {
-	claimed := p.standing == unsure && t.within(p.claim.clamp(t.from), Tolerance)
-	return !p.isSet && t.from-Tolerance > p.latest && !claimed
+// Its unsure claim accounts for no time that has missed a word, since a step of its wall clock can make the two meet.
+func (c *Clock) denies(p peer, t interval) bool {
+	if p.isSet || t.from-Tolerance <= p.latest {
+		return false
+	}
+	return p.standing != unsure || !t.within(p.claim.clamp(t.from), Tolerance) || p.words > c.wordsOf(t)
 }
 
 // denied reports whether any peer denies a time. One with no seat may still hold shards of another space.
 // Its clock has no part in a dispute, so if that is set, it denies any later time.
 func (c *Clock) denied(t interval) bool {
 	for id, p := range c.peers {
-		if p.denies(t) || p.isSet && !c.voters.seats(id) && t.from-Tolerance > p.cluster.to {
+		if c.denies(p, t) || p.isSet && !c.voters.seats(id) && t.from-Tolerance > p.cluster.to {
 			return true
 		}
 	}

@@ -70,6 +70,7 @@ type Clock struct {
 
 	saved        Saved         // the latest that was to be saved
 	vouchedUntil time.Duration // see vouched
+	words        uint64        // see words.go
 	knownStopped quorum.Set    // by the word that gave this time
 }
 
@@ -101,7 +102,7 @@ func (s *State) HasGap(now, wall time.Duration) bool {
 func New(wall func() time.Duration, saved Saved, now time.Duration) *Clock {
 	c := &Clock{
 		wall: wall, peers: map[quorum.ServerID]peer{}, epochs: map[quorum.ServerID]quorum.Epoch{},
-		saved: saved, lag: saved.Lag, led: saved.Led, ahead: max(saved.Lead, 0),
+		saved: saved, lag: saved.Lag, led: saved.Led, ahead: max(saved.Lead, 0), words: saved.Words,
 	}
 	c.lowerBound = saved.Time - now
 	if c.Offset, c.stopped = c.lowerBound, c.lowerBound; c.lowerBound <= 0 {
@@ -178,6 +179,9 @@ func (c *Clock) adjust(now time.Duration) {
 	}
 	if c.Set = set; set {
 		c.kept, c.lag, c.led, c.skipped = 0, 0, false, false
+	}
+	for _, p := range c.peers {
+		c.shareWords(p)
 	}
 	c.Confirmed = set && c.settle() && c.undisputed()
 }

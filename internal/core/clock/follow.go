@@ -92,6 +92,9 @@ func (c *Clock) followOne(peer interval, passed time.Duration, agree bool) time.
 // No earlier time can have been confirmed without one of those (settle).
 func (c *Clock) undisputed() bool {
 	set := c.setClocks()
+	if c.overruled() && !c.voters.quorum(set, c.agrees) {
+		return false
+	}
 	if against := c.rivals(set); against > 0 {
 		return 2*against < len(set) && c.voters.anyMajority(set, c.agrees)
 	}

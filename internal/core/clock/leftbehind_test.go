@@ -60,6 +60,10 @@ func TestAServerThatRanOnJudgesNothingBesideOneThatWaits(t *testing.T) {
 			s.rest.Lead += 10 * time.Minute
 			w.boot(s)
 		}},
+		"its clock is set forward by just the outage": {time.Hour, 0, func(w *timeWorld, s *timeServer) {
+			s.rest.Lead += w.lead(w.servers[2]) - w.lead(s)
+			w.boot(s)
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range *clockSeeds {
@@ -154,6 +158,35 @@ func TestATimeThatAWordLeftOutIsNotElectedLater(t *testing.T) {
 		was := w.lead(rest[0])
 		w.runFor(10*time.Second, noCheck)
 		w.coldStart(w.servers...)
+		w.requireNoGain(t, was)
+	}
+}
+
+// Two servers of six run on with their shard, and the word says that they are stopped. They then meet one that has had the earlier time.
+func TestServersThatWereFalselyNamedAsStoppedJudgeNothing(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := sixWithALead(1)
+		rest, pair := w.servers[:4], w.servers[4:]
+		for _, s := range rest {
+			w.stop(s)
+		}
+		w.runFor(time.Minute, noCheck)
+		w.apart = quorum.Set{5, 6}
+		for _, s := range rest {
+			w.boot(s)
+		}
+		w.runFor(10*time.Second, noCheck)
+		w.confirmWithout(t, rest[0], 5, 6)
+		w.runFor(15*time.Second, noCheck)
+		was := w.lead(rest[0])
+		if restarts {
+			w.boot(rest[0])
+		}
+		if w.hearAndSave(pair[0], rest[0]); pair[0].Confirmed {
+			t.Errorf("restarts %t: the time that was left behind is confirmed beside a server that has dated by another", restarts)
+		}
+		w.apart = nil
+		w.runFor(10*time.Second, noCheck)
 		w.requireNoGain(t, was)
 	}
 }

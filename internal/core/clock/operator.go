@@ -61,6 +61,7 @@ func (c *Clock) Confirm(reference, now time.Duration, stopped ...quorum.ServerID
 		c.Offset, c.Set, c.standing = offset, true, sure
 		if c.first, c.movedAt = (interval{offset, offset}), now; leads {
 			c.propose()
+			c.countWord()
 		}
 	}
 	c.vouchedUntil = now + 2*longWait
@@ -75,7 +76,7 @@ func (c *Clock) timeToConfirm() (offset time.Duration, leads bool) {
 	switch offset = wall - max(c.lag, 0); {
 	case len(peers) > 0:
 		theirs := peers.median()
-		if theirs.from > wall+Tolerance && (c.asPeer().denies(theirs) || c.denied(theirs)) { // an earlier word may have left it behind
+		if theirs.from > wall+Tolerance && (c.denies(c.asPeer(), theirs) || c.denied(theirs)) { // an earlier word may have left it behind
 			return max(offset, c.stopped, c.latestUsed()), true
 		}
 		return theirs.from, !c.hearsSettled(theirs.from) // a time that is running somewhere is worth more

@@ -19,6 +19,7 @@ type Reading struct {
 	Stopped    time.Duration `json:",omitempty"` // the last confirmed time before its clock was unset, and its timer's since
 	LowerBound time.Duration `json:",omitempty"` // of a clock that isn't set
 	Lag        time.Duration `json:",omitempty"` // likewise; see Saved
+	Words      uint64        `json:",omitempty"` // see words.go
 	Epochs     quorum.Epoch  `json:",omitempty"` // the sum over its views; it may be left out if the peer has had it once
 }
 
@@ -29,13 +30,14 @@ type peer struct {
 	standing              Standing
 	lag, stopped, heardAt time.Duration
 	latest                time.Duration
+	words                 uint64
 }
 
 // Read is for a peer to Observe.
 func (c *Clock) Read(now time.Duration) Reading {
 	c.CheckGap(now)
 	claim, latest, is := c.claim()
-	r := Reading{Wall: now + c.wall(), Claim: now + claim, Standing: is, Epochs: c.voters.epochSum()}
+	r := Reading{Wall: now + c.wall(), Claim: now + claim, Standing: is, Words: c.words, Epochs: c.voters.epochSum()}
 	if c.Set && now < c.vouchedUntil {
 		if r.Standing = vouched; c.proposing() {
 			r.Standing = vouchedProposal
@@ -67,7 +69,7 @@ func (c *Clock) Observe(from quorum.ServerID, r Reading, now, least, most time.D
 	span := func(t time.Duration) interval { return interval{t + least - now, t + max(least, most) - now} }
 	p := peer{
 		wall: span(r.Wall), cluster: span(r.Cluster), claim: span(r.Claim),
-		isSet: r.Cluster > 0, standing: r.Standing, lag: r.Lag, heardAt: now, latest: math.MaxInt64,
+		isSet: r.Cluster > 0, standing: r.Standing, lag: r.Lag, heardAt: now, latest: math.MaxInt64, words: r.Words,
 	}
 	if r.Latest > 0 {
 		p.latest = span(r.Latest).to
@@ -78,7 +80,7 @@ func (c *Clock) Observe(from quorum.ServerID, r Reading, now, least, most time.D
 	if c.peers[from] = p; r.LowerBound > 0 && !c.Set {
 		c.hearLowerBound(r.LowerBound - now)
 	}
-	if c.Confirmed && p.wall.from <= c.Offset+deadBand && p.cluster.within(c.Offset, deadBand) {
+	if c.shareWords(p); c.Confirmed && p.wall.from <= c.Offset+deadBand && p.cluster.within(c.Offset, deadBand) {
 		return // this peer agrees, as nearly all do
 	}
 	c.adjust(now)
@@ -145,7 +147,7 @@ func (c *Clock) asPeer() peer {
 	claim, latest, is := c.claim()
 	return peer{
 		wall: interval{wall, wall}, claim: interval{claim, claim},
-		isSet: c.Set, standing: is, stopped: c.stopped, heardAt: math.MaxInt64, latest: latest,
+		isSet: c.Set, standing: is, stopped: c.stopped, heardAt: math.MaxInt64, latest: latest, words: c.words,
 	}
 }
 

@@ -9,6 +9,7 @@ type Saved struct {
 	Lag     time.Duration // by which Time was behind the wall clock, if under a second; or if negative, behind a peer's (lag.go)
 	Lead    time.Duration // over the wall clock; negative if that was fast by Tolerance or more
 	Led     bool          // that lead was the cluster's, and not just this wall clock's error
+	Words   uint64        // see words.go
 }
 
 // leadUnknown is true of a disk from a release that saved only that there was a lead.
@@ -25,7 +26,7 @@ func (c *Clock) ToSave(now time.Duration) (Saved, bool) {
 		return c.saved, false
 	case c.Confirmed || c.proposing():
 		lead, led := c.leadToSave()
-		c.saved = Saved{Time: c.At(now), Lag: c.lagToSave(), Lead: lead, Led: led}
+		c.saved = Saved{Time: c.At(now), Lag: c.lagToSave(), Lead: lead, Led: led, Words: c.words}
 	case c.longUnset(now):
 		if c.saved.Stopped == 0 {
 			c.saved.Stopped = c.saved.Time

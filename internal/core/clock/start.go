@@ -43,13 +43,13 @@ func (c *Clock) mayTake(peers clocks, theirs interval) bool {
 	claim, latest, is := c.claim()
 	accounted := theirs.from-Tolerance <= max(latest, c.latestUsed())
 	if c.kept == 0 && is == unsure { // a time that has run on is the claim, and a proposal may leave any part of the outage out
-		accounted = accounted || !c.asPeer().denies(theirs) || theirs.from <= claim && !c.hearsSettled(theirs.from)
+		accounted = accounted || !c.denies(c.asPeer(), theirs) || theirs.from <= claim && !c.hearsSettled(theirs.from)
 	}
 	own, borneOut := c.wall(), c.stopped <= 0 || is == timed && theirs.within(claim, Tolerance)
 	for id := range peers {
 		p := c.peers[id]
 		// An operator vouches for a wall clock, and not for a lead over it.
-		plausible := accounted || !c.asPeer().denies(theirs) || p.wall.to >= theirs.from-Tolerance || p.standing == vouchedProposal && theirs.from <= claim
+		plausible := accounted || !c.denies(c.asPeer(), theirs) || p.wall.to >= theirs.from-Tolerance || p.standing == vouchedProposal && theirs.from <= claim
 		if p.standing >= vouched && plausible && p.cluster.within(theirs.from, Tolerance) {
 			return true
 		}

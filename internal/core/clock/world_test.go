@@ -30,7 +30,8 @@ type timeWorld struct {
 	now     time.Duration // true time, less fleetTime
 	servers []*timeServer // server i has the id i+1, and is in region i%3
 	views   []quorum.View
-	cut     int // the region that is cut off, or -1
+	cut     int        // the region that is cut off, or -1
+	apart   quorum.Set // these are cut off too, from all but each other
 }
 
 type timeServer struct {
@@ -72,7 +73,7 @@ func (w *timeWorld) lead(s *timeServer) time.Duration  { return s.At(w.timer(s))
 func (s *timeServer) region() int                      { return int(s.id-1) % 3 }
 
 func (w *timeWorld) reaches(s, peer *timeServer) bool {
-	return w.runs(peer) && (s.region() == w.cut) == (peer.region() == w.cut)
+	return w.runs(peer) && (s.region() == w.cut) == (peer.region() == w.cut) && w.apart.Has(s.id) == w.apart.Has(peer.id)
 }
 
 func (w *timeWorld) boot(s *timeServer) {
