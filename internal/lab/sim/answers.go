@@ -27,7 +27,7 @@ func (w *world) checkVersion(p *process, o *object, v register.Version) {
 		w.failf("%v has a value of %s that nobody wrote", p, o.name)
 	}
 	c := w.calls[n]
-	if c.isVoid(v.Tag) {
+	if c.isVoid(v.Tag) || slices.Contains(c.givenUp, v.Tag) {
 		return // checkRevealed requires that nobody reads it
 	}
 	if !c.tag.IsZero() && c.tag != v.Tag {

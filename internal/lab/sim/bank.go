@@ -384,8 +384,9 @@ func (w *world) overruleLostProposals() {
 		}
 		if o.stopped = slices.ContainsFunc(members, lost); o.stopped && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.keptDown }) {
 			w.mark("a place's lost proposal is overruled")
-			o.overruled = true
+			o.unjudged = true
 			w.await(settleLimit, func() string { return w.overrule(o) })
+			w.restartPlace(o, w.chains[o.shard].installed.Members)
 		}
 	}
 }

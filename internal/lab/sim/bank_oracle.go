@@ -37,8 +37,12 @@ type place struct {
 	collected map[string]register.Tag // the newest tombstone of each name that any copy has dropped
 	passed    uint64                  // the latest revision that a cursor has had
 
-	stopped   bool // a proposal with commits is unreadable everywhere
-	overruled bool // and has been written off, after which nothing is promised but progress
+	stopped  bool // a proposal with commits is unreadable everywhere
+	unjudged bool // the oracle can't follow the place, until restartPlace
+
+	first     placeState   // before the commits, which is empty until a recovery or a write-off
+	inherited uint64       // the latest revision in that
+	earlier   []placeState // that the place had before
 }
 
 type ballotInView struct {
@@ -69,8 +73,8 @@ func (s placeState) of(name string) register.Version {
 func newPlace(prefix string, shard quorum.Shard) *place {
 	return &place{
 		prefix: prefix, shard: shard, accounts: []string{prefix + "a0", prefix + "a1", prefix + "a2"}, items: []string{prefix + "i0", prefix + "i1"},
-		collected: map[string]register.Tag{},
-		proposed:  map[register.Tag]proposedTail{}, votes: map[ballotInView]map[quorum.ServerID]uint64{},
+		collected: map[string]register.Tag{}, first: placeState{},
+		proposed: map[register.Tag]proposedTail{}, votes: map[ballotInView]map[quorum.ServerID]uint64{},
 	}
 }
 
@@ -79,7 +83,7 @@ func (o *place) names() []string { return slices.Concat(o.accounts, o.items) }
 // stateAfter is the state after so many commits.
 func (o *place) stateAfter(n int) placeState {
 	if n == 0 {
-		return placeState{}
+		return o.first
 	}
 	return o.commits[n-1].state
 }
@@ -145,8 +149,8 @@ func (w *world) notePlacePut(p *process, name string, v register.Version) {
 			w.markIf(v.Value.Deleted && w.stormy, "a place retires")
 		}
 	}
-	if o := w.placeOf(name); o != nil && !o.overruled {
-		if !sameVersion(v, o.stateAfter(o.upTo(v.Tag.Time)).of(name)) {
+	if o := w.placeOf(name); o != nil && !o.unjudged && !p.salvages(o.shard) {
+		if !sameVersion(v, o.stateAfter(o.upTo(v.Tag.Time)).of(name)) && !v.Tag.Less(o.first[name].Tag) {
 			w.failf("%v stores %q at %v, which no chosen commit has", p, name, v.Tag)
 		}
 		if tombstone := p.droppedOthers[name]; !v.Value.Deleted && v.Tag.Less(tombstone) && !p.orphan[o.shard] {
@@ -162,7 +166,7 @@ func (w *world) notePlaceVote(p *process, s quorum.Shard, m *register.Message) {
 		return
 	}
 	for _, o := range w.places {
-		if o.shard != s || !strings.HasSuffix(m.Name, space.PlaceOf(o.prefix)) || o.overruled {
+		if o.shard != s || !strings.HasSuffix(m.Name, space.PlaceOf(o.prefix)) || o.unjudged || p.leftOut(s) {
 			continue
 		}
 		key := ballotInView{plainOf(m.Tag), vote.Epoch}
@@ -186,11 +190,20 @@ func (w *world) notePlaceVote(p *process, s quorum.Shard, m *register.Message) {
 	}
 }
 
+// noteSoleVote sees every sync. A recovery's only heir has nobody to send its votes to.
+func (w *world) noteSoleVote(p *process, name string, tag register.Tag) {
+	for _, o := range w.places {
+		if !o.unjudged && name == update.PlaceProposals+o.prefix && slices.Equal(p.disk.records[o.shard].View.Members(), []quorum.ServerID{p.id}) {
+			w.choose(o, tag)
+		}
+	}
+}
+
 // choose adds a proposal's new commits to the sequence. An earlier ballot may reach its quorum after a later one, and then has none.
 func (w *world) choose(o *place, proposal register.Tag) {
 	t := o.proposed[proposal]
 	at := o.upTo(t.base)
-	for i, commit := range t.commits {
+	for i, commit := range slices.DeleteFunc(slices.Clone(t.commits), func(c update.Commit) bool { return c.Revision() <= o.inherited }) {
 		if at+i < len(o.commits) {
 			if !sameCommit(commit, o.commits[at+i].Commit) {
 				w.failf("proposal %v of %q is chosen with revision %d in place of %d", proposal, o.prefix, commit.Revision(), o.commits[at+i].Revision())
@@ -229,6 +242,9 @@ func (w *world) explain(o *place, before placeState, commit *chosenCommit) {
 		expires := before.of(v.Name).Value.Expires
 		if !onlyDeletes || expires == 0 || expires > w.latestTime {
 			w.failf("no call or expiry explains revision %d of %q", commit.Revision(), o.prefix)
+		}
+		if o.first[v.Name].Value.Expires == expires {
+			continue // its call was in an earlier sequence
 		}
 		gave := func(c *chosenCommit) bool { return c.state.of(v.Name).Value.Expires == expires }
 		c := o.commits[slices.IndexFunc(o.commits, gave)].by
@@ -302,7 +318,7 @@ func (w *world) checkTrade(c *trade, r node.Reply) {
 	c.succeeded, c.timeHint = r.Status == register.OK, r.Version.Tag.Time
 	serversID := c.req.Attempt.Until == 0 && (c.req.Update == nil || c.req.Update.ID.IsZero())
 	switch {
-	case o.overruled:
+	case o.unjudged:
 	case !c.succeeded:
 		if r.Status == update.Void || serversID && r.Status != register.Unknown {
 			w.refuse(c)
@@ -349,6 +365,9 @@ func (w *world) checkChange(c *trade, r node.Reply) {
 		w.refuse(c)
 		return
 	}
+	if r.Version.Tag.Time <= o.inherited && (c.made == nil || c.made.Commit[0].Tag == r.Version.Tag) {
+		return
+	}
 	index := o.upTo(r.Version.Tag.Time) - 1
 	if index < 0 || o.commits[index].Commit[0].Tag != r.Version.Tag {
 		w.failf("%v is acknowledged at %v, which is not chosen", c, r.Version.Tag)
@@ -378,7 +397,7 @@ func (w *world) checkSnapshot(c *trade, r node.Reply) {
 	}
 	maps.DeleteFunc(want, func(_ string, v register.Version) bool { return v.Value.Deleted })
 	switch o.passed = max(o.passed, r.Cursor.Next); {
-	case o.balance(got) != 0:
+	case o.balance(got) != o.balance(o.first): // which is zero, unless an operator has let a torn place go on
 		w.failf("%v finds that the accounts add up to %d", c, o.balance(got))
 	case at < c.since:
 		w.failf("%v misses revision %d, which was chosen before it began", c, o.commits[at].Revision())
@@ -417,7 +436,7 @@ func (w *world) checkPlaceListing(c *trade, r node.Reply) {
 
 // checkReplay requires exactly the commits between the two cursors. A reply with none must not be behind.
 func (w *world) checkReplay(o *place, prefix string, since int, from feed.Cursor, r node.Reply) {
-	if o.overruled {
+	if o.unjudged {
 		return
 	}
 	var want []update.Commit

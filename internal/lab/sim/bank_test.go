@@ -61,7 +61,7 @@ func TestAWarmCommitAndASnapshotTakeOneRoundTrip(t *testing.T) {
 }
 
 func (s scene) destroyAllBut(o *place, survivor *machine) (lost quorum.Set) {
-	o.overruled = true // the oracle can't count the votes of one member
+	o.unjudged = true // the oracle can't count the votes of one member
 	s.stop(survivor)
 	for _, m := range slices.Clone(s.machines) {
 		if m != survivor {

@@ -51,6 +51,7 @@ type object struct {
 	index int
 	name  string
 	shard quorum.Shard
+	era   int // how many recoveries it has been through; each begins a new history
 
 	told   register.Tag             // the newest that any client has been told of
 	cached []register.Version       // what reads have returned
@@ -78,6 +79,7 @@ type call struct {
 	told     [maxObjects]register.Tag // when it began
 	tag      register.Tag             // that a write was stored under
 	revealed register.Tag             // that a client was given for a write, by a read or by the write itself
+	givenUp  []register.Tag           // that it had, and that a recovery has lost
 	retrying *retrying                // if its client retries it
 	ended    bool
 	status   register.Status
@@ -238,7 +240,7 @@ func (w *world) end(c *call, r node.Reply) {
 // record notes what the client saw, without tags.
 func (w *world) record(c *call, r node.Reply) {
 	w.instant++
-	op := history.Op{Start: c.start, End: w.instant, Object: uint64(c.object.index), Client: uint32(c.number), Value: uint64(c.number)}
+	op := history.Op{Start: c.start, End: w.instant, Object: uint64(c.object.era*maxObjects + c.object.index), Client: uint32(c.number), Value: uint64(c.number)}
 	switch {
 	case c.kind == opScan || !c.kind.writes() && r.Status != register.OK:
 		return
@@ -260,6 +262,10 @@ func (w *world) record(c *call, r node.Reply) {
 	w.history = append(w.history, op)
 }
 
+func (w *world) recordUnknown(c *call) {
+	w.record(c, node.Reply{Result: register.Result{Status: register.Unknown}})
+}
+
 func numberOf(v register.Value) uint64 {
 	n, err := strconv.ParseUint(string(v.Data), 10, 64)
 	if err != nil || uint32(n) != v.Sum {
@@ -269,7 +275,11 @@ func numberOf(v register.Value) uint64 {
 }
 
 func (w *world) checkHistory() {
-	if err := history.Check(history.History{Ops: w.history}, history.Options{}).Err(); err != nil {
+	result := history.Check(history.History{Ops: w.history}, history.Options{})
+	if err := result.Err(); err != nil {
 		w.failf("%w", err)
+	}
+	if result.Partial > 0 {
+		w.failf("the verdict on %d of %d histories is inexact", result.Partial, result.Objects)
 	}
 }

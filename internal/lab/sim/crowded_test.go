@@ -44,7 +44,7 @@ func TestAnOperatorIsHeardByAPlaceWhoseQueueIsFull(t *testing.T) {
 			s.heal(m)
 		}
 		s.every(100*ms, func(int) {
-			if p := s.machines[0].proc; !o.overruled || o.stopped {
+			if p := s.machines[0].proc; o.earlier == nil {
 				u := &update.Update{Action: update.Put, Condition: update.IfVersion, Version: register.Tag{Time: 1}}
 				p.run(func() {
 					p.do(node.Request{Op: node.Update, Name: o.prefix, Update: u, Timeout: 5 * time.Second}, func(node.Reply) {})
@@ -53,7 +53,7 @@ func TestAnOperatorIsHeardByAPlaceWhoseQueueIsFull(t *testing.T) {
 		})
 		s.runFor(10 * time.Second)
 		s.overruleLostProposals()
-		s.require(o.overruled && !o.stopped, "the place has not been stopped and overruled")
+		s.require(o.earlier != nil && !o.stopped, "the place has not been stopped and overruled")
 	})
 }
 

@@ -36,7 +36,7 @@ func (s scene) spoilPlace(m *machine, o *place) {
 func (s scene) writeOffAndRead(o *place) (state placeState) {
 	s.runFor(time.Minute)
 	s.overruleLostProposals()
-	s.require(o.overruled && !o.stopped, "the place has not been stopped and overruled")
+	s.require(o.earlier != nil && !o.stopped, "the place has not been stopped and overruled")
 	s.readPlace(s.running()[0], o, node.Request{Name: o.prefix, Timeout: callLimit}, func(r node.Reply) {
 		state = placeState{}
 		for _, v := range r.Objects() {

@@ -25,7 +25,7 @@ type forger struct {
 }
 
 func (w *world) startForger() {
-	if w.seed%forgerySeeds == 2 {
+	if w.seed%forgerySeeds == 2 && !w.disastrous {
 		w.forged = w.newCounter("f")
 		w.repeat(w.mix.Storm/20, func(*process) {
 			for range oneOf(w.dice, 1, 2, 4) {

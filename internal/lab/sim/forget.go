@@ -28,7 +28,7 @@ func (w *world) rebootBesideADeath(p *process) {
 
 // destroyed is what a platform knows. A disk of which some machine has a copy is not destroyed.
 func (w *world) destroyed(id quorum.ServerID) bool {
-	return w.disks[id].lost && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.id == id })
+	return w.disks[id].lost && !slices.ContainsFunc(slices.Concat(w.machines, w.sleepers), func(m *machine) bool { return m.id == id })
 }
 
 // control looks at the status of some server, and runs 'forget' there if a wait is for a destroyed one.

@@ -13,7 +13,7 @@ import (
 func (w *world) checkGapless(p *process) {
 	for _, o := range w.places {
 		r := p.disk.records[o.shard]
-		if !r.Gapless || o.overruled {
+		if !r.Gapless || o.unjudged || w.disastrous && (p.salvages(o.shard) || r.Horizon.Recovered < p.recovered[o.shard]) {
 			continue
 		}
 		proposal := p.disk.others[update.PlaceProposals+o.prefix]
@@ -30,11 +30,11 @@ func (w *world) checkGapless(p *process) {
 			if reconfig.IsSaved(name, has) { // which is no version of the place's
 				has = register.Tag{}
 			}
-			collected := func(c *chosenCommit) bool {
-				v := c.state[name]
+			collected := func(s placeState) bool {
+				v := s[name]
 				return v.Value.Deleted && !v.Tag.Less(want.Tag) && v.Tag.Time < r.Horizon.Collected
 			}
-			if has.Less(want.Tag) && !(has.IsZero() && slices.ContainsFunc(o.commits, collected)) {
+			if has.Less(want.Tag) && want.Tag.Time <= base && !(has.IsZero() && o.was(0, collected)) {
 				w.failf("%v is marked as gapless, and lacks %q at %v", p, name, want.Tag)
 			}
 		}

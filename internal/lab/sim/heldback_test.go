@@ -4,7 +4,6 @@ import (
 	"flag"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -75,78 +74,11 @@ func (w *world) loseTheBank() {
 	}
 }
 
-// stateOn is what a place would be if these servers were its heirs.
-func (w *world) stateOn(o *place, heirs ...quorum.ServerID) placeState {
-	state, proposal := placeState{}, register.Tag{}
-	take := func(name string, v register.Version) {
-		if w.placeOf(name) == o && state[name].Tag.Less(v.Tag) {
-			state[name] = v
-		}
-	}
-	for _, id := range heirs {
-		for name, v := range w.disks[id].others {
-			take(name, v.Version)
-		}
-		proposal = proposal.Max(w.disks[id].others[update.PlaceProposals+o.prefix].Tag)
-	}
-	for _, v := range slices.Concat(o.proposed[proposal].commits...) {
-		take(v.Name, v.Version)
-	}
-	return state
-}
-
-// isWhole reports whether a state is that after some transaction. A recovery may choose a proposal that no quorum had.
-func (o *place) isWhole(state placeState, now uint64) bool {
-	same := func(other placeState) bool { return maps.EqualFunc(state.live(now), other.live(now), sameVersion) }
-	for _, t := range o.proposed {
-		after := maps.Clone(o.stateAfter(o.upTo(t.base)))
-		for _, v := range slices.Concat(t.commits...) {
-			after[v.Name] = v.Version
-		}
-		if same(after) {
-			return true
-		}
-	}
-	return o.was(0, same)
-}
-
-func (s placeState) live(now uint64) placeState {
-	s = maps.Clone(s)
-	maps.DeleteFunc(s, func(_ string, v register.Version) bool {
-		return v.Value.Deleted || v.Value.Expires != 0 && v.Value.Expires <= now
-	})
-	return s
-}
-
-// isHeldOn reports whether a disk has a hold, or the marker that becomes one.
-func (o *place) isHeldOn(d *disk) bool {
-	for name, v := range d.others {
-		if update.IsHold(v.Tag) && strings.HasSuffix(name, space.PlaceOf(o.prefix)) {
-			return true
-		}
-	}
-	return false
-}
-
-// checkRecoveredPlaces requires that the heirs' disks make a whole state of each place, unless all of them hold it back.
 func (w *world) checkRecoveredPlaces(p *process, restarted []quorum.Shard) (anyHeld bool) {
 	for _, o := range w.places {
-		if !slices.Contains(restarted, o.shard) {
-			continue
+		if slices.Contains(restarted, o.shard) && w.checkRecoveredPlace(o, p.node.View(o.shard).Members()) {
+			anyHeld = true
 		}
-		heirs := p.node.View(o.shard).Members()
-		held := !slices.ContainsFunc(heirs, func(id quorum.ServerID) bool { return !o.isHeldOn(w.disks[id]) })
-		switch whole := o.isWhole(w.stateOn(o, heirs...), w.latestTime); {
-		case !held && !whole:
-			w.failf("%q is recovered as %v, which has part of a transaction", o.prefix, w.stateOn(o, heirs...))
-		case !held:
-			w.mark("a whole place is served")
-		case whole:
-			w.mark("a whole place is held back")
-		default:
-			w.mark("a torn place is held back")
-		}
-		anyHeld = anyHeld || held
 	}
 	return anyHeld
 }

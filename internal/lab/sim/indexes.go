@@ -101,9 +101,9 @@ func (w *world) checkReadable(p *process, x *indexer, v feed.Readable) {
 // index requires a quorum's index to have every tag that a client had been told of when
 // it began, or a higher one. It may lack an object only if that one's tombstone was collected.
 func (w *world) index(p *process, x *indexer, timeout time.Duration, done func(register.Status)) {
-	var told []register.Tag
+	var before []object
 	for _, o := range w.objects {
-		told = append(told, o.told)
+		before = append(before, *o)
 	}
 	p.run(func() {
 		p.indexFrom(x, node.Reply{}, w.now+timeout, func(r node.Reply) {
@@ -118,8 +118,8 @@ func (w *world) index(p *process, x *indexer, timeout time.Duration, done func(r
 				if i := slices.IndexFunc(r.Entries, func(e register.Entry) bool { return e.Name == o.name }); i >= 0 {
 					tag = r.Entries[i].Tag
 				}
-				if o.shard == x.shard && strings.HasPrefix(o.name, x.prefix) && tag.Less(told[o.index]) {
-					w.failf("%v's index has %s at %v, though it began after a client was told of %v", p, o.name, tag, told[o.index])
+				if o.shard == x.shard && strings.HasPrefix(o.name, x.prefix) && tag.Less(before[o.index].told) && o.era == before[o.index].era {
+					w.failf("%v's index has %s at %v, though it began after a client was told of %v", p, o.name, tag, before[o.index].told)
 				}
 			}
 		})

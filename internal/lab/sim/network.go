@@ -186,6 +186,8 @@ func (w *world) deliver(k *packet) {
 	}
 	p.run(func() {
 		switch {
+		case w.outlivesItsEra(k):
+			w.logPacket(k, "lost")
 		case !slices.Contains(p.met, k.from) && !w.handshake(k.from, p):
 			w.logPacket(k, "no link")
 		case !p.noteProgress(k):

@@ -168,7 +168,7 @@ func (w *world) awaitCatchUps() {
 // that its disk had before it went back, and no value whose tombstone has been collected.
 func (w *world) checkCaughtUp(p *process, s quorum.Shard) {
 	old := p.disk.unwound
-	if old == nil || !p.node.View(s).Has(p.id) || w.chains[s].leap != 0 {
+	if old == nil || !p.node.View(s).Has(p.id) || w.chains[s].forcedByHand() {
 		return
 	}
 	if w.checkNothingUndeleted(p, s); old.records[s].Since != p.disk.records[s].Since {

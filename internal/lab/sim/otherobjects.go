@@ -39,21 +39,23 @@ func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint
 		p.w.checkDating(o, v, seen)
 		p.w.checkLease(o, v, seen)
 		seen.stored, seen.expires = true, v.Value.Expires
-		if tombstone := p.droppedOthers[name]; !v.Value.Deleted && v.Tag.Less(tombstone) && !p.orphan[s] {
+		if tombstone := p.droppedOthers[name]; !v.Value.Deleted && v.Tag.Less(tombstone) && !p.orphan[s] && !p.salvages(s) {
 			p.w.failf("%v stores %s at %v after dropping its tombstone at %v", p, name, v.Tag, tombstone)
 		}
 	}
-	return p.write(change{what: name, name: name, version: v, apply: func() { p.disk.others[name] = otherObject{Version: v, shard: s, damaged: v.Value.Damaged} }})
+	return p.write(change{what: name, name: name, version: v, apply: func() {
+		p.disk.others[name] = otherObject{Version: v, shard: s, damaged: v.Value.Damaged}
+		p.w.noteSoleVote(p, name, v.Tag)
+	}})
 }
 
 func (p *process) removeOther(s quorum.Shard, name string) uint64 {
-	if o := p.w.placeOf(name); o != nil && !p.orphan[s] {
+	if o := p.w.placeOf(name); o != nil && !p.orphan[s] && !p.leftOut(s) {
 		if v := p.readOther(name, p.unsynced); v.Value.Deleted {
 			p.droppedOthers[name], o.collected[name] = v.Tag, o.collected[name].Max(v.Tag)
 		}
 	}
-	if o := p.w.counter(name); o != nil && !p.dead {
-		v := p.readOther(name, p.unsynced)
+	if o, v := p.w.counter(name), p.readOther(name, p.unsynced); o != nil && !p.dead && !p.leftOut(s) && (v.Value.Deleted || !p.salvages(s)) {
 		if o.collected.Less(v.Tag) && !(p.orphan[s] && p.w.neverLands(s, name, v.Tag, o.told)) {
 			if p.orphan[s] && !v.Value.Deleted {
 				p.w.failf("%v drops %s at %v from an orphan, though no later tombstone was collected", p, name, v.Tag)

@@ -63,8 +63,12 @@ func (p *process) Alias(s quorum.Shard, name, of string) uint64 {
 	if isPlain(of) {
 		v = p.latest(p.w.object(of))
 	}
-	if isPlain(name) { // a saved value returns to its name
+	if isPlain(name) {
+		p.w.mark("a value from before a recovery fills a gap")
 		return p.Put(s, name, v)
+	}
+	if o := p.w.placeOf(name); o != nil {
+		p.w.noteFallback(p, o, name, v)
 	}
 	p.w.mark("saved unread")
 	return p.write(change{what: name, name: name, version: v, apply: func() {

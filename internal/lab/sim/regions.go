@@ -44,10 +44,12 @@ func (w *world) noteCounterShown(o *counter, v register.Version) {
 // notePlaceShown is for an answer that shows an object as it was after so many commits.
 func (w *world) notePlaceShown(o *place, name string, commits int) {
 	v := o.stateAfter(commits).of(name)
-	if v.Tag.IsZero() {
-		return
+	if o.upTo(v.Tag.Time) > 0 {
+		v = w.beforeExpiry(o, name, v)
 	}
-	v = w.beforeExpiry(o, name, v)
+	if o.upTo(v.Tag.Time) == 0 {
+		return // it is absent, or inherited
+	}
 	for _, part := range o.commits[o.upTo(v.Tag.Time)-1].Commit {
 		w.noteAcknowledged(part.Name, acknowledgement{o.shard, part.Tag, func(d *disk) register.Tag { return o.tagOn(d, part.Name) }})
 	}

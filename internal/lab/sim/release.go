@@ -24,19 +24,27 @@ func (w *world) noteQuestion(p *process, e node.Envelope) {
 	}
 }
 
+// askedAt is now, unless p has asked about the shard in this view.
+func (p *process) askedAt(s quorum.Shard, view quorum.View) time.Duration {
+	if asked := p.w.seat(p.id, s).asked; asked.in == view.Epoch() {
+		return asked.at
+	}
+	return p.w.now
+}
+
 // checkRelease requires that a copy which goes is not the last to have an acknowledged version, or the last to keep one in a second region.
 func (w *world) checkRelease(p *process, s quorum.Shard, goes string) {
-	if p.dead || p.stale != nil || p.disk.old || p.disk.lost || int(s) >= len(w.chains) || w.chains[s].leap != 0 {
+	if p.dead || p.stale != nil || p.disk.old || p.disk.lost || int(s) >= len(w.chains) || w.chains[s].forcedByHand() || p.disk.records[s].Horizon.Recovered < w.chains[s].recovered {
 		return
 	}
-	if r := p.disk.records[s].Reopened(); r.Since == 0 && r.Orphan == 0 {
+	if !hasCopy(p.disk.records[s]) {
 		return // a start is finishing a drop
 	}
-	st, askedAt := w.seat(p.id, s), w.now
-	if st.asked.in == p.node.View(s).Epoch() {
-		askedAt = st.asked.at
+	if slices.ContainsFunc(p.unsynced, func(c change) bool { return c.drops != nil && *c.drops == s }) {
+		return // it has been judged
 	}
-	st.asked = question{}
+	askedAt := p.askedAt(s, p.node.View(s))
+	w.seat(p.id, s).asked = question{}
 	otherRegionsWith := func(a acknowledgement) map[string]bool {
 		regions := map[string]bool{}
 		for _, d := range w.disks {
@@ -47,7 +55,7 @@ func (w *world) checkRelease(p *process, s quorum.Shard, goes string) {
 		return regions
 	}
 	for _, o := range w.objects {
-		if a := (acknowledgement{o.shard, o.told, o.tagOn}); a.shard == s && a.isOn(p.disk) && len(otherRegionsWith(a)) == 0 {
+		if a := (acknowledgement{o.shard, o.told, o.tagOn}); a.shard == s && a.isOn(p.disk) && !p.disk.objects[o.index].Tag.IsZero() && len(otherRegionsWith(a)) == 0 {
 			w.failf("%v %s the last copy of %s at %v", p, goes, o.name, a.tag)
 		}
 	}

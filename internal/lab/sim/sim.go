@@ -39,21 +39,20 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	} else if hasSpaces(seed) {
 		w.drawSpaces()
 	}
+	if hasDisasters(seed) {
+		w.drawDisasters()
+	}
 	w.logf(nil, "seed %d: %+v", seed, w.mix)
 	err := w.try(func() {
 		if w.createCounters(); hasClusterClock(seed) {
 			w.drawWallClocks()
 		}
 		if w.bootstrap(); hasClusterClock(seed) {
-			w.startClockFaults()
+			w.settleClocks()
 		}
-		if hasOldDisks(seed) {
-			w.repeat(time.Second, w.rewindLater)
-		}
-		if hasFalseLosses(seed) {
-			w.beginFalseLosses()
-		}
-		if w.storm(); hasFalseLosses(seed) {
+		if w.disastrous {
+			w.weatherDisasters()
+		} else if w.weather(); hasFalseLosses(seed) {
 			w.feignLateLosses()
 		}
 		w.healMajorities()
@@ -62,6 +61,20 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		w.checkCounters()
 	})
 	return Outcome{Seed: seed, Err: err, Events: w.events, Ops: len(w.history), Marks: w.marks}
+}
+
+// weather is a storm, with the faults that only some seeds have.
+func (w *world) weather() {
+	if w.grain = 1; hasClusterClock(w.seed) {
+		w.startClockFaults()
+	}
+	if hasOldDisks(w.seed) && !w.disastrous {
+		w.repeat(time.Second, w.rewindLater)
+	}
+	if hasFalseLosses(w.seed) && !w.disastrous {
+		w.beginFalseLosses()
+	}
+	w.storm()
 }
 
 // violation unwinds a run from the step that broke a promise.

@@ -26,6 +26,7 @@ type counter struct {
 	collected register.Tag // the newest tombstone that any copy has dropped
 
 	recordDamaged bool // one of its proposals has been, on some disk
+	recovered     bool // its shard has been
 }
 
 // counterVersion is one version of a counter.
@@ -36,6 +37,8 @@ type counterVersion struct {
 	stored  bool         // it has been on a disk, so expires is known
 	told    bool         // a client has seen it
 	by      *counterCall // the update that made it, if that is known
+
+	inherited, givenUp bool // it is from before a recovery, and no heir had it
 }
 
 func (w *world) sight(o *counter, v register.Version) *counterVersion {
@@ -127,66 +130,73 @@ func (w *world) checkCounterReply(c *counterCall, r node.Reply) {
 		w.attribute(c, v.Tag, w.sight(o, v))
 	}
 	if !v.Tag.IsZero() {
-		w.sight(o, v).told = true
+		s := w.sight(o, v)
+		if s.told = true; s.givenUp && v.Tag.RMW > 0 {
+			w.failf("%v finds %v, which a recovery has given up", c, v.Tag)
+		}
 		if o.told.Less(v.Tag) {
 			o.told, o.toldAt = v.Tag, w.now
 		}
 	}
 }
 
-// checkCounters requires each version that an update made to follow from the one before it.
 func (w *world) checkCounters() {
 	for _, o := range w.counters {
-		var last *counterVersion // the highest so far that a client has seen, or that is a tombstone
-		var lastTag register.Tag
-		gaps, written := uint64(0), map[int64]register.Tag{}
-		for _, tag := range slices.SortedFunc(maps.Keys(o.versions), register.Tag.Compare) {
-			s, before := o.versions[tag], tag
-			if before.RMW--; tag.RMW > 0 && o.leapt(before) {
-				before = w.baseOfLeap(o, tag, s)
-			}
-			if tag.RMW > 0 {
-				base := o.versions[before]
-				if before == (register.Tag{Time: tag.Time}) { // it was made from no record
-					if base = (&counterVersion{deleted: true}); last != nil && !last.deleted {
-						w.failf("%s is created at %v, though it existed at %v", o.name, tag, lastTag)
-					}
-					w.markIf(!o.collected.IsZero(), "created after its tombstone was collected")
-				}
-				w.checkStep(o, before, base, tag, s)
-				if base == nil {
-					gaps++
-				}
-			}
-			if plain := o.versions[plainOf(tag)]; plain != nil && !plain.deleted && (s.told || tag.RMW > 0) {
-				if first, seen := written[plain.total]; seen && first != plainOf(tag) {
-					w.failf("a plain write of %s takes effect at %v, and again at %v", o.name, first, tag)
-				}
-				written[plain.total] = plainOf(tag)
-			}
-			if s.told || s.deleted {
-				last, lastTag = s, tag
-			}
-		}
-		for _, c := range w.updates {
-			if c.counter == o && c.req.Update != nil && c.tag.IsZero() && !c.refused && gaps > 0 {
-				gaps--
-			}
-		}
-		if gaps > 0 && w.weights[putWithTTL] == 0 {
-			w.failf("%s has %d more versions than its updates can explain", o.name, gaps)
-		}
+		w.checkCounter(o)
 	}
 }
 
-// leapt reports whether the version after this tag has leapt over those of a lost proposal.
+// checkCounter requires each version that an update made to follow from the one before it.
+func (w *world) checkCounter(o *counter) {
+	var last *counterVersion // the highest so far that a client has seen, or that is a tombstone
+	var lastTag register.Tag
+	gaps, written := uint64(0), map[int64]register.Tag{}
+	for _, tag := range slices.SortedFunc(maps.Keys(o.versions), register.Tag.Compare) {
+		s, before := o.versions[tag], tag
+		if before.RMW--; tag.RMW > 0 && !s.inherited && o.leapt(before) {
+			before = w.baseOfLeap(o, tag, s)
+		}
+		if tag.RMW > 0 && !s.inherited {
+			base := o.versions[before]
+			if before == (register.Tag{Time: tag.Time}) { // it was made from no record
+				if base = (&counterVersion{deleted: true}); last != nil && !last.deleted {
+					w.failf("%s is created at %v, though it existed at %v", o.name, tag, lastTag)
+				}
+				w.markIf(!o.collected.IsZero(), "created after its tombstone was collected")
+			}
+			w.checkStep(o, before, base, tag, s)
+			if base == nil {
+				gaps++
+			}
+		}
+		if plain := o.versions[plainOf(tag)]; plain != nil && !plain.deleted && (s.told || tag.RMW > 0 && !s.inherited) {
+			if first, seen := written[plain.total]; seen && first != plainOf(tag) {
+				w.failf("a plain write of %s takes effect at %v, and again at %v", o.name, first, tag)
+			}
+			written[plain.total] = plainOf(tag)
+		}
+		if s.told || s.deleted && !s.givenUp {
+			last, lastTag = s, tag
+		}
+	}
+	for _, c := range w.updates {
+		if c.counter == o && c.req.Update != nil && c.tag.IsZero() && !c.refused && gaps > 0 {
+			gaps--
+		}
+	}
+	if gaps > 0 && w.weights[putWithTTL] == 0 {
+		w.failf("%s has %d more versions than its updates can explain", o.name, gaps)
+	}
+}
+
+// leapt reports whether the version after this tag has leapt over those of a lost proposal, or of an earlier era.
 func (o *counter) leapt(before register.Tag) bool {
-	return o.recordDamaged && before.RMW != 0 && before.RMW%update.LossLeap == 0
+	return (o.recordDamaged || o.recovered) && before.RMW != 0 && before.RMW%update.LossLeap == 0
 }
 
 // baseOfLeap is the highest version that may explain such a version. The leap may pass over none that a client has seen.
 func (w *world) baseOfLeap(o *counter, tag register.Tag, s *counterVersion) register.Tag {
-	w.mark("lost proposal written off")
+	w.markIf(o.recordDamaged, "lost proposal written off")
 	for _, t := range slices.Backward(slices.SortedFunc(maps.Keys(o.versions), register.Tag.Compare)) {
 		base := o.versions[t]
 		explains := func(c *counterCall) bool {
@@ -201,7 +211,7 @@ func (w *world) baseOfLeap(o *counter, tag register.Tag, s *counterVersion) regi
 			return s.total == c.amount() && (c.op == putIfAbsent && base.deleted || c.op == putIfVersion && c.req.Update.Version == t)
 		}
 		expired := s.deleted && s.by == nil && base.expires != 0
-		if plainOf(t) == plainOf(tag) && t.Less(tag) && (base.told || expired || slices.ContainsFunc(w.updates, explains)) {
+		if plainOf(t) == plainOf(tag) && t.Less(tag) && !base.givenUp && (base.told || expired || slices.ContainsFunc(w.updates, explains)) {
 			return t
 		}
 	}

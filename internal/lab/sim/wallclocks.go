@@ -40,8 +40,8 @@ func (w *world) drawWallClocks() {
 	}
 }
 
-// startClockFaults comes between the bootstrap and the storm.
-func (w *world) startClockFaults() {
+// settleClocks comes between the bootstrap and the storm.
+func (w *world) settleClocks() {
 	w.awaitTime()
 	w.runFor(3 * time.Second) // in which all save the time
 	if w.mix.Walls == leadAndSlow {
@@ -49,6 +49,9 @@ func (w *world) startClockFaults() {
 		w.awaitTime()
 		w.runFor(3 * time.Second)
 	}
+}
+
+func (w *world) startClockFaults() {
 	w.repeat(oneOf(w.dice, 300*ms, time.Second), w.stepWallClock)
 	w.repeat(oneOf(w.dice, 3*time.Second, 10*time.Second), w.stopClocks)
 }

@@ -55,6 +55,7 @@ type world struct {
 	forger
 	bank
 	falseLosses
+	disasters
 	wallClocks
 	indexers       []*indexer
 	replicaChanges replicaChanges

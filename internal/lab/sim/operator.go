@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
+
+// The operator of a seed with disasters runs 'recover' for as long as some shard has no majority, whatever the
+// weather. It names only servers that have stopped, and lets each place that is held back go on.
+
+// operatorDelay is the least time between a loss and the command.
+const operatorDelay = 2 * time.Second
+
+func (w *world) watchForLosses() {
+	w.noteLosses()
+	due := slices.ContainsFunc(w.chains, func(t *truth) bool { return t.loss != nil }) &&
+		!slices.ContainsFunc(w.chains, func(t *truth) bool { return t.loss != nil && w.now < t.loss.at+operatorDelay })
+	if p := w.recovering; due && (p == nil || p.dead) && len(w.running()) == len(w.machines) {
+		w.atOneOf(slices.DeleteFunc(w.readyServers(), func(p *process) bool { return p.forgetting }), w.runRecover)
+	}
+	for _, p := range w.running() {
+		for _, hold := range p.node.DamagedObjects(len(w.places)) {
+			p.run(func() { p.node.ReleasePlace(hold.Name, hold.Tag, func(node.Reply) {}) })
+		}
+	}
+	w.after(max(500*ms, w.grain), w.watchForLosses)
+}
+
+// runRecover does what the real server does for the command. The operator may interrupt it.
+func (w *world) runRecover(p *process) {
+	var named quorum.Set
+	for id := quorum.ServerID(1); int(id) < len(w.disks); id++ {
+		if w.disks[id].lost {
+			named.Add(id)
+		}
+	}
+	w.logf(p.machine, "is told to recover without %v", short(named))
+	w.recovering, p.forgetting, p.unheard = p, true, nil
+	began, patience := w.now, oneOf(w.dice, w.spell(longest), callLimit, callLimit)
+	var poll func()
+	poll = func() {
+		p.noteUnheard()
+		err := node.ErrSalvaging
+		if len(p.node.AskUnheard()) == 0 {
+			err = w.tryRecover(p, &named)
+		}
+		if errors.Is(err, node.ErrSalvaging) && w.now < began+patience {
+			w.after(20*ms, func() { p.run(poll) })
+			return
+		}
+		w.logf(p.machine, "ends 'recover': %v", err)
+		w.markIf(err != nil, "recover is cut short")
+		p.node.EndRecovery()
+		w.recovering, p.forgetting = nil, false
+	}
+	p.run(func() {
+		p.node.BeginRecovery()
+		p.node.ExcludeRivals()
+		poll()
+	})
+}
+
+// tryRecover takes the servers that hold nothing off the list.
+func (w *world) tryRecover(p *process, named *quorum.Set) error {
+	w.forcing = p
+	shards, err := p.node.Recover(*named)
+	if w.forcing = nil; len(shards) > 0 {
+		p.node.SpreadViews()
+	}
+	for _, id := range *named {
+		if err != nil && strings.Contains(err.Error(), id.String()+" holds no shard") {
+			*named = named.Without(id)
+			return w.tryRecover(p, named)
+		}
+	}
+	return err
+}
+
+// noteUnheard remembers the servers that gossip has hidden from a recovery, which may therefore leave their copies out.
+func (p *process) noteUnheard() {
+	for _, m := range p.w.machines {
+		if !slices.ContainsFunc(p.listed, func(x node.Member) bool { return x.ID == m.id && x.Cluster != 0 }) {
+			p.unheard.Add(m.id)
+		}
+	}
+}
+
+// awaitRecovery heals every server that is left, and requires the operator to succeed.
+func (w *world) awaitRecovery() {
+	w.logf(nil, "THE SURVIVORS ARE HEALED")
+	for _, m := range w.machines {
+		w.heal(m)
+	}
+	w.grain = 20 * ms
+	w.runFor(2 * longest) // in which every new server starts
+	w.await(3*handoverLimit, func() string {
+		w.noteLosses()
+		switch s := slices.IndexFunc(w.chains, func(t *truth) bool { return t.loss != nil }); {
+		case s >= 0:
+			return fmt.Sprintf("shard %d has not been recovered", s)
+		case !w.eraIsKnown():
+			return "a server has not heard of the recovery"
+		case slices.ContainsFunc(w.running(), func(p *process) bool { return p.node.DamagedValues() > 0 }):
+			return "a place is still held back"
+		}
+		return w.unfinishedHandover()
+	})
+}
