@@ -19,6 +19,7 @@ func hasDisasters(seed uint64) bool { return seed/1e9 == FirstDisasterSeed/1e9 }
 
 type disasters struct {
 	disastrous bool
+	saved      []string   // names under "lost+found/" that some disk has synced
 	sleepers   []*machine // that count as lost, and may yet return with their disks
 	recovering *process   // where the operator's command is under way
 	forcing    *process   // and is in the event that may force views
@@ -37,7 +38,9 @@ func (w *world) keepDisksSound() {
 }
 
 func (w *world) drawDisasters() {
+	targeted := w.mix.TargetedFault
 	w.keepDisksSound()
+	w.mix.TargetedFault = targeted
 	w.mix.Storm /= 2
 	w.disastrous, w.mix.RivalInits, w.mix.SplitInits = true, false, false
 }
@@ -96,6 +99,7 @@ func (w *world) loseMajority() {
 		}
 	}
 	w.noteLosses()
+	w.noteLostReplicas()
 	if w.chance(600) {
 		w.wakeSleeper()
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // The heir has the put from an orphan, and none of its votes. The put's client never heard the answer.
@@ -54,5 +55,19 @@ func TestAFoundersCopyThatWasGivenUpUndoesNoLaterWrite(t *testing.T) {
 		s.crash(founder, 0)
 		s.acceptLossAt(survivor)
 		s.requireCount(survivor, 2)
+	})
+}
+
+func TestAProposalRetiresThoughTheHeirsClockWasAhead(t *testing.T) {
+	play(t, func(s scene) {
+		heir := s.machines[0]
+		s.addToX(heir, 1)
+		s.destroy(2, 3)
+		s.addServer(heir.region)
+		heir.proc.skew = time.Hour
+		s.acceptLossAt(heir)
+		heir.proc.skew = 0
+		s.ask(heir.proc, node.Request{Op: node.Update, Name: "y", Update: &update.Update{Action: update.Add, Delta: 1}})
+		s.awaitDone(5*time.Minute, "the proposal's retirement", func() bool { return heir.disk.others[update.ProposalRecord("y")].Value.Deleted })
 	})
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -182,6 +183,35 @@ func (w *world) checkInherited(p *process, l *loss, o tracked, heir quorum.Serve
 func (w *world) checkEra(p *process, s quorum.Shard, r reconfig.Record) {
 	if era := w.chains[s].recovered; r.Since != 0 && r.View.Has(p.id) && r.Horizon.Recovered < era {
 		w.failf("%v has a seat in %v of shard %d, with a copy from before its recovery", p, r.View, s)
+	}
+}
+
+// checkSaved is for a copy that a recovery has left out, as it goes. Each of its values must be elsewhere, or have been replaced, or saved.
+func (w *world) checkSaved(p *process, s quorum.Shard) {
+	for _, o := range w.objects {
+		v := p.latest(o)
+		if o.shard != s || v.Tag.IsZero() || v.Value.Deleted {
+			continue
+		}
+		covers := func(d *disk) bool {
+			later := d.records[s].Horizon.Recovered > p.disk.records[s].Horizon.Recovered
+			return d != p.disk && (later || !d.lost) && !d.objects[o.index].Tag.Less(v.Tag)
+		}
+		deleted := false
+		for tag, value := range o.stored {
+			deleted = deleted || value.Deleted && v.Tag.Less(tag)
+		}
+		saved := slices.ContainsFunc(w.saved, func(name string) bool { return strings.Contains(name, reconfig.VersionedName(o.name, v.Tag)) })
+		if w.markIf(saved, "a value that was left out is saved"); !saved && !deleted && !slices.ContainsFunc(w.disks[1:], covers) {
+			w.failf("%v drops %s at %v, which a recovery has left out, and nobody has saved", p, o.name, v.Tag)
+		}
+	}
+}
+
+// noteSaved sees the name of every change to a disk.
+func (w *world) noteSaved(name string) {
+	if strings.HasPrefix(name, reconfig.LostAndFoundFolder) {
+		w.saved = append(w.saved, name)
 	}
 }
 

@@ -49,7 +49,7 @@ func (w *world) actAsOperator(m *machine, boot uint64) {
 				return !d.lost && len(d.forgotten) == 0 && !slices.ContainsFunc(w.machines, func(x *machine) bool { return x.disk == d && x.keptDown })
 			})
 			stuck := func(s quorum.Shard) bool { return !w.mendsItself(p, s) }
-			if wait.Server == m.id && !w.stormy && len(lost) > 0 && slices.ContainsFunc(wait.Shards, stuck) && w.hasNewestViews(p) {
+			if wait.Server == m.id && !w.stormy && !w.hasLostShard() && len(lost) > 0 && slices.ContainsFunc(wait.Shards, stuck) && w.hasNewestViews(p) {
 				w.mark("an operator ends a wait")
 				p.run(func() { p.node.Excuse(lost, nil) })
 			}

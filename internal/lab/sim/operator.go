@@ -19,8 +19,7 @@ const operatorDelay = 2 * time.Second
 
 func (w *world) watchForLosses() {
 	w.noteLosses()
-	due := slices.ContainsFunc(w.chains, func(t *truth) bool { return t.loss != nil }) &&
-		!slices.ContainsFunc(w.chains, func(t *truth) bool { return t.loss != nil && w.now < t.loss.at+operatorDelay })
+	due := w.hasLostShard() && !slices.ContainsFunc(w.chains, func(t *truth) bool { return t.loss != nil && w.now < t.loss.at+operatorDelay })
 	if p := w.recovering; due && (p == nil || p.dead) && len(w.running()) == len(w.machines) {
 		w.atOneOf(slices.DeleteFunc(w.readyServers(), func(p *process) bool { return p.forgetting }), w.runRecover)
 	}
@@ -30,6 +29,10 @@ func (w *world) watchForLosses() {
 		}
 	}
 	w.after(max(500*ms, w.grain), w.watchForLosses)
+}
+
+func (w *world) hasLostShard() bool {
+	return slices.ContainsFunc(w.chains, func(t *truth) bool { return t.loss != nil })
 }
 
 // runRecover does what the real server does for the command. The operator may interrupt it.

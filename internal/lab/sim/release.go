@@ -34,7 +34,7 @@ func (p *process) askedAt(s quorum.Shard, view quorum.View) time.Duration {
 
 // checkRelease requires that a copy which goes is not the last to have an acknowledged version, or the last to keep one in a second region.
 func (w *world) checkRelease(p *process, s quorum.Shard, goes string) {
-	if p.dead || p.stale != nil || p.disk.old || p.disk.lost || int(s) >= len(w.chains) || w.chains[s].forcedByHand() || p.disk.records[s].Horizon.Recovered < w.chains[s].recovered {
+	if p.dead || p.stale != nil || p.disk.old || p.disk.lost || int(s) >= len(w.chains) || w.chains[s].forcedByHand() {
 		return
 	}
 	if !hasCopy(p.disk.records[s]) {
@@ -42,6 +42,10 @@ func (w *world) checkRelease(p *process, s quorum.Shard, goes string) {
 	}
 	if slices.ContainsFunc(p.unsynced, func(c change) bool { return c.drops != nil && *c.drops == s }) {
 		return // it has been judged
+	}
+	if p.leftOut(s) && p.disk.records[s].Horizon.Recovered < w.chains[s].recovered {
+		w.checkSaved(p, s)
+		return
 	}
 	askedAt := p.askedAt(s, p.node.View(s))
 	w.seat(p.id, s).asked = question{}

@@ -79,6 +79,17 @@ func (t *truth) noteRemoval(epoch quorum.Epoch, members []quorum.ServerID) {
 	}
 }
 
+// noteLostReplicas follows the loss of a majority, which may have been alone in knowing of a change.
+func (w *world) noteLostReplicas() {
+	c := &w.replicaChanges
+	knows := func(m *machine) bool {
+		return !m.draining && m.disk.sound() && m.disk.clusterConfig.Replication.Version >= c.confirmed.Version
+	}
+	if !slices.ContainsFunc(w.machines, knows) {
+		c.confirmed, c.last, c.uncertain = node.Replication{}, 0, true
+	}
+}
+
 // wrongReplicas says what keeps every server from wanting the confirmed number of
 // copies, and every shard from having it.
 func (w *world) wrongReplicas() string {

@@ -68,7 +68,7 @@ func (w *world) weather() {
 	if w.grain = 1; hasClusterClock(w.seed) {
 		w.startClockFaults()
 	}
-	if hasOldDisks(w.seed) && !w.disastrous {
+	if hasOldDisks(w.seed) {
 		w.repeat(time.Second, w.rewindLater)
 	}
 	if hasFalseLosses(w.seed) && !w.disastrous {
