@@ -27,7 +27,7 @@ func findHeldPlaces(ctx context.Context, r *remote, c *client.Client, s client.S
 	}
 	s.Servers = slices.DeleteFunc(slices.Clone(s.Servers), stopped)
 	for i := range s.Servers {
-		s.Servers[i].Unreadable = true
+		s.Servers[i].HoldsBack = true
 	}
 	return surveyDamage(ctx, r, c, s).Held
 }

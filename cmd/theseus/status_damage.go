@@ -43,11 +43,11 @@ func surveyDamage(ctx context.Context, r *remote, c *client.Client, s client.Sta
 	ctx, cancel := r.limit(ctx)
 	defer cancel()
 	for _, row := range byRegion(s.Servers) {
-		if !row.Unreadable && (row.ID != s.Self.ID || s.Self.Damaged+s.Self.SetAside == 0) {
+		if !row.Unreadable && !row.HoldsBack && (row.ID != s.Self.ID || s.Self.Damaged+s.Self.SetAside == 0) {
 			continue
 		}
 		u, err := c.Unreadable(ctx, row)
-		if err != nil && row.Unreadable {
+		if err != nil && (row.Unreadable || row.HoldsBack) {
 			d.unasked += fmt.Sprintf("Server %s has not named what it can't read: %v.\n", row.ID, err)
 		}
 		for _, o := range u.Objects {

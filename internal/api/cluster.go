@@ -256,6 +256,8 @@ type ServerStatus struct {
 	Unreachable bool `json:"unreachable,omitempty"`
 	// Unreadable says that it has values that its disk can't read, and that no peer has yet replaced.
 	Unreadable bool `json:"unreadable,omitempty"`
+	// HoldsBack says that it has places which a recovery could not prove whole.
+	HoldsBack bool `json:"holds_back,omitempty"`
 	// ClockError is how many seconds its machine's clock is ahead of the cluster's, if they are 2 or more apart.
 	ClockError int64 `json:"clock_error_seconds,omitempty"`
 	// ClockDoubt is set while the cluster has not confirmed its time. It then refuses the calls that need the time.

@@ -11,6 +11,8 @@ The first prototype used the census's sum instead. That misses a draining member
 The second compared whole digests, and the test with real servers then failed on a busy machine, with 105 values saved. The clients' updates, though they failed, had added promises to the copy since its merge. So the digest leaves internal objects out.
 The simulator's scene then showed a read of the copy's own bringing it a tombstone from the new member. So the digest is compared once, as the copy enters the forced view.
 
-**What is left.** The message is sent once, and is not durable. A source that misses it or restarts, a set-aside disk, and a copy with an unread value are still gone through.
+At first the message was sent once, and was not durable, so a source that missed it or restarted still saved such values. It now syncs it before the view is forced, at the cost of a round trip (`TestAnOverruledCopyThatWasMergedSavesNothingAfterARestart`).
+
+**What is left.** A set-aside disk, a copy with an unread value, and a source that is silent just then are still gone through.
 
 **Tests.** `TestWhatIsDeletedJustAfterARecoveryIsNotSaved` with real servers; `TestAnOverruledCopyThatWasMergedSavesNothing` in the simulator.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a keeper said what it kept, so the others' knowledge went unused.
 
-**Fix.** Each answer to the census lists what its sender knows absent servers to keep. It also lists those that it saw leave. Without that, one server that had missed a keeper's drain made `recover` ask for it, in one seed of `TestSalvage`.
+**Fix.** Each answer to the census lists what its sender knows absent servers to keep. It also lists those that it saw leave. Without that, one server that had missed a keeper's drain made `recover` ask for it, in one seed of `TestSalvage`. In another it asked for a server that had drained with only an empty warm-up, so those are no longer announced.
 
 **What is left.** That knowledge is in memory. If every server has restarted since the keeper stopped, none asks for it.
 

@@ -84,9 +84,12 @@ func TestATornPlaceIsHeldBackUntilAnOperatorReleasesIt(t *testing.T) {
 		t.Fatalf("a snapshot of the place gives %v, %v", gold, err)
 	}
 	must(t, d.WaitAllSettled(bounded(t)))
-	if status, _ := theseus(t, "", "status", "--addr", survivor.Address); !strings.Contains(status, release) {
-		t.Errorf("status says:\n%s", status)
-	}
+	eventually(t, "status to name the place, and no damage", func() error {
+		if status, _ := theseus(t, "", "status", "--addr", survivor.Address); !strings.Contains(status, release) || strings.Contains(status, "can't read") {
+			return errors.New(status)
+		}
+		return nil
+	})
 	if out, code := theseus(t, "", append(strings.Fields(release), "--addr", survivor.Address)...); code != 0 {
 		t.Fatalf("the release exits with %d: %s", code, out)
 	}

@@ -43,7 +43,9 @@ func (k *keepers) announce(leaving bool) {
 		}
 		return !slices.ContainsFunc(copies, func(c rescue.StrayCopy) bool { return !k.served(c.Shard) })
 	})
-	kept := slices.DeleteFunc(rescue.Strays(k.shards.rescue), func(c rescue.StrayCopy) bool { return k.served(c.Shard) })
+	kept := slices.DeleteFunc(rescue.Strays(k.shards.rescue), func(c rescue.StrayCopy) bool {
+		return k.served(c.Shard) || c.Disk == 0 && k.shards.all[c.Shard].Copy().Names() == 0 // an empty warm-up goes without a word
+	})
 	if leaving && len(kept) > 0 {
 		kept = handingOn
 	}
@@ -97,12 +99,14 @@ func (k *keepers) noteAbsent(copies []rescue.StrayCopy) {
 	}
 }
 
-// all adds hearsay of the servers that this one knows nothing of, and that nobody has seen leave.
+// all adds hearsay of the servers that this one knows nothing of, and leaves out those that any other has seen leave.
 func (k *keepers) all() map[quorum.ServerID][]rescue.StrayCopy {
 	all := maps.Clone(k.known)
 	for c := range k.hearsay {
 		left := rescue.StrayCopy{Source: reconfig.Source{Server: c.Server}}
-		if _, known := k.known[c.Server]; !known && !k.hearsay[left] {
+		if _, known := k.known[c.Server]; k.hearsay[left] {
+			all[c.Server] = nil
+		} else if !known {
 			all[c.Server] = append(all[c.Server], c)
 		}
 	}
@@ -111,6 +115,9 @@ func (k *keepers) all() map[quorum.ServerID][]rescue.StrayCopy {
 
 // noteLeavers is for a new list of the running servers.
 func (k *keepers) noteLeavers() {
+	maps.DeleteFunc(k.known, func(id quorum.ServerID, copies []rescue.StrayCopy) bool {
+		return copies == nil && k.members.state(id) == placement.Waiting // it has started again
+	})
 	for _, id := range k.members.Leavers() {
 		k.known[id] = nil
 	}

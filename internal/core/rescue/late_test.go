@@ -164,7 +164,7 @@ func TestAMergedCopyIsReleasedOnlyAsItWas(t *testing.T) {
 		s := newLateStage(reconfig.Record{View: stable(5, 2, 3, 4), Orphan: 6}, true)
 		s.Copy().Keep("k", version(9))
 		s.runFor(0)
-		if s.rescue.NoteIncluded(&reconfig.Included{Digest: s.Copy().ClientsDigest(), Config: forced}); tc.changes {
+		if s.rescue.noteIncluded(2, &reconfig.Merge{Digest: s.Copy().ClientsDigest(), ID: forced}); tc.changes {
 			s.Copy().Keep("k", version(10))
 			s.runFor(0)
 		}
@@ -180,7 +180,7 @@ func TestAMergedCopyIsReleasedOnlyAsItWas(t *testing.T) {
 
 func TestAReleasedOrphanIsKeptForWhatItTakesInLater(t *testing.T) {
 	s := newLateStage(reconfig.Record{View: stable(5+quorum.RecoveryLeap, 5), Orphan: 6}, true)
-	s.rescue.NoteIncluded(&reconfig.Included{Digest: s.Copy().ClientsDigest(), Config: s.View().Current.Number})
+	s.rescue.noteIncluded(2, &reconfig.Merge{Digest: s.Copy().ClientsDigest(), ID: s.View().Current.Number})
 	s.takeHandoff(reconfig.Source{Server: 2}, reconfig.Page{AsOf: 6, Objects: []reconfig.Object{{Name: "k", Version: version(9)}}})
 	if s.rescue.releaseIfIncluded(); !s.Salvage.Overruled() {
 		t.Fatal("a value that no recovery has merged is released")

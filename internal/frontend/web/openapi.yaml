@@ -359,4 +359,5 @@ components:
                   evicted: {type: boolean, description: It is to hold no shard until it is well.}
                   unreachable: {type: boolean, description: "Gossip lists it, but this server's calls can't get through to it."}
                   unreadable: {type: boolean, description: "It has values that it can't read, and that no peer has yet replaced."}
+                  holds_back: {type: boolean, description: "It has places that a recovery could not prove whole."}
                   refusing: {enum: [shards, new names, growth, puts], description: Absent while it has room.}

@@ -53,7 +53,13 @@ func (s scene) recoverBesideALeaver(after time.Duration, atLeaver bool) {
 
 // The leaver's copy is merged, and then overruled. A client deletes two objects before the leaver can look for them in the shard.
 // The leaver is still trying to retire the record of one, so it adds promises to its copy, and then reads that object's tombstone.
-func TestAnOverruledCopyThatWasMergedSavesNothing(t *testing.T) {
+func TestAnOverruledCopyThatWasMergedSavesNothing(t *testing.T) { deleteBesideAMergedCopy(t, false) }
+
+func TestAnOverruledCopyThatWasMergedSavesNothingAfterARestart(t *testing.T) {
+	deleteBesideAMergedCopy(t, true)
+}
+
+func deleteBesideAMergedCopy(t *testing.T, restarts bool) {
 	play(t, func(s scene) {
 		leaver := s.machines[0]
 		put := node.Request{Op: node.Update, Name: "y", Update: &update.Update{Action: update.Put, Value: text("secret")}}
@@ -69,11 +75,16 @@ func TestAnOverruledCopyThatWasMergedSavesNothing(t *testing.T) {
 		s.drain(leaver)
 		s.runFor(10 * time.Second)
 		s.loses = func(k *packet) bool {
-			_, request := k.Body.(*node.Request)
-			return request && k.from.machine == leaver
+			req, request := k.Body.(*node.Request)
+			return request && k.from.machine == leaver && req.Name != s.objects[0].name // which the oracle reads at any server
 		}
 		at := s.other(leaver)
 		s.recoverFromEverything(at)
+		if restarts {
+			s.stop(leaver)
+			s.start(leaver)
+			s.drain(leaver)
+		}
 		for _, name := range []string{"x", "y"} {
 			deletion := s.ask(at, node.Request{Op: node.Update, Name: name, Update: &update.Update{Action: update.Delete, Condition: update.IfPresent}})
 			s.require(deletion.Status == register.OK && deletion.Verdict == update.Applied, "the object is not deleted")

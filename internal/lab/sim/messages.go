@@ -17,7 +17,7 @@ var kindNumbers = map[string]uint64{
 	"notice": 1, "prepare": 2, "promise": 3, "accept": 4, "accepted": 5, "outbid": 6, "list": 7, "listing": 8, "fetch": 9, "values": 10,
 	"filled": 11, "check": 12, "installed": 13, "hold": 14, "holding": 15, "forget": 16, "decline": 17, "warming": 18, "invite": 19, "unable": 20,
 	"log": 21, "unreadable": 30, "repairs": 31, "poll": 32, "poll answer": 33, "merge": 40, "merging": 41, "merged": 42, "read page": 43, "page": 44,
-	"included": 45, "only late": 46, "refresh": 47, "refreshed": 48,
+	"only late": 46, "refresh": 47, "refreshed": 48,
 	"sweep": 50, "objections": 51, "swept": 52, "recall": 60, "recalled": 61, "excuse": 62,
 }
 

@@ -30,6 +30,7 @@ type Member struct {
 	ClockError int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
 	ClockDoubt uint8  // a clock.Status
 	Unreadable bool   // it has damaged values that no peer has yet replaced
+	HoldsBack  bool   // some place, which a recovery could not prove whole
 	Stranded   bool   // see node.Member, as for the next two
 	Unreached  placement.Unreached
 	Replaces   quorum.ServerID
@@ -105,7 +106,7 @@ func (m Member) meta() []byte {
 	for _, field := range m.Public.fields() {
 		b = append(append(b, byte(len(*field))), *field...)
 	}
-	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable), flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2)
+	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable)|flag(m.HoldsBack)<<1, flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Unreached)), m.Nearest)
 }
@@ -148,7 +149,8 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	if m.Recoveries, errs[3] = binary.ReadUvarint(rest); errors.Join(errs[:]...) != nil {
 		return Member{}, errMalformed
 	}
-	m.ClockDoubt, m.Unreadable, m.Stranded, m.Replaces = flags[0], flags[1] == 1, flags[2]&1 == 1, quorum.ServerID(replaces)
+	m.ClockDoubt, m.Unreadable, m.Stranded, m.Replaces = flags[0], flags[1]&1 == 1, flags[2]&1 == 1, quorum.ServerID(replaces)
+	m.HoldsBack = flags[1]&2 != 0
 	m.Sickness.Lagging, m.Sickness.Hung = flags[2]>>1&1 == 1, flags[2]>>2&1 == 1
 	if b = b[len(b)-rest.Len():]; len(b) >= 12 {
 		m.Unreached, m.Nearest = placement.Unreached(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])

@@ -31,10 +31,10 @@ func init() {
 		bug{"a leaver is called safe after a partial merge", "rescue/unread.go",
 			" || v.partial)", ")"},
 		bug{"an update that fails keeps a merged copy from its release", "rescue/included.go",
-			"ClientsDigest() != in.digest", "Digest() != in.digest"},
+			"ClientsDigest() != in.Digest", "Digest() != in.Digest"},
 		bug{"an orphan stays released after another merge", "rescue/merge.go",
-			"s.included = inclusion{}", ""},
+			"s.shard.Salvage.SetIncluded(reconfig.Inclusion{})", ""},
 		bug{"any recovery releases a copy that one has merged", "rescue/included.go",
-			"reconfig.Overrules(view, in.config) || ", ""},
+			"reconfig.Overrules(view, in.Config) || ", ""},
 	)
 }
