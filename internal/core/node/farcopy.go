@@ -63,7 +63,7 @@ func (f *farReply) receiveReply(reply Reply) {
 	}
 	reply.Version.Value = reply.Version.Value.Clone()
 	switch f.copy, f.reply, f.awaited = f.shard.Copy(), reply, 1; {
-	case f.shard.Sequenced(): // a commit leaves the proposal only once two regions hold it
+	case f.shard.inPlace(f.name): // a commit leaves the proposal only once two regions hold it
 		record, chosen := f.copy.Updates.ChosenProposal(f.name)
 		f.copy.AwaitTwoRegions(record, chosen, f.deadline, f.held)
 	case f.op == Update:

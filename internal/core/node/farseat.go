@@ -61,7 +61,7 @@ func (j *farJudge) time(s *shard, name string, tag register.Tag) {
 		return
 	}
 	far, began := s.farMembers(), j.Now()
-	if len(far) > 0 && s.Sequenced() {
+	if len(far) > 0 && s.inPlace(name) {
 		name, tag = s.Copy().Updates.ChosenProposal(name)
 	}
 	if len(far) == 0 || tag.IsZero() {

@@ -24,6 +24,9 @@ var _ update.PlaceHost = (*shard)(nil)
 func (s *shard) Sequenced() bool { return s.space.Transactions }
 func (s *shard) MayDate() bool   { return s.node.host.TimeConfirmed() || s.node.host.TimeIsLowerBound() }
 
+// inPlace is false for an internal object, such as a hold, whose updates are agreed as in any other shard.
+func (s *shard) inPlace(name string) bool { return s.Sequenced() && !register.Internal(name) }
+
 func (r *Request) needsTransactions() bool {
 	return r.Op >= Snapshot && r.Op <= Replay || r.Op == Update && r.Update.Action == update.Transact
 }

@@ -273,3 +273,33 @@ func (s scene) envelopeFor(o *place) (e node.Envelope) {
 	s.require(e.Shard == o.shard, "no message was sent")
 	return e
 }
+
+// The far copy's disk is from a release that kept no mark.
+func TestAPlaceWithAHomeIsReleased(t *testing.T) {
+	for _, survive := range []space.Survive{space.Zone, space.Region} {
+		m := withHeartbeats(3, 2)
+		m.Spaces = []space.Space{{Name: "bank", Shards: 1, Transactions: true, Home: "a", Survive: survive}}
+		playWith(t, m, func(s scene) {
+			s.createSpaces()
+			s.runFor(5 * time.Second)
+			o, far := s.places[0], s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.region != "a" })]
+			s.moveGold(o, 0, 1)
+			s.runFor(3 * time.Second)
+			far.disk.records[o.shard].Gapless = false
+			lost := s.destroyAllBut(o, far)
+			s.recover(far.proc, lost)
+			s.runFor(time.Minute)
+			p := s.listener(s.chains[o.shard].installed.Members[0])
+			holds := p.node.DamagedObjects(2)
+			s.require(len(holds) == 1, "the place is not held back")
+			for _, want := range []update.Verdict{update.Applied, update.ConditionFailed} {
+				var reply *node.Reply
+				p.run(func() { p.node.ReleasePlace(holds[0].Name, holds[0].Tag, func(r node.Reply) { reply = &r }) })
+				s.stepUntil(func() bool { return reply != nil })
+				s.require(reply.Status == register.OK && reply.Verdict == want, "the release has the wrong outcome")
+			}
+			s.runFor(time.Minute)
+			s.require(s.ask(p, node.Request{Op: node.Read, Name: space.Qualify("bank", o.accounts[0])}).Status == register.OK, "the place doesn't serve")
+		})
+	}
+}
