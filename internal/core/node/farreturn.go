@@ -44,7 +44,7 @@ func (s *shard) noteFarLoss(before quorum.Config) {
 // onProbation reports whether this server should leave a working far copy its seat for now. One loss is forgiven at once.
 func (s *shard) onProbation() bool {
 	l := s.farLosses
-	return l.count > 1 && s.Now()-l.at < timing.Start<<min(l.count-2, mostDoublings) && s.hasOtherFarCopy()
+	return l.count > 1 && s.Now()-l.at < timing.Start<<min(l.count-2, mostDoublings) && s.hasOtherFarCopy() && !s.atHome(s.node.id)
 }
 
 // hasOtherFarCopy reports whether this server is outside the shard's home, and so is some member that is up.

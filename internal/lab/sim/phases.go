@@ -68,7 +68,7 @@ func (w *world) healMajorities() {
 			w.replace(m, "is one of two twins")
 		case !w.bootstrapped && m.disk.clusterConfig.Started && !w.othersKnowClusterConfig(m):
 			w.heal(m)
-		case len(keptDown)+2 < len(w.machines) && w.canLose(append(keptDown, m.id)...): // a lone heir that restarts needs one peer
+		case len(keptDown)+2 < len(w.machines) && w.canLose(append(keptDown, m.id)...) && w.regionsSurvive(append(keptDown, m.id)...): // a lone heir that restarts needs one peer
 			keptDown, m.keptDown = append(keptDown, m.id), true
 			w.stop(m)
 		default:

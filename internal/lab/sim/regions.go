@@ -81,7 +81,7 @@ func (w *world) survivesRegion(s quorum.Shard) bool {
 // falseRegion is the region in which false gossip has a server. Real gossip never has one in
 // the wrong region, and a shard that survives a region relies on that.
 func (w *world) falseRegion(id quorum.ServerID, region string) string {
-	if slices.ContainsFunc(w.mix.Spaces, func(sp space.Space) bool { return sp.Survive == space.Region }) {
+	if w.mix.needsTwoRegions() {
 		return w.disks[id].region
 	}
 	return region

@@ -64,7 +64,7 @@ func (w *world) checkRelease(p *process, s quorum.Shard, goes string) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.acknowledged)) {
-		if a := w.acknowledged[name]; a.shard == s && a.isOn(p.disk) {
+		if a := w.acknowledged[name]; a.shard == s && a.isOn(p.disk) && !p.hasCollected(name) {
 			if left := otherRegionsWith(a); len(left) < 2 && !left[p.region] {
 				w.failf("%v %s the last far copy of %s at %v", p, goes, name, a.tag)
 			}

@@ -41,6 +41,8 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	}
 	if hasDisasters(seed) {
 		w.drawDisasters()
+	} else if hasHomes(seed) {
+		w.drawHomes()
 	}
 	w.logf(nil, "seed %d: %+v", seed, w.mix)
 	err := w.try(func() {
@@ -57,6 +59,7 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		}
 		w.healMajorities()
 		w.healAll()
+		w.spoilFarCopy()
 		w.checkHistory()
 		w.checkCounters()
 	})
