@@ -49,3 +49,9 @@ A shorter wait would take one retransmission by TCP for a death. The simulator's
 Gossip has the regions of running servers only, so the plan guessed, and [brought far copies home](bugs/newcomer-brings-far-copy-home.md). Never guessing is not enough: after a restart of a whole cluster of one region, a dead neighbour would be waited for like a far copy.
 Regions in every view would have changed most messages. The cluster config is saved and given to newcomers already, so it has a list. That costs each server one sync for each new member. An older disk has no list, and makes one from gossip.
 The plan has it in a field of its own. Taking it for what gossip has said would have changed how long newcomers wait in clusters without homes.
+
+## Checks
+
+About one ordinary seed in seven now has homes, with every fault of the others (`sim/farseats.go`). Its writes must succeed once a majority is healthy, and any sound server of a second region. At its end the far copy ceases to confirm, and a write must succeed all the same.
+
+Of the first 5,000 such seeds, six failed, all through the oracle. It did not know that an orphan is sifted (three), or that an empty one keeps nothing. It forgot a place's versions on a far disk that had gone back, and once it spoiled a member that was about to be at home.

@@ -75,6 +75,21 @@ func TestAMistypedRegionIsRefusedWhileTheRealOneIsDark(t *testing.T) {
 	eventually(t, "the right name to be let in", func() error { _, err := c.pinned(successor).Put(bounded(t), "k", nil); return err })
 }
 
+func TestAMistypedRegionIsRefusedByServersThatStartedInTheDark(t *testing.T) {
+	t.Parallel()
+	c := empty(t, cluster.Options{Shards: 8})
+	a, b, other := c.add("a"), c.add("b"), c.add("c")
+	must(t, c.Init(bounded(t)))
+	c.settle()
+	for _, s := range []*cluster.Server{b, a, other} {
+		s.Kill()
+	}
+	must(t, a.Start(bounded(t)))
+	must(t, other.Start(bounded(t)))
+	eventually(t, "the two regions to serve", func() error { _, err := c.pinned(a).Put(bounded(t), "k", nil); return err })
+	refused(t, `from "b", the region of server`, "", "server", "--data-dir", t.TempDir(), "--region", "B", "--listen", "127.0.0.1:0", "--join", a.Address)
+}
+
 // relabel makes a stopped server's disk one that an earlier release made under the given name.
 func relabel(t *testing.T, s *cluster.Server, region string) {
 	path := filepath.Join(s.DataDir, "theseus.id")

@@ -49,7 +49,7 @@ func (c *coordinator) runWithFarCopy(s *shard, req *Request, began time.Duration
 
 func (f *farReply) receiveReply(reply Reply) {
 	tag := reply.Version.Tag
-	if reply.Status == register.OK && f.op.mutates() && reply.Verdict == update.Applied {
+	if reply.Status == register.OK && (reply.Verdict == update.Applied || f.shard.space.Survive == space.Region) {
 		f.shard.node.failover.far.time(f.shard, f.name, tag)
 	}
 	if reply.Status != register.OK || f.shard.space.Survive == space.Zone {

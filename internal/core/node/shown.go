@@ -69,6 +69,7 @@ func (r *shownReply) await(reply Reply, name string, tag register.Tag) {
 	data, buffer := reply.Hold()
 	v.Value.Data = data
 	reply.Result = register.Result{Version: v, Unchanged: reply.Unchanged}
+	r.shard.node.failover.far.time(r.shard, r.name, tag)
 	own.AwaitSafe(name, tag, r.deadline, func(safe bool) {
 		defer buffer.Release()
 		if !safe {

@@ -142,3 +142,18 @@ func TestADeadNeighbourIsNotTakenForAFarCopy(t *testing.T) {
 		s.expect(!s.chains[1].installed.Has(dead.id), "it still has its seat")
 	})
 }
+
+// The write fails while no other server is outside the home, and its object is then only read.
+func TestAFarCopyThatOnlyReadsWaitForIsReplaced(t *testing.T) {
+	newHomeLayout("aaab", space.Region).compare(t, t, func(s homeTrial) {
+		home, far := s.members()
+		s.loses = func(k *packet) bool { return s.triggered && k.to == far.id && carriesValues(k.Envelope) }
+		s.require(s.writesWithin(time.Second, home[0]) != s.triggered, "the fault makes no difference")
+		s.runFor(time.Minute)
+		s.addServer("c")
+		s.runFor(time.Minute)
+		c := s.call(home[0], opRead, s.object, 5*time.Second, nil)
+		s.stepUntil(func() bool { return c.ended })
+		s.expect(c.status == register.OK, "a read fails beside a server that could be the far copy")
+	})
+}

@@ -14,7 +14,7 @@ import (
 // takes writes whenever a majority is healthy, and so is any server outside that majority's region.
 
 // hasHomes chooses among the seeds that have spaces.
-func hasHomes(seed uint64) bool { return seed%11 == 2 || seed%22 == 5 && seed < FirstBankSeed }
+func hasHomes(seed uint64) bool { return seed%11 == 2 || seed%22 == 5 }
 
 func (w *world) drawHomes() {
 	m := &w.mix

@@ -105,10 +105,10 @@ func (w *world) regionsWith(a acknowledgement) (regions []string) {
 	return regions
 }
 
-// disksWith leaves out the disks of servers that have drained.
+// disksWith leaves out the disks of servers that have drained. One that a fault has turned back counts as it was.
 func (w *world) disksWith(a acknowledgement) (disks []*disk) {
 	for id, d := range w.disks {
-		if d != nil && !w.spaces.drained.Has(quorum.ServerID(id)) && !a.tagOn(d).Less(a.tag) {
+		if d != nil && !w.spaces.drained.Has(quorum.ServerID(id)) && (!a.tagOn(d).Less(a.tag) || d.unwound != nil && !a.tagOn(d.unwound).Less(a.tag)) {
 			disks = append(disks, d)
 		}
 	}

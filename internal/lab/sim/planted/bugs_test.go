@@ -320,6 +320,8 @@ var rareBugs = []bug{
 		"op.highest = op.highest.Max(op.object.held)", ""},
 	{"a removed copy's config range keeps growing", "reconfig/local.go",
 		"case view.Current.Has(l.self) || l.record.Consent != nil:", "default:"},
+	{"a far copy that confirms nothing keeps its seat", "node/farseat.go",
+		"!held && j.Now() >= deadline", "false && j.Now() >= deadline"},
 	{"values that outgrew their chunk are left out", "reconfig/pull.go",
 		"p.wanted = append(p.wanted, m.Again...)", ""},
 	{"a member agrees to sweep a version that it lacks", "expiry/sweep.go",

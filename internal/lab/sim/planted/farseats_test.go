@@ -3,8 +3,8 @@ package planted
 import "testing"
 
 var farSeatBugs = []bug{
-	{"a far copy that confirms nothing keeps its seat", "node/farseat.go",
-		"!held && j.Now() >= deadline", "false && j.Now() >= deadline"},
+	{"a read that waits says nothing of the far copy", "node/shown.go",
+		"	r.shard.node.failover.far.time(r.shard, r.name, tag)\n", ""},
 	{"a write waits for a majority to convict its far copy", "node/farseat.go",
 		" || j.holdUp(s, id) >= timing.FarSilent)", ")"},
 	{"a far copy returns over any link", "node/farreturn.go",
@@ -16,5 +16,5 @@ var farSeatBugs = []bug{
 }
 
 func TestBugsOfFarSeatsAreCaughtByScenes(t *testing.T) {
-	requireScenesCatch(t, farSeatBugs, "PromisedDeadline|FarCopyReturns|FarCopySeldomReturns|NotTakenForAFarCopy")
+	requireScenesCatch(t, farSeatBugs, "PromisedDeadline|FarCopyReturns|FarCopySeldomReturns|NotTakenForAFarCopy|OnlyReadsWaitFor")
 }
