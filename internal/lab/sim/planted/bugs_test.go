@@ -229,6 +229,8 @@ var bugs = []bug{
 		"if s.Serves() && !s.compareQueued {", "if false {"},
 
 	// Spaces.
+	{"a far copy that confirms nothing keeps its seat", "node/farseat.go",
+		"!held && j.Now() >= deadline", "false && j.Now() >= deadline"},
 	{"the catalogue is swapped without a comparison", "node/spacechange.go",
 		"	ch.swapped = true\n", "	ch.swapped, u.Condition = true, update.Always\n"},
 	{"a space's founder answers before the sync", "node/catalogue.go",
@@ -320,8 +322,6 @@ var rareBugs = []bug{
 		"op.highest = op.highest.Max(op.object.held)", ""},
 	{"a removed copy's config range keeps growing", "reconfig/local.go",
 		"case view.Current.Has(l.self) || l.record.Consent != nil:", "default:"},
-	{"a far copy that confirms nothing keeps its seat", "node/farseat.go",
-		"!held && j.Now() >= deadline", "false && j.Now() >= deadline"},
 	{"values that outgrew their chunk are left out", "reconfig/pull.go",
 		"p.wanted = append(p.wanted, m.Again...)", ""},
 	{"a member agrees to sweep a version that it lacks", "expiry/sweep.go",
