@@ -23,9 +23,7 @@ func encodeGossip(m *node.Gossip) message {
 			p.Wait.Shards = append(p.Wait.Shards, uint32(s))
 		}
 	}
-	for _, a := range m.Absences {
-		p.Absences = append(p.Absences, &peerpb.Absence{Server: uint64(a.Server), Since: a.Since, Seen: a.Seen})
-	}
+	p.Absences = encodeAbsences(m.Absences)
 	p.Strays, p.Keepers = each(m.Strays, encodeStray), each(m.Keepers, encodeStray)
 	return p
 }
@@ -42,9 +40,7 @@ func (d *decoder) gossip(b []byte) node.Envelope {
 			m.Wait.Shards = append(m.Wait.Shards, quorum.Shard(s))
 		}
 	}
-	for _, a := range p.Absences {
-		m.Absences = append(m.Absences, node.Absence{Server: quorum.ServerID(a.Server), Since: a.Since, Seen: a.Seen})
-	}
+	m.Absences = decodeAbsences(p.Absences)
 	m.Strays, m.Keepers = each(p.Strays, decodeStray), each(p.Keepers, decodeStray)
 	return node.Envelope{Body: m}
 }
@@ -56,6 +52,20 @@ func encodeStray(c rescue.StrayCopy) *peerpb.StrayCopy {
 func decodeStray(p *peerpb.StrayCopy) rescue.StrayCopy {
 	source := reconfig.Source{Server: quorum.ServerID(p.Server), Disk: p.Disk}
 	return rescue.StrayCopy{Shard: quorum.Shard(p.Shard), Source: source, AsOf: p.AsOf, Sum: p.Sum, Orphan: p.Orphan}
+}
+
+func encodeAbsences(absences []node.Absence) (p []*peerpb.Absence) {
+	for _, a := range absences {
+		p = append(p, &peerpb.Absence{Server: uint64(a.Server), Since: a.Since, Seen: a.Seen})
+	}
+	return p
+}
+
+func decodeAbsences(p []*peerpb.Absence) (absences []node.Absence) {
+	for _, a := range p {
+		absences = append(absences, node.Absence{Server: quorum.ServerID(a.Server), Since: a.Since, Seen: a.Seen})
+	}
+	return absences
 }
 
 func encodeReplication(r node.Replication) *peerpb.Replication {
@@ -124,6 +134,7 @@ func encodeClusterConfig(c node.ClusterConfig) *peerpb.ClusterConfig {
 		Started: c.Started, Promised: encodeBallot(c.Promised), Accepted: encodeBallot(c.Accepted), Replication: encodeReplication(c.Replication),
 		DigestKey: encodeDigestKey(c.DigestKey),
 	}
+	p.Absences = encodeAbsences(c.Absences)
 	for _, in := range c.Placed {
 		p.Placed = append(p.Placed, &peerpb.ClusterConfig_Placed{Region: in.Region, Servers: convert[uint64](in.Servers)})
 	}
@@ -144,6 +155,7 @@ func (d *decoder) clusterConfig(p *peerpb.ClusterConfig) node.ClusterConfig {
 		Started: p.Started, Acceptor: paxos.Acceptor{Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted)}, Replication: d.replication(p.Replication),
 		DigestKey: d.digestKey(p.DigestKey),
 	}
+	c.Absences = decodeAbsences(p.Absences)
 	for _, in := range p.Placed {
 		c.Placed = append(c.Placed, node.Placed{Region: strings.Clone(in.Region), Servers: convert[quorum.ServerID](in.Servers)})
 	}

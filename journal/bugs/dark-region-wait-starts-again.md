@@ -29,7 +29,9 @@ The wait keeps a passing outage or a partition from copying a third of the data 
 - *Keep the count through a stall, and save it for a restart.* The region may have come back and gone again meanwhile. And it does nothing for replacements.
 - *Don't wait for a server that was never seen.* Then [a newcomer copies a dark region at once](earlier.md#a-newcomer-copied-a-dark-region).
 
-**What is left.** The wait starts again if all the other servers restart at once, as the times are not saved. It ends early if all who saw a region's return have gone, and one that slept through it is left.
+Each server also saves the absences that have lasted a minute, so the wait outlives a power cut (`TestADarkRegionIsCopiedOnTimeAfterAPowerCut`).
+
+**What is left.** The wait ends early if all who saw a region's return have gone, and one that slept through it is left.
 
 **Tests.** In `internal/lab/sim`, with one server disturbed every two minutes, `TestADarkRegionIsCopiedOnTimeUnderChurn` has nothing copied at 15 minutes less a second, and everything at 16.
 It fails if a newcomer's report counts as a sighting, and `TestAnEarlierOutageDoesNotShortenTheWait` fails if the earliest sighting wins. No test fails without the minute's wait, which is slack. Real processes were not run for 15 minutes.

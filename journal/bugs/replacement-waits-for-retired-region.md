@@ -1,11 +1,13 @@
 # Once a region has been retired, a dead server's replacement stays empty for a minute
 
-**Open.** Broken promise. Found by an outside tester.
+**Fixed.** Broken promise. Found by an outside tester.
 
 **How it shows.** A cluster is made with four regions, and one is drained. Another region's only server dies, and its replacement starts 15 s later. Filling it takes 63 s, against 4 s in a cluster made with three regions.
 
 **Cause.** The replacement never saw the dead server, and so doesn't know its region. `planner.replace` assumes a dark one if fewer regions are up than at `init`. That number is never lowered.
 
-**Known fix.** Gossip each absent member's region, and guess nothing from a count. Capping the count at the number of copies mends only the step from four regions to three.
+**Fix.** Servers now save their members' regions, and give them to newcomers. The plan goes by that record, and guesses from the count only for a member that has not run since the upgrade.
 
-**Test.** `TestAReplacementIsFilledSoonAfterARegionWasRetired` shows the plan holding the moves back.
+Stand-ins had the same fault, which the simulator found. If both survivors restarted after a death, neither knew the dead server's region, and so each took it for dark. They use the record too, once the others have had 10 s to start.
+
+**Test.** `TestAReplacementIsFilledSoonAfterARegionWasRetired` and `TestStandInsAreInvitedBySurvivorsThatHaveRestarted`.

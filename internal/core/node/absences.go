@@ -10,7 +10,8 @@ import (
 )
 
 // A dark region's copies are made again after a long wait, which each server counts for itself. That count begins again
-// if the server is new, restarts or stalls. So servers also gossip when each absent member was last seen by any of them.
+// if the server is new, restarts or stalls. So servers also gossip when each absent member was last seen by any of them,
+// and save that.
 // No quorum depends on it: a wrong time costs some copying, and a missing one leaves the server's own count.
 
 // Absence says since when a member has not been running. The time is the cluster clock's, which no delay of a message changes.
@@ -70,5 +71,23 @@ func (m *membership) noteAbsences(report []Absence) {
 		if s := m.servers[a.Server]; s != nil {
 			s.absence.best = s.absence.best.better(a)
 		}
+	}
+}
+
+// saveAbsences follows each plan. It leaves out those that stand-ins are about to end.
+func (m *membership) saveAbsences() {
+	if !m.host.TimeConfirmed() {
+		return
+	}
+	long := slices.DeleteFunc(m.absences(), func(a Absence) bool { return a.Since+uint64(timing.Partition.Microseconds()) > m.host.Time() })
+	if config := &m.shards.config; !slices.Equal(long, config.Absences) {
+		config.Absences = long
+		m.wrote(m.host.SaveClusterConfig(*config))
+	}
+}
+
+func (m *membership) restoreAbsences() {
+	for _, a := range m.shards.config.Absences {
+		m.server(a.Server).absence.best = a
 	}
 }

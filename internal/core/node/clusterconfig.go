@@ -21,7 +21,7 @@ const (
 
 // ClusterConfig is what a cluster was created with. Until it has Started, it is
 // only this server's state as a Paxos acceptor in a bootstrap. Once it has
-// Started, only its Replication, DigestKey and Placed change.
+// Started, only its Replication, DigestKey, Placed and Absences change.
 type ClusterConfig struct {
 	ID       uint64 // zero if no proposal has been accepted
 	Replicas int
@@ -37,7 +37,8 @@ type ClusterConfig struct {
 
 	DigestKey register.DigestKey // a secret of the servers; see digestkey.go
 
-	Placed []Placed // where the members are, as far as this server knows; see placed.go
+	Placed   []Placed  // where the members are, as far as this server knows; see placed.go
+	Absences []Absence // since when some of them have been away; see absences.go
 }
 
 // Copies is how many members each shard should have now.

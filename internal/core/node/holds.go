@@ -67,7 +67,10 @@ func (f *failover) holdOn(s *shard, out quorum.ServerID) Hold {
 
 // regionHold is empty if an overdue server's region may be taken to be up, so that the server itself is at fault.
 func (f *failover) regionHold(id quorum.ServerID) Hold {
-	h, now, region := f.heartbeats, f.Now(), f.members.server(id).region
+	h, now, region := f.heartbeats, f.Now(), f.members.Region(id)
+	if now >= f.members.graceUntil { // until then, a server that this one hasn't met may be starting too
+		region = f.members.lastRegion(id)
+	}
 	responsive := h.probeRegion(region, id)
 	if left := h.Timeout() - h.Silence(id, now); left > 0 {
 		f.reviewIn(left)

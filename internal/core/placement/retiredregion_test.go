@@ -3,8 +3,6 @@ package placement
 import (
 	"testing"
 	"time"
-
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // refillsRegionC drains region d, if there is one. Then c's only server dies, and the plan is made by a replacement that never saw it.
@@ -26,11 +24,10 @@ func refillsRegionC(t *testing.T, servers string) bool {
 }
 
 func TestAReplacementIsFilledSoonAfterARegionWasRetired(t *testing.T) {
-	bug := openbug.Expect(t, "replacement-waits-for-retired-region")
 	if !refillsRegionC(t, "a b c") {
 		t.Fatal("the replacement waits, though no region was retired")
 	}
 	if !refillsRegionC(t, "a b c d") {
-		bug.Error("after 30 s, the replacement has not been given the dead server's shards")
+		t.Error("after 30 s, the replacement has not been given the dead server's shards")
 	}
 }

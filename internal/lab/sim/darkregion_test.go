@@ -157,3 +157,14 @@ func TestAnEarlierOutageDoesNotShortenTheWait(t *testing.T) {
 		s.require(d.short() == s.mix.Shards, "copies were made early")
 	})
 }
+
+func TestADarkRegionIsCopiedOnTimeAfterAPowerCut(t *testing.T) {
+	playInTheDark(t, 3, func(s darkScene) {
+		s.runUntil(timing.DarkRegion * 2 / 3)
+		s.cutPower(nil)
+		s.runUntil(timing.DarkRegion - time.Second)
+		s.require(s.short() == s.mix.Shards, "copies were made early")
+		s.runUntil(timing.DarkRegion + time.Minute)
+		s.require(s.short() == 0, "copies are missing")
+	})
+}

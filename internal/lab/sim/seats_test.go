@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 func TestStandInsReplaceAServerThatDiesAfterItsCutHasHealed(t *testing.T) {
@@ -127,4 +128,16 @@ func TestStandInsAreInstalledSoonAfterAnOverloadEnds(t *testing.T) {
 			s.await(time.Minute, s.deadSeat)
 		})
 	}
+}
+
+func TestStandInsAreInvitedBySurvivorsThatHaveRestarted(t *testing.T) {
+	playWith(t, withHeartbeats(9, 3), func(s scene) {
+		dead, survivors := s.member(0).machine, []*machine{s.member(1).machine, s.member(2).machine}
+		s.remove(dead, "dies")
+		for _, m := range survivors {
+			s.crash(m, 100*ms)
+		}
+		s.listTheDead()
+		s.await(timing.Unseat, s.deadSeat)
+	})
 }

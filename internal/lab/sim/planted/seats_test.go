@@ -39,6 +39,8 @@ var holdBugs = []bug{
 		"len(h.sought) > present", "false"},
 	{"a dead proposer is left time", "reconfig/agree.go",
 		" && !ag.rivalIsSilent()", ""},
+	{"a member that was never met is in a dark region", "node/holds.go",
+		"now >= f.members.graceUntil", "false"},
 	{"a fill is patient with the dead", "reconfig/pull.go",
 		"!peer.Down || p.overtaken", "true || p.overtaken"},
 }
@@ -59,4 +61,15 @@ var lateMoveBugs = []bug{
 
 func TestBugsOfLateMovesAreCaughtByScenes(t *testing.T) {
 	requireScenesCatch(t, lateMoveBugs, "InterruptedMove")
+}
+
+var waitBugs = []bug{
+	{"a copy of a disk has its original forgotten", "node/formerid.go",
+		"slices.DeleteFunc(f.ids, f.members.TwinIsRunning)", "f.ids"},
+	{"a power cut begins the wait for a region again", "node/node.go",
+		"	n.members.restoreAbsences()\n", ""},
+}
+
+func TestBugsOfWaitsAreCaughtByScenes(t *testing.T) {
+	requireScenesCatch(t, waitBugs, "CopyIsSetAside|OnTimeAfterAPowerCut")
 }
