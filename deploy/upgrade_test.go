@@ -12,8 +12,9 @@ import (
 func upgrade(t *testing.T, whole, volumes string, args ...string) (string, error) {
 	dir := t.TempDir()
 	for tool, script := range map[string]string{
-		"kubectl": `case "$3 $4 $6" in "get pods "*) echo pod/a-0 ;; "get "*) echo ` + volumes + ` ;; "exec "*" sh") shift 5; exec "$@" ;; *) echo "did $3" ;; esac`,
+		"kubectl": `case "$3 $4 $6" in "get pods "*) echo pod/a-0; echo pod/a-1 ;; "get "*) echo ` + volumes + ` ;; "exec "*" sh") shift 5; exec "$@" ;; *) echo "did $3"; touch "$0.$3" ;; esac`,
 		"wget":    `case "$*" in *" https://127.0.0.1:7480/readyz?whole=now") ` + whole + ` ;; *) false ;; esac`,
+		"sleep":   "",
 		"helm":    `echo "did $1"`,
 	} {
 		if err := os.WriteFile(filepath.Join(dir, tool), []byte("#!/bin/sh\n"+script+"\n"), 0o755); err != nil {
@@ -35,8 +36,15 @@ func TestAnUpgradeDoesNotBeginWhileACopyIsMissing(t *testing.T) {
 	}
 }
 
+func TestAnUpgradeStopsIfACopyGoesMissing(t *testing.T) {
+	out, err := upgrade(t, `[ ! -e "$(dirname "$0")/kubectl.rollout" ]`, "data", "default", "a")
+	if err == nil || !strings.Contains(out, "did patch\ndid upgrade\ndid patch\ndid rollout\n") || strings.Count(out, "did patch") != 2 {
+		t.Errorf("%v\n%s", err, out)
+	}
+}
+
 func TestPodsAreRestartedTogetherOnlyIfTheyKeepTheirDisks(t *testing.T) {
-	const steps = "did annotate\ndid exec\ndid upgrade\ndid delete\ndid rollout\ndid annotate\n"
+	const steps = "did annotate\ndid exec\ndid exec\ndid upgrade\ndid patch\ndid delete\ndid rollout\ndid annotate\n"
 	if out, err := upgrade(t, "false", "data", "--together", "default", "a"); err != nil || out != steps {
 		t.Errorf("with volumes: %v\n%s", err, out)
 	}

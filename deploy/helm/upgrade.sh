@@ -21,21 +21,27 @@ pods=$(k get pods -l "$selector" -o name)
 # shellcheck disable=SC2016 # the pod's shell expands it
 whole='scheme=https; [ "${THESEUS_INSECURE:-}" != true ] || scheme=http
 wget -q -T 10 -O /dev/null --no-check-certificate "$scheme://127.0.0.1:7480/readyz?whole=now"'
+all_copies() {
+	local running
+	running=$(k get pods -l "$selector" -o name) || return
+	for pod in $running; do
+		k exec "$pod" -- sh -c "$whole" || {
+			echo "$pod doesn't report that every shard has all its copies; see 'theseus status'." >&2
+			return 1
+		}
+	done
+}
 if $together; then # another region may have stopped already, so the copies can't be counted
 	[ -n "$(k get "statefulset/$release" -o 'jsonpath={.spec.volumeClaimTemplates}')" ] || {
 		echo "these pods have no volumes, so their data would go with them; restore a backup into a new cluster instead. Nothing was changed." >&2
 		exit 1
 	}
 else
-	for pod in $pods; do
-		k exec "$pod" -- sh -c "$whole" || {
-			echo "$pod doesn't report that every shard has all its copies; see 'theseus status'. Nothing was changed." >&2
-			exit 1
-		}
-	done
+	all_copies || { echo "Nothing was changed." >&2; exit 1; }
 fi
 
-minutes=$((5 * $(wc -l <<<"$pods")))
+count=$(($(wc -l <<<"$pods")))
+minutes=$((5 * count))
 mark=$(($(date +%s) + 60 * minutes))
 
 # While it is marked, a pod that is stopped keeps its shards instead of draining.
@@ -45,6 +51,24 @@ for pod in $pods; do
 	k exec "$pod" -- timeout 120 sh -c "until grep -q $mark /etc/theseus/pod/restart-until; do sleep 1; done"
 done
 
+# Kubernetes replaces only the pods from that number up.
+allow_from() { k patch "statefulset/$release" -p "{\"spec\":{\"updateStrategy\":{\"rollingUpdate\":{\"partition\":$1}}}}"; }
+await_rollout() { k rollout status "statefulset/$release" --timeout "${minutes}m"; }
+
+$together || allow_from "$count"
 helm upgrade -n "$namespace" "$release" "$(dirname "$0")/theseus" "$@"
-if $together; then k delete pods -l "$selector"; fi
-k rollout status "statefulset/$release" --timeout "${minutes}m"
+if $together; then
+	allow_from 0 # in case an earlier run stopped partway
+	k delete pods -l "$selector"
+	await_rollout
+	exit
+fi
+for ((next = count - 1; next >= 0; next--)); do
+	for ((tries = 0; ; tries++)); do
+		! all_copies || break
+		[ "$tries" -lt 60 ] || { echo "Stopped before pod $release-$next. Run this again to go on." >&2; exit 4; }
+		sleep 5
+	done
+	allow_from "$next"
+	await_rollout
+done

@@ -5,7 +5,7 @@
 **How it showed.** A server with 124 shards got 30 s of notice. It still had 94 after 25 s, and was then killed and wiped. Another server died 67 s later, and 8 shards that named both lost their majority.
 They included the hottest object. In that run the network stalled 957 times, for up to 9.7 s, and repairs took two minutes. It was seen once, and its logs didn't say what the survivors were waiting for.
 
-**Causes.** We gave each wait a name (`node/holds.go`), and then looked for seats that outlast their servers, in the simulator and among sixty processes. That found the five below.
+**Causes.** We gave each wait a name (`node/holds.go`), and then looked for seats that outlast their servers, in the simulator and among sixty processes. That found the six below.
 The first two together give all that was seen, but **we can't prove which of them struck in that run.**
 
 | what held the seat | for | fix |
@@ -14,6 +14,7 @@ The first two together give all that was seen, but **we can't prove which of the
 | Each stall of the network counted as a dark region, and renewed the hold that follows a cut. Only being heard again ended it | as long as stalls recurred | [a neighbour's word ends it](death-during-cut-keeps-seats.md) |
 | A fill grows more patient with each failed round, and spent that patience on dead members too, one after another | up to 15 s each, in every third round | a member that is down gets none while another is up |
 | A stand-in died as it proposed, and the members went on leaving it time | 6 s, or up to six rounds | a rival counts only while it answers |
+| A stand-in that had to be filled lost one request, and had grown as patient | up to 18 s | it asks again after 6 s, and keeps the first pull going |
 | Only the first four servers of a region were asked whether it was up, even if they were dead | until gossip gave them up | the probes move on |
 
 The plan should have replaced the server regardless, but it copies first, and [copying crawled](jitter-makes-repair-crawl.md).

@@ -7,7 +7,8 @@
 **Cause.** `theseus restart` waits until every shard has all its copies. The script didn't look.
 
 **Fix.** Before it changes anything, the script asks each pod for `/readyz?whole=now`, which needs no token, and stops unless all say yes.
+It asks again before each pod, and holds the rest back with the StatefulSet's partition. At first it asked only once, and so missed a fault that began during the rollout.
 
-**Cost.** An upgrade beside a missing copy needs a plain `helm upgrade`. The check is made once, so it doesn't see a fault that begins during the rollout. A pod of an older build doesn't know the question, and may say yes.
+**Cost.** An upgrade beside a missing copy needs a plain `helm upgrade`. A run that stops leaves the partition in place. A pod of an older build doesn't know the question, and may say yes.
 
-**Test.** `TestAnUpgradeDoesNotBeginWhileACopyIsMissing`, with stand-ins for `kubectl`, `helm` and `wget`. It has not been run on Kubernetes.
+**Test.** `TestAnUpgradeDoesNotBeginWhileACopyIsMissing` and `TestAnUpgradeStopsIfACopyGoesMissing`, with stand-ins for `kubectl`, `helm` and `wget`. It has not been run on Kubernetes.

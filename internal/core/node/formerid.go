@@ -23,13 +23,15 @@ type formerIDs struct {
 	counting bool // the node's census is this part's, and no operator's
 }
 
-func newFormerIDs(n *Node) *formerIDs {
-	f := &formerIDs{env: n.env, node: n}
+// newFormerIDs is also given the latest, whose disk may have no copy with any objects.
+func newFormerIDs(n *Node, latest quorum.ServerID) *formerIDs {
+	f := &formerIDs{env: n.env, node: n, ids: quorum.Set{latest}}
 	for _, copies := range n.setAside {
 		for _, c := range copies {
 			f.ids.Add(c.Former)
 		}
 	}
+	f.ids = f.ids.Without(0)
 	slices.Sort(f.ids)
 	return f
 }

@@ -40,7 +40,7 @@ func (fl *filler) fill() {
 	}
 	fl.filling = true
 	fl.puller.gather(&gather{
-		paced:  !fl.Complete(),
+		paced: !fl.Complete(), fills: true,
 		enough: func(pulled quorum.Set) bool { return view.Current.Majority(pulled.Has) },
 		done: func(ok bool) {
 			if !ok {

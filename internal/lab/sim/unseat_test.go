@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,7 +74,14 @@ func unseatAfterAStorm(seed uint64, trace io.Writer) error {
 		if w.chance(700) {
 			w.listTheDead()
 		}
-		w.await(timing.Unseat, w.deadSeat)
+		for calm, end := w.now, w.now+timing.Unseat; w.deadSeat() != ""; w.runFor(100 * ms) {
+			if w.now-calm <= timing.Spare && strings.Contains(w.deadSeat(), string(node.HoldNoCandidate)) {
+				end = w.now + timing.Unseat // the storm may have left only servers that are too new to stand in
+			}
+			if w.now >= end {
+				w.failf("%v after the last fault, %s", w.now-calm, w.deadSeat())
+			}
+		}
 	})
 }
 

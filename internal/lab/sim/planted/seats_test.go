@@ -42,7 +42,7 @@ var holdBugs = []bug{
 	{"a member that was never met is in a dark region", "node/holds.go",
 		"now >= f.members.graceUntil", "false"},
 	{"a fill is patient with the dead", "reconfig/pull.go",
-		"!peer.Down || p.overtaken", "true || p.overtaken"},
+		"case sourceDown && ", "case false && "},
 }
 
 func TestBugsOfHoldsAreCaughtByScenes(t *testing.T) { requireScenesCatch(t, holdBugs, "TestStandIns") }
