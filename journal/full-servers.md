@@ -52,3 +52,25 @@ A first write then costs a second round trip, so the limit is off unless a token
 - There is no quota, so one token can still deny growth to everyone.
 - Placement balances counts of shards, not bytes. A server so small that one group takes it from under 80% to full will take that group and shed it again.
 - The simulator has no full servers. The real ones are tested on small file systems, in `test/security`.
+
+## The order of the reserve
+
+We had sorted messages into those that free room and those that don't, and [that was wrong](bugs/deletes-kill-full-servers.md): a delete, the retirement of a record and the cleaner all take room first. So each kind now stops while those that must follow it can go on.
+The spare room is what a new checkpoint would leave above the 24 MiB at which the store stops.
+
+| work | needs to leave spare |
+| --- | --- |
+| a record with a new name, or a catch-up's value | 5 MiB |
+| any other promise or proposal, as for a retirement | 4 MiB |
+| the cleaner's moves | 2 MiB |
+| a checkpoint | nothing, and it may borrow 16 of the 24 MiB until the old copies go |
+
+The first version of this order still wedged one server of three. It had left out that a checkpoint keeps what it grows by, that a full member copies its peers' tombstones, and that no tombstone is collected while a member drops their records.
+
+That order is the last defence. Before it, updates that add names are paced from the moment that a disk is full, so that their records fit in half of its margin.
+
+| option that was not built | why |
+| --- | --- |
+| Refuse such updates while a disk is exhausted | A space with transactions has no other deletes, so it could never be emptied |
+| Refuse them while too many records are live | Deletes would run in bursts, and fail for half a minute between those |
+| Pace them at the coordinator | They would hold admission permits, be hedged, and make their coordinator seem sick |

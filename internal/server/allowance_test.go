@@ -46,7 +46,6 @@ func updateMessage(t *testing.T, kind update.Kind, time byte, want update.Footpr
 
 // The test asks only which of a peer's messages the server would drop. An update whose messages a majority drops ends as unknown.
 func TestFailedConditionsInTheReserveStopNoConditionalDelete(t *testing.T) {
-	bug := openbug.Expect(t, "reserve-allowance-stops-conditions")
 	s := crowdedServer(t, 35<<20)
 	failure, deletion := updateMessage(t, update.Propose, 0, update.StoresOutcomes), updateMessage(t, update.Propose, 1, update.StoresDelete)
 	promise := updateMessage(t, update.Promise, 0, update.LeadsToProposal) // with the last proposal of an object that has had an update lately
@@ -60,10 +59,10 @@ func TestFailedConditionsInTheReserveStopNoConditionalDelete(t *testing.T) {
 		taken++
 	}
 	if taken < conditions {
-		bug.Errorf("after %d failed conditions, the next is dropped", taken)
+		t.Errorf("after %d failed conditions, the next is dropped", taken)
 	}
 	if s.overflows(promise) {
-		bug.Error("a promise is dropped, so an object that has had an update lately can't be deleted on a condition")
+		t.Error("a promise is dropped, so an object that has had an update lately can't be deleted on a condition")
 	}
 	if s.overflows(deletion) {
 		t.Error("a proposal to delete is dropped")
@@ -71,13 +70,12 @@ func TestFailedConditionsInTheReserveStopNoConditionalDelete(t *testing.T) {
 }
 
 func TestTheLastOfTheReserveStopsNoConditionalDelete(t *testing.T) {
-	bug := openbug.Expect(t, "reserve-allowance-stops-conditions")
 	deletion := updateMessage(t, update.Propose, 1, update.StoresDelete)
 	if crowdedServer(t, 35<<20).overflows(deletion) {
 		t.Error("a proposal to delete is dropped with 35 MiB free")
 	}
 	if crowdedServer(t, 30<<20).overflows(deletion) {
-		bug.Error("a proposal to delete is dropped with 30 MiB free, though the store runs down to 24")
+		t.Error("a proposal to delete is dropped with 30 MiB free, though the store runs down to 24")
 	}
 }
 
@@ -100,5 +98,19 @@ func TestALargePutUnderWayIsSettledInTheReserve(t *testing.T) {
 	bug := openbug.Expect(t, "full-disks-stop-a-place")
 	if crowdedServer(t, 36<<20).overflows(placeProposal(1 << 20)) {
 		bug.Error("its proposal is dropped")
+	}
+}
+
+func TestOnlyACatchUpCopiesIntoTheReserveAndOnlySoFar(t *testing.T) {
+	s := crowdedServer(t, 33<<20)
+	if s.hasRoomToCopy(1000, false) {
+		t.Error("a copy that votes takes a value")
+	}
+	taken := 0
+	for taken <= 2*catchUpAllowance && s.hasRoomToCopy(1<<10, true) {
+		taken += 1 << 10
+	}
+	if taken != catchUpAllowance {
+		t.Errorf("a catch-up takes %d bytes", taken)
 	}
 }

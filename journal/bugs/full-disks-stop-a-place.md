@@ -6,9 +6,9 @@
 
 **Cause.** A sequencer accepts its own proposal, and its full peers drop it. Every later proposal repeats that commit, and a read waits for it to be chosen.
 
-**Fix.** A full server takes a place's proposal of up to 128 KiB, out of the allowance of 1 MiB that failed conditions use. All twelve places then served, in one run.
+**Fix.** A full server takes a place's proposal of up to 128 KiB. All twelve places then served, in one run.
 
-**What is left.** A larger proposal is still dropped, and so is any once that allowance is spent. The reserve has about 8 MB to spare, and each such put needs its size twice.
+**What is left.** A larger proposal is still dropped. The reserve has about 8 MB to spare, and each such put needs its size twice.
 To give the commit up instead would need a new ballot that leaves out the one member which has accepted it. That hasn't been built.
 
 **Test.** `TestASmallPutUnderWayIsSettledInTheReserve`. `TestALargePutUnderWayIsSettledInTheReserve` is expected to fail.

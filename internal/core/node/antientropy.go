@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// It runs eagerRotations times as fast while a server is short of memory for names, since
+	// It runs eagerRotations times as fast while a server is short of memory or disk for names, since
 	// tombstones are collected in the rotation, and a delete frees nothing until then.
 	eagerRotations = 6
 	// comparisonCost is an exchange of digests with each member, as so many objects copied.
@@ -124,11 +124,13 @@ func (a *antiEntropy) compare(s *shard) {
 	})
 }
 
-func shortOfNames(m Member) bool { return m.Fullness.Has(NamesNearlyFull) }
+const shortOfRoomForNames = NamesNearlyFull | DiskFull
+
+func shortOfNames(m Member) bool { return m.Fullness.Has(shortOfRoomForNames) }
 
 // threshold is how many tombstones make a collection worthwhile in a shard.
 func (a *antiEntropy) threshold(s *shard) int {
-	if a.members.fullness(s.View().Members()).Has(NamesNearlyFull) {
+	if a.members.fullness(s.View().Members()).Has(shortOfRoomForNames) {
 		return 1
 	}
 	return a.gcThreshold

@@ -30,6 +30,9 @@ func (o *object) promise(m received) {
 	if !o.admitBallot(m) {
 		return
 	}
+	if !o.hasRoomToRecord(o.name) {
+		return
+	}
 	if m.Damaged {
 		o.helpStuck(m)
 	}

@@ -52,9 +52,36 @@ func FootprintOf(m *register.Message) Footprint {
 // smallProposal is as much as a place may have under way, and still settle it within its disks' reserves.
 const smallProposal = 128 << 10
 
-// outgrowsDisk reports whether a place's next proposal, with the first n updates that are ready, must wait for room.
-// Full peers would drop it, and each repeat would take as much again of this member's own reserve.
+// IsSmallRecord reports whether a full disk should copy a version, as it would accept it in a proposal. No tombstone is collected while a member lacks it.
+func IsSmallRecord(name string, v register.Value) bool {
+	return register.Internal(name) && len(v.Data) <= smallProposal
+}
+
+// FiniteDisk is a Host whose disk can fill up.
+type FiniteDisk interface {
+	// OutOfRoom reports whether the disk has only its reserve left.
+	OutOfRoom() bool
+	// HasRoomForRecord reports whether the reserve can take a record.
+	HasRoomForRecord(bytes int, newName bool) bool
+}
+
+// HasRecords reports whether the named object has had an update so lately that the next adds no names.
+func (m *Member) HasRecords(name string) bool {
+	return !m.reg.Entry(promisePrefix+m.Subject(name)).Tag.IsZero() || m.Undecided(m.Subject(name))
+}
+
+// hasRoomToRecord is asked before each promise and proposal. However often ballots fail and are repeated, they then can't stop the disk.
+func (m *Member) hasRoomToRecord(name string) bool {
+	disk, finite := m.host.(FiniteDisk)
+	return !finite || !disk.OutOfRoom() || disk.HasRoomForRecord(len(name), !m.HasRecords(name))
+}
+
+// outgrowsDisk reports whether the next proposal, with the first n updates that are ready, must wait for room.
+// Full peers would drop a place's large one, and each repeat would take as much again of this member's own reserve.
 func (s *sequencer) outgrowsDisk(n int) bool {
+	if !s.hasRoomToRecord(s.name) {
+		return true
+	}
 	if s.ledger == nil {
 		return false
 	}
@@ -75,6 +102,6 @@ func (m *Member) lacksRoomToStore(commits []Commit) bool {
 }
 
 func (m *Member) lacksRoomFor(size int) bool {
-	disk, finite := m.host.(interface{ OutOfRoom() bool })
+	disk, finite := m.host.(FiniteDisk)
 	return size > smallProposal && finite && disk.OutOfRoom()
 }

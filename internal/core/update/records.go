@@ -116,6 +116,9 @@ func (m *Member) Retire(record string, timeout time.Duration) (name string, star
 	if m.reg.Entry(promisePrefix+name).Tag.Time+micros(timeout) > m.host.Time() || m.Busy(name) || m.isHeld(name) {
 		return "", false
 	}
+	if !m.hasRoomToRecord(name) {
+		return "", false
+	}
 	o := m.open(name)
 	o.startSequencer()
 	o.sequence(request{update: &Update{Action: retire}, origin: m.self}, m.host.Now()+timeout, nil)

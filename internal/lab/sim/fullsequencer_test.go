@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
@@ -49,4 +50,25 @@ func TestADiskInItsReserveStoresNoLargeCommit(t *testing.T) {
 			s.require(served && stored("{p}/x") == accepted, "the place has not gone on from where it was")
 		})
 	}
+}
+
+// A record is due to be retired, and no ballot for that can succeed.
+func TestADiskWhoseReserveIsSpentTakesNoPromise(t *testing.T) {
+	playBank(t, plain, func(s scene, o *place) {
+		setSpent := func(spent bool) {
+			for _, m := range s.machines {
+				m.proc.outOfRoom, m.proc.reserveSpent = spent && m != s.machines[0], spent && m != s.machines[0]
+			}
+		}
+		full, promise := s.machines[1].disk, register.InternalPrefix+"p"+register.InternalPrefix+"q"+o.prefix
+		s.trade(s.machines[0].proc, o, transfer)
+		s.runFor(200 * ms)
+		setSpent(true)
+		s.loses = func(k *packet) bool { _, copies := k.Body.(*reconfig.Values); return copies } // anti-entropy spreads any tombstone
+		before := full.others[promise].Tag
+		s.runFor(time.Minute)
+		s.require(!before.IsZero() && plainOf(full.others[promise].Tag) == plainOf(before), "a full disk has promised another ballot")
+		setSpent(false)
+		s.trade(s.machines[1].proc, o, transfer)
+	})
 }

@@ -52,5 +52,8 @@ func (p *process) LoadSetAside(_ uint64, s quorum.Shard, after string, done func
 	p.w.after(p.diskDelay(), func() { p.run(func() { p.node.Run(func() { done(page) }) }) })
 }
 
-// OutOfRoom implements rescue.Reserve.
+// OutOfRoom and the next two implement node.FiniteDisk.
 func (p *process) OutOfRoom() bool { return p.outOfRoom }
+
+func (p *process) HasRoomForRecord(int, bool) bool { return !p.reserveSpent }
+func (p *process) RecordRate() int64               { return 1 << 20 }
