@@ -47,7 +47,7 @@ The first two had 187,500 objects in 128 shards, on three servers with emulated 
 **Upgrades.** The formats only gain fields. A greeting says whether its build knows steps 1 and 2. An older member is only pulled from, so until the upgrade ends a forgotten Paxos vote has only the ledgers' protection.
 The first start of this build [catches up](bugs/upgrade-trusts-slightly-old-disk.md), unless the operator vouches for the disk. Even then the older build's vote file must name the disk's last start, and have [no write that is too late for the disk](bugs/upgrade-proves-old-disk.md).
 
-**What is left.** A copy that is no longer a member pulls nothing, so if its disk has gone back unnoticed, it can wrongly bear witness that a damaged write never finished. That takes two bad disks of three.
+**What is left.** A copy that is no longer a member pulls nothing, so it [bears no witness](bugs/former-copy-bears-false-witness.md) that a damaged write never finished.
 A machine that is [resumed with its memory](bugs/resumed-snapshot.md) has its witness too. By reasoning, a member that has just been removed could count a forgotten acknowledgement, if the disk went back, restarted and caught up within the 2 s in which that member finishes its last writes.
 
 ## The simulator

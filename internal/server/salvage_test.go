@@ -82,6 +82,17 @@ func requirePage(t *testing.T, d *setAsideDisk, objects int, unread ...register.
 	}
 }
 
+// These lie just before and after the value.
+const (
+	onTheHeader = -1
+	onTheNames  = 20 << 10
+)
+
+func TestABadSectorOnItsHeaderHidesNoCommit(t *testing.T) {
+	d, _ := wornSetAside(t, onTheHeader)
+	requirePage(t, d, 3)
+}
+
 func TestABadSectorCostsASetAsideDiskOneValue(t *testing.T) {
 	d, offset := wornSetAside(t, 10<<10)
 	if _, err := d.page(0, ""); err == nil {
@@ -94,7 +105,7 @@ func TestABadSectorCostsASetAsideDiskOneValue(t *testing.T) {
 }
 
 func TestASetAsideDiskSaysThatABadSectorMayHideACommit(t *testing.T) {
-	d, offset := wornSetAside(t, -1)
+	d, offset := wornSetAside(t, onTheNames)
 	d.refusedAt = time.Now().Add(-awaitSetAside)
 	requirePage(t, d, 2, reconfig.Hidden)
 	offset.Store(-1)
@@ -103,7 +114,7 @@ func TestASetAsideDiskSaysThatABadSectorMayHideACommit(t *testing.T) {
 }
 
 func TestAServerNamesASetAsideDiskThatMayHideACommit(t *testing.T) {
-	for into, want := range map[int]int{-1: 1, 10 << 10: 0} {
+	for into, want := range map[int]int{onTheNames: 1, 10 << 10: 0} {
 		d, _ := wornSetAside(t, into)
 		d.surveyed = d.open() == nil
 		if named := (&Server{setAside: []*setAsideDisk{d}}).unreadDisks(); len(named) != want {

@@ -92,6 +92,32 @@ func frames(data []byte, marker uint64) iter.Seq[frame] {
 	}
 }
 
+// In the log, a frame of several pages is followed by a trailer, which is its header with every bit inverted.
+func invert(b []byte) []byte {
+	for i := range b {
+		b[i] ^= 0xff
+	}
+	return b
+}
+
+// restoreHeaders puts back the header of each frame of a segment that begins on one of the bad pages.
+// Those were read as zeros, so the frame is sound again unless its changes lie there too.
+func restoreHeaders(data []byte, segment uint32, marker uint64, bad badSectors) {
+	pattern := be.AppendUint64(nil, ^marker)
+	for end := 0; ; end++ {
+		skip := bytes.Index(data[end:], pattern)
+		if end += skip; skip < 0 || end+frameHeaderSize > len(data) {
+			return
+		}
+		header := invert(bytes.Clone(data[end:][:frameHeaderSize]))
+		sizes := reader{rest: header[8+4+8:]}
+		start := int64(end-frameHeaderSize) - int64(sizes.uint32()) - int64(sizes.uint32())
+		if start >= 0 && bad.covers(place{segment, uint32(start)}, frameHeaderSize) {
+			copy(data[start:], header)
+		}
+	}
+}
+
 type object struct {
 	shard quorum.Shard
 	name  string

@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -54,8 +56,7 @@ func (r *Remains) load() error {
 	err = s.readCommits(segments, func(f frame, c *change) bool {
 		return damage != nil || l.missing[c.owner()] || f.marker == l.logMarker && f.progress > l.from.progress
 	}, func(f frame) {
-		restarted := f.marker != last.marker && f.progress == last.progress+2 // a start counts as a commit
-		if f.progress != last.progress+1 && !restarted {
+		if !f.follows(last) {
 			r.afterGap = position{place{f.owner, uint32(f.offset)}, f.progress}
 		}
 		last = f
@@ -88,30 +89,61 @@ func (s *Store) scavenge(segments []*segment, shards map[quorum.Shard]bool) erro
 // readCommits goes through every sound frame of the log in order, and applies the changes that are wanted.
 // It leaves out a put whose value is bad, which may be torn and would hide the version before it. It calls met for each commit.
 func (s *Store) readCommits(segments []*segment, wanted func(frame, *change) bool, met func(frame)) error {
+	var last frame     // the latest commit
+	var parts []change // the values of large commits since then, which their last frames may no longer name
 	for _, seg := range segments {
 		data, err := s.readSegment(seg)
 		if err != nil {
 			return err
 		}
-		marker := (&reader{rest: data}).uint64()
-		if s.marker != 0 && bytes.Contains(data, be.AppendUint64(nil, s.marker)) {
-			marker = s.marker // in case the file's first bytes are damaged
-		}
-		if marker == 0 {
-			continue
-		}
-		for f := range frames(data, marker) {
-			if f.owner == seg.number && f.progress != 0 {
+		for f := range s.framesIn(seg, data) {
+			if f.progress != 0 {
+				for i := range parts {
+					if !f.follows(last) && wanted(frame{marker: last.marker, progress: last.progress + 1}, &parts[i]) {
+						s.index.apply(&parts[i])
+					}
+				}
 				met(f)
+				last, parts = frame{marker: f.marker, progress: f.progress}, nil
 			}
 			_ = parseChanges(f.changes, func(c *change) { // what comes before a senseless change is still good
-				if f.owner == seg.number && wanted(f, c) && (c.head.at == place{} || s.isSound(c.head, seg, data)) {
+				switch {
+				case f.progress != 0 && !wanted(f, c), c.head.at != place{} && !s.isSound(c.head, seg, data):
+				case f.progress == 0:
+					parts = append(parts, *c)
+				default:
 					s.index.apply(c)
 				}
 			})
 		}
 	}
 	return s.health.err()
+}
+
+// follows reports whether no commit is missing between two. A start counts as one.
+func (f frame) follows(last frame) bool {
+	return f.progress == last.progress+1 || f.marker != last.marker && f.progress == last.progress+2
+}
+
+// framesIn yields a segment's own sound frames.
+func (s *Store) framesIn(seg *segment, data []byte) iter.Seq[frame] {
+	marker := (&reader{rest: data}).uint64()
+	if s.readAround != nil && len(s.readAround.pages) > 0 {
+		restoreHeaders(data, seg.number, cmp.Or(marker, s.marker), *s.readAround)
+	}
+	if s.marker != 0 && bytes.Contains(data, be.AppendUint64(nil, s.marker)) {
+		marker = s.marker // in case the file's first bytes are damaged
+	}
+	return func(yield func(frame) bool) {
+		if marker == 0 {
+			return
+		}
+		for f := range frames(data, marker) {
+			if f.owner == seg.number && !yield(f) {
+				return
+			}
+		}
+	}
 }
 
 // isSound checks a value that a frame of seg names. That of a large commit may lie in an earlier segment.

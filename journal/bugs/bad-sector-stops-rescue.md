@@ -18,6 +18,6 @@ And a page left out the values that it couldn't read, without a trace.
 **Cost.** A page's `Entries` have a second meaning. An older release ignores them, and leaves the object out as before. An object whose last copy is damaged now fails until it is written or deleted, even if it is from an old
 disk and had been deleted. A drain lasts as long as the error does. A page with an unread value vouches for no deletes.
 
-**Not covered.** A commit whose own header can't be read names no object, so its writes are missing from the recovery, and the log can only say that of the disk as a whole.
+**Not covered.** A commit whose [list of names](bad-sector-hides-commit.md) can't be read names no object, so its writes are missing from the recovery, and the log can only say that of the disk as a whole.
 
 **Tests.** `TestABadSectorCostsAHandoffOneValue` and the others of `lastsector_test.go`, in the simulator. `TestABadSectorCostsASetAsideDiskOneValue` and `TestASetAsideDiskSaysThatABadSectorMayHideACommit`, in `internal/server`.

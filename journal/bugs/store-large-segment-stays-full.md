@@ -10,7 +10,7 @@ Deleting 20 of its objects freed nothing, and every put stayed refused.
 **Fix.** A commit's values are written in frames of about 8 MiB, each synced before the next, and a segment may end between any two (`store/writer.go`).
 Only the last frame has the commit's number and its changes, so the commit is atomic as before. Older builds pass over the other frames, so the format's version is the same.
 
-**Cost.** One more sync for each 8 MiB of a commit. If both copies of the checkpoint are lost, `recover` finds such a value only while the segment with its commit's last frame is still there.
+**Cost.** One more sync for each 8 MiB of a commit. At first `recover` [could miss such a value](large-value-lost-with-checkpoint.md).
 A large segment that an older build wrote is still cleaned only when there is room for it.
 
 **Tests.** `TestDeletesFromALargeSegmentGiveRoomBackOnAFullDisk` and `TestALargeCommitIsAtomic` in `internal/store`.

@@ -113,3 +113,33 @@ func TestAWitnessFromBeforeADowngradeProvesNoDisk(t *testing.T) {
 	c.boot(observer)
 	c.awaitKey(laggard, "new")
 }
+
+// A server's folder is copied, and it confirms a write from the copy. Then it is started in the old
+// folder, which the witness of that path still vouches for, beside a member that has missed the write.
+func TestAFolderThatWasLeftBehindGetsNoVote(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	t.Parallel()
+	c := start(t, cluster.Options{Shards: 1, RTT: nearRegions, Env: []string{"RUNTIME_DIRECTORY=" + t.TempDir()}})
+	observer, suspect, laggard := c.Servers()[0], c.Servers()[1], c.Servers()[2]
+	c.putKeyAt(observer, "old")
+	c.awaitEqualCopies([]string{"k"})
+	time.Sleep(2500 * time.Millisecond) // so that each disk has its peers' addresses
+	suspect.Kill()
+	left, moved := suspect.DataDir, suspect.DataDir+"-moved"
+	must(t, suspect.CopyDisk(moved))
+	suspect.DataDir = moved
+	c.boot(suspect)
+	must(t, c.WaitAllSettled(t.Context()))
+	laggard.Kill()
+	c.awaitKey(suspect, "old")
+	c.putKeyAt(suspect, "new")
+	observer.Kill()
+	suspect.Kill()
+	suspect.DataDir = left
+	c.boot(suspect, laggard)
+	c.requireKeyUnavailable(laggard)
+	c.boot(observer)
+	c.awaitKey(laggard, "new")
+}

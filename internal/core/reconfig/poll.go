@@ -94,6 +94,12 @@ func (ps *polls) hearAnswer(from quorum.ServerID, m *PollAnswer) {
 		if !slices.Contains(ps.unable, unable) {
 			ps.unable = append(ps.unable, unable)
 		}
+		if len(m.Objects) > 0 {
+			ps.saved.KeepDisplaced(d.Name, m.Objects[0].Version, d.Tag)
+		}
+		if said.awaits(from) && ps.isHopeless(d) {
+			ps.keepForGood(d.Name) // so that an operator can put the fallback back
+		}
 	default:
 		var v register.Version
 		if len(m.Objects) > 0 {
@@ -104,6 +110,15 @@ func (ps *polls) hearAnswer(from quorum.ServerID, m *PollAnswer) {
 		ps.keep(d)
 		ps.goBackIfProven(d, v)
 	}
+}
+
+// isHopeless reports whether one of d's polls has too few members left that are able to answer.
+func (ps *polls) isHopeless(d Tentative) bool {
+	return slices.ContainsFunc(d.Polls, func(p Poll) bool {
+		return !p.Config.Disproves(func(id quorum.ServerID) bool {
+			return p.Lacking.Has(id) || !slices.Contains(ps.unable, unableToAnswer{id, d.Name})
+		})
+	})
 }
 
 // goBackIfProven finds the fallback's value, which may be at hand.

@@ -119,11 +119,11 @@ func (ps *polls) begin(g *gather, e register.Entry, displaced register.Version) 
 	}
 }
 
-// withOwnAnswer adds this server to the polls of the configurations that its present copy was a member of.
+// withOwnAnswer adds this server to the polls of the configurations that its present copy was a member of, and has forgotten nothing of.
 func (ps *polls) withOwnAnswer(d Tentative) Tentative {
 	var own Tentative
 	for _, p := range d.Polls {
-		if p.Config.Has(ps.self) && ps.record.Since != 0 && ps.record.Since <= p.Config.Number {
+		if p.Config.Has(ps.self) && ps.record.Since != 0 && ps.record.Since <= p.Config.Number && ps.record.DoubtedThrough < p.Config.Number {
 			own.Polls = append(own.Polls, newPoll(p.Config, ps.self))
 		}
 	}

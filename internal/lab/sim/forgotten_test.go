@@ -54,3 +54,31 @@ func TestADamagedWriteThatItsWriterHasForgottenIsNotRetracted(t *testing.T) {
 		s.do(s.others(acceptor)[0].id, opRead)
 	})
 }
+
+// The absent member had acknowledged the write, and returns with its disk of a moment before.
+func TestAnOldDiskWithoutASeatUndoesNoDisplacement(t *testing.T) {
+	m := plain
+	m.Servers = 4
+	playWith(t, m, func(s scene) {
+		writer, acceptor := s.member(0).machine, s.member(1).machine
+		s.do(writer.id, opWrite)
+		s.runFor(time.Second)
+		snapshot, ledger := writer.disk.clone(), maps.Clone(acceptor.disk.ledger)
+		s.loses = func(k *packet) bool { return k.to != writer.id && k.to != acceptor.id }
+		s.do(writer.id, opWrite)
+		s.stop(writer)
+		s.stop(acceptor)
+		s.runFor(100 * ms)
+		snapshot.unwound, snapshot.old = writer.disk.clone(), true
+		*writer.disk, writer.proven, acceptor.disk.ledger, s.loses = *snapshot, false, ledger, nil
+		acceptor.disk.damaged[0] = s.objects[0].told
+		s.start(acceptor)
+		s.awaitDone(5*time.Minute, "the handover", func() bool { return !s.installed().Has(writer.id) })
+		s.start(writer)
+		s.runFor(3 * time.Minute)
+		for _, m := range s.others(writer) {
+			s.require(s.read(m) != register.OK, "the object was read without its acknowledged value")
+			s.require(m.disk.records[0].Tentatives == nil, "the tag stays tentative, so no operator can put the value back")
+		}
+	})
+}

@@ -15,6 +15,8 @@ var displacementBugs = []bug{
 		"own = own.with(Tentative{Fallback: v.Tag, FallbackDeleted: v.Value.Deleted})", ""},
 	{"a tag stops being tentative with a change of members", "reconfig/tentative.go",
 		"is.Number <= was.Number+1 &&", "len(d.Polls) == 1 &&"},
+	{"an old disk without a seat bears witness", "reconfig/tentative.go",
+		" && ps.record.DoubtedThrough < p.Config.Number", ""},
 }
 
 func TestDisplacementBugsAreCaught(t *testing.T) {
@@ -25,7 +27,7 @@ func TestDisplacementBugsAreCaught(t *testing.T) {
 				return
 			}
 			t.Parallel()
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-failfast", "-run", "ADisplacement|AsFarAsItsPoll|UnreadableValue").CombinedOutput()
+			out, _ := command("go", "test", "-vet=off", b.overlay(t), "..", "-failfast", "-run", "ADisplacement|NoDisplacement|AsFarAsItsPoll|UnreadableValue").CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Fatalf("not caught: %.2000s", out)
 			}

@@ -1,0 +1,13 @@
+# A bad sector on a commit's header hid all of its writes from a recovery
+
+**Fixed.** Lost data. Found by its developer, by reasoning.
+
+**How it showed.** A set-aside disk had the last copy of a commit of several pages, and the first page gave I/O errors. `recover` left out every write of the commit, though their names and most values could be read.
+
+**Cause.** Only the header said where a frame's names are.
+
+**Fix.** A frame of several pages ends in a copy of its header, by which a recovery restores one that it can't read (`restoreHeaders` in `store/format.go`). That takes 36 bytes, nearly always of the padding. Older builds pass over them.
+
+**Not covered.** A bad sector on the names themselves still hides their commit, as does a flipped bit in its header or names. `recover` then names the disk if the sector gives errors. A second copy of the names would cover that, at a further page for each small commit. It has not been built.
+
+**Test.** `TestABadSectorOnItsHeaderHidesNoCommit` in `internal/server`. The two tests of a hidden commit there now put their bad sector on the names, and assert what they did.
