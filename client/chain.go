@@ -87,6 +87,7 @@ func (o *order) addFlight(q *queue, kind chainKind, bytes int) *flight {
 	f := &flight{order: o, queue: q, bytes: bytes}
 	if n := len(q.flights); n > 0 {
 		f.after, f.turn, f.ended = q.flights[n-1].first, make(chan struct{}), make(chan struct{})
+		o.uplink.addFollower(bytes)
 	} else {
 		q.kind, q.broken = kind, false
 	}
@@ -122,17 +123,21 @@ func (o *order) extend(q *queue) {
 	for _, f := range q.flights {
 		bytes += f.bytes
 	}
-	if bytes <= maxChainBytes && groupKind(q.waiting[:n]) == q.kind {
+	if bytes <= maxChainBytes && groupKind(q.waiting[:n]) == q.kind && o.uplink.hasRoom(len(q.waiting[n-1].req.Value)) {
 		o.launch(q, n)
 	}
 }
 
 // shift passes the turn on within the chain, once its first request has been settled.
-func (c *chain) shift() {
+func (c *chain) shift(link *uplink) {
 	if len(c.flights) == 0 {
 		return
 	}
+	if !c.broken {
+		link.answered(c.flights[0].bytes)
+	}
 	if c.flights = slices.Delete(c.flights, 0, 1); len(c.flights) > 0 {
+		link.removeFollower(c.flights[0].bytes)
 		close(c.flights[0].turn)
 	}
 }

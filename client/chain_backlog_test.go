@@ -5,13 +5,11 @@ import (
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // Four objects are put for thirty frames, on a connection that has yet to deliver anything. What has been sent can't be merged.
 func TestPutsAtFrameRateBuildNoBacklogOnAThinUplink(t *testing.T) {
-	bug := openbug.Expect(t, "chains-flood-thin-uplink")
 	const objects, frames, size, bytesPerSecond = 4, 30, 1000, 128_000 / 8
 	o, cn := &order{queues: map[string]*queue{}, record: new(record)}, &conn{maxChain: api.MaxChain}
 	backlog := 0
@@ -29,6 +27,6 @@ func TestPutsAtFrameRateBuildNoBacklogOnAThinUplink(t *testing.T) {
 		t.Errorf("only %d bytes were sent, so an object's first put has waited", backlog)
 	}
 	if backlog > bytesPerSecond {
-		bug.Errorf("%d bytes are ahead of the next call, or %d s of 128 kbit/s", backlog, backlog/bytesPerSecond)
+		t.Errorf("%d bytes are ahead of the next call, or %d s of 128 kbit/s", backlog, backlog/bytesPerSecond)
 	}
 }

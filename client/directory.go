@@ -18,9 +18,12 @@ type strike struct {
 type directory struct {
 	cluster string
 	region  string
-	servers []*pb.Server      // best first, as a server last advised
-	strikes map[string]strike // by address
-	cookie  []byte            // from the latest advice, for the next server
+	servers []*pb.Server // best first, as a server last advised
+	// lastSeen has those, and the last that were advised of each other region. A server that is cut off soon advises only its own.
+	lastSeen []*pb.Server
+	indirect bool              // the latest server was reached by another address than its own, such as a load balancer's
+	strikes  map[string]strike // by address
+	cookie   []byte            // from the latest advice, for the next server
 	// content is the server that the advice ranked best when WithServer chose another.
 	// The client stays with that other server until the advice ranks a different one
 	// best.
@@ -39,6 +42,9 @@ func (d *directory) learn(advice *pb.Advice) {
 	}
 	if len(advice.Servers) > 0 {
 		d.servers = advice.Servers
+		d.lastSeen = slices.Concat(d.servers, slices.DeleteFunc(d.lastSeen, func(old *pb.Server) bool {
+			return slices.ContainsFunc(d.servers, func(s *pb.Server) bool { return s.Region == old.Region })
+		}))
 	}
 	// What a live server recommends this long after the trouble isn't retired.
 	maps.DeleteFunc(d.strikes, func(_ string, s strike) bool { return time.Since(s.until) > avoidFor })
@@ -99,6 +105,27 @@ func (d *directory) better(current *pb.Server) (server *pb.Server, later bool) {
 // hasNeighbour reports whether the client's region has a usable server other than current.
 func (d *directory) hasNeighbour(current *pb.Server) bool {
 	return slices.ContainsFunc(d.servers, func(s *pb.Server) bool { return s.Region == d.region && s.Id != current.Id && d.usable(s.Address) })
+}
+
+// outside returns the addresses that may lead out of a region.
+func (d *directory) outside(region string, named []string) []string {
+	var addresses, inside []string
+	for _, s := range d.lastSeen {
+		if addresses = append(addresses, s.Address); s.Region == region {
+			inside = append(inside, s.Address)
+		}
+	}
+	addresses = d.merge(nil, append(addresses, d.merge(named, nil)...))
+	return slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(inside, address) })
+}
+
+// candidates is merge, unless the client may be behind a load balancer. The known addresses may then all be out of reach, so only one goes first.
+func (d *directory) candidates(named, known []string) []string {
+	if !d.indirect || len(known) == 0 {
+		return d.merge(named, known)
+	}
+	named = slices.DeleteFunc(d.merge(named, nil), func(address string) bool { return slices.Contains(known, address) })
+	return slices.Concat(known[:1], named[:min(len(named), laterRoundWidth/2)], known[1:])
 }
 
 // merge orders the stable name's addresses, at random, and then the known ones,

@@ -68,6 +68,9 @@ func (f *feed) try(ctx context.Context) (pushed, error) {
 	if f.stream == nil {
 		req := &pb.Request{Op: f.op, Name: []byte(f.name), Limit: f.rate}
 		cn, err := f.client.connectionFor(ctx, req, nil)
+		if err == nil {
+			err = cn.checkSpace(req)
+		}
 		if err != nil {
 			return pushed{}, err
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/space"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 // Space returns a Client whose calls are on the names of that space, and "" is the default one. It asks
@@ -22,6 +24,18 @@ func (c *Client) resolve(name string) (inner *Client, qualified string, err erro
 	}
 	qualified, err = api.Qualify(c.space, name)
 	return c.inner, qualified, err
+}
+
+// checkSpace refuses a space's prefix at a server from before spaces, which would find no names under it. Only those
+// servers have no chains. They refuse every other request in a space by themselves.
+func (cn *conn) checkSpace(req *pb.Request) error {
+	if cn.maxChain > 0 || req.Op != pb.Op_OP_LIST && req.Op != pb.Op_OP_WATCH_PLACE {
+		return nil
+	}
+	if name, _ := space.Split(string(req.Name)); name != "" {
+		return api.NoSpace(name)
+	}
+	return nil
 }
 
 // plain undoes resolve, for every name that a call gives back.

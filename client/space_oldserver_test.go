@@ -8,7 +8,6 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
@@ -40,14 +39,13 @@ func dialBeforeSpaces(ctx context.Context, address string) (net.Conn, error) {
 
 // The fake's listings, like those of a server from before spaces, take a space for part of the prefix.
 func TestAListingInASpaceFailsAtAServerThatKnowsNone(t *testing.T) {
-	bug := openbug.Expect(t, "space-of-old-cluster-lists-as-empty")
 	db := dial(t, frontendtest.NewCluster(t).Add("a").Address, client.WithDialer(dialBeforeSpaces))
 	put(t, db, "x", "v")
 	if page, err := db.ListPage(withDeadline(t), "", "", 0); err != nil || len(page.Names) != 1 {
 		t.Fatalf("the default space has %q: %v", page.Names, err)
 	}
 	if page, err := db.Space("paris").ListPage(withDeadline(t), "", "", 0); err == nil {
-		bug.Errorf("a space that doesn't exist lists as %q", page.Names)
+		t.Errorf("a space that doesn't exist lists as %q", page.Names)
 	} else {
 		wantKind(t, err, client.ErrNoSuchSpace)
 	}

@@ -9,6 +9,6 @@
 **Fix.** The client adds it to the time at which the answer was made. Every answer already has a reading of the cluster clock, and the quickest so far relates that clock to the machine's (`client/age.go`).
 
 **Cost.** None to speak of. The date is late by the quickest trip, and by 0.2 ms for each second since an answer was last that quick.
-The TypeScript and C# clients still count from an answer's arrival, and Redis and HTTP give the time left. Their figures are only estimates: nothing stores them, and an owner counts from when it sent its request.
+The TypeScript and C# clients [now do the same](expires-at-is-late.md). Redis and HTTP give the time left.
 
 **Test.** `TestAnAnswerIsDatedByWhenItWasMade`, and `TestAReadThatWaitedInALinkStretchesNoExpiry` in `test/faults`.

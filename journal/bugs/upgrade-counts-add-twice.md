@@ -8,4 +8,4 @@
 
 **Fix.** None of the three clients sends a chained write that is in doubt to a server with no chains. Its outcome is then unknown.
 
-**Test.** `TestAChainedAddInDoubtGoesToNoServerWithoutChains` checks the Go client's decision. TypeScript's has only the tester's script, and C#'s has no test.
+**Test.** `TestAChainedAddInDoubtGoesToNoServerWithoutChains` checks the Go client's decision. "a chained add goes to no server without chains" in `TestRules` checks all three, with a mutant for each.

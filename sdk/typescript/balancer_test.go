@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/lab/testutil"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // behindBalancer connects through one name, whose first few connections are dealt a frozen server.
@@ -46,7 +45,6 @@ func buildApart(t *testing.T) string {
 
 // One attempt at a time waits 1, 2 and 4 s, which is more than a call has.
 func TestAFrozenServerBehindABalancerFailsNoCall(t *testing.T) {
-	bug := openbug.Expect(t, "frozen-server-behind-balancer-fails-calls")
 	dir := buildApart(t)
 	connect := func(frozenDeals, timeoutMs int) string {
 		node := exec.CommandContext(t.Context(), "node", "--input-type=module", "-e", behindBalancer, fmt.Sprint(frozenDeals), fmt.Sprint(timeoutMs))
@@ -61,6 +59,6 @@ func TestAFrozenServerBehindABalancerFailsNoCall(t *testing.T) {
 		t.Errorf("with no frozen server, it %s", out)
 	}
 	if out := connect(3, 5000); strings.Contains(out, "failed: ") {
-		bug.Errorf("dealt the frozen server three times, it %s", out)
+		t.Errorf("dealt the frozen server three times, it %s", out)
 	}
 }

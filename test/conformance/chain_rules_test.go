@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -102,6 +103,40 @@ func othersWaitForAChain(s scene) {
 	read.reply(found("1", 3))
 	get.want("ok", value("1"))
 	s.nextAdd(2)
+}
+
+// Nothing has been answered, so the link may be thin. A follower's room is free again once it has the turn.
+func followersAreBoundedTogether(s scene) {
+	large := value(strings.Repeat("x", 1000))
+	var calls []*call
+	var sent []request
+	for i := range 3 {
+		calls, sent = s.chain(pb.Op_OP_PUT, "put", fmt.Sprint("name=", i), large, large)
+	}
+	held := s.hold()
+	s.send("put", ball, large)
+	s.nothingElse()
+	s.send("put", ball, value("newest"))
+	s.nothingElse()
+	held.reply(applied(1))
+	s.nextPut("newest")
+	sent[0].reply(applied(1))
+	calls[0].want("ok")
+	s.chain(pb.Op_OP_PUT, "put", "name=later", large, large)
+}
+
+// A server with no chains would record the add under another id than the one that the others look for.
+func chainedAddAvoidsOldServer(s scene) {
+	s.second.maxChain.Store(0)
+	c, _ := s.loseAdd()
+	select {
+	case again := <-s.second.requests:
+		s.t.Errorf("the add was sent again: %v", again.Request)
+	case a := <-c.lines:
+		if a.status != "unknown" {
+			s.t.Errorf("the add ended as %v", a)
+		}
+	}
 }
 
 func followedPutsKeepTheirVersions(s scene) {

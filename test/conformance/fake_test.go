@@ -170,6 +170,20 @@ func (f *fake) hello() request { f.t.Helper(); return f.take(f.hellos, pb.Op_OP_
 
 func (f *fake) next(op pb.Op) request { f.t.Helper(); return f.take(f.requests, op) }
 
+// answerAll answers each request in its order, until the test ends.
+func (f *fake) answerAll(answer func(request) *pb.Response) {
+	go func() {
+		for {
+			select {
+			case r := <-f.requests:
+				r.reply(answer(r))
+			case <-f.t.Context().Done():
+				return
+			}
+		}
+	}()
+}
+
 func (r request) reply(res *pb.Response) {
 	res.Id = r.Id
 	r.push(res)

@@ -599,9 +599,9 @@ var mutations = []struct {
 		{"Order.cs", "last.Version) >= 0", "last.Version) != 0"},
 	}},
 	{"the stable name is used again", [3]mutation{
-		{"steer.go", "if round > 0 && u >= leave {", "if false {"},
-		{"steering.ts", "if (round === 0 && known.length > 0)", "if (directory.cluster)"},
-		{"Steering.cs", "if (round == 0 && known.Count > 0)", "if (directory.Cluster != \"\")"},
+		{"steer.go", "if byName && u >= leave {", "if byName && false {"},
+		{"steering.ts", "if (round === 0 && known.length > 0 && !directory.indirect)", "if (directory.cluster)"},
+		{"Steering.cs", "if (round == 0 && known.Count > 0 && !directory.Indirect)", "if (directory.Cluster != \"\")"},
 	}},
 	{"a greeting without checksums is refused", [3]mutation{
 		{"dial.go", "case res.FrameChecksums &&", "case false &&"},
@@ -687,6 +687,41 @@ var mutations = []struct {
 		{"own.go", "locked, cancel := context.WithDeadline(ctx, o.expires())", "locked, cancel := context.WithCancel(ctx)"},
 		{"own.ts", "Math.min(until, o.expires)", "until"},
 		{},
+	}},
+	{"a region that serves nothing is left", [3]mutation{
+		{"pace.go", "p.stranded = true", ""},
+		{"watchdog.ts", "this.stranded = true;", ""},
+		{"Watchdog.cs", "Stranded = true;", ""},
+	}},
+	{"a balancer is dialled again beside a late hello", [3]mutation{
+		{"lineup.go", "l.again = append(l.again, address)", ""},
+		{"lineup.ts", "this.again.push(url)", "{}"},
+		{"Lineup.cs", "again.Add(address);", "{ }"},
+	}},
+	{"the followers of all chains are bounded together", [3]mutation{
+		{"uplink.go", "u.following+bytes", "bytes"},
+		{"uplink.ts", "this.following + bytes", "bytes"},
+		{"Uplink.cs", "following + Bytes", "Bytes"},
+	}},
+	{"a chained add goes to no server without chains", [3]mutation{
+		{"attempt.go", " || a.retry.Chained && cn.maxChain == 0", ""},
+		{"attempts.ts", "this.retry!.chained && !maxChain", "false"},
+		{"Exchange.cs", " || byOtherId", ""},
+	}},
+	{"a server from before spaces has none", [3]mutation{
+		{"space.go", "cn.maxChain > 0 ||", "cn.maxChain >= 0 ||"},
+		{"connection.ts", "this.maxChain > 0 ||", "true ||"},
+		{"Connection.cs", "MaxChain == 0 &&", "MaxChain < 0 &&"},
+	}},
+	{"an expiry is dated by when its answer was made", [3]mutation{
+		{"age.go", "now.Add(-age)", "now"},
+		{"age.ts", " - Math.max(age, 0)", ""},
+		{"Freshest.cs", " - Math.Max(age, 0)", ""},
+	}},
+	{"no unknown write is forgotten", [3]mutation{
+		{"sweep.go", "go c.sweep()", "u.remove(u.byAge.Front().Value.(*unknownWrite))"},
+		{"unsettled.ts", "this.touch(name)", "this.set(name, undefined)"},
+		{"Unsettled.cs", "Sweep().Detach()", "Forget(byAge.First.Value.Name)"},
 	}},
 	{"a token is renewed on its connection", [3]mutation{
 		{"steer.go", "cn.renewLater()", ""},

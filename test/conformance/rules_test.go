@@ -147,7 +147,6 @@ func TestRules(t *testing.T) {
 			"a held get gives a GetMany nothing":                  heldGetSharesNothing,
 			"a renewal waits for no later GetMany":                renewalWaitsForNoGetMany,
 			"a listing gives no name of another space":            listingGivesNoOtherSpacesName,
-			"a listing hides nothing in another space":            listingHidesNoOtherSpace,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -180,6 +179,14 @@ func TestRules(t *testing.T) {
 			"an owner's put that has timed out is not sent":     ownersLatePut,
 			"calls without a server are unavailable":            offlineCalls,
 
+			"a region that serves nothing is left":             regionThatServesNothing,
+			"a balancer is dialled again beside a late hello":  frozenBehindBalancer,
+			"the followers of all chains are bounded together": chained(followersAreBoundedTogether),
+			"a chained add goes to no server without chains":   chained(chainedAddAvoidsOldServer),
+			"a server from before spaces has none":             oldServerHasNoSpaces,
+			"an expiry is dated by when its answer was made":   chained(expiryIgnoresTheWait),
+			"no unknown write is forgotten":                    chained(noUnknownWriteIsForgotten),
+			"a listing hides nothing in another space":         chained(listingHidesNoOtherSpace),
 			"puts overlap, and end in order":                   chained(putsOverlap),
 			"other calls wait for a chain":                     chained(othersWaitForAChain),
 			"a follower that is given up fails no earlier put": chained(followerThatIsGivenUpFailsNoPut),

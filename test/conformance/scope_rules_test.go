@@ -1,6 +1,8 @@
 package conformance
 
 import (
+	"testing"
+
 	"github.com/theseus-mem/theseus/internal/core/space"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -51,4 +53,17 @@ func binaryNameStaysInItsPlace(s scene) {
 	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry(binary, "deleted since", 1)}})
 	s.first.next(pb.Op_OP_WATCH_PLACE).reply(&pb.Response{Entries: []*pb.Entry{entry(text, "3", 3)}})
 	w.want("event", "@"+text+"=33")
+}
+
+// The fake allows no chains, like the servers that would take a space for part of a prefix.
+func oldServerHasNoSpaces(t *testing.T, l *language) {
+	f := newFakes(t, nil, "a")[0]
+	f.answerAll(func(request) *pb.Response { return &pb.Response{} })
+	d := l.start(t).connect(f.target(l))
+	d.do("get_place", "name={p}")
+	for _, verb := range []string{"get_place", "watch_place", "list"} {
+		if verb != "list" || l.name != "csharp" {
+			d.send(verb, "name={p}", "space=paris").want("no_such_space")
+		}
+	}
 }

@@ -21,6 +21,8 @@ const (
 	Version = 1
 	// MaxSize leaves room for the longest value and all that goes with it.
 	MaxSize = api.MaxValue + 64<<10
+	// MaxLargeSize is for answers to a client with Hello.large_frames. It leaves room for all of a snapshot's names too.
+	MaxLargeSize = api.MaxValue + 256<<10
 )
 
 // ErrMalformed is wrapped by errors about bytes that are not a proper frame.

@@ -1058,7 +1058,9 @@ type Hello struct {
 	// Send Response.receiving while a request is slow to arrive.
 	UploadNotes bool `protobuf:"varint,23,opt,name=upload_notes,json=uploadNotes,proto3" json:"upload_notes,omitempty"`
 	// The client knows Response.wants_ack, Response.part and Response.packed.
-	PacedEvents   bool `protobuf:"varint,40,opt,name=paced_events,json=pacedEvents,proto3" json:"paced_events,omitempty"`
+	PacedEvents bool `protobuf:"varint,40,opt,name=paced_events,json=pacedEvents,proto3" json:"paced_events,omitempty"`
+	// The client takes frames of up to 1 MiB + 256 KiB. Otherwise a snapshot whose answer needs one is invalid.
+	LargeFrames   bool `protobuf:"varint,41,opt,name=large_frames,json=largeFrames,proto3" json:"large_frames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1168,13 @@ func (x *Hello) GetUploadNotes() bool {
 func (x *Hello) GetPacedEvents() bool {
 	if x != nil {
 		return x.PacedEvents
+	}
+	return false
+}
+
+func (x *Hello) GetLargeFrames() bool {
+	if x != nil {
+		return x.LargeFrames
 	}
 	return false
 }
@@ -2039,7 +2048,7 @@ const file_client_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x06R\brevision\x12\x14\n" +
 	"\x05after\x18\x06 \x01(\fR\x05after\x12\x1d\n" +
 	"\n" +
-	"start_over\x18\a \x01(\bR\tstartOver\"\xc4\x02\n" +
+	"start_over\x18\a \x01(\bR\tstartOver\"\xe7\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x16\n" +
@@ -2051,7 +2060,8 @@ const file_client_proto_rawDesc = "" +
 	"\x06cookie\x18\x15 \x01(\fR\x06cookie\x12\x1b\n" +
 	"\tshard_map\x18\x16 \x01(\bR\bshardMap\x12!\n" +
 	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\x12!\n" +
-	"\fpaced_events\x18( \x01(\bR\vpacedEvents\"\xe2\a\n" +
+	"\fpaced_events\x18( \x01(\bR\vpacedEvents\x12!\n" +
+	"\flarge_frames\x18) \x01(\bR\vlargeFrames\"\xe2\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +

@@ -36,7 +36,7 @@ namespace Theseus
             if (options.Timeout <= TimeSpan.Zero || options.Timeout.TotalMilliseconds > int.MaxValue)
                 throw Requests.Invalid("Timeout must be above zero and under 24 days, not " + options.Timeout);
             loop = new Loop(options);
-            steering = new Steering(target, options, loop);
+            steering = new Steering(target, options, loop, Touch);
             sightings = new Sightings(loop);
             order = new Order(loop, sightings);
             placeReads = new PlaceReads(steering, sightings);
@@ -230,6 +230,15 @@ namespace Theseus
 
         internal Task PutAsOwner(Ownership owner, string name, byte[] value) =>
             Call(name, new Update { Verb = Verb.Put, KeepTtl = true }, null, value, state => true, CancellationToken.None, owner);
+
+        /// <summary>Makes a write of a qualified name that can't apply, since servers give no version of that length.</summary>
+        Task Touch(string name)
+        {
+            var call = new Call<bool> { Order = order, Steering = steering, Result = state => true, Deadline = Time.Now + timeoutMs, Name = name, Began = sightings.Now() };
+            call.Asked = Requests.OnObject(name, new Update { Verb = Verb.Delete, Condition = Condition.IfVersion("00") }, null, null);
+            loop.Post(join, call);
+            return call.Done.Task;
+        }
 
         /// <summary>An update without a verb is a get.</summary>
         Task<T> Call<T>(string name, Update update, TimeSpan? ttl, byte[] value, Func<State, T> result, CancellationToken cancel, Ownership owner = null)

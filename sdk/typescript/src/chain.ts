@@ -8,6 +8,7 @@ import { UnknownOutcomeError } from "./errors.js";
 import { versionBefore } from "./merge.js";
 import { MAX_CHAIN_BYTES } from "./rules.js";
 import { Bell } from "./time.js";
+import type { Uplink } from "./uplink.js";
 import { blankResponse, type Response, type Retry } from "./wire.js";
 
 /** A queue's requests under way. The first has the turn. */
@@ -24,11 +25,13 @@ export class Chain {
   constructor(
     readonly kind: unknown,
     readonly extend: () => void,
+    private readonly uplink: Uplink,
   ) {}
 
   /** Whether a request with so many bytes may follow. */
   hasRoom(bytes: number): boolean {
     const { flights } = this;
+    if (!this.uplink.hasRoom(bytes)) return false;
     return !this.broken && flights.length < flights[flights.length - 1].maxChain && flights.reduce((sum, f) => sum + f.bytes, bytes) <= MAX_CHAIN_BYTES;
   }
 
@@ -36,13 +39,15 @@ export class Chain {
   add(bytes: number, leftMs: number): Flight {
     const flight = new Flight(this, bytes, this.flights[this.flights.length - 1]?.first);
     this.until = Math.max(this.until, performance.now() + leftMs);
-    this.flights.push(flight);
+    if (this.flights.push(flight) > 1) this.uplink.addFollower(bytes);
     return flight;
   }
 
   /** Passes the turn on, once the first request has been settled. Returns whether there is another. */
   shift(): boolean {
-    this.flights.shift();
+    const { bytes } = this.flights.shift()!;
+    if (!this.broken) this.uplink.answered(bytes);
+    if (this.flights.length > 0) this.uplink.removeFollower(this.flights[0].bytes);
     this.changed.ring();
     return this.flights.length > 0;
   }

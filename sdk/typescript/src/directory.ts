@@ -1,6 +1,6 @@
 import { InvalidError } from "./errors.js";
 import type { ConnectOptions, Server, Target } from "./options.js";
-import { AVOID_FOR_MS, MAX_HOME_PAUSE_MS, MAX_STRIKES } from "./rules.js";
+import { AVOID_FOR_MS, LATER_ROUND_WIDTH, MAX_HOME_PAUSE_MS, MAX_STRIKES } from "./rules.js";
 import { backoff } from "./time.js";
 import type { Advice } from "./wire.js";
 
@@ -16,6 +16,10 @@ export class Directory {
   cookie?: Uint8Array;
   /** Best first, as a server last advised. */
   private servers: Candidate[] = [];
+  /** Those, and the last that were advised of each other region. A server that is cut off soon advises only its own. */
+  private lastSeen: Candidate[] = [];
+  /** The latest server was reached by another address than its own, such as a load balancer's. */
+  indirect = false;
   /** Times are by the wall clock, so that a long sleep forgives. */
   private readonly strikes = new Map<string, { count: number; until: number }>();
   /** Whether the latest advice had a server of the client's region, even one that it has no route to. */
@@ -47,6 +51,7 @@ export class Directory {
     if (advice.servers.length > 0) {
       this.regionListed = advice.servers.some(({ region }) => region === this.region);
       this.servers = advice.servers.map((server) => ({ ...server, url: this.route(server) })).filter(({ url }) => url);
+      this.lastSeen = [...this.servers, ...this.lastSeen.filter((old) => !this.servers.some(({ region }) => region === old.region))];
     }
     // What a live server recommends this long after the trouble isn't retired.
     for (const [url, { until }] of this.strikes) {
@@ -104,6 +109,23 @@ export class Directory {
   /** Whether the client's region has a usable server other than `current`. */
   hasNeighbour(current: Server): boolean {
     return this.servers.some(({ id, region, url }) => region === this.region && id !== current.id && this.usable(url));
+  }
+
+  /** The addresses that were last advised in a region. */
+  inside(region: string): string[] {
+    return this.lastSeen.filter((server) => server.region === region).map(({ url }) => url);
+  }
+
+  /** The addresses that may lead out of a region. */
+  outside(region: string, named: string[]): string[] {
+    const inside = this.inside(region);
+    return this.rank([...this.lastSeen.map(({ url }) => url), ...named]).filter((url) => !inside.includes(url));
+  }
+
+  /** Ranks them all, unless the client may be behind a load balancer. The known addresses may then all be out of reach, so only one goes first. */
+  candidates(named: string[], known: string[]): string[] {
+    if (!this.indirect || known.length === 0) return this.rank([...named, ...known]);
+    return [known[0], ...this.rank(named).filter((url) => !known.includes(url)).slice(0, LATER_ROUND_WIDTH / 2), ...known.slice(1)];
   }
 
   /** Drops repeats, and puts those that have failed least first. */

@@ -71,6 +71,7 @@ export abstract class Feed<T> {
       if (!this.over) throw error;
     });
     if (!connection || connection.retired || this.over) return;
+    connection.checkSpace(this.request);
     this.connection = connection;
     this.view.restart();
     const [request, events] = [{ ...this.request, ...this.begin() }, new Events()];

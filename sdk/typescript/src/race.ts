@@ -1,4 +1,5 @@
 import type { Connection } from "./connection.js";
+import type { Lineup } from "./lineup.js";
 import { MAX_STAGGER_MS, MIN_STAGGER_MS } from "./rules.js";
 import { backoff, jitter, onAbort } from "./time.js";
 
@@ -12,9 +13,9 @@ export interface Dialer {
  * Tries addresses in order, without waiting long for any. Returns the first
  * server that welcomes clients, or else any that answered, or else nothing.
  */
-export function race(urls: string[], dialer: Dialer, signal: AbortSignal): Promise<Connection | undefined> {
+export function race(line: Lineup, dialer: Dialer, signal: AbortSignal): Promise<Connection | undefined> {
   return new Promise((resolve) => {
-    const pending = new Map<number, AbortController>();
+    const pending = new Map<number, { url: string; controller: AbortController }>();
     let next = 0;
     let over = false;
     let fallback: Connection | undefined;
@@ -25,40 +26,44 @@ export function race(urls: string[], dialer: Dialer, signal: AbortSignal): Promi
       over = true;
       ignore();
       clearTimeout(staggerTimer);
-      for (const attempt of pending.values()) attempt.abort();
+      for (const { controller } of pending.values()) controller.abort();
       if (winner !== fallback) fallback?.close("another server answered");
       resolve(winner);
     }
 
     function advance() {
       clearTimeout(staggerTimer);
-      if (next < urls.length) {
+      const url = line.take();
+      if (url) {
         const stagger = backoff(MIN_STAGGER_MS, pending.size, MAX_STAGGER_MS);
         staggerTimer = setTimeout(advance, stagger + jitter(stagger / 2));
-        void attempt(next++);
+        void attempt(next++, url);
       } else if (pending.size === 0) {
         end(fallback);
       }
     }
 
-    async function attempt(index: number) {
+    async function attempt(index: number, url: string) {
+      const began = performance.now();
       const controller = new AbortController();
-      pending.set(index, controller);
-      const connection = await dialer.open(urls[index], controller.signal).catch((error) => {
-        if (!over) dialer.failed(urls[index], error);
+      pending.set(index, { url, controller });
+      const connection = await dialer.open(url, controller.signal).catch((error) => {
+        if (!over) dialer.failed(url, error);
+        line.failed(url, performance.now() - began);
       });
       pending.delete(index);
       if (over) return connection?.close("another server answered");
       if (connection && !connection.advice.move) {
-        for (const slower of pending.keys()) {
-          if (slower < index) dialer.failed(urls[slower], "another server answered sooner");
+        for (const [i, slower] of pending) {
+          if (i < index) dialer.failed(slower.url, "another server answered sooner");
         }
         return end(connection);
       }
       if (connection) {
-        dialer.failed(urls[index], "the server is leaving or not ready");
+        dialer.failed(url, "the server is leaving or not ready");
         fallback?.close("another server answered");
         fallback = connection;
+        line.answered();
       }
       advance();
     }

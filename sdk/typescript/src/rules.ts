@@ -38,11 +38,18 @@ export const RANGE_PER_BYTE_MS = 0.0005;
 export const FREE_LAPSES = 2;
 // How long servers remember a write's attempts.
 export const RETRY_WINDOW_MS = 10000;
-// The writes of unknown outcome that a client remembers, and the bytes of their values.
+// The writes of unknown outcome that a client may have, and the bytes of their values. Beyond that, writes of other names wait.
 export const MAX_UNSETTLED = 10000;
 export const MAX_UNSETTLED_BYTES = 33554432;
+// Beyond half of that, it settles them by itself, so many at once.
+export const SETTLE_AT_ONCE = 64;
 // The bytes of values in one object's chain of writes. More would queue on a thin link.
 export const MAX_CHAIN_BYTES = 32768;
+// All of a client's followers together may take as many bytes as it has had answered in about the last drainTime, or else minFollowerBytes.
+export const DRAIN_TIME_MS = 500;
+export const MIN_FOLLOWER_BYTES = 4096;
+// What a write counts for there, beside its value.
+export const WRITE_OVERHEAD = 128;
 // How long a reading of the cluster clock is preferred to slower ones.
 export const CLOCK_MEMORY_MS = 10000;
 // Beyond this reserve, a client retries refusals once a second, plus once for so many successes.
@@ -93,10 +100,11 @@ export const AVOID_FOR_MS = 8000;
 export const MAX_STRIKES = 2;
 // A client that is in another region never gives up on its own, while that has a server that is recommended. It waits longer after each failure, up to this.
 export const MAX_HOME_PAUSE_MS = 30000;
-// The least time between two attempts to leave an impaired server.
+// The least time between two attempts to leave an impaired server, or a region that serves nothing.
 export const FLEE_EVERY_MS = 10000;
 // After leaving so many servers in a row that answered but served nothing, a client takes the fault
-// to be its region's or its objects'. Until a call succeeds, it then leaves only one in each hopEvery.
+// to be its region's or its objects'. Until a call succeeds, it then leaves only one in each hopEvery,
+// and tries other regions once in each fleeEvery.
 export const FREE_HOPS = 2;
 export const HOP_EVERY_MS = 30000;
 // The bounds on how long answers may be missing before the server is pinged.

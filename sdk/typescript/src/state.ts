@@ -16,10 +16,11 @@ export interface State {
   answered?: number;
 }
 
-const expiry = (ttlMs?: number) => (ttlMs ? Date.now() + ttlMs : null);
+const expiry = (from: number, ttlMs?: number) => (ttlMs ? from + ttlMs : null);
 
-export function stateOf(request: Request, { code, version, value, ttlMs, found, error }: Response): State {
-  const entry = new Entry(value, version, expiry(ttlMs));
+/** `askedAt` and `madeAt` date the request and the answer. A write's own time to live began no sooner than the first. */
+export function stateOf(request: Request, { code, version, value, ttlMs, found, error }: Response, askedAt = Date.now(), madeAt = askedAt): State {
+  const entry = new Entry(value, version, expiry(madeAt, ttlMs));
   switch (code) {
     case Code.NotFound:
       return { version, entry: null };
@@ -32,13 +33,13 @@ export function stateOf(request: Request, { code, version, value, ttlMs, found, 
       return { version, entry: null, partial: true, verdict: new (code === Code.Overflow ? OverflowError : NotANumberError)(error) };
   }
   if (request.update?.action === Action.Add && !/^-?\d{1,19}$/.test(entry.text())) throw new UnknownOutcomeError("the server answered an add without a total");
-  return request.op === Op.Get ? { version, entry } : leftBy(request, version, value, entry.expiresAt);
+  return request.op === Op.Get ? { version, entry } : leftBy(request, version, value, entry.expiresAt, askedAt);
 }
 
 /** The state after a write. `total` counts only for an add, and `keptExpiry` only for a write that keeps the expiry. */
-export function leftBy({ op, value, update }: Request, version: Version, total: Uint8Array, keptExpiry: number | null): State {
+export function leftBy({ op, value, update }: Request, version: Version, total: Uint8Array, keptExpiry: number | null, askedAt = Date.now()): State {
   const isAdd = update?.action === Action.Add;
-  const entry = new Entry(isAdd ? total : (value ?? new Uint8Array()), version, isAdd || update?.keepTtl ? keptExpiry : expiry(update?.ttlMs));
+  const entry = new Entry(isAdd ? total : (value ?? new Uint8Array()), version, isAdd || update?.keepTtl ? keptExpiry : expiry(askedAt, update?.ttlMs));
   return { version, entry: op === Op.Delete || update?.action === Action.Delete ? null : entry, partial: !version || update?.action === Action.Expire };
 }
 

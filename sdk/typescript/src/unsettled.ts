@@ -1,5 +1,6 @@
 import type { Attempts } from "./attempts.js";
-import { MAX_UNSETTLED, MAX_UNSETTLED_BYTES } from "./rules.js";
+import { MAX_RETRY_PAUSE_MS, MAX_UNSETTLED, MAX_UNSETTLED_BYTES, SETTLE_AT_ONCE } from "./rules.js";
+import { sleep } from "./time.js";
 import { Action, type Request } from "./wire.js";
 
 /** It is false for a put that has only a time to live, though that is sent as `Op.Update`. */
@@ -14,10 +15,25 @@ interface UnknownWrite {
   bytes: number;
 }
 
-/** Has each name's last writes, if those ended as unknown. See "Order" in docs/protocol.md. */
+/**
+ * Has each name's last writes, if those ended as unknown. See "Order" in docs/protocol.md. It forgets none until that is
+ * settled. To bound its memory, it sweeps: it settles the oldest without waiting for their names' next writes.
+ */
 export class Unsettled {
   private readonly writes = new Map<string, UnknownWrite>(); // oldest first
   private bytes = 0;
+  private sweeping = false;
+
+  /** `touch` makes a write of the name that can't apply. Like any other, that first settles the unknown ones in its turn. */
+  constructor(
+    private readonly touch: (name: string) => Promise<unknown>,
+    private readonly life: AbortSignal,
+  ) {}
+
+  /** Writes of other names must wait for the sweep. */
+  get full(): boolean {
+    return this.exceeds(1);
+  }
 
   get(name: string): UnknownWrite | undefined {
     return this.writes.get(name);
@@ -26,15 +42,25 @@ export class Unsettled {
   remember(name: string, request: Request, attempts: Attempts): void {
     const before = isUpdate(request) ? this.get(name) : undefined;
     this.set(name, { request, attempts, before, bytes: (request.value?.length ?? 0) + (before?.bytes ?? 0) });
-    for (const oldest of this.writes.keys()) {
-      if (this.bytes <= MAX_UNSETTLED_BYTES && this.writes.size <= MAX_UNSETTLED) break;
-      this.set(oldest, undefined);
-    }
+    if (!this.sweeping) void this.sweep();
   }
 
   set(name: string, write: UnknownWrite | undefined): void {
     this.bytes += (write?.bytes ?? 0) - (this.get(name)?.bytes ?? 0);
     this.writes.delete(name);
     if (write) this.writes.set(name, write);
+  }
+
+  private exceeds(share: number): boolean {
+    return this.bytes > MAX_UNSETTLED_BYTES * share || this.writes.size > MAX_UNSETTLED * share;
+  }
+
+  private async sweep(): Promise<void> {
+    const due = (): boolean => this.exceeds(0.5) && !this.life.aborted;
+    for (this.sweeping = true; due(); await sleep(MAX_RETRY_PAUSE_MS, this.life)) {
+      const names = [...this.writes.keys()];
+      while (names.length > 0 && due()) await Promise.allSettled(names.splice(0, SETTLE_AT_ONCE).map((name) => this.touch(name)));
+    }
+    this.sweeping = false;
   }
 }

@@ -2,6 +2,7 @@
 // answers are overdue the client pings, and when the ping is overdue too it
 // moves. A false alarm costs only a connection and a retry of the calls under way,
 // which is why these times can be short.
+import { Freshest } from "./age.js";
 import {
   ALARM_MEMORY_MS, CATCH_UP_MS, FREE_HOPS, HOP_EVERY_MS, MAX_ALARM_WAIT_MS, MAX_OVERDUE_MS, MAX_PING_WAIT_MS, MAX_STALL_MS, MIN_OVERDUE_MS, MIN_PING_WAIT_MS,
   MIN_SLOW_ANSWERS, MIN_STALL_MS, SLOW_ANSWER_MS, SLOW_SPELL_MS, WATCH_QUIET_MS,
@@ -13,6 +14,7 @@ const LAST_LOOK_MS = 50;
 
 /** What a client has measured of its servers' speed. */
 export class Pace {
+  readonly freshest = new Freshest();
   /** Of the latest hello or ping. */
   roundTrip = 0;
   /** The name of the latest answer or event, on any connection. */
@@ -26,6 +28,10 @@ export class Pace {
   /** Servers left for failing calls, since a call last succeeded. */
   private hops = 0;
   private lastHop = 0;
+  /** A further server has failed since, and other regions are yet to be tried. */
+  stranded = false;
+
+  constructor(private readonly onStranded?: () => void) {}
 
   /** Smooths the time of a read or write as TCP does. */
   answered(took: number): void {
@@ -40,11 +46,16 @@ export class Pace {
   /** Notes an answer or a watch's event. */
   served(): void {
     this.hops = 0;
+    this.stranded = false;
   }
 
   /** Returns whether to leave a server that answers but serves nothing, and if so counts that. */
   mayHop(): boolean {
-    if (this.hops >= FREE_HOPS && performance.now() - this.lastHop < HOP_EVERY_MS) return false;
+    if (this.hops >= FREE_HOPS && performance.now() - this.lastHop < HOP_EVERY_MS) {
+      this.stranded = true;
+      this.onStranded?.();
+      return false;
+    }
     [this.hops, this.lastHop] = [this.hops + 1, performance.now()];
     return true;
   }

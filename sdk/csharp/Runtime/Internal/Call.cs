@@ -17,14 +17,14 @@ namespace Theseus.Internal
 
         public bool IsAbsent => Value == null && !Partial;
 
-        public static double Expiry(ulong ttlMs) => ttlMs == 0 ? 0 : Time.Wall + ttlMs;
+        public static double Expiry(double from, ulong ttlMs) => ttlMs == 0 ? 0 : from + ttlMs;
 
         /// <summary>The state after a write. The total counts only for an add, and keptExpiry only for a write that keeps the expiry.</summary>
-        public static State LeftBy(Request write, string version, byte[] total, double keptExpiry) => new State
+        public static State LeftBy(Request write, string version, byte[] total, double keptExpiry, double askedAt) => new State
         {
             Version = version,
             Value = write.IsAdd ? total : write.Value,
-            Expires = write.IsAdd || write.Update.KeepTtl ? keptExpiry : Expiry(write.Update.TtlMs),
+            Expires = write.IsAdd || write.Update.KeepTtl ? keptExpiry : Expiry(askedAt, write.Update.TtlMs),
             Partial = version == "" || write.Update.Verb == Verb.Expire,
         };
 
@@ -88,14 +88,15 @@ namespace Theseus.Internal
             var state = default(State);
             if (r != null)
             {
-                state = new State { Version = r.Version, Value = r.Code == Code.Ok || r.Found ? r.Value : null, Expires = State.Expiry(r.TtlMs) };
+                var madeAt = Steering.Freshest.MadeAt(AskedAt, r.Clock);
+                state = new State { Version = r.Version, Value = r.Code == Code.Ok || r.Found ? r.Value : null, Expires = State.Expiry(madeAt, r.TtlMs) };
                 if (r.Code == Code.ConditionFailed) error = new ConditionFailedException(state.ToEntry());
                 else if (r.Code == Code.NotANumber || r.Code == Code.Overflow)
                 {
                     error = new TheseusException(r.Code == Code.Overflow ? Error.Overflow : Error.NotANumber, r.Error);
                     state = new State { Version = r.Version, Partial = true };
                 }
-                else if (Asked.IsWrite) state = State.LeftBy(Asked, r.Version, r.Value, state.Expires);
+                else if (Asked.IsWrite) state = State.LeftBy(Asked, r.Version, r.Value, state.Expires, AskedAt);
             }
             if (Asked.Owner?.SendsAgain(this, state, error) != true) Order.Ended(this, state, error);
         }

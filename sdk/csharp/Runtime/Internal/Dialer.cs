@@ -11,6 +11,14 @@ namespace Theseus.Internal
     /// <summary>Opens connections, and keeps their tokens fresh.</summary>
     sealed class Dialer
     {
+        public const string Shunned = "several servers of the region have failed the client's calls";
+
+        struct Attempt
+        {
+            public string Address;
+            public double Began;
+        }
+
         readonly Steering steering;
         readonly Directory directory;
         readonly Loop loop;
@@ -31,9 +39,9 @@ namespace Theseus.Internal
 
         /// <summary>
         /// Tries addresses in order, without waiting long for any. Returns the first server that
-        /// welcomes clients, or else any that answered, or else null.
+        /// welcomes clients, or else any that answered, or else null. It takes none of the region shunned.
         /// </summary>
-        public async Task<Connection> Race(List<string> addresses, double timeoutMs, CancellationToken stop)
+        public async Task<Connection> Race(List<string> addresses, string shunned, double timeoutMs, CancellationToken stop)
         {
             string token;
             try
@@ -45,33 +53,38 @@ namespace Theseus.Internal
                 steering.Failed("getting a token", new IOException(e.Message));
                 return null;
             }
-            var pending = new Dictionary<Task<Connection>, int>();
+            var pending = new Dictionary<Task<Connection>, Attempt>();
+            var line = new Lineup(addresses, directory.Known(true).ToList());
             Connection best = null;
             using (var race = CancellationTokenSource.CreateLinkedTokenSource(stop))
             {
-                for (var next = 0; !stop.IsCancellationRequested && (next < addresses.Count || pending.Count > 0);)
+                while (!stop.IsCancellationRequested)
                 {
-                    if (next < addresses.Count) pending.Add(Open(addresses[next], token, timeoutMs, race.Token), next++);
+                    var address = line.Take();
+                    if (address != null) pending.Add(Open(address, token, shunned, timeoutMs, race.Token), new Attempt { Address = address, Began = Time.Now });
+                    else if (pending.Count == 0) break;
                     var staggerMs = Time.Backoff(Rules.MinStaggerMs, pending.Count - 1, Rules.MaxStaggerMs);
-                    var stagger = Time.Sleep(next < addresses.Count ? staggerMs + Time.Jitter(staggerMs / 2) : timeoutMs, race.Token);
+                    var stagger = Time.Sleep(address != null ? staggerMs + Time.Jitter(staggerMs / 2) : timeoutMs, race.Token);
                     var ended = await Task.WhenAny(pending.Keys.Concat(new[] { stagger })) as Task<Connection>;
                     if (ended == null || !pending.ContainsKey(ended)) continue;
-                    var index = pending[ended];
+                    var attempt = pending[ended];
                     pending.Remove(ended);
                     if (ended.IsFaulted)
                     {
                         var error = ended.Exception.GetBaseException();
-                        if (!stop.IsCancellationRequested) steering.Failed(addresses[index], error);
+                        if (!stop.IsCancellationRequested) steering.Failed(attempt.Address, error);
+                        line.Failed(attempt.Address, Time.Now - attempt.Began);
                         continue;
                     }
                     best?.Close("another server answered");
                     best = ended.Result;
                     if (best.Advice.Move)
                     {
-                        steering.Failed(addresses[index], new IOException("the server is leaving or not ready"));
+                        steering.Failed(attempt.Address, new IOException("the server is leaving or not ready"));
+                        line.Answered();
                         continue;
                     }
-                    foreach (var slow in pending.Values.Where(i => i < index)) steering.Failed(addresses[slow], new IOException("another server answered sooner"));
+                    foreach (var slow in pending.Values.Where(a => a.Began < attempt.Began)) steering.Failed(slow.Address, new IOException("another server answered sooner"));
                     break;
                 }
                 race.Cancel();
@@ -119,7 +132,7 @@ namespace Theseus.Internal
             }
         }
 
-        async Task<Connection> Open(string address, string token, double timeoutMs, CancellationToken stop)
+        async Task<Connection> Open(string address, string token, string shunned, double timeoutMs, CancellationToken stop)
         {
             var sockets = new List<Socket>();
             using (var deadline = new Deadline(timeoutMs, stop))
@@ -129,7 +142,9 @@ namespace Theseus.Internal
                 try
                 {
                     if (!await Time.Within(opening, deadline.Token)) throw new IOException("no answer to the hello");
-                    return await opening;
+                    var connection = await opening;
+                    if (shunned != null && connection.Server.Region == shunned) throw new IOException(Shunned);
+                    return connection;
                 }
                 catch (Exception)
                 {

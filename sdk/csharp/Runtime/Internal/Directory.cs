@@ -14,12 +14,16 @@ namespace Theseus.Internal
         }
 
         readonly Dictionary<string, Strike> strikes = new Dictionary<string, Strike>();
+        // Servers, and the last that were advised of each other region. A server that is cut off soon advises only its own.
+        List<Server> lastSeen = new List<Server>();
 
         public string Cluster = "", Region;
         /// <summary>From the latest advice, for the next server.</summary>
         public byte[] Cookie;
         /// <summary>Best first, as a server last advised.</summary>
         public List<Server> Servers = new List<Server>();
+        /// <summary>The latest server was reached by another address than its own, such as a load balancer's.</summary>
+        public bool Indirect;
 
         public Directory(string region)
         {
@@ -32,6 +36,7 @@ namespace Theseus.Internal
             if (Region == "" && advice.Server != null) Region = advice.Server.Region;
             Cookie = advice.Cookie ?? Cookie;
             if (advice.Servers.Count > 0) Servers = advice.Servers;
+            lastSeen = Servers.Concat(lastSeen.Where(old => Servers.All(s => s.Region != old.Region))).ToList();
             // What a live server recommends this long after the trouble isn't retired.
             foreach (var old in strikes.Where(s => Time.Wall - s.Value.Until > Rules.AvoidForMs).ToList()) strikes.Remove(old.Key);
         }
@@ -61,6 +66,16 @@ namespace Theseus.Internal
 
         /// <summary>Whether the client's region has a usable server other than current.</summary>
         public bool HasNeighbour(Server current) => Servers.Any(s => s.Region == Region && s.Id != current.Id && Usable(s.Address));
+
+        /// <summary>The addresses that were last advised in a region.</summary>
+        public IEnumerable<string> Inside(string region) => lastSeen.Where(s => s.Region == region).Select(s => s.Address);
+
+        /// <summary>The addresses that may lead out of a region.</summary>
+        public IEnumerable<string> Outside(string region, IEnumerable<string> named) => Rank(lastSeen.Select(s => s.Address).Concat(named).Except(Inside(region)));
+
+        /// <summary>Ranks them all, unless the client may be behind a load balancer. The known addresses may then all be out of reach, so only one goes first.</summary>
+        public IEnumerable<string> Candidates(IEnumerable<string> named, List<string> known) => !Indirect || known.Count == 0 ? Rank(named.Concat(known))
+            : known.Take(1).Concat(Rank(named.Except(known)).Take(Rules.LaterRoundWidth / 2)).Concat(known.Skip(1));
 
         /// <summary>Drops repeats, and puts those that have failed least first.</summary>
         public IEnumerable<string> Rank(IEnumerable<string> addresses) => addresses.Distinct().OrderBy(a => Of(a).Count + (Usable(a) ? 0 : 1));

@@ -54,6 +54,7 @@ namespace Theseus.Internal
         readonly Pool<Line> lines = new Pool<Line>();
         readonly Pool<Flight> flights = new Pool<Flight>();
         readonly Pool<MergedWrite> mergedWrites = new Pool<MergedWrite>();
+        readonly Uplink uplink = new Uplink();
         readonly Func<bool> tick;
         readonly Predicate<Call> retire;
 
@@ -108,6 +109,7 @@ namespace Theseus.Internal
         public void Ended(Call call, State state, Exception error)
         {
             var line = call.Line;
+            if (error == null && call.Asked.MayChain) uplink.Answered(call.Asked);
             var reads = call.Asked.IsWrite ? error is ConditionFailedException : error == null && line == null;
             if (reads && !call.ReadAgain && call.View?.Admit(state) == false) AskAgain(call);
             else if (line == null)
@@ -233,10 +235,12 @@ namespace Theseus.Internal
             int count;
             var tail = Chain.Tail(line, flights, out count);
             if (tail == null || line.Waiting[count - 1].Over) return;
+            if (!uplink.HasRoom(line.Waiting[count - 1].Asked)) return;
             var flight = tail.Next = flights.Take();
             TakeGroup(line, count, flight.Group);
             var sender = flight.Sender = mergedWrites.Take().For(line, flight.Group);
             sender.Flight = flight;
+            uplink.AddFollower(sender.Asked);
             if (!sender.Asked.IsUpdate) sender.Deadline = Math.Max(sender.Deadline, tail.Sender.Deadline);
             flight.After = tail.First;
             flight.MadeAtTurn = line.Made;
@@ -248,6 +252,7 @@ namespace Theseus.Internal
         /// <summary>Gives the turn to a follower, which may have its result already.</summary>
         void Promote(Line line, Flight follower)
         {
+            uplink.RemoveFollower(follower.Sender.Asked);
             line.Group.AddRange(follower.Group);
             line.MadeAtTurn = follower.MadeAtTurn;
             follower.Group.Clear();

@@ -42,11 +42,18 @@ namespace Theseus.Internal
         public const int FreeLapses = 2;
         // How long servers remember a write's attempts.
         public const double RetryWindowMs = 10000;
-        // The writes of unknown outcome that a client remembers, and the bytes of their values.
+        // The writes of unknown outcome that a client may have, and the bytes of their values. Beyond that, writes of other names wait.
         public const int MaxUnsettled = 10000;
         public const int MaxUnsettledBytes = 33554432;
+        // Beyond half of that, it settles them by itself, so many at once.
+        public const int SettleAtOnce = 64;
         // The bytes of values in one object's chain of writes. More would queue on a thin link.
         public const int MaxChainBytes = 32768;
+        // All of a client's followers together may take as many bytes as it has had answered in about the last drainTime, or else minFollowerBytes.
+        public const double DrainTimeMs = 500;
+        public const int MinFollowerBytes = 4096;
+        // What a write counts for there, beside its value.
+        public const int WriteOverhead = 128;
         // How long a reading of the cluster clock is preferred to slower ones.
         public const double ClockMemoryMs = 10000;
         // Beyond this reserve, a client retries refusals once a second, plus once for so many successes.
@@ -97,10 +104,11 @@ namespace Theseus.Internal
         public const int MaxStrikes = 2;
         // A client that is in another region never gives up on its own, while that has a server that is recommended. It waits longer after each failure, up to this.
         public const double MaxHomePauseMs = 30000;
-        // The least time between two attempts to leave an impaired server.
+        // The least time between two attempts to leave an impaired server, or a region that serves nothing.
         public const double FleeEveryMs = 10000;
         // After leaving so many servers in a row that answered but served nothing, a client takes the fault
-        // to be its region's or its objects'. Until a call succeeds, it then leaves only one in each hopEvery.
+        // to be its region's or its objects'. Until a call succeeds, it then leaves only one in each hopEvery,
+        // and tries other regions once in each fleeEvery.
         public const int FreeHops = 2;
         public const double HopEveryMs = 30000;
         // The bounds on how long answers may be missing before the server is pinged.

@@ -24,6 +24,7 @@ namespace Theseus.Internal
             GoHome, // this one is in another region
             Leave, // this one is leaving, or can't serve
             Flee, // this one is slow to reach its peers
+            Escape, // several in a row have failed the calls, so their region may be cut off
             Reconnect, // there is none
         }
 
@@ -46,14 +47,17 @@ namespace Theseus.Internal
         TheseusException roundRefusal, refusal;
         bool excuse; // the first refusal after a connection doesn't count: the token may have lapsed while the device slept in mid-round
 
-        public readonly Pace Pace = new Pace();
+        public readonly Pace Pace;
+        public readonly Freshest Freshest = new Freshest();
         public readonly RetryBudget Budget = new RetryBudget();
-        public readonly Unsettled Unsettled = new Unsettled();
+        public readonly Unsettled Unsettled;
 
-        public Steering(string target, Options options, Loop loop)
+        public Steering(string target, Options options, Loop loop, Func<string, Task> touch)
         {
             this.loop = loop;
             onConnectionChange = options.OnConnectionChange;
+            Pace = new Pace(changed.Ring);
+            Unsettled = new Unsettled(touch, Life);
             name = new StableName(target);
             directory = new Directory(options.Region);
             dialer = new Dialer(this, directory, options, loop);
@@ -159,9 +163,9 @@ namespace Theseus.Internal
                 else if (Time.Now < due) await changed.Wait(due - Time.Now, Life);
                 else
                 {
-                    if (reason == Reason.Flee)
+                    if (reason == Reason.Flee) fled = current.Advice;
+                    if (reason == Reason.Flee || reason == Reason.Escape)
                     {
-                        fled = current.Advice;
                         fledAt = Time.Now;
                         round = 0;
                     }
@@ -190,6 +194,7 @@ namespace Theseus.Internal
         {
             if (current == null) return Reason.Reconnect;
             if (current.Advice.Move || current.Distrusted) return Reason.Leave;
+            if (Pace.Stranded) return Reason.Escape;
             if (current.Advice.Impaired) return current.Advice == fled ? Reason.None : Reason.Flee;
             var better = directory.Better(current.Server);
             if (better == null) return Reason.None;
@@ -201,7 +206,7 @@ namespace Theseus.Internal
         /// <summary>Spreads out clients that have the same reason at the same moment.</summary>
         double Delay(Reason reason, int round)
         {
-            if (reason == Reason.Flee) return fledAt + Rules.FleeEveryMs - Time.Now;
+            if (reason == Reason.Flee || reason == Reason.Escape) return fledAt + Rules.FleeEveryMs - Time.Now;
             if (reason == Reason.Rebalance) return Time.Jitter(Rules.RebalanceSpreadMs);
             if (round > 0) return Time.Jitter(Time.Backoff(Rules.MinRoundPauseMs, round, reason == Reason.Reconnect ? Rules.MaxRoundPauseMs : Rules.MaxConnectedPauseMs));
             return Time.Jitter(reason == Reason.Leave ? Rules.LeaveSpreadMs : reason == Reason.GoHome ? Rules.HomeSpreadMs : 0);
@@ -223,33 +228,54 @@ namespace Theseus.Internal
         /// <summary>Makes one round of attempts, and returns whether the client has moved.</summary>
         async Task<bool> Search(Reason reason, int round, CancellationToken stop)
         {
+            if (reason == Reason.Escape) return await LeaveRegion(stop);
             roundRefusal = null;
-            var found = await dialer.Race(await Candidates(reason, round, stop), Time.Backoff(Rules.MinDialTimeoutMs, round, Rules.MaxDialTimeoutMs), stop);
-            var moved = found != null && Adopt(found);
+            var found = await dialer.Race(await Candidates(reason, round, stop), null, Time.Backoff(Rules.MinDialTimeoutMs, round, Rules.MaxDialTimeoutMs), stop);
+            var moved = found != null && Adopt(found, false);
             refusal = current == null && !excuse ? roundRefusal : null;
             if (moved || current == null && roundRefusal != null) excuse = moved;
             changed.Ring();
             return moved;
         }
 
+        /// <summary>Moves to a server of any other region, unless a call has succeeded meanwhile.</summary>
+        async Task<bool> LeaveRegion(CancellationToken stop)
+        {
+            var named = await LookUp(stop);
+            if (current == null || !Pace.Stranded) return false;
+            Pace.Stranded = false;
+            var region = current.Server.Region;
+            var found = await dialer.Race(directory.Outside(region, named).Take(Rules.LaterRoundWidth).ToList(), region, Rules.MinDialTimeoutMs, stop);
+            if (found == null || !Adopt(found, true)) return false;
+            trouble = Dialer.Shunned;
+            foreach (var address in directory.Inside(region)) directory.Avoid(address);
+            changed.Ring();
+            return true;
+        }
+
         async Task<List<string>> Candidates(Reason reason, int round, CancellationToken stop)
         {
             if (reason < Reason.Leave) return new List<string> { directory.Better(current.Server)?.Address ?? current.Address };
-            var known = directory.Known(round >= Rules.LastResortRound).ToList();
-            if (round == 0 && known.Count > 0) return known.Take(Rules.FirstRoundWidth).ToList();
+            var known = directory.Known(round >= Rules.LastResortRound).Take(round == 0 ? Rules.FirstRoundWidth : Rules.LaterRoundWidth).ToList();
+            if (round == 0 && known.Count > 0 && !directory.Indirect) return known;
+            return directory.Candidates(await LookUp(stop), known).Take(Rules.LaterRoundWidth).ToList();
+        }
+
+        async Task<IEnumerable<string>> LookUp(CancellationToken stop)
+        {
             try
             {
-                known.InsertRange(0, await name.LookUp(stop));
+                return await name.LookUp(stop);
             }
             catch (Exception e)
             {
                 trouble = "looking it up: " + e.Message;
+                return Enumerable.Empty<string>();
             }
-            return directory.Rank(known).Take(Rules.LaterRoundWidth).ToList();
         }
 
         /// <summary>Switches to a connection, if it is an improvement.</summary>
-        bool Adopt(Connection connection)
+        bool Adopt(Connection connection, bool escapes)
         {
             var old = current;
             if (old != null && (connection.Advice.Move || connection.Advice.Impaired && !old.Advice.Move && !old.Distrusted))
@@ -260,10 +286,11 @@ namespace Theseus.Internal
             }
             if (!connection.Advice.Move) directory.Forgive(connection.Address);
             directory.Learn(connection.Advice);
+            directory.Indirect = connection.Address != connection.Server.Address;
             connections.Add(current = connection);
             connection.Start();
             dialer.RenewToken(connection).Detach();
-            if (old != null && old.Advice.Impaired) old.GiveUp("the server is slow to reach its peers");
+            if (old != null && (escapes || old.Advice.Impaired)) old.GiveUp("the server is slow to reach its peers");
             else old?.Retire();
             return true;
         }

@@ -1,4 +1,8 @@
+using System;
 using System.Collections.Generic;
+using System.Linq;
+using System.Threading;
+using System.Threading.Tasks;
 
 namespace Theseus.Internal
 {
@@ -15,12 +19,30 @@ namespace Theseus.Internal
         public int Bytes => (Request.Value?.Length ?? 0) + (Before?.Bytes ?? 0);
     }
 
-    /// <summary>Has each name's last writes, if those ended as unknown. See "Order" in docs/protocol.md.</summary>
+    /// <summary>
+    /// Has each name's last writes, if those ended as unknown. See "Order" in docs/protocol.md. It forgets none until that is
+    /// settled. To bound its memory, it sweeps: it settles the oldest without waiting for their names' next writes.
+    /// </summary>
     sealed class Unsettled
     {
         readonly Dictionary<string, LinkedListNode<UnknownWrite>> byName = new Dictionary<string, LinkedListNode<UnknownWrite>>();
         readonly LinkedList<UnknownWrite> byAge = new LinkedList<UnknownWrite>();
+        readonly Func<string, Task> touch;
+        readonly CancellationToken life;
         int bytes;
+        bool sweeping;
+
+        /// <summary>touch makes a write of the name that can't apply. Like any other, that first settles the unknown ones in its turn.</summary>
+        public Unsettled(Func<string, Task> touch, CancellationToken life)
+        {
+            this.touch = touch;
+            this.life = life;
+        }
+
+        /// <summary>Writes of other names must wait for the sweep.</summary>
+        public bool Full => Exceeds(1);
+
+        bool SweepDue => Exceeds(0.5) && !life.IsCancellationRequested;
 
         public UnknownWrite Get(string name)
         {
@@ -33,7 +55,7 @@ namespace Theseus.Internal
             Forget(write.Name);
             byName[write.Name] = byAge.AddLast(write);
             bytes += write.Bytes;
-            while (bytes > Rules.MaxUnsettledBytes || byName.Count > Rules.MaxUnsettled) Forget(byAge.First.Value.Name);
+            if (!sweeping && SweepDue) Sweep().Detach();
         }
 
         public void Forget(string name)
@@ -43,6 +65,23 @@ namespace Theseus.Internal
             bytes -= node.Value.Bytes;
             byAge.Remove(node);
             byName.Remove(name);
+        }
+
+        bool Exceeds(double share) => bytes > Rules.MaxUnsettledBytes * share || byName.Count > Rules.MaxUnsettled * share;
+
+        async Task Sweep()
+        {
+            for (sweeping = true; SweepDue; await Time.Sleep(Rules.MaxRetryPauseMs, life))
+            {
+                var names = byAge.Select(write => write.Name).ToList();
+                for (var i = 0; i < names.Count && SweepDue; i += Rules.SettleAtOnce)
+                {
+                    var some = Task.WhenAll(names.Skip(i).Take(Rules.SettleAtOnce).Select(touch));
+                    some.Detach(); // each of them fails
+                    await Time.Within(some, life);
+                }
+            }
+            sweeping = false;
         }
     }
 }

@@ -119,6 +119,15 @@ namespace Theseus.Internal
         double mean, deviation, lastAlarm, lastHop;
         int alarms;
         int hops; // servers left for failing calls, since a call last succeeded
+        readonly Action onStranded;
+
+        /// <summary>A further server has failed since, and other regions are yet to be tried.</summary>
+        public bool Stranded;
+
+        public Pace(Action onStranded)
+        {
+            this.onStranded = onStranded;
+        }
 
         /// <summary>Of the latest hello or ping.</summary>
         public double RoundTrip { get; private set; }
@@ -166,12 +175,21 @@ namespace Theseus.Internal
         }
 
         /// <summary>Notes an answer or a watch's event.</summary>
-        public void Served() => hops = 0;
+        public void Served()
+        {
+            hops = 0;
+            Stranded = false;
+        }
 
         /// <summary>Returns whether to leave a server that answers but serves nothing, and if so counts that.</summary>
         public bool MayHop()
         {
-            if (hops >= Rules.FreeHops && Time.Now - lastHop < Rules.HopEveryMs) return false;
+            if (hops >= Rules.FreeHops && Time.Now - lastHop < Rules.HopEveryMs)
+            {
+                Stranded = true;
+                onStranded();
+                return false;
+            }
             hops++;
             lastHop = Time.Now;
             return true;

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/wait"
+)
+
+// A client forgets no write of unknown outcome until it is settled. To bound its memory, it sweeps: it settles
+// the oldest without waiting for their names' next writes. If that doesn't keep up, it makes no more of them.
+
+var errUnswept = fmt.Errorf("%w: too many earlier writes have an unknown outcome", ErrUnavailable)
+
+// noVersion is no object's, since servers give none of its length.
+var noVersion = Version{0}
+
+// exceeds reports whether the writes take more than one part in so many of their room. It needs the mutex.
+func (u *unsettled) exceeds(parts int) bool {
+	return u.bytes > maxUnsettledBytes/parts || u.byAge.Len() > maxUnsettled/parts
+}
+
+func (u *unsettled) fill() (half, full bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.exceeds(2), u.exceeds(1)
+}
+
+// toSweep returns all the writes, the oldest first. If the sweep may end, it notes that and returns none.
+func (u *unsettled) toSweep() (writes []*unknownWrite) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.sweeping = u.exceeds(2)
+	for e := u.byAge.Front(); u.sweeping && e != nil; e = e.Next() {
+		writes = append(writes, e.Value.(*unknownWrite))
+	}
+	return writes
+}
+
+func (c *Client) awaitSweep(ctx context.Context) error {
+	for _, full := c.unsettled.fill(); full && c.life.Err() == nil; _, full = c.unsettled.fill() {
+		if !wait.Sleep(ctx, minRetryPause) {
+			return fmt.Errorf("%w: %w", errUnswept, ctx.Err())
+		}
+	}
+	return nil
+}
+
+func (c *Client) startSweep() {
+	u := &c.unsettled
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !u.sweeping && u.exceeds(2) {
+		u.sweeping = true
+		go c.sweep()
+	}
+}
+
+func (c *Client) sweep() {
+	for writes := c.unsettled.toSweep(); len(writes) > 0; writes = c.unsettled.toSweep() {
+		for some := range slices.Chunk(writes, settleAtOnce) {
+			if half, _ := c.unsettled.fill(); !half || c.life.Err() != nil {
+				break
+			}
+			var settling sync.WaitGroup
+			for _, w := range some {
+				settling.Go(func() { c.sweepOne(w) })
+			}
+			settling.Wait()
+		}
+		if !wait.Sleep(c.life, maxRetryPause) {
+			return
+		}
+	}
+}
+
+// sweepOne needs a plain write's turn, or to finish it could undo a later one. So it makes a write that can't apply, which settles it first.
+func (c *Client) sweepOne(w *unknownWrite) {
+	ctx, cancel := bounded(c.life)
+	defer cancel()
+	if w.plain {
+		c.run(ctx, api.Request{Op: api.Delete, Name: string(w.req.Name)}, new(ticket), IfVersion(noVersion))
+	} else if c.settle(ctx, w) == nil {
+		c.unsettled.forget(w)
+	}
+}
