@@ -21,7 +21,7 @@ func TestALateFollowerSettlesNothingAndEndsInItsTurn(t *testing.T) {
 			first.sent(new(pb.Retry), &conn{maxChain: 2})
 			follower, _ := c.turns.join(t.Context(), add, new(ticket), nil)
 			earlier := &pb.Request{Op: pb.Op_OP_UPDATE, Name: []byte(add.Name), Update: &pb.Update{Action: pb.Action_ACTION_ADD}}
-			c.unsettled.remember(earlier, attempts{retry: new(pb.Retry)})
+			c.unsettledOf(earlier).remember(earlier, attempts{retry: new(pb.Retry)})
 
 			running, ended := context.WithCancel(t.Context())
 			go func() {
@@ -31,7 +31,7 @@ func TestALateFollowerSettlesNothingAndEndsInItsTurn(t *testing.T) {
 			if synctest.Wait(); running.Err() != nil {
 				t.Error("the follower has ended before the add that has the turn")
 			}
-			if c.unsettled.byAge.Len() != 1 {
+			if c.unsettledOf(earlier).byAge.Len() != 1 {
 				t.Error("the follower has settled an unknown add without the turn")
 			}
 			c.turns.pass(add.Name, state{}, ErrUnknown, 0)

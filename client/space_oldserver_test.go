@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"testing"
 
@@ -46,7 +47,7 @@ func TestAListingInASpaceFailsAtAServerThatKnowsNone(t *testing.T) {
 	}
 	if page, err := db.Space("paris").ListPage(withDeadline(t), "", "", 0); err == nil {
 		t.Errorf("a space that doesn't exist lists as %q", page.Names)
-	} else {
-		wantKind(t, err, client.ErrNoSuchSpace)
+	} else if wantKind(t, err, client.ErrInvalid); !errors.Is(err, client.ErrNoSuchSpace) {
+		t.Errorf("got %v, want no such space", err)
 	}
 }

@@ -40,8 +40,8 @@ func (u *unsettled) toSweep() (writes []*unknownWrite) {
 	return writes
 }
 
-func (c *Client) awaitSweep(ctx context.Context) error {
-	for _, full := c.unsettled.fill(); full && c.life.Err() == nil; _, full = c.unsettled.fill() {
+func (c *Client) awaitSweep(ctx context.Context, u *unsettled) error {
+	for _, full := u.fill(); full && c.life.Err() == nil; _, full = u.fill() {
 		if !wait.Sleep(ctx, minRetryPause) {
 			return fmt.Errorf("%w: %w", errUnswept, ctx.Err())
 		}
@@ -49,25 +49,24 @@ func (c *Client) awaitSweep(ctx context.Context) error {
 	return nil
 }
 
-func (c *Client) startSweep() {
-	u := &c.unsettled
+func (c *Client) startSweep(u *unsettled) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if !u.sweeping && u.exceeds(2) {
 		u.sweeping = true
-		go c.sweep()
+		go c.sweep(u)
 	}
 }
 
-func (c *Client) sweep() {
-	for writes := c.unsettled.toSweep(); len(writes) > 0; writes = c.unsettled.toSweep() {
+func (c *Client) sweep(u *unsettled) {
+	for writes := u.toSweep(); len(writes) > 0; writes = u.toSweep() {
 		for some := range slices.Chunk(writes, settleAtOnce) {
-			if half, _ := c.unsettled.fill(); !half || c.life.Err() != nil {
+			if half, _ := u.fill(); !half || c.life.Err() != nil {
 				break
 			}
 			var settling sync.WaitGroup
 			for _, w := range some {
-				settling.Go(func() { c.sweepOne(w) })
+				settling.Go(func() { c.sweepOne(u, w) })
 			}
 			settling.Wait()
 		}
@@ -78,12 +77,12 @@ func (c *Client) sweep() {
 }
 
 // sweepOne needs a plain write's turn, or to finish it could undo a later one. So it makes a write that can't apply, which settles it first.
-func (c *Client) sweepOne(w *unknownWrite) {
+func (c *Client) sweepOne(u *unsettled, w *unknownWrite) {
 	ctx, cancel := bounded(c.life)
 	defer cancel()
 	if w.plain {
 		c.run(ctx, api.Request{Op: api.Delete, Name: string(w.req.Name)}, new(ticket), IfVersion(noVersion))
 	} else if c.settle(ctx, w) == nil {
-		c.unsettled.forget(w)
+		u.forget(w)
 	}
 }

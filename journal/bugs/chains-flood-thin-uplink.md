@@ -6,8 +6,8 @@
 
 **Cause.** A chain sends up to 16 puts and 32 KiB for each object, whatever the link carries. What has been sent can't be merged, and nothing bounds the sum over objects.
 
-**Fix.** In all three clients, the followers of all chains together take no more bytes than the client has had answered in about the last half second, or 4 KiB. Each write counts for 128 bytes more, so small ones are bounded too. The rest wait, and are merged.
+**Fix.** In all three clients, the followers of all chains together take no more bytes than the client has had answered in about the last 250 ms, or 4 KiB. Each write counts for 128 bytes more, so small ones are bounded too. The rest wait, and are merged.
 
-**Cost.** After a quiet spell, a burst of over 4 KiB overlaps less for its first round trips. So do writes that each take over half a second.
+**Cost.** After a quiet spell, a burst of over 4 KiB overlaps less for its first round trips. So do writes that each take over 250 ms. With 500 ms, the tester's puts took 1.0 s at the median, at which a client begins to leave its server as slow.
 
 **Tests.** `TestPutsAtFrameRateBuildNoBacklogOnAThinUplink`, and "the followers of all chains are bounded together" in `TestRules`, with a mutant for each client.

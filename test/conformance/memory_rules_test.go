@@ -16,6 +16,7 @@ func noUnknownWriteIsForgotten(s scene) {
 	var healed, withdrawn, overtaken, overfilled atomic.Bool
 	answer := func(r request) *pb.Response {
 		switch name := string(r.Name); {
+		case strings.HasSuffix(name, "elsewhere"):
 		case !healed.Load() && r.Op == pb.Op_OP_DELETE:
 			overfilled.Store(true)
 		case !healed.Load() && (r.Retry.From != 0 || r.Retry.Withdraw):
@@ -44,6 +45,7 @@ func noUnknownWriteIsForgotten(s scene) {
 			put.want("unknown")
 		}
 	}
+	s.do("delete", "name=elsewhere", "space=paris")
 	other := s.send("delete", "name=other")
 	time.Sleep(200 * time.Millisecond) // for it to be sent too soon
 	healed.Store(true)

@@ -3,6 +3,7 @@ package conformance
 import (
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 var (
 	mutate = flag.Bool("mutate", false, "make TestMutations build and try every mutant")
+	oneIn  = flag.Uint("one-in", 1, "with -mutate, try only about one mutant in so many, always the same ones")
 	mutant = flag.String("mutant", "", "the command of a driver to use; TestMutations sets it")
 )
 
@@ -50,7 +52,7 @@ func TestMutations(t *testing.T) {
 			}
 			if _, err := m.text(dir); err != nil {
 				t.Error(err)
-			} else if *mutate {
+			} else if *mutate && uint(crc32.ChecksumIEEE([]byte(l.name+name)))%*oneIn == 0 {
 				t.Run(l.name+"/"+name, func(t *testing.T) {
 					t.Parallel()
 					scratch := must(os.MkdirTemp("", "mutant"))(t) // mcs can't take the commas of a test's name
@@ -84,8 +86,8 @@ var mutations = []struct {
 	in   [3]mutation
 }{
 	{"a write in doubt is retried under its id", [3]mutation{
-		{"attempt.go", "From: a.from,", "From: 0,"},
-		{"attempts.ts", "from: this.from,", "from: 0,"},
+		{"attempt.go", "GetBorn(), From: a.from,", "GetBorn(),"},
+		{"attempts.ts", "next, connection, from: this.from,", "next, connection, from: 0,"},
 		{"Exchange.cs", "request.Retry.From = from;", ""},
 	}},
 	{"not being ready doesn't clear the doubt", [3]mutation{
@@ -134,7 +136,7 @@ var mutations = []struct {
 		{"Response.cs", "Value.Length > 0 &&", "false &&"},
 	}},
 	{"an attempt has its clock, connection and sum", [3]mutation{
-		{"attempt.go", ", Connection: cn.nonce", ""},
+		{"attempt.go", ", Connection: cn.nonce}", "}"},
 		{"retry.ts", "connection.nonce", "new Uint8Array()"},
 		{"Exchange.cs", "request.Retry.Connection = at.Nonce;", ""},
 	}},
@@ -171,7 +173,7 @@ var mutations = []struct {
 	{"retries end when servers forget", [3]mutation{
 		{"attempt.go", " || time.Since(a.began) > retryWindow", ""},
 		{"attempts.ts", " || performance.now() - this.began > RETRY_WINDOW_MS", ""},
-		{"Exchange.cs", " || Time.Now - began > Rules.RetryWindowMs", ""},
+		{"Exchange.cs", " || !Settling && Time.Now - began > Rules.RetryWindowMs", ""},
 	}},
 	{"a silent server is left", [3]mutation{
 		{"watchdog.go", "cn.giveUp(errSilent, silentTimeout)", ""},
@@ -179,7 +181,7 @@ var mutations = []struct {
 		{"Watchdog.cs", `connection.GiveUp("the server stopped answering");`, ""},
 	}},
 	{"a server that answers only pings is left", [3]mutation{
-		{"watchdog.go", "return cn.client.pace.mayHop()", "return false"},
+		{"watchdog.go", "return cn.client.mayHop()", "return false"},
 		{"watchdog.ts", "|| !this.pace.mayHop())", "|| true)"},
 		{"Watchdog.cs", "&& pace.MayHop())", "&& false)"},
 	}},
@@ -339,7 +341,7 @@ var mutations = []struct {
 		{},
 	}},
 	{"puts overlap, and end in order", [3]mutation{
-		{"chain.go", "		<-f.turn\n", ""},
+		{"chain.go", "close(f.ended)\n\t\t<-f.turn", "close(f.ended)"},
 		{"chain.ts", "while (this.chain.flights[0] !== this)", "while (this.bytes < 0)"},
 		{"Exchange.cs", " || flight.Group.Count > 0", ""},
 	}},
@@ -350,7 +352,7 @@ var mutations = []struct {
 	}},
 	{"only a chain's last put may take a new version", [3]mutation{
 		{"chain.go", "q.kind == (chainKind{op: api.Put})", "false"},
-		{"chain.ts", `chain.kind === "overwrite"`, "false"},
+		{"chain.ts", `chain.kind === "overwrite" ?`, "false ?"},
 		{"Chain.cs", "Next != null && !Sender", "false && !Sender"},
 	}},
 	{"refused followers wait for their turn", [3]mutation{
@@ -504,7 +506,7 @@ var mutations = []struct {
 		{"Connection.cs", "if (!call.Request.IsWrite || ", "if (true || "},
 	}},
 	{"a refused add orders events", [3]mutation{
-		{"objects.go", "case isVerdict(err):", "case false:"},
+		{"objects.go", "err != nil && !isVerdict(err)", "err != nil"},
 		{"call.ts", " || !!state.version", ""},
 		{"Order.cs", ` || state.Partial && state.Version != ""`, ""},
 	}},
@@ -719,7 +721,7 @@ var mutations = []struct {
 		{"Freshest.cs", " - Math.Max(age, 0)", ""},
 	}},
 	{"no unknown write is forgotten", [3]mutation{
-		{"sweep.go", "go c.sweep()", "u.remove(u.byAge.Front().Value.(*unknownWrite))"},
+		{"sweep.go", "go c.sweep(u)", "u.remove(u.byAge.Front().Value.(*unknownWrite))"},
 		{"unsettled.ts", "this.touch(name)", "this.set(name, undefined)"},
 		{"Unsettled.cs", "Sweep().Detach()", "Forget(byAge.First.Value.Name)"},
 	}},

@@ -232,7 +232,7 @@ namespace Theseus
             Call(name, new Update { Verb = Verb.Put, KeepTtl = true }, null, value, state => true, CancellationToken.None, owner);
 
         /// <summary>Makes a write of a qualified name that can't apply, since servers give no version of that length.</summary>
-        Task Touch(string name)
+        Task<bool> Touch(string name)
         {
             var call = new Call<bool> { Order = order, Steering = steering, Result = state => true, Deadline = Time.Now + timeoutMs, Name = name, Began = sightings.Now() };
             call.Asked = Requests.OnObject(name, new Update { Verb = Verb.Delete, Condition = Condition.IfVersion("00") }, null, null);

@@ -46,7 +46,7 @@ export const SETTLE_AT_ONCE = 64;
 // The bytes of values in one object's chain of writes. More would queue on a thin link.
 export const MAX_CHAIN_BYTES = 32768;
 // All of a client's followers together may take as many bytes as it has had answered in about the last drainTime, or else minFollowerBytes.
-export const DRAIN_TIME_MS = 500;
+export const DRAIN_TIME_MS = 250;
 export const MIN_FOLLOWER_BYTES = 4096;
 // What a write counts for there, beside its value.
 export const WRITE_OVERHEAD = 128;

@@ -236,7 +236,7 @@ scripted("a write in doubt stays unknown if its retry is denied", async (db, fak
 
 test("a place's watch keeps nothing of names that came and went while the application was busy", async () => {
   let subscriber;
-  const connection = { watch: (_, s) => ((subscriber = s), () => {}) };
+  const connection = { checkSpace() {}, watch: (_, s) => ((subscriber = s), () => {}) };
   const watch = new PlaceWatch({ pace: { served() {} }, connectionFor: async () => connection }, { op: Op.WatchPlace, name: "{p}" }, new AbortController().signal);
   await watch.wait();
   subscriber.event({ code: Code.OK });

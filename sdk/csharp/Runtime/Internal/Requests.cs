@@ -60,6 +60,8 @@ namespace Theseus.Internal
             return head + name;
         }
 
+        public static string Head(string name) => name.Substring(0, HeadLength(name));
+
         public static string Plain(string name) => name.Substring(HeadLength(name));
 
         public static bool SameSpace(string a, string b) => HeadLength(a) == HeadLength(b) && string.CompareOrdinal(a, 0, b, 0, HeadLength(a)) == 0;

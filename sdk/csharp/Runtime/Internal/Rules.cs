@@ -50,7 +50,7 @@ namespace Theseus.Internal
         // The bytes of values in one object's chain of writes. More would queue on a thin link.
         public const int MaxChainBytes = 32768;
         // All of a client's followers together may take as many bytes as it has had answered in about the last drainTime, or else minFollowerBytes.
-        public const double DrainTimeMs = 500;
+        public const double DrainTimeMs = 250;
         public const int MinFollowerBytes = 4096;
         // What a write counts for there, beside its value.
         public const int WriteOverhead = 128;

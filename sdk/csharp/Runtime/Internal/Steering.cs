@@ -33,6 +33,8 @@ namespace Theseus.Internal
         readonly StableName name;
         readonly Directory directory;
         readonly Dialer dialer;
+        readonly Func<string, Task> touch;
+        readonly Dictionary<string, Unsettled> unsettled = new Dictionary<string, Unsettled>(); // by space
         readonly CancellationTokenSource life = new CancellationTokenSource();
         readonly Bell changed = new Bell();
         readonly HashSet<Connection> connections = new HashSet<Connection>(); // current, and those that still owe answers
@@ -50,14 +52,13 @@ namespace Theseus.Internal
         public readonly Pace Pace;
         public readonly Freshest Freshest = new Freshest();
         public readonly RetryBudget Budget = new RetryBudget();
-        public readonly Unsettled Unsettled;
 
         public Steering(string target, Options options, Loop loop, Func<string, Task> touch)
         {
             this.loop = loop;
             onConnectionChange = options.OnConnectionChange;
             Pace = new Pace(changed.Ring);
-            Unsettled = new Unsettled(touch, Life);
+            this.touch = touch;
             name = new StableName(target);
             directory = new Directory(options.Region);
             dialer = new Dialer(this, directory, options, loop);
@@ -100,6 +101,15 @@ namespace Theseus.Internal
                 if (Refusal != null) throw Refusal;
                 if (current != null || stop.IsCancellationRequested) return current;
             }
+        }
+
+        /// <summary>Each space has room of its own, so that a dark one holds up no other.</summary>
+        public Unsettled UnsettledOf(string qualifiedName)
+        {
+            Unsettled writes;
+            var head = Requests.Head(qualifiedName);
+            if (!unsettled.TryGetValue(head, out writes)) unsettled.Add(head, writes = new Unsettled(touch, Life));
+            return writes;
         }
 
         public void Advised(Connection connection)
