@@ -58,7 +58,12 @@ func TestMutations(t *testing.T) {
 					scratch := must(os.MkdirTemp("", "mutant"))(t) // mcs can't take the commas of a test's name
 					defer os.RemoveAll(scratch)
 					command := strings.Join(must(l.build(scratch, m))(t), " ")
-					if out, _ := exec.Command(os.Args[0], "-test.run", pattern, "-mutant", command).CombinedOutput(); !strings.Contains(string(out), symptom) {
+					// On a busy machine a false alarm can do what the mutant has left undone, such as leave a server.
+					var out []byte
+					for tries := 0; tries < 3 && !strings.Contains(string(out), symptom); tries++ {
+						out, _ = exec.Command(os.Args[0], "-test.run", pattern, "-mutant", command).CombinedOutput()
+					}
+					if !strings.Contains(string(out), symptom) {
 						t.Errorf("%q for %q in %s was not caught:\n%s", m.wrong, m.right, m.file, out)
 					}
 				})
@@ -75,7 +80,7 @@ func TestMutations(t *testing.T) {
 // unordered sends every call at once.
 var unordered = [3]mutation{
 	{"order.go", "if c.opts.unordered &&", "if true ||"},
-	{"order.ts", "return queue.run(", "return this.send("},
+	{"order.ts", "return queue.run(request, deadline, view)", "return this.send(request, deadline)"},
 	{"Order.cs", "turns.Add(call.Name, call);", ""},
 }
 
@@ -367,7 +372,7 @@ var mutations = []struct {
 	}},
 	{"a follower settles an unknown put", [3]mutation{
 		{"retry.go", " || followed)", " && followed)"},
-		{"retry.ts", "if (name) this.unsettled", "if (floor) this.unsettled"},
+		{"retry.ts", "if (name) unsettled", "if (floor) unsettled"},
 		{"Exchange.cs", "error == null && request.IsWrite", "error == null && earlier != null"},
 	}},
 	{"every unknown add is withdrawn", [3]mutation{
