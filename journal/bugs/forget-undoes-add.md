@@ -9,7 +9,7 @@ and the former member is started. After `forget` the object was 100, and nothing
 
 **Fix.** [The gate](../eras.md) knows whether a view will be forced. If not, a copy without a seat gets no further than its `Store` would, nor does a tag whose value can't be read. The target is a member whose disk is known to be sound, if there is one.
 
-`recover` and a handoff had the same flaw. They can't refuse every such put, since the survivor may have missed an acknowledged one. They refuse it if the object's proposal, or a collection, shows that the update came later.
+`recover` and a handoff had the same flaw. They can't refuse every such put, since the survivor may have missed an acknowledged one. They refuse it if the object's proposal and [its record of the flush](recover-drops-write-after-update.md), or a collection, show that the update came later.
 A survivor that has the update's version and neither of those still loses it to the put.
 
 **Cost.** `forget` may save an acknowledged write under `lost+found/` that a member has too.

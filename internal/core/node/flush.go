@@ -73,7 +73,7 @@ func (r *router) flushMembers(s *shard, req Request, deadline time.Duration, don
 
 // flush is one member's part.
 func (c *coordinator) flush(s *shard, req *Request, deadline time.Duration, done func(register.Result)) {
-	name, epoch := req.Name, quorum.Epoch(req.Sum)
+	name, until, epoch := req.Name, req.Known.Time, quorum.Epoch(req.Sum)
 	s.RaiseCutoff(req.Known.Time, func() {
 		switch {
 		case !s.Serves() || s.View().Epoch() < epoch:
@@ -82,7 +82,14 @@ func (c *coordinator) flush(s *shard, req *Request, deadline time.Duration, done
 			done(register.Result{Status: register.Unavailable})
 		default:
 			latest := register.HeadStart{Held: s.Copy().Entry(name).Tag}
-			s.Copy().ReadNow(name, latest, deadline, func(res register.Result) { done(register.Result{Status: res.Status}) })
+			s.Copy().ReadNow(name, latest, deadline, func(res register.Result) {
+				c.After(0, func() { // a read's callback must not call into the copy
+					if res.Status == register.OK && s.Serves() && !s.OutOfRoom() {
+						s.NoteFlush(name, until)
+					}
+					c.AfterSync(func() { done(register.Result{Status: res.Status}) })
+				})
+			})
 		}
 	})
 }

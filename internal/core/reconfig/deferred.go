@@ -24,8 +24,9 @@ func (sv *Saved) Defer(name string, v register.Version) {
 func (sv *Saved) settleDeferred(whole Vouched) {
 	due := func(name string, tag register.Tag) bool {
 		own := sv.copy.Entry(name).Tag
-		mayBeDeleted := own.IsZero() && whole.Fence != 0 && tag.Time < whole.Collected
-		mayBeOvertaken := own.RMW != 0 && tag.RMW == 0 && tag.Time < sv.record.Horizon.Cutoff
+		collected := whole.Fence != 0 && tag.Time < whole.Collected
+		mayBeDeleted := own.IsZero() && collected
+		mayBeOvertaken := own.RMW != 0 && tag.RMW == 0 && (collected || tag.Time < sv.copy.Entry(FlushRecord(name)).Tag.Time)
 		return own.Less(tag) && !mayBeDeleted && !mayBeOvertaken
 	}
 	for name, marker := range sv.markers(deferredDelete) {
@@ -38,6 +39,8 @@ func (sv *Saved) settleDeferred(whole Vouched) {
 		if saved := sv.copy.Entry(sv.find(name, marker.Tag)); saved.Tag == marker.Tag && due(name, marker.Tag) {
 			sv.KeepUnreadAs(name, saved.Name)
 			sv.remove(saved)
+		} else if own := sv.copy.Entry(name); saved.Tag == marker.Tag && own.Tag == marker.Tag && !own.Damaged {
+			sv.remove(saved) // the recovery has merged the leaver's copy after all
 		}
 		sv.remove(marker)
 	}

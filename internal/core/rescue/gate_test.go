@@ -198,8 +198,9 @@ func TestAPutFromBehindACutLosesNoAdd(t *testing.T) {
 func TestAFlushedPutUndoesNoLaterAdd(t *testing.T) {
 	add, former := updated(at(10, "10"), 3, "15"), pageWithK(2, register.Horizon{}, at(20, "100"))
 	proposal := reconfig.Object{Name: update.ProposalRecord("k"), Version: register.Version{Tag: register.Tag{Time: 15, Boot: 1, RMW: 30}}}
+	flush := reconfig.Object{Name: reconfig.FlushRecord("k"), Version: register.Version{Tag: register.Tag{Time: 21, Seq: 1}, Value: register.Value{Deleted: true}}}
 	for what, later := range map[string]reconfig.Page{
-		"beside its proposal":    pageWithK(4, register.Horizon{Cutoff: 21}, add, proposal),
+		"beside its proposal":    pageWithK(4, register.Horizon{Cutoff: 21}, add, flush, proposal),
 		"once that is collected": pageWithK(4, register.Horizon{Cutoff: 21, Floor: 40, Fence: 3, Collected: 40}, add),
 	} {
 		for route, s := range everyRoute(later, former) {
@@ -217,6 +218,16 @@ func TestARecoveryTakesAPutThatNoUpdateHasOvertaken(t *testing.T) {
 	former := pageWithK(2, register.Horizon{}, at(20, "100"))
 	memberOf(survivor).takeIn(reconfig.ForRecovery, former).requireK(t, "recover", "100")
 	memberOf(survivor).takeIn(reconfig.ForCatchUp, former).requireK(t, "forget", "15", "100")
+}
+
+// Some other write has been retried. The update came before the put, but its proposal has been retired since.
+func TestARetiredProposalOvertakesNoPut(t *testing.T) {
+	retired := reconfig.Object{Name: update.ProposalRecord("k"), Version: register.Version{Tag: register.Tag{Time: 30, Boot: 1, RMW: 31}, Value: register.Value{Deleted: true}}}
+	survivor := pageWithK(4, register.Horizon{Cutoff: 35}, updated(at(10, "10"), 1, "15"), retired)
+	former, outsider := pageWithK(2, register.Horizon{}, at(20, "100")), reconfig.Record{View: stable(3, 2, 3, 4)}
+	memberOf(survivor).takeIn(reconfig.ForRecovery, former).requireK(t, "a member", "100")
+	merged(outsider, survivor, former).requireK(t, "an orphan", "100")
+	merged(outsider, former, survivor).requireK(t, "an orphan that has the put", "100")
 }
 
 func TestAnHeirWithAnOldDiskDropsWhatWasDeleted(t *testing.T) {

@@ -118,9 +118,11 @@ func (s *Shard) dropOvertaken(j *merge, page *reconfig.Page) bool {
 	if s.hasSeatOrConsent() {
 		return true
 	}
+	theirs := tagsIn(page)
 	for _, o := range page.Objects {
 		own, b := s.shard.Copy().Entry(o.Name), s.ballotsOf(j, o.Name)
-		if !s.overtaken(held{own.Tag, b.own}, s.shard.AsOf(), held{o.Version.Tag, b.source}, page.Horizon) {
+		flush := reconfig.FlushRecord(o.Name)
+		if !s.overtaken(held{own.Tag, b.own}, s.shard.AsOf(), held{o.Version.Tag, b.source}, page.Horizon, theirs[flush].Max(s.shard.Copy().Entry(flush).Tag)) {
 			continue
 		}
 		if !own.Deleted && !own.Damaged {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
@@ -209,6 +210,7 @@ func TestForgetBringsBackNoFlushedPut(t *testing.T) {
 		s.stepUntil(func() bool { return !s.installed().Has(holder.id) })
 		s.runFor(time.Minute)
 		s.require(s.ask(writer.proc, node.Request{Op: node.Flush, Known: register.Tag{Time: put.Time + 1, Boot: 1}}).Status == register.OK, "the flush failed")
+		s.require(put.Time < max(successor.disk.others[reconfig.FlushRecord("x")].Tag.Time, successor.disk.records[0].Horizon.Collected), "a recovery could not tell that it was flushed")
 		s.addToX(writer, 5)
 
 		s.rebootBeside(rebooted, successor)

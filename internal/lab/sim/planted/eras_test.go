@@ -75,6 +75,8 @@ func init() {
 			"r == superseded || r == putAside", "r == superseded"},
 		bug{"a recovery takes a put that an update has overtaken", "rescue/gate.go",
 			"return (flushed || ", "return (false && flushed || "},
+		bug{"any retry passes for a flush", "rescue/gate.go",
+			"(write.Time < flush.Time || neverFinished)", "true"},
 		bug{"a scrap from since a recovery hides a whole copy from before", "reconfig/fallback.go",
 			"; !whole && ", "; false && "},
 		bug{"values from before a recovery return beside a whole copy", "reconfig/fallback.go",
