@@ -44,7 +44,7 @@ In the simulator, with 40 ms to the far copy:
 - Each member at home that didn't coordinate a plain write asks about it, in two small messages. Writes of one object within 50 ms share those.
 - Watchers hear of a write a round trip later. A read is hedged later by the far copy's timeout.
 - An object whose write was under way when the home was cut off can't be read until the heal, and nor can a listing or a place that includes it. A far copy's death holds such reads up for as long as writes.
-- What a copy knows of plain objects is not on its disk. If all of a shard's members at home restart or are replaced during a cut, it reads nothing until the heal. A place loses only what was still in its proposal.
+- What a copy knows of plain objects is not on its disk. During a cut, a restarted member or a newcomer takes a neighbour's list, if that has at most 256 names. If all of a shard's members at home restart together then, it reads nothing until the heal. To save the list with a digest of the rest would cover that, and wasn't built. A place loses only what was still in its proposal.
 
 ## What is left
 
@@ -54,5 +54,5 @@ To close that, every expiry in a place would have to wait for the far copy, or a
 ## Checks
 
 - `spec/shown.pml` has 32,941 states, and five planted bugs are caught.
-- The simulator's oracle now requires disks in two regions for every answer: reads, listings, indexes, followed values, snapshots and replays. After the home is destroyed, an heir must have each. Nine bugs are planted.
+- The simulator's oracle now requires disks in two regions for every answer: reads, listings, indexes, followed values, snapshots and replays. After the home is destroyed, an heir must have each. Ten bugs are planted.
 - `TestNoAcknowledgedWriteIsLostWithItsHome` used to leave out the reads of unacknowledged writes. It now checks the whole history, on real processes.

@@ -2,6 +2,7 @@ package reconfig
 
 import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
@@ -23,19 +24,19 @@ func (c *comparer) begin() {
 	}
 }
 
-// compare leaves out the stand-ins, beside which every version would seem exposed.
+// compare leaves out the stand-ins, beside which every version would seem exposed. While no second region answers,
+// any member that knows will do. So a home that is cut off can restart or replace its servers, one at a time.
 func (c *comparer) compare() {
 	current, era := c.record.View.Current, c.era
 	enough := func(yes func(quorum.ServerID) bool) bool { return current.Majority(yes) && c.copy.InTwoRegions(yes) }
 	able := func(id quorum.ServerID) bool { return !current.IsStandIn(id) && !c.host.Peer(id).Suspect }
-	switch {
-	case c.copy.InOneRegion() || current.IsStandIn(c.self): // only a new view changes that
-		return
-	case !enough(able):
-		c.after(timing.SlowPoll, c.compare)
+	if c.copy.InOneRegion() || current.IsStandIn(c.self) { // only a new view changes that
 		return
 	}
 	g := &gather{paced: true, giveUp: true, fromComplete: true, findsAhead: true, enough: func(pulled quorum.Set) bool { return enough(pulled.Has) }}
+	if g.secondHand = !enough(able); g.secondHand {
+		g.enough = func(pulled quorum.Set) bool { return len(pulled) > 1 }
+	}
 	for _, id := range current.Members {
 		if !able(id) {
 			g.failed.Add(id)
@@ -47,9 +48,22 @@ func (c *comparer) compare() {
 		case ok:
 			c.afterSync(func() { c.copy.EndComparison(g.ahead) })
 		default:
-			c.after(timing.Retry, c.compare)
+			c.after(timing.Resend, c.compare)
 		}
 	}
 	c.copy.BeginComparison()
 	c.puller.gather(g)
+}
+
+// exposed lists the copy's versions that may not be shown. It reports false if it doesn't know them, or they are too many for a message.
+func (l *local) exposed() (entries []register.Entry, complete bool) {
+	for _, name := range l.copy.Exposed() {
+		if e := l.copy.Entry(name); !l.copy.MayShow(e) {
+			entries = append(entries, register.Entry{Name: name, Tag: e.Tag})
+		}
+	}
+	if !l.copy.KnowsExposure() || len(entries) > l.host.Limits().FetchNames {
+		return nil, false
+	}
+	return entries, true
 }

@@ -39,6 +39,9 @@ func (src *source) list(to quorum.ServerID, m *List) {
 	src.afterSync(func() {
 		entries, more := src.copy.Differences(m.Digest, m.After, src.host.Limits().ListingPage)
 		listing := &Listing{ID: m.ID, Digest: src.copy.Digest(), Entries: entries, More: more, Horizon: src.record.Horizon, Seen: src.copy.Log.Seen(), Incomplete: incomplete, CatchUp: m.CatchUp}
+		if m.Exposure {
+			listing.Exposed, listing.Exposure = src.exposed()
+		}
 		if src.copy.SurvivesRegion() { // a comparer takes each of these tags to be on disk
 			src.afterSync(func() { src.host.Tell(to, listing) })
 		} else {

@@ -36,13 +36,16 @@ func (r *Replica) Safe(name string) Entry {
 	return r.Entry(name)
 }
 
+// Exposed lists, in order, the objects whose latest versions are exposed. That needs KnowsExposure.
+func (r *Replica) Exposed() []string { return slices.Sorted(maps.Keys(r.exposure.names)) }
+
 // KnowsExposure reports whether a comparison has ended since this copy took its seat.
 func (r *Replica) KnowsExposure() bool { return r.exposure.known }
 
-// BeginComparison must come before the first question of a comparison with a quorum that lies in two regions.
+// BeginComparison must come before the first question of a comparison with a quorum in two regions, or with a member that knows.
 func (r *Replica) BeginComparison() { r.exposure.names, r.exposure.due = map[string]exposed{}, nil }
 
-// EndComparison takes the objects in which one of those members was behind this copy. The view must not have changed.
+// EndComparison takes the objects in which one of those members was behind this copy, or knew it to be exposed. The view must not have changed.
 func (r *Replica) EndComparison(ahead []string) {
 	for _, name := range ahead {
 		r.expose(name, r.exposure.names[name])
@@ -128,7 +131,7 @@ func (r *Replica) askAboutExposed() {
 func (r *Replica) repeatExposed() {
 	x := &r.exposure
 	if x.repeating = false; len(x.due) == 0 && r.TwoRegionsAnswer() {
-		for _, name := range slices.Sorted(maps.Keys(x.names)) {
+		for _, name := range r.Exposed() {
 			r.expose(name, x.names[name])
 		}
 	}

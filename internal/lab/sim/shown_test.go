@@ -142,6 +142,31 @@ func TestRestartedMembersLearnWhatTheFarCopyHas(t *testing.T) {
 	})
 }
 
+func TestACutOffHomePassesOnWhatTheFarCopyHas(t *testing.T) {
+	playInRoom(t, func(s roomScene) {
+		home, _ := s.members()
+		s.put(home[0], "door", 0)
+		s.put(home[0], "visitor", 5*time.Second)
+		s.runFor(2 * time.Second)
+		s.cutOff("a", time.Hour)
+		s.startInRoom(home[0], node.Request{Op: node.Write, Name: room + "mesh", Value: counterValue(1)})
+		s.runFor(5 * time.Second)
+		s.drain(home[0].machine)
+		s.awaitDone(2*time.Minute, "the handover", func() bool { return !s.chains[1].installed.Has(home[0].id) })
+		s.runFor(5 * time.Second)
+		for _, p := range home[1:] {
+			s.stop(p.machine)
+			s.start(p.machine)
+			s.runFor(10 * time.Second)
+		}
+		for _, m := range s.where("a") {
+			s.requireShown(m.proc, "door", true)
+			s.requireShown(m.proc, "visitor", true)
+			s.requireShown(m.proc, "mesh", false)
+		}
+	})
+}
+
 func TestReadsThatWaitForTheFarCopyCrowdNoOthersOut(t *testing.T) {
 	playInRoom(t, func(s roomScene) {
 		home, _ := s.members()
