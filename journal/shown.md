@@ -48,8 +48,7 @@ In the simulator, with 40 ms to the far copy:
 
 ## What is left
 
-By reading: in a place, the far copy may hold a proposal that was never chosen, if it was the sequencer as the cut began, or with five copies if the sequencer died then. A recovery adopts that proposal. If it renews an object that the home has meanwhile shown as expired, the object is back until its new expiry.
-To close that, every expiry in a place would have to wait for the far copy, or a proposal would have to record that it passed over a ballot.
+A recovery adopts the far copy's proposal for a place, even if it was never chosen, and it may renew what the home has shown as expired. So a far copy sequences no place. With five copies [a gap remains](bugs/unchosen-renewal-outlives-home.md).
 
 ## Checks
 

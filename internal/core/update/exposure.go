@@ -18,6 +18,12 @@ const expiryMark = 2
 
 func (c Commit) isExpiry() bool { return uint32(c[0].Tag.RMW) == expiryMark }
 
+// leavesToHome reports whether a member must not sequence this place. The home could pass over a far copy's
+// proposal that renews an object, and show the object as expired. A recovery would then adopt that proposal.
+func (o *object) leavesToHome(id quorum.ServerID) bool {
+	return o.place != nil && o.reg.SurvivesRegion() && o.reg.IsFar(id)
+}
+
 // exposedProposal is a chosen proposal that brought new commits, up to a revision. No second region is known to hold it.
 type exposedProposal struct {
 	tag      register.Tag

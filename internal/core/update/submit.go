@@ -70,6 +70,9 @@ func (o *object) otherSequencer() quorum.ServerID {
 	if o.sequencer != nil || o.following.heardAt == 0 || owner == o.self || !o.inView(owner) || o.host.Peer(owner).Suspect {
 		return 0
 	}
+	if o.leavesToHome(owner) {
+		return 0
+	}
 	if o.host.Peer(owner).HardlyHears() {
 		return 0 // it would repeat its Prepare for ever
 	}
@@ -103,7 +106,7 @@ func (o *object) recallSequencer() {
 // The message says what this copy holds, and was sent after the update began. It is
 // therefore a vote in the sequencer's read, which then often needs no other.
 func (o *object) submit(sub *submission) {
-	if !o.inView(o.self) || o.yields() {
+	if !o.inView(o.self) || o.yields() || o.leavesToHome(o.self) && o.otherSequencer() == 0 {
 		o.endSubmission(sub, ended(register.Moved)) // the router tries another member
 		return
 	}
