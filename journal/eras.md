@@ -54,6 +54,6 @@ The prototype ended all nine bugs, and passed the simulator. Reading it, and a t
 
 `spec/eras.pml` has the three rules for one object, with atomic merges. `TestRecoveryAfterRecovery` loses a majority four times in each seed, with sleepers, drains and restarts. Its seeds catch planted bugs of the first two rules.
 Comparing tags across a recovery failed 7 seeds of 300. The default 40 once missed that, so a planted bug gets up to 1,000.
-The seeds have no collections, old disks or transactions, and the third rule's bugs are left to a scene.
+Those seeds have no collections, old disks or transactions. [Seeds with disasters](disasters.md) have, and catch planted bugs of every rule.
 
 A disk that went back to before a recovery [took itself for an heir](bugs/given-up-disk-becomes-heir.md), so heirs are now marked.

@@ -36,6 +36,9 @@ func (w *world) restartPlace(o *place, members []quorum.ServerID) {
 
 // noteFallback is for a value from before an earlier recovery, with which an heir fills a gap.
 func (w *world) noteFallback(p *process, o *place, name string, v register.Version) {
+	if v.Tag.Less(o.first[name].Tag) {
+		return // the proposal has a later one
+	}
 	if o.first[name] = v; !o.isHeldOn(p.disk) {
 		w.failf("%v adds %q from an earlier era to a place that it doesn't hold back", p, name)
 	}

@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // In some seeds a majority is lost at the height of a storm, and then again and again. An operator recovers
@@ -17,12 +20,17 @@ const FirstDisasterSeed = 8_000_000_000
 
 func hasDisasters(seed uint64) bool { return seed/1e9 == FirstDisasterSeed/1e9 }
 
+// hasWorseDisasters chooses the second half of that range. Spaces have homes there, a survivor's disk
+// may go back as the majority is lost, an heir's clock may be from before the loss, and the operator doesn't wait for survivors that are down.
+func hasWorseDisasters(seed uint64) bool { return hasDisasters(seed) && seed%1e9 >= 5e8 }
+
 type disasters struct {
 	disastrous bool
-	saved      []string   // names under "lost+found/" that some disk has synced
-	sleepers   []*machine // that count as lost, and may yet return with their disks
-	recovering *process   // where the operator's command is under way
-	forcing    *process   // and is in the event that may force views
+	inherited  map[string]register.Tag // by name, the highest that the latest heirs had
+	saved      []string                // names under "lost+found/" that some disk has synced
+	sleepers   []*machine              // that count as lost, and may yet return with their disks
+	recovering *process                // where the operator's command is under way
+	forcing    *process                // and is in the event that may force views
 }
 
 // spoilsDisks names the faults after which a disk may lack what it had. Beside a lost majority, each would be a second loss.
@@ -41,8 +49,12 @@ func (w *world) drawDisasters() {
 	targeted := w.mix.TargetedFault
 	w.keepDisksSound()
 	w.mix.TargetedFault = targeted
-	w.mix.Storm /= 2
+	w.mix.Storm, w.inherited = w.mix.Storm/2, map[string]register.Tag{}
 	w.disastrous, w.mix.RivalInits, w.mix.SplitInits = true, false, false
+	if len(w.mix.Spaces) > 0 && hasWorseDisasters(w.seed) && w.chance(500) {
+		w.mix.Regions, w.mix.Servers = 2, 2*w.mix.Replicas
+		w.mix.Spaces[0].Home, w.mix.Spaces[0].Survive = "a", oneOf(w.dice, space.Zone, space.Region)
+	}
 }
 
 // weatherDisasters comes between the bootstrap and the last healing.
@@ -98,6 +110,9 @@ func (w *world) loseMajority() {
 			w.after(w.spell(2*longest), func() { w.addServer(m.region) })
 		}
 	}
+	if hasWorseDisasters(w.seed) && w.chance(300) {
+		w.rewindSurvivor()
+	}
 	w.noteLosses()
 	w.noteLostReplicas()
 	if w.chance(600) {
@@ -111,11 +126,43 @@ func (w *world) loseMajority() {
 	}
 }
 
+// outlastSkew makes an outage longer than the clocks are apart, which avoids the open bug slow-heir-repeats-update.
+func (w *world) outlastSkew() {
+	if w.mix.Walls == noClusterClock && !hasWorseDisasters(w.seed) {
+		w.epoch += 2 * w.mix.Skew
+	}
+}
+
+// takeSnapshots is called as each storm begins.
+func (w *world) takeSnapshots() {
+	for _, m := range w.machines {
+		if m.disk.sound() && m.disk.clusterConfig.Started && (m.backup == nil || w.chance(500)) {
+			m.backup = m.disk.clone()
+		}
+	}
+}
+
+// rewindSurvivor takes a disk back in a power cut, unknown to every ledger. It stays within its era: see journal/eras.md.
+func (w *world) rewindSurvivor() {
+	m := oneOf(w.dice, w.machines...)
+	if m.backup == nil || !m.disk.sound() || !w.rememberedWithout(m.id) || !w.knowsEra(m.backup) {
+		return
+	}
+	w.logf(m, "FAULT goes back in time")
+	w.mark("a survivor's disk went back")
+	w.cutPower(nil)
+	for _, d := range w.disks[1:] {
+		d.ledger = maps.Clone(d.ledger)
+		delete(d.ledger, m.id)
+	}
+	w.rewind(m, m.backup)
+}
+
 // rememberedWithout reports whether another server, which is staying, knows of the cluster and its spaces.
 func (w *world) rememberedWithout(ids ...quorum.ServerID) bool {
 	return slices.ContainsFunc(w.machines, func(m *machine) bool {
 		d := m.disk
-		return !slices.Contains(ids, m.id) && !m.draining && d.sound() && d.clusterConfig.Started && len(d.catalogue.Entries) == len(w.mix.Spaces)
+		return !slices.Contains(ids, m.id) && !m.draining && d.unwound == nil && d.clusterConfig.Started && len(d.catalogue.Entries) == len(w.mix.Spaces)
 	})
 }
 
@@ -134,8 +181,12 @@ func (w *world) wakeSleeper() {
 
 // eraIsKnown reports whether every server of the cluster has synced every recovery.
 func (w *world) eraIsKnown() bool {
+	return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.disk.clusterConfig.Started && !w.knowsEra(m.disk) })
+}
+
+func (w *world) knowsEra(d *disk) bool {
 	for s, t := range w.chains {
-		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.disk.clusterConfig.Started && t.isOver(m.disk.records[s].View) }) {
+		if t.isOver(d.records[s].View) {
 			return false
 		}
 	}

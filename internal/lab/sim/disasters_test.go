@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The heir has the put from an orphan, and none of its votes. The put's client never heard the answer.
@@ -69,5 +70,65 @@ func TestAProposalRetiresThoughTheHeirsClockWasAhead(t *testing.T) {
 		heir.proc.skew = 0
 		s.ask(heir.proc, node.Request{Op: node.Update, Name: "y", Update: &update.Update{Action: update.Add, Delta: 1}})
 		s.awaitDone(5*time.Minute, "the proposal's retirement", func() bool { return heir.disk.others[update.ProposalRecord("y")].Value.Deleted })
+	})
+}
+
+// As in TestAnAddThatIsRetriedAfterARecoveryCountsOnce, but the heir's clock is slow by more than the outage has lasted.
+func TestAnAddCountsOnceThoughTheHeirsClockIsSlow(t *testing.T) {
+	bug := openbug.Expect(t, "slow-heir-repeats-update")
+	m := plain
+	m.Limits.OutcomeWindow = time.Hour
+	playWith(t, m, func(s scene) {
+		sequencer, heir := s.machines[0], s.machines[2]
+		s.addToX(sequencer, 1)
+		s.loses = loseVotesTo(heir, update.Propose)
+		add := update.Update{ID: register.Tag{Time: s.trueTime(), Boot: 7}, Action: update.Add, Delta: 10}
+		s.require(s.updateX(sequencer, add).Status == register.OK, "the add failed")
+		s.requireCount(heir, 11)
+		s.destroy(1, 2)
+		s.addServer(heir.region)
+		heir.proc.skew = -time.Minute
+		s.acceptLossAt(heir)
+		s.loses = nil
+		s.updateX(heir, add)
+		if got := s.ask(heir.proc, node.Request{Op: node.Read}).Version.Value.Data; string(got) != "11" {
+			bug.Errorf("x is %s, not 11", got)
+		}
+	})
+}
+
+// TestDisasters runs 300 seeds, or 50 with -short.
+func TestDisasters(t *testing.T) {
+	seeds, wanted := 50, []string{"recovered again", "recover is cut short", "a lost server returns"}
+	if !testing.Short() {
+		seeds, wanted = 300, append(wanted, "recovered in a storm", "a recovery loses a write", "a whole place is served", "a value that was left out is saved")
+	}
+	s := Soak(FirstDisasterSeed, seeds, 3, func(Summary) {})
+	for _, f := range s.Failures {
+		t.Errorf("%v\n\tgo run ./internal/lab/sim/soak -replay %d", f.Err, f.Seed)
+	}
+	for _, mark := range wanted {
+		if s.Marks[mark] == 0 && !t.Failed() {
+			t.Errorf("no seed reached %q", mark)
+		}
+	}
+}
+
+// The command runs at the only heir, which spreads the forced view, and loses all that it has not synced.
+func TestAnHeirThatCrashesAsItRecoversKeepsItsDisk(t *testing.T) {
+	play(t, func(s scene) {
+		heir := s.machines[0]
+		s.setX(heir, 1)
+		s.destroy(2, 3)
+		s.addServer(heir.region)
+		s.runFor(15 * time.Second)
+		s.chains, heir.slowSync = nil, time.Second
+		s.require((&eras{world: s.world}).operate(heir.proc), "no view was forced")
+		heir.proc.run(heir.proc.node.SpreadViews)
+		s.runFor(20 * ms)
+		heir.proc.unsynced, heir.slowSync = nil, 0
+		s.crash(heir, 0)
+		s.runFor(10 * time.Second)
+		s.requireCount(heir, 1)
 	})
 }

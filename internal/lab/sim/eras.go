@@ -51,10 +51,12 @@ func (w *world) noteLosses() {
 				view = v
 			}
 		}
-		if view.Quorum(func(id quorum.ServerID) bool { return !w.disks[id].lost }) {
+		lost := func(id quorum.ServerID) bool { return w.disks[id].lost }
+		if !slices.ContainsFunc(view.Members(), lost) || view.Quorum(func(id quorum.ServerID) bool { return !lost(id) && w.disks[id].unwound == nil }) {
 			t.loss = nil
 		} else if t.loss == nil {
 			t.loss = w.survey(quorum.Shard(s))
+			w.outlastSkew()
 		}
 	}
 }
@@ -217,10 +219,11 @@ func (w *world) noteSaved(name string) {
 
 // lowerTo takes back what clients were told of o, and what was collected, as far as the heirs lack it.
 func (w *world) lowerTo(s quorum.Shard, o tracked, heirs []quorum.ServerID) {
+	delete(w.inherited, o.name)
 	for i, id := range heirs {
 		d := w.disks[id]
 		tag := w.syncedTag(d, o.name)
-		if i == 0 || tag.Less(*o.told) {
+		if w.inherited[o.name] = tag.Max(w.inherited[o.name]); i == 0 || tag.Less(*o.told) {
 			*o.told = tag
 		}
 		if !tag.IsZero() && tag.Less(*o.collected) || d.records[s].Horizon.Floor <= o.collected.Time {

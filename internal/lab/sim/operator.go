@@ -20,7 +20,8 @@ const operatorDelay = 2 * time.Second
 func (w *world) watchForLosses() {
 	w.noteLosses()
 	due := w.hasLostShard() && !slices.ContainsFunc(w.chains, func(t *truth) bool { return t.loss != nil && w.now < t.loss.at+operatorDelay })
-	if p := w.recovering; due && (p == nil || p.dead) && len(w.running()) == len(w.machines) {
+	ready := len(w.running()) == len(w.machines) || hasWorseDisasters(w.seed) && w.eraIsKnown() // or it might force a rival view
+	if p := w.recovering; due && ready && (p == nil || p.dead) {
 		w.atOneOf(slices.DeleteFunc(w.readyServers(), func(p *process) bool { return p.forgetting }), w.runRecover)
 	}
 	for _, p := range w.running() {

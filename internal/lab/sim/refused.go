@@ -68,7 +68,7 @@ func (p *process) Alias(s quorum.Shard, name, of string) uint64 {
 		return p.Put(s, name, v)
 	}
 	if o := p.w.placeOf(name); o != nil {
-		p.w.noteFallback(p, o, name, v)
+		p.w.after(0, func() { p.w.noteFallback(p, o, name, v) }) // this may be the event that forces the view
 	}
 	p.w.mark("saved unread")
 	return p.write(change{what: name, name: name, version: v, apply: func() {

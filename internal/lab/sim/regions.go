@@ -19,9 +19,9 @@ type acknowledgement struct {
 	tagOn func(*disk) register.Tag
 }
 
-// noteAcknowledged takes an answer of any kind.
+// noteAcknowledged takes an answer of any kind. Heirs serve what they inherit even from one region, as they must once a home is destroyed.
 func (w *world) noteAcknowledged(name string, a acknowledgement) {
-	if w.survivesRegion(a.shard) && w.acknowledged[name].tag.Less(a.tag) {
+	if w.survivesRegion(a.shard) && w.acknowledged[name].tag.Less(a.tag) && w.inherited[name].Less(a.tag) {
 		w.acknowledged[name] = a
 		w.mark("acknowledged in two regions")
 		w.checkTwoRegions(a.shard)
@@ -44,10 +44,7 @@ func (w *world) noteCounterShown(o *counter, v register.Version) {
 // notePlaceShown is for an answer that shows an object as it was after so many commits.
 func (w *world) notePlaceShown(o *place, name string, commits int) {
 	v := o.stateAfter(commits).of(name)
-	if o.upTo(v.Tag.Time) > 0 {
-		v = w.beforeExpiry(o, name, v)
-	}
-	if o.upTo(v.Tag.Time) == 0 {
+	if v = w.beforeExpiry(o, name, v); o.upTo(v.Tag.Time) == 0 {
 		return // it is absent, or inherited
 	}
 	for _, part := range o.commits[o.upTo(v.Tag.Time)-1].Commit {
@@ -57,7 +54,7 @@ func (w *world) notePlaceShown(o *place, name string, commits int) {
 
 // beforeExpiry is the version that a second region needs in place of v, which a commit has made. It makes its own expiries.
 func (w *world) beforeExpiry(o *place, name string, v register.Version) register.Version {
-	if before := o.stateAfter(o.upTo(v.Tag.Time) - 1).of(name); v.Value.Deleted && before.Value.Overdue(w.latestTime) {
+	if before := o.stateAfter(max(o.upTo(v.Tag.Time)-1, 0)).of(name); v.Value.Deleted && before.Value.Overdue(w.latestTime) {
 		return before
 	}
 	return v

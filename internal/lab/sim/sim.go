@@ -10,6 +10,8 @@
 //     every handover must finish.
 //  4. Everything is healed. The copies must converge, and the servers go quiet.
 //
+// Seeds from FirstDisasterSeed have several storms, between which majorities are lost (disasters.go).
+//
 // The oracle sees every disk and message, and fails the run at the first step
 // that could lead to a broken promise (oracle.go). What the clients saw is also
 // checked on its own, by package history.
@@ -76,6 +78,9 @@ func (w *world) weather() {
 	}
 	if hasFalseLosses(w.seed) && !w.disastrous {
 		w.beginFalseLosses()
+	}
+	if hasWorseDisasters(w.seed) {
+		w.takeSnapshots()
 	}
 	w.storm()
 }

@@ -32,6 +32,9 @@ type wallClocks struct {
 // drawWallClocks changes the mix, so that many objects have a time to live, and it outlasts a fault.
 func (w *world) drawWallClocks() {
 	w.mix.Walls, w.mix.Skew = wallHistory(1+w.IntN(int(wallHistories)-1)), clock.Tolerance
+	if w.disastrous && w.mix.Walls == wrongMinority { // a recovery may leave that server as the only member
+		w.mix.Walls = slowMajority
+	}
 	w.mix.Storm, w.mix.TTL = 20*time.Second, 30*time.Second
 	w.mix.FaultGap, w.mix.Think = max(w.mix.FaultGap, 500*ms), 4*w.mix.Think+100*ms
 	w.weights[putWithTTL], w.weights[writeCounter] = 3, 3

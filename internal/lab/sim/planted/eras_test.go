@@ -45,7 +45,7 @@ var eraBugs = map[string][]bug{
 		{"a recovery that is made again has the same number", "reconfig/force.go",
 			"spread := nonce", "spread := uint64(0)"},
 		{"each server that is asked forces another number", "rescue/recovery.go",
-			"heirs[0] == r.self && s.shard.Copy() != nil", "true"},
+			"return v.nonce, true", "return s.shard.Salvage.Nonce(), true"},
 		{"an heir draws another nonce in each start", "reconfig/force.go",
 			"sa.record.Nonce == 0", "true"},
 		{"forget merges as a recovery does, with no regard for flushes", "rescue/gate.go",

@@ -97,20 +97,25 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				t.Skip("needs -full")
 			}
 			t.Parallel()
-			seeds, failures := budget, 1
-			if *rate > 0 {
-				seeds, failures = *rate, 50
-			}
-			// It exits with an error when it catches something, so only its words count.
-			out, _ := command(b.build(t), "-seeds", strconv.Itoa(seeds), "-failures", strconv.Itoa(failures)).CombinedOutput()
-			catch := catchLine.FindSubmatch(out)
-			if catch == nil {
-				t.Fatalf("not caught: %s", out)
-			}
-			t.Logf("%s; first %.200s", totalLine.Find(out), catch[0])
-			requirePassesWithoutBug(t, string(catch[1]))
+			b.requireSeedsCatch(t)
 		})
 	}
+}
+
+// requireSeedsCatch runs a soak that has the bug.
+func (b bug) requireSeedsCatch(t *testing.T, args ...string) {
+	seeds, failures := budget, 1
+	if *rate > 0 {
+		seeds, failures = *rate, 50
+	}
+	// It exits with an error when it catches something, so only its words count.
+	out, _ := command(b.build(t), append(args, "-seeds", strconv.Itoa(seeds), "-failures", strconv.Itoa(failures))...).CombinedOutput()
+	catch := catchLine.FindSubmatch(out)
+	if catch == nil {
+		t.Fatalf("not caught: %s", out)
+	}
+	t.Logf("%s; first %.200s", totalLine.Find(out), catch[0])
+	requirePassesWithoutBug(t, string(catch[1]))
 }
 
 func TestRareBugsAreCaughtByScripts(t *testing.T) {
