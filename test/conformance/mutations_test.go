@@ -730,6 +730,11 @@ var mutations = []struct {
 		{"unsettled.ts", "this.touch(name)", "this.set(name, undefined)"},
 		{"Unsettled.cs", "Sweep().Detach()", "Forget(byAge.First.Value.Name)"},
 	}},
+	{"an owner that finds a delete orders events", [3]mutation{
+		{"own.go", "o.client.record.noteCall(o.name, s, s.asked)", ""},
+		{"own.ts", "this.calls.note(state)", "{}"},
+		{"../Ownership.cs", "put.Order.Note(put, state);", "{ }"},
+	}},
 	{"a token is renewed on its connection", [3]mutation{
 		{"steer.go", "cn.renewLater()", ""},
 		{"steering.ts", "void renewToken(", "void Array.of("},

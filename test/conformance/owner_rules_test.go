@@ -24,6 +24,27 @@ func deleteEndsOwnership(s scene) {
 	s.nothingElse()
 }
 
+func ownersAbsenceOrdersEvents(s scene) {
+	owner, swap := s.locked("600000")
+	swap.reply(applied(1))
+	owner.want("event")
+	w := s.send("watch", "name=ball")
+	subscription := s.first.next(pb.Op_OP_WATCH)
+	subscription.reply(found("1", 1))
+	w.want("event", value("1"))
+	put := s.send("owner_put", "id="+owner.id, value("mine"))
+	s.nextUpdate("ball", pb.Action_ACTION_PUT, 1).reply(&pb.Response{Code: pb.Code_CODE_CONDITION_FAILED, Version: []byte{3}})
+	s.first.answerAll(func(r request) *pb.Response {
+		if r.Op == pb.Op_OP_WATCH {
+			return &pb.Response{Code: pb.Code_CODE_NOT_FOUND, Version: []byte{3}}
+		}
+		return applied(12)
+	})
+	put.want("condition_failed")
+	subscription.reply(found("2", 2))
+	w.want("event", "-value")
+}
+
 // The object is created late, after another owner has come and deleted it.
 func creatorLooksAtItsLock(s scene) {
 	owner := s.send("own", "name=ball", "label=ada", "ttl=600000")

@@ -141,6 +141,7 @@ func TestRules(t *testing.T) {
 			"a newer total waits for a whole batch":               newerTotalWaitsForBatch,
 			"an overtaken batch waits for the next":               overtakenBatchWaitsForNext,
 			"a newer GetMany waits for a whole batch":             getManyAndWholeBatch,
+			"an owner that finds a delete orders events":          ownersAbsenceOrdersEvents,
 			"a delete ends an ownership":                          deleteEndsOwnership,
 			"an owner that created its object looks at its lock":  creatorLooksAtItsLock,
 			"a binary name stays in its place":                    binaryNameStaysInItsPlace,

@@ -133,6 +133,9 @@ func updatesOverHTTP(t *testing.T, s *cluster.Server) {
 	if left, _ := time.ParseDuration(want("GET x", "", 200, "42").Get("Theseus-TTL") + "s"); left < time.Hour || left > 2*time.Hour {
 		t.Errorf("%v is left of two hours", left)
 	}
+	if h := want("GET x", "", 304, "", "If-None-Match", want("GET x", "", 200, "42").Get("ETag")); h.Get("Theseus-TTL") == "" {
+		t.Errorf("304 came with %v, so a cache keeps the time left that it had", h)
+	}
 	want("DELETE x", "", 204, "", "If-Match", want("POST x?ttl=none", "", 204, "").Get("ETag"))
 	want("GET x", "", 404, "")
 }

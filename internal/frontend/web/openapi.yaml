@@ -51,7 +51,7 @@ paths:
           content: {application/octet-stream: {}, text/event-stream: {}}
         "304":
           description: That version is current. This is as atomic as a read that returns the bytes.
-          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          headers: {ETag: {$ref: "#/components/headers/ETag"}, Theseus-TTL: {$ref: "#/components/headers/TTL"}}
         "400": {$ref: "#/components/responses/Invalid"}
         "404":
           description: There is no such object.

@@ -431,6 +431,29 @@ scripted("a listing never gives a name after its delete has returned, however cl
   }
 });
 
+scripted("a listing whose loop awaits another never gives a name after its delete has returned", async (db) => {
+  for (let round = 0; round < 100; round++) {
+    const [microtasks, fails] = [(round >> 1) - 25, round % 2 === 1];
+    let arrived;
+    db.retrier.run = async ({ op, name }) => {
+      if (!name) return { names: ["a", "b"] };
+      await arrived;
+      for (let i = 0; i < (op === Op.Delete ? microtasks : -microtasks); i++) await null;
+      if (op === Op.List && fails) throw new Error("refused");
+      return { code: Code.OK, version: "02", value: new Uint8Array(), names: [] };
+    };
+    let [returned, deleting] = [false];
+    for await (const name of db.list()) {
+      assert.ok(!returned, `${name} was listed after its delete, with a lag of ${microtasks} microtasks; the other listing failed: ${fails}`);
+      if (name !== "a") continue;
+      arrived = sleep(1);
+      deleting = db.delete("b").then(() => (returned = true));
+      await db.list("other").next().catch(() => {});
+    }
+    await deleting;
+  }
+});
+
 test("a listing whose loop never waits ends in the task of its last page, though calls are under way", async () => {
   const record = new Record();
   let waited = false;

@@ -54,8 +54,16 @@ class LateAwait
             var second = Show(db.GetAsync("score"));
             db.PutAsync("score", "6").Wait();
             playUntil(Task.WhenAll(first, second));
+
+            // One task is awaited twice: in time, and late.
+            first = Show(db.GetAsync("score"));
+            db.PutAsync("score", "7", Condition.IfPresent);
+            read = db.GetAsync("score");
+            second = Show(read);
+            db.PutAsync("score", "8").Wait();
+            playUntil(Task.WhenAll(first, second, Show(read)));
         }
         Console.WriteLine(string.Join(" ", shown));
-        return string.Join(" ", shown) == "1 2 cancelled 3 4 5" ? 0 : 1;
+        return string.Join(" ", shown) == "1 2 cancelled 3 4 5 6 7 7" ? 0 : 1;
     }
 }

@@ -290,9 +290,11 @@ namespace Theseus.Internal
         void ShowInOrder(Call call, State state, Exception error) =>
             sightings.Barriers.Pass(call, new Dictionary<string, State> { [call.Name] = state }, call.Began, () => ShowNow(call, state, error));
 
+        public void Note(Call call, State state) => sightings.NoteCall(call.Name, state, call.Began);
+
         void ShowNow(Call call, State state, Exception error)
         {
-            if (Shows(state, error)) sightings.NoteCall(call.Name, state, call.Began);
+            if (Shows(state, error)) Note(call, state);
             call.Complete(state, error);
             call.Asked.Owner?.EndPut();
         }
