@@ -22,7 +22,7 @@ type list struct {
 func (l list) Set(text string) error {
 	items := strings.Fields(strings.ReplaceAll(text, ",", " "))
 	if l.narrows && len(items) == 0 {
-		return errors.New("it names no space; the default space is called default")
+		return errors.New("no space is named; the default space is called default")
 	}
 	for i := range items {
 		items[i] = strings.TrimSuffix(items[i], "/")

@@ -4,7 +4,7 @@
 
 **How it showed.** `restore --existing overwrite --space "$UNSET"` exited 0, and undid writes in all of the backup's spaces.
 
-**Cause.** An empty value gave an empty list, which means all. So it did for `backup` and `recover --spaces`.
+**Cause.** An empty value gave an empty list, which means all. So it did for `backup`. Servers already refused it for `recover`.
 
 **Fix.** Every flag that lists spaces refuses a value that names none. That includes `credentials token`.
 
