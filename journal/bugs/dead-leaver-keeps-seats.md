@@ -23,4 +23,4 @@ The plan should have replaced the server regardless, but it copies first, and [c
 A dead member does wait for a handover that has begun, such as another member's drain: 4 to 10 s among sixty servers on four cores. We left that, since a swap that came first would throw the drain's copy away.
 
 **Tests.** `TestTheDeadLoseTheirSeatsWhateverCameBefore` ends a random storm with a death, while gossip gives nobody up, and allows 15 s. It found the third cause.
-The first four each have a scene and a planted bug. `TestTheDeadLoseTheirSeatsInALargeFleet` has real processes: nine in CI, and sixty with `-fleet 1h`. It never lost a majority, even before these fixes.
+The first four each have a scene and a planted bug. The fifth showed in one seed of 1,500, and the last was found by reading and has no test. `TestTheDeadLoseTheirSeatsInALargeFleet` has real processes: nine in CI, and sixty with `-fleet 1h`. It never lost a majority, even before these fixes.

@@ -11,4 +11,4 @@ The server may not see its caller go. So a move that has taken 2 s, or has lost 
 
 **Cost.** Of two moves at the same time, one may now fail.
 
-**Test.** `TestAnInterruptedMoveOfASpaceUndoesNoLaterOne`, with a planted bug for each half.
+**Test.** `TestAnInterruptedMoveOfASpaceIsNotTriedAgain` and `TestAnInterruptedMoveOfASpaceUndoesNoLaterOne`, with a planted bug for each half.

@@ -26,3 +26,15 @@ func TestAnInterruptedMoveOfASpaceUndoesNoLaterOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAnInterruptedMoveOfASpaceIsNotTriedAgain(t *testing.T) {
+	playAtHome(t, func(s homeScene) {
+		late, withdraw := s.where("c")[0].proc, func() {}
+		s.cutOffFor(time.Second, func(m *machine) bool { return m == late.machine })
+		late.run(func() { withdraw = late.node.MoveSpace("plaza", "b", "a", 15*time.Second, func(error) {}) })
+		s.runFor(100 * ms)
+		late.run(withdraw)
+		s.runFor(20 * time.Second)
+		s.require(late.node.Spaces().Named("plaza").Home == "a", "the move has gone on without its caller")
+	})
+}
