@@ -1,6 +1,6 @@
 # After a power cut, a damaged write that was never acknowledged displaces the acknowledged value
 
-**Open, as a limit.** One object refuses reads. Found by a tester of the fixes.
+**Open.** One object refuses reads. Found by a tester of the fixes.
 
 **How it shows.** All three servers have a value. A later write reaches one disk, is never acknowledged, and is damaged there. All three reboot, and no disk goes back.
 Reads of the object then fail until it is written. The acknowledged value is under `lost+found/`. No answer is wrong, and after mere kills [the write is retracted](known-lone-damaged-write.md).
@@ -33,6 +33,18 @@ A catch-up that met an unreadable tag looked for such a copy first. The first ru
 
 It was not kept. To finish it, staged copies need a place outside the shard's objects, a share of the disk's accounts and a model, and must stay until a quorum holds the tag or a higher one. A busy object would also write every version, and not one in each commit.
 That changes the path of every write, and there was no time left to test it as that deserves. It is the most promising fix that we know.
+
+**Tried again, and it works for this run.** The second prototype has about 70 lines.
+
+- `sendOffer` saves the value under an internal name made of its tag, on the disk but not in the copy's index, so that no pull spreads it. The offer leaves after that sync, unless the view has changed.
+- A write that succeeds removes it. After a failure or a restart it is a record with an expiry, which is pulled and retired like a page of outcomes.
+- `KeepUnread` takes the value from that record before it would take the tag alone.
+
+None of 1,000 seeds failed, and on real processes the object had W's value with no operator. It was not kept, since it adds a sync to every write and had been through no test of load, full disks or sick servers. What remains:
+
+- The test below must accept W. `TestASecondDisplacedVersionIsSaved` and `TestStatusNamesAnUnreadableObjectAndPutsItsValueBack` make their unreadable object in this very way, and must damage the staged copy too.
+- `TestAWriteOutlivesAnOfferToAMutedMember` and the scenarios' traces failed, and were not looked into.
+- Writes that make no offer, and places' proposals, are not staged. A coordinator whose disk is slow or in its reserve must pass the write on. The value must not be taken without its expiry.
 
 A second copy or parity on Q's own disk was not built. It would cover one flipped bit, but no damage that takes both.
 
