@@ -63,7 +63,7 @@ The spare room is what a new checkpoint would leave above the 24 MiB at which th
 | a record with a new name, or a catch-up's value | 5 MiB |
 | any other promise or proposal, as for a retirement | 4 MiB |
 | the cleaner's moves | 2 MiB |
-| a checkpoint | nothing, and it may borrow 16 of the 24 MiB until the old copies go |
+| a checkpoint | nothing. If it frees segments, it may borrow 16 of the 24 MiB until the old copies go |
 
 The first version of this order still wedged one server of three. It had left out that a checkpoint keeps what it grows by, that a full member copies its peers' tombstones, and that no tombstone is collected while a member drops their records.
 

@@ -50,3 +50,25 @@ func TestACheckpointWaitsUntilItFits(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointThatFreesASegmentBorrowsItsRoom(t *testing.T) {
+	disk := &peakingDisk{smallDisk: smallDisk{vfs.NewMem(), new(atomic.Uint64)}}
+	disk.free.Store(1 << 30)
+	r := mustOpen(t, Options{FS: disk, tick: time.Hour})
+	for n := range 5000 {
+		r.Put(0, fmt.Sprint("entry/", n), version(1, 1))
+	}
+	must(t, r.Close())
+	r = mustOpen(t, Options{FS: disk, tick: time.Hour})
+	must(t, r.sync(r.Put(0, "junk", version(1, leastSegment))))
+	must(t, r.sync(r.Remove(0, "junk")))
+	disk.atPeak = r.RefreshSpace
+	disk.free.Store(minFreeBytes + uint64(r.last.size))
+	r.RefreshSpace()
+	r.ReclaimEagerly(1)
+	before := r.Stats().DiskBytes
+	must(t, r.clean(false))
+	if must(t, r.health.err()); r.Stats().DiskBytes > before-leastSegment/2 {
+		t.Error("the segment is still there")
+	}
+}
