@@ -53,7 +53,7 @@ func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int)
 	case err != nil && resumed:
 		l.undo(before, page.Names)
 		c.parked.put(cursor, l)
-	case more && l.makesUp():
+	case more && l.whole: // even an unordered client must tell its watches what the pages have left out
 		if page.Cursor = "~" + rand.Text() + "~"; l.repeats == 0 {
 			page.Cursor += l.cursor
 		}

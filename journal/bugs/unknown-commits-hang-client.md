@@ -10,4 +10,4 @@
 
 **Cost.** The 10,000 writes may have more names between them, and so take more memory.
 
-**Test.** `TestTheOldestUnknownCommitsAreForgotten`.
+**Test.** `TestTheOldestUnknownCommitsAreWithdrawn`, since [none is forgotten any more](unknown-writes-forgotten.md).

@@ -10,4 +10,4 @@
 
 **Cost.** Those writes are *unavailable* if nothing can be settled by their deadline, as when the unknown ones are all in a shard with no quorum. So that a dark space stops no other, each has its own room. The writes that are under way can still exceed the room.
 
-**Test.** "no unknown write is forgotten" in `TestRules`. Each client's mutant forgets as before.
+**Test.** "no unknown write is forgotten" in `TestRules`. Each client's mutant forgets as before. `TestTheOldestUnknownCommitsAreWithdrawn` replaces a test that required the forgetting.

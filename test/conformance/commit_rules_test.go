@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -149,21 +150,66 @@ func TestAnUnknownCommitIsWithdrawnOnceForAllItsNames(t *testing.T) {
 }
 
 // They come to over 10,000 names, and over 32 MiB.
-func TestTheOldestUnknownCommitsAreForgotten(t *testing.T) {
+func TestTheOldestUnknownCommitsAreWithdrawn(t *testing.T) {
 	s := newGoScene(t)
 	const commits = 140
-	var last request
+	var withdrawn [commits]atomic.Bool
+	s.first.answerAll(func(r request) *pb.Response {
+		var i int
+		switch fmt.Sscanf(string(r.Name), "{p}/%d/", &i); {
+		case r.Op == pb.Op_OP_PUT && withdrawn[i].Load():
+			return applied(1)
+		case r.Retry.Withdraw:
+			withdrawn[i].Store(true)
+			return &pb.Response{}
+		case r.Op == pb.Op_OP_COMMIT && r.Retry.From == 0:
+			return inDoubt()
+		}
+		return &pb.Response{Code: pb.Code_CODE_DENIED}
+	})
+	var calls []goCall
 	for i := range commits {
 		var steps []client.Step
 		for j := range 128 {
 			steps = append(steps, client.Put(fmt.Sprint("{p}/", i, "/", j), make([]byte, 2000)))
 		}
-		last = s.abandon(s.commit(steps...), pb.Op_OP_COMMIT)
+		if calls = append(calls, s.commit(steps...)); i%20 == 0 || i == commits-1 {
+			for _, c := range calls {
+				c.want(client.ErrUnknown)
+			}
+			calls = nil
+		}
 	}
-	s.put("{p}/0/1")
-	s.first.next(pb.Op_OP_PUT).reply(applied(1))
-	s.put(fmt.Sprint("{p}/", commits-1, "/1"))
-	s.nextWithdrawal(last)
+	eventually(t, "the oldest is withdrawn to make room", withdrawn[0].Load)
+	s.put("{p}/0/1").want(nil)
+	s.put(fmt.Sprint("{p}/", commits-1, "/1")).want(nil)
+}
+
+func TestAnUnorderedClientsPagesOrderItsEvents(t *testing.T) {
+	s := newGoScene(t, client.Unordered())
+	events := make(chan client.Event, 10)
+	go func() {
+		for event := range s.db.Watch(t.Context(), "ball") {
+			events <- event
+		}
+	}()
+	subscription := s.first.next(pb.Op_OP_WATCH)
+	subscription.reply(found("1", 1))
+	<-events
+	s.first.answerAll(func(r request) *pb.Response {
+		if r.Op != pb.Op_OP_LIST {
+			return &pb.Response{Code: pb.Code_CODE_NOT_FOUND}
+		} else if len(r.Cursor) == 0 {
+			return &pb.Response{Cursor: []byte("more")}
+		}
+		return &pb.Response{}
+	})
+	first := must(s.db.ListPage(t.Context(), "", "", 0))(t)
+	must(s.db.ListPage(t.Context(), "", first.Cursor, 0))(t)
+	subscription.reply(found("2", 2))
+	if event := <-events; !event.Absent {
+		t.Errorf("after a listing without the object, its watch gave the earlier %q", event.Value)
+	}
 }
 
 func TestAnUnorderedOwnerIsFenced(t *testing.T) {
