@@ -31,7 +31,7 @@ An expiry doesn't wait for the far copy, which may so keep an overdue object and
 | Give it a proposal that can't be read, which already stops a place | The real one may be alone in having commits |
 | **[A hold](../internal/core/update/hold.go), which `put-back` deletes** | Chosen. No data moves, and a false doubt costs only a wait |
 
-A hold must not outlast a recovery that is abandoned, so it is only a marker until the view is forced. With over 16 unproven places, one hold covers the shard, or an operator might have thousands to release. A name with no `{tag}` is never held.
+A hold must not outlast a recovery that is abandoned, so it is only a marker until the view is forced. `recover` names the markers too, as it may ask an heir before the view arrives. With over 16 unproven places, one hold covers the shard, or an operator might have thousands to release. A name with no `{tag}` is never held.
 
 The proof and the levelling of heirs take their ids from the merges before them. Otherwise each further call of a long recovery would begin them again.
 

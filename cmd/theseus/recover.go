@@ -57,13 +57,13 @@ Without --accept-data-loss, this explains what would be lost and changes nothing
 			excused = "Copies that are catching up no longer wait for those servers.\n"
 		}
 		doubts, advice := findDoubts(ctx, c)
-		held := findHeldPlaces(ctx, &r, c, status) // the heirs have answered those listings, and so have their holds
+		held, release := findHeldPlaces(ctx, &r, c, status) // the heirs have answered those listings, and so have their holds
 		return r.report(struct {
 			Recovered []int              `json:"recovered"`
 			InDoubt   []string           `json:"in_doubt,omitempty"`
 			Held      []unreadableObject `json:"held_places,omitempty"`
 			Disks     []unreadableDisk   `json:"unreadable_disks,omitempty"`
-		}{shards, doubts, held, d.Disks}, "Recovered %s.\n%s%s", shardList(shards), excused+d.disks()+explainHolds(held), advice)
+		}{shards, doubts, held, d.Disks}, "Recovered %s.\n%s%s", shardList(shards), excused+d.disks()+release, advice)
 	})
 }
 

@@ -21,15 +21,19 @@ func (o unreadableObject) tag() tags.Tag {
 func (o unreadableObject) isHold() bool { return update.IsHold(o.tag()) }
 
 // findHeldPlaces asks every running server, since gossip may not yet say which of them hold a place back.
-func findHeldPlaces(ctx context.Context, r *remote, c *client.Client, s client.Status) []unreadableObject {
+func findHeldPlaces(ctx context.Context, r *remote, c *client.Client, s client.Status) (held []unreadableObject, advice string) {
 	if !slices.ContainsFunc(s.Spaces, func(sp api.SpaceStatus) bool { return sp.Transactions }) {
-		return nil
+		return nil, ""
 	}
 	s.Servers = slices.DeleteFunc(slices.Clone(s.Servers), stopped)
 	for i := range s.Servers {
 		s.Servers[i].HoldsBack = true
 	}
-	return surveyDamage(ctx, r, c, s).Held
+	d := surveyDamage(ctx, r, c, s)
+	if advice = explainHolds(d.Held); d.unasked != "" {
+		advice += "Not every server has said which places it holds back. 'theseus status' names them.\n"
+	}
+	return d.Held, advice
 }
 
 func explainHolds(held []unreadableObject) (out string) {

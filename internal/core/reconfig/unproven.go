@@ -28,6 +28,16 @@ func (sv *Saved) MarkUnproven(places []string) {
 	}
 }
 
+// Unproven lists the markers as update.Member.Holds will, since an operator may ask before the forced view has arrived.
+func (sv *Saved) Unproven() (holds []register.Entry) {
+	for place, marker := range sv.markers(unprovenPrefix) {
+		if sv.copy.Entry(update.HoldRecord(place)).Tag.Less(marker.Tag) { // a marker that is in use outlasts the view
+			holds = append(holds, register.Entry{Name: place, Tag: marker.Tag})
+		}
+	}
+	return holds
+}
+
 func (sv *Saved) holdUnproven() {
 	for place, marker := range sv.markers(unprovenPrefix) {
 		sv.copy.Keep(update.HoldRecord(place), register.Version{Tag: marker.Tag})

@@ -131,6 +131,9 @@ func TestATornPlaceIsHeldBackUntilItIsReleased(t *testing.T) {
 		lost := s.destroyAllBut(o, survivor)
 		had := s.stateOn(o, survivor.id)
 		s.require(o.balance(had) != 0, "the survivor is not torn")
+		s.hearEveryone(survivor.proc)
+		s.awaitSalvage(survivor.proc, lost)
+		s.require(len(survivor.proc.node.DamagedObjects(2)) == 1, "an heir that has yet to hear of the forced view doesn't name the place")
 		s.recover(survivor.proc, lost)
 		s.runFor(time.Minute)
 		s.swapOut(survivor)
@@ -245,13 +248,13 @@ func TestAFarCopyIsServedThoughItHasJustRestarted(t *testing.T) {
 func TestAFarCopyIsServedThoughAReadBringsItPartOfACommit(t *testing.T) {
 	playFarBank(t, func(s scene, o *place, far *machine, home []*machine) {
 		s.trade(home[0].proc, o, transfer)
+		e := s.envelopeFor(o) // its snapshot would bring the far copy the proposal
 		s.loses = loseVotesTo(far, update.Propose)
 		c := s.newTrade(o, transfer)
 		s.tradeAt(home[0].proc, c, callLimit)
 		s.runFor(50 * ms)
 		name := c.steps[0].Name
 		part, to := o.latest(name), far.proc
-		e := s.envelopeFor(o)
 		e.Epoch = to.node.View(o.shard).Epoch()
 		e.Body = &register.Message{Kind: register.Store, Name: name, Tag: part.Tag, Value: part.Value, ConfigRange: quorum.ConfigRange{From: 1, To: uint64(e.Epoch)}}
 		to.run(func() { to.node.Receive(home[0].id, e) })
