@@ -8,6 +8,7 @@ The home is destroyed. After `recover` the object is back, until its new expiry.
 **Cause.** A cut-off home shows an expiry because the far copy would make the same. But the home has passed over a proposal that the far copy holds, and a recovery can't tell that from one that was acknowledged.
 
 **Fixed for three copies.** There a quorum at home has both members, so it passes over only the far copy's own proposals. The far copy now sequences no place (`leavesToHome` in `core/update/exposure.go`).
+At first it refused what it was sent. In seed 7000000889 a newcomer that didn't know a dead member's region then kept sending it updates. It now stays silent, so the sender takes over.
 
 **Considered for five.** To send a proposal to the far copy only once two members at home hold it isn't enough, since pulls copy it too. To have every expiry wait for the far copy brings back [a far likelier bug](cut-off-home-stops-reading-a-place.md).
 

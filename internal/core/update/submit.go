@@ -55,7 +55,7 @@ func (m *Member) Update(name string, u *Update, deadline time.Duration, done fun
 	}
 	o.recallSequencer()
 	// Take over from a sequencer that is much further from the other members than this one is.
-	nearer := m.reach() < o.following.reach*4/5 && m.reg.View().Newest().Has(m.self)
+	nearer := m.reach() < o.following.reach*4/5 && m.reg.View().Newest().Has(m.self) && !o.leavesToHome(m.self)
 	if now := m.host.Now(); o.sequencer == nil && nearer && !o.yields() && !m.host.Peer(m.self).Unfit() && now-o.tookOverAt > timing.Sequencer {
 		o.tookOverAt = now
 		o.startSequencer()
@@ -130,7 +130,7 @@ func (o *object) receiveSubmission(m received) {
 	}
 	if owner != 0 && (owner != from || m.Tag.Less(o.following.ballot)) && o.inView(from) {
 		o.send(from, register.Version{Tag: o.following.ballot}, Message{Kind: Outbid})
-	} else if m.Update != nil && m.Update.Valid() {
+	} else if m.Update != nil && m.Update.Valid() && !o.leavesToHome(o.self) { // a sender that doesn't know the regions takes over from a silent member
 		o.sequence(request{update: m.Update, origin: from, round: m.Round}, o.host.Now()+m.Timeout, &m)
 	}
 }
