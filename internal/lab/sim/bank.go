@@ -69,6 +69,7 @@ type trade struct {
 	succeeded bool
 	timeHint  uint64
 	refused   bool // it has been reported as not applied
+	spansEras bool
 	flushed   bool
 	flushedAt int // how many commits were chosen by then
 	made      *chosenCommit

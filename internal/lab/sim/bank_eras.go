@@ -23,7 +23,7 @@ func (w *world) restartPlace(o *place, members []quorum.ServerID) {
 	clear(o.collected)
 	for _, c := range w.trades {
 		if c.place == o { // a survivor's proposal may have a commit that the lost majority went on without
-			c.since, c.refused, c.flushed = 0, false, false
+			c.since, c.refused, c.flushed, c.spansEras = 0, false, false, true
 			if c.made != nil && c.made.Revision() > o.inherited {
 				c.made = nil
 			}

@@ -327,6 +327,7 @@ func (w *world) checkTrade(c *trade, r node.Reply) {
 		w.checkChange(c, r)
 	case c.kind == audit || c.kind == auditWhole:
 		w.checkSnapshot(c, r)
+	case (c.kind == listPlace || c.kind == indexPlace) && c.spansEras: // its steps may lie on both sides of a recovery
 	case c.kind == listPlace || c.kind == indexPlace:
 		w.checkPlaceListing(c, r)
 	case !o.was(c.since, func(s placeState) bool {

@@ -8,8 +8,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
-	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // In some seeds a majority is lost at the height of a storm, and then again and again. An operator recovers
@@ -26,11 +24,10 @@ func hasWorseDisasters(seed uint64) bool { return hasDisasters(seed) && seed%1e9
 
 type disasters struct {
 	disastrous bool
-	inherited  map[string]register.Tag // by name, the highest that the latest heirs had
-	saved      []string                // names under "lost+found/" that some disk has synced
-	sleepers   []*machine              // that count as lost, and may yet return with their disks
-	recovering *process                // where the operator's command is under way
-	forcing    *process                // and is in the event that may force views
+	saved      []string   // names under "lost+found/" that some disk has synced
+	sleepers   []*machine // that count as lost, and may yet return with their disks
+	recovering *process   // where the operator's command is under way
+	forcing    *process   // and is in the event that may force views
 }
 
 // spoilsDisks names the faults after which a disk may lack what it had. Beside a lost majority, each would be a second loss.
@@ -49,11 +46,10 @@ func (w *world) drawDisasters() {
 	targeted := w.mix.TargetedFault
 	w.keepDisksSound()
 	w.mix.TargetedFault = targeted
-	w.mix.Storm, w.inherited = w.mix.Storm/2, map[string]register.Tag{}
+	w.mix.Storm /= 2
 	w.disastrous, w.mix.RivalInits, w.mix.SplitInits = true, false, false
 	if len(w.mix.Spaces) > 0 && hasWorseDisasters(w.seed) && w.chance(500) {
-		w.mix.Regions, w.mix.Servers = 2, 2*w.mix.Replicas
-		w.mix.Spaces[0].Home, w.mix.Spaces[0].Survive = "a", oneOf(w.dice, space.Zone, space.Region)
+		w.drawHomes()
 	}
 }
 
@@ -103,8 +99,7 @@ func (w *world) loseMajority() {
 		if slices.Contains(members, m.id) {
 			sound := m.disk.sound()
 			w.remove(m, "is lost")
-			alone := func(r reconfig.Record) bool { return r.View.Current.Majority(quorum.Set{m.id}.Has) }
-			if sound && w.chance(500) && !slices.ContainsFunc(m.disk.records, alone) {
+			if sound && w.chance(500) && !m.isAQuorum() {
 				sleepers = append(sleepers, m)
 			}
 			w.after(w.spell(2*longest), func() { w.addServer(m.region) })
@@ -124,6 +119,11 @@ func (w *world) loseMajority() {
 			w.swap(p)
 		}
 	}
+}
+
+// isAQuorum reports whether m is an only heir in some shard, by its own disk.
+func (m *machine) isAQuorum() bool {
+	return slices.ContainsFunc(m.disk.records, func(r reconfig.Record) bool { return r.View.Has(m.id) && len(r.View.Current.Members) == 1 })
 }
 
 // outlastSkew makes an outage longer than the clocks are apart, which avoids the open bug slow-heir-repeats-update.

@@ -132,3 +132,32 @@ func TestAnHeirThatCrashesAsItRecoversKeepsItsDisk(t *testing.T) {
 		s.requireCount(heir, 1)
 	})
 }
+
+// A snapshot is taken while the heir is its shard's only member. The later members are down when it is restored.
+func TestAnOnlyHeirsOldDiskGivesNoStaleRead(t *testing.T) {
+	bug := openbug.Expect(t, "only-heir-goes-back")
+	play(t, func(s scene) {
+		heir := s.machines[0]
+		s.setX(heir, 1)
+		s.destroy(2, 3)
+		s.addServer(heir.region)
+		s.addServer(heir.region)
+		s.runFor(15 * time.Second)
+		s.chains = nil
+		s.require((&eras{world: s.world}).operate(heir.proc), "no view was forced")
+		s.stepUntil(heir.isAQuorum)
+		snapshot := heir.disk.clone()
+		s.runFor(10 * time.Second)
+		s.setX(heir, 2)
+		for _, m := range s.machines {
+			s.stop(m)
+		}
+		*heir.disk, heir.proven, s.noOperator = *snapshot, false, true
+		s.start(heir)
+		s.addServer(heir.region)
+		s.runFor(10 * time.Second)
+		if r := s.ask(heir.proc, node.Request{Op: node.Read}); r.Status == register.OK && string(r.Version.Value.Data) != "2" {
+			bug.Errorf("x is %s, not 2", r.Version.Value.Data)
+		}
+	})
+}

@@ -136,7 +136,11 @@ func (w *world) beginEra(p *process, s quorum.Shard, forced quorum.Config) {
 	}
 	t.configs, t.proposals, t.putForward = append(t.configs, forced), nil, nil
 	t.installed, t.retired, t.leap, t.recovered = forced, len(t.configs)-1, forced.Number-uint64(len(t.configs)), forced.Number
-	maps.DeleteFunc(w.seats, func(k seatKey, _ *seat) bool { return k.shard == s })
+	for k, st := range w.seats {
+		if k.shard == s {
+			clear(st.owed[:])
+		}
+	}
 	maps.DeleteFunc(w.acknowledged, func(_ string, a acknowledgement) bool { return a.shard == s })
 	for _, o := range w.objectsOf(s) {
 		w.lowerTo(s, o, forced.Members)
@@ -219,14 +223,22 @@ func (w *world) noteSaved(name string) {
 
 // lowerTo takes back what clients were told of o, and what was collected, as far as the heirs lack it.
 func (w *world) lowerTo(s quorum.Shard, o tracked, heirs []quorum.ServerID) {
-	delete(w.inherited, o.name)
 	for i, id := range heirs {
 		d := w.disks[id]
 		tag := w.syncedTag(d, o.name)
-		if w.inherited[o.name] = tag.Max(w.inherited[o.name]); i == 0 || tag.Less(*o.told) {
+		if i == 0 || tag.Less(*o.told) {
 			*o.told = tag
 		}
 		if !tag.IsZero() && tag.Less(*o.collected) || d.records[s].Horizon.Floor <= o.collected.Time {
+			*o.collected = register.Tag{}
+		}
+	}
+}
+
+// noteUndeleted sees each version that is given a second name. One that fills a gap may have been deleted since, on copies that are lost.
+func (w *world) noteUndeleted(s quorum.Shard, name string, tag register.Tag) {
+	for _, o := range w.objectsOf(s) {
+		if o.name == name && tag.Less(*o.collected) {
 			*o.collected = register.Tag{}
 		}
 	}

@@ -34,7 +34,7 @@ func (w *world) destroyed(id quorum.ServerID) bool {
 // control looks at the status of some server, and runs 'forget' there if a wait is for a destroyed one.
 func (w *world) control(p *process) {
 	isDestroyed := func(wait node.Wait) bool { return slices.ContainsFunc(wait.For, w.destroyed) }
-	if p.forgetting || !p.node.KnowsPeers() || !slices.ContainsFunc(p.node.Waits(), isDestroyed) {
+	if p.forgetting || w.restsOnOldDisk() || !p.node.KnowsPeers() || !slices.ContainsFunc(p.node.Waits(), isDestroyed) {
 		return
 	}
 	var named quorum.Set

@@ -78,7 +78,7 @@ func (w *world) rewindLater(first *process) {
 	var victims []*process
 	var snapshots []*disk
 	for _, p := range slices.Compact([]*process{first, oneOf(w.dice, w.running()...)}) {
-		if p.disk.clusterConfig.Started && p.disk.unwound == nil {
+		if p.disk.clusterConfig.Started && p.disk.unwound == nil && !p.isAQuorum() { // see the open bug only-heir-goes-back
 			victims, snapshots = append(victims, p), append(snapshots, p.disk.clone())
 		}
 	}

@@ -36,6 +36,11 @@ func (w *world) hasLostShard() bool {
 	return slices.ContainsFunc(w.chains, func(t *truth) bool { return t.loss != nil })
 }
 
+// restsOnOldDisk reports whether 'forget' might lose writes: a shard has no majority, and some disk has gone back.
+func (w *world) restsOnOldDisk() bool {
+	return w.hasLostShard() && slices.ContainsFunc(w.machines, func(m *machine) bool { return m.disk.unwound != nil })
+}
+
 // runRecover does what the real server does for the command. The operator may interrupt it.
 func (w *world) runRecover(p *process) {
 	var named quorum.Set

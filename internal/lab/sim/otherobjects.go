@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -19,6 +20,16 @@ type otherObject struct {
 
 func isPlain(name string) bool { return name[0] == 'k' }
 
+// nameOnDisk keeps the shards' markers apart. Every other name is in only one shard.
+func nameOnDisk(s quorum.Shard, name string) string {
+	if name == piecedMarker {
+		return name + strconv.Itoa(int(s))
+	}
+	return name
+}
+
+const piecedMarker = register.InternalPrefix + "-pieced"
+
 func (w *world) counter(name string) *counter {
 	switch name[0] {
 	case 'u':
@@ -30,6 +41,7 @@ func (w *world) counter(name string) *counter {
 }
 
 func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint64 {
+	name = nameOnDisk(s, name)
 	p.w.notePlacePut(p, name, v)
 	if o := p.w.counter(name); o != nil && !p.dead {
 		seen := p.w.sight(o, v)
@@ -50,6 +62,7 @@ func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint
 }
 
 func (p *process) removeOther(s quorum.Shard, name string) uint64 {
+	name = nameOnDisk(s, name)
 	if o := p.w.placeOf(name); o != nil && !p.orphan[s] && !p.leftOut(s) {
 		if v := p.readOther(name, p.unsynced); v.Value.Deleted {
 			p.droppedOthers[name], o.collected[name] = v.Tag, o.collected[name].Max(v.Tag)
@@ -83,6 +96,9 @@ func (p *process) readOther(name string, visible []change) register.Version {
 func (p *process) restoreOthers() {
 	for _, name := range slices.Sorted(maps.Keys(p.disk.others)) {
 		o := p.disk.others[name]
+		if name == nameOnDisk(o.shard, piecedMarker) {
+			name = piecedMarker
+		}
 		p.node.Restore(o.shard, register.Entry{Name: name, Tag: o.Tag, Size: len(o.Value.Data), Deleted: o.Value.Deleted, Damaged: o.Value.Damaged, Expires: o.Value.Expires})
 	}
 }

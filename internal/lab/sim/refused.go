@@ -63,6 +63,7 @@ func (p *process) Alias(s quorum.Shard, name, of string) uint64 {
 	if isPlain(of) {
 		v = p.latest(p.w.object(of))
 	}
+	p.w.noteUndeleted(s, name, v.Tag)
 	if isPlain(name) {
 		p.w.mark("a value from before a recovery fills a gap")
 		return p.Put(s, name, v)

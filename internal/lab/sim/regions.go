@@ -19,17 +19,32 @@ type acknowledgement struct {
 	tagOn func(*disk) register.Tag
 }
 
-// noteAcknowledged takes an answer of any kind. Heirs serve what they inherit even from one region, as they must once a home is destroyed.
+// noteAcknowledged takes an answer of any kind.
 func (w *world) noteAcknowledged(name string, a acknowledgement) {
-	if w.survivesRegion(a.shard) && w.acknowledged[name].tag.Less(a.tag) && w.inherited[name].Less(a.tag) {
+	if w.survivesRegion(a.shard) && w.acknowledged[name].tag.Less(a.tag) {
 		w.acknowledged[name] = a
 		w.mark("acknowledged in two regions")
 		w.checkTwoRegions(a.shard)
 	}
 }
 
+// noteRead is noteAcknowledged for an answer that changes nothing.
+func (w *world) noteRead(name string, a acknowledgement) {
+	if !w.recoveredInOneRegion(a.shard) {
+		w.noteAcknowledged(name, a)
+	}
+}
+
+// recoveredInOneRegion reports whether a shard's heirs may still lack a far copy. They then take no writes, and show what they have (journal/shown.md).
+func (w *world) recoveredInOneRegion(s quorum.Shard) bool {
+	inOne := func(c quorum.Config) bool {
+		return !slices.ContainsFunc(c.Members, func(id quorum.ServerID) bool { return w.disks[id].region != w.disks[c.Members[0]].region })
+	}
+	return w.disastrous && w.chains[s].recovered != 0 && slices.ContainsFunc(w.chains[s].active(), inOne)
+}
+
 func (w *world) noteShown(o *object, tag register.Tag) {
-	w.noteAcknowledged(o.name, acknowledgement{o.shard, tag, o.tagOn})
+	w.noteRead(o.name, acknowledgement{o.shard, tag, o.tagOn})
 }
 
 func (w *world) noteCounterShown(o *counter, v register.Version) {
@@ -38,7 +53,7 @@ func (w *world) noteCounterShown(o *counter, v register.Version) {
 	if base := o.versions[before]; v.Value.Deleted && base != nil && base.expires != 0 && base.expires <= w.latestTime {
 		v.Tag = before
 	}
-	w.noteAcknowledged(o.name, acknowledgement{o.shard, v.Tag, o.tagOn})
+	w.noteRead(o.name, acknowledgement{o.shard, v.Tag, o.tagOn})
 }
 
 // notePlaceShown is for an answer that shows an object as it was after so many commits.
@@ -48,7 +63,7 @@ func (w *world) notePlaceShown(o *place, name string, commits int) {
 		return // it is absent, or inherited
 	}
 	for _, part := range o.commits[o.upTo(v.Tag.Time)-1].Commit {
-		w.noteAcknowledged(part.Name, acknowledgement{o.shard, part.Tag, func(d *disk) register.Tag { return o.tagOn(d, part.Name) }})
+		w.noteRead(part.Name, acknowledgement{o.shard, part.Tag, func(d *disk) register.Tag { return o.tagOn(d, part.Name) }})
 	}
 }
 
@@ -62,7 +77,7 @@ func (w *world) beforeExpiry(o *place, name string, v register.Version) register
 
 // outlastsAnyRegion holds of every version, unless its shard survives a region.
 func (w *world) outlastsAnyRegion(o *object, tag register.Tag) bool {
-	return !w.survivesRegion(o.shard) || len(w.regionsWith(acknowledgement{o.shard, tag, o.tagOn})) > 1
+	return !w.survivesRegion(o.shard) || w.recoveredInOneRegion(o.shard) || len(w.regionsWith(acknowledgement{o.shard, tag, o.tagOn})) > 1
 }
 
 func (w *world) survivesRegion(s quorum.Shard) bool {
