@@ -6,6 +6,9 @@
 
 **Cause.** The kernel dates only the newest unread byte, so later commands made the oldest seem fresh.
 
-**Fix.** After [a freeze](freeze-in-pipeline-undoes-later-writes.md), all of a connection's input is stale if any came before the thaw, or in the 100 ms after it. So some fresh writes are refused too.
+**Fix.** After [a freeze](freeze-in-pipeline-undoes-later-writes.md), a connection's input is stale if it came in more than one segment, before the thaw or in the 100 ms after it. So some fresh writes are refused too.
+A first form refused a lone segment as well, and failed `TestAServerThatWakesRefusesNoCallAndDatesNoneEarly`.
+
+**Cost.** One more system call whenever a connection that a goroutine reads runs dry.
 
 **Test.** `TestLaterCommandsDoNotMakeAWriteSeemFresh`.

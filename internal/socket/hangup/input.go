@@ -20,11 +20,12 @@ type Input struct {
 	readAt  atomic.Int64 // the pulse's number at the last Read
 
 	// Only reads touch these.
-	lastRead   time.Time
-	behind     bool      // the last read may have left some bytes, so a full buffer is only back-pressure
-	staleBytes int       // that have yet to be read
-	sentBefore uint64    // bytes, when those were found
-	restBy     time.Time // until when the rest of their pipeline, which a full buffer held back, may follow them
+	segmentsRead uint32 // when the socket was last found empty
+	lastRead     time.Time
+	behind       bool      // the last read may have left some bytes, so a full buffer is only back-pressure
+	staleBytes   int       // that have yet to be read
+	sentBefore   uint64    // bytes, when those were found
+	restBy       time.Time // until when the rest of their pipeline, which a full buffer held back, may follow them
 }
 
 // inputOf returns nil if no layer of the connection has an Input.

@@ -26,6 +26,8 @@ func (in *Input) Read(conn *net.TCPConn, b []byte) (n int, err error) {
 		if in.behind = n == len(b); n > 0 {
 			in.lastRead, in.staleBytes = time.Now(), max(0, in.staleBytes-n)
 			in.readAt.Store(beat)
+		} else if failure == unix.EAGAIN {
+			in.noteEmpty(int(fd))
 		}
 		return failure != unix.EAGAIN
 	})
@@ -81,13 +83,26 @@ func (in *Input) look(fd int) {
 	}
 }
 
-// lookAfterFreeze takes all input for stale if any may have come before the freeze ended. The kernel dates only the newest byte.
+// lookAfterFreeze takes all input for stale if some may have waited out the freeze. The kernel dates only the newest segment.
 func (in *Input) lookAfterFreeze(fd int) {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if unread := socketState(fd).unread; err == nil && unread > 0 && (in.behind || milliseconds(info.Last_data_recv)+longSilence >= processPulse().sinceThaw()) {
-		if in.markStale(unread, info); in.behind && unread >= Plenty {
-			in.restBy = time.Now().Add(staleAfter)
-		}
+	unread := socketState(fd).unread
+	if err != nil || unread == 0 {
+		return
+	}
+	lay := milliseconds(info.Last_data_recv)
+	undated := info.Data_segs_in-in.segmentsRead > 1 && lay+longSilence >= processPulse().sinceThaw()
+	if in.behind || undated || lay >= staleAfter {
+		in.markStale(unread, info)
+	}
+	if in.behind && unread >= Plenty {
+		in.restBy = time.Now().Add(staleAfter)
+	}
+}
+
+func (in *Input) noteEmpty(fd int) {
+	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		in.segmentsRead = info.Data_segs_in
 	}
 }
 
