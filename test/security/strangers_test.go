@@ -87,10 +87,10 @@ func (s site) answersGossip(folder string, wait time.Duration) bool {
 	socket := must(net.ListenPacket("udp", "127.0.0.1:0"))(s.t)
 	defer socket.Close()
 	port := binary.BigEndian.AppendUint16(nil, uint16(socket.LocalAddr().(*net.UDPAddr).Port))
-	packet := binary.BigEndian.AppendUint64([]byte{4, 0, 0, 0, 0, 0, 0, 0, 9}, uint64(id)) // format, from, to
+	packet := binary.BigEndian.AppendUint64([]byte{5, 0, 0, 0, 0, 0, 0, 0, 9}, uint64(id)) // format, from, to
 	packet = append(packet, make([]byte, 8+4)...)                                          // cluster, digest
 	packet = append(packet, "\x00\x84"+text("SeqNo")+"\x01"+text("SourceAddr")+text("\x7f\x00\x00\x01")+
-		text("SourcePort")+"\xcd"+string(port)+text("SourceNode")+text(quorum.ServerID(9).String()+".1.a")...)
+		text("SourcePort")+"\xcd"+string(port)+text("SourceNode")+text(quorum.ServerID(9).String()+".1.0.a")...)
 	sender := socket
 	if folder != "" {
 		sender = must(auth.Open(auth.Files{Dir: filepath.Join(folder, credentials.ServerDir)}))(s.t).SecureGossip(socket)

@@ -69,7 +69,7 @@ const (
 	maxPublic  = 150 // for each address
 	maxRelease = 70
 
-	format       = 4 // first byte of metadata and of packets; servers that refuse each other's streams must differ in it
+	format       = 5 // first byte of metadata and of packets; servers that refuse each other's streams must differ in it
 	metaSize     = 1 + 1 + 3*8 + 3
 	envelopeSize = 1 + 3*8 + 4
 )
