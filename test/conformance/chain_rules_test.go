@@ -92,6 +92,10 @@ func othersWaitForAChain(s scene) {
 	s.nothingElse()
 	held.reply(applied(1))
 	held = s.nextPut(large)
+	s.send("put", ball, value("small")) // for which the link has room, but not the chain
+	s.nothingElse()
+	held.reply(applied(2))
+	held = s.nextPut("small")
 	s.send("add", ball, "delta=1")
 	s.nothingElse()
 	held.reply(applied(2))
