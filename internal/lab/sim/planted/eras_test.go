@@ -77,6 +77,8 @@ func init() {
 			"return (flushed || ", "return (false && flushed || "},
 		bug{"any retry passes for a flush", "rescue/gate.go",
 			"(write.Time < flush.Time || neverFinished)", "true"},
+		bug{"a census counts an answer from an older view", "rescue/recovery.go",
+			"epochs[s.id] != s.shard.View().Epoch()", "epochs[s.id] > s.shard.View().Epoch()"},
 		bug{"a scrap from since a recovery hides a whole copy from before", "reconfig/fallback.go",
 			"; !whole && ", "; false && "},
 		bug{"values from before a recovery return beside a whole copy", "reconfig/fallback.go",
