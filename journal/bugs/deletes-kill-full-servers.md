@@ -12,8 +12,8 @@
 
 **Fix.** [Whatever frees room needs some first](../full-servers.md#the-order-of-the-reserve). Updates that add records to a full disk take turns, and so do expiries that need an update (`node/recordpace.go`). Every promise and proposal asks the disk first, and stops while the cleaner can still work. A checkpoint that is being written no longer counts twice, and tombstones are collected eagerly while a disk is full.
 
-**Cost.** While a disk is full, each server begins such updates at a rate that its margin allows: 75 a second in this case, 400 with short names on the smallest disk, and 27,000 on one of 16 GiB. One that would wait over 4 s, or most of its timeout, is refused as an overload. In a rerun on a busy machine no server stopped, and each ended with over 110 MiB free, but 27 of the 14,000 deletes ended unavailable.
+**Cost.** While a disk is full, each server begins such updates at a rate that its margin allows: 75 a second in this case, 400 with short names on the smallest disk, and 27,000 on one of 16 GiB. One that would wait over 4 s, or most of its timeout, is refused as an overload. The 14,000 deletes now take two to three minutes, and leave over 100 MiB free. At first 27 of them failed, because an attempt's wait counted towards the age at which it is refused.
 
 **Not covered.** By reading: tombstones are always taken in. So if another program leaves one server under 29 MiB while its peers have room, it still copies the tombstones of their records, and stops if those outgrow its last megabytes.
 
-**Test.** `TestABurstOfConditionalDeletesStopsNoFullServer` in `test/security`, with `-full`; `TestADiskWhoseReserveIsSpentTakesNoPromise` in the simulator.
+**Test.** `TestABurstOfConditionalDeletesStopsNoFullServer` in `test/security`, with `-full`; `TestADiskWhoseReserveIsSpentTakesNoPromise` and `TestDeletesOnAFullDiskTakeTurnsAndAllSucceed` in the simulator.

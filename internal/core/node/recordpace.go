@@ -45,7 +45,7 @@ func (s *shard) TakeExpiryTurn(name string) bool {
 	return true
 }
 
-// awaitsRecordTurn reports whether it has taken a call over, to enter it later or to refuse it as an overload.
+// awaitsRecordTurn reports whether it has taken a call over, to admit it later or to refuse it as an overload.
 func (r *router) awaitsRecordTurn(s *shard, only quorum.ServerID, req *Request, done func(Reply)) bool {
 	turn := s.recordTime(req.Name)
 	if turn == 0 {
@@ -61,7 +61,7 @@ func (r *router) awaitsRecordTurn(s *shard, only quorum.ServerID, req *Request, 
 	kept := *req
 	kept.Timeout -= wait
 	r.After(wait, func() {
-		r.enterWithTime(s, only, kept, func(reply Reply) {
+		r.admitByLimiter(s, only, kept, func(reply Reply) {
 			if reply.Full { // so that refused puts keep no delete waiting
 				r.records.freeAt -= turn
 			}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
@@ -70,5 +72,31 @@ func TestADiskWhoseReserveIsSpentTakesNoPromise(t *testing.T) {
 		s.require(!before.IsZero() && plainOf(full.others[promise].Tag) == plainOf(before), "a full disk has promised another ballot")
 		setSpent(false)
 		s.trade(s.machines[1].proc, o, transfer)
+	})
+}
+
+// The last of the deletes waits for longer than a client's attempt may take to arrive.
+func TestDeletesOnAFullDiskTakeTurnsAndAllSucceed(t *testing.T) {
+	playBank(t, plain, func(s scene, _ *place) {
+		const deletes = 420 // 3.5 s of turns
+		for _, m := range s.machines {
+			m.fullness = node.DiskNearlyFull | node.DiskFull
+		}
+		s.runFor(10 * time.Second)
+		p, began, succeeded, ended := s.machines[0].proc, s.now, 0, 0
+		for i := range deletes {
+			born := s.clientTime(p)
+			req := node.Request{Op: node.Write, Name: space.Qualify("bank", fmt.Sprintf("%01000d", i)), Value: register.Value{Deleted: true}, Timeout: 5 * time.Second}
+			req.Attempt = register.Attempt{ID: tags.WriteID{Boot: 1, Seq: uint64(i + 1)}, Born: born, Until: born + 100_000}
+			p.run(func() {
+				p.do(req, func(r node.Reply) {
+					if ended++; r.Status == register.OK {
+						succeeded++
+					}
+				})
+			})
+		}
+		s.stepUntil(func() bool { return ended == deletes })
+		s.require(succeeded == deletes && s.now-began > 3*time.Second, fmt.Sprint(succeeded, " deletes succeed, in ", s.now-began))
 	})
 }
