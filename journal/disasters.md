@@ -52,6 +52,7 @@ Each failed seeds at first. All are confined to recoveries.
 | The accounts add up to zero | They keep their sum, after an operator has let a torn place go on |
 | A refused transaction has no effect | A survivor's proposal may have it, while only the lost majority knew of the refusal |
 | A place's listing is true of some moment | One that began before the recovery is in neither era |
+| A condition fails on a state since the recovery | A call that began before it may have failed between two commits of the inherited proposal |
 | A collected object stays deleted | An earlier era fills the gaps if no whole copy survives |
 | Reads show only what two regions hold | Heirs in one region [show what they have](shown.md). Their writes are still held to it |
 

@@ -10,7 +10,7 @@ A member takes the tag alone once a majority has told one gather that it can't r
 
 To see that these were the causes, and not that the seeds had only taken other courses, each change was switched on in mid-run, with the shard already stuck. With either alone all three seeds still failed, and with both they passed.
 
-Seed 771300555005 at `a7246072` has the same trace with three members: the one with the older proposal fetches from both others, and never answers the GC.
+Seed 771300555005 at `a7246072` has the same trace with three members: the one with the older proposal fetches from both others, and never answers the GC. With these changes added to that commit, it meets the same damage and passes.
 
 Seed 2500129875 at `a7430c1a` had a third cause. No GC begins beside a stand-in, and with five copies a stand-in puts off its backfill for a minute, in case the plan takes its seat. It no longer does once a sequencer has asked for the fence.
 

@@ -16,6 +16,8 @@ func (w *world) restartPlace(o *place, members []quorum.ServerID) {
 	for n := range len(o.commits) + 1 {
 		o.earlier = append(o.earlier, o.stateAfter(n))
 	}
+	o.lastProposed = o.proposedStates()
+	o.earlier = append(o.earlier, o.lastProposed...)
 	o.first, o.commits, o.passed, o.inherited, o.unjudged = w.stateOn(o, members...), nil, 0, 0, false
 	for _, v := range o.first {
 		o.inherited = max(o.inherited, v.Tag.Time)
@@ -87,16 +89,24 @@ func (o *place) isWhole(state placeState, now uint64) bool {
 		maps.DeleteFunc(other, func(name string, _ register.Version) bool { return !strings.HasPrefix(name, o.prefix) }) // saved values
 		return maps.EqualFunc(state.live(now), other, sameVersion)
 	}
+	return o.was(0, same) || slices.ContainsFunc(o.proposedStates(), same) || slices.ContainsFunc(o.earlier, same)
+}
+
+// proposedStates lists the state after each commit of each proposal, chosen or not.
+func (o *place) proposedStates() (states []placeState) {
 	for _, t := range o.proposed {
-		after := maps.Clone(o.stateAfter(o.upTo(t.base)))
-		for _, v := range slices.Concat(t.commits...) {
-			after[v.Name] = v.Version
-		}
-		if same(after) {
-			return true
+		state := o.stateAfter(o.upTo(t.base))
+		for _, commit := range t.commits {
+			state = maps.Clone(state)
+			for _, v := range commit {
+				state[v.Name] = v.Version
+			}
+			if commit.Revision() > o.inherited {
+				states = append(states, state)
+			}
 		}
 	}
-	return o.was(0, same) || slices.ContainsFunc(o.earlier, same)
+	return states
 }
 
 func (s placeState) live(now uint64) placeState {

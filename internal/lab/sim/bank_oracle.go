@@ -40,9 +40,10 @@ type place struct {
 	stopped  bool // a proposal with commits is unreadable everywhere
 	unjudged bool // the oracle can't follow the place, until restartPlace
 
-	first     placeState   // before the commits, which is empty until a recovery or a write-off
-	inherited uint64       // the latest revision in that
-	earlier   []placeState // that the place had before
+	first        placeState   // before the commits, which is empty until a recovery or a write-off
+	inherited    uint64       // the latest revision in that
+	earlier      []placeState // that the place had before
+	lastProposed []placeState // those of them in the last sequence's proposals, at which a call that spans both may fail
 }
 
 type ballotInView struct {
@@ -359,7 +360,7 @@ func (w *world) checkChange(c *trade, r node.Reply) {
 			_, _, failed := c.outcome(s)
 			return failed == receipt.Failed && shows(register.Version{Tag: r.Version.Tag, Value: receipt.Found}, s.of(c.steps[failed].Name))
 		}
-		if !o.was(c.since, fails) {
+		if !o.was(c.since, fails) && !(c.spansEras && r.Version.Tag.Time <= o.inherited && slices.ContainsFunc(o.lastProposed, fails)) {
 			w.failf("%v fails step %d at %v, as it would at no moment of it", c, receipt.Failed, r.Version.Tag)
 		}
 		w.markIf(receipt.Failed > 0, "a transaction fails its second condition")
