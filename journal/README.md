@@ -39,10 +39,14 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [homes-and-zones](homes-and-zones.md) | placing copies by zone, and each space by its home |
 | [near-peers](near-peers.md) | batching less where no round trip hides it |
 | [far-copy](far-copy.md) | keeping calls at home, and acknowledged writes in two regions |
+| [far-seat](far-seat.md) | who holds a far copy's seat |
+| [shown](shown.md) | showing only what two regions hold |
 | [dark-homes](dark-homes.md) | what a dark home holds up, and a damaged catalogue |
 | [bootstrap](bootstrap.md) | an `init` that can be run again |
 | [spaces](spaces.md) | adding shards to a running cluster, and where their list is kept |
 | [eras](eras.md) | three rules for recovery |
+| [whole-places](whole-places.md) | proving a recovered place whole |
+| [disasters](disasters.md) | seeds that lose a majority again and again |
 | [releasing-copies](releasing-copies.md) | only the members' answers release a copy; marks on far copies |
 | [recovery](recovery.md) | what `recover` must know before it acts |
 
@@ -96,6 +100,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [given-up](given-up.md) | tests that had been loosened and promises that had been narrowed, and what became of each |
 | [ci](ci.md) | running the tests side by side |
 | [unreleased-work](unreleased-work.md) | the features in `f371c098`, and what became of its fixes |
+| [verdicts](verdicts.md) | what became of the faults that our records admitted |
 | [undoing-fixes](undoing-fixes.md) | whether a fix's test fails without the fix |
 | [measuring](measuring.md) | the load generator |
 | [measuring-rooms](measuring-rooms.md) | how late a watcher sees each frame; reboots and evictions |
