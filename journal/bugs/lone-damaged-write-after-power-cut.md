@@ -34,7 +34,7 @@ A catch-up that met an unreadable tag looked for such a copy first. The first ru
 It was not kept. To finish it, staged copies need a place outside the shard's objects, a share of the disk's accounts and a model, and must stay until a quorum holds the tag or a higher one. A busy object would also write every version, and not one in each commit.
 That changes the path of every write, and there was no time left to test it as that deserves. It is the most promising fix that we know.
 
-**Tried again, and it works for this run.** The second prototype has about 70 lines.
+**Tried again, and it works for this run.** [The second prototype](../staged-copy.patch) has about 70 lines.
 
 - `sendOffer` saves the value under an internal name made of its tag, on the disk but not in the copy's index, so that no pull spreads it. The offer leaves after that sync, unless the view has changed.
 - A write that succeeds removes it. After a failure or a restart it is a record with an expiry, which is pulled and retired like a page of outcomes.

@@ -10,4 +10,6 @@
 
 **Cost.** Such a space deletes at most 256 objects at a time on each server, as was meant.
 
+**What is left.** The tester of clients still saw it in two runs of two: 122 calls failed with three servers on three cores, and 2,558 on busy ones. Two later runs, on three cores and on four, failed none. These expiries don't yield to clients.
+
 **Test.** `TestExpiriesInSequencedPlacesAreBounded`.
