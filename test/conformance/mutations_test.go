@@ -58,12 +58,7 @@ func TestMutations(t *testing.T) {
 					scratch := must(os.MkdirTemp("", "mutant"))(t) // mcs can't take the commas of a test's name
 					defer os.RemoveAll(scratch)
 					command := strings.Join(must(l.build(scratch, m))(t), " ")
-					// On a busy machine a false alarm can do what the mutant has left undone, such as leave a server.
-					var out []byte
-					for tries := 0; tries < 3 && !strings.Contains(string(out), symptom); tries++ {
-						out, _ = exec.Command(os.Args[0], "-test.run", pattern, "-mutant", command).CombinedOutput()
-					}
-					if !strings.Contains(string(out), symptom) {
+					if out, _ := exec.Command(os.Args[0], "-test.run", pattern, "-mutant", command).CombinedOutput(); !strings.Contains(string(out), symptom) {
 						t.Errorf("%q for %q in %s was not caught:\n%s", m.wrong, m.right, m.file, out)
 					}
 				})

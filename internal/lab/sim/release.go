@@ -59,7 +59,7 @@ func (w *world) checkRelease(p *process, s quorum.Shard, goes string) {
 		return regions
 	}
 	for _, o := range w.objects {
-		if a := (acknowledgement{o.shard, o.told, o.tagOn}); a.shard == s && a.isOn(p.disk) && !p.disk.objects[o.index].Tag.IsZero() && len(otherRegionsWith(a)) == 0 {
+		if a := (acknowledgement{o.shard, o.told, o.tagOn}); a.shard == s && a.isOn(p.disk) && !(w.disastrous && p.disk.objects[o.index].Tag.IsZero()) && len(otherRegionsWith(a)) == 0 {
 			w.failf("%v %s the last copy of %s at %v", p, goes, o.name, a.tag)
 		}
 	}
