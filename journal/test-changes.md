@@ -753,3 +753,5 @@ Judged by testers who wrote none of the changes, mostly by reading.
 | The assertion in `retire` | **Looser:** it repeats its caller's test |
 
 Not reviewed: planted bugs that were reworded after CI failed to catch three, and the budget of 1,000 seeds for those of recovery.
+
+Changes after `5a4d3dc6` had [a second reading](second-reading.md).

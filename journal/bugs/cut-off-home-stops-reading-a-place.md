@@ -9,7 +9,7 @@
 **Fix.** An expiry needs no second region, which would make its own. Its commit is marked, and leaves the proposal once a quorum has stored it. It passes the queue for room, and has 128 KiB beyond the fullest proposal.
 Only behind a commit that must stay can expiries use that up, which takes over a thousand with short names.
 
-A read that covers the large write itself still fails during the cut, and must, since [the home's loss would undo it](read-shows-write-that-home-loses.md).
+A read that covers the large write itself still fails during the cut, since [the home's loss would undo it](read-shows-write-that-home-loses.md).
 
 **Tests.** `TestACutOffHomeShowsWhatTheFarCopyHasAndItsExpiry` and `TestExpiriesThatTheFarCopyLacksFillNoProposal` in the simulator.
 They replace `TestACutOffHomeReadsAPlaceInWhichAnObjectExpires`, which required a read of the whole place, and so of the unacknowledged write. The first has the same scene, and reads the expired object in every way. The second reads a whole place.

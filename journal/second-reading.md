@@ -1,0 +1,64 @@
+# A second reading of the changed tests
+
+A reader who wrote none of them went through the changes to existing tests, oracles and planted bugs from `5a4d3dc6` to `629ca97b`. Renames, and expected failures that became plain assertions, are left out. Verdicts are by reading unless a run is named. The planted bugs and mutants were not run.
+
+The first three were then tightened as the reader proposed. The fourth is now [an open bug](bugs/last-drain-forgets-cluster.md).
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestMutations` | A mutant gets three runs to be caught | **looser and not justified**: it reruns until it passes, and any chance failure of the rule counts as a catch |
+| sim, "stands in before it has caught up" | Off for every shard of three in a seed that may want five | **looser and not justified** at that width: only an invitation marked `Beside` needs it. With other invitations judged again, 3,000 seeds pass |
+| sim, "the last copy" in `checkRelease` | Passes over a disk that has only a horizon, in every seed | **looser and not justified** outside disasters: no reason is recorded, and 3,000 ordinary seeds pass without it |
+| sim, end of a drain in `finishEvent` | In disasters, the last server that knows the cluster stays, though the product would let it go | **looser and not justified**: it is not recorded. Without it, seed 8000000143 (1 of 600) never recovers |
+| `TestOnlyWritesAndTheirReadersWaitForTheFarCopy` | A hot read may take a write's time | looser but justified: it showed what the home's loss could undo. Settled reads keep the limit, at more servers |
+| `TestACutOffHomeReadsAPlaceInWhichAnObjectExpires` | Replaced by two tests | looser but justified: see below |
+| `TestACutOffServerTellsItsClientsToMove` | Replaced by the rule "a region that serves nothing is left" | looser but justified: it required one fix, and the rule requires the result of all three clients. Earlier clients still stay |
+| sim, `healMajorities` | Leaves two servers up, and a sound one in a second region if writes need it | looser but justified: progress is not promised otherwise, and earlier seeds had neither homes nor lone heirs |
+| sim, `maySift` | An orphan of a shard with a home may drop a version | looser but justified: never the newest that a client was told, and only if a majority lacks it |
+| sim, `hasCollected` | A far copy with only a horizon may go | looser but justified: the object is absent either way |
+| sim, `disksWith` | A disk that was turned back counts as it was | looser but justified: that is the fault's doing, and plain objects and counters already counted so |
+| sim, idle footprint | Allows for the saved regions | looser but justified: by just the new state |
+| sim, checks that yield to a recovery (`journal/disasters.md`) | Tags, marks, sums, refusals, listings and indexes across eras | looser but justified: they yield only at a loss, a recovery or a write-off, where these oracles didn't run before |
+| sim, `rewindLater`, forgery and wall clocks | Some faults are left out of disasters | as strict for earlier seeds; the gaps are recorded |
+| sim, `recoverWithout` | Restarts every server | as strict; the old scene now has a test that requires a refusal |
+| sim, `recoverFromLoss` | Stops naming a server with no shard; checks places | stricter |
+| sim, `checkGapless` | Takes the expired version for its expiry | as strict: the check is new, and the far copy makes the same expiry |
+| sim, oracles of regions, histories and places | Judge every answer, fail an inexact verdict, and resume after a write-off | stricter |
+| `TestNoAcknowledgedWriteIsLostWithItsHome` | Checks the whole history | stricter |
+| `TestAHorizonThatIsAhead…DeletesNothingEarly`, both | Require success on the live version, not a refusal | stricter |
+| `TestTheOldestUnknownCommitsAreWithdrawn` | The old one required the bug | stricter |
+| `TestAStepSendsTheClockOfTTLUntil` | Requires the date to be sent, not refused | as strict |
+| `TestAListingInASpaceFailsAtAServerThatKnowsNone` | Requires both kinds of error | as strict |
+| "a listing hides nothing in another space" | Its fakes allow chains, and so spaces | as strict |
+| "other calls wait for a chain", `LateAwait.cs`, `readPlaceSlowly`, the test of three copies to five | More steps or checks | stricter |
+| The controller's tests of Kubernetes, and its rights | A deleted object proves nothing; the old ones required the bug | stricter |
+| `TestPutBackChoosesNoValueFromBeforeADelete` | New names, and a delete too | stricter |
+| `TestAFlushedPutUndoesNoLaterAdd` | The survivor has the flush's record | as strict: `TestForgetBringsBackNoFlushedPut` requires that a real flush leaves it |
+| `TestAnOverruledCopyThatWasMergedSavesNothing` | The oracle's own read is not lost | as strict |
+| `TestADamagedWriteHoldsUpNoFallToThreeCopies` | Reaches four members another way | as strict |
+| `TestADarkHomeHoldsUpNoRecoveryOfAnotherHome` | Awaits the salvage first | as strict |
+| The two tests of a hidden commit | The bad sector is on the names | as strict; the header has a stricter test |
+| `renewal` in `test/security` | Round 0 no longer excuses a redial | stricter |
+| Scenarios, the upgrade's steps, placement's model and `unseen`, wire samples, the gossip packet, stubs | Follow the code | as strict |
+| Planted bugs and mutants that were requoted | Follow the code | as strict |
+| Planted "a clock that waits denies no time" | Disables the rule, not one use of it | looser but justified: a new rule masks the old edit |
+| Planted "a census counts an answer from an older view" | Caught by a script, not by seeds | as strict |
+
+## Two reproducers
+
+`cut-off-home-stops-reading-a-place` still shows, and the script is now wrong. It reads a whole place that has a write which only the home holds, and such a read now waits, so that no value can go back. On real processes the expired object gives 404 and a lasting one 200. With the write left out, all six reads of the place succeed. The cost is real: the script's control, with a write of 1 KB, used to pass and now fails too. So any write to a place during a cut stops reads of the whole place until the heal. The bug's entry says that this must be so, which is too strong: `journal/shown.md` has a design, not built, that would show the earlier state.
+
+`far-copy-drain-never-ends` says absent because the command exits 6 with its reason, which is one of the two fixes that its report asked for. But the script would take any exit at all, and the server still doesn't finish. Only the command's hang is fixed, and it is right that the expected failure and the known issue stay.
+
+## Where no fix is said to be possible
+
+These arguments don't hold, or cover only a part:
+
+- `full-successor-stays-behind`. The leaver had the writes, and is released when its successor gives up. It could keep its copy. That the majority was lost puts this outside the promises, but doesn't rule out a fix.
+- `cloned-twin-shares-new-space-seat`. The bug is that a new space's founders lack the majority's check that other newcomers have, and that check was not tried. Only what would remain is impossible.
+- `listing-lacks-last-new-name`. Sound for the last page. A `ListPage` whose listing was dropped could fail in place of giving less; that the documents allow the cursor is a choice.
+- `stale-witness-from-old-build`. Sound once such a build has run. It doesn't show that the build couldn't be made to refuse the disk.
+- `recover-undeletes-from-partial-copy`. It shows that nobody can tell. To serve the object, and not only save it, is a choice.
+- `far-copy-drain-never-ends`. Sound for a dark home. It says nothing of the last server outside a home, whose shards have a majority.
+
+The others are sound. So is the argument of `unanswered-write-undoes-later`, for a caller that keeps its connection or whose close is held up too. That of `lead-leaves-outage-out` holds given that late is the safe side.
