@@ -6,6 +6,8 @@
 
 **Cause.** `node/keepers.go` forgets a keeper when its drain begins.
 
-**Known fix.** Forget it only once it, or its taker, says that the handoff has ended. That word can be lost, so `recover` would more often ask for a server that has drained.
+**Tried.** The keeper was forgotten only once it said that its copies were handed on. `recover` and `forget` then asked for servers that had drained in full, in at least four scenes and on real servers. That was not traced. Its last word is probably lost as it exits.
+
+**Known fix.** A taker knows that its merge from a server is unfinished. It could say so in the census, and that would outweigh the news of the drain.
 
 **Test.** `TestARecoveryWaitsForAKeeperThatStoppedInItsDrain`, in the simulator.
