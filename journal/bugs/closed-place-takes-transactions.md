@@ -8,4 +8,6 @@
 
 **Fix.** Both are refused. A large value goes in a commit that only checks the mark besides, and that may exceed a commit's usual size.
 
+The tester's script still says that the bug shows. Another tester found that it has lost its premise: it now interrupts the restore before any write, and the place is opened again. Their script, which waits for a write, passes.
+
 **Test.** `TestAHalfRestoredPlaceIsClosedUntilItIsFinished`.

@@ -7,16 +7,19 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
-// The only survivor of a lost majority holds no objects, and its replacement is not admitted before it has drained.
+// The only survivor of a lost majority holds no seat, and its replacement comes 20 s after its notice.
 func TestTheLastServerThatKnowsTheClusterDoesNotEndItsDrain(t *testing.T) {
 	bug := openbug.Expect(t, "last-drain-forgets-cluster")
 	play(t, func(s scene) {
-		survivor := s.machines[0]
-		s.destroy(2, 3)
+		s.addServer(s.machines[0].region)
+		survivor := s.machines[3]
 		s.runFor(15 * time.Second)
-		s.addServer(survivor.region)
-		s.cutBothWays(survivor, s.machines[len(s.machines)-1], time.Minute)
+		s.require(survivor.disk.clusterConfig.Started, "the fourth server has not joined")
+		s.destroy(1, 2, 3)
+		s.runFor(15 * time.Second)
 		s.drain(survivor)
+		s.runFor(20 * time.Second)
+		s.addServer(survivor.region)
 		if s.runFor(2 * time.Minute); !s.rememberedWithout(survivor.id) {
 			bug.Error("no server that stays knows of the cluster")
 		}

@@ -21,6 +21,7 @@ type Input struct {
 
 	// Only reads touch these.
 	segmentsRead uint32 // when the socket was last found empty
+	waiting      bool   // since then, so the first byte has woken the reader, or the thaw has
 	lastRead     time.Time
 	behind       bool      // the last read may have left some bytes, so a full buffer is only back-pressure
 	staleBytes   int       // that have yet to be read

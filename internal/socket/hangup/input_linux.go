@@ -29,7 +29,8 @@ func (in *Input) Read(conn *net.TCPConn, b []byte) (n int, err error) {
 		} else if failure == unix.EAGAIN {
 			in.noteEmpty(int(fd))
 		}
-		return failure != unix.EAGAIN
+		in.waiting = failure == unix.EAGAIN
+		return !in.waiting
 	})
 	if err != nil || n <= 0 {
 		return conn.Read(b) // which puts the end or the failure in package net's terms
@@ -91,7 +92,7 @@ func (in *Input) lookAfterFreeze(fd int) {
 		return
 	}
 	lay := milliseconds(info.Last_data_recv)
-	undated := info.Data_segs_in-in.segmentsRead > 1 && lay+longSilence >= processPulse().sinceThaw()
+	undated := info.Data_segs_in-in.segmentsRead > 1 && (!in.waiting || lay+longSilence >= processPulse().sinceThaw())
 	if in.behind || undated || lay >= staleAfter {
 		in.markStale(unread, info)
 	}

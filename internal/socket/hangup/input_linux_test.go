@@ -63,3 +63,19 @@ func TestBackPressureRaisesNoDoubt(t *testing.T) {
 		t.Error("a caller is doubted whose pipeline only waits its turn")
 	}
 }
+
+// The reader was busy when its process froze, and comes back long after the thaw, just behind a fresh command.
+func TestAReaderThatWasNotWaitingTrustsNoFreshByte(t *testing.T) {
+	server, caller := withPlentyUnread(t)
+	server.take(3 * Plenty)
+	server.input.stale.Store(false) // in case this machine has stalled already
+	server.input.readAt.Store(-1)
+	caller.Write([]byte("old"))
+	time.Sleep(3 * longSilence)
+	for caller.Write([]byte("new")); stateOf(server).unread < 6; {
+		time.Sleep(time.Millisecond)
+	}
+	if server.take(100); !Stale(server) {
+		t.Error("the input passes for fresh")
+	}
+}
