@@ -1,7 +1,7 @@
 # Verdicts on what our records admitted at `a7246072`
 
 A reading of the journal and the documents listed 178 faults and limits. Each developer judged those of their own area.
-Unless a row says so, **nobody else has checked an argument that no fix is possible.**
+[A second reader](second-reading.md#where-no-fix-is-said-to-be-possible) went through the arguments that no fix is possible, and rejected six.
 
 ## Lost data
 
@@ -18,7 +18,7 @@ Unless a row says so, **nobody else has checked an argument that no fix is possi
 | `zone-home-loses-last-writes` | the user's choice | A write that is answered before any message leaves the home can't outlast it; `--survive region` waits. |
 | `last-copy-deletes-lost` | fixed, in part | `TestAnHeirPlacesWhatItHadToRefuseOfALastCopy`; not for a set-aside disk, or a tagged place with transactions. |
 | `draining-server-takes-no-last-copy` | fixed (earlier) | `TestALeaverTakesALastCopyAndReleasesNobody`; a set-aside disk's drain still waits for a keeper. |
-| `full-successor-stays-behind` | no fix is possible | By argument: those writes were on a majority, which was then lost, and a full disk or an unreadable value can't be given a third copy. |
+| `full-successor-stays-behind` | not tried; the argument here was rejected | By argument: those writes were on a majority, which was then lost, and a full disk or an unreadable value can't be given a third copy. |
 | `updates-keep-handoff-outdated` | fixed | `TestFailingUpdatesLeaveAHandoffSafe`. |
 | `recover-misses-down-holder` | fixed, in part | Any running server's knowledge of a keeper now counts (`TestARecoveryWaitsForAKeeperThatOnlyOtherServersKnowOf`); if every server has restarted since, the values still return only under `lost+found/`. |
 | `recover-census-answer-unnumbered` | fixed | Rounds are numbered: `TestACensusCountsNoAnswerToAnEarlierOne`. |
@@ -29,8 +29,8 @@ Unless a row says so, **nobody else has checked an argument that no fix is possi
 | `set-aside-deleted-early` | not tried | It goes only once the other members have each of its objects, so a loss needs those disks too; deleting it segment by segment, as the new copy fills, would close the gap. |
 | `former-copy-bears-false-witness` | fixed | `TestAnOldDiskWithoutASeatUndoesNoDisplacement`, which catches the planted bug. |
 | `resumed-snapshot` | no fix is possible | The resumed machine and peers that heard nothing from it have the states and messages of a run in which it was paused, so any rule that serves from a majority after a pause serves here too. |
-| `cloned-twin-shares-new-space-seat` | no fix is possible | Each twin's run looks like a killed process's restart to the peers that it reaches, so ruling it out means hearing every member, as for `resumed-snapshot`; a check by a majority before founding would narrow it, and was not tried. |
-| `stale-witness-from-old-build` | no fix is possible | A build from before vote files writes only to the disk, which is then restored, so the machine has the very bytes of a run without the downgrade. |
+| `cloned-twin-shares-new-space-seat` | not tried; the argument here was rejected | Each twin's run looks like a killed process's restart to the peers that it reaches, so ruling it out means hearing every member, as for `resumed-snapshot`; a check by a majority before founding would narrow it, and was not tried. |
+| `stale-witness-from-old-build` | not tried; the argument here was rejected | A build from before vote files writes only to the disk, which is then restored, so the machine has the very bytes of a run without the downgrade. |
 | `forget-beside-rolled-back-disk` | no fix is possible | By argument: two of three disks have lost the write, and nothing left shows that one went back. |
 | `catalogue-mend-forgets-space` | fixed | [Its entry](bugs/catalogue-mend-forgets-space.md) names the test |
 | `recover-forgets-space` | no fix is possible | By argument: no surviving disk has the space. |
@@ -55,10 +55,10 @@ Unless a row says so, **nobody else has checked an argument that no fix is possi
 | `update-applied-twice-after-home-lost` | fixed | Fixed earlier (`TestAnAddThatIsRetriedAfterARecoveryCountsOnce`); its reproducer said absent again. |
 | `read-shows-write-that-home-loses` | fixed | `TestAValueThatWasReadOutlivesItsHome`, the simulator's oracle for every kind of answer, and `spec/shown.pml`; the reproducer says absent. One narrow case with five copies is the new open bug `unchosen-renewal-outlives-home`. |
 | `csharp-late-await-goes-backward` | open after an attempt | A second await is fixed (TestNothingGoesBackwardAfterALongFrame). By reading, a late await of a task that ContinueWith or WhenAll also waits for can still go ahead; it has no test. The private field is still read. |
-| `unanswered-write-undoes-later` | open after an attempt | Freezes of a second and closes are caught. No server can tell a write that the network held up from a new one; [the argument](bugs/unanswered-write-undoes-later.md) has not been checked |
+| `unanswered-write-undoes-later` | open after an attempt | Freezes of a second and closes are caught. No server can tell a write that the network held up from a new one; [the argument](bugs/unanswered-write-undoes-later.md) has been checked |
 | `redis-library-resends` | no fix is possible | A resent command has the same bytes as a new one, on a new connection. The guide's settings turn resending off |
 | `restore-shows-torn-transactions` | fixed | A place is closed while it is written: `TestNoSnapshotShowsPartOfARestoredTransaction` |
-| `recover-undeletes-from-partial-copy` | no fix is possible | By argument: the surviving disks are the same whether the object was deleted or the partial copy had yet to fetch it. |
+| `recover-undeletes-from-partial-copy` | not tried; the argument here was rejected | By argument: the surviving disks are the same whether the object was deleted or the partial copy had yet to fetch it. |
 | `put-back-undeletes` | fixed | [Its entry](bugs/put-back-undeletes.md) names the test |
 | `restarted-heir-undeletes` | fixed (by eras) | `TestAStandInThatRestartsStillKnowsWhatWasDeleted`. |
 | `recover-lowers-versions` | fixed (by eras) | `TestAnHeirCreatesObjectsAboveAllThatItsSourcesCollected`. |
@@ -66,7 +66,7 @@ Unless a row says so, **nobody else has checked an argument that no fix is possi
 | `lost-found-gets-deleted-values` | fixed, in part | A restart or a lost message: `TestAnOverruledCopyThatWasMergedSavesNothingAfterARestart`. Set-aside disks and copies that were left out still save too much. |
 | `lead-leaves-outage-out` | no fix is possible | An outage and a step of slow clocks by as much leave the same disks and readings (`journal/bugs/part-of-a-lead-undone.md`), and late is the safe side. |
 | `lead-clock-goes-back` | not tried | The homes' case is fixed (`lead-resumes-before-homes-time`). In the listed ones, a later time ran on unheard, and to take it would expire objects early; the case of servers that `recover` gave up was not examined. |
-| `listing-lacks-last-new-name` | no fix is possible | By argument. A loop that creates a name for each would never end. Nothing tells ListPage that its caller has left, so it must keep listings without bound or fail cursors that are documented to work; List has no such limit. The name was absent during the listing in both cases. |
+| `listing-lacks-last-new-name` | not tried; the argument here was rejected | By argument. A loop that creates a name for each would never end. Nothing tells ListPage that its caller has left, so it must keep listings without bound or fail cursors that are documented to work; List has no such limit. The name was absent during the listing in both cases. |
 | `unknown-writes-forgotten` | fixed | No client forgets one; it settles the oldest and holds back new writes: "no unknown write is forgotten" in TestRules, with a mutant in each client. Shown on scripted servers only. |
 | `owner-unfenced-by-delete` | fixed | [Its entry](bugs/owner-unfenced-by-delete.md) names the test |
 | `late-replicas-change` | fixed | A change has a quorum sync its version first (`TestAnInterruptedChangeOfCopiesUndoesNoLaterOne`, `spec/copies.pml`); it may still take effect late if no later change was made. |
@@ -83,7 +83,7 @@ Unless a row says so, **nobody else has checked an argument that no fix is possi
 | `own-adds-starve-whole-batches` | fixed | [Its entry](bugs/own-adds-starve-whole-batches.md) names the test |
 | `reboot-beside-death-waits` | fixed for a set-aside disk; otherwise no fix is possible | The server forgets its own former id (`TestARebootedServerAwaitsNoDiskThatIsSetAside`); beside a silent member, an honest disk and an old one hold the same bytes (`journal/forget.md`). |
 | `cut-off-home-loses-time` | open after an attempt | One slow clock no longer costs a running majority its time (`TestACutOffHomeKeepsTheTimeWhenOneServerRestartsWithASlowClock`), and updates without an expiry go on after a full restart. Objects with one still wait then, by design, since one region's clocks may all be wrong together. |
-| `far-copy-drain-never-ends` | no fix is possible | Only a majority can move a vote, and a home that returns a server short needs it, so an early exit 0 would be false. `theseus drain` no longer hangs: it exits 6 and says why. The row stays. |
+| `far-copy-drain-never-ends` | not tried; the argument here was rejected | Only a majority can move a vote, and a home that returns a server short needs it, so an early exit 0 would be false. `theseus drain` no longer hangs: it exits 6 and says why. The row stays. |
 | `far-copy-not-replaced` | fixed | A drainer stands in as a last resort; `TestTheLastServerAbroadStandsInThoughItDrains`. |
 | `lost-proposal-slow-to-write-off` | fixed | [Its entry](bugs/lost-proposal-slow-to-write-off.md) names the test |
 | `dark-region-wait-restarts` | fixed | Absences are saved (`TestADarkRegionIsCopiedOnTimeAfterAPowerCut`); copies can still be made early if every server that saw the region's return has gone, which costs only copying. |
@@ -110,6 +110,15 @@ Not yet judged: `no-quota`, `no-token-revocation`, `one-key-for-all-servers`, `d
 Not yet judged: `slow-region-onset-fails-calls`, `sick-server-leaves-unknown`, `light-loss-unnoticed`, `sleeper-with-seat-forgets-votes`, `sleeper-in-joint-view-forgets-votes`, `expiry-slow-beside-lagging-member`, `mass-expiry-stalls-snapshots`, `mass-expiry-late-on-short-cpu`, `far-region-starves-in-place`, `update-after-lost-put-waits`, `getmany-fails-other-calls`, `follower-makes-put-unknown`, `untraceable-write`, `listing-fails-with-majority`, `backlog-over-rate-fails`, `overlapping-places-starve`, `dark-space-still-moves-client`, `upload-restarts-after-pause`, `watches-silent-after-roam`, `tls-half-close-refused`, `redis-long-pipeline-cut`, `backup-fails-below-500-kbit`, `restore-needs-every-member`, `drain-misses-notice`, `no-slack-fails-calls`, `overload-leaves-unknown-writes`, `sleeper-tries-retired-servers`, `small-server-sheds-in-circles`, `big-move-unchecked`.
 
 ## Tests that fail now and then
+
+| name | verdict | why |
+| --- | --- | --- |
+| seed 771300583784 | fixed | A repeated page forked a round of tombstone GC: `collection-skips-a-page`, `TestARoundRepeatsNoPageWhileItSearches`. |
+| seed 771300555005 | fixed | It is `lost-proposal-slow-to-write-off`: with most of 784dcc28 added to a7246072 it meets the same damage, and passes. |
+| seeds 2400016302, 2400020239 | fixed | The same bug, by its entry, which switched the fix on in mid-run; not replayed again. |
+| seeds 2100242016, 1500001684 | fixed, in part | `horizon-ahead-refuses-updates`, fixed while every member is up; not replayed again. |
+| seed 2330023268 | not tried | By reading, `rescue.Shard.era` frees an ended merge only at its next use; not replayed. |
+| seeds 1600024782, 1900006168, 53204889, 53072912, 53953149 | not tried | journal/runs/soaks.md traces each, and none is a wrong answer; not replayed again. |
 
 The tests that fail now and then have not yet been judged.
 

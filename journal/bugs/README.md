@@ -7,12 +7,14 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
+| **open** | [`recover` goes without a keeper that stopped in its drain](recover-skips-half-drained-keeper.md) | a tester of the fixes |
 | **open** | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | fixed | [A large write whose caller had hung up undid that caller's later one](abandoned-large-write-undoes-later.md) | an outside tester |
 | fixed | [A backup succeeded without a place that always had an object](backup-misses-moved-place.md) | an outside tester |
 | fixed | [A backup took an empty page of a listing for an empty path](backup-trusts-empty-page.md) | an outside tester |
 | fixed | [A bad sector on a commit's header hid all of its writes from a recovery](bad-sector-hides-commit.md) | its developer |
 | fixed | [One bad sector stopped the rescue of a last copy](bad-sector-stops-rescue.md) | a tester of the operator's tools |
+| fixed | [A Redis session that was busy at a freeze took its old input for fresh](blocked-reader-hides-freeze.md) | a tester of the fixes |
 | fixed | [On a connection that stayed in use, a write that had waited out a freeze undid a later one](busy-connection-hides-freeze.md) | a tester of the fixes |
 | fixed | [Mending a damaged catalogue drops a confirmed space](catalogue-mend-forgets-space.md) | an outside tester |
 | fixed | [A power cut and one damaged disk lost a transaction that both sound disks had](catch-up-destroys-confirmed-commit.md) | the tester of the core |
@@ -146,7 +148,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A successor that was behind when its shard lost its majority never got the leaver's latest writes](successor-behind-at-loss.md) | a tester |
 | fixed | [With a lead, a lone survivor's sweep made later objects expire at once](survivor-sweep-horizon.md) | a tester of the core |
 | fixed | [After every machine was suspended at once, objects can be dated by the old time](suspended-cluster-dates-by-old-time.md) | the outside check |
-| fixed | [A time that an operator's word had left behind passed for the current one](time-left-behind-passes-for-current.md) |  |
+| fixed | [A time that an operator's word had left behind passed for the current one](time-left-behind-passes-for-current.md) | [A time that an operator's word had left behind passed for the current one](time-left-behind-passes-for-current.md) |
 | fixed | [After a recovery with two heirs, an acknowledged write was retracted](two-heirs-retract-acknowledged-write.md) | a tester of the fixes |
 | fixed | [An unknown `Append` undid its client's later put](unknown-append-undoes-later-put.md) | an outside tester |
 | fixed | [With `Unordered`, a former owner's put overwrote the new owner's](unordered-owner-unfenced.md) | an outside tester |
@@ -329,6 +331,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
+| **open** | [The last server that knows the cluster ends its drain](last-drain-forgets-cluster.md) | the reviewer of changed tests |
 | fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 | fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |

@@ -80,3 +80,6 @@ The first two runs shared their machine with other work.
 | | | `TestARestartAnswersEveryRedisCommandThatItApplied`, and in the same seconds `TestARestartKeepsItsShardsAndItsTurn` | **Not fixed.** That restart took 6.6 s, where the other four took 2.2, and 30 commands were applied unanswered. We infer that the disk stalled for longer than a restart waits for its requests |
 | `b89da00b` | Stopped early, alone on its machine | `TestTenThousandCallersWithNoToken` | **Not fixed.** [The disk stalled](../bugs/ci-shared-disk-stalls.md) |
 | `dd7d55d9` | The same | `TestALargeCommitOnASlowDiskIsNoStall`, under the race detector | Its disk is in memory, so we infer that a wait for a processor used up its limit of a second. It now runs in simulated time, with the same limit and delays |
+| `5a4d3dc6` | **Passed** twice, in 22 and 24 minutes | | |
+| `b2c1530f` | Stopped after 481 jobs had passed, on a machine that was full of other work | Five tests, in seven jobs | New changes had broken them, and all were mended |
+| | | `TestAServerThatIsCutOffFromItsPeersFailsNoCall`, `TestShortLivedObjectsDoNotPileUp` and two long runs of `test/outside` | **Not traced.** Calls timed out or outlived their deadlines. In the first, a neighbour said that it was short of CPU, and the server that was cut off called itself well again after 2 s |
