@@ -59,6 +59,12 @@ func (b bug) overlay(t *testing.T) string {
 // command keeps a program to two cores, as the bugs are tried side by side.
 // Counting catches is long work on one bug, and may have them all.
 func command(name string, args ...string) *exec.Cmd {
+	if name == "go" { // each bug's build stays in Go's cache, and takes longer than its scenes
+		args = slices.Insert(args, 1, "-gcflags=../../../...=-dwarf=false")
+	}
+	if name == "go" && args[0] == "test" {
+		args = slices.Insert(args, 2, "-gcflags=..=-dwarf=false -l")
+	}
 	cmd := exec.Command(name, args...)
 	if *rate == 0 {
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
