@@ -690,6 +690,11 @@ var mutations = []struct {
 		{"own.ts", "Math.min(until, o.expires)", "until"},
 		{},
 	}},
+	{"a lookup that hangs holds up no failover", [3]mutation{
+		{"steer.go", "brief := round == 0", "brief := round < 0"},
+		{"steering.ts", "signal, round === 0 &&", "signal, round < 0 &&"},
+		{"Steering.cs", "LookUp(round == 0", "LookUp(round < 0"},
+	}},
 	{"a region that serves nothing is left", [3]mutation{
 		{"pace.go", "p.stranded = true", ""},
 		{"watchdog.ts", "this.stranded = true;", ""},

@@ -3,6 +3,8 @@ package conformance
 import (
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -65,5 +67,34 @@ func frozenBehindBalancer(t *testing.T, l *language) {
 	fakes[0].silent.Store(true)
 	c := d.send("get", ball)
 	fakes[1].next(pb.Op_OP_GET).reply(found("1", 1))
+	c.want("ok", value("1"))
+}
+
+// connectAndHangLookups connects by a list in a file, and then swaps that for a pipe that nobody writes to.
+func connectAndHangLookups(t *testing.T, l *language, target, timeout string) *driver {
+	dir := t.TempDir()
+	list, d := filepath.Join(dir, "list"), l.start(t)
+	check(t, os.WriteFile(list, []byte(target), 0o600))
+	d.do("connect", "target=file:"+list, timeout)
+	check(t, run(dir, "mkfifo", "pipe"))
+	check(t, os.Rename(filepath.Join(dir, "pipe"), list))
+	return d
+}
+
+// The client comes in by an address that its server doesn't advertise. The call has no more time than a whole lookup.
+func failoverBesideHungLookup(t *testing.T, l *language) {
+	fakes := newFakes(t, nil, "a", "a")
+	target := fakes[0].target(l)
+	fakes[0].self.Address, fakes[0].self.Http = "127.0.0.1:1", "127.0.0.1:1"
+	c := connectAndHangLookups(t, l, target, "timeout=5000").send("get", ball)
+	fakes[0].next(pb.Op_OP_GET).conn.Close()
+	fakes[1].answerAll(func(request) *pb.Response { return found("1", 1) })
+	c.want("ok", value("1"))
+}
+
+func escapeBesideHungLookup(t *testing.T, l *language) {
+	fakes := newFakes(t, nil, "a", "a", "a", "a", "a", "b")
+	c := connectAndHangLookups(t, l, fakes[0].target(l), "timeout=30000").send("get", ball)
+	fakes[5].answerAll(func(request) *pb.Response { return found("1", 1) })
 	c.want("ok", value("1"))
 }

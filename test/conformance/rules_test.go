@@ -180,6 +180,8 @@ func TestRules(t *testing.T) {
 			"an owner's put that has timed out is not sent":     ownersLatePut,
 			"calls without a server are unavailable":            offlineCalls,
 
+			"a lookup that hangs holds up no failover":         failoverBesideHungLookup,
+			"a lookup that hangs holds up no escape":           escapeBesideHungLookup,
 			"a region that serves nothing is left":             regionThatServesNothing,
 			"a balancer is dialled again beside a late hello":  frozenBehindBalancer,
 			"the followers of all chains are bounded together": chained(followersAreBoundedTogether),

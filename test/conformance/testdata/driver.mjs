@@ -29,7 +29,7 @@ async function call(id, verb, args) {
   if ("if_version" in args) options.ifVersion = args.if_version;
   switch (verb) {
     case "connect":
-      connected = await connect(args.target, {
+      connected = await connect(args.target?.startsWith("file:") ? () => readFile(args.target.slice("file:".length), "utf8") : args.target, {
         region: args.region,
         timeoutMs: Number(args.timeout),
         token: args.token_file && (() => readFile(args.token_file, "utf8")),

@@ -238,7 +238,7 @@ namespace Theseus.Internal
         /// <summary>Makes one round of attempts, and returns whether the client has moved.</summary>
         async Task<bool> Search(Reason reason, int round, CancellationToken stop)
         {
-            if (reason == Reason.Escape) return await LeaveRegion(stop);
+            if (reason == Reason.Escape) return await LeaveRegion(true, stop);
             roundRefusal = null;
             var found = await dialer.Race(await Candidates(reason, round, stop), null, Time.Backoff(Rules.MinDialTimeoutMs, round, Rules.MaxDialTimeoutMs), stop);
             var moved = found != null && Adopt(found, false);
@@ -249,13 +249,14 @@ namespace Theseus.Internal
         }
 
         /// <summary>Moves to a server of any other region, unless a call has succeeded meanwhile.</summary>
-        async Task<bool> LeaveRegion(CancellationToken stop)
+        async Task<bool> LeaveRegion(bool brief, CancellationToken stop)
         {
-            var named = await LookUp(stop);
+            var named = await LookUp(brief, stop);
             if (current == null || !Pace.Stranded) return false;
-            Pace.Stranded = false;
             var region = current.Server.Region;
             var found = await dialer.Race(directory.Outside(region, named).Take(Rules.LaterRoundWidth).ToList(), region, Rules.MinDialTimeoutMs, stop);
+            if (found == null && brief && !named.Any()) return await LeaveRegion(false, stop);
+            Pace.Stranded = false;
             if (found == null || !Adopt(found, true)) return false;
             trouble = Dialer.Shunned;
             foreach (var address in directory.Inside(region)) directory.Avoid(address);
@@ -268,14 +269,22 @@ namespace Theseus.Internal
             if (reason < Reason.Leave) return new List<string> { directory.Better(current.Server)?.Address ?? current.Address };
             var known = directory.Known(round >= Rules.LastResortRound).Take(round == 0 ? Rules.FirstRoundWidth : Rules.LaterRoundWidth).ToList();
             if (round == 0 && known.Count > 0 && !directory.Indirect) return known;
-            return directory.Candidates(await LookUp(stop), known).Take(Rules.LaterRoundWidth).ToList();
+            return directory.Candidates(await LookUp(round == 0 && known.Count > 0, stop), known).Take(Rules.LaterRoundWidth).ToList();
         }
 
-        async Task<IEnumerable<string>> LookUp(CancellationToken stop)
+        /// <summary>It is brief for a client that has other servers to try, since the stable name may have gone dark with its server.</summary>
+        async Task<IEnumerable<string>> LookUp(bool brief, CancellationToken stop)
         {
             try
             {
-                return await name.LookUp(stop);
+                var lookup = name.LookUp(stop);
+                if (!brief) return await lookup;
+                lookup.Detach();
+                using (var deadline = new Deadline(Rules.MinStaggerMs, stop))
+                {
+                    if (await Time.Within(lookup, deadline.Token)) return await lookup;
+                }
+                return Enumerable.Empty<string>();
             }
             catch (Exception e)
             {
