@@ -131,14 +131,15 @@ func (c *Clock) agreedClaim(of clocks) time.Duration {
 }
 
 // latestUsed is the latest time that the majority of a shard has reached. A server that ran on alone has used none.
-// A time beyond a quorum's claims doesn't count either, since they may have resumed without that shard.
+// A time beyond a quorum's claims doesn't count either, since they may have resumed without that shard. Nor does one that a word left behind.
 func (c *Clock) latestUsed() (used time.Duration) {
+	all := c.everyClock()
 	stops := clocks{} // from where each stopped, to the most that the time can be now
-	for id, p := range c.everyClock() {
+	for id, p := range all {
 		stops[id] = interval{p.stopped, max(p.claim.to, p.latest)}
 	}
-	for _, s := range stops {
-		if s.from <= used || c.voters.quorum(stops, func(i interval) bool { return i.to < s.from-Tolerance }) {
+	for id, s := range stops {
+		if s.from <= used || stopLeftBehind(all[id], all) || c.voters.quorum(stops, func(i interval) bool { return i.to < s.from-Tolerance }) {
 			continue
 		}
 		if c.voters.everySpace().anyMajority(stops, func(i interval) bool { return i.from <= 0 || i.from >= s.from-Tolerance }) {

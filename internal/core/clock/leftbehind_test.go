@@ -147,18 +147,26 @@ func TestNoWordThatLeavesAnOutageOutCountsBeforeItIsSaved(t *testing.T) {
 // Two servers of six serve their shard for a minute after the others have stopped. The others resume without them, and then all start.
 func TestATimeThatAWordLeftOutIsNotElectedLater(t *testing.T) {
 	for seed := range *clockSeeds {
-		w := sixWithALead(seed)
-		rest := w.servers[:4]
-		for _, s := range rest {
-			w.stop(s)
+		for _, counted := range []bool{true, false} {
+			w := sixWithALead(seed)
+			rest := w.servers[:4]
+			for _, s := range rest {
+				w.stop(s)
+			}
+			w.runFor(time.Minute, noCheck)
+			w.coldStart(rest...)
+			w.confirmWithout(t, rest[0], 5, 6)
+			was := w.lead(rest[0])
+			w.runFor(10*time.Second, noCheck)
+			if !counted { // as on the disks of a release that saved no number of words
+				for _, s := range w.servers {
+					w.stop(s)
+					s.rest.Words = 0
+				}
+			}
+			w.coldStart(w.servers...)
+			w.requireNoGain(t, was)
 		}
-		w.runFor(time.Minute, noCheck)
-		w.coldStart(rest...)
-		w.confirmWithout(t, rest[0], 5, 6)
-		was := w.lead(rest[0])
-		w.runFor(10*time.Second, noCheck)
-		w.coldStart(w.servers...)
-		w.requireNoGain(t, was)
 	}
 }
 

@@ -8,14 +8,14 @@ import (
 
 // start is rules 1 and 2.
 func (c *Clock) start(now time.Duration) (offset time.Duration, set bool) {
-	walls, peers := c.walls(), c.setClocks()
+	walls, peers := c.walls(), c.clocksToTake()
 	if len(peers) > 0 && c.mayTake(peers, peers.median()) {
 		if c.first = peers.median(); c.first.to-c.first.from > Tolerance {
 			return max(c.lowerBound, c.first.from), false // a slow handshake says too little, and a pong will say more
 		}
 		c.first.from = c.first.clamp(c.lowerBound)
 		c.propose() // until settle finds a peer whose time is more than a proposal
-	} else if passed, ok := c.elect(peers, now); ok {
+	} else if passed, ok := c.elect(c.setClocks(), now); ok {
 		c.first = interval{passed, passed}
 		for _, w := range walls {
 			c.first.to = max(c.first.to, c.first.from+min(w.to-w.from, Tolerance))
@@ -35,6 +35,20 @@ func (c *Clock) start(now time.Duration) (offset time.Duration, set bool) {
 		return own, true // so that a clock that is right needn't converge
 	}
 	return c.first.from, true
+}
+
+// clocksToTake is the set clocks. If their time is refused, those that have missed a word are left out,
+// since they may be most of the servers, and hide the time that this server has had.
+func (c *Clock) clocksToTake() clocks {
+	peers := c.setClocks()
+	if c.words > 0 && len(peers) > 0 && !c.mayTake(peers, peers.median()) {
+		for id := range peers {
+			if c.peers[id].words < c.words {
+				delete(peers, id)
+			}
+		}
+	}
+	return peers
 }
 
 // mayTake reports whether an unset clock may take its peers' time. That may have been left behind when every wall clock

@@ -1,5 +1,7 @@
 package clock
 
+import "github.com/theseus-mem/theseus/internal/core/quorum"
+
 // An operator's word may leave an outage out, while servers that nobody can reach run on by the later time. No reading
 // of a clock proves which of the two is left behind. So each time carries the number of such words that it has been through.
 //
@@ -41,4 +43,21 @@ func (c *Clock) overruled() bool {
 		}
 	}
 	return false
+}
+
+// stopLeftBehind reports whether a word has left behind the time at which p's clock last stopped.
+// Either a server that has had a later word can't account for that time, or p has itself given it up since.
+func stopLeftBehind(p peer, all map[quorum.ServerID]peer) bool {
+	contradicts := func(q peer) bool {
+		if q.isSet {
+			return q.claim.to < p.stopped-Tolerance
+		}
+		return q.latest < p.stopped-Tolerance
+	}
+	for _, q := range all {
+		if q.words > p.words && contradicts(q) {
+			return true
+		}
+	}
+	return p.isSet && p.words > 0 && contradicts(p)
 }

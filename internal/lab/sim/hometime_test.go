@@ -139,3 +139,46 @@ func TestACutOffHomeKeepsTheTimeWhenOneServerRestartsWithASlowClock(t *testing.T
 		s.expect(home[1].proc.TimeConfirmed() && home[2].proc.TimeConfirmed(), "the servers that ran on have lost the time")
 	})
 }
+
+// A word leaves the home's time behind, and then just one server that has had the word meets the home. The trigger is its restart.
+func TestAWordOutlastsARestartBesideTheTimeOfACutOffHome(t *testing.T) {
+	for name, stops := range map[string]bool{"the home is stopped": true, "the home runs on": false} {
+		t.Run(name, func(t *testing.T) {
+			l := clockedHomeLayout("aaabc", time.Hour)
+			l.Shards = 12
+			l.compare(t, t, func(s homeTrial) {
+				s.leaveALead()
+				home, b, c := s.where("a"), s.where("b")[0], s.where("c")[0]
+				healed := s.now + 45*time.Second
+				s.cutOff("a", healed-s.now)
+				s.stop(b)
+				s.stop(c)
+				s.runFor(30 * time.Second)
+				if stops {
+					for _, m := range home {
+						s.crash(m, healed-s.now)
+					}
+				}
+				s.start(b)
+				s.start(c)
+				s.runFor(4 * time.Second)
+				missing, _ := errors.AsType[clock.MissingError](b.proc.keeper.Confirm(s.epoch+s.now, b.proc.timer()))
+				s.require(b.proc.keeper.Confirm(s.epoch+s.now, b.proc.timer(), missing.Servers...) == nil, "the word is refused")
+				s.awaitDone(5*time.Second, "the wait for the time", b.proc.TimeConfirmed)
+				lead := func() time.Duration { return b.proc.keeper.At(b.proc.timer()) - s.now }
+				was := lead()
+				s.runFor(healed - s.now - time.Second)
+				if s.stop(c); s.triggered {
+					s.restartTogether([]*machine{b})
+				}
+				s.runFor(15 * time.Second)
+				s.logf(b, "has a second word: %v", b.proc.keeper.Confirm(s.epoch+s.now, b.proc.timer()))
+				s.runFor(5 * time.Second)
+				s.start(c)
+				s.awaitDone(time.Minute, "the wait for the time after the heal", s.allHaveTheTime)
+				s.expect(lead() <= was+clock.Tolerance, "the clock has leapt to the time that the word left behind")
+				s.expect(lead() >= was-25*time.Second, "the clock has lost more than the second outage")
+			})
+		})
+	}
+}

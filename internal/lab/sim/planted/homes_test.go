@@ -28,6 +28,8 @@ var homeTimeBugs = []bug{
 		"c.voters.everySpace().anyMajority(", "c.voters.anyMajority("},
 	{"a word overlooks a running home", "clock/voters.go",
 		"range v.everySpace().views", "range v.views"},
+	{"a home's time counts as used though it has missed a word", "clock/claim.go",
+		"stopLeftBehind(all[id], all)", "stopLeftBehind(all[id], nil)"},
 	{"one denial outweighs a home", "clock/follow.go",
 		"c.voters.everySpace().anyMajority(", "c.voters.anyMajority("},
 	{"most servers outweigh a quorum", "clock/follow.go",
