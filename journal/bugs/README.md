@@ -155,6 +155,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An update that waited behind a cut took a lock by a time that was denied](update-under-way-judges-in-doubt.md) | a tester of the fixes |
 | fixed | [Clients' failing updates kept a draining last member from handing its copy on](updates-restart-handoff.md) | a tester of the fixes |
 | fixed | [A recovery from before an upgrade didn't count, so a second one undid an add](upgrade-forgets-earlier-recovery.md) | a tester |
+| fixed | [A restarted server took the time that its own word had left behind](used-time-overrides-word.md) | a tester of the fixes |
 | fixed | [`status ID` cleared a former far copy's disk while its successor lacked writes](wipe-cleared-before-far-copy-caught-up.md) | an outside tester |
 | fixed | [After a recovery, a former member's disk with the last copies was cleared for wiping](wipe-clears-former-member.md) | a tester of the operator's tools |
 | fixed | [`status ID` could clear a server that had gained an overruled copy](wipe-clears-later-keeper.md) | a tester of the fixes |
@@ -458,8 +459,10 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
 | **open** | [A lost proposal delays a new space until every member is up](lost-proposal-delays-new-space.md) | the simulator |
 | **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | not recorded |
+| **open** | [A client with short deadlines stays in a cut-off region](short-deadlines-stay-in-cut-off-region.md) | a tester of fixes |
 | **open** | [A member that falls asleep during a handover, and misses the next, can't vouch for its votes](sleeper-in-joint-view-forgets-votes.md) | a tester of the core |
 | **open** | [A member that misses two handovers, and keeps its seat, can't vouch for its votes](sleeper-with-seat-forgets-votes.md) | a tester of the core |
+| **open** | [Beside a dead server, old unknown puts stop a client's writes](unknown-puts-stop-all-writes.md) | a tester of fixes |
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [A backup never finishes a large place that is being written](backup-livelocks-on-large-place.md) | an outside tester |
@@ -518,6 +521,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A volume that came back empty at a new address was awaited for three minutes](empty-volume-at-new-address.md) | the outside review |
 | fixed | [One subject's changes of expiry failed other subjects' writes](expiries-starve-others-updates.md) | a tester of the fixes |
 | fixed | [Objects whose name once had an update expired seconds late](expiry-late-after-update.md) | a tester of the core |
+| fixed | [A client waits for a lookup before it tries the servers that it knows](failover-waits-for-lookup.md) | a tester of fixes |
 | fixed | [The death of a far copy fails writes that another server's death would not](far-copy-death-fails-writes.md) | an outside tester |
 | fixed | [A far copy stays behind a link that carries heartbeats but no data](far-copy-stays-behind-bad-link.md) | an outside tester |
 | fixed | [A far copy that had just left couldn't take its seat again](far-leaver-cannot-return.md) | the simulator |
