@@ -32,9 +32,10 @@ func (s scene) spoilPlace(m *machine, o *place) {
 	}
 }
 
-// writeOffAndRead returns the place as it is once an operator has let it go on, and its records have gone.
-func (s scene) writeOffAndRead(o *place) (state placeState) {
+// requireLatestAfterWriteOff has an operator let the place go on. It must be as its last commit left it, and its records must go.
+func (s scene) requireLatestAfterWriteOff(o *place) {
 	s.runFor(time.Minute)
+	before, state := *o, placeState(nil) // a write-off restarts the oracle from whatever the disks have
 	s.overruleLostProposals()
 	s.require(o.earlier != nil && !o.stopped, "the place has not been stopped and overruled")
 	s.readPlace(s.running()[0], o, node.Request{Name: o.prefix, Timeout: callLimit}, func(r node.Reply) {
@@ -52,7 +53,7 @@ func (s scene) writeOffAndRead(o *place) (state placeState) {
 		}
 		return ""
 	})
-	return state
+	s.requireLatest(&before, state)
 }
 
 // With five copies, members that hear only the sequencer don't learn that a proposal is chosen. They have a confirmed
@@ -82,7 +83,7 @@ func TestALostProposalCostsNoCommitThatSoundDisksHad(t *testing.T) {
 				s.loses = nil
 				s.rebootAll()
 				s.awaitCatchUps()
-				s.requireLatest(o, s.writeOffAndRead(o))
+				s.requireLatestAfterWriteOff(o)
 			})
 		})
 	}
@@ -99,7 +100,7 @@ func TestALostProposalBringsNoRivalHistoryBack(t *testing.T) {
 		s.trade(s.machines[1].proc, o, appendEntry)
 		s.runFor(100 * ms)
 		s.loseProposals(o, s.others(behind))
-		s.requireLatest(o, s.writeOffAndRead(o))
+		s.requireLatestAfterWriteOff(o)
 	})
 }
 
@@ -113,7 +114,7 @@ func TestALostProposalBringsNoDeletedObjectBack(t *testing.T) {
 		s.commitStep(sequencer, o, update.Update{Action: update.Delete})
 		s.runFor(100 * ms)
 		s.loseProposals(o, s.others(behind))
-		s.requireLatest(o, s.writeOffAndRead(o))
+		s.requireLatestAfterWriteOff(o)
 	})
 }
 
