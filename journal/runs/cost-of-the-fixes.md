@@ -59,3 +59,12 @@ Nine servers carry 47,000 calls a second, while three are replaced and one dies.
 | `803130b4` | 117, 148, 170 | 150, 257, 287 | 0, 0, 0 | 181, 183, 185 | 256, 310, 306 | 10.8, 11.1, 11.0 |
 
 The first run stalled during its first drain, and we don't know why. Against the other two, the fixes cost about 4% more CPU. The median p99 is 6% higher, which is within the runs' spread.
+
+The same comparison, with the later fixes:
+
+| build | p99, ms | worst 5 s, ms | failed calls | µs a call | most memory, MB | copies restored, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a7246072` | 139, 105, 101 | 247, 138, 170 | 0, 0, 0 | 199, 179, 178 | 313, 254, 257 | 10.9, 11.6, 11.1 |
+| `4172aa63` | 112, 104, 113 | 154, 143, 152 | 0, 0, 0 | 183, 178, 178 | 257, 261, 262 | 10.3, 10.1, 10.6 |
+
+The host kept the first run's cores waiting for 25 s. The median p99 is again 6% higher, and CPU is the same. This load has no homes, transactions or restores, where most of those fixes' costs lie.
