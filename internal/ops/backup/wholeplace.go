@@ -74,6 +74,15 @@ type placeWriter struct {
 }
 
 func (w *placeWriter) write(ctx context.Context) error {
+	if w.existing == Keep && !w.isClosed(w.place) { // to close a place that is to be kept would fail applications' calls for nothing
+		current, changed, err := w.compare(ctx)
+		if changed {
+			w.plan(current, true)
+		}
+		if changed || err != nil {
+			return err
+		}
+	}
 	defer w.leave(ctx)
 	err := w.retry(ctx, w.close)
 	if err == nil {
@@ -119,6 +128,15 @@ func (w *placeWriter) leave(ctx context.Context) {
 
 // judge decides what is left to write. Applications may have changed the place since judgePlaces saw it.
 func (w *placeWriter) judge(ctx context.Context) error {
+	current, changed, err := w.compare(ctx)
+	if err == nil {
+		w.plan(current, changed && !w.begun)
+	}
+	return err
+}
+
+// compare reads the place, open or closed, and reports whether writing it would mix two moments.
+func (w *placeWriter) compare(ctx context.Context) (current map[string]client.Object, changed bool, err error) {
 	prefix := ""
 	if w.mark.Overwrite {
 		prefix = string(w.mark.Prefix)
@@ -126,18 +144,20 @@ func (w *placeWriter) judge(ctx context.Context) error {
 	if w.mark.Overwrite || w.begun {
 		ctx = api.WithNamesOnly(ctx)
 	}
-	current, err := w.snapshot(ctx, w.db, w.window, w.markName, prefix)
-	if err != nil {
-		return err
+	if current, err = w.snapshot(ctx, w.db, w.window, w.markName, prefix); err != nil {
+		return nil, false, err
 	}
 	dropLostAndFound(current, w.objects)
-	changed := false
 	for name, is := range current {
 		was, inBackup := w.objects[name]
 		changed = changed || !inBackup || !w.mark.Overwrite && !sameObject(is, was)
 	}
-	changed = changed && !w.begun
-	return w.note(func(o *Outcome) {
+	return current, changed, nil
+}
+
+// plan lists the objects to write, and counts the others.
+func (w *placeWriter) plan(current map[string]client.Object, changed bool) {
+	w.note(func(o *Outcome) {
 		for _, name := range slices.Sorted(maps.Keys(w.objects)) {
 			if _, exists := current[name]; exists && (changed || !w.mark.Overwrite) {
 				o.Kept++
