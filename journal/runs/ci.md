@@ -84,4 +84,4 @@ The first two runs shared their machine with other work.
 | `b2c1530f` | Stopped after 481 jobs had passed, on a machine that was full of other work | Five tests, in seven jobs | New changes had broken them, and all were mended |
 | | | `TestAServerThatIsCutOffFromItsPeersFailsNoCall`, `TestShortLivedObjectsDoNotPileUp` and two long runs of `test/outside` | **Not traced.** Calls timed out or outlived their deadlines. In the first, a neighbour said that it was short of CPU, and the server that was cut off called itself well again after 2 s |
 | `f84b1fa4` | Only the simulator, Spin and the planted bugs; 1 of 36 jobs failed, in 19 minutes | Two planted bugs of write-offs were not caught | The oracle had begun to restart from the disks at a write-off, so three scenes compared the disks with themselves. They now use the state from before |
-| `ad48663e` | Alone on its machine | `TestARestoreKeepsPlacesWhoseOnlyObjectsMove` | [A restore closed a place that it was going to keep](../bugs/restore-keep-misses-whole-place.md) |
+| `ad48663e` | 1 of 519 failed, in 32 minutes, alone on its machine | `TestARestoreKeepsPlacesWhoseOnlyObjectsMove` | [A restore closed a place that it was going to keep](../bugs/restore-keep-misses-whole-place.md) |
