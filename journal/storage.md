@@ -59,7 +59,7 @@ Of the CPU, reads take 35%, the log and its syncs 18%, writing values out 14% an
 - Losing the end of the newest log looks like a crash. Only peers can tell, from the lower Progress.
 - Damage inside a file of values is found when it is read, or by the scrub (under an hour for 1.5 GB), not at Open.
   The scrub reads through the caches, so it misses damage beneath a cached page.
-- A read that hangs is not reported; a commit that hangs on a file operation is.
+- A read that hangs was not reported at first: see [the bug](bugs/hung-read-not-reported.md).
 - What a damaged file costs, and how Pebble behaves on one, is in [damage.md](damage.md).
 
 ## A test that hung

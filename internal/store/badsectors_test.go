@@ -30,6 +30,7 @@ func TestAnUnreadableValueIsKeptUntilItIsReadOrReplaced(t *testing.T) {
 		r := mustOpen(t, opts)
 		must(t, r.sync(r.Put(0, "kept", kept)))
 		must(t, r.Close())
+		r.loseParity(t, 1)
 
 		r = mustOpen(t, opts)
 		disk.spot.Store(&wornSpot{r.segmentPath(1), int64(r.index.get(object{0, "kept"}).at.offset)})
@@ -84,7 +85,7 @@ func TestADiskThatRefusesManyPlacesIsFailing(t *testing.T) {
 	}
 }
 
-// threeCommits leaves a closed store whose first segment has a commit of three pages for each of three objects.
+// threeCommits leaves a closed store whose first segment has a commit for each of three objects. Each takes three pages, and its parity two more.
 func threeCommits(t *testing.T, opts Options) (log string, value register.Version) {
 	r, value := mustOpen(t, opts), version(1, 2*pageSize)
 	for n := range 3 {
@@ -114,7 +115,7 @@ func TestADiskThatABadSectorHasSetAsideCanBeRead(t *testing.T) {
 	disk := wornDisk{vfs.NewMem(), new(atomic.Pointer[wornSpot])}
 	opts := Options{FS: disk, Dir: testDir, tick: 100 * time.Millisecond}
 	log, value := threeCommits(t, opts)
-	disk.spot.Store(&wornSpot{log, 3 * pageSize})
+	disk.spot.Store(&wornSpot{log, 5 * pageSize})
 	for start := 1; start <= badSectorStarts; start++ {
 		if _, err := tryOpen(opts); errors.Is(err, ErrDamaged) != (start == badSectorStarts) {
 			t.Fatalf("start %d said %v", start, err)
@@ -142,11 +143,11 @@ func TestAWitnessLetsAStartPassABadSectorInTheLastCommit(t *testing.T) {
 	disk, witness := wornDisk{vfs.NewMem(), new(atomic.Pointer[wornSpot])}, new(keenWitness)
 	opts := Options{FS: disk, tick: time.Hour, Witness: func(quorum.ServerID) rollback.Witness { return witness }}
 	log, value := threeCommits(t, opts)
-	disk.spot.Store(&wornSpot{log, 6 * pageSize})
+	disk.spot.Store(&wornSpot{log, 10 * pageSize})
 	if _, err := tryOpen(opts); !errors.Is(err, ErrFailing) {
 		t.Fatalf("without the last commit's header, the start said %v", err)
 	}
-	disk.spot.Store(&wornSpot{log, 7 * pageSize})
+	disk.spot.Store(&wornSpot{log, 11 * pageSize})
 	r := mustOpen(t, opts)
 	disk.spot.Store(nil)
 	if got, err := r.Get(0, "2"); err != nil || !reflect.DeepEqual(got, value) {

@@ -145,6 +145,7 @@ func TestABadValueDoesNotStopCleaning(t *testing.T) {
 	var reported []register.Tag
 	r, kept, _ := sparse(t)
 	r.opts.BadValue = func(_ quorum.Shard, _ string, tag register.Tag) { reported = append(reported, tag) }
+	r.loseParity(t, 1)
 	_, err := r.index.segments[1].file.WriteAt([]byte("damage"), 1000)
 	must(t, err)
 	if must(t, r.clean(true)); r.index.segments[1] != nil || len(reported) != 1 || reported[0] != kept.Tag {

@@ -230,6 +230,7 @@ func TestScrubFindsWhatNobodyReads(t *testing.T) {
 	must(t, r.sync(60))
 	must(t, r.sync(r.SetRecord("later", []byte{1}))) // the last commit could pass for a torn one
 	must(t, r.Close())
+	r.loseParity(t, 1)
 	disk := readFiles(t, mem, testDir)
 	for path, data := range disk {
 		if strings.HasSuffix(path, segmentSuffix) {

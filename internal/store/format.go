@@ -167,6 +167,7 @@ type change struct {
 	head head
 	data []byte // a record, or a value that has no place yet
 
+	moved   bool   // by the cleaner
 	aliasOf string // see Alias. The writer resolves it, and the log has an ordinary put
 }
 

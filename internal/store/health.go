@@ -67,30 +67,51 @@ type health struct {
 	cause  error
 
 	mu       sync.Mutex
-	now      int         // in ticks
-	underWay map[int]int // the number of file operations, by the tick in which they began
+	underWay map[*operation]bool
 }
 
-// change runs a step that changes the disk, where advance can see it. After a failure it runs nothing, which leaves the disk as a power cut would.
-func (h *health) change(op func() error) error {
-	if err := h.err(); err != nil {
-		return err
-	}
+// operation is a use of the disk that has yet to return.
+type operation struct {
+	what       string
+	bytes      int // that it writes
+	age, limit int // in ticks
+	behind     int // the most bytes that were being written meanwhile, which it may have had to wait for
+}
+
+// track runs op where advance can see it.
+func (h *health) track(o *operation, op func() error) error {
 	h.mu.Lock()
-	began := h.now
-	h.underWay[began]++
+	h.underWay[o] = true
 	h.mu.Unlock()
 	defer func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if h.underWay[began]--; h.underWay[began] == 0 {
-			delete(h.underWay, began)
-		}
+		delete(h.underWay, o)
 	}()
-	if err := op(); err != nil {
+	return op()
+}
+
+// change runs a step that changes the disk. After a failure it runs nothing, which leaves the disk as a power cut would.
+func (h *health) change(op func() error) error { return h.write(0, op) }
+
+// write is change for a step that writes so many bytes.
+func (h *health) write(bytes int, op func() error) error {
+	if err := h.err(); err != nil {
+		return err
+	}
+	if err := h.track(&operation{what: "a write", bytes: bytes, limit: stallTicks}, op); err != nil {
 		return h.fail(diskError(err))
 	}
 	return nil
+}
+
+// readWatched is for the reads of a store that is running. One that hangs fails the disk.
+func (s *Store) readWatched(seg *segment, b []byte, offset uint32) (n int, err error) {
+	err = s.health.track(&operation{what: "a read", limit: hungReadTicks}, func() (err error) {
+		n, err = seg.readAt(b, int64(offset))
+		return err
+	})
+	return n, err
 }
 
 // refused fails the disk if err is a refusal by the system: no descriptors, no memory, an I/O
@@ -102,15 +123,20 @@ func (h *health) refused(err error) error {
 	return h.fail(diskError(err))
 }
 
-// advance counts a tick, and returns the age of the oldest file operation under way.
-func (h *health) advance() (oldest int) {
+// advance counts a tick, and fails the disk if an operation has taken longer than a slow disk would need.
+func (h *health) advance(tick time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.now++
-	for began := range h.underWay {
-		oldest = max(oldest, h.now-began)
+	bytes := 0
+	for o := range h.underWay {
+		bytes += o.bytes
 	}
-	return oldest
+	for o := range h.underWay {
+		o.age, o.behind = o.age+1, max(o.behind, bytes)
+		if limit := o.limit + o.behind/slowBytesPerTick; o.age > limit {
+			h.fail(because(ErrFailing, "stalled: %s has taken over %v", o.what, time.Duration(limit)*tick))
+		}
+	}
 }
 
 // fail records err unless there was an earlier failure, and returns the first.
@@ -147,8 +173,6 @@ func (s *Store) watch() {
 			return
 		case <-ticker.C:
 		}
-		if oldest := s.health.advance(); oldest > stallTicks {
-			s.health.fail(because(ErrFailing, "stalled: a write has taken over %v", stallTicks*s.opts.tick))
-		}
+		s.health.advance(s.opts.tick)
 	}
 }

@@ -12,6 +12,11 @@ const (
 	writeBytes    = 2 << 20 // a larger commit takes several writes
 	maxKeptBuffer = 4 << 20
 
+	// With less room than this, parity is a page wide. It could otherwise fill the disk before the cleaner's next tick.
+	wideParityRoom    = 2 << 30
+	maxParity         = 2 << 20 // twice a client's largest value
+	paritySearchBytes = 64 << 10
+
 	// changeOverhead is what a queued change counts for besides its name and value.
 	changeOverhead = 128
 
@@ -21,6 +26,9 @@ const (
 	maxBadPages = 256
 	// A bad sector that has stopped so many starts in a row is damage.
 	badSectorStarts = 5
+
+	// A disk that writes so much in a tick is slow, and not stalled.
+	slowBytesPerTick = 128 << 10
 
 	// Free space is looked at after this many bytes of commits.
 	spaceCheckBytes = 4 << 20
@@ -54,6 +62,7 @@ const (
 // process that was frozen for a minute doesn't wake up and blame its disk.
 const (
 	stallTicks      = 10  // a file operation that takes this long fails the disk
+	hungReadTicks   = 60  // likewise a read, which a device may repeat for half a minute at a bad sector
 	lastingTicks    = 10  // an I/O error that goes on for so long is unlikely to pass
 	spareTicks      = 5   // spare segments are deleted if none has been wanted for this long
 	checkpointTicks = 600 // nothing reads a checkpoint until the next start, so it is renewed before damage can gather

@@ -117,13 +117,28 @@ func (s *Store) retryUnreadable() error {
 	}
 	refused := false
 	for o, v := range values {
-		if refused = refused || s.stillRefuses(v.head); refused {
-			s.opts.Unreadable(o.shard, o.name, v.head.tag, u.ticks-v.since >= lastingTicks)
-		} else {
+		if refused = refused || s.stillRefuses(v.head); !refused {
 			u.end(func(other object, h head) bool { return other == o && h == v.head })
+		} else if age := u.ticks - v.since; age != lastingTicks || !s.rebuildUnreadable(o, v.head) {
+			s.opts.Unreadable(o.shard, o.name, v.head.tag, age >= lastingTicks)
 		}
 	}
 	return nil
+}
+
+// rebuildUnreadable is for a value that no peer has supplied. It reports whether the value has been replaced.
+func (s *Store) rebuildUnreadable(o object, h head) bool {
+	s.index.RLock()
+	seg := s.index.pin(h)
+	s.index.RUnlock()
+	if seg == nil {
+		return false
+	}
+	defer seg.readers.Done()
+	if data := make([]byte, h.size); s.rebuild(seg, h, data) {
+		s.keepRebuilt(o, h, data)
+	}
+	return s.unreadables.known(o, h) == nil
 }
 
 func (s *Store) stillRefuses(h head) bool {
@@ -136,7 +151,7 @@ func (s *Store) stillRefuses(h head) bool {
 	defer seg.readers.Done()
 	data := bufpool.Get(int(h.size))
 	defer bufpool.Put(data)
-	_, err := seg.readAt(data, int64(h.at.offset))
+	_, err := s.readWatched(seg, data, h.at.offset)
 	return isBadSector(err)
 }
 

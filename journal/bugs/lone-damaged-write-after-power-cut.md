@@ -1,8 +1,8 @@
 # After a power cut, a damaged write that was never acknowledged displaces the acknowledged value
 
-**Open.** One object refuses reads. Found by a tester of the fixes.
+**Fixed.** Lost data. Found by a tester of the fixes.
 
-**How it shows.** All three servers have a value. A later write reaches one disk, is never acknowledged, and is damaged there. All three reboot, and no disk goes back.
+**How it showed.** All three servers have a value. A later write reaches one disk, is never acknowledged, and is damaged there. All three reboot, and no disk goes back.
 Reads of the object then fail until it is written. The acknowledged value is under `lost+found/`. No answer is wrong, and after mere kills [the write is retracted](known-lone-damaged-write.md).
 
 **Cause.** A rebooted server [may have forgotten](../old-disks.md) the write, so its lack of it proves nothing. `KeepUnread` (`reconfig/catchup.go`) takes the tag at both healthy copies, and nothing can retract it.
@@ -46,9 +46,18 @@ None of 1,000 seeds failed, and on real processes the object had W's value with 
 - `TestAWriteOutlivesAnOfferToAMutedMember` and the scenarios' traces failed, and were not looked into.
 - Writes that make no offer, and places' proposals, are not staged. A coordinator whose disk is slow or in its reserve must pass the write on. The value must not be taken without its expiry.
 
-A second copy or parity on Q's own disk was not built. It would cover one flipped bit, but no damage that takes both.
+**Why that was given up.** An offer that waits for its coordinator's disk makes one slow disk fail calls, against a promise (`TestOneVerySlowDiskFailsNoCall`), and one that doesn't wait leaves the bug. That is by reading.
+It also misses a write that is on P alone, and every proposal of an update or a place.
 
-It stays as a limit, and the choice is left to whoever knows that no disk was restored. `status` names the object, and [`put-back`](../putting-back.md) gives it the saved value under a new version.
+**Fix.** The disk that has the write can rebuild it (`store/parity.go`). Each frame of the log is followed by the XOR of its new values, in stripes as wide as the largest of them, within the same sync.
+So the loss of any one value of a commit, or of any one page of its values, loses nothing. A read that fails its checksum rebuilds the value, checks it again, and writes it anew. So does an I/O error that has lasted 10 s.
+The catch-up then finishes W, and reads return it. Every kind of write passes here, and the core, its messages and the format's number are unchanged: the parity lies where a start sees only padding.
 
-**Tests.** `TestADamagedWriteThatNobodyElseHadIsRetractedAfterAPowerCut` is the first run, and is expected to fail. `TestADamagedWriteThatItsWriterHasForgottenIsNotRetracted`, in the simulator, is the second.
-In `TestACatchUpTakesATagThatNobodyCanRead` the roles are the other way round: the old disk is the acceptor's.
+**Cost.** A commit writes its largest value twice. With one large put in each commit that doubles the bytes written, and the cleaner has that much more garbage. Small commits mostly fit it in their padding. There is no further sync.
+
+**What is left.** Damage that takes a lone write and its parity too, such as a lost file, or two values in the same columns, is the proof's case again: no copy is left, and nobody can tell whether W was acknowledged.
+`status` then names the object, and [`put-back`](../putting-back.md) gives it the saved value. On a disk that is nearly full or has under 2 GiB free, the parity is one page wide, since wider garbage could fill the disk between two ticks of the cleaner.
+Values that an older release wrote, or that the cleaner has moved, have none.
+
+**Tests.** `TestADamagedWriteThatNobodyElseHadIsRebuiltAfterAPowerCut` is the first run, with the whole value erased. `TestADamagedWriteThatItsWriterHasForgottenIsNotRetracted`, in the simulator, is the second.
+In `TestACatchUpTakesATagThatNobodyCanRead` the roles are the other way round: the old disk is the acceptor's. `parity_test.go` in `internal/store` loses each value and each page in turn.

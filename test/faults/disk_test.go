@@ -199,7 +199,16 @@ func (tr trio) letLaggardSeeProgress() {
 // The store's files: the two copies of its checkpoint, and its log.
 const checkpoints, segments = "*.index", "*.log"
 
+// damage changes a server's files beyond its own repair: the log's parity is lost too.
 func damage(how func([]byte) []byte, patterns ...string) func(*cluster.Server) error {
+	return rewrite(func(b []byte) []byte { return how(withoutParity(b)) }, patterns...)
+}
+
+func withoutParity(log []byte) []byte {
+	return bytes.ReplaceAll(log, []byte("\x00parity\x00"), []byte("\x00PARITY\x00"))
+}
+
+func rewrite(how func([]byte) []byte, patterns ...string) func(*cluster.Server) error {
 	return func(s *cluster.Server) error {
 		var files []string
 		for _, pattern := range patterns {

@@ -174,7 +174,7 @@ func TestADamagedLastCommitIsNotTakenForTorn(t *testing.T) {
 			must(t, err)
 			if at := bytes.Index(b, []byte(value)); at >= 0 && !bytes.Contains(b[at:], b[:8]) { // each commit begins as the file does
 				b[at+len(value)/2] ^= 1
-				return os.WriteFile(file, b, 0o600)
+				return os.WriteFile(file, withoutParity(b), 0o600)
 			}
 		}
 		c.boot(damaged)

@@ -1,18 +1,17 @@
 package faults
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A write reaches one disk, is never acknowledged, and is damaged there. All three servers reboot, and no disk goes back.
-func TestADamagedWriteThatNobodyElseHadIsRetractedAfterAPowerCut(t *testing.T) {
-	bug := openbug.Expect(t, "lone-damaged-write-after-power-cut")
+func TestADamagedWriteThatNobodyElseHadIsRebuiltAfterAPowerCut(t *testing.T) {
 	witnesses := t.TempDir()
 	c := start(t, cluster.Options{Shards: 2, RTT: farObserver, Env: []string{"RUNTIME_DIRECTORY=" + witnesses}})
 	acceptor, far, writer := c.Servers()[0], c.Servers()[1], c.Servers()[2]
@@ -24,21 +23,22 @@ func TestADamagedWriteThatNobodyElseHadIsRetractedAfterAPowerCut(t *testing.T) {
 	if !c.putOnOne(writer, acceptor, map[string][]byte{"k": lone}) {
 		t.Skip("the writer never made its offer")
 	}
-	c.spoilValues(acceptor, lone)
+	c.boot(acceptor) // after which the write's commit can't pass for a torn one
+	acceptor.Kill()
+	erased := 0
+	must(t, rewrite(func(b []byte) []byte {
+		erased += bytes.Count(b, lone)
+		return bytes.ReplaceAll(b, lone, make([]byte, len(lone)))
+	}, segments)(acceptor))
+	if erased == 0 {
+		t.Fatal("the value is not in the acceptor's log")
+	}
 	files, _ := filepath.Glob(filepath.Join(witnesses, "*"))
 	for _, file := range files {
 		must(t, os.RemoveAll(file))
 	}
 	c.boot(far, writer, acceptor)
-	var err error
-	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
-		var got string
-		if got, err = c.readKeyAt(writer); err == nil {
-			if got != "acknowledged" {
-				t.Errorf("read %.20q", got)
-			}
-			return
-		}
+	for _, s := range c.Servers() {
+		c.awaitKey(s, string(lone))
 	}
-	bug.Errorf("the acknowledged value can't be read: %v", err)
 }
