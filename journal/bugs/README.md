@@ -6,7 +6,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
 | **open** | [`recover` goes without a keeper that stopped in its drain](recover-skips-half-drained-keeper.md) | a tester of the fixes |
 | **open** | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | fixed | [A large write whose caller had hung up undid that caller's later one](abandoned-large-write-undoes-later.md) | an outside tester |
@@ -74,6 +73,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [With a lead, a server that ran on behind a cut disputed the time, and could win](lead-cut-splits-clocks.md) | a tester of the fixes |
 | fixed | [A later saved time split a cluster clock that had a lead](lead-splits-saved-times.md) | a tester of the fixes |
 | fixed | [A newcomer that restarted dropped the last copy of a shard](left-out-copy-dropped.md) | an outside tester |
+| fixed | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
 | fixed | [A value under `lost+found/` kept its place from being restored](lost-found-blocks-restore-of-place.md) | the tester of the operator's tools |
 | fixed | [Objects that were deleted just after `recover` were saved under `lost+found/`](merged-copy-saves-deleted-values.md) | a tester |
 | fixed | [A newcomer dropped the last copy of a shard, and its drain exited 0](newcomer-drops-last-copy.md) | an outside tester |
@@ -167,9 +167,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A disk that goes back to when it was the only heir serves old values](only-heir-goes-back.md) | the simulator's [seeds with disasters](../disasters.md) |
+| **open** | [A disk that goes back to when it was the only heir serves old values](only-heir-goes-back.md) | the simulator's [seeds with disasters]( |
 | **open** | [An update is applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
-| **open** | [With five copies, an object that was shown as expired comes back when its home is recovered](unchosen-renewal-outlives-home.md) | the developer of [the rule for reads](../shown.md) |
+| **open** | [With five copies, an object that was shown as expired comes back when its home is recovered](unchosen-renewal-outlives-home.md) | the developer of [the rule for reads]( |
 | fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
 | fixed | [An add that was applied exited 1](applied-add-exits-1.md) | an outside tester |
 | fixed | [A stand-in copied deleted values from a disk that had gone back](backfill-from-old-disk-undeletes.md) | modelling |
@@ -365,6 +365,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A dead far copy gets no stand-in while the last server outside the home drains](far-copy-not-replaced.md) | an outside tester |
 | fixed | [After a power cut, servers with very full disks never caught up](full-disks-never-catch-up.md) | the tester of the core |
 | fixed | [A stopped place didn't hear the operator's `put-back`](full-queue-drops-put-back.md) | not recorded |
+| fixed | [A read of the disk could hang unnoticed](hung-read-not-reported.md) | a developer |
 | fixed | [An interrupted overwrite could not be finished](interrupted-overwrite-cannot-finish.md) | a tester of the fixes |
 | fixed | [In a Kubernetes upgrade, one damaged disk left shards without a majority at the next restart](known-restart-new-address.md) | the outside review |
 | fixed | [A server's successor never found two peers that were paused while it was replaced](known-sleepers-unfound.md) | the outside review |
@@ -396,6 +397,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An orphan's saved values kept its shard short of a copy for minutes](saved-entries-block-repair.md) | the outside check |
 | fixed | [In a space with transactions, a server's watchers of a place could stop for good](sequenced-watch-stuck-after-reset.md) | the outside check |
 | fixed | [A crowd of slow watchers was cut off again and again, and never got a large value](slow-crowd-never-served.md) | a tester of the fixes |
+| fixed | [A disk that wrote under 1 MB a second was taken for stalled](slow-disk-taken-for-stalled.md) | a developer |
 | fixed | [A server whose log wasn't read hung](stalled-log-hangs-servers.md) | an outside tester |
 | fixed | [A stand-in filled its disk with a backfill, and every put was refused](stand-in-fills-its-disk.md) | the outside review |
 | fixed | [An unreadable sector under a value made its server exit after every start](store-bad-sector-crash-loop.md) | the outside review |
@@ -453,12 +455,13 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A stall of CI's one disk fails whichever tests are timing a call](ci-shared-disk-stalls.md) | CI |
 | **open** | [Objects expire seconds late if the quorum's other member missed their puts](expiry-slow-beside-lagging-member.md) | a tester of the core |
 | **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |
 | **open** | [A put that is under way when the disks fill stops its place's reads and deletes](full-disks-stop-a-place.md) | an outside tester |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
-| **open** | [A lost proposal delays a new space until every member is up](lost-proposal-delays-new-space.md) | the simulator |
-| **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | not recorded |
+| **open** | [A lost proposal delays a new space until every member is up](lost-proposal-delays-new-space.md) | soaks of the simulator |
+| **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | its developer |
 | **open** | [A client with short deadlines stays in a cut-off region](short-deadlines-stay-in-cut-off-region.md) | a tester of fixes |
 | **open** | [A member that falls asleep during a handover, and misses the next, can't vouch for its votes](sleeper-in-joint-view-forgets-votes.md) | a tester of the core |
 | **open** | [A member that misses two handovers, and keeps its seat, can't vouch for its votes](sleeper-with-seat-forgets-votes.md) | a tester of the core |
@@ -593,6 +596,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A refused restore left some spaces made](restore-half-creates-spaces.md) | an outside tester |
 | fixed | [`restore --existing keep` failed over a slow link, if the cluster had large values](restore-keep-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [A restore into an empty cluster waited longer than it had to](restore-slow-to-raise-empty-shards.md) | CI |
+| fixed | [A retried put stayed unknown once a collection had overtaken its tag](retry-stuck-under-floor.md) | CI |
 | fixed | [With a lead, two members with rival times stay in doubt beside a server that has no seat](rivals-beside-spare-stay-in-doubt.md) | a random test of recoveries in the simulation of the clocks |
 | fixed | [A second SIGTERM aborted a drain](second-sigterm-aborts-drain.md) | the outside review |
 | fixed | [A call failed when its token lapsed between the server's two checks](security-lapse-fails-a-get.md) | CI |
@@ -626,7 +630,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A stall of CI's one disk fails whichever tests are timing a call](ci-shared-disk-stalls.md) | CI |
 | fixed | [A test needed a newcomer to win a race](ci-newcomer-outrun.md) | CI |
 | fixed | [The race detector crashed in a test that runs in virtual time](ci-race-detector-crashes.md) | CI |
 | fixed | [The test of a token's renewal failed when its client dialled twice](ci-renewal-takes-a-move-for-a-failure.md) | a tester of the fixes |
