@@ -48,7 +48,7 @@ In the simulator, with 40 ms to the far copy:
 
 ## What is left
 
-A recovery adopts the far copy's proposal for a place, even if it was never chosen, and it may renew what the home has shown as expired. So a far copy sequences no place. With five copies [a gap remains](bugs/unchosen-renewal-outlives-home.md).
+A recovery adopts the far copy's proposal for a place, even if it was never chosen, and it may renew what the home has shown as expired. So a far copy sequences no place. With five copies that [took a further rule](bugs/unchosen-renewal-outlives-home.md).
 
 ## Checks
 

@@ -14,6 +14,14 @@ func TestRegions(t *testing.T) {
 	})
 }
 
+func TestBlind(t *testing.T) {
+	check(t, "blind.pml", []search{
+		{},
+		{defines: "-DNEVER_BLIND", bug: true},
+		{defines: "-DNOT_INHERITED", bug: true},
+	})
+}
+
 func TestShown(t *testing.T) {
 	check(t, "shown.pml", []search{
 		{},

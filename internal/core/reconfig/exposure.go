@@ -2,12 +2,13 @@ package reconfig
 
 import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/region"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // comparer finds out which of a copy's versions are exposed (register/exposure.go), when the copy has started or taken its seat.
-// Until then each read asks another region. A sequenced place needs none of this, since its proposal tells.
+// Until then each read asks another region. In a sequenced place the proposal tells, and it only fetches those that it may lack.
 type comparer struct {
 	*local
 	puller *Puller
@@ -22,6 +23,34 @@ func (c *comparer) begin() {
 		c.begun = true
 		c.after(0, c.compare)
 	}
+	if !c.begun && c.Serves() && c.copy.Updates.LacksFarProposals() && !c.record.View.Joint() {
+		c.begun = true
+		c.after(0, c.pullFromFar)
+	}
+}
+
+// pullFromFar fetches any proposal that a former member sent only to the far copy (update/blind.go).
+func (c *comparer) pullFromFar() {
+	current, era := c.record.View.Current, c.era
+	if c.copy.InOneRegion() || current.IsStandIn(c.self) { // only a new view changes that
+		return
+	}
+	g := &gather{paced: true, giveUp: true, enough: func(pulled quorum.Set) bool { return c.copy.InTwoRegions(pulled.Has) }}
+	for _, id := range current.Members {
+		if peer := c.host.Peer(id); peer.Suspect || !region.Differ(peer.Region, c.host.Peer(c.self).Region) {
+			g.failed.Add(id)
+		}
+	}
+	g.done = func(ok bool) {
+		switch {
+		case c.era != era:
+		case ok:
+			c.afterSync(func() { c.copy.Updates.NoteFarPulled() })
+		default:
+			c.after(timing.Resend, c.pullFromFar)
+		}
+	}
+	c.puller.gather(g)
 }
 
 // compare leaves out the stand-ins, beside which every version would seem exposed. While no second region answers,

@@ -46,6 +46,7 @@ func (o *object) promise(m received) {
 			}
 			o := o.open(o.name)
 			promise.Fenced = o.settled()
+			promise.LacksFar = o.lacksFar
 			o.send(m.sender.By, proposal, promise)
 		}
 	})

@@ -64,9 +64,11 @@ func (m *Member) ExposedProposal(name string, revision uint64, covers func(name 
 	}
 	p := o.place
 	for _, c := range slices.Backward(after(p.history, p.safe)) {
-		if c.Revision() <= revision && !c.isExpiry() && slices.ContainsFunc(c, func(o Object) bool { return covers(o.Name) }) {
+		if c.Revision() <= revision && slices.ContainsFunc(c, func(o Object) bool { return covers(o.Name) }) {
 			first := slices.IndexFunc(p.exposed, func(e exposedProposal) bool { return e.revision >= c.Revision() })
-			return ProposalRecord(o.name), p.exposed[first].tag, true
+			if brought := p.exposed[first].tag; !c.isExpiry() || isBlind(brought) {
+				return ProposalRecord(o.name), brought, true
+			}
 		}
 	}
 	return "", tag, true
@@ -84,6 +86,9 @@ func (o *object) noteSafeVotes() {
 	o.place.noteSafe(func(e exposedProposal) bool {
 		return o.reg.InTwoRegions(func(id quorum.ServerID) bool { return !o.learner.current.votes[id].Less(e.tag) })
 	})
+	if s := o.sequencer; s != nil {
+		s.endBlindness()
+	}
 }
 
 func (p *place) noteSafe(isSafe func(exposedProposal) bool) {

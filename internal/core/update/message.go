@@ -55,6 +55,7 @@ type Message struct {
 	Ballot    register.Tag  // Promise. A stuck Prepare: the highest proposal, if no quorum can read. Outcome: see holdOutcome
 	Damaged   bool          // Promise: the sender can read only the tag of its proposal. Prepare, CheckSweeps: the sender is stuck
 	Fenced    bool          // Promise, SweepsChecked: see lost.go
+	LacksFar  bool          // Promise: see Member.LacksFarProposals
 	Collected uint64        // Promise: the sender's Horizon.Collected
 	Expired   uint64        // Promise: the sender's Horizon.Expired. SweepsChecked: what this view has added to that
 }
