@@ -24,7 +24,7 @@
 byte config[HANDOVERS + 1], now, filled;
 byte epoch[N];
 /* Sets of servers. seen has those whose Log.Seen covers the write, and left those that know that they have left. */
-byte voted = 3, seen = 3, forgot, left;
+byte voted = 3, seen = 3, left;
 byte departed[N]; /* whose departures its log counts for the write */
 byte handed[N];   /* those of them whose logs it has, with nothing forgotten */
 byte upToDate;    /* the members that know the newest view */
@@ -35,12 +35,10 @@ inline learn(s, e) {
 	if
 	:: e / 2 > epoch[s] / 2 + 1 ->
 		if
-#ifdef TRUSTS_JOINT
-		:: !HAS(VIEW(e), s)
-#else
-		:: !HAS(VIEW(e), s) && epoch[s] % 2 == 0 /* it was filled in none of the handovers that it missed */
+#ifndef TRUSTS_JOINT
+		:: epoch[s] % 2 == 1 && HAS(seen, s) -> departed[s] = departed[s] | (VIEW(epoch[s]) & ~config[(epoch[s] + 1) / 2] & ~BIT(s))
 #endif
-		:: else -> forgot = forgot | (seen & BIT(s))
+		:: else /* it was filled in none of the handovers that it missed */
 		fi
 	:: e / 2 == epoch[s] / 2 + 1 && HAS(seen, s) -> departed[s] = departed[s] | (VIEW(epoch[s]) & ~VIEW(e) & ~BIT(s))
 	:: else
@@ -49,28 +47,24 @@ inline learn(s, e) {
 	if :: !HAS(VIEW(e), s) -> left = left | BIT(s) :: else fi
 }
 
-/* Log.Final and Log.Inherit. A leaver passes on a departure that it can't make up for as forgetfulness of its own. */
+/* Log.Final and Log.Inherit. A leaver passes on the departures that it can't make up for. */
 inline handOn(s, to) {
 	if :: HAS(voted, s) -> voted = voted | BIT(to) :: else fi;
-	if
-#ifdef DROPS_DEPARTURES
-	:: !HAS(forgot, s) -> handed[to] = handed[to] | BIT(s)
-#else
-	:: !HAS(forgot, s) && departed[s] == handed[s] -> handed[to] = handed[to] | BIT(s)
+#ifndef DROPS_DEPARTURES
+	departed[to] = departed[to] | (departed[s] & ~handed[s]);
 #endif
-	:: else
-	fi
+	handed[to] = handed[to] | BIT(s)
 }
 
 /* Reports.Missing, for the members that answer. */
 inline inquire(answers) {
 	gone = 0; covered = 0; i = 0;
 	do
-	:: i < N && HAS(answers, i) -> gone = gone | departed[i]; covered = covered | (HAS(forgot, i) -> 0 : handed[i]); i++
+	:: i < N && HAS(answers, i) -> gone = gone | departed[i]; covered = covered | handed[i]; i++
 	:: i < N && !HAS(answers, i) -> i++
 	:: else -> break
 	od;
-	gone = (gone & ~covered) | (VIEW(now) & ~(answers & ~forgot));
+	gone = (gone & ~covered) | (VIEW(now) & ~answers);
 	assert(COUNT(gone) >= 2 || (answers & voted));
 	gone = 0; covered = 0; i = 0
 }

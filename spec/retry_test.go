@@ -41,7 +41,7 @@ func TestDeparture(t *testing.T) {
 	check(t, "departure.pml", []search{
 		{},
 		{defines: "-DCOARSE", long: true},
-		{defines: "-DTRUSTS_JOINT", bug: true}, // a sleeper vouches for its log though it may have been filled
+		{defines: "-DTRUSTS_JOINT", bug: true}, // a sleeper omits the leaver of a handover in which it may have been filled
 		{defines: "-DCOARSE -DDROPS_DEPARTURES", bug: true}, // a leaver says nothing of earlier departures
 	})
 }

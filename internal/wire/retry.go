@@ -85,6 +85,9 @@ func encodeFinalLog(l *votelog.Final) *peerpb.FinalLog {
 		return nil
 	}
 	p := &peerpb.FinalLog{Config: l.Config, Forgotten: l.Forgotten}
+	for _, a := range l.Awaited {
+		p.Awaited = append(p.Awaited, &peerpb.FinalLog_Awaited{Id: uint64(a.ID), Config: a.Config, Seen: a.Seen})
+	}
 	for _, e := range l.Entries {
 		if e.Stored {
 			p.Stored = append(p.Stored, e.Tag.Append(nil))
@@ -100,6 +103,9 @@ func (d *decoder) finalLog(p *peerpb.FinalLog) *votelog.Final {
 		return nil
 	}
 	l := &votelog.Final{Config: p.Config, Forgotten: p.Forgotten}
+	for _, a := range p.Awaited {
+		l.Awaited = append(l.Awaited, votelog.Awaited{Departure: votelog.Departure{ID: quorum.ServerID(a.Id), Config: a.Config}, Seen: a.Seen})
+	}
 	for _, vote := range p.Votes {
 		l.Entries = append(l.Entries, votelog.Entry{Proposal: d.proposal(vote)})
 	}

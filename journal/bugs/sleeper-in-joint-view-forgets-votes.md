@@ -1,6 +1,6 @@
 # A member that falls asleep during a handover, and misses the next, can't vouch for its votes
 
-**Open.** Failed calls. Found by a tester of the core.
+**Fixed.** Failed calls. Found by a tester of the core.
 
 **How it shows.** A member stops in a joint view, the next handover removes it, and it returns with its vote file. A retry of a write from before its return counts it as missing.
 If a second member is missing too, that write ends as unknown. No answer is wrong.
@@ -10,6 +10,9 @@ Its log therefore forgets all that it has seen (`ViewChanged` in `core/votelog/d
 
 **Tried.** Trusting its log, as that of [a sleeper in a stable view](core-sleeper-forgets-its-votes.md) is. That hides a vote, as `spec/departure.pml` shows.
 
-**Not tried.** Having it learn the departures that it missed from the other members.
+**Fix.** Only an install ends a joint view, so the member knows who left in the one handover that can have filled it. It notes that departure, and is then a sleeper in a stable view.
+It never gets that leaver's log, which used to spoil its own final log. A final log now lists such departures, and its heir takes them over.
 
-**Test.** `TestAMemberThatFellAsleepInAJointViewVouchesForItsVotes` in the simulator, an expected failure. It looks at the log that the member hands on, and makes no retry.
+**Cost.** One more field in a message between peers.
+
+**Test.** `TestAMemberThatFellAsleepInAJointViewVouchesForItsVotes` in the simulator looks at the log that the member hands on. `TestASleeperHandsOnTheDepartureThatOnlyItKnows` checks that no vote is hidden.

@@ -34,6 +34,13 @@ type Final struct {
 	Config    uint64 // the last that the copy was in
 	Forgotten uint64
 	Entries   []Entry
+	Awaited   []Awaited
+}
+
+// Awaited is an earlier departure whose log a leaver never got. The leaver may be the only one to know of it.
+type Awaited struct {
+	Departure
+	Seen uint64 // that server had no part in a write that was born after this time
 }
 
 // nobody is the id in a Departure that stands for a rise from three copies to five. Two members
@@ -42,18 +49,26 @@ type Final struct {
 const nobody quorum.ServerID = 0
 
 // ViewChanged notes who has left between two views.
+//
+// A copy was filled in none of the handovers that it has slept through. So it is not one of the majority
+// that answers for their departures, and its log stays good without them (spec/departure.pml).
 func (l *Log) ViewChanged(self quorum.ServerID, before, after quorum.View) {
 	was, is := len(before.Current.Members)/2+1, len(after.Current.Members)/2+1
 	skips := after.Current.Number > before.Current.Number+1
+	slept := skips && before.Has(self) && after.Current.Number/quorum.RecoveryLeap == before.Current.Number/quorum.RecoveryLeap
+	if slept && before.Joint() { // it may have been filled in that handover, which only an install can have ended
+		installed := quorum.View{Current: before.Next}
+		l.ViewChanged(self, before, installed)
+		l.ViewChanged(self, installed, after)
+		return
+	}
 	if after.Has(self) {
 		l.ForgotUntil(l.disowned)
 	}
 	switch {
-	case before.Current.Number == 0:
+	case before.Current.Number == 0, slept && after.Has(self):
 		return
 	case skips && !after.Has(self) && !(before.Joint() && before.Has(self)):
-		// This copy was filled in none of the handovers that it has missed. So it is not one of the majority
-		// that answers for their departures, and its log is still good to hand on (spec/departure.pml).
 		l.disowned = l.seen
 		l.recordForgotten(l.seen)
 		return
@@ -73,24 +88,33 @@ func (l *Log) ViewChanged(self quorum.ServerID, before, after quorum.View) {
 
 func (l *Log) addDeparture(d Departure, seen uint64) {
 	l.host.KeepLogRecord(Record{Kind: Departed, Time: seen, Departure: d})
+	if i := slices.IndexFunc(l.departures, func(e departure) bool { return e.ID == d.ID && e.Config == d.Config }); i >= 0 {
+		l.departures[i].seen = max(l.departures[i].seen, seen)
+		return
+	}
 	l.departures = append(l.departures, departure{Departure: d, seen: seen, at: l.host.Now()})
 	l.trimLater()
 }
 
+// maxAwaited bounds Final.Awaited, since a departure with a time that is far ahead could be handed on for ever.
+const maxAwaited = 8
+
 // Final is for a copy that knows durably that config was its last.
 func (l *Log) Final(config uint64) *Final {
 	final := &Final{Config: config, Forgotten: l.forgotten}
+	// An inherited entry begins a new life in its heir's log, so age is judged here by the tag.
+	oldest := l.host.Time() - min(l.host.Time(), uint64(timing.RetryWindow.Microseconds()))
 	for _, d := range l.departures { // this copy may be the only one to know of them
 		switch {
 		case d.Config == config: // whoever knows that this copy has left knows of these too
 		case d.HandedOn:
 			final.Forgotten = max(final.Forgotten, d.forgotten)
-		default:
+		case d.seen < oldest || len(final.Awaited) == maxAwaited:
 			final.Forgotten = max(final.Forgotten, d.seen)
+		default:
+			final.Awaited = append(final.Awaited, Awaited{d.Departure, d.seen})
 		}
 	}
-	// An inherited entry begins a new life in its heir's log, so age is judged here by the tag.
-	oldest := l.host.Time() - min(l.host.Time(), uint64(timing.RetryWindow.Microseconds()))
 	for i, e := range l.entries {
 		if i < len(l.entries)-l.host.Limits().HandedOn || e.Tag.Time < oldest {
 			final.Forgotten = max(final.Forgotten, e.Tag.Time)
@@ -119,19 +143,24 @@ func (l *Log) Inherit(from quorum.ServerID, final *Final) {
 			l.Add(e)
 		}
 	}
+	for _, a := range final.Awaited {
+		l.addDeparture(a.Departure, a.Seen)
+	}
 	l.noteHandedOn(from, final.Config, final.Forgotten) // last, in case the process is killed
 }
 
 // Awaits is the last configuration of a server that has lately left, if its log has not been handed on, or else zero.
 func (l *Log) Awaits(id quorum.ServerID) (config uint64) {
+	var last Departure
 	for _, d := range l.departures {
-		if d.ID == id && d.HandedOn {
-			config = 0
-		} else if d.ID == id {
-			config = d.Config
+		if d.ID == id && d.Config > last.Config {
+			last = d.Departure
 		}
 	}
-	return config
+	if last.HandedOn {
+		return 0
+	}
+	return last.Config
 }
 
 // awaited returns the index of a departure whose log has not been handed on, or -1.

@@ -4,13 +4,10 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // This is sleepThroughTwoHandovers, but the member falls asleep in the middle of the first.
 func TestAMemberThatFellAsleepInAJointViewVouchesForItsVotes(t *testing.T) {
-	bug := openbug.Expect(t, "sleeper-in-joint-view-forgets-votes")
 	m := plain
 	m.KeptVotes = 1000
 	playWith(t, m, func(s scene) {
@@ -35,7 +32,7 @@ func TestAMemberThatFellAsleepInAJointViewVouchesForItsVotes(t *testing.T) {
 		if !slices.ContainsFunc(stayer.votes.records, func(r shardRecord) bool {
 			return r.Departure.ID == sleeper.id && r.Departure.HandedOn && r.Time < born
 		}) {
-			bug.Errorf("a retry would count %v as missing, though it is back with its memory", sleeper)
+			t.Errorf("a retry would count %v as missing, though it is back with its memory", sleeper)
 		}
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // outsider is a server that has no seat in the shard.
@@ -111,7 +110,6 @@ func TestAMemberThatSleptThroughTwoHandoversVouchesForItsVotes(t *testing.T) {
 
 // The member restarts with its vote file, and the handovers keep it. One handover costs it nothing.
 func TestAMemberThatKeptItsSeatThroughTwoHandoversVouchesForItsVotes(t *testing.T) {
-	bug := openbug.Expect(t, "sleeper-with-seat-forgets-votes")
 	m := plain
 	m.KeptVotes = 1000
 	for handovers := 1; handovers <= 2; handovers++ {
@@ -128,7 +126,7 @@ func TestAMemberThatKeptItsSeatThroughTwoHandoversVouchesForItsVotes(t *testing.
 			s.require(s.installed().Has(sleeper.id), "the member has lost its seat")
 			forgot := slices.ContainsFunc(sleeper.proc.votes.records, func(r shardRecord) bool { return r.Kind == votelog.Forgotten && r.Time >= born })
 			if s.require(!forgot || handovers == 2, "one handover makes the member forget"); forgot {
-				bug.Errorf("a retry would count %v as missing, though it is back with its memory", sleeper)
+				t.Errorf("a retry would count %v as missing, though it is back with its memory", sleeper)
 			}
 		})
 	}
