@@ -8,13 +8,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The objects fall due while the shard has no quorum. The member that then returns may have missed the puts.
 // Only sweeps are quick enough to delete many objects within a second.
 func TestObjectsThatAMemberHadMissedGoBySweep(t *testing.T) {
-	bug := openbug.Expect(t, "expiry-slow-beside-lagging-member")
 	const objects = 3000
 	for _, missed := range []bool{false, true} {
 		play(t, func(s scene) {
@@ -44,7 +42,7 @@ func TestObjectsThatAMemberHadMissedGoBySweep(t *testing.T) {
 			}
 			s.awaitDone(time.Minute, "the last delete", func() bool { return p.node.Deletions().Expired >= objects })
 			if missed && len(updated) > 256 {
-				bug.Errorf("%d objects took an update each, which is more than run at once", len(updated))
+				t.Errorf("%d objects took an update each, which is more than run at once", len(updated))
 			}
 			s.require(missed || len(updated) == 0, "objects take updates beside a member that has them")
 		})
