@@ -7,12 +7,12 @@
 #define HAS(set, s) (((set) >> (s)) & 1)
 #define COUNT(x) (HAS(x, 0) + HAS(x, 1) + HAS(x, 2) + HAS(x, 3) + HAS(x, 4))
 
-mtype = { live, renewed, expired };
+mtype = { live, renewed, expired, marked, seeing, blind, doubtful };
 
 /* Each member's proposal. */
 byte ballot[5];
 mtype object[5] = live;
-bool blind[5];
+mtype sight[5] = seeing;
 
 inline subset(set) {
 	i = 0;
@@ -21,8 +21,8 @@ inline subset(set) {
 
 active proctype sequencers() {
 	byte b, owner, set, top, i;
-	mtype next;
-	bool isBlind, shown;
+	mtype next, sees;
+	bool stored, shown;
 	do
 	:: atomic {
 		b < 3 -> b++;
@@ -31,33 +31,40 @@ active proctype sequencers() {
 		set = (COUNT(set) >= 3 -> set : 31); /* those that promise */
 		top = owner; i = 0;
 		do :: i < 5 -> top = (HAS(set, i) && ballot[i] > ballot[top] -> i : top); i++ :: else -> break od;
-#if defined(NEVER_BLIND)
-		isBlind = false;
-#elif defined(NOT_INHERITED)
-		isBlind = (set & 15) != 15;
+#ifdef NOT_INHERITED
+		sees = seeing;
 #else
-		isBlind = (set & 15) != 15 || blind[top];
+		sees = sight[top];
 #endif
+		if
+#if defined(NEVER_DOUBTS)
+		:: sees == seeing && (set & 15) != 15 -> sees = blind
+#elif !defined(NEVER_BLIND)
+		:: sees == seeing && (set & 15) != 15 -> sees = (object[top] == marked && !stored -> doubtful : blind)
+#endif
+		:: else
+		fi;
 		if
 		:: next = object[top]
 		:: object[top] == live -> next = renewed
-		:: object[top] == live -> next = expired
+		:: object[top] == live -> next = (sees == seeing -> marked : expired)
 		fi;
 		set = 1 << owner; owner = 0; top = 0
 	};
 	atomic {
 		subset(set); /* those that accept */
 		/* With the far copy's vote the sequencer may propose again, and is no longer blind. */
-		if :: HAS(set, FAR) && isBlind -> isBlind = false :: true fi;
+		if :: HAS(set, FAR) && sees != seeing -> sees = seeing :: true fi;
 		d_step {
 			i = 0;
 			do
-			:: i < 5 -> if :: HAS(set, i) -> ballot[i] = b; object[i] = next; blind[i] = isBlind :: else fi; i++
+			:: i < 5 -> if :: HAS(set, i) -> ballot[i] = b; object[i] = next; sight[i] = sees :: else fi; i++
 			:: else -> break
 			od;
-			shown = shown || next == expired && !isBlind && COUNT(set) >= 3;
+			stored = stored || next == marked && COUNT(set) >= 3;
+			shown = shown || next == marked && sees != doubtful && COUNT(set) >= 3;
 			assert(!shown || object[FAR] != renewed);
-			set = 0; next = live; isBlind = false
+			set = 0; next = live; sees = seeing
 		}
 	}
 	:: b == 3 -> break

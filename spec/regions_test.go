@@ -18,6 +18,7 @@ func TestBlind(t *testing.T) {
 	check(t, "blind.pml", []search{
 		{},
 		{defines: "-DNEVER_BLIND", bug: true},
+		{defines: "-DNEVER_DOUBTS", bug: true},
 		{defines: "-DNOT_INHERITED", bug: true},
 	})
 }

@@ -13,12 +13,12 @@ At first it refused what it was sent. In seed 7000000889 a newcomer that didn't 
 **Considered for five.** To send a proposal to the far copy only once two members at home hold it isn't enough, since pulls copy it too. To have every expiry wait for the far copy brings back [a far likelier bug](cut-off-home-stops-reading-a-place.md).
 
 **Fix for five.** A ballot that lacks the promise of a member at home is *blind*, and so is one that adopts a blind proposal, until a second region has voted for it (`core/update/blind.go`).
-The expiries in a blind proposal wait for the far copy, and no blind ballot retires its place. The mark is a bit of the proposal's number, so the disk's format is the same.
+Its expiries wait for the far copy, and no blind ballot retires its place. The mark is two bits of the proposal's number, so the disk's format is the same.
 
 **What the first plan missed.**
 
 - The dead sequencer may be replaced during the cut, and then every member at home has promised. So after a change among five members, each pulls once from the far copy, and a ballot is blind unless one of its promises follows such a pull.
-- The mark was first on the expiry's commit. `spec/blind.pml` showed a blind ballot adopting an unchosen expiry from before the renewal.
+- `spec/blind.pml` showed a blind ballot adopting an unchosen expiry from an earlier ballot than the renewal's. To hold back every adopted expiry hid ones that had been shown, and failed `TestACutOffHomePassesOnWhatTheFarCopyHas`. So they wait only if the sequencer hasn't stored them.
 
 **Cost.** With five copies, a cut-off home that also lacks a member can't read an object that has fallen due in a place, until the heal. With three, that is so only for a ballot whose far vote was on its way at the cut.
 A new ballot waits a moment for the last promise from the home. A promise has one more field.

@@ -15,11 +15,20 @@ import (
 // every proposal, unless its sequencer has left the shard. A ballot that can't rule such a proposal out is blind, and so is one
 // that adopts a blind proposal. It stays so until a second region has voted for it.
 //
-// Invariant: the expiries in a blind proposal wait for two regions, like other commits, and no blind ballot retires its place.
-// spec/blind.pml models this.
+// Invariant: an expiry that only a blind ballot has had chosen waits for two regions, like other commits.
+// No blind ballot retires its place. spec/blind.pml models this.
 
-// isBlind tells that from the tag of a place's proposal, in a shard that survives a region.
-func isBlind(proposal register.Tag) bool { return proposal.RMW&2 != 0 }
+// sight is what a ballot knows of the far copy's proposal. The numbers are part of the disk format.
+type sight uint8
+
+const (
+	seeing   sight = iota
+	blind          // its own expiries go unmarked
+	doubtful       // it has also adopted a marked one, which may not have been chosen
+)
+
+// sightOf tells that from the tag of a place's proposal, in a shard that survives a region.
+func sightOf(proposal register.Tag) sight { return min(sight(proposal.RMW/2%4), doubtful) }
 
 // LacksFarProposals reports whether the far copy may have a proposal of a former member, of which this copy knows nothing.
 func (m *Member) LacksFarProposals() bool { return m.lacksFar }
@@ -63,21 +72,42 @@ func (s *sequencer) awaitsHome() bool {
 	return true
 }
 
-func (s *sequencer) startsBlind() bool {
+func (s *sequencer) firstSight() (first sight) {
 	p, view := &s.promises, s.reg.View()
 	homePromised := func(c quorum.Config) bool {
 		missing := slices.DeleteFunc(slices.Clone(c.Members), p.from.Has)
 		return len(missing) == 0 || len(missing) == 1 && s.reg.IsFar(missing[0])
 	}
-	inherits := isBlind(p.adopted.Tag) && !p.adopted.Value.Deleted
-	return s.mayBeBlind() && (inherits || !p.hasFar || !homePromised(view.Current) || !homePromised(view.Next))
+	if !p.adopted.Value.Deleted {
+		first = sightOf(p.adopted.Tag)
+	}
+	unstored := func(c Commit) bool { return c.isExpiry() && s.reg.Entry(c[0].Name).Tag.Less(c[0].Tag) }
+	switch {
+	case !s.mayBeBlind():
+		return seeing
+	case first != seeing, p.hasFar && homePromised(view.Current) && homePromised(view.Next):
+		return first
+	case slices.ContainsFunc(s.ledger.commits, unstored):
+		return doubtful
+	}
+	return blind
 }
 
 // endBlindness follows a vote. An idle sequencer then proposes once more, so that the next ballot doesn't start blind.
 func (s *sequencer) endBlindness() {
 	l := s.ledger
 	voted := func(id quorum.ServerID) bool { return ballotOf(s.learner.current.votes[id]) == s.ballot }
-	if l.blind = l.blind && !s.reg.InTwoRegions(voted); !l.blind && l.again != nil && !s.busy() {
+	if l.sight != seeing && s.reg.InTwoRegions(voted) {
+		l.sight = seeing
+	}
+	if l.sight == seeing && l.again != nil && !s.busy() {
 		s.sequence(request{update: l.again, origin: s.self}, s.host.Now()+timing.Stall, nil)
 	}
+}
+
+func (l *ledger) markOfExpiry() uint32 {
+	if l.sight != seeing {
+		return plainMark
+	}
+	return expiryMark
 }

@@ -13,8 +13,11 @@ import (
 //
 // A place's commit is safe once two regions hold a proposal that has it. So are those up to the base (sequencer.trim).
 
-// expiryMark is the lower half of the RMW of a commit that only deletes what is overdue.
-const expiryMark = 2
+// These are the lower half of a commit's RMW.
+const (
+	plainMark  = 1
+	expiryMark = 2 // it only deletes what is overdue, and its ballot wasn't blind
+)
 
 func (c Commit) isExpiry() bool { return uint32(c[0].Tag.RMW) == expiryMark }
 
@@ -66,7 +69,7 @@ func (m *Member) ExposedProposal(name string, revision uint64, covers func(name 
 	for _, c := range slices.Backward(after(p.history, p.safe)) {
 		if c.Revision() <= revision && slices.ContainsFunc(c, func(o Object) bool { return covers(o.Name) }) {
 			first := slices.IndexFunc(p.exposed, func(e exposedProposal) bool { return e.revision >= c.Revision() })
-			if brought := p.exposed[first].tag; !c.isExpiry() || isBlind(brought) {
+			if brought := p.exposed[first].tag; !c.isExpiry() || sightOf(brought) == doubtful {
 				return ProposalRecord(o.name), brought, true
 			}
 		}

@@ -8,11 +8,11 @@ import (
 // blindBugs need five copies, a death at the moment of a cut, and then the loss of the home. Only a scene has all that.
 var blindBugs = []bug{
 	{"a ballot that lacks a promise from the home isn't blind", "update/blind.go",
-		" || !homePromised(view.Current)", ""},
+		" && homePromised(view.Current)", ""},
 	{"a ballot that adopts a blind proposal isn't blind", "update/blind.go",
-		"(inherits || ", "(inherits && false || "},
+		"first = sightOf(p.adopted.Tag)", ""},
 	{"a ballot overlooks the proposals of a former member", "update/blind.go",
-		" || !p.hasFar", ""},
+		"p.hasFar && ", ""},
 }
 
 func TestBlindBugsAreCaught(t *testing.T) {
