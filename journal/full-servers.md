@@ -50,7 +50,7 @@ A first write then costs a second round trip, so the limit is off unless a token
 ## Left open
 
 - There is no quota, so one token can still deny growth to everyone.
-- Placement balances counts of shards, not bytes. A server so small that one group takes it from under 80% to full will take that group and shed it again.
+- Placement balances counts of shards, not bytes. A server so small that one group takes it from under 80% to full takes that group and sheds it again, [at most once an hour](bugs/small-server-sheds-in-circles.md).
 - The simulator has no full servers. The real ones are tested on small file systems, in `test/security`.
 
 ## The order of the reserve

@@ -111,7 +111,7 @@ func (m *Mesh) respond(theirs greeting) (greeting, error) {
 	}
 	reply := m.greeting(theirs.Step + 1)
 	reply.Lane, reply.Link, reply.Refusal = theirs.Lane, theirs.Link, refusalOf(ours)
-	if m.cfg.Seen != nil && ours == nil {
+	if m.cfg.Seen != nil && (ours == nil || errors.Is(ours, ErrForgotten)) {
 		reply.Seen = m.cfg.Seen(theirs.Hello.ID)
 	}
 	return reply, errors.Join(ours, m.refusedBy(theirs))
@@ -127,6 +127,12 @@ func (m *Mesh) toldTo(id quorum.ServerID) uint64 {
 	return progress
 }
 
+// ForgottenError is ErrForgotten, with the point at which the peer last saw the disk.
+type ForgottenError struct{ Seen rollback.Mark }
+
+func (*ForgottenError) Error() string { return ErrForgotten.Error() }
+func (*ForgottenError) Unwrap() error { return ErrForgotten }
+
 // refusedBy tells the handler of a refusal that has a reason. A mark from this server's future is one.
 func (m *Mesh) refusedBy(theirs greeting) error {
 	if theirs.Seen.Beyond(m.cfg.Self.Lineage.Running().Boot, m.toldTo(theirs.Hello.ID)) {
@@ -138,6 +144,9 @@ func (m *Mesh) refusedBy(theirs greeting) error {
 	kind, ok := refusals[theirs.Refusal]
 	if !ok {
 		return errRefused
+	}
+	if errors.Is(kind, ErrForgotten) {
+		kind = &ForgottenError{theirs.Seen}
 	}
 	why := fmt.Errorf("refused by server %s at %s: %w", theirs.Hello.ID, theirs.Address, kind)
 	m.cfg.Handler.Refused(theirs.Hello, why)

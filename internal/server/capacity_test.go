@@ -1,10 +1,14 @@
 package server
 
 import (
+	"fmt"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/store"
 )
 
@@ -26,4 +30,31 @@ func TestAServerFillsAndEmptiesInSteps(t *testing.T) {
 			t.Errorf("%+v: got %q, from %+v", step, refusing(f), c)
 		}
 	}
+}
+
+func TestAServerTakesNoShardBackThatFilledIt(t *testing.T) {
+	synced := make(chan uint64, 1)
+	disk, err := store.Open(store.Options{Dir: "/data", FS: vfs.NewMem(), Synced: func(seq uint64) { synced <- seq }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer disk.Close()
+	s := &Server{store: disk, cfg: Config{NamesBytes: 1 << 20}}
+	require := func(when string, want api.Refusing) {
+		if s.capacity = s.assessSelf(); refusing(node.Fullness(s.capacity.Fullness)) != want {
+			t.Errorf("%s it has %+v, and should refuse %q", when, s.capacity, want)
+		}
+	}
+	for i := range 4000 {
+		disk.Put(0, fmt.Sprint(i), register.Version{Tag: register.Tag{Time: 1}})
+	}
+	disk.Flush()
+	<-synced
+	require("with the shard", api.RefusingNames)
+	host{s}.DropObjects(0)
+	disk.Flush()
+	<-synced
+	require("without it", api.RefusingShards)
+	s.now += shedFor
+	require("much later", "")
 }

@@ -12,7 +12,7 @@ and the start catches up like any other first start after such a build. So this 
 
 The first fix looked only at the format. A second tester got past it by stopping the older build with two SIGTERMs, which makes it remove the file.
 
-**Limit.** A build from before vote files leaves no trace outside the disk. So the operator is still told to delete the witness in a downgrade.
+**A limit that was none.** A build from before vote files would leave no trace outside the disk. But each of those 460 commits reads disks of format 3 at most, and a disk that has a witness is of format 5. The last of them was run on such a disk, and refused it.
 
 **Cost.** An empty file stays beside each witness. A server whose vote file an earlier build or an operator has removed catches up from every member, once.
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/catalogue"
@@ -25,6 +26,8 @@ import (
 //  3. A disk that may have gone back is not proven until it has read the object. A space that it had
 //     forgotten is thus founded while the disk is unproven, and those copies catch up before they vote.
 //  4. A proven disk that is named without a pledge is a copy of the one that gave it, or has gone back. It has amnesia in those shards.
+//  5. It pledges only once a majority of the object's shard has checked its disk, as a newcomer does before it consents.
+//     Otherwise twins on two sides of a cut could both pledge, and both found one seat.
 //
 // spec/catalogue.pml is the model.
 type cataloguer struct {
@@ -134,6 +137,9 @@ func (c *cataloguer) receive(from quorum.ServerID, m *CatalogueNews) {
 	}
 	if m.Pledge && (reply.Encoded != nil || c.node.leaving) {
 		reply.Answer = 0
+	} else if m.Pledge && !c.diskIsChecked() {
+		reply.Answer = 0
+		c.pledgeAfterDiskCheck(from, m)
 	} else if m.Pledge {
 		c.givePledge()
 	}
@@ -146,6 +152,29 @@ func (c *cataloguer) receive(from quorum.ServerID, m *CatalogueNews) {
 	if ch := c.mender.change; ch != nil {
 		ch.count(from, m.Answer)
 	}
+}
+
+// diskIsChecked reports whether a majority of the object's shard has admitted this start.
+func (c *cataloguer) diskIsChecked() bool {
+	linked := quorum.Set(c.host.Linked())
+	return c.shard().View().Current.Majority(func(id quorum.ServerID) bool { return id == c.id || linked.Has(id) })
+}
+
+// pledgeAfterDiskCheck holds a request until the links are open, or until its sender is due to repeat it.
+func (c *cataloguer) pledgeAfterDiskCheck(from quorum.ServerID, m *CatalogueNews) {
+	for id := range c.shard().View().Others(c.id) {
+		c.host.Connect(id)
+	}
+	again, until := &CatalogueNews{Encoded: bytes.Clone(m.Encoded), Ask: m.Ask, Pledge: true}, c.Now()+timing.Resend
+	var poll func()
+	poll = func() {
+		if c.diskIsChecked() {
+			c.receive(from, again)
+		} else if c.Now() < until {
+			c.After(timing.FastPoll, poll)
+		}
+	}
+	poll()
 }
 
 func (c *cataloguer) givePledge() {

@@ -132,6 +132,27 @@ func (n *Node) NoteCaughtUp(id quorum.ServerID, start uint64) {
 	}
 }
 
+// OutlastsRefusal reports whether the disk should stay in use for now, though a peer has refused it for that mark.
+// It does if a catch-up has made up for the loss, the peer shares no shard with it, and some shard would stop without it.
+//
+// That is safe, because the link stays closed: to both ends it is a cut. The peer refuses again at each handshake.
+func (n *Node) OutlastsRefusal(by quorum.ServerID, own rollback.Lineage, seen rollback.Mark) bool {
+	if !own.LostBefore(seen, n.CaughtUpIn()) {
+		return false
+	}
+	needed := false
+	for _, s := range n.shards.all {
+		switch view := s.View(); {
+		case !view.Has(n.id):
+		case view.Has(by):
+			return false
+		case !s.Muted() && !view.Quorum(func(id quorum.ServerID) bool { return id != n.id && !n.members.peer(id).Suspect }):
+			needed = true
+		}
+	}
+	return needed
+}
+
 func (c *diskCheck) saveLedgerNow() {
 	c.saveAt = 0
 	c.saveLedger()

@@ -3,18 +3,21 @@ package reconfig
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // A disk may refuse to read a value, with an error that may pass. That is not damage: the host puts off
-// every load of the value, as a slow disk would. So nothing that needs it goes ahead without it, be it a fill
-// or a drain. The copy asks the other members for their versions meanwhile (damage.go).
+// every load of the value, as a slow disk would. So nothing that needs it goes ahead without it.
+// The copy asks the other members for their versions meanwhile (damage.go).
 //
 // A catch-up can't wait for that, since those members answer once they have caught up. Nor can a salvage, since they are gone.
-// After a lasting refusal it is told that the value is unreadable, and takes the tag alone. This copy doesn't call the value
+// Nor should a fill, since its shard may be short of a copy. After a lasting refusal
+// each is told that the value is unreadable, and takes the tag alone. This copy doesn't call the value
 // damaged. So it supplies it if the error passes, and doesn't leave before it has (damage.go).
 // If the refused value is the one that such a tag displaces, its bytes go under "lost+found/" unread.
 
@@ -98,8 +101,14 @@ func (ld *Loader) LoadUnlessRefused(names []string, done func([]register.Version
 
 // loadForFetch is LoadUnlessRefused, but does not keep a catch-up waiting for values that have long been refused.
 // Those come as if they were damaged, and are listed in refused.
-func (ld *Loader) loadForFetch(m *Fetch, names []string, done func(versions []register.Version, refused []string)) {
-	ld.loadWithout(names, func(name string) bool { return m.CatchUp && ld.longRefused(name) }, done)
+//
+// Nor does it keep a new member waiting for a client's value. A record or a saved version that came as a tag alone could be given up.
+func (ld *Loader) loadForFetch(by quorum.ServerID, m *Fetch, names []string, done func(versions []register.Version, refused []string)) {
+	members := ld.record.View.Current
+	joins := !members.Has(by) || members.IsStandIn(by)
+	ld.loadWithout(names, func(name string) bool {
+		return ld.longRefused(name) && (m.CatchUp || joins && ld.Serves() && !register.Reserved(name) && !strings.HasPrefix(name, LostAndFoundFolder))
+	}, done)
 }
 
 // LoadForSalvage is the same for a salvage, and gives up on a value even while it is being loaded. A salvage may

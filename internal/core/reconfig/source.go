@@ -90,7 +90,7 @@ func (src *source) sendValues(to quorum.ServerID, m *Fetch, count int, until tim
 	for i := range names {
 		names[i] = m.Entries[i].Name
 	}
-	src.loader.loadForFetch(m, names, func(versions []register.Version, refused []string) {
+	src.loader.loadForFetch(to, m, names, func(versions []register.Version, refused []string) {
 		reply := &Values{ID: m.ID, Again: slices.Clone(m.Entries[count:]), Horizon: src.record.Horizon, Seen: src.copy.Log.Seen()}
 		reply.Objects = slices.Grow(reply.Objects, count)
 		var unreadable []register.Entry

@@ -22,7 +22,8 @@
 //     that the lineage passes through its mark. A server that is refused sets its
 //     disk aside, and joins again under a new id.
 //   - A disk that has caught up from the members of its shards says in which start it
-//     did. A server with no seat then drops a mark from before that start.
+//     did. A server with no seat then drops a mark from before that start. Any other
+//     still refuses the disk, which stays in use for as long as a shard can't spare it.
 //
 // The counter alone would not do, since an old disk counts up again after its
 // restart. The lineage records where each start ended, so a loss stays visible. The

@@ -16,3 +16,12 @@ func TestFailedStartsMakeUpForNoLostCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAMarkFromBeforeACatchUpIsKnownToBeMadeUpFor(t *testing.T) {
+	l := Lineage(nil).Restart(11, 0).Restart(12, 5).Restart(13, 9)
+	for seen, want := range map[Mark]bool{{1, 11, 7}: true, {2, 99, 7}: true, {2, 12, 10}: false, {3, 99, 10}: false, {}: false} {
+		if l.LostBefore(seen, 2) != want || l.LostBefore(seen, 0) {
+			t.Errorf("%+v is misjudged", seen)
+		}
+	}
+}

@@ -205,16 +205,17 @@ func (w *world) deliver(k *packet) {
 }
 
 // handshake opens a link, if each end admits the other. One that is refused
-// retires its disk, and comes back as a new server.
+// retires its disk, and comes back as a new server, unless it has caught up and is needed.
 func (w *world) handshake(a, b *process) bool {
 	if a.dead || a.paused() || w.isCut(a.machine, b.machine) || w.isCut(b.machine, a.machine) {
 		return false
 	}
 	ends := [2][2]*process{{a, b}, {b, a}}
 	for _, e := range ends {
-		if !e[0].admit(e[1]) {
-			w.mark("disk refused")
-			w.replace(e[1].machine, "is refused by "+e[0].String())
+		if p, peer := e[0], e[1]; !p.admit(peer) {
+			if w.mark("disk refused"); peer.stale != nil || !peer.node.OutlastsRefusal(p.id, peer.lineage, p.node.Seen(peer.id)) {
+				w.replace(peer.machine, "is refused by "+p.String())
+			}
 			return false
 		}
 	}

@@ -279,3 +279,36 @@ func TestAVersionThatWasSavedUnreadIsKept(t *testing.T) {
 		})
 	}
 }
+
+// The value's other holder is dead, and the third member missed it.
+func TestARefusedLastCopyStopsNoDrainOfAnotherMember(t *testing.T) {
+	m := plain
+	m.Objects = 2
+	playWith(t, m, func(s scene) {
+		worn, holder, laggard := s.member(0).machine, s.member(1).machine, s.member(2).machine
+		s.do(worn.id, opWrite)
+		s.loses = func(k *packet) bool { return k.to == laggard.id }
+		s.stop(laggard)
+		s.do(worn.id, opWrite)
+		s.doTo(s.objects[1], worn.id, opWrite)
+		acknowledged := s.objects[0].told
+		s.runFor(time.Minute)
+		s.loses = nil
+		s.replace(holder, "dies")
+		s.refuseValues(worn, 10*time.Minute)
+		worn.disk.refused[1] = refusal{}
+		s.start(laggard)
+		s.addServer(laggard.region)
+		s.drain(laggard)
+		s.awaitDone(5*time.Minute, "the drain", func() bool { return laggard.gone })
+		s.runFor(2 * time.Minute)
+		for _, m := range s.others(worn) {
+			s.require(m.disk.objects[1].Tag == s.objects[1].told, "a new member lacks the other object")
+			s.require(s.read(m) != register.OK, "the object was read without its value")
+		}
+		s.addServer(worn.region)
+		s.drain(worn)
+		s.awaitDone(15*time.Minute, "the drain of the worn disk", func() bool { return worn.gone })
+		s.requireVersion(acknowledged)
+	})
+}

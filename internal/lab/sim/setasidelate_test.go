@@ -5,14 +5,11 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A disk goes back unknown to its shard's members, and catches up. Then one of them dies, and
 // only then does the one server return that saw the disk get further. That server has a seat in another shard.
-func TestAMemberOfAnotherShardAdmitsADiskThatHasCaughtUp(t *testing.T) {
-	bug := openbug.Expect(t, "caught-up-disk-refused-late")
+func TestAMemberOfAnotherShardCostsNoVoteOfADiskThatHasCaughtUp(t *testing.T) {
 	m := plain
 	m.Servers, m.Shards = 6, 2
 	playWith(t, m, func(s scene) {
@@ -33,7 +30,7 @@ func TestAMemberOfAnotherShardAdmitsADiskThatHasCaughtUp(t *testing.T) {
 		s.start(peer)
 		s.handshake(peer.proc, old.proc)
 		if status := s.read(stayer); old.gone {
-			bug.Errorf("the disk is set aside, though it has all that it ever promised, and a read then ends as %s", statusNames[status])
+			t.Errorf("the disk is set aside, though it has all that it ever promised, and a read then ends as %s", statusNames[status])
 			return
 		}
 		s.do(old.id, opWrite)
@@ -41,8 +38,7 @@ func TestAMemberOfAnotherShardAdmitsADiskThatHasCaughtUp(t *testing.T) {
 }
 
 // As above, but the server that returns has no seat. Its mark is from a start that the disk has lost altogether.
-func TestASpareAdmitsADiskThatHasLostAStartAndCaughtUp(t *testing.T) {
-	bug := openbug.Expect(t, "caught-up-disk-refused-late")
+func TestADiskThatHasLostAStartAndCaughtUpStaysUntilItCanBeSpared(t *testing.T) {
 	playWith(t, withServers(4), func(s scene) {
 		old, spare := s.member(0).machine, s.outsider().machine
 		s.do(old.id, opWrite)
@@ -51,10 +47,22 @@ func TestASpareAdmitsADiskThatHasLostAStartAndCaughtUp(t *testing.T) {
 		s.runFor(5 * time.Second)
 		s.do(old.id, opWrite)
 		s.goBackSeenOnlyBy(spare, old, snapshot)
+		absent := s.member(1).machine
+		s.stop(absent)
+		s.runFor(10 * time.Second)
 		s.start(spare)
-		if s.handshake(spare.proc, old.proc); old.gone {
-			bug.Error("the disk is set aside, though it has all that it ever promised")
+		s.require(!s.handshake(spare.proc, old.proc), "the spare admits the disk")
+		s.runFor(10 * time.Second)
+		s.require(!old.gone, "the disk is set aside, though it has all that it ever promised, and its shard needs it")
+		s.do(old.id, opWrite)
+
+		s.start(absent)
+		s.awaitDone(time.Minute, "the member's return", func() bool { return absent.proc.node.Ready() })
+		if s.runFor(10 * time.Second); !old.gone {
+			s.handshake(spare.proc, old.proc)
 		}
+		s.require(old.gone, "the disk stays, cut off from a server")
+		s.do(absent.id, opWrite)
 	})
 }
 

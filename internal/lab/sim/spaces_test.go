@@ -127,6 +127,29 @@ func TestSpaceGivesNoVoteToAProvenDiskWithoutAPledge(t *testing.T) {
 	})
 }
 
+// Only the maker can reach the server, so nobody who would know of a twin has checked its disk.
+func TestSpaceIsNotFoundedOnADiskThatNoMajorityHasChecked(t *testing.T) {
+	playSpace(t, 6, func(s scene) {
+		maker := s.awaitMachine(func(m *machine) bool { return !s.installed().Has(m.id) })
+		unchecked := s.awaitMachine(func(m *machine) bool { return m != maker && !s.installed().Has(m.id) })
+		s.stop(unchecked)
+		s.runFor(time.Second) // for what is on its way there
+		s.loses = func(k *packet) bool {
+			return k.to == unchecked.id && k.from.id != maker.id || k.from.id == unchecked.id && k.to != maker.id
+		}
+		s.start(unchecked)
+		ask := func() (pledged bool) {
+			p := unchecked.proc
+			p.run(func() { p.node.Receive(maker.id, node.Envelope{Body: &node.CatalogueNews{Ask: 1, Pledge: true}}) })
+			s.runFor(time.Second)
+			return unchecked.disk.catalogue.Pledge != 0
+		}
+		s.require(!ask(), "it has pledged")
+		s.loses = nil
+		s.require(ask(), "it doesn't pledge once it can be checked")
+	})
+}
+
 func TestSpaceHasNoSayInTheClockOrTheNumberOfCopies(t *testing.T) {
 	playSpace(t, 6, func(s scene) {
 		spare := s.awaitMachine(func(m *machine) bool { return !s.installed().Has(m.id) })

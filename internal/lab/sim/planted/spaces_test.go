@@ -13,6 +13,8 @@ var spaceBugs = []bug{
 		"	if c.allWorking {\n		for _, s := range c.shards.all[", "	if true {\n		for _, s := range c.shards.all["},
 	{"a space is founded without a pledge", "node/catalogue.go",
 		"c.pledgeIsOpen() || !c.node.DiskProven()", "true"},
+	{"a disk pledges before a majority has checked it", "node/catalogue.go",
+		"m.Pledge && !c.diskIsChecked()", "false"},
 	{"a stopped space holds up a change of copies", "node/replication.go",
 		`r.shards.of(r.shards.spaces.Named(""))`, "r.shards.all"},
 	{"a message may be about another space", "node/shard.go",
