@@ -11,23 +11,23 @@ import (
 )
 
 func TestAnExpiryThatWasShownOutlivesItsHome(t *testing.T) {
-	renewAtTheFarCopyAlone(t, "aaaabbc", 3, nil)
+	renewAtTheFarCopyAlone(t, "aaaabbc", 3, 5*time.Second, nil)
 }
 
 func TestWithFiveCopiesAnExpiryThatWasShownOutlivesItsHome(t *testing.T) {
 	t.Run("the sequencer dies", func(t *testing.T) {
-		renewAtTheFarCopyAlone(t, "aaaabbc", 5, func(s homeTrial, sequencer *machine) { s.remove(sequencer, "dies") })
+		renewAtTheFarCopyAlone(t, "aaaabbc", 5, 5*time.Second, func(s homeTrial, sequencer *machine) { s.remove(sequencer, "dies") })
 	})
 	t.Run("it is replaced", func(t *testing.T) {
-		renewAtTheFarCopyAlone(t, "aaaaabbc", 5, func(s homeTrial, sequencer *machine) {
+		renewAtTheFarCopyAlone(t, "aaaaabbc", 5, 5*time.Second, func(s homeTrial, sequencer *machine) {
 			s.remove(sequencer, "dies")
 			s.awaitDone(2*time.Second, "its replacement", func() bool { return !s.chains[1].installed.Has(sequencer.id) })
 		})
 	})
 	t.Run("it returns after a ballot without it", func(t *testing.T) {
-		renewAtTheFarCopyAlone(t, "aaaabbc", 5, func(s homeTrial, sequencer *machine) {
+		renewAtTheFarCopyAlone(t, "aaaabbc", 5, 30*time.Second, func(s homeTrial, sequencer *machine) {
 			s.stop(sequencer)
-			s.runFor(5 * time.Second)
+			s.runFor(15 * time.Second) // the others try to retire the place
 			s.start(sequencer)
 		})
 	})
@@ -54,7 +54,7 @@ func TestWithFiveCopiesACutOffHomeShowsAnExpiryAfterAReplacement(t *testing.T) {
 
 // renewAtTheFarCopyAlone cuts the home off as a renewal is proposed. With three copies the far copy is the
 // sequencer. With five it is a member at home, which then meets its fate. In the control there is no renewal.
-func renewAtTheFarCopyAlone(t *testing.T, regions string, copies int, fate func(s homeTrial, sequencer *machine)) {
+func renewAtTheFarCopyAlone(t *testing.T, regions string, copies int, ttl time.Duration, fate func(s homeTrial, sequencer *machine)) {
 	l := newHomeLayout(regions, space.Region)
 	l.Replicas, l.Spaces[0].Transactions = copies, true
 	l.compare(t, t, func(s homeTrial) {
@@ -62,7 +62,7 @@ func renewAtTheFarCopyAlone(t *testing.T, regions string, copies int, fate func(
 		sequencer := map[int]*process{3: far, 5: home[1]}[copies]
 		in, read := roomScene{s.farScene}, node.Request{Op: node.Read, Name: room + "visitor"}
 		proposal := update.PlaceProposals + space.PlaceOf(room)
-		in.put(home[0], "visitor", 5*time.Second)
+		in.put(home[0], "visitor", ttl)
 		if s.runFor(2 * time.Second); s.triggered {
 			before := far.disk.others[proposal].Tag
 			renewal := node.Request{Op: node.Update, Name: read.Name, Timeout: time.Second, Update: &update.Update{Action: update.SetExpiry, TTL: time.Hour}}
