@@ -71,4 +71,3 @@ The lag is checked in scenes, and not in random seeds. The costs in the bugs' en
 - Between a far copy's death and its stand-in, the lag counts only new writes. A dead far copy looks like one that is cut off.
 - A configuration in which no region has a majority marks only its newcomer.
 - A nearly full server still deletes a set-aside disk once a majority has its objects, without `mayDrop`.
-- After a recovery, `status ID` still [goes by what a stopped server last said](bugs/wipe-clears-later-keeper.md).

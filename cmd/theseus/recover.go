@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,6 +87,9 @@ func explainRecovery(s client.Status) string {
 		}
 		ids = append(ids, server.ID)
 	}
+	if !slices.ContainsFunc(ids, func(id string) bool { return !awaitsRecovery(s, id) }) {
+		return waits(s) + "The server keeps running, with all that it has. Nothing has been changed.\n"
+	}
 	var catchUp string
 	if len(awaited(s)) > 0 {
 		catchUp = waits(s) + `A shard that only waits keeps all that any running server has. It loses a write only if
@@ -140,7 +144,7 @@ func lostIDs(s client.Status, names []string) ([]string, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w\n'theseus status' lists the servers", err)
 		}
-		if !stopped(server) && server.Forgotten == 0 {
+		if !stopped(server) && server.Forgotten == 0 && !awaitsRecovery(s, server.ID) {
 			return nil, fmt.Errorf("server %s is %s, not dead; nothing was changed", server.ID, server.State)
 		}
 		ids = append(ids, server.ID)

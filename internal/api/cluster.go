@@ -136,7 +136,7 @@ type Status struct {
 
 	// Former has the ids of the latest servers that the answering one has seen leave the cluster.
 	Former []string `json:"former,omitempty"`
-	// MissedRecovery has those of them that were down during a recovery, and may have copies that it went without.
+	// MissedRecovery has those of them that have ended no drain since the last recovery, and may have copies that it went without.
 	MissedRecovery []string `json:"missed_recovery,omitempty"`
 	// Recovered has the number of the newest configuration of each shard that has ever been recovered.
 	Recovered map[int]uint64 `json:"recovered,omitempty"`

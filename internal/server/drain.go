@@ -10,7 +10,10 @@ import (
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
-const drainEvery = 5 * time.Second // progress reports
+const (
+	drainEvery = 5 * time.Second // progress reports
+	spreadsIn  = 2 * time.Second // news, by gossip
+)
 
 // drain hands over the clients and the shards. It returns nil only once nothing
 // depends on the data folder: this server has no vote, and no shard may need a
@@ -71,6 +74,8 @@ func (s *Server) drain() error {
 // depart waits for the last clients and relayed requests to finish, and then tells
 // gossip that the server has left.
 func (s *Server) depart() {
+	began, announced := time.Now(), false
+	s.event(func() { announced = s.announceSaved() })
 	ctx, cancel := context.WithTimeout(s.life, frontendsTimeout)
 	defer cancel()
 	s.frontends.shut(ctx)
@@ -81,13 +86,8 @@ func (s *Server) depart() {
 			break
 		}
 	}
-	var announced time.Time
-	s.event(func() {
-		s.announceSaved()
-		announced = s.roll.announcedAt
-	})
-	if age := time.Since(announced); age < time.Second { // the farewell would overtake that news
-		s.sleep(time.Second - age)
+	if age := time.Since(began); announced && age < spreadsIn { // the farewell would overtake that news
+		s.sleep(spreadsIn - age)
 	}
 	leave, cancelLeave := context.WithTimeout(s.life, time.Second)
 	defer cancelLeave()

@@ -96,3 +96,41 @@ func (f folder) finishSetAside() error {
 	}
 	return inOrder(append(steps, f.sync, f.renamer(newSetAsideDir, setAsideDir), f.sync)...)
 }
+
+// OldestFile lists the objects whose latest versions were written to the oldest file of the log. It reports false if no file is left.
+func (r *Remains) OldestFile() (names map[quorum.Shard][]string, found bool, err error) {
+	s, seg := r.store, r.oldestSegment()
+	if seg == nil {
+		return nil, false, nil
+	}
+	data, err := s.readSegment(seg)
+	if err != nil {
+		return nil, true, err
+	}
+	names = map[quorum.Shard][]string{}
+	for f := range s.framesIn(seg, data) {
+		_ = parseChanges(f.changes, func(c *change) {
+			if c.kind == putObject && s.index.get(c.object).tag == c.head.tag {
+				names[c.shard] = append(names[c.shard], c.name)
+			}
+		})
+	}
+	return names, true, nil
+}
+
+// DiscardOldestFile deletes that file. Its objects are then missing, or have lost their values.
+func (r *Remains) DiscardOldestFile() error {
+	if seg := r.oldestSegment(); seg != nil {
+		return r.store.retire(seg, false)
+	}
+	return nil
+}
+
+func (r *Remains) oldestSegment() (oldest *segment) {
+	for _, seg := range r.store.index.segments {
+		if oldest == nil || seg.number < oldest.number {
+			oldest = seg
+		}
+	}
+	return oldest
+}

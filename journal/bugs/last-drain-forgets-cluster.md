@@ -1,11 +1,13 @@
 # The last server that knows the cluster ends its drain
 
-**Open.** Hang. Found by the reviewer of changed tests.
+**Fixed.** Hang. Found by the reviewer of changed tests.
 
 **How it shows.** In the simulator, a majority is lost, and the only survivor that knows the cluster is draining. It has no objects to hand on, so it is released and wiped. The servers that were waiting to join can then recover nothing.
 
-**Cause.** A drain waits for copies of objects, and not for the cluster's own record. The seeds with disasters hold such a drain back (`rememberedWithout`), which the product doesn't.
+**Cause.** A drain waited for copies of objects, and not for the cluster's own record.
 
-**No fix has been tried.** A drain could wait until a server that stays has the record, unless the whole cluster is being retired.
+**Fix.** While some shard has no majority, a drain ends only when gossip lists a server that stays, and has joined (`isLastToKnowCluster`).
 
-**Test.** `TestTheLastServerThatKnowsTheClusterDoesNotEndItsDrain`, which is expected to fail.
+**Cost.** A server without seats that is drained behind a cut, or after all others have stopped, waits until it is killed or meets one.
+
+**Test.** `TestTheLastServerThatKnowsTheClusterDoesNotEndItsDrain`, with a planted bug.

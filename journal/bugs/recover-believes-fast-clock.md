@@ -11,6 +11,6 @@ A clock that is set takes no step forward on such a vote. That was a second way 
 
 **Cost.** One wrong clock keeps the time in doubt until the shards have three copies again, or an operator confirms it.
 
-**What is left.** A survivor that restarts with a newly wrong clock, and is recovered while it hears no other server, has nothing to compare it with.
+**A lone survivor** with a newly wrong clock has nothing to compare it with, and was still believed. An heir that hears no other server now waits, if its wall clock is beyond the time that it had saved (`TestALoneHeirDoesNotBelieveAClockThatHasGoneWrongInAnOutage`).
 
 **Test.** `TestARecoveryDoesNotConfirmOneFastClock` in the simulator, with a planted bug, and `TestALoneHeirDoesNotBelieveAClockThatWasFast`.

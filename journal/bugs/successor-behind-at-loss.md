@@ -29,7 +29,7 @@ That fetch is unpaced, as the fill is that it replaces. A flush is refused meanw
 On a link of 90 to 130 Mbit/s that all servers and clients shared, a drain of 80 MB under writes took 13 to 26 s, against 11 to 22 s before. One run on busy cores took 49 s, against 29 s.
 No format changes. Two fields have a new use: `Out` in a `List` or `Fetch`, and `Partial` in an `IsInstalled`. Older builds ignore both, so a handover to or from one is as it was.
 
-**What is left.** Neither side's part outlasts a restart, which [a late merge makes up for](restarted-successor-stays-behind.md). A successor whose disk is full gives up, since it may need tombstone GC, and it leaves out values that its source can't read.
+**What is left.** Neither side's part outlasts a restart, which [a late merge makes up for](restarted-successor-stays-behind.md). A successor [with a full disk, or a source that can't read a value](full-successor-stays-behind.md), gave up.
 A write that a successor misses after it has caught up may be on the other two alone, as any write may be.
 
 **Tests.** `TestASuccessorThatIsBehindKeepsTheLastCopy`, `TestALeaverKeepsItsCopyUntilItsSuccessorHasCaughtUp` and the others in the simulator's `behindkeeper_test.go`, and `reconfig/successor_test.go`, with three planted bugs.

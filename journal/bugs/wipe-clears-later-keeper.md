@@ -8,6 +8,6 @@
 
 **Fix.** They remember the last.
 
-**Cost.** After a recovery, a server that is restarted and killed before it has given its count again can be cleared only by its folder. As with all gossip, a server that dies before its news has spread is judged by what it said before.
+**Cost.** After a recovery, a server that is restarted and killed before it has given its count again can be cleared only by its folder. A server that died before its news had spread was [judged by what it said before](wipe-cleared-by-old-gossip.md).
 
 **Test.** `TestAServerThatGainsAnOverruledCopyHasMissedARecoveryAgain`.

@@ -48,4 +48,12 @@ func TestAKeeperThatMissedARecoveryIsNotClearedForWiping(t *testing.T) {
 	d.operate(0, "drain", keeper.Address)
 	awaitVerdict(t, other, keeper.DataDir, "can be wiped")
 	awaitVerdict(t, other, id, "can be wiped")
+
+	// Nobody can have heard what a server was handed just before it died.
+	last := d.add("a")
+	d.settle()
+	id = last.ID()
+	d.strike(last)
+	awaitVerdict(t, other, id, "has not drained")
+	awaitVerdict(t, other, last.DataDir, "can be wiped")
 }

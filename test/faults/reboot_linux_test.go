@@ -294,3 +294,33 @@ func TestTwoOldDisksDoNotVouchForEachOther(t *testing.T) {
 	c.boot(observer)
 	c.awaitKey(laggards[0], "new")
 }
+
+func TestAnOnlyHeirThatRebootsWaitsForItsOperator(t *testing.T) {
+	c, reboot := threeToReboot(t, 8)
+	heir, dead := c.Servers()[0], c.Servers()[1:]
+	lost := []string{dead[0].ID(), dead[1].ID()}
+	reboot(dead...)
+	eventually(t, "the recovery", func() error { _, err := c.pinned(heir).Recover(bounded(t), lost); return err })
+	c.putKeyAt(heir, "new")
+	reboot(heir)
+	c.boot(heir)
+	_, err := c.AddSpec(bounded(t), cluster.Spec{Region: "b"})
+	must(t, err)
+	command := "theseus recover --accept-data-loss " + heir.ID()
+	eventually(t, "the command to be named", func() error {
+		for _, verb := range []string{"status", "recover"} {
+			if out, _ := theseus(t, "", verb, "--addr", heir.Address); !strings.Contains(out, command) {
+				return fmt.Errorf("it is not in:\n%s", out)
+			}
+		}
+		return nil
+	})
+	c.requireKeyUnavailable(heir)
+	eventually(t, "the second recovery", func() error {
+		if out, code := theseus(t, "", append(strings.Fields(command)[1:], "--addr", heir.Address)...); code != 0 {
+			return fmt.Errorf("it exits %d: %s", code, out)
+		}
+		return nil
+	})
+	c.awaitKey(heir, "new")
+}

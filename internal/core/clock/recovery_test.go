@@ -305,3 +305,23 @@ func TestALoneHeirDoesNotBelieveAClockThatWasFast(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneHeirDoesNotBelieveAClockThatHasGoneWrongInAnOutage(t *testing.T) {
+	w := newTimeWorld(1, 3)
+	w.moveTo(1, w.servers...)
+	for _, s := range w.servers {
+		w.boot(s)
+	}
+	w.runFor(10*time.Second, noCheck)
+	for _, s := range w.servers {
+		w.stop(s)
+	}
+	survivor := w.servers[2]
+	survivor.wrong = 2 * time.Hour
+	w.boot(survivor)
+	w.runFor(time.Minute, noCheck)
+	w.recoverAt(survivor)
+	if w.runFor(time.Minute, noCheck); survivor.Confirmed {
+		t.Errorf("it has confirmed a time that is %v ahead", w.lead(survivor))
+	}
+}

@@ -100,6 +100,9 @@ func (c *Clock) elect(refused clocks, now time.Duration) (offset time.Duration, 
 	if c.doubtsHeirs() {
 		return 0, false
 	}
+	if len(c.peers) == 0 && c.lowerBound > 0 && c.wall() > c.lowerBound+Tolerance && c.restsOnHeirs() {
+		return 0, false // nothing tells an outage from a wall clock that has become fast
+	}
 	passed, agree := c.claimed()
 	if c.lowerBound < passed+Tolerance { // a later one is a time that was left behind
 		passed = max(passed, c.lowerBound)

@@ -39,6 +39,9 @@ func (r *catchUpRound) catchUp(s *shard) bool {
 	if s.Record().Since == 0 {
 		return s.Copy() != nil || r.knowsView(s) // an orphan never votes
 	}
+	if r.awaitsRecovery(s) {
+		return false
+	}
 	pulled := s.CatchUp.Pulling()
 	terms := reconfig.CatchUpTerms{Excused: r.excusedIn(s), MayPull: r.room > 0}
 	if r.host.TimeConfirmed() {
@@ -50,6 +53,11 @@ func (r *catchUpRound) catchUp(s *shard) bool {
 	}
 	r.waiting = r.waiting || !done
 	return done
+}
+
+// awaitsRecovery is for a copy on an unproven disk. A cluster that keeps one copy has nothing to catch up from in any case.
+func (c *diskCheck) awaitsRecovery(s *shard) bool {
+	return s.IsOldOnlyHeir() && c.shards.config.Copies() > 1
 }
 
 // catchUpIsSynced is asked once every shard is awake. A copy without a seat has only learnt a view, or that it has
@@ -90,6 +98,9 @@ func (c *diskCheck) ownWait() (w Wait) {
 			continue
 		}
 		w.Shards = append(w.Shards, s.id)
+		if c.awaitsRecovery(s) {
+			w.For.Add(c.id)
+		}
 		excused := c.excusedIn(s)
 		for id := range s.View().Others(c.id) {
 			if absent := !c.answered(id) || c.members.Gone(id) || c.host.Peer(id).Suspect || s.rescue.ForgottenBy(id); absent && !excused.Has(id) {

@@ -19,17 +19,21 @@ import (
 // recovery overlooks all the same is saved under other names (rescue/overruled.go).
 type keepers struct {
 	*env
-	known        map[quorum.ServerID][]rescue.StrayCopy // nil for one that was last seen leaving
+	known        map[quorum.ServerID][]rescue.StrayCopy // nil for one that has said that it has handed everything on
 	hearsay      map[rescue.StrayCopy]bool              // from the answers to this server's census
 	announceAt   time.Duration
 	leaversUntil time.Duration // when they are forgotten
+	farewells    int           // how often this server must still announce handedOn before its drain ends
 }
 
-// handingOn is announced in place of its copies by a keeper that is leaving, since gossip can miss a short drain. No copy is of age zero.
-var handingOn = []rescue.StrayCopy{{}}
+// farewells is more than one, since a message may be lost.
+const farewells = 3
+
+// handedOn is announced by a leaver whose copies are all elsewhere. That it drains says nothing, as it may be killed first. No copy is of age zero.
+var handedOn = []rescue.StrayCopy{{}}
 
 // announce says what this server keeps.
-func (k *keepers) announce(leaving bool) {
+func (k *keepers) announce(leaving bool, handoff *rescue.Handoff) {
 	if k.Now() < k.announceAt {
 		return
 	}
@@ -44,10 +48,17 @@ func (k *keepers) announce(leaving bool) {
 		return !slices.ContainsFunc(copies, func(c rescue.StrayCopy) bool { return !k.served(c.Shard) })
 	})
 	kept := slices.DeleteFunc(rescue.Strays(k.shards.rescue), func(c rescue.StrayCopy) bool {
-		return k.served(c.Shard) || c.Disk == 0 && k.shards.all[c.Shard].Copy().Names() == 0 // an empty warm-up goes without a word
+		unneeded := k.served(c.Shard) && (!leaving || k.farewells == 0)             // old gossip releases no copy
+		return unneeded || c.Disk == 0 && k.shards.all[c.Shard].Copy().Names() == 0 // an empty warm-up goes without a word
 	})
-	if leaving && len(kept) > 0 {
-		kept = handingOn
+	keepsAny := len(kept) > 0
+	switch kept = slices.DeleteFunc(kept, func(c rescue.StrayCopy) bool { return leaving && !handoff.Owes(c.Shard) }); {
+	case len(kept) > 0:
+		k.farewells = farewells
+	case leaving && (keepsAny || k.farewells > 0):
+		if kept, k.farewells = handedOn, max(k.farewells-1, 0); k.farewells > 0 {
+			k.announceAt = 0
+		}
 	}
 	for _, m := range k.members.running {
 		if len(kept) > 0 && m.ID != k.id {
@@ -60,11 +71,11 @@ func (k *keepers) served(id quorum.Shard) bool { return k.members.hasQuorum(k.sh
 
 // receive ignores the Strays of a census, which include shards that work.
 func (k *keepers) receive(from quorum.ServerID, g *Gossip) {
-	if len(g.Strays) == 0 || len(g.Epochs) > 0 || k.members.state(from) == placement.Leaving {
+	if len(g.Strays) == 0 || len(g.Epochs) > 0 {
 		return
 	}
-	if kept, known := k.known[from]; known && kept == nil && !k.members.server(from).running {
-		return // it was sent before the drain
+	if kept, known := k.known[from]; known && kept == nil && k.members.state(from) != placement.Live {
+		return // its farewell has overtaken it
 	}
 	k.known[from] = nil
 	for _, c := range g.Strays {
@@ -74,12 +85,22 @@ func (k *keepers) receive(from quorum.ServerID, g *Gossip) {
 	}
 }
 
+// noteTaken does without the farewell of a keeper that has handed all its copies to this server.
+func (k *keepers) noteTaken() {
+	for id, copies := range k.known {
+		if !slices.ContainsFunc(copies, func(c rescue.StrayCopy) bool { return !k.shards.rescue[c.Shard].HasTaken(id, c) }) {
+			k.known[id] = nil
+		}
+	}
+}
+
 // absent is for a census, whose server may have started since those keepers stopped. A leaver has a copy of age zero.
 func (k *keepers) absent() (copies []rescue.StrayCopy) {
+	k.noteTaken()
 	for _, id := range slices.Sorted(maps.Keys(k.known)) {
 		kept := k.known[id]
 		if kept == nil {
-			kept = handingOn
+			kept = handedOn
 		}
 		for _, c := range kept {
 			if c.Server = id; k.members.peer(id).Suspect {
@@ -99,8 +120,9 @@ func (k *keepers) noteAbsent(copies []rescue.StrayCopy) {
 	}
 }
 
-// all adds hearsay of the servers that this one knows nothing of, and leaves out those that any other has seen leave.
+// all adds hearsay of the servers that this one knows nothing of, and leaves out those that any other has heard announce handedOn.
 func (k *keepers) all() map[quorum.ServerID][]rescue.StrayCopy {
+	k.noteTaken()
 	all := maps.Clone(k.known)
 	for c := range k.hearsay {
 		left := rescue.StrayCopy{Source: reconfig.Source{Server: c.Server}}
@@ -113,14 +135,11 @@ func (k *keepers) all() map[quorum.ServerID][]rescue.StrayCopy {
 	return all
 }
 
-// noteLeavers is for a new list of the running servers.
-func (k *keepers) noteLeavers() {
+// noteRestarts is for a new list of the running servers.
+func (k *keepers) noteRestarts() {
 	maps.DeleteFunc(k.known, func(id quorum.ServerID, copies []rescue.StrayCopy) bool {
 		return copies == nil && k.members.state(id) == placement.Waiting // it has started again
 	})
-	for _, id := range k.members.Leavers() {
-		k.known[id] = nil
-	}
 }
 
 // missing returns a keeper that is neither running nor given up, or zero. A keeper

@@ -13,7 +13,7 @@ import (
 type Wait struct {
 	Server quorum.ServerID // the receiver fills it in
 	Shards []quorum.Shard
-	For    quorum.Set // the members that they need, and that don't answer
+	For    quorum.Set // the members that they need, and that don't answer; Server itself, if it is an only heir that awaits a recovery
 }
 
 // waits spreads those reports. Gossip says that the server is up, so without this the others

@@ -87,10 +87,10 @@ func (c Config) MeetsEveryMajority(yes func(ServerID) bool) bool {
 
 // Disproves reports whether a write can't have finished if the members for which lack holds don't have it.
 //
-// Of the two heirs of a recovery, either may be alone in having a write that finished before it. Nothing marks that
-// configuration, so every pair since a recovery is taken for it. A handover from it puts such a write on a majority.
-func (c Config) Disproves(lack func(ServerID) bool) bool {
-	mayBeHeirs := len(c.Members) == 2 && c.Number >= RecoveryLeap
+// Releases up to a7246072 didn't make a recovery's heirs equal, so either of two may be alone in having a write that finished before it.
+// Nothing marks that configuration, so every pair since is taken for it, unless the caller knows of a recovery that has levelled its heirs.
+func (c Config) Disproves(levelled bool, lack func(ServerID) bool) bool {
+	mayBeHeirs := len(c.Members) == 2 && c.Number >= RecoveryLeap && !levelled
 	return !mayBeHeirs && c.MeetsEveryMajority(lack)
 }
 

@@ -71,7 +71,7 @@ func (dm *Damage) ValueUnreadable(name string, tag register.Tag, lasting bool) {
 			dm.refetching = slices.DeleteFunc(dm.refetching, func(other string) bool { return other == name })
 		}
 		// No write has put a displaced version on a majority, so the others' lack of it shows nothing.
-		unshared := ok && !found && view.Current.Disproves(func(id quorum.ServerID) bool { return id != dm.self })
+		unshared := ok && !found && view.Current.Disproves(dm.record.Horizon.Recovered != 0, func(id quorum.ServerID) bool { return id != dm.self })
 		if unshared && lasting && !view.Joint() && !strings.HasPrefix(name, LostAndFoundFolder) {
 			dm.copy.GiveUp(name, tag) // so that it is retracted
 		}

@@ -28,7 +28,7 @@ func (s *Shard) Leap(members []quorum.ServerID, nonce uint64) {
 
 // Nonce draws the copy's Record.Nonce, unless it has one, and so makes it an heir. It must be synced before another server hears it.
 func (sa *Salvage) Nonce() uint64 {
-	if sa.record.Nonce == 0 {
+	if sa.madeHeir = true; sa.record.Nonce == 0 {
 		sa.record.Heir = true
 		sa.record.Nonce, _ = sa.host.Unique() // differs in each start
 		sa.save()
@@ -55,11 +55,28 @@ func (l *local) forgotRecovery(view quorum.View) bool {
 	return l.Muted() && r.Since != 0 && !r.Heir && view.Has(l.self) && view.Current.Number > r.View.Newest().Number+quorum.RecoveryLeap
 }
 
+// IsOldOnlyHeir reports whether a recovery from before this start has left the copy its shard's only member. If its disk
+// has gone back, the shard may have grown since, and no member can say so. Only another recovery overrules those later members.
+func (l *local) IsOldOnlyHeir() bool {
+	view := l.record.View
+	return len(view.Members()) == 1 && view.Has(l.self) && view.Current.Number >= quorum.RecoveryLeap && view.Current.Number != l.inheritedIn
+}
+
+// DateRecovery replaces a date that the heir had only guessed, once the time is confirmed.
+func (l *local) DateRecovery() {
+	if h := l.record.Horizon; h.RecoveryIsUndated() && l.copy != nil && l.host.TimeConfirmed() {
+		l.raiseHorizon(register.Horizon{RecoveredAt: register.RecoveryDate(max(l.host.Time(), h.RecoveredAt+1), true)})
+	}
+}
+
 // inherit is for an heir that is about to enter its first view after a recovery, which may be later than the forced one.
 func (s *Shard) inherit(view quorum.View) {
 	r, forced := &s.record, view.Current.Number/quorum.RecoveryLeap*quorum.RecoveryLeap
 	if forced <= r.View.Newest().Number {
 		return // the copy is merely ancient
+	}
+	if s.madeHeir {
+		s.inheritedIn = forced
 	}
 	s.Saved.holdUnproven()
 	s.Saved.settleDeferred(s.Salvage.Vouched())
@@ -69,6 +86,7 @@ func (s *Shard) inherit(view quorum.View) {
 		h.Collected = r.Horizon.Floor // which is above all that any of its sources had collected
 	}
 	r.Horizon, r.Vouched, r.Heir = r.Horizon.Max(h), Vouched{}, false
+	r.Horizon.RecoveredAt = register.RecoveryDate(r.Horizon.RecoveredAt, s.host.TimeConfirmed())
 	r.Horizon.Recovered = forced // all heirs must agree on it, whatever a set-aside disk has brought
 	invariant.Check(r.Horizon.Fence < view.Current.Number, "an heir's fence shuts out no other heir")
 	s.copy.SetHorizon(s.copyHorizon())

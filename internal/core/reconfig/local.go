@@ -24,6 +24,9 @@ type local struct {
 	rangeEnd   uint64       // the last configuration in which the copy's answers count
 	caughtUpIn quorum.Epoch // see noteCaughtUp
 	past       Past         // zero once the copy has been woken
+
+	madeHeir    bool   // by a recovery, since the server started
+	inheritedIn uint64 // the configuration that it has then been forced into
 }
 
 // parent is all that a part may ask of the Shard as a whole.

@@ -115,7 +115,7 @@ func (ps *polls) hearAnswer(from quorum.ServerID, m *PollAnswer) {
 // isHopeless reports whether one of d's polls has too few members left that are able to answer.
 func (ps *polls) isHopeless(d Tentative) bool {
 	return slices.ContainsFunc(d.Polls, func(p Poll) bool {
-		return !p.Config.Disproves(func(id quorum.ServerID) bool {
+		return !p.disproves(func(id quorum.ServerID) bool {
 			return p.Lacking.Has(id) || !slices.Contains(ps.unable, unableToAnswer{id, d.Name})
 		})
 	})

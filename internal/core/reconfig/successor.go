@@ -2,9 +2,11 @@ package reconfig
 
 import (
 	"slices"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // The members that stay are a majority, so they can install a configuration before its newcomer has filled.
@@ -37,7 +39,8 @@ func (su *successor) endCopy() { su.succession = succession{} }
 type succession struct {
 	leaver quorum.ServerID // zero unless the copy is behind
 	gather *gather
-	asked  bool // the leaver is waiting to hear that it has caught up
+	since  time.Duration // when its first began
+	asked  bool          // the leaver is waiting to hear that it has caught up
 }
 
 // behind reports whether this copy has taken a member's seat, and may yet pull from that server.
@@ -65,9 +68,17 @@ func (su *successor) pullIfBehind() {
 		return
 	}
 	invariant.Check(su.Complete(), "a stand-in has a backfill, and is never behind")
-	g := &gather{leaver: leaver, enough: func(pulled quorum.Set) bool {
-		return current.Majority(pulled.Has) || pulled.Has(leaver) || su.diskFull() // which may need a tombstone GC to make room
-	}}
+	if su.succession.gather == nil {
+		su.succession.since = su.host.Now()
+	}
+	g := &gather{leaver: leaver}
+	g.enough = func(pulled quorum.Set) bool {
+		// A full disk may need a tombstone GC to make room, and a value may be unreadable everywhere.
+		// So neither holds this up for longer than the leaver waits.
+		late := su.host.Now()-su.succession.since > timing.Notice
+		lacksSome := !late && !su.host.Peer(leaver).Down && slices.ContainsFunc(g.unread, su.puller.lacks)
+		return current.Majority(pulled.Has) && !lacksSome || pulled.Has(leaver) || late && su.diskFull()
+	}
 	g.done = func(ok bool) {
 		if ok {
 			su.endSuccession()

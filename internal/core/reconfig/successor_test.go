@@ -96,3 +96,35 @@ func TestALeaverIsNotReleasedByAnswersFromBeforeItsWait(t *testing.T) {
 		t.Fatal("it drops what may be the last copy")
 	}
 }
+
+type fullDisk struct{ *ailing }
+
+func (fullDisk) DiskFull() bool { return true }
+
+func TestAFullSuccessorIsBehindForAsLongAsItsLeaverWaits(t *testing.T) {
+	s := &ailing{willing: willing{&stage{}}, lists: map[quorum.ServerID]uint64{}}
+	s.Shard = NewShard(4, fullDisk{s}, Record{View: stable(1, 1, 2, 3), Since: 2, Consent: []quorum.ServerID{1, 2, 4}})
+	s.Wake()
+	s.Learn(stable(2, 1, 2, 4))
+	if s.runFor(timing.Notice); !s.successor.behind() || len(s.lists) != 3 {
+		t.Fatalf("behind is %v, and it has asked %v", s.successor.behind(), s.lists)
+	}
+	if s.runFor(timing.Notice); s.successor.behind() {
+		t.Fatal("it keeps tombstone GC from making room")
+	}
+}
+
+func TestASuccessorAsksOnForAValueThatItsSourceCannotRead(t *testing.T) {
+	s := newSuccessor(t)
+	missed := []register.Entry{{Name: "k", Tag: version(9).Tag}}
+	s.hear(1, &Listing{ID: s.lists[1], Entries: missed})
+	s.hear(1, &Unreadable{ID: s.lists[1], Entries: missed})
+	if s.runFor(0); !s.successor.behind() {
+		t.Fatal("it releases the leaver, which may be able to read the value")
+	}
+	s.hear(3, &Listing{ID: s.lists[3], Entries: missed})
+	s.hear(3, &Values{ID: s.lists[3], Objects: []Object{{Name: "k", Version: version(9)}}})
+	if s.runFor(0); s.successor.behind() || s.Copy().Entry("k").Tag != missed[0].Tag {
+		t.Fatalf("behind is %v, and it has %v", s.successor.behind(), s.Copy().Entry("k"))
+	}
+}

@@ -44,7 +44,10 @@ func newPoll(c quorum.Config, lacking ...quorum.ServerID) Poll {
 	return Poll{quorum.Config{Number: c.Number, Members: c.Members}, slices.Clone(lacking)}
 }
 
-func (p Poll) open() bool { return !p.Config.Disproves(p.Lacking.Has) }
+func (p Poll) open() bool { return !p.disproves(p.Lacking.Has) }
+
+// disproves takes no heirs for levelled, since a poll may be older than the copy's last recovery.
+func (p Poll) disproves(lack func(quorum.ServerID) bool) bool { return p.Config.Disproves(false, lack) }
 
 func (d Tentative) entry() register.Entry { return register.Entry{Name: d.Name, Tag: d.Tag} }
 

@@ -271,3 +271,29 @@ func TestAllHeirsRecordTheSameRecovery(t *testing.T) {
 		}
 	}
 }
+
+type setAsideStage struct {
+	heirStage
+	disk reconfig.Page
+}
+
+func (s setAsideStage) LoadSetAside(_ uint64, _ string, done func(reconfig.Page)) { done(s.disk) }
+
+// The disk's server was given up, took a put behind a cut, and has since set the disk aside.
+func TestASetAsideDiskThatWasGivenUpUndoesNoLaterWrite(t *testing.T) {
+	later := pageWithK(recoveredTo+3, sinceRecovery, updated(at(10, "10"), recoveredTo, "15"))
+	owner := setAsideStage{merged(reconfig.Record{View: stable(recoveredTo+2, 2, 3, 4)}), pageWithK(2, register.Horizon{}, at(50, "100"))}
+	var sent reconfig.Page
+	NewShard(0, 1, owner, owner.Shard, nil, 0).pageOf(1, "", func(p reconfig.Page) { sent = p })
+	for route, s := range everyRoute(later, sent) {
+		s.requireK(t, route, "15", "100")
+	}
+}
+
+func TestAMergeIsFreedWhenItsEraEnds(t *testing.T) {
+	s := memberOf(pageWithK(2, register.Horizon{}, at(10, "10"))).takeIn(reconfig.ForRecovery, pageWithK(2, register.Horizon{}, at(20, "20")))
+	s.Learn(stable(2, 1, 2, 4))
+	if (&Handoff{Shards: []*Shard{s.rescue}}).Tick(false); s.rescue.state != nil {
+		t.Errorf("it keeps %d merges", len(s.rescue.state.merges))
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
@@ -135,7 +136,6 @@ func TestAnHeirThatCrashesAsItRecoversKeepsItsDisk(t *testing.T) {
 
 // A snapshot is taken while the heir is its shard's only member. The later members are down when it is restored.
 func TestAnOnlyHeirsOldDiskGivesNoStaleRead(t *testing.T) {
-	bug := openbug.Expect(t, "only-heir-goes-back")
 	play(t, func(s scene) {
 		heir := s.machines[0]
 		s.setX(heir, 1)
@@ -157,7 +157,66 @@ func TestAnOnlyHeirsOldDiskGivesNoStaleRead(t *testing.T) {
 		s.addServer(heir.region)
 		s.runFor(10 * time.Second)
 		if r := s.ask(heir.proc, node.Request{Op: node.Read}); r.Status == register.OK && string(r.Version.Value.Data) != "2" {
-			bug.Errorf("x is %s, not 2", r.Version.Value.Data)
+			t.Errorf("x is %s, not 2", r.Version.Value.Data)
 		}
 	})
+}
+
+// The disk is as it was, which nobody can tell.
+func TestAnOnlyHeirThatHasRebootedServesAfterAnotherRecovery(t *testing.T) {
+	for _, atHeir := range []bool{true, false} {
+		play(t, func(s scene) {
+			heir := s.machines[0]
+			s.setX(heir, 1)
+			s.destroy(2, 3)
+			s.acceptLossAt(heir)
+			s.setX(heir, 2)
+			before := heir.proc.node.View(0)
+			s.stop(heir)
+			heir.proven, s.noOperator = false, true
+			s.start(heir)
+			s.addServer(heir.region)
+			s.runFor(15 * time.Second)
+			s.require(heir.proc.awaitsRecovery(0), "the heir doesn't say what it waits for")
+			at := s.machines[1].proc
+			if atHeir {
+				at = heir.proc
+			}
+			s.hearEveryone(at)
+			s.awaitSalvage(at, before.Members())
+			_, err := at.node.Recover(before.Members())
+			s.require(err == nil && reconfig.Overrules(at.node.View(0), before.Current.Number+1), "later members would not be overruled")
+			s.runFor(5 * time.Second)
+			s.requireCount(heir, 2)
+		})
+	}
+}
+
+// As a survivor that has restarted, the heir runs from the time that it had saved. That is confirmed only after the recovery.
+func TestAnAddCountsOnceThoughTheHeirsTimeWasUnconfirmed(t *testing.T) {
+	m := plain
+	m.Limits.OutcomeWindow = time.Hour
+	for _, retriedEarly := range []bool{false, true} {
+		playWith(t, m, func(s scene) {
+			sequencer, heir := s.machines[0], s.machines[2]
+			s.addToX(sequencer, 1)
+			s.loses = loseVotesTo(heir, update.Propose)
+			add := update.Update{ID: register.Tag{Time: s.trueTime(), Boot: 7}, Action: update.Add, Delta: 10}
+			s.require(s.updateX(sequencer, add).Status == register.OK, "the add failed")
+			s.requireCount(heir, 11)
+			s.destroy(1, 2)
+			heir.proc.unconfirmed = unconfirmed{s.now + time.Hour, -time.Minute}
+			s.acceptLossAt(heir)
+			if s.loses = nil; retriedEarly {
+				s.updateX(heir, add)
+			}
+			heir.proc.unconfirmed = unconfirmed{}
+			s.updateX(heir, add)
+			s.requireCount(heir, 11)
+			s.addToX(heir, 1)
+			s.requireCount(heir, 12)
+			s.runFor(5 * time.Second)
+			s.require(!heir.disk.records[0].Horizon.RecoveryIsUndated(), "the recovery has not been dated")
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -52,13 +53,24 @@ func (w *world) noteLosses() {
 			}
 		}
 		lost := func(id quorum.ServerID) bool { return w.disks[id].lost }
-		if !slices.ContainsFunc(view.Members(), lost) || view.Quorum(func(id quorum.ServerID) bool { return !lost(id) && w.disks[id].unwound == nil }) {
+		works := !slices.ContainsFunc(view.Members(), lost) || view.Quorum(func(id quorum.ServerID) bool { return !lost(id) && w.disks[id].unwound == nil })
+		stuck := func(p *process) bool {
+			return p.awaitsRecovery(quorum.Shard(s)) && p.node.View(quorum.Shard(s)).Epoch() == view.Epoch() && !t.isOver(view)
+		}
+		if works && !slices.ContainsFunc(w.running(), stuck) {
 			t.loss = nil
 		} else if t.loss == nil {
 			t.loss = w.survey(quorum.Shard(s))
 			w.outlastSkew()
 		}
 	}
+}
+
+// awaitsRecovery reports whether p is an only heir that has rebooted.
+func (p *process) awaitsRecovery(s quorum.Shard) bool {
+	return slices.ContainsFunc(p.node.Waits(), func(w node.Wait) bool {
+		return w.Server == p.id && w.For.Has(p.id) && slices.Contains(w.Shards, s) && len(p.node.View(s).Members()) == 1
+	})
 }
 
 // tracked is what the oracle knows of one object outside the places.

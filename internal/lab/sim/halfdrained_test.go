@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func TestARecoveryWaitsForAKeeperThatStoppedInItsDrain(t *testing.T) {
-	bug := openbug.Expect(t, "recover-skips-half-drained-keeper")
 	play(t, func(s scene) {
 		keeper := s.leaveOnlyAnOrphan()
 		at := s.other(keeper)
@@ -21,7 +19,7 @@ func TestARecoveryWaitsForAKeeperThatStoppedInItsDrain(t *testing.T) {
 		s.runFor(time.Minute)
 		s.hearEveryone(at)
 		if _, err := at.node.Salvage(at.node.View(0).Members()); err == nil {
-			bug.Errorf("recover doesn't ask for %v, which has the only copy", keeper)
+			t.Errorf("recover doesn't ask for %v, which has the only copy", keeper)
 		}
 	})
 }

@@ -3,13 +3,10 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The only survivor of a lost majority holds no seat, and its replacement comes 20 s after its notice.
 func TestTheLastServerThatKnowsTheClusterDoesNotEndItsDrain(t *testing.T) {
-	bug := openbug.Expect(t, "last-drain-forgets-cluster")
 	play(t, func(s scene) {
 		s.addServer(s.machines[0].region)
 		survivor := s.machines[3]
@@ -21,7 +18,7 @@ func TestTheLastServerThatKnowsTheClusterDoesNotEndItsDrain(t *testing.T) {
 		s.runFor(20 * time.Second)
 		s.addServer(survivor.region)
 		if s.runFor(2 * time.Minute); !s.rememberedWithout(survivor.id) {
-			bug.Error("no server that stays knows of the cluster")
+			t.Error("no server that stays knows of the cluster")
 		}
 	})
 }

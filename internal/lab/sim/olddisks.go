@@ -44,6 +44,9 @@ func (w *world) actAsOperator(m *machine, boot uint64) {
 			return
 		}
 		for _, wait := range p.node.Waits() {
+			if wait.Server == m.id && wait.For.Has(m.id) && !w.stormy && !w.disastrous && !p.forgetting && p.node.Ready() {
+				w.runRecover(p)
+			}
 			lost := slices.DeleteFunc(slices.Clone(wait.For), func(id quorum.ServerID) bool {
 				d := w.disks[id]
 				return !d.lost && len(d.forgotten) == 0 && !slices.ContainsFunc(w.machines, func(x *machine) bool { return x.disk == d && x.keptDown })
@@ -78,7 +81,7 @@ func (w *world) rewindLater(first *process) {
 	var victims []*process
 	var snapshots []*disk
 	for _, p := range slices.Compact([]*process{first, oneOf(w.dice, w.running()...)}) {
-		if p.disk.clusterConfig.Started && p.disk.unwound == nil && !p.isAQuorum() { // see the open bug only-heir-goes-back
+		if p.disk.clusterConfig.Started && p.disk.unwound == nil && !p.isAQuorum() { // which alone may have a write
 			victims, snapshots = append(victims, p), append(snapshots, p.disk.clone())
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // The operator of a seed with disasters runs 'recover' for as long as some shard has no majority, whatever the
-// weather. It names only servers that have stopped, and lets each place that is held back go on.
+// weather. It names only servers that have stopped or await a recovery, and lets each place that is held back go on.
 
 // operatorDelay is the least time between a loss and the command.
 const operatorDelay = 2 * time.Second
@@ -47,6 +47,16 @@ func (w *world) runRecover(p *process) {
 	for id := quorum.ServerID(1); int(id) < len(w.disks); id++ {
 		if w.disks[id].lost {
 			named.Add(id)
+		}
+	}
+	for _, wait := range p.node.Waits() {
+		if wait.For.Has(wait.Server) {
+			named.Add(wait.Server)
+		}
+	}
+	for _, m := range w.machines {
+		if m.keptDown && !w.disastrous {
+			named.Add(m.id)
 		}
 	}
 	w.logf(p.machine, "is told to recover without %v", short(named))

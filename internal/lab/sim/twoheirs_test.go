@@ -49,3 +49,21 @@ func TestARecoveryWithTwoHeirsRetractsNoAcknowledgedWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoHeirsRetractADamagedWriteThatOnlyOneHad(t *testing.T) {
+	m := withServers(5)
+	m.Replicas = 5
+	playWith(t, m, func(s scene) {
+		s.do(1, opWrite)
+		s.runFor(time.Second)
+		s.destroy(s.installed().Members[2:]...)
+		s.runFor(time.Minute)
+		s.recoverFromEverything(s.machines[0].proc)
+		s.runFor(10 * time.Second)
+		acknowledged := s.objects[0].told
+		damaged := s.writeToOne()
+		s.await(20*time.Second, s.unrepaired)
+		s.require(damaged.disk.objects[0].Tag == acknowledged, "the copy lacks the acknowledged version")
+		s.do(damaged.id, opRead)
+	})
+}

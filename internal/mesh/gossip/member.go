@@ -34,7 +34,7 @@ type Member struct {
 	Stranded   bool   // see node.Member, as for the next two
 	Unreached  placement.Unreached
 	Replaces   quorum.ServerID
-	Recoveries uint64 // a count of those that it knows of; zero while it has a copy to go through that one of them left out
+	Recoveries uint64 // a count of those that it knows of; zero until its drain ends with no copy that one of them left out
 	Nearest    uint32 // a hash of the name of the nearest other region, or zero
 	Capacity
 }

@@ -21,6 +21,16 @@ var eraBugs = map[string][]bug{
 		{"a census tells nothing of absent keepers", "node/node.go",
 			"n.keepers.noteAbsent(m.Keepers)", ""},
 	},
+	"KeeperThatStoppedInItsDrain|LastServerThatKnows|OnlyHeirsOldDisk|HeirsTimeWasUnconfirmed": {
+		{"a keeper says farewell as its drain begins", "node/keepers.go",
+			"leaving && !handoff.Owes(c.Shard)", "leaving"},
+		{"the last server that knows the cluster leaves", "node/rescue.go",
+			" || n.isLastToKnowCluster()", ""},
+		{"an only heir catches up from nobody", "node/catchup.go",
+			"if r.awaitsRecovery(s) {", "if false {"},
+		{"a guess dates a recovery", "register/horizon.go",
+			"return h.RecoveredAt&1 != 0", "return false"},
+	},
 	"AMendedCatalogue": {
 		{"a catalogue is mended from older copies", "node/cataloguemend.go",
 			"if c.includes(value.Tag) {", "if true {"},
