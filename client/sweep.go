@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/wait"
@@ -12,6 +14,9 @@ import (
 
 // A client forgets no write of unknown outcome until it is settled. To bound its memory, it sweeps: it settles
 // the oldest without waiting for their names' next writes. If that doesn't keep up, it makes no more of them.
+//
+// A sweep needs no more than a quorum. A plain write that is too old for that goes to oldWrites,
+// and an update that the token may no longer withdraw is kept outside the room.
 
 var errUnswept = fmt.Errorf("%w: too many earlier writes have an unknown outcome", ErrUnavailable)
 
@@ -81,8 +86,37 @@ func (c *Client) sweepOne(u *unsettled, w *unknownWrite) {
 	ctx, cancel := bounded(c.life)
 	defer cancel()
 	if w.plain {
-		c.run(ctx, api.Request{Op: api.Delete, Name: string(w.req.Name)}, new(ticket), IfVersion(noVersion))
-	} else if c.settle(ctx, w) == nil {
+		if !u.foldIfOld(w) {
+			c.run(ctx, api.Request{Op: api.Delete, Name: string(w.req.Name)}, new(ticket), IfVersion(noVersion))
+		}
+	} else if err := c.settle(ctx, w); err == nil {
 		u.forget(w)
+	} else if errors.Is(err, ErrDenied) {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.discount(w)
 	}
+}
+
+// foldIfOld moves a plain write to oldWrites. It reports false if the sweep is to finish the write instead.
+func (u *unsettled) foldIfOld(w *unknownWrite) bool {
+	select {
+	case w.settling <- struct{}{}:
+		defer func() { <-w.settling }()
+	default:
+		return true // a later write is settling it
+	}
+	if time.Since(w.tries.began) <= retryWindow {
+		return false
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if name := string(w.req.Name); w.age != nil {
+		u.remove(w)
+		u.old.add(name, w.tries.from)
+		if log, isEntry := logOf(name); isEntry {
+			u.old.add(log.standIn(), w.tries.from)
+		}
+	}
+	return true
 }

@@ -107,7 +107,7 @@ var mutations = []struct {
 	}},
 	{"an older server gets no retry", [3]mutation{
 		{"attempt.go", "(now == 0 || time.Since", "(time.Since"},
-		{"attempts.ts", "(!now || performance", "(performance"},
+		{"attempts.ts", "(!now || this.tooOld", "(this.tooOld"},
 		{"Exchange.cs", "Id = now == 0 ? null : ", "Id = "},
 	}},
 	{"a server that isn't ready is waited for", [3]mutation{
@@ -172,7 +172,7 @@ var mutations = []struct {
 	}},
 	{"retries end when servers forget", [3]mutation{
 		{"attempt.go", " || time.Since(a.began) > retryWindow", ""},
-		{"attempts.ts", " || performance.now() - this.began > RETRY_WINDOW_MS", ""},
+		{"attempts.ts", " || this.tooOld", ""},
 		{"Exchange.cs", " || !Settling && Time.Now - began > Rules.RetryWindowMs", ""},
 	}},
 	{"a silent server is left", [3]mutation{
@@ -729,6 +729,16 @@ var mutations = []struct {
 		{"sweep.go", "go c.sweep(u)", "u.remove(u.byAge.Front().Value.(*unknownWrite))"},
 		{"unsettled.ts", "this.touch(name)", "this.set(name, undefined)"},
 		{"Unsettled.cs", "Sweep().Detach()", "Forget(byAge.First.Value.Name)"},
+	}},
+	{"old unknown puts take no room", [3]mutation{
+		{"sweep.go", "u.old.add(name, w.tries.from)", ""},
+		{"unsettled.ts", ".add(name, write.attempts.end)", ".forget(name)"},
+		{"Unsettled.cs", ".Add(write);", ".Forget(name);"},
+	}},
+	{"updates that can't be withdrawn take no room", [3]mutation{
+		{"sweep.go", "u.discount(w)", "u.remove(w)"},
+		{"unsettled.ts", "this.denied.set(name, write);", ""},
+		{"Unsettled.cs", "denied[name] = write;", ""},
 	}},
 	{"an owner that finds a delete orders events", [3]mutation{
 		{"own.go", "o.client.record.noteCall(o.name, s, s.asked)", ""},

@@ -189,6 +189,8 @@ func TestRules(t *testing.T) {
 			"a server from before spaces has none":             oldServerHasNoSpaces,
 			"an expiry is dated by when its answer was made":   chained(expiryIgnoresTheWait),
 			"no unknown write is forgotten":                    chained(noUnknownWriteIsForgotten),
+			"old unknown puts take no room":                    chained(oldUnknownPutsTakeNoRoom),
+			"updates that can't be withdrawn take no room":     chained(deniedUnknownUpdatesTakeNoRoom),
 			"a listing hides nothing in another space":         chained(listingHidesNoOtherSpace),
 			"puts overlap, and end in order":                   chained(putsOverlap),
 			"other calls wait for a chain":                     chained(othersWaitForAChain),

@@ -43,6 +43,10 @@ export const MAX_UNSETTLED = 10000;
 export const MAX_UNSETTLED_BYTES = 33554432;
 // Beyond half of that, it settles them by itself, so many at once.
 export const SETTLE_AT_ONCE = 64;
+// The size of the filter that stands for those too old to finish, the bits that each sets, and how many of its names are remembered as settled.
+export const OLD_WRITE_BYTES = 1048576;
+export const OLD_WRITE_HASHES = 4;
+export const MAX_SETTLED_OLD = 50000;
 // The bytes of values in one object's chain of writes. More would queue on a thin link.
 export const MAX_CHAIN_BYTES = 32768;
 // All of a client's followers together may take as many bytes as it has had answered in about the last drainTime, or else minFollowerBytes.

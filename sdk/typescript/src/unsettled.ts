@@ -1,7 +1,10 @@
-import type { Attempts } from "./attempts.js";
+import { Attempts } from "./attempts.js";
+import { DeniedError } from "./errors.js";
+import { encodeName } from "./name.js";
+import { OldWrites } from "./oldwrites.js";
 import { MAX_RETRY_PAUSE_MS, MAX_UNSETTLED, MAX_UNSETTLED_BYTES, SETTLE_AT_ONCE } from "./rules.js";
 import { sleep } from "./time.js";
-import { Action, type Request } from "./wire.js";
+import { Action, Op, type Request } from "./wire.js";
 
 /** It is false for a put that has only a time to live, though that is sent as `Op.Update`. */
 export const isUpdate = ({ update }: Request) => !!update && (update.action !== Action.Put || !!update.condition || !!update.keepTtl);
@@ -13,14 +16,21 @@ interface UnknownWrite {
   before?: UnknownWrite;
   /** Of its value and those before it. */
   bytes: number;
+  /** A later write is settling it. */
+  settling?: boolean;
 }
 
 /**
  * Has each name's last writes, if those ended as unknown. See "Order" in docs/protocol.md. It forgets none until that is
  * settled. To bound its memory, it sweeps: it settles the oldest without waiting for their names' next writes.
+ *
+ * A sweep needs no more than a quorum. A plain write that is too old for that goes to `OldWrites`,
+ * and an update that the token may no longer withdraw is kept outside the room.
  */
 export class Unsettled {
   private readonly writes = new Map<string, UnknownWrite>(); // oldest first
+  private readonly denied = new Map<string, UnknownWrite>();
+  private old?: OldWrites;
   private bytes = 0;
   private sweeping = false;
 
@@ -36,7 +46,9 @@ export class Unsettled {
   }
 
   get(name: string): UnknownWrite | undefined {
-    return this.writes.get(name);
+    const write = this.writes.get(name) ?? this.denied.get(name);
+    if (write || !name || !this.old?.has(name)) return write;
+    return { request: { op: Op.Delete, name: encodeName(name) }, attempts: Attempts.standIn(this.old.end), bytes: 0 };
   }
 
   remember(name: string, request: Request, attempts: Attempts): void {
@@ -46,8 +58,10 @@ export class Unsettled {
   }
 
   set(name: string, write: UnknownWrite | undefined): void {
-    this.bytes += (write?.bytes ?? 0) - (this.get(name)?.bytes ?? 0);
+    this.bytes += (write?.bytes ?? 0) - (this.writes.get(name)?.bytes ?? 0);
     this.writes.delete(name);
+    this.denied.delete(name);
+    this.old?.forget(name);
     if (write) this.writes.set(name, write);
   }
 
@@ -59,8 +73,24 @@ export class Unsettled {
     const due = (): boolean => this.exceeds(0.5) && !this.life.aborted;
     for (this.sweeping = true; due(); await sleep(MAX_RETRY_PAUSE_MS, this.life)) {
       const names = [...this.writes.keys()];
-      while (names.length > 0 && due()) await Promise.allSettled(names.splice(0, SETTLE_AT_ONCE).map((name) => this.touch(name)));
+      while (names.length > 0 && due()) await Promise.allSettled(names.splice(0, SETTLE_AT_ONCE).map((name) => this.sweepOne(name)));
     }
     this.sweeping = false;
+  }
+
+  private async sweepOne(name: string): Promise<void> {
+    const write = this.writes.get(name);
+    if (!write || write.settling) return;
+    if (!isUpdate(write.request) && write.attempts.tooOld) {
+      this.set(name, undefined);
+      return (this.old ??= new OldWrites()).add(name, write.attempts.end);
+    }
+    try {
+      await this.touch(name);
+    } catch (error) {
+      if (!(error instanceof DeniedError) || this.writes.get(name) !== write || !isUpdate(write.request)) return;
+      this.set(name, undefined);
+      this.denied.set(name, write);
+    }
   }
 }

@@ -47,6 +47,10 @@ namespace Theseus.Internal
         public const int MaxUnsettledBytes = 33554432;
         // Beyond half of that, it settles them by itself, so many at once.
         public const int SettleAtOnce = 64;
+        // The size of the filter that stands for those too old to finish, the bits that each sets, and how many of its names are remembered as settled.
+        public const int OldWriteBytes = 1048576;
+        public const int OldWriteHashes = 4;
+        public const int MaxSettledOld = 50000;
         // The bytes of values in one object's chain of writes. More would queue on a thin link.
         public const int MaxChainBytes = 32768;
         // All of a client's followers together may take as many bytes as it has had answered in about the last drainTime, or else minFollowerBytes.

@@ -22,13 +22,18 @@ namespace Theseus.Internal
     /// <summary>
     /// Has each name's last writes, if those ended as unknown. See "Order" in docs/protocol.md. It forgets none until that is
     /// settled. To bound its memory, it sweeps: it settles the oldest without waiting for their names' next writes.
+    ///
+    /// A sweep needs no more than a quorum. A plain write that is too old for that goes to OldWrites,
+    /// and an update that the token may no longer withdraw is kept outside the room.
     /// </summary>
     sealed class Unsettled
     {
         readonly Dictionary<string, LinkedListNode<UnknownWrite>> byName = new Dictionary<string, LinkedListNode<UnknownWrite>>();
         readonly LinkedList<UnknownWrite> byAge = new LinkedList<UnknownWrite>();
+        readonly Dictionary<string, UnknownWrite> denied = new Dictionary<string, UnknownWrite>();
         readonly Func<string, Task> touch;
         readonly CancellationToken life;
+        OldWrites old;
         int bytes;
         bool sweeping;
 
@@ -47,7 +52,8 @@ namespace Theseus.Internal
         public UnknownWrite Get(string name)
         {
             LinkedListNode<UnknownWrite> node;
-            return byName.TryGetValue(name, out node) ? node.Value : null;
+            UnknownWrite write;
+            return byName.TryGetValue(name, out node) ? node.Value : denied.TryGetValue(name, out write) ? write : old?.StandIn(name);
         }
 
         public void Remember(UnknownWrite write)
@@ -61,6 +67,8 @@ namespace Theseus.Internal
         public void Forget(string name)
         {
             LinkedListNode<UnknownWrite> node;
+            denied.Remove(name);
+            old?.Forget(name);
             if (!byName.TryGetValue(name, out node)) return;
             bytes -= node.Value.Bytes;
             byAge.Remove(node);
@@ -76,12 +84,33 @@ namespace Theseus.Internal
                 var names = byAge.Select(write => write.Name).ToList();
                 for (var i = 0; i < names.Count && SweepDue; i += Rules.SettleAtOnce)
                 {
-                    var some = Task.WhenAll(names.Skip(i).Take(Rules.SettleAtOnce).Select(touch));
-                    some.Detach(); // each of them fails
+                    var some = Task.WhenAll(names.Skip(i).Take(Rules.SettleAtOnce).Select(SweepOne));
+                    some.Detach(); // each touch fails
                     await Time.Within(some, life);
                 }
             }
             sweeping = false;
+        }
+
+        async Task SweepOne(string name)
+        {
+            var write = byName.ContainsKey(name) ? Get(name) : null;
+            if (write == null || write.Next != null) return;
+            if (!write.Request.IsUpdate && Time.Now - write.Began > Rules.RetryWindowMs)
+            {
+                Forget(name);
+                (old = old ?? new OldWrites()).Add(write);
+                return;
+            }
+            try
+            {
+                await touch(name);
+            }
+            catch (TheseusException e) when (e.Error == Error.Denied && write.Request.IsUpdate && Get(name) == write)
+            {
+                Forget(name);
+                denied[name] = write;
+            }
         }
     }
 }
