@@ -16,9 +16,10 @@ import (
 //
 // Invariants:
 //   - A follower gets a second attempt only while it is in doubt. Otherwise it goes back to the queue.
-//   - A put that has a follower is retried only to learn what it has done. If that is nothing, it shares its follower's fate.
+//   - A put that has a follower is retried only to learn what it has done. If that is nothing, its follower's fate decides.
 
-var errFollowed = fmt.Errorf("%w: the put could not be sent again, as a later one may have been applied", ErrUnknown)
+// errFollowed ends every call that a request stands for, since any of them could otherwise land after the follower.
+var errFollowed = fmt.Errorf("%w: the put could not be sent again, as a later one may have been applied", ErrUnavailable)
 
 // chainKind is the same for writes that may follow each other, and zero for one that is in no chain.
 type chainKind struct {
@@ -186,7 +187,7 @@ func (f *flight) fail(ctx context.Context, res *pb.Response, err error, inDoubt 
 	}
 	q.broken = true
 	f.order.mu.Unlock()
-	if f.next == nil || inDoubt {
+	if f.next == nil || inDoubt || errors.Is(err, ErrUnknown) {
 		return res, err
 	}
 	select {
@@ -197,7 +198,7 @@ func (f *flight) fail(ctx context.Context, res *pb.Response, err error, inDoubt 
 	switch {
 	case f.next.err == nil:
 		return &pb.Response{Version: versionBefore(f.next.version, -1)}, nil
-	case errors.Is(f.next.err, ErrUnknown):
+	case errors.Is(f.next.err, ErrUnknown), errors.Is(f.next.err, errFollowed):
 		return nil, errFollowed
 	}
 	return res, err

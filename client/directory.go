@@ -21,6 +21,7 @@ type directory struct {
 	servers []*pb.Server // best first, as a server last advised
 	// lastSeen has those, and the last that were advised of each other region. A server that is cut off soon advises only its own.
 	lastSeen []*pb.Server
+	named    []string          // by the latest lookup that found any
 	indirect bool              // the latest server was reached by another address than its own, such as a load balancer's
 	strikes  map[string]strike // by address
 	cookie   []byte            // from the latest advice, for the next server
@@ -126,6 +127,16 @@ func (d *directory) candidates(named, known []string) []string {
 	}
 	named = slices.DeleteFunc(d.merge(named, nil), func(address string) bool { return slices.Contains(known, address) })
 	return slices.Concat(known[:1], named[:min(len(named), laterRoundWidth/2)], known[1:])
+}
+
+// andUntried adds the servers that are avoided though no attempt to connect has failed. They are better than none.
+func (d *directory) andUntried(addresses []string) []string {
+	for _, s := range d.servers {
+		if d.strikes[s.Address].count == 0 && !slices.Contains(addresses, s.Address) {
+			addresses = append(addresses, s.Address)
+		}
+	}
+	return addresses
 }
 
 // merge orders the stable name's addresses, at random, and then the known ones,

@@ -57,6 +57,7 @@ type listing struct {
 	cursor  string // the server's
 	repeats int    // passes before this one
 	forgot  bool   // the view has lost names during this pass
+	slept   bool   // see sleep
 	scanned bool   // only the rest is left
 	rest    []string
 	served  []string // the server's latest page
@@ -222,7 +223,7 @@ func (l *listing) settleDoubts(ctx context.Context) error {
 			err = l.read(ctx, doubts)
 		}
 		if err != nil {
-			l.forgot = true
+			l.returnDoubts(doubts)
 			return err
 		}
 		took = time.Since(began)
@@ -251,6 +252,15 @@ func (l *listing) takeDoubts(round int, took time.Duration) (doubts []doubt) {
 		l.view.holdOthers(took)
 	}
 	return doubts
+}
+
+// returnDoubts is for reads that have failed. The page may be asked for again.
+func (l *listing) returnDoubts(doubts []doubt) {
+	l.client.record.mu.Lock()
+	defer l.client.record.mu.Unlock()
+	for _, d := range doubts {
+		l.view.doubt(d.name)
+	}
 }
 
 // read leaves its answers in the view, as any call does.

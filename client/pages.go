@@ -3,19 +3,18 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/theseus-mem/theseus/internal/frontend"
 )
 
-// A Client keeps so many listings between their pages, each for this long. Nothing says when a caller has left one.
-const (
-	maxParked = 32
-	parkedFor = 10 * time.Minute
-)
+// A Client keeps so many listings between their pages, and tells the latest so many what its other calls show. Nothing says when a caller has left one.
+const maxParked, maxAwake = 1024, 32
+
+var errDropped = fmt.Errorf("%w: the client has begun over %d other listings since that cursor, and has forgotten this one; start it again", ErrInvalid, maxParked-1)
 
 // Page is part of a listing.
 type Page struct {
@@ -27,8 +26,8 @@ type Page struct {
 // ListPage is one step of List: up to limit names, or 1,000 if that is zero or
 // more. The first page has an empty cursor.
 //
-// The pages make one listing, as List's do, if one Client takes each once, within ten minutes of the
-// last and beside at most 31 other such listings. Otherwise they may lack any name that was created meanwhile.
+// The pages make one listing, as List's do, if one Client takes each once. Otherwise they may lack any name that was created meanwhile.
+// A Client keeps its latest 1,024 unfinished listings. Unless it is Unordered, it refuses the cursor of an earlier one with ErrInvalid.
 func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int) (Page, error) {
 	inner, prefix, err := c.resolve(prefix)
 	if err != nil {
@@ -40,6 +39,9 @@ func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int)
 	l := c.parked.take(prefix, cursor)
 	resumed := l != nil
 	if !resumed {
+		if !c.opts.unordered && c.parked.mayHaveDropped(cursor) {
+			return Page{}, errDropped
+		}
 		servers := serversPart(cursor)
 		if servers == "" && cursor != "" {
 			return Page{}, nil
@@ -54,7 +56,7 @@ func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int)
 		l.undo(before, page.Names)
 		c.parked.put(cursor, l)
 	case more && l.whole: // even an unordered client must tell its watches what the pages have left out
-		if page.Cursor = "~" + rand.Text() + "~"; l.repeats == 0 {
+		if page.Cursor = c.parked.newCursor(); l.repeats == 0 {
 			page.Cursor += l.cursor
 		}
 		c.parked.put(page.Cursor, l)
@@ -93,52 +95,93 @@ func (l *listing) undo(before listing, names []string) {
 	}
 	*l, l.view.draft = before, nil
 	for _, name := range names {
-		if l.view.listed.remove(name); askedAgain[name] {
-			continue
+		if l.view.listed.remove(name); !askedAgain[name] {
+			l.view.doubt(name)
 		}
-		l.view.note(name, state{absent: true}, 0) // with the next, a doubt: the view no longer knows what was shown of it
-		l.view.note(name, state{partial: true}, 0)
 	}
 }
 
 // parking has the listings that wait for their next call of ListPage, oldest first.
 type parking struct {
-	mu    sync.Mutex
-	spots []spot
+	mu      sync.Mutex
+	name    string // random, and in each of its cursors
+	made    int    // cursors, which are numbered
+	dropped int    // the highest whose listing it has had to forget
+	spots   []spot
 }
 
 type spot struct {
 	cursor  string
 	listing *listing
-	expiry  *time.Timer
+}
+
+func (p *parking) newCursor() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.made++; p.name == "" {
+		p.name = rand.Text()
+	}
+	return fmt.Sprintf("~%s-%d~", p.name, p.made)
+}
+
+// numberOf is zero for a cursor of another client. It needs the mutex.
+func (p *parking) numberOf(cursor string) (n int) {
+	fmt.Sscanf(cursor, "~"+p.name+"-%d~", &n)
+	return n
+}
+
+func (p *parking) mayHaveDropped(cursor string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	n := p.numberOf(cursor)
+	return n > 0 && n <= p.dropped
 }
 
 func (p *parking) put(cursor string, l *listing) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.spots) == maxParked {
+		p.dropped = max(p.dropped, p.numberOf(p.spots[0].cursor))
 		p.remove(0).view.close()
 	}
-	p.spots = append(p.spots, spot{cursor, l, time.AfterFunc(parkedFor, func() {
-		if left := p.take(l.view.name, cursor); left != nil {
-			left.view.close()
-		}
-	})})
+	if len(p.spots) >= maxAwake {
+		p.spots[len(p.spots)-maxAwake].listing.sleep()
+	}
+	p.spots = append(p.spots, spot{cursor, l})
 }
 
 // take returns nil if no listing waits at that cursor.
 func (p *parking) take(prefix, cursor string) *listing {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if i := slices.IndexFunc(p.spots, func(s spot) bool { return s.cursor == cursor && s.listing.view.name == prefix }); i >= 0 {
-		return p.remove(i)
+	i := slices.IndexFunc(p.spots, func(s spot) bool { return s.cursor == cursor && s.listing.view.name == prefix })
+	if i < 0 {
+		return nil
 	}
-	return nil
+	p.spots[i].listing.wake()
+	return p.remove(i)
 }
 
 func (p *parking) remove(i int) *listing {
-	s := p.spots[i]
-	s.expiry.Stop()
+	l := p.spots[i].listing
 	p.spots = slices.Delete(p.spots, i, i+1)
-	return s.listing
+	return l
+}
+
+// sleep spares other calls the work of telling a listing that has probably been left. If it goes on after all, it makes
+// another pass, as when its view overflows. It then stays awake, or it might never end.
+func (l *listing) sleep() {
+	l.client.record.mu.Lock()
+	defer l.client.record.mu.Unlock()
+	if !l.slept {
+		l.slept = true
+		l.view.forgetAll()
+		delete(l.client.record.byPrefix, l.view)
+	}
+}
+
+func (l *listing) wake() {
+	l.client.record.mu.Lock()
+	defer l.client.record.mu.Unlock()
+	l.client.record.byPrefix[l.view] = struct{}{}
 }

@@ -203,3 +203,52 @@ func TestAPageLeavesOutANameThatAnotherListingLacksWhileItWaits(t *testing.T) {
 		t.Errorf("the pages had %v", got)
 	}
 }
+
+func TestPagesBesideManyOtherListingsLackNoNewNameOrFail(t *testing.T) {
+	c := dial(t, frontendtest.NewCluster(t).Add("a").Address)
+	leave := func(listings int) {
+		for range listings {
+			if _, err := c.ListPage(withDeadline(t), "", "", 1); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	page := firstOfTwoPages(t, c)
+	leave(40)
+	put(t, c, "a", "1")
+	names := page.Names
+	for ; page.Cursor != ""; leave(40) {
+		var err error
+		if page, err = c.ListPage(withDeadline(t), "", page.Cursor, 1); err != nil {
+			t.Fatal(err)
+		}
+		names = append(names, page.Names...)
+	}
+	if fmt.Sprint(names) != "[m n a]" {
+		t.Errorf("the pages had %v", names)
+	}
+	page = firstOfTwoPages(t, c)
+	leave(1024)
+	if _, err := c.ListPage(withDeadline(t), "", page.Cursor, 1); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("a page of a forgotten listing ended with %v", err)
+	}
+}
+
+// Another listing shows a name behind the cursor, which the last page must read.
+func TestFailedReadsUseUpNoPassOfAListing(t *testing.T) {
+	s := frontendtest.NewCluster(t).Add("a")
+	c := dial(t, s.Address)
+	first := firstOfTwoPages(t, c)
+	s.Store.Apply(api.Request{Op: api.Put, Name: "a"})
+	if _, err := c.ListPage(withDeadline(t), "a", "", 0); err != nil {
+		t.Fatal(err)
+	}
+	s.Intercept(func(_ api.Request, done func(api.Result)) { done(api.Result{Err: api.ErrInvalid}) })
+	if _, err := c.ListPage(withDeadline(t), "", first.Cursor, 10); err == nil {
+		t.Fatal("the page did not fail")
+	}
+	s.Intercept(s.Store.Do)
+	if page, err := c.ListPage(withDeadline(t), "", first.Cursor, 10); fmt.Sprint(page.Names) != "[n a]" || page.Cursor != "" {
+		t.Errorf("the last page was %v, with %v", page, err)
+	}
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"strings"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/space"
@@ -35,17 +36,37 @@ func (cn *conn) excused(id uint64, name []byte) bool {
 	if served == "" || here == there || id == cn.watchdog.probeID || cn.retired {
 		return false
 	}
+	cn.startProbe(served)
+	return true
+}
+
+// cutShort is for a call that has ended unserved, with too little time to judge the server by. After several in a row, a probe has that time. It needs the mutex.
+func (cn *conn) cutShort(id uint64) {
+	w, k := &cn.watchdog, cn.calls[id]
+	if k == nil || !k.timed || cn.retired || k.started.Before(w.succeededAt) || k.started.Before(w.cutShortAt) {
+		return
+	}
+	if w.cutShort, w.cutShortAt = w.cutShort+1, time.Now(); w.cutShort >= maxSlowFailures && !cn.excused(id, k.name) {
+		cn.startProbe(string(k.name))
+	}
+}
+
+// startProbe does nothing while the last is under way. It needs the mutex.
+func (cn *conn) startProbe(beside string) {
 	if cn.calls[cn.watchdog.probeID] == nil {
-		k := newCall(probeBeside(served), false)
+		k := newCall(probeBeside(beside), false)
 		cn.watchdog.probeID = cn.enqueue(k)
 		cn.calls[cn.watchdog.probeID] = k
 	}
-	return true
+}
+
+func isUnserved(code pb.Code) bool {
+	return code == pb.Code_CODE_UNAVAILABLE || code == pb.Code_CODE_UNKNOWN
 }
 
 // noteAnswer remembers the last name that was served. A refusal forgets it, as a probe may be refused too.
 func (p *pace) noteAnswer(name []byte, code pb.Code) {
-	if code == pb.Code_CODE_UNAVAILABLE || code == pb.Code_CODE_UNKNOWN {
+	if isUnserved(code) {
 		return
 	}
 	if code == pb.Code_CODE_INVALID || code == pb.Code_CODE_DENIED {

@@ -220,7 +220,7 @@ func unknownFollowerEndsAPut(s scene) {
 	retry := s.first.next(pb.Op_OP_PUT)
 	s.wantRetry(sent[1], retry, false)
 	retry.reply(&pb.Response{Code: pb.Code_CODE_INVALID})
-	calls[0].want("unknown")
+	calls[0].want("unavailable")
 	s.send("add", ball, "delta=1")
 	again := s.first.next(pb.Op_OP_PUT)
 	s.wantRetry(sent[1], again, false)

@@ -172,11 +172,15 @@ func (f *fake) next(op pb.Op) request { f.t.Helper(); return f.take(f.requests, 
 
 // answerAll answers each request in its order, until the test ends.
 func (f *fake) answerAll(answer func(request) *pb.Response) {
+	f.handleAll(func(r request) { r.reply(answer(r)) })
+}
+
+func (f *fake) handleAll(handle func(request)) {
 	go func() {
 		for {
 			select {
 			case r := <-f.requests:
-				r.reply(answer(r))
+				handle(r)
 			case <-f.t.Context().Done():
 				return
 			}

@@ -740,6 +740,31 @@ var mutations = []struct {
 		{"unsettled.ts", "this.denied.set(name, write);", ""},
 		{"Unsettled.cs", "denied[name] = write;", ""},
 	}},
+	{"short deadlines leave a cut-off region", [3]mutation{
+		{"probe.go", "cn.startProbe(string(k.name))", ""},
+		{"connection.ts", "++this.shortCalls", "0"},
+		{"Watchdog.cs", "++shortCalls", "shortCalls"},
+	}},
+	{"cancelled calls leave a cut-off region", [3]mutation{
+		{"conn.go", "cn.cutShort(id)", ""},
+		{"connection.ts", "(this.cutShort(id, call), ", "("},
+		{"Exchange.cs", "connection.CutShort(this);", ""},
+	}},
+	{"the last lookup stands in for a late one", [3]mutation{
+		{"steer.go", "named = slices.Clone(c.dir.named)", ""},
+		{"steering.ts", "? directory.named :", "? named :"},
+		{"Steering.cs", "? name.Latest :", "? named :"},
+	}},
+	{"a server that was lost is better than none", [3]mutation{
+		{"steer.go", "c.dir.andUntried(addresses)", "addresses[0:]"},
+		{"steering.ts", "directory.andUntried(urls)", "urls"},
+		{"Steering.cs", "directory.AndUntried(addresses)", "addresses"},
+	}},
+	{"a slow upload outlasts a long pause of its link", [3]mutation{
+		{"watchdog.go", "if patience == 0 {", "if patience >= 0 {"},
+		{"connection.ts", "await this.owner.reached();", ""},
+		{"Watchdog.cs", "connection.Patience > 0", "connection.Patience < 0"},
+	}},
 	{"an owner that finds a delete orders events", [3]mutation{
 		{"own.go", "o.client.record.noteCall(o.name, s, s.asked)", ""},
 		{"own.ts", "this.calls.note(state)", "{}"},

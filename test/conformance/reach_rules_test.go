@@ -1,12 +1,15 @@
 package conformance
 
 import (
+	"cmp"
+	"crypto/rand"
 	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -97,4 +100,67 @@ func escapeBesideHungLookup(t *testing.T, l *language) {
 	c := connectAndHangLookups(t, l, fakes[0].target(l), "timeout=30000").send("get", ball)
 	fakes[5].answerAll(func(request) *pb.Response { return found("1", 1) })
 	c.want("ok", value("1"))
+}
+
+// The servers of a cut-off region refuse each call a little before its time is up. Calls have 300 ms, or are cancelled after that long.
+func hastyCallsLeaveTheirRegion(cancels bool) func(*testing.T, *language) {
+	return func(t *testing.T, l *language) {
+		fakes := newFakes(t, nil, "a", "a", "a", "b")
+		for _, f := range fakes[:3] {
+			f.handleAll(func(r request) {
+				time.AfterFunc(time.Duration(cmp.Or(r.TimeoutMs, 5000))*time.Millisecond*3/4, func() { r.reply(unavailable()) })
+			})
+		}
+		fakes[3].answerAll(func(request) *pb.Response { return found("1", 1) })
+		d, timeout := l.start(t), "timeout=300"
+		if cancels {
+			timeout = "timeout=20000"
+		}
+		eventually(t, "the client has connected", func() bool { return d.send("connect", "target="+fakes[0].target(l), timeout).next().status == "ok" })
+		eventually(t, "a call succeeds", func() bool {
+			c := d.send("put", "name="+rand.Text(), value("1"))
+			if cancels {
+				time.Sleep(300 * time.Millisecond)
+				d.send("cancel", "id="+c.id).next()
+			}
+			return c.next().status == "ok"
+		})
+	}
+}
+
+// The servers' own addresses are out of reach, so only the last lookup tells of another.
+func fleeBesideHungLookup(t *testing.T, l *language) {
+	fakes := newFakes(t, nil, "a", "a")
+	target := fakes[0].target(l) + "," + fakes[1].target(l)
+	for i, address := range []string{"127.0.0.1:1", "127.0.0.1:2"} {
+		fakes[i].self.Address, fakes[i].self.Http = address, address
+	}
+	fakes[1].silent.Store(true)
+	d := connectAndHangLookups(t, l, target, "timeout=20000")
+	hello, advice := fakes[0].hello(), fakes[0].advice()
+	fakes[0].silent.Store(true)
+	fakes[1].silent.Store(false)
+	for advice.Impaired = true; len(fakes[0].hellos) > 0; {
+		hello = fakes[0].hello()
+	}
+	hello.push(&pb.Response{Advice: advice})
+	eventually(t, "the client has moved", func() bool { return d.do("server").Get("id") == fakes[1].self.Id })
+}
+
+// The client's target names only the server that fails second. The first has merely lost its connection.
+func returnsToAServerThatWasLost(t *testing.T, l *language) {
+	fakes := newFakes(t, nil, "a", "a")
+	d := l.start(t).connect(fakes[1].target(l))
+	eventually(t, "the client is at the best server", func() bool { return d.do("server").Get("id") == fakes[0].self.Id })
+	c := d.send("get", ball)
+	fakes[0].next(pb.Op_OP_GET).conn.Close()
+	read := fakes[1].next(pb.Op_OP_GET)
+	fakes[1].foreign.Store(true)
+	before := len(fakes[1].hellos)
+	read.conn.Close()
+	fakes[0].next(pb.Op_OP_GET).reply(found("1", 1))
+	c.want("ok")
+	if rounds := len(fakes[1].hellos) - before; rounds > 2 {
+		t.Errorf("the client tried its target %d times before the server that works", rounds)
+	}
 }

@@ -147,6 +147,7 @@ func TestRules(t *testing.T) {
 			"a binary name stays in its place":                    binaryNameStaysInItsPlace,
 			"a held get gives a GetMany nothing":                  heldGetSharesNothing,
 			"a renewal waits for no later GetMany":                renewalWaitsForNoGetMany,
+			"a slow upload outlasts a long pause of its link":     uploadOutlastsItsLink,
 			"a listing gives no name of another space":            listingGivesNoOtherSpacesName,
 		} {
 			t.Run(name, func(t *testing.T) {
@@ -191,6 +192,10 @@ func TestRules(t *testing.T) {
 			"no unknown write is forgotten":                    chained(noUnknownWriteIsForgotten),
 			"old unknown puts take no room":                    chained(oldUnknownPutsTakeNoRoom),
 			"updates that can't be withdrawn take no room":     chained(deniedUnknownUpdatesTakeNoRoom),
+			"short deadlines leave a cut-off region":           hastyCallsLeaveTheirRegion(false),
+			"cancelled calls leave a cut-off region":           hastyCallsLeaveTheirRegion(true),
+			"the last lookup stands in for a late one":         fleeBesideHungLookup,
+			"a server that was lost is better than none":       returnsToAServerThatWasLost,
 			"a listing hides nothing in another space":         chained(listingHidesNoOtherSpace),
 			"puts overlap, and end in order":                   chained(putsOverlap),
 			"other calls wait for a chain":                     chained(othersWaitForAChain),

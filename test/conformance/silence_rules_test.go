@@ -163,3 +163,18 @@ func stalledListing(s scene) {
 	s.second.next(pb.Op_OP_LIST).reply(&pb.Response{})
 	c.want("ok")
 }
+
+// No server can be reached during the pause, so it is the client's own link.
+func uploadOutlastsItsLink(s scene) {
+	c := s.send("put", ball, value("1"))
+	put := s.first.next(pb.Op_OP_PUT)
+	for began := time.Now(); time.Since(began) < time.Second; time.Sleep(20 * time.Millisecond) {
+		put.push(&pb.Response{Receiving: put.Id})
+	}
+	s.second.silent.Store(true)
+	s.first.silent.Store(true)
+	eventually(s.t, "the client tries another server", func() bool { return s.second.ignored.Load() != nil })
+	time.Sleep(3 * time.Second)
+	put.reply(applied(1))
+	c.want("ok")
+}

@@ -3,13 +3,16 @@
 //
 // Invariants:
 // - A follower gets a second attempt only while it is in doubt. Otherwise it goes back to the queue.
-// - A put that has a follower is retried only to learn what it has done. If that is nothing, it shares its follower's fate.
-import { UnknownOutcomeError } from "./errors.js";
+// - A put that has a follower is retried only to learn what it has done. If that is nothing, its follower's fate decides.
+import { UnavailableError, UnknownOutcomeError } from "./errors.js";
 import { versionBefore } from "./merge.js";
 import { MAX_CHAIN_BYTES } from "./rules.js";
 import { Bell } from "./time.js";
 import type { Uplink } from "./uplink.js";
 import { blankResponse, type Response, type Retry } from "./wire.js";
+
+/** Ends every call that a request stands for, since any of them could otherwise land after the follower. */
+export class FollowedError extends UnavailableError {}
 
 /** A queue's requests under way. The first has the turn. */
 export class Chain {
@@ -123,8 +126,8 @@ export class Flight {
     chain.broken = true;
     if (!next || inDoubt) return undefined;
     while (!next.result && !signal.aborted) await chain.changed.wait(signal);
-    if (!next.result || next.result instanceof UnknownOutcomeError) {
-      return new UnknownOutcomeError("the put could not be sent again, as a later one may have been applied", { cause: signal.reason });
+    if (!next.result || next.result instanceof UnknownOutcomeError || next.result instanceof FollowedError) {
+      return new FollowedError("the put could not be sent again, as a later one may have been applied", { cause: signal.reason });
     }
     return next.result instanceof Error ? undefined : { ...blankResponse(), version: versionBefore(next.result.version, -1) };
   }

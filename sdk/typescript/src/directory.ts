@@ -20,6 +20,8 @@ export class Directory {
   private lastSeen: Candidate[] = [];
   /** The latest server was reached by another address than its own, such as a load balancer's. */
   indirect = false;
+  /** By the latest lookup that found any. */
+  named: string[] = [];
   /** Times are by the wall clock, so that a long sleep forgives. */
   private readonly strikes = new Map<string, { count: number; until: number }>();
   /** Whether the latest advice had a server of the client's region, even one that it has no route to. */
@@ -41,7 +43,7 @@ export class Directory {
     // Advice never talks a client out of TLS.
     this.scheme = urls.some((url) => url.startsWith("wss:")) ? "wss:" : "ws:";
     const drawn = urls.map((url) => ({ url, lot: Math.random() }));
-    return drawn.sort((a, b) => a.lot - b.lot).map(({ url }) => url);
+    return (this.named = drawn.sort((a, b) => a.lot - b.lot).map(({ url }) => url));
   }
 
   learn(advice: Advice): void {
@@ -126,6 +128,11 @@ export class Directory {
   candidates(named: string[], known: string[]): string[] {
     if (!this.indirect || known.length === 0) return this.rank([...named, ...known]);
     return [known[0], ...this.rank(named).filter((url) => !known.includes(url)).slice(0, LATER_ROUND_WIDTH / 2), ...known.slice(1)];
+  }
+
+  /** Adds the servers that are avoided though no attempt to connect has failed. They are better than none. */
+  andUntried(urls: string[]): string[] {
+    return [...new Set([...urls, ...this.known(true).filter((url) => this.count(url) === 0)])];
   }
 
   /** Drops repeats, and puts those that have failed least first. */

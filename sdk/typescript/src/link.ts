@@ -5,7 +5,7 @@ import { backoff, Bell, jitter, sleep } from "./time.js";
 import type { Advice } from "./wire.js";
 
 /** What a link needs of its client. */
-export interface LinkHost extends Pick<Owner, "pace" | "stats" | "closed"> {
+export interface LinkHost extends Pick<Owner, "pace" | "stats" | "closed" | "reached"> {
   /** Connects and exchanges hellos, or returns nothing. */
   openLink(server: Server, owner: Owner, signal: AbortSignal): Promise<Connection | undefined>;
   linkFailed(server: Server): void;
@@ -52,6 +52,10 @@ export class Link implements Owner {
     this.connection = undefined;
     this.broke.ring();
     this.host.linkFailed(this.server);
+  }
+
+  reached(): Promise<void> {
+    return this.host.reached();
   }
 
   closed(connection: Connection): void {

@@ -11,12 +11,15 @@ namespace Theseus.Internal
     /// the one before it, and the servers keep their order. The writes still end in turn. See "Chains" in docs/protocol.md.
     ///
     /// A follower gets a second attempt only while it is in doubt. Otherwise it goes back to the line.
-    /// A put that has a follower is retried only to learn what it has done. If that is nothing, it shares its follower's fate.
+    /// A put that has a follower is retried only to learn what it has done. If that is nothing, its follower's fate decides.
     ///
     /// This is one request of a chain. The first gets its Flight only when it is followed.
     /// </summary>
     sealed class Flight
     {
+        /// <summary>Ends every call that a request stands for, since any of them could otherwise land after the follower.</summary>
+        public static readonly Exception FollowedError = new TheseusException(Theseus.Error.Unavailable, "the put could not be sent again, as a later one may have been applied");
+
         public Call Sender;
         public Flight Next;
         /// <summary>The first attempt at this request once that has been sent, and at its predecessor until this has ended.</summary>
@@ -77,8 +80,8 @@ namespace Theseus.Internal
                 Response = new Response(Merge.VersionBefore(Next.Response.Version, -1));
                 Error = null;
             }
-            else if (shared != Fate.DidNothing) Error = new TheseusException(Theseus.Error.Unknown, "the put could not be sent again, as a later one may have been applied");
-            Fate = Error == null ? Fate.Succeeded : (Error as TheseusException)?.Error == Theseus.Error.Unknown ? Fate.Unknown : Fate.DidNothing;
+            else if (shared != Fate.DidNothing) Error = FollowedError;
+            Fate = Error == null ? Fate.Succeeded : Error == FollowedError || (Error as TheseusException)?.Error == Theseus.Error.Unknown ? Fate.Unknown : Fate.DidNothing;
             return true;
         }
     }

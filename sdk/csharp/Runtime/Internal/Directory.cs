@@ -77,6 +77,9 @@ namespace Theseus.Internal
         public IEnumerable<string> Candidates(IEnumerable<string> named, List<string> known) => !Indirect || known.Count == 0 ? Rank(named.Concat(known))
             : known.Take(1).Concat(Rank(named.Except(known)).Take(Rules.LaterRoundWidth / 2)).Concat(known.Skip(1));
 
+        /// <summary>Adds the servers that are avoided though no attempt to connect has failed. They are better than none.</summary>
+        public IEnumerable<string> AndUntried(IEnumerable<string> addresses) => addresses.Union(Known(true).Where(address => Of(address).Count == 0));
+
         /// <summary>Drops repeats, and puts those that have failed least first.</summary>
         public IEnumerable<string> Rank(IEnumerable<string> addresses) => addresses.Distinct().OrderBy(a => Of(a).Count + (Usable(a) ? 0 : 1));
 

@@ -165,7 +165,7 @@ namespace Theseus.Internal
             {
                 var call = group[i];
                 if (kind == Error.Unknown && !call.Asked.IsWrite) Answer(call, default(State), Merge.NoState()); // its own answer may show a later write
-                else if (kind == Error.Unknown || i == group.Count - 1 && !split && error != Exchange.OutdatedError) Answer(call, state, error);
+                else if (kind == Error.Unknown || i == group.Count - 1 && !split && error != Exchange.OutdatedError || error == Flight.FollowedError) Answer(call, state, error);
                 else if (call.Phase != Phase.Over)
                 {
                     call.Phase = Phase.Queued;

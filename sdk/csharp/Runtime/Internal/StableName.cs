@@ -26,6 +26,9 @@ namespace Theseus.Internal
 
         bool IsFile => target.StartsWith(FilePrefix, StringComparison.Ordinal);
 
+        /// <summary>What the latest lookup to succeed has found.</summary>
+        public List<string> Latest { get; private set; } = new List<string>();
+
         public override string ToString() => target;
 
         /// <summary>Returns the addresses that the name stands for now, in random order.</summary>
@@ -35,7 +38,7 @@ namespace Theseus.Internal
             using (var deadline = new Deadline(LookupTimeoutMs, stop))
             {
                 var found = await Task.WhenAll(listed.Select(address => Expand(address, deadline.Token)));
-                return found.SelectMany(addresses => addresses).OrderBy(_ => Time.Jitter(1)).ToList();
+                return Latest = found.SelectMany(addresses => addresses).OrderBy(_ => Time.Jitter(1)).ToList();
             }
         }
 

@@ -269,7 +269,9 @@ namespace Theseus.Internal
             if (reason < Reason.Leave) return new List<string> { directory.Better(current.Server)?.Address ?? current.Address };
             var known = directory.Known(round >= Rules.LastResortRound).Take(round == 0 ? Rules.FirstRoundWidth : Rules.LaterRoundWidth).ToList();
             if (round == 0 && known.Count > 0 && !directory.Indirect) return known;
-            return directory.Candidates(await LookUp(round == 0 && known.Count > 0, stop), known).Take(Rules.LaterRoundWidth).ToList();
+            var named = await LookUp(round == 0 && known.Count > 0, stop);
+            var addresses = directory.Candidates(round == 0 && !named.Any() ? name.Latest : named, known);
+            return (round > 0 && current == null ? directory.AndUntried(addresses) : addresses).Take(Rules.LaterRoundWidth).ToList();
         }
 
         /// <summary>It is brief for a client that has other servers to try, since the stable name may have gone dark with its server.</summary>

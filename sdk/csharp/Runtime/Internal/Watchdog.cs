@@ -1,4 +1,5 @@
 using System;
+using System.Threading.Tasks;
 
 namespace Theseus.Internal
 {
@@ -11,6 +12,7 @@ namespace Theseus.Internal
     {
         // A tick that is this late means that it was this process that stood still.
         const double StoodStillMs = 100;
+        const string Silent = "the server stopped answering";
 
         readonly Connection connection;
         readonly Pace pace;
@@ -23,6 +25,8 @@ namespace Theseus.Internal
         ulong pingId;
         double quietSince, pingedAt, succeededAt, tickedAt = Time.Now, judgeFrom;
         int slowFailures;
+        int shortCalls; // that have been cut short, one after another, since the last success
+        double cutShortAt;
         // A run of slow answers: how many, since when, and how much of that time was spent in the middle of frames.
         int slowAnswers;
         double slowSince, arriving, heardAt;
@@ -67,8 +71,17 @@ namespace Theseus.Internal
             if (code == Code.Unavailable || code == Code.Unknown) return took > Rules.SlowFailureMs && Time.Now - succeededAt > took && ++slowFailures >= Rules.MaxSlowFailures;
             slowFailures = 0;
             succeededAt = Time.Now;
+            shortCalls = 0;
             pace.Answered(took);
             return false;
+        }
+
+        /// <summary>Counts a call that has been cut short, and returns whether that has happened several times in a row.</summary>
+        public bool KeepsCuttingShort(double started)
+        {
+            if (started < Math.Max(succeededAt, cutShortAt)) return false;
+            cutShortAt = Time.Now;
+            return ++shortCalls >= Rules.MaxSlowFailures;
         }
 
         /// <summary>Learns from the answer to a read or write. If frames were arriving for half of the time, then it is the client's own link that is slow.</summary>
@@ -91,8 +104,19 @@ namespace Theseus.Internal
             if (Time.Now - tickedAt > StoodStillMs) judgeFrom = Time.Now + StoodStillMs;
             if ((tickedAt = Time.Now) < judgeFrom || !IsSilent()) return true;
             pace.Alarm();
-            connection.GiveUp("the server stopped answering");
+            if (pinged && connection.Patience > 0) OutlastPause().Detach();
+            else connection.GiveUp(Silent);
             return false;
+        }
+
+        /// <summary>Keeps a slow upload until another connection works, since it may be the client's own link that has paused. TCP may then take as long again to send what was lost.</summary>
+        async Task OutlastPause()
+        {
+            var began = Time.Now;
+            await connection.RetireForAnother(Silent);
+            await Time.Sleep(Math.Min(Time.Now - began, connection.Patience), connection.Life);
+            if (pinged) connection.GiveUp(Silent);
+            else connection.Guard();
         }
 
         bool IsSilent()

@@ -1,0 +1,22 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
+)
+
+func TestAPutWithNoDeadlineWaitsForAPlaceOnlyForTheUsualTime(t *testing.T) {
+	t.Parallel()
+	c, err := Dial(t.Context(), frontendtest.NewCluster(t).Add("a").Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	place := c.record.open(aPlace, "{plaza}/")
+	place.hold = hold{over: make(chan struct{}), until: time.Now().Add(time.Minute)}
+	if _, err := c.Put(t.Context(), "{plaza}/ball", nil); err != nil || time.Now().After(place.hold.until) {
+		t.Errorf("the put ended with %v, %v before the hold did", err, time.Until(place.hold.until))
+	}
+}
