@@ -17,6 +17,6 @@ We then stopped the test's process for 0.5 s in every 3.5 s, once with each buil
 
 **Fix.** A ping may take longer by the time that an upload under way has taken, up to 2 s. The more there is to lose, the longer the client waits. The test is unchanged.
 
-**What it costs.** A server that freezes during a slow upload is left up to 2 s later, by all the calls of that connection. Longer pauses still restart the upload.
+**What it costs.** A server that freezes during a slow upload is left up to 2 s later, by all the calls of that connection. Longer pauses [were fixed later](upload-restarts-after-pause.md).
 
 **Test.** "a slow upload outlasts a pause" in `TestRules`, with a mutant for each client.

@@ -336,3 +336,14 @@ func ownersChainGoesOn(s scene) {
 		c.want("ok")
 	}
 }
+
+func unknownFollowerEndsEveryEarlierPut(s scene) {
+	calls, sent := s.threePuts()
+	sent[0].reply(unavailable())
+	sent[1].reply(unavailable())
+	s.leaveUnknown(sent[2])
+	for i, status := range []string{"unavailable", "unavailable", "unknown"} {
+		calls[i].want(status)
+	}
+	s.nothingElse()
+}

@@ -177,8 +177,8 @@ var mutations = []struct {
 	}},
 	{"a silent server is left", [3]mutation{
 		{"watchdog.go", "cn.giveUp(errSilent, silentTimeout)", ""},
-		{"connection.ts", `this.giveUp("the server stopped answering")`, "{}"},
-		{"Watchdog.cs", `connection.GiveUp("the server stopped answering");`, ""},
+		{"connection.ts", "this.giveUp(why)", "{}"},
+		{"Watchdog.cs", "else connection.GiveUp(Silent);", ""},
 	}},
 	{"a server that answers only pings is left", [3]mutation{
 		{"watchdog.go", "return cn.client.mayHop()", "return false"},
@@ -764,6 +764,11 @@ var mutations = []struct {
 		{"watchdog.go", "if patience == 0 {", "if patience >= 0 {"},
 		{"connection.ts", "await this.owner.reached();", ""},
 		{"Watchdog.cs", "connection.Patience > 0", "connection.Patience < 0"},
+	}},
+	{"no put before an unknown one is sent again", [3]mutation{
+		{"chain.go", ", errors.Is(f.next.err, errFollowed)", ""},
+		{"chain.ts", " || next.result instanceof FollowedError", ""},
+		{"Chain.cs", "Error == FollowedError || ", ""},
 	}},
 	{"an owner that finds a delete orders events", [3]mutation{
 		{"own.go", "o.client.record.noteCall(o.name, s, s.asked)", ""},

@@ -205,6 +205,7 @@ func TestRules(t *testing.T) {
 			"a refused put succeeds with its follower":         chained(refusedPutSucceedsWithItsFollower),
 			"refused followers wait for their turn":            chained(refusedFollowersWait),
 			"a put with an unknown follower is not retried":    chained(unknownFollowerEndsAPut),
+			"no put before an unknown one is sent again":       chained(unknownFollowerEndsEveryEarlierPut),
 			"a follower settles an unknown put":                chained(followerSettlesAnUnknownPut),
 			"every add of a chain is retried":                  chained(everyAddIsRetried),
 			"void adds are merged anew":                        chained(voidAddsAreMergedAnew),
