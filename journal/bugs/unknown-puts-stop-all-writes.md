@@ -12,6 +12,8 @@ By reading, unknown updates filled the room for good too, if a narrowed token de
 An update of a name that matches first withdraws a made-up delete with that time. In a space with transactions that doesn't record the put's id, and needn't: the sequencer refuses a late put of an object that has been written since.
 An update whose withdrawal is denied is still remembered, but outside the room.
 
+The new rule's test then failed once in C#, whose sweep had always gone on in the thread pool after its first await, beside the client's loop. It now stays on the loop.
+
 **Weighed.** To drop only the values would leave the limit on their number.
 
 **Cost.** 1 MiB for each space in which this happens. A false match makes an update wait for every member, like [one after its own lost put](client-lost-put-undoes-update.md). By calculation that is one name in 20,000 after 100,000 such puts, and one in 50 after a million.

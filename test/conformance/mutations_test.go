@@ -728,7 +728,7 @@ var mutations = []struct {
 	{"no unknown write is forgotten", [3]mutation{
 		{"sweep.go", "go c.sweep(u)", "u.remove(u.byAge.Front().Value.(*unknownWrite))"},
 		{"unsettled.ts", "this.touch(name)", "this.set(name, undefined)"},
-		{"Unsettled.cs", "Sweep().Detach()", "Forget(byAge.First.Value.Name)"},
+		{"Unsettled.cs", "loop.Start(Sweep)", "Forget(byAge.First.Value.Name)"},
 	}},
 	{"old unknown puts take no room", [3]mutation{
 		{"sweep.go", "u.old.add(name, w.tries.from)", ""},

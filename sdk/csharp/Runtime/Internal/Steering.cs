@@ -108,7 +108,7 @@ namespace Theseus.Internal
         {
             Unsettled writes;
             var head = Requests.Head(qualifiedName);
-            if (!unsettled.TryGetValue(head, out writes)) unsettled.Add(head, writes = new Unsettled(touch, Life));
+            if (!unsettled.TryGetValue(head, out writes)) unsettled.Add(head, writes = new Unsettled(loop, touch, Life));
             return writes;
         }
 

@@ -31,6 +31,7 @@ namespace Theseus.Internal
         readonly Dictionary<string, LinkedListNode<UnknownWrite>> byName = new Dictionary<string, LinkedListNode<UnknownWrite>>();
         readonly LinkedList<UnknownWrite> byAge = new LinkedList<UnknownWrite>();
         readonly Dictionary<string, UnknownWrite> denied = new Dictionary<string, UnknownWrite>();
+        readonly Loop loop;
         readonly Func<string, Task> touch;
         readonly CancellationToken life;
         OldWrites old;
@@ -38,8 +39,9 @@ namespace Theseus.Internal
         bool sweeping;
 
         /// <summary>touch makes a write of the name that can't apply. Like any other, that first settles the unknown ones in its turn.</summary>
-        public Unsettled(Func<string, Task> touch, CancellationToken life)
+        public Unsettled(Loop loop, Func<string, Task> touch, CancellationToken life)
         {
+            this.loop = loop;
             this.touch = touch;
             this.life = life;
         }
@@ -61,7 +63,9 @@ namespace Theseus.Internal
             Forget(write.Name);
             byName[write.Name] = byAge.AddLast(write);
             bytes += write.Bytes;
-            if (!sweeping && SweepDue) Sweep().Detach();
+            if (sweeping || !SweepDue) return;
+            sweeping = true;
+            loop.Start(Sweep);
         }
 
         public void Forget(string name)
@@ -79,7 +83,7 @@ namespace Theseus.Internal
 
         async Task Sweep()
         {
-            for (sweeping = true; SweepDue; await Time.Sleep(Rules.MaxRetryPauseMs, life))
+            for (; SweepDue; await Time.Sleep(Rules.MaxRetryPauseMs, life))
             {
                 var names = byAge.Select(write => write.Name).ToList();
                 for (var i = 0; i < names.Count && SweepDue; i += Rules.SettleAtOnce)

@@ -15,6 +15,7 @@ namespace Theseus.Internal
         const string Silent = "the server stopped answering";
 
         readonly Connection connection;
+        readonly Loop loop;
         readonly Pace pace;
         // Something has been asked since the last bytes came. Only bytes clear this: callers who give
         // up sooner than the watchdog does mustn't keep a client on a frozen server.
@@ -31,9 +32,10 @@ namespace Theseus.Internal
         int slowAnswers;
         double slowSince, arriving, heardAt;
 
-        public Watchdog(Connection connection, Pace pace)
+        public Watchdog(Connection connection, Loop loop, Pace pace)
         {
             this.connection = connection;
+            this.loop = loop;
             this.pace = pace;
         }
 
@@ -104,7 +106,7 @@ namespace Theseus.Internal
             if (Time.Now - tickedAt > StoodStillMs) judgeFrom = Time.Now + StoodStillMs;
             if ((tickedAt = Time.Now) < judgeFrom || !IsSilent()) return true;
             pace.Alarm();
-            if (pinged && connection.Patience > 0) OutlastPause().Detach();
+            if (pinged && connection.Patience > 0) loop.Start(OutlastPause);
             else connection.GiveUp(Silent);
             return false;
         }
@@ -116,7 +118,7 @@ namespace Theseus.Internal
             await connection.RetireForAnother(Silent);
             await Time.Sleep(Math.Min(Time.Now - began, connection.Patience), connection.Life);
             if (pinged) connection.GiveUp(Silent);
-            else connection.Guard();
+            else loop.Every(Tick);
         }
 
         bool IsSilent()
