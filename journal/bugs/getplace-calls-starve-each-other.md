@@ -15,6 +15,6 @@ Then a new reader waited for those holds before it subscribed, in the hope that 
 The limit counts the reads begun, not those running, or a chain of quick ones could still starve a slow one.
 In two runs the twelve callers made 379 and 390 reads. None failed, or took over 2 s.
 
-**What it costs.** A third caller waits for the reads under way. Readers of different prefixes that overlap still don't share.
+**What it costs.** A third caller waits for the reads under way. Readers of different prefixes that overlap [came to share later](overlapping-places-starve.md).
 
 **Tests.** `TestOneClientsReadsOfAPlaceDoNotStarveEachOther` in `test/faults`, for Go, and "a crowd of readers shares a place's next state" in `TestRules`, for all three.

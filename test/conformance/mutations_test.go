@@ -770,6 +770,11 @@ var mutations = []struct {
 		{"chain.ts", " || next.result instanceof FollowedError", ""},
 		{"Chain.cs", "Error == FollowedError || ", ""},
 	}},
+	{"readers of a part share the whole place's state", [3]mutation{
+		{"placereads.go", "line.takesGuests = true", "line.takesGuests = false"},
+		{"placereads.ts", "line.takesGuests = true", "line.takesGuests = false"},
+		{"PlaceReads.cs", "line.TakesGuests = true", "line.TakesGuests = false"},
+	}},
 	{"an owner that finds a delete orders events", [3]mutation{
 		{"own.go", "o.client.record.noteCall(o.name, s, s.asked)", ""},
 		{"own.ts", "this.calls.note(state)", "{}"},

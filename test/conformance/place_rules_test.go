@@ -232,3 +232,35 @@ func crowdSharesAState(s scene) {
 	}
 	s.nothingElse()
 }
+
+func narrowReadersShareAWideState(s scene) {
+	state := func(names ...string) *pb.Response {
+		res := &pb.Response{}
+		for _, name := range names {
+			res.Entries = append(res.Entries, entry(name, "1", 1))
+		}
+		return res
+	}
+	next := func(prefix string) request {
+		r := s.first.next(pb.Op_OP_WATCH_PLACE)
+		if string(r.Name) != prefix {
+			s.t.Fatalf("%s was read in place of %s", r.Name, prefix)
+		}
+		return r
+	}
+	for _, denied := range []bool{false, true} {
+		wide, asked := s.send("get_place", "name={p}"), next("{p}")
+		narrow := s.send("get_place", "name={p}a")
+		s.nothingElse()
+		asked.reply(state("{p}b"))
+		wide.want("ok")
+		if asked = next("{p}"); denied {
+			asked.reply(&pb.Response{Code: pb.Code_CODE_DENIED})
+			next("{p}a").reply(state("{p}a"))
+		} else {
+			asked.reply(state("{p}a", "{p}b"))
+		}
+		narrow.want("ok", "@{p}a=31", "-@{p}b")
+		s.nothingElse()
+	}
+}

@@ -89,6 +89,7 @@ func TestRules(t *testing.T) {
 			"a backlog is spread over the next server's bytes": backlogOverBytes,
 			"a backlog is spread over a token's rate":          backlogOverRate,
 			"a crowd of readers shares a place's next state":   crowdSharesAState,
+			"readers of a part share the whole place's state":  narrowReadersShareAWideState,
 			"an add that was never sent leaves its group":      unsentAddLeavesItsGroup,
 			"a refused group drops a write that has ended":     refusedGroupDropsEndedWrite,
 			"a group ends with its last caller":                groupEndsWithItsLastCaller,

@@ -180,7 +180,7 @@ namespace Theseus
         /// </summary>
         public Task<IReadOnlyDictionary<string, Entry>> GetPlaceAsync(string prefix, CancellationToken cancel = default(CancellationToken))
         {
-            var call = new Call<IReadOnlyDictionary<string, Entry>> { Cancel = cancel };
+            var call = new Call<IReadOnlyDictionary<string, Entry>> { Cancel = cancel, Deadline = Time.Now + timeoutMs };
             try
             {
                 Requests.WatchPlace(prefix = Requests.Qualify(head, prefix)); // which checks it

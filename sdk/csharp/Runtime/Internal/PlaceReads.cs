@@ -9,13 +9,14 @@ namespace Theseus.Internal
     /// <summary>
     /// Each state of a place that is shown can overtake the others that are on their way, so a crowd of readers would starve each other. Only a
     /// few begin together. The calls that come while any of those is under way share one read, which begins afterwards and so is fresh for them all.
+    /// So do its guests: the calls that are for a part of the prefix. Guests alone don't keep a line going.
     /// </summary>
     sealed class PlaceReads
     {
         /// <summary>One read, and the calls that still wait for it.</summary>
         sealed class Read
         {
-            public readonly HashSet<Call<IReadOnlyDictionary<string, Entry>>> Calls = new HashSet<Call<IReadOnlyDictionary<string, Entry>>>();
+            public readonly HashSet<Call<IReadOnlyDictionary<string, Entry>>> Calls = new HashSet<Call<IReadOnlyDictionary<string, Entry>>>(); // each named by its prefix
             public readonly TaskCompletionSource<bool> Over = Time.Promise<bool>();
             // These are set once it has begun.
             public PlaceWatch Place;
@@ -25,6 +26,7 @@ namespace Theseus.Internal
         sealed class ReadLine
         {
             public int Begun, Running;
+            public bool TakesGuests;
             public Read Next;
         }
 
@@ -41,8 +43,11 @@ namespace Theseus.Internal
         /// <summary>Completes the call, by the deadline at the latest. The prefix must be valid.</summary>
         public async Task Get(string prefix, Call<IReadOnlyDictionary<string, Entry>> call, Deadline deadline)
         {
-            ReadLine line;
+            call.Name = prefix;
+            var line = WiderLine(prefix);
+            if (line != null && await ReadAsGuest(line.Next = line.Next ?? new Read(), call, deadline.Token)) return;
             if (!lines.TryGetValue(prefix, out line)) lines.Add(prefix, line = new ReadLine());
+            line.TakesGuests = true;
             var alone = line.Begun < Rules.PlaceReadsAtOnce;
             var read = alone ? new Read() : line.Next = line.Next ?? new Read();
             read.Calls.Add(call);
@@ -51,6 +56,23 @@ namespace Theseus.Internal
             if (!read.Calls.Remove(call)) return;
             call.Complete(default(State), deadline.GaveUp(read.Place?.Trouble));
             if (read.Calls.Count == 0) read.Stop?.Invoke();
+        }
+
+        ReadLine WiderLine(string prefix)
+        {
+            ReadLine line;
+            for (var end = 0; end < prefix.Length && lines.Count > 0; end++)
+                if (lines.TryGetValue(prefix.Substring(0, end), out line) && line.TakesGuests) return line;
+            return null;
+        }
+
+        /// <summary>Returns false if the call must read by itself. A wider read may be slow, denied or too large.</summary>
+        static async Task<bool> ReadAsGuest(Read read, Call<IReadOnlyDictionary<string, Entry>> call, CancellationToken stop)
+        {
+            read.Calls.Add(call);
+            using (var half = new Deadline((call.Deadline - Time.Now) / 2, stop)) await Time.Within(read.Over.Task, half.Token);
+            if (read.Calls.Remove(call) && read.Calls.Count == 0) read.Stop?.Invoke();
+            return call.Done.Task.IsCompleted;
         }
 
         /// <summary>Makes a read, and then begins the shared one if this was the last that it waited for.</summary>
@@ -73,23 +95,27 @@ namespace Theseus.Internal
             {
                 error = e;
             }
-            Answer(read, state, error);
+            Answer(read, prefix, state, error);
             if (--line.Running > 0) return;
             var next = line.Next;
             line.Begun = 0;
             line.Next = null;
+            line.TakesGuests = next != null && next.Calls.Any(call => call.Name == prefix);
             if (next?.Calls.Count > 0) Run(prefix, line, next).Detach();
             else lines.Remove(prefix);
         }
 
         /// <summary>The calls complete in the step of the loop that takes the state, as a get does, so that no later answer reaches a caller first.</summary>
-        static void Answer(Read read, IReadOnlyDictionary<string, Entry> state, Exception error)
+        static void Answer(Read read, string prefix, IReadOnlyDictionary<string, Entry> state, Exception error)
         {
             var left = read.Calls.Count;
             foreach (var call in read.Calls)
             {
+                var isLast = --left == 0;
+                if (call.Name != prefix && state == null) continue;
                 // The application may change the bytes that it is given.
-                var own = --left == 0 ? state : state?.ToDictionary(o => o.Key, o => new Entry((byte[])o.Value.Value.Clone(), o.Value.Version));
+                var own = isLast && call.Name == prefix ? state
+                    : state?.Where(o => Requests.IsUnder(o.Key, call.Name)).ToDictionary(o => o.Key, o => new Entry((byte[])o.Value.Value.Clone(), o.Value.Version));
                 call.Result = _ => own;
                 call.Complete(default(State), error);
             }
