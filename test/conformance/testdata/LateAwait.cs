@@ -69,7 +69,7 @@ class LateAwait
             foreach (var other in new Func<Task<Entry>, Action<Task>, Task>[]
             {
                 (get, then) => get.ContinueWith(then, game),
-                (get, then) => Task.WhenAll(get).ContinueWith(then, game),
+                (get, then) => Task.WhenAll(get, Task.CompletedTask).ContinueWith(then, game),
                 (get, then) => Task.WhenAny(get).ContinueWith(_ => { }, game).ContinueWith(then, game),
                 (get, then) => Task.WhenAll(get.ContinueWith(_ => { }, TaskScheduler.Default), get.ContinueWith(then, game)),
             })
