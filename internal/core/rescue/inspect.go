@@ -80,7 +80,11 @@ func (s *Shard) hearOutline(from quorum.ServerID, m *reconfig.Outline) {
 		return
 	}
 	if s.takeOutline(in.outlines[i], m); !slices.ContainsFunc(in.outlines, func(o *outline) bool { return !o.done }) {
-		s.markUnproven(unprovenPlaces(in.outlines))
+		places := unprovenPlaces(in.outlines)
+		if s.host.Space().Survive != space.Region { // there a failure waits for the far copy too
+			places = append(places, undecidedPlaces(in.outlines[0])...)
+		}
+		s.markUnproven(places)
 		in.outlines, in.judged = nil, s.placesState()
 	}
 }

@@ -31,6 +31,18 @@ func unprovenPlaces(copies []*outline) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(places)), func(place string) bool { return inheritedPlace(copies, place).isWhole() })
 }
 
+// undecidedPlaces lists the places whose last commit an heir has only as a proposal. The lost members may
+// have chosen it, or have passed it over and told its client that it failed. A copy stores only what has been chosen.
+func undecidedPlaces(heir *outline) (places []string) {
+	for place, p := range heir.places {
+		stored := func(o update.Object) bool { return p.object(o.Name).Version.Tag == o.Tag }
+		if _, commits := update.ProposedCommits(p.proposal); len(commits) > 0 && !slices.ContainsFunc(commits[len(commits)-1], stored) {
+			places = append(places, place)
+		}
+	}
+	return places
+}
+
 // inherited is one place as the heirs have it between them.
 type inherited struct {
 	copies   []*outline

@@ -80,6 +80,22 @@ func (s scene) destroyAllBut(o *place, survivor *machine) (lost quorum.Set) {
 func (s scene) recoverPlace(o *place, survivor *machine) placeState {
 	lost := s.destroyAllBut(o, survivor)
 	s.recover(survivor.proc, lost)
+	return s.usePlace(o, survivor)
+}
+
+// recoverAndRelease is recoverPlace for a place that must be held back.
+func (s scene) recoverAndRelease(o *place, survivor *machine) placeState {
+	lost := s.destroyAllBut(o, survivor)
+	p := survivor.proc
+	s.recover(p, lost)
+	holds := p.node.DamagedObjects(2)
+	s.require(len(holds) == 1, "the place serves a commit whose client may have been told that it failed")
+	p.run(func() { p.node.ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
+	s.runFor(time.Second)
+	return s.usePlace(o, survivor)
+}
+
+func (s scene) usePlace(o *place, survivor *machine) placeState {
 	var state placeState
 	s.readPlace(survivor.proc, o, node.Request{Name: o.prefix, Timeout: callLimit}, func(r node.Reply) {
 		state = placeState{}
@@ -127,7 +143,11 @@ func TestARecoveryFindsWholeTransactionsInTheSurvivorsProposal(t *testing.T) {
 				s.loses = loseVotesTo(survivor, update.Accepted)
 				s.trade(sequencer, o, transfer)
 				s.runFor(10 * ms)
-				s.requireLatest(o, s.recoverPlace(o, survivor))
+				if copies == 3 {
+					s.requireLatest(o, s.recoverPlace(o, survivor))
+				} else {
+					s.requireLatest(o, s.recoverAndRelease(o, survivor))
+				}
 			})
 		})
 	}

@@ -31,6 +31,12 @@ var eraBugs = map[string][]bug{
 		{"a guess dates a recovery", "register/horizon.go",
 			"return h.RecoveredAt&1 != 0", "return false"},
 	},
+	"InTheSurvivorsProposal|SafeOnlyWithAKeeperOutside": {
+		{"a place serves a commit that may not have been chosen", "rescue/inspect.go",
+			"if s.host.Space().Survive != space.Region {", "if false {"},
+		{"a far copy is safe at home", "rescue/handoff.go",
+			"== space.Region && h.bringsHome(s, target)", "== space.Region && false"},
+	},
 	"AMendedCatalogue": {
 		{"a catalogue is mended from older copies", "node/cataloguemend.go",
 			"if c.includes(value.Tag) {", "if true {"},

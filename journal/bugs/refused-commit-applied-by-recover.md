@@ -1,0 +1,14 @@
+# `recover` applied a transaction that had failed its condition
+
+**Fixed.** Wrong answer. Found by a tester, on real processes.
+
+**How it showed.** A place's sequencer died with a proposal on its own disk alone. The client's retry elsewhere failed its condition. Later the other members were lost, and `recover` used that disk. The place then served the refused transaction.
+
+**Cause.** The proof that a place is whole took every commit in the heirs' proposal for history. Such a disk is the same whether the lost members chose the commit or passed it over.
+
+**Fix.** A place is held back unless the heir has stored part of its proposal's last commit, which shows that it was chosen (`undecidedPlaces`). To drop the commit instead would lose one that may have been acknowledged, without a word.
+A space that survives a region is exempt: its far copy must serve such commits, and its failures wait for that copy too.
+
+**Cost.** More places wait for `put-back` after a recovery under load. That command lets the commit stand.
+
+**Test.** `TestARecoveryFindsWholeTransactionsInTheSurvivorsProposal`, with a planted bug. With five copies it now requires a hold, and after the release all that it did.
