@@ -25,7 +25,7 @@ var eraBugs = map[string][]bug{
 		{"a keeper says farewell as its drain begins", "node/keepers.go",
 			"leaving && !handoff.Owes(c.Shard)", "leaving"},
 		{"the last server that knows the cluster leaves", "node/rescue.go",
-			" || n.isLastToKnowCluster()", ""},
+			" || shards == 0 && n.isLastToKnowCluster()", ""},
 		{"an only heir catches up from nobody", "node/catchup.go",
 			"if r.awaitsRecovery(s) {", "if false {"},
 		{"a guess dates a recovery", "register/horizon.go",
