@@ -366,7 +366,7 @@ var mutations = []struct {
 		{"Chain.cs", "shared != Fate.DidNothing", "shared == Fate.Open"},
 	}},
 	{"a follower settles an unknown put", [3]mutation{
-		{"retry.go", " || followed)", " && followed)"},
+		{"retry.go", "if ordered && err == nil {", "if ordered && err == nil && tries.floor != 0 {"},
 		{"retry.ts", "if (name) unsettled", "if (floor) unsettled"},
 		{"Exchange.cs", "error == null && request.IsWrite", "error == null && earlier != null"},
 	}},
@@ -774,6 +774,16 @@ var mutations = []struct {
 		{"placereads.go", "line.takesGuests = true", "line.takesGuests = false"},
 		{"placereads.ts", "line.takesGuests = true", "line.takesGuests = false"},
 		{"PlaceReads.cs", "line.TakesGuests = true", "line.TakesGuests = false"},
+	}},
+	{"a void put undoes no later one", [3]mutation{
+		{"unsettled.go", "w.tries = before", ""},
+		{"retry.ts", "restoreDoubt();", ""},
+		{"Exchange.cs", "if (!InDoubt) request.Retry = earlier.InDoubt;", ""},
+	}},
+	{"a release behind a put ends in time", [3]mutation{
+		{},
+		{},
+		{"../Ownership.cs", "Time.Within(ended, deadline.Token)", "Time.Within(ended, CancellationToken.None)"},
 	}},
 	{"an owner that finds a delete orders events", [3]mutation{
 		{"own.go", "o.client.record.noteCall(o.name, s, s.asked)", ""},

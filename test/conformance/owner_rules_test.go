@@ -79,3 +79,15 @@ func releaseEndsInTime(s scene) {
 	s.second.silent.Store(true)
 	s.send("release", "id="+owner.id).want("unknown")
 }
+
+// The put and the removal of the lock each take a whole timeout.
+func releaseBehindAPutEndsInTime(t *testing.T, l *language) {
+	s := scene{driver: l.start(t), first: newFakes(t, nil, "a")[0]}
+	s.do("connect", "target="+s.first.target(l), "timeout=6000")
+	owner, swap := s.locked("600000")
+	swap.reply(applied(1))
+	owner.want("event")
+	s.first.silent.Store(true)
+	s.send("owner_put", "id="+owner.id, value("mine"))
+	s.send("release", "id="+owner.id).says("unknown", "its lock may stay")
+}

@@ -207,6 +207,8 @@ func TestRules(t *testing.T) {
 			"refused followers wait for their turn":            chained(refusedFollowersWait),
 			"a put with an unknown follower is not retried":    chained(unknownFollowerEndsAPut),
 			"no put before an unknown one is sent again":       chained(unknownFollowerEndsEveryEarlierPut),
+			"a void put undoes no later one":                   chained(voidPutStaysBehind),
+			"a release behind a put ends in time":              releaseBehindAPutEndsInTime,
 			"a follower settles an unknown put":                chained(followerSettlesAnUnknownPut),
 			"every add of a chain is retried":                  chained(everyAddIsRetried),
 			"void adds are merged anew":                        chained(voidAddsAreMergedAnew),

@@ -264,3 +264,26 @@ func ownerHasDeadlines(t *testing.T, l *language) {
 		c.want("unknown")
 	}
 }
+
+// Twice an add sets out to finish an unknown put, which is void, and whose new attempt is refused.
+func voidPutStaysBehind(s scene) {
+	c := s.send("put", ball, value("unknown"))
+	put := s.nextPut("unknown")
+	s.leaveUnknown(put)
+	c.want("unknown")
+	for range 2 {
+		c = s.send("add", ball, "delta=1")
+		again := s.first.next(pb.Op_OP_PUT)
+		if s.wantRetry(put, again, false); !again.Retry.Withdraw { // or this machine has taken over 10 s
+			again.reply(void())
+			again = s.nextPut("unknown")
+		}
+		again.reply(&pb.Response{Code: pb.Code_CODE_DENIED})
+		c.next()
+	}
+	c = s.send("put", ball, value("later"))
+	s.nextPut("later").reply(applied(1))
+	c.want("ok")
+	s.send("add", ball, "delta=1")
+	s.nextAdd(1)
+}

@@ -13,6 +13,7 @@ namespace Theseus.Internal
         public Request Request; // with the id of its attempts
         public ulong End; // above every tag of the attempts in doubt
         public double Began;
+        public Retry InDoubt; // its latest attempt before Next came
         public Request Next; // the later write that is waiting for this one to be settled, if any
         public UnknownWrite Before; // the update before this one in its chain, if that is unknown too. Whatever settles a put settles those before it
 
