@@ -26,7 +26,7 @@ func (d *decoder) consensus(p *peerpb.Consensus, value register.Value) register.
 	if p == nil {
 		return nil
 	}
-	d.require(p.Status <= uint32(update.Void) && p.Verdict <= uint32(update.HalfRestored), "unknown outcome")
+	d.require(p.Status <= uint32(update.Void) && p.Verdict <= uint32(update.Outgrown), "unknown outcome")
 	return &update.Message{
 		Kind: update.Kind(p.Kind), Round: p.Round, Damaged: p.Damaged, Fenced: p.Fenced, LacksFar: p.LacksFar,
 		Update: d.update(p.Update, value), Timeout: min(time.Duration(p.TimeoutUs)*time.Microsecond, api.MaxTimeout),
@@ -43,7 +43,7 @@ func encodeUpdate(u *update.Update) *peerpb.Update {
 		Id: optionalTag(u.ID), Action: uint32(u.Action), Condition: uint32(u.Condition), Version: optionalTag(u.Version),
 		Delta: u.Delta, TtlUs: uint64(u.TTL.Microseconds()), KeepExpiry: u.KeepExpiry, ExpiresBy: u.ExpiresBy,
 		Object: []byte(u.Object), From: u.From, Until: u.Until,
-		Lowest: u.Lowest, Highest: u.Highest, After: optionalTag(u.After),
+		Lowest: u.Lowest, Highest: u.Highest, After: optionalTag(u.After), Meets: uint32(u.Meets),
 	}
 }
 
@@ -55,7 +55,7 @@ func (d *decoder) update(p *peerpb.Update, value register.Value) *update.Update 
 		ID: d.tag(p.Id), Action: update.Action(p.Action), Condition: update.Condition(p.Condition), Version: d.tag(p.Version),
 		Value: value, Delta: p.Delta, TTL: time.Duration(p.TtlUs) * time.Microsecond, KeepExpiry: p.KeepExpiry, ExpiresBy: p.ExpiresBy,
 		Object: d.name(p.Object), From: p.From, Until: p.Until,
-		Lowest: p.Lowest, Highest: p.Highest, After: d.tag(p.After),
+		Lowest: p.Lowest, Highest: p.Highest, After: d.tag(p.After), Meets: int(p.Meets),
 	}
 	d.require(u.Valid(), "bad update")
 	return u

@@ -46,7 +46,7 @@ func (r *router) withdraw(s *shard, req Request, done func(Reply)) {
 	write := cmp.Or(req.Link.ID, req.Known.WriteID())
 	id := register.Tag{Time: req.Attempt.Born, Boot: write.Boot, Seq: write.Seq}
 	u := &update.Update{ID: id, Action: update.Delete, Condition: update.IfVersion}
-	r.begin(s, 0, Request{Op: Update, Name: req.Name, Update: u, Timeout: req.Timeout}, func(reply Reply) {
+	r.begin(s, 0, Request{Op: Update, Name: req.Name, Update: u, Sum: req.Sum, Timeout: req.Timeout}, func(reply Reply) {
 		if Withdrawn(reply) {
 			done(Reply{Size: len(reply.Version.Value.Data)})
 		} else {

@@ -8,28 +8,27 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
-// updateCost is the bytes of the values that an update involves, by one copy's index. They may be far more than it brings.
+// updateCost is the bytes of the values that an update involves, by one copy's index or by what a sequencer has found.
+// They may be far more than it brings.
 type updateCost struct {
 	stored int // if it is applied. A change of expiry stores the object's value again
 	read   int // by its sequencer, which answers a failure with a copy of one of them
 }
 
 func (s *shard) costOf(name string, u *update.Update) updateCost {
-	own, cost := s.Copy(), updateCost{stored: len(u.Value.Data)}
-	if !s.Sequenced() {
-		if cost.read = own.Entry(name).Size; u.Action == update.SetExpiry {
-			cost.stored = cost.read
-		}
-		return cost
+	size := func(name string) int { return s.Copy().Entry(name).Size }
+	cost, storesAgain := updateCost{stored: len(u.Value.Data)}, u.Action == update.SetExpiry
+	if s.Sequenced() {
+		steps := u.Steps(name)
+		cost.read = update.BytesRead(steps, size)
+		steps = slices.DeleteFunc(steps, func(s update.Step) bool { return s.Action != update.SetExpiry })
+		cost.stored, storesAgain = cost.stored+update.BytesRead(steps, size), len(steps) > 0
+	} else if cost.read = size(name); storesAgain {
+		cost.stored = cost.read
 	}
-	var read, restored []string
-	for _, step := range u.Steps(name) {
-		if step.Reads() && !slices.Contains(read, step.Name) {
-			read, cost.read = append(read, step.Name), cost.read+own.Entry(step.Name).Size
-		}
-		if step.Action == update.SetExpiry && !slices.Contains(restored, step.Name) {
-			restored, cost.stored = append(restored, step.Name), cost.stored+own.Entry(step.Name).Size
-		}
+	unseen := max(0, u.Meets-cost.read)
+	if cost.read += unseen; storesAgain {
+		cost.stored += unseen
 	}
 	return cost
 }
@@ -54,8 +53,9 @@ func (c *coordinator) runUpdate(s *shard, req *Request, began time.Duration, to 
 		charged, ok := budget.take(claim)
 		if !ok {
 			kept := req.clone()
-			budget.wait(claim, len(req.Update.Value.Data), deadline, func() { c.run(s, kept, began, to) }, func() {
-				to.receiveReply(Reply{ID: id, Result: register.Result{Status: register.Unavailable}})
+			budget.wait(claim, len(req.Update.Value.Data), deadline, func() { c.run(s, kept, began, to) }, func(refusal Reply) {
+				refusal.ID = id
+				to.receiveReply(refusal)
 			})
 		}
 		return charged, ok
@@ -69,9 +69,17 @@ func (c *coordinator) runUpdate(s *shard, req *Request, began time.Duration, to 
 		c.reads.release(reading)
 		return
 	}
-	s.Copy().Updates.Update(req.Name, req.Update, deadline, func(res update.Result) {
+	u := *req.Update
+	if req.Sum != 0 {
+		u.Meets = max(cost.read, 1)
+	}
+	s.Copy().Updates.Update(req.Name, &u, deadline, func(res update.Result) {
 		c.reads.release(reading)
 		c.updates.release(storing)
+		if res.Verdict == update.Outgrown {
+			to.receiveReply(Reply{ID: id, Result: register.Result{Status: res.Status}, Verdict: res.Verdict, Size: int(res.Version.Tag.Time)})
+			return
+		}
 		to.receiveReply(Reply{ID: id, Result: res.Result, Verdict: res.Verdict, Size: c.billed(cost)})
 	})
 }

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 const (
@@ -63,10 +65,11 @@ type charge struct {
 }
 
 type waitingClaim struct {
-	payer         payer
-	held          int
-	until         time.Duration
-	start, refuse func()
+	payer  payer
+	held   int
+	until  time.Duration
+	start  func()
+	refuse func(Reply)
 }
 
 // take reports whether a request may start now. If so, its charge is to be released when it ends.
@@ -108,10 +111,19 @@ func (b *valueBudget) hasRoom(payer payer) bool {
 	return b.bytes < b.limit && (payer == 0 || b.payers[payer].bytes < b.share)
 }
 
+// refusal is the reply to a request that can't wait here. If that is for its subject's share, it may wait at its router (share.go).
+func (b *valueBudget) refusal(payer payer) Reply {
+	reply := status(register.Unavailable)
+	if use := b.payers[payer]; payer != 0 && (use.waiting >= maxWaitingOfPayer || use.bytes >= b.share) {
+		reply.Verdict = update.OverShare
+	}
+	return reply
+}
+
 // wait calls either start or refuse, now or later. held is the bytes that the request holds meanwhile.
-func (b *valueBudget) wait(c claim, held int, deadline time.Duration, start, refuse func()) {
+func (b *valueBudget) wait(c claim, held int, deadline time.Duration, start func(), refuse func(Reply)) {
 	if len(b.waiting) >= maxWaitingClaims || b.waitingBytes+held > maxWaitingBytes || c.payer != 0 && b.payers[c.payer].waiting >= maxWaitingOfPayer {
-		refuse()
+		refuse(b.refusal(c.payer))
 		return
 	}
 	until := b.Now() + min((deadline-b.Now())/2, timing.MaxWait)
@@ -145,7 +157,7 @@ func (b *valueBudget) advance() {
 		}
 		b.waitingBytes -= w.held
 		if b.count(w.payer, 0, -1); late {
-			w.refuse()
+			w.refuse(b.refusal(w.payer))
 			continue
 		}
 		b.starting = true

@@ -19,7 +19,7 @@ func TestOneSubjectLeavesRoomForOthersToRead(t *testing.T) {
 		if c, ok := b.take(greedy); ok {
 			charges = append(charges, c)
 		} else {
-			b.wait(greedy, 0, h.now+time.Minute, read, func() { refused++ })
+			b.wait(greedy, 0, h.now+time.Minute, read, func(Reply) { refused++ })
 		}
 	}
 	for range 1000 {

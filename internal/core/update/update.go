@@ -37,6 +37,8 @@ type Update struct {
 	// From and Until are the tag range of a plain write in a sequenced place. Its revision is
 	// after From, and it isn't applied over a version whose revision is Until or later.
 	From, Until uint64
+	// Meets is the bytes of stored values for which its coordinator has room, or zero for any (meets.go).
+	Meets int
 
 	// Undated says that this server's time is unconfirmed, so the update must leave alone an object that has an expiry. It isn't sent.
 	Undated bool
@@ -92,6 +94,11 @@ const (
 	Overflow
 	TooLarge     // a transaction would store too much, or a snapshot of names return too much
 	HalfRestored // the place is closed (closed.go)
+
+	// These come with a Status other than OK, and are never recorded.
+
+	Outgrown  // see Update.Meets
+	OverShare // its subject has too many requests waiting at the coordinator
 )
 
 // An update may also end with one of these statuses.
