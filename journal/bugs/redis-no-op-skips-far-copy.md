@@ -6,8 +6,8 @@
 
 **Cause.** These commands read first, and answered from the read if there was nothing to write. Only updates waited for the far copy.
 
-**Fix.** In such a space, a command that wants no write runs an update whose condition fails, and decides again by what that found. A full server's `DEL` no longer answers from a read there either.
+**Fix.** [No read shows what only the home holds](read-shows-write-that-home-loses.md), so these commands may answer from one. Before that rule, the frontend ran an update whose condition fails in such spaces. That is now deleted.
 
-**Cost.** Such a command takes a round trip to the far copy.
+**Cost.** That of the rule.
 
-**Test.** `TestAWriteWithNothingToChangeWaitsForTheFarCopy`.
+**Test.** `TestAWriteWithNothingToChangeWaitsForTheFarCopy`, on real processes.

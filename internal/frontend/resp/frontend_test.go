@@ -70,6 +70,7 @@ func TestGoRedis(t *testing.T) {
 		}{
 			{[]any{"PING"}, "PONG"}, {[]any{"GET", "x"}, "redis: nil"}, {[]any{"DEL", "x"}, "0"},
 			{[]any{"set", "x", large}, "OK"}, {[]any{"GET", "x"}, large}, {[]any{"EXISTS", "x"}, "1"},
+			{[]any{"SET", "x", large, "IFEQ", large}, "OK"},
 			{[]any{"SET", "x", large + "!"}, "ERR a value is at most"},
 			{[]any{"SET", "x", "v", "nx"}, "redis: nil"}, {[]any{"MSET", "x", "v"}, "ERR MSET is not"},
 			{[]any{"EXISTS", "x", "y", "x"}, "2"}, {[]any{"GET"}, "ERR wrong number"},

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/frontend"
 )
 
 func get(c *call) any {
@@ -23,7 +24,7 @@ func mget(c *call) any {
 		return err
 	}
 	if !c.hold(bytesIn(values) - bytesIn(distinct)) { // or one value could be asked for thousands of times
-		return errNoRoom
+		return frontend.ErrBusy
 	}
 	return values
 }

@@ -58,7 +58,7 @@ func (c *call) deleteKey(key string) any {
 	// A full member refuses a delete only if its own copy lacks the name. Either the key
 	// is absent, or a read brings the key to that member.
 	for tries := 0; tries < 3 && req.If != api.Always && errors.Is(err, api.ErrFull); tries++ {
-		if err = c.get(key).Err; err == nil || errors.Is(err, api.ErrNotFound) && !c.readsAreDurable() {
+		if err = c.get(key).Err; err == nil {
 			err = c.do(req).Err
 		}
 	}

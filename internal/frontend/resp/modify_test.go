@@ -4,12 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 func TestAWriteInDoubtIsNotTriedAgain(t *testing.T) {
@@ -104,36 +102,4 @@ func TestADateDoesNotPassSoonerAtAServerWhoseClockIsFast(t *testing.T) {
 		f.Store.Do(req, done)
 	})
 	f.goRedis(t, 2).Do(t.Context(), "SET", "x", "1", "EXAT", now.Unix()+60)
-}
-
-// The fake is a home that is cut off: it reads, but can confirm no update.
-func TestAWriteWithNothingToChangeWaitsForTheFarCopy(t *testing.T) {
-	f := start(t)
-	f.server.CreateSpace(t.Context(), api.Space{Name: "paris", Home: "eu", Survive: space.Region})
-	var cutOff atomic.Bool
-	f.server.Intercept(func(req api.Request, done func(api.Result)) {
-		if cutOff.Load() && req.Op != api.Get {
-			done(api.Result{Err: api.ErrUnknown})
-		} else {
-			f.Store.Do(req, done)
-		}
-	})
-	c := f.goRedis(t, 2).Conn()
-	defer c.Close()
-	c.Select(t.Context(), 1)
-	c.Set(t.Context(), "x", "v", 0)
-	for _, cut := range []bool{true, false} {
-		cutOff.Store(cut)
-		for _, command := range [][]any{
-			{"PERSIST", "x"}, {"GETEX", "x", "PERSIST"}, {"GETDEL", "absent"}, {"DELEX", "x", "IFEQ", "w"},
-			{"SET", "x", "w", "IFNE", "v"}, {"SET", "x", "w", "NX", "GET"}, {"EXPIRE", "x", 9, "XX"},
-		} {
-			if err := c.Do(t.Context(), command...).Err(); strings.HasPrefix(fmt.Sprint(err), "UNKNOWN") != cut {
-				t.Errorf("%v, while the cut is %v: %v", command, cut, err)
-			}
-		}
-	}
-	if got := c.Get(t.Context(), "x").Val(); got != "v" {
-		t.Errorf("the key holds %q", got)
-	}
 }
