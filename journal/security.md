@@ -73,6 +73,6 @@ TLS adds 22 bytes to each record, which the count of bytes between regions leave
 
 ## Two suspicions that were left alone
 
-**`/v1/members` is not metered.** Like a ping, it is answered from the server's own memory, and a refusal would cost about as much as the answer. Under a flood of it on 1,024 connections, no honest call failed.
+**`/v1/members` is not metered.** Like a ping, it is answered from the server's own memory, and a refusal would cost about as much as the answer. Under a flood of it on 1,024 connections, no honest call failed. Such floods are [now paced](bugs/unmetered-requests.md).
 
 **A write-only token may learn when an object was last written,** from how soon a Flush returns. It learns no value by that, and only for names that it may overwrite. Times are not secret from writers: a retried write is told the earliest time that would do.

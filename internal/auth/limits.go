@@ -40,6 +40,10 @@ const (
 	replaysPerList = 32
 	// backlogFactor times Limits.Bytes may be read ahead of a subject's Redis commands.
 	backlogFactor = 4
+	// A subject may send arrivalsPerRequest times its rate of requests, or of the default one if that is higher, counting pings and all that is refused.
+	arrivalsPerRequest = 10
+	// minPause keeps a flood beyond that from costing a timer for each request.
+	minPause = 10 * time.Millisecond
 	// renewalsPerSecond is apart from the limit on requests: checking a signature costs more than a read.
 	renewalsPerSecond = 100
 	// remembered bounds the tokens whose signatures needn't be checked again.
@@ -92,8 +96,9 @@ type usage struct {
 	backlog                                      int // bytes, divided by backlogFactor
 	watched                                      int // bytes
 	placePages                                   int // under way
-	listRate, placeRate, stepRate                meter
+	listRate, placeRate, stepRate, arrivalRate   meter
 	requestRate, byteRate, renewalRate, nameRate meter
+	unpaid                                       unpaidReads
 	knownNames                                   map[uint64]struct{} // hashes of names that are not new
 }
 
@@ -136,7 +141,7 @@ func (u *usage) charge(m *meter, n, perSecond int) {
 func (u *usage) idle(now time.Time) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.passes+u.keptAlive+u.requests+u.bytes+u.backlog+u.watched == 0 && now.After(u.listRate.paidAt) && now.After(u.placeRate.paidAt) && now.After(u.stepRate.paidAt) &&
+	return u.passes+u.keptAlive+u.requests+u.bytes+u.backlog+u.watched == 0 && !u.unpaid.sampling && now.After(u.arrivalRate.paidAt) && now.After(u.listRate.paidAt) && now.After(u.placeRate.paidAt) && now.After(u.stepRate.paidAt) &&
 		now.After(u.requestRate.paidAt) && now.After(u.byteRate.paidAt) && now.After(u.renewalRate.paidAt) && now.After(u.nameRate.paidAt)
 }
 

@@ -72,6 +72,7 @@ func (g guarded) writeIfAllowed(req api.Request, done func(api.Result)) {
 func (g guarded) admitName(name string, timeout time.Duration, done func(error)) {
 	g.all.Do(api.Request{Op: api.Get, Name: name, Timeout: timeout}, func(found api.Result) {
 		g.pass.chargeBytes(len(found.Value))
+		g.noteRead(name, timeout, found.Err)
 		err := found.Err
 		if err == nil || errors.Is(err, api.ErrNotFound) {
 			err = g.pass.noteName(name, err != nil)

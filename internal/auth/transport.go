@@ -2,14 +2,11 @@ package auth
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"net"
 	"slices"
-
-	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/theseus-mem/theseus/internal/auth/tlsconn"
 )
@@ -133,46 +130,4 @@ func (l securedListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	return l.secure(conn), nil
-}
-
-// SecureGossip seals every packet, and drops those that no gossip key opens.
-// It is for one reader at a time.
-func (r *Keyring) SecureGossip(packets net.PacketConn) net.PacketConn {
-	return &sealedPackets{PacketConn: packets, keys: r, sealed: make([]byte, 4<<10), opened: make([]byte, 4<<10)}
-}
-
-// nonceSize makes random nonces safe for any number of packets.
-const nonceSize = chacha20poly1305.NonceSizeX
-
-type sealedPackets struct {
-	net.PacketConn
-	keys   *Keyring
-	sealed []byte
-	opened []byte // reused, so that forged packets make no garbage
-}
-
-func (s *sealedPackets) WriteTo(packet []byte, to net.Addr) (int, error) {
-	nonce := make([]byte, nonceSize, nonceSize+len(packet)+chacha20poly1305.Overhead)
-	rand.Read(nonce)
-	if _, err := s.PacketConn.WriteTo(s.keys.Current().gossip[0].Seal(nonce, nonce, packet, nil), to); err != nil {
-		return 0, err
-	}
-	return len(packet), nil
-}
-
-func (s *sealedPackets) ReadFrom(buffer []byte) (int, net.Addr, error) {
-	for {
-		n, from, err := s.PacketConn.ReadFrom(s.sealed)
-		if err != nil {
-			return 0, from, err
-		}
-		if n < nonceSize {
-			continue
-		}
-		for _, key := range s.keys.Current().gossip {
-			if packet, err := key.Open(s.opened[:0], s.sealed[:nonceSize], s.sealed[nonceSize:n], nil); err == nil {
-				return copy(buffer, packet), from, nil
-			}
-		}
-	}
 }

@@ -2,6 +2,8 @@ package auth
 
 import (
 	"errors"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -43,5 +45,47 @@ func (g guarded) settle(op *operation.Operation, bytes int, outcome error, rewri
 			outcome = nil // nor can the others be read
 		}
 		g.settle(op, bytes+len(res.Value), outcome, rewrites[1:])
+	})
+}
+
+// unpaidReads are a subject's reads that have failed under a hasty time limit. The servers may have fetched their values all the same.
+// To read each again would double the load in an outage. So one at a time is drawn by lot, and stands for all since the last.
+type unpaidReads struct {
+	count    int
+	drawn    string
+	sampling bool
+}
+
+// noteRead comes after each read of a name.
+func (g guarded) noteRead(name string, timeout time.Duration, outcome error) {
+	if timeout <= 0 || timeout >= hastyLimit || !errors.Is(outcome, api.ErrUnavailable) || g.pass.limits().BytesPerSecond == math.MaxInt {
+		return
+	}
+	u := g.pass.usage
+	u.mu.Lock()
+	if u.unpaid.count++; rand.IntN(u.unpaid.count) == 0 {
+		u.unpaid.drawn = name
+	}
+	idle := !u.unpaid.sampling
+	u.unpaid.sampling = true
+	if u.mu.Unlock(); idle {
+		g.sampleUnpaid()
+	}
+}
+
+// sampleUnpaid goes on until none are left. For those that it doesn't read, it charges a quarter of a second's
+// allowance at most, so that an unlucky draw refuses nobody.
+func (g guarded) sampleUnpaid() {
+	u := g.pass.usage
+	u.mu.Lock()
+	unpaid := u.unpaid
+	u.unpaid = unpaidReads{sampling: unpaid.count > 0}
+	if u.mu.Unlock(); unpaid.count == 0 {
+		return
+	}
+	g.all.Do(api.Request{Op: api.Get, Name: unpaid.drawn, Timeout: hastyLimit}, func(res api.Result) {
+		size := len(res.Value)
+		g.pass.chargeBytes(size + min(size*(unpaid.count-1), g.pass.limits().BytesPerSecond/4))
+		g.sampleUnpaid()
 	})
 }

@@ -187,16 +187,20 @@ func TestACallerThatClosesAsItSendsIsServedOverTLS(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer db.Close()
-	for _, door := range []string{"http", "redis", "native"} {
+	for _, name := range []string{"http", "redis", "native", "idle-http", "idle-redis"} {
+		door, idle := strings.CutPrefix(name, "idle-")
 		for try := 1; ; try++ {
 			caller := callRaw(t, c.Servers()[0], door, config, strings.TrimSpace(string(token)))
-			caller.sendLast(t, caller.put(door))
+			if idle {
+				time.Sleep(300 * time.Millisecond)
+			}
+			caller.sendLast(t, caller.put(name))
 			answer, _ := io.ReadAll(caller.in)
 			caller.tcp.Close()
-			if _, err := db.Get(t.Context(), door); err == nil {
+			if _, err := db.Get(t.Context(), name); err == nil {
 				break
 			} else if try == 100 {
-				t.Fatalf("%s: %v, after the answer %q", door, err, answer)
+				t.Fatalf("%s: %v, after the answer %q", name, err, answer)
 			}
 		}
 	}

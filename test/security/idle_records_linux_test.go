@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
 )
@@ -77,5 +78,17 @@ func TestAnIdleHTTPConnectionEndsWithItsToken(t *testing.T) {
 	must(fmt.Fprintf(conn, "GET /v1/self HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n", token))(t)
 	if answer, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the connection is still open, after %.15q", answer)
+	}
+}
+
+// The token ends long before the body's own time limit, which would be answered 400.
+func TestAnUnfinishedBodyEndsWithItsToken(t *testing.T) {
+	s := visit(t, clustertest.Start(t, options()))
+	conn := s.connect(s.HTTP, s.tls)
+	token := s.token(auth.Grant{Write: under(""), Expires: time.Now().Add(3 * time.Second)})
+	conn.SetDeadline(time.Now().Add(frontend.Timeout))
+	must(fmt.Fprintf(conn, "PUT /v1/objects/x HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\nhalf", token))(t)
+	if answer, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) || !strings.HasPrefix(string(answer), "HTTP/1.1 401") {
+		t.Errorf("the answer was %.15q: %v", answer, err)
 	}
 }

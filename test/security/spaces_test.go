@@ -53,6 +53,15 @@ func rightsInSpaces(s site) {
 		}
 	}
 
+	stranger := s.token(auth.Grant{Subject: "stranger", Read: under("")})
+	if _, err := s.dial(client.WithToken(stranger)).Spaces(bounded(s.t), "nowhere"); !errors.Is(err, client.ErrDenied) {
+		s.t.Errorf("a token can tell a space that doesn't exist from one that it doesn't name: %v", err)
+	}
+	guesser := s.redis()
+	if guesser.do("AUTH " + stranger); !strings.HasPrefix(guesser.do("SELECT 99"), "-NOPERM") {
+		s.t.Error("a token can tell which numbers are in use")
+	}
+
 	admin, r := s.token(auth.Grant{Admin: true}), s.redis()
 	if status := s.call("GET", "/v1/objects/"+url.PathEscape(space.Qualify("paris", name)), admin).StatusCode; status != 400 {
 		s.t.Errorf("a qualified name over HTTP: %d", status)

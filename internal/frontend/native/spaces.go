@@ -15,6 +15,15 @@ var errOtherSpaces = fmt.Errorf("%w: the token doesn't reach every space that wa
 
 // listSpaces describes the named spaces, or else all. It refuses rather than leave one out, since a backup would then lack it unnoticed.
 func listSpaces(ctx context.Context, catalogue api.Spaces, pass *auth.Pass, names []string) ([]api.Space, error) {
+	hidden := func(name string) bool {
+		if name == space.Default {
+			name = ""
+		}
+		return !pass.Grants(auth.Monitor, "") && !pass.Reaches(name)
+	}
+	if slices.ContainsFunc(names, hidden) { // whether or not it exists
+		return nil, errOtherSpaces
+	}
 	spaces, err := catalogue.ListSpaces(ctx)
 	if len(names) > 0 {
 		missing := map[string]bool{}
@@ -30,7 +39,7 @@ func listSpaces(ctx context.Context, catalogue api.Spaces, pass *auth.Pass, name
 		}
 		err = nil // the server knew them all
 	}
-	if !pass.Grants(auth.Monitor, "") && slices.ContainsFunc(spaces, func(s api.Space) bool { return !pass.Reaches(s.Name) }) {
+	if slices.ContainsFunc(spaces, func(s api.Space) bool { return hidden(s.Name) }) {
 		return nil, errOtherSpaces
 	}
 	return spaces, err

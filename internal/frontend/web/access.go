@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
@@ -37,6 +38,7 @@ func (d *Frontend) require(right auth.Right, next http.Handler) http.Handler {
 		pass, err := d.gate.Enter(token)
 		if err == nil {
 			defer pass.Close()
+			time.Sleep(pass.Pace())
 			err = admit(w, r, pass)
 		} else if token != "" { // checking it was costly, so the next try waits its turn for a handshake
 			w.Header().Set("Connection", "close")

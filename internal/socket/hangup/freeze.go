@@ -19,6 +19,7 @@ type pulse struct {
 	began time.Time
 	last  atomic.Int64 // since began
 	thaw  atomic.Int64 // likewise, when the latest freeze was noticed
+	hitch atomic.Int64 // and the latest beat that was late at all
 }
 
 var processPulse = sync.OnceValue(func() *pulse {
@@ -39,6 +40,9 @@ func (p *pulse) beat() int64 {
 	if gap >= staleAfter {
 		p.thaw.Store(int64(now))
 	}
+	if gap >= pulseEvery+2*patience {
+		p.hitch.Store(int64(now))
+	}
 	if gap >= patience {
 		p.last.Store(int64(now))
 	}
@@ -46,3 +50,8 @@ func (p *pulse) beat() int64 {
 }
 
 func (p *pulse) sinceThaw() time.Duration { return time.Since(p.began) - time.Duration(p.thaw.Load()) }
+
+// steady reports whether the process has lately run with no gap that a beat could show.
+func (p *pulse) steady() bool {
+	return time.Since(p.began)-time.Duration(p.hitch.Load()) > pulseEvery
+}

@@ -1,6 +1,7 @@
 package hangup
 
 import (
+	"io"
 	"net"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ type Input struct {
 	covered atomic.Bool  // and Uncover has yet to look for it
 	stale   atomic.Bool  // they lay for so long that any caller may have given up
 	readAt  atomic.Int64 // the pulse's number at the last Read
+	wokeAt  atomic.Int64 // since the pulse began: when bytes last woke the reader, with the process running steadily
+	askedAt atomic.Int64 // wokeAt, as it was when a request's bytes last came
 
 	// Only reads touch these.
 	segmentsRead uint32 // when the socket was last found empty
@@ -45,7 +48,33 @@ func inputOf(conn net.Conn) *Input {
 
 // GaveUp is the function of that name, with what the input has shown. The Input may be nil.
 func (in *Input) GaveUp(fd int, secure bool) bool {
-	return in != nil && (in.gone.Load() || in.heldUp.Load() && socketState(fd).closed) || GaveUp(fd, secure)
+	if in == nil {
+		return GaveUp(fd, secure)
+	}
+	return in.gone.Load() || in.heldUp.Load() && socketState(fd).closed || GaveUp(fd, secure) && !(secure && in.closedAsItAsked(fd))
+}
+
+// closedAsItAsked goes by when the reader got the request, since TLS's goodbye has hidden the kernel's time for that.
+func (in *Input) closedAsItAsked(fd int) bool {
+	askedAt := time.Duration(in.askedAt.Load())
+	closedAt := time.Since(processPulse().began) - socketState(fd).unheard
+	return askedAt != 0 && (closedAt-askedAt).Abs() <= patience && !GaveUp(fd, false)
+}
+
+// Requests reads conn, and tells its Input which reads have brought more than TLS's own bytes.
+func Requests(conn net.Conn) io.Reader { return requests{conn, inputOf(conn)} }
+
+type requests struct {
+	conn net.Conn
+	in   *Input // may be nil
+}
+
+func (r requests) Read(b []byte) (int, error) {
+	n, err := r.conn.Read(b)
+	if n > 0 && r.in != nil {
+		r.in.askedAt.Store(r.in.wokeAt.Load())
+	}
+	return n, err
 }
 
 // frozen reports whether the process has stood still since the last Read.
@@ -99,6 +128,7 @@ type state struct {
 	closed    bool // by the caller
 	unread    int  // bytes
 	roundTrip time.Duration
+	unheard   time.Duration // since the caller's last packet
 }
 
 func stateOf(conn net.Conn) state {

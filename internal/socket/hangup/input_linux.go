@@ -25,7 +25,9 @@ func (in *Input) Read(conn *net.TCPConn, b []byte) (n int, err error) {
 		n, failure = unix.Read(int(fd), b)
 		if in.behind = n == len(b); n > 0 {
 			in.lastRead, in.staleBytes = time.Now(), max(0, in.staleBytes-n)
-			in.readAt.Store(beat)
+			if in.readAt.Store(beat); in.waiting && processPulse().steady() {
+				in.wokeAt.Store(int64(in.lastRead.Sub(processPulse().began)))
+			}
 		} else if failure == unix.EAGAIN {
 			in.noteEmpty(int(fd))
 		}
@@ -120,5 +122,5 @@ func socketState(fd int) state {
 	if err != nil {
 		return state{}
 	}
-	return state{info.State != unix.BPF_TCP_ESTABLISHED, unread, time.Duration(info.Rtt) * time.Microsecond}
+	return state{info.State != unix.BPF_TCP_ESTABLISHED, unread, time.Duration(info.Rtt) * time.Microsecond, milliseconds(info.Last_ack_recv)}
 }
