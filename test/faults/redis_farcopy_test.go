@@ -22,7 +22,7 @@ func TestAWriteWithNothingToChangeWaitsForTheFarCopy(t *testing.T) {
 	rdb := redis.NewClient(&redis.Options{Addr: c.in("a")[0].RESP, DB: 1, MaxRetries: -1, ReadTimeout: waitLimit, PoolSize: 16})
 	defer rdb.Close()
 	commands := [][]any{
-		{"PERSIST", "a"}, {"GETEX", "b", "PERSIST"}, {"GETDEL", "c"}, {"DELEX", "d", "IFEQ", "v"}, {"SET", "e", "w", "IFNE", "v"},
+		{"PERSIST", "a"}, {"GETEX", "b", "PERSIST"}, {"GETDEL", "c"}, {"DELEX", "d", "IFEQ", "v"}, {"SET", "e", "w", "IFNE", "w"},
 		{"EXPIREAT", "f", time.Now().Add(2 * time.Hour).Unix(), "GT"}, {"SET", "absent", "w", "NX", "GET"},
 	}
 	for _, key := range strings.Fields("a b c d e f") {
