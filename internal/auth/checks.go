@@ -28,7 +28,7 @@ func (g guarded) checkBySnapshot(commit api.Request, done func(api.Result)) {
 		snapshot.Steps = append(snapshot.Steps, api.Step{Op: api.Get, Name: s.Name})
 	}
 	deadline := deadlineOf(commit)
-	g.snapshot(snapshot, func(found api.Result) {
+	g.all.Do(snapshot, func(found api.Result) {
 		switch {
 		case errors.Is(found.Err, api.ErrTooLarge): // so the place exists, and is far larger than its records
 			g.pass.chargeBytes(found.Unsent)

@@ -56,9 +56,10 @@ type unpaidReads struct {
 	sampling bool
 }
 
-// noteRead comes after each read of a name.
+// noteRead comes after each call that depends on a name's value: a get, an update, or a step.
 func (g guarded) noteRead(name string, timeout time.Duration, outcome error) {
-	if timeout <= 0 || timeout >= hastyLimit || !errors.Is(outcome, api.ErrUnavailable) || g.pass.limits().BytesPerSecond == math.MaxInt {
+	unanswered := errors.Is(outcome, api.ErrUnknown) || errors.Is(outcome, api.ErrUnavailable) && !errors.Is(outcome, ErrOverLimit)
+	if !unanswered || timeout <= 0 || timeout >= hastyLimit || g.pass.limits().BytesPerSecond == math.MaxInt {
 		return
 	}
 	u := g.pass.usage

@@ -25,6 +25,9 @@ func TestARequestThatTimesOutIsChargedToo(t *testing.T) {
 	for _, req := range []api.Request{
 		{Op: api.Expire, TTL: time.Hour},
 		{Op: api.Commit, Steps: []api.Step{{Op: api.Expire, Name: name, TTL: time.Hour}}},
+		{Op: api.Put, If: api.IfAbsent},
+		{Op: api.Add, Delta: 1},
+		{Op: api.Commit, Steps: []api.Step{{Op: api.Delete, Name: name, If: api.IfAbsent}}},
 		{Op: api.ReadPage, Range: &api.Range{Prefix: name}},
 	} {
 		limits := Limits{BytesPerSecond: 1000, RequestsPerSecond: 50}

@@ -1,6 +1,6 @@
 # Reads that timed out were not charged
 
-**Fixed.** Security. Found by a tester of the fixes, as a lead.
+**Fixed.** Security. Found by a tester of the fixes, as a lead. [Conditions did the same](hasty-conditions-escape-byte-rate.md).
 
 **How it showed.** By reading: a get or a snapshot with a time limit of a millisecond makes servers fetch its values, and was charged only for those in its answer. So was the read that tells whether a name is new.
 
