@@ -324,3 +324,31 @@ func TestAWriteThatIsGivenUpUnseenUndoesNoLaterOne(t *testing.T) {
 		bug.Errorf("the object holds %q", found.Value)
 	}
 }
+
+// A write waits behind a read that has no quorum. The answer to that read comes after the close, and must not hide it.
+func TestAQueuedWriteIsNotStartedAfterItsCallerHasClosed(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{Shards: 4})
+	peers, callers := c.Servers()[1:], map[string]*rawCaller{}
+	reads := map[string]string{"redis": "GET x\r\n", "http": "GET /v1/objects/x HTTP/1.1\r\nHost: localhost\r\n\r\n"}
+	for door := range reads {
+		callers[door] = callRaw(t, c.Servers()[0], door, nil, "none")
+	}
+	for _, s := range peers {
+		pauseEveryThread(s)
+	}
+	for door, caller := range callers {
+		caller.Write(append([]byte(reads[door]), caller.put(door)...))
+	}
+	time.Sleep(600 * time.Millisecond) // the callers' time limit
+	for _, caller := range callers {
+		caller.tcp.CloseWrite()
+	}
+	for _, s := range peers {
+		s.Resume()
+	}
+	for door, caller := range callers {
+		if answers, _ := io.ReadAll(caller.in); !strings.Contains(string(answers), "closed before the write began") {
+			t.Errorf("%s: the answers were %q", door, answers)
+		}
+	}
+}

@@ -22,6 +22,8 @@ type Input struct {
 	wokeAt  atomic.Int64 // since the pulse began: when bytes last woke the reader, with the process running steadily
 	askedAt atomic.Int64 // wokeAt, as it was when a request's bytes last came
 
+	waitedAfter atomic.Uint64 // the bytes that had come when the caller was last seen to wait with its side open
+
 	// Only reads touch these.
 	segmentsRead uint32 // when the socket was last found empty
 	waiting      bool   // since then, so the first byte has woken the reader, or the thaw has
@@ -51,7 +53,21 @@ func (in *Input) GaveUp(fd int, secure bool) bool {
 	if in == nil {
 		return GaveUp(fd, secure)
 	}
-	return in.gone.Load() || in.heldUp.Load() && socketState(fd).closed || GaveUp(fd, secure) && !(secure && in.closedAsItAsked(fd))
+	s := socketState(fd)
+	if !s.closed {
+		if s.quiet > patience {
+			in.waitedAfter.Store(s.received)
+		}
+		return in.gone.Load()
+	}
+	return in.gone.Load() || in.heldUp.Load() || in.closedAfterWaiting(s, secure) || GaveUp(fd, secure) && !(secure && in.closedAsItAsked(fd))
+}
+
+// closedAfterWaiting reports whether a caller that was seen to wait has sent only its close since. No answer can hide that.
+func (in *Input) closedAfterWaiting(s state, secure bool) bool {
+	const fin, tlsGoodbye = 1, 31 // bytes, at most
+	before := in.waitedAfter.Load()
+	return before != 0 && (s.received <= before+fin || secure && s.received <= before+fin+tlsGoodbye)
 }
 
 // closedAsItAsked goes by when the reader got the request, since TLS's goodbye has hidden the kernel's time for that.
@@ -129,6 +145,8 @@ type state struct {
 	unread    int  // bytes
 	roundTrip time.Duration
 	unheard   time.Duration // since the caller's last packet
+	quiet     time.Duration // since its last bytes
+	received  uint64        // bytes
 }
 
 func stateOf(conn net.Conn) state {

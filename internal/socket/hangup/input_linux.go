@@ -122,5 +122,8 @@ func socketState(fd int) state {
 	if err != nil {
 		return state{}
 	}
-	return state{info.State != unix.BPF_TCP_ESTABLISHED, unread, time.Duration(info.Rtt) * time.Microsecond, milliseconds(info.Last_ack_recv)}
+	return state{
+		closed: info.State != unix.BPF_TCP_ESTABLISHED, unread: unread, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
+		unheard: milliseconds(info.Last_ack_recv), quiet: milliseconds(info.Last_data_recv), received: info.Bytes_received,
+	}
 }

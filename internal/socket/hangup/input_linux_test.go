@@ -79,3 +79,18 @@ func TestAReaderThatWasNotWaitingTrustsNoFreshByte(t *testing.T) {
 		t.Error("the input passes for fresh")
 	}
 }
+
+func TestACloseCountsThoughAnswersAreFlowing(t *testing.T) {
+	server, caller := withPlentyUnread(t)
+	time.Sleep(2 * patience)
+	if Abandoned(server) {
+		t.Fatal("a caller that is waiting has given up")
+	}
+	server.Write([]byte("the first answer"))
+	for caller.CloseWrite(); !stateOf(server).closed; {
+		time.Sleep(time.Millisecond)
+	}
+	if server.Write([]byte("the second")); !Abandoned(server) {
+		t.Error("the answers have hidden the close")
+	}
+}
