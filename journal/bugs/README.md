@@ -167,9 +167,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A disk that goes back to when it was the only heir serves old values](only-heir-goes-back.md) | the simulator's [seeds with disasters]( |
+| **open** | [A disk that goes back to when it was the only heir serves old values](only-heir-goes-back.md) | the simulator's seeds with disasters |
 | **open** | [An update is applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
-| **open** | [With five copies, an object that was shown as expired comes back when its home is recovered](unchosen-renewal-outlives-home.md) | the developer of [the rule for reads]( |
+| **open** | [With five copies, an object that was shown as expired comes back when its home is recovered](unchosen-renewal-outlives-home.md) | the developer of the rule for reads |
 | fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
 | fixed | [An add that was applied exited 1](applied-add-exits-1.md) | an outside tester |
 | fixed | [A stand-in copied deleted values from a disk that had gone back](backfill-from-old-disk-undeletes.md) | modelling |
