@@ -42,7 +42,7 @@ fi
 
 count=$(($(wc -l <<<"$pods")))
 minutes=$((5 * count))
-mark=$(($(date +%s) + 60 * minutes))
+mark=$(($(date +%s) + 2 * 60 * minutes)) # each pod may also wait five minutes for all copies
 
 # While it is marked, a pod that is stopped keeps its shards instead of draining.
 trap 'k annotate pods -l "$selector" theseus/restart-until-' EXIT
@@ -56,7 +56,10 @@ allow_from() { k patch "statefulset/$release" -p "{\"spec\":{\"updateStrategy\":
 await_rollout() { k rollout status "statefulset/$release" --timeout "${minutes}m"; }
 
 $together || allow_from "$count"
-helm upgrade -n "$namespace" "$release" "$(dirname "$0")/theseus" "$@"
+helm upgrade -n "$namespace" "$release" "$(dirname "$0")/theseus" "$@" || {
+	$together || echo "Until this script has run to its end, 'helm upgrade' by itself replaces no pod." >&2
+	exit 1
+}
 if $together; then
 	allow_from 0 # in case an earlier run stopped partway
 	k delete pods -l "$selector"
