@@ -469,6 +469,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [A backup never finishes a large place that is being written](backup-livelocks-on-large-place.md) | an outside tester |
+| fixed | [A token's backup of a prefix that ends inside a tag was denied](backup-of-part-of-tag-denied.md) | the tester of the operator's tools |
 | fixed | [A backup of a space with transactions failed on a slow link](backup-of-places-fails-on-slow-link.md) | an outside tester |
 | fixed | [A backup of places fails on a slow link if they are written at all](backup-of-written-places-fails-on-slow-link.md) | a tester of the fixes |
 | fixed | [With the documented token, a backup of large values never finished](backup-token-livelock.md) | a tester of the operator's tools |
@@ -596,6 +597,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A refused restore left some spaces made](restore-half-creates-spaces.md) | an outside tester |
 | fixed | [`restore --existing keep` failed over a slow link, if the cluster had large values](restore-keep-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [A restore into an empty cluster waited longer than it had to](restore-slow-to-raise-empty-shards.md) | CI |
+| fixed | [A restore took a place whose objects were expiring for one that had changed](restore-takes-expiry-for-change.md) | the tester of the operator's tools |
 | fixed | [A retried put stayed unknown once a collection had overtaken its tag](retry-stuck-under-floor.md) | CI |
 | fixed | [With a lead, two members with rival times stay in doubt beside a server that has no seat](rivals-beside-spare-stay-in-doubt.md) | a random test of recoveries in the simulation of the clocks |
 | fixed | [A second SIGTERM aborted a drain](second-sigterm-aborts-drain.md) | the outside review |

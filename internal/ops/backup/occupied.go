@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -113,7 +114,9 @@ func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]cli
 	}
 	current, all := maps.Clone(r.occupied[p]), len(saved)
 	dropLostAndFound(current, saved)
-	maps.DeleteFunc(saved, func(_ string, object client.Object) bool { return expired(object) })
+	if err := r.dropExpired(ctx, p, current, saved); err != nil {
+		return err
+	}
 	lacking := len(saved)
 	for name := range current {
 		if _, inBackup := saved[name]; inBackup {
@@ -130,6 +133,31 @@ func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]cli
 		o.Kept += int64(len(saved) - lacking)
 		o.Expired += int64(all - len(saved))
 		o.leaveOut(p, lacking)
+	})
+}
+
+// dropExpired leaves out the backup's objects that have expired. One that was listed is read again, since
+// it may have fallen due after the listing. It stays in current only if an application has given it a longer life.
+func (r *restorer) dropExpired(ctx context.Context, p place, current nameSet, saved map[string]client.Object) error {
+	var listed []string
+	for name, object := range saved {
+		if expired(object) {
+			if delete(saved, name); current[name] {
+				delete(current, name)
+				listed = append(listed, name)
+			}
+		}
+	}
+	get := func(ctx context.Context, names ...string) (map[string]client.Object, error) {
+		return within(r.cluster, p.space).GetMany(ctx, names...)
+	}
+	return r.readWithin(ctx, get, newWindow(batchSize), listed, func(found map[string]client.Object) error {
+		for name, object := range found {
+			if object.Expires.IsZero() || time.Until(object.Expires) > 2*dateSlack { // an earlier restore may have added one
+				current[name] = true
+			}
+		}
+		return nil
 	})
 }
 
