@@ -6,7 +6,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [`recover` goes without a keeper that stopped in its drain](recover-skips-half-drained-keeper.md) | a tester of the fixes |
 | **open** | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | fixed | [A large write whose caller had hung up undid that caller's later one](abandoned-large-write-undoes-later.md) | an outside tester |
 | fixed | [A backup succeeded without a place that always had an object](backup-misses-moved-place.md) | an outside tester |
@@ -25,6 +24,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One slow clock after a power cut expired objects early, and gave a lock two holders](clock-one-slow-expires-early.md) | the outside review |
 | fixed | [One slow clock turned the cluster clock back, and an add of 1 to 100 gave 1](clock-one-slow-turns-clock-back.md) | the outside review |
 | fixed | [Retiring a server let one region's fast clocks delete objects](clock-region-gains-seats.md) | the outside review |
+| fixed | [Two twins could both found one seat of a new space](cloned-twin-shares-new-space-seat.md) | a developer |
 | fixed | [With a lead, `confirm-time` brought back a time that the cluster had given up](confirm-time-steps-forward.md) | a tester of the fixes |
 | fixed | [A newcomer consented after the majority had gone silent, and then refused the last copy](consent-after-silent-loss.md) | a tester of the fixes |
 | fixed | [A newcomer that was never chosen couldn't keep a lost shard's last copy](consent-refuses-last-copy.md) | a developer |
@@ -50,6 +50,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An old disk without a seat could have an acknowledged write retracted](former-copy-bears-false-witness.md) | its developer |
 | fixed | [A former member that has not been released can't keep a lost shard's last copy](former-member-refuses-last-copy.md) | a developer |
 | fixed | [A server that froze in the middle of a pipeline went on with it, and undid later writes](freeze-in-pipeline-undoes-later-writes.md) | a tester of the fixes |
+| fixed | [A successor released its leaver without having caught up](full-successor-stays-behind.md) | a developer |
 | fixed | [A copy that was given up threw away the commits in its proposals](given-up-commits-not-saved.md) | a developer |
 | fixed | [Copies that a recovery had given up tore places and undid adds](given-up-copies-return.md) | a tester |
 | fixed | [A founder's copy that had been given up undid a later write](given-up-founder-undoes-write.md) | the simulator's [seeds with disasters](../disasters.md) |
@@ -110,6 +111,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A restart in a merge left live objects in doubt, beyond the first MiB of open proposals](recover-restart-doubts-large-updates.md) | a tester of the fixes |
 | fixed | [A second `recover` skipped data that a drain had handed on since the first](recover-retry-skips-merge.md) | a tester of the operator's tools |
 | fixed | [`recover` left seats to the lost servers, whose return undid an add](recover-seats-lost-servers.md) | an outside tester |
+| fixed | [`recover` goes without a keeper that stopped in its drain](recover-skips-half-drained-keeper.md) | a tester of the fixes |
 | fixed | [After a `space move`, `status` cleared the only far copy of some writes, and `recover` ignored it](recover-skips-old-home-after-move.md) | a tester of the fixes |
 | fixed | [After `replicas 3`, `status` cleared the only far copy of some writes, and `recover` ignored it](recover-skips-removed-far-copy.md) | a tester of the fixes |
 | fixed | [`recover` restarted a shard from an empty stand-in, without asking for the far copy](recover-skips-voted-out-far-copy.md) | an outside tester |
@@ -134,6 +136,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A second loss threw away what the first recovery had left out](second-loss-drops-left-out-copy.md) | a tester of rescue |
 | fixed | [A second `recover` undid an add that its survivor had](second-recover-undoes-writes.md) | an outside tester |
 | fixed | [A headset's writes under its own prefix made handovers drop other users' objects](security-digest-cancels.md) | the outside review |
+| fixed | [A nearly full server deleted its set-aside disk before it had new copies](set-aside-deleted-early.md) | a developer |
 | fixed | [A set-aside disk was deleted with the only readable copy of a value](set-aside-last-value.md) | the outside review |
 | fixed | [A suspension of under a second went unnoticed, and added to a lag](short-suspension-adds-to-lag.md) | the simulator |
 | fixed | [Going from five copies to three could drop the last readable copies of a value](shrink-drops-last-readable-copy.md) | a soak of the simulator |
@@ -157,6 +160,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A recovery from before an upgrade didn't count, so a second one undid an add](upgrade-forgets-earlier-recovery.md) | a tester |
 | fixed | [A restarted server took the time that its own word had left behind](used-time-overrides-word.md) | a tester of the fixes |
 | fixed | [`status ID` cleared a former far copy's disk while its successor lacked writes](wipe-cleared-before-far-copy-caught-up.md) | an outside tester |
+| fixed | [`status ID` cleared a disk by what its server had said before](wipe-cleared-by-old-gossip.md) | a developer |
 | fixed | [After a recovery, a former member's disk with the last copies was cleared for wiping](wipe-clears-former-member.md) | a tester of the operator's tools |
 | fixed | [`status ID` could clear a server that had gained an overruled copy](wipe-clears-later-keeper.md) | a tester of the fixes |
 | fixed | [A stopped server with the last copies was cleared for wiping after a recovery](wipe-clears-stopped-keeper.md) | a tester of the fixes |
@@ -167,9 +171,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A disk that goes back to when it was the only heir serves old values](only-heir-goes-back.md) | the simulator's seeds with disasters |
 | **open** | [An update is applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
-| **open** | [With five copies, an object that was shown as expired comes back when its home is recovered](unchosen-renewal-outlives-home.md) | the developer of the rule for reads |
 | fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
 | fixed | [An add that was applied exited 1](applied-add-exits-1.md) | an outside tester |
 | fixed | [A stand-in copied deleted values from a disk that had gone back](backfill-from-old-disk-undeletes.md) | modelling |
@@ -248,6 +250,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An old disk with the floor of a failed round passed if it was started twice](old-disk-passes-at-second-start.md) | a tester of the fixes |
 | fixed | [An old disk caught up, and brought back objects that updates had deleted](old-disk-undeletes-conditional-deletes.md) | a tester of the fixes |
 | fixed | [An heir with an old disk brought deleted objects back](old-heir-undeletes.md) | an outside tester |
+| fixed | [A disk that goes back to when it was the only heir serves old values](only-heir-goes-back.md) | the simulator's seeds with disasters |
 | fixed | [An HTTP listing whose prefix had a semicolon listed every name](ops-http-prefix-dropped.md) | the outside review |
 | fixed | [After a slow spell of the network, objects outlived their time by over a second](outside-ttl-stretched.md) | the outside review |
 | fixed | [`Own` succeeded after a rival had taken the object](own-returns-after-rival.md) | a tester |
@@ -302,6 +305,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A retried write was acknowledged under a version older than the object's last delete](retry-adopts-guess-under-tombstone.md) | the simulator |
 | fixed | [`restart --all` counted a server that it had skipped as restarted](roll-counts-skipped-servers.md) | a tester of the operator's tools |
 | fixed | [A headset's writes made everyone's read of its place come back empty](security-place-sum-cancels.md) | the outside review |
+| fixed | [A second recovery served a write from a set-aside disk that had been given up](set-aside-disk-undoes-later-write.md) | a developer |
 | fixed | [Snapshots that shared a catch-up showed older values than their client had seen](shared-snapshot-goes-backward.md) | a tester of the fixes |
 | fixed | [A listing lacked a name that its client had created while it read another](short-listing-goes-back.md) | a tester of the clients |
 | fixed | [A `Snapshot` behind a `GetMany` was older than a finished `Get`](snapshot-behind-getmany-goes-backward.md) | an outside tester |
@@ -315,6 +319,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In TypeScript, a `getMany` with a name twice showed it older than a watch had](ts-getmany-repeated-name.md) | a tester of the clients |
 | fixed | [In TypeScript, a listing gave a name just after its client's delete had returned](ts-listing-races-delete.md) | a tester of the clients |
 | fixed | [In TypeScript, totals went backward after a `getMany` had returned](ts-totals-go-back-after-getmany.md) | a tester of the fixes |
+| fixed | [With five copies, an object that was shown as expired comes back when its home is recovered](unchosen-renewal-outlives-home.md) | the developer of the rule for reads |
 | fixed | [A client forgot its oldest unknown writes, which could then undo later ones](unknown-writes-forgotten.md) | a review of the conditions |
 | fixed | [An `Unordered` client's watch was older than its finished commit](unordered-commit-watch-goes-backward.md) | an outside tester |
 | fixed | [After an unordered client's paged listing, its watch showed a deleted object](unordered-pages-order-no-events.md) | the test that draws every call |
@@ -330,9 +335,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
-| **open** | [The last server that knows the cluster ends its drain](last-drain-forgets-cluster.md) | the reviewer of changed tests |
 | fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 | fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |
@@ -340,6 +343,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After a power cut, a bad sector under an unacknowledged write stopped its whole shard](bad-sector-deadlocks-catch-up.md) | a tester of the fixes |
 | fixed | [A server on a nearly full disk never caught up, though the data fitted](catch-up-on-full-disk.md) | a tester of the core |
 | fixed | [A member that died during a catch-up held up shards that it was not in](catch-up-starved-by-dead-member.md) | a tester of the fixes |
+| fixed | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | fixed | [A checkpoint could take a nearly full disk's last room, and stop its server](checkpoint-fills-disk.md) | not recorded |
 | fixed | [A C# program could crash or hang as it exited, just after `Dispose`](ci-mono-crashes-at-exit.md) | CI |
 | fixed | [A replacement threw away half a minute of copying](ci-stand-in-discards-warm-up.md) | CI |
@@ -365,11 +369,13 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A dead far copy gets no stand-in while the last server outside the home drains](far-copy-not-replaced.md) | an outside tester |
 | fixed | [After a power cut, servers with very full disks never caught up](full-disks-never-catch-up.md) | the tester of the core |
 | fixed | [A stopped place didn't hear the operator's `put-back`](full-queue-drops-put-back.md) | not recorded |
+| fixed | [A handover waited without limit for a value that gave I/O errors](handover-waits-for-io-error.md) | a developer |
 | fixed | [A read of the disk could hang unnoticed](hung-read-not-reported.md) | a developer |
 | fixed | [An interrupted overwrite could not be finished](interrupted-overwrite-cannot-finish.md) | a tester of the fixes |
 | fixed | [In a Kubernetes upgrade, one damaged disk left shards without a majority at the next restart](known-restart-new-address.md) | the outside review |
 | fixed | [A server's successor never found two peers that were paused while it was replaced](known-sleepers-unfound.md) | the outside review |
 | fixed | [A large commit made a slow but healthy disk look stalled](large-commit-looks-stalled.md) | the outside review |
+| fixed | [The last server that knows the cluster ends its drain](last-drain-forgets-cluster.md) | the reviewer of changed tests |
 | fixed | [One listing with a reserved prefix crashed a server](listing-reserved-prefix-crashes-servers.md) | an outside tester |
 | fixed | [Servers with frequent hiccups never gave up a dead link](loop-dead-links-kept.md) | the outside review |
 | fixed | [After a firewall had rejected their traffic, servers never met again](loop-rejecting-partition.md) | the outside review |
@@ -406,6 +412,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A burst of changes of expiry filled the disks, and those servers could not start again](store-expire-fills-disks.md) | the outside review |
 | fixed | [On half-full disks, one set-aside disk stopped every put in the cluster for good](store-set-aside-blocks-writes.md) | the outside review |
 | fixed | [Read errors under one object on two disks kept a rebooted server from voting](two-bad-sectors-stop-catch-up.md) | a tester of the fixes |
+| fixed | [A recovered shard of two members retracted no damaged write](two-heirs-retract-nothing.md) | a developer |
 | fixed | [A far stand-in that had lost its seat before it was filled could never be the far copy again](unfilled-far-copy-blocks-its-seat.md) | a tester of the fixes |
 | fixed | [Enough unknown commits hung all of a Go client's writes](unknown-commits-hang-client.md) | an outside tester |
 | fixed | [Across a partial cut, rival sequencers starved each other](updates-duel-across-a-cut.md) | the outside review |
@@ -456,15 +463,12 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [A stall of CI's one disk fails whichever tests are timing a call](ci-shared-disk-stalls.md) | CI |
-| **open** | [Objects expire seconds late if the quorum's other member missed their puts](expiry-slow-beside-lagging-member.md) | a tester of the core |
 | **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |
 | **open** | [A put that is under way when the disks fill stops its place's reads and deletes](full-disks-stop-a-place.md) | an outside tester |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
 | **open** | [A lost proposal delays a new space until every member is up](lost-proposal-delays-new-space.md) | soaks of the simulator |
 | **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | its developer |
 | **open** | [A client with short deadlines stays in a cut-off region](short-deadlines-stay-in-cut-off-region.md) | a tester of fixes |
-| **open** | [A member that falls asleep during a handover, and misses the next, can't vouch for its votes](sleeper-in-joint-view-forgets-votes.md) | a tester of the core |
-| **open** | [A member that misses two handovers, and keeps its seat, can't vouch for its votes](sleeper-with-seat-forgets-votes.md) | a tester of the core |
 | **open** | [Beside a dead server, old unknown puts stop a client's writes](unknown-puts-stop-all-writes.md) | a tester of fixes |
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
@@ -525,6 +529,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A volume that came back empty at a new address was awaited for three minutes](empty-volume-at-new-address.md) | the outside review |
 | fixed | [One subject's changes of expiry failed other subjects' writes](expiries-starve-others-updates.md) | a tester of the fixes |
 | fixed | [Objects whose name once had an update expired seconds late](expiry-late-after-update.md) | a tester of the core |
+| fixed | [Objects expire seconds late if the quorum's other member missed their puts](expiry-slow-beside-lagging-member.md) | a tester of the core |
 | fixed | [A client waits for a lookup before it tries the servers that it knows](failover-waits-for-lookup.md) | a tester of fixes |
 | fixed | [The death of a far copy fails writes that another server's death would not](far-copy-death-fails-writes.md) | an outside tester |
 | fixed | [A far copy stays behind a link that carries heartbeats but no data](far-copy-stays-behind-bad-link.md) | an outside tester |
@@ -541,6 +546,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After a fast clock had raised one member's horizon, updates of expiring objects were refused](horizon-ahead-refuses-updates.md) | a soak of the simulator |
 | fixed | [A server whose disk hangs counts as a vote](hung-disk-counts-as-vote.md) | an outside tester |
 | fixed | [After a repeated proposal, an idle object's ballot was never closed](idle-ballot-never-closed.md) | a tester of the fixes |
+| fixed | [An idle server kept the state of a merge that had ended](idle-server-keeps-merge.md) | the simulator |
 | fixed | [Jitter between regions slowed a dead server's repair to 1 MB/s](jitter-makes-repair-crawl.md) | an outside tester |
 | fixed | [The dashboard's Restart button went seconds after Kill](killed-server-loses-restart-button.md) | an outside tester |
 | fixed | [Cancelling one merged write left the others unknown](known-cancel-merged-write.md) | the outside review |
@@ -609,13 +615,17 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [With transactions, a place's watch sent a third more than its rate](sequenced-watch-exceeds-its-rate.md) | an outside tester |
 | fixed | [SIGTERM after `theseus drain` didn't hurry the drain](sigterm-after-drain.md) | a tester of the operator's tools |
 | fixed | [A server that woke could try a retired one three times](sleeper-dials-from-old-list.md) | CI |
+| fixed | [A member that falls asleep during a handover, and misses the next, can't vouch for its votes](sleeper-in-joint-view-forgets-votes.md) | a tester of the core |
+| fixed | [A member that misses two handovers, and keeps its seat, can't vouch for its votes](sleeper-with-seat-forgets-votes.md) | a tester of the core |
 | fixed | [A sick far copy that is alone in its region is never replaced](slow-far-copy-never-replaced.md) | an outside tester |
 | fixed | [A slow sync could cost a retried put its version](slow-sync-costs-put-its-version.md) | CI |
+| fixed | [A small server took a group of shards and shed it, again and again](small-server-sheds-in-circles.md) | a developer |
 | fixed | [A transaction on an object and its lock deadlocked the owner's put](snapshot-deadlocks-owner.md) | an outside tester |
 | fixed | [A snapshot whose values fit the limit is refused](snapshot-within-limit-refused.md) | an outside tester |
 | fixed | [On c008a149 servers, a space that doesn't exist lists as empty](space-of-old-cluster-lists-as-empty.md) | an outside tester |
 | fixed | [A server that starts before its name has moved advertises the old address for good](stale-name-advertised-for-good.md) | an outside tester |
 | fixed | [After `SELECT`, a confirmed `*` subscription still followed the earlier space](star-subscription-stays-in-old-space.md) | an outside tester |
+| fixed | [A Go client that was short of CPU left healthy servers](starved-client-blames-server.md) | a benchmark of the unreleased work |
 | fixed | [A starved server left writes unknown, beside a healthy majority](starved-server-leaves-writes-unknown.md) | a benchmark |
 | fixed | [With 65,536 shards, a status could be too large to send](status-outgrows-frame.md) | a tester of the operator's tools |
 | fixed | [A full server that was behind refused deletes of objects that exist](store-full-refuses-deletes.md) | the outside review |
@@ -624,6 +634,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [The simulator took an overwritten delete for one that was not applied](three-seeds-fail.md) | a soak of the simulator |
 | fixed | [A TypeScript client that kept reading places never left a frozen server](ts-stays-on-frozen-server.md) | a tester of the clients |
 | fixed | [A disk that went back to before its backfill still called itself a stand-in after it had caught up](two-seeds-fail.md) | a soak of the simulator |
+| fixed | [Behind a chunk that took long to pay for, every fetch was dropped and paid for again](unpaid-chunk-outlasts-pullers.md) | the simulator |
 | fixed | [With transactions, an unreadable object never expired, and stopped its space's listings](unreadable-object-never-expires.md) | the tester of the core |
 | fixed | [After an outage, a steady stream of updates failed for good](updates-never-recover-from-outage.md) | an outside tester |
 | fixed | [`upgrade.sh` restarted pods while shards were short of a copy](upgrade-script-ignores-missing-copies.md) | a tester of the operator's tools |

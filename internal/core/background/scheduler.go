@@ -15,6 +15,7 @@ package background
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/timing"
@@ -76,6 +77,9 @@ const (
 	// An overloaded server's events are far apart. A quantum in each would be too little for a deadline,
 	// so an event may run one for each timing.TimerGrain by which it is late, up to mostLate.
 	mostLate = timing.RoundTrip
+	// longestCopy bounds the wait for one chunk to be paid for. Fetches that are queued behind it
+	// would otherwise outwait their pullers, who have paid for them already, and must pay again.
+	longestCopy = timing.PacedPull / 2
 )
 
 // allowances say how far clients may feel each class. Queues in the network or at a peer show only in latency.
@@ -128,6 +132,7 @@ type queue struct {
 	felt   latencies     // since they were last judged
 	freeAt time.Duration // when the slices so far will have been paid for, at paying
 	paying float64
+	paidBy time.Duration // at any rate
 	dueAt  time.Duration // of the next release
 	done   int64
 }
@@ -166,7 +171,7 @@ func (s *Scheduler) releaseAfter(c Class, d time.Duration) {
 func (s *Scheduler) release(c Class) {
 	q, now := &s.queues[c], s.clock.Now()
 	if rate := s.Rate(c); q.freeAt > now { // the rest is paid for at the present rate
-		q.freeAt, q.paying = now+time.Duration(float64(q.freeAt-now)*q.paying/rate), rate
+		q.freeAt, q.paying = min(now+time.Duration(float64(q.freeAt-now)*q.paying/rate), q.paidBy), rate
 	}
 	late := min(now-q.dueAt, mostLate)
 	s.late = max(s.late, late)
@@ -180,6 +185,9 @@ func (s *Scheduler) release(c Class) {
 			seconds = max(seconds, float64(work.Bytes)/s.LinkRate(c))
 		}
 		q.freeAt = max(q.freeAt, now-max(late, timing.QueuePoll)) + time.Duration(seconds*float64(time.Second))
+		if q.paidBy = math.MaxInt64; work.Way != Local {
+			q.paidBy = now + longestCopy
+		}
 		q.done, s.spent, spent, q.slices[0] = q.done+int64(cost), s.spent+cost, spent+cost+1, slice{}
 	}
 	if len(q.slices) > 0 {

@@ -143,3 +143,13 @@ func TestASliceIsPaidForAtTheRateOfTheMoment(t *testing.T) {
 		t.Fatalf("the next slice ran at %v, though 64 MB take 2 s at the spare rate", ranAt)
 	}
 }
+
+func TestNoSliceHoldsUpTheNextUntilItsPullerHasGivenUp(t *testing.T) {
+	s := newServer()
+	ranAt := time.Hour
+	s.Submit(Routine, func() Work { return Work{Bytes: 1000 * mb, Way: Inward} })
+	s.Submit(Routine, func() Work { ranAt = s.now; return Work{} })
+	if s.rates(0, func() Pressure { return Pressure{Busy: 1} }); ranAt >= timing.PacedPull {
+		t.Errorf("the second slice waits for %v", ranAt)
+	}
+}
