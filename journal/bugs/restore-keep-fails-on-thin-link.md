@@ -13,6 +13,6 @@ The other modes are unchanged, as they expect no object or read none.
 
 **Cost.** Seven round trips at the start. The values that are kept still cross the link.
 
-**Limit.** One value must still cross in 20 s, as in a backup. With values of 1 MB, a backup finished at 500 kbit/s and failed at 350.
+**Limit.** One value still had to cross in 20 s, as in a backup. [That was lifted later](restore-floods-thin-uplink.md).
 
 **Test.** `TestARestoreThatKeepsFitsItsReadsToASlowLink`.

@@ -66,11 +66,19 @@ const (
 // retry repeats a call with exponential backoff while it fails as unavailable or full. Those errors mean that the call had no
 // effect, so even a write is safe to repeat. A restore can itself fill a cluster for a while, with the records of its updates.
 func (o Options) retry(ctx context.Context, call func(context.Context) error) error {
+	return o.backOff(ctx, func() error { return callOnce(ctx, call) })
+}
+
+func callOnce(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return call(ctx)
+}
+
+func (o Options) backOff(ctx context.Context, attempt func() error) error {
 	began := time.Now()
 	for pause := firstPause; ; pause = min(2*pause, maxPause) {
-		limited, cancel := context.WithTimeout(ctx, callTimeout)
-		err := call(limited)
-		cancel()
+		err := attempt()
 		if !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrFull) || time.Since(began) > o.Timeout {
 			return err
 		}

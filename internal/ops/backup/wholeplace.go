@@ -89,7 +89,7 @@ func (w *placeWriter) write(ctx context.Context) error {
 		err = w.judge(ctx)
 	}
 	for err == nil && w.closing != nil {
-		err = w.retry(ctx, w.sendSome)
+		err = w.upload(ctx, w.nextBytes(), w.sendSome)
 	}
 	if errors.Is(err, client.ErrUnknown) {
 		return w.note(func(o *Outcome) { o.Doubtful = append(o.Doubtful, w.place.String()) })
@@ -209,6 +209,14 @@ func (w *placeWriter) sendSome(ctx context.Context) error {
 	}
 	w.left = w.left[n:]
 	return w.note(func(o *Outcome) { o.Written += int64(n) })
+}
+
+// nextBytes is about the size of sendSome's next commit.
+func (w *placeWriter) nextBytes() (bytes int) {
+	for _, name := range w.left[:min(len(w.left), max(1, w.fitting(api.MaxTransactionBytes)))] {
+		bytes += len(w.objects[name].Value)
+	}
+	return bytes
 }
 
 // fitting is how many of the objects that are left a commit has room for, beside the mark.

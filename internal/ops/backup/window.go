@@ -75,8 +75,11 @@ func (o Options) readWithin(ctx context.Context, get getter, w *window, names []
 	names = slices.Clone(names)
 	for failed, pause := time.Duration(0), firstPause; len(names) > 0; {
 		n, limit := w.take(len(names))
-		began := time.Now()
-		limited, cancel := context.WithTimeout(ctx, callTimeout)
+		began, timeout := time.Now(), callTimeout
+		if limit == 1 { // the window can't get smaller, and one value may need longer still
+			timeout = max(timeout, o.Timeout-failed)
+		}
+		limited, cancel := context.WithTimeout(ctx, timeout)
 		found, err := get(limited, names[:n]...)
 		cancel()
 		took, gotOn := time.Since(began), err == nil || len(found) > 0

@@ -11,10 +11,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
 )
 
-// thinLink carries a large value in 0.8 s. As from a real server, answers keep coming for a while after their calls have ended.
+// thinLink carries a large value in 0.8 s, plus slower. As from a real server, answers keep coming for a while after their calls have ended.
 type thinLink struct {
 	Cluster
 	small, large int
+	slower       time.Duration
 
 	mu     sync.Mutex
 	freeAt time.Time
@@ -38,7 +39,7 @@ func (l *thinLink) GetMany(ctx context.Context, names ...string) (map[string]cli
 			l.freeAt = time.Now()
 		}
 		if name[0] == 'l' && time.Until(l.freeAt) < time.Minute { // the server refuses what is beyond that
-			l.freeAt = l.freeAt.Add(800 * time.Millisecond)
+			l.freeAt = l.freeAt.Add(800*time.Millisecond + l.slower)
 		}
 		arrivals[i] = l.freeAt
 	}
@@ -64,6 +65,15 @@ func TestABackupFitsItsReadsToASlowLink(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABackupWaitsForAValueThatOutlastsACall(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		link := &thinLink{large: 20, slower: callTimeout}
+		if m, err := Take(t.Context(), link, t.TempDir(), "", Options{Parallel: 256, Timeout: 2 * time.Minute}); err != nil || m.Objects != 20 {
+			t.Errorf("it has %d objects: %v", m.Objects, err)
+		}
+	})
 }
 
 func TestSmallValuesDoNotOpenTheWindowWideAfterATimeout(t *testing.T) {

@@ -1,0 +1,44 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
+	"github.com/theseus-mem/theseus/internal/wait"
+)
+
+// thinUplink carries writes one after another, at 800 kbit/s.
+type thinUplink struct {
+	Cluster
+	mu     sync.Mutex
+	freeAt time.Time
+}
+
+func (l *thinUplink) Put(ctx context.Context, _ string, value []byte, _ ...client.WriteOption) (client.Version, error) {
+	l.mu.Lock()
+	crossing := max(0, time.Until(l.freeAt)) + time.Duration(len(value))*10*time.Microsecond
+	l.freeAt = time.Now().Add(crossing)
+	l.mu.Unlock()
+	if !wait.Sleep(ctx, crossing) {
+		return nil, client.ErrUnknown
+	}
+	return client.Version("v"), nil
+}
+
+func TestARestoreFitsItsWritesToASlowLink(t *testing.T) {
+	objects := map[string][]byte{"large/1": make([]byte, client.MaxValue), "large/2": make([]byte, client.MaxValue)}
+	for i := range 100 {
+		objects[fmt.Sprint("middling/", i)] = make([]byte, 50_000)
+	}
+	b, _ := taken(t, objects, "")
+	bubble.Test(t, func(t *testing.T) {
+		if out, err := b.Restore(t.Context(), &thinUplink{}, Overwrite, Options{Parallel: 256, Timeout: 2 * time.Minute}); err != nil || out.Written != 102 {
+			t.Errorf("it wrote %d, and %d are in doubt: %v", out.Written, len(out.Doubtful), err)
+		}
+	})
+}
