@@ -44,6 +44,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After a `recover` that only ended a wait, a named server that returned threw its copy away](ended-wait-drops-named-servers-write.md) | a tester of the operator's tools |
 | fixed | [A read that said "no such file" was taken for damage](enoent-read-is-damage.md) | a tester of the core |
 | fixed | [An excuse didn't restart a catch-up, and held in views that had been retired](excuse-outlives-its-view.md) | a model |
+| fixed | [A draining far copy handed its data into the home, and called that safe](far-copy-handed-on-into-home.md) | a tester |
 | fixed | [A far copy's drain ended with its successor far behind, and the lag read zero](far-copy-lag-hides-unfinished-handover.md) | an outside tester |
 | fixed | [The far copy's lag read zero while it lacked most of each transaction](far-lag-ignores-rest-of-transaction.md) | a tester of the fixes |
 | fixed | [After a truthful `forget`, a flushed put undid a later add](forget-undoes-add.md) | an outside tester |
@@ -159,6 +160,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Clients' failing updates kept a draining last member from handing its copy on](updates-restart-handoff.md) | a tester of the fixes |
 | fixed | [A recovery from before an upgrade didn't count, so a second one undid an add](upgrade-forgets-earlier-recovery.md) | a tester |
 | fixed | [A restarted server took the time that its own word had left behind](used-time-overrides-word.md) | a tester of the fixes |
+| fixed | [A Go client sent an old unknown put again, over its later confirmed one](void-put-undoes-later-put.md) | a tester of the clients |
 | fixed | [`status ID` cleared a former far copy's disk while its successor lacked writes](wipe-cleared-before-far-copy-caught-up.md) | an outside tester |
 | fixed | [`status ID` cleared a disk by what its server had said before](wipe-cleared-by-old-gossip.md) | a developer |
 | fixed | [After a recovery, a former member's disk with the last copies was cleared for wiping](wipe-clears-former-member.md) | a tester of the operator's tools |
@@ -238,6 +240,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A listing gave a name that another listing or a place had shown to be gone](listing-forgets-absence-of-a-sweep.md) | a tester of the clients |
 | fixed | [A listing gave a name that had been deleted before it began](listing-gives-deleted-name.md) | a tester of the clients |
 | fixed | [A listing gave a name after its client's delete had returned](listing-gives-name-after-own-delete.md) | a tester of the fixes for clients |
+| fixed | [Pages of a listing that its client had dropped could lack a name that it had created](listing-lacks-last-new-name.md) | a review of the conditions |
 | fixed | [In TypeScript, a listing that awaited another gave a deleted name](listing-races-delete.md) | a tester of the clients |
 | fixed | [With a lead, a lone survivor of a recovery goes back to the clock of the servers that it gave up](lone-survivor-follows-lost-clock.md) | a tester of the fixes |
 | fixed | [A place of 20 MiB was refused as over 32, and its watch ended](loop-place-too-large.md) | the outside review |
@@ -281,6 +284,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`EXPIREAT` with `GT` or `LT` answered at random for a key's own date](redis-same-date-gt-lt.md) | a tester of the fixes |
 | fixed | [Refusals pushed a write's tag range far ahead of the clock](refusals-push-tag-range.md) | the outside review |
 | fixed | [A watch showed a number after its client's add had found none](refused-add-unknown-to-watches.md) | the tester of clients |
+| fixed | [`recover` applied a transaction that had failed its condition](refused-commit-applied-by-recover.md) | a tester |
 | fixed | [After an outage of four seconds, go-redis and ioredis stayed connected with no subscription](refused-subscription-is-forgotten.md) | CI |
 | fixed | [An object that a rescue had taken as a tag alone never expired](rescued-tag-never-expires.md) | a tester of the fixes |
 | fixed | [A `restart` that had done part of its work said that nothing was changed](restart-exits-1-after-restarting.md) | a review of the known issues |
@@ -468,8 +472,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
 | **open** | [A lost proposal delays a new space until every member is up](lost-proposal-delays-new-space.md) | soaks of the simulator |
 | **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | its developer |
-| **open** | [A client with short deadlines stays in a cut-off region](short-deadlines-stay-in-cut-off-region.md) | a tester of fixes |
-| **open** | [Beside a dead server, old unknown puts stop a client's writes](unknown-puts-stop-all-writes.md) | a tester of fixes |
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [A backup never finishes a large place that is being written](backup-livelocks-on-large-place.md) | an outside tester |
@@ -478,6 +480,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A backup of places fails on a slow link if they are written at all](backup-of-written-places-fails-on-slow-link.md) | a tester of the fixes |
 | fixed | [With the documented token, a backup of large values never finished](backup-token-livelock.md) | a tester of the operator's tools |
 | fixed | [A backup over a slow link could time out again and again](backup-window-reopens.md) | CI |
+| fixed | [With a slow lookup, clients behind forwarded ports stayed at a cut-off server](brief-lookup-strands-client.md) | a tester of fixes |
 | fixed | [A client that kept writing in a place could not read that place](busy-client-never-gets-place.md) | a tester of the clients |
 | fixed | [Overtaken snapshots of a place piled up, and failed calls](catch-ups-pile-up.md) | a tester |
 | fixed | [Puts at frame rate build a backlog on a thin uplink, and fail](chains-flood-thin-uplink.md) | an outside tester |
@@ -515,6 +518,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A member that restarts two handovers late can't vouch for its votes](core-sleeper-forgets-its-votes.md) | a tester of the core |
 | fixed | [A leaver's vote log was sent once, or not at all](core-vote-log-handed-on-once.md) | the outside review |
 | fixed | [A place's watchers took quadratic time to leave, on the event loop](crowd-leaves-quadratically.md) | the outside review |
+| fixed | [In an outage, C#'s `ReleaseAsync` took twice the client's timeout](csharp-release-outlasts-deadline.md) | a tester of the clients |
 | fixed | [A cut-off home never saved its clock, so its updates failed after a restart](cut-off-home-saves-no-time.md) | an outside tester |
 | fixed | [A cut-off home couldn't read a place once one of its objects expired](cut-off-home-stops-reading-a-place.md) | an outside tester |
 | fixed | [Requests for one damaged value used up a source's copying rate](damaged-value-uses-copying-rate.md) | the simulator |
@@ -535,6 +539,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A far copy stays behind a link that carries heartbeats but no data](far-copy-stays-behind-bad-link.md) | an outside tester |
 | fixed | [A far copy that had just left couldn't take its seat again](far-leaver-cannot-return.md) | the simulator |
 | fixed | [After a server with a fast clock and no saved time has rebooted, a death fails writes](fast-clock-no-saved-time-fails-retries.md) | a tester of the core |
+| fixed | [A put that had done nothing ended as unknown](follower-makes-put-unknown.md) | a review of the conditions |
 | fixed | [Behind a load balancer, one frozen server fails TypeScript calls](frozen-server-behind-balancer-fails-calls.md) | an outside tester |
 | fixed | [A far copy's full disk makes the home refuse writes that never wait for it](full-far-copy-stops-home-writes.md) | an outside tester |
 | fixed | [A time in the future got into every vote log, and a later death failed writes](future-seen-breaks-retries.md) | a tester of the core |
@@ -577,12 +582,14 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A tombstone GC that was outbid kept the next from beginning](outbid-gc-blocks-the-next.md) | the simulator |
 | fixed | [A client stranded its calls at a cut-off server that it had just left](outside-routing-into-cut-off-server.md) | the outside review |
 | fixed | [Overdue objects kept their room on a full server for ten seconds](overdue-objects-keep-room.md) | the outside review |
+| fixed | [One client's reads of overlapping prefixes starved each other](overlapping-places-starve.md) | a review of the journal |
 | fixed | [An overloaded server dropped offers in silence, and their writes ended as unknown](overload-leaves-unknown.md) | CI |
 | fixed | [After an older listing had ended, a page was read name by name, and never came](page-never-comes-after-older-listing.md) | a tester of the clients |
 | fixed | [A place's watch ignored its rate for an object that came and went](place-rate-ignored-for-deletes.md) | an outside tester |
 | fixed | [A place within the limits was refused as too large](place-within-limit-refused-as-too-large.md) | an outside tester |
 | fixed | [A power cut made a tentative tag final](power-cut-makes-tentative-tag-final.md) | the simulator |
 | fixed | [`put-back` didn't say why it had changed nothing](put-back-says-not-found.md) | a tester of rescue |
+| fixed | [A Go put with no deadline could wait 20 s for a place](put-waits-for-place.md) | a tester |
 | fixed | [Records of updates were never retired while background sweeps stayed behind](records-starve-behind-sweeps.md) | a tester of the core |
 | fixed | [`recover` doesn't name the objects that it leaves in doubt in a named space](recover-hides-doubts-in-spaces.md) | an outside tester |
 | fixed | [After a recovery, an object with a damaged value could not be overwritten for 20 s](recovered-damage-refuses-puts.md) | a tester of the fixes |
@@ -600,6 +607,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Calls that only asked for a deleted name kept a restore from finishing](restore-blocked-by-failing-conditions.md) | a tester of the fixes |
 | fixed | [A restore with writes of unknown outcome exited 1](restore-exits-1-with-unknown-writes.md) | an outside tester |
 | fixed | [A restore failed as "full" in a cluster with twice the room that it needed](restore-fills-names.md) | a tester of the operator's tools |
+| fixed | [A restore over a slow uplink left its writes unknown](restore-floods-thin-uplink.md) | a developer |
 | fixed | [A refused restore left some spaces made](restore-half-creates-spaces.md) | an outside tester |
 | fixed | [`restore --existing keep` failed over a slow link, if the cluster had large values](restore-keep-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [A restore into an empty cluster waited longer than it had to](restore-slow-to-raise-empty-shards.md) | CI |
@@ -613,6 +621,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [The simulator never scrubbed damage that came back with an old disk](seed-never-scrubs-old-disk.md) | a soak of the simulator |
 | fixed | [In a space with transactions, watchers of a place heard of an expiry behind all the others](sequenced-expiry-late-for-watchers.md) | a tester |
 | fixed | [With transactions, a place's watch sent a third more than its rate](sequenced-watch-exceeds-its-rate.md) | an outside tester |
+| fixed | [A client with short deadlines stays in a cut-off region](short-deadlines-stay-in-cut-off-region.md) | a tester of fixes |
 | fixed | [SIGTERM after `theseus drain` didn't hurry the drain](sigterm-after-drain.md) | a tester of the operator's tools |
 | fixed | [A server that woke could try a retired one three times](sleeper-dials-from-old-list.md) | CI |
 | fixed | [A member that falls asleep during a handover, and misses the next, can't vouch for its votes](sleeper-in-joint-view-forgets-votes.md) | a tester of the core |
@@ -623,6 +632,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A transaction on an object and its lock deadlocked the owner's put](snapshot-deadlocks-owner.md) | an outside tester |
 | fixed | [A snapshot whose values fit the limit is refused](snapshot-within-limit-refused.md) | an outside tester |
 | fixed | [On c008a149 servers, a space that doesn't exist lists as empty](space-of-old-cluster-lists-as-empty.md) | an outside tester |
+| fixed | [A client with no server didn't try one that it had lately lost](stable-name-skips-server.md) | a tester |
 | fixed | [A server that starts before its name has moved advertises the old address for good](stale-name-advertised-for-good.md) | an outside tester |
 | fixed | [After `SELECT`, a confirmed `*` subscription still followed the earlier space](star-subscription-stays-in-old-space.md) | an outside tester |
 | fixed | [A Go client that was short of CPU left healthy servers](starved-client-blames-server.md) | a benchmark of the unreleased work |
@@ -634,10 +644,13 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [The simulator took an overwritten delete for one that was not applied](three-seeds-fail.md) | a soak of the simulator |
 | fixed | [A TypeScript client that kept reading places never left a frozen server](ts-stays-on-frozen-server.md) | a tester of the clients |
 | fixed | [A disk that went back to before its backfill still called itself a stand-in after it had caught up](two-seeds-fail.md) | a soak of the simulator |
+| fixed | [Beside a dead server, old unknown puts stop a client's writes](unknown-puts-stop-all-writes.md) | a tester of fixes |
 | fixed | [Behind a chunk that took long to pay for, every fetch was dropped and paid for again](unpaid-chunk-outlasts-pullers.md) | the simulator |
 | fixed | [With transactions, an unreadable object never expired, and stopped its space's listings](unreadable-object-never-expires.md) | the tester of the core |
 | fixed | [After an outage, a steady stream of updates failed for good](updates-never-recover-from-outage.md) | an outside tester |
 | fixed | [`upgrade.sh` restarted pods while shards were short of a copy](upgrade-script-ignores-missing-copies.md) | a tester of the operator's tools |
+| fixed | [A long pause of a slow uplink threw a large put away](upload-restarts-after-pause.md) | a review of the journal |
+| fixed | [After a headset changed networks, some watches were silent for half a minute](watches-silent-after-roam.md) | a review of the journal |
 
 ## A fault of the test
 
