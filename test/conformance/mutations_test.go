@@ -181,7 +181,7 @@ var mutations = []struct {
 		{"Watchdog.cs", "else connection.GiveUp(Silent);", ""},
 	}},
 	{"a server that answers only pings is left", [3]mutation{
-		{"watchdog.go", "return cn.client.mayHop()", "return false"},
+		{"watchdog.go", "return !hasUnread(cn.socket) && cn.client.mayHop()", "return false"},
 		{"watchdog.ts", "|| !this.pace.mayHop())", "|| true)"},
 		{"Watchdog.cs", "&& pace.MayHop())", "&& false)"},
 	}},
