@@ -117,6 +117,7 @@ func New(wall func() time.Duration, saved Saved, now time.Duration) *Clock {
 // SetVoters says whose clocks count.
 func (c *Clock) SetVoters(v *Voters, now time.Duration) {
 	c.CheckGap(now)
+	c.forgetGivenUp(v)
 	if c.voters = v; len(c.peers) > 0 || !c.Set {
 		c.adjust(now)
 	}

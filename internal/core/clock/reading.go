@@ -93,6 +93,17 @@ func (c *Clock) Forget(id quorum.ServerID) {
 	c.Confirmed = c.Confirmed && c.undisputed()
 }
 
+// forgetGivenUp drops a differing reading that a peer gave before it had heard of a recovery, once that peer gets a seat.
+// It has taken the members' time since, and two such readings would outvote an heir.
+func (c *Clock) forgetGivenUp(next *Voters) {
+	for id, p := range c.peers {
+		missed := c.epochs[id]+quorum.RecoveryLeap <= next.epochSum()
+		if missed && next.seats(id) && !c.voters.seats(id) && c.Set && p.isSet && !c.agrees(p.cluster) {
+			delete(c.peers, id)
+		}
+	}
+}
+
 // interval is where a clock's offset lies.
 type interval struct{ from, to time.Duration }
 
