@@ -14,7 +14,6 @@ import (
 
 // The catalogue's last proposal is damaged everywhere. One member's region then goes dark.
 func TestASpaceIsMadeSoonBesideALostProposalAndAnAbsentMember(t *testing.T) {
-	bug := openbug.Expect(t, "lost-proposal-delays-new-space")
 	m := withTwoSpaces(6)
 	m.Regions = 3
 	playWith(t, m, func(s scene) {
@@ -33,7 +32,7 @@ func TestASpaceIsMadeSoonBesideALostProposalAndAnAbsentMember(t *testing.T) {
 		s.awaitDone(2*callLimit, "the answer", func() bool { return outcome != nil })
 		s.require(!errors.Is(*outcome, node.ErrSpaceRefused), "the space is refused")
 		if *outcome != nil {
-			bug.Errorf("with a majority up, the making of a space ends after %v: %v", callLimit, *outcome)
+			t.Errorf("with a majority up, the making of a space ends after %v: %v", callLimit, *outcome)
 		}
 		s.healEveryServer()
 		s.createSpaces()
