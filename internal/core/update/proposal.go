@@ -22,8 +22,23 @@ func encodeProposal(v register.Version, t *outcomes) register.Value {
 	b = appendOutcomes(b, t.recent)
 	for _, l := range t.losers {
 		b = append(binary.BigEndian.AppendUint64(b, uint64(l.origin)), byte(l.condition), byte(l.passed))
+		if l.object != 0 {
+			b[len(b)-1] |= namesObject
+			b = binary.BigEndian.AppendUint64(b, l.object)
+		}
 	}
 	return valueOf(b)
+}
+
+// namesObject is set in a loser's count if its object follows.
+const namesObject = 1 << 7
+
+func (d *decoder) loser() loser {
+	l := loser{origin: quorum.ServerID(d.fixed()), contest: contest{condition: Condition(d.bytes(1)[0])}, passed: int(d.bytes(1)[0])}
+	if l.passed&namesObject != 0 {
+		l.passed, l.object = l.passed&^namesObject, d.fixed()
+	}
+	return l
 }
 
 func appendValue(b []byte, v register.Value) []byte {
@@ -92,7 +107,7 @@ func decodeProposal(proposal register.Value) (v register.Version, t outcomes, ok
 		t.record(out)
 	}
 	for len(d.b) > 0 && !d.failed {
-		t.losers = append(t.losers, loser{origin: quorum.ServerID(d.fixed()), condition: Condition(d.bytes(1)[0]), passed: int(d.bytes(1)[0])})
+		t.losers = append(t.losers, d.loser())
 	}
 	return v, t, !d.failed
 }

@@ -43,7 +43,7 @@ func playContest(t *testing.T, script func(*contest)) {
 	}
 }
 
-func newContest(s scene, rtt [3]time.Duration) *contest {
+func (s scene) placeOnMap(rtt [3]time.Duration) {
 	for i, from := range s.machines {
 		for j, to := range s.machines {
 			if r := from.route(to.id); i%3 == j%3 {
@@ -55,6 +55,10 @@ func newContest(s scene, rtt [3]time.Duration) *contest {
 			}
 		}
 	}
+}
+
+func newContest(s scene, rtt [3]time.Duration) *contest {
+	s.placeOnMap(rtt)
 	s.seed = updateSeeds
 	s.createCounters()
 	s.weights[putWithTTL]++ // so that the oracle allows for expiry
