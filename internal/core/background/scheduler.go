@@ -65,6 +65,11 @@ type Pressure struct {
 	Copied    uint64        // bytes of copies that have been sent or have arrived, ever
 }
 
+// Queued reports whether clients would wait behind more work.
+func (p Pressure) Queued() bool {
+	return p.Busy > mostBusy || p.Wait > timing.TimerGrain || p.DiskQueue > mostDiskQueue
+}
+
 const (
 	// Beyond any of these, clients queue behind background work.
 	mostBusy      = 0.6
@@ -245,7 +250,7 @@ func (n Needs) ofLink() float64 {
 
 // Adjust sets the rates.
 func (s *Scheduler) Adjust(p Pressure, needs Needs) {
-	queued := p.Busy > mostBusy || p.Wait > timing.TimerGrain || p.DiskQueue > mostDiskQueue
+	queued := p.Queued()
 	for c := range s.queues {
 		q, allowed := &s.queues[c], allowances[c]
 		q.felt.add(s.felt)

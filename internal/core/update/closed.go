@@ -33,7 +33,7 @@ func (m *markState) raise(to markState) {
 // The delete of one version is spared, since expiry and withdrawals must go on.
 func (s *sequencer) withMark(u *Update, steps []Step) []Step {
 	mark := s.markName()
-	if mark == "" || u.Action == Delete && (u.Condition == IfVersion || u.Condition == IfExpiresAt) ||
+	if mark == "" || u.Action == Delete && u.Condition == IfVersion || u.Condition == IfExpiresAt ||
 		len(steps) == 0 || u.Action != Transact && steps[0].blind() ||
 		slices.ContainsFunc(steps, func(step Step) bool { return step.Name == mark }) {
 		return steps

@@ -40,6 +40,17 @@ func NewTransaction(steps []Step) *Update {
 	return u
 }
 
+// NewExpiry returns the update that deletes whichever of some objects of one sequenced place are overdue, in one commit.
+func NewExpiry(names []string) *Update {
+	steps := make([]Step, len(names))
+	for i, name := range names {
+		steps[i] = Step{Name: name, Update: Update{Action: Check}}
+	}
+	u := NewTransaction(steps)
+	u.Condition = IfExpiresAt
+	return u
+}
+
 func flag(set bool) byte {
 	if set {
 		return 1

@@ -110,7 +110,9 @@ func (s scene) usePlace(o *place, survivor *machine) placeState {
 
 func (s scene) requireLatest(o *place, state placeState) {
 	want := maps.Clone(o.stateAfter(len(o.commits)))
-	if maps.DeleteFunc(want, func(_ string, v register.Version) bool { return v.Value.Deleted }); !maps.EqualFunc(state, want, sameVersion) {
+	maps.DeleteFunc(want, func(_ string, v register.Version) bool { return v.Value.Deleted })
+	s.require(len(o.commits) > 0 && len(want) > 0, "the oracle has no state to compare with")
+	if !maps.EqualFunc(state, want, sameVersion) {
 		s.failf("the place is recovered as %v, and not %v", state, want)
 	}
 }
