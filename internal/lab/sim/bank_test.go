@@ -111,7 +111,7 @@ func (s scene) usePlace(o *place, survivor *machine) placeState {
 func (s scene) requireLatest(o *place, state placeState) {
 	want := maps.Clone(o.stateAfter(len(o.commits)))
 	maps.DeleteFunc(want, func(_ string, v register.Version) bool { return v.Value.Deleted })
-	s.require(len(o.commits) > 0 && len(want) > 0, "the oracle has no state to compare with")
+	s.require(len(o.commits) > 0, "the oracle has no commit to compare with")
 	if !maps.EqualFunc(state, want, sameVersion) {
 		s.failf("the place is recovered as %v, and not %v", state, want)
 	}
