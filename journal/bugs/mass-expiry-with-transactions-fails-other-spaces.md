@@ -10,6 +10,15 @@
 
 **Cost.** Such a space deletes at most 256 objects at a time on each server, as was meant.
 
-**What is left.** The tester of clients still saw it in two runs of two: 122 calls failed with three servers on three cores, and 2,558 on busy ones. Two later runs, on three cores and on four, failed none. These expiries don't yield to clients.
+**It came back** on servers that were short of CPU, since these expiries didn't yield to clients. A server whose loop or disk shows a queue now runs 16 at a time (`yielded` in `core/node/expirer.go`).
+A shard doesn't yield if it is watched, short of room or a minute behind.
 
-**Test.** `TestExpiriesInSequencedPlacesAreBounded`.
+| three servers on one core | of 25,000 calls, failed | the longest |
+| --- | --- | --- |
+| before | 1,105 | 2.6 s |
+| 16, and two more for each millisecond of the round trip | 597 | 2.0 s |
+| **16**, in two runs | 0 | 0.8 s |
+
+So on a busy server, an expiry that nobody watches or reads may be stored a minute late. A backlog that outlasts that minute competes with clients again.
+
+**Tests.** `TestExpiriesInSequencedPlacesAreBounded` and `TestExpiriesInSequencedPlacesYieldOnBusyServers`.

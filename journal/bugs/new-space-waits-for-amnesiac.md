@@ -7,6 +7,8 @@ It read the catalogue, found no new space, and was proven. Then the change was c
 
 The other two founders were still unproven, so their copies had to catch up with every member. One with amnesia answers no catch-up, and can't withdraw without their votes. So all three wait, as after a reboot beside a dead server.
 
-**Not tried.** A disk could pledge again when it is proven, since it may have forgotten a pledge. But rule 4 also keeps a copy of a disk from founding a space twice, so that needs a change to `spec/catalogue.pml` first.
+**Tried.** A process that began unproven founds a space without a pledge. That was not kept. A copy of a disk begins unproven too, and would found the seat beside the twin that had pledged.
+
+**Known fix.** Such a server becomes unproven again, and its new copies catch up from every member. Its witness must then be withdrawn before their records are saved, which no host can do yet.
 
 **Test.** `TestANewSpaceServesThoughAFounderHasForgottenItsPledge` in the simulator, an expected failure, plays those steps.
