@@ -13,6 +13,8 @@ A member that is away must first return, or be replaced. For a client's object a
 
 **Fix.** A lost proposal stops nothing once its ballot is closed, but the catalogue's stayed open until its sequencer was dropped. It is now closed as soon as a quorum has stored the version (`reply` in `core/update/sequencer.go`).
 
+**Tried first.** Closing it after refusals too. A server with a slow clock then made no space: each new ballot had it submit twice, so its refusal was never certain, and it never retried with a later id.
+
 **Cost.** Each change of the catalogue takes a new ballot.
 
 **What stays.** If the change was interrupted, and its record is then damaged on a majority, the wait is [that of any object](lost-open-record-stops-listings.md). The absent member may have stored the version, and founded its space, so a rival could give two spaces one number. The three seeds were not replayed, as later changes have dealt them afresh.

@@ -7,7 +7,7 @@ It read the catalogue, found no new space, and was proven. Then the change was c
 
 The other two founders were still unproven, so their copies had to catch up with every member. One with amnesia answers no catch-up, and can't withdraw without their votes. So all three wait, as after a reboot beside a dead server.
 
-**Tried.** A process that began unproven founds a space without a pledge. That was not kept. A copy of a disk begins unproven too, and would found the seat beside the twin that had pledged.
+**Tried.** A process that began unproven founds a space without a pledge. The test then passes, but it was not kept. A copy of a disk begins unproven too, and would found the seat beside the twin that had pledged.
 
 **Known fix.** Such a server becomes unproven again, and its new copies catch up from every member. Its witness must then be withdrawn before their records are saved, which no host can do yet.
 
