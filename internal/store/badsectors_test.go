@@ -100,7 +100,7 @@ func TestAnOutageOfReadsIsNeverTakenForABadSector(t *testing.T) {
 	disk := wornDisk{refusingReads(vfs.NewMem(), &part), new(atomic.Pointer[wornSpot])}
 	opts := Options{FS: disk, tick: 100 * time.Millisecond}
 	log, _ := threeCommits(t, opts)
-	disk.spot.Store(&wornSpot{log, 0})
+	disk.spot.Store(&wornSpot{log, 10 * pageSize})                    // which may hide a later commit
 	for _, refused := range []string{segmentSuffix, badSectorsFile} { // the whole log; all that the page cache lacks
 		part.Store(&refused)
 		for range 2 * badSectorStarts {
@@ -115,7 +115,7 @@ func TestADiskThatABadSectorHasSetAsideCanBeRead(t *testing.T) {
 	disk := wornDisk{vfs.NewMem(), new(atomic.Pointer[wornSpot])}
 	opts := Options{FS: disk, Dir: testDir, tick: 100 * time.Millisecond}
 	log, value := threeCommits(t, opts)
-	disk.spot.Store(&wornSpot{log, 5 * pageSize})
+	disk.spot.Store(&wornSpot{log, 10 * pageSize})
 	for start := 1; start <= badSectorStarts; start++ {
 		if _, err := tryOpen(opts); errors.Is(err, ErrDamaged) != (start == badSectorStarts) {
 			t.Fatalf("start %d said %v", start, err)
@@ -124,7 +124,7 @@ func TestADiskThatABadSectorHasSetAsideCanBeRead(t *testing.T) {
 	remains, err := OpenRemains(opts)
 	must(t, err)
 	defer remains.Close()
-	for _, name := range []string{"0", "2"} {
+	for _, name := range []string{"0", "1"} {
 		if got, err := remains.Get(0, name); err != nil || !reflect.DeepEqual(got, value) {
 			t.Errorf("object %s has the tag %v and the error %v", name, got.Tag, err)
 		}
@@ -143,6 +143,10 @@ func TestAWitnessLetsAStartPassABadSectorInTheLastCommit(t *testing.T) {
 	disk, witness := wornDisk{vfs.NewMem(), new(atomic.Pointer[wornSpot])}, new(keenWitness)
 	opts := Options{FS: disk, tick: time.Hour, Witness: func(quorum.ServerID) rollback.Witness { return witness }}
 	log, value := threeCommits(t, opts)
+	file, err := disk.OpenReadWrite(log, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = file.WriteAt(make([]byte, pageSize), 14*pageSize) // the last commit's echo
+	must(t, errors.Join(err, file.Close()))
 	disk.spot.Store(&wornSpot{log, 10 * pageSize})
 	if _, err := tryOpen(opts); !errors.Is(err, ErrFailing) {
 		t.Fatalf("without the last commit's header, the start said %v", err)

@@ -112,7 +112,7 @@ func restoreHeaders(data []byte, segment uint32, marker uint64, bad badSectors) 
 		header := invert(bytes.Clone(data[end:][:frameHeaderSize]))
 		sizes := reader{rest: header[8+4+8:]}
 		start := int64(end-frameHeaderSize) - int64(sizes.uint32()) - int64(sizes.uint32())
-		if start >= 0 && !isSpare(data[:end]) && bad.covers(place{segment, uint32(start)}, frameHeaderSize) {
+		if start >= 0 && bad.covers(place{segment, uint32(start)}, frameHeaderSize) {
 			copy(data[start:], header)
 		}
 	}

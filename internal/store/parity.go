@@ -65,7 +65,7 @@ func (w *writer) parityOf(part []*change) []byte {
 	if p.size == 0 {
 		return nil
 	}
-	if w.eagerPercent.Load() > 0 || w.freeBytes.Load() < wideParityRoom {
+	if w.isShortOfRoom() {
 		width = pageSize
 	}
 	width = min(width, p.size, maxParity)
@@ -81,6 +81,10 @@ func (w *writer) parityOf(part []*change) []byte {
 		}
 	}
 	return w.parity
+}
+
+func (s *Store) isShortOfRoom() bool {
+	return s.eagerPercent.Load() > 0 || s.freeBytes.Load() < wideParityRoom
 }
 
 // syndromes keeps the result of the last search for a tick, since one damaged frame may have thousands of values.

@@ -130,7 +130,7 @@ func (s *Store) framesIn(seg *segment, data []byte) iter.Seq[frame] {
 	marker := (&reader{rest: data}).uint64()
 	if s.readAround != nil && len(s.readAround.pages) > 0 {
 		restoreHeaders(data, seg.number, cmp.Or(marker, s.marker), *s.readAround)
-		restoreFromSpares(data, seg.number, cmp.Or(marker, s.marker), *s.readAround)
+		restoreFromEchoes(data, seg.number, cmp.Or(marker, s.marker), *s.readAround)
 	}
 	if s.marker != 0 && bytes.Contains(data, be.AppendUint64(nil, s.marker)) {
 		marker = s.marker // in case the file's first bytes are damaged

@@ -84,8 +84,8 @@ func TestAPageThatCannotBeReadForAWhileLosesNothing(t *testing.T) {
 			}
 		}
 	}
-	// Every commit but the last has three pages with nothing but its value, and four with nothing but parity.
-	if want := 7 * objects; starts != want {
+	// Every commit but the last has an echo, and takes nine pages with its parity.
+	if want := 9 * objects; starts != want {
 		t.Errorf("%d starts got past the page, want %d", starts, want)
 	}
 }

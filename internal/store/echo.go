@@ -1,0 +1,51 @@
+package store
+
+import "bytes"
+
+// A bad sector in the tail may hold a commit's header or changes, without which the disk can't vote. So each
+// frame has an echo of them, on other pages:
+//
+//	header, the frame's offset, changes
+//
+// It follows the frame's own parity if that has a page, and the frame is mostly values. Otherwise it follows the next frame.
+// It is masked, so that it can pass for neither a frame nor a trailer. See journal/bugs/bad-tail-sector-crash-loop.md.
+
+const valuesPerChanges = 8
+
+func mask(b []byte) []byte {
+	for i := range b {
+		b[i] ^= 0xa5
+	}
+	return b
+}
+
+func (f frame) appendEcho(b []byte, offset uint32, bodySize int) []byte {
+	return mask(append(be.AppendUint32(f.appendHeader(b, bodySize), offset), f.changes...))
+}
+
+// restoreFromEchoes puts back the headers and changes that lie on a segment's bad pages. A frame's CRC still has to pass.
+func restoreFromEchoes(data []byte, segment uint32, marker uint64, bad badSectors) {
+	restore := func(b []byte, at int64) {
+		for _, page := range bad.pages {
+			from, to := max(at, int64(page.offset)), min(at+int64(len(b)), int64(page.offset)+pageSize, int64(len(data)))
+			if page.segment == segment && from < to {
+				copy(data[from:to], b[from-at:])
+			}
+		}
+	}
+	const fixedSize = frameHeaderSize + 4
+	pattern := mask(be.AppendUint32(be.AppendUint64(nil, marker), segment))
+	for at := 0; ; at++ {
+		skip := bytes.Index(data[at:], pattern)
+		if at += skip; skip < 0 || at+fixedSize > len(data) {
+			return
+		}
+		fixed := mask(bytes.Clone(data[at:][:fixedSize]))
+		sizes, rest := reader{rest: fixed[8+4+8:]}, reader{rest: data[at+fixedSize:]}
+		offset, bodySize := int64(be.Uint32(fixed[frameHeaderSize:])), int64(sizes.uint32())
+		if changes := rest.bytes(sizes.uint32()); !rest.failed {
+			restore(fixed[:frameHeaderSize], offset)
+			restore(mask(bytes.Clone(changes)), offset+frameHeaderSize+bodySize)
+		}
+	}
+}
