@@ -51,3 +51,24 @@ func TestADiskThatHasCaughtUpKeepsAVoteThatIsNeeded(t *testing.T) {
 	}
 	c.awaitKey(stayer, "new")
 }
+
+// A frozen peer finds the greetings of two starts, and may take the later first.
+func TestADiskThatHasOnlyRebootedIsNotCalledOld(t *testing.T) {
+	c, reboot := threeToReboot(t, 1)
+	rebooted, peer := c.Servers()[0], c.Servers()[1]
+	id := rebooted.ID()
+	for range 4 {
+		freeze(peer)
+		for range 2 {
+			reboot(rebooted)
+			c.boot(rebooted)
+			time.Sleep(300 * time.Millisecond) // for it to dial; if that is too short, the test just passes
+		}
+		peer.Resume()
+		c.awaitCaughtUp(rebooted)
+	}
+	log, err := os.ReadFile(peer.Log)
+	if must(t, err); strings.Contains(string(log), "whose disk is old") || rebooted.ID() != id {
+		t.Error("the disk was called old, or was set aside")
+	}
+}
