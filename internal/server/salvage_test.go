@@ -46,13 +46,17 @@ func (f wornLogFile) ReadAt(b []byte, from int64) (int, error) {
 }
 
 // wornSetAside has the objects "0" to "2", each from a commit of its own, and a bad sector so far into the value of "1".
-// Its commits have no spares of their names, like small ones, or those of an older build.
+// Its commits have no echoes of their names, like those of an older build.
 func wornSetAside(t *testing.T, into int) (*setAsideDisk, *atomic.Int64) {
-	d, offset := wornSetAsideWithSpares(t, into)
+	d, offset := wornSetAsideWithEchoes(t, into)
 	file := filepath.Join(d.opts.Dir, "theseus.db", "00000001.log")
 	log, err := os.ReadFile(file)
 	if err == nil {
-		err = os.WriteFile(file, bytes.ReplaceAll(log, []byte("\x00spare"), make([]byte, 6)), 0o600)
+		echo := bytes.Clone(log[:8]) // each begins as the file does, but masked
+		for i := range echo {
+			echo[i] ^= 0xa5
+		}
+		err = os.WriteFile(file, bytes.ReplaceAll(log, echo, make([]byte, len(echo))), 0o600)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -60,7 +64,7 @@ func wornSetAside(t *testing.T, into int) (*setAsideDisk, *atomic.Int64) {
 	return d, offset
 }
 
-func wornSetAsideWithSpares(t *testing.T, into int) (*setAsideDisk, *atomic.Int64) {
+func wornSetAsideWithEchoes(t *testing.T, into int) (*setAsideDisk, *atomic.Int64) {
 	synced := make(chan uint64, 16)
 	opts := store.Options{Dir: t.TempDir(), Region: "a", Synced: func(seq uint64) { synced <- seq }}
 	s, err := store.Open(opts)
@@ -138,6 +142,6 @@ func TestAServerNamesASetAsideDiskThatMayHideACommit(t *testing.T) {
 }
 
 func TestABadSectorOnItsNamesHidesNoLargeCommit(t *testing.T) {
-	d, _ := wornSetAsideWithSpares(t, onTheNames)
+	d, _ := wornSetAsideWithEchoes(t, onTheNames)
 	requirePage(t, d, 3)
 }

@@ -20,7 +20,7 @@ func mask(b []byte) []byte {
 }
 
 func (f frame) appendEcho(b []byte, offset uint32, bodySize int) []byte {
-	return mask(append(be.AppendUint32(f.appendHeader(b, bodySize), offset), f.changes...))
+	return append(b, mask(append(be.AppendUint32(f.appendHeader(nil, bodySize), offset), f.changes...))...)
 }
 
 // restoreFromEchoes puts back the headers and changes that lie on a segment's bad pages. A frame's CRC still has to pass.

@@ -8,7 +8,7 @@
 
 **Fix.** A frame of several pages ends in a copy of its header, by which a recovery restores one that it can't read (`restoreHeaders` in `store/format.go`). That takes 36 bytes, nearly always of the padding. Older builds pass over them.
 
-A frame with a page or more of values, which are eight times its names, also has a spare of its names beyond its parity (`store/echo.go`, `TestABadSectorOnItsNamesHidesNoLargeCommit`). That adds at most an eighth.
+A frame with a page or more of values, which are eight times its names, also has an echo of its names beyond its parity (`store/echo.go`, `TestABadSectorOnItsNamesHidesNoLargeCommit`). That adds at most an eighth.
 
 **Not covered.** A bad sector on the names of any other commit still hides it, as does a flipped bit in a header or in names. `recover` then names the disk if the sector gives errors. A commit of one page loses its values with its names, so only to write each of those twice would cover it.
 
