@@ -85,7 +85,7 @@ func TestADiskThatRefusesManyPlacesIsFailing(t *testing.T) {
 	}
 }
 
-// threeCommits leaves a closed store whose first segment has a commit for each of three objects. Each takes three pages, and its parity two more.
+// threeCommits leaves a closed store whose first segment has a commit for each of three objects. Each takes three pages, and its parity three more.
 func threeCommits(t *testing.T, opts Options) (log string, value register.Version) {
 	r, value := mustOpen(t, opts), version(1, 2*pageSize)
 	for n := range 3 {
@@ -100,7 +100,7 @@ func TestAnOutageOfReadsIsNeverTakenForABadSector(t *testing.T) {
 	disk := wornDisk{refusingReads(vfs.NewMem(), &part), new(atomic.Pointer[wornSpot])}
 	opts := Options{FS: disk, tick: 100 * time.Millisecond}
 	log, _ := threeCommits(t, opts)
-	disk.spot.Store(&wornSpot{log, 10 * pageSize})                    // which may hide a later commit
+	disk.spot.Store(&wornSpot{log, 12 * pageSize})                    // which may hide a later commit
 	for _, refused := range []string{segmentSuffix, badSectorsFile} { // the whole log; all that the page cache lacks
 		part.Store(&refused)
 		for range 2 * badSectorStarts {
@@ -115,7 +115,7 @@ func TestADiskThatABadSectorHasSetAsideCanBeRead(t *testing.T) {
 	disk := wornDisk{vfs.NewMem(), new(atomic.Pointer[wornSpot])}
 	opts := Options{FS: disk, Dir: testDir, tick: 100 * time.Millisecond}
 	log, value := threeCommits(t, opts)
-	disk.spot.Store(&wornSpot{log, 10 * pageSize})
+	disk.spot.Store(&wornSpot{log, 12 * pageSize})
 	for start := 1; start <= badSectorStarts; start++ {
 		if _, err := tryOpen(opts); errors.Is(err, ErrDamaged) != (start == badSectorStarts) {
 			t.Fatalf("start %d said %v", start, err)
@@ -145,13 +145,13 @@ func TestAWitnessLetsAStartPassABadSectorInTheLastCommit(t *testing.T) {
 	log, value := threeCommits(t, opts)
 	file, err := disk.OpenReadWrite(log, vfs.WriteCategoryUnspecified)
 	must(t, err)
-	_, err = file.WriteAt(make([]byte, pageSize), 14*pageSize) // the last commit's echo
+	_, err = file.WriteAt(make([]byte, pageSize), 17*pageSize) // the last commit's echo
 	must(t, errors.Join(err, file.Close()))
-	disk.spot.Store(&wornSpot{log, 10 * pageSize})
+	disk.spot.Store(&wornSpot{log, 12 * pageSize})
 	if _, err := tryOpen(opts); !errors.Is(err, ErrFailing) {
 		t.Fatalf("without the last commit's header, the start said %v", err)
 	}
-	disk.spot.Store(&wornSpot{log, 11 * pageSize})
+	disk.spot.Store(&wornSpot{log, 13 * pageSize})
 	r := mustOpen(t, opts)
 	disk.spot.Store(nil)
 	if got, err := r.Get(0, "2"); err != nil || !reflect.DeepEqual(got, value) {

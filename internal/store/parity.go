@@ -87,6 +87,14 @@ func (s *Store) isShortOfRoom() bool {
 	return s.eagerPercent.Load() > 0 || s.freeBytes.Load() < wideParityRoom
 }
 
+// parityGap is the padding that keeps a parity off the last page of its values, if the two would not fit in one page anyway.
+func (s *Store) parityGap(frameSize int, parity []byte) int {
+	if parity == nil || frameSize+len(parity) <= pageSize || s.isShortOfRoom() {
+		return 0
+	}
+	return -frameSize & (pageSize - 1)
+}
+
 // syndromes keeps the result of the last search for a tick, since one damaged frame may have thousands of values.
 type syndromes struct {
 	sync.Mutex

@@ -116,3 +116,11 @@ func TestValuesOnABadSectorAreRebuiltIfNoPeerSuppliesThem(t *testing.T) {
 		t.Errorf("%d values can't be read", bad)
 	}
 }
+
+func TestTheLastPageOfValuesIsRebuilt(t *testing.T) {
+	disk, log, heads := mixedCommit(t, 2*wideParityRoom)
+	clear(disk[log][heads[len(heads)-1].at.offset&^(pageSize-1):][:pageSize])
+	if bad := badValuesIn(t, mustOpen(t, Options{FS: disk.with(t, "", nil), tick: time.Hour})); bad != 0 {
+		t.Errorf("%d values can't be read", bad)
+	}
+}

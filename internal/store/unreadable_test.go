@@ -84,8 +84,8 @@ func TestAPageThatCannotBeReadForAWhileLosesNothing(t *testing.T) {
 			}
 		}
 	}
-	// Every commit but the last has an echo, and takes nine pages with its parity.
-	if want := 9 * objects; starts != want {
+	// Every commit but the last has an echo, and takes ten pages with its parity.
+	if want := 10 * objects; starts != want {
 		t.Errorf("%d starts got past the page, want %d", starts, want)
 	}
 }

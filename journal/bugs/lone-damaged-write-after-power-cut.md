@@ -57,6 +57,7 @@ The catch-up then finishes W, and reads return it. Every kind of write passes he
 
 **What is left.** Damage that takes a lone write and its parity too, such as a lost file, or two values in the same columns, is the proof's case again: no copy is left, and nobody can tell whether W was acknowledged.
 `status` then names the object, and [`put-back`](../putting-back.md) gives it the saved value. On a disk that is nearly full or has under 2 GiB free, the parity is one page wide, since wider garbage could fill the disk between two ticks of the cleaner.
+A tester of the fix found that the parity began on the last page of its values, so that one bad page took both. It now begins a page (`TestTheLastPageOfValuesIsRebuilt`), except on such a disk, or if frame and parity fit in one page. So a commit of under 2 KB is proof against flipped bits, and not against the loss of its page.
 Values that an older release wrote, or that the cleaner has moved, have none.
 
 **Tests.** `TestADamagedWriteThatNobodyElseHadIsRebuiltAfterAPowerCut` is the first run, with the whole value erased. `TestADamagedWriteThatItsWriterHasForgottenIsNotRetracted`, in the simulator, is the second.
