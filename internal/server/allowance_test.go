@@ -95,14 +95,8 @@ func TestASmallPutUnderWayIsSettledInTheReserve(t *testing.T) {
 }
 
 func TestALargePutUnderWayIsSettledInTheReserve(t *testing.T) {
-	if crowdedServer(t, 36<<20).overflows(placeProposal(1 << 20)) {
-		t.Error("its proposal is dropped")
-	}
-}
-
-func TestALargePutUnderWayIsSettledInTheLastOfTheReserve(t *testing.T) {
 	bug := openbug.Expect(t, "full-disks-stop-a-place")
-	if crowdedServer(t, 30<<20).overflows(placeProposal(1 << 20)) {
+	if crowdedServer(t, 36<<20).overflows(placeProposal(1 << 20)) {
 		bug.Error("its proposal is dropped")
 	}
 }

@@ -1,6 +1,6 @@
 # A put that is under way when the disks fill stops its place's reads and deletes
 
-**Open** for large puts that the reserve has no room for, and fixed for the rest. Failed calls. Found by an outside tester.
+**Open** for large puts, and fixed for small ones. Failed calls. Found by an outside tester.
 
 **How it showed.** Another program filled all three disks into their reserves, while small puts went to a space with transactions. One or two places of twelve then served no get or delete, and the space had no listing.
 
@@ -8,9 +8,9 @@
 
 **Fix.** A full server takes a place's proposal of up to 128 KiB. All twelve places then served, in one run.
 
-It takes a larger one too, if the reserve has room for it twice and a further MiB for deletes (`RoomToSettle`). A whole reserve settles several of the largest. That was shown in the simulator and a unit test only.
-
-**What is left.** A proposal for which there is no such room is still dropped: one of 1 MiB, with under 32 MiB free.
+**What is left.** A larger proposal is still dropped. The reserve has about 8 MB to spare, and each such put needs its size twice.
 To give the commit up instead would need a new ballot that leaves out the one member which has accepted it. That hasn't been built.
 
-**Test.** `TestASmallPutUnderWayIsSettledInTheReserve`. `TestALargePutUnderWayIsSettledInTheReserve` and `TestAWholeReserveSettlesALargeCommit`. `TestALargePutUnderWayIsSettledInTheLastOfTheReserve` is expected to fail.
+**Tried, and undone.** Taking a larger proposal whenever the reserve had room for it twice and a further MiB. A tester of the fix showed that a dozen puts of 1 MB then took the cleaner's room, so that deletes freed nothing. That is worse than this bug.
+
+**Test.** `TestASmallPutUnderWayIsSettledInTheReserve`. `TestALargePutUnderWayIsSettledInTheReserve` is expected to fail.

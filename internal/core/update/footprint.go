@@ -15,7 +15,6 @@ const (
 	LeadsToProposal           // a promise: its receiver stores what it then proposes
 	StoresDelete              // a proposal to delete the object
 	StoresOutcomes            // a page, or a proposal that changes nothing, as when a condition has failed; or a place's small one
-	StoresCommits             // a place's larger proposal; see RoomToSettle
 	StoresValue               // a client's value
 )
 
@@ -40,7 +39,6 @@ func FootprintOf(m *register.Message) Footprint {
 		} else if len(m.Value.Data) <= smallProposal {
 			return StoresOutcomes // every later proposal repeats these commits, so to drop them would stop the place's reads and deletes
 		}
-		return StoresCommits
 	case carried && payload.Kind == Propose:
 		if v, ok := proposedVersion(m.Value); ok && v.Tag.IsZero() {
 			return StoresOutcomes
@@ -51,11 +49,8 @@ func FootprintOf(m *register.Message) Footprint {
 	return StoresValue
 }
 
-// smallProposal is the most that a place's proposal may have, and use a disk's reserve like any other record.
+// smallProposal is as much as a place may have under way, and still settle it within its disks' reserves.
 const smallProposal = 128 << 10
-
-// RoomToSettle is how much of the reserve a larger one needs: it is stored, then its values are, and deletes must still find room.
-func RoomToSettle(size int) int { return 2*size + 8*smallProposal }
 
 // IsSmallRecord reports whether a full disk should copy a version, as it would accept it in a proposal. No tombstone is collected while a member lacks it.
 func IsSmallRecord(name string, v register.Value) bool {
@@ -94,7 +89,7 @@ func (s *sequencer) outgrowsDisk(n int) bool {
 	for _, req := range s.ready[:n] {
 		size += len(req.update.Value.Data)
 	}
-	return s.lacksRoomFor(size, RoomToSettle(size))
+	return s.lacksRoomFor(size)
 }
 
 // lacksRoomToStore reports whether a chosen proposal's commits must stay in it for now, as far as this member is concerned.
@@ -103,10 +98,10 @@ func (m *Member) lacksRoomToStore(commits []Commit) bool {
 	for _, c := range commits {
 		size += c.bytes()
 	}
-	return m.lacksRoomFor(size, RoomToSettle(size)-size)
+	return m.lacksRoomFor(size)
 }
 
-func (m *Member) lacksRoomFor(size, needed int) bool {
+func (m *Member) lacksRoomFor(size int) bool {
 	disk, finite := m.host.(FiniteDisk)
-	return size > smallProposal && finite && disk.OutOfRoom() && !disk.HasRoomForRecord(needed, true)
+	return size > smallProposal && finite && disk.OutOfRoom()
 }

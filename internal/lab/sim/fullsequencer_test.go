@@ -54,23 +54,6 @@ func TestADiskInItsReserveStoresNoLargeCommit(t *testing.T) {
 	}
 }
 
-func TestAWholeReserveSettlesALargeCommit(t *testing.T) {
-	m := plain
-	m.Spaces = []space.Space{{Name: "s0", Shards: 1, Transactions: true}}
-	playWith(t, m, func(s scene) {
-		s.createSpaces()
-		for _, m := range s.machines { // which no coordinator has heard yet
-			m.proc.outOfRoom, m.proc.reserveWhole = true, true
-		}
-		p, data := s.listener(1), make([]byte, 1<<20)
-		for _, value := range []register.Value{{Data: data, Sum: api.Checksum(data)}, {Deleted: true}} {
-			served, req := false, node.Request{Op: node.Write, Name: space.Qualify("s0", "{p}/x"), Value: value, Timeout: 5 * time.Second}
-			p.run(func() { p.do(req, func(r node.Reply) { served = r.Status == register.OK }) })
-			s.awaitDone(6*time.Second, "the write", func() bool { return served })
-		}
-	})
-}
-
 // A record is due to be retired, and no ballot for that can succeed.
 func TestADiskWhoseReserveIsSpentTakesNoPromise(t *testing.T) {
 	playBank(t, plain, func(s scene, o *place) {

@@ -55,8 +55,5 @@ func (p *process) LoadSetAside(_ uint64, s quorum.Shard, after string, done func
 // OutOfRoom and the next two implement node.FiniteDisk.
 func (p *process) OutOfRoom() bool { return p.outOfRoom }
 
-func (p *process) HasRoomForRecord(bytes int, _ bool) bool {
-	return !p.reserveSpent && (bytes < 1<<20 || p.reserveWhole)
-}
-
-func (p *process) RecordRate() int64 { return 1 << 20 }
+func (p *process) HasRoomForRecord(int, bool) bool { return !p.reserveSpent }
+func (p *process) RecordRate() int64               { return 1 << 20 }
