@@ -202,3 +202,35 @@ func TestAFloorIsNotRaisedWhileASeatCanBeTakenBack(t *testing.T) {
 		s.require(raised < 3, "the floor counts as raised beside a stand-in")
 	})
 }
+
+// The member has the tombstone still: it was replaced before the restore, or its disk goes back to before it.
+func TestAMemberThatReturnsAfterARestoreLowersNoVersion(t *testing.T) {
+	for member := range 3 {
+		for _, replaced := range []bool{false, true} {
+			t.Run(fmt.Sprint("member ", member, ", replaced: ", replaced), func(t *testing.T) {
+				playWith(t, withAge(withHeartbeats(4, 1)), func(s scene) {
+					s.takeAndReleaseOldLock()
+					s.runFor(5 * time.Second)
+					m, other := s.member(member).machine, s.member((member+1)%3).machine
+					snapshot := m.disk.clone()
+					s.require(snapshot.others[oldLock].Value.Deleted, "the member has no tombstone")
+					if replaced {
+						s.stop(m)
+					}
+					s.runFor(20 * time.Second)
+					floor := s.raiseFloorAsARestore()
+					if replaced {
+						s.start(m)
+					} else {
+						s.goBackUnnoticed(m, snapshot)
+					}
+					s.runFor(5 * time.Second)
+					s.drain(other)
+					s.runFor(time.Minute)
+					s.require(m.gone || s.installed().Has(m.id), "the member has no seat")
+					s.require(s.updateOldLock(update.Update{Action: update.Add, Condition: update.IfAbsent}).Time >= floor, "the lock was taken under the floor")
+				})
+			})
+		}
+	}
+}
