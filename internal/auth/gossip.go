@@ -72,7 +72,7 @@ func (s *sealedPackets) WriteTo(packet []byte, to net.Addr) (int, error) {
 func (s *sealedPackets) number(nonce []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.sent++; s.sent == 0 || time.Now().After(s.renewAt) {
+	if s.sent++; s.sent <= 1 || time.Now().After(s.renewAt) {
 		s.series, s.sent, s.renewAt = [seriesSize]byte(nonce), 1, time.Now().Add(unheardFor)
 	}
 	copy(nonce, s.series[:])

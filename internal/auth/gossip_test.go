@@ -65,5 +65,12 @@ func TestRecordedGossipIsHeardOnce(t *testing.T) {
 		time.Sleep(unheardFor + time.Second)
 		expect("from a sender whose memory went back", 1, send())
 		expect("the recording of both series", 0, out.packets...)
+
+		for range 2 {
+			out.packets = [][]byte{first}
+			sender = keys.SecureGossip(out)
+			sender.ReadFrom(make([]byte, 16))
+			expect("from a restarted server that heard before it spoke", 1, send())
+		}
 	})
 }

@@ -6,6 +6,8 @@
 
 **Fix.** A packet's nonce now has its sender's series, a number, and 12 random bytes. A receiver takes each number once. A sender that has heard nothing for 3 s begins a new series, so a machine that is resumed from a snapshot isn't left mute.
 
+**The first form broke restarts.** A server that heard a packet before it had sent one never chose a series, so restarted servers shared the series zero. Their packets were dropped as replays, they were taken for dead, and shards moved. `TestAnOperatorsDay` caught that. A first packet now always begins a series.
+
 **Not built.** A date in each packet would silence a server whose clock is wrong.
 
 **Cost.** No bytes. A packet that 64 of its sender's have overtaken is dropped.
