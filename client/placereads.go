@@ -108,9 +108,12 @@ func (c *Client) endPlaceRead(prefix string) {
 
 // readAsGuest returns nil if the caller must read by itself. A wider read may be slow, denied or too large.
 func (p *placeReads) readAsGuest(ctx context.Context, prefix string) (objects map[string]Object) {
+	deadline, _ := ctx.Deadline()
+	if time.Until(deadline) < minGuestTime {
+		return nil
+	}
 	if shared := p.visit(prefix); shared != nil {
 		defer p.leave(shared)
-		deadline, _ := ctx.Deadline()
 		ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
 		objects, _ = shared.await(ctx, prefix)

@@ -12,7 +12,7 @@
 To hold later answers back until a posted continuation has run needs no reflection, but allows one such answer in a frame. It was not built.
 
 **Cost.** The client reads four private fields of the runtime, and writes one of them. We have tried only Mono. On a runtime without them, awaits keep their order, and a `ContinueWith` comes late.
-A `ContinueWith` for the thread pool now waits for the context's next turn.
-A task still ends at once for a blocked thread or `ConfigureAwait(false)`. Each asks for the answer outside the context's order, and to wait could deadlock it.
+At first a `ContinueWith` for the thread pool waited for the context too. A tester then saw 91 of 297 awaits of such a continuation come behind newer events, so that part was undone.
+A task still ends at once for that, a blocked thread or `ConfigureAwait(false)`. Each asks for the answer outside the context's order, and a late await of the same task can still go ahead.
 
 **Test.** `TestNothingGoesBackwardAfterALongFrame`.

@@ -4,7 +4,7 @@
 import { Entry } from "./entry.js";
 import { UnavailableError } from "./errors.js";
 import { encodeName, isUnder } from "./name.js";
-import { PLACE_READS_AT_ONCE } from "./rules.js";
+import { MIN_GUEST_TIME_MS, PLACE_READS_AT_ONCE } from "./rules.js";
 import { Deadline, within } from "./time.js";
 
 type Place = Map<string, Entry>;
@@ -35,7 +35,7 @@ export class PlaceReads {
   async get(prefix: string, { signal, left }: Deadline): Promise<Place> {
     encodeName(prefix);
     const wider = this.widerLine(prefix);
-    if (wider) {
+    if (wider && left >= MIN_GUEST_TIME_MS) {
       const half = new Deadline(left / 2, signal);
       try {
         return await this.share(wider, prefix, half.signal, false);

@@ -19,6 +19,8 @@ export const PLACE_HOLD_MS = 1000;
 export const MAX_PLACE_HOLD_MS = 20000;
 // The reads of one place that may begin together. Further callers share the next.
 export const PLACE_READS_AT_ONCE = 2;
+// The time that a reader of part of a place must have left, to spend half on waiting for a wider read.
+export const MIN_GUEST_TIME_MS = 4000;
 // The names, and the bytes of values, that a place or a listing remembers of what other calls have shown.
 export const MAX_SIGHTINGS = 20000;
 export const MAX_SIGHTED_BYTES = 33554432;

@@ -71,7 +71,7 @@ class LateAwait
                 (get, then) => get.ContinueWith(then, game),
                 (get, then) => Task.WhenAll(get, Task.CompletedTask).ContinueWith(then, game),
                 (get, then) => Task.WhenAny(get).ContinueWith(_ => { }, game).ContinueWith(then, game),
-                (get, then) => Task.WhenAll(get.ContinueWith(_ => { }, TaskScheduler.Default), get.ContinueWith(then, game)),
+                (get, then) => Task.WhenAll(get.ContinueWith(_ => { }, game), get.ContinueWith(then, game)),
             })
             {
                 first = Show(db.GetAsync("score"));

@@ -22,16 +22,20 @@ namespace Theseus.Internal
         static readonly FieldInfo itsScheduler = continueWith?.GetField("m_taskScheduler", Private);
         static readonly bool known = ofTask != null && awaitInContext != null && itsTask != null && itsOptions != null && itsScheduler != null;
 
-        /// <summary>Whether a thread blocks on the task, or an await that has no context waits for it.</summary>
-        public static bool AnyOutsideContext(Task task) => Any(task, found => found.GetType() != awaitInContext && found.GetType() != continueWith);
+        /// <summary>Whether a thread blocks on the task, or an await or ContinueWith that has no context waits for it.</summary>
+        public static bool AnyOutsideContext(Task task) => Any(task, found => found.GetType() != awaitInContext && !ContinuesInContext(found));
 
         /// <summary>Has each ContinueWith for a context run as the task ends, if that is in its context. It would otherwise be posted, behind newer answers.</summary>
         public static void KeepInPlace(Task task) => Any(task, found =>
         {
-            if (found.GetType() == continueWith && itsScheduler.GetValue(found).GetType() == contextScheduler)
+            if (ContinuesInContext(found))
                 itsOptions.SetValue(found, (TaskContinuationOptions)itsOptions.GetValue(found) | TaskContinuationOptions.ExecuteSynchronously);
             return false;
         });
+
+        // A synchronous one, such as WhenAny makes, runs wherever the task ends.
+        static bool ContinuesInContext(object found) => found.GetType() == continueWith && (itsScheduler.GetValue(found).GetType() == contextScheduler
+            || ((TaskContinuationOptions)itsOptions.GetValue(found) & TaskContinuationOptions.ExecuteSynchronously) != 0);
 
         static Type Named(string name) => typeof(Task).Assembly.GetType("System.Threading.Tasks." + name);
 

@@ -8,7 +8,7 @@ namespace Theseus.Internal
     /// <summary>
     /// The task of a call that was made in a context, such as a game's thread. Its answer takes one place in that context's queue.
     /// The task ends there, or an await that began afterwards would go ahead of earlier answers.
-    /// It ends at once only for a thread that blocks on it, or an await that has left the context.
+    /// It ends at once only for a thread that blocks on it, or a continuation that has left the context.
     /// </summary>
     sealed class Delivery<T>
     {

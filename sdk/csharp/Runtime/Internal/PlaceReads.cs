@@ -44,7 +44,7 @@ namespace Theseus.Internal
         public async Task Get(string prefix, Call<IReadOnlyDictionary<string, Entry>> call, Deadline deadline)
         {
             call.Name = prefix;
-            var line = WiderLine(prefix);
+            var line = call.Deadline - Time.Now < Rules.MinGuestTimeMs ? null : WiderLine(prefix);
             if (line != null && await ReadAsGuest(line.Next = line.Next ?? new Read(), call, deadline.Token)) return;
             if (!lines.TryGetValue(prefix, out line)) lines.Add(prefix, line = new ReadLine());
             line.TakesGuests = true;

@@ -23,6 +23,8 @@ namespace Theseus.Internal
         public const double MaxPlaceHoldMs = 20000;
         // The reads of one place that may begin together. Further callers share the next.
         public const int PlaceReadsAtOnce = 2;
+        // The time that a reader of part of a place must have left, to spend half on waiting for a wider read.
+        public const double MinGuestTimeMs = 4000;
         // The names, and the bytes of values, that a place or a listing remembers of what other calls have shown.
         public const int MaxSightings = 20000;
         public const int MaxSightedBytes = 33554432;
