@@ -16,6 +16,8 @@ func bankOfThree(t *testing.T) (d *disaster, survivor *cluster.Server, others []
 	d = &disaster{testCluster: start(t, cluster.Options{Shards: 1})}
 	d.createBank()
 	survivor, others = d.Servers()[2], d.Servers()[:2]
+	d.awaitAccount(survivor, payer) // or it could miss the first commit, and be killed with that gap
+	d.awaitAccount(others[0], payer)
 	db := d.pinned(others[0]).Space("bank")
 	return d, survivor, others, func() {
 		_, err := db.Commit(bounded(t), client.Add(payer, -10), client.Add(payee, 10))
