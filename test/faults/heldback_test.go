@@ -47,6 +47,7 @@ func TestATornPlaceIsHeldBackUntilAnOperatorReleasesIt(t *testing.T) {
 	d, survivor, others, pay := bankOfThree(t)
 	pay()
 	d.awaitCopies(others[0], payee)
+	d.syncAllBut(others[1])
 	survivor.Kill()
 	pay()
 	db := d.pinned(others[0]).Space("bank")

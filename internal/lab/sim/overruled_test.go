@@ -179,6 +179,8 @@ func TestAnOverruledSetAsideDiskIsSaved(t *testing.T) {
 		keeper := s.machines[len(s.machines)-1]
 		s.runFor(10 * time.Second)
 		s.recoverWithout(keeper)
+		s.loses = func(k *packet) bool { return k.from.id == keeper.id && is[*node.Request](k) }
+		s.after(10*time.Second, func() { s.loses = nil }) // so that its farewell is over first
 		s.requireFound(keeper, acknowledged)
 	})
 }
