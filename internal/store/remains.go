@@ -14,7 +14,7 @@ import (
 
 // Remains is whatever can still be read of a damaged or set-aside disk. Every
 // version that it returns was really stored and passes its checksum, but objects
-// and records may be missing or old. Only DiscardOldestFile changes the disk.
+// and records may be missing or old. It never writes to the disk.
 type Remains struct {
 	store *Store // never started
 

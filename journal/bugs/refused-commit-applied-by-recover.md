@@ -7,7 +7,8 @@
 **Cause.** The proof that a place is whole took every commit in the heirs' proposal for history. Such a disk is the same whether the lost members chose the commit or passed it over.
 
 **Fix.** A place is held back unless the heir has stored part of its proposal's last commit, which shows that it was chosen (`undecidedPlaces`). To drop the commit instead would lose one that may have been acknowledged, without a word.
-A space that survives a region is exempt: its far copy must serve such commits, and its failures wait for that copy too.
+A space that survives a region is exempt if a copy outside the home is merged: its far copy must serve such commits, and its failures wait for that copy too.
+At first it was always exempt, as a tester showed (`TestOnlyAFarCopyVouchesForACommitThatIsOnlyProposed`). By reading, an outdated copy outside the home, or one handed on from the home, still exempts it wrongly.
 
 **Cost.** More places wait for `put-back` after a recovery under load. That command lets the commit stand.
 

@@ -1,14 +1,10 @@
-# A nearly full server deleted its set-aside disk before it had new copies
+# A nearly full server deletes its set-aside disk before it has new copies
 
-**Fixed.** Lost data, if the other members are lost before the backfill ends. Found by a developer, by reading.
+**Open.** Lost data, if the other members are lost before the backfill ends. Found by a developer, by reading.
 
-**How it showed.** [To make room](store-set-aside-blocks-writes.md), the whole disk went as soon as a majority had its objects. Until the backfill ended, the folder had only part of the data.
+**How it shows.** [To make room](store-set-aside-blocks-writes.md), the whole disk goes as soon as a majority has its objects. Until the backfill ends, the folder has only part of the data.
 
-**Fix.** The log goes file by file, oldest first, and only while room is short (`server/shrinkaside.go`). The server first reads a file's objects into its own copies, and waits until those are synced.
-To wait for the backfill would not do: that goes by shard, and every file has objects of every shard.
+**Tried, and undone.** The log was deleted file by file, and the server first read each file's objects into its own copies. `TestASetAsideDiskStopsNoWrites` watched the size of the folder.
+In four runs of five that still fell to between 24 and 134 MiB of 212. By one log, the server filled up and dropped its new copies every two seconds, so it had none to read into.
 
-**What is left.** A file goes without that if the server has no seat in an object's shard, or the disk is down to its reserve. Nothing could take the copy then, and writes would stay refused.
-
-**Cost.** The objects are read once more.
-
-**Test.** `TestASetAsideDiskStopsNoWrites` also requires that the folder's logs never hold fewer bytes than the objects have.
+**What a fix needs.** A newcomer must keep its warm-up while a set-aside disk can still make room for it.

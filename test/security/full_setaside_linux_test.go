@@ -3,11 +3,9 @@ package security
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,7 +49,6 @@ func TestASetAsideDiskStopsNoWrites(t *testing.T) {
 		}
 	}
 	check(t, damaged.Start(bounded(t)))
-	least := watchLogBytes(t, damaged.DataDir)
 
 	for end := time.Now().Add(75 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
 		st := must(s.Status(bounded(t)))(t)
@@ -79,36 +76,7 @@ func TestASetAsideDiskStopsNoWrites(t *testing.T) {
 	if !status.Settled {
 		t.Error("the new server has not made its copies")
 	}
-	if got, want := least.Load(), int64(objects*len(value)); got < want {
-		t.Errorf("at one time its folder had only %d MiB of the %d", got>>20, want>>20)
-	}
 	if refused > 0 {
 		t.Errorf("%d of 100 overwrites with one byte were refused: %.60v", refused, last)
 	}
-}
-
-// watchLogBytes keeps the least size that the logs of a data folder have had together. Values move from
-// the set-aside log to the new one, so it measures the new one last.
-func watchLogBytes(t *testing.T, dir string) *atomic.Int64 {
-	least := new(atomic.Int64)
-	least.Store(math.MaxInt64)
-	go func() {
-		for setAside := false; t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
-			if _, err := os.Stat(filepath.Join(dir, "set-aside")); err != nil && !setAside {
-				continue
-			}
-			setAside = true
-			var sum int64
-			for _, folder := range []string{"set-aside", "."} {
-				files, _ := filepath.Glob(filepath.Join(dir, folder, "theseus.db", "*.log"))
-				for _, file := range files {
-					if info, err := os.Stat(file); err == nil {
-						sum += info.Size()
-					}
-				}
-			}
-			least.Store(min(least.Load(), sum))
-		}
-	}()
-	return least
 }

@@ -80,13 +80,19 @@ func (s *Shard) hearOutline(from quorum.ServerID, m *reconfig.Outline) {
 		return
 	}
 	if s.takeOutline(in.outlines[i], m); !slices.ContainsFunc(in.outlines, func(o *outline) bool { return !o.done }) {
-		places := unprovenPlaces(in.outlines)
-		if s.host.Space().Survive != space.Region { // there a failure waits for the far copy too
-			places = append(places, undecidedPlaces(in.outlines[0])...)
-		}
-		s.markUnproven(places)
+		s.markUnproven(s.placesToHold(in.outlines))
 		in.outlines, in.judged = nil, s.placesState()
 	}
+}
+
+// placesToHold trusts a proposal if the shard survives a region and a copy from outside the home is merged, since a failure waits for that too.
+func (s *Shard) placesToHold(outlines []*outline) []string {
+	isFar := func(o *outline) bool { return s.host.Peer(o.server).Region != s.host.Space().Home }
+	places := unprovenPlaces(outlines)
+	if s.host.Space().Survive != space.Region || !slices.ContainsFunc(outlines, isFar) {
+		places = append(places, undecidedPlaces(outlines[0])...)
+	}
+	return places
 }
 
 // markUnproven adds the places that will get values from before an earlier recovery.

@@ -33,7 +33,7 @@ var eraBugs = map[string][]bug{
 	},
 	"InTheSurvivorsProposal|SafeOnlyWithAKeeperOutside": {
 		{"a place serves a commit that may not have been chosen", "rescue/inspect.go",
-			"if s.host.Space().Survive != space.Region {", "if false {"},
+			"places = append(places, undecidedPlaces(outlines[0])...)", ""},
 		{"a far copy is safe at home", "rescue/handoff.go",
 			"== space.Region && h.bringsHome(s, target)", "== space.Region && false"},
 	},
