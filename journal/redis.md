@@ -6,8 +6,6 @@ The figures here are from [journal/runs/redis.md](runs/redis.md).
 
 ## Order in a pipeline
 
-This choice was [later undone](bugs/redis-pipeline-order.md): commands now run one at a time. Only the sharing of reads is left of it.
-
 | option | verdict |
 | --- | --- |
 | one command at a time | What we had. It keeps all of Redis's order, and 100 `GET`s take 4.1 to 4.2 s. |

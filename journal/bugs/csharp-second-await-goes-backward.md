@@ -2,17 +2,16 @@
 
 **Fixed.** Wrong answer. Found by the author of an earlier fix.
 
-**How it showed.** A game awaited a get in time, and again after its answer had come. It saw 7, and then 6 from an earlier get. So it did if `ContinueWith`, `WhenAll` or `WhenAny` waited in place of the first await.
+**How it showed.** A game awaited a get in time, and again after its answer had come. It saw 7, and then 6 from an earlier get.
 
 **Cause.** A task with any continuation [ended as its answer came](csharp-continuation-goes-backward.md), and an `await` of a finished task goes on at once.
 
-**Fix.** The task ends in its context. `WhenAll` and `WhenAny` go on there at once. A `ContinueWith` for that context would be posted again, behind newer events, so the client first gives it the option `ExecuteSynchronously`. It follows chains of all three.
+**Fix.** A task for which only awaits in a context are waiting now ends in its context too.
 
-**What failed.** The first fix covered only tasks for which nothing but awaits were waiting. It also took a task's continuations for a `List<object>`, which in Mono they aren't, so two awaits in time still ended the task at once.
-To hold later answers back until a posted continuation has run needs no reflection, but allows one such answer in a frame. It was not built.
+**What is left.** By reading, the same can happen if `ContinueWith` or `WhenAll` also waits for the task. To end that one in the context would post its continuation behind newer events, which is the earlier bug.
+The client still reads a private field of `Task`, and now knows a private type too. No public member tells either, and we have tried only Mono. On a runtime without that type, it behaves as before this fix.
 
-**Cost.** The client reads four private fields of the runtime, and writes one of them. We have tried only Mono. On a runtime without them, awaits keep their order, and a `ContinueWith` comes late.
-At first a `ContinueWith` for the thread pool waited for the context too. A tester then saw 91 of 297 awaits of such a continuation come behind newer events, so that part was undone.
-A task still ends at once for that, a blocked thread or `ConfigureAwait(false)`. Each asks for the answer outside the context's order, and a late await of the same task can still go ahead.
+**Tried, and undone.** `e63080b0` ended such a task in its context too, and made its `ContinueWith` synchronous by writing a private field of the runtime. Its test passed. A tester then found two new bugs. Awaits of a continuation on the thread pool came behind newer events, 91 times of 297. And a game's thread that blocked on a `WhenAll` waited for itself for ever. Both are likelier than the bug that was left.
+To hold later answers back until a posted continuation has run would need no reflection, but allows one such answer in a frame. It was not built.
 
 **Test.** `TestNothingGoesBackwardAfterALongFrame`.

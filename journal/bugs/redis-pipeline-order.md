@@ -1,15 +1,17 @@
-# Pipelined Redis commands on different keys took effect in any order
+# Running a Redis pipeline in order kept old writes alive
 
-**Fixed.** Wrong answer, though the documents allowed it. Found by a review of the documented limits.
+**Fixed.** Lost data, in a change that was never released. Found by a tester of fixes.
 
-**How it showed.** In Redis, whoever sees the flag of `SET data`, `SET ready` also sees the data. Here the flag could come first, and `GET ready`, `GET data` could read the data first. Node's clients pipeline without being asked.
+**The limit.** Pipelined commands on different keys may take effect in any order, as the documents say. In Redis, whoever sees the flag of `SET data`, `SET ready` also sees the data. Here that takes a `PING` between them.
 
-**Cause.** [For speed](../redis.md), a command waited only for earlier ones on its own keys.
+**The attempt.** `377ec2b2` ran a connection's commands one after another. Its tests of order passed.
 
-**Fix.** A connection's commands run one after another. A reply that doesn't fit needs no second run any more, and a stopping server refuses the commands that it has queued and not begun.
+**How it showed.** Ten connections each sent eight `GET`s and a `SET` to a server that was cut off, closed after 12 s, and wrote the key elsewhere. After the heal, all ten keys had the old value, in both of two runs. Before the change none had.
 
-**Cost.** A pipeline takes the sum of its commands' round trips. By the earlier measurements, 100 `GET`s across regions take 4.1 s, where they took 49 ms. So one connection does about 25 commands a second there. A command that waits for a quorum holds up all behind it, and those may begin long after they were sent. `MGET`, `EXISTS` and `DEL` still work on their keys at once, and `GET`s of one key in a row share a read.
+**Cause.** Each command got its 5 s when its turn came, so a queued write could begin minutes after it arrived.
 
-**Not built.** Reads in a row could run at once, and then again to see that no version has changed. That would win back most of the cost for reads.
+**Fix.** The change was undone. To count a write's time from its arrival would refuse the end of any long pipeline, since one connection did only about 25 commands a second across regions. That rate alone breaks programs that share one connection, as Node's clients do. The limit stays.
 
-**Test.** `TestCommandsOnDifferentKeysTakeEffectInOrder` and `TestAGetSharesNoReadAcrossAnotherCommand`.
+**Left to try.** Reads in a row could run at once, and then again to see that no version has changed. Writes in a row have no such way.
+
+**Test.** `TestDifferentKeysRunAtOnceAndAnswerInOrder` fails if a command waits for other keys.

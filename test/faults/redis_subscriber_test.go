@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
@@ -22,9 +21,8 @@ func TestARedisSubscriberHearsOfWhatCameAndWent(t *testing.T) {
 		t.Run(fmt.Sprint("pause=", pause), func(t *testing.T) {
 			t.Parallel()
 			c := clustertest.Start(t, cluster.Options{Servers: 6, Shards: 8, Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}})
-			const atOnce = 128
 			ctx, paused := t.Context(), c.Servers()[0]
-			far, near := redis.NewClient(&redis.Options{Addr: c.Servers()[1].RESP, ReadTimeout: 30 * time.Second, PoolSize: atOnce}), redis.NewClient(&redis.Options{Addr: paused.RESP, MaxRetries: -1})
+			far, near := redis.NewClient(&redis.Options{Addr: c.Servers()[1].RESP, ReadTimeout: 30 * time.Second}), redis.NewClient(&redis.Options{Addr: paused.RESP, MaxRetries: -1})
 			defer far.Close()
 			defer near.Close()
 			subs := map[string]*redis.PubSub{}
@@ -43,19 +41,14 @@ func TestARedisSubscriberHearsOfWhatCameAndWent(t *testing.T) {
 			paused.Pause()
 			time.Sleep(3 * time.Second)
 			for _, verb := range [][]any{{"SET", "", "v"}, {"DEL", ""}} {
-				var writers errgroup.Group
-				for first := range atOnce {
-					pipe := far.Pipeline()
-					for i := first; i < 2200*places; i += atOnce {
-						verb[1] = fmt.Sprintf("{room%d}/%d", i%places, i/places)
-						pipe.Do(ctx, append([]any(nil), verb...)...)
-					}
-					writers.Go(func() error {
-						_, err := pipe.Exec(ctx)
-						return err
-					})
+				pipe := far.Pipeline()
+				for i := range 2200 * places {
+					verb[1] = fmt.Sprintf("{room%d}/%d", i%places, i/places)
+					pipe.Do(ctx, append([]any(nil), verb...)...)
 				}
-				must(t, writers.Wait())
+				if _, err := pipe.Exec(ctx); err != nil {
+					t.Fatal(err)
+				}
 			}
 			time.Sleep(pause - 3*time.Second)
 			if m, err := c.Servers()[1].Metrics(ctx); err == nil {

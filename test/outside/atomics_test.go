@@ -59,9 +59,7 @@ func (l *load) startAtomics() {
 			a.take(d, step{op: op{name: name, kind: anyOf([]kind{add, add, add, get})}, expect: always, delta: 1})
 		})
 	}
-	for range pipelines {
-		a.clients.Go(a.pipeline)
-	}
+	a.clients.Go(a.pipeline)
 	// An object that is rewritten just as it falls due must not be taken by that expiry.
 	for i := range 4 {
 		a.repeat(i, 20*time.Millisecond, func(d stepper) {

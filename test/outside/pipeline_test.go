@@ -8,13 +8,10 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// pipelines run side by side, since one connection's commands take turns, and a long one would never end in time.
-const pipelines = 4
-
 // pipeline sends Redis commands on several keys at once, and reads the hot objects by MGET.
 // The commands on each key must take effect in order, and the replies must come in order.
 func (a *atomics) pipeline() {
-	const keys = 2
+	const keys = 8
 	d := &redisDriver{site: a.site}
 	defer d.Close()
 	for rest(a.running, 200*time.Millisecond) {

@@ -5,7 +5,6 @@ import (
 	"strconv"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/frontend"
 )
 
 func get(c *call) any {
@@ -24,7 +23,7 @@ func mget(c *call) any {
 		return err
 	}
 	if !c.hold(bytesIn(values) - bytesIn(distinct)) { // or one value could be asked for thousands of times
-		return frontend.ErrBusy
+		return errNoRoom
 	}
 	return values
 }

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -10,27 +11,37 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // The window bounds what one connection has read and not yet answered. While it is
 // full, the connection is not read, except into its backlog.
 const (
-	windowKeys     = 128
-	windowArgBytes = 4 << 20
+	windowKeys       = 128
+	windowArgBytes   = 4 << 20
+	windowReplyBytes = 8 << 20
 
 	// goroutineCost is charged for each key under way, and for each subscription.
 	goroutineCost = 2 * frontend.RequestCost
 )
 
-// pipeline runs one connection's commands on keys, while the session reads those that follow.
+// errNoRoom says that a command's reply doesn't fit. The command has changed nothing.
+var errNoRoom = errors.New("no room for the reply")
+
+// pipeline runs one connection's commands on keys, each on a goroutine of its own.
 //
-// Invariant: a command starts only after the one before it has ended. So they take effect in the order sent, as in Redis.
+// Invariants:
+//   - A command starts only after every earlier command that shares a key with it has ended.
+//   - Replies are written in the order of the commands.
+//   - A command waits only for earlier ones, so the oldest can always run.
 type pipeline struct {
-	received atomic.Uint64 // the number of the latest call
+	received   atomic.Uint64 // the number of the latest call
+	replyBytes atomic.Int64
 
 	mu       sync.Mutex
 	answered sync.Cond // on mu
 	queue    []*call   // not yet answered, oldest first
+	latest   map[string]*call
 	keys     int
 	argBytes int
 }
@@ -40,26 +51,27 @@ type call struct {
 	session *session
 	number  uint64
 	name    string
-	command func(*call) any
 	args    [][]byte
 	keys    []string // qualified
 	width   int      // how many of the keys it works on at once
 	size    int      // of the arguments
 
-	held    atomic.Int64 // bytes of the reply
-	date    uint64       // by the cluster clock, if the command names one for its key to expire
-	read    *sharedRead  // what a GET found
-	earlier *sharedRead  // what the command just before it found, if that was a GET
+	after  []*call       // what it waits for
+	oldest chan struct{} // closed when every earlier reply has been written
+	done   chan struct{}
+	held   atomic.Int64 // bytes of the reply
+	reply  any
+	date   uint64      // by the cluster clock, if the command names one for its key to expire
+	read   *sharedRead // what a GET found
 }
 
 // sharedRead is a read that began after the call numbered covers had been received.
 type sharedRead struct {
 	api.Result
-	key    string
 	covers uint64
 }
 
-// submit waits for room in the window, and queues the command. It fails if a key is
+// submit waits for room in the window, and starts the command. It fails if a key is
 // reserved, or if there is no memory for the command, even with nothing else under way.
 func (s *session) submit(name string, cmd command, args [][]byte) error {
 	keys, err := s.database.qualify(cmd.keysOf(args))
@@ -67,7 +79,7 @@ func (s *session) submit(name string, cmd command, args [][]byte) error {
 		return err
 	}
 	p := &s.pipeline
-	c := &call{session: s, name: name, command: cmd.run, keys: keys}
+	c := &call{session: s, name: name, keys: keys, oldest: make(chan struct{}), done: make(chan struct{})}
 	c.width = min(len(c.keys), windowKeys)
 	c.size = c.width * goroutineCost
 	for _, arg := range args {
@@ -85,6 +97,7 @@ func (s *session) submit(name string, cmd command, args [][]byte) error {
 	if p.push(c) {
 		go s.answer(c)
 	}
+	go c.run(cmd.run)
 	return nil
 }
 
@@ -103,6 +116,12 @@ func (p *pipeline) drain() { p.awaitRoom(windowKeys+1, 0) }
 func (p *pipeline) push(c *call) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for _, key := range c.keys {
+		if earlier := p.latest[key]; earlier != nil && earlier != c {
+			c.after = append(c.after, earlier)
+		}
+		p.latest[key] = c
+	}
 	c.number = p.received.Add(1)
 	p.queue, p.keys, p.argBytes = append(p.queue, c), p.keys+c.width, p.argBytes+c.size
 	return len(p.queue) == 1
@@ -113,6 +132,11 @@ func (p *pipeline) pop() *call {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.queue[0]
+	for _, key := range c.keys {
+		if p.latest[key] == c {
+			delete(p.latest, key)
+		}
+	}
 	p.queue[0] = nil
 	p.queue, p.keys, p.argBytes = p.queue[1:], p.keys-c.width, p.argBytes-c.size
 	p.answered.Signal()
@@ -122,46 +146,77 @@ func (p *pipeline) pop() *call {
 	return p.queue[0]
 }
 
-// answer runs the commands and writes their replies, starting with c, until the pipeline is empty.
+// nextIsDone reports whether the call after the oldest has its reply.
+func (p *pipeline) nextIsDone() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.queue) > 1 && wait.Closed(p.queue[1].done)
+}
+
+// answer writes the replies, starting with c's, until the pipeline is empty.
 func (s *session) answer(c *call) {
-	for earlier := (*sharedRead)(nil); c != nil; c = s.pipeline.pop() {
-		var reply any = frontend.ErrStopping
-		if c.earlier = earlier; !s.frontend.stopping.Load() {
-			reply = c.command(c)
-		}
+	for ; c != nil; c = s.pipeline.pop() {
+		close(c.oldest)
+		<-c.done
 		s.writing.Lock()
-		s.reply(reply)
-		s.flush()
+		if s.reply(c.reply); !s.pipeline.nextIsDone() {
+			s.flush()
+		}
 		s.writing.Unlock()
 		c.release()
 		s.account.Give(c.size)
-		earlier = c.read
 	}
+}
+
+// run executes the command. If its reply doesn't fit beside the others, the command keeps
+// its keys and runs again when it is the oldest. So large values slow a pipeline, and don't fail it.
+func (c *call) run(command func(*call) any) {
+	defer close(c.done)
+	for _, earlier := range c.after {
+		<-earlier.done
+	}
+	if c.reply = command(c); c.reply == errNoRoom {
+		c.release()
+		<-c.oldest
+		if c.reply = command(c); c.reply == errNoRoom {
+			c.reply = frontend.ErrBusy
+		}
+	}
+	c.after = nil // or a long pipeline on one key would keep all its calls
 }
 
 // hold reserves memory for a part of the reply. A command must do so before it changes anything.
 func (c *call) hold(n int) bool {
-	if !c.session.account.TakeForReply(n) {
+	all := &c.session.pipeline.replyBytes
+	if all.Add(int64(n)) > windowReplyBytes && !wait.Closed(c.oldest) || !c.session.account.TakeForReply(n) {
+		all.Add(-int64(n))
 		return false
 	}
 	c.held.Add(int64(n))
 	return true
 }
 
-func (c *call) release() { c.session.account.Give(int(c.held.Swap(0))) }
+func (c *call) release() {
+	n := c.held.Swap(0)
+	c.session.pipeline.replyBytes.Add(-n)
+	c.session.account.Give(int(n))
+}
 
-// readOrShare reads a GET's key. GETs of one key in a row, which had all been received
-// when a read began, take effect together at that read.
+// readOrShare reads a GET's key. GETs of one key can't overlap, since the second might
+// return an older value than the first. But those that had all been received when a read
+// began can take effect together, at that read.
 func (c *call) readOrShare() *sharedRead {
-	s, key := c.session, c.keys[0]
-	if r := c.earlier; r != nil && r.key == key && r.covers >= c.number {
-		if err := s.pass.Deliver(key, len(r.Value)); err != nil {
-			return &sharedRead{Result: api.Result{Err: err}}
+	s := c.session
+	if len(c.after) == 1 {
+		if r := c.after[0].read; r != nil && r.covers >= c.number {
+			if err := s.pass.Deliver(c.keys[0], len(r.Value)); err != nil {
+				return &sharedRead{Result: api.Result{Err: err}}
+			}
+			return r
 		}
-		return r
 	}
 	covers := s.pipeline.received.Load()
-	return &sharedRead{c.get(key), key, covers}
+	return &sharedRead{c.get(c.keys[0]), covers}
 }
 
 // eachKey runs do for every key, several at once, and returns the results in order.

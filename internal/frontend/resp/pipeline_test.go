@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -52,7 +51,7 @@ func TestADeleteKeepsItsPlaceInAPipeline(t *testing.T) {
 	}
 }
 
-// holdBack keeps the server's requests waiting until n are under way at once. A command
+// holdBack keeps the server's requests waiting until n are under way at once. A pipeline
 // that ran fewer at a time would get no answer.
 func (f fixture) holdBack(n int) {
 	var mu sync.Mutex
@@ -69,60 +68,9 @@ func (f fixture) holdBack(n int) {
 	})
 }
 
-// Each command is quicker than the one before it, and would overtake that if it were let through early.
-func TestCommandsOnDifferentKeysTakeEffectInOrder(t *testing.T) {
+func TestDifferentKeysRunAtOnceAndAnswerInOrder(t *testing.T) {
 	f := start(t)
-	const commands = 12
-	var applied atomic.Int64
-	f.server.Intercept(func(req api.Request, done func(api.Result)) {
-		place, _ := strconv.ParseInt(req.Name, 10, 64)
-		time.AfterFunc(time.Duration(commands-place)*2*time.Millisecond, func() {
-			if before := applied.Add(1) - 1; before != place {
-				t.Errorf("command %d took effect after %d others", place, before)
-			}
-			f.Store.Do(req, done)
-		})
-	})
-	ctx, p := t.Context(), f.goRedis(t, 2).Pipeline()
-	for i := range commands {
-		if i%4 < 2 {
-			p.Set(ctx, fmt.Sprint(i), "v", 0)
-		} else {
-			p.Get(ctx, fmt.Sprint(i))
-		}
-	}
-	if _, err := p.Exec(ctx); err != redis.Nil || applied.Load() != commands {
-		t.Errorf("%d took effect: %v", applied.Load(), err)
-	}
-}
-
-// A writer sets the data and then the flag, between the first two reads.
-func TestAGetSharesNoReadAcrossAnotherCommand(t *testing.T) {
-	f := start(t)
-	var first sync.Once
-	f.server.Intercept(func(req api.Request, done func(api.Result)) {
-		time.Sleep(10 * time.Millisecond)
-		found := f.Store.Apply(req)
-		if req.Name == "data" {
-			first.Do(func() {
-				for _, name := range []string{"data", "ready"} {
-					f.Store.Apply(api.Request{Op: api.Put, Name: name, Value: []byte("v"), Sum: api.Checksum([]byte("v"))})
-				}
-			})
-		}
-		done(found)
-	})
-	ctx, p := t.Context(), f.goRedis(t, 2).Pipeline()
-	p.Get(ctx, "other") // the rest are received meanwhile
-	p.Get(ctx, "data")
-	ready, data := p.Get(ctx, "ready"), p.Get(ctx, "data")
-	if p.Exec(ctx); ready.Val() != "v" || data.Val() != "v" {
-		t.Errorf("the flag is %q, and then the data is %q", ready.Val(), data.Val())
-	}
-}
-
-func TestAnMGetReadsItsKeysAtOnceAndAnswersInOrder(t *testing.T) {
-	f := start(t)
+	f.holdBack(100)
 	ctx, c := t.Context(), f.goRedis(t, 2)
 	p := c.Pipeline()
 	var keys []string
@@ -137,7 +85,6 @@ func TestAnMGetReadsItsKeysAtOnceAndAnswersInOrder(t *testing.T) {
 		p.Get(ctx, key)
 	}
 	gets, err := p.Exec(ctx)
-	f.holdBack(100)
 	values := c.MGet(ctx, keys...).Val()
 	if err != nil || len(values) != len(keys) {
 		t.Fatalf("%d values, %v", len(values), err)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/frontend"
 )
 
 var errTooLarge = invalid("string exceeds maximum allowed size of %d bytes", api.MaxValue)
@@ -178,7 +177,7 @@ func setBit(c *call) any {
 // larger than the command's arguments, so it is charged to the connection.
 func (c *call) editCopy(value []byte, reply any) (*api.Request, any) {
 	if !c.hold(len(value)) {
-		return nil, frontend.ErrBusy
+		return nil, errNoRoom
 	}
 	return edit(value), reply
 }

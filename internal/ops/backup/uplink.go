@@ -17,8 +17,9 @@ type uplink struct {
 
 const leastUplink = 256 << 10
 
-// take waits for room. A write beyond the limit goes alone. Every write ends, so it needs no context.
-func (u *uplink) take(bytes int) {
+// take waits for room, and returns what the link must carry before this write ends.
+// A write beyond the limit goes alone. Every write ends, so it needs no context.
+func (u *uplink) take(bytes int) (carried int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.freed.L == nil {
@@ -28,13 +29,14 @@ func (u *uplink) take(bytes int) {
 		u.freed.Wait()
 	}
 	u.used += bytes
+	return u.used
 }
 
-func (u *uplink) give(bytes int, took time.Duration) {
+func (u *uplink) give(bytes, carried int, took time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.used -= bytes; took < quickRead {
-		u.extra = min(restoreBytes, u.extra+bytes)
+		u.extra = max(u.extra, min(restoreBytes, 2*carried))
 	} else if took > slowRead {
 		u.extra /= 2
 	}
@@ -44,9 +46,9 @@ func (u *uplink) give(bytes int, took time.Duration) {
 // upload is retry for a write of so many bytes.
 func (r *restorer) upload(ctx context.Context, bytes int, write func(context.Context) error) error {
 	return r.backOff(ctx, func() error {
-		r.uplink.take(bytes)
+		carried := r.uplink.take(bytes)
 		began := time.Now()
-		defer func() { r.uplink.give(bytes, time.Since(began)) }()
+		defer func() { r.uplink.give(bytes, carried, time.Since(began)) }()
 		return callOnce(ctx, write)
 	})
 }

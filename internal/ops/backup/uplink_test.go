@@ -30,6 +30,16 @@ func (l *thinUplink) Put(ctx context.Context, _ string, value []byte, _ ...clien
 	return client.Version("v"), nil
 }
 
+func TestSmallWritesOpenTheUplinkNoWiderThanTheyHaveTried(t *testing.T) {
+	var u uplink
+	for range 10_000 {
+		u.give(1000, u.take(1000), 0)
+	}
+	if u.extra > 2000 {
+		t.Fatalf("it lets %d more bytes go at once", u.extra)
+	}
+}
+
 func TestARestoreFitsItsWritesToASlowLink(t *testing.T) {
 	objects := map[string][]byte{"large/1": make([]byte, client.MaxValue), "large/2": make([]byte, client.MaxValue)}
 	for i := range 100 {

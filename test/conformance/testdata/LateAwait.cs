@@ -62,29 +62,8 @@ class LateAwait
             second = Show(read);
             db.PutAsync("score", "8").Wait();
             playUntil(Task.WhenAll(first, second, Show(read)));
-
-            // The same, where something else waits for the task in time. That must stay ahead of a later answer, too.
-            var game = TaskScheduler.FromCurrentSynchronizationContext();
-            var score = 8;
-            foreach (var other in new Func<Task<Entry>, Action<Task>, Task>[]
-            {
-                (get, then) => get.ContinueWith(then, game),
-                (get, then) => Task.WhenAll(get, Task.CompletedTask).ContinueWith(then, game),
-                (get, then) => Task.WhenAny(get).ContinueWith(_ => { }, game).ContinueWith(then, game),
-                (get, then) => Task.WhenAll(get.ContinueWith(_ => { }, game), get.ContinueWith(then, game)),
-            })
-            {
-                first = Show(db.GetAsync("score"));
-                db.PutAsync("score", (++score).ToString(), Condition.IfPresent);
-                var get = db.GetAsync("score");
-                second = other(get, _ => shown.Add(get.Result.Text));
-                db.PutAsync("score", (++score).ToString(), Condition.IfPresent);
-                var third = Show(db.GetAsync("score"));
-                db.GetAsync("score").Wait();
-                playUntil(Task.WhenAll(first, second, third, Show(get)));
-            }
         }
         Console.WriteLine(string.Join(" ", shown));
-        return string.Join(" ", shown) == "1 2 cancelled 3 4 5 6 7 7 8 9 9 10 10 11 11 12 12 13 13 14 14 15 15 16" ? 0 : 1;
+        return string.Join(" ", shown) == "1 2 cancelled 3 4 5 6 7 7" ? 0 : 1;
     }
 }

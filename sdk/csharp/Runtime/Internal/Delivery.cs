@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Generic;
+using System.Reflection;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -7,8 +8,8 @@ namespace Theseus.Internal
 {
     /// <summary>
     /// The task of a call that was made in a context, such as a game's thread. Its answer takes one place in that context's queue.
-    /// The task ends there, or an await that began afterwards would go ahead of earlier answers.
-    /// It ends at once only for a thread that blocks on it, or a continuation that has left the context.
+    /// If anything but an await in a context waits for the task, it ends at once, and that is posted.
+    /// Otherwise its end is, or an await that began afterwards would go ahead of earlier answers.
     /// </summary>
     sealed class Delivery<T>
     {
@@ -30,15 +31,11 @@ namespace Theseus.Internal
         /// <summary>Is called once the answer is there.</summary>
         public void Post()
         {
-            if (Continuations.AnyOutsideContext(Task)) OnDemand.Scheduler.Run(Task, NoInlining.Context);
+            if (OnDemand.HasOtherContinuation(Task)) OnDemand.Scheduler.Run(Task, NoInlining.Context);
             else context.Post(self => ((Delivery<T>)self).End(), this);
         }
 
-        void End()
-        {
-            Continuations.KeepInPlace(Task);
-            OnDemand.Scheduler.Run(Task, context);
-        }
+        void End() => OnDemand.Scheduler.Run(Task, context);
 
         T Take()
         {
@@ -58,6 +55,21 @@ namespace Theseus.Internal
     sealed class OnDemand : TaskScheduler
     {
         public static readonly OnDemand Scheduler = new OnDemand();
+
+        // No public member tells. On a runtime without this field, awaits still keep their order, but other continuations come late.
+        static readonly FieldInfo continuations = typeof(Task).GetField("m_continuationObject", BindingFlags.Instance | BindingFlags.NonPublic);
+        static readonly Type awaitInContext = typeof(Task).Assembly.GetType("System.Threading.Tasks.SynchronizationContextAwaitTaskContinuation");
+
+        /// <summary>Whether the task has a continuation other than an await in a context.</summary>
+        public static bool HasOtherContinuation(Task task)
+        {
+            var found = continuations?.GetValue(task);
+            var several = found as List<object>;
+            if (several == null) return IsOther(found);
+            lock (several) return several.Exists(IsOther); // as the task does
+        }
+
+        static bool IsOther(object continuation) => continuation != null && continuation.GetType() != awaitInContext;
 
         /// <summary>What awaits the task in that context goes on at once. Anything else is posted.</summary>
         public bool Run(Task task, SynchronizationContext context)
