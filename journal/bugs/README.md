@@ -6,6 +6,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A nearly full server deleted its set-aside disk before it had new copies](set-aside-deleted-early.md) | a developer |
+| **open** | [Slow clocks that are set right after an outage end lives early](slow-clocks-set-right-expire-early.md) | the simulator |
 | **open** | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | fixed | [A large write whose caller had hung up undid that caller's later one](abandoned-large-write-undoes-later.md) | an outside tester |
 | fixed | [A backup succeeded without a place that always had an object](backup-misses-moved-place.md) | an outside tester |
@@ -94,6 +96,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A step that undid a part of a lead passed for an outage](part-of-a-lead-undone.md) | a tester of the fixes |
 | fixed | [Read errors that passed, during a drain, lost confirmed data](passing-eio-drain-loses-data.md) | a tester of the fixes |
 | fixed | [A server that was paused dated locks up to a second early](pause-dates-locks-early.md) | a tester of the fixes |
+| fixed | [A pipelined write was started after its caller had closed the connection](queued-redis-write-starts-after-close.md) | a tester of the Redis frontend |
 | fixed | [A merge that began again left live objects in doubt](recover-again-doubts-live-object.md) | a tester of the fixes |
 | fixed | [After `recover`, one fast clock is believed against two right ones](recover-believes-fast-clock.md) | an outside tester |
 | fixed | [`recover` missed a copy that was handed on during its census](recover-census-misses-handoff.md) | a tester of the fixes |
@@ -122,6 +125,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [With a lead, a survivor got a recovery's era up to a tick before its views](recovery-era-before-views.md) | a tester of the fixes |
 | fixed | [With a lead, a recovery whose server stops at once leaves the lost servers' time in force](recovery-era-dies-with-its-server.md) | a developer |
 | fixed | [A cut-off home answered Redis writes that had nothing left to change](redis-no-op-skips-far-copy.md) | an outside tester |
+| fixed | [Running a Redis pipeline in order kept old writes alive](redis-pipeline-order.md) | a tester of fixes |
 | fixed | [A keeper's bad sector under a value in doubt stopped the handoff of a last copy](refused-value-in-doubt-stops-handoff.md) | a tester of the fixes |
 | fixed | [The same `recover`, run twice, made rival views, and the first undid later writes](repeated-recover-overrules-later-writes.md) | a tester |
 | fixed | [Servers that had been replaced could turn the cluster's clock back](replaced-servers-begin-line.md) | a tester of the fixes |
@@ -137,7 +141,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A second loss threw away what the first recovery had left out](second-loss-drops-left-out-copy.md) | a tester of rescue |
 | fixed | [A second `recover` undid an add that its survivor had](second-recover-undoes-writes.md) | an outside tester |
 | fixed | [A headset's writes under its own prefix made handovers drop other users' objects](security-digest-cancels.md) | the outside review |
-| fixed | [A nearly full server deleted its set-aside disk before it had new copies](set-aside-deleted-early.md) | a developer |
 | fixed | [A set-aside disk was deleted with the only readable copy of a value](set-aside-last-value.md) | the outside review |
 | fixed | [A suspension of under a second went unnoticed, and added to a lag](short-suspension-adds-to-lag.md) | the simulator |
 | fixed | [Going from five copies to three could drop the last readable copies of a value](shrink-drops-last-readable-copy.md) | a soak of the simulator |
@@ -174,6 +177,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [An update is applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
+| **open** | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
 | fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
 | fixed | [An add that was applied exited 1](applied-add-exits-1.md) | an outside tester |
 | fixed | [A stand-in copied deleted values from a disk that had gone back](backfill-from-old-disk-undeletes.md) | modelling |
@@ -223,6 +227,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [GetMany was overtaken by its client's later writes](getmany-overtaken.md) | a tester of the clients |
 | fixed | [With transactions, a place's state showed objects whose time was over](getplace-shows-expired-object.md) | an outside tester |
 | fixed | [A disk that went back to before a recovery took itself for an heir](given-up-disk-becomes-heir.md) | a developer |
+| fixed | [Servers that a recovery gave up turned the clock back when they got seats](given-up-servers-turn-clock-back.md) | a developer |
 | fixed | [A held get returned an older value than a finished `GetMany`](held-get-goes-backward-after-getmany.md) | a tester of the fixes |
 | fixed | [A total was older than a finished `SnapshotPlace`](held-total-goes-backward-after-snapshotplace.md) | a tester of the fixes |
 | fixed | [An HTTP 304 had no `Theseus-TTL`](http-304-lacks-ttl.md) | the tester of clients |
@@ -340,11 +345,13 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
+| **open** | [A held place and a left-out copy wait for each other](held-place-stops-its-shard.md) | a tester |
 | fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 | fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |
 | fixed | [A backup to a web page succeeded, and three more faults at the edge of S3](backup-to-a-web-page.md) | a tester of the fixes |
 | fixed | [After a power cut, a bad sector under an unacknowledged write stopped its whole shard](bad-sector-deadlocks-catch-up.md) | a tester of the fixes |
+| fixed | [One bad sector in the log's tail cost five failed starts and every vote](bad-tail-sector-crash-loop.md) | a developer |
 | fixed | [A server on a nearly full disk never caught up, though the data fitted](catch-up-on-full-disk.md) | a tester of the core |
 | fixed | [A member that died during a catch-up held up shards that it was not in](catch-up-starved-by-dead-member.md) | a tester of the fixes |
 | fixed | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
@@ -434,11 +441,15 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After one put, a log's appends escaped the limit on new names](append-escapes-new-names-limit.md) | an outside tester |
 | fixed | [A dropped watch of a place kept the place's values in memory](dropped-place-watches-fill-server.md) | an outside tester |
 | fixed | [A transaction's change of expiry escaped the byte rate](expire-step-escapes-limits.md) | an outside tester |
+| fixed | [An unfinished body kept its connection for 20 s after its token ended](expired-token-lingers.md) | a review of the documented limits |
 | fixed | [A token wasn't charged for the values that its changes of expiry stored](expiry-escapes-byte-rate.md) | a tester of the fixes |
 | fixed | [Tiny commits whose checks failed each held a copy of a large value](failed-commits-copy-large-value.md) | an outside tester |
 | fixed | [A thousand tiny conditional puts took 1 to 3 GB of a server's memory](failed-conditions-fill-server.md) | a tester of the fixes |
 | fixed | [A withdrawal read the whole value, and nobody was charged](flush-escapes-byte-rate.md) | a tester of security |
 | fixed | [Refused commits with many steps held up a server](frames-of-steps-starve-server.md) | an outside tester |
+| fixed | [Tiny commits behind a large put took over 1.5 GB](fresh-value-escapes-read-budget.md) | a tester of the fixes |
+| fixed | [Recorded gossip could be replayed](gossip-replay.md) | a review of the documented limits |
+| fixed | [Failing conditions that timed out were not charged](hasty-conditions-escape-byte-rate.md) | a tester of tokens |
 | fixed | [An admitted HTTP connection could have any number of forged tokens checked](http-forged-tokens.md) | a tester of security |
 | fixed | [16 KB of HTTP header still took about 400 KB](http-headers-memory.md) | a tester of security |
 | fixed | [An HTTP connection that didn't read its pages outlived its token](http-unread-pages-outlive-token.md) | a tester of security |
@@ -455,11 +466,14 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A write-only token learnt a counter's value from a version](security-keep-ttl-leaks.md) | the outside review |
 | fixed | [TLS key updates froze a server](security-key-updates-stall.md) | the outside review |
 | fixed | [One token's nested place watches made a server refuse everyone else](security-nested-places.md) | the outside review |
+| fixed | [Any token could learn whether a space exists](space-names-leak.md) | a review of the documented limits |
 | fixed | [Any token could keep an operator's commands out](spaces-call-locks-operator-out.md) | an outside tester |
 | fixed | [A change of expiry with a short time limit was never charged](timed-out-expiry-escapes-byte-rate.md) | a tester of the fixes |
+| fixed | [Reads that timed out were not charged](timed-out-reads-escape-byte-rate.md) | a tester of the fixes |
 | fixed | [A stranger's certificate chain cost 250 ms of CPU, and a few a second stopped the cluster](tokenless-cert-chain-stops-cluster.md) | a tester of security |
 | fixed | [Steps in a hello took memory before any token was shown](tokenless-hello-with-steps-takes-memory.md) | an outside tester |
 | fixed | [WebSocket pings before the hello made honest calls fail](tokenless-websocket-pings.md) | a tester of security |
+| fixed | [Pings, lists of members and refused requests had no limit](unmetered-requests.md) | a review of the documented limits |
 | fixed | [Half a text message kept a WebSocket open, beyond its token's limit and life](websocket-text-leaks-connections.md) | a tester of security |
 
 ## Failed calls
@@ -470,7 +484,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |
 | **open** | [A put that is under way when the disks fill stops its place's reads and deletes](full-disks-stop-a-place.md) | an outside tester |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
-| **open** | [A lost proposal delays a new space until every member is up](lost-proposal-delays-new-space.md) | soaks of the simulator |
 | **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | its developer |
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
@@ -538,6 +551,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [The death of a far copy fails writes that another server's death would not](far-copy-death-fails-writes.md) | an outside tester |
 | fixed | [A far copy stays behind a link that carries heartbeats but no data](far-copy-stays-behind-bad-link.md) | an outside tester |
 | fixed | [A far copy that had just left couldn't take its seat again](far-leaver-cannot-return.md) | the simulator |
+| fixed | [In a space with transactions, a far region never won a contended swap](far-region-starves-in-place.md) | the developer of transactions |
 | fixed | [After a server with a fast clock and no saved time has rebooted, a death fails writes](fast-clock-no-saved-time-fails-retries.md) | a tester of the core |
 | fixed | [A put that had done nothing ended as unknown](follower-makes-put-unknown.md) | a review of the conditions |
 | fixed | [Behind a load balancer, one frozen server fails TypeScript calls](frozen-server-behind-balancer-fails-calls.md) | an outside tester |
@@ -568,9 +582,11 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In a space with a long name, a replay overflowed its frame](long-space-name-overflows-replay.md) | an outside tester |
 | fixed | [A server that watched 50,000 objects refused other calls](loop-watch-calls.md) | the outside review |
 | fixed | [A lost record of an update whose ballot was never closed stopped its shard's listings](lost-open-record-stops-listings.md) | the outside review |
+| fixed | [A lost proposal delays a new space until every member is up](lost-proposal-delays-new-space.md) | soaks of the simulator |
 | fixed | [A lost proposal was slow to be written off beside members that missed it](lost-proposal-slow-to-write-off.md) | the simulator |
 | fixed | [A lost proposal that was dated ahead could not be written off](lost-record-dated-ahead.md) | a tester of the core |
 | fixed | [A lost record of a finished update stopped its shard's listings for good](lost-record-stops-listings.md) | the outside review |
+| fixed | [Just after a mass expiry in a place, its snapshot or listing takes seconds](mass-expiry-stalls-snapshots.md) | a developer's probe |
 | fixed | [A mass expiry in a space with transactions failed other spaces' calls](mass-expiry-with-transactions-fails-other-spaces.md) | an outside tester |
 | fixed | [A mistyped region was silently a new one](mistyped-region.md) | the outside review |
 | fixed | [During a move, a far copy in a dark region gets no stand-in](move-gets-no-far-stand-in.md) | an outside tester |
@@ -590,10 +606,12 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A power cut made a tentative tag final](power-cut-makes-tentative-tag-final.md) | the simulator |
 | fixed | [`put-back` didn't say why it had changed nothing](put-back-says-not-found.md) | a tester of rescue |
 | fixed | [A Go put with no deadline could wait 20 s for a place](put-waits-for-place.md) | a tester |
+| fixed | [A peer's log called a disk old that had only rebooted](rebooted-disk-called-old.md) | a tester |
 | fixed | [Records of updates were never retired while background sweeps stayed behind](records-starve-behind-sweeps.md) | a tester of the core |
 | fixed | [`recover` doesn't name the objects that it leaves in doubt in a named space](recover-hides-doubts-in-spaces.md) | an outside tester |
 | fixed | [After a recovery, an object with a damaged value could not be overwritten for 20 s](recovered-damage-refuses-puts.md) | a tester of the fixes |
 | fixed | [No proposal retired while a recovery's time was ahead](recovery-ahead-keeps-proposals.md) | the simulator's [seeds with disasters](../disasters.md) |
+| fixed | [`SET IFEQ` with two values of 1 MiB ended its connection](redis-ifeq-of-large-values.md) | a tester |
 | fixed | [In a space, a Redis pattern that the token could use was denied](redis-pattern-denied-in-space.md) | an outside tester |
 | fixed | [An update that every member had turned away could end as unknown](refused-update-ends-unknown.md) | a tester of the core |
 | fixed | [A region that became slow in a cluster's first two seconds was taken for a distant one](region-slow-before-first-probe.md) | a developer |
@@ -642,6 +660,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A full server got no room back from a segment that was too large to move](store-large-segment-stays-full.md) | a tester of the fixes |
 | fixed | [A starved server's clients left writes unknown](tag-range-outlasts-call.md) | a developer |
 | fixed | [The simulator took an overwritten delete for one that was not applied](three-seeds-fail.md) | a soak of the simulator |
+| fixed | [Over TLS, an idle caller that closed its side as it sent was refused](tls-half-close-refused.md) | a review of the documented limits |
+| fixed | [An idle cluster refused a fifth of a token's 200 conditional puts](token-share-refuses-plain-updates.md) | a tester of the fixes |
 | fixed | [A TypeScript client that kept reading places never left a frozen server](ts-stays-on-frozen-server.md) | a tester of the clients |
 | fixed | [A disk that went back to before its backfill still called itself a stand-in after it had caught up](two-seeds-fail.md) | a soak of the simulator |
 | fixed | [Beside a dead server, old unknown puts stop a client's writes](unknown-puts-stop-all-writes.md) | a tester of fixes |
