@@ -62,3 +62,45 @@ These arguments don't hold, or cover only a part:
 - `far-copy-drain-never-ends`. Sound for a dark home. It says nothing of the last server outside a home, whose shards have a majority.
 
 The others are sound. So is the argument of `unanswered-write-undoes-later`, for a caller that keeps its connection or whose close is held up too. That of `lead-leaves-outage-out` holds given that late is the safe side.
+
+## The tests that changed after `629ca97b`
+
+A second reader, who wrote none of them, went through the changes up to `cf35ea93` in the same way. Nothing was run.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestShortDeadlinesLeaveACutOffRegion` | Became two rules for three clients, with 40 s to leave and not 15 | **looser and not justified** in its limit: the fixed clients took 8 to 11 s. That its servers now heed each request's time is right |
+| `TestAWriteWithNothingToChangeWaitsForTheFarCopy` | Moved from a fake to real processes, under `-full` | rightly changed, as the rule has moved into the core. But **looser and not justified** in losing its control: no command has to succeed without the cut, and the value isn't checked |
+| `bankOfThree`, `TestATornPlaceIsHeldBackUntilAnOperatorReleasesIt` | The survivor is in step before the first commit, and has synced before it is killed | looser but justified: both tests presuppose that. They no longer meet a survivor that missed the first commit |
+| `TestWithFiveCopiesAnExpiryThatWasShownOutlivesItsHome` | The home may refuse the read, or show the renewal | looser but justified: that is the fix. The control and three copies must still show the expiry, though after 40 s and not 10 |
+| `TestARecoveryFindsWholeTransactionsInTheSurvivorsProposal` | With five copies an operator must release the place | rightly changed: the hold is required, and then the same state |
+| `TestASpareAdmitsADiskThatHasLostAStartAndCaughtUp` | The disk must stay while it is needed, and then go | looser but justified: no shard loses a vote that it needs. A sound disk is still given up with every member up, which the old test called the bug |
+| `TestABurstOfCostlyRequestsStaysWithinItsSubjectsShare` | Calls that are put off don't count | looser but justified: it required the refusals. It now trusts the server's own count of those calls |
+| "no unknown write is forgotten" | The room is checked only if the scene took under 10 s | looser but justified: older puts take none. A slow run skips that check without a word |
+| `TestOldUnknownPutsHoldUpNoOtherName` | Became a rule for three clients; its put has 20 s, not 5 | stricter: the old failure lasted for any time |
+| sim, `isWhole` and `checkChange` | Allow the state after any commit of a proposal, across a recovery | looser but justified: only whole commits, and for a failed condition only in a call that spans the recovery |
+| sim, `noteLosses` and the operator | An only heir that has rebooted is a loss, and gets `recover` | looser but justified: that is the fix's cost |
+| sim, `handshake` | A refused disk stays if the server's rule says so | rightly changed. A twin never stays there, so that case is not simulated |
+| `spec/departure.pml`; "a put with an unknown follower is not retried"; `TestAStalledSalvageGivesWay` | No forgetting; unavailable for unknown; the dead keeper is named | rightly changed. The model keeps its assertion and both planted bugs |
+| `TestADamagedWriteThatNobodyElseHadIsRebuiltAfterAPowerCut` | Wants the unacknowledged value, at all three servers | rightly changed. But the old scene, with damage beyond the parity, still needs `put-back`, and has no expected failure now |
+| `damage`, `wornSetAside`, the store's tests of bad sectors | Destroy parity and echoes too, or move the bad page | as strict: the damage is still beyond repair. `TestABadSectorCostsASetAsideDiskOneValue` still reads past a bad page |
+| `TestTheLastServerThatKnowsTheClusterDoesNotEndItsDrain` | Its survivor has no seat | as strict |
+| `TestMutations`, `checkRelease`, "stands in before it has caught up", `requireLatest`, the write-offs of places, `TestAnOverruledSetAsideDiskIsSaved`, `TestAPageThatCannotBeReadForAWhileLosesNothing` | Fewer excuses, or more checks | stricter |
+| Requoted mutants and planted bugs, their builds, and the mutants' job | Follow the code; four mutants at once, not eight | as strict |
+
+Four fixes were undone, and the checks that came with them went too: the order of Redis pipelines, C#'s continuations, deleting a set-aside disk file by file, and large puts in the reserve. Those tests are as they were at `629ca97b`. But `csharp-second-await-goes-backward` and `set-aside-deleted-early` are open with no expected failure, though the deleted checks would serve as such.
+
+The excuse in `finishEvent`, the fourth row of the first table, is still there, though its bug is fixed. So no seed with disasters tries that fix.
+
+## Later arguments that no fix is possible
+
+| limit | verdict | what could be tried |
+| --- | --- | --- |
+| `slow-clocks-set-right-expire-early` | **Doesn't hold.** The two histories look alike, so no answer is right in both. But a refusal is, and only "never step" was tried | Once an outage has been left out, let a step of all the wall clocks put the time in doubt until `confirm-time`. The expected failure requires a confirmed time, so it would reject this fix |
+| `lead-clock-goes-back`, what stays | **Doesn't hold.** The argument names a fix, and declines its price. That is a choice of availability | With a lead, take no word that leaves a member unheard. Or let dates say which clock gave them, which was only rejected on paper. Let no drain end while its server's time is in doubt |
+| `time-in-doubt-stops-expiring-objects` | **Covers a part:** clocks that disagree. At a cold start with a lead they may all agree, and the outage is left out anyway | Resume from the latest time that a majority of every shard has saved, as `c008a149` did, or show why that is wrong now |
+| `redis-long-pipeline-cut` | **Covers a part:** some limit of size must exist. It says nothing of the 20 s, or of a slow reader at a restart | Keep a connection while it is still sending and is under the limit. Start no further command once a restart is due and replies are backed up |
+
+Sound: the last names of `listing-lacks-last-new-name`, the write in `getmany-fails-other-calls`, `sleeper-tries-retired-servers`, the rest of `cloned-twin-shares-new-space-seat`, and `stale-witness-from-old-build`, whose count of commits was not repeated. So is `lost-open-record-waits-for-all`, since the absent member may have the only copy of an acknowledged update.
+
+Fairly called choices, as none gives a wrong answer: `backlog-over-rate-fails`, `second-reclaimed-pod-unwarned`, `upgrade-stops-every-server`, `init-cannot-finish` and `restore-needs-every-member`.
