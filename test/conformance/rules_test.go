@@ -198,6 +198,7 @@ func TestRules(t *testing.T) {
 			"the last lookup stands in for a late one":         fleeBesideHungLookup,
 			"a server that was lost is better than none":       returnsToAServerThatWasLost,
 			"a listing hides nothing in another space":         chained(listingHidesNoOtherSpace),
+			"a shared read of a place keeps its space":         chained(sharedPlaceReadsKeepTheirSpace),
 			"puts overlap, and end in order":                   chained(putsOverlap),
 			"other calls wait for a chain":                     chained(othersWaitForAChain),
 			"a follower that is given up fails no earlier put": chained(followerThatIsGivenUpFailsNoPut),

@@ -67,3 +67,25 @@ func oldServerHasNoSpaces(t *testing.T, l *language) {
 		}
 	}
 }
+
+func sharedPlaceReadsKeepTheirSpace(s scene) {
+	state := func() *pb.Response {
+		return &pb.Response{Entries: []*pb.Entry{entry(space.Qualify("game", "{plaza}/ball"), "1", 1)}}
+	}
+	var reads []*call
+	var begun []request
+	for i := range 5 { // the last three share a read
+		if reads = append(reads, s.send("get_place", "space=game", "name={plaza}/")); i < 2 {
+			begun = append(begun, s.first.next(pb.Op_OP_WATCH_PLACE))
+		}
+	}
+	s.nothingElse()
+	for i, r := range begun {
+		r.reply(state())
+		reads[i].want("ok")
+	}
+	s.first.next(pb.Op_OP_WATCH_PLACE).reply(state())
+	for _, read := range reads[len(begun):] {
+		read.want("ok", "@{plaza}/ball="+hexOf("1"))
+	}
+}

@@ -115,7 +115,7 @@ namespace Theseus.Internal
                 if (call.Name != prefix && state == null) continue;
                 // The application may change the bytes that it is given.
                 var own = isLast && call.Name == prefix ? state
-                    : state?.Where(o => Requests.IsUnder(o.Key, call.Name)).ToDictionary(o => o.Key, o => new Entry((byte[])o.Value.Value.Clone(), o.Value.Version));
+                    : state?.Where(o => Requests.IsUnder(o.Key, Requests.Plain(call.Name))).ToDictionary(o => o.Key, o => new Entry((byte[])o.Value.Value.Clone(), o.Value.Version));
                 call.Result = _ => own;
                 call.Complete(default(State), error);
             }
