@@ -10,6 +10,8 @@
 A space that survives a region is exempt if a copy outside the home is merged: its far copy must serve such commits, and its failures wait for that copy too.
 At first it was always exempt, as a tester showed (`TestOnlyAFarCopyVouchesForACommitThatIsOnlyProposed`). By reading, an outdated copy outside the home, or one handed on from the home, still exempts it wrongly.
 
+The first fix also left out names with no tag, as another tester showed: they can't be torn, but they can be undecided. Each now gets a hold of its own, however many there are (`TestARecoveryHoldsBackAnUndecidedUpdateOfANameWithNoTag`).
+
 **Cost.** More places wait for `put-back` after a recovery under load. That command lets the commit stand.
 
 **Test.** `TestARecoveryFindsWholeTransactionsInTheSurvivorsProposal`, with a planted bug. With five copies it now requires a hold, and after the release all that it did.

@@ -1,6 +1,8 @@
 package reconfig
 
 import (
+	"slices"
+
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
@@ -10,7 +12,7 @@ import (
 
 const unprovenPrefix = register.InternalPrefix + "-u "
 
-// mostHolds bounds what an operator must release in one shard. Beyond it, one hold covers them all.
+// mostHolds bounds what an operator must release in one shard. Beyond it, one hold covers all the places that have a tag.
 const mostHolds = 16
 
 // MarkUnproven replaces the markers of any earlier attempt.
@@ -18,11 +20,12 @@ func (sv *Saved) MarkUnproven(places []string) {
 	for _, marker := range sv.markers(unprovenPrefix) {
 		sv.remove(marker)
 	}
-	wholeShard := len(places) > mostHolds
-	if wholeShard {
-		places = places[:1]
-	}
+	tagged := slices.DeleteFunc(slices.Clone(places), func(place string) bool { return !update.MayTear(place) })
 	for _, place := range places {
+		wholeShard := len(tagged) > mostHolds && update.MayTear(place)
+		if wholeShard && place != tagged[0] {
+			continue
+		}
 		time := max(sv.host.Time(), sv.record.Horizon.Floor, sv.copy.Entry(update.HoldRecord(place)).Tag.Time) + 1
 		sv.copy.Keep(unprovenPrefix+place, register.Version{Tag: update.HoldTag(time, wholeShard), Value: register.Value{Deleted: true}})
 	}

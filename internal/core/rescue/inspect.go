@@ -80,28 +80,28 @@ func (s *Shard) hearOutline(from quorum.ServerID, m *reconfig.Outline) {
 		return
 	}
 	if s.takeOutline(in.outlines[i], m); !slices.ContainsFunc(in.outlines, func(o *outline) bool { return !o.done }) {
-		s.markUnproven(s.placesToHold(in.outlines))
+		s.shard.Saved.MarkUnproven(s.placesToHold(in.outlines, s.placesWithFallbacks()...))
 		in.outlines, in.judged = nil, s.placesState()
 	}
 }
 
 // placesToHold trusts a proposal if the shard survives a region and a copy from outside the home is merged, since a failure waits for that too.
-func (s *Shard) placesToHold(outlines []*outline) []string {
+func (s *Shard) placesToHold(outlines []*outline, mixed ...string) []string {
 	isFar := func(o *outline) bool { return s.host.Peer(o.server).Region != s.host.Space().Home }
-	places := unprovenPlaces(outlines)
+	places := slices.DeleteFunc(append(unprovenPlaces(outlines), mixed...), func(place string) bool { return !update.MayTear(place) })
 	if s.host.Space().Survive != space.Region || !slices.ContainsFunc(outlines, isFar) {
 		places = append(places, undecidedPlaces(outlines[0])...)
 	}
-	return places
+	slices.Sort(places)
+	return slices.Compact(places)
 }
 
-// markUnproven adds the places that will get values from before an earlier recovery.
-func (s *Shard) markUnproven(places []string) {
+// placesWithFallbacks lists those that will get values from before an earlier recovery.
+func (s *Shard) placesWithFallbacks() (places []string) {
 	if s.vouchedFor().Fence == 0 {
 		for _, name := range s.shard.Saved.Fallbacks() {
 			places = append(places, space.PlaceOf(name))
 		}
 	}
-	slices.Sort(places)
-	s.shard.Saved.MarkUnproven(slices.DeleteFunc(slices.Compact(places), func(place string) bool { return !update.MayTear(place) }))
+	return places
 }

@@ -155,6 +155,37 @@ func TestARecoveryFindsWholeTransactionsInTheSurvivorsProposal(t *testing.T) {
 	}
 }
 
+// The survivor can't tell whether the update was chosen, or passed over and refused.
+func TestARecoveryHoldsBackAnUndecidedUpdateOfANameWithNoTag(t *testing.T) {
+	m := plain
+	m.Replicas, m.Servers = 5, 5
+	playBank(t, m, func(s scene, o *place) {
+		const name = "mass/0"
+		status := func(p *process) register.Status {
+			var reply node.Reply
+			req := node.Request{Op: node.Update, Name: name, Update: &update.Update{Action: update.Add}, Timeout: 2 * time.Second}
+			p.run(func() { p.node.DoInShard(o.shard, req, func(r node.Reply) { reply = r }) })
+			s.runFor(3 * time.Second)
+			return reply.Status
+		}
+		survivor, proposed := s.machines[1], false
+		s.loses = func(k *packet) bool { // it hears nothing after the proposal
+			lost := proposed && k.to == survivor.id
+			proposed = proposed || loseVotesTo(survivor, update.Propose)(k)
+			return lost
+		}
+		s.require(status(s.machines[0].proc) == register.OK, "the update failed")
+		lost := s.destroyAllBut(o, survivor)
+		p := survivor.proc
+		s.recover(p, lost)
+		holds := p.node.DamagedObjects(2)
+		s.require(len(holds) == 1 && status(p) != register.OK, "the name serves an update whose client may have been told that it failed")
+		p.run(func() { p.node.ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
+		s.runFor(time.Second)
+		s.require(status(p) == register.OK, "the name is held after its release")
+	})
+}
+
 // A place leaves no record behind, and a follower that has waited through that needs no new snapshot.
 func TestAnIdlePlaceRetiresAndIsFollowedOn(t *testing.T) {
 	playBank(t, plain, func(s scene, o *place) {
