@@ -13,5 +13,4 @@ A shorter limit would fail writes at every hiccup, and none helps against the ne
 **Why no server can end it.** Take two runs. In one, a caller's write is held up, and it gives up and writes again elsewhere. In the other, a second caller makes that later write, and only then does the first send its own.
 Every server gets the same bytes at the same times. In the second run the write must be applied, or no plain `SET` could ever succeed. So it is in the first.
 
-Another tester hid the close behind a Redis pipeline of 500 KB, at a server that was cut off for 1.5 s. The session had stopped reading, so the close could not arrive, and 10 of 10 later writes were undone. No fix of that was tried.
 A tester showed that at 400 kbit/s, where a large write and its close take seconds to cross, and arrive together. [A freeze in the middle of a pipeline](freeze-in-pipeline-undoes-later-writes.md) can be told, and is fixed.

@@ -10,6 +10,9 @@ import (
 // Plenty of unread bytes may have filled a socket's buffer. Linux's smallest default window is twice as large.
 const Plenty = 16 << 10
 
+// A caller may have given up on an answer that takes slowAnswer. It is more than a write takes between regions.
+const slowAnswer = 250 * time.Millisecond
+
 // Input notes how long a connection's bytes lay in the kernel, which can be told only before they are read. The zero value is ready.
 //
 // An open connection is no proof of a caller. Its close queues behind whatever a full buffer holds back, and a proxy may never pass it on.
@@ -23,6 +26,7 @@ type Input struct {
 	askedAt atomic.Int64 // wokeAt, as it was when a request's bytes last came
 
 	waitedAfter atomic.Uint64 // the bytes that had come when the caller was last seen to wait with its side open
+	resetBy     atomic.Int64  // since the pulse began: when a caller whose close is hidden will have refused the latest answer
 
 	// Only reads touch these.
 	segmentsRead uint32 // when the socket was last found empty
@@ -57,6 +61,9 @@ func (in *Input) GaveUp(fd int, secure bool) bool {
 	if !s.closed {
 		if s.quiet > patience {
 			in.waitedAfter.Store(s.received)
+		}
+		if s.unread >= Plenty && s.silent >= slowAnswer {
+			in.resetBy.Store(int64(time.Since(processPulse().began) + 2*s.roundTrip + 5*patience))
 		}
 		return in.gone.Load()
 	}
@@ -102,6 +109,19 @@ func Stale(conn net.Conn) bool {
 	return in != nil && (in.stale.Load() || in.frozen()) && !stateOf(conn).closed // or else it closed as it sent
 }
 
+// StaleOrReset is Stale for a reader that stops reading while its requests wait. A close may lie behind the
+// unread ones. So after a slow answer it waits for the reset that a closed socket sends back.
+func StaleOrReset(conn net.Conn) bool {
+	if in := inputOf(conn); in != nil {
+		if left := time.Duration(in.resetBy.Load()) - time.Since(processPulse().began); left > 0 {
+			if time.Sleep(left); stateOf(conn).reset {
+				return true
+			}
+		}
+	}
+	return Stale(conn)
+}
+
 // InDoubt is Stale for a reader that can't Uncover. It also reports whether a close may still be hidden behind further requests.
 func InDoubt(conn net.Conn) bool {
 	if in := inputOf(conn); in != nil && in.heldUp.Load() {
@@ -142,7 +162,9 @@ func Uncover(conn net.Conn, readAhead func() int) {
 // state is a socket's at one moment.
 type state struct {
 	closed    bool // by the caller
-	unread    int  // bytes
+	reset     bool
+	unread    int           // bytes
+	silent    time.Duration // since the server's last bytes
 	roundTrip time.Duration
 	unheard   time.Duration // since the caller's last packet
 	quiet     time.Duration // since its last bytes

@@ -28,7 +28,8 @@ func (in *Input) Read(conn *net.TCPConn, b []byte) (n int, err error) {
 			if in.readAt.Store(beat); in.waiting && processPulse().steady() {
 				in.wokeAt.Store(int64(in.lastRead.Sub(processPulse().began)))
 			}
-		} else if failure == unix.EAGAIN {
+		}
+		if failure == unix.EAGAIN || n > 0 && !in.behind { // a freeze may come before the next read finds it empty
 			in.noteEmpty(int(fd))
 		}
 		in.waiting = failure == unix.EAGAIN
@@ -104,7 +105,8 @@ func (in *Input) lookAfterFreeze(fd int) {
 }
 
 func (in *Input) noteEmpty(fd int) {
-	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ); err == nil && unread == 0 { // last, so that no unread segment is counted
 		in.segmentsRead = info.Data_segs_in
 	}
 }
@@ -125,5 +127,6 @@ func socketState(fd int) state {
 	return state{
 		closed: info.State != unix.BPF_TCP_ESTABLISHED, unread: unread, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
 		unheard: milliseconds(info.Last_ack_recv), quiet: milliseconds(info.Last_data_recv), received: info.Bytes_received,
+		reset: info.State == unix.BPF_TCP_CLOSE, silent: milliseconds(info.Last_data_sent),
 	}
 }

@@ -94,3 +94,40 @@ func TestACloseCountsThoughAnswersAreFlowing(t *testing.T) {
 		t.Error("the answers have hidden the close")
 	}
 }
+
+// The reset comes only after the write is due to begin, as it does over a real link.
+func TestAWriteAfterASlowAnswerWaitsForAReset(t *testing.T) {
+	for _, closes := range []bool{false, true} {
+		refused := false
+		for try := 0; try < 5 && !refused; try++ { // a busy machine may be late with the reset
+			server, caller := withPlentyUnread(t)
+			server.take(1)
+			time.Sleep(slowAnswer + 2*patience)
+			if Abandoned(server) {
+				t.Fatal("a caller that is waiting has given up")
+			}
+			if caller.SetLinger(0); closes {
+				time.AfterFunc(patience/2, func() { caller.Close() })
+			}
+			refused = StaleOrReset(server) && !Stale(server)
+		}
+		if refused != closes {
+			t.Errorf("the caller has closed: %v, and its write is refused: %v", closes, refused)
+		}
+	}
+}
+
+// The freeze came between an answer and the reader's next look at the socket.
+func TestALoneRequestIsDatedThoughTheSocketWasNotFoundEmpty(t *testing.T) {
+	server, caller := withPlentyUnread(t)
+	server.take(4 * Plenty)
+	server.input.stale.Store(false) // in case this machine has stalled already
+	began := time.Now()
+	for caller.Write([]byte("the next")); stateOf(server).unread == 0; {
+		time.Sleep(time.Millisecond)
+	}
+	control(server, func(fd int, _ bool) { server.input.lookAfterFreeze(fd) })
+	if server.input.stale.Load() && time.Since(began) < staleAfter/2 {
+		t.Error("a fresh request is taken for stale")
+	}
+}
