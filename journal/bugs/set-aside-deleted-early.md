@@ -8,3 +8,5 @@
 In four runs of five that still fell to between 24 and 134 MiB of 212. By one log, the server filled up and dropped its new copies every two seconds, so it had none to read into.
 
 **What a fix needs.** A newcomer must keep its warm-up while a set-aside disk can still make room for it.
+
+**Test.** `TestASetAsideDiskOutlastsItsBackfill` is expected to fail.

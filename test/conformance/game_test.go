@@ -11,6 +11,7 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The driver's awaits run on the thread pool. A game's share one thread with its callbacks, and wait there in line.
@@ -60,5 +61,19 @@ func TestNothingGoesBackwardAfterALongFrame(t *testing.T) {
 	}
 	if out, err := exec.CommandContext(ctx, "mono", dir+"/LateAwait.exe", c.Servers()[0].Address).CombinedOutput(); err != nil {
 		t.Errorf("a late await: %v: %s", err, out)
+	}
+}
+
+func TestALateAwaitOfAContinuedTaskKeepsItsOrder(t *testing.T) {
+	bug := openbug.Expect(t, "csharp-second-await-goes-backward")
+	csharp := languages[2]
+	csharp.prepare(t)
+	dir := filepath.Dir(csharp.command[1])
+	check(t, run(".", "mcs", "-out:"+dir+"/Continued.exe", "-r:"+dir+"/Theseus.dll", "testdata/LateAwait.cs"))
+	c := clustertest.Start(t, options(3))
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer stop()
+	if shown := must(exec.CommandContext(ctx, "mono", dir+"/Continued.exe", c.Servers()[0].Address, "continued").Output())(t); string(shown) != "1 2\n" {
+		bug.Errorf("the game saw %s", shown)
 	}
 }

@@ -117,8 +117,13 @@ func hastyCallsLeaveTheirRegion(cancels bool) func(*testing.T, *language) {
 			timeout = "timeout=20000"
 		}
 		eventually(t, "the client has connected", func() bool { return d.send("connect", "target="+fakes[0].target(l), timeout).next().status == "ok" })
+		calls := 0
 		eventually(t, "a call succeeds", func() bool {
+			if calls++; calls > 50 { // which take 15 s
+				t.Fatal("the client has stayed in its region")
+			}
 			c := d.send("put", "name="+rand.Text(), value("1"))
+			defer func(next time.Time) { time.Sleep(time.Until(next)) }(time.Now().Add(300 * time.Millisecond))
 			if cancels {
 				time.Sleep(300 * time.Millisecond)
 				d.send("cancel", "id="+c.id).next()

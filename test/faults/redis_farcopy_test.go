@@ -28,6 +28,11 @@ func TestAWriteWithNothingToChangeWaitsForTheFarCopy(t *testing.T) {
 	for _, key := range strings.Fields("a b c d e f") {
 		eventually(t, "a write", func() error { return rdb.Set(bounded(t), key, "v", time.Hour).Err() })
 	}
+	for _, command := range [][]any{{"GETDEL", "absent"}, {"DELEX", "a", "IFEQ", "w"}, {"SET", "a", "w", "IFNE", "v"}, {"SET", "a", "w", "NX", "GET"}, {"EXPIRE", "a", 9, "NX"}} {
+		if err := rdb.Do(bounded(t), command...).Err(); err != nil && err != redis.Nil || rdb.Get(bounded(t), "a").Val() != "v" {
+			t.Fatalf("before the cut, %v failed or changed the key: %v", command, err)
+		}
+	}
 	must(t, cluster.Isolate(bounded(t), c.in("a")...))
 	var all sync.WaitGroup
 	for _, command := range commands {

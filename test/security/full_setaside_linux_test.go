@@ -3,9 +3,11 @@ package security
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // Three servers' disks are half full. One bit flips in the tail of one server's log, so it sets its
@@ -21,6 +24,18 @@ func TestASetAsideDiskStopsNoWrites(t *testing.T) {
 	if !*full {
 		t.Skip("needs -full")
 	}
+	setAsideAHalfFullDisk(t)
+}
+
+func TestASetAsideDiskOutlastsItsBackfill(t *testing.T) {
+	bug := openbug.Expect(t, "set-aside-deleted-early")
+	if least, all := setAsideAHalfFullDisk(t); least < all {
+		bug.Errorf("at one time its folder had only %d MiB of the %d", least>>20, all>>20)
+	}
+}
+
+// setAsideAHalfFullDisk returns the fewest bytes that the server's folder had, and those of the values.
+func setAsideAHalfFullDisk(t *testing.T) (leastBytes, allBytes int64) {
 	const diskMB, objects = 400, 3400 // of 64 KiB
 	opts := cluster.Options{Shards: 32, Cores: 2, Secure: true, RTT: "a-b=4,b-c=4,a-c=8", Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}}
 	s := startEach(t, opts, "abc", func(int, *cluster.Spec) string {
@@ -49,6 +64,7 @@ func TestASetAsideDiskStopsNoWrites(t *testing.T) {
 		}
 	}
 	check(t, damaged.Start(bounded(t)))
+	least := watchLogBytes(t, damaged.DataDir)
 
 	for end := time.Now().Add(75 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
 		st := must(s.Status(bounded(t)))(t)
@@ -79,4 +95,31 @@ func TestASetAsideDiskStopsNoWrites(t *testing.T) {
 	if refused > 0 {
 		t.Errorf("%d of 100 overwrites with one byte were refused: %.60v", refused, last)
 	}
+	return least.Load(), int64(objects * len(value))
+}
+
+// watchLogBytes keeps the least size that the logs of a data folder have had together. Values move from
+// the set-aside log to the new one, so it measures the new one last.
+func watchLogBytes(t *testing.T, dir string) *atomic.Int64 {
+	least := new(atomic.Int64)
+	least.Store(math.MaxInt64)
+	go func() {
+		for setAside := false; t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+			if _, err := os.Stat(filepath.Join(dir, "set-aside")); err != nil && !setAside {
+				continue
+			}
+			setAside = true
+			var sum int64
+			for _, folder := range []string{"set-aside", "."} {
+				files, _ := filepath.Glob(filepath.Join(dir, folder, "theseus.db", "*.log"))
+				for _, file := range files {
+					if info, err := os.Stat(file); err == nil {
+						sum += info.Size()
+					}
+				}
+			}
+			least.Store(min(least.Load(), sum))
+		}
+	}()
+	return least
 }

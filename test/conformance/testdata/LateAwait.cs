@@ -21,7 +21,7 @@ class LateAwait
         }
     }
 
-    static int Main(string[] args) // the target
+    static int Main(string[] args) // the target, and "continued" for the case that is open
     {
         var frames = new CallbackQueue(); // stands for Unity's context
         Action<Task> playUntil = task => { for (; !task.IsCompleted; Thread.Sleep(16)) frames.Run(); };
@@ -30,6 +30,16 @@ class LateAwait
             SynchronizationContext.SetSynchronizationContext(frames);
             db.PutAsync("score", "1").Wait();
             var first = Show(db.GetAsync("score"));
+            if (args.Length > 1)
+            {
+                db.PutAsync("score", "2", Condition.IfPresent);
+                var continued = db.GetAsync("score");
+                continued.ContinueWith(_ => { }, TaskScheduler.FromCurrentSynchronizationContext());
+                db.PutAsync("score", "3").Wait();
+                playUntil(Task.WhenAll(first, Show(continued)));
+                Console.WriteLine(string.Join(" ", shown));
+                return 0;
+            }
             db.PutAsync("score", "2").Wait();
             var read = db.GetAsync("score");
             db.PutAsync("score", "3").Wait(); // which ends after the get has its answer
