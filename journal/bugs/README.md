@@ -78,6 +78,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A later saved time split a cluster clock that had a lead](lead-splits-saved-times.md) | a tester of the fixes |
 | fixed | [A newcomer that restarted dropped the last copy of a shard](left-out-copy-dropped.md) | an outside tester |
 | fixed | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
+| fixed | [A long Redis pipeline hid its caller's close from a queued write](long-pipeline-hides-close.md) | a tester of fixes |
 | fixed | [A value under `lost+found/` kept its place from being restored](lost-found-blocks-restore-of-place.md) | the tester of the operator's tools |
 | fixed | [Objects that were deleted just after `recover` were saved under `lost+found/`](merged-copy-saves-deleted-values.md) | a tester |
 | fixed | [A newcomer dropped the last copy of a shard, and its drain exited 0](newcomer-drops-last-copy.md) | an outside tester |
@@ -176,6 +177,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
 | **open** | [An update is applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
 | **open** | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
 | fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
@@ -212,7 +214,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In C#, a late `await` made an object go backward](csharp-late-await-goes-backward.md) | an outside tester |
 | fixed | [Objects could still go backward on a game's thread in C#](csharp-long-frames.md) | a tester of the clients |
 | fixed | [A C# watch of a place missed a delete, and existing objects, for good](csharp-place-watch-misses-delete.md) | the tester of clients |
-| fixed | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
+| fixed | [In a named space, C# calls that shared a read of a place found it empty](csharp-shared-place-read-is-empty.md) | a tester of fixes |
 | fixed | [A damaged record of an update in a rescued copy brought deleted objects back](damaged-record-undeletes.md) | a developer |
 | fixed | [One damaged value in a rescued copy brought deleted objects back](damaged-value-undeletes.md) | a tester of the fixes |
 | fixed | [A listing of the default space emptied a `GetPlace` in another](default-listing-empties-getplace.md) | an outside tester |
@@ -554,6 +556,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In a space with transactions, a far region never won a contended swap](far-region-starves-in-place.md) | the developer of transactions |
 | fixed | [After a server with a fast clock and no saved time has rebooted, a death fails writes](fast-clock-no-saved-time-fails-retries.md) | a tester of the core |
 | fixed | [A put that had done nothing ended as unknown](follower-makes-put-unknown.md) | a review of the conditions |
+| fixed | [A server that woke refused a Redis write that had only just come](fresh-write-refused-after-freeze.md) | CI |
 | fixed | [Behind a load balancer, one frozen server fails TypeScript calls](frozen-server-behind-balancer-fails-calls.md) | an outside tester |
 | fixed | [A far copy's full disk makes the home refuse writes that never wait for it](full-far-copy-stops-home-writes.md) | an outside tester |
 | fixed | [A time in the future got into every vote log, and a later death failed writes](future-seen-breaks-retries.md) | a tester of the core |

@@ -85,3 +85,8 @@ The first two runs shared their machine with other work.
 | | | `TestAServerThatIsCutOffFromItsPeersFailsNoCall`, `TestShortLivedObjectsDoNotPileUp` and two long runs of `test/outside` | **Not traced.** Calls timed out or outlived their deadlines. In the first, a neighbour said that it was short of CPU, and the server that was cut off called itself well again after 2 s |
 | `f84b1fa4` | Only the simulator, Spin and the planted bugs; 1 of 36 jobs failed, in 19 minutes | Two planted bugs of write-offs were not caught | The oracle had begun to restart from the disks at a write-off, so three scenes compared the disks with themselves. They now use the state from before |
 | `ad48663e` | 1 of 519 failed, in 32 minutes, alone on its machine | `TestARestoreKeepsPlacesWhoseOnlyObjectsMove` | [A restore closed a place that it was going to keep](../bugs/restore-keep-misses-whole-place.md) |
+| `348577b4` | 1 of 519 failed, in 25 minutes | `TestAServerThatIsCutOffFromItsPeersFailsNoCall` | [A collection overtook a retry](../bugs/retry-stuck-under-floor.md) |
+| `d02a5974` | Stopped after 527 jobs had passed, on a machine that was full of other work | `TestAnOperatorsDay`, twice | [Restarted servers' gossip was taken for replays](../bugs/gossip-replay.md) |
+| | | `TestASetAsideDiskStopsNoWrites` | [A fix that didn't work](../bugs/set-aside-deleted-early.md), and was undone |
+| | | `TestAMixedUpgradeIsRefused`, `TestAnAdderWatchesTransactionsWhole`, `TestAReleaseEndsThePauseAfterAFailedRenewal` and `TestAClientFollowsItsPlace` | **Not traced.** Calls timed out or a client moved, all in the first ten minutes, while the load average was about 100. The second then passed 12 times |
+| `cf35ea93` | RESULT | `TestAServerThatWakesRefusesNoCallAndDatesNoneEarly` | [A fresh write was taken for stale](../bugs/fresh-write-refused-after-freeze.md) |

@@ -68,3 +68,13 @@ The same comparison, with the later fixes:
 | `4172aa63` | 112, 104, 113 | 154, 143, 152 | 0, 0, 0 | 183, 178, 178 | 257, 261, 262 | 10.3, 10.1, 10.6 |
 
 The host kept the first run's cores waiting for 25 s. The median p99 is again 6% higher, and CPU is the same. This load has no homes, transactions or restores, where most of those fixes' costs lie.
+
+And with parity and echoes in the log:
+
+| build | p99, ms | worst 5 s, ms | failed calls | µs a call |
+| --- | --- | --- | --- | --- |
+| `a7246072` | 2,441, 139, 346 | 3,211, 469, 971 | 3, 0, 0 | 189, 172, 175 |
+| `cf35ea93` | 270, 151, 161 | 557, 268, 234 | 0, 0, 0 | 171, 181, 176 |
+
+CPU is the same. Both builds' tails were worse than before, and too uneven to compare: the first run's generator was 1.9 s late.
+In all three of the later build's runs, and one of the earlier's, p99 had not come back down when the run ended, 8 s after the death. That was not traced.
