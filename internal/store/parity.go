@@ -157,12 +157,13 @@ func (s *Store) syndrome(seg *segment, at place) stripes {
 }
 
 // findParity reads the first parity beyond an offset, and says where its search ended.
+// Without the segment's first header it can't check a CRC, and only the rebuilt value's checksum tells a false parity.
 func (s *Store) findParity(seg *segment, from uint32, buffer []byte) (_ stripes, end uint32) {
 	s.index.RLock()
 	limit := uint32(min(seg.size, int64(from)+2*leastSegment)) // which is more than a frame's values
 	s.index.RUnlock()
-	s.readWhatIsLeft(seg, buffer[:8], 0)
-	marker := be.Uint64(buffer)
+	s.readWhatIsLeft(seg, buffer[:8+4], 0)
+	marker, markerIsLost := be.Uint64(buffer), be.Uint32(buffer[8:]) != seg.number
 	for ; from < limit; from += uint32(len(buffer) - parityHeaderSize) {
 		s.readWhatIsLeft(seg, buffer, from)
 		for at := 0; ; at++ {
@@ -172,7 +173,8 @@ func (s *Store) findParity(seg *segment, from uint32, buffer []byte) (_ stripes,
 			}
 			r := reader{rest: buffer[at+len(parityMagic):]}
 			p, width := stripes{from: place{seg.number, r.uint32()}, size: r.uint32()}, r.uint32()
-			if 0 < width && width <= maxParity && bytes.HasPrefix(buffer[at:], p.appendHeader(nil, marker, width)) {
+			plausible := 0 < width && width <= maxParity && int64(p.from.offset)+int64(p.size) <= int64(from)+int64(at)
+			if plausible && (markerIsLost || bytes.HasPrefix(buffer[at:], p.appendHeader(nil, marker, width))) {
 				end, p.sum = from+uint32(at), make([]byte, width)
 				s.readWhatIsLeft(seg, p.sum, end+uint32(parityHeaderSize))
 				return p, end

@@ -124,3 +124,11 @@ func TestTheLastPageOfValuesIsRebuilt(t *testing.T) {
 		t.Errorf("%d values can't be read", bad)
 	}
 }
+
+func TestTheFirstPageOfASegmentIsRebuilt(t *testing.T) {
+	disk, log, _ := mixedCommit(t, 2*wideParityRoom)
+	clear(disk[log][:pageSize])
+	if bad := badValuesIn(t, mustOpen(t, Options{FS: disk.with(t, "", nil), tick: time.Hour})); bad != 0 {
+		t.Errorf("%d values can't be read", bad)
+	}
+}

@@ -79,6 +79,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A newcomer that restarted dropped the last copy of a shard](left-out-copy-dropped.md) | an outside tester |
 | fixed | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
 | fixed | [A long Redis pipeline hid its caller's close from a queued write](long-pipeline-hides-close.md) | a tester of fixes |
+| fixed | [Parity can't rebuild the first page of a segment](parity-needs-first-page-of-log.md) | a tester |
 | fixed | [A value under `lost+found/` kept its place from being restored](lost-found-blocks-restore-of-place.md) | the tester of the operator's tools |
 | fixed | [Objects that were deleted just after `recover` were saved under `lost+found/`](merged-copy-saves-deleted-values.md) | a tester |
 | fixed | [A newcomer dropped the last copy of a shard, and its drain exited 0](newcomer-drops-last-copy.md) | an outside tester |
