@@ -69,6 +69,11 @@ func (s *Server) logWait(before, now api.Status) {
 	news := before.Self.State == api.Waiting || !slices.Equal(w.For, before.WaitOf(s.self.ID).For)
 	if len(w.For) > 0 && now.Self.State != api.Waiting && news { // at first it has yet to meet its peers
 		ids := strings.Join(w.For, ",")
+		if ids == w.Server {
+			s.log.Error("a recovery has left this server the only copies, and it can't prove that its disk is up to date; start any servers that have joined since, or else run the command",
+				"shards", len(w.Shards), "command", "theseus recover --accept-data-loss "+ids)
+			return
+		}
 		s.log.Error("copies can't catch up, and don't vote, until these servers answer; start them, or if their disks are destroyed run the command",
 			"shards", len(w.Shards), "first_shards", w.Shards[:min(len(w.Shards), 20)], "waiting_for", ids,
 			"command", "theseus forget "+strings.Join(w.For, " "), "if_damaged_or_set_aside", "theseus recover --accept-data-loss "+ids)

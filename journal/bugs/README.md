@@ -349,6 +349,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
 | **open** | [A held place and a left-out copy wait for each other](held-place-stops-its-shard.md) | a tester |
+| fixed | [The `recover` that a rebooted only heir asks for hangs while it is alone](lone-only-heir-recover-hangs.md) | a tester |
 | fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 | fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |

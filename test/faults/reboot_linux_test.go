@@ -295,7 +295,11 @@ func TestTwoOldDisksDoNotVouchForEachOther(t *testing.T) {
 	c.awaitKey(laggards[0], "new")
 }
 
-func TestAnOnlyHeirThatRebootsWaitsForItsOperator(t *testing.T) {
+func TestAnOnlyHeirThatRebootsWaitsForItsOperator(t *testing.T) { rebootAnOnlyHeir(t, true) }
+
+func TestAnOnlyHeirThatRebootsIsRecoveredAlone(t *testing.T) { rebootAnOnlyHeir(t, false) }
+
+func rebootAnOnlyHeir(t *testing.T, anotherJoins bool) {
 	c, reboot := threeToReboot(t, 8)
 	heir, dead := c.Servers()[0], c.Servers()[1:]
 	lost := []string{dead[0].ID(), dead[1].ID()}
@@ -304,8 +308,10 @@ func TestAnOnlyHeirThatRebootsWaitsForItsOperator(t *testing.T) {
 	c.putKeyAt(heir, "new")
 	reboot(heir)
 	c.boot(heir)
-	_, err := c.AddSpec(bounded(t), cluster.Spec{Region: "b"})
-	must(t, err)
+	if anotherJoins {
+		_, err := c.AddSpec(bounded(t), cluster.Spec{Region: "b"})
+		must(t, err)
+	}
 	command := "theseus recover --accept-data-loss " + heir.ID()
 	eventually(t, "the command to be named", func() error {
 		for _, verb := range []string{"status", "recover"} {

@@ -60,6 +60,12 @@ func (c *diskCheck) awaitsRecovery(s *shard) bool {
 	return s.IsOldOnlyHeir() && c.shards.config.Copies() > 1
 }
 
+// IsLoneHeir reports whether every shard awaits a recovery, and no peer has checked the disk. Its views name no peer to wait for.
+func (n *Node) IsLoneHeir() bool {
+	c := n.diskCheck
+	return n.shards.started() && c.unproven && !c.voting && !slices.ContainsFunc(n.shards.all, func(s *shard) bool { return !c.awaitsRecovery(s) })
+}
+
 // catchUpIsSynced is asked once every shard is awake. A copy without a seat has only learnt a view, or that it has
 // missed deletes. If a crash undid that on a disk that is proven, the next start would trust the old copy.
 func (c *diskCheck) catchUpIsSynced() bool {
