@@ -52,7 +52,7 @@ var placeSceneBugs = []bug{
 	{"a commit leaves the proposal before a quorum holds it", "update/ledger.go", "if !view.Quorum(holds) ||", "if view.Joint() && false || !holds(s.self) ||"},
 	{"a commit leaves the proposal before every member that is up holds it", "update/ledger.go", "patient && !s.allThatAreUp(holds)", "patient && false"},
 	{"a sequencer trusts reads from before the proposal that it adopts", "update/ledger.go", "l.forgetReads()", ""},
-	{"a commit leaves the proposal before two regions hold it", "update/ledger.go", " || s.reg.SurvivesRegion() && (!c.isExpiry() || l.sight == doubtful) && !s.reg.InTwoRegions(holds)", ""},
+	{"a commit leaves the proposal before two regions hold it", "update/ledger.go", " || s.reg.SurvivesRegion() && (!c.isExpiry() || l.sight == doubtful) && !s.reg.InTwoRegions(holds) && !s.blocksSaving(c)", ""},
 }
 
 func TestRareBugsOfSequencedPlacesAreCaught(t *testing.T) {
