@@ -8,7 +8,9 @@
 
 **Fix.** If the server has been silent for 250 ms, and 16 KiB are unread, a write first waits for such a reset (`hangup.StaleOrReset`). To refuse it would fail the long pipelines of callers that are still there.
 
-**Cost.** That wait is two round trips and 100 ms. One round trip and 40 ms was too short for the tester's link, which had only just become slow.
+**Tried.** Fixed waits, of up to two round trips and 100 ms. Six writes of ten were still undone: on the tester's thin link the resets probably queue behind the callers' own bytes.
+
+**Cost.** A write now waits that long, and then until the answer is acknowledged. After 2 s more it is refused.
 
 **What is left.** The tester's `SET` was of another key than its `GET`. Such a write begins at once, and is [the open case](unanswered-write-undoes-later.md) of one that had begun. So is one whose reset is lost, or is not drawn because an older answer is still missing.
 

@@ -27,6 +27,7 @@ type Input struct {
 
 	waitedAfter atomic.Uint64 // the bytes that had come when the caller was last seen to wait with its side open
 	resetBy     atomic.Int64  // since the pulse began: when a caller whose close is hidden will have refused the latest answer
+	ackedBefore atomic.Uint64 // bytes, before that answer
 
 	// Only reads touch these.
 	segmentsRead uint32 // when the socket was last found empty
@@ -64,6 +65,7 @@ func (in *Input) GaveUp(fd int, secure bool) bool {
 		}
 		if s.unread >= Plenty && s.silent >= slowAnswer {
 			in.resetBy.Store(int64(time.Since(processPulse().began) + 2*s.roundTrip + 5*patience))
+			in.ackedBefore.Store(s.acked)
 		}
 		return in.gone.Load()
 	}
@@ -112,14 +114,23 @@ func Stale(conn net.Conn) bool {
 // StaleOrReset is Stale for a reader that stops reading while its requests wait. A close may lie behind the
 // unread ones. So after a slow answer it waits for the reset that a closed socket sends back.
 func StaleOrReset(conn net.Conn) bool {
-	if in := inputOf(conn); in != nil {
-		if left := time.Duration(in.resetBy.Load()) - time.Since(processPulse().began); left > 0 {
-			if time.Sleep(left); stateOf(conn).reset {
-				return true
-			}
+	in := inputOf(conn)
+	return in != nil && in.answerRefused(conn) || Stale(conn)
+}
+
+// answerRefused is also true of an answer that the caller is very slow to acknowledge, since its reset may be as slow.
+func (in *Input) answerRefused(conn net.Conn) bool {
+	left := time.Duration(in.resetBy.Load()) - time.Since(processPulse().began)
+	if left <= 0 {
+		return false
+	}
+	time.Sleep(left)
+	for began := time.Now(); time.Since(began) < 2*staleAfter; time.Sleep(patience) {
+		if s := stateOf(conn); s.reset || !s.inFlight || s.acked > in.ackedBefore.Load() {
+			return s.reset
 		}
 	}
-	return Stale(conn)
+	return true
 }
 
 // InDoubt is Stale for a reader that can't Uncover. It also reports whether a close may still be hidden behind further requests.
@@ -163,6 +174,8 @@ func Uncover(conn net.Conn, readAhead func() int) {
 type state struct {
 	closed    bool // by the caller
 	reset     bool
+	inFlight  bool          // some of the server's bytes are
+	acked     uint64        // of those
 	unread    int           // bytes
 	silent    time.Duration // since the server's last bytes
 	roundTrip time.Duration
@@ -172,7 +185,7 @@ type state struct {
 }
 
 func stateOf(conn net.Conn) state {
-	s := state{closed: true}
+	s := state{closed: true, reset: true}
 	control(conn, func(fd int, _ bool) { s = socketState(fd) })
 	return s
 }
