@@ -687,3 +687,4 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A test looked for the backfill of a server that had never stood in](ci-stand-in-never-stood-in.md) | CI |
 | fixed | [A test kept renewing the object whose expiry it was waiting for](ci-watcher-renews-for-ever.md) | CI |
 | fixed | [`credentials check` passed while a server had the old keys](twin-hides-old-keys.md) | CI |
+| fixed | [After a write-off, the simulator misses a delete whose tombstone was collected](oracle-forgets-collected-delete.md) | a developer |

@@ -22,7 +22,6 @@ func (w *world) restartPlace(o *place, members []quorum.ServerID) {
 	for _, v := range o.first {
 		o.inherited = max(o.inherited, v.Tag.Time)
 	}
-	clear(o.collected)
 	for _, c := range w.trades {
 		if c.place == o { // a survivor's proposal may have a commit that the lost majority went on without
 			c.since, c.refused, c.flushed, c.spansEras = 0, false, false, true

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
@@ -153,5 +155,30 @@ func TestAnUnreadableObjectOfAPlaceExpires(t *testing.T) {
 		s.runFor(20 * time.Second)
 		s.require(o.latest(name).Value.Deleted, "it is still there")
 		s.trade(s.machines[1].proc, o, listPlace)
+	})
+}
+
+// The oracle follows a place anew after a write-off, but still holds its disks to what clients were told before.
+func TestACollectedDeleteIsInTwoRegionsAfterAWriteOff(t *testing.T) {
+	m := plain
+	m.Regions, m.Servers = 2, 3
+	m.Spaces = []space.Space{{Name: "bank", Shards: 1, Transactions: true, Home: "a", Survive: space.Region}}
+	playWith(t, m, func(s scene) {
+		s.createSpaces()
+		s.runFor(5 * time.Second)
+		o, at := s.places[0], s.machines[0].proc
+		s.commitStep(at, o, update.Update{Action: update.Put, Value: paddedTo(8, register.Value{})})
+		s.commitStep(at, o, update.Update{Action: update.Delete})
+		s.await(settleLimit, func() string {
+			if slices.ContainsFunc(s.machines, func(m *machine) bool { return !m.disk.others[o.items[0]].Tag.IsZero() }) {
+				return "the tombstone stays"
+			}
+			return ""
+		})
+		s.trade(at, o, transfer)
+		s.runFor(100 * ms)
+		s.loseProposals(o, s.machines)
+		s.requireLatestAfterWriteOff(o)
+		s.checkTwoRegions(o.shard)
 	})
 }

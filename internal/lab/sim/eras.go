@@ -171,6 +171,7 @@ func (w *world) beginEra(p *process, s quorum.Shard, forced quorum.Config) {
 		if o.shard == s {
 			w.checkRecoveredPlace(o, forced.Members)
 			w.restartPlace(o, forced.Members)
+			clear(o.collected) // as the acknowledgements are; a write-off keeps both
 		}
 	}
 }
