@@ -79,7 +79,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A newcomer that restarted dropped the last copy of a shard](left-out-copy-dropped.md) | an outside tester |
 | fixed | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
 | fixed | [A long Redis pipeline hid its caller's close from a queued write](long-pipeline-hides-close.md) | a tester of fixes |
-| fixed | [Parity can't rebuild the first page of a segment](parity-needs-first-page-of-log.md) | a tester |
 | fixed | [A value under `lost+found/` kept its place from being restored](lost-found-blocks-restore-of-place.md) | the tester of the operator's tools |
 | fixed | [Objects that were deleted just after `recover` were saved under `lost+found/`](merged-copy-saves-deleted-values.md) | a tester |
 | fixed | [A newcomer dropped the last copy of a shard, and its drain exited 0](newcomer-drops-last-copy.md) | an outside tester |
@@ -95,6 +94,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`status` cleared for wiping the only readable copy of a write](ops-wipe-last-value.md) | the outside review |
 | fixed | [`status` cleared for wiping any id that it had never heard of](ops-wipe-unknown-id.md) | the outside review |
 | fixed | [A dead server's clock still voted, so one fast clock deleted objects](outside-dead-clock-votes.md) | the outside review |
+| fixed | [Parity can't rebuild the first page of a segment](parity-needs-first-page-of-log.md) | a tester |
 | fixed | [A step that undid a part of a lead passed for an outage](part-of-a-lead-undone.md) | a tester of the fixes |
 | fixed | [Read errors that passed, during a drain, lost confirmed data](passing-eio-drain-loses-data.md) | a tester of the fixes |
 | fixed | [A server that was paused dated locks up to a second early](pause-dates-locks-early.md) | a tester of the fixes |
@@ -349,7 +349,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
 | **open** | [A held place and a left-out copy wait for each other](held-place-stops-its-shard.md) | a tester |
-| fixed | [The `recover` that a rebooted only heir asks for hangs while it is alone](lone-only-heir-recover-hangs.md) | a tester |
 | fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 | fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |
@@ -392,6 +391,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A large commit made a slow but healthy disk look stalled](large-commit-looks-stalled.md) | the outside review |
 | fixed | [The last server that knows the cluster ends its drain](last-drain-forgets-cluster.md) | the reviewer of changed tests |
 | fixed | [One listing with a reserved prefix crashed a server](listing-reserved-prefix-crashes-servers.md) | an outside tester |
+| fixed | [The `recover` that a rebooted only heir asks for hangs while it is alone](lone-only-heir-recover-hangs.md) | a tester |
 | fixed | [Servers with frequent hiccups never gave up a dead link](loop-dead-links-kept.md) | the outside review |
 | fixed | [After a firewall had rejected their traffic, servers never met again](loop-rejecting-partition.md) | the outside review |
 | fixed | [Quiet watches used up the budget for calls](loop-watch-budget.md) | the outside review |
@@ -686,5 +686,5 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [The test of a token's renewal failed when its client dialled twice](ci-renewal-takes-a-move-for-a-failure.md) | a tester of the fixes |
 | fixed | [A test looked for the backfill of a server that had never stood in](ci-stand-in-never-stood-in.md) | CI |
 | fixed | [A test kept renewing the object whose expiry it was waiting for](ci-watcher-renews-for-ever.md) | CI |
-| fixed | [`credentials check` passed while a server had the old keys](twin-hides-old-keys.md) | CI |
 | fixed | [After a write-off, the simulator misses a delete whose tombstone was collected](oracle-forgets-collected-delete.md) | a developer |
+| fixed | [`credentials check` passed while a server had the old keys](twin-hides-old-keys.md) | CI |

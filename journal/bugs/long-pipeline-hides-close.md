@@ -6,9 +6,9 @@
 
 **Cause.** The session stops reading when its window is full, so the close waited behind unsent bytes. The `GET`'s answer drew a reset, but the `SET` began a round trip before that came.
 
-**Fix.** If the server has been silent for 250 ms, and 16 KiB are unread, a write first waits for such a reset (`hangup.StaleOrReset`). To refuse it would fail the long pipelines of callers that are still there.
+**Fix.** If both ends have been silent for 250 ms, and some bytes are unread, a write first waits for such a reset (`hangup.StaleOrReset`). To refuse it would fail the long pipelines of callers that are still there.
 
-**Tried.** Fixed waits, of up to two round trips and 100 ms. Six writes of ten were still undone: on the tester's thin link the resets probably queue behind the callers' own bytes.
+**Wrong guesses.** The first form waited only if 16 KiB were unread, and six writes of ten were still undone. We blamed slow resets, and lengthened the wait twice, in vain. A trace then showed as few as 367 bytes unread on those connections, with the close still hidden.
 
 **Cost.** A write now waits that long, and then until the answer is acknowledged. After 2 s more it is refused.
 

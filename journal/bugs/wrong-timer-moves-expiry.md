@@ -11,3 +11,5 @@
 **Known fix.** Ask a quorum's clocks before each date and each delete. That adds a round trip to every call with a time to live, and was not built. An error within the tolerance between clocks, a second, would remain.
 
 **Test.** `TestATimerThatIsALittleWrongHasNoConfirmedTime`, an expected failure.
+
+**Built, and not merged.** [A patch](../late-beat.patch) ends the case of a leap forward: after a gap of over a second, a clock is unconfirmed until its peers answer. It passes the clock's scenes and planted bugs. It has not run on real servers, where it changes what a starved one does, and with it seed 8000001008 fails for a cause that isn't proven. It doesn't cover clocks that stop.

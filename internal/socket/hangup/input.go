@@ -63,7 +63,7 @@ func (in *Input) GaveUp(fd int, secure bool) bool {
 		if s.quiet > patience {
 			in.waitedAfter.Store(s.received)
 		}
-		if s.unread >= Plenty && s.silent >= slowAnswer {
+		if s.unread > 0 && min(s.silent, s.quiet) >= slowAnswer {
 			in.resetBy.Store(int64(time.Since(processPulse().began) + 2*s.roundTrip + 5*patience))
 			in.ackedBefore.Store(s.acked)
 		}
