@@ -89,4 +89,4 @@ The first two runs shared their machine with other work.
 | `d02a5974` | Stopped after 527 jobs had passed, on a machine that was full of other work | `TestAnOperatorsDay`, twice | [Restarted servers' gossip was taken for replays](../bugs/gossip-replay.md) |
 | | | `TestASetAsideDiskStopsNoWrites` | [A fix that didn't work](../bugs/set-aside-deleted-early.md), and was undone |
 | | | `TestAMixedUpgradeIsRefused`, `TestAnAdderWatchesTransactionsWhole`, `TestAReleaseEndsThePauseAfterAFailedRenewal` and `TestAClientFollowsItsPlace` | **Not traced.** Calls timed out or a client moved, all in the first ten minutes, while the load average was about 100. The second then passed 12 times |
-| `cf35ea93` | 1 of the first 534 jobs failed, in 39 minutes, beside some other work | `TestAServerThatWakesRefusesNoCallAndDatesNoneEarly` | [A fresh write was taken for stale](../bugs/fresh-write-refused-after-freeze.md) |
+| `cf35ea93` | 1 of 522 failed, in 40 minutes, beside some other work. The planted "a damaged value is left out of a copy" is now caught by only 3 seeds of 10,857 | `TestAServerThatWakesRefusesNoCallAndDatesNoneEarly` | [A fresh write was taken for stale](../bugs/fresh-write-refused-after-freeze.md) |
