@@ -131,6 +131,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A keeper's bad sector under a value in doubt stopped the handoff of a last copy](refused-value-in-doubt-stops-handoff.md) | a tester of the fixes |
 | fixed | [The same `recover`, run twice, made rival views, and the first undid later writes](repeated-recover-overrules-later-writes.md) | a tester |
 | fixed | [Servers that had been replaced could turn the cluster's clock back](replaced-servers-begin-line.md) | a tester of the fixes |
+| fixed | [A Redis write waited for no reset, or for one that nothing drew](reset-is-not-drawn.md) | a tester of fixes |
 | fixed | [A successor that restarts while it is behind never gets the leaver's latest writes](restarted-successor-stays-behind.md) | a developer |
 | fixed | [`restore --existing overwrite` counted writes that never happened](restore-hides-unknown.md) | a tester of the operator's tools |
 | fixed | [The rerun of an interrupted restore left a place half restored](restore-rerun-leaves-place-torn.md) | the tester of the operator's tools |

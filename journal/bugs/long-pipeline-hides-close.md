@@ -12,6 +12,6 @@
 
 **Cost.** A write now waits that long, and then until the answer is acknowledged. After 2 s more it is refused.
 
-**What is left.** The tester's `SET` was of another key than its `GET`. Such a write begins at once, and is [the open case](unanswered-write-undoes-later.md) of one that had begun. So is one whose reset is lost, or is not drawn because an older answer is still missing.
+**What is left.** The tester's `SET` was of another key than its `GET`. Such a write begins at once, and is [the open case](unanswered-write-undoes-later.md) of one that had begun. So is one whose reset is lost. [Three more ways](reset-is-not-drawn.md) were found later.
 
 **Test.** `TestAWriteAfterASlowAnswerWaitsForAReset`.

@@ -106,6 +106,7 @@ func TestAWriteAfterASlowAnswerWaitsForAReset(t *testing.T) {
 			if Abandoned(server) {
 				t.Fatal("a caller that is waiting has given up")
 			}
+			server.Write([]byte("the answer"))
 			if caller.SetLinger(0); closes {
 				time.AfterFunc(patience/2, func() { caller.Close() })
 			}
@@ -114,6 +115,29 @@ func TestAWriteAfterASlowAnswerWaitsForAReset(t *testing.T) {
 		if refused != closes {
 			t.Errorf("the caller has closed: %v, and its write is refused: %v", closes, refused)
 		}
+	}
+}
+
+func TestAnAnswerOfATenthOfASecondLeadsToOneWaitForAReset(t *testing.T) {
+	server, _ := withPlentyUnread(t)
+	server.take(1)
+	time.Sleep(longSilence + patience)
+	if Abandoned(server); server.input.resetBy.Load() == 0 {
+		t.Fatal("a write would wait for no reset")
+	}
+	wait := int64(time.Since(processPulse().began) + time.Hour)
+	server.input.resetBy.Store(wait)
+	if Abandoned(server); server.input.resetBy.Load() != wait && !stateOf(server).stoodStill(slowAnswer) {
+		t.Error("the wait has led to another")
+	}
+}
+
+func TestAWriteWithNoAnswerBeforeItIsRefusedAfterASecond(t *testing.T) {
+	server, _ := withPlentyUnread(t)
+	server.take(1)
+	time.Sleep(staleAfter + patience)
+	if Abandoned(server); !StaleOrReset(server) {
+		t.Error("the write may begin, though nothing has shown that its caller is there")
 	}
 }
 

@@ -1,0 +1,21 @@
+# A Redis write waited for no reset, or for one that nothing drew
+
+**Fixed.** Lost data. Found by a tester of fixes.
+
+**How it showed.** A caller sent a pipeline of 500 KB, timed out, closed, and wrote the key elsewhere. A write that had not yet begun then undid that, in three ways:
+
+1. It followed a `GET` of 220 ms, with no fault: 8 times of 59.
+2. It followed a `SCAN` at a server that was cut off for 1.3 s: 10 of 10.
+3. It was the second half of a `GETSET` at such a server: 10 of 10.
+
+**Cause.** [The earlier fix](long-pipeline-hides-close.md) waits for the reset that a slow answer draws from a closed socket. It took only 250 ms for slow. `SCAN`'s answer lay unsent while the session waited for room. `GETSET` has no answer to send.
+
+**Fix.** The wait follows a silence of 100 ms, as elsewhere. A session sends its own replies before it starts a command on keys. If there was nothing to send, and the input has lain for a second, the write is refused.
+
+**Turned down.** To read ahead whenever the window is full would uncover every close. But any bulk load would then fill the backlogs that blocking clients need, and bytes in a backlog can't be dated after a freeze.
+
+**Cost.** A long pipeline whose answers take 100 to 250 ms waits 100 ms more for each window of writes. That was not measured. A caller that is still there sees *unavailable* in the third case.
+
+**What is left.** A caller that gives up in under a second, where there is no answer to send, or within 100 ms of the end of a wait. Those belong to [the open bug](unanswered-write-undoes-later.md).
+
+**Tests.** `TestAnAnswerOfATenthOfASecondLeadsToOneWaitForAReset`, `TestAFullWindowHoldsBackNoEarlierReply` and `TestAWriteWithNoAnswerBeforeItIsRefusedAfterASecond`. The tester's three scripts no longer show it.
