@@ -102,6 +102,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [unreleased-work](unreleased-work.md) | the features in `f371c098`, and what became of its fixes |
 | [second-reading](second-reading.md) | a check of changed tests, and of arguments that no fix is possible |
 | [verdicts](verdicts.md) | what became of the faults that our records admitted |
+| [promises-settled](promises-settled.md) | where the documents contradicted each other or promised less than the brief |
 | [undoing-fixes](undoing-fixes.md) | whether a fix's test fails without the fix |
 | [measuring](measuring.md) | the load generator |
 | [measuring-rooms](measuring-rooms.md) | how late a watcher sees each frame; reboots and evictions |
