@@ -12,10 +12,13 @@
 
 **Fix.** The wait follows a silence of 100 ms, as elsewhere. A session sends its own replies before it starts a command on keys. If there was nothing to send, and the input has lain for a second, the write is refused.
 
+**The first form caused two bugs,** which a second tester found. A plain close during the wait went unseen, so the wait itself let the write start after it: 12 times of 12. The close is now looked for again afterwards.
+And pipelined `DEL`s of 1,000 keys refused their own later keys, since they answer only at their end: 3 of 5. The refusal now needs a second in which no write went on.
+
 **Turned down.** To read ahead whenever the window is full would uncover every close. But any bulk load would then fill the backlogs that blocking clients need, and bytes in a backlog can't be dated after a freeze.
 
 **Cost.** A long pipeline whose answers take 100 to 250 ms waits 100 ms more for each window of writes. That was not measured. A caller that is still there sees *unavailable* in the third case.
 
 **What is left.** A caller that gives up in under a second, where there is no answer to send, or within 100 ms of the end of a wait. Those belong to [the open bug](unanswered-write-undoes-later.md).
 
-**Tests.** `TestAnAnswerOfATenthOfASecondLeadsToOneWaitForAReset`, `TestAFullWindowHoldsBackNoEarlierReply` and `TestAWriteWithNoAnswerBeforeItIsRefusedAfterASecond`. The tester's three scripts no longer show it.
+**Tests.** `TestAnAnswerOfATenthOfASecondLeadsToOneWaitForAReset`, `TestAFullWindowHoldsBackNoEarlierReply` and `TestAWriteWithNoAnswerBeforeItIsRefusedAfterASecond`. For the first form's bugs, `TestACloseDuringTheWaitForAResetCounts` and `TestTheWritesOfOneLongCommandAreNotRefused`. The testers' scripts show none of the five.

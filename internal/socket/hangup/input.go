@@ -32,6 +32,7 @@ type Input struct {
 	waitedAfter atomic.Uint64 // the bytes that had come when the caller was last seen to wait with its side open
 	resetBy     atomic.Int64  // since the pulse began: when a caller whose close is hidden will have refused the latest answer
 	ackedBefore atomic.Uint64 // bytes, before that answer
+	passedAt    atomic.Int64  // since the pulse began: when a write last went on after such a wait
 
 	// Only reads touch these.
 	segmentsRead uint32 // when the socket was last found empty
@@ -117,14 +118,14 @@ func Stale(conn net.Conn) bool {
 }
 
 // StaleOrReset is Stale for a reader that stops reading while its requests wait. A close may lie behind the
-// unread ones. So after a slow answer it waits for the reset that a closed socket sends back.
+// unread ones. So after a slow answer it waits for the reset that a closed socket sends back, and heeds a close that comes meanwhile.
 func StaleOrReset(conn net.Conn) bool {
 	in := inputOf(conn)
 	return in != nil && in.answerRefused(conn) || Stale(conn)
 }
 
 // answerRefused is also true of an answer that the caller is very slow to acknowledge, since its reset may be as slow.
-// With no answer to draw a reset, the input's age decides.
+// With no answer to draw a reset, the input's age decides, unless writes are under way, as those of one large command are.
 func (in *Input) answerRefused(conn net.Conn) bool {
 	left := time.Duration(in.resetBy.Load()) - time.Since(processPulse().began)
 	if left <= 0 {
@@ -133,7 +134,12 @@ func (in *Input) answerRefused(conn net.Conn) bool {
 	time.Sleep(left)
 	for began := time.Now(); time.Since(began) < 2*staleAfter; time.Sleep(patience) {
 		if s := stateOf(conn); s.reset || !s.inFlight || s.acked > in.ackedBefore.Load() {
-			return s.reset || s.stoodStill(staleAfter)
+			now := time.Since(processPulse().began)
+			if s.reset || s.closed && Abandoned(conn) || s.stoodStill(staleAfter) && now-time.Duration(in.passedAt.Load()) >= staleAfter {
+				return true
+			}
+			in.passedAt.Store(int64(now))
+			return false
 		}
 	}
 	return true

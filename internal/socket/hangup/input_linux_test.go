@@ -141,6 +141,38 @@ func TestAWriteWithNoAnswerBeforeItIsRefusedAfterASecond(t *testing.T) {
 	}
 }
 
+func TestTheWritesOfOneLongCommandAreNotRefused(t *testing.T) {
+	server, _ := withPlentyUnread(t)
+	server.take(1)
+	for last := time.Now(); !stateOf(server).stoodStill(2 * staleAfter); time.Sleep(slowAnswer) {
+		began := time.Now()
+		if Abandoned(server); StaleOrReset(server) {
+			if time.Since(last) < staleAfter {
+				t.Error("a write is refused, though others are under way")
+			}
+			return // this machine has stalled
+		}
+		last = began
+	}
+}
+
+func TestACloseDuringTheWaitForAResetCounts(t *testing.T) {
+	server, caller := withPlentyUnread(t)
+	server.take(1)
+	time.Sleep(slowAnswer + patience)
+	if Abandoned(server) {
+		t.Fatal("a caller that is waiting has given up")
+	}
+	server.Write([]byte("the answer"))
+	for caller.CloseWrite(); !stateOf(server).closed; {
+		time.Sleep(time.Millisecond)
+	}
+	server.input.resetBy.Store(int64(time.Since(processPulse().began) + staleAfter/2))
+	if !StaleOrReset(server) {
+		t.Error("the write may begin")
+	}
+}
+
 // The freeze came between an answer and the reader's next look at the socket.
 func TestALoneRequestIsDatedThoughTheSocketWasNotFoundEmpty(t *testing.T) {
 	server, caller := withPlentyUnread(t)
