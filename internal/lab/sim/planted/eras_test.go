@@ -37,6 +37,11 @@ var eraBugs = map[string][]bug{
 		{"a far copy is safe at home", "rescue/handoff.go",
 			"== space.Region && h.bringsHome(s, target)", "== space.Region && false"},
 	},
+	"FarCopyVouches": {
+		{"any space that survives a region trusts its proposals", "rescue/inspect.go",
+			"return !slices.ContainsFunc(gone, mayBeElsewhere) && slices.ContainsFunc(view.Current.Members, vouches)",
+			"return slices.ContainsFunc(gone, mayBeElsewhere) || slices.ContainsFunc(view.Current.Members, vouches)"},
+	},
 	"AMendedCatalogue": {
 		{"a catalogue is mended from older copies", "node/cataloguemend.go",
 			"if c.includes(value.Tag) {", "if true {"},
