@@ -1,17 +1,22 @@
 # A held place and a left-out copy wait for each other
 
-**Open.** Hang. Found by a tester, on real processes.
+**Fixed.** Hang. Found by a tester, on real processes.
 
 **How it showed.** Under `--survive region`, a recovery left a shard in one region, and held a place back. The former far copy returned. Every write of the shard failed, and so did `put-back`.
 
 **Cause.** A left-out copy must read each of its objects before its server takes a seat, and a held place refuses. The release was an ordinary update, which needs a second region.
 
-**What was fixed.** A release needs none. If that region is then lost, the hold is lost with its release.
+**Fix, in three steps.** A release needs none. If that region is then lost, the hold is lost with its release.
 
 Writes still failed after `put-back`. The copy saves its values under `lost+found/`, in the same place, and a commit left a place's proposal only once two regions held it. So the saving stopped for good at 768 KiB.
 While a shard lies in one region, a full proposal now lets go of saved values, and of commits from before the recovery (`blocksSaving`). A client's later commit still waits for two regions.
 A first guess, that failed calls were repeated too late, was wrong: a retry within a second changed nothing.
 
-**What is left.** The shard takes no writes until `put-back`. The plan doesn't pass over that server, and in the tester's script there is no other. To seat it sooner, its values would have to be saved outside the held place, under other names than today's. That has not been tried.
+The shard still took no writes until `put-back`. Now, while it lies in one region, a member answers a server's own read or write in a held place with a verdict (`savesOutsidePlace` in `node/rescue.go`).
+A read gets the tag that the member has stored, so that only what the shard lacks is saved. The write is repeated as `lost+found/held/{}/NAME.VERSION.N`, whose empty `{}` keeps it out of the place.
 
-**Tests.** `TestAReleaseRunsWhileItsShardLiesInOneRegion` and `TestALeftOutCopySavesMoreOfAPlaceThanAProposalHolds`. `TestAShardTakesWritesBesideAHeldPlaceAndALeftOutCopy` shows what is left.
+**Not chosen.** To let those calls through the hold would put a flag in every message of a place's agreement, and would decide its undecided commit. To have the plan pass over that server helps only if there is another.
+
+**Cost.** Those values have other names, where `put-back` doesn't look for a displaced one. A server that restarts after the release, and still has the copy, saves them again under the usual names.
+
+**Tests.** `TestAReleaseRunsWhileItsShardLiesInOneRegion`, `TestALeftOutCopySavesMoreOfAPlaceThanAProposalHolds` and `TestAShardTakesWritesBesideAHeldPlaceAndALeftOutCopy`.

@@ -7,11 +7,13 @@
 **Cause.** The proof that a place is whole took every commit in the heirs' proposal for history. Such a disk is the same whether the lost members chose the commit or passed it over.
 
 **Fix.** A place is held back unless the heir has stored part of its proposal's last commit, which shows that it was chosen (`undecidedPlaces`). To drop the commit instead would lose one that may have been acknowledged, without a word.
-A space that survives a region is exempt if a copy outside the home is merged: its far copy must serve such commits, and its failures wait for that copy too.
-At first it was always exempt, as a tester showed (`TestOnlyAFarCopyVouchesForACommitThatIsOnlyProposed`). By reading, an outdated copy outside the home, or one handed on from the home, still exempts it wrongly.
+A space that survives a region is exempt if the lost servers are all of one region, and a whole member with a proven disk survives in another (`knowsRefusals`). A failure waits for two regions, so that member has the proposal that passed the commit over.
+At first such a space was always exempt, as a tester showed. Then it was exempt if any copy outside the home was merged. A developer showed that wrong on real processes, with a former far copy that had been started again: (alice, 100) became (carol, 200).
+A far copy that has lost its seat to a server which no survivor knows to hold any shard can't be told from one that has kept it. That takes the loss of two regions.
 
 The first fix also left out names with no tag, as another tester showed: they can't be torn, but they can be undecided. Each now gets a hold of its own, however many there are (`TestARecoveryHoldsBackAnUndecidedUpdateOfANameWithNoTag`).
 
-**Cost.** More places wait for `put-back` after a recovery under load. That command lets the commit stand.
+**Cost.** More places wait for `put-back` after a recovery under load. That command lets the commit stand. After the loss of a home, the places that had a commit under way now wait too if the far copy was a stand-in, had rebooted or had drained, or if a server of another region is named. A request between servers has one more field.
 
 **Test.** `TestARecoveryFindsWholeTransactionsInTheSurvivorsProposal`, with a planted bug. With five copies it now requires a hold, and after the release all that it did.
+`TestAFormerFarCopyVouchesForNoProposal` and `TestAFarCopyVouchesForItsProposalIfOnlyTheHomeIsLost`, with another.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -12,15 +13,14 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // leftOutPlace is a shard that has been recovered from its far copy, which lacks the values of a place that is now held back.
-// The only server of another region has returned with them, and must save them before it can take a seat.
+// The only server of another region has them, and must save them before it can take a seat.
 type leftOutPlace struct {
 	scene
-	heir  *machine
-	found []string // the names under which it saves them
+	heir, leftOut *machine
+	found         []string // the names under which it saves them
 }
 
 func playLeftOutPlace(t *testing.T, script func(leftOutPlace)) {
@@ -56,8 +56,7 @@ func playLeftOutPlace(t *testing.T, script func(leftOutPlace)) {
 		s.recover(s.heir.proc, quorum.Set{home[0].id, home[1].id})
 		s.runFor(5 * time.Second)
 		s.require(s.heir.proc.node.HoldsPlacesBack(), "the place is not held back")
-		s.start(home[0])
-		s.runFor(time.Minute)
+		s.leftOut = home[0]
 		script(s)
 	})
 }
@@ -72,6 +71,8 @@ func TestALeftOutCopySavesMoreOfAPlaceThanAProposalHolds(t *testing.T) {
 		for _, hold := range p.node.DamagedObjects(10) {
 			p.run(func() { p.node.ReleasePlace(hold.Name, hold.Tag, func(node.Reply) {}) })
 		}
+		s.runFor(time.Second)
+		s.start(s.leftOut)
 		s.runFor(time.Minute)
 		s.require(s.writes("other", "v"), "the shard takes no write")
 		for _, name := range s.found {
@@ -81,10 +82,21 @@ func TestALeftOutCopySavesMoreOfAPlaceThanAProposalHolds(t *testing.T) {
 }
 
 func TestAShardTakesWritesBesideAHeldPlaceAndALeftOutCopy(t *testing.T) {
-	bug := openbug.Expect(t, "held-place-stops-its-shard")
 	playLeftOutPlace(t, func(s leftOutPlace) {
-		if !s.writes("other", "v") {
-			bug.Error("a write outside the held place fails, though servers are up in two regions")
+		s.start(s.leftOut)
+		s.runFor(time.Minute)
+		s.require(s.writes("other", "v"), "a write outside the held place fails, though servers are up in two regions")
+		s.require(!s.writes("{p}/last", "v"), "the place is no longer held back")
+		var saved []string
+		for _, name := range slices.Sorted(maps.Keys(s.heir.disk.others)) {
+			if rest, isSaved := strings.CutPrefix(name, space.LostAndFound+"held/{}/"); isSaved {
+				read := s.ask(s.heir.proc, node.Request{Op: node.Read, Name: space.Qualify("bank", name)})
+				s.require(len(read.Version.Value.Data) == 60000, "a saved value can't be read")
+				saved = append(saved, space.LostAndFound+rest[:strings.LastIndexByte(rest, '.')])
+			}
+		}
+		if slices.Sort(s.found); !slices.Equal(saved, s.found) {
+			s.failf("it has saved %q", saved)
 		}
 	})
 }

@@ -42,6 +42,10 @@ var eraBugs = map[string][]bug{
 			"return !slices.ContainsFunc(gone, mayBeElsewhere) && slices.ContainsFunc(view.Current.Members, vouches)",
 			"return slices.ContainsFunc(gone, mayBeElsewhere) || slices.ContainsFunc(view.Current.Members, vouches)"},
 	},
+	"BesideAHeldPlace": {
+		{"a left-out copy waits for a held place", "node/coordinator.go",
+			"if req.Salvaged && s.savesOutsidePlace(req.Name) {", "if false {"},
+	},
 	"AMendedCatalogue": {
 		{"a catalogue is mended from older copies", "node/cataloguemend.go",
 			"if c.includes(value.Tag) {", "if true {"},
