@@ -47,9 +47,9 @@ func (r *Recovery) knowsRefusals(s *Shard, lost quorum.Set) bool {
 	if s.host.Space().Survive != space.Region || r.waits(s) || len(gone) == 0 {
 		return false
 	}
-	dark := s.host.Peer(gone[0]).Region
-	elsewhere := func(id quorum.ServerID) bool { return region.Differ(s.host.Peer(id).Region, dark) }
-	mayBeElsewhere := func(id quorum.ServerID) bool { return s.host.Peer(id).Region == "" || elsewhere(id) }
+	dark := r.fleet.LastRegion(gone[0])
+	elsewhere := func(id quorum.ServerID) bool { return region.Differ(r.fleet.LastRegion(id), dark) }
+	mayBeElsewhere := func(id quorum.ServerID) bool { return r.fleet.LastRegion(id) == "" || elsewhere(id) }
 	vouches := func(id quorum.ServerID) bool { return elsewhere(id) && !view.Current.IsStandIn(id) }
 	return !slices.ContainsFunc(gone, mayBeElsewhere) && slices.ContainsFunc(view.Current.Members, vouches)
 }
