@@ -10,6 +10,7 @@
 A space that survives a region is exempt if the lost servers are all of one region, and a whole member with a proven disk survives in another (`knowsRefusals`). A failure waits for two regions, so that member has the proposal that passed the commit over.
 At first such a space was always exempt, as a tester showed. Then it was exempt if any copy outside the home was merged. A developer showed that wrong on real processes, with a former far copy that had been started again: (alice, 100) became (carol, 200).
 A far copy that has lost its seat to a server which no survivor knows to hold any shard can't be told from one that has kept it. That takes the loss of two regions.
+The rule first took regions from gossip. A server that had joined since the loss knew none of the home's, and held a place back for nothing. It now uses those on record.
 
 The first fix also left out names with no tag, as another tester showed: they can't be torn, but they can be undecided. Each now gets a hold of its own, however many there are (`TestARecoveryHoldsBackAnUndecidedUpdateOfANameWithNoTag`).
 
