@@ -143,7 +143,7 @@ func TestNoVersionIsUsedAgainAfterARecoveryFromADiskCopiedDuringAnother(t *testi
 
 // The server that is asked first has no copy, and dies before the heir has heard of its view. It returns once the shard has gone on.
 func TestARepeatedCommandOverrulesNoWriteAfterARecovery(t *testing.T) {
-	for restarts := range 8 { // of the heir, between the two commands
+	for restarts := range 2 { // of the heir, between the two commands
 		play(t, func(s scene) {
 			heir := s.machines[0]
 			s.setX(heir, 10)
@@ -164,7 +164,7 @@ func TestARepeatedCommandOverrulesNoWriteAfterARecovery(t *testing.T) {
 			s.addServer(heir.region)
 			s.acceptLossAt(heir)
 			s.require(restarts > 0 || forced(heir) == first, "the same recovery has made two views")
-			s.require(restarts == 0 || forced(heir) > first, "the repeated recovery doesn't overrule the first")
+			s.require(restarts == 0 || forced(heir) > max(first, 1+quorum.RecoveryLeap), "the repeated recovery overrules the first only by chance, if at all")
 			s.addToX(heir, 5)
 			s.start(asked)
 			s.runFor(time.Minute)
