@@ -161,15 +161,16 @@ func (f folder) read(name string) ([]byte, error) {
 // beginServer clears away any half-made server and starts on another.
 func (f folder) beginServer(who identity) error {
 	removeStore := func() error { return f.fs.RemoveAll(f.path(storeDir)) }
-	return inOrder(f.syncParents, removeStore, f.sync, func() error { return f.draftIdentity(who) }, f.sub(storeDir).make)
+	return inOrder(f.syncParents, removeStore, f.sync, func() error { return f.write(newIdentityFile, who.encode()) }, f.sub(storeDir).make)
 }
 
-func (f folder) draftIdentity(who identity) error {
-	file, err := f.fs.Create(f.path(newIdentityFile), vfs.WriteCategoryUnspecified)
+// write makes a whole file, durably.
+func (f folder) write(name string, b []byte) error {
+	file, err := f.fs.Create(f.path(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(who.encode())
+	_, err = file.Write(b)
 	return cmp.Or(err, file.Sync(), file.Close(), f.sync())
 }
 

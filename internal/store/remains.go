@@ -14,7 +14,7 @@ import (
 
 // Remains is whatever can still be read of a damaged or set-aside disk. Every
 // version that it returns was really stored and passes its checksum, but objects
-// and records may be missing or old. It never writes to the disk.
+// and records may be missing or old. Only Split and Drop change the disk.
 type Remains struct {
 	store *Store // never started
 
@@ -22,6 +22,7 @@ type Remains struct {
 	gaps     bool                  // commits are missing that no checkpoint makes up for
 	missing  map[quorum.Shard]bool // shards that the checkpoint has lost
 	hides    bool                  // see MayHideCommits
+	split    splitOffsets          // nil unless the disk is split
 }
 
 // OpenRemains reads the heads and records of the closed server in opts.Dir. It
@@ -48,6 +49,9 @@ func (r *Remains) load() error {
 	}
 	if starts, pages := s.readBadSectors(); starts >= badSectorStarts {
 		s.lostPages = pages
+	}
+	if split, err := r.loadSplit(); split || err != nil {
+		return err
 	}
 	l, damage := s.loadCheckpoint()
 	s.marker = l.logMarker
@@ -203,9 +207,15 @@ func (r *Remains) MayHideCommits() bool { return r.hides }
 
 // Get is like Store.Get, but gives the tag and the expiry of any version that it can't read. An UnreadableError's Over is nil.
 func (r *Remains) Get(shard quorum.Shard, name string) (register.Version, error) {
+	h := r.store.index.get(object{shard, name})
+	if r.hasMoved(h) {
+		data, err := r.readMoved(shard, h)
+		v := h.version(data)
+		v.Value.Damaged = isBadValue(err)
+		return v, err
+	}
 	v, err := r.store.Get(shard, name)
 	if isUnreadable(err) || v.Value.Damaged {
-		h := r.store.index.get(object{shard, name})
 		v.Tag, v.Value.Expires = h.tag, h.expires
 	}
 	return v, err
