@@ -11,15 +11,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// What a data folder holds. A name that ends in .new marks a step that a crash
+// What a data folder holds. A name that ends in .new or .next marks a step that a crash
 // may have cut short.
 const (
-	lockFile        = "theseus.lock"
-	identityFile    = "theseus.id"
-	newIdentityFile = "theseus.id.new" // the server never ran, so it can be made again
-	storeDir        = "theseus.db"     // the log and the checkpoint
-	setAsideDir     = "set-aside"
-	newSetAsideDir  = "set-aside.new" // the server is being moved in here
+	lockFile         = "theseus.lock"
+	identityFile     = "theseus.id"
+	newIdentityFile  = "theseus.id.new"  // the server never ran, so it can be made again
+	nextIdentityFile = "theseus.id.next" // the same server, in a newer format
+	storeDir         = "theseus.db"      // the log and the checkpoint
+	setAsideDir      = "set-aside"
+	newSetAsideDir   = "set-aside.new" // the server is being moved in here
 )
 
 // serverFiles are the names that make up one server.

@@ -12,9 +12,9 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/tags"
 )
 
-// diskFormat is the version of all that this file describes, and of the records kept
-// in it. A disk of any other format is refused.
-const diskFormat = 5
+// diskFormat is the version of all that this file describes, and of the records and internal objects kept in it.
+// A disk of oldestFormat is read as it is, and keeps its number until RaiseFormat. Any other is refused.
+const diskFormat, oldestFormat = 6, 5
 
 var (
 	be         = binary.BigEndian
