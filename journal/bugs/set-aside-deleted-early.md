@@ -1,12 +1,21 @@
-# A nearly full server deletes its set-aside disk before it has new copies
+# A nearly full server deleted its set-aside disk before it had new copies
 
-**Open.** Lost data, if the other members are lost before the backfill ends. Found by a developer, by reading.
+**Fixed.** Lost data, if the other members are lost before the backfill ends. Found by a developer, by reading.
 
-**How it shows.** [To make room](store-set-aside-blocks-writes.md), the whole disk goes as soon as a majority has its objects. Until the backfill ends, the folder has only part of the data.
+**How it showed.** [To make room](store-set-aside-blocks-writes.md), the whole disk went as soon as a majority had its objects. Until the backfill ended, the folder had only part of the data.
 
-**Tried, and undone.** The log was deleted file by file, and the server first read each file's objects into its own copies. `TestASetAsideDiskStopsNoWrites` watched the size of the folder.
-In four runs of five that still fell to between 24 and 134 MiB of 212. By one log, the server filled up and dropped its new copies every two seconds, so it had none to read into.
+**Cause.** New copies are made by shard, and every file of the log has values of every shard. So no file could go until all of the copies were made, and they didn't fit.
 
-**What a fix needs.** A newcomer must keep its warm-up while a set-aside disk can still make room for it.
+**Fix.** At the moment at which the disk used to go, it is split into a file for each shard (`store/split.go`). That needs room for its names and one segment, and a crash at any step loses nothing.
+A shard's file goes when the server has a complete copy of its own (`server/shrinkaside.go`). The server begins only as many copies as fit, since one that fills its disk drops those that it hasn't finished.
 
-**Test.** `TestASetAsideDiskOutlastsItsBackfill` is expected to fail.
+**Tried, and undone.** The log was deleted file by file, and the server first read each file's objects into its own copies. In four runs of five the folder still fell to between 24 and 134 MiB of 212.
+We then thought that a newcomer need only keep its warm-ups on a full disk. By reading, that is not enough: it warms a few shards at a time, so most of a file's objects have no copy to go into.
+To punch holes would free nothing for values under a page, and to rewrite the log after each shard would take as many passes as there are shards.
+
+**Cost.** The set-aside disk is read and written once more, and loses its parity and the second copy of its names. Copies are made a few at a time while room is short, and growth may be refused for longer.
+
+**What is left.** If not even one shard fits beside the files, the disk would stay full for good. So after 30 s of that, a file that a majority has is deleted each second, until one fits. A disk with no room for the split goes whole.
+To keep them would leave those shards with two copies of every later write, for as long as no operator came.
+
+**Tests.** `TestASetAsideDiskOutlastsItsBackfill` loses the other two servers midway, and recovers every object. `TestASetAsideDiskStopsNoWrites` watches the folder's size. `TestASetAsideDiskGivesWayToAShardThatDoesNotFit` has the exception, and `TestASplitSurvivesAPowerCutAtEveryStep` the crashes.
