@@ -70,7 +70,12 @@ func parseFrame(b []byte) (frame, bool) {
 	f.bodySum = r.uint32()
 	sum := r.uint32()
 	f.body, f.changes = r.bytes(bodySize), r.bytes(changesSize)
-	return f, !r.failed && sum == crc32.Update(checksum(b[:frameHeaderSize-4]), castagnoli, f.changes)
+	return f, !r.failed && sum == headerSum(b, f.changes)
+}
+
+// headerSum is the CRC with which a sound header ends.
+func headerSum(header, changes []byte) uint32 {
+	return crc32.Update(checksum(header[:frameHeaderSize-4]), castagnoli, changes)
 }
 
 // frames yields the sound frames that have the marker, and skips whatever lies between them.

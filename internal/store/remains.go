@@ -139,6 +139,9 @@ func (s *Store) framesIn(seg *segment, data []byte) iter.Seq[frame] {
 	if s.marker != 0 && bytes.Contains(data, be.AppendUint64(nil, s.marker)) {
 		marker = s.marker // in case the file's first bytes are damaged
 	}
+	if s.readAround != nil {
+		mendFromEchoes(data, seg.number, marker)
+	}
 	return func(yield func(frame) bool) {
 		if marker == 0 {
 			return
