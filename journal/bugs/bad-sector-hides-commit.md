@@ -10,6 +10,10 @@
 
 A frame with a page or more of values, which are eight times its names, also has an echo of its names beyond its parity (`store/echo.go`, `TestABadSectorOnItsNamesHidesNoLargeCommit`). That adds at most an eighth.
 
-**Not covered.** A bad sector on the names of any other commit still hides it, as does a flipped bit in a header or in names. `recover` then names the disk if the sector gives errors. A commit of one page loses its values with its names, so only to write each of those twice would cover it.
+Any other frame has [its echo after the next](bad-tail-sector-crash-loop.md), so a recovery has the names and tags of a small commit whose page is lost (`TestABadSectorHidesNoSmallCommitThatAnotherFollows`).
+
+A flipped bit in a header or in names gives no error, and at first still hid the commit, without a word. That is the very damage for which a disk is set aside. A recovery now mends it from the echo, if the echo passes the frame's CRC and the frame's other half agrees with it (`TestAFlippedBitBeforeTheLastCommitHidesNoneFromARecovery`).
+
+**Not covered.** [A frame with no echo](bad-sector-hides-last-commit.md). A commit of one page also loses its values with that page.
 
 **Test.** `TestABadSectorOnItsHeaderHidesNoCommit` in `internal/server`. The two tests of a hidden commit there now put their bad sector on the names, and assert what they did.
