@@ -106,11 +106,10 @@ func TestAWriteAfterASlowAnswerWaitsForAReset(t *testing.T) {
 			if Abandoned(server) {
 				t.Fatal("a caller that is waiting has given up")
 			}
-			server.Write([]byte("the answer"))
 			if caller.SetLinger(0); closes {
 				time.AfterFunc(patience/2, func() { caller.Close() })
 			}
-			refused = StaleOrReset(server) && !Stale(server)
+			refused = StaleOrReset(server) && !Stale(server) && !stateOf(server).stoodStill(staleAfter)
 		}
 		if refused != closes {
 			t.Errorf("the caller has closed: %v, and its write is refused: %v", closes, refused)
