@@ -608,6 +608,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An overloaded server dropped offers in silence, and their writes ended as unknown](overload-leaves-unknown.md) | CI |
 | fixed | [After an older listing had ended, a page was read name by name, and never came](page-never-comes-after-older-listing.md) | a tester of the clients |
 | fixed | [A place's watch ignored its rate for an object that came and went](place-rate-ignored-for-deletes.md) | an outside tester |
+| fixed | [A client's reads of places ended its watches for good](place-reads-end-watches.md) | the tester of clients |
 | fixed | [A place within the limits was refused as too large](place-within-limit-refused-as-too-large.md) | an outside tester |
 | fixed | [A power cut made a tentative tag final](power-cut-makes-tentative-tag-final.md) | the simulator |
 | fixed | [`put-back` didn't say why it had changed nothing](put-back-says-not-found.md) | a tester of rescue |
