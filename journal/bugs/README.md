@@ -6,7 +6,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A nearly full server deleted its set-aside disk before it had new copies](set-aside-deleted-early.md) | a developer |
+| **open** | [Damage to a small commit with no echo hides its writes from a recovery](bad-sector-hides-last-commit.md) | a developer |
+| **open** | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
+| **open** | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
 | **open** | [Slow clocks that are set right after an outage end lives early](slow-clocks-set-right-expire-early.md) | the simulator |
 | **open** | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | fixed | [A large write whose caller had hung up undid that caller's later one](abandoned-large-write-undoes-later.md) | an outside tester |
@@ -144,6 +146,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A second loss threw away what the first recovery had left out](second-loss-drops-left-out-copy.md) | a tester of rescue |
 | fixed | [A second `recover` undid an add that its survivor had](second-recover-undoes-writes.md) | an outside tester |
 | fixed | [A headset's writes under its own prefix made handovers drop other users' objects](security-digest-cancels.md) | the outside review |
+| fixed | [A nearly full server deleted its set-aside disk before it had new copies](set-aside-deleted-early.md) | a developer |
 | fixed | [A set-aside disk was deleted with the only readable copy of a value](set-aside-last-value.md) | the outside review |
 | fixed | [A suspension of under a second went unnoticed, and added to a lag](short-suspension-adds-to-lag.md) | the simulator |
 | fixed | [Going from five copies to three could drop the last readable copies of a value](shrink-drops-last-readable-copy.md) | a soak of the simulator |
@@ -180,6 +183,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
+| **open** | [A second recovery serves a given-up write from a disk that has lost its record](recordless-disk-serves-given-up-write.md) | a developer |
+| **open** | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
 | **open** | [An update is applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
 | **open** | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
 | fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
@@ -207,6 +212,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A watch could be older than a listing, and a listing older than a get](client-watch-after-listing.md) | the outside review |
 | fixed | [A closed place granted a put-if-absent, and confirmed transactions](closed-place-takes-transactions.md) | a tester of the fixes |
 | fixed | [A collection dropped tombstones that no member had been asked to hold](collection-skips-a-page.md) | a soak of the simulator |
+| fixed | [A disk that was copied during a `recover` gave out that recovery's versions again](copied-heir-reuses-versions.md) | a developer |
 | fixed | [A former member's late value was read, and a create still won](core-late-store-under-a-create.md) | the outside review |
 | fixed | [A late verdict made a put's coordinator store its value under a create](core-late-verdict-under-a-create.md) | the outside review |
 | fixed | [An interrupted reclaim turned off the checks of the next one](core-reclaim-loses-its-checks.md) | the outside review |
@@ -348,8 +354,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
-| **open** | [A held place and a left-out copy wait for each other](held-place-stops-its-shard.md) | a tester |
 | fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 | fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |
@@ -358,7 +364,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One bad sector in the log's tail cost five failed starts and every vote](bad-tail-sector-crash-loop.md) | a developer |
 | fixed | [A server on a nearly full disk never caught up, though the data fitted](catch-up-on-full-disk.md) | a tester of the core |
 | fixed | [A member that died during a catch-up held up shards that it was not in](catch-up-starved-by-dead-member.md) | a tester of the fixes |
-| fixed | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | fixed | [A checkpoint could take a nearly full disk's last room, and stop its server](checkpoint-fills-disk.md) | not recorded |
 | fixed | [A C# program could crash or hang as it exited, just after `Dispose`](ci-mono-crashes-at-exit.md) | CI |
 | fixed | [A replacement threw away half a minute of copying](ci-stand-in-discards-warm-up.md) | CI |
@@ -385,6 +390,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After a power cut, servers with very full disks never caught up](full-disks-never-catch-up.md) | the tester of the core |
 | fixed | [A stopped place didn't hear the operator's `put-back`](full-queue-drops-put-back.md) | not recorded |
 | fixed | [A handover waited without limit for a value that gave I/O errors](handover-waits-for-io-error.md) | a developer |
+| fixed | [A held place and a left-out copy wait for each other](held-place-stops-its-shard.md) | a tester |
 | fixed | [A read of the disk could hang unnoticed](hung-read-not-reported.md) | a developer |
 | fixed | [An interrupted overwrite could not be finished](interrupted-overwrite-cannot-finish.md) | a tester of the fixes |
 | fixed | [In a Kubernetes upgrade, one damaged disk left shards without a majority at the next restart](known-restart-new-address.md) | the outside review |
@@ -399,6 +405,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One write to a much-watched object took a server to 3 GB](loop-watch-memory.md) | the outside review |
 | fixed | [A client that kept reading got no watch events](loop-watch-starved.md) | the outside review |
 | fixed | [A client that kept creating counters never got its place, and in C# its puts hung](new-counters-starve-place.md) | a tester of the fixes |
+| fixed | [An older build started on this one's disks, and then couldn't serve a contended place](old-build-hangs-on-contended-place.md) | a tester of the fixes |
 | fixed | [One shard that is out of reach blocks the drains of healthy servers](one-shard-strands-every-server.md) | a tester of the fixes |
 | fixed | [A large pipeline from a blocking Redis client hung, and was then half applied](ops-redis-long-pipeline.md) | the outside review |
 | fixed | [A former far copy that had missed a collection could never be the far copy again](outdated-far-copy-blocks-its-seat.md) | a tester of the fixes |
@@ -490,6 +497,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A put that is under way when the disks fill stops its place's reads and deletes](full-disks-stop-a-place.md) | an outside tester |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
 | **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | its developer |
+| **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [A backup never finishes a large place that is being written](backup-livelocks-on-large-place.md) | an outside tester |
@@ -607,6 +615,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One client's reads of overlapping prefixes starved each other](overlapping-places-starve.md) | a review of the journal |
 | fixed | [An overloaded server dropped offers in silence, and their writes ended as unknown](overload-leaves-unknown.md) | CI |
 | fixed | [After an older listing had ended, a page was read name by name, and never came](page-never-comes-after-older-listing.md) | a tester of the clients |
+| fixed | [A server that a test had paused could still vote](paused-server-still-votes.md) | a developer |
 | fixed | [A place's watch ignored its rate for an object that came and went](place-rate-ignored-for-deletes.md) | an outside tester |
 | fixed | [A client's reads of places ended its watches for good](place-reads-end-watches.md) | the tester of clients |
 | fixed | [A place within the limits was refused as too large](place-within-limit-refused-as-too-large.md) | an outside tester |

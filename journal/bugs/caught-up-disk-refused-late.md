@@ -1,6 +1,6 @@
 # A disk that has caught up can still be set aside for its past
 
-**Fixed.** Crash or hang. Found by a tester of the core.
+**Open,** in the cases under "What is left". Crash or hang. Found by a tester of the core.
 
 **How it showed.** In a simulation, a disk goes back unknown to its shard's members, and catches up. A member dies. Only then does the disk meet a server that had seen it get further, and it is set aside.
 The shard is left with one member, and needs `recover`. Nothing is lost, since a set-aside disk is kept.
@@ -22,6 +22,7 @@ So it does if it has missed deletes, if the catch-up left a member out, or if it
 **Tried.** Letting every peer forgive. That [let two twins take one seat](member-forgives-twin.md), and was undone for peers with a seat.
 
 **Tests.** `TestADiskThatHasCaughtUpKeepsAVoteThatIsNeeded` (`-full`), on real processes. In the simulator, `TestAMemberOfAnotherShardCostsNoVoteOfADiskThatHasCaughtUp` and `TestADiskThatHasLostAStartAndCaughtUpStaysUntilItCanBeSpared`.
+`TestADiskThatHasLostTwoStartsAndCaughtUpStaysWhileItIsNeeded` shows the first case that is left, and is expected to fail.
 The first fix has `TestADiskThatHasCaughtUpIsNotRefusedForItsPast`, `TestADiskThatGoesBackAfterItsCatchUpIsRefused`, and a planted bug.
 
 **The excused member's case did not show,** by a slip. If nothing is left to sync, `catchUpIsSynced` runs `wakeShards` within itself. The inner call clears `excused`, and the outer one then notes a complete catch-up, so a peer with no seat forgives the disk.

@@ -10,4 +10,6 @@
 
 **Cost.** A server without seats that is drained behind a cut, or after all others have stopped, waits until it is killed or meets one.
 
+**What is left.** Gossip that still lists the dead lets such a leaver go. So random disasters still keep the last one by force (`rememberedWithout`): without that, seed 8000000143 recovered nothing. There no disk had any object left, and a new cluster would have done as well.
+
 **Test.** `TestTheLastServerThatKnowsTheClusterDoesNotEndItsDrain`, with a planted bug.

@@ -8,7 +8,7 @@
 
 **Fix.** That server now runs `forget` for its former id itself (`node/formerid.go`), with the same census and merges. It does so once a shard has been stopped by that wait for 10 s, and never if that id has answered it since its start, as the original of a copied disk would.
 
-**Cost.** One case that used to wait now answers, and can be stale: the rebooted disk has gone back too, unnoticed, and the two were alone in having a write. Two of three disks have then gone back, which is outside the promises, and `status` advised the same command. But an operator who had the newer disk could have brought it back first.
+**Cost.** One case that used to wait now answers, and [can be stale](second-old-disk-reads-stale.md): the rebooted disk has gone back too, unnoticed, and the two were alone in having a write. Two of three disks have then gone back, which is outside the promises, and `status` advised the same command. But an operator who had the newer disk could have brought it back first.
 
 **What is left.** A reboot beside a server that is dead or wiped still waits. [No rule can end that](../forget.md).
 
