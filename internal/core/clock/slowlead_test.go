@@ -127,6 +127,8 @@ func TestALeadThatIsGoneIsForgotten(t *testing.T) {
 		}
 		w.runFor(15*time.Second, noCheck)
 	}
+	succeed(t, w.servers[0].Confirm(fleetTime+w.now+2*time.Hour, w.timer(w.servers[0]))) // the lead came in an outage of unknown length
+	w.requireNoGain(t, 2*time.Hour)
 	was := w.lead(w.servers[0])
 	w.coldStart(w.servers[:2]...)
 	w.requireNoGain(t, was)

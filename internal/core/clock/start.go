@@ -8,6 +8,9 @@ import (
 
 // start is rules 1 and 2.
 func (c *Clock) start(now time.Duration) (offset time.Duration, set bool) {
+	if c.stepped {
+		return c.lowerBound, false
+	}
 	walls, peers := c.walls(), c.clocksToTake()
 	if len(peers) > 0 && c.mayTake(peers, peers.median()) {
 		if c.first = peers.median(); c.first.to-c.first.from > Tolerance {
@@ -97,7 +100,7 @@ func (c *Clock) elect(refused clocks, now time.Duration) (offset time.Duration, 
 			return 0, false
 		}
 	}
-	if c.doubtsHeirs() {
+	if c.doubtsHeirs() || c.hearsStepped() {
 		return 0, false
 	}
 	if len(c.peers) == 0 && c.lowerBound > 0 && c.wall() > c.lowerBound+Tolerance && c.restsOnHeirs() {
