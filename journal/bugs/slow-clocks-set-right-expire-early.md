@@ -2,12 +2,32 @@
 
 **Open.** Lost data. Found by the simulator.
 
-**How it shows.** Every machine's clock is slow when the cluster stops, so the outage is left out. When they are set right, the cluster clock steps forward by that outage, and objects that were dated in between go early.
+It is fixed for a cluster that runs while the clocks are set right. It stays open if they are set right during a second outage.
 
-**Why no rule can be right.** Take a second history. The clocks were right, the lead was real, and every machine is then suspended for as long as the first history's step. A hypervisor stops the timer too, and NTP then steps the wall clock.
-Every timer, wall clock, disk and message is the same in both. In the second the objects are overdue, and no read may show them. In the first they are not, and none may hide them.
-To wait doesn't help, as nothing later tells the two apart.
+**How it showed.** Every machine's clock is slow when the cluster stops, so the outage is left out. When they were set right, the cluster clock stepped forward by that outage, and objects that were dated in between went early.
+On real processes, an outage of 5 s and a rolling restart with right clocks shortened a lock by as much.
 
-**Tried.** A clock that has had the time never follows a step of all the wall clocks. The test then passes, and three tests of suspensions fail, since a time that is behind by the suspension is confirmed. It was not kept: that error has no bound, and needs no wrong clock.
+**Cause.** Take a second history. The clocks were right, the lead was real, and every machine is then suspended for as long as the first history's step. Every timer, wall clock, disk and message is the same in both.
+In the second the objects are overdue, and in the first they are not. So no answer is right in both, and the clock gave the second's. A refusal is right in both.
 
-**Test.** `TestSlowClocksThatAreSetRightAfterAnOutageEndNoLifeEarly`, an expected failure. It plays both histories, and requires the same reading from each.
+**Fix** (`core/clock/leftout.go`). A time carries how much it has left out: in pongs, to newcomers, and on disk. If the wall clocks were set back during the outage, that is unknown, and counts as endless.
+When every wall clock passes a running clock by no more than that, or ends a lead in one step, the time is in doubt, with the reason `clocks_stepped`. The doubt is saved, so a restart doesn't end it.
+It ends when the clocks are set back, which loses nothing, or with `confirm-time`, which takes the step and clears the count.
+
+That word still shortens every time to live that is running. So `status`, the command's help and the runbook say to wait first until the locks have run out. A longer-lived object goes early, but by the operator's choice.
+
+**Cost.** Such a step stops calls with a time to live until an operator acts, once for each lead. That includes machines that start with a clock that was reset, and get NTP only after Theseus is up.
+A cluster that has never had a lead of over a second pays nothing, however often it is suspended. A laptop's `theseus dev` pays only if its clock was set back while it ran, it has slept since,
+and a later sleep is either shorter than what was left out or ends the lead. A pong has nine more bytes.
+
+| tried | result |
+| --- | --- |
+| Never follow a step of all the wall clocks | Three tests of suspensions fail, since a time that is behind by the suspension is confirmed. That error has no bound, and needs no wrong clock |
+| Doubt at a cold start too, if the time has left an outage out and the wall clocks have passed its lead | Built. It covers a correction during a second outage, if a lead remained. But that is also how every real lead ends, so right clocks needed an operator after a plain restart: 118 of 480 runs of `TestALeadNeverGrows`, and 12 of 480 of `TestClocksThatAreSetRightAtAnyMomentGainNothing`, never had the time again. It was taken out |
+| Doubt after any step, of any size | Not built. Once a laptop's clock had been set back by two seconds, its second sleep would need a word |
+| Stay behind the wall clocks by what was left out, for good | Not built. It would lose nothing and need no operator. But every use of a wall clock would have to subtract an agreed number: claims, `EXAT`, backups, the reports of wrong clocks. It is the fix that is left |
+
+**What stays.** Objects go early by the first outage if the clocks are set right while the whole cluster is stopped again. So they do if the first outage was longer than the clocks were slow, and the correction comes with a suspension.
+
+**Tests.** `core/clock/leftout_test.go`, `TestALockOutlivesTheCorrectionOfSlowClocks` on real processes, `spec/leftout.pml`, and five planted bugs.
+`TestSlowClocksThatAreSetRightInASecondOutageEndNoLifeEarly` is the expected failure.
