@@ -100,7 +100,10 @@ func (c *Clock) elect(refused clocks, now time.Duration) (offset time.Duration, 
 			return 0, false
 		}
 	}
-	if c.doubtsHeirs() || c.hearsStepped() {
+	if c.hearsStepped() {
+		return 0, false
+	}
+	if c.doubtsHeirs() {
 		return 0, false
 	}
 	if len(c.peers) == 0 && c.lowerBound > 0 && c.wall() > c.lowerBound+Tolerance && c.restsOnHeirs() {
