@@ -70,6 +70,9 @@ func (l *local) IsOldOnlyHeir() bool {
 	return len(view.Members()) == 1 && view.Has(l.self) && view.Current.Number >= quorum.RecoveryLeap && view.Current.Number != l.inheritedIn
 }
 
+// InheritedIn is the configuration into which a recovery has forced the copy since the server started, or zero.
+func (l *local) InheritedIn() uint64 { return l.inheritedIn }
+
 // DateRecovery replaces a date that the heir had only guessed, once the time is confirmed.
 func (l *local) DateRecovery() {
 	if h := l.record.Horizon; h.RecoveryIsUndated() && l.copy != nil && l.host.TimeConfirmed() {

@@ -46,6 +46,10 @@ var eraBugs = map[string][]bug{
 		{"a left-out copy waits for a held place", "node/coordinator.go",
 			"if req.Salvaged && s.savesOutsidePlace(req.Name) {", "if false {"},
 	},
+	"LaterMembersHear": {
+		{"a server that a recovery has left out refuses its heir", "node/catchup.go",
+			"delete(n.diskCheck.ledger, id)", ""},
+	},
 	"AMendedCatalogue": {
 		{"a catalogue is mended from older copies", "node/cataloguemend.go",
 			"if c.includes(value.Tag) {", "if true {"},
