@@ -80,6 +80,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A later saved time split a cluster clock that had a lead](lead-splits-saved-times.md) | a tester of the fixes |
 | fixed | [A newcomer that restarted dropped the last copy of a shard](left-out-copy-dropped.md) | an outside tester |
 | fixed | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
+| fixed | [The members that a lone heir's `recover` had overruled served beside it](lone-heir-splits-cluster.md) | a tester |
 | fixed | [A long Redis pipeline hid its caller's close from a queued write](long-pipeline-hides-close.md) | a tester of fixes |
 | fixed | [A value under `lost+found/` kept its place from being restored](lost-found-blocks-restore-of-place.md) | the tester of the operator's tools |
 | fixed | [Objects that were deleted just after `recover` were saved under `lost+found/`](merged-copy-saves-deleted-values.md) | a tester |
@@ -497,7 +498,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A put that is under way when the disks fill stops its place's reads and deletes](full-disks-stop-a-place.md) | an outside tester |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
 | **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | its developer |
+| **open** | [A client's own gets keep restarting its watch of a place](own-gets-restart-place-watch.md) | the tester of clients |
 | **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
+| **open** | [A newcomer on a thin link is excused as copying, and fails calls](thin-link-fails-calls.md) | the tester of clients |
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [A backup never finishes a large place that is being written](backup-livelocks-on-large-place.md) | an outside tester |
