@@ -80,7 +80,7 @@ func followDrain(ctx context.Context, r *remote, c *client.Client, id string) er
 		fmt.Fprintln(os.Stderr, line)
 	})
 	if err != nil {
-		return fmt.Errorf("stopped following; the drain goes on. Keep the disk until 'theseus status %s' says otherwise", id)
+		return exitError{fmt.Errorf("stopped following; the drain goes on. Keep the disk until 'theseus status %s' says otherwise", id), exitKeepDisk}
 	}
 	if last.Stuck {
 		return exitError{fmt.Errorf("the drain of server %s can't end now: %s\nIt exits by itself then. Keep its disk", id, last.Reason), exitKeepDisk}
