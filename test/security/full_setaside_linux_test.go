@@ -69,6 +69,8 @@ func TestASetAsideDiskOutlastsItsBackfill(t *testing.T) {
 			break
 		} else if t.Log(err); time.Since(began) > 5*time.Minute {
 			t.FailNow()
+		} else if strings.Contains(err.Error(), former+" holds no shard") { // the backfill has outrun the test
+			lost = lost[1:]
 		}
 	}
 	db := must(heir.Dial(bounded(t)))(t)
