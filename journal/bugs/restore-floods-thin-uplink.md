@@ -10,7 +10,7 @@
 A read that is already alone in its window may take the whole of `--timeout`. A backup of three values of 1 MB then finished at 300 kbit/s, in 161 s.
 
 **Tried.** At first each quick write added its bytes to the window. A tester showed that 6,500 small values then opened it wide, untried. It now grows to twice what a quick write had ahead of it.
-Giving a write of 1 MB 70 s, for a link of 300 kbit/s. Each still ended unknown, and we didn't trace why. So a restore still needs one value to cross in 20 s.
+Giving a write of 1 MB 70 s, for a link of 300 kbit/s. Each still ended unknown, at [the server's own limit](restore-needs-value-in-20s.md). So a restore still needs one value to cross in 20 s.
 
 **Cost.** Five round trips until the window is open.
 

@@ -13,9 +13,11 @@ A shard's file goes when the server has a complete copy of its own (`server/shri
 We then thought that a newcomer need only keep its warm-ups on a full disk. By reading, that is not enough: it warms a few shards at a time, so most of a file's objects have no copy to go into.
 To punch holes would free nothing for values under a page, and to rewrite the log after each shard would take as many passes as there are shards.
 
+By hand, with writes going on, nothing was given up or refused with set-aside disks of 249 to 302 MiB, where growth stops at 310. Two of those runs killed the server four times in its split.
+
 **Cost.** The set-aside disk is read and written once more, and loses its parity and the second copy of its names. Copies are made a few at a time while room is short, and growth may be refused for longer.
 
 **What is left.** If not even one shard fits beside the files, the disk would stay full for good. So after 30 s of that, a file that a majority has is deleted each second, until one fits. A disk with no room for the split goes whole.
 To keep them would leave those shards with two copies of every later write, for as long as no operator came.
 
-**Tests.** `TestASetAsideDiskOutlastsItsBackfill` loses the other two servers midway, and recovers every object. `TestASetAsideDiskStopsNoWrites` watches the folder's size. `TestASetAsideDiskGivesWayToAShardThatDoesNotFit` has the exception, and `TestASplitSurvivesAPowerCutAtEveryStep` the crashes.
+**Tests.** `TestASetAsideDiskOutlastsItsBackfill` loses the other two servers midway, and recovers every object; without the fix 1,978 of 3,400 were missing. `TestASetAsideDiskStopsNoWrites` watches the folder's size. `TestASetAsideDiskGivesWayToAShardThatDoesNotFit` has the exception, and `TestASplitSurvivesAPowerCutAtEveryStep` the crashes.
