@@ -48,8 +48,7 @@ func (s *Server) shrinkSetAside(stuck *int) {
 			} else if !more && full {
 				full, *stuck = false, *stuck+1
 				if *stuck > fullRounds {
-					s.log.Warn("there is no room for a new copy beside the disk that was set aside; giving up some of that, which a majority has", "folder", d.Dir, "error", err)
-					err = d.giveUp(spare)
+					err = s.giveUpShard(d, spare, err)
 				}
 			}
 			if errors.Is(err, errNothingToKeep) || errors.Is(err, store.ErrDamaged) {
@@ -108,15 +107,23 @@ func (d *setAsideDisk) shrink(replaced []quorum.Shard) (dropped, done bool, err 
 	return dropped, done, err
 }
 
-// giveUp deletes the file of one shard, a spare one if there is any. A disk that could not be split goes whole.
-func (d *setAsideDisk) giveUp(spare []quorum.Shard) error {
+// giveUpShard deletes the file of one shard, a spare one if there is any. A disk that could not be split goes whole.
+// The cluster first vouches for that shard again, since Health is slow to learn of deaths.
+func (s *Server) giveUpShard(d *setAsideDisk, spare []quorum.Shard, obstacle error) error {
+	d.mu.Lock()
+	shards := slices.Concat(spare, slices.Sorted(maps.Keys(d.names)))
+	shards = slices.DeleteFunc(shards, func(shard quorum.Shard) bool { return d.names[shard] == nil })
+	d.mu.Unlock()
+	if len(shards) > 0 && !s.vouchForShard(d, shards[0]) {
+		return nil
+	}
+	s.log.Warn("there is no room for a new copy beside the disk that was set aside; giving up some of that, which a majority has", "folder", d.Dir, "error", obstacle)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.released || d.open() != nil || !d.remains.IsSplit() || len(d.names) == 0 {
+	if len(shards) == 0 || d.released || d.open() != nil || !d.remains.IsSplit() {
 		return errNothingToKeep
 	}
-	shards := slices.Concat(spare, slices.Sorted(maps.Keys(d.names)))
-	return d.drop(shards[slices.IndexFunc(shards, func(shard quorum.Shard) bool { return d.names[shard] != nil })])
+	return d.drop(shards[0])
 }
 
 func (d *setAsideDisk) drop(shard quorum.Shard) error {

@@ -23,12 +23,13 @@ type Remains struct {
 	missing  map[quorum.Shard]bool // shards that the checkpoint has lost
 	hides    bool                  // see MayHideCommits
 	split    splitOffsets          // nil unless the disk is split
+	refusals map[uint32]int        // by segment: how often a bad sector has kept its values from moving
 }
 
 // OpenRemains reads the heads and records of the closed server in opts.Dir. It
 // returns ErrDamaged if nothing can be read, and ErrFailing if the system refuses.
 func OpenRemains(opts Options) (*Remains, error) {
-	r := &Remains{store: newStore(opts)}
+	r := &Remains{store: newStore(opts), refusals: map[uint32]int{}}
 	if err := r.load(); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("data folder %s: %w", opts.Dir, err)

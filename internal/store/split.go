@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,8 +19,8 @@ import (
 
 // Every segment has values of every shard, so a set-aside disk is split before a shard's part of it can be deleted.
 // Each shard gets a file: a frame with its heads, and then its values in the order of their places in the log.
-// The summary has the records and what is known of gaps. Once it has its name, those files take the place of the
-// checkpoint and the commits. The values then move, a segment at a time.
+// The summary has the records and what is known of gaps. Each of those frames has a copy in a file of its own.
+// Once the summary has its name, these files take the place of the checkpoint and the commits. The values then move, a segment at a time.
 //
 // Invariant: a value is in its segment while that exists, and otherwise in its shard's file.
 // See journal/bugs/set-aside-deleted-early.md.
@@ -28,6 +29,7 @@ const (
 	splitDir     = "shards" // in storeDir
 	splitSummary = "summary"
 	splitMarker  = 1
+	copySuffix   = ".copy"
 )
 
 // splitOffsets has the offset of each value in its shard's file, by its place in the log. It lacks the shards that have been dropped.
@@ -50,7 +52,7 @@ func (r *Remains) LargestShard() (bytes int64) {
 	return bytes
 }
 
-// Split takes one step towards a file for each shard, and reports whether none was left. A step
+// Split takes one step towards a file for each shard, and reports whether none is left but those that bad sectors hold up. A step
 // needs room for the heads or for one segment. The values of a split disk have no parity.
 func (r *Remains) Split() (done bool, err error) {
 	s := r.store
@@ -62,19 +64,30 @@ func (r *Remains) Split() (done bool, err error) {
 		return false, err
 	}
 	for _, name := range checkpointFiles {
-		if err := s.fs.Remove(s.path(storeDir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.sub(storeDir).removeIfThere(name); err != nil {
 			return false, err
 		}
 	}
-	left := slices.Sorted(maps.Keys(s.index.segments))
-	if len(left) == 0 {
+	if len(s.index.segments) == 0 {
 		return true, nil
 	}
-	next := left[max(0, slices.IndexFunc(left, func(n uint32) bool { return s.index.live[n] == 0 }))] // an empty one needs no room
-	if err := r.moveValues(next); err != nil {
+	next := slices.MinFunc(slices.Collect(maps.Keys(s.index.segments)), func(a, b uint32) int { // an empty one needs no room
+		return cmp.Or(r.refusals[a]-r.refusals[b], cmp.Compare(min(s.index.live[a], 1), min(s.index.live[b], 1)), cmp.Compare(a, b))
+	})
+	if err := r.moveValues(next); isUnreadable(err) { // it stays until the error passes, or that value's shard is dropped
+		r.refusals[next]++
+		return r.refusals[next] > 1, nil
+	} else if err != nil {
 		return false, err
 	}
 	return false, s.retire(s.index.segments[next], false)
+}
+
+func (f folder) removeIfThere(name string) error {
+	if err := f.fs.Remove(f.path(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // needRoom leaves the server's own store enough to go on.
@@ -89,14 +102,14 @@ func (r *Remains) needRoom(bytes int64) error {
 func (r *Remains) beginSplit() error {
 	s, dir := r.store, r.splitFolder()
 	removeDraft := func() error { return s.fs.RemoveAll(dir.dir) }
-	if err := inOrder(removeDraft, func() error { return r.needRoom(s.index.checkpointBytes()) }, dir.make); err != nil {
+	if err := inOrder(removeDraft, func() error { return r.needRoom(2 * s.index.checkpointBytes()) }, dir.make); err != nil {
 		return err
 	}
 	summary := be.AppendUint64(be.AppendUint32(be.AppendUint32(beginFrame(nil), r.afterGap.segment), r.afterGap.offset), r.afterGap.progress)
 	split := splitOffsets{}
 	for shard := range s.index.shards {
 		b := s.encodeShard(nil, splitMarker, shard)
-		if err := dir.write(shardFile(shard), b); err != nil {
+		if err := cmp.Or(dir.write(shardFile(shard), b), dir.write(shardFile(shard)+copySuffix, b)); err != nil {
 			return err
 		}
 		split[shard] = r.layOut(shard, len(b))
@@ -110,7 +123,8 @@ func (r *Remains) beginSplit() error {
 	}
 	frame{marker: splitMarker, owner: noShard}.seal(summary, bodySize)
 	const draft = splitSummary + ".new"
-	err := inOrder(func() error { return dir.write(draft, summary) }, dir.renamer(draft, splitSummary))
+	write := func() error { return cmp.Or(dir.write(splitSummary+copySuffix, summary), dir.write(draft, summary)) }
+	err := inOrder(write, dir.renamer(draft, splitSummary))
 	if err == nil {
 		r.split = split
 	}
@@ -169,12 +183,15 @@ func (r *Remains) writeValues(file vfs.File, puts []change) error {
 
 // Drop deletes what a split disk has of a shard.
 func (r *Remains) Drop(shard quorum.Shard) error {
-	if err := r.store.fs.Remove(r.splitFolder().path(shardFile(shard))); err != nil {
-		return err
+	for _, name := range []string{shardFile(shard) + copySuffix, shardFile(shard)} {
+		// Each is synced, or it might come back without the other, or without the values that moved meanwhile.
+		if err := cmp.Or(r.splitFolder().removeIfThere(name), r.splitFolder().sync()); err != nil {
+			return err
+		}
 	}
 	delete(r.split, shard)
 	r.store.index.apply(&change{kind: dropShard, object: object{shard: shard}})
-	return r.splitFolder().sync() // or it might come back without the values that moved meanwhile
+	return nil
 }
 
 // loadSplit fills the empty index, and reports false if the disk is not split.
@@ -188,14 +205,17 @@ func (r *Remains) loadSplit() (bool, error) {
 	}
 	// Without the summary, any shard may have gaps.
 	r.split, r.missing, r.gaps, r.afterGap = splitOffsets{}, map[quorum.Shard]bool{}, true, position{place: place{segment: math.MaxUint32}}
+	found := map[string]bool{}
 	for _, name := range names {
+		original := strings.TrimSuffix(name, copySuffix)
+		if found[original] {
+			continue
+		}
 		f, ok, err := dir.firstFrame(name)
-		if isBadSector(err) {
-			r.hides = true
-		} else if err != nil {
+		if err != nil && !isBadSector(err) {
 			return true, diskError(err)
 		}
-		if !ok {
+		if found[original] = ok && f.bodyIsWhole(); !found[original] {
 			continue
 		}
 		if err := parseChanges(f.changes, s.index.apply); err != nil {
@@ -203,13 +223,15 @@ func (r *Remains) loadSplit() (bool, error) {
 		}
 		if f.owner != noShard {
 			r.split[quorum.Shard(f.owner)] = r.layOut(quorum.Shard(f.owner), f.size())
-		} else if body := (reader{rest: f.body}); f.bodyIsWhole() {
+		} else {
+			body := reader{rest: f.body}
 			r.gaps, r.afterGap = false, position{place{body.uint32(), body.uint32()}, body.uint64()}
 			for len(body.rest) > 0 {
 				r.missing[quorum.Shard(body.uint32())] = true
 			}
 		}
 	}
+	r.hides = slices.Contains(slices.Collect(maps.Values(found)), false)
 	return true, nil
 }
 
@@ -237,7 +259,9 @@ func (r *Remains) hasMoved(h head) bool {
 
 func (r *Remains) readMoved(shard quorum.Shard, h head) ([]byte, error) {
 	file, err := r.store.fs.Open(r.splitFolder().path(shardFile(shard)))
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, because(ErrBadValue, "%s is missing", shardFile(shard))
+	} else if err != nil {
 		return nil, diskError(err)
 	}
 	defer file.Close()

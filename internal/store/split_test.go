@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -105,7 +106,57 @@ func TestDamageToASplitDiskCostsWhatItTouches(t *testing.T) {
 			damaged++
 		}
 	})
-	if sound != 18 || damaged != 1 || !r.HasGaps(2) {
+	if sound != 18 || damaged != 1 || r.HasGaps(2) {
 		t.Errorf("%d values are sound and %d damaged, and gaps is %v", sound, damaged, r.HasGaps(2))
+	}
+}
+
+func TestASplitDiskHasItsNamesTwice(t *testing.T) {
+	opts := small(nil)
+	opts.Dir = t.TempDir()
+	fillThreeShards(t, opts)
+	splitDropping(t, opts, 0)
+	want := remainsOf(t, opts, noShard)
+	flip := func(name string) {
+		path := filepath.Join(opts.Dir, storeDir, splitDir, name)
+		b, err := os.ReadFile(path)
+		must(t, err)
+		b[100] ^= 1
+		must(t, os.WriteFile(path, b, 0o600))
+	}
+	if flip(shardFile(1)); !remainsOf(t, opts, noShard).equal(want) {
+		t.Error("one flipped bit has cost some objects")
+	}
+	flip(shardFile(1) + copySuffix)
+	r, err := OpenRemains(opts)
+	must(t, err)
+	defer r.Close()
+	if !r.MayHideCommits() {
+		t.Error("the loss of both copies is not reported")
+	}
+}
+
+func TestABadSectorHoldsUpOnlyItsOwnSegmentInASplit(t *testing.T) {
+	disk := wornDisk{vfs.NewMem(), new(atomic.Pointer[wornSpot])}
+	fillThreeShards(t, small(disk))
+	want := remainsOf(t, small(disk), noShard)
+	r, err := OpenRemains(small(disk))
+	must(t, err)
+	defer r.Close()
+	worn := r.store.index.get(object{1, "13"}).at
+	disk.spot.Store(&wornSpot{r.store.segmentPath(worn.segment), int64(worn.offset)})
+	requireLeft := func(segments int) {
+		for done := false; !done; {
+			done, err = r.Split()
+			must(t, err)
+		}
+		if left := len(r.store.index.segments); left != segments {
+			t.Fatalf("%d segments are left, not %d", left, segments)
+		}
+	}
+	requireLeft(1)
+	disk.spot.Store(nil)
+	if requireLeft(0); !remainsOf(t, small(disk), noShard).equal(want) {
+		t.Error("an error that has passed has cost a value")
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** New copies are made by shard, and every file of the log has values of every shard. So no file could go until all of the copies were made, and they didn't fit.
 
-**Fix.** At the moment at which the disk used to go, it is split into a file for each shard (`store/split.go`). That needs room for its names and one segment, and a crash at any step loses nothing.
+**Fix.** At the moment at which the disk used to go, it is split into a file for each shard (`store/split.go`). That needs room for its names, twice, and one segment, and a crash at any step loses nothing.
 A shard's file goes when the server has a complete copy of its own (`server/shrinkaside.go`). The server begins only as many copies as fit, since one that fills its disk drops those that it hasn't finished.
 
 **Tried, and undone.** The log was deleted file by file, and the server first read each file's objects into its own copies. In four runs of five the folder still fell to between 24 and 134 MiB of 212.
@@ -15,9 +15,9 @@ To punch holes would free nothing for values under a page, and to rewrite the lo
 
 By hand, with writes going on, nothing was given up or refused with set-aside disks of 249 to 302 MiB, where growth stops at 310. Two of those runs killed the server four times in its split.
 
-**Cost.** The set-aside disk is read and written once more, and loses its parity and the second copy of its names. Copies are made a few at a time while room is short, and growth may be refused for longer.
+**Cost.** The set-aside disk is read and written once more, and loses its parity. Copies are made a few at a time while room is short, and growth may be refused for longer.
 
-**What is left.** If not even one shard fits beside the files, the disk would stay full for good. So after 30 s of that, a file that a majority has is deleted each second, until one fits. A disk with no room for the split goes whole.
+**What is left.** If not even one shard fits beside the files, the disk would stay full for good. So after 30 s of that, files are deleted one by one until one fits, each after a majority has been read again. A disk with no room for the split goes whole.
 To keep them would leave those shards with two copies of every later write, for as long as no operator came.
 
 **Tests.** `TestASetAsideDiskOutlastsItsBackfill` loses the other two servers midway, and recovers every object; without the fix 1,978 of 3,400 were missing. `TestASetAsideDiskStopsNoWrites` watches the folder's size. `TestASetAsideDiskGivesWayToAShardThatDoesNotFit` has the exception, and `TestASplitSurvivesAPowerCutAtEveryStep` the crashes.
