@@ -39,6 +39,15 @@ A place is also judged again after its proposal has been written off. An inexact
 
 Eight planted bugs cover the three rules of [eras](eras.md), and the release of copies. The first seed to catch each was between the 1st and the 334th.
 
+At `f84ebdee`, and again after the fix of [a lone heir's split](bugs/lone-heir-splits-cluster.md), the same 4 of the first 500 worse seeds fail. Their traces were only read.
+
+| seed | what the trace shows |
+| --- | --- |
+| 8500000012 | An update is applied twice across a recovery. It was not traced |
+| 8500000360 | The oracle expects a version that only one disk had synced, and that disk was wiped |
+| 8500000393 | The oracle can't explain a commit from an outdated proposal, in a place that was held back and then released |
+| 8500000488 | A server forces a view and crashes in the same step. The simulator's operator doesn't repeat the command |
+
 ## Checks that asked for more than is promised
 
 Each failed seeds at first. All are confined to recoveries.

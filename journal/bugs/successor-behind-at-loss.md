@@ -29,6 +29,8 @@ That fetch is unpaced, as the fill is that it replaces. A flush is refused meanw
 On a link of 90 to 130 Mbit/s that all servers and clients shared, a drain of 80 MB under writes took 13 to 26 s, against 11 to 22 s before. One run on busy cores took 49 s, against 29 s.
 No format changes. Two fields have a new use: `Out` in a `List` or `Fetch`, and `Partial` in an `IsInstalled`. Older builds ignore both, so a handover to or from one is as it was.
 
+The untraced losses were looked for again at `687744e7`, with 16 shards and a link of 30 Mbit/s. In 14 runs the two members were lost 2 to 7 s into the drain, under writes. In 14 more they were lost before it, with no clients. No name went back to before a write that had been acknowledged a second earlier.
+
 **What is left.** Neither side's part outlasts a restart, which [a late merge makes up for](restarted-successor-stays-behind.md). A successor [with a full disk, or a source that can't read a value](full-successor-stays-behind.md), gave up.
 A write that a successor misses after it has caught up may be on the other two alone, as any write may be.
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
@@ -101,4 +102,21 @@ func TestAFarCopyVouchesForItsProposalIfOnlyTheHomeIsLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An older release kept no mark. The far copy asks for the listing that would give it one, and its source doesn't answer yet.
+func TestAFarCopyProvesItsPlacesSoonAfterAnUpgrade(t *testing.T) {
+	playHomedBank(t, 3, func(b homedBank) {
+		b.trade(b.home[0].proc, b.place, transfer)
+		b.runFor(time.Minute)
+		b.stop(b.far)
+		record := &b.far.disk.records[b.shard]
+		record.Gapless, record.Awaited = false, false
+		until := b.now + time.Second
+		b.scene.loses = func(k *packet) bool { return b.now < until && k.to == b.far.id && is[*reconfig.Listing](k) }
+		b.start(b.far)
+		b.runFor(5 * time.Second)
+		b.unjudged = true
+		b.require(!b.holdsAfterLoss(b.far, b.home...), "an idle place is held back")
+	})
 }
