@@ -235,8 +235,15 @@ func (c *Clock) Status() Status {
 	case c.doubtsHeirs(), len(c.setClocks()) > 0: // and it may not take their time
 		return WallsDisagree
 	}
-	if _, agree := c.voteWithLags(c.walls()); !agree && c.hearsQuorum() {
+	walls := c.walls()
+	passed, agree := c.voteWithLags(walls)
+	if !agree && c.hearsQuorum() {
 		return WallsDisagree
+	}
+	for id, w := range walls {
+		if c.voters.allIn(walls) && c.voters.seats(id) && !w.within(passed, Tolerance) { // then no other server can help
+			return WallsDisagree
+		}
 	}
 	return TooFewClocks
 }

@@ -133,3 +133,32 @@ func TestALeadThatIsGoneIsForgotten(t *testing.T) {
 	w.coldStart(w.servers[:2]...)
 	w.requireNoGain(t, was)
 }
+
+// Newcomers with fast clocks get two seats of three while the last server that has had the time is in doubt, as after a recovery.
+func TestFastNewcomersOutvoteNoServerThatHasHadTheTime(t *testing.T) {
+	for name, doubt := range map[string]func(*timeWorld){
+		"it was frozen":    func(w *timeWorld) { w.now += 10 * time.Second },
+		"it was suspended": func(w *timeWorld) { w.suspendFor(time.Minute) },
+		"it has restarted": func(w *timeWorld) { w.restartAfter(time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *clockSeeds {
+				w := newTimeWorld(seed, 3)
+				w.requireConfirmed(t, 5*time.Second)
+				doubt(w)
+				veteran := w.servers[0]
+				veteran.Beat(w.timer(veteran))
+				for _, s := range w.servers[1:] {
+					w.replace(s, time.Hour)
+					s.Observe(veteran.id, veteran.Read(w.timer(veteran)), w.timer(s), 0, 0) // which gave it its seat
+				}
+				w.runFor(10*time.Second, w.rightIfConfirmed(t))
+				if veteran.Status() != WallsDisagree {
+					t.Errorf("the status is %d", veteran.Status())
+				}
+				w.stepWalls(0)
+				w.requireConfirmed(t, 10*time.Second)
+			}
+		})
+	}
+}
