@@ -8,6 +8,7 @@
 //  4. It is confirmed while it is set and undisputed. Only then does it date or delete anything.
 //  5. It is unset again after a gap in the timer, or when the wall clock and the timer part.
 //  6. If it has left an outage out, and slow wall clocks may since have been set right, it is unset until an operator's word (leftout.go).
+//  7. After a shorter gap it stays set, but is unconfirmed until its peers have been asked again (late.go).
 //
 // A reading has been on its way for an unknown part of a round trip, so it gives an interval, as in
 // NTP. The clock moves only when it is outside the interval of the median, and only to its edge.
@@ -58,6 +59,7 @@ type Clock struct {
 	movedAt  time.Duration // when the offset last changed
 	shownAt  time.Duration // when the clock was last looked at, before any gap
 	gapAt    time.Duration // when the latest gap ended
+	lateAt   time.Duration // when a beat was found late, until the peers have been asked again; or zero
 
 	// These say what the time may be while the clock is unset.
 	lowerBound time.Duration // the offset of rule 1; not positive if nothing is known, as on a new disk
@@ -77,7 +79,7 @@ type Clock struct {
 	knownStopped quorum.Set    // by the word that gave this time
 }
 
-// State is all that it takes to read the clock, unless HasGap.
+// State is all that it takes to read the clock, unless HasGap or Late.
 type State struct {
 	Offset     time.Duration
 	Set        bool
@@ -127,7 +129,7 @@ func (c *Clock) SetVoters(v *Voters, now time.Duration) {
 	}
 }
 
-// Beat notes that the process is running. It must be called every timing.IdleTick.
+// Beat notes that the process is running. It must be called every BeatEvery.
 func (c *Clock) Beat(now time.Duration) {
 	c.CheckGap(now)
 	if c.beatAt, c.beatWall = now, c.wall(); !c.Set {
@@ -138,12 +140,13 @@ func (c *Clock) Beat(now time.Duration) {
 // NoteShown says that a copy of the State was read at this time.
 func (c *Clock) NoteShown(at time.Duration) { c.shownAt = max(c.shownAt, at) }
 
-// CheckGap is rule 5, and must come before a look at the State. The clock resumes from the last time that it has shown.
+// CheckGap is rules 5 and 7, and must come before a look at the State. The clock resumes from the last time that it has shown.
 // So nobody reads a time that has leapt, and a call that was under way is not dated before its start.
 func (c *Clock) CheckGap(now time.Duration) {
 	c.check()
 	wall := c.wall()
 	if !c.HasGap(now, wall) {
+		c.checkLate(now)
 		c.NoteShown(now)
 		return
 	}
@@ -164,7 +167,7 @@ func (c *Clock) unset() {
 			c.ahead = max(c.ahead, 0)
 		}
 	}
-	c.Set, c.Confirmed, c.guess, c.knownStopped = false, false, 0, nil
+	c.Set, c.Confirmed, c.guess, c.knownStopped, c.lateAt = false, false, 0, nil, 0
 }
 
 // adjust applies rules 1 to 4, and 6.
@@ -193,7 +196,8 @@ func (c *Clock) adjust(now time.Duration) {
 	for _, p := range c.peers {
 		c.shareWords(p)
 	}
-	c.Confirmed = set && c.settle() && c.undisputed()
+	c.endLateness()
+	c.Confirmed = set && c.settle() && c.undisputed() && c.lateAt == 0
 }
 
 func (c *Clock) quorumHasReached(offset time.Duration) bool {
@@ -204,6 +208,7 @@ func (c *Clock) quorumHasReached(offset time.Duration) bool {
 // check asserts what holds between any two calls.
 func (c *Clock) check() {
 	invariant.Check(!c.Confirmed || c.Set && c.standing == sure, "only a set clock is confirmed, and never a proposal")
+	invariant.Check(c.lateAt == 0 || c.Set && !c.Confirmed, "a clock that was late is set, and not confirmed")
 	invariant.Check(!c.Set || c.kept == 0 && c.lag == 0 && !c.led && !c.skipped, "a set clock has no use for what it knew before")
 	invariant.Check(c.Set || c.knownStopped == nil, "an operator's word ends with the time that it gave")
 	invariant.Check(!c.stepped || !c.Set && c.leftOut > 0, "a clock that waits for a word has left an outage out, and is not set")
@@ -226,7 +231,7 @@ func (c *Clock) Status() Status {
 	switch {
 	case c.Confirmed:
 		return Confirmed
-	case c.proposing() && c.undisputed():
+	case (c.proposing() || c.lateAt != 0) && c.undisputed():
 		return TooFewClocks
 	case c.Set:
 		return Disputed

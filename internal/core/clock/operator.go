@@ -65,7 +65,7 @@ func (c *Clock) Confirm(reference, now time.Duration, stopped ...quorum.ServerID
 			c.countWord()
 		}
 	}
-	c.vouchedUntil = now + 2*longWait
+	c.vouchedUntil, c.lateAt = now+2*longWait, 0
 	c.knownStopped = slices.DeleteFunc(slices.Clone(stopped), func(id quorum.ServerID) bool { _, runs := c.peers[id]; return runs })
 	c.adjust(now)
 	return nil

@@ -32,6 +32,7 @@ type peer struct {
 	standing              Standing
 	lag, stopped, heardAt time.Duration
 	latest, leftOut       time.Duration
+	askedAt               time.Duration
 	words                 uint64
 }
 
@@ -65,13 +66,14 @@ func (c *Clock) Observe(from quorum.ServerID, r Reading, now, least, most time.D
 	if r.Epochs != 0 {
 		c.epochs[from] = r.Epochs
 	}
-	if c.gapAt != 0 && now-least-most < c.gapAt {
+	askedAt := now - least - most
+	if c.gapAt != 0 && askedAt < c.gapAt {
 		return // it was asked for before the gap, and would agree with any leap
 	}
 	span := func(t time.Duration) interval { return interval{t + least - now, t + max(least, most) - now} }
 	p := peer{
 		wall: span(r.Wall), cluster: span(r.Cluster), claim: span(r.Claim),
-		isSet: r.Cluster > 0, standing: r.Standing, lag: r.Lag, heardAt: now, latest: math.MaxInt64, words: r.Words,
+		isSet: r.Cluster > 0, standing: r.Standing, lag: r.Lag, askedAt: askedAt, heardAt: now, latest: math.MaxInt64, words: r.Words,
 		leftOut: r.LeftOut, stepped: r.Stepped,
 	}
 	if r.Latest > 0 {
