@@ -39,7 +39,7 @@ A reading of the journal and the documents listed 178 faults and limits. Each de
 | `clock-step-equal-to-outage` | fixed | Times now count operators' words; the last case of `TestAServerThatRanOnJudgesNothingBesideOneThatWaits` gained a minute before, and `STEPS` in `spec/claims.pml` models it. Not run on real processes. |
 | `confirm-time-false-word` | fixed | By the same count: `TestServersThatWereFalselyNamedAsStoppedJudgeNothing` failed before. What the named servers dated still expires late. Not run on real processes. |
 | `agreeing-wrong-clocks-believed` | no fix is possible | A quorum of fast clocks at a cold start gives the same disks and readings as a long outage, which must count. |
-| `wrong-timer-moves-expiry` | open after an attempt | [A patch](late-beat.patch) ends leaps forward, in the simulator. For clocks that stop, a round trip before each date is left to try. |
+| `wrong-timer-moves-expiry` | open after an attempt | A check of late beats ends leaps forward, in the simulator. For clocks that stop, a round trip before each date is left to try. |
 | `scale-down-outside-helm` | a missing feature | Kubernetes stops those pods whatever a chart says. Only an admission policy could refuse the command, and that needs rights over the whole cluster. Each pod still drains, and with the default persistent volumes no disk is lost. |
 | `second-reclaimed-pod-unwarned` | a choice | The chart's `maxUnavailable` sets it. The default can't be higher, since the chart doesn't know the number of copies. With the default persistent volumes it is an ordinary death. |
 | `wipe-cleared-by-old-gossip` | fixed | Only the end of a drain says that nothing is left to save. The end of `TestAKeeperThatMissedARecoveryIsNotClearedForWiping`, which was not run without the fix. |

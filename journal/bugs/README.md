@@ -188,6 +188,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
 | **open** | [An update is applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
 | **open** | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
+| fixed | [Fast newcomers outvoted the servers that had had the time](fast-newcomers-outvote-the-time.md) | the simulator |
 | fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
 | fixed | [An add that was applied exited 1](applied-add-exits-1.md) | an outside tester |
 | fixed | [A stand-in copied deleted values from a disk that had gone back](backfill-from-old-disk-undeletes.md) | modelling |
