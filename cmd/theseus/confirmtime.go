@@ -26,7 +26,7 @@ So first wait for as long as your longest lock or lease lasts.
 Name a server that ran until the cluster stopped. If the cluster clock was ahead of its
 machine's, no machine's clock can vouch for the time, and most shards must have a majority running.
 If the missing servers are then a majority of any shard, it is refused until you name them. That
-says that they are stopped. If they are only cut off, objects can expire early when they are back.
+says that they are stopped. If they are only cut off, what they date meanwhile expires late.
 
 STOPPED-SERVER is an id, or six or more of its first digits.`,
 		Args: operands(0, math.MaxInt),
