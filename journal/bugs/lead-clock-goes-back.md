@@ -23,4 +23,8 @@ After 4 s the first now votes for its wall clock too, if that is the earlier and
 **What no rule can do.** With a lead, the outage itself isn't counted, so an object outlives its time by that long. The first test of this bug, on real processes, still sees its lease with 0.3 s left for that reason.
 And if every clock was ahead and is set right during an outage that outlasts their error, the servers that stopped first have no sign of a lead. The clock can then go back by that error at most.
 
+**Tried for the operator's word.** With a lead, `confirm-time` was made to refuse until every member is heard. It then does next to nothing, since all the members find the time by themselves, and one dead server keeps it in doubt.
+26 tests of the clock failed, such as `TestAnOperatorsWordEndsAQuorumsWaitWithALead`, so it was not kept. The command already refuses if the missing servers could have served a shard, until the operator names them.
+To hold a drain while its server's time is in doubt was not tried.
+
 **Test.** `TestTheClockGoesBackPastNoTimeThatAShardHasUsed` and `TestWithALeadFrozenAndRestartedServersFindATime`.

@@ -21,4 +21,13 @@ What is left needs a confirmed time that has gone back to before the update.
 | Date it a whole window ahead | It refuses new updates for that long, and any window is too short for some clock |
 | Let each retry say that it is one, or name the era of its first attempt | It needs no clock. It changes the protocol and all three clients, and was not built |
 
+**How much time it needs.** Clients stop retrying ten seconds after their first attempt, by their own timers, and a server refuses an attempt until its clock has reached the id's time.
+So the loss, `recover` and the confirmed time must all come within those ten seconds, and the clock can be at most that far before the update. The test's scene goes past both guards: its retry comes after 16 s, and straight to the node.
+
+**Tried.** A retry already says that it is one. The relay passed that on, and for ten seconds after a recovery the sequencer refused each retry of which it had no record.
+In the simulator that ended the repeat with the heir's clock 16 to 25 s slow, which is up to ten seconds before the update, and 300 seeds of disasters passed. At 28 s and more it still showed.
+
+It was not kept, and never ran on real servers. It misses a first attempt that arrives late, and a relay's own hedges. And after every recovery, with every clock right, an update whose first attempt was lost would end as unknown.
+What is left to try is that rule for only the recoveries whose time was in doubt. That needs a new bit in the horizon, and one in the update.
+
 **Test.** `TestAnAddCountsOnceThoughTheHeirsClockIsSlow`, which is expected to fail.
