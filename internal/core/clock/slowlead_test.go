@@ -162,3 +162,19 @@ func TestFastNewcomersOutvoteNoServerThatHasHadTheTime(t *testing.T) {
 		})
 	}
 }
+
+// The server that has had the time is sure of it, and so bears out any earlier wall clock.
+func TestNewcomersBesideAFrozenServerTurnNoLeadBack(t *testing.T) {
+	w := worldWithALead(1)
+	veteran := w.servers[0]
+	w.now += 10 * time.Second
+	veteran.Beat(w.timer(veteran))
+	for _, s := range w.servers[1:] {
+		w.replace(s, 0)
+		s.Observe(veteran.id, veteran.Read(w.timer(veteran)), w.timer(s), 0, 0)
+	}
+	w.runFor(10*time.Second, noCheck)
+	if w.requireNoGain(t, time.Hour); w.lead(veteran) < time.Hour-time.Minute {
+		t.Errorf("of a lead of an hour, %v is left", w.lead(veteran))
+	}
+}
