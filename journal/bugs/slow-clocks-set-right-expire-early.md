@@ -11,14 +11,16 @@ On real processes, an outage of 5 s and a rolling restart with right clocks shor
 In the second the objects are overdue, and in the first they are not. So no answer is right in both, and the clock gave the second's. A refusal is right in both.
 
 **Fix** (`core/clock/leftout.go`). A time carries how much it has left out: in pongs, to newcomers, and on disk. If the wall clocks were set back during the outage, that is unknown, and counts as endless.
-When every wall clock passes a running clock by no more than that, or ends a lead in one step, the time is in doubt, with the reason `clocks_stepped`. The doubt is saved, so a restart doesn't end it.
+When every wall clock then passes a running clock, the time is in doubt, with the reason `clocks_stepped`. If they all step at once, as in a suspension, that takes a step that ends a lead, or is at most twice the count. The doubt is saved, so a restart doesn't end it.
 It ends when the clocks are set back, which loses nothing, or with `confirm-time`, which takes the step and clears the count.
+
+At first any step beyond the count was followed, and outages of under a second weren't counted. A tester of the fix added three quick restarts to an outage of 20 s, and a lock lost all of it. Drift did the same.
 
 That word still shortens every time to live that is running. So `status`, the command's help and the runbook say to wait first until the locks have run out. A longer-lived object goes early, but by the operator's choice.
 
 **Cost.** Such a step stops calls with a time to live until an operator acts, once for each lead. That includes machines that start with a clock that was reset, and get NTP only after Theseus is up.
 A cluster that has never had a lead of over a second pays nothing, however often it is suspended. A laptop's `theseus dev` pays only if its clock was set back while it ran, it has slept since,
-and a later sleep is either shorter than what was left out or ends the lead. A pong has nine more bytes.
+and a later sleep is either under twice what was left out or ends the lead. A pong has nine more bytes.
 
 | tried | result |
 | --- | --- |
@@ -27,7 +29,7 @@ and a later sleep is either shorter than what was left out or ends the lead. A p
 | Doubt after any step, of any size | Not built. Once a laptop's clock had been set back by two seconds, its second sleep would need a word |
 | Stay behind the wall clocks by what was left out, for good | Not built. It would lose nothing and need no operator. But every use of a wall clock would have to subtract an agreed number: claims, `EXAT`, backups, the reports of wrong clocks. It is the fix that is left |
 
-**What stays.** Objects go early by the first outage if the clocks are set right while the whole cluster is stopped again. So they do if the first outage was longer than the clocks were slow, and the correction comes with a suspension.
+**What stays.** Objects go early by the first outage if the clocks are set right while the whole cluster is stopped again, or if the last server that has the time restarts before the others have taken it. So they do if the first outage was longer than the clocks were slow, and the correction comes with a suspension.
 
 **Tests.** `core/clock/leftout_test.go`, `TestALockOutlivesTheCorrectionOfSlowClocks` on real processes, `spec/leftout.pml`, and five planted bugs.
 `TestSlowClocksThatAreSetRightInASecondOutageEndNoLifeEarly` is the expected failure.

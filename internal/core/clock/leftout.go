@@ -22,8 +22,9 @@ func (c *Clock) noteLeftOut(offset time.Duration) {
 		c.leftOut = theirs
 		return
 	}
+	wall, _ := c.voters.vote(c.walls())
 	switch claimed, _ := c.voters.vote(claims); {
-	case claimed > offset+Tolerance:
+	case claimed > offset+Tolerance, claimed > offset+leastLead && claimed > wall+Tolerance: // with no lead, less is a lag
 		c.leftOut = min(c.leftOut+claimed-offset, unknownOutage)
 	case c.voters.quorum(claims, func(i interval) bool { return i.to < offset-Tolerance }):
 		c.leftOut = unknownOutage
@@ -63,11 +64,12 @@ func (c *Clock) checkStep() {
 	}
 }
 
-// mayBeCorrection is for a step by which every wall clock has passed this clock. One that ends a lead may be a correction and a suspension together.
+// mayBeCorrection is for a step by which every wall clock has passed this clock. A suspension would have unset it.
+// If it is unset, the step may be one if it is about what was left out, of which the count is rough, or if it ends a lead.
 // At a cold start any step is taken for the outage, or right clocks would need a word after a restart.
 func (c *Clock) mayBeCorrection(step time.Duration) bool {
-	short := step <= c.mostLeftOut()+Tolerance
-	return c.Set && short && !c.restsOnHeirs() || c.kept != 0 && (short || c.ahead > Tolerance)
+	short := step <= 2*c.mostLeftOut()+Tolerance
+	return c.Set && !c.restsOnHeirs() || c.kept != 0 && (short || c.ahead > Tolerance)
 }
 
 // hearsStepped reports whether this clock or a peer's waits for a word under rule 6.

@@ -2,6 +2,7 @@ package clock
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,7 +85,25 @@ func TestSlowClocksThatAreSetRightAfterAnOutageEndNoLifeEarly(t *testing.T) {
 		"two stops":                  func(w *timeWorld) { stopWhileSlow(w); w.runFor(15*time.Second, noCheck); w.restartAfter(outage) },
 		"a stop that ends the lead":  stopUntilTheLeadIsGone,
 		"a stop that makes the lead": func(w *timeWorld) { w.stepWalls(-slowBy); w.restartAfter(outage) },
-		"a suspension":               func(w *timeWorld) { w.setWalls(-slowBy); w.suspendFor(outage) },
+		"quick restarts": func(w *timeWorld) {
+			w.setWalls(-slowBy)
+			for w.lead(w.servers[0]) > -outage {
+				w.restartAfter(time.Second)
+				w.runUntil(t, "the time", func() bool { return !slices.ContainsFunc(w.servers, func(s *timeServer) bool { return !s.Confirmed }) })
+				w.runFor(time.Second, noCheck)
+			}
+		},
+		"a stop, and timers that drift": func(w *timeWorld) {
+			stopWhileSlow(w)
+			w.runFor(10*time.Second, noCheck)
+			for range 100 {
+				for _, s := range w.servers {
+					s.zero, s.wrong = s.zero+50*time.Millisecond, s.wrong-50*time.Millisecond
+				}
+				w.step(noCheck)
+			}
+		},
+		"a suspension": func(w *timeWorld) { w.setWalls(-slowBy); w.suspendFor(outage) },
 	}
 	inTurn := func(setRight func(*timeWorld, *timeServer)) func(*timeWorld) {
 		return func(w *timeWorld) {
