@@ -164,7 +164,7 @@ func TestSlowClocksThatAreSetRightInASuspensionEndNoLifeEarly(t *testing.T) {
 	w := worldBehind(t, 1, 3, stopWhileSlow)
 	was := w.lead(w.servers[0])
 	w.stepWalls(0)
-	w.suspendFor(outage)
+	w.suspendFor(5 * outage)
 	w.requireHold(t, was)
 	w.requireWordEndsHold(t)
 }
