@@ -15,8 +15,11 @@ A first guess, that failed calls were repeated too late, was wrong: a retry with
 The shard still took no writes until `put-back`. Now, while it lies in one region, a member answers a server's own read or write in a held place with a verdict (`savesOutsidePlace` in `node/rescue.go`).
 A read gets the tag that the member has stored, so that only what the shard lacks is saved. The write is repeated as `lost+found/held/{}/NAME.VERSION.N`, whose empty `{}` keeps it out of the place.
 
+A tester of that fix found the same hang beside a far copy that had died, with or without a hold: both ways out counted the dead member as a second region.
+So while the far copy is down, a copy saves outside any place that has a tag. To let the proposal go instead would have left gaps in a far copy that was only cut off.
+
 **Not chosen.** To let those calls through the hold would put a flag in every message of a place's agreement, and would decide its undecided commit. To have the plan pass over that server helps only if there is another.
 
 **Cost.** Those values have other names, where `put-back` doesn't look for a displaced one. A server that restarts after the release, and still has the copy, saves them again under the usual names.
 
-**Tests.** `TestAReleaseRunsWhileItsShardLiesInOneRegion`, `TestALeftOutCopySavesMoreOfAPlaceThanAProposalHolds` and `TestAShardTakesWritesBesideAHeldPlaceAndALeftOutCopy`.
+**Tests.** `TestAReleaseRunsWhileItsShardLiesInOneRegion`, `TestALeftOutCopySavesMoreOfAPlaceThanAProposalHolds`, `TestAShardTakesWritesBesideAHeldPlaceAndALeftOutCopy`, `TestALeftOutCopyIsSavedBesideADeadFarCopy` and `TestAPlaceIsReleasedWhileALeftOutCopyIsBeingSaved`.

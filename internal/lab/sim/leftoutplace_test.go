@@ -67,11 +67,7 @@ func (s leftOutPlace) writes(name, value string) bool {
 
 func TestALeftOutCopySavesMoreOfAPlaceThanAProposalHolds(t *testing.T) {
 	playLeftOutPlace(t, func(s leftOutPlace) {
-		p := s.heir.proc
-		for _, hold := range p.node.DamagedObjects(10) {
-			p.run(func() { p.node.ReleasePlace(hold.Name, hold.Tag, func(node.Reply) {}) })
-		}
-		s.runFor(time.Second)
+		s.release()
 		s.start(s.leftOut)
 		s.runFor(time.Minute)
 		s.require(s.writes("other", "v"), "the shard takes no write")
@@ -99,4 +95,67 @@ func TestAShardTakesWritesBesideAHeldPlaceAndALeftOutCopy(t *testing.T) {
 			s.failf("it has saved %q", saved)
 		}
 	})
+}
+
+// The shard is whole again, and then its far copy dies. Only the server with the left-out copy can stand in.
+func TestALeftOutCopyIsSavedBesideADeadFarCopy(t *testing.T) {
+	for _, released := range []bool{false, true} {
+		playLeftOutPlace(t, func(s leftOutPlace) {
+			s.addServer(s.heir.region)
+			s.addServer(s.leftOut.region)
+			far := s.machines[len(s.machines)-1]
+			s.runFor(time.Minute)
+			s.require(s.writes("other", "v"), "the shard has no new far copy")
+			if released {
+				s.release()
+			}
+			s.stop(far)
+			s.runFor(10 * time.Second)
+			s.start(s.leftOut)
+			s.runFor(time.Minute)
+			s.require(s.writes("other", "v"), "a write fails, though servers are up in two regions")
+			s.requireSavedSomewhere()
+		})
+	}
+}
+
+func TestAPlaceIsReleasedWhileALeftOutCopyIsBeingSaved(t *testing.T) {
+	playLeftOutPlace(t, func(s leftOutPlace) {
+		s.start(s.leftOut)
+		s.stepUntil(func() bool { return s.savedSomewhere() > 0 })
+		s.release()
+		s.runFor(time.Minute)
+		s.require(s.writes("{p}/last", "v"), "the place takes no write")
+		s.requireSavedSomewhere()
+	})
+}
+
+func (s leftOutPlace) release() {
+	p := s.heir.proc
+	for _, hold := range p.node.DamagedObjects(10) {
+		p.run(func() { p.node.ReleasePlace(hold.Name, hold.Tag, func(node.Reply) {}) })
+	}
+	s.runFor(time.Second)
+}
+
+// savedSomewhere counts the missed values that some running server has saved, in their place or outside it.
+func (s leftOutPlace) savedSomewhere() (count int) {
+	for _, found := range s.found {
+		has := func(m *machine) bool {
+			for name, o := range m.disk.others {
+				if (name == found || strings.HasPrefix(name, space.LostAndFound+reconfig.OutsidePlace(found)+".")) && len(o.Value.Data) == 60000 {
+					return m.proc != nil
+				}
+			}
+			return false
+		}
+		if slices.ContainsFunc(s.machines, has) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s leftOutPlace) requireSavedSomewhere() {
+	s.require(s.savedSomewhere() == len(s.found), "a value has not been saved")
 }
