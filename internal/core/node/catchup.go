@@ -158,7 +158,8 @@ func (n *Node) NoteHeir(id quorum.ServerID, forced uint64) {
 	if !n.shards.started() || id == n.id {
 		return
 	}
-	first, seated := n.shards.all[0], func(s *shard) bool { return s.View().Has(n.id) }
+	first := n.shards.all[0]
+	seated := func(s *shard) bool { return s.View().Has(n.id) && s.View().Newest().Number >= quorum.RecoveryLeap } // not in a space that the heir had forgotten
 	if first.View().Newest().Number < forced || first.Copy() != nil && first.AsOf() < forced && !slices.ContainsFunc(n.shards.all, seated) {
 		delete(n.diskCheck.ledger, id)
 	}
