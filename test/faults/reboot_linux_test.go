@@ -333,7 +333,12 @@ func rebootAnOnlyHeir(t *testing.T, anotherJoins bool) {
 }
 
 // The heir's disk goes back to before its shards grew, and is recovered while the later members are down.
-func TestLaterMembersServeNothingBesideARecoveredOnlyHeir(t *testing.T) {
+func TestLaterMembersServeNothingBesideARecoveredOnlyHeir(t *testing.T) { rollBackAnOnlyHeir(t, false) }
+
+// The last to return has a seat in a space that the heir has forgotten, and hears of the recovery from the other.
+func TestALaterMemberThatHearsSecondHandAdmitsTheHeir(t *testing.T) { rollBackAnOnlyHeir(t, true) }
+
+func rollBackAnOnlyHeir(t *testing.T, secondHand bool) {
 	c, reboot := threeToReboot(t, 2)
 	heir, dead := c.Servers()[0], c.Servers()[1:]
 	recoverWithout := func(lost ...string) {
@@ -348,6 +353,9 @@ func TestLaterMembersServeNothingBesideARecoveredOnlyHeir(t *testing.T) {
 	heir.Resume()
 	later := []*cluster.Server{c.add("b"), c.add("c")}
 	c.settle()
+	if secondHand {
+		c.createBank()
+	}
 	c.putKeyAt(heir, "given up")
 	for _, s := range later {
 		c.awaitMember(s, "k", s.ID())
@@ -361,7 +369,16 @@ func TestLaterMembersServeNothingBesideARecoveredOnlyHeir(t *testing.T) {
 	c.boot(heir)
 	recoverWithout(id)
 	c.putKeyAt(heir, "new")
-	c.boot(later...)
+	c.boot(later[0])
+	if secondHand {
+		c.awaitKey(later[0], "new")
+		heir.Pause()
+	}
+	c.boot(later[1])
+	if secondHand {
+		time.Sleep(time.Second)
+		heir.Resume()
+	}
 	for _, s := range later {
 		c.awaitKey(s, "new")
 	}
