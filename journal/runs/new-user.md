@@ -1,6 +1,6 @@
 # The documents, as a new user follows them
 
-Each run began with a fresh `git clone`, on two cores of a busy machine, with Go's and npm's caches warm. The old clients are those of `a7246072`, against the same new servers.
+The first run and the last began with a fresh `git clone`, on two cores of a busy machine, with Go's and npm's caches warm. The old clients are those of `a7246072`, against the same new servers.
 
 ## What was run
 
@@ -19,6 +19,9 @@ Each run began with a fresh `git clone`, on two cores of a busy machine, with Go
 | The dashboard and the plaza, in Chromium | Both connected, with no error. A write at home took 4 ms. |
 | One ball and three clients, while each of six servers was killed and restarted | C# and the page made 185 kicks each, and `redis-cli` had 181 answered and 4 failed. The ball moved by 551, and all three showed one number. |
 | The operating guide with a `production` build and TLS, on loopback: `init`, spaces, a move, tokens, a backup and a restore into a second cluster, a rotation, `restart --all`, `replicas 5` and a drain | Each did what the page says. |
+
+**All of that was run again at `a9bbc19d`,** with the old clients and the new, and passed. The demo took 1 min 21 s, and failed no call. Every metric that the pages name was served.
+In the ball game with the old C# client, one of `redis-cli`'s five failed kicks had counted, as the guide says it may. A few fixes landed after that commit.
 
 ## What was found
 
