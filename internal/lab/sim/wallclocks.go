@@ -143,7 +143,7 @@ func (w *world) awaitTime() {
 		missing := func(id quorum.ServerID) bool { return w.listener(id) == nil }
 		switch p := procs[i]; {
 		case w.now < patientUntil:
-		case slices.ContainsFunc(p.keeper.Members(), missing), p.keeper.Status() == clock.WallsStepped:
+		case slices.ContainsFunc(p.keeper.Members(), missing), p.keeper.Status() == clock.WallsStepped && w.mix.Walls != wrongMinority:
 			patientUntil = w.now + 5*time.Second
 			w.logf(p.machine, "has an operator's word: %v", p.keeper.Confirm(w.epoch+w.now, p.timer()))
 			w.mark("operator confirmed the time")
