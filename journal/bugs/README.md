@@ -7,6 +7,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [Damage to a small commit with no echo hides its writes from a recovery](bad-sector-hides-last-commit.md) | a developer |
+| **open** | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
 | **open** | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | **open** | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
 | **open** | [Slow clocks that are set right after an outage end lives early](slow-clocks-set-right-expire-early.md) | the simulator |
@@ -15,6 +16,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A backup succeeded without a place that always had an object](backup-misses-moved-place.md) | an outside tester |
 | fixed | [A backup took an empty page of a listing for an empty path](backup-trusts-empty-page.md) | an outside tester |
 | fixed | [A bad sector on a commit's header hid all of its writes from a recovery](bad-sector-hides-commit.md) | its developer |
+| fixed | [One bad sector stopped the split of a set-aside disk, which then gave up sound shards](bad-sector-stalls-split.md) | a tester of the fixes |
 | fixed | [One bad sector stopped the rescue of a last copy](bad-sector-stops-rescue.md) | a tester of the operator's tools |
 | fixed | [A Redis session that was busy at a freeze took its old input for fresh](blocked-reader-hides-freeze.md) | a tester of the fixes |
 | fixed | [On a connection that stayed in use, a write that had waited out a freeze undid a later one](busy-connection-hides-freeze.md) | a tester of the fixes |
@@ -51,6 +53,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A draining far copy handed its data into the home, and called that safe](far-copy-handed-on-into-home.md) | a tester |
 | fixed | [A far copy's drain ended with its successor far behind, and the lag read zero](far-copy-lag-hides-unfinished-handover.md) | an outside tester |
 | fixed | [The far copy's lag read zero while it lacked most of each transaction](far-lag-ignores-rest-of-transaction.md) | a tester of the fixes |
+| fixed | [Fast newcomers outvoted the servers that had had the time](fast-newcomers-outvote-the-time.md) | the simulator |
+| fixed | [One flipped bit in a split disk hid a whole shard from a recovery](flipped-bit-hides-split-shard.md) | a tester of the fixes |
 | fixed | [After a truthful `forget`, a flushed put undid a later add](forget-undoes-add.md) | an outside tester |
 | fixed | [An old disk without a seat could have an acknowledged write retracted](former-copy-bears-false-witness.md) | its developer |
 | fixed | [A former member that has not been released can't keep a lost shard's last copy](former-member-refuses-last-copy.md) | a developer |
@@ -188,7 +192,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
 | **open** | [An update is applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
 | **open** | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
-| fixed | [Fast newcomers outvoted the servers that had had the time](fast-newcomers-outvote-the-time.md) | the simulator |
 | fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
 | fixed | [An add that was applied exited 1](applied-add-exits-1.md) | an outside tester |
 | fixed | [A stand-in copied deleted values from a disk that had gone back](backfill-from-old-disk-undeletes.md) | modelling |
@@ -236,6 +239,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A client's choice of `expires_by` gave one version two expiries](expires-by-splits-copies.md) | a tester of the fixes |
 | fixed | [A flapping server was excused because it was copying](flapping-excused-by-copying.md) | a tester |
 | fixed | [An unknown add was applied after its client's later put](follower-forgets-unknown-add.md) | an outside tester |
+| fixed | [`forget` brought deleted objects back, as unreadable ones](forget-undeletes-unreadable.md) | an outside tester |
 | fixed | [GetMany was overtaken by its client's later writes](getmany-overtaken.md) | a tester of the clients |
 | fixed | [With transactions, a place's state showed objects whose time was over](getplace-shows-expired-object.md) | an outside tester |
 | fixed | [A disk that went back to before a recovery took itself for an heir](given-up-disk-becomes-heir.md) | a developer |
@@ -584,6 +588,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A server whose disk hangs counts as a vote](hung-disk-counts-as-vote.md) | an outside tester |
 | fixed | [After a repeated proposal, an idle object's ballot was never closed](idle-ballot-never-closed.md) | a tester of the fixes |
 | fixed | [An idle server kept the state of a merge that had ended](idle-server-keeps-merge.md) | the simulator |
+| fixed | [An interrupted `theseus drain` exited 1, though the server drained](interrupted-drain-exits-1.md) | an outside tester |
 | fixed | [Jitter between regions slowed a dead server's repair to 1 MB/s](jitter-makes-repair-crawl.md) | an outside tester |
 | fixed | [The dashboard's Restart button went seconds after Kill](killed-server-loses-restart-button.md) | an outside tester |
 | fixed | [Cancelling one merged write left the others unknown](known-cancel-merged-write.md) | the outside review |
@@ -688,6 +693,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Behind a chunk that took long to pay for, every fetch was dropped and paid for again](unpaid-chunk-outlasts-pullers.md) | the simulator |
 | fixed | [With transactions, an unreadable object never expired, and stopped its space's listings](unreadable-object-never-expires.md) | the tester of the core |
 | fixed | [After an outage, a steady stream of updates failed for good](updates-never-recover-from-outage.md) | an outside tester |
+| fixed | [A home that was lost just after the upgrade had all its places held back](upgrade-holds-back-places.md) | a tester |
 | fixed | [`upgrade.sh` restarted pods while shards were short of a copy](upgrade-script-ignores-missing-copies.md) | a tester of the operator's tools |
 | fixed | [A long pause of a slow uplink threw a large put away](upload-restarts-after-pause.md) | a review of the journal |
 | fixed | [After a headset changed networks, some watches were silent for half a minute](watches-silent-after-roam.md) | a review of the journal |

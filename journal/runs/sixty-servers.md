@@ -183,6 +183,20 @@ theseus bench driftline --set objects=300000 --set ops_per_s=16000 --set clients
 
 No operation that succeeded around that death took over 0.5 s, so the stall was one that failed. From the code, a write that was relayed to the dead server waits until gossip gives that server up.
 
+## An hour of deaths, on four cores
+
+`TestTheDeadLoseTheirSeatsInALargeFleet -fleet 1h` ran twice at `f84ebdee`, and **failed both times.** Its sixty servers had four cores, and kept them about 92% busy.
+
+| run | lasted | servers ended | longest that the dead kept a seat, until then |
+| --- | --- | --- | --- |
+| on cores that other clusters used too | 5 minutes | 22 | 8.8 s |
+| with a higher priority, on a busy machine | 49 minutes | 275 | 22.8 s; the next was 15.0 |
+
+Both ended in the same way. Just after a server had gone, running servers ceased to hear each other, and some answered no client's hello. In the second run, all sixty were logged as silent by some peer.
+So shards had no majority in reach, a dead server kept its seats, and after 90 s the test gave up. No shard had lost a second member, by the test's own plan, but the histories were never checked.
+
+We infer that repair took the last of the CPU, and that retries then kept it. That is not proven, nor do we know whether the cluster would have recovered. The hour is still to be run with more cores.
+
 ## Power cuts
 
 All the servers' machines lost power at once, three times, dropping what had not been synced. Six to nine servers on three-core machines, at
