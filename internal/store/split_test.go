@@ -5,7 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -158,5 +160,33 @@ func TestABadSectorHoldsUpOnlyItsOwnSegmentInASplit(t *testing.T) {
 	disk.spot.Store(nil)
 	if requireLeft(0); !remainsOf(t, small(disk), noShard).equal(want) {
 		t.Error("an error that has passed has cost a value")
+	}
+}
+
+func TestASplitWaitsForNamesThatCannotBeRead(t *testing.T) {
+	fs := vfs.NewMem()
+	fillThreeShards(t, small(fs))
+	want := remainsOf(t, small(fs), noShard)
+	r, err := OpenRemains(small(fs))
+	must(t, err)
+	_, err = r.Split() // which writes only the names
+	must(t, err)
+	r.Close()
+
+	r, err = OpenRemains(small(before(fs, func(op errorfs.Op) error {
+		if !isWrite(op) && strings.Contains(op.Path, shardFile(1)) {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	must(t, err)
+	for done := false; !done && err == nil; {
+		done, err = r.Split()
+	}
+	if r.Close(); err == nil {
+		t.Error("the split has ended without a shard")
+	}
+	if splitDropping(t, small(fs), noShard); !remainsOf(t, small(fs), noShard).equal(want) {
+		t.Error("an error that has passed has cost some values")
 	}
 }
