@@ -86,11 +86,17 @@ func TestASplitSurvivesAPowerCutAtEveryStep(t *testing.T) {
 }
 
 func TestDamageToASplitDiskCostsWhatItTouches(t *testing.T) {
+	t.Run("one copy of the summary", func(t *testing.T) { damageASplitDisk(t, false, splitSummary) })
+	t.Run("both copies", func(t *testing.T) { damageASplitDisk(t, true, splitSummary, splitSummary+copySuffix) })
+}
+
+// damageASplitDisk flips the last bit of one shard's file, and of the given ones.
+func damageASplitDisk(t *testing.T, wantGaps bool, files ...string) {
 	opts := small(nil)
 	opts.Dir = t.TempDir()
 	fillThreeShards(t, opts)
 	splitDropping(t, opts, 0)
-	for _, name := range []string{shardFile(1), splitSummary} {
+	for _, name := range append(files, shardFile(1)) {
 		path := filepath.Join(opts.Dir, storeDir, splitDir, name)
 		b, err := os.ReadFile(path)
 		must(t, err)
@@ -108,7 +114,7 @@ func TestDamageToASplitDiskCostsWhatItTouches(t *testing.T) {
 			damaged++
 		}
 	})
-	if sound != 18 || damaged != 1 || r.HasGaps(2) {
+	if sound != 18 || damaged != 1 || r.HasGaps(2) != wantGaps {
 		t.Errorf("%d values are sound and %d damaged, and gaps is %v", sound, damaged, r.HasGaps(2))
 	}
 }

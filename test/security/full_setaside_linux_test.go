@@ -48,6 +48,17 @@ func TestASetAsideDiskOutlastsItsBackfill(t *testing.T) {
 	if !*full {
 		t.Skip("needs -full")
 	}
+	for range 3 { // a test that is starved may strike after the backfill, and would then show nothing
+		inTime := false
+		if !t.Run("scene", func(t *testing.T) { inTime = loseTheOthersInMidBackfill(t) }) || inTime {
+			return
+		}
+	}
+	t.Error("each backfill had ended before the other servers were lost")
+}
+
+// loseTheOthersInMidBackfill reports whether the recovery needed the set-aside disk. It checks that recovery in any case.
+func loseTheOthersInMidBackfill(t *testing.T) (inTime bool) {
 	s, damaged, former := setAsideAHalfFullDisk(t, 32)
 	all := int64(halfDiskObjects * len(halfDiskValue))
 	for _, shrunk := range []bool{false, true} {
@@ -62,6 +73,8 @@ func TestASetAsideDiskOutlastsItsBackfill(t *testing.T) {
 		lost = append(lost, other.ID())
 		other.Kill()
 	}
+	copied := storedBytes(damaged.DataDir)
+	t.Logf("the new disk has at most %d MiB of the %d", copied>>20, all>>20)
 	heir := must(s.cluster.Add(bounded(t), "a"))(t)
 	for began := time.Now(); ; time.Sleep(time.Second) { // until the others are known to be dead
 		err := s.cluster.Operate(t.Context(), heir.Address, "recover", "--accept-data-loss", strings.Join(lost, ","))
@@ -69,7 +82,7 @@ func TestASetAsideDiskOutlastsItsBackfill(t *testing.T) {
 			break
 		} else if t.Log(err); time.Since(began) > 5*time.Minute {
 			t.FailNow()
-		} else if strings.Contains(err.Error(), former+" holds no shard") { // the backfill has outrun the test
+		} else if strings.Contains(err.Error(), former+" holds no shard") { // the new server has taken all its seats
 			lost = lost[1:]
 		}
 	}
@@ -91,6 +104,7 @@ func TestASetAsideDiskOutlastsItsBackfill(t *testing.T) {
 	if check(t, gets.Wait()); missing.Load() > 0 {
 		t.Errorf("the recovery lacks %d of %d objects", missing.Load(), halfDiskObjects)
 	}
+	return copied < all*9/10 // the rest allows for values that were on their way
 }
 
 const halfDiskObjects = 3400
