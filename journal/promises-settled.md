@@ -40,7 +40,7 @@ A contradiction went to the stronger promise if the code keeps it. Otherwise the
 | L14 | `forget`, the controller and `--upgrade-trusts-disk` rest on someone's word | stays | [No rule can tell a dead member from a paused one](forget.md). The controller now needs proof from its platform. |
 | L15 | A killed drainer may lose deletes, and late survivors go to `lost+found/` | ended, in part | [Deletes are placed](bugs/last-copy-deletes-lost.md), except a set-aside disk's or in a place with transactions. A late value can't take its own name without undoing later writes. |
 | L16 | An older `backup` skips spaces, and reports success | **ended** | [It fails](bugs/old-backup-skips-spaces.md). |
-| L17 | Wrong clocks can expire objects early | ended, in part | Naming a running server as stopped now makes objects late, not early. For slow clocks and wrong timers, see the known issues. No fix is possible for the rest. |
+| L17 | Wrong clocks can expire objects early | ended, in part | Naming a running server as stopped now makes objects late, not early. Slow clocks that are set right in a running cluster now put the time in doubt, and a leap of one machine's clocks ends no life. The known issues have what is left of both. No fix is possible for the rest. |
 | L18 | Restored expiry goes by two machines' clocks, and the cluster clock can go back | ended, in part | Updates no longer fail afterwards if every member is up. [The clock can still go back](bugs/lead-clock-goes-back.md), which makes objects late. |
 | L19 | Over Redis and HTTP a checksum starts at the server | stays | Those protocols carry none. TLS covers the way. |
 | L20 | Calls wait with a majority up | ended, in part | A far copy's full disk, and a set-aside disk's former id, no longer stop calls. Each other wait prevents a wrong answer, or is for want of room. The short form lists them. |
