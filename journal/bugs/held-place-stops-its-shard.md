@@ -17,6 +17,7 @@ A read gets the tag that the member has stored, so that only what the shard lack
 
 A tester of that fix found the same hang beside a far copy that had died, with or without a hold: both ways out counted the dead member as a second region.
 So while the far copy is down, a copy saves outside any place that has a tag. To let the proposal go instead would have left gaps in a far copy that was only cut off.
+That first turned a server's own reads away too. Another tester showed that a set-aside disk then got no vouching, and filled its server. Those reads now pass, unless the place is held.
 
 **Not chosen.** To let those calls through the hold would put a flag in every message of a place's agreement, and would decide its undecided commit. To have the plan pass over that server helps only if there is another.
 
