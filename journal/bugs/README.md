@@ -9,6 +9,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Damage to a small commit with no echo hides its writes from a recovery](bad-sector-hides-last-commit.md) | a developer |
 | **open** | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
 | **open** | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
+| **open** | [A long Redis `DEL` goes on after a close that a full buffer hides](long-del-outlives-hidden-close.md) | a tester of fixes |
 | **open** | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
 | **open** | [Slow clocks that are set right after an outage end lives early](slow-clocks-set-right-expire-early.md) | the simulator |
 | **open** | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
@@ -104,6 +105,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Parity can't rebuild the first page of a segment](parity-needs-first-page-of-log.md) | a tester |
 | fixed | [A step that undid a part of a lead passed for an outage](part-of-a-lead-undone.md) | a tester of the fixes |
 | fixed | [Read errors that passed, during a drain, lost confirmed data](passing-eio-drain-loses-data.md) | a tester of the fixes |
+| fixed | [One passing error made a full server delete all of its split disk](passing-error-discards-set-aside.md) | a tester of the fixes |
 | fixed | [A server that was paused dated locks up to a second early](pause-dates-locks-early.md) | a tester of the fixes |
 | fixed | [A pipelined write was started after its caller had closed the connection](queued-redis-write-starts-after-close.md) | a tester of the Redis frontend |
 | fixed | [A merge that began again left live objects in doubt](recover-again-doubts-live-object.md) | a tester of the fixes |
@@ -152,7 +154,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A second `recover` undid an add that its survivor had](second-recover-undoes-writes.md) | an outside tester |
 | fixed | [A headset's writes under its own prefix made handovers drop other users' objects](security-digest-cancels.md) | the outside review |
 | fixed | [A nearly full server deleted its set-aside disk before it had new copies](set-aside-deleted-early.md) | a developer |
-| fixed | [One passing error made a full server delete all of its split disk](passing-error-discards-set-aside.md) | a tester of the fixes |
 | fixed | [A set-aside disk was deleted with the only readable copy of a value](set-aside-last-value.md) | the outside review |
 | fixed | [A suspension of under a second went unnoticed, and added to a lag](short-suspension-adds-to-lag.md) | the simulator |
 | fixed | [Going from five copies to three could drop the last readable copies of a value](shrink-drops-last-readable-copy.md) | a soak of the simulator |

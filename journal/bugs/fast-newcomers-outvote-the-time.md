@@ -10,6 +10,8 @@ and a recovery gave them two seats of three. They set the time 17 s further on t
 **Fix.** Once it is known that the cluster has had a time, a newcomer's claim counts only as far as a sure server that has had the time bears it out. That was already the rule for a clock that had been fast (`sureClaims`).
 Otherwise every member must be heard, with wall clocks that agree. If they are all heard and one differs, `status` now says that the clocks disagree, and not that servers are missing.
 
+A tester of that fix found that one restart undid it, on real servers: a lock of 1,800 s went to a rival after 35 s. The newcomer had saved the lower bound that it had heard as a time of its own, since zero stood both for "confirmed" and for "never". It now saves `neverSet`.
+
 **Cost.** If newcomers take most seats during a doubt, and the others' clocks are slow or unsure, the doubt lasts until all the members' clocks agree, or an operator confirms the time.
 
 **What stays.** Fast newcomers that hold every seat are believed, as every member's clock is.
