@@ -608,6 +608,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In a space with a long name, a replay overflowed its frame](long-space-name-overflows-replay.md) | an outside tester |
 | fixed | [A server that watched 50,000 objects refused other calls](loop-watch-calls.md) | the outside review |
 | fixed | [A lost record of an update whose ballot was never closed stopped its shard's listings](lost-open-record-stops-listings.md) | the outside review |
+| fixed | [A lost proposal could not be written off beside a member that was behind](lost-proposal-beside-member-behind.md) | soaks of the simulator |
 | fixed | [A lost proposal delays a new space until every member is up](lost-proposal-delays-new-space.md) | soaks of the simulator |
 | fixed | [A lost proposal was slow to be written off beside members that missed it](lost-proposal-slow-to-write-off.md) | the simulator |
 | fixed | [A lost proposal that was dated ahead could not be written off](lost-record-dated-ahead.md) | a tester of the core |

@@ -6,9 +6,33 @@
 
 **Cause.** A recovery adds a random leap to the view that its heir knows (`LeapTo`), so the forgotten one's number may be the higher. The returners then take themselves for the later side, and refuse the heir.
 
-**Options.** Neither was built.
+The fix of the split didn't make it worse. The same script showed it in these runs, and with the same harm in both builds:
 
-- Order recoveries by the time. A lone heir's is unconfirmed, and may be the snapshot's.
-- Have a returner stop voting when it meets an heir of a recovery that it had no part in, and the heir force again above it. That needs each copy to know which recoveries its own descends from.
+| forgotten recoveries | at `f84ebdee`, before that fix | at `93ac5fd03` | harm |
+| --- | --- | --- | --- |
+| one | 8 of 8 | 5 of 8 | The returners serve beside the heir |
+| three | 6 of 6 | 5 of 6 | Every server has the value that was given up |
+
+**Tried: a leap that rises with the wall clock.** The heir put its wall clock into its nonce, in quarters of a second since 2026, and never lower than in its last draw. The leap began at that or at the known view, whichever was higher.
+A prototype ran on real servers, with three forgotten recoveries. An offset in the prototype stood for the clock's change before the last recovery.
+
+| random leaps | the last recovery's clock | showed |
+| --- | --- | --- |
+| 65,536, as today | seconds later | 6 of 6 |
+| 65,536 | a day later | 0 of 6 |
+| 16 | seconds later | 0 of 6 |
+| 16 | a day earlier | 6 of 6 |
+
+It was not kept:
+
+- The count of leaps must fit in 32 bits, as it is the upper half of an update's number (`leastRMWIn`). Those can't hold both a fine time and a wide random part.
+- With today's random part, each forgotten recovery may put the number 4.5 hours ahead of the clock. Only recoveries further apart than that are ordered.
+- With 16 leaps, two rival recoveries at one moment would force the same number once in 16 times, and neither would give way. That is by reasoning, and wasn't run.
+- A wrong clock is worse than chance. If the last recovery's clock is behind, as a snapshot's may be, it always loses. With one forgotten recovery, a random leap wins about half of the time.
+
+**Left to try.**
+
+- Keep the time and 16 random bits in the view's 64, and number the updates by less than all of that. It changes how versions are numbered, and still trusts a clock.
+- Have a returner stop voting when it meets an heir of a recovery that it had no part in, and the heir force again above it. That needs no clock, but each copy must know which recoveries its own descends from.
 
 **Test.** `TestARecoveryOutranksThoseThatItsHeirHasForgotten`.

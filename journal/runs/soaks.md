@@ -186,3 +186,17 @@ The seed fails the same check at `fe4c0029`, before these changes. The cause was
 
 At `4417ad07`, 30,000 seeds from 2400000000 gave no wrong answer, and two missed progress: in 2400016302 and 2400020239 no space could be made for a minute.
 Both have five copies and damage on four disks, like [`lost-proposal-slow-to-write-off`](../bugs/lost-proposal-slow-to-write-off.md). They were not traced further.
+
+## A worse disaster, and a lost proposal
+
+At `51ebd7421`, of about 33,000 fresh seeds from 9100000000 only 9100032727 failed, and the run was then stopped. It and one of [the worse disasters](../disasters.md) were traced at `93ac5fd03`.
+
+9100032727 made no progress: a place's lost proposal was not overruled in 20 minutes. That was [a bug of the product](../bugs/lost-proposal-beside-member-behind.md), which then showed on real servers too. The seed passes with its fix.
+
+In 8500000012 an update is applied twice. The oracle is right, and it is the open bug of [a slow heir](../bugs/slow-heir-repeats-update.md):
+
+1. The seed's clocks are up to an hour apart, and all count as confirmed. Update 6, a put, gets its id from s2's clock. Its attempt through s2 waits at s3.
+2. Another attempt is applied, and acknowledged. A delete follows it. s3 has the delete, but no proposal with the put's outcome.
+3. The other members are lost, and s3 becomes the heir. Its clock is 471 s behind the id, so the waiting attempt passes for one from after the recovery. It is applied again, above the delete.
+
+Ordinary disasters avoid this by an outage that is longer than the clocks are apart (`outlastSkew`). The worse ones don't.
