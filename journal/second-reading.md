@@ -90,7 +90,7 @@ A second reader, who wrote none of them, went through the changes up to `cf35ea9
 
 Four fixes were undone, and the checks that came with them went too: the order of Redis pipelines, C#'s continuations, deleting a set-aside disk file by file, and large puts in the reserve. Those tests are as they were at `629ca97b`. But `csharp-second-await-goes-backward` and `set-aside-deleted-early` are open with no expected failure, though the deleted checks would serve as such.
 
-The excuse in `finishEvent`, the fourth row of the first table, is still there, though its bug is fixed. So no seed with disasters tries that fix.
+The excuse in `finishEvent`, the fourth row of the first table, is still there, though its bug is fixed: [stale gossip can still let that server go](bugs/last-drain-forgets-cluster.md). So no seed with disasters tries that fix.
 
 ## Later arguments that no fix is possible
 
@@ -104,3 +104,21 @@ The excuse in `finishEvent`, the fourth row of the first table, is still there, 
 Sound: the last names of `listing-lacks-last-new-name`, the write in `getmany-fails-other-calls`, `sleeper-tries-retired-servers`, the rest of `cloned-twin-shares-new-space-seat`, and `stale-witness-from-old-build`, whose count of commits was not repeated. So is `lost-open-record-waits-for-all`, since the absent member may have the only copy of an acknowledged update.
 
 Fairly called choices, as none gives a wrong answer: `backlog-over-rate-fails`, `second-reclaimed-pod-unwarned`, `upgrade-stops-every-server`, `init-cannot-finish` and `restore-needs-every-member`.
+
+## The tests that changed after `cf35ea93`
+
+Up to `f84ebdee`, a reader found nothing relaxed. After that, the tester of each fix read the tests that it had changed.
+
+| test | verdict | what was done |
+| --- | --- | --- |
+| `TestAWriteAfterASlowAnswerWaitsForAReset` | Looser: it no longer tried a caller with no answer yet | The old scene is back |
+| The oracle in `sim/stale.go` | Looser: it excused any server without a seat that admits a former heir | Narrowed. It still lacks one of the product's conditions, that the server has a copy |
+| `awaitTime` in the simulator | Looser: it gave an operator's word after any step of the wall clocks | No word where only a minority's clocks are wrong. It still doesn't check that an outage was left out |
+| `TestALeadThatIsGoneIsForgotten` | Slightly looser: it gives a word first, as the new rule needs | Kept. It catches the reader's two planted bugs |
+| `TestSlowClocksThatAreSetRightInASuspensionEndNoLifeEarly` | Had dropped its shorter suspension | It has both |
+| `TestDamageToASplitDiskCostsWhatItTouches` | Had lost the case of a lost summary | Added |
+| `TestASetAsideDiskOutlastsItsBackfill` | Could pass without its scene | It now requires the scene |
+| `TestALeftOutCopySavesMoreOfAPlaceThanAProposalHolds` | Had lost a release after the server's return | `TestAPlaceIsReleasedWhileALeftOutCopyIsBeingSaved` |
+| `TestOnlyAFarCopyVouchesForACommitThatIsOnlyProposed` | Rightly deleted, as it required the bug; two scenes replace it | Two terms of `knowsRefusals` still have no test |
+| The limits of overload and hiccups; `Pause` | Stricter | |
+| The others that those fixes changed | As strict | |
