@@ -78,3 +78,16 @@ And with parity and echoes in the log:
 
 CPU is the same. Both builds' tails were worse than before, and too uneven to compare: the first run's generator was 1.9 s late.
 In all three of the later build's runs, and one of the earlier's, p99 had not come back down when the run ended, 8 s after the death. That was not traced.
+
+And at `93ac5fd0`:
+
+| build | p99, ms | worst 5 s, ms | failed calls | µs a call | most memory, MB | copies restored, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a7246072` | 6,652, 133, 217 | calls failed, 199, 428 | 24,062, 0, 0 | 203, 177, 210 | 265, 268, 250 | 11.3, 11.3, 12.0 |
+| `93ac5fd0` | 179, 181, 163 | 248, 428, 258 | 0, 0, 0 | 186, 176, 181 | 277, 387, 289 | 10.8, 11.3, 10.6 |
+
+No history had a violation, and no write was lost. In the first run the generator was 3.5 s late at p99, and the host kept the cores waiting for 72 s. In the others the generator was 1 to 11 ms late.
+The later build takes no more CPU. Its p99 lies between those of the earlier build's two good runs.
+**Before the first event, its p99 was higher in every run and region.** In region a it was 169, 88 and 78 ms, against 56, 57 and 62. That was not traced.
+Its slowest drains took 14.9, 14.7 and 13.2 s, against 13.8, 11.6 and 12.8. In two of its runs, p99 had not come back down when the run ended.
+[The three hard cases](../../results/hard-cases.md) ran on the same build.
