@@ -90,3 +90,5 @@ The first two runs shared their machine with other work.
 | | | `TestASetAsideDiskStopsNoWrites` | [A fix that didn't work](../bugs/set-aside-deleted-early.md), and was undone |
 | | | `TestAMixedUpgradeIsRefused`, `TestAnAdderWatchesTransactionsWhole`, `TestAReleaseEndsThePauseAfterAFailedRenewal` and `TestAClientFollowsItsPlace` | **Not traced.** Calls timed out or a client moved, all in the first ten minutes, while the load average was about 100. The second then passed 12 times |
 | `cf35ea93` | 1 of 522 failed, in 40 minutes, beside some other work. The planted "a damaged value is left out of a copy" is now caught by only 3 seeds of 10,857 | `TestAServerThatWakesRefusesNoCallAndDatesNoneEarly` | [A fresh write was taken for stale](../bugs/fresh-write-refused-after-freeze.md) |
+| `f84ebdee` | **Passed** twice, in 32 and 29 minutes | | |
+| `93ac5fd0` | 1 of 545 failed, in 37 minutes, beside other work | A planted bug of places didn't link | We had trimmed Go's build cache during the run, as the disk was nearly full |
