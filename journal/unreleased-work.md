@@ -29,3 +29,18 @@ The limits that it added to the conditions, promises and known issues are of thr
 | `TestRedisCommandsAreAtomicThroughDeaths` | [The product](bugs/refused-subscription-is-forgotten.md) |
 | `TestMutations` | A stale quote. `./test.sh quotes` now finds those in seconds, and CI runs it first |
 | Four others, in one run | Probably a stall of the one disk that all jobs share: each fails so if its volume is frozen. That work moved the data to memory, which weakens the tests, so we didn't. We hand out 0.95 cores for each, not 1.15, **which is not shown to help** |
+
+## The last fixes
+
+CI failed one job at `187f6057`. In `TestACutOffRegionMovesNothingWithFiveCopies`, one server began to copy one shard. No answer was wrong. The logs don't say why.
+It didn't show again in 44 runs there, in 44 at `f84ebdee`, or in 400 simulated cuts at each. The planner's logic had not changed, so we infer an older race, which the code of `93ac5fd0` has too.
+
+With no time to trace it and run CI again, all but the documents went back to `93ac5fd0`. These commits are still in the history. Each had been tried by a tester, and every other job passed with them.
+
+| commit | what it has |
+| --- | --- |
+| `f321a697` | [A passing error discards no set-aside disk](bugs/passing-error-discards-set-aside.md) |
+| `225e51df` | [A fast newcomer's restart outvotes no time](bugs/fast-newcomers-outvote-the-time.md) |
+| `504c9c45` | [A dead far copy keeps no set-aside disk](bugs/held-place-stops-its-shard.md). `51ebd742` caused that bug |
+| `c0f885a1` | [A lost proposal is written off beside a member that is behind](bugs/lost-proposal-beside-member-behind.md) |
+| `fda92a76`, `56d14253`, `d78f7783` | A line of `status` about set-aside disks, two stricter tests, and two expected failures |

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"syscall"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -16,7 +15,6 @@ import (
 //
 // Invariant: a shard's file goes when the cluster has vouched for it, and this server has a complete copy of its own.
 // The exception would otherwise never end: a disk that stays full, since not even one shard fits beside the files.
-// No error passes for an empty disk, or for a lack of room.
 
 // fullRounds is how many of the voucher's rounds may find the disk full, with no file to delete, before that exception applies.
 const fullRounds = 30
@@ -109,46 +107,26 @@ func (d *setAsideDisk) shrink(replaced []quorum.Shard) (dropped, done bool, err 
 	return dropped, done, err
 }
 
-// giveUpShard deletes the file of one shard, a spare one if there is any. A disk that had no room to be split goes whole.
-// The cluster first vouches again for all that goes, since Health is slow to learn of deaths.
+// giveUpShard deletes the file of one shard, a spare one if there is any. A disk that could not be split goes whole.
+// The cluster first vouches for that shard again, since Health is slow to learn of deaths.
 func (s *Server) giveUpShard(d *setAsideDisk, spare []quorum.Shard, obstacle error) error {
-	shards, whole := d.nextToGiveUp(spare, obstacle)
-	if len(shards) == 0 || slices.ContainsFunc(shards, func(shard quorum.Shard) bool { return !s.vouchForShard(d, shard) }) {
-		return obstacle
+	d.mu.Lock()
+	shards := slices.Concat(spare, slices.Sorted(maps.Keys(d.names)))
+	shards = slices.DeleteFunc(shards, func(shard quorum.Shard) bool { return d.names[shard] == nil })
+	d.mu.Unlock()
+	if len(shards) > 0 && !s.vouchForShard(d, shards[0]) {
+		return nil
 	}
 	s.log.Warn("there is no room for a new copy beside the disk that was set aside; giving up some of that, which a majority has", "folder", d.Dir, "error", obstacle)
-	if whole {
-		return errNothingToKeep
-	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.remains == nil { // a reader has met an error meanwhile
-		return obstacle
+	if len(shards) == 0 || d.released || d.open() != nil || !d.remains.IsSplit() {
+		return errNothingToKeep
 	}
 	return d.drop(shards[0])
 }
 
-// nextToGiveUp names no shard unless the disk can be read, and nothing but a lack of room is in the way.
-func (d *setAsideDisk) nextToGiveUp(spare []quorum.Shard, obstacle error) (shards []quorum.Shard, whole bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	noRoom := errors.Is(obstacle, store.ErrFull) || errors.Is(obstacle, syscall.ENOSPC) || errors.Is(obstacle, syscall.EDQUOT)
-	if obstacle != nil && !noRoom || d.released || d.open() != nil || d.remains.MayHideCommits() {
-		return nil, false
-	}
-	shards = slices.Sorted(maps.Keys(d.names))
-	if !d.remains.IsSplit() {
-		return shards, true
-	}
-	shards = slices.DeleteFunc(slices.Concat(spare, shards), func(shard quorum.Shard) bool { return d.names[shard] == nil })
-	return shards[:min(len(shards), 1)], false
-}
-
 func (d *setAsideDisk) drop(shard quorum.Shard) error {
 	delete(d.names, shard)
-	err := d.remains.Drop(shard)
-	if err != nil {
-		d.close() // to learn what is left
-	}
-	return err
+	return d.remains.Drop(shard)
 }

@@ -53,12 +53,9 @@ func (r *Remains) LargestShard() (bytes int64) {
 }
 
 // Split takes one step towards a file for each shard, and reports whether none is left but those that bad sectors hold up. A step
-// needs room for the heads or for one segment. The values of a split disk have no parity. A disk that may hide commits is refused.
+// needs room for the heads or for one segment. The values of a split disk have no parity.
 func (r *Remains) Split() (done bool, err error) {
 	s := r.store
-	if r.hides { // values that the index lacks would be deleted with their segments
-		return false, because(ErrFailing, "some of its names can't be read")
-	}
 	if !r.IsSplit() {
 		return false, r.beginSplit()
 	}

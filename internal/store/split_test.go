@@ -5,9 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -86,17 +84,11 @@ func TestASplitSurvivesAPowerCutAtEveryStep(t *testing.T) {
 }
 
 func TestDamageToASplitDiskCostsWhatItTouches(t *testing.T) {
-	t.Run("one copy of the summary", func(t *testing.T) { damageASplitDisk(t, false, splitSummary) })
-	t.Run("both copies", func(t *testing.T) { damageASplitDisk(t, true, splitSummary, splitSummary+copySuffix) })
-}
-
-// damageASplitDisk flips the last bit of one shard's file, and of the given ones.
-func damageASplitDisk(t *testing.T, wantGaps bool, files ...string) {
 	opts := small(nil)
 	opts.Dir = t.TempDir()
 	fillThreeShards(t, opts)
 	splitDropping(t, opts, 0)
-	for _, name := range append(files, shardFile(1)) {
+	for _, name := range []string{shardFile(1), splitSummary} {
 		path := filepath.Join(opts.Dir, storeDir, splitDir, name)
 		b, err := os.ReadFile(path)
 		must(t, err)
@@ -114,7 +106,7 @@ func damageASplitDisk(t *testing.T, wantGaps bool, files ...string) {
 			damaged++
 		}
 	})
-	if sound != 18 || damaged != 1 || r.HasGaps(2) != wantGaps {
+	if sound != 18 || damaged != 1 || r.HasGaps(2) {
 		t.Errorf("%d values are sound and %d damaged, and gaps is %v", sound, damaged, r.HasGaps(2))
 	}
 }
@@ -166,33 +158,5 @@ func TestABadSectorHoldsUpOnlyItsOwnSegmentInASplit(t *testing.T) {
 	disk.spot.Store(nil)
 	if requireLeft(0); !remainsOf(t, small(disk), noShard).equal(want) {
 		t.Error("an error that has passed has cost a value")
-	}
-}
-
-func TestASplitWaitsForNamesThatCannotBeRead(t *testing.T) {
-	fs := vfs.NewMem()
-	fillThreeShards(t, small(fs))
-	want := remainsOf(t, small(fs), noShard)
-	r, err := OpenRemains(small(fs))
-	must(t, err)
-	_, err = r.Split() // which writes only the names
-	must(t, err)
-	r.Close()
-
-	r, err = OpenRemains(small(before(fs, func(op errorfs.Op) error {
-		if !isWrite(op) && strings.Contains(op.Path, shardFile(1)) {
-			return syscall.EIO
-		}
-		return nil
-	})))
-	must(t, err)
-	for done := false; !done && err == nil; {
-		done, err = r.Split()
-	}
-	if r.Close(); err == nil {
-		t.Error("the split has ended without a shard")
-	}
-	if splitDropping(t, small(fs), noShard); !remainsOf(t, small(fs), noShard).equal(want) {
-		t.Error("an error that has passed has cost some values")
 	}
 }

@@ -8,8 +8,10 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** | [Damage to a small commit with no echo hides its writes from a recovery](bad-sector-hides-last-commit.md) | a developer |
 | **open** | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
+| **open** | [Fast newcomers outvoted the servers that had had the time](fast-newcomers-outvote-the-time.md) | the simulator |
 | **open** | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | **open** | [A long Redis `DEL` goes on after a close that a full buffer hides](long-del-outlives-hidden-close.md) | a tester of fixes |
+| **open** | [One passing error made a full server delete all of its split disk](passing-error-discards-set-aside.md) | a tester of the fixes |
 | **open** | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
 | **open** | [Slow clocks that are set right after an outage end lives early](slow-clocks-set-right-expire-early.md) | the simulator |
 | **open** | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
@@ -54,7 +56,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A draining far copy handed its data into the home, and called that safe](far-copy-handed-on-into-home.md) | a tester |
 | fixed | [A far copy's drain ended with its successor far behind, and the lag read zero](far-copy-lag-hides-unfinished-handover.md) | an outside tester |
 | fixed | [The far copy's lag read zero while it lacked most of each transaction](far-lag-ignores-rest-of-transaction.md) | a tester of the fixes |
-| fixed | [Fast newcomers outvoted the servers that had had the time](fast-newcomers-outvote-the-time.md) | the simulator |
 | fixed | [One flipped bit in a split disk hid a whole shard from a recovery](flipped-bit-hides-split-shard.md) | a tester of the fixes |
 | fixed | [After a truthful `forget`, a flushed put undid a later add](forget-undoes-add.md) | an outside tester |
 | fixed | [An old disk without a seat could have an acknowledged write retracted](former-copy-bears-false-witness.md) | its developer |
@@ -105,7 +106,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Parity can't rebuild the first page of a segment](parity-needs-first-page-of-log.md) | a tester |
 | fixed | [A step that undid a part of a lead passed for an outage](part-of-a-lead-undone.md) | a tester of the fixes |
 | fixed | [Read errors that passed, during a drain, lost confirmed data](passing-eio-drain-loses-data.md) | a tester of the fixes |
-| fixed | [One passing error made a full server delete all of its split disk](passing-error-discards-set-aside.md) | a tester of the fixes |
 | fixed | [A server that was paused dated locks up to a second early](pause-dates-locks-early.md) | a tester of the fixes |
 | fixed | [A pipelined write was started after its caller had closed the connection](queued-redis-write-starts-after-close.md) | a tester of the Redis frontend |
 | fixed | [A merge that began again left live objects in doubt](recover-again-doubts-live-object.md) | a tester of the fixes |
@@ -364,6 +364,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
+| **open** | [A held place and a left-out copy wait for each other](held-place-stops-its-shard.md) | a tester |
 | fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 | fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |
@@ -398,7 +399,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After a power cut, servers with very full disks never caught up](full-disks-never-catch-up.md) | the tester of the core |
 | fixed | [A stopped place didn't hear the operator's `put-back`](full-queue-drops-put-back.md) | not recorded |
 | fixed | [A handover waited without limit for a value that gave I/O errors](handover-waits-for-io-error.md) | a developer |
-| fixed | [A held place and a left-out copy wait for each other](held-place-stops-its-shard.md) | a tester |
 | fixed | [A read of the disk could hang unnoticed](hung-read-not-reported.md) | a developer |
 | fixed | [An interrupted overwrite could not be finished](interrupted-overwrite-cannot-finish.md) | a tester of the fixes |
 | fixed | [In a Kubernetes upgrade, one damaged disk left shards without a majority at the next restart](known-restart-new-address.md) | the outside review |
@@ -504,6 +504,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |
 | **open** | [A put that is under way when the disks fill stops its place's reads and deletes](full-disks-stop-a-place.md) | an outside tester |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
+| **open** | [A lost proposal could not be written off beside a member that was behind](lost-proposal-beside-member-behind.md) | soaks of the simulator |
 | **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | its developer |
 | **open** | [A half-full set-aside disk that a recovery left out blocks its own saving](overruled-set-aside-fills-disk.md) | a tester of the fixes |
 | **open** | [A client's own gets keep restarting its watch of a place](own-gets-restart-place-watch.md) | the tester of clients |
@@ -608,7 +609,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In a space with a long name, a replay overflowed its frame](long-space-name-overflows-replay.md) | an outside tester |
 | fixed | [A server that watched 50,000 objects refused other calls](loop-watch-calls.md) | the outside review |
 | fixed | [A lost record of an update whose ballot was never closed stopped its shard's listings](lost-open-record-stops-listings.md) | the outside review |
-| fixed | [A lost proposal could not be written off beside a member that was behind](lost-proposal-beside-member-behind.md) | soaks of the simulator |
 | fixed | [A lost proposal delays a new space until every member is up](lost-proposal-delays-new-space.md) | soaks of the simulator |
 | fixed | [A lost proposal was slow to be written off beside members that missed it](lost-proposal-slow-to-write-off.md) | the simulator |
 | fixed | [A lost proposal that was dated ahead could not be written off](lost-record-dated-ahead.md) | a tester of the core |

@@ -2,6 +2,8 @@
 
 **Open.** Failed calls, until an operator makes room. Found by a tester of the fixes.
 
+**Its code and tests from after `93ac5fd0` [were taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`.
+
 **How it shows.** `recover` names a server whose disk is a little over half full. It comes back and sets that disk aside. Only 1,446 of 3,400 values reach `lost+found/`, and every put is refused as full. With a disk of twice the size, all are saved and nothing is refused.
 
 **Cause.** The server takes its seats, so each value that it saves also lands on its own disk. That fills, and the remaining saves are refused as growth.

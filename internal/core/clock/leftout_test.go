@@ -161,14 +161,12 @@ func TestAStepThatNoCorrectionExplainsNeedsNoWord(t *testing.T) {
 }
 
 func TestSlowClocksThatAreSetRightInASuspensionEndNoLifeEarly(t *testing.T) {
-	for _, suspension := range []time.Duration{outage, 5 * outage} {
-		w := worldBehind(t, 1, 3, stopWhileSlow)
-		was := w.lead(w.servers[0])
-		w.stepWalls(0)
-		w.suspendFor(suspension)
-		w.requireHold(t, was)
-		w.requireWordEndsHold(t)
-	}
+	w := worldBehind(t, 1, 3, stopWhileSlow)
+	was := w.lead(w.servers[0])
+	w.stepWalls(0)
+	w.suspendFor(5 * outage)
+	w.requireHold(t, was)
+	w.requireWordEndsHold(t)
 }
 
 func TestSlowClocksThatAreSetRightInASecondOutageEndNoLifeEarly(t *testing.T) {

@@ -1,17 +1,11 @@
 package clock
 
-import (
-	"cmp"
-	"time"
-)
-
-// neverSet is Saved.Stopped for a server that has only heard of the time. It is before any.
-const neverSet time.Duration = -1
+import "time"
 
 // Saved is what a server keeps of the cluster clock for its next process.
 type Saved struct {
 	Time    time.Duration // since 1970
-	Stopped time.Duration // the last confirmed time, if Time is only a lower bound that has dated updates since, or neverSet; or else zero
+	Stopped time.Duration // the last confirmed time, if Time is only a lower bound that has dated updates since; or else zero
 	Lag     time.Duration // by which Time was behind the wall clock, if under a second; or if negative, behind a peer's (lag.go)
 	Lead    time.Duration // over the wall clock; negative if that was fast by Tolerance or more
 	Led     bool          // that lead was the cluster's, and not just this wall clock's error
@@ -38,7 +32,7 @@ func (c *Clock) ToSave(now time.Duration) (Saved, bool) {
 	case c.longUnset(now) || c.stepped:
 		c.saved.LeftOut, c.saved.Stepped = c.leftOut, c.stepped
 		if c.saved.Stopped == 0 {
-			c.saved.Stopped = cmp.Or(c.saved.Time, neverSet)
+			c.saved.Stopped = c.saved.Time
 		}
 		c.saved.Time = now + min(c.Offset, c.lowerBound)
 	default:

@@ -156,9 +156,6 @@ func TestFastNewcomersOutvoteNoServerThatHasHadTheTime(t *testing.T) {
 				if veteran.Status() != WallsDisagree {
 					t.Errorf("the status is %d", veteran.Status())
 				}
-				w.runFor(time.Minute, w.rightIfConfirmed(t)) // in which they save what they have heard
-				w.boot(w.servers[1])
-				w.runFor(10*time.Second, w.rightIfConfirmed(t))
 				w.stepWalls(0)
 				w.requireConfirmed(t, 10*time.Second)
 			}

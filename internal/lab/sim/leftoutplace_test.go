@@ -111,8 +111,6 @@ func TestALeftOutCopyIsSavedBesideADeadFarCopy(t *testing.T) {
 			}
 			s.stop(far)
 			s.runFor(10 * time.Second)
-			own := node.Request{Op: node.Read, Name: space.Qualify("bank", "{p}/last"), Salvaged: true} // as for a set-aside disk
-			s.require(!released || s.ask(s.heir.proc, own).Status == register.OK, "a server's own read is refused")
 			s.start(s.leftOut)
 			s.runFor(time.Minute)
 			s.require(s.writes("other", "v"), "a write fails, though servers are up in two regions")

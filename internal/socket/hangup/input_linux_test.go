@@ -4,8 +4,6 @@ import (
 	"net"
 	"testing"
 	"time"
-
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 type watched struct {
@@ -155,21 +153,6 @@ func TestTheWritesOfOneLongCommandAreNotRefused(t *testing.T) {
 		}
 		last = began
 	}
-}
-
-func TestALongCommandEndsAfterAHiddenClose(t *testing.T) {
-	bug := openbug.Expect(t, "long-del-outlives-hidden-close")
-	server, caller := withPlentyUnread(t)
-	server.take(1)
-	caller.SetWriteDeadline(time.Now().Add(longSilence))
-	caller.Write(make([]byte, 64<<20)) // as much as the buffers take
-	caller.Close()
-	for closed := time.Now(); time.Since(closed) < 3*staleAfter; time.Sleep(slowAnswer) {
-		if Abandoned(server) || StaleOrReset(server) {
-			return
-		}
-	}
-	bug.Error("writes still begin three seconds after the close")
 }
 
 func TestACloseDuringTheWaitForAResetCounts(t *testing.T) {

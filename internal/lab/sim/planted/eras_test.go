@@ -44,7 +44,7 @@ var eraBugs = map[string][]bug{
 	},
 	"BesideAHeldPlace": {
 		{"a left-out copy waits for a held place", "node/coordinator.go",
-			"if req.Salvaged && c.savesOutsidePlace(s, req) {", "if false {"},
+			"if req.Salvaged && c.savesOutsidePlace(s, req.Name) {", "if false {"},
 	},
 	"LaterMembersHear": {
 		{"a server that a recovery has left out refuses its heir", "node/catchup.go",
