@@ -108,7 +108,7 @@ Fairly called choices, as none gives a wrong answer: `backlog-over-rate-fails`, 
 ## The tests that changed after `cf35ea93`
 
 Up to `f84ebdee`, a reader found nothing relaxed. After that, the tester of each fix read the tests that it had changed.
-The repairs to the test of a suspension and to the two of split disks [were taken out again](unreleased-work.md#the-last-fixes), so those three are still the weaker ones.
+All of those later changes [were taken out again](unreleased-work.md#the-last-fixes).
 
 | test | verdict | what was done |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 **Open.** Lost data, though the conditions allow it. Found by a tester of fixes.
 
-**Its code and tests from after `93ac5fd0` [were taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`.
+**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
 
 **How it shows.** A caller sends a `DEL` of 3,000 keys with 500 KB of pipeline behind it, waits 2 s, closes, and writes one of the last keys elsewhere. The `DEL` then removes that: 12 times of 12, with no fault.
 

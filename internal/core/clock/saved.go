@@ -10,8 +10,6 @@ type Saved struct {
 	Lead    time.Duration // over the wall clock; negative if that was fast by Tolerance or more
 	Led     bool          // that lead was the cluster's, and not just this wall clock's error
 	Words   uint64        // see words.go
-	LeftOut time.Duration // by how much Time may be behind, if the wall clocks are slow (leftout.go)
-	Stepped bool          // they may have been set right, and it waits for an operator's word
 }
 
 // leadUnknown is true of a disk from a release that saved only that there was a lead.
@@ -28,9 +26,8 @@ func (c *Clock) ToSave(now time.Duration) (Saved, bool) {
 		return c.saved, false
 	case c.Confirmed || c.proposing():
 		lead, led := c.leadToSave()
-		c.saved = Saved{Time: c.At(now), Lag: c.lagToSave(), Lead: lead, Led: led, Words: c.words, LeftOut: c.leftOut}
-	case c.longUnset(now) || c.stepped:
-		c.saved.LeftOut, c.saved.Stepped = c.leftOut, c.stepped
+		c.saved = Saved{Time: c.At(now), Lag: c.lagToSave(), Lead: lead, Led: led, Words: c.words}
+	case c.longUnset(now):
 		if c.saved.Stopped == 0 {
 			c.saved.Stopped = c.saved.Time
 		}
