@@ -8,9 +8,9 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 )
 
-// A WriteOption gives a write a condition, or a time to live. The servers must agree on
-// such a write, so it can take a round trip more than a plain one. A write has at most
-// one condition. A token must grant reading as well as writing for it.
+// A WriteOption gives a write a condition, or a time to live. A write has at most one
+// condition, for which a token must grant reading as well as writing. A condition or
+// KeepTTL can cost a second round trip. A TTL doesn't.
 type WriteOption struct {
 	expiresBy uint64
 	condition api.Condition
@@ -31,7 +31,7 @@ func IfAbsent() WriteOption { return WriteOption{condition: api.IfAbsent} }
 func IfPresent() WriteOption { return WriteOption{condition: api.IfPresent} }
 
 // TTL has the servers delete the object after ttl, which is at least a millisecond.
-// The object goes within a second of its time, and can be read until it does.
+// No read that starts after its time shows it, and watchers hear within a second.
 func TTL(ttl time.Duration) WriteOption { return WriteOption{ttl: ttl, hasTTL: true} }
 
 // TTLUntil is TTL for a restore, which knows the cluster clock. The time to live

@@ -17,14 +17,15 @@ var (
 	// ErrUnknown means that a write may have been applied, or may yet be.
 	// Repeating it could bring the value back after a newer one has been seen.
 	ErrUnknown = api.ErrUnknown
-	// ErrInvalid means that the request was refused and always will be.
+	// ErrInvalid means that the request was not applied, and that retrying won't help
+	// until its cause has been put right.
 	ErrInvalid = api.ErrInvalid
 	// ErrUnauthenticated means that the token is missing, forged or expired. It matches ErrInvalid too.
 	ErrUnauthenticated = api.ErrUnauthenticated
 	// ErrDenied means that the token doesn't grant the operation. It matches ErrInvalid too.
 	ErrDenied = api.ErrDenied
 	// ErrFull means that a write was not applied, because a server has no room for it.
-	// Reads and deletes still work. It matches ErrInvalid too.
+	// It can succeed once room has been made. It matches ErrInvalid too.
 	ErrFull = api.ErrFull
 	// ErrNoSuchSpace means that the cluster has no space of the name that was given to Space. It matches ErrInvalid too.
 	ErrNoSuchSpace = api.ErrNoSpace
@@ -39,7 +40,8 @@ var (
 	ErrOverflow = api.ErrOverflow
 )
 
-// Version identifies one write of an object. It is opaque.
+// Version identifies one write of an object. Of one object's versions, the newer is the
+// higher by bytes.Compare, so it can serve as a fencing token. Its bytes mean nothing else.
 type Version = api.Version
 
 // Object is what a read returns.

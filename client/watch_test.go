@@ -10,7 +10,9 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -161,6 +163,40 @@ func TestWatchesEndAndAreLimited(t *testing.T) {
 	c.Close()
 	wantKind(t, last(withDeadline(t), "x", func() {}), client.ErrUnavailable)
 	frontendtest.Eventually(t, "the server has let go", func() bool { return s.Frontend.Buffered() == 0 })
+}
+
+func TestAReadOfAPlaceEndsNoWatch(t *testing.T) {
+	s := frontendtest.NewCluster(t).Add("a")
+	c := dial(t, s.Address)
+	for i := range frontend.MaxWatches - 1 {
+		watching(t, c, fmt.Sprint(i))("absent")
+	}
+	var reads sync.WaitGroup
+	for i := range 8 {
+		reads.Go(func() {
+			if _, err := c.GetPlace(withDeadline(t), fmt.Sprintf("{room%d}/", i)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	reads.Wait()
+	began := time.Now()
+	for _, err := range c.WatchPlace(withDeadline(t), "{room}/") { // it is yet to show that it is no read
+		if err != nil {
+			t.Fatal(err)
+		}
+		brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		for _, err := range c.Watch(brief, "waits") {
+			if !errors.Is(err, context.DeadlineExceeded) && time.Since(began) < time.Second {
+				t.Errorf("a watch that should wait for room got %v", err)
+			}
+		}
+		for _, err := range c.Watch(withDeadline(t), "one too many") {
+			wantKind(t, err, client.ErrInvalid)
+		}
+		break
+	}
 }
 
 func TestUnchangedValuesAreNotSentAgain(t *testing.T) {

@@ -53,6 +53,9 @@ Seven tests asserted a rate or a time, and most of the special cases served them
 [`speed`](../internal/lab/testutil/speed/speed.go), with the same limits, and only `./test.sh speed` enforces them. Copying the tests into `Benchmark` functions would have written each load twice.
 Two had no figure but zero: `TestHiccups…` and `TestShortLivedObjects…` allowed no refusal at a given load. That is a rate in disguise, and it moved too. **CI no longer notices if these get slower.**
 
+Three figures later went back, as they are behaviour: hiccups refuse nothing and fail nothing, and an overload on uneven disks leaves at most 1% of its failures unknown. They held in two runs of two at a load average of 70 to 80.
+The same 1% in `TestThreeTimesCapacityIsRefusedAndThenForgotten` did not, with small reads: 3.4% and 1.7%. So it stays with `speed`, as does the flood's.
+
 Four other tests have little to spare and were left as they are, so one lane of four cores remains. The overload tests still run last and alone: they pin their servers to the same six cores, and write as fast as the disk allows.
 Running them beside the rest would save about 100 s. We had no run to show that the others would bear it, and a failed run costs more.
 

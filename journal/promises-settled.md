@@ -1,7 +1,5 @@
 # Contradictions and weak promises in the documents of `a7246072`
 
-What this says of changes after `f84ebdee` is true of `187f6057`. They [have been taken out](unreleased-work.md#the-last-fixes).
-
 A reader who hadn't written the code found 17 places where two documents contradicted each other, and 28 where they promised less than the brief.
 Each was checked against the documents, the bugs' entries and [the verdicts](verdicts.md), and where a row says so against the code or a run. No fault test was rerun for this.
 

@@ -12,7 +12,7 @@ A reading of the journal and the documents listed 178 faults and limits. Each de
 | `backup-misses-moved-place` | fixed | [Its entry](bugs/backup-misses-moved-place.md) names the test |
 | `newcomer-brings-far-copy-home` | fixed | Regions are saved and given to newcomers, and an unknown one is never the home; `TestAServerThatJoinsDuringACutLeavesTheFarCopyAbroad`. A far region that came after the home was set is still given up after 15 minutes, as documented. |
 | `put-back-undoes-write` | no fix is possible | `put-back` acts only when every member has answered and none can read the write, so its bytes are gone already, and the two runs in `lone-damaged-write-after-power-cut` show that nobody can tell whether it was acknowledged. |
-| `lone-damaged-write-after-power-cut` | fixed, within the reach of parity | The log keeps parity, and the disk rebuilds the write (`TestADamagedWriteThatNobodyElseHadIsRebuiltAfterAPowerCut`). `put-back` is still needed if damage takes the parity too (a lost file, or the whole page of a commit under 2 KB), if it is wide on a disk with under 2 GiB free, or if the cleaner has moved the value. |
+| `lone-damaged-write-after-power-cut` | fixed, within the reach of parity | The disk rebuilds the write (`TestADamagedWriteThatNobodyElseHadIsRebuiltAfterAPowerCut`). Damage that takes the parity too is open as `lone-write-damaged-beyond-parity`, and still needs `put-back`. |
 | `place-put-back-loses-commits` | no fix is possible | By argument, where no disk can read the commits. "store" fixed the case in which one could (c7b8d95a). |
 | `far-copy-death-leaves-writes-at-home` | a missing feature | The home and the far disk are all the copies, so losing both before any data can cross leaves nothing; only a second far copy, a new layout, closes it. |
 | `zone-home-loses-last-writes` | the user's choice | A write that is answered before any message leaves the home can't outlast it; `--survive region` waits. |
@@ -23,10 +23,10 @@ A reading of the journal and the documents listed 178 faults and limits. Each de
 | `recover-misses-down-holder` | fixed, in part | Any running server's knowledge of a keeper now counts (`TestARecoveryWaitsForAKeeperThatOnlyOtherServersKnowOf`); if every server has restarted since, the values still return only under `lost+found/`. |
 | `recover-census-answer-unnumbered` | fixed | Rounds are numbered: `TestACensusCountsNoAnswerToAnEarlierOne`. |
 | `left-out-copy-dropped` | fixed (earlier); the rest is the user's choice | The warm-up: `TestAWarmUpIsReleasedOnlyByAnswers`. An unconditional put replaces whatever was there. |
-| `recover-leaves-live-object-in-doubt` | not tried | An idea with no new field: a further step of tombstone GC, after which a create takes a time above the floor. |
-| `bad-sector-hides-commit` | open after an attempt | Fixed for commits that are mostly values, a page or more (`TestABadSectorOnItsNamesHidesNoLargeCommit`). Small commits and flipped bits are left. |
+| `recover-leaves-live-object-in-doubt` | not tried | Now has an expected failure (`TestAMergeServesALiveObjectWhoseDiskHasLostItsRecord`). Both fixes, a new field on disk or a further step of tombstone GC, were judged too large and not built. |
+| `bad-sector-hides-commit` | open after an attempt | Fixed for every commit that has an echo, now also for flipped bits (`TestAFlippedBitBeforeTheLastCommitHidesNoneFromARecovery`). A small commit that ends its segment has none: `bad-sector-hides-last-commit`. |
 | `large-value-lost-with-checkpoint` | fixed | `TestARecoveryFindsALargeCommitWithoutItsLastFrame`; commits that older builds wrote stay as they are. |
-| `set-aside-deleted-early` | open after an attempt | [Deleting it file by file](bugs/set-aside-deleted-early.md) failed in four runs of five, and was undone. |
+| `set-aside-deleted-early` | fixed, if one shard fits | The disk is split, and goes shard by shard as the new copies are finished (`TestASetAsideDiskOutlastsItsBackfill`). With no room for even one shard, or for the split, parts that a majority has are still given up after 30 s. |
 | `former-copy-bears-false-witness` | fixed | `TestAnOldDiskWithoutASeatUndoesNoDisplacement`, which catches the planted bug. |
 | `resumed-snapshot` | no fix is possible | The resumed machine and peers that heard nothing from it have the states and messages of a run in which it was paused, so any rule that serves from a majority after a pause serves here too. |
 | `cloned-twin-shares-new-space-seat` | fixed; for the rest no fix is possible | A server pledges only once a majority of the catalogue's shard has checked its disk (`TestSpaceIsNotFoundedOnADiskThatNoMajorityHasChecked`; no run has two twins). A twin cloned with its witness after it has a pledge or a seat has the bytes of a killed process, which must serve beside a dead member. |
@@ -34,12 +34,12 @@ A reading of the journal and the documents listed 178 faults and limits. Each de
 | `forget-beside-rolled-back-disk` | no fix is possible | By argument: two of three disks have lost the write, and nothing left shows that one went back. |
 | `catalogue-mend-forgets-space` | fixed | [Its entry](bugs/catalogue-mend-forgets-space.md) names the test |
 | `recover-forgets-space` | no fix is possible | By argument: no surviving disk has the space. |
-| `slow-clocks-set-right-expire-early` | open after an attempt | A suspension of every machine gives the same signs, and needs the step that this history forbids. Never stepping failed three tests of suspensions. The second reader found a fix left to try: put the time in doubt. |
+| `slow-clocks-set-right-expire-early` | fixed in a running cluster; otherwise open after an attempt | The step now puts the time in doubt: `TestALockOutlivesTheCorrectionOfSlowClocks`. It stays if the clocks are set right while no server keeps the time. Doubt at a cold start was built, and left right clocks waiting for an operator in 130 of 960 runs. Left to try: stay behind the wall clocks for good. |
 | `suspension-hidden-by-clock-step` | no fix is possible | If the timer stands still and the wall clock is set back by as much, both clocks that a server reads say what they would with no suspension (argued; a peer that ran on corrects it). |
 | `clock-step-equal-to-outage` | fixed | Times now count operators' words; the last case of `TestAServerThatRanOnJudgesNothingBesideOneThatWaits` gained a minute before, and `STEPS` in `spec/claims.pml` models it. Not run on real processes. |
 | `confirm-time-false-word` | fixed | By the same count: `TestServersThatWereFalselyNamedAsStoppedJudgeNothing` failed before. What the named servers dated still expires late. Not run on real processes. |
 | `agreeing-wrong-clocks-believed` | no fix is possible | A quorum of fast clocks at a cold start gives the same disks and readings as a long outage, which must count. |
-| `wrong-timer-moves-expiry` | open after an attempt | [A patch](late-beat.patch) ends leaps forward, in the simulator. For clocks that stop, a round trip before each date is left to try. |
+| `wrong-timer-moves-expiry` | fixed for leaps; stops are open | `TestASmallLeapOfBothClocksEndsNoLifeEarly`. For clocks that stop, a round trip before each date was not tried. |
 | `scale-down-outside-helm` | a missing feature | Kubernetes stops those pods whatever a chart says. Only an admission policy could refuse the command, and that needs rights over the whole cluster. Each pod still drains, and with the default persistent volumes no disk is lost. |
 | `second-reclaimed-pod-unwarned` | a choice | The chart's `maxUnavailable` sets it. The default can't be higher, since the chart doesn't know the number of copies. With the default persistent volumes it is an ordinary death. |
 | `wipe-cleared-by-old-gossip` | fixed | Only the end of a drain says that nothing is left to save. The end of `TestAKeeperThatMissedARecoveryIsNotClearedForWiping`, which was not run without the fix. |
@@ -65,7 +65,7 @@ A reading of the journal and the documents listed 178 faults and limits. Each de
 | `recovered-beside-running-servers` | the race is fixed; the rest is the user's choice | `TestARecoveryGivesWayToALaterOne`; a server behind a cut can't be told from a dead one. |
 | `lost-found-gets-deleted-values` | fixed, in part | A restart or a lost message: `TestAnOverruledCopyThatWasMergedSavesNothingAfterARestart`. Set-aside disks and copies that were left out still save too much. |
 | `lead-leaves-outage-out` | no fix is possible | An outage and a step of slow clocks by as much leave the same disks and readings (`journal/bugs/part-of-a-lead-undone.md`), and late is the safe side. |
-| `lead-clock-goes-back` | fixed in one case; the argument for the others was rejected | Servers that `recover` gave up: `TestServersThatWereGivenUpTurnNoClockBack`. In the others a later time ran on unheard, and to take it would expire objects early. Left to try: accept no `confirm-time` that leaves a member unheard. |
+| `lead-clock-goes-back` | fixed in one case; the others open after an attempt | A `confirm-time` that needs every member failed 26 tests, and leaves no way out beside a dead server. Holding a drain during a doubt was not tried. |
 | `listing-lacks-last-new-name` | fixed for `ListPage`; no fix is possible for the last names | `TestPagesBesideManyOtherListingsLackNoNewNameOrFail`: no limit of time, and beyond 1,024 listings the cursor is refused. A loop that creates a name for each that it is given must get a listing that lacks one, or never ends. A cursor that is used twice, or by another client, is still a call by itself. |
 | `unknown-writes-forgotten` | fixed | No client forgets one; it settles the oldest and holds back new writes: "no unknown write is forgotten" in TestRules, with a mutant in each client. Shown on scripted servers only. |
 | `owner-unfenced-by-delete` | fixed | [Its entry](bugs/owner-unfenced-by-delete.md) names the test |
@@ -152,7 +152,7 @@ A reading of the journal and the documents listed 178 faults and limits. Each de
 | `watches-silent-after-roam` | fixed | For clients with one connection: `TestAClientsNextConnectionEndsItsEarlierWatches`. Routing and pinned clients, and restarted applications, still wait if they need over half of their limit. |
 | `tls-half-close-refused` | fixed | `TestACallerThatClosesAsItSendsIsServedOverTLS`, for Redis and HTTP. A server that has just stalled still refuses, as it can't tell how long the request lay |
 | `redis-long-pipeline-cut` | no fix is possible for the size; otherwise not tried | A client that reads nothing until it has written everything needs the server to hold all its requests or all its replies. That doesn't cover the limit of 20 s, or the slow reader at a restart. |
-| `backup-fails-below-500-kbit` | fixed for a backup; open after an attempt for a restore | [A restore also failed at 2 Mbit/s](bugs/restore-floods-thin-uplink.md), and no longer does. It still needs each value to cross in 20 s. |
+| `backup-fails-below-500-kbit` | fixed for a backup; open after an attempt for a restore | A longer deadline doesn't help, since a server gives any request 20 s to arrive: `restore-needs-value-in-20s`. To change that guard was not tried. |
 | `restore-needs-every-member` | a choice | An absent member may have a tombstone that would lower a version. The operator can wait for its replacement, or let versions fall. One cause of the unknown writes is [fixed](bugs/retry-stuck-under-floor.md). |
 | `drain-misses-notice` | not tried | It shows only at full size, on many machines. A leaver that is killed now loses its seats in time (`wiped-leaver-keeps-seats`). |
 | `no-slack-fails-calls` | not tried | Its named fix, a backfill that yields further, gives way to the rule that repair keeps its deadline. |
@@ -191,7 +191,7 @@ A reading of the journal and the documents listed 178 faults and limits. Each de
 | `healthy-server-voted-out` | open after an attempt | Not reproduced: `sick` at a tenth of its load for 55 s voted nobody out, with or without the throttle. The result says "running", not healthy, and the server held to 5% of a core is the likely one, which would be by design. |
 | `full-size-stalls` | not tried | It needs sixty machines. |
 | `surge-stall` | not tried | |
-| `names-back-after-recover` | not tried | |
+| `names-back-after-recover` | not reproduced | 28 runs on real processes with 400 objects: 14 that lost two members during a drain under writes, and 14 with no clients that lost them before it. Nothing went back to before a write acknowledged a second earlier. |
 | `returning-member-lowers-versions` | not reproduced | `TestAMemberThatReturnsAfterARestoreLowersNoVersion` plays both ways, for each member, in the simulator. |
 | `short-cut-fails-calls` | not tried | The one unknown write had the tests' eager collection on, as had [a bug that is now fixed](bugs/retry-stuck-under-floor.md). The 95 cuts were not repeated. |
 | `death-leaves-adds-unknown` | not tried | The totals were right. |

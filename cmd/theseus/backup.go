@@ -31,9 +31,9 @@ all, it has those that the token does reach, and the exit status is 5.
 Object storage is found and entered as by AWS's own tools: through the AWS_
 variables, the files in ~/.aws, or the role of the pod or machine.
 
-Each object is at least as new as it was when the backup began. This is no
-snapshot: of two objects written meanwhile, it may have one's new value and the
-other's old.`,
+Each object is at least as new as it was when the backup began. In a space with
+transactions, each place is as it was at one moment. Elsewhere, of two objects
+written meanwhile, it may have one's new value and the other's old.`,
 		Args: operands(1, 1),
 	}
 	backupFlags(cmd.Flags(), &opts)

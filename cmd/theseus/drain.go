@@ -21,7 +21,9 @@ func init() {
 		Short: "Make a server hand everything over and exit",
 		Long: `Make a server hand everything over and exit, as SIGTERM does, and follow it until
 it has stopped and its disk can be wiped. See that nothing starts it again, as it would
-take shards. SERVER is HOST:PORT, an id, or six or more of its first digits; see 'theseus status'.`,
+take shards. SERVER is HOST:PORT, an id, or six or more of its first digits; see 'theseus status'.
+
+The exit status is 6 if the disk must be kept for now. If you interrupt the command, the drain goes on.`,
 		Args: operands(1, 1),
 	}
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return as soon as the server has been asked")
@@ -80,7 +82,7 @@ func followDrain(ctx context.Context, r *remote, c *client.Client, id string) er
 		fmt.Fprintln(os.Stderr, line)
 	})
 	if err != nil {
-		return fmt.Errorf("stopped following; the drain goes on. Keep the disk until 'theseus status %s' says otherwise", id)
+		return exitError{fmt.Errorf("stopped following; the drain goes on. Keep the disk until 'theseus status %s' says otherwise", id), exitKeepDisk}
 	}
 	if last.Stuck {
 		return exitError{fmt.Errorf("the drain of server %s can't end now: %s\nIt exits by itself then. Keep its disk", id, last.Reason), exitKeepDisk}

@@ -30,7 +30,7 @@ func init() {
 		}
 		s, err := r.operator(c).Status(ctx)
 		if err != nil {
-			return fmt.Errorf("the cluster was started, but its status can't be had: %v", err)
+			return afterChange(fmt.Errorf("the cluster was started, but its status can't be had: %w", err))
 		}
 		return r.report(s, "Started cluster %s: %d servers, %d shards, %d copies of each object.\n",
 			s.Cluster, len(s.Servers), s.Shards, s.Replicas)

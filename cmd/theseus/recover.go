@@ -106,8 +106,8 @@ Start every other server that still has its disk, too, even if it isn't listed.
 Recovery restarts those shards from every copy on a running server, including set-aside
 disks and the copies that drained servers handed on. Acknowledged writes that
 only the dead servers held are lost: objects may return to older values, vanish, or
-reappear after a delete. The dead servers must never be started again from their disks.
-If a server with a copy does come back later, what only it had is saved under lost+found/.
+reappear after a delete. Keep the dead servers stopped. If a disk turns up later, start its
+server only where it can reach the others. What only it had is then saved under lost+found/.
 
 Nothing has been changed. To go ahead:
 

@@ -37,7 +37,8 @@ func addCreateSpace() {
 		Long: fmt.Sprintf(`Makes a space, and returns once it serves. It is safe to repeat.
 
 A name is 1 to %d of a-z, 0-9, - and _, and starts with a letter. A space can't be
-renamed, resized or removed. A cluster has at most %d, and %d shards in all.`, space.MaxName, space.MaxSpaces, space.MaxAllShards) + homeHelp,
+renamed, resized or removed. A cluster has at most %d besides the default one,
+and %d shards in all.`, space.MaxName, space.MaxSpaces, space.MaxAllShards) + homeHelp,
 		Args: operands(1, 1),
 	}
 	cmd.Flags().BoolVar(&wanted.Transactions, "transactions", false, "give each of its places transactions and snapshots, for good; one server then orders all of a place's writes")

@@ -278,6 +278,7 @@ const (
 	TooFewClocks   ClockDoubt = "too_few_servers"
 	ClocksDisagree ClockDoubt = "clocks_disagree"
 	ClockDisputed  ClockDoubt = "disputed"
+	ClocksStepped  ClockDoubt = "clocks_stepped"
 )
 
 // Reason says what is wrong, and what ends the doubt.
@@ -289,6 +290,8 @@ func (d ClockDoubt) Reason() string {
 		return "the machines' clocks disagree; set them right, or start the servers that are down"
 	case ClockDisputed:
 		return "running servers keep different times; start the servers that are down, or restart the one whose machine lost time or gained it"
+	case ClocksStepped:
+		return "the machines' clocks have stepped past the cluster's, and to follow them may end times to live early; wait until every lock has run out, then run 'theseus confirm-time'"
 	}
 	return string(d)
 }

@@ -70,11 +70,11 @@ const (
 	Append // a Step that adds an entry to a log
 )
 
-// Version identifies one write of an object. Applications treat it as opaque.
+// Version identifies one write of an object.
 // Of two versions of one object, the newer compares higher byte by byte. It is
 // empty for an object of which there is no record. A write returns the version that
-// its readers see. If two of the object's servers fail at once, and the write is overwritten
-// before it ends, it may succeed with an empty version.
+// its readers see. One that can't be traced, as when a majority has forgotten it, and
+// that is overwritten before it ends, may succeed with an empty version.
 type Version []byte
 
 // Request is one operation on one object.

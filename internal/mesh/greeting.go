@@ -16,8 +16,8 @@ import (
 // A server speaks wireVersion, and can talk to those from oldestWireVersion on. Raising the second makes an
 // upgrade stop the whole cluster, and gossip's packets must then get a new format too.
 const (
-	wireVersion       = 9
-	oldestWireVersion = 9
+	wireVersion       = 10
+	oldestWireVersion = 10
 )
 
 // step counts the three messages of a handshake.

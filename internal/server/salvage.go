@@ -72,7 +72,9 @@ func (d *setAsideDisk) open() (err error) {
 	}
 	d.hides.Store(d.remains.MayHideCommits())
 	d.names, d.openedAt = map[quorum.Shard][]string{}, time.Now()
+	d.split.Store(d.remains.IsSplit())
 	d.remains.Entries(func(shard quorum.Shard, e register.Entry) { d.names[shard] = append(d.names[shard], e.Name) })
+	d.largest.Store(d.remains.LargestShard())
 	return nil
 }
 
@@ -124,6 +126,9 @@ func (d *setAsideDisk) page(shard quorum.Shard, after string) (page reconfig.Pag
 	if d.remains.MayHideCommits() && !d.outlasted() {
 		d.close()
 		return page, errMayPass
+	}
+	if d.remains.Dropped(shard) && !d.remains.MayHideCommits() {
+		return page, nil
 	}
 	record, most := d.record(shard), limits.Default
 	page.AsOf, page.Horizon = record.AsOf(d.ID), record.Horizon

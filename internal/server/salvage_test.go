@@ -16,6 +16,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/store"
 )
 
@@ -48,7 +49,7 @@ func (f wornLogFile) ReadAt(b []byte, from int64) (int, error) {
 // wornSetAside has the objects "0" to "2", each from a commit of its own, and a bad sector so far into the value of "1".
 // Its commits have no echoes of their names, like those of an older build.
 func wornSetAside(t *testing.T, into int) (*setAsideDisk, *atomic.Int64) {
-	d, offset := wornSetAsideWithEchoes(t, into)
+	d, offset := wornSetAsideWithEchoes(t, 20<<10, 1, into)
 	file := filepath.Join(d.opts.Dir, "theseus.db", "00000001.log")
 	log, err := os.ReadFile(file)
 	if err == nil {
@@ -64,14 +65,14 @@ func wornSetAside(t *testing.T, into int) (*setAsideDisk, *atomic.Int64) {
 	return d, offset
 }
 
-func wornSetAsideWithEchoes(t *testing.T, into int) (*setAsideDisk, *atomic.Int64) {
+func wornSetAsideWithEchoes(t *testing.T, size, worn, into int) (*setAsideDisk, *atomic.Int64) {
 	synced := make(chan uint64, 16)
 	opts := store.Options{Dir: t.TempDir(), Region: "a", Synced: func(seq uint64) { synced <- seq }}
 	s, err := store.Open(opts)
 	if err != nil {
 		t.Fatal(err)
 	}
-	value := func(i int) []byte { return bytes.Repeat([]byte{byte('a' + i)}, 20<<10) }
+	value := func(i int) []byte { return bytes.Repeat([]byte{byte('a' + i)}, size) }
 	for i := range 3 {
 		seq := s.Put(0, fmt.Sprint(i), register.Version{Tag: register.Tag{Time: 7, Seq: 1}, Value: register.Value{Data: value(i), Sum: api.Checksum(value(i))}})
 		s.Flush()
@@ -86,7 +87,7 @@ func wornSetAsideWithEchoes(t *testing.T, into int) (*setAsideDisk, *atomic.Int6
 		t.Fatal(err)
 	}
 	offset := new(atomic.Int64)
-	offset.Store(int64(bytes.Index(log, value(1)) + into))
+	offset.Store(int64(bytes.Index(log, value(worn)) + into))
 	opts.FS = wornLog{vfs.Default, offset}
 	d := &setAsideDisk{opts: opts}
 	t.Cleanup(d.release)
@@ -142,6 +143,30 @@ func TestAServerNamesASetAsideDiskThatMayHideACommit(t *testing.T) {
 }
 
 func TestABadSectorOnItsNamesHidesNoLargeCommit(t *testing.T) {
-	d, _ := wornSetAsideWithEchoes(t, onTheNames)
+	d, _ := wornSetAsideWithEchoes(t, 20<<10, 1, onTheNames)
 	requirePage(t, d, 3)
+}
+
+// namesWornSmallCommit reports whether a recovery hears of an object whose commit lies on one bad page.
+func namesWornSmallCommit(t *testing.T, worn int) bool {
+	d, _ := wornSetAsideWithEchoes(t, 100, worn, 0)
+	d.refusedAt = time.Now().Add(-awaitSetAside)
+	page, err := d.page(0, "")
+	if err != nil || len(page.Objects) != 2 {
+		t.Fatalf("the page has %d objects, with the error %v", len(page.Objects), err)
+	}
+	return slices.ContainsFunc(page.Unread, func(e register.Entry) bool { return e.Name == fmt.Sprint(worn) })
+}
+
+func TestABadSectorHidesNoSmallCommitThatAnotherFollows(t *testing.T) {
+	if !namesWornSmallCommit(t, 1) {
+		t.Error("the object is not named as unread")
+	}
+}
+
+func TestABadSectorHidesNoSmallCommitThatEndsItsSegment(t *testing.T) {
+	bug := openbug.Expect(t, "bad-sector-hides-last-commit")
+	if !namesWornSmallCommit(t, 2) {
+		bug.Error("the object is not named as unread")
+	}
 }

@@ -23,6 +23,12 @@ type savedClock struct {
 type savedClaim struct {
 	lead, stopped time.Duration
 	words         uint64
+	leftOut       time.Duration
+	stepped       bool
+}
+
+func claimOf(t clock.Saved) savedClaim {
+	return savedClaim{t.Lead, t.Stopped, t.Words, t.LeftOut, t.Stepped}
 }
 
 // saveClock saves each whole second of the cluster clock as it begins, and returns the time until the next.
@@ -43,7 +49,7 @@ func (s *Server) saveClock() time.Duration {
 
 // saveTime saves the claim first, so that no time is read back with an older one.
 func (s *Server) saveTime(t clock.Saved) (seq uint64) {
-	if claim := (savedClaim{t.Lead, t.Stopped, t.Words}); claim != s.savedClock.claim {
+	if claim := claimOf(t); claim != s.savedClock.claim {
 		s.savedClock.claim = claim
 		host{s}.change(s.store.SetRecord(claimKey, claim.encode()))
 	}
@@ -57,14 +63,14 @@ func (s *Server) clockSynced(seq uint64) {
 	}
 }
 
-const claimFormat = "%d %d %d"
+const claimFormat = "%d %d %d %d %t"
 
 func (c savedClaim) encode() []byte {
-	return fmt.Appendf(nil, claimFormat, c.lead, c.stopped, c.words)
+	return fmt.Appendf(nil, claimFormat, c.lead, c.stopped, c.words, c.leftOut, c.stepped)
 }
 
 func parseClaim(b []byte) (c savedClaim, err error) {
-	_, err = fmt.Sscanf(string(b)+" 0", claimFormat, &c.lead, &c.stopped, &c.words) // earlier releases saved two numbers
+	_, err = fmt.Sscanf(string(b)+" 0 0 0", claimFormat, &c.lead, &c.stopped, &c.words, &c.leftOut, &c.stepped) // earlier releases saved two numbers, or three
 	return c, err
 }
 
@@ -82,7 +88,7 @@ func unpackTime(packed uint64, claim savedClaim) clock.Saved {
 	rest := time.Duration(packed % 1000)
 	t := clock.Saved{
 		Time: time.Duration(packed) * time.Microsecond, Lag: rest &^ 1 * time.Millisecond, Led: rest == 1,
-		Lead: claim.lead, Stopped: claim.stopped, Words: claim.words,
+		Lead: claim.lead, Stopped: claim.stopped, Words: claim.words, LeftOut: claim.leftOut, Stepped: claim.stepped,
 	}
 	if rest%2 == 1 {
 		t.Lag = -t.Lag

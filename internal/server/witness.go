@@ -35,6 +35,7 @@ func (s *Server) unproven(saved node.Config) bool {
 // vouch runs in each turn.
 func (s *Server) vouch() {
 	s.mesh.SetCaughtUpIn(s.node.CaughtUpIn())
+	s.mesh.SetHeirOf(s.node.HeirOf())
 	if !s.proven && s.node.DiskProven() {
 		s.proven = true
 		s.witness.Vouch()

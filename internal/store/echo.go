@@ -33,6 +33,27 @@ func restoreFromEchoes(data []byte, segment uint32, marker uint64, bad badSector
 			}
 		}
 	}
+	forEachEcho(data, segment, marker, func(header, changes []byte, offset, changesOffset int64) {
+		restore(header, offset)
+		restore(changes, changesOffset)
+	})
+}
+
+// mendFromEchoes puts back a header or changes that were read wrongly, with no error. The other of the two
+// must be as its echo has it, which shows that the echo's offset is right.
+func mendFromEchoes(data []byte, segment uint32, marker uint64) {
+	forEachEcho(data, segment, marker, func(header, changes []byte, offset, changesOffset int64) {
+		if changesOffset+int64(len(changes)) > int64(len(data)) || be.Uint32(header[frameHeaderSize-4:]) != headerSum(header, changes) {
+			return
+		}
+		if bytes.HasPrefix(data[offset:], header) || len(changes) > 0 && bytes.HasPrefix(data[changesOffset:], changes) {
+			copy(data[offset:], header)
+			copy(data[changesOffset:], changes)
+		}
+	})
+}
+
+func forEachEcho(data []byte, segment uint32, marker uint64, visit func(header, changes []byte, offset, changesOffset int64)) {
 	const fixedSize = frameHeaderSize + 4
 	pattern := mask(be.AppendUint32(be.AppendUint64(nil, marker), segment))
 	for at := 0; ; at++ {
@@ -44,8 +65,7 @@ func restoreFromEchoes(data []byte, segment uint32, marker uint64, bad badSector
 		sizes, rest := reader{rest: fixed[8+4+8:]}, reader{rest: data[at+fixedSize:]}
 		offset, bodySize := int64(be.Uint32(fixed[frameHeaderSize:])), int64(sizes.uint32())
 		if changes := rest.bytes(sizes.uint32()); !rest.failed {
-			restore(fixed[:frameHeaderSize], offset)
-			restore(mask(bytes.Clone(changes)), offset+frameHeaderSize+bodySize)
+			visit(fixed[:frameHeaderSize], mask(bytes.Clone(changes)), offset, offset+frameHeaderSize+bodySize)
 		}
 	}
 }

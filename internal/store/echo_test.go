@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"sync/atomic"
@@ -36,5 +38,31 @@ func TestABadSectorBeforeTheLastCommitStopsNoStartAndCostsNoTag(t *testing.T) {
 			}
 		}
 		must(t, worn.Close())
+	}
+}
+
+func TestAFlippedBitBeforeTheLastCommitHidesNoneFromARecovery(t *testing.T) {
+	mem := vfs.NewMem()
+	r := mustOpen(t, Options{FS: mem, tick: time.Hour})
+	for n := range uint64(3) {
+		must(t, r.sync(r.Put(0, fmt.Sprint(n), version(n+1, 10))))
+	}
+	must(t, r.Close())
+	files, path := readFiles(t, mem, testDir), r.segmentPath(1)
+	value := int(r.index.get(object{0, "1"}).at.offset)
+	for at := value - frameHeaderSize; at < value+400; at++ { // its header, its names, and the echo of the commit before
+		if value <= at && at < value+10 {
+			continue
+		}
+		log := bytes.Clone(files[path])
+		log[at] ^= 0x10
+		remains, err := OpenRemains(Options{Dir: testDir, FS: files.with(t, path, log)})
+		must(t, err)
+		for n := range uint64(3) {
+			if got, err := remains.Get(0, fmt.Sprint(n)); err != nil || !reflect.DeepEqual(got, version(n+1, 10)) || remains.HasGaps(0) {
+				t.Fatalf("with a bit flipped at %d, object %d has the tag %v and the error %v", at, n, got.Tag, err)
+			}
+		}
+		remains.Close()
 	}
 }

@@ -11,15 +11,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// What a data folder holds. A name that ends in .new marks a step that a crash
+// What a data folder holds. A name that ends in .new or .next marks a step that a crash
 // may have cut short.
 const (
-	lockFile        = "theseus.lock"
-	identityFile    = "theseus.id"
-	newIdentityFile = "theseus.id.new" // the server never ran, so it can be made again
-	storeDir        = "theseus.db"     // the log and the checkpoint
-	setAsideDir     = "set-aside"
-	newSetAsideDir  = "set-aside.new" // the server is being moved in here
+	lockFile         = "theseus.lock"
+	identityFile     = "theseus.id"
+	newIdentityFile  = "theseus.id.new"  // the server never ran, so it can be made again
+	nextIdentityFile = "theseus.id.next" // the same server, in a newer format
+	storeDir         = "theseus.db"      // the log and the checkpoint
+	setAsideDir      = "set-aside"
+	newSetAsideDir   = "set-aside.new" // the server is being moved in here
 )
 
 // serverFiles are the names that make up one server.
@@ -161,15 +162,16 @@ func (f folder) read(name string) ([]byte, error) {
 // beginServer clears away any half-made server and starts on another.
 func (f folder) beginServer(who identity) error {
 	removeStore := func() error { return f.fs.RemoveAll(f.path(storeDir)) }
-	return inOrder(f.syncParents, removeStore, f.sync, func() error { return f.draftIdentity(who) }, f.sub(storeDir).make)
+	return inOrder(f.syncParents, removeStore, f.sync, func() error { return f.write(newIdentityFile, who.encode()) }, f.sub(storeDir).make)
 }
 
-func (f folder) draftIdentity(who identity) error {
-	file, err := f.fs.Create(f.path(newIdentityFile), vfs.WriteCategoryUnspecified)
+// write makes a whole file, durably.
+func (f folder) write(name string, b []byte) error {
+	file, err := f.fs.Create(f.path(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(who.encode())
+	_, err = file.Write(b)
 	return cmp.Or(err, file.Sync(), file.Close(), f.sync())
 }
 

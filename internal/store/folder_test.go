@@ -31,7 +31,7 @@ func TestRefusedFolderIsUnchanged(t *testing.T) {
 		}},
 		"an older format": {ErrVersion, func(dir string) {
 			used(dir, "a")
-			write(dir, identityFile, identity{diskFormat - 1, 7, "a"}.encode())
+			write(dir, identityFile, identity{oldestFormat - 1, 7, "a"}.encode())
 		}},
 		"another server's data": {ErrDamaged, func(dir string) {
 			used(dir, "a")

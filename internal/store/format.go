@@ -12,9 +12,9 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/tags"
 )
 
-// diskFormat is the version of all that this file describes, and of the records kept
-// in it. A disk of any other format is refused.
-const diskFormat = 5
+// diskFormat is the version of all that this file describes, and of the records and internal objects kept in it.
+// A disk of oldestFormat is read as it is, and keeps its number until RaiseFormat. Any other is refused.
+const diskFormat, oldestFormat = 6, 5
 
 var (
 	be         = binary.BigEndian
@@ -70,7 +70,12 @@ func parseFrame(b []byte) (frame, bool) {
 	f.bodySum = r.uint32()
 	sum := r.uint32()
 	f.body, f.changes = r.bytes(bodySize), r.bytes(changesSize)
-	return f, !r.failed && sum == crc32.Update(checksum(b[:frameHeaderSize-4]), castagnoli, f.changes)
+	return f, !r.failed && sum == headerSum(b, f.changes)
+}
+
+// headerSum is the CRC with which a sound header ends.
+func headerSum(header, changes []byte) uint32 {
+	return crc32.Update(checksum(header[:frameHeaderSize-4]), castagnoli, changes)
 }
 
 // frames yields the sound frames that have the marker, and skips whatever lies between them.

@@ -37,8 +37,8 @@ func parseIdentity(b []byte) (identity, error) {
 	}
 	var i identity
 	_, err := fmt.Sscanf(string(body), identityBody, &i.format, (*uint64)(&i.id), &i.region)
-	if i.format > 0 && i.format != diskFormat {
-		return identity{}, because(ErrVersion, "it has format %d, and this build reads only %d", i.format, diskFormat)
+	if i.format > 0 && (i.format < oldestFormat || i.format > diskFormat) {
+		return identity{}, because(ErrVersion, "it has format %d, and this build reads %d to %d", i.format, oldestFormat, diskFormat)
 	}
 	if err != nil || i.format < 1 || i.id == 0 || string(i.encode()) != string(b) {
 		return identity{}, because(ErrDamaged, "%s makes no sense", identityFile)
@@ -50,4 +50,17 @@ func parseIdentity(b []byte) (identity, error) {
 func RegionOf(opts Options) string {
 	who, _, _ := newStore(opts).identity() // Open reports what is wrong
 	return who.region
+}
+
+// RaiseFormat must come before any change that an older build would misread. That build then refuses the disk.
+func (s *Store) RaiseFormat() { s.raisesFormat.Store(true) }
+
+// raiseFormat comes before each commit. After a crash the identity is whole, with either number.
+func (w *writer) raiseFormat() error {
+	if w.who.format == diskFormat || !w.raisesFormat.Load() {
+		return nil
+	}
+	w.who.format = diskFormat
+	draft := func() error { return w.folder.write(nextIdentityFile, w.who.encode()) }
+	return w.health.change(func() error { return inOrder(draft, w.renamer(nextIdentityFile, identityFile), w.folder.sync) })
 }

@@ -14,7 +14,7 @@ import (
 
 // Remains is whatever can still be read of a damaged or set-aside disk. Every
 // version that it returns was really stored and passes its checksum, but objects
-// and records may be missing or old. It never writes to the disk.
+// and records may be missing or old. Only Split and Drop change the disk.
 type Remains struct {
 	store *Store // never started
 
@@ -22,12 +22,14 @@ type Remains struct {
 	gaps     bool                  // commits are missing that no checkpoint makes up for
 	missing  map[quorum.Shard]bool // shards that the checkpoint has lost
 	hides    bool                  // see MayHideCommits
+	split    splitOffsets          // nil unless the disk is split
+	refusals map[uint32]int        // by segment: how often a bad sector has kept its values from moving
 }
 
 // OpenRemains reads the heads and records of the closed server in opts.Dir. It
 // returns ErrDamaged if nothing can be read, and ErrFailing if the system refuses.
 func OpenRemains(opts Options) (*Remains, error) {
-	r := &Remains{store: newStore(opts)}
+	r := &Remains{store: newStore(opts), refusals: map[uint32]int{}}
 	if err := r.load(); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("data folder %s: %w", opts.Dir, err)
@@ -48,6 +50,9 @@ func (r *Remains) load() error {
 	}
 	if starts, pages := s.readBadSectors(); starts >= badSectorStarts {
 		s.lostPages = pages
+	}
+	if split, err := r.loadSplit(); split || err != nil {
+		return err
 	}
 	l, damage := s.loadCheckpoint()
 	s.marker = l.logMarker
@@ -135,6 +140,9 @@ func (s *Store) framesIn(seg *segment, data []byte) iter.Seq[frame] {
 	if s.marker != 0 && bytes.Contains(data, be.AppendUint64(nil, s.marker)) {
 		marker = s.marker // in case the file's first bytes are damaged
 	}
+	if s.readAround != nil {
+		mendFromEchoes(data, seg.number, marker)
+	}
 	return func(yield func(frame) bool) {
 		if marker == 0 {
 			return
@@ -203,9 +211,15 @@ func (r *Remains) MayHideCommits() bool { return r.hides }
 
 // Get is like Store.Get, but gives the tag and the expiry of any version that it can't read. An UnreadableError's Over is nil.
 func (r *Remains) Get(shard quorum.Shard, name string) (register.Version, error) {
+	h := r.store.index.get(object{shard, name})
+	if r.hasMoved(h) {
+		data, err := r.readMoved(shard, h)
+		v := h.version(data)
+		v.Value.Damaged = isBadValue(err)
+		return v, err
+	}
 	v, err := r.store.Get(shard, name)
 	if isUnreadable(err) || v.Value.Damaged {
-		h := r.store.index.get(object{shard, name})
 		v.Tag, v.Value.Expires = h.tag, h.expires
 	}
 	return v, err

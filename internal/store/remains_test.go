@@ -32,12 +32,15 @@ func TestRemainsKnowTheirGaps(t *testing.T) {
 				must(t, os.Truncate(filepath.Join(opts.Dir, storeDir, name), 0))
 			}
 		}
-		remains, err := OpenRemains(opts)
-		must(t, err)
-		if gaps, first, last := remains.HasGaps(1), remains.IsCurrent(1, "0"), remains.IsCurrent(1, "2"); gaps != tc.gaps || first == gaps || !last {
-			t.Errorf("%+v: gaps is %v, and the first and last objects are current: %v, %v", tc, gaps, first, last)
+		for _, when := range []string{"before", "after"} {
+			remains, err := OpenRemains(opts)
+			must(t, err)
+			if gaps, first, last := remains.HasGaps(1), remains.IsCurrent(1, "0"), remains.IsCurrent(1, "2"); gaps != tc.gaps || first == gaps || !last {
+				t.Errorf("%+v, %s a split: gaps is %v, and the first and last objects are current: %v, %v", tc, when, gaps, first, last)
+			}
+			remains.Close()
+			splitDropping(t, opts, 0)
 		}
-		remains.Close()
 	}
 }
 

@@ -8,13 +8,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** | [Damage to a small commit with no echo hides its writes from a recovery](bad-sector-hides-last-commit.md) | a developer |
 | **open** | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
-| **open** | [Fast newcomers outvoted the servers that had had the time](fast-newcomers-outvote-the-time.md) | the simulator |
-| **open** | [The members that a lone heir's `recover` had overruled served beside it](lone-heir-splits-cluster.md) | a tester |
 | **open** | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | **open** | [A long Redis `DEL` goes on after a close that a full buffer hides](long-del-outlives-hidden-close.md) | a tester of fixes |
 | **open** | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
-| **open** | [A Redis write waited for no reset, or for one that nothing drew](reset-is-not-drawn.md) | a tester of fixes |
-| **open** | [A nearly full server deleted its set-aside disk before it had new copies](set-aside-deleted-early.md) | a developer |
 | **open** | [Slow clocks that are set right after an outage end lives early](slow-clocks-set-right-expire-early.md) | the simulator |
 | **open** | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | fixed | [A large write whose caller had hung up undid that caller's later one](abandoned-large-write-undoes-later.md) | an outside tester |
@@ -58,6 +54,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A draining far copy handed its data into the home, and called that safe](far-copy-handed-on-into-home.md) | a tester |
 | fixed | [A far copy's drain ended with its successor far behind, and the lag read zero](far-copy-lag-hides-unfinished-handover.md) | an outside tester |
 | fixed | [The far copy's lag read zero while it lacked most of each transaction](far-lag-ignores-rest-of-transaction.md) | a tester of the fixes |
+| fixed | [Fast newcomers outvoted the servers that had had the time](fast-newcomers-outvote-the-time.md) | the simulator |
 | fixed | [One flipped bit in a split disk hid a whole shard from a recovery](flipped-bit-hides-split-shard.md) | a tester of the fixes |
 | fixed | [After a truthful `forget`, a flushed put undid a later add](forget-undoes-add.md) | an outside tester |
 | fixed | [An old disk without a seat could have an acknowledged write retracted](former-copy-bears-false-witness.md) | its developer |
@@ -88,6 +85,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A later saved time split a cluster clock that had a lead](lead-splits-saved-times.md) | a tester of the fixes |
 | fixed | [A newcomer that restarted dropped the last copy of a shard](left-out-copy-dropped.md) | an outside tester |
 | fixed | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
+| fixed | [The members that a lone heir's `recover` had overruled served beside it](lone-heir-splits-cluster.md) | a tester |
 | fixed | [A long Redis pipeline hid its caller's close from a queued write](long-pipeline-hides-close.md) | a tester of fixes |
 | fixed | [A value under `lost+found/` kept its place from being restored](lost-found-blocks-restore-of-place.md) | the tester of the operator's tools |
 | fixed | [Objects that were deleted just after `recover` were saved under `lost+found/`](merged-copy-saves-deleted-values.md) | a tester |
@@ -142,6 +140,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A keeper's bad sector under a value in doubt stopped the handoff of a last copy](refused-value-in-doubt-stops-handoff.md) | a tester of the fixes |
 | fixed | [The same `recover`, run twice, made rival views, and the first undid later writes](repeated-recover-overrules-later-writes.md) | a tester |
 | fixed | [Servers that had been replaced could turn the cluster's clock back](replaced-servers-begin-line.md) | a tester of the fixes |
+| fixed | [A Redis write waited for no reset, or for one that nothing drew](reset-is-not-drawn.md) | a tester of fixes |
 | fixed | [A successor that restarts while it is behind never gets the leaver's latest writes](restarted-successor-stays-behind.md) | a developer |
 | fixed | [`restore --existing overwrite` counted writes that never happened](restore-hides-unknown.md) | a tester of the operator's tools |
 | fixed | [The rerun of an interrupted restore left a place half restored](restore-rerun-leaves-place-torn.md) | the tester of the operator's tools |
@@ -154,6 +153,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A second loss threw away what the first recovery had left out](second-loss-drops-left-out-copy.md) | a tester of rescue |
 | fixed | [A second `recover` undid an add that its survivor had](second-recover-undoes-writes.md) | an outside tester |
 | fixed | [A headset's writes under its own prefix made handovers drop other users' objects](security-digest-cancels.md) | the outside review |
+| fixed | [A nearly full server deleted its set-aside disk before it had new copies](set-aside-deleted-early.md) | a developer |
 | fixed | [A set-aside disk was deleted with the only readable copy of a value](set-aside-last-value.md) | the outside review |
 | fixed | [A suspension of under a second went unnoticed, and added to a lag](short-suspension-adds-to-lag.md) | the simulator |
 | fixed | [Going from five copies to three could drop the last readable copies of a value](shrink-drops-last-readable-copy.md) | a soak of the simulator |
@@ -189,9 +189,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A disk that was copied during a `recover` gave out that recovery's versions again](copied-heir-reuses-versions.md) | a developer |
 | **open** | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
-| **open** | [`forget` brought deleted objects back, as unreadable ones](forget-undeletes-unreadable.md) | an outside tester |
 | **open** | [A second recovery serves a given-up write from a disk that has lost its record](recordless-disk-serves-given-up-write.md) | a developer |
 | **open** | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
 | **open** | [An update is applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
@@ -221,6 +219,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A watch could be older than a listing, and a listing older than a get](client-watch-after-listing.md) | the outside review |
 | fixed | [A closed place granted a put-if-absent, and confirmed transactions](closed-place-takes-transactions.md) | a tester of the fixes |
 | fixed | [A collection dropped tombstones that no member had been asked to hold](collection-skips-a-page.md) | a soak of the simulator |
+| fixed | [A disk that was copied during a `recover` gave out that recovery's versions again](copied-heir-reuses-versions.md) | a developer |
 | fixed | [A former member's late value was read, and a create still won](core-late-store-under-a-create.md) | the outside review |
 | fixed | [A late verdict made a put's coordinator store its value under a create](core-late-verdict-under-a-create.md) | the outside review |
 | fixed | [An interrupted reclaim turned off the checks of the next one](core-reclaim-loses-its-checks.md) | the outside review |
@@ -242,6 +241,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A client's choice of `expires_by` gave one version two expiries](expires-by-splits-copies.md) | a tester of the fixes |
 | fixed | [A flapping server was excused because it was copying](flapping-excused-by-copying.md) | a tester |
 | fixed | [An unknown add was applied after its client's later put](follower-forgets-unknown-add.md) | an outside tester |
+| fixed | [`forget` brought deleted objects back, as unreadable ones](forget-undeletes-unreadable.md) | an outside tester |
 | fixed | [GetMany was overtaken by its client's later writes](getmany-overtaken.md) | a tester of the clients |
 | fixed | [With transactions, a place's state showed objects whose time was over](getplace-shows-expired-object.md) | an outside tester |
 | fixed | [A disk that went back to before a recovery took itself for an heir](given-up-disk-becomes-heir.md) | a developer |
@@ -362,9 +362,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
-| **open** | [A held place and a left-out copy wait for each other](held-place-stops-its-shard.md) | a tester |
-| **open** | [An older build started on this one's disks, and then couldn't serve a contended place](old-build-hangs-on-contended-place.md) | a tester of the fixes |
 | fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 | fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |
@@ -373,7 +372,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One bad sector in the log's tail cost five failed starts and every vote](bad-tail-sector-crash-loop.md) | a developer |
 | fixed | [A server on a nearly full disk never caught up, though the data fitted](catch-up-on-full-disk.md) | a tester of the core |
 | fixed | [A member that died during a catch-up held up shards that it was not in](catch-up-starved-by-dead-member.md) | a tester of the fixes |
-| fixed | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | fixed | [A checkpoint could take a nearly full disk's last room, and stop its server](checkpoint-fills-disk.md) | not recorded |
 | fixed | [A C# program could crash or hang as it exited, just after `Dispose`](ci-mono-crashes-at-exit.md) | CI |
 | fixed | [A replacement threw away half a minute of copying](ci-stand-in-discards-warm-up.md) | CI |
@@ -400,6 +398,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After a power cut, servers with very full disks never caught up](full-disks-never-catch-up.md) | the tester of the core |
 | fixed | [A stopped place didn't hear the operator's `put-back`](full-queue-drops-put-back.md) | not recorded |
 | fixed | [A handover waited without limit for a value that gave I/O errors](handover-waits-for-io-error.md) | a developer |
+| fixed | [A held place and a left-out copy wait for each other](held-place-stops-its-shard.md) | a tester |
 | fixed | [A read of the disk could hang unnoticed](hung-read-not-reported.md) | a developer |
 | fixed | [An interrupted overwrite could not be finished](interrupted-overwrite-cannot-finish.md) | a tester of the fixes |
 | fixed | [In a Kubernetes upgrade, one damaged disk left shards without a majority at the next restart](known-restart-new-address.md) | the outside review |
@@ -414,6 +413,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One write to a much-watched object took a server to 3 GB](loop-watch-memory.md) | the outside review |
 | fixed | [A client that kept reading got no watch events](loop-watch-starved.md) | the outside review |
 | fixed | [A client that kept creating counters never got its place, and in C# its puts hung](new-counters-starve-place.md) | a tester of the fixes |
+| fixed | [An older build started on this one's disks, and then couldn't serve a contended place](old-build-hangs-on-contended-place.md) | a tester of the fixes |
 | fixed | [One shard that is out of reach blocks the drains of healthy servers](one-shard-strands-every-server.md) | a tester of the fixes |
 | fixed | [A large pipeline from a blocking Redis client hung, and was then half applied](ops-redis-long-pipeline.md) | the outside review |
 | fixed | [A former far copy that had missed a collection could never be the far copy again](outdated-far-copy-blocks-its-seat.md) | a tester of the fixes |
@@ -504,16 +504,11 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |
 | **open** | [A put that is under way when the disks fill stops its place's reads and deletes](full-disks-stop-a-place.md) | an outside tester |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
-| **open** | [An interrupted `theseus drain` exited 1, though the server drained](interrupted-drain-exits-1.md) | an outside tester |
-| **open** | [A lost proposal could not be written off beside a member that was behind](lost-proposal-beside-member-behind.md) | soaks of the simulator |
 | **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | its developer |
 | **open** | [A half-full set-aside disk that a recovery left out blocks its own saving](overruled-set-aside-fills-disk.md) | a tester of the fixes |
 | **open** | [A client's own gets keep restarting its watch of a place](own-gets-restart-place-watch.md) | the tester of clients |
-| **open** | [A server that a test had paused could still vote](paused-server-still-votes.md) | a developer |
-| **open** | [A client's reads of places ended its watches for good](place-reads-end-watches.md) | the tester of clients |
 | **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
 | **open** | [A newcomer on a thin link is excused as copying, and fails calls](thin-link-fails-calls.md) | the tester of clients |
-| **open** | [A home that was lost just after the upgrade had all its places held back](upgrade-holds-back-places.md) | a tester |
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [A backup never finishes a large place that is being written](backup-livelocks-on-large-place.md) | an outside tester |
@@ -596,6 +591,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A server whose disk hangs counts as a vote](hung-disk-counts-as-vote.md) | an outside tester |
 | fixed | [After a repeated proposal, an idle object's ballot was never closed](idle-ballot-never-closed.md) | a tester of the fixes |
 | fixed | [An idle server kept the state of a merge that had ended](idle-server-keeps-merge.md) | the simulator |
+| fixed | [An interrupted `theseus drain` exited 1, though the server drained](interrupted-drain-exits-1.md) | an outside tester |
 | fixed | [Jitter between regions slowed a dead server's repair to 1 MB/s](jitter-makes-repair-crawl.md) | an outside tester |
 | fixed | [The dashboard's Restart button went seconds after Kill](killed-server-loses-restart-button.md) | an outside tester |
 | fixed | [Cancelling one merged write left the others unknown](known-cancel-merged-write.md) | the outside review |
@@ -612,6 +608,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In a space with a long name, a replay overflowed its frame](long-space-name-overflows-replay.md) | an outside tester |
 | fixed | [A server that watched 50,000 objects refused other calls](loop-watch-calls.md) | the outside review |
 | fixed | [A lost record of an update whose ballot was never closed stopped its shard's listings](lost-open-record-stops-listings.md) | the outside review |
+| fixed | [A lost proposal could not be written off beside a member that was behind](lost-proposal-beside-member-behind.md) | soaks of the simulator |
 | fixed | [A lost proposal delays a new space until every member is up](lost-proposal-delays-new-space.md) | soaks of the simulator |
 | fixed | [A lost proposal was slow to be written off beside members that missed it](lost-proposal-slow-to-write-off.md) | the simulator |
 | fixed | [A lost proposal that was dated ahead could not be written off](lost-record-dated-ahead.md) | a tester of the core |
@@ -631,7 +628,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One client's reads of overlapping prefixes starved each other](overlapping-places-starve.md) | a review of the journal |
 | fixed | [An overloaded server dropped offers in silence, and their writes ended as unknown](overload-leaves-unknown.md) | CI |
 | fixed | [After an older listing had ended, a page was read name by name, and never came](page-never-comes-after-older-listing.md) | a tester of the clients |
+| fixed | [A server that a test had paused could still vote](paused-server-still-votes.md) | a developer |
 | fixed | [A place's watch ignored its rate for an object that came and went](place-rate-ignored-for-deletes.md) | an outside tester |
+| fixed | [A client's reads of places ended its watches for good](place-reads-end-watches.md) | the tester of clients |
 | fixed | [A place within the limits was refused as too large](place-within-limit-refused-as-too-large.md) | an outside tester |
 | fixed | [A power cut made a tentative tag final](power-cut-makes-tentative-tag-final.md) | the simulator |
 | fixed | [`put-back` didn't say why it had changed nothing](put-back-says-not-found.md) | a tester of rescue |
@@ -698,6 +697,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Behind a chunk that took long to pay for, every fetch was dropped and paid for again](unpaid-chunk-outlasts-pullers.md) | the simulator |
 | fixed | [With transactions, an unreadable object never expired, and stopped its space's listings](unreadable-object-never-expires.md) | the tester of the core |
 | fixed | [After an outage, a steady stream of updates failed for good](updates-never-recover-from-outage.md) | an outside tester |
+| fixed | [A home that was lost just after the upgrade had all its places held back](upgrade-holds-back-places.md) | a tester |
 | fixed | [`upgrade.sh` restarted pods while shards were short of a copy](upgrade-script-ignores-missing-copies.md) | a tester of the operator's tools |
 | fixed | [A long pause of a slow uplink threw a large put away](upload-restarts-after-pause.md) | a review of the journal |
 | fixed | [After a headset changed networks, some watches were silent for half a minute](watches-silent-after-roam.md) | a review of the journal |

@@ -2,8 +2,6 @@
 
 **Fixed.** Lost data. Found by its developer, by reasoning.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it showed.** A set-aside disk had the last copy of a commit of several pages, and the first page gave I/O errors. `recover` left out every write of the commit, though their names and most values could be read.
 
 **Cause.** Only the header said where a frame's names are.

@@ -2,8 +2,6 @@
 
 **Open.** Lost data, after the loss of a majority and damage to the last copy. Found by a developer, by reading.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** `recover` gives older versions of the commit's objects, or none. If the sector gives errors, it names the disk, and the disk is kept.
 
 **Cause.** A small commit's [echo](bad-sector-hides-commit.md) follows the next commit of its segment. The last has none, and a disk that is short of room leaves out those that would need a page.

@@ -1,8 +1,6 @@
 # One bad sector stopped the split of a set-aside disk, which then gave up sound shards
 
-**Fixed,** by taking out the code that had it. Lost data, if the other members are lost meanwhile. Found by a tester of the fixes.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Lost data, if the other members are lost meanwhile. Found by a tester of the fixes.
 
 **How it showed.** One old value gave I/O errors. No segment was ever deleted, growth was refused, and after 30 s a shard was given up each second. A recovery after the eighth lacked a third of the objects. Some shards went after the other servers had been destroyed.
 

@@ -1,8 +1,6 @@
 # A disk that has caught up can still be set aside for its past
 
-**Fixed.** Crash or hang. Found by a tester of the core.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Open,** in the cases under "What is left". Crash or hang. Found by a tester of the core.
 
 **How it showed.** In a simulation, a disk goes back unknown to its shard's members, and catches up. A member dies. Only then does the disk meet a server that had seen it get further, and it is set aside.
 The shard is left with one member, and needs `recover`. Nothing is lost, since a set-aside disk is kept.

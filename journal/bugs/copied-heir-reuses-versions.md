@@ -1,8 +1,6 @@
 # A disk that was copied during a `recover` gave out that recovery's versions again
 
-**Open.** Wrong answer. Found by a developer, by reading.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Wrong answer. Found by a developer, by reading.
 
 **How it showed.** A survivor's disk is copied after an interrupted `recover`. The command is repeated, the shard is used, and it is lost again. After a recovery from the copy, 15 had the version that 110 had had.
 

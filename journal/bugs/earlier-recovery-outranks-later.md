@@ -2,8 +2,6 @@
 
 **Open.** Wrong answers and lost data. Found by a tester of the fixes, on real processes.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** As in [a lone heir's split](lone-heir-splits-cluster.md), but between the snapshot and the later members' joining, the heir had another `recover`. With one such, the returners served beside the heir in 5 runs of 10. With three, in 5 of 6 the heir set its disk aside, a confirmed put was undone, and `lost+found/` was empty.
 
 **Cause.** A recovery adds a random leap to the view that its heir knows (`LeapTo`), so the forgotten one's number may be the higher. The returners then take themselves for the later side, and refuse the heir.

@@ -1,8 +1,6 @@
 # Fast newcomers outvoted the servers that had had the time
 
-**Open.** Lost data. Found by the simulator.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Lost data. Found by the simulator.
 
 **How it showed.** Disaster seed 8000001008, with [the check of late beats](wrong-timer-moves-expiry.md) as it was first built. Every server was suspended, and the time was in doubt. Three newcomers joined, whose wall clocks were an hour fast,
 and a recovery gave them two seats of three. They set the time 17 s further on than it was, against three running servers that remembered it. An object could then go 4.4 s early.

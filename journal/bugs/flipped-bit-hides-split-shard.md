@@ -1,8 +1,6 @@
 # One flipped bit in a split disk hid a whole shard from a recovery
 
-**Fixed,** by taking out the code that had it. Lost data. Found by a tester of the fixes.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Lost data. Found by a tester of the fixes.
 
 **How it showed.** A bit flipped among the names in a shard's file, and the server restarted. `recover` lacked all of that shard, and nothing warned.
 

@@ -1,8 +1,6 @@
 # `forget` brought deleted objects back, as unreadable ones
 
-**Open.** Wrong answer. Found by an outside tester.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Wrong answer. Found by an outside tester.
 
 **How it showed.** A set-aside disk had gaps, and had lost the values of 300 objects that updates had made. Those were deleted, and their tombstones collected. After a `forget`, all were listed again, and reads and updates of them failed.
 

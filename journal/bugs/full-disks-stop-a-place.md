@@ -2,8 +2,6 @@
 
 **Open** for large puts, and fixed for small ones. Failed calls. Found by an outside tester.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it showed.** Another program filled all three disks into their reserves, while small puts went to a space with transactions. One or two places of twelve then served no get or delete, and the space had no listing.
 
 **Cause.** A sequencer accepts its own proposal, and its full peers drop it. Every later proposal repeats that commit, and a read waits for it to be chosen.

@@ -1,8 +1,6 @@
 # A held place and a left-out copy wait for each other
 
-**Open.** Hang. Found by a tester, on real processes.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Hang. Found by a tester, on real processes.
 
 **How it showed.** Under `--survive region`, a recovery left a shard in one region, and held a place back. The former far copy returned. Every write of the shard failed, and so did `put-back`.
 

@@ -1,8 +1,6 @@
 # An interrupted `theseus drain` exited 1, though the server drained
 
-**Open.** A broken promise. Found by an outside tester.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** A broken promise. Found by an outside tester.
 
 **How it showed.** Ctrl-C or `timeout` ended the command while it followed a drain. Its text said that the drain goes on, but status 1 says that nothing was applied.
 

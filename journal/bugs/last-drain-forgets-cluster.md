@@ -2,8 +2,6 @@
 
 **Fixed.** Hang. Found by the reviewer of changed tests.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** In the simulator, a majority is lost, and the only survivor that knows the cluster is draining. It has no objects to hand on, so it is released and wiped. The servers that were waiting to join can then recover nothing.
 
 **Cause.** A drain waited for copies of objects, and not for the cluster's own record.

@@ -2,8 +2,6 @@
 
 **Fixed.** Wrong answer. Found by a tester of the fixes.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it showed.** The cluster clock led the wall clocks, because those were once ahead. Four servers of six stopped, and two that shared a shard served it for 40 s more. They stopped too. The four started, and then the two.
 A lease of 3 s that the two had given was then read with 35 s to live, and adds failed for 22 s. Both effects grew with how long the two had run on. Nothing expired early.
 

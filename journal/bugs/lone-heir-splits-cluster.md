@@ -1,8 +1,6 @@
 # The members that a lone heir's `recover` had overruled served beside it
 
-**Open.** Wrong answers and lost data. Found by a tester, on real processes.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Wrong answers and lost data. Found by a tester, on real processes.
 
 **How it showed.** An only heir's disk was restored from a snapshot while the later members were down, and the operator ran the `recover` that `status` printed. When those members returned, they served the state that had been given up, and both sides confirmed writes.
 

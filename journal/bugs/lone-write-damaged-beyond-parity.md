@@ -2,8 +2,6 @@
 
 **Open.** Lost data, until an operator puts it back. Found by a tester of the fixes.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** A write reaches one disk and is never acknowledged, the power fails, and that disk loses both the value and its parity. Reads of the object then fail. The acknowledged value is under `lost+found/`, and `status` prints the `put-back`.
 
 **Cause.** No copy of the write is left, and nobody can tell whether it was acknowledged. [The proof, and the two prototypes that were given up](lone-damaged-write-after-power-cut.md).

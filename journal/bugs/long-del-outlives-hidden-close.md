@@ -2,8 +2,6 @@
 
 **Open.** Lost data, though the conditions allow it. Found by a tester of fixes.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** A caller sends a `DEL` of 3,000 keys with 500 KB of pipeline behind it, waits 2 s, closes, and writes one of the last keys elsewhere. The `DEL` then removes that: 12 times of 12, with no fault.
 
 **Cause.** The close lies behind unread bytes, and the `DEL` sends no answer that could draw a reset until it ends. It is [a write that had begun](unanswered-write-undoes-later.md), but for seconds.

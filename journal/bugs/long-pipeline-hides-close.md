@@ -2,8 +2,6 @@
 
 **Fixed.** Lost data. Found by a tester of fixes.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it showed.** Ten callers each sent a `GET`, a `SET` and 500 KB more to a server that was cut off for 1.5 s. They closed after a second, and wrote the key elsewhere. All ten keys then had the old value.
 
 **Cause.** The session stops reading when its window is full, so the close waited behind unsent bytes. The `GET`'s answer drew a reset, but the `SET` began a round trip before that came.

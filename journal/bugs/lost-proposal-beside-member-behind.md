@@ -1,8 +1,6 @@
 # A lost proposal could not be written off beside a member that was behind
 
-**Open.** Hang. Found by a soak of the simulator, in seed 9100032727 at `51ebd7421`.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Hang. Found by a soak of the simulator, in seed 9100032727 at `51ebd7421`.
 
 **How it showed.** In a space with transactions that survives a region, one member misses some commits to a place. The other two then can't read the last proposal. Nobody reboots.
 The place served nothing, and its `put-back` ended unknown each time: for 20 minutes in the simulator, and for the minute that was watched on real servers, in 3 runs of 3. With no member behind it took 7 s.

@@ -1,8 +1,6 @@
 # An older build started on this one's disks, and then couldn't serve a contended place
 
-**Open.** Hang. Found by a tester of the fixes.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Hang. Found by a tester of the fixes.
 
 **How it showed.** A conditional put lost in a space with transactions, and all servers then went back to `a7246072` or `5a4d3dc6`. They started, and in that place every put ended as unknown and every get as unavailable.
 

@@ -2,8 +2,6 @@
 
 **Open.** Failed calls, until an operator makes room. Found by a tester of the fixes.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** `recover` names a server whose disk is a little over half full. It comes back and sets that disk aside. Only 1,446 of 3,400 values reach `lost+found/`, and every put is refused as full. With a disk of twice the size, all are saved and nothing is refused.
 
 **Cause.** The server takes its seats, so each value that it saves also lands on its own disk. That fills, and the remaining saves are refused as growth.

@@ -2,8 +2,6 @@
 
 **Open.** Broken promises of a watch's rate, with no wrong answer. Found by the tester of clients.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** A client watches a place, and also gets names there that another is creating and deleting. It needs no fault, and showed in all three clients, in three runs of three.
 A watch that asked for one event a second got 4 to 6. In a place of 6,000 objects, with a default token, an object that changed 20 times a second was shown once or twice a second, between silences of 3 to 4 s. When another client made the gets, neither happened.
 

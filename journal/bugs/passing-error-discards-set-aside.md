@@ -1,8 +1,6 @@
 # One passing error made a full server delete all of its split disk
 
-**Fixed,** by taking out the code that had it. Lost data, if the other members are lost before the backfill ends. Found by a tester of the fixes.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Lost data, if the other members are lost before the backfill ends. Found by a tester of the fixes.
 
 **How it showed.** A server with a [split disk](set-aside-deleted-early.md) had been full for 30 s, and could open no file for some seconds. All 19 shards' files went at once, and a recovery lacked half of the objects. Without the error, three went.
 

@@ -1,8 +1,6 @@
 # A server that a test had paused could still vote
 
-**Open.** A fault in the tests, not in the product. Found by a developer.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** A fault in the tests, not in the product. Found by a developer.
 
 **How it showed.** `TestASecondRecoveryUndoesNoUpdateWithAGivenUpPut` twice found an extra, empty value under `lost+found/`, in several hundred runs on busy cores. That is the value of the write with which `syncAllBut` makes a member sync.
 

@@ -1,8 +1,6 @@
 # A client's reads of places ended its watches for good
 
-**Open.** Failed calls. Found by the tester of clients.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Failed calls. Found by the tester of clients.
 
 **How it showed.** A client had 1,000 watches, and read 100 places a second. Its server froze. After the move, 61 Go watches and 4 C# watches ended as *invalid*, and up to 98 reads failed so in each client.
 

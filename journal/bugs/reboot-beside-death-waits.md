@@ -2,8 +2,6 @@
 
 **Fixed.** Crash or hang. Found by an outside tester.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** One of three servers reboots with an honest disk. Another comes back with an old one, sets it aside, and runs on under a new id. Every shard refuses, and `status` asks for `forget` of the former id.
 
 **Cause.** Only an operator's word excuses a member from a catch-up. The server that keeps the set-aside disk knows that its former id will never answer, but nothing acts on that.

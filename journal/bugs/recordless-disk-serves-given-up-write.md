@@ -2,8 +2,6 @@
 
 **Open.** Wrong answer. Found by a developer, by reading.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** In a scripted merge. A server that `recover` has given up takes a put behind a cut, and its disk then loses the shard's record. The next recovery serves that put in place of the shard's own add, whose value goes to `lost+found/`.
 
 **Cause.** Only the record says which recoveries a copy has been through. Without it, a tag that is later than the recovery is taken to be from the recovered shard (`madeSince`). A put's tag has a time, and no era.

@@ -2,8 +2,6 @@
 
 **Open.** Lost data: the value is saved, and the operator is told. Left by [an earlier fix](recover-undeletes-just-updated.md).
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** An update creates an object, and the member that will survive misses it. Only an old or damaged disk still has it. After `recover` it is under `lost+found/in-doubt/`, and not under its name. `TestARecoveryNamesWhatIsInDoubt` shows that on real processes.
 
 **Cause.** A create takes the time of the tombstone that it follows, so it can lie under the whole copy's `Collected`, just as a deleted object does. The records that tell them apart are lost, or too old.

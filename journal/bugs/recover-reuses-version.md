@@ -2,8 +2,6 @@
 
 **Fixed.** Wrong answer. Found by an outside tester, on real processes.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it showed.** A survivor's disk is copied, recovered, used and lost. After a recovery from the copy, 15 had the version that 110 had had. A cached read was confirmed, and a swap succeeded.
 
 **Cause.** Updates number their versions by the recovery's leap, which depended only on the old view and the heirs.

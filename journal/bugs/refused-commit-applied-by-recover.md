@@ -2,8 +2,6 @@
 
 **Fixed.** Wrong answer. Found by a tester, on real processes.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it showed.** A place's sequencer died with a proposal on its own disk alone. The client's retry elsewhere failed its condition. Later the other members were lost, and `recover` used that disk. The place then served the refused transaction.
 
 **Cause.** The proof that a place is whole took every commit in the heirs' proposal for history. Such a disk is the same whether the lost members chose the commit or passed it over.

@@ -1,8 +1,6 @@
 # A Redis write waited for no reset, or for one that nothing drew
 
-**Open.** Lost data. Found by a tester of fixes.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Lost data. Found by a tester of fixes.
 
 **How it showed.** A caller sent a pipeline of 500 KB, timed out, closed, and wrote the key elsewhere. A write that had not yet begun then undid that, in three ways:
 

@@ -2,8 +2,6 @@
 
 **Fixed.** Failed calls. Found by a developer.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it showed.** Ten values of 1 MB were restored at 2 Mbit/s. The restore exited 4, with six of them in doubt. It was met while trying the known limit of a backup, which failed if one value took over 20 s to cross.
 
 **Cause.** A restore kept 8 MiB of writes under way, with 20 s for each. Below 3.4 Mbit/s the last of them time out, and an unknown write is never sent again. Its reads had been [fitted to the link](restore-keep-fails-on-thin-link.md), but its writes had not.

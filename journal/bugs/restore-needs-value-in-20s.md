@@ -2,8 +2,6 @@
 
 **Open.** Failed calls. Found by a developer.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** The restore exits 4, and names the objects that are in doubt.
 
 **Cause.** Each write has 20 s, and one whose outcome is unknown is never sent again.

@@ -2,8 +2,6 @@
 
 **Open.** Wrong answer, outside the promises: two disks of three have gone back. Found by a second reader.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** Two members alone have a write. Both disks go back to before it. A peer notices one, which is set aside. The other looks like an honest disk after a reboot, and catches up with the third. A read then gives the older value.
 
 **Cause.** A server [forgets its own former id](reboot-beside-death-waits.md) if a catch-up waits for it. Before that fix, the shard waited for an operator.

@@ -1,8 +1,6 @@
 # A nearly full server deleted its set-aside disk before it had new copies
 
-**Open.** Lost data, if the other members are lost before the backfill ends. Found by a developer, by reading.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Lost data, if the other members are lost before the backfill ends. Found by a developer, by reading.
 
 **How it showed.** [To make room](store-set-aside-blocks-writes.md), the whole disk went as soon as a majority had its objects. Until the backfill ended, the folder had only part of the data.
 

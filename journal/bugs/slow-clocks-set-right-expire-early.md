@@ -2,8 +2,6 @@
 
 **Open.** Lost data. Found by the simulator.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 It is fixed for a cluster that runs while the clocks are set right. It stays open if they are set right during a second outage.
 
 **How it showed.** Every machine's clock is slow when the cluster stops, so the outage is left out. When they were set right, the cluster clock stepped forward by that outage, and objects that were dated in between went early.

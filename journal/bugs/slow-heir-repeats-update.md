@@ -2,8 +2,6 @@
 
 **Open.** Wrong answer. Found by reading, and shown by the simulator's [seeds with disasters](../disasters.md).
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it showed.** An add of 10 took a counter from 1 to 11. The survivor had that version, and had missed the proposal with its outcome. Its clock was a minute slow when it became the heir. A retry of the add then made 21. It has not been tried on real servers.
 
 **Cause.** An heir refuses each update that it has no record of, and whose id is dated before the recovery. It dates the recovery by its own clock. So that must be slow by more than the time from the update to the recovery, and the client must still be retrying.

@@ -2,8 +2,6 @@
 
 **Fixed.** Lost data, after two members of three are lost just after the third has handed over. Found by a tester, in what [an earlier fix](consent-refuses-last-copy.md) left.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** Three servers have 16 shards, on a link of 30 Mbit/s. One drains, a fourth joins, and clients write while it copies. The other two are then frozen and wiped, and so is the leaver 20 s later.
 After `recover`, 22 to 29 names had gone back in four runs of twelve, on a busy machine, with a build that logged each view and pull. (The unchanged build lost 30 names in one run of nine, and one name in one of 32; those were not traced.)
 In each of the four they were all in one shard, in which the successor had just been installed.

@@ -2,8 +2,6 @@
 
 **Open.** Failed calls. Found by the tester of clients.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 **How it shows.** A server that is replacing another gets 1 Mbit/s for large packets, while small ones pass at once, as under fair queueing. In about one replacement of three, 1 to 20 of its Go clients' calls ran out their 5 s, beside a healthy neighbour. With one queue for all packets, none failed in five runs.
 
 **Cause, by reading and from logs.** A server that is copying shards in is never found sick (`Judge.overworked`), and the thin link keeps it copying. Its clients stay, probably because their small calls are answered in time. A few calls also failed in runs where it was found sick, which is not traced.

@@ -1,8 +1,6 @@
 # A home that was lost just after the upgrade had all its places held back
 
-**Open.** Failed calls. Found by a tester, on real processes.
-
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
+**Fixed.** Failed calls. Found by a tester, on real processes.
 
 **How it showed.** For 6 to 10 s after an upgrade from `a7246072`, while `status` called every copy complete, the loss of a home left every place of a `--survive region` space waiting for `put-back`.
 

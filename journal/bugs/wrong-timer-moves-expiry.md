@@ -2,8 +2,6 @@
 
 **Open.** Wrong answer. Found by the developer of the cluster clock, by reading.
 
-**Every fix and test from after `f84ebdee` [has been taken out again](../unreleased-work.md#the-last-fixes).** The text below describes `187f6057`, which is in the history.
-
 A leap forward is fixed. A stop is not.
 
 **How it shows.** Both of one machine's clocks leap by under 3 s, or stop. Until its next pongs that server dates objects and judges them by a time that is out by as much.

@@ -12,6 +12,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 )
 
@@ -249,4 +250,43 @@ func TestAWordThatIsSlowToBeSavedIsNotRefused(t *testing.T) {
 	c.requireWait(c.all[0])
 	must(t, c.all[1].SlowDisk(bounded(t), 3*time.Second))
 	must(t, c.pinned(c.all[0]).ConfirmTime(bounded(t)))
+}
+
+// Every clock is an hour slow when the cluster stops, so the outage is left out. It grants a lock, and the clocks are set right in turn.
+func TestALockOutlivesTheCorrectionOfSlowClocks(t *testing.T) {
+	const outage, ttl = 5 * time.Second, time.Hour
+	c := startTimed(t, "abc")
+	c.restartWith(-time.Hour, c.all...)
+	time.Sleep(2 * time.Second) // so that every server has saved the lead
+	c.killAll()
+	time.Sleep(outage)
+	c.boot(c.all...)
+	c.awaitLock(ttl)
+	was := c.lead(c.all[0])
+	for _, s := range c.all {
+		c.settle()
+		s.Kill()
+		c.bootWith(0, s)
+	}
+	awaitDoubt := func() {
+		for _, s := range c.all {
+			eventually(t, "the doubt", func() error {
+				if gain := c.lead(s) - was; gain > 2 {
+					t.Fatalf("the lock ends %.1f s early", gain)
+				}
+				status, err := c.pinned(s).Status(bounded(t))
+				if row, _ := client.FindServer(status, s.ID()); row.ClockDoubt != api.ClocksStepped {
+					return fmt.Errorf("%s gives the reason %q: %v", s.Name, row.ClockDoubt, err)
+				}
+				return nil
+			})
+		}
+		eventually(t, "an add", func() error { _, err := c.pinned(c.all[0]).Add(bounded(t), "count", 1); return err })
+	}
+	awaitDoubt()
+	c.killAll()
+	c.boot(c.all...)
+	awaitDoubt()
+	eventually(t, "the word", func() error { return c.pinned(c.all[1]).ConfirmTime(bounded(t)) })
+	c.awaitRightTime()
 }

@@ -4,8 +4,6 @@ import (
 	"math"
 	"testing"
 	"time"
-
-	"github.com/theseus-mem/theseus/internal/lab/testutil/speed"
 )
 
 // This is the load and the limit of TestThreeTimesCapacityIsRefusedAndThenForgotten, on disks whose speed
@@ -44,6 +42,8 @@ func TestThreeTimesCapacityOnUnevenDisksLeavesLittleUnknown(t *testing.T) {
 		if during.failed() < during.answered/20 {
 			t.Fatal("the servers were not overloaded")
 		}
-		speed.AtMost(t, "failures that left their outcome unknown", during.unknown, during.failed()/100)
+		if during.unknown > during.failed()/100 {
+			t.Errorf("%d of %d failures left their outcome unknown, which is over 1%%", during.unknown, during.failed())
+		}
 	})
 }

@@ -219,7 +219,8 @@ func TestHiccupsAtHighLoadRefuseNothing(t *testing.T) {
 			t.Error("no call was answered")
 		}
 		speed.AtLeast(t, "share of the load offered", float64(all.answered+all.failed())/due, 0.95)
-		speed.AtMost(t, "refusals at half of capacity", s.refusals()-refusals, 0)
-		speed.AtMost(t, "failed calls at half of capacity", all.failed(), 0)
+		if refusals = s.refusals() - refusals; refusals > 0 || all.failed() > 0 {
+			t.Errorf("at half of capacity, servers refused %d requests, and %d calls failed", refusals, all.failed())
+		}
 	})
 }

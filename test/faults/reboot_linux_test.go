@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
 )
@@ -329,4 +330,59 @@ func rebootAnOnlyHeir(t *testing.T, anotherJoins bool) {
 		return nil
 	})
 	c.awaitKey(heir, "new")
+}
+
+// The heir's disk goes back to before its shards grew, and is recovered while the later members are down.
+func TestLaterMembersServeNothingBesideARecoveredOnlyHeir(t *testing.T) { rollBackAnOnlyHeir(t, false) }
+
+// The last to return has a seat in a space that the heir has forgotten, and hears of the recovery from the other.
+func TestALaterMemberThatHearsSecondHandAdmitsTheHeir(t *testing.T) { rollBackAnOnlyHeir(t, true) }
+
+func rollBackAnOnlyHeir(t *testing.T, secondHand bool) {
+	c, reboot := threeToReboot(t, 2)
+	heir, dead := c.Servers()[0], c.Servers()[1:]
+	recoverWithout := func(lost ...string) {
+		eventually(t, "a recovery", func() error { _, err := c.pinned(heir).Recover(bounded(t), lost); return err })
+	}
+	id, lost := heir.ID(), []string{dead[0].ID(), dead[1].ID()}
+	reboot(dead...)
+	recoverWithout(lost...)
+	c.putKeyAt(heir, "first")
+	heir.Pause()
+	must(t, heir.Snapshot())
+	heir.Resume()
+	later := []*cluster.Server{c.add("b"), c.add("c")}
+	c.settle()
+	if secondHand {
+		c.createBank()
+	}
+	c.putKeyAt(heir, "given up")
+	for _, s := range later {
+		c.awaitMember(s, "k", s.ID())
+	}
+	time.Sleep(2 * timing.SaveLedger) // so that they remember how far the heir had got
+	for _, s := range later {
+		s.Kill()
+	}
+	reboot(heir)
+	must(t, heir.Rollback())
+	c.boot(heir)
+	recoverWithout(id)
+	c.putKeyAt(heir, "new")
+	c.boot(later[0])
+	if secondHand {
+		c.awaitKey(later[0], "new")
+		heir.Pause()
+	}
+	c.boot(later[1])
+	if secondHand {
+		time.Sleep(time.Second)
+		heir.Resume()
+	}
+	for _, s := range later {
+		c.awaitKey(s, "new")
+	}
+	if heir.ID() != id {
+		t.Error("the heir has set its disk aside")
+	}
 }

@@ -1,13 +1,17 @@
 package faults
 
 import (
+	"bufio"
 	"fmt"
+	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
 )
 
 // The leaver is the last of its region, so its drain waits for a replacement. The signal says that it can't wait.
@@ -53,4 +57,24 @@ func awaitLeaving(t *testing.T, db *client.Client, id string) {
 		}
 		return err
 	})
+}
+
+// The leaver has no successor, so the command follows its drain until it is interrupted.
+func TestAnInterruptedDrainCommandSaysToKeepTheDisk(t *testing.T) {
+	t.Parallel()
+	c := start(t, cluster.Options{Shards: 2})
+	cmd := exec.CommandContext(bounded(t), clustertest.Binary(t), "drain", c.Servers()[0].ID(), "--addr", c.Servers()[1].Address, "--timeout", "30s")
+	stderr, err := cmd.StderrPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	said, signalled := "", false
+	for lines := bufio.NewScanner(stderr); lines.Scan(); {
+		if said += lines.Text() + "\n"; !signalled && strings.Contains(said, "handed over") {
+			signalled = true
+			must(t, cmd.Process.Signal(syscall.SIGTERM))
+		}
+	}
+	if _ = cmd.Wait(); cmd.ProcessState.ExitCode() != 6 || !strings.Contains(said, "stopped following") {
+		t.Errorf("it exited with %d:\n%s", cmd.ProcessState.ExitCode(), said)
+	}
 }

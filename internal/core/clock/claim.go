@@ -88,6 +88,7 @@ func (c *Clock) hearLowerBound(bound time.Duration) {
 // replaced, one member knows it. So servers that have been replaced never take themselves for a quorum.
 //
 // A wall clock that was fast counts as far as a server bears it out that has had the time, and is sure.
+// So does a newcomer's, in a cluster that has had a time: seats that were given out during a doubt must not outvote the servers that remember it.
 func (c *Clock) sureClaims(counts func(peer) bool) clocks {
 	claims, all, borneOut := clocks{}, c.everyClock(), time.Duration(0)
 	for _, p := range all {
@@ -96,7 +97,8 @@ func (c *Clock) sureClaims(counts func(peer) bool) clocks {
 		}
 	}
 	for id, p := range all {
-		if (p.standing <= timed || p.standing == wasFast && p.claim.from <= borneOut) && counts(p) && c.epochs[id] <= c.voters.epochSum() {
+		doubtful := p.standing == wasFast || p.standing == sure && !p.isSet && p.stopped <= 0 && c.lowerBound > 0
+		if (doubtful && p.claim.from <= borneOut || !doubtful && p.standing <= timed) && counts(p) && c.epochs[id] <= c.voters.epochSum() {
 			claims[id] = p.claim
 		}
 	}

@@ -7,6 +7,8 @@
 //     slowly, by less than Tolerance, and further only all the members together (follow.go).
 //  4. It is confirmed while it is set and undisputed. Only then does it date or delete anything.
 //  5. It is unset again after a gap in the timer, or when the wall clock and the timer part.
+//  6. If it has left an outage out, and slow wall clocks may since have been set right, it is unset until an operator's word (leftout.go).
+//  7. After a shorter gap it stays set, but is unconfirmed until its peers have been asked again (late.go).
 //
 // A reading has been on its way for an unknown part of a round trip, so it gives an interval, as in
 // NTP. The clock moves only when it is outside the interval of the median, and only to its edge.
@@ -57,6 +59,7 @@ type Clock struct {
 	movedAt  time.Duration // when the offset last changed
 	shownAt  time.Duration // when the clock was last looked at, before any gap
 	gapAt    time.Duration // when the latest gap ended
+	lateAt   time.Duration // when a beat was found late, until the peers have been asked again; or zero
 
 	// These say what the time may be while the clock is unset.
 	lowerBound time.Duration // the offset of rule 1; not positive if nothing is known, as on a new disk
@@ -67,14 +70,16 @@ type Clock struct {
 	lag        time.Duration // see Saved
 	led        bool          // likewise
 	skipped    bool          // the timer has leapt, or fallen behind the wall clock
+	stepped    bool          // rule 6 holds it
 
 	saved        Saved         // the latest that was to be saved
 	vouchedUntil time.Duration // see vouched
+	leftOut      time.Duration // see Saved
 	words        uint64        // see words.go
 	knownStopped quorum.Set    // by the word that gave this time
 }
 
-// State is all that it takes to read the clock, unless HasGap.
+// State is all that it takes to read the clock, unless HasGap or Late.
 type State struct {
 	Offset     time.Duration
 	Set        bool
@@ -103,6 +108,7 @@ func New(wall func() time.Duration, saved Saved, now time.Duration) *Clock {
 	c := &Clock{
 		wall: wall, peers: map[quorum.ServerID]peer{}, epochs: map[quorum.ServerID]quorum.Epoch{},
 		saved: saved, lag: saved.Lag, led: saved.Led, ahead: max(saved.Lead, 0), words: saved.Words,
+		leftOut: saved.LeftOut, stepped: saved.Stepped,
 	}
 	c.lowerBound = saved.Time - now
 	if c.Offset, c.stopped = c.lowerBound, c.lowerBound; c.lowerBound <= 0 {
@@ -123,7 +129,7 @@ func (c *Clock) SetVoters(v *Voters, now time.Duration) {
 	}
 }
 
-// Beat notes that the process is running. It must be called every timing.IdleTick.
+// Beat notes that the process is running. It must be called every BeatEvery.
 func (c *Clock) Beat(now time.Duration) {
 	c.CheckGap(now)
 	if c.beatAt, c.beatWall = now, c.wall(); !c.Set {
@@ -134,12 +140,13 @@ func (c *Clock) Beat(now time.Duration) {
 // NoteShown says that a copy of the State was read at this time.
 func (c *Clock) NoteShown(at time.Duration) { c.shownAt = max(c.shownAt, at) }
 
-// CheckGap is rule 5, and must come before a look at the State. The clock resumes from the last time that it has shown.
+// CheckGap is rules 5 and 7, and must come before a look at the State. The clock resumes from the last time that it has shown.
 // So nobody reads a time that has leapt, and a call that was under way is not dated before its start.
 func (c *Clock) CheckGap(now time.Duration) {
 	c.check()
 	wall := c.wall()
 	if !c.HasGap(now, wall) {
+		c.checkLate(now)
 		c.NoteShown(now)
 		return
 	}
@@ -147,26 +154,31 @@ func (c *Clock) CheckGap(now time.Duration) {
 	if c.skipped = c.skipped || wall > c.beatWall; c.Leapt(now) {
 		c.skipped, gap = true, max(now-max(c.beatAt, c.shownAt), 0)
 	}
+	c.unset()
+	c.stopped, c.lowerBound, c.Offset = c.stopped-gap, c.lowerBound-gap, c.Offset-gap
+	c.gapAt, c.beatAt, c.beatWall = now, now, wall
+	clear(c.peers)
+}
+
+func (c *Clock) unset() {
 	if c.Set {
 		c.kept, c.lowerBound, c.stopped, c.ahead = c.Offset, c.Offset, c.Offset, c.Offset-c.beatWall
 		if c.ahead >= -Tolerance { // a lag is no error of the wall clock, and counts towards the gap
 			c.ahead = max(c.ahead, 0)
 		}
 	}
-	c.stopped, c.lowerBound, c.Offset = c.stopped-gap, c.lowerBound-gap, c.Offset-gap
-	c.Set, c.Confirmed, c.guess, c.knownStopped = false, false, 0, nil
-	c.gapAt, c.beatAt, c.beatWall = now, now, wall
-	clear(c.peers)
+	c.Set, c.Confirmed, c.guess, c.knownStopped, c.lateAt = false, false, 0, nil, 0
 }
 
-// adjust applies rules 1 to 4.
+// adjust applies rules 1 to 4, and 6.
 func (c *Clock) adjust(now time.Duration) {
+	c.checkStep()
 	target, set := time.Duration(0), true
 	if c.Set {
 		target = c.follow(now)
 		invariant.Check(target <= c.Offset+2*Tolerance || c.quorumHasReached(target), "no minority takes a set clock far forward")
-	} else {
-		target, set = c.start(now)
+	} else if target, set = c.start(now); set {
+		c.noteLeftOut(target)
 	}
 	step := (target - c.Offset).Abs()
 	if step > Tolerance && (c.proposing() || c.Set && target < c.Offset) { // to give way to a proposal must not settle it
@@ -184,7 +196,8 @@ func (c *Clock) adjust(now time.Duration) {
 	for _, p := range c.peers {
 		c.shareWords(p)
 	}
-	c.Confirmed = set && c.settle() && c.undisputed()
+	c.endLateness()
+	c.Confirmed = set && c.settle() && c.undisputed() && c.lateAt == 0
 }
 
 func (c *Clock) quorumHasReached(offset time.Duration) bool {
@@ -195,8 +208,10 @@ func (c *Clock) quorumHasReached(offset time.Duration) bool {
 // check asserts what holds between any two calls.
 func (c *Clock) check() {
 	invariant.Check(!c.Confirmed || c.Set && c.standing == sure, "only a set clock is confirmed, and never a proposal")
+	invariant.Check(c.lateAt == 0 || c.Set && !c.Confirmed, "a clock that was late is set, and not confirmed")
 	invariant.Check(!c.Set || c.kept == 0 && c.lag == 0 && !c.led && !c.skipped, "a set clock has no use for what it knew before")
 	invariant.Check(c.Set || c.knownStopped == nil, "an operator's word ends with the time that it gave")
+	invariant.Check(!c.stepped || !c.Set && c.leftOut > 0, "a clock that waits for a word has left an outage out, and is not set")
 }
 
 // Status says whether a clock is confirmed, and if not, why.
@@ -208,6 +223,7 @@ const (
 	TooFewClocks         // it hears neither a server that has the time, nor enough claims
 	WallsDisagree        // it hears a quorum, whose wall clocks differ
 	Disputed             // it has a time, and its peers have another
+	WallsStepped         // rule 6 holds it, or a peer
 )
 
 // Status is for an operator.
@@ -215,15 +231,24 @@ func (c *Clock) Status() Status {
 	switch {
 	case c.Confirmed:
 		return Confirmed
-	case c.proposing() && c.undisputed():
+	case (c.proposing() || c.lateAt != 0) && c.undisputed():
 		return TooFewClocks
 	case c.Set:
 		return Disputed
+	case c.hearsStepped():
+		return WallsStepped
 	case c.doubtsHeirs(), len(c.setClocks()) > 0: // and it may not take their time
 		return WallsDisagree
 	}
-	if _, agree := c.voteWithLags(c.walls()); !agree && c.hearsQuorum() {
+	walls := c.walls()
+	passed, agree := c.voteWithLags(walls)
+	if !agree && c.hearsQuorum() {
 		return WallsDisagree
+	}
+	for id, w := range walls {
+		if c.voters.allIn(walls) && c.voters.seats(id) && !w.within(passed, Tolerance) { // then no other server can help
+			return WallsDisagree
+		}
 	}
 	return TooFewClocks
 }

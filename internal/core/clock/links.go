@@ -26,7 +26,7 @@ func (c *Clock) Wants() Wants {
 		return Wants{}
 	}
 	peers := c.setClocks()
-	return Wants{c.voters, c.Set || len(peers) > 0 && !c.mayTake(peers, peers.median())}
+	return Wants{c.voters, c.Set || len(peers) > 0 && (c.stepped || !c.mayTake(peers, peers.median()))}
 }
 
 // Servers may include this one.

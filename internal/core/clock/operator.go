@@ -59,12 +59,13 @@ func (c *Clock) Confirm(reference, now time.Duration, stopped ...quorum.ServerID
 	}
 	if !c.Set {
 		c.Offset, c.Set, c.standing = offset, true, sure
+		c.leftOut, c.stepped = 0, false // the wall clock is right, so no correction is to come
 		if c.first, c.movedAt = (interval{offset, offset}), now; leads {
 			c.propose()
 			c.countWord()
 		}
 	}
-	c.vouchedUntil = now + 2*longWait
+	c.vouchedUntil, c.lateAt = now+2*longWait, 0
 	c.knownStopped = slices.DeleteFunc(slices.Clone(stopped), func(id quorum.ServerID) bool { _, runs := c.peers[id]; return runs })
 	c.adjust(now)
 	return nil

@@ -20,16 +20,19 @@ type Reading struct {
 	LowerBound time.Duration `json:",omitempty"` // of a clock that isn't set
 	Lag        time.Duration `json:",omitempty"` // likewise; see Saved
 	Words      uint64        `json:",omitempty"` // see words.go
+	LeftOut    time.Duration `json:",omitempty"` // see Saved
+	Stepped    bool          `json:",omitempty"` // likewise
 	Epochs     quorum.Epoch  `json:",omitempty"` // the sum over its views; it may be left out if the peer has had it once
 }
 
 // peer is a peer's latest reading, as offsets.
 type peer struct {
 	wall, cluster, claim  interval
-	isSet                 bool
+	isSet, stepped        bool
 	standing              Standing
 	lag, stopped, heardAt time.Duration
-	latest                time.Duration
+	latest, leftOut       time.Duration
+	askedAt               time.Duration
 	words                 uint64
 }
 
@@ -37,7 +40,7 @@ type peer struct {
 func (c *Clock) Read(now time.Duration) Reading {
 	c.CheckGap(now)
 	claim, latest, is := c.claim()
-	r := Reading{Wall: now + c.wall(), Claim: now + claim, Standing: is, Words: c.words, Epochs: c.voters.epochSum()}
+	r := Reading{Wall: now + c.wall(), Claim: now + claim, Standing: is, Words: c.words, LeftOut: c.leftOut, Stepped: c.stepped, Epochs: c.voters.epochSum()}
 	if c.Set && now < c.vouchedUntil {
 		if r.Standing = vouched; c.proposing() {
 			r.Standing = vouchedProposal
@@ -63,13 +66,15 @@ func (c *Clock) Observe(from quorum.ServerID, r Reading, now, least, most time.D
 	if r.Epochs != 0 {
 		c.epochs[from] = r.Epochs
 	}
-	if c.gapAt != 0 && now-least-most < c.gapAt {
+	askedAt := now - least - most
+	if c.gapAt != 0 && askedAt < c.gapAt {
 		return // it was asked for before the gap, and would agree with any leap
 	}
 	span := func(t time.Duration) interval { return interval{t + least - now, t + max(least, most) - now} }
 	p := peer{
 		wall: span(r.Wall), cluster: span(r.Cluster), claim: span(r.Claim),
-		isSet: r.Cluster > 0, standing: r.Standing, lag: r.Lag, heardAt: now, latest: math.MaxInt64, words: r.Words,
+		isSet: r.Cluster > 0, standing: r.Standing, lag: r.Lag, askedAt: askedAt, heardAt: now, latest: math.MaxInt64, words: r.Words,
+		leftOut: r.LeftOut, stepped: r.Stepped,
 	}
 	if r.Latest > 0 {
 		p.latest = span(r.Latest).to

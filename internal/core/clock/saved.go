@@ -1,15 +1,23 @@
 package clock
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
+
+// neverSet is Saved.Stopped for a server that has only heard of the time. It is before any.
+const neverSet time.Duration = -1
 
 // Saved is what a server keeps of the cluster clock for its next process.
 type Saved struct {
 	Time    time.Duration // since 1970
-	Stopped time.Duration // the last confirmed time, if Time is only a lower bound that has dated updates since; or else zero
+	Stopped time.Duration // the last confirmed time, if Time is only a lower bound that has dated updates since, or neverSet; or else zero
 	Lag     time.Duration // by which Time was behind the wall clock, if under a second; or if negative, behind a peer's (lag.go)
 	Lead    time.Duration // over the wall clock; negative if that was fast by Tolerance or more
 	Led     bool          // that lead was the cluster's, and not just this wall clock's error
 	Words   uint64        // see words.go
+	LeftOut time.Duration // by how much Time may be behind, if the wall clocks are slow (leftout.go)
+	Stepped bool          // they may have been set right, and it waits for an operator's word
 }
 
 // leadUnknown is true of a disk from a release that saved only that there was a lead.
@@ -26,10 +34,11 @@ func (c *Clock) ToSave(now time.Duration) (Saved, bool) {
 		return c.saved, false
 	case c.Confirmed || c.proposing():
 		lead, led := c.leadToSave()
-		c.saved = Saved{Time: c.At(now), Lag: c.lagToSave(), Lead: lead, Led: led, Words: c.words}
-	case c.longUnset(now):
+		c.saved = Saved{Time: c.At(now), Lag: c.lagToSave(), Lead: lead, Led: led, Words: c.words, LeftOut: c.leftOut}
+	case c.longUnset(now) || c.stepped:
+		c.saved.LeftOut, c.saved.Stepped = c.leftOut, c.stepped
 		if c.saved.Stopped == 0 {
-			c.saved.Stopped = c.saved.Time
+			c.saved.Stopped = cmp.Or(c.saved.Time, neverSet)
 		}
 		c.saved.Time = now + min(c.Offset, c.lowerBound)
 	default:

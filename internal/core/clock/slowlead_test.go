@@ -127,7 +127,57 @@ func TestALeadThatIsGoneIsForgotten(t *testing.T) {
 		}
 		w.runFor(15*time.Second, noCheck)
 	}
+	succeed(t, w.servers[0].Confirm(fleetTime+w.now+2*time.Hour, w.timer(w.servers[0]))) // the lead came in an outage of unknown length
+	w.requireNoGain(t, 2*time.Hour)
 	was := w.lead(w.servers[0])
 	w.coldStart(w.servers[:2]...)
 	w.requireNoGain(t, was)
+}
+
+// Newcomers with fast clocks get two seats of three while the last server that has had the time is in doubt, as after a recovery.
+func TestFastNewcomersOutvoteNoServerThatHasHadTheTime(t *testing.T) {
+	for name, doubt := range map[string]func(*timeWorld){
+		"it was frozen":    func(w *timeWorld) { w.now += 10 * time.Second },
+		"it was suspended": func(w *timeWorld) { w.suspendFor(time.Minute) },
+		"it has restarted": func(w *timeWorld) { w.restartAfter(time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *clockSeeds {
+				w := newTimeWorld(seed, 3)
+				w.requireConfirmed(t, 5*time.Second)
+				doubt(w)
+				veteran := w.servers[0]
+				veteran.Beat(w.timer(veteran))
+				for _, s := range w.servers[1:] {
+					w.replace(s, time.Hour)
+					s.Observe(veteran.id, veteran.Read(w.timer(veteran)), w.timer(s), 0, 0) // which gave it its seat
+				}
+				w.runFor(10*time.Second, w.rightIfConfirmed(t))
+				if veteran.Status() != WallsDisagree {
+					t.Errorf("the status is %d", veteran.Status())
+				}
+				w.runFor(time.Minute, w.rightIfConfirmed(t)) // in which they save what they have heard
+				w.boot(w.servers[1])
+				w.runFor(10*time.Second, w.rightIfConfirmed(t))
+				w.stepWalls(0)
+				w.requireConfirmed(t, 10*time.Second)
+			}
+		})
+	}
+}
+
+// The server that has had the time is sure of it, and so bears out any earlier wall clock.
+func TestNewcomersBesideAFrozenServerTurnNoLeadBack(t *testing.T) {
+	w := worldWithALead(1)
+	veteran := w.servers[0]
+	w.now += 10 * time.Second
+	veteran.Beat(w.timer(veteran))
+	for _, s := range w.servers[1:] {
+		w.replace(s, 0)
+		s.Observe(veteran.id, veteran.Read(w.timer(veteran)), w.timer(s), 0, 0)
+	}
+	w.runFor(10*time.Second, noCheck)
+	if w.requireNoGain(t, time.Hour); w.lead(veteran) < time.Hour-time.Minute {
+		t.Errorf("of a lead of an hour, %v is left", w.lead(veteran))
+	}
 }

@@ -8,6 +8,9 @@ import (
 
 // start is rules 1 and 2.
 func (c *Clock) start(now time.Duration) (offset time.Duration, set bool) {
+	if c.stepped {
+		return c.lowerBound, false
+	}
 	walls, peers := c.walls(), c.clocksToTake()
 	if len(peers) > 0 && c.mayTake(peers, peers.median()) {
 		if c.first = peers.median(); c.first.to-c.first.from > Tolerance {
@@ -96,6 +99,9 @@ func (c *Clock) elect(refused clocks, now time.Duration) (offset time.Duration, 
 		if !c.peers[id].wall.within(c.wall(), Tolerance) {
 			return 0, false
 		}
+	}
+	if c.hearsStepped() {
+		return 0, false
 	}
 	if c.doubtsHeirs() {
 		return 0, false

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // bench runs a judge in region a, with one neighbour and two targets in region b. The simulator has whole clusters.
@@ -68,6 +69,16 @@ func TestWhatALateServerIsJudged(t *testing.T) {
 		if got := b.run(30 * time.Second); got != c.want {
 			t.Errorf("%s: the verdict is %+v, not %+v", name, got, c.want)
 		}
+	}
+}
+
+// A thin link makes a server late, and also keeps it copying.
+func TestCopyingExcusesNoThinLinkForLong(t *testing.T) {
+	bug := openbug.Expect(t, "thin-link-fails-calls")
+	b := newBench()
+	b.own.Copying = true
+	if b.slow(200 * time.Millisecond); !b.run(10 * time.Minute).Sick() {
+		bug.Error("a server that alone has been late for ten minutes is still well")
 	}
 }
 

@@ -132,9 +132,36 @@ func (c *diskCheck) receive(from quorum.ServerID, s *shard, epoch quorum.Epoch, 
 // noteCaughtUp comes before an unproven disk's first vote, from when shards rely on it. Its other copies vote only
 // once they have caught up too. A catch-up that left a member out is not complete, so then the peers' marks still count.
 func (c *diskCheck) noteCaughtUp() {
-	if c.unproven && len(c.excused) == 0 && c.ledger[c.id].Number < c.start {
-		c.ledger[c.id] = rollback.Mark{Number: c.start}
+	if !c.unproven {
+		return
+	}
+	own, forced := c.ledger[c.id], c.shards.all[0].InheritedIn()
+	if len(c.excused) == 0 {
+		own.Number = max(own.Number, c.start)
+	}
+	if own.Progress < forced && !slices.ContainsFunc(c.shards.all, func(s *shard) bool { return s.View().Has(c.id) && s.InheritedIn() == 0 }) {
+		own.Progress = forced
+	}
+	if own != c.ledger[c.id] {
+		c.ledger[c.id] = own
 		c.saveLedgerNow()
+	}
+}
+
+// HeirOf names the latest recovery that gave the disk all its seats anew while it was unproven, by the
+// configuration that it forced on the first shard. It is zero if none has. The host tells peers in each handshake.
+func (n *Node) HeirOf() uint64 { return n.diskCheck.ledger[n.id].Progress }
+
+// NoteHeir takes a peer's HeirOf, just before Admit. A server that the recovery has left out drops its mark, since the operator has
+// accepted that disk as it was. To refuse it would shut out the only news of the recovery, and this server would go on serving beside it.
+func (n *Node) NoteHeir(id quorum.ServerID, forced uint64) {
+	if !n.shards.started() || id == n.id {
+		return
+	}
+	first := n.shards.all[0]
+	seated := func(s *shard) bool { return s.View().Has(n.id) && s.View().Newest().Number >= quorum.RecoveryLeap } // not in a space that the heir had forgotten
+	if first.View().Newest().Number < forced || first.Copy() != nil && first.AsOf() < forced && !slices.ContainsFunc(n.shards.all, seated) {
+		delete(n.diskCheck.ledger, id)
 	}
 }
 

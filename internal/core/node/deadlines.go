@@ -73,7 +73,16 @@ func (d *deadlines) firm(s *shard) bool {
 func (d *deadlines) window(c background.Class, s *shard) int {
 	size := max(d.usualSize(s).bytes, 1)
 	rate := min(d.background.Rate(c), d.background.LinkRate(c))
-	return min(max(int(rate*timing.CopyWithin.Seconds())/size, leastCopies), max(wideCopyBytes/size, wideCopies), mostCopies)
+	most := mostCopies
+	if disk, ok := d.host.(SharedDisk); ok {
+		most = min(most, max(1, disk.CopiesThatFit()))
+	}
+	return min(max(int(rate*timing.CopyWithin.Seconds())/size, leastCopies), max(wideCopyBytes/size, wideCopies), most)
+}
+
+// SharedDisk is a Host whose set-aside disks give their room back as copies are finished. If too many were begun, none would be.
+type SharedDisk interface {
+	CopiesThatFit() int
 }
 
 // adjust gives the scheduler the rates that this server's copies and planned moves need, if that is due.

@@ -35,7 +35,7 @@ func (c *coordinator) runWithFarCopy(s *shard, req *Request, began time.Duration
 	if _, wrapped := to.(*farReply); wrapped || s.space.Survive == space.Spread || !req.Op.mutates() || !s.Serves() {
 		return false
 	}
-	if s.space.Survive == space.Region && !s.Copy().InTwoRegions(func(id quorum.ServerID) bool { return !c.members.peer(id).Down }) {
+	if s.space.Survive == space.Region && !c.isUpInTwoRegions(s) {
 		if req.Salvaged {
 			return false
 		}
@@ -45,6 +45,10 @@ func (c *coordinator) runWithFarCopy(s *shard, req *Request, began time.Duration
 		c.run(s, req, began, &farReply{shard: s, op: req.Op, name: req.Name, steps: stepsToFollow(s, req), deadline: began + req.Timeout, to: to})
 	}
 	return true
+}
+
+func (c *coordinator) isUpInTwoRegions(s *shard) bool {
+	return s.Copy().InTwoRegions(func(id quorum.ServerID) bool { return !c.members.peer(id).Down })
 }
 
 func (f *farReply) receiveReply(reply Reply) {

@@ -69,7 +69,7 @@ func (f *failover) holdOn(s *shard, out quorum.ServerID) Hold {
 func (f *failover) regionHold(id quorum.ServerID) Hold {
 	h, now, region := f.heartbeats, f.Now(), f.members.Region(id)
 	if now >= f.members.graceUntil { // until then, a server that this one hasn't met may be starting too
-		region = f.members.lastRegion(id)
+		region = f.members.LastRegion(id)
 	}
 	responsive := h.probeRegion(region, id)
 	if left := h.Timeout() - h.Silence(id, now); left > 0 {

@@ -13,7 +13,7 @@ import (
 // seekNeighbours takes the servers that the sender of a probe finds silent.
 func (h *heartbeats) seekNeighbours(silent []quorum.ServerID) {
 	for _, id := range silent {
-		if h.members.lastRegion(id) == h.region && id != h.id {
+		if h.members.LastRegion(id) == h.region && id != h.id {
 			h.probe(id)
 			h.sought.Add(id)
 			h.soughtUntil = h.Now() + timing.Gossip
@@ -53,5 +53,5 @@ func (h *heartbeats) missingNeighbours() []quorum.ServerID {
 // behindCut reports whether a server's silence may be the end of a cut, since no neighbour misses it too.
 func (h *heartbeats) behindCut(id quorum.ServerID) bool {
 	now := h.Now()
-	return h.BehindCut(id, h.members.lastRegion(id), now) && !slices.ContainsFunc(h.members.running, func(m Member) bool { return h.Misses(m.ID, id, now) })
+	return h.BehindCut(id, h.members.LastRegion(id), now) && !slices.ContainsFunc(h.members.running, func(m Member) bool { return h.Misses(m.ID, id, now) })
 }

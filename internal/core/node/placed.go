@@ -27,8 +27,8 @@ func (c *ClusterConfig) recordedRegion(id quorum.ServerID) string {
 	return ""
 }
 
-// lastRegion is a server's region, by gossip or else by the record.
-func (m *membership) lastRegion(id quorum.ServerID) string {
+// LastRegion is a server's region, by gossip or else by the record.
+func (m *membership) LastRegion(id quorum.ServerID) string {
 	if s := m.servers[id]; s != nil && s.region != "" {
 		return s.region
 	}

@@ -79,9 +79,35 @@ func (s *Shard) takeValues(from quorum.ServerID, m *Values) {
 		s.Puller.takeValues(from, m)
 		return
 	}
+	if slices.ContainsFunc(m.Again, func(e register.Entry) bool { return slices.Contains(records, e.Name) }) {
+		s.Puller.fetchFirst(from, m, records)
+		return
+	}
 	kept := *m
 	kept.Objects, kept.Again = CloneObjects(m.Objects), slices.Clone(m.Again)
 	s.afterReading(records, func() { s.Puller.takeValues(from, &kept) })
+}
+
+// fetchFirst is for an answer that has versions without their proposals, which perhaps no member can read. It asks for
+// those by themselves, as only that leads to taking a tag alone (unreadable.go). The rest goes back to be fetched again.
+func (pr *Puller) fetchFirst(from quorum.ServerID, m *Values, records []string) {
+	p := pr.answered(from, m.ID, m.Horizon)
+	if p == nil || !pr.goesOn(p, m.Horizon) {
+		return
+	}
+	pr.heard(p, m.Horizon, m.Seen)
+	for _, o := range m.Objects {
+		p.wanted = append(p.wanted, register.Entry{Name: o.Name, Tag: o.Version.Tag, Size: len(o.Version.Value.Data), Deleted: o.Version.Value.Deleted})
+	}
+	var first []register.Entry
+	for _, e := range m.Again {
+		if slices.Contains(records, e.Name) {
+			first = append(first, e)
+		} else {
+			p.wanted = append(p.wanted, e)
+		}
+	}
+	pr.askForValues(p, first)
 }
 
 // CloneObjects returns objects that have their own values.

@@ -1,6 +1,8 @@
 package reconfig
 
 import (
+	"math"
+
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -26,26 +28,32 @@ func (s *Shard) Leap(members []quorum.ServerID, nonce uint64) {
 	s.Learn(quorum.View{Current: quorum.Config{Number: s.LeapTo(members, nonce), Members: members}})
 }
 
-// Nonce draws the copy's Record.Nonce, unless it has one, and so makes it an heir. It must be synced before another server hears it.
+// redraw is the unit of a nonce's highest byte, which counts the nonces that the copy had drawn before in the same view.
+const redraw = 1 << 56
+
+// Nonce draws the copy's Record.Nonce, unless it has since the server started, and so makes it an heir. It must be synced before another server hears it.
 func (sa *Salvage) Nonce() uint64 {
-	if sa.madeHeir = true; sa.record.Nonce == 0 {
-		sa.record.Heir = true
-		sa.record.Nonce, _ = sa.host.Unique() // differs in each start
+	r := &sa.record
+	if r.Nonce == 0 || !sa.madeHeir && r.Nonce/redraw < math.MaxUint8 {
+		boot, _ := sa.host.Unique() // differs in each start
+		r.Heir, r.Nonce = true, (r.Nonce/redraw+min(r.Nonce, 1))*redraw+max(boot%redraw, 1)
 		sa.save()
 	}
-	return sa.record.Nonce
+	sa.madeHeir = true
+	return r.Nonce
 }
 
 // LeapTo is the number that a recovery would force. The nonce is the first heir's.
 //
 // Rival recoveries must not give one epoch to two views, or neither would ever give way. Nor may a recovery that is made
-// again from a copy of the heir's disk. But one that is repeated at another server, as the heir never heard of it, must be the same view.
+// again from a copy of the heir's disk. But one that is repeated at another server, as the heir never heard of it, must not give way to the first.
+// It is the same view. If the heir has restarted, its disk may be such a copy, so it is another view, and a higher one.
 func (s *Shard) LeapTo(members []quorum.ServerID, nonce uint64) uint64 {
 	spread := nonce
 	for _, id := range members {
 		spread = quorum.Mix(spread + uint64(id))
 	}
-	return (s.record.View.Newest().Number/quorum.RecoveryLeap + 2 + spread%quorum.RecoveryLeap) * quorum.RecoveryLeap
+	return (s.record.View.Newest().Number/quorum.RecoveryLeap + 2 + nonce/redraw*quorum.RecoveryLeap + spread%quorum.RecoveryLeap) * quorum.RecoveryLeap
 }
 
 // forgotRecovery reports whether a server that has just started has a seat beyond a recovery, with a copy that was no heir of that.
@@ -61,6 +69,9 @@ func (l *local) IsOldOnlyHeir() bool {
 	view := l.record.View
 	return len(view.Members()) == 1 && view.Has(l.self) && view.Current.Number >= quorum.RecoveryLeap && view.Current.Number != l.inheritedIn
 }
+
+// InheritedIn is the configuration into which a recovery has forced the copy since the server started, or zero.
+func (l *local) InheritedIn() uint64 { return l.inheritedIn }
 
 // DateRecovery replaces a date that the heir had only guessed, once the time is confirmed.
 func (l *local) DateRecovery() {

@@ -147,12 +147,17 @@ type mender struct {
 
 	mending bool // in this era
 	nextAt  time.Duration
+	tries   int // since the server started
 }
 
 func (md *mender) endEra() { md.mending = false }
 
 // mendRest is how many times as long as its last pull a copy waits, in case it keeps falling behind.
 const mendRest = 4
+
+// eagerMends is how many of a far copy's first pulls don't wait long for a listing. Sources that have started with it answer nothing
+// until they vote, and if the home is lost before the mark is back, every place is held.
+const eagerMends = 3
 
 // mend never calls into the copy at once. A stand-in has its backfill first, and a joint view its fill.
 func (md *mender) mend() {
@@ -170,7 +175,9 @@ func (md *mender) mend() {
 			md.mending, md.nextAt = false, now+min(max(timing.Resend, mendRest*(now-began)), timing.PacedPull)
 			md.mend()
 		})
+		md.tries++
 		md.puller.gather(&gather{
+			eager: md.tries <= eagerMends && md.awaitedIn(md.record.View),
 			paced: true, giveUp: true, done: func(bool) { again() },
 			enough: func(pulled quorum.Set) bool { return current.Majority(pulled.Has) },
 		})

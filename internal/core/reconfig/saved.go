@@ -33,13 +33,23 @@ type Saved struct {
 
 func (sv *Saved) endCopy() { sv.handedOn = "" }
 
-// VersionedName has the tag in it. A name that would be too long is cut, and ends in its hash.
+// VersionedName has the tag in it.
 func VersionedName(name string, tag register.Tag) string {
+	return fmt.Sprintf("%s.%x", shortened(name), tag.Append(nil))
+}
+
+// shortened cuts a name that leaves no room for a version, and ends it in its hash.
+func shortened(name string) string {
 	const longest = 900
 	if len(name) > longest {
-		name = fmt.Sprintf("%s~%x", name[:longest], quorum.HashName(name))
+		return fmt.Sprintf("%s~%x", name[:longest], quorum.HashName(name))
 	}
-	return fmt.Sprintf("%s.%x", name, tag.Append(nil))
+	return name
+}
+
+// OutsidePlace follows LostAndFoundFolder in a second name for a saved version. Its empty "{}" keeps it out of the place that it names.
+func OutsidePlace(saved string) string {
+	return "held/{}/" + shortened(strings.TrimPrefix(saved, LostAndFoundFolder))
 }
 
 // IsSaved reports whether a version is one that a copy has saved, rather than one that a client has written.

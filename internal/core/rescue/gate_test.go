@@ -297,3 +297,20 @@ func TestAMergeIsFreedWhenItsEraEnds(t *testing.T) {
 		t.Errorf("it keeps %d merges", len(s.rescue.state.merges))
 	}
 }
+
+// Between the two commands the heir may have restarted, and given a later nonce to a recovery that it never heard the end of.
+func TestEachRecoveryAsksForTheNonceAgain(t *testing.T) {
+	s, heirs := merged(reconfig.Record{View: stable(2, 2, 3, 4)}), []quorum.ServerID{2}
+	for _, want := range []uint64{7, 9} {
+		s.rescue.resumeRecovery()
+		new(Recovery).nonce(s.rescue, heirs)
+		asked := last[*reconfig.Merge](s.told)
+		if got, known := new(Recovery).nonce(s.rescue, heirs); known {
+			t.Fatalf("it takes %d for the nonce, without an answer", got)
+		}
+		s.rescue.Receive(2, &reconfig.Merged{ID: asked.ID, Source: asked.Source, Nonce: want})
+		if got, _ := new(Recovery).nonce(s.rescue, heirs); got != want {
+			t.Fatalf("the nonce is %d, not %d", got, want)
+		}
+	}
+}

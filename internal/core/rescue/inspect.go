@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/region"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
@@ -26,10 +27,31 @@ func (r *Recovery) inspect(s *Shard, lost quorum.Set, heir quorum.ServerID, id u
 			id = idAfter(id, uint64(c.Server))
 		}
 	}
+	knowsRefusals := r.knowsRefusals(s, lost)
+	if knowsRefusals {
+		id = idAfter(id, 1)
+	}
 	own := reconfig.Source{Server: heir}
 	v := s.salvageWithID(reconfig.ForInspection, own, heir, id)
-	v.witnesses = witnesses
+	v.witnesses, v.knowsRefusals = witnesses, knowsRefusals
 	return idAfter(id, v.nonce), s.salvage(reconfig.ForInspection, own, heir, id) == salvaged
+}
+
+// knowsRefusals reports whether the survivors have every proposal after which a client was told that its commit failed.
+//
+// In a space that survives a region, such an answer waits until two regions hold the proposal. So a whole and proven member
+// has it, if all the lost servers are of one other region. A lost server with no seat counts too, as it may have got one unknown to the survivors.
+func (r *Recovery) knowsRefusals(s *Shard, lost quorum.Set) bool {
+	view, isLost := s.shard.View(), r.lostTo(s, lost)
+	gone := slices.DeleteFunc(slices.Concat(view.Members(), lost), func(id quorum.ServerID) bool { return !isLost(id) })
+	if s.host.Space().Survive != space.Region || r.waits(s) || len(gone) == 0 {
+		return false
+	}
+	dark := r.fleet.LastRegion(gone[0])
+	elsewhere := func(id quorum.ServerID) bool { return region.Differ(r.fleet.LastRegion(id), dark) }
+	mayBeElsewhere := func(id quorum.ServerID) bool { return r.fleet.LastRegion(id) == "" || elsewhere(id) }
+	vouches := func(id quorum.ServerID) bool { return elsewhere(id) && !view.Current.IsStandIn(id) }
+	return !slices.ContainsFunc(gone, mayBeElsewhere) && slices.ContainsFunc(view.Current.Members, vouches)
 }
 
 // inspection is the heir's side.
@@ -38,6 +60,8 @@ type inspection struct {
 	outlines []*outline // nil once they have been judged
 	nonce    uint64     // differs for each verdict
 	judged   placesState
+
+	knowsRefusals bool
 }
 
 // placesState changes if the copy's places do, as when the majority returns between two attempts.
@@ -54,7 +78,7 @@ func (s *Shard) inspectFor(requester quorum.ServerID, m *reconfig.Merge) {
 	}
 	in := s.era().inspection
 	if in == nil || in.id != m.ID || in.outlines == nil && in.judged != s.placesState() {
-		in = &inspection{id: m.ID, nonce: s.shard.NewID()}
+		in = &inspection{id: m.ID, nonce: s.shard.NewID(), knowsRefusals: m.KnowsRefusals}
 		for _, id := range append([]quorum.ServerID{s.self}, m.Witnesses...) {
 			in.outlines = append(in.outlines, &outline{outlined: outlined{id, id == s.self}, id: s.shard.NewID()})
 		}
@@ -80,16 +104,15 @@ func (s *Shard) hearOutline(from quorum.ServerID, m *reconfig.Outline) {
 		return
 	}
 	if s.takeOutline(in.outlines[i], m); !slices.ContainsFunc(in.outlines, func(o *outline) bool { return !o.done }) {
-		s.shard.Saved.MarkUnproven(s.placesToHold(in.outlines, s.placesWithFallbacks()...))
+		s.shard.Saved.MarkUnproven(placesToHold(in.outlines, in.knowsRefusals, s.placesWithFallbacks()...))
 		in.outlines, in.judged = nil, s.placesState()
 	}
 }
 
-// placesToHold trusts a proposal if the shard survives a region and a copy from outside the home is merged, since a failure waits for that too.
-func (s *Shard) placesToHold(outlines []*outline, mixed ...string) []string {
-	isFar := func(o *outline) bool { return s.host.Peer(o.server).Region != s.host.Space().Home }
+// placesToHold lists those that may be torn, or have a commit that was refused.
+func placesToHold(outlines []*outline, knowsRefusals bool, mixed ...string) []string {
 	places := slices.DeleteFunc(append(unprovenPlaces(outlines), mixed...), func(place string) bool { return !update.MayTear(place) })
-	if s.host.Space().Survive != space.Region || !slices.ContainsFunc(outlines, isFar) {
+	if !knowsRefusals {
 		places = append(places, undecidedPlaces(outlines[0])...)
 	}
 	slices.Sort(places)

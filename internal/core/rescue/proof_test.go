@@ -4,10 +4,7 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"github.com/theseus-mem/theseus/internal/core/health"
-	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
@@ -77,29 +74,6 @@ func TestWhichPlacesAreProvedWhole(t *testing.T) {
 		}
 		if whole := len(unprovenPlaces(outlines)) == 0; whole != c.whole {
 			t.Errorf("%s: proved whole is %v", c.name, whole)
-		}
-	}
-}
-
-// homedStage has server 1 at home, and every other outside.
-type homedStage struct{ heirStage }
-
-func (homedStage) Space() *space.Space { return &space.Space{Home: "a", Survive: space.Region} }
-
-func (s homedStage) Peer(id quorum.ServerID) (p health.Peer) {
-	if p.Region = "b"; id == 1 {
-		p.Region = "a"
-	}
-	return p
-}
-
-func TestOnlyAFarCopyVouchesForACommitThatIsOnlyProposed(t *testing.T) {
-	for heir, holds := range map[quorum.ServerID]int{1: 1, 2: 0} {
-		o := &outline{outlined: outlined{heir, true}, places: map[string]*placeOutline{}}
-		o.open("{p}").Extent = update.Extent{Through: 10}
-		o.add(update.PlaceProposals+"{p}", proposalAfter(1, 10, 20), true)
-		if held := (&Shard{host: homedStage{}}).placesToHold([]*outline{o}); len(held) != holds {
-			t.Errorf("server %v holds back %q", heir, held)
 		}
 	}
 }

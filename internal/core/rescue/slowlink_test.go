@@ -66,10 +66,11 @@ func TestARecoveryWaitsOnlyForAHandoffsFirstAttempt(t *testing.T) {
 // lastMember is the fleet of server 1, whose fellow members are gone.
 type lastMember struct{ Fleet }
 
-func (lastMember) Live() []quorum.ServerID       { return []quorum.ServerID{4} }
-func (lastMember) Up(id quorum.ServerID) bool    { return id == 1 }
-func (lastMember) Region(quorum.ServerID) string { return "" }
-func (lastMember) Full(quorum.ServerID) bool     { return false }
+func (lastMember) Live() []quorum.ServerID           { return []quorum.ServerID{4} }
+func (lastMember) Up(id quorum.ServerID) bool        { return id == 1 }
+func (lastMember) Region(quorum.ServerID) string     { return "" }
+func (lastMember) LastRegion(quorum.ServerID) string { return "" }
+func (lastMember) Full(quorum.ServerID) bool         { return false }
 
 func TestAHandoffBeginsWithTheShardsThatARecoveryReachesLast(t *testing.T) {
 	h := Handoff{Self: 1, Fleet: lastMember{}}

@@ -17,3 +17,12 @@ func TestAnOlderOrphanDropsOnlyWhatAPageDoesNotName(t *testing.T) {
 		}
 	}
 }
+
+// The disk has gaps, so it can't show that the update's version is from before the collection.
+func TestOnlyARecoveryTakesAnUnreadVersionThatMayHaveBeenDeleted(t *testing.T) {
+	whole := reconfig.Page{AsOf: 9, Horizon: register.Horizon{Fence: 7, Collected: 50, Floor: 50}}
+	unread := register.Entry{Name: "k", Tag: updated(at(10, ""), 2, "").Tag, Damaged: true}
+	disk := reconfig.Page{AsOf: reconfig.Oldest, HasGaps: true, Unread: []register.Entry{unread}}
+	memberOf(whole).takeIn(reconfig.ForCatchUp, disk).requireK(t, "forget", "")
+	memberOf(whole).takeIn(reconfig.ForRecovery, disk).requireK(t, "recover", "a tag alone")
+}

@@ -24,6 +24,7 @@
 //   - A disk that has caught up from the members of its shards says in which start it
 //     did. A server with no seat then drops a mark from before that start. Any other
 //     still refuses the disk, which stays in use for as long as a shard can't spare it.
+//   - A disk that a recovery has accepted as it is says so too. A server that the recovery has left out then drops its mark.
 //
 // The counter alone would not do, since an old disk counts up again after its
 // restart. The lineage records where each start ended, so a loss stays visible. The

@@ -67,6 +67,9 @@ func (m *Member) Holds() (holds []register.Entry) {
 // MayTear is false for a name with no "{tag}", which is alone in its place.
 func MayTear(place string) bool { return quorum.HashTag(place) != "" }
 
+// HoldsBack reports whether the named object's place is held back.
+func (m *Member) HoldsBack(name string) bool { return m.isHeld(m.Subject(name)) }
+
 func (m *Member) isHeld(subject string) bool {
 	if len(m.holds) == 0 {
 		return false

@@ -43,7 +43,7 @@ func (m *Member) Update(name string, u *Update, deadline time.Duration, done fun
 		done(ended(register.Unavailable))
 		return
 	}
-	if m.isHeld(m.Subject(name)) || !m.hasRoomToRecord(name) {
+	if m.HoldsBack(name) || !m.hasRoomToRecord(name) {
 		done(ended(register.Moved))
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
@@ -23,6 +24,15 @@ type placeSubscription struct {
 	large  *watch.Batch      // what is being sent, if others may overtake it
 	beside *event            // one that is doing so
 	kept   []byte            // Response.kept, until the state has been sent
+	stated time.Time         // when its last part was taken
+}
+
+// readEndsWithin is how long a client has to unwatch a place whose state was all that it wanted.
+const readEndsWithin = 2 * time.Second
+
+// mayBeARead is true of every new watch of a place, since a read is one that ends at its first state.
+func (p *placeSubscription) mayBeARead() bool {
+	return p.place != nil && (p.stated.IsZero() || time.Since(p.stated) < readEndsWithin)
 }
 
 func (s *session) subscribeToPlace(sub *subscription, req *pb.Request) (err error) {
@@ -96,6 +106,9 @@ func (s *session) takeBatch(sub *subscription, beside *watch.Batch) (*event, *wa
 		e.rest = batch.Encoded(watch.Packed, func(b *watch.Batch) []byte { return encodeEntries(b, true) })
 	} else {
 		e.rest = batch.Encoded(watch.Protobuf, func(b *watch.Batch) []byte { return encodeEntries(b, false) })
+	}
+	if sub.stated.IsZero() && !batch.More {
+		sub.stated = time.Now()
 	}
 	if sub.kept != nil && !batch.More {
 		kept, _ := (&pb.Response{Kept: sub.kept}).MarshalVT()

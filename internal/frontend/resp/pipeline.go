@@ -78,6 +78,7 @@ func (s *session) submit(name string, cmd command, args [][]byte) error {
 	if err != nil {
 		return err
 	}
+	s.flushOwn() // to a caller that has gone, this draws the reset that a write looks for
 	p := &s.pipeline
 	c := &call{session: s, name: name, keys: keys, oldest: make(chan struct{}), done: make(chan struct{})}
 	c.width = min(len(c.keys), windowKeys)

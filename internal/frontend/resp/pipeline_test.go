@@ -166,6 +166,30 @@ func TestPingOrdersCommandsOnDifferentKeys(t *testing.T) {
 	}
 }
 
+// Only a reply tells of a close that lies behind a full buffer.
+func TestAFullWindowHoldsBackNoEarlierReply(t *testing.T) {
+	f := start(t)
+	conn, err := net.Dial("tcp", f.address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	heard := make(chan struct{})
+	defer close(heard)
+	f.server.Intercept(func(req api.Request, done func(api.Result)) {
+		go func() {
+			<-heard
+			f.Store.Do(req, done)
+		}()
+	})
+	io.WriteString(conn, "PING\r\n"+strings.Repeat("SET x v\r\n", 2*windowKeys))
+	conn.SetReadDeadline(time.Now().Add(30 * time.Second))
+	reply := make([]byte, len("+PONG\r\n"))
+	if _, err := io.ReadFull(conn, reply); err != nil || string(reply) != "+PONG\r\n" {
+		t.Errorf("got %q, %v", reply, err)
+	}
+}
+
 func TestAGetNeverSharesAReadThatBeganBeforeIt(t *testing.T) {
 	f := start(t)
 	conn, err := net.Dial("tcp", f.address)

@@ -74,8 +74,8 @@ paths:
       responses:
         "204":
           description: >-
-            The value is on the disks of a majority. The ETag is the one that its readers see. There is none if
-            two of the object's servers failed at once, and the value was overwritten before the write ended.
+            The value, or a later write, is on the disks of a majority. The ETag is the one that its readers see. There is
+            none if the write was overwritten before it ended and can't be traced, as when a majority of its servers had rebooted.
           headers: {ETag: {$ref: "#/components/headers/ETag"}}
         "400": {$ref: "#/components/responses/Invalid"}
         "411": {$ref: "#/components/responses/Invalid"}
@@ -123,6 +123,7 @@ paths:
         "412": {$ref: "#/components/responses/ConditionFailed"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Unknown"}
+        "507": {$ref: "#/components/responses/Full"}
   /v1/objects:
     get: &listNames
       operationId: listNames
@@ -269,7 +270,7 @@ components:
       description: The seconds until the object expires. Absent if it doesn't.
       schema: {type: number}
     ETag:
-      description: An opaque version, the same on every server.
+      description: The version in hex, the same on every server. Of one object's versions, the newer sorts higher.
       schema: {type: string}
   responses:
     Invalid:
@@ -279,7 +280,7 @@ components:
       description: Not applied, and never will be. Safe to retry.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Full:
-      description: Not applied, because a server has no room. Reads and deletes still work.
+      description: Not applied, because a server has no room. Reads still work, as do deletes of objects that exist.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     ConditionFailed:
       description: Not applied. The headers and the body describe the object as the write found it.

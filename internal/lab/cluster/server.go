@@ -180,8 +180,14 @@ func (s *Server) ExpectExit() {
 	s.signalled = true
 }
 
-// Pause freezes the server.
-func (s *Server) Pause() { s.Signal(syscall.SIGSTOP) }
+// Pause freezes the server, and on Linux waits until that has happened. One thread takes the signal
+// and stops the others, so on busy cores they may answer a request first.
+func (s *Server) Pause() {
+	s.Signal(syscall.SIGSTOP)
+	for limit := time.Now().Add(5 * time.Second); s.Paused() && s.Process().awake() && time.Now().Before(limit); {
+		time.Sleep(200 * time.Microsecond)
+	}
+}
 
 // Resume wakes the server.
 func (s *Server) Resume() { s.Signal(syscall.SIGCONT) }

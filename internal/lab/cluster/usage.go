@@ -19,7 +19,7 @@ type Usage struct {
 
 // Usage needs nothing of the program, so it works for any build.
 func (p *Process) Usage() (u Usage) {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", p.Pid())) // the pattern is well formed
+	threads := p.threads()
 	for _, thread := range threads {
 		status, err := os.ReadFile(thread + "/status")
 		if err != nil {
@@ -48,4 +48,21 @@ func (p *Process) Usage() (u Usage) {
 		}
 	}
 	return u
+}
+
+// threads lists the folders of the process's threads. Only Linux has any.
+func (p *Process) threads() []string {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", p.Pid())) // the pattern is well formed
+	return threads
+}
+
+// awake reports whether the process has threads, of which none has stopped.
+func (p *Process) awake() bool {
+	threads := p.threads()
+	for _, thread := range threads {
+		if status, _ := os.ReadFile(thread + "/status"); strings.Contains(strings.ToLower(string(status)), "\nstate:\tt") {
+			return false
+		}
+	}
+	return len(threads) > 0
 }

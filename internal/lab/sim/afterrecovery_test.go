@@ -117,31 +117,60 @@ func TestNoVersionIsUsedAgainAfterARecoveryFromACopyOfADisk(t *testing.T) {
 	})
 }
 
+// The disk is copied when it has drawn its part of the forced view, which it has yet to hear.
+func TestNoVersionIsUsedAgainAfterARecoveryFromADiskCopiedDuringAnother(t *testing.T) {
+	play(t, func(s scene) {
+		survivor := s.machines[0]
+		s.setX(survivor, 10)
+		var snapshot *disk
+		s.destroy(s.machines[1].id, s.machines[2].id)
+		s.addServer(survivor.region)
+		s.loses = func(*packet) bool {
+			if snapshot == nil && survivor.disk.records[0].Nonce != 0 {
+				snapshot = survivor.disk.clone()
+			}
+			return false
+		}
+		s.acceptLossAt(s.machines[1])
+		first := s.addToX(survivor, 100)
+		s.stop(survivor)
+		*survivor.disk, survivor.proven = *snapshot, false
+		s.recoverFrom(survivor)
+		s.require(s.addToX(survivor, 5) != first, "two values have one version")
+		s.requireCount(survivor, 15)
+	})
+}
+
 // The server that is asked first has no copy, and dies before the heir has heard of its view. It returns once the shard has gone on.
 func TestARepeatedCommandOverrulesNoWriteAfterARecovery(t *testing.T) {
-	play(t, func(s scene) {
-		heir := s.machines[0]
-		s.setX(heir, 10)
-		s.destroy(s.machines[1].id, s.machines[2].id)
-		s.addServer(heir.region)
-		asked := s.machines[1]
-		forced := func(m *machine) uint64 { return m.proc.node.View(0).Current.Number / quorum.RecoveryLeap }
-		s.loses = func(*packet) bool { return forced(asked) > 0 }
-		s.acceptLossAt(asked)
-		first := forced(asked)
-		s.require(forced(heir) == 0, "the heir has heard of the first recovery")
-		s.stop(asked)
-		s.stop(heir)
-		s.loses = nil
-		s.start(heir)
-		s.addServer(heir.region)
-		s.acceptLossAt(heir)
-		s.require(forced(heir) == first, "the same recovery has made two views")
-		s.addToX(heir, 5)
-		s.start(asked)
-		s.runFor(time.Minute)
-		s.requireCount(asked, 15)
-	})
+	for restarts := range 2 { // of the heir, between the two commands
+		play(t, func(s scene) {
+			heir := s.machines[0]
+			s.setX(heir, 10)
+			s.destroy(s.machines[1].id, s.machines[2].id)
+			s.addServer(heir.region)
+			asked := s.machines[1]
+			forced := func(m *machine) uint64 { return m.proc.node.View(0).Current.Number / quorum.RecoveryLeap }
+			s.loses = func(*packet) bool { return forced(asked) > 0 }
+			s.acceptLossAt(asked)
+			first := forced(asked)
+			s.require(forced(heir) == 0, "the heir has heard of the first recovery")
+			s.stop(asked)
+			s.loses = nil
+			for range restarts {
+				s.stop(heir)
+				s.start(heir)
+			}
+			s.addServer(heir.region)
+			s.acceptLossAt(heir)
+			s.require(restarts > 0 || forced(heir) == first, "the same recovery has made two views")
+			s.require(restarts == 0 || forced(heir) > max(first, 1+quorum.RecoveryLeap), "the repeated recovery overrules the first only by chance, if at all")
+			s.addToX(heir, 5)
+			s.start(asked)
+			s.runFor(time.Minute)
+			s.requireCount(asked, 15)
+		})
+	}
 }
 
 // Three of five copies survive, on disks that may be old. One has a put that the other two have missed.

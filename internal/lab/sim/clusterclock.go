@@ -45,7 +45,10 @@ func (p *process) clusterClock() *clock.Clock {
 	return p.keeper.Clock
 }
 
-// beat is all of the clock's periodic work.
+// pulse shows the clock that the process is running, between one beat and the next.
+func (p *process) pulse() { p.run(func() { p.keeper.Beat(p.timer()) }) }
+
+// beat is the clock's periodic work.
 func (p *process) beat() {
 	w, k := p.w, p.keeper
 	if views := p.node.ViewsEntered() + uint64(p.node.Shards()); views != k.views {
@@ -75,6 +78,9 @@ func (p *process) beat() {
 	gap := timing.IdleTick
 	if !k.Confirmed {
 		gap = timing.SlowPoll
+	}
+	for d := clock.BeatEvery; d < gap; d += clock.BeatEvery {
+		w.after(d, p.pulse)
 	}
 	w.after(gap, func() { p.run(p.beat) })
 }

@@ -122,13 +122,17 @@ func TestALostProposalBringsNoDeletedObjectBack(t *testing.T) {
 
 func (s scene) loseProposals(o *place, machines []*machine) {
 	for _, m := range machines {
-		s.stop(m)
-		record := m.disk.others[update.PlaceProposals+o.prefix]
-		record.damaged = true
-		m.disk.others[update.PlaceProposals+o.prefix] = record
+		s.stopAndLoseProposal(o, m)
 	}
 	s.rebootAll()
 	s.awaitCatchUps()
+}
+
+func (s scene) stopAndLoseProposal(o *place, m *machine) {
+	s.stop(m)
+	record := m.disk.others[update.PlaceProposals+o.prefix]
+	record.damaged = true
+	m.disk.others[update.PlaceProposals+o.prefix] = record
 }
 
 // commitStep applies u to the place's first item.
@@ -180,5 +184,23 @@ func TestACollectedDeleteIsInTwoRegionsAfterAWriteOff(t *testing.T) {
 		s.loseProposals(o, s.machines)
 		s.requireLatestAfterWriteOff(o)
 		s.checkTwoRegions(o.shard)
+	})
+}
+
+// One member of a shard that survives a region has missed a transfer, whose proposal the other two then lose.
+func TestALostProposalIsWrittenOffBesideAMemberThatIsBehind(t *testing.T) {
+	playHomedBank(t, 3, func(b homedBank) {
+		sequencer, behind := b.home[0], b.home[1]
+		b.trade(sequencer.proc, b.place, transfer)
+		b.runFor(50 * ms)
+		b.scene.loses = func(k *packet) bool { return k.to == behind.id }
+		b.trade(sequencer.proc, b.place, transfer)
+		b.runFor(100 * ms)
+		for _, m := range []*machine{sequencer, b.far} {
+			b.stopAndLoseProposal(b.place, m)
+			b.start(m) // with no reboot, so nobody catches up
+		}
+		b.scene.loses = nil
+		b.requireLatestAfterWriteOff(b.place)
 	})
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -12,15 +13,14 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // leftOutPlace is a shard that has been recovered from its far copy, which lacks the values of a place that is now held back.
-// The only server of another region has returned with them, and must save them before it can take a seat.
+// The only server of another region has them, and must save them before it can take a seat.
 type leftOutPlace struct {
 	scene
-	heir  *machine
-	found []string // the names under which it saves them
+	heir, leftOut *machine
+	found         []string // the names under which it saves them
 }
 
 func playLeftOutPlace(t *testing.T, script func(leftOutPlace)) {
@@ -56,8 +56,7 @@ func playLeftOutPlace(t *testing.T, script func(leftOutPlace)) {
 		s.recover(s.heir.proc, quorum.Set{home[0].id, home[1].id})
 		s.runFor(5 * time.Second)
 		s.require(s.heir.proc.node.HoldsPlacesBack(), "the place is not held back")
-		s.start(home[0])
-		s.runFor(time.Minute)
+		s.leftOut = home[0]
 		script(s)
 	})
 }
@@ -68,10 +67,8 @@ func (s leftOutPlace) writes(name, value string) bool {
 
 func TestALeftOutCopySavesMoreOfAPlaceThanAProposalHolds(t *testing.T) {
 	playLeftOutPlace(t, func(s leftOutPlace) {
-		p := s.heir.proc
-		for _, hold := range p.node.DamagedObjects(10) {
-			p.run(func() { p.node.ReleasePlace(hold.Name, hold.Tag, func(node.Reply) {}) })
-		}
+		s.release()
+		s.start(s.leftOut)
 		s.runFor(time.Minute)
 		s.require(s.writes("other", "v"), "the shard takes no write")
 		for _, name := range s.found {
@@ -81,10 +78,86 @@ func TestALeftOutCopySavesMoreOfAPlaceThanAProposalHolds(t *testing.T) {
 }
 
 func TestAShardTakesWritesBesideAHeldPlaceAndALeftOutCopy(t *testing.T) {
-	bug := openbug.Expect(t, "held-place-stops-its-shard")
 	playLeftOutPlace(t, func(s leftOutPlace) {
-		if !s.writes("other", "v") {
-			bug.Error("a write outside the held place fails, though servers are up in two regions")
+		s.start(s.leftOut)
+		s.runFor(time.Minute)
+		s.require(s.writes("other", "v"), "a write outside the held place fails, though servers are up in two regions")
+		s.require(!s.writes("{p}/last", "v"), "the place is no longer held back")
+		var saved []string
+		for _, name := range slices.Sorted(maps.Keys(s.heir.disk.others)) {
+			if rest, isSaved := strings.CutPrefix(name, space.LostAndFound+"held/{}/"); isSaved {
+				read := s.ask(s.heir.proc, node.Request{Op: node.Read, Name: space.Qualify("bank", name)})
+				s.require(len(read.Version.Value.Data) == 60000, "a saved value can't be read")
+				saved = append(saved, space.LostAndFound+rest[:strings.LastIndexByte(rest, '.')])
+			}
+		}
+		if slices.Sort(s.found); !slices.Equal(saved, s.found) {
+			s.failf("it has saved %q", saved)
 		}
 	})
+}
+
+// The shard is whole again, and then its far copy dies. Only the server with the left-out copy can stand in.
+func TestALeftOutCopyIsSavedBesideADeadFarCopy(t *testing.T) {
+	for _, released := range []bool{false, true} {
+		playLeftOutPlace(t, func(s leftOutPlace) {
+			s.addServer(s.heir.region)
+			s.addServer(s.leftOut.region)
+			far := s.machines[len(s.machines)-1]
+			s.runFor(time.Minute)
+			s.require(s.writes("other", "v"), "the shard has no new far copy")
+			if released {
+				s.release()
+			}
+			s.stop(far)
+			s.runFor(10 * time.Second)
+			own := node.Request{Op: node.Read, Name: space.Qualify("bank", "{p}/last"), Salvaged: true} // as for a set-aside disk
+			s.require(!released || s.ask(s.heir.proc, own).Status == register.OK, "a server's own read is refused")
+			s.start(s.leftOut)
+			s.runFor(time.Minute)
+			s.require(s.writes("other", "v"), "a write fails, though servers are up in two regions")
+			s.requireSavedSomewhere()
+		})
+	}
+}
+
+func TestAPlaceIsReleasedWhileALeftOutCopyIsBeingSaved(t *testing.T) {
+	playLeftOutPlace(t, func(s leftOutPlace) {
+		s.start(s.leftOut)
+		s.stepUntil(func() bool { return s.savedSomewhere() > 0 })
+		s.release()
+		s.runFor(time.Minute)
+		s.require(s.writes("{p}/last", "v"), "the place takes no write")
+		s.requireSavedSomewhere()
+	})
+}
+
+func (s leftOutPlace) release() {
+	p := s.heir.proc
+	for _, hold := range p.node.DamagedObjects(10) {
+		p.run(func() { p.node.ReleasePlace(hold.Name, hold.Tag, func(node.Reply) {}) })
+	}
+	s.runFor(time.Second)
+}
+
+// savedSomewhere counts the missed values that some running server has saved, in their place or outside it.
+func (s leftOutPlace) savedSomewhere() (count int) {
+	for _, found := range s.found {
+		has := func(m *machine) bool {
+			for name, o := range m.disk.others {
+				if (name == found || strings.HasPrefix(name, space.LostAndFound+reconfig.OutsidePlace(found)+".")) && len(o.Value.Data) == 60000 {
+					return m.proc != nil
+				}
+			}
+			return false
+		}
+		if slices.ContainsFunc(s.machines, has) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s leftOutPlace) requireSavedSomewhere() {
+	s.require(s.savedSomewhere() == len(s.found), "a value has not been saved")
 }

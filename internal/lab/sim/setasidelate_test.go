@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A disk goes back unknown to its shard's members, and catches up. Then one of them dies, and
@@ -63,6 +65,29 @@ func TestADiskThatHasLostAStartAndCaughtUpStaysUntilItCanBeSpared(t *testing.T) 
 		}
 		s.require(old.gone, "the disk stays, cut off from a server")
 		s.do(absent.id, opWrite)
+	})
+}
+
+// As above, but the disk has lost two starts.
+func TestADiskThatHasLostTwoStartsAndCaughtUpStaysWhileItIsNeeded(t *testing.T) {
+	bug := openbug.Expect(t, "caught-up-disk-refused-late")
+	playWith(t, withServers(4), func(s scene) {
+		old, spare := s.member(0).machine, s.outsider().machine
+		s.do(old.id, opWrite)
+		snapshot := old.disk.clone()
+		for range 2 {
+			s.crash(old, ms)
+			s.runFor(5 * time.Second)
+			s.do(old.id, opWrite)
+		}
+		s.goBackSeenOnlyBy(spare, old, snapshot)
+		s.stop(s.member(1).machine)
+		s.runFor(10 * time.Second)
+		s.start(spare)
+		s.require(!s.handshake(spare.proc, old.proc), "the spare admits the disk")
+		if s.runFor(10 * time.Second); old.gone {
+			bug.Error("the disk is set aside, though it has all that it ever promised, and its shard needs it")
+		}
 	})
 }
 

@@ -125,7 +125,7 @@ func (w *world) setWallsRight() {
 	}
 }
 
-// awaitTime requires every server to have the time. They may need an operator's word only if a member is missing.
+// awaitTime requires every server to have the time. They may need an operator's word only if a member is missing, or the wall clocks have passed a time that left an outage out.
 // With a lead, they may need the runbook's other remedy: a restart of the few whose time the rest can't bear out.
 func (w *world) awaitTime() {
 	unconfirmed := func(p *process) bool { return p.node.Ready() && !p.TimeConfirmed() }
@@ -143,7 +143,7 @@ func (w *world) awaitTime() {
 		missing := func(id quorum.ServerID) bool { return w.listener(id) == nil }
 		switch p := procs[i]; {
 		case w.now < patientUntil:
-		case slices.ContainsFunc(p.keeper.Members(), missing):
+		case slices.ContainsFunc(p.keeper.Members(), missing), p.keeper.Status() == clock.WallsStepped && w.mix.Walls != wrongMinority:
 			patientUntil = w.now + 5*time.Second
 			w.logf(p.machine, "has an operator's word: %v", p.keeper.Confirm(w.epoch+w.now, p.timer()))
 			w.mark("operator confirmed the time")

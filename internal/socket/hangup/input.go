@@ -10,7 +10,11 @@ import (
 // Plenty of unread bytes may have filled a socket's buffer. Linux's smallest default window is twice as large.
 const Plenty = 16 << 10
 
-// A caller may have given up on an answer that takes slowAnswer. It is more than a write takes between regions.
+// A server that has been silent for longSilence, with input waiting, may have outlasted its caller's time limit.
+const longSilence = 100 * time.Millisecond
+
+// A wait for a reset is itself a silence. If that always led to another, a pipeline would never speed up again.
+// So just after one, it takes an answer as slow as this.
 const slowAnswer = 250 * time.Millisecond
 
 // Input notes how long a connection's bytes lay in the kernel, which can be told only before they are read. The zero value is ready.
@@ -28,6 +32,7 @@ type Input struct {
 	waitedAfter atomic.Uint64 // the bytes that had come when the caller was last seen to wait with its side open
 	resetBy     atomic.Int64  // since the pulse began: when a caller whose close is hidden will have refused the latest answer
 	ackedBefore atomic.Uint64 // bytes, before that answer
+	passedAt    atomic.Int64  // since the pulse began: when a write last went on after such a wait
 
 	// Only reads touch these.
 	segmentsRead uint32 // when the socket was last found empty
@@ -63,8 +68,9 @@ func (in *Input) GaveUp(fd int, secure bool) bool {
 		if s.quiet > patience {
 			in.waitedAfter.Store(s.received)
 		}
-		if s.unread > 0 && min(s.silent, s.quiet) >= slowAnswer {
-			in.resetBy.Store(int64(time.Since(processPulse().began) + 2*s.roundTrip + 5*patience))
+		now := time.Since(processPulse().began)
+		if s.stoodStill(slowAnswer) || s.stoodStill(longSilence) && now-time.Duration(in.resetBy.Load()) >= longSilence {
+			in.resetBy.Store(int64(now + 2*s.roundTrip + 5*patience))
 			in.ackedBefore.Store(s.acked)
 		}
 		return in.gone.Load()
@@ -112,13 +118,14 @@ func Stale(conn net.Conn) bool {
 }
 
 // StaleOrReset is Stale for a reader that stops reading while its requests wait. A close may lie behind the
-// unread ones. So after a slow answer it waits for the reset that a closed socket sends back.
+// unread ones. So after a slow answer it waits for the reset that a closed socket sends back, and heeds a close that comes meanwhile.
 func StaleOrReset(conn net.Conn) bool {
 	in := inputOf(conn)
 	return in != nil && in.answerRefused(conn) || Stale(conn)
 }
 
 // answerRefused is also true of an answer that the caller is very slow to acknowledge, since its reset may be as slow.
+// With no answer to draw a reset, the input's age decides, unless writes are under way, as those of one large command are.
 func (in *Input) answerRefused(conn net.Conn) bool {
 	left := time.Duration(in.resetBy.Load()) - time.Since(processPulse().began)
 	if left <= 0 {
@@ -127,7 +134,12 @@ func (in *Input) answerRefused(conn net.Conn) bool {
 	time.Sleep(left)
 	for began := time.Now(); time.Since(began) < 2*staleAfter; time.Sleep(patience) {
 		if s := stateOf(conn); s.reset || !s.inFlight || s.acked > in.ackedBefore.Load() {
-			return s.reset
+			now := time.Since(processPulse().began)
+			if s.reset || s.closed && Abandoned(conn) || s.stoodStill(staleAfter) && now-time.Duration(in.passedAt.Load()) >= staleAfter {
+				return true
+			}
+			in.passedAt.Store(int64(now))
+			return false
 		}
 	}
 	return true
@@ -183,6 +195,9 @@ type state struct {
 	quiet     time.Duration // since its last bytes
 	received  uint64        // bytes
 }
+
+// stoodStill reports whether some bytes are unread, and none have gone either way for so long.
+func (s state) stoodStill(d time.Duration) bool { return s.unread > 0 && min(s.silent, s.quiet) >= d }
 
 func stateOf(conn net.Conn) state {
 	s := state{closed: true, reset: true}

@@ -7,9 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A server that has been silent for longSilence, with input waiting, may have outlasted its caller's time limit.
-const longSilence = 100 * time.Millisecond
-
 // Read is conn.Read, after a look at what is waiting.
 func (in *Input) Read(conn *net.TCPConn, b []byte) (n int, err error) {
 	raw, err := conn.SyscallConn()

@@ -4,6 +4,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 type watched struct {
@@ -109,11 +111,81 @@ func TestAWriteAfterASlowAnswerWaitsForAReset(t *testing.T) {
 			if caller.SetLinger(0); closes {
 				time.AfterFunc(patience/2, func() { caller.Close() })
 			}
-			refused = StaleOrReset(server) && !Stale(server)
+			refused = StaleOrReset(server) && !Stale(server) && !stateOf(server).stoodStill(staleAfter)
 		}
 		if refused != closes {
 			t.Errorf("the caller has closed: %v, and its write is refused: %v", closes, refused)
 		}
+	}
+}
+
+func TestAnAnswerOfATenthOfASecondLeadsToOneWaitForAReset(t *testing.T) {
+	server, _ := withPlentyUnread(t)
+	server.take(1)
+	time.Sleep(longSilence + patience)
+	if Abandoned(server); server.input.resetBy.Load() == 0 {
+		t.Fatal("a write would wait for no reset")
+	}
+	wait := int64(time.Since(processPulse().began) + time.Hour)
+	server.input.resetBy.Store(wait)
+	if Abandoned(server); server.input.resetBy.Load() != wait && !stateOf(server).stoodStill(slowAnswer) {
+		t.Error("the wait has led to another")
+	}
+}
+
+func TestAWriteWithNoAnswerBeforeItIsRefusedAfterASecond(t *testing.T) {
+	server, _ := withPlentyUnread(t)
+	server.take(1)
+	time.Sleep(staleAfter + patience)
+	if Abandoned(server); !StaleOrReset(server) {
+		t.Error("the write may begin, though nothing has shown that its caller is there")
+	}
+}
+
+func TestTheWritesOfOneLongCommandAreNotRefused(t *testing.T) {
+	server, _ := withPlentyUnread(t)
+	server.take(1)
+	for last := time.Now(); !stateOf(server).stoodStill(2 * staleAfter); time.Sleep(slowAnswer) {
+		began := time.Now()
+		if Abandoned(server); StaleOrReset(server) {
+			if time.Since(last) < staleAfter {
+				t.Error("a write is refused, though others are under way")
+			}
+			return // this machine has stalled
+		}
+		last = began
+	}
+}
+
+func TestALongCommandEndsAfterAHiddenClose(t *testing.T) {
+	bug := openbug.Expect(t, "long-del-outlives-hidden-close")
+	server, caller := withPlentyUnread(t)
+	server.take(1)
+	caller.SetWriteDeadline(time.Now().Add(longSilence))
+	caller.Write(make([]byte, 64<<20)) // as much as the buffers take
+	caller.Close()
+	for closed := time.Now(); time.Since(closed) < 3*staleAfter; time.Sleep(slowAnswer) {
+		if Abandoned(server) || StaleOrReset(server) {
+			return
+		}
+	}
+	bug.Error("writes still begin three seconds after the close")
+}
+
+func TestACloseDuringTheWaitForAResetCounts(t *testing.T) {
+	server, caller := withPlentyUnread(t)
+	server.take(1)
+	time.Sleep(slowAnswer + patience)
+	if Abandoned(server) {
+		t.Fatal("a caller that is waiting has given up")
+	}
+	server.Write([]byte("the answer"))
+	for caller.CloseWrite(); !stateOf(server).closed; {
+		time.Sleep(time.Millisecond)
+	}
+	server.input.resetBy.Store(int64(time.Since(processPulse().began) + staleAfter/2))
+	if !StaleOrReset(server) {
+		t.Error("the write may begin")
 	}
 }
 

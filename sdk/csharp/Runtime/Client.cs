@@ -88,8 +88,8 @@ namespace Theseus
             Call(name, default(Update), null, null, state => state.ToEntry(), cancel);
 
         /// <summary>
-        /// Sets an object's value, and returns its version once it is on the disks of a majority. The bytes are
-        /// copied at once. The servers delete the object within a second after ttl. A put without ttl removes
+        /// Sets an object's value, and returns its version once it, or a later write, is on the disks of a majority.
+        /// The bytes are copied at once. No read that starts after ttl finds the object. A put without ttl removes
         /// the object's expiry, unless keepTtl is set.
         /// </summary>
         public Task<string> PutAsync(string name, byte[] value, Condition condition = null, TimeSpan? ttl = null, bool keepTtl = false, CancellationToken cancel = default(CancellationToken)) =>
@@ -176,7 +176,8 @@ namespace Theseus
         /// <summary>
         /// Returns every object whose name starts with prefix, in about one round trip to a quorum. The prefix must
         /// include a whole {tag}, as "{plaza}/" does. Each value, and the absence of each other name, is what a get
-        /// during the call could have returned; together they are no snapshot. Expiry times are left out.
+        /// during the call could have returned; together they are a snapshot only in a space with transactions.
+        /// Expiry times are left out.
         /// </summary>
         public Task<IReadOnlyDictionary<string, Entry>> GetPlaceAsync(string prefix, CancellationToken cancel = default(CancellationToken))
         {

@@ -9,7 +9,7 @@ namespace Theseus
         Unavailable,
         /// <summary>A write may have been applied, or may yet be. Read the object before repeating it.</summary>
         Unknown,
-        /// <summary>The request was refused and always will be.</summary>
+        /// <summary>Not applied, and retrying won't help: fix the request.</summary>
         Invalid,
         /// <summary>The token is missing, forged or expired.</summary>
         Unauthenticated,

@@ -5,7 +5,7 @@
  */
 export type Target = string | readonly string[] | (() => readonly string[] | Promise<readonly string[]>);
 
-/** Identifies one write of an object. It is opaque, and may be stored. */
+/** Identifies one write of an object, and may be stored. Of one object's versions, the newer compares higher. */
 export type Version = string;
 
 export interface CallOptions {
@@ -30,7 +30,7 @@ export interface ConditionOptions extends CallOptions {
 }
 
 export interface TtlOptions extends CallOptions {
-  /** The servers delete the object within a second after this long. */
+  /** No read that starts after this long finds the object, and watchers hear within a second. */
   ttlMs?: number;
 }
 

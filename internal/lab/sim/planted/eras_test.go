@@ -37,6 +37,19 @@ var eraBugs = map[string][]bug{
 		{"a far copy is safe at home", "rescue/handoff.go",
 			"== space.Region && h.bringsHome(s, target)", "== space.Region && false"},
 	},
+	"FarCopyVouches": {
+		{"any space that survives a region trusts its proposals", "rescue/inspect.go",
+			"return !slices.ContainsFunc(gone, mayBeElsewhere) && slices.ContainsFunc(view.Current.Members, vouches)",
+			"return slices.ContainsFunc(gone, mayBeElsewhere) || slices.ContainsFunc(view.Current.Members, vouches)"},
+	},
+	"BesideAHeldPlace": {
+		{"a left-out copy waits for a held place", "node/coordinator.go",
+			"if req.Salvaged && c.savesOutsidePlace(s, req) {", "if false {"},
+	},
+	"LaterMembersHear": {
+		{"a server that a recovery has left out refuses its heir", "node/catchup.go",
+			"delete(n.diskCheck.ledger, id)", ""},
+	},
 	"AMendedCatalogue": {
 		{"a catalogue is mended from older copies", "node/cataloguemend.go",
 			"if c.includes(value.Tag) {", "if true {"},
@@ -62,8 +75,10 @@ var eraBugs = map[string][]bug{
 			"spread := nonce", "spread := uint64(0)"},
 		{"each server that is asked forces another number", "rescue/recovery.go",
 			"return v.nonce, true", "return s.shard.Salvage.Nonce(), true"},
-		{"an heir draws another nonce in each start", "reconfig/force.go",
-			"sa.record.Nonce == 0", "true"},
+		{"an heir's later nonce may force a lower number", "reconfig/force.go",
+			" + nonce/redraw*quorum.RecoveryLeap", ""},
+		{"a copy of an heir's disk keeps its nonce", "reconfig/force.go",
+			" || !sa.madeHeir && r.Nonce/redraw < math.MaxUint8", " || math.MaxUint8 == 0"},
 		{"forget merges as a recovery does, with no regard for flushes", "rescue/gate.go",
 			"case !s.heedsFlushes(j, page, known, name, tag):", "case false:"},
 		{"the first heir takes in no other heir's copy", "rescue/leavers.go",

@@ -27,6 +27,8 @@ var writeOffBugs = []bug{
 		"if len(later) > 0 {", "if len(later) < 0 {"},
 	{"tombstones are collected beside a displaced proposal", "update/redate.go",
 		"return m.hasDisplaced(name)", "return false"},
+	{"a member that is behind never fetches a lost proposal by itself", "reconfig/ahead.go",
+		"s.Puller.fetchFirst(from, m, records)", ""},
 }
 
 func TestWriteOffBugsAreCaught(t *testing.T) {
