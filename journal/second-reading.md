@@ -108,7 +108,6 @@ Fairly called choices, as none gives a wrong answer: `backlog-over-rate-fails`, 
 ## The tests that changed after `cf35ea93`
 
 Up to `f84ebdee`, a reader found nothing relaxed. After that, the tester of each fix read the tests that it had changed.
-All of those later changes [were taken out again](unreleased-work.md#the-last-fixes).
 
 | test | verdict | what was done |
 | --- | --- | --- |
@@ -124,3 +123,5 @@ All of those later changes [were taken out again](unreleased-work.md#the-last-fi
 | The simulator's clock | It now beats four times a second, as servers do, so those seeds take another course | |
 | The limits of overload and hiccups; `Pause` | Stricter | |
 | The others that those fixes changed | As strict | |
+
+A later reader went through the changes to the scheduler and to some tests' scenes, and found no limit, seed or check loosened. Three make a test's life easier: fewer jobs are handed out for each core (0.95, not 1.15), the adder of `transactions_test.go` no longer runs in parallel, and the scenes of given-up writes wait for syncs.

@@ -596,6 +596,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [The dashboard's Restart button went seconds after Kill](killed-server-loses-restart-button.md) | an outside tester |
 | fixed | [Cancelling one merged write left the others unknown](known-cancel-merged-write.md) | the outside review |
 | fixed | [With an ordinary token, a large place had no snapshot and no backup](large-snapshot-outruns-token.md) | a developer |
+| fixed | [A late `init` made founders lose their seats](late-init-moves-shards.md) | CI |
 | fixed | [In a space with transactions, a put of the largest value was refused as too large](late-large-put-refused.md) | a tester |
 | fixed | [With a lead, a cold start dropped the time that a home used alone](lead-resumes-before-homes-time.md) | an outside tester |
 | fixed | [A client that only listed never left a cut-off server](lister-stays-at-cut-off-server.md) | a tester of the clients |

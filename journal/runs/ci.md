@@ -92,4 +92,5 @@ The first two runs shared their machine with other work.
 | `cf35ea93` | 1 of 522 failed, in 40 minutes, beside some other work. The planted "a damaged value is left out of a copy" is now caught by only 3 seeds of 10,857 | `TestAServerThatWakesRefusesNoCallAndDatesNoneEarly` | [A fresh write was taken for stale](../bugs/fresh-write-refused-after-freeze.md) |
 | `f84ebdee` | **Passed** twice, in 32 and 29 minutes | | |
 | `93ac5fd0` | 1 of 545 failed, in 37 minutes, beside other work | A planted bug of places didn't link | We had trimmed Go's build cache during the run, as the disk was nearly full |
-| `187f6057` | 1 of 547 failed, in 32 minutes, alone on its machine | `TestACutOffRegionMovesNothingWithFiveCopies` | **Not traced.** [The code went back to `f84ebdee`](../unreleased-work.md#the-last-fixes) |
+| `187f6057` | 1 of 547 failed, in 32 minutes, alone on its machine | `TestACutOffRegionMovesNothingWithFiveCopies` | There was no time to trace it, so we put the code back to `f84ebdee` |
+| `a111e960`, which has that code | 1 of 527 failed, in 32 minutes | The same test | [A late `init` made founders lose their seats](../bugs/late-init-moves-shards.md). The revert had bought nothing, and was undone. One failure of a test says more about old code than two passes do |

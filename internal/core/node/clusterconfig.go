@@ -89,6 +89,9 @@ func (n *Node) startCluster(c ClusterConfig, catalogue []byte, views []ShardView
 		n.host.Reached(0, reconfig.Forgot)
 		return
 	}
+	if slices.Contains(c.Founders, id) {
+		n.members.clusterFounded()
+	}
 	records := n.found(c.Layout, true)
 	c.Acceptor = paxos.Acceptor{}
 	n.shards.config = c

@@ -26,6 +26,9 @@ type History struct {
 // NewHistory begins with a server that is absent from now on.
 func NewHistory(now time.Duration) History { return History{state: Absent, since: now} }
 
+// Restart forgets all but the server's state, which begins now.
+func (h *History) Restart(now time.Duration) { *h = History{state: h.state, since: now} }
+
 // State is what gossip last said.
 func (h *History) State() State { return h.state }
 
