@@ -6,7 +6,7 @@
 #   lint             Go, TypeScript, JavaScript, C# and shell (test/lint/run), and the Helm chart
 #   quotes           check that every planted bug and mutant still fits the code; run it before each merge
 #   race             the race detector, in tests and in real servers; needs a C compiler
-#   full [PATTERN]   what CI runs: all, the -full and -long forms, and open, as jobs side by side
+#   full [PATTERN]   what CI runs: all, the -full and -long forms, and open's short tests, as jobs side by side
 #   open [PATTERN]   the tests of docs/known-issues.md, to see which bugs still show
 #   speed [PATTERN]  the tests that measure speed, one at a time, with each figure against its limit
 #   jobs [PATTERN]   the jobs of full, with their costs

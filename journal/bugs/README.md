@@ -10,6 +10,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
 | **open** | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | **open** | [A long Redis `DEL` goes on after a close that a full buffer hides](long-del-outlives-hidden-close.md) | a tester of fixes |
+| **open** | [A set-aside disk that leaves no room for one shard is given up before its new copy is made](no-room-beside-set-aside.md) | a developer |
 | **open** | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
 | **open** | [Slow clocks that are set right after an outage end lives early](slow-clocks-set-right-expire-early.md) | the simulator |
 | **open** | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
@@ -501,9 +502,11 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [A stall of CI's one disk fails whichever tests are timing a call](ci-shared-disk-stalls.md) | CI |
+| **open** | [After a false `confirm-time`, the time stays in doubt while a server is dead](false-word-beside-dead-server.md) | a developer |
 | **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |
 | **open** | [A put that is under way when the disks fill stops its place's reads and deletes](full-disks-stop-a-place.md) | an outside tester |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
+| **open** | [After a clock has gone back, updates of expiring objects wait for a dead member](horizon-ahead-beside-dead-member.md) | the simulator |
 | **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | its developer |
 | **open** | [A half-full set-aside disk that a recovery left out blocks its own saving](overruled-set-aside-fills-disk.md) | a tester of the fixes |
 | **open** | [A client's own gets keep restarting its watch of a place](own-gets-restart-place-watch.md) | the tester of clients |

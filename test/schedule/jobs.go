@@ -181,11 +181,18 @@ func bugOf(in pkg, test string) string {
 	return ""
 }
 
-func (p planner) open() (jobs []job) {
+// open makes the jobs of open bugs. A test that needs -full is left out, unless long is set.
+func (p planner) open(long bool) (jobs []job) {
 	for _, in := range p.packages {
 		for _, test := range in.tests {
 			if bug := bugOf(in, test); bug != "" {
 				j := p.oneTest(in, "", test)
+				if in.needs(test, "full") {
+					if !long {
+						continue
+					}
+					j.command = append(j.command, "-full")
+				}
 				j.name, j.computes = "open/"+bug+"/"+test, in.kind == pure
 				j.env = []string{"GOMAXPROCS=4", openbug.ReportVariable + "=" + filepath.Join(p.work, reportFile)}
 				if in.kind == cluster {

@@ -56,9 +56,9 @@ func command(args []string) error {
 	var jobs []job
 	switch mode {
 	case "full", "jobs", "learn":
-		jobs = slices.Concat(plan.usual(), plan.open())
+		jobs = slices.Concat(plan.usual(), plan.open(false))
 	case "open":
-		jobs = plan.open()
+		jobs = plan.open(true)
 	case "speed":
 		jobs = plan.speed()
 	default:

@@ -26,7 +26,7 @@ func TestEveryPackageAndTestHasAJob(t *testing.T) {
 		t.Fatal(err)
 	}
 	plan := planner{packages: packages}
-	jobs := slices.Concat(plan.usual(), plan.open())
+	jobs := slices.Concat(plan.usual(), plan.open(true))
 	costs.price(jobs)
 	if distinct := slices.Compact(slices.Sorted(slices.Values(names(jobs)))); len(distinct) != len(jobs) {
 		t.Error("two jobs have one name")

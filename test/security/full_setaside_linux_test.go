@@ -72,6 +72,30 @@ func loseTheOthersInMidBackfill(t *testing.T) (inTime bool) {
 	lost := append([]string{former}, killTheOthers(s)...)
 	copied := storedBytes(damaged.DataDir)
 	t.Logf("the new disk has at most %d MiB of the %d", copied>>20, all>>20)
+	if missing := missingAfterRecovery(t, s, lost); missing > 0 {
+		t.Errorf("the recovery lacks %d of %d objects", missing, halfDiskObjects)
+	}
+	return copied < all*9/10 // the rest allows for values that were on their way
+}
+
+// The disk has no room for its only shard twice. The other two servers are lost as soon as it has given that up.
+func TestASetAsideShardThatDoesNotFitOutlastsItsBackfill(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	bug := openbug.Expect(t, "no-room-beside-set-aside")
+	s, damaged, former := setAsideAHalfFullDisk(t, 1)
+	least, all := watchStoredBytes(t, damaged.DataDir), int64(halfDiskObjects*len(halfDiskValue))
+	for end := time.Now().Add(2 * time.Minute); least.Load() > all/2 && time.Now().Before(end); {
+		time.Sleep(20 * time.Millisecond)
+	}
+	if missing := missingAfterRecovery(t, s, append([]string{former}, killTheOthers(s)...)); missing > lastCommits {
+		bug.Errorf("the recovery lacks %d of %d objects", missing, halfDiskObjects)
+	}
+}
+
+// missingAfterRecovery recovers on a new server, and counts the objects that don't have their values.
+func missingAfterRecovery(t *testing.T, s site, lost []string) int64 {
 	heir := must(s.cluster.Add(bounded(t), "a"))(t)
 	recoverOn(t, s, heir, lost)
 	db := must(heir.Dial(bounded(t)))(t)
@@ -89,10 +113,8 @@ func loseTheOthersInMidBackfill(t *testing.T) (inTime bool) {
 			return err
 		})
 	}
-	if check(t, gets.Wait()); missing.Load() > 0 {
-		t.Errorf("the recovery lacks %d of %d objects", missing.Load(), halfDiskObjects)
-	}
-	return copied < all*9/10 // the rest allows for values that were on their way
+	check(t, gets.Wait())
+	return missing.Load()
 }
 
 // A recovery leaves a half-full server out. That comes back, and must save its values from a set-aside disk.

@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // Two clocks are an hour fast, and server 2 agrees to a sweep by server 1. No answer arrives, so nothing
@@ -71,4 +72,24 @@ func TestAFastClockAtAFirstRebootFailsNoRetry(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Two clocks were an hour fast, and their servers swept. Then one server is down, and none can take its seat.
+// The first add is the control: its counter has no time to live.
+func TestAHorizonThatIsAheadRefusesNoAddBesideADeadServer(t *testing.T) {
+	bug := openbug.Expect(t, "horizon-ahead-beside-dead-member")
+	leased(t, 10*time.Minute, func(s scene, _ *counter) {
+		s.mix.Unconfirmed = false // the first counter does go early, by the true time
+		expiring, lasting, p := s.sweptByALostTime(1, 2), s.newCounter("u2"), s.listener(1)
+		s.counters = append(s.counters, lasting)
+		s.stop(s.listener(3).machine)
+		s.runFor(10 * time.Second)
+		s.require(s.succeedsAt(p, s.newCounterCall(lasting, addTo)), "an add to a counter that never expires fails")
+		for range 5 {
+			if s.succeedsAt(p, s.newCounterCall(expiring, addTo)) {
+				return
+			}
+		}
+		bug.Error("a majority is up, but five adds in a row have failed")
+	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/clock"
 	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // clockedHomeLayout runs the cluster clock in every server.
@@ -140,6 +141,28 @@ func TestACutOffHomeKeepsTheTimeWhenOneServerRestartsWithASlowClock(t *testing.T
 	})
 }
 
+// leaveTheHomesTimeBehind gives the two servers abroad a word that names the cut-off home as stopped. It returns before the heal.
+func (s homeTrial) leaveTheHomesTimeBehind(stops bool) (b, c *machine, healed time.Duration) {
+	s.leaveALead()
+	b, c, healed = s.where("b")[0], s.where("c")[0], s.now+45*time.Second
+	s.cutOff("a", healed-s.now)
+	s.stop(b)
+	s.stop(c)
+	s.runFor(30 * time.Second)
+	if stops {
+		for _, m := range s.where("a") {
+			s.crash(m, healed-s.now)
+		}
+	}
+	s.start(b)
+	s.start(c)
+	s.runFor(4 * time.Second)
+	missing, _ := errors.AsType[clock.MissingError](b.proc.keeper.Confirm(s.epoch+s.now, b.proc.timer()))
+	s.require(b.proc.keeper.Confirm(s.epoch+s.now, b.proc.timer(), missing.Servers...) == nil, "the word is refused")
+	s.awaitDone(5*time.Second, "the wait for the time", b.proc.TimeConfirmed)
+	return b, c, healed
+}
+
 // A word leaves the home's time behind, and then just one server that has had the word meets the home. The trigger is its restart.
 func TestAWordOutlastsARestartBesideTheTimeOfACutOffHome(t *testing.T) {
 	for name, stops := range map[string]bool{"the home is stopped": true, "the home runs on": false} {
@@ -147,24 +170,7 @@ func TestAWordOutlastsARestartBesideTheTimeOfACutOffHome(t *testing.T) {
 			l := clockedHomeLayout("aaabc", time.Hour)
 			l.Shards = 12
 			l.compare(t, t, func(s homeTrial) {
-				s.leaveALead()
-				home, b, c := s.where("a"), s.where("b")[0], s.where("c")[0]
-				healed := s.now + 45*time.Second
-				s.cutOff("a", healed-s.now)
-				s.stop(b)
-				s.stop(c)
-				s.runFor(30 * time.Second)
-				if stops {
-					for _, m := range home {
-						s.crash(m, healed-s.now)
-					}
-				}
-				s.start(b)
-				s.start(c)
-				s.runFor(4 * time.Second)
-				missing, _ := errors.AsType[clock.MissingError](b.proc.keeper.Confirm(s.epoch+s.now, b.proc.timer()))
-				s.require(b.proc.keeper.Confirm(s.epoch+s.now, b.proc.timer(), missing.Servers...) == nil, "the word is refused")
-				s.awaitDone(5*time.Second, "the wait for the time", b.proc.TimeConfirmed)
+				b, c, healed := s.leaveTheHomesTimeBehind(stops)
 				lead := func() time.Duration { return b.proc.keeper.At(b.proc.timer()) - s.now }
 				was := lead()
 				s.runFor(healed - s.now - time.Second)
@@ -181,4 +187,20 @@ func TestAWordOutlastsARestartBesideTheTimeOfACutOffHome(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One of the two servers that had the word dies before the heal. In the control the word is true: the home has stopped.
+func TestTheHealEndsAFalseWordBesideADeadServer(t *testing.T) {
+	bug := openbug.Expect(t, "false-word-beside-dead-server")
+	l := clockedHomeLayout("aaabc", time.Hour)
+	l.Shards = 12
+	l.compare(t, bug, func(s homeTrial) {
+		_, c, healed := s.leaveTheHomesTimeBehind(!s.triggered)
+		s.runFor(healed - s.now - time.Second)
+		s.stop(c)
+		s.runFor(2 * time.Minute)
+		s.expect(s.allHaveTheTime(), "two minutes after the heal, four of five servers are up and the time is in doubt")
+		s.start(c)
+		s.awaitDone(time.Minute, "the wait for the time after the dead server's return", s.allHaveTheTime)
+	})
 }

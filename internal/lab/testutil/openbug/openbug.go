@@ -31,7 +31,7 @@ type Bug struct {
 	shown atomic.Bool
 }
 
-// Expect must be the first call of a top-level test. Many of these tests overload their servers,
+// Expect must be the first call of a top-level test, after any check for -full. Many of these tests overload their servers,
 // so they are skipped except under './test.sh open' and in CI, which set cores aside for each.
 func Expect(t testing.TB, name string) *Bug {
 	t.Helper()
