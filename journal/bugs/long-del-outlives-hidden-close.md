@@ -1,11 +1,24 @@
-# A long Redis `DEL` goes on after a close that a full buffer hides
+# A long Redis `DEL` went on after a close that a full buffer hid
 
-**Open.** Lost data, though the conditions allow it. Found by a tester of fixes.
+**Fixed.** Lost data. Found by a tester of fixes.
 
-**How it shows.** A caller sends a `DEL` of 3,000 keys with 500 KB of pipeline behind it, waits 2 s, closes, and writes one of the last keys elsewhere. The `DEL` then removes that: 12 times of 12, with no fault.
+**How it showed.** A caller sent a `DEL` of 3,000 keys with 500 KB of pipeline behind it, waited 2 s, closed, and wrote one of the last keys elsewhere. The `DEL` then removed that: 12 times of 12, with no fault.
 
-**Cause.** The close lies behind unread bytes, and the `DEL` sends no answer that could draw a reset until it ends. It is [a write that had begun](unanswered-write-undoes-later.md), but for seconds.
+**Cause.** The close lay behind unread bytes, and a `DEL` sends no answer that could draw a reset until it ends. Writes that were under way excused the next ones from the rule about input that has stood still.
 
-**Tried.** To refuse a write after a second with no answer ended this, and [failed the `DEL`s of callers that were still there](reset-is-not-drawn.md), half done. Reading ahead, for this case alone, is left to try.
+**Fix.** No write of any command begins behind input that has stood still for a second, and may hide a close. If other writes are under way, the server first reads ahead, which either brings the close or shows that there is none (`callerIsThere`, in `hangup`).
 
-**Test.** `TestALongCommandEndsAfterAHiddenClose` is expected to fail.
+| option | why not |
+| --- | --- |
+| refuse every write after a second with no answer | it [failed the `DEL`s of callers that were still there](reset-is-not-drawn.md), half done |
+| draw a reset between batches | that takes a byte of the reply, and even the first depends on the outcome |
+| read ahead at every full window | any bulk load would fill the backlogs that blocking clients need |
+
+We put 100 KB to 90 MB behind a `DEL` of 4,090 keys, and closed after 2 s. Before, all five sizes lost the later write. Now none does, with or without TLS. Callers that stayed were served at each size that we tried, up to 90 MB.
+
+**Cost.** Such a pipeline takes up to 16 MiB of backlog for each second of the command, and its writes are refused if there is no more room.
+A script that closes its own side behind one looks like a caller that has gone, and is now refused too. We saw that with 500 KB behind the `DEL`, and not with 50 KB, which hides no close.
+
+**What is left.** Writes go on for up to a second after a hidden close. That belongs to [the open bug](unanswered-write-undoes-later.md).
+
+**Tests.** `TestALongCommandEndsAfterAHiddenClose`, `TestALongCommandEndsIfThereIsNoRoomToLookForAClose` and `TestTheWritesOfOneLongCommandAreNotRefused`.

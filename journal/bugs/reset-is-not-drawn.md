@@ -19,6 +19,6 @@ And pipelined `DEL`s of 1,000 keys refused their own later keys, since they answ
 
 **Cost.** A long pipeline whose answers take 100 to 250 ms waits 100 ms more for each window of writes: 4,000 `SET`s at a round trip of 120 ms took 7.2 s, where they had taken 4.0. A caller that is still there sees *unavailable* in the third case: 12 of 3,000 `APPEND`s, across a cut of 1.3 s. Each is one run.
 
-**What is left.** A caller that gives up in under a second, where there is no answer to send (11 times of 11), or within 100 ms of the end of a wait. Those belong to [the open bug](unanswered-write-undoes-later.md). And [a long `DEL`](long-del-outlives-hidden-close.md) goes on after a hidden close.
+**What is left.** A caller that gives up in under a second, where there is no answer to send (11 times of 11), or within 100 ms of the end of a wait. Those belong to [the open bug](unanswered-write-undoes-later.md). And [a long `DEL`](long-del-outlives-hidden-close.md) went on after a hidden close, which has since been fixed.
 
 **Tests.** `TestAnAnswerOfATenthOfASecondLeadsToOneWaitForAReset`, `TestAFullWindowHoldsBackNoEarlierReply` and `TestAWriteWithNoAnswerBeforeItIsRefusedAfterASecond`. For the first form's bugs, `TestACloseDuringTheWaitForAResetCounts` and `TestTheWritesOfOneLongCommandAreNotRefused`. The testers' scripts show none of the five.

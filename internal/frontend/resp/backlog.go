@@ -106,7 +106,7 @@ func (b *backlog) readAhead() {
 	}
 }
 
-// readMore is for the session's own goroutine. It reads ahead once, and returns how many bytes that brought.
+// readMore reads ahead once, and returns how many bytes that brought.
 func (b *backlog) readMore(pass *auth.Pass) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()

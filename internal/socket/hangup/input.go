@@ -3,6 +3,7 @@ package hangup
 import (
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -32,7 +33,10 @@ type Input struct {
 	waitedAfter atomic.Uint64 // the bytes that had come when the caller was last seen to wait with its side open
 	resetBy     atomic.Int64  // since the pulse began: when a caller whose close is hidden will have refused the latest answer
 	ackedBefore atomic.Uint64 // bytes, before that answer
-	passedAt    atomic.Int64  // since the pulse began: when a write last went on after such a wait
+
+	deciding sync.Mutex    // held while a write is judged after its wait for a reset; guards passedAt
+	passedAt time.Duration // since the pulse began: when one last went on
+	early    atomic.Bool   // such a write is reading ahead, so the bytes have only waited their turn
 
 	// Only reads touch these.
 	segmentsRead uint32 // when the socket was last found empty
@@ -119,14 +123,14 @@ func Stale(conn net.Conn) bool {
 
 // StaleOrReset is Stale for a reader that stops reading while its requests wait. A close may lie behind the
 // unread ones. So after a slow answer it waits for the reset that a closed socket sends back, and heeds a close that comes meanwhile.
-func StaleOrReset(conn net.Conn) bool {
+// readAhead is as for Uncover, but runs beside the reader, and must not wait for long.
+func StaleOrReset(conn net.Conn, readAhead func() int) bool {
 	in := inputOf(conn)
-	return in != nil && in.answerRefused(conn) || Stale(conn)
+	return in != nil && in.answerRefused(conn, readAhead) || Stale(conn)
 }
 
 // answerRefused is also true of an answer that the caller is very slow to acknowledge, since its reset may be as slow.
-// With no answer to draw a reset, the input's age decides, unless writes are under way, as those of one large command are.
-func (in *Input) answerRefused(conn net.Conn) bool {
+func (in *Input) answerRefused(conn net.Conn, readAhead func() int) bool {
 	left := time.Duration(in.resetBy.Load()) - time.Since(processPulse().began)
 	if left <= 0 {
 		return false
@@ -134,14 +138,35 @@ func (in *Input) answerRefused(conn net.Conn) bool {
 	time.Sleep(left)
 	for began := time.Now(); time.Since(began) < 2*staleAfter; time.Sleep(patience) {
 		if s := stateOf(conn); s.reset || !s.inFlight || s.acked > in.ackedBefore.Load() {
-			now := time.Since(processPulse().began)
-			if s.reset || s.closed && Abandoned(conn) || s.stoodStill(staleAfter) && now-time.Duration(in.passedAt.Load()) >= staleAfter {
-				return true
-			}
-			in.passedAt.Store(int64(now))
-			return false
+			return !in.callerIsThere(conn, readAhead)
 		}
 	}
+	return true
+}
+
+// callerIsThere lets no write begin behind input that has stood still for staleAfter, and may hide a close.
+// If writes are under way with no answer to draw a reset, as those of one large command are, it first reads ahead.
+func (in *Input) callerIsThere(conn net.Conn, readAhead func() int) bool {
+	in.deciding.Lock()
+	defer in.deciding.Unlock()
+	s := stateOf(conn)
+	underWay := time.Since(processPulse().began)-in.passedAt < staleAfter
+	if underWay && !s.closed && s.stoodStill(staleAfter) {
+		in.heldUp.Store(true)
+		in.early.Store(true)
+		readOn(conn, func() int {
+			if Stale(conn) { // as in Uncover
+				return 0
+			}
+			return readAhead()
+		})
+		in.early.Store(false)
+		s = stateOf(conn)
+	}
+	if s.reset || s.closed && Abandoned(conn) || s.stoodStill(staleAfter) && !(underWay && s.closed) {
+		return false
+	}
+	in.passedAt = time.Since(processPulse().began)
 	return true
 }
 
@@ -159,13 +184,16 @@ func InDoubt(conn net.Conn) bool {
 // Uncover lets a close through that a full buffer may be hiding, for a reader whose requests come in long pipelines. It reads on for as long as bytes come.
 // readAhead must take some off the connection without acting on them, and return how many. It is called only when there are some.
 func Uncover(conn net.Conn, readAhead func() int) {
+	if in := inputOf(conn); in != nil && !in.stale.Load() && in.covered.Swap(false) { // to read past stale bytes would let them pass for fresh
+		readOn(conn, readAhead)
+	}
+}
+
+func readOn(conn net.Conn, readAhead func() int) {
 	const (
 		mostUnsent = 16 << 20        // that a caller's kernel holds for a socket that it has closed
 		mostDelay  = 2 * time.Second // for a caller that is there, and never pauses
 	)
-	if in := inputOf(conn); in == nil || in.stale.Load() || !in.covered.Swap(false) { // to read past stale bytes would let them pass for fresh
-		return
-	}
 	began, total, quiet := time.Now(), 0, false
 	for s := stateOf(conn); !s.closed && total < mostUnsent && time.Since(began) < mostDelay; s = stateOf(conn) {
 		if s.unread > 0 {

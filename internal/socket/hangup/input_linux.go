@@ -71,7 +71,8 @@ func (in *Input) look(fd int) {
 	if !stoodStill {
 		return
 	}
-	if s.unread >= Plenty && !in.behind {
+	behind := in.behind || in.early.Load()
+	if s.unread >= Plenty && !behind {
 		in.covered.Store(true)
 		in.heldUp.Store(true)
 	}
@@ -79,7 +80,7 @@ func (in *Input) look(fd int) {
 		in.gone.Store(true)
 	}
 	// Bytes behind others that the reader had left have only waited their turn in a pipeline.
-	if min(lay, silent) >= staleAfter && !in.behind {
+	if min(lay, silent) >= staleAfter && !behind {
 		in.markStale(s.unread, info)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"net"
 	"testing"
 	"time"
-
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 type watched struct {
@@ -19,6 +17,8 @@ func (w *watched) take(bytes int) int {
 	n, _ := w.input.Read(w.TCPConn, make([]byte, bytes))
 	return n
 }
+
+func (w *watched) readAhead() int { return w.take(4 * Plenty) }
 
 // withPlentyUnread returns both ends of a connection.
 func withPlentyUnread(t *testing.T) (server *watched, caller *net.TCPConn) {
@@ -111,7 +111,7 @@ func TestAWriteAfterASlowAnswerWaitsForAReset(t *testing.T) {
 			if caller.SetLinger(0); closes {
 				time.AfterFunc(patience/2, func() { caller.Close() })
 			}
-			refused = StaleOrReset(server) && !Stale(server) && !stateOf(server).stoodStill(staleAfter)
+			refused = StaleOrReset(server, server.readAhead) && !Stale(server) && !stateOf(server).stoodStill(staleAfter)
 		}
 		if refused != closes {
 			t.Errorf("the caller has closed: %v, and its write is refused: %v", closes, refused)
@@ -137,39 +137,61 @@ func TestAWriteWithNoAnswerBeforeItIsRefusedAfterASecond(t *testing.T) {
 	server, _ := withPlentyUnread(t)
 	server.take(1)
 	time.Sleep(staleAfter + patience)
-	if Abandoned(server); !StaleOrReset(server) {
+	if Abandoned(server); !StaleOrReset(server, server.readAhead) {
 		t.Error("the write may begin, though nothing has shown that its caller is there")
 	}
 }
 
 func TestTheWritesOfOneLongCommandAreNotRefused(t *testing.T) {
+	for _, how := range []string{"the reader is behind", "the rest comes after its last read"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			first := time.Now()
+			server, caller := withPlentyUnread(t)
+			if server.take(1); how != "the reader is behind" {
+				server.readAhead()
+				caller.Write(make([]byte, 2*Plenty))
+			}
+			for last := first; time.Since(first) < 2*staleAfter+slowAnswer; time.Sleep(slowAnswer) {
+				began := time.Now()
+				if Abandoned(server); StaleOrReset(server, server.readAhead) {
+					if time.Since(last) < staleAfter && !server.input.frozen() {
+						t.Error("a write is refused, though others are under way")
+					}
+					return // this machine has stalled
+				}
+				last = began
+			}
+		})
+	}
+}
+
+func TestALongCommandEndsIfThereIsNoRoomToLookForAClose(t *testing.T) {
 	server, _ := withPlentyUnread(t)
 	server.take(1)
-	for last := time.Now(); !stateOf(server).stoodStill(2 * staleAfter); time.Sleep(slowAnswer) {
-		began := time.Now()
-		if Abandoned(server); StaleOrReset(server) {
-			if time.Since(last) < staleAfter {
-				t.Error("a write is refused, though others are under way")
-			}
-			return // this machine has stalled
+	for began := time.Now(); ; time.Sleep(slowAnswer) {
+		late := time.Since(began) > 2*staleAfter
+		if Abandoned(server); StaleOrReset(server, func() int { return 0 }) {
+			return
+		} else if late {
+			t.Fatal("writes still begin, though nothing has shown that their caller is there")
 		}
-		last = began
 	}
 }
 
 func TestALongCommandEndsAfterAHiddenClose(t *testing.T) {
-	bug := openbug.Expect(t, "long-del-outlives-hidden-close")
 	server, caller := withPlentyUnread(t)
 	server.take(1)
 	caller.SetWriteDeadline(time.Now().Add(longSilence))
 	caller.Write(make([]byte, 64<<20)) // as much as the buffers take
 	caller.Close()
-	for closed := time.Now(); time.Since(closed) < 3*staleAfter; time.Sleep(slowAnswer) {
-		if Abandoned(server) || StaleOrReset(server) {
+	for range 3 * staleAfter / slowAnswer {
+		if Abandoned(server) || StaleOrReset(server, server.readAhead) {
 			return
 		}
+		time.Sleep(slowAnswer)
 	}
-	bug.Error("writes still begin three seconds after the close")
+	t.Error("writes still begin three seconds after the close")
 }
 
 func TestACloseDuringTheWaitForAResetCounts(t *testing.T) {
@@ -184,7 +206,7 @@ func TestACloseDuringTheWaitForAResetCounts(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	server.input.resetBy.Store(int64(time.Since(processPulse().began) + staleAfter/2))
-	if !StaleOrReset(server) {
+	if !StaleOrReset(server, server.readAhead) {
 		t.Error("the write may begin")
 	}
 }
