@@ -34,7 +34,7 @@ A place is also judged again after its proposal has been written off. An inexact
 | [A founder's copy undoes a later write](bugs/given-up-founder-undoes-write.md) | 1 of 400 |
 | [Proposals never retire](bugs/recovery-ahead-keeps-proposals.md) | 1 of 800 |
 | [An heir that crashes sets its disk aside](bugs/heir-crash-sets-disk-aside.md) | 1 of 3,000 |
-| Open: [a slow heir repeats an update](bugs/slow-heir-repeats-update.md) | 2 of 600 worse ones |
+| Since fixed: [a slow heir repeats an update](bugs/slow-heir-repeats-update.md) | 2 of 600 worse ones |
 | Since fixed: [an only heir's disk goes back](bugs/only-heir-goes-back.md) | 1 of 1,500 worse ones |
 
 Eight planted bugs cover the three rules of [eras](eras.md), and the release of copies. The first seed to catch each was between the 1st and the 334th.

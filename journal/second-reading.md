@@ -112,14 +112,14 @@ Up to `f84ebdee`, a reader found nothing relaxed. After that, the tester of each
 | test | verdict | what was done |
 | --- | --- | --- |
 | `TestAWriteAfterASlowAnswerWaitsForAReset` | Looser: it no longer tried a caller with no answer yet | The old scene is back. It excuses a refusal after a stall of a second, which is the new rule |
-| The oracle in `sim/stale.go` | Looser: it excused any server without a seat that admits a former heir | Narrowed. It still lacks one of the product's conditions, that the server has a copy |
+| The oracle in `sim/stale.go` | Looser: it excused any server without a seat that admits a former heir | Narrowed. It now also requires that the server has a copy from before the recovery |
 | `awaitTime` in the simulator | Looser: it gave an operator's word after any step of the wall clocks | No word where only a minority's clocks are wrong. It still doesn't check that an outage was left out |
 | `TestALeadThatIsGoneIsForgotten` | Slightly looser: it gives a word first, as the new rule needs | Kept. It catches the reader's two planted bugs |
 | `TestSlowClocksThatAreSetRightInASuspensionEndNoLifeEarly` | Had dropped its shorter suspension | It has both |
 | `TestDamageToASplitDiskCostsWhatItTouches` | Had lost the case of a lost summary | Added |
 | `TestASetAsideDiskOutlastsItsBackfill` | Could pass without its scene | It now requires the scene |
 | `TestALeftOutCopySavesMoreOfAPlaceThanAProposalHolds` | Had lost a release after the server's return | `TestAPlaceIsReleasedWhileALeftOutCopyIsBeingSaved` |
-| `TestOnlyAFarCopyVouchesForACommitThatIsOnlyProposed` | Rightly deleted, as it required the bug; two scenes replace it | Two terms of `knowsRefusals` still have no test |
+| `TestOnlyAFarCopyVouchesForACommitThatIsOnlyProposed` | Rightly deleted, as it required the bug; two scenes replace it | Each term of `knowsRefusals` now has a case in a unit test |
 | The simulator's clock | It now beats four times a second, as servers do, so those seeds take another course | |
 | The limits of overload and hiccups; `Pause` | Stricter | |
 | The others that those fixes changed | As strict | |

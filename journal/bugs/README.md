@@ -193,7 +193,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
 | **open** | [A second recovery serves a given-up write from a disk that has lost its record](recordless-disk-serves-given-up-write.md) | a developer |
 | **open** | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
-| **open** | [An update is applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
+| fixed | [An update was applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
+| **open** | [A first attempt that arrives after a recovery repeats its update](late-first-attempt-repeats-update.md) | a developer |
 | **open** | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
 | fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
 | fixed | [An add that was applied exited 1](applied-add-exits-1.md) | an outside tester |

@@ -64,7 +64,7 @@ func (r *router) updateAnswered(c *call, reply *Reply) {
 	case len(c.pending) > 0: // another attempt may yet succeed
 	case c.tooOld != nil && c.ownsID && !c.inDoubt:
 		u := *c.req.Update
-		u.ID.Time = c.tooOld.Version.Tag.Time
+		u.ID.Time, u.Config = c.tooOld.Version.Tag.Time, c.shard.View().Newest().Number
 		c.req.Update, c.tried, c.tooOld = &u, nil, nil
 		r.routeSoon(c)
 	case c.tooOld != nil:

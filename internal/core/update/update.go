@@ -39,6 +39,10 @@ type Update struct {
 	From, Until uint64
 	// Meets is the bytes of stored values for which its coordinator has room, or zero for any (meets.go).
 	Meets int
+	// Config is the shard's configuration as its relay knew it when the update came, or zero. Retry says
+	// that its client may have sent it before. They show whether it may be from before a recovery (recovered.go).
+	Config uint64
+	Retry  bool
 
 	// Undated says that this server's time is unconfirmed, so the update must leave alone an object that has an expiry. It isn't sent.
 	Undated bool

@@ -9,7 +9,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The heir has the put from an orphan, and none of its votes. The put's client never heard the answer.
@@ -71,30 +70,6 @@ func TestAProposalRetiresThoughTheHeirsClockWasAhead(t *testing.T) {
 		heir.proc.skew = 0
 		s.ask(heir.proc, node.Request{Op: node.Update, Name: "y", Update: &update.Update{Action: update.Add, Delta: 1}})
 		s.awaitDone(5*time.Minute, "the proposal's retirement", func() bool { return heir.disk.others[update.ProposalRecord("y")].Value.Deleted })
-	})
-}
-
-// As in TestAnAddThatIsRetriedAfterARecoveryCountsOnce, but the heir's clock is slow by more than the outage has lasted.
-func TestAnAddCountsOnceThoughTheHeirsClockIsSlow(t *testing.T) {
-	bug := openbug.Expect(t, "slow-heir-repeats-update")
-	m := plain
-	m.Limits.OutcomeWindow = time.Hour
-	playWith(t, m, func(s scene) {
-		sequencer, heir := s.machines[0], s.machines[2]
-		s.addToX(sequencer, 1)
-		s.loses = loseVotesTo(heir, update.Propose)
-		add := update.Update{ID: register.Tag{Time: s.trueTime(), Boot: 7}, Action: update.Add, Delta: 10}
-		s.require(s.updateX(sequencer, add).Status == register.OK, "the add failed")
-		s.requireCount(heir, 11)
-		s.destroy(1, 2)
-		s.addServer(heir.region)
-		heir.proc.skew = -time.Minute
-		s.acceptLossAt(heir)
-		s.loses = nil
-		s.updateX(heir, add)
-		if got := s.ask(heir.proc, node.Request{Op: node.Read}).Version.Value.Data; string(got) != "11" {
-			bug.Errorf("x is %s, not 11", got)
-		}
 	})
 }
 

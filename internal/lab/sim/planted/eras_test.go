@@ -31,6 +31,14 @@ var eraBugs = map[string][]bug{
 		{"a guess dates a recovery", "register/horizon.go",
 			"return h.RecoveredAt&1 != 0", "return false"},
 	},
+	"HeirsClockIsSlow|WaitsThroughARecovery": {
+		{"a retry is judged by its date alone", "update/recovered.go",
+			"heldUp || u.Retry &&", "heldUp || false &&"},
+		{"an attempt that has waited is judged by its date alone", "update/recovered.go",
+			"heldUp := u.Config != 0 &&", "heldUp := false &&"},
+		{"only one attempt of an update in doubt is refused", "update/sequencer.go",
+			"s.outcomes.forget(u.ID)", ""},
+	},
 	"InTheSurvivorsProposal|SafeOnlyWithAKeeperOutside": {
 		{"a place serves a commit that may not have been chosen", "rescue/inspect.go",
 			"places = append(places, undecidedPlaces(outlines[0])...)", ""},

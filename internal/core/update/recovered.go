@@ -1,0 +1,24 @@
+package update
+
+import "github.com/theseus-mem/theseus/internal/core/timing"
+
+// A recovery may keep a version, and lose the outcome of the update that made it. So an update that has no outcome
+// on record is refused if it may be from before the recovery. An id that is dated before the recovery shows
+// that (forgottenInRecovery). A later one proves nothing, since the clock may have gone back in between.
+
+// retriedWithin is how far the id of a retry from before a recovery can be after that recovery's date. A client retries
+// for a RetryWindow by its own timer, and a server takes an attempt only once its clock has nearly reached the id.
+const retriedWithin = timing.RetryWindow + timing.MaxEarly + timing.Stall
+
+// forced is the configuration of the shard's latest recovery, or zero. A set-aside disk may bring a rival's.
+func (m *Member) forced() uint64 { return min(m.reg.Horizon().Recovered, m.reg.View().Current.Number) }
+
+// mayPredateRecovery reports whether another attempt of u may have been applied before the recovery, though its id is later.
+func (s *sequencer) mayPredateRecovery(u *Update, now uint64) bool {
+	date := s.reg.Horizon().RecoveredAt
+	if s.reg.Horizon().RecoveryIsUndated() {
+		date = max(date, now)
+	}
+	heldUp := u.Config != 0 && u.Config < s.forced()
+	return heldUp || u.Retry && s.forced() != 0 && u.ID.Time < date+micros(retriedWithin)
+}
