@@ -191,7 +191,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
-| **open** | [A second recovery serves a given-up write from a disk that has lost its record](recordless-disk-serves-given-up-write.md) | a developer |
+| fixed | [A second recovery served a given-up write from a disk that had lost its record](recordless-disk-serves-given-up-write.md) | a developer |
 | **open** | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
 | fixed | [An update was applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
 | **open** | [A first attempt that arrives after a recovery repeats its update](late-first-attempt-repeats-update.md) | a developer |

@@ -21,6 +21,12 @@ func at(time uint64, value string) register.Version {
 	return register.Version{Tag: register.Tag{Time: time, Seq: 1}, Value: register.Value{Data: []byte(value)}}
 }
 
+// since is a version with the tag that it would have if it were made after the recovery.
+func since(v register.Version) register.Version {
+	v.Tag.Bump = register.LeastBump(recoveredTo)
+	return v
+}
+
 // updated is the version that an update makes of base, in a configuration.
 func updated(base register.Version, config uint64, value string) register.Version {
 	base.Tag.RMW, base.Value.Data = config/quorum.RecoveryLeap<<32+1, []byte(value)
@@ -158,9 +164,9 @@ func TestAMemberThatHasLostItsRecordIsNotGivenUp(t *testing.T) {
 
 // The same member has drained, and its copy's keeper has no seat.
 func TestAnOrphanOfAMemberWithNoRecordKeepsItsLaterWrites(t *testing.T) {
-	behind, deleted := pageWithK(recoveredTo+3, sinceRecovery, at(10, "10")), at(30, "")
+	behind, deleted := pageWithK(recoveredTo+3, sinceRecovery, at(10, "10")), since(at(30, ""))
 	deleted.Value.Deleted = true
-	for _, v := range []register.Version{at(30, "30"), updated(at(10, ""), recoveredTo, "15"), deleted} {
+	for _, v := range []register.Version{since(at(30, "30")), since(at(20, "by a slow clock")), updated(at(10, ""), recoveredTo, "15"), deleted} {
 		for route, s := range everyRoute(behind, pageWithK(reconfig.Oldest, register.Horizon{}, v)) {
 			if route != "forget" { // which has the write on a member that hasn't lost it
 				s.requireK(t, route, string(v.Value.Data))
@@ -189,8 +195,31 @@ func TestAPutFromBehindACutLosesNoAdd(t *testing.T) {
 		s.requireK(t, "before the add, "+route, "15", "100")
 	}
 	for route, s := range everyRoute(later, pageWithK(reconfig.Oldest, register.Horizon{}, at(50, "100"))) {
-		if route != "forget" { // nothing tells it from a put that the survivor has missed
-			s.requireK(t, "after the add, "+route, "100", "15")
+		s.requireK(t, "after the add, "+route, "15", "100")
+	}
+	for route, s := range everyRoute(later, pageWithK(reconfig.Oldest, register.Horizon{}, since(at(50, "100")))) {
+		if route != "forget" {
+			s.requireK(t, "a put that the survivor has missed, "+route, "100", "15")
+		}
+	}
+}
+
+// The disk's server was given up, and took a put behind a cut. Damage has since cost it the shard's record.
+func TestAGivenUpDiskWithNoRecordUndoesNoLaterWrite(t *testing.T) {
+	later := pageWithK(recoveredTo+3, sinceRecovery, since(at(30, "15")))
+	for route, s := range everyRoute(later, pageWithK(reconfig.Oldest, register.Horizon{}, at(50, "100"))) {
+		s.requireK(t, route, "15", "100")
+	}
+}
+
+func TestADiskWithNoRecordBringsOnlyProposalsFromSinceTheRecovery(t *testing.T) {
+	later, record := pageWithK(recoveredTo+3, sinceRecovery, at(5, "5")), update.PlaceProposals+"{p}"
+	for proposal, taken := range map[*register.Version]bool{new(proposalOf(50, 10, 60)): false, new(since(proposalOf(50, 10, 60))): true} {
+		disk := pageWithK(reconfig.Oldest, register.Horizon{}, at(5, "5"), reconfig.Object{Name: record, Version: *proposal})
+		for route, s := range everyRoute(later, disk) {
+			if got := s.Copy().Entry(record).Tag == proposal.Tag; got != taken && route != "forget" {
+				t.Errorf("%s: the proposal %v is taken: %v", route, proposal.Tag, got)
+			}
 		}
 	}
 }

@@ -8,17 +8,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
-// The disk's server was given up, and took a put behind a cut. Damage has since cost it the shard's record.
-func TestAGivenUpDiskWithNoRecordUndoesNoLaterWrite(t *testing.T) {
-	bug := openbug.Expect(t, "recordless-disk-serves-given-up-write")
-	later := pageWithK(recoveredTo+3, sinceRecovery, updated(at(10, "10"), recoveredTo, "15"))
-	s := memberOf(later).takeIn(reconfig.ForRecovery, pageWithK(reconfig.Oldest, register.Horizon{}, at(50, "100")))
-	if string(s.saved["k"].Value.Data) != "15" {
-		s.requireK(t, "whichever is served", "100", "15")
-		bug.Error("the put that was given up has undone an add")
-	}
-}
-
 // The whole copy missed the object's creation, and the only disk that has it has lost the shard's record.
 func TestAMergeServesALiveObjectWhoseDiskHasLostItsRecord(t *testing.T) {
 	bug := openbug.Expect(t, "recover-leaves-live-object-in-doubt")

@@ -12,7 +12,7 @@ import (
 // Updates also use this type for their ids and their Paxos ballots.
 type Tag struct {
 	Time uint64 // microseconds; a hint that keeps races rare, never trusted
-	Bump uint32 // steps just above another tag without moving Time
+	Bump uint32 // steps just above another tag without moving Time; it starts from register.LeastBump
 	// Boot and Seq are the write's id (WriteID), and make the tag unique. For an id that a
 	// server makes, Boot is random at each start of the process, and Seq counts its writes.
 	Boot, Seq uint64

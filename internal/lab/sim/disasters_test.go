@@ -59,6 +59,25 @@ func TestAFoundersCopyThatWasGivenUpUndoesNoLaterWrite(t *testing.T) {
 	})
 }
 
+// A merge has no other sign of their era, if their disk has lost its record.
+func TestPutsAndBallotsShowTheirRecovery(t *testing.T) {
+	play(t, func(s scene) {
+		heir := s.machines[0]
+		s.setX(heir, 1)
+		s.destroy(2, 3)
+		s.acceptLossAt(heir)
+		least := register.LeastBump(heir.disk.records[0].Horizon.Recovered)
+		s.require(heir.disk.others["x"].Tag.Bump < least, "an earlier put passes for a later one")
+		s.setX(heir, 2)
+		s.addToX(heir, 1)
+		for _, name := range []string{"x", update.ProposalRecord("x")} {
+			if tag := heir.disk.others[name].Tag; tag.Bump < least {
+				t.Errorf("%q has the tag %v, with a bump under %d", name, tag, least)
+			}
+		}
+	})
+}
+
 func TestAProposalRetiresThoughTheHeirsClockWasAhead(t *testing.T) {
 	play(t, func(s scene) {
 		heir := s.machines[0]

@@ -39,6 +39,12 @@ var eraBugs = map[string][]bug{
 		{"only one attempt of an update in doubt is refused", "update/sequencer.go",
 			"s.outcomes.forget(u.ID)", ""},
 	},
+	"ShowTheirRecovery": {
+		{"a put's tag doesn't show its recovery", "register/write.go",
+			"tag.Bump = LeastBump(r.view.Current.Number);", ""},
+		{"a ballot doesn't show its recovery", "update/prepare.go",
+			"ballot.Bump = register.LeastBump(o.reg.View().Current.Number)", ""},
+	},
 	"InTheSurvivorsProposal|SafeOnlyWithAKeeperOutside": {
 		{"a place serves a commit that may not have been chosen", "rescue/inspect.go",
 			"places = append(places, undecidedPlaces(outlines[0])...)", ""},
