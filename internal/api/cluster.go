@@ -218,6 +218,8 @@ type Report struct {
 	State   State  `json:"state"`
 	Boot    uint64 `json:"boot"` // how often its disk has been started
 	Release string `json:"release"`
+	// ClosesPlaces says that it hides a place while a restore writes it. Earlier releases don't.
+	ClosesPlaces bool `json:"closes_places"`
 	// Copies includes those that no view shows: one that it has agreed to take,
 	// and one that it keeps until it has proof that its successor is installed.
 	Copies int   `json:"copies"`

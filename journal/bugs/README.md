@@ -9,7 +9,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Damage to a small commit with no echo hides its writes from a recovery](bad-sector-hides-last-commit.md) | a developer |
 | **open** | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
 | **open** | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
-| **open** | [A long Redis `DEL` goes on after a close that a full buffer hides](long-del-outlives-hidden-close.md) | a tester of fixes |
 | **open** | [A set-aside disk that leaves no room for one shard is given up before its new copy is made](no-room-beside-set-aside.md) | a developer |
 | **open** | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
 | **open** | [Slow clocks that are set right after an outage end lives early](slow-clocks-set-right-expire-early.md) | the simulator |
@@ -87,6 +86,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A newcomer that restarted dropped the last copy of a shard](left-out-copy-dropped.md) | an outside tester |
 | fixed | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
 | fixed | [The members that a lone heir's `recover` had overruled served beside it](lone-heir-splits-cluster.md) | a tester |
+| fixed | [A long Redis `DEL` goes on after a close that a full buffer hides](long-del-outlives-hidden-close.md) | a tester of fixes |
 | fixed | [A long Redis pipeline hid its caller's close from a queued write](long-pipeline-hides-close.md) | a tester of fixes |
 | fixed | [A value under `lost+found/` kept its place from being restored](lost-found-blocks-restore-of-place.md) | the tester of the operator's tools |
 | fixed | [Objects that were deleted just after `recover` were saved under `lost+found/`](merged-copy-saves-deleted-values.md) | a tester |
@@ -315,6 +315,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A `restart` that had done part of its work said that nothing was changed](restart-exits-1-after-restarting.md) | a review of the known issues |
 | fixed | [A stand-in that restarted during `recover` brought deleted objects back](restarted-heir-undeletes.md) | an outside tester |
 | fixed | [A restore made unrelated objects expire seconds late](restore-collects-closed-ballots.md) | a tester of the fixes |
+| fixed | [A restore into an earlier release's servers left half a transaction](restore-into-last-release-tears-place.md) | the tester of the operator's tools |
 | fixed | [`restore --existing keep` undid half of a transaction](restore-keep-duplicates-moved-objects.md) | an outside tester |
 | fixed | [`restore --existing keep` duplicated an object whose place its listing had missed](restore-keep-misses-whole-place.md) | a tester of the fixes |
 | fixed | [A restore lowered the versions of names that were just used in the new cluster](restore-lowers-used-names.md) | a tester of the fixes |

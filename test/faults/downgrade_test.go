@@ -9,8 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
+	"github.com/theseus-mem/theseus/internal/ops/backup"
 )
 
 // The disks of each older release open whole, and it refuses them once this one has served from them.
@@ -20,6 +22,20 @@ func TestAnOlderReleaseRefusesUpgradedDisks(t *testing.T) {
 	}
 	for _, release := range []string{"c008a149", "a7246072", "5a4d3dc6", "f84ebdee"} {
 		t.Run(release, func(t *testing.T) { upgradeAndGoBack(t, buildRelease(t, release)) })
+	}
+}
+
+// Such servers would serve the half of a transaction, and take no large value beside a mark.
+func TestARestoreRefusesServersThatCannotCloseAPlace(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	older := start(t, cluster.Options{Binary: buildRelease(t, "a7246072"), Shards: 1})
+	from, to := startGameSpace(t), dial(t, older.Target())
+	from.commit(client.Put("{bank}/debit", nil), client.Put("{bank}/credit", nil))
+	outcome, err := backedUp(t, from.db).Restore(bounded(t), to, backup.Refuse, restoreOptions)
+	if err == nil || !strings.Contains(err.Error(), "restore with that release's program") || outcome.Written > 0 || len(outcome.Created) > 0 {
+		t.Errorf("the restore ends with %+v: %v", outcome, err)
 	}
 }
 

@@ -31,6 +31,25 @@ func (r *restorer) eachUnit(ctx context.Context, b *Backup, visit func(place, ma
 	return visit(current, objects)
 }
 
+var errOpenPlaces = errors.New("the servers are of an earlier release, and would serve places that are half restored; restore with that release's program, or upgrade them")
+
+// checkPlacesClose refuses servers that would ignore a mark. It can't tell with a token that may not see the status.
+func (r *restorer) checkPlacesClose(ctx context.Context, wanted []space.Space) error {
+	if !slices.ContainsFunc(wanted, func(s space.Space) bool { return r.sequenced[s.Name] }) {
+		return nil
+	}
+	return r.retry(ctx, func(ctx context.Context) error {
+		switch status, err := r.cluster.(catalogued).Status(ctx); {
+		case errors.Is(err, client.ErrDenied):
+			return nil
+		case err == nil && !status.Self.ClosesPlaces:
+			return errOpenPlaces
+		default:
+			return err
+		}
+	})
+}
+
 // closes reports whether a place is restored as a whole. A tag that is too long for a mark leaves no room for many names.
 func (r *restorer) closes(p place) bool {
 	mark := space.RestoreMark(p.tag)
