@@ -265,6 +265,11 @@ var mutations = []struct {
 		{"place.ts", "[...(this.shown?.keys() ?? [])]", "[]"},
 		{"PlaceWatch.cs", "if (feed.Fresh)", "if (false)"},
 	}},
+	{"a place reads a name that was found absent", [3]mutation{
+		{"place.go", "w.settle(ctx, entries)", ""},
+		{"place.ts", "this.shown && !this.whole ?", "this.shown && this.whole ?"},
+		{"PlaceWatch.cs", "if (started && !whole) await", "if (started && whole) await"},
+	}},
 	{"waiting puts are merged", [3]mutation{
 		{"merge.go", "versionBefore(final.Version, i)", "final.Version[0*i:]"},
 		{"merge.ts", "versionBefore(final.version, i)", "final.version"},

@@ -11,12 +11,10 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The watcher finds names absent just before another client creates them.
 func TestAWatchKeepsItsRateBesideItsClientsGets(t *testing.T) {
-	bug := openbug.Expect(t, "own-gets-restart-place-watch")
 	c := clustertest.Start(t, options(3))
 	watcher, writer := must(client.Dial(t.Context(), c.Target()))(t), must(client.Dial(t.Context(), c.Target()))(t)
 	defer watcher.Close()
@@ -42,7 +40,8 @@ func TestAWatchKeepsItsRateBesideItsClientsGets(t *testing.T) {
 	}
 	stop()
 	loop.Wait()
-	if took := time.Since(began); ticks > int(took.Seconds())+3 {
-		bug.Errorf("at one a second, the watch showed an object %d times in %v", ticks, took)
+	afresh := 2 * watcher.Stats().Moves // a new server gives a state, and the next change at once
+	if took := time.Since(began); ticks > int(took.Seconds())+3+afresh {
+		t.Errorf("at one a second, the watch showed an object %d times in %v", ticks, took)
 	}
 }

@@ -94,6 +94,46 @@ func latePutLeavesThePlace(s scene) {
 	}
 }
 
+// Each name is found absent, with no version, and the place then has it. A read tells which came first.
+func placeReadsWhatWasAbsent(s scene) {
+	watch := s.send("watch_place", "name={plaza}/")
+	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+	subscription.reply(&pb.Response{})
+	watch.want("event")
+	appears := func(name string, read *pb.Response) {
+		get := s.send("get", "name="+name)
+		s.first.next(pb.Op_OP_GET).reply(&pb.Response{Code: pb.Code_CODE_NOT_FOUND})
+		get.want("ok", "-value")
+		subscription.reply(&pb.Response{Entries: []*pb.Entry{entry(name, "1", 1), entry(name+"'s mate", "1", 1)}})
+		s.first.next(pb.Op_OP_GET).reply(read)
+	}
+	appears("{plaza}/new", &pb.Response{Code: pb.Code_CODE_UNCHANGED, Version: []byte{1}})
+	watch.want("event", "@{plaza}/new="+hexOf("1"))
+	appears("{plaza}/changed", found("2", 2))
+	watch.want("event", "@{plaza}/changed="+hexOf("2"))
+	appears("{plaza}/deleted", &pb.Response{Code: pb.Code_CODE_NOT_FOUND, Version: []byte{2}})
+	watch.want("event", "-@{plaza}/deleted")
+	appears("{plaza}/forgotten", &pb.Response{Code: pb.Code_CODE_NOT_FOUND})
+	watch.want("event", "-@{plaza}/forgotten")
+	subscription = s.first.next(pb.Op_OP_WATCH_PLACE)
+	subscription.reply(&pb.Response{})
+	watch.want("event")
+
+	// A whole state leaves every new name in doubt, and the reads for that must end.
+	read := s.send("get_place", "name={plaza}/")
+	s.first.next(pb.Op_OP_WATCH_PLACE).reply(&pb.Response{})
+	read.want("ok")
+	for i := 0; ; i++ {
+		subscription.reply(&pb.Response{Entries: []*pb.Entry{entry(fmt.Sprint("{plaza}/", i), "1", 1)}})
+		if i == 64 {
+			s.first.next(pb.Op_OP_WATCH_PLACE)
+			return
+		}
+		s.first.next(pb.Op_OP_GET).reply(found("1", 1))
+		watch.want("event")
+	}
+}
+
 // The place's first state is overtaken again and again.
 func heldWriteIsReleased(s scene) {
 	overtake := s.watchAhead()

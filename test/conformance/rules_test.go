@@ -126,6 +126,7 @@ func TestRules(t *testing.T) {
 			"a whole batch is never torn":                         wholeBatchIsNeverTorn,
 			"new counters don't keep a place from their client":   newCountersLeaveThePlace,
 			"a late answer to a put doesn't set a place back":     latePutLeavesThePlace,
+			"a place reads a name that was found absent":          placeReadsWhatWasAbsent,
 			"a write waits for a place only once":                 heldWriteIsReleased,
 			"a held write has a limit of its own":                 heldWriteOutlastsNoHold,
 			"a held write returns after its place":                heldWriteFollowsThePlace,

@@ -51,6 +51,7 @@ func binaryNameStaysInItsPlace(s scene) {
 	s.first.next(pb.Op_OP_WATCH_PLACE).reply(&pb.Response{Entries: []*pb.Entry{entry(text, "3", 3)}})
 	read.want("ok")
 	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry(binary, "deleted since", 1)}})
+	s.first.next(pb.Op_OP_GET).reply(&pb.Response{Code: pb.Code_CODE_NOT_FOUND})
 	s.first.next(pb.Op_OP_WATCH_PLACE).reply(&pb.Response{Entries: []*pb.Entry{entry(text, "3", 3)}})
 	w.want("event", "@"+text+"=33")
 }

@@ -6,11 +6,12 @@ import { Entry } from "./entry.js";
 import { digests } from "./events.js";
 import { Feed } from "./feed.js";
 import type { Version } from "./options.js";
-import { ABSENT, holdFor, Verdict } from "./record.js";
-import { MAX_HELD } from "./rules.js";
+import { ABSENT, holdFor, Verdict, type View } from "./record.js";
+import { DOUBTS_AT_ONCE, MAX_HELD } from "./rules.js";
 import { isAbsent, type State } from "./state.js";
+import type { Steering } from "./steering.js";
 import { ownTask, within } from "./time.js";
-import type { PlaceEntry, Response } from "./wire.js";
+import type { PlaceEntry, Request, Response } from "./wire.js";
 
 /** Objects by name, with null for one that has been deleted. */
 export type Changes = Map<string, Entry | null>;
@@ -39,6 +40,19 @@ export class PlaceWatch extends Feed<Changes> {
   private overtaken?: { since: number; limit: ReturnType<typeof setTimeout> };
   /** The version of each object that the application knows as present. Undefined until the first state is taken. */
   private shown?: Map<string, Version>;
+  /** The latest absence that has put an entry in doubt, and how many have been since. */
+  private doubts = { absence: 0, count: 0 };
+
+  constructor(
+    steering: Steering,
+    request: Request,
+    signal: AbortSignal,
+    view: View,
+    /** Takes no turn, and tells no view. */
+    private readonly read: (name: string, known: Version) => Promise<State>,
+  ) {
+    super(steering, request, signal, view);
+  }
 
   /** Returns what is news to the application. Only the first result can be empty. A change that is in doubt is left out, but the first state is shown whole or not at all. */
   take(): Changes | undefined {
@@ -89,12 +103,32 @@ export class PlaceWatch extends Feed<Changes> {
 
   protected override async awaitOthers(concerns: (name: string) => boolean): Promise<unknown> {
     const { view, signal, gathered } = this;
+    const reads = this.shown && !this.whole ? this.settle(gathered!) : [];
+    if (reads.length > 0) await Promise.allSettled(reads);
     if (!this.whole || !this.gatheredAt.changed) return view.settled(signal, concerns, !!this.shown);
     const hold = this.shown && !this.overtaken && view.record.holdOn(view.name, true);
     if (hold) await within(signal, hold).catch(() => {});
     const barrier = this.raise(gathered!);
     await view.record.barriers.awaitBarriers(gathered!, signal);
     return view.settled(signal, concerns, false, barrier);
+  }
+
+  /**
+   * Reads the entries' objects that another call has found absent with no version, which orders nothing. A later read has one.
+   * Only this view hears of it, since nothing has been shown. What stays in doubt takes a new subscription.
+   */
+  private settle(entries: States): Promise<void>[] {
+    const { view } = this;
+    const doubts: [string, Version][] = [];
+    for (const [name, { entry, version }] of entries) {
+      const absence = view.goneAt(name);
+      if (!absence || !entry || version === this.shown!.get(name)) continue;
+      doubts.push([name, version]);
+      if (absence > this.doubts.absence) this.doubts = { absence, count: 0 };
+    }
+    if ((this.doubts.count += doubts.length) > DOUBTS_AT_ONCE) return []; // as after a listing, which leaves every new name in doubt
+    const began = view.record.now();
+    return doubts.map(async ([name, known]) => view.note(name, await this.read(name, known), began));
   }
 
   private raise(entries: States): Barrier {

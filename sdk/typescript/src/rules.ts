@@ -28,7 +28,7 @@ export const MAX_SIGHTED_BYTES = 33554432;
 export const MAX_LIST_PASSES = 3;
 // How often it reads, at its end, the names that other calls have left in doubt.
 export const MAX_LIST_ROUNDS = 10;
-// How many of those it reads at once, if it knows their versions and so expects no values.
+// How many of those it reads at once, if it knows their versions and so expects no values. The watch of a place reads as many.
 export const DOUBTS_AT_ONCE = 64;
 // How long one attempt at a write has to itself. Within its tag range the server can get
 // round a dead peer. The client's next attempt waits the range out.

@@ -32,7 +32,7 @@ namespace Theseus.Internal
         public const int MaxListPasses = 3;
         // How often it reads, at its end, the names that other calls have left in doubt.
         public const int MaxListRounds = 10;
-        // How many of those it reads at once, if it knows their versions and so expects no values.
+        // How many of those it reads at once, if it knows their versions and so expects no values. The watch of a place reads as many.
         public const int DoubtsAtOnce = 64;
         // How long one attempt at a write has to itself. Within its tag range the server can get
         // round a dead peer. The client's next attempt waits the range out.

@@ -53,6 +53,8 @@ namespace Theseus.Internal
         public readonly Freshest Freshest = new Freshest();
         public readonly RetryBudget Budget = new RetryBudget();
 
+        public Loop Loop => loop;
+
         public Steering(string target, Options options, Loop loop, Func<string, Task> touch)
         {
             this.loop = loop;

@@ -65,6 +65,9 @@ namespace Theseus.Internal
         /// <summary>The state with the highest version that has been shown of a name, or an absence.</summary>
         public State Newest(string name) => Find(name).State;
 
+        /// <summary>When a name was last shown as absent with no version, or 0.</summary>
+        public long GoneAt(string name) => Find(name).Gone;
+
         public bool Covers(string name) => Requests.IsUnder(name, Name);
 
         /// <summary>Must be called before the reader asks again.</summary>
