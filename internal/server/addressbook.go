@@ -84,11 +84,11 @@ func (s *Server) updateAddressBook() {
 	}
 }
 
-func (h host) Search(id quorum.ServerID, done func()) {
+func (h host) Search(id quorum.ServerID, done func(live quorum.Set)) {
 	addresses := h.addresses.lookUp(id)
 	h.background.Go(func() {
-		h.mesh.Search(id, addresses)
+		live := h.mesh.Search(id, addresses)
 		peers(h).Changed() // the node must have the new member list first
-		h.event(func() { h.node.Run(done) })
+		h.event(func() { h.node.Run(func() { done(live) }) })
 	})
 }

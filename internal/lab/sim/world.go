@@ -40,6 +40,7 @@ type world struct {
 	stormy        bool          // faults are being made
 	noOperator    bool          // a scene ends the waits itself
 	slowSearch    time.Duration // a scene adds this to each search for a server
+	informants    quorum.Set    // and has it report these as live
 	grain         time.Duration // timers run only at multiples of this, which makes long waits cheap
 	shardMessages int           // messages about shards so far
 	valuesSent    int

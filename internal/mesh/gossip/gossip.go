@@ -53,6 +53,8 @@ type Gossip struct {
 	workers sync.WaitGroup
 	nudge   wait.Signal // makes the upkeep loop look now
 
+	seedsSearched sync.Once // see Search
+
 	lateness atomic.Int64 // how late its timers have recently rung, at worst; see timeout.go
 
 	life sync.Mutex // orders restarting, publishing, leaving and shutting down

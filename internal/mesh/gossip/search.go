@@ -3,16 +3,53 @@ package gossip
 import (
 	"sync"
 
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
+// maxSearches bounds the addresses of seeds that a search tries at once.
+const maxSearches = 256
+
 // Search exchanges member lists with whoever is at the addresses, and returns when
 // each has answered, refused or timed out. Unlike seek, it leaves nothing to chance.
-func (g *Gossip) Search(id quorum.ServerID, addresses []string) {
+//
+// If no other server is live, those that are listed may have found only each other. So it
+// then tries every address of every seed too. It returns the others that are live in the end.
+func (g *Gossip) Search(id quorum.ServerID, addresses []string) quorum.Set {
 	s := g.current()
 	var tries sync.WaitGroup
 	for _, address := range addresses {
 		tries.Go(func() { s.exchange(id, address) })
+	}
+	if len(g.othersLive()) == 0 {
+		g.seedsSearched.Do(s.searchSeeds)
+	}
+	tries.Wait()
+	return g.othersLive()
+}
+
+func (g *Gossip) othersLive() (live quorum.Set) {
+	for _, m := range g.Members() {
+		if m.ID != g.id() && m.State == placement.Live {
+			live.Add(m.ID)
+		}
+	}
+	return live
+}
+
+func (s *session) searchSeeds() {
+	var tries sync.WaitGroup
+	turns := make(chan struct{}, maxSearches)
+	for _, seed := range s.g.cfg.Join {
+		tries.Go(func() {
+			for _, address := range s.absentAt(seed) {
+				turns <- struct{}{}
+				tries.Go(func() {
+					s.join(address)
+					<-turns
+				})
+			}
+		})
 	}
 	tries.Wait()
 }

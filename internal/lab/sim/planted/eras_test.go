@@ -45,6 +45,10 @@ var eraBugs = map[string][]bug{
 		{"a ballot doesn't show its recovery", "update/prepare.go",
 			"ballot.Bump = register.LeastBump(o.reg.View().Current.Number)", ""},
 	},
+	"HearWhomTheirSearchFinds": {
+		{"a search ends before its views are learnt", "node/diskcheck.go",
+			" && len(c.peer(id).informants) == 0", ""},
+	},
 	"InTheSurvivorsProposal|SafeOnlyWithAKeeperOutside": {
 		{"a place serves a commit that may not have been chosen", "rescue/inspect.go",
 			"places = append(places, undecidedPlaces(outlines[0])...)", ""},

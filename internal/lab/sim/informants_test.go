@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+)
+
+// returnAfterRecovery gives up the first few founders, replaces the rest, and starts those again. A search would list
+// a server of the recovered shard, whose views are slow to come. It reports whether they have served x from before.
+func (s scene) returnAfterRecovery(givenUp int) (stale bool) {
+	founders := append([]*machine(nil), s.machines...)
+	s.setX(founders[0], 1)
+	for range 3 {
+		s.addServer(founders[0].region)
+	}
+	heir := s.machines[3]
+	s.runFor(ms * 500)
+	for _, m := range founders[:givenUp] {
+		s.stop(m)
+	}
+	s.acceptLossAt(heir)
+	for _, m := range founders[givenUp:] {
+		s.runFor(10 * time.Second)
+		s.remove(m, "is replaced")
+	}
+	s.runFor(20 * time.Second)
+	s.setX(heir, 2)
+
+	s.informants = quorum.Set{heir.id}
+	s.loses = func(k *packet) bool { return k.from.id >= heir.id && k.to < heir.id }
+	for _, m := range founders[:givenUp] {
+		s.start(m)
+	}
+	for end := s.now + 15*time.Second; s.now < end; s.runFor(500 * ms) {
+		r := s.ask(founders[0].proc, node.Request{Op: node.Read})
+		stale = stale || r.Status == register.OK && string(r.Version.Value.Data) == "1"
+	}
+	s.loses = nil
+	s.runFor(10 * time.Second)
+	s.requireCount(founders[0], 2)
+	return stale
+}
+
+func TestServersThatWereGivenUpHearWhomTheirSearchFinds(t *testing.T) {
+	play(t, func(s scene) {
+		s.require(!s.returnAfterRecovery(2), "they have served their old shard")
+	})
+}
+
+// No member of the old shard is missing, so none of them makes a search.
+func TestAWholeShardThatWasGivenUpLooksForTheCluster(t *testing.T) {
+	bug := openbug.Expect(t, "whole-given-up-shard-serves-before-joining")
+	play(t, func(s scene) {
+		if s.returnAfterRecovery(3) {
+			bug.Error("they have served their old shard")
+		}
+	})
+}
