@@ -1,9 +1,14 @@
 package hangup
 
 import (
+	"io"
 	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 type watched struct {
@@ -94,6 +99,39 @@ func TestACloseCountsThoughAnswersAreFlowing(t *testing.T) {
 	}
 	if server.Write([]byte("the second")); !Abandoned(server) {
 		t.Error("the answers have hidden the close")
+	}
+}
+
+// The later packet is a window update here, since no test can have the kernel send a segment again.
+func TestALaterPacketDoesNotRedateAClose(t *testing.T) {
+	bug := openbug.Expect(t, "half-closed-pipeline-refused")
+	server, caller := withPlentyUnread(t)
+	caller.Write([]byte("the last"))
+	for caller.CloseWrite(); !stateOf(server).closed; {
+		time.Sleep(time.Millisecond)
+	}
+	if s := stateOf(server); s.quiet-s.unheard > patience {
+		return // this machine has stalled
+	}
+	window := func() (bytes uint32) {
+		control(server, func(fd int, _ bool) {
+			if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Unacked+info.Notsent_bytes == 0 {
+				bytes = info.Snd_wnd
+			}
+		})
+		return bytes
+	}
+	sent := 0
+	for room := window(); room > 0; room = window() {
+		n, _ := server.Write(make([]byte, room))
+		sent += n
+		time.Sleep(longSilence)
+	}
+	time.Sleep(2 * delayedAck)
+	io.ReadFull(caller, make([]byte, sent))
+	time.Sleep(patience)
+	if Abandoned(server) {
+		bug.Error("a caller that closed as it sent has given up")
 	}
 }
 
