@@ -515,6 +515,10 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A half-full set-aside disk that a recovery left out blocks its own saving](overruled-set-aside-fills-disk.md) | a tester of the fixes |
 | **open** | [A client's own gets keep restarting its watch of a place](own-gets-restart-place-watch.md) | the tester of clients |
 | **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
+| **open** | [On servers that are short of CPU, a mass expiry with transactions fails other spaces' calls](mass-expiry-on-short-cpu.md) | a developer |
+| **open** | [Sixty servers on four saturated cores stop hearing each other after a death](saturated-fleet-goes-silent.md) | a fault test |
+| **open** | [A busy region that turns slow fails calls until its clients have left](slow-region-onset-fails-calls.md) | a benchmark |
+| **open** | [Calls stall for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
 | **open** | [A newcomer on a thin link is excused as copying, and fails calls](thin-link-fails-calls.md) | the tester of clients |
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |

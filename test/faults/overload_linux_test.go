@@ -50,7 +50,7 @@ func underStress(t *testing.T, mix mix, test func(t *testing.T, s stress, capaci
 	mix.objects = sized(256, mix.objects)
 	t.Run(mix.name, func(t *testing.T) {
 		c := start(t, cluster.Options{Shards: 64, RTT: nearRegions})
-		c.pin()
+		c.pin(sized(1, 6))
 		l := &load{record: newRecord(t, mix.size), target: c.Target(), clients: dialMany(t, c.Target(), sized(60, 300))}
 		l.timeout = 5 * time.Second
 		s := stress{c, l, mix}
@@ -63,12 +63,12 @@ func underStress(t *testing.T, mix mix, test func(t *testing.T, s stress, capaci
 	})
 }
 
-// pin gives each server two of the last cores, as far as they go round.
-func (c testCluster) pin() {
+// pin gives each server two of the last so many cores, as far as they go round.
+func (c testCluster) pin(cores int) {
 	var allowed unix.CPUSet
 	must(c.t, unix.SchedGetaffinity(0, &allowed))
 	var cpus []int
-	for cpu := 1023; cpu >= 0 && len(cpus) < sized(1, 6); cpu-- {
+	for cpu := 1023; cpu >= 0 && len(cpus) < cores; cpu-- {
 		if allowed.IsSet(cpu) {
 			cpus = append(cpus, cpu)
 		}

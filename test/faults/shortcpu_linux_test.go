@@ -1,0 +1,116 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/lab/history"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+)
+
+// patience is how long a client's call may take by default.
+const patience = 5 * time.Second
+
+// startPatientLoad gives each call that long.
+func startPatientLoad(t *testing.T, target string, tr traffic) *load {
+	l := &load{record: newRecord(t, tr.size), target: target, clients: dialMany(t, target, tr.clients)}
+	l.timeout = patience
+	l.begin(tr)
+	return l
+}
+
+// expectNoFailureSince blames the bug only if no call that was over before the onset had failed.
+func (l *load) expectNoFailureSince(bug *openbug.Bug, began, onset time.Time) {
+	before, after := l.between(began, onset.Add(-patience)), l.between(onset, time.Now())
+	if l.t.Logf("before: %v; after: %v", before, after); before.failed() > 0 {
+		l.t.Skip("calls failed without the fault")
+	} else if after.failed() > 0 {
+		bug.Errorf("%d calls failed", after.failed())
+	}
+}
+
+// throttle lets servers run for 5 ms at a time, as a quota of CPU does.
+func throttle(t *testing.T, servers []*cluster.Server, frozen time.Duration) (stop func()) {
+	return repeatedly(t, func() {
+		for _, s := range servers {
+			s.Pause()
+		}
+		time.Sleep(frozen)
+		for _, s := range servers {
+			s.Resume()
+		}
+		time.Sleep(5 * time.Millisecond)
+	})
+}
+
+// The other two regions are a majority of every shard, and have CPU to spare.
+func TestARegionThatTurnsSlowFailsNoCall(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	bug := openbug.Expect(t, "slow-region-onset-fails-calls")
+	c := start(t, cluster.Options{Servers: 6, Shards: 16, RTT: cluster.ThreeRegions})
+	l, began := startPatientLoad(t, c.Target(), traffic{clients: 12, size: 4096, hotWrites: 500, mixed: 8000}), time.Now()
+	time.Sleep(15 * time.Second)
+	onset, stop := time.Now(), throttle(t, c.in("a"), 95*time.Millisecond)
+	time.Sleep(15 * time.Second)
+	stop()
+	l.finish()
+	l.expectNoFailureSince(bug, began, onset)
+}
+
+// Three servers share a fifth of a core. The load is in the default space, and the watched places are empty.
+func TestAWatchedMassExpiryWithTransactionsFailsNoOtherCall(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	bug := openbug.Expect(t, "mass-expiry-on-short-cpu")
+	const objects, shards, life = 50_000, 16, time.Minute
+	c := start(t, cluster.Options{RTT: nearRegions})
+	c.operate(0, "space", "create", "market", "--shards", fmt.Sprint(shards), "--transactions")
+	market := dial(t, c.Target()).Space("market")
+	due, ttl := time.Now().Add(life), client.TTLUntil(time.Hour, market.Clock()+uint64(life.Microseconds()))
+	busy := due.Add(-12 * time.Second)
+	if errs := each(span(0, objects), func(i uint64) error {
+		_, err := market.Put(t.Context(), fmt.Sprint("ticket/", i), []byte("x"), ttl)
+		return err
+	}); len(errs) > 0 || time.Now().After(busy) {
+		t.Skipf("the objects were not written in time; %d puts failed", len(errs))
+	}
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for i := range 8 * shards { // enough to fall in every shard
+		watching.Go(func() {
+			for _, err := range market.WatchPlace(ctx, fmt.Sprintf("{stall%d}/", i)) {
+				if err != nil && ctx.Err() == nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+
+	time.Sleep(time.Until(busy))
+	c.pin(1)
+	l := startPatientLoad(t, c.Target(), traffic{clients: 3, size: 64, mixed: 10})
+	stopLoad := l.offer(1400, func() (history.Kind, uint64) {
+		if rand.N(100) < 15 {
+			return history.Put, firstOwn + rand.Uint64N(1000)
+		}
+		return history.Get, firstOwn + rand.Uint64N(1000)
+	})
+	stop := throttle(t, c.Servers(), 20*time.Millisecond)
+
+	time.Sleep(time.Until(due) + 40*time.Second)
+	stop()
+	stopLoad()
+	l.finish()
+	l.expectNoFailureSince(bug, busy, due)
+}
