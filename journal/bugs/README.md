@@ -519,6 +519,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Sixty servers on four saturated cores stop hearing each other after a death](saturated-fleet-goes-silent.md) | a fault test |
 | **open** | [A busy region that turns slow fails calls until its clients have left](slow-region-onset-fails-calls.md) | a benchmark |
 | **open** | [Calls stall for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
+| **open** | [A large move raises p99 past three times calm](large-move-raises-p99.md) | a benchmark |
 | **open** | [A newcomer on a thin link is excused as copying, and fails calls](thin-link-fails-calls.md) | the tester of clients |
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
