@@ -10,7 +10,7 @@ The next recovery served that put in place of the shard's own. An add would have
 **Fix.** The tag of a plain write or a ballot now shows its era, as an update's does. Its `Bump` starts from a number that leaps at each recovery (`register.LeastBump`), and `madeSince` goes by that.
 So a put from since the recovery is also kept if a slow clock dated it.
 
-No stored version is misjudged for lack of the mark. Only a shard that has recorded a recovery applies the rule, and no earlier release recorded one.
+A recovery that an earlier release made [is still judged by time](upgrade-gives-up-puts-since-recovery.md), as the tags since have no such mark. The bug remains for those, until the shard's next recovery has ended.
 
 | option | verdict |
 | --- | --- |
@@ -22,6 +22,6 @@ No stored version is misjudged for lack of the mark. Only a shard that has recor
 **Limits.** The leap in `Bump` is 512 at least, and about eight million on average. A given-up put passes if it is that many bumps above one time, which takes a tag far ahead of the clock.
 `Bump` stops leaping after some 250 recoveries of one shard. Holds, and other internal objects that are no ballots, are still judged by their times.
 
-**Cost.** After a recovery, a tag in a proposal is up to four bytes longer. No format changes.
+**Cost.** After a recovery, a tag in a proposal is up to four bytes longer. The horizon has a new field, on disk and between servers.
 
 **Tests.** `TestAGivenUpDiskWithNoRecordUndoesNoLaterWrite`, `TestADiskWithNoRecordBringsOnlyProposalsFromSinceTheRecovery`, and `TestPutsAndBallotsShowTheirRecovery` with two planted bugs. The scene on real servers gave the wrong value without the fix, and the right one with it.

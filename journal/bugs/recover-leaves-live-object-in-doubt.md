@@ -6,9 +6,17 @@
 
 **Cause.** A create takes the time of the tombstone that it follows, so it can lie under the whole copy's `Collected`, just as a deleted object does. The records that tell them apart are lost, or too old.
 
-**Options.** Neither was built, and neither helps with a version that is stored already.
+**Tried.** Each was built as a change of a few lines. None was kept, or ran on real servers.
 
-- Store each version's configuration. That is a new field on the disk.
-- Have a create take a time above the floor. It would then pass over a put between the tombstone and the floor that a minority holds, so tombstone GC would need a further step first. That changes the order of plain writes and updates in every shard, to spare an operator one command after a disaster.
+| attempt | what it showed |
+| --- | --- |
+| A create takes the time of the floor, if its tombstone is under that | A wrong answer with no disaster. Seed 144, in the first 158, created an object that existed |
+| It takes the time of `Collected`, as it does where there is no record. That would only narrow the doubt | The first 1,500 seeds passed. Seed 10880 then created an object that existed |
+| The merge trusts a recent proposal on a disk that has lost its record | The test below passes. But a disk has the same bytes if its object was deleted, a failed update named it, and the commits between were lost. So it would undelete, and `TestAMergeReportsAnObjectWhoseDiskHasLostItsRecords` fails |
+
+The seeds' traces were not read. By reading, the first two pass over a version that lies between the tombstone and the new time.
+
+**What is left.** For a version that is stored already, [no rule can tell the two disks apart](recover-undeletes-just-updated.md) once the proposal has been retired. Until then the proposal has the version, which a merge could use.
+Later versions could carry the configuration that made them. An update's tag has no room for that, since it must lie just above its base, and its count takes the rest. So it is a new field on the disk and in every message with a version, which was not built.
 
 **Test.** `TestAMergeServesALiveObjectWhoseDiskHasLostItsRecord`.

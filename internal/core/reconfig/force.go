@@ -99,6 +99,7 @@ func (s *Shard) inherit(view quorum.View) {
 	r.Horizon, r.Vouched, r.Heir = r.Horizon.Max(h), Vouched{}, false
 	r.Horizon.RecoveredAt = register.RecoveryDate(r.Horizon.RecoveredAt, s.host.TimeConfirmed())
 	r.Horizon.Recovered = forced // all heirs must agree on it, whatever a set-aside disk has brought
+	r.Horizon.Bumped = forced
 	invariant.Check(r.Horizon.Fence < view.Current.Number, "an heir's fence shuts out no other heir")
 	s.copy.SetHorizon(s.copyHorizon())
 	s.copy.Log.ForgotUntil(max(s.copy.Log.Seen(), r.Horizon.Floor)) // the votes for its versions are lost, so no retry may take them for uncast

@@ -14,7 +14,7 @@ import (
 
 const recoveredTo = 4 * quorum.RecoveryLeap
 
-var sinceRecovery = register.Horizon{Recovered: recoveredTo, RecoveredAt: 25, Fence: recoveredTo - 1}
+var sinceRecovery = register.Horizon{Recovered: recoveredTo, RecoveredAt: 25, Bumped: recoveredTo, Fence: recoveredTo - 1}
 
 // at is a plain write.
 func at(time uint64, value string) register.Version {
@@ -175,6 +175,19 @@ func TestAnOrphanOfAMemberWithNoRecordKeepsItsLaterWrites(t *testing.T) {
 	}
 }
 
+// The release that made the recovery gave the later tags no bump.
+func TestADiskWithNoRecordKeepsWhatAnEarlierReleaseWroteSinceItsRecovery(t *testing.T) {
+	unbumped, deleted := sinceRecovery, at(30, "")
+	unbumped.Bumped, deleted.Value.Deleted = 0, true
+	for _, v := range []register.Version{at(30, "30"), deleted} {
+		for route, s := range everyRoute(pageWithK(recoveredTo+3, unbumped, at(10, "10")), pageWithK(reconfig.Oldest, register.Horizon{}, v)) {
+			if route != "forget" {
+				s.requireK(t, route, string(v.Value.Data))
+			}
+		}
+	}
+}
+
 func TestACopyWithNoRecordFillsAStandInsGaps(t *testing.T) {
 	outsider := reconfig.Record{View: stable(recoveredTo, 2)}
 	standIn := reconfig.Page{AsOf: recoveredTo + 1, Horizon: register.Horizon{Recovered: recoveredTo, RecoveredAt: 25}}
@@ -295,7 +308,7 @@ func TestAllHeirsRecordTheSameRecovery(t *testing.T) {
 	second := newLateStage(reconfig.Record{View: stable(4, 1, 2, 3), Since: 1}, true)
 	second.Learn(stable(forced+1, 1, 2, 4))
 	for _, heir := range []lateStage{first, second} {
-		if h := heir.Record().Horizon; h.Recovered != forced || heir.Copy().TakesLate("k", at(9, "").Tag, 7) {
+		if h := heir.Record().Horizon; h.Recovered != forced || h.Bumped != forced || heir.Copy().TakesLate("k", at(9, "").Tag, 7) {
 			t.Errorf("after a recovery to %d, an heir has %+v", forced, h)
 		}
 	}
