@@ -194,6 +194,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A second recovery served a given-up write from a disk that had lost its record](recordless-disk-serves-given-up-write.md) | a developer |
 | **open** | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
 | fixed | [An update was applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
+| **open** | [A disk with no record undoes later writes, if an earlier release gave it up](recordless-disk-outranks-old-recovery.md) | a tester |
 | fixed | [After an upgrade, `recover` took acknowledged puts for given up](upgrade-gives-up-puts-since-recovery.md) | a tester |
 | fixed | [Servers that `recover` had given up served their old shards before they found the cluster](given-up-servers-serve-before-joining.md) | a tester |
 | **open** | [A shard whose members were all given up serves before they find the cluster](whole-given-up-shard-serves-before-joining.md) | a developer |
