@@ -17,7 +17,10 @@
 We put 100 KB to 90 MB behind a `DEL` of 4,090 keys, and closed after 2 s. Before, all five sizes lost the later write. Now none does, with or without TLS. Callers that stayed were served at each size that we tried, up to 90 MB.
 
 **Cost.** Such a pipeline takes up to 16 MiB of backlog for each second of the command, and its writes are refused if there is no more room.
+A tester of the fix saw that with 70 MB at a farther server. And all connections share the room: beside three such pipelines of 50 MB, a `DEL` with only 30 KB behind it failed half done, as *unknown*. To keep some room for each connection is left to try.
 A script that closes its own side behind one looks like a caller that has gone, and is now refused too. We saw that with 500 KB behind the `DEL`, and not with 50 KB, which hides no close.
+
+**The first form caused a bug,** which that tester found. Reading ahead marked the connection for good, so a later close of one side was refused too: 30 writes of 30. The mark now [ends with the next answer](quit-hides-close-from-long-del.md).
 
 **What is left.** Writes go on for up to a second after a hidden close. That belongs to [the open bug](unanswered-write-undoes-later.md).
 

@@ -31,6 +31,7 @@ type Input struct {
 	askedAt atomic.Int64 // wokeAt, as it was when a request's bytes last came
 
 	waitedAfter atomic.Uint64 // the bytes that had come when the caller was last seen to wait with its side open
+	unanswered  atomic.Uint64 // one more than the bytes that had been sent when it was last seen to wait for slowAnswer
 	resetBy     atomic.Int64  // since the pulse began: when a caller whose close is hidden will have refused the latest answer
 	ackedBefore atomic.Uint64 // bytes, before that answer
 
@@ -72,6 +73,9 @@ func (in *Input) GaveUp(fd int, secure bool) bool {
 		if s.quiet > patience {
 			in.waitedAfter.Store(s.received)
 		}
+		if min(s.silent, s.quiet) >= slowAnswer {
+			in.unanswered.Store(s.sent + 1)
+		}
 		now := time.Since(processPulse().began)
 		if s.stoodStill(slowAnswer) || s.stoodStill(longSilence) && now-time.Duration(in.resetBy.Load()) >= longSilence {
 			in.resetBy.Store(int64(now + 2*s.roundTrip + 5*patience))
@@ -83,10 +87,11 @@ func (in *Input) GaveUp(fd int, secure bool) bool {
 }
 
 // closedAfterWaiting reports whether a caller that was seen to wait has sent only its close since. No answer can hide that.
+// After a long wait, and until an answer, it may also have sent anything else, such as a last QUIT.
 func (in *Input) closedAfterWaiting(s state, secure bool) bool {
 	const fin, tlsGoodbye = 1, 31 // bytes, at most
 	before := in.waitedAfter.Load()
-	return before != 0 && (s.received <= before+fin || secure && s.received <= before+fin+tlsGoodbye)
+	return in.unanswered.Load() == s.sent+1 || before != 0 && (s.received <= before+fin || secure && s.received <= before+fin+tlsGoodbye)
 }
 
 // closedAsItAsked goes by when the reader got the request, since TLS's goodbye has hidden the kernel's time for that.
@@ -152,7 +157,7 @@ func (in *Input) callerIsThere(conn net.Conn, readAhead func() int) bool {
 	s := stateOf(conn)
 	underWay := time.Since(processPulse().began)-in.passedAt < staleAfter
 	if underWay && !s.closed && s.stoodStill(staleAfter) {
-		in.heldUp.Store(true)
+		in.unanswered.Store(s.sent + 1)
 		in.early.Store(true)
 		readOn(conn, func() int {
 			if Stale(conn) { // as in Uncover
@@ -222,6 +227,7 @@ type state struct {
 	unheard   time.Duration // since the caller's last packet
 	quiet     time.Duration // since its last bytes
 	received  uint64        // bytes
+	sent      uint64        // likewise
 }
 
 // stoodStill reports whether some bytes are unread, and none have gone either way for so long.

@@ -125,6 +125,6 @@ func socketState(fd int) state {
 	return state{
 		closed: info.State != unix.BPF_TCP_ESTABLISHED, unread: unread, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
 		unheard: milliseconds(info.Last_ack_recv), quiet: milliseconds(info.Last_data_recv), received: info.Bytes_received,
-		reset: info.State == unix.BPF_TCP_CLOSE, silent: milliseconds(info.Last_data_sent), inFlight: info.Unacked > 0, acked: info.Bytes_acked,
+		reset: info.State == unix.BPF_TCP_CLOSE, silent: milliseconds(info.Last_data_sent), inFlight: info.Unacked > 0, acked: info.Bytes_acked, sent: info.Bytes_sent,
 	}
 }

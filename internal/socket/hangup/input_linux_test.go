@@ -232,6 +232,34 @@ func TestALongCommandEndsAfterAHiddenClose(t *testing.T) {
 	t.Error("writes still begin three seconds after the close")
 }
 
+func TestLastWordsHideNoCloseUntilAnAnswer(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		server, caller := withPlentyUnread(t)
+		server.take(1)
+		for !stateOf(server).stoodStill(slowAnswer) {
+			time.Sleep(patience)
+		}
+		if Abandoned(server); answered {
+			for !stateOf(server).stoodStill(staleAfter) {
+				time.Sleep(patience)
+			}
+			server.input.passedAt = time.Since(processPulse().began)
+			server.input.callerIsThere(server, server.readAhead)
+			server.Write([]byte("the answer"))
+		}
+		control(caller, func(fd int, _ bool) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_CORK, 1) }) // one packet
+		caller.Write([]byte("the last words"))
+		for caller.CloseWrite(); !stateOf(server).closed; {
+			time.Sleep(time.Millisecond)
+		}
+		if gone := Abandoned(server); !answered && !gone {
+			t.Error("a caller that waited in vain is taken to have closed as it sent")
+		} else if s := stateOf(server); answered && gone && s.quiet-s.unheard <= patience && !server.input.covered.Load() { // or else this machine has stalled
+			t.Error("a caller that has had its answer can't close as it sends")
+		}
+	}
+}
+
 func TestACloseDuringTheWaitForAResetCounts(t *testing.T) {
 	server, caller := withPlentyUnread(t)
 	server.take(1)
