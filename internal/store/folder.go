@@ -171,7 +171,7 @@ func (f folder) write(name string, b []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(b)
+	_, err = file.Write(slices.Clone(b)) // a vfs.File may change what it is given
 	return cmp.Or(err, file.Sync(), file.Close(), f.sync())
 }
 
