@@ -125,3 +125,11 @@ Up to `f84ebdee`, a reader found nothing relaxed. After that, the tester of each
 | The others that those fixes changed | As strict | |
 
 A later reader went through the changes to the scheduler and to some tests' scenes, and found no limit, seed or check loosened. Three make a test's life easier: fewer jobs are handed out for each core (0.95, not 1.15), the adder of `transactions_test.go` no longer runs in parallel, and the scenes of given-up writes wait for syncs.
+
+## The tests that changed after `187f6057`
+
+| test | verdict | what was done |
+| --- | --- | --- |
+| `TestAnOrphanOfAMemberWithNoRecordKeepsItsLaterWrites` | Looser: it had dropped its unmarked put and delete | Its old form failed, and so showed [a new bug](bugs/upgrade-gives-up-puts-since-recovery.md) |
+| `TestAnAddCountsOnceThoughTheHeirsClockIsSlow` | Narrower: it sends attempts as clients do | The rest is [an open bug](bugs/late-first-attempt-repeats-update.md) |
+| The oracle in `sim/stale.go` | Mostly stricter: it requires a copy. It uses the product's `AsOf`, so it can't catch an error there | |

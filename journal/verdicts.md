@@ -23,7 +23,7 @@ A reading of the journal and the documents listed 178 faults and limits. Each de
 | `recover-misses-down-holder` | fixed, in part | Any running server's knowledge of a keeper now counts (`TestARecoveryWaitsForAKeeperThatOnlyOtherServersKnowOf`); if every server has restarted since, the values still return only under `lost+found/`. |
 | `recover-census-answer-unnumbered` | fixed | Rounds are numbered: `TestACensusCountsNoAnswerToAnEarlierOne`. |
 | `left-out-copy-dropped` | fixed (earlier); the rest is the user's choice | The warm-up: `TestAWarmUpIsReleasedOnlyByAnswers`. An unconditional put replaces whatever was there. |
-| `recover-leaves-live-object-in-doubt` | not tried | Now has an expected failure (`TestAMergeServesALiveObjectWhoseDiskHasLostItsRecord`). Both fixes, a new field on disk or a further step of tombstone GC, were judged too large and not built. |
+| `recover-leaves-live-object-in-doubt` | open after an attempt | Dating a create at the floor, or at `Collected`, gave wrong answers in the simulator (seeds 144 and 10880). Trusting a recordless disk's proposal would undelete. A new field in each version was not built. |
 | `bad-sector-hides-commit` | open after an attempt | Fixed for every commit that has an echo, now also for flipped bits (`TestAFlippedBitBeforeTheLastCommitHidesNoneFromARecovery`). A small commit that ends its segment has none: `bad-sector-hides-last-commit`. |
 | `large-value-lost-with-checkpoint` | fixed | `TestARecoveryFindsALargeCommitWithoutItsLastFrame`; commits that older builds wrote stay as they are. |
 | `set-aside-deleted-early` | fixed, if one shard fits | The disk is split, and goes shard by shard as the new copies are finished (`TestASetAsideDiskOutlastsItsBackfill`). With no room for even one shard, or for the split, parts that a majority has are still given up after 30 s. |
@@ -131,7 +131,7 @@ A reading of the journal and the documents listed 178 faults and limits. Each de
 | `full-and-behind-beside-dead-member` | not tried | A fix needs each copy to know, for each object at rest, that a majority has had its version, so that a read needs no write-back. |
 | `reserve-allowance-stops-conditions` | fixed | `TestFailedConditionsGiveTheReserveBack` (4,000 failed conditions on real servers), and the two tests that were expected to fail. |
 | `upgrade-script-checks-once` | fixed | The script checks before each pod and holds the rest by the StatefulSet's partition (`TestAnUpgradeStopsIfACopyGoesMissing`, with mocks; never run on Kubernetes). |
-| `slow-region-onset-fails-calls` | not tried | |
+| `slow-region-onset-fails-calls` | not tried | No fix tried. TestARegionThatTurnsSlowFailsNoCall now shows it (1,512 to 5,119 failed calls, six runs of six). |
 | `sick-server-leaves-unknown` | fixed | [Its entry](bugs/starved-server-leaves-writes-unknown.md) names the test |
 | `light-loss-unnoticed` | a missing feature | Such a server only makes calls slower. To see it would take TCP's count of resends. |
 | `sleeper-with-seat-forgets-votes` | fixed | `TestAMemberThatKeptItsSeatThroughTwoHandoversVouchesForItsVotes` and `spec/departure.pml`. |

@@ -109,6 +109,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One passing error made a full server delete all of its split disk](passing-error-discards-set-aside.md) | a tester of the fixes |
 | fixed | [A server that was paused dated locks up to a second early](pause-dates-locks-early.md) | a tester of the fixes |
 | fixed | [A pipelined write was started after its caller had closed the connection](queued-redis-write-starts-after-close.md) | a tester of the Redis frontend |
+| fixed | [A last `QUIT` hid the close from a long `DEL`](quit-hides-close-from-long-del.md) | a tester of fixes |
 | fixed | [A merge that began again left live objects in doubt](recover-again-doubts-live-object.md) | a tester of the fixes |
 | fixed | [After `recover`, one fast clock is believed against two right ones](recover-believes-fast-clock.md) | an outside tester |
 | fixed | [`recover` missed a copy that was handed on during its census](recover-census-misses-handoff.md) | a tester of the fixes |
@@ -191,14 +192,11 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
-| fixed | [A second recovery served a given-up write from a disk that had lost its record](recordless-disk-serves-given-up-write.md) | a developer |
-| **open** | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
-| fixed | [An update was applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
-| **open** | [A disk with no record undoes later writes, if an earlier release gave it up](recordless-disk-outranks-old-recovery.md) | a tester |
-| fixed | [After an upgrade, `recover` took acknowledged puts for given up](upgrade-gives-up-puts-since-recovery.md) | a tester |
-| fixed | [Servers that `recover` had given up served their old shards before they found the cluster](given-up-servers-serve-before-joining.md) | a tester |
-| **open** | [A shard whose members were all given up serves before they find the cluster](whole-given-up-shard-serves-before-joining.md) | a developer |
 | **open** | [A first attempt that arrives after a recovery repeats its update](late-first-attempt-repeats-update.md) | a developer |
+| **open** | [A disk with no record undoes later writes, if an earlier release gave it up](recordless-disk-outranks-old-recovery.md) | a tester |
+| **open** | [A restore with a narrow token can't tell that the servers are old](restore-token-skips-release-check.md) | a tester of fixes |
+| **open** | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
+| **open** | [A shard whose members were all given up serves before they find the cluster](whole-given-up-shard-serves-before-joining.md) | a developer |
 | **open** | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
 | fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
 | fixed | [An add that was applied exited 1](applied-add-exits-1.md) | an outside tester |
@@ -251,6 +249,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [GetMany was overtaken by its client's later writes](getmany-overtaken.md) | a tester of the clients |
 | fixed | [With transactions, a place's state showed objects whose time was over](getplace-shows-expired-object.md) | an outside tester |
 | fixed | [A disk that went back to before a recovery took itself for an heir](given-up-disk-becomes-heir.md) | a developer |
+| fixed | [Servers that `recover` had given up served their old shards before they found the cluster](given-up-servers-serve-before-joining.md) | a tester |
 | fixed | [Servers that a recovery gave up turned the clock back when they got seats](given-up-servers-turn-clock-back.md) | a developer |
 | fixed | [A held get returned an older value than a finished `GetMany`](held-get-goes-backward-after-getmany.md) | a tester of the fixes |
 | fixed | [A total was older than a finished `SnapshotPlace`](held-total-goes-backward-after-snapshotplace.md) | a tester of the fixes |
@@ -300,6 +299,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [After a long pause, a Redis subscriber missed changes and stayed connected](psubscribe-misses-changes.md) | a tester of the clients |
 | fixed | [`put-back` brings back a value that was overwritten and deleted](put-back-undeletes.md) | an outside tester |
 | fixed | [A value that was read went back after its home was destroyed](read-shows-write-that-home-loses.md) | an outside tester |
+| fixed | [A second recovery served a given-up write from a disk that had lost its record](recordless-disk-serves-given-up-write.md) | a developer |
 | fixed | [An orphan that restarted in a merge could bring a deleted object back](recover-again-undeletes.md) | a tester of the fixes |
 | fixed | [After `recover`, a name was created again with a lower version](recover-lowers-versions.md) | an outside tester |
 | fixed | [A repeated `recover` gave out one version for two values](recover-reuses-version.md) | an outside tester |
@@ -342,6 +342,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A second recovery served a write from a set-aside disk that had been given up](set-aside-disk-undoes-later-write.md) | a developer |
 | fixed | [Snapshots that shared a catch-up showed older values than their client had seen](shared-snapshot-goes-backward.md) | a tester of the fixes |
 | fixed | [A listing lacked a name that its client had created while it read another](short-listing-goes-back.md) | a tester of the clients |
+| fixed | [An update was applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
 | fixed | [A `Snapshot` behind a `GetMany` was older than a finished `Get`](snapshot-behind-getmany-goes-backward.md) | an outside tester |
 | fixed | [A watch showed an older value than a finished `SnapshotPlace`](snapshotplace-unknown-to-watches.md) | an outside tester |
 | fixed | [A witness from before a downgrade vouched for an old disk](stale-witness-after-downgrade.md) | a tester of the fixes for upgrades |
@@ -360,6 +361,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An add that was retried across a recovery counted twice](update-applied-twice-after-home-lost.md) | an outside tester |
 | fixed | [An add that `recover` seemed to lose took effect later](update-lands-after-recover.md) | an outside tester |
 | fixed | [One add is counted twice across the upgrade from c008a149](upgrade-counts-add-twice.md) | an outside tester |
+| fixed | [After an upgrade, `recover` took acknowledged puts for given up](upgrade-gives-up-puts-since-recovery.md) | a tester |
 | fixed | [An upgrade took an old disk for proven](upgrade-proves-old-disk.md) | a tester of the core |
 | fixed | [An upgrade took a disk of a moment before for proven](upgrade-trusts-slightly-old-disk.md) | a tester of the core |
 | fixed | [An old disk took its seat back from a stand-in, and brought back deleted objects](voted-out-old-disk-undeletes.md) | a tester of the fixes |
@@ -512,16 +514,16 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |
 | **open** | [A put that is under way when the disks fill stops its place's reads and deletes](full-disks-stop-a-place.md) | an outside tester |
 | **open** | [With a lead, a time that a server has given up stays in its vote logs, and a later death fails writes](given-up-time-stays-in-vote-logs.md) | a tester of the fixes |
+| **open** | [A Redis pipeline whose caller closes its side as it sends is sometimes refused](half-closed-pipeline-refused.md) | the tester of clients |
 | **open** | [After a clock has gone back, updates of expiring objects wait for a dead member](horizon-ahead-beside-dead-member.md) | the simulator |
+| **open** | [A large move raises p99 past three times calm](large-move-raises-p99.md) | a benchmark |
+| **open** | [On servers that are short of CPU, a mass expiry with transactions fails other spaces' calls](mass-expiry-on-short-cpu.md) | a developer |
 | **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | its developer |
 | **open** | [A half-full set-aside disk that a recovery left out blocks its own saving](overruled-set-aside-fills-disk.md) | a tester of the fixes |
-| **open** | [A client's own gets keep restarting its watch of a place](own-gets-restart-place-watch.md) | the tester of clients |
 | **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
-| **open** | [On servers that are short of CPU, a mass expiry with transactions fails other spaces' calls](mass-expiry-on-short-cpu.md) | a developer |
 | **open** | [Sixty servers on four saturated cores stop hearing each other after a death](saturated-fleet-goes-silent.md) | a fault test |
 | **open** | [A busy region that turns slow fails calls until its clients have left](slow-region-onset-fails-calls.md) | a benchmark |
 | **open** | [Calls stall for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
-| **open** | [A large move raises p99 past three times calm](large-move-raises-p99.md) | a benchmark |
 | **open** | [A newcomer on a thin link is excused as copying, and fails calls](thin-link-fails-calls.md) | the tester of clients |
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
@@ -642,6 +644,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Overdue objects kept their room on a full server for ten seconds](overdue-objects-keep-room.md) | the outside review |
 | fixed | [One client's reads of overlapping prefixes starved each other](overlapping-places-starve.md) | a review of the journal |
 | fixed | [An overloaded server dropped offers in silence, and their writes ended as unknown](overload-leaves-unknown.md) | CI |
+| fixed | [A client's own gets keep restarting its watch of a place](own-gets-restart-place-watch.md) | the tester of clients |
 | fixed | [After an older listing had ended, a page was read name by name, and never came](page-never-comes-after-older-listing.md) | a tester of the clients |
 | fixed | [A server that a test had paused could still vote](paused-server-still-votes.md) | a developer |
 | fixed | [A place's watch ignored its rate for an object that came and went](place-rate-ignored-for-deletes.md) | an outside tester |
@@ -724,6 +727,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A test needed a newcomer to win a race](ci-newcomer-outrun.md) | CI |
 | fixed | [The race detector crashed in a test that runs in virtual time](ci-race-detector-crashes.md) | CI |
 | fixed | [The test of a token's renewal failed when its client dialled twice](ci-renewal-takes-a-move-for-a-failure.md) | a tester of the fixes |
+| fixed | [A test of split disks failed under the race detector](ci-split-test-under-race.md) | CI |
 | fixed | [A test looked for the backfill of a server that had never stood in](ci-stand-in-never-stood-in.md) | CI |
 | fixed | [A test kept renewing the object whose expiry it was waiting for](ci-watcher-renews-for-ever.md) | CI |
 | fixed | [After a write-off, the simulator misses a delete whose tombstone was collected](oracle-forgets-collected-delete.md) | a developer |

@@ -15,6 +15,8 @@ With a sleep of 11 s before `init`, the test failed in all 14 pairs of runs, wit
 
 **Fix.** When a founder starts the cluster, it begins every server's history anew (`membership.clusterFounded`). The hold, the failure detector's excuse for a starting server and the count of restarts all read that one history.
 
+The fix's tester read that a founder which hears late of the start would also forget that its peers had been up, and so misread its first healed cut. It now keeps that.
+
 **Cost.** A founder that really fails to start keeps its seats for 10 s from `init`, as it did after a prompt one.
 
-**Test.** `TestWhatCameBeforeInitCostsNoFounderASeat`. Without the fix, 40 copies are begun after a wait, and 107 after restarts.
+**Test.** `TestWhatCameBeforeInitCostsNoFounderASeat`. Without the fix, 40 copies are begun after a wait, and 107 after restarts. `TestARestartedHistoryKnowsAServerThatWasUp`.

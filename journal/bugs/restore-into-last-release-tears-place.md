@@ -12,6 +12,8 @@ To write such places object by object would be code that only serves old servers
 
 **Tried on paper.** A read of the closed place would test the rule itself, but clients repeat a refused read until its deadline, so every restore would wait.
 
-**Limit.** A token that may not see the status skips the check. It can't create spaces, so an operator must have made them on the old servers by hand.
+**Left.** [A token that may not see the status](restore-token-skips-release-check.md) skips the check.
+
+**The reproducer was wrong afterwards,** as it took any failure of the restore for the bug. The fix's tester replaced it with one that accepts only a whole restore, or a refusal that changes nothing and whose advice then works. That showed the bug in three runs of three before the fix, and in none after.
 
 **Test.** `TestARestoreRefusesServersThatCannotCloseAPlace`, which builds `a7246072`.

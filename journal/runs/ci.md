@@ -94,3 +94,4 @@ The first two runs shared their machine with other work.
 | `93ac5fd0` | 1 of 545 failed, in 37 minutes, beside other work | A planted bug of places didn't link | We had trimmed Go's build cache during the run, as the disk was nearly full |
 | `187f6057` | 1 of 547 failed, in 32 minutes, alone on its machine | `TestACutOffRegionMovesNothingWithFiveCopies` | There was no time to trace it, so we put the code back to `f84ebdee` |
 | `a111e960`, which has that code | 1 of 527 failed, in 32 minutes | The same test | [A late `init` made founders lose their seats](../bugs/late-init-moves-shards.md). The revert had bought nothing, and was undone. One failure of a test says more about old code than two passes do |
+| `7cb07e16` | 1 job failed, at a load average of 100 | `TestASplitSurvivesAPowerCutAtEveryStep` | [A buffer was written twice](../bugs/ci-split-test-under-race.md) |

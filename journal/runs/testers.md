@@ -96,6 +96,9 @@ TypeScript's `expiresAt` and C#'s `Expires` [can be late](../bugs/backup-stretch
 
 These come from reading the code, unless they give a count.
 
+- Once in 76 runs, in a space with transactions, a Go get showed a put 0.4 s after its client's next put had returned. The calls were unawaited and took effect in order. The later put may pass `isHolding` just before a barrier holds the earlier answers; 18,000 aimed rounds didn't show it.
+- `awaitOlder`, in Go and TypeScript, has no deadline. `answerRefused` may let a chain of writes to one key go on after a hidden close.
+- `theseus drain` took 16 s to report a short drain, and a tiny restore into a loaded cluster as long.
 - A set-aside disk may not hand on a saved version that only it has. A version that is handed on loses its time to live. One with a name of over 900 bytes that is saved twice may not count as saved.
 - If a bad sector hides a whole commit of a set-aside disk, only that server's log says so (seen with real servers). `recover` doesn't, and `status` calls the data safe.
 - Three or more heirs of a recovery may have [the mistake of two](../bugs/two-heirs-retract-acknowledged-write.md).

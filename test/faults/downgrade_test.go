@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/ops/backup"
 )
 
@@ -30,13 +32,38 @@ func TestARestoreRefusesServersThatCannotCloseAPlace(t *testing.T) {
 	if !*full {
 		t.Skip("needs -full")
 	}
-	older := start(t, cluster.Options{Binary: buildRelease(t, "a7246072"), Shards: 1})
-	from, to := startGameSpace(t), dial(t, older.Target())
-	from.commit(client.Put("{bank}/debit", nil), client.Put("{bank}/credit", nil))
-	outcome, err := backedUp(t, from.db).Restore(bounded(t), to, backup.Refuse, restoreOptions)
+	b, to := placeAndOlderServers(t)
+	outcome, err := b.Restore(bounded(t), to, backup.Refuse, restoreOptions)
 	if err == nil || !strings.Contains(err.Error(), "restore with that release's program") || outcome.Written > 0 || len(outcome.Created) > 0 {
 		t.Errorf("the restore ends with %+v: %v", outcome, err)
 	}
+}
+
+func TestARestoreThatMayNotSeeTheStatusRefusesThemToo(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	bug := openbug.Expect(t, "restore-token-skips-release-check")
+	b, to := placeAndOlderServers(t)
+	_, err := to.CreateSpace(bounded(t), client.SpaceInfo{Name: "game", Shards: 1, Transactions: true})
+	must(t, err)
+	if outcome, err := b.Restore(bounded(t), deniedStatus{to}, backup.Refuse, restoreOptions); outcome.Written > 0 {
+		bug.Errorf("%d objects were written in a place that was not closed (%v)", outcome.Written, err)
+	}
+}
+
+// deniedStatus is a client whose token may not see the status.
+type deniedStatus struct{ *client.Client }
+
+func (deniedStatus) Status(context.Context) (client.Status, error) {
+	return client.Status{}, client.ErrDenied
+}
+
+func placeAndOlderServers(t *testing.T) (*backup.Backup, *client.Client) {
+	older := start(t, cluster.Options{Binary: buildRelease(t, "a7246072"), Shards: 1})
+	from := startGameSpace(t)
+	from.commit(client.Put("{bank}/debit", nil), client.Put("{bank}/credit", nil))
+	return backedUp(t, from.db), dial(t, older.Target())
 }
 
 func upgradeAndGoBack(t *testing.T, older string) {

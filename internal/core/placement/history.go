@@ -27,7 +27,9 @@ type History struct {
 func NewHistory(now time.Duration) History { return History{state: Absent, since: now} }
 
 // Restart forgets all but the server's state, which begins now.
-func (h *History) Restart(now time.Duration) { *h = History{state: h.state, since: now} }
+func (h *History) Restart(now time.Duration) {
+	*h = History{state: h.state, since: now, wasUp: h.state.Up()}
+}
 
 // State is what gossip last said.
 func (h *History) State() State { return h.state }
