@@ -3,6 +3,7 @@ package hangup
 import (
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,6 +34,7 @@ func withPlentyUnread(t *testing.T) (server *watched, caller *net.TCPConn) {
 	}
 	defer port.Close()
 	server = &watched{}
+	server.input.readAt.Store(processPulse().beat()) // a stall in an earlier test doesn't count
 	if caller, err = net.DialTCP("tcp", nil, port.Addr().(*net.TCPAddr)); err == nil {
 		server.TCPConn, err = port.AcceptTCP()
 	}
@@ -180,15 +182,25 @@ func TestAWriteWithNoAnswerBeforeItIsRefusedAfterASecond(t *testing.T) {
 	}
 }
 
+func sendUntilClosed(caller net.Conn) {
+	for pipeline := make([]byte, 1<<20); ; {
+		if _, err := caller.Write(pipeline); err != nil {
+			return
+		}
+	}
+}
+
 func TestTheWritesOfOneLongCommandAreNotRefused(t *testing.T) {
-	for _, how := range []string{"the reader is behind", "the rest comes after its last read"} {
+	for _, how := range []string{"the reader is behind", "the rest comes after its last read", "some input always stays unread"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			first := time.Now()
 			server, caller := withPlentyUnread(t)
-			if server.take(1); how != "the reader is behind" {
+			if server.take(1); how == "the rest comes after its last read" {
 				server.readAhead()
 				caller.Write(make([]byte, 2*Plenty))
+			} else if how == "some input always stays unread" {
+				go sendUntilClosed(caller)
 			}
 			for last := first; time.Since(first) < 2*staleAfter+slowAnswer; time.Sleep(slowAnswer) {
 				began := time.Now()
@@ -217,19 +229,36 @@ func TestALongCommandEndsIfThereIsNoRoomToLookForAClose(t *testing.T) {
 	}
 }
 
+// stopwatch counts real time, less any for which the machine has stalled, since a ticker drops the ticks of a stall.
+func stopwatch(t *testing.T) (elapsed func() time.Duration) {
+	const tick = 50 * time.Millisecond
+	var ticks atomic.Int64
+	ticker, ended := time.NewTicker(tick), t.Context().Done()
+	go func() {
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+				ticks.Add(1)
+			case <-ended:
+				return
+			}
+		}
+	}()
+	return func() time.Duration { return time.Duration(ticks.Load()) * tick }
+}
+
 func TestALongCommandEndsAfterAHiddenClose(t *testing.T) {
 	server, caller := withPlentyUnread(t)
 	server.take(1)
 	caller.SetWriteDeadline(time.Now().Add(longSilence))
 	caller.Write(make([]byte, 64<<20)) // as much as the buffers take
 	caller.Close()
-	for range 3 * staleAfter / slowAnswer {
-		if Abandoned(server) || StaleOrReset(server, server.readAhead) {
-			return
+	for sinceClose := stopwatch(t); !Abandoned(server) && !StaleOrReset(server, server.readAhead); time.Sleep(slowAnswer) {
+		if sinceClose()+slowAnswer >= 3*staleAfter {
+			t.Fatal("no write is refused within three seconds of the close")
 		}
-		time.Sleep(slowAnswer)
 	}
-	t.Error("writes still begin three seconds after the close")
 }
 
 func TestLastWordsHideNoCloseUntilAnAnswer(t *testing.T) {
