@@ -520,6 +520,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [On servers that are short of CPU, a mass expiry with transactions fails other spaces' calls](mass-expiry-on-short-cpu.md) | a developer |
 | **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | its developer |
 | **open** | [A half-full set-aside disk that a recovery left out blocks its own saving](overruled-set-aside-fills-disk.md) | a tester of the fixes |
+| **open** | [Reading ahead for long Redis `DEL`s fills the shared backlog, and other callers' `DEL`s fail](read-ahead-refuses-staying-callers.md) | a tester of the fixes |
 | **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
 | **open** | [Sixty servers on four saturated cores stop hearing each other after a death](saturated-fleet-goes-silent.md) | a fault test |
 | **open** | [A busy region that turns slow fails calls until its clients have left](slow-region-onset-fails-calls.md) | a benchmark |

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/testutil/bubble"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The client writes in pieces of many sizes, and reads only when it has written everything or is stuck.
@@ -46,5 +47,29 @@ func TestABacklogKeepsItsOrderAndItsBound(t *testing.T) {
 				t.Errorf("%d bytes are still held", all.Load())
 			}
 		})
+	}
+}
+
+// A long command's writes are refused unless it can read what lies behind it.
+func TestOtherPipelinesLeaveRoomToLookForAClose(t *testing.T) {
+	bug := openbug.Expect(t, "read-ahead-refuses-staying-callers")
+	var all atomic.Int64
+	readAll := func(pipeline []byte) (total int) {
+		b := newBacklog(bytes.NewReader(pipeline), &all)
+		t.Cleanup(b.close)
+		for n := b.readMore(nil); n > 0; n = b.readMore(nil) {
+			total += n
+		}
+		return total
+	}
+	large, small := make([]byte, 50<<20), make([]byte, 30<<10)
+	if n := readAll(small); n != len(small) {
+		t.Fatalf("a lone caller had %d bytes of %d read", n, len(small))
+	}
+	for range 3 {
+		readAll(large)
+	}
+	if n := readAll(small); n != len(small) {
+		bug.Errorf("beside three large pipelines, a caller had %d bytes of %d read", n, len(small))
 	}
 }
