@@ -110,6 +110,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A server that was paused dated locks up to a second early](pause-dates-locks-early.md) | a tester of the fixes |
 | fixed | [A pipelined write was started after its caller had closed the connection](queued-redis-write-starts-after-close.md) | a tester of the Redis frontend |
 | fixed | [A last `QUIT` hid the close from a long `DEL`](quit-hides-close-from-long-del.md) | a tester of fixes |
+| fixed | [A last `QUIT` hid the close from a write that was waiting](quit-hides-close-from-waiting-write.md) | a tester of fixes |
 | fixed | [A merge that began again left live objects in doubt](recover-again-doubts-live-object.md) | a tester of the fixes |
 | fixed | [After `recover`, one fast clock is believed against two right ones](recover-believes-fast-clock.md) | an outside tester |
 | fixed | [`recover` missed a copy that was handed on during its census](recover-census-misses-handoff.md) | a tester of the fixes |

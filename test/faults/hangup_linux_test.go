@@ -352,3 +352,39 @@ func TestAQueuedWriteIsNotStartedAfterItsCallerHasClosed(t *testing.T) {
 		}
 	}
 }
+
+func TestLastWordsHideNoCloseFromAFrozenServer(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{Shards: 4})
+	frozen := c.Servers()[0]
+	caller := callRaw(t, frozen, "redis", nil, "none")
+	pauseEveryThread(frozen)
+	io.WriteString(caller, "SET x earlier\r\n")
+	time.Sleep(1500 * time.Millisecond) // the caller's time limit
+	caller.sendLast(t, []byte("QUIT\r\n"))
+	frozen.Resume()
+	if answers, _ := io.ReadAll(caller.in); !strings.Contains(string(answers), "the write") {
+		t.Errorf("the answers were %q", answers)
+	}
+}
+
+// The write waits behind a read that has no quorum.
+func TestLastWordsHideNoCloseFromAQueuedWrite(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{Shards: 4})
+	peers, caller := c.Servers()[1:], callRaw(t, c.Servers()[0], "redis", nil, "none")
+	caller.in.ReadString('\n')
+	for _, s := range peers {
+		pauseEveryThread(s)
+	}
+	began := time.Now()
+	io.WriteString(caller, "PING\r\nGET x\r\nSET x earlier\r\n")
+	caller.in.ReadString('\n')         // so the server has read all three
+	time.Sleep(600 * time.Millisecond) // the caller's time limit
+	caller.sendLast(t, []byte("QUIT\r\n"))
+	stalled := time.Since(began) > 2*time.Second // so the read may have failed, and the write begun
+	for _, s := range peers {
+		s.Resume()
+	}
+	if answers, _ := io.ReadAll(caller.in); !stalled && !strings.Contains(string(answers), "closed before the write began") {
+		t.Errorf("the answers were %q", answers)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,6 +38,7 @@ var errNoRoom = errors.New("no room for the reply")
 type pipeline struct {
 	received   atomic.Uint64 // the number of the latest call
 	replyBytes atomic.Int64
+	first      atomic.Pointer[call] // of queue
 
 	mu       sync.Mutex
 	answered sync.Cond // on mu
@@ -50,6 +52,7 @@ type pipeline struct {
 type call struct {
 	session *session
 	number  uint64
+	readAt  time.Time
 	name    string
 	args    [][]byte
 	keys    []string // qualified
@@ -80,7 +83,7 @@ func (s *session) submit(name string, cmd command, args [][]byte) error {
 	}
 	s.flushOwn() // to a caller that has gone, this draws the reset that a write looks for
 	p := &s.pipeline
-	c := &call{session: s, name: name, keys: keys, oldest: make(chan struct{}), done: make(chan struct{})}
+	c := &call{session: s, readAt: s.readAt, name: name, keys: keys, oldest: make(chan struct{}), done: make(chan struct{})}
 	c.width = min(len(c.keys), windowKeys)
 	c.size = c.width * goroutineCost
 	for _, arg := range args {
@@ -125,6 +128,7 @@ func (p *pipeline) push(c *call) bool {
 	}
 	c.number = p.received.Add(1)
 	p.queue, p.keys, p.argBytes = append(p.queue, c), p.keys+c.width, p.argBytes+c.size
+	p.first.Store(p.queue[0])
 	return len(p.queue) == 1
 }
 
@@ -142,8 +146,10 @@ func (p *pipeline) pop() *call {
 	p.queue, p.keys, p.argBytes = p.queue[1:], p.keys-c.width, p.argBytes-c.size
 	p.answered.Signal()
 	if len(p.queue) == 0 {
+		p.first.Store(nil)
 		return nil
 	}
+	p.first.Store(p.queue[0])
 	return p.queue[0]
 }
 

@@ -26,6 +26,7 @@ type Input struct {
 	heldUp  atomic.Bool  // Plenty of them did, so a close may be hidden
 	covered atomic.Bool  // and Uncover has yet to look for it
 	stale   atomic.Bool  // they lay for so long that any caller may have given up
+	undated atomic.Bool  // and some may be much older than the newest, so a close that came with those excuses nothing
 	readAt  atomic.Int64 // the pulse's number at the last Read
 	wokeAt  atomic.Int64 // since the pulse began: when bytes last woke the reader, with the process running steadily
 	askedAt atomic.Int64 // wokeAt, as it was when a request's bytes last came
@@ -94,6 +95,17 @@ func (in *Input) closedAfterWaiting(s state, secure bool) bool {
 	return in.unanswered.Load() == s.sent+1 || before != 0 && (s.received <= before+fin || secure && s.received <= before+fin+tlsGoodbye)
 }
 
+// ClosedAfterLastWords reports whether a caller has closed, and had gone unanswered for long when its last bytes came, such as a QUIT.
+// asked is when the oldest request that has no answer was read. Ask before each answer, which hides this.
+func ClosedAfterLastWords(conn net.Conn, asked time.Time) bool {
+	waited := time.Since(asked)
+	if waited < slowAnswer {
+		return false
+	}
+	s := stateOf(conn)
+	return s.closed && !s.unsent && min(waited, s.silent)-s.quiet >= slowAnswer
+}
+
 // closedAsItAsked goes by when the reader got the request, since TLS's goodbye has hidden the kernel's time for that.
 func (in *Input) closedAsItAsked(fd int) bool {
 	askedAt := time.Duration(in.askedAt.Load())
@@ -123,7 +135,7 @@ func (in *Input) frozen() bool { return in.readAt.Load() != processPulse().beat(
 // Stale reports whether the input has lain, read or unread, for so long that its caller may have given up without closing. Ask Abandoned first.
 func Stale(conn net.Conn) bool {
 	in := inputOf(conn)
-	return in != nil && (in.stale.Load() || in.frozen()) && !stateOf(conn).closed // or else it closed as it sent
+	return in != nil && (in.stale.Load() || in.frozen()) && (in.undated.Load() || !stateOf(conn).closed) // or else it closed as it sent
 }
 
 // StaleOrReset is Stale for a reader that stops reading while its requests wait. A close may lie behind the
@@ -221,6 +233,7 @@ type state struct {
 	reset     bool
 	inFlight  bool          // some of the server's bytes are
 	acked     uint64        // of those
+	unsent    bool          // some wait for the caller to make room
 	unread    int           // bytes
 	silent    time.Duration // since the server's last bytes
 	roundTrip time.Duration

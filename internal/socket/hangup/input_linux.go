@@ -67,6 +67,7 @@ func (in *Input) look(fd int) {
 	}
 	if answered {
 		in.stale.Store(false)
+		in.undated.Store(false)
 	}
 	if !stoodStill {
 		return
@@ -94,6 +95,9 @@ func (in *Input) lookAfterFreeze(fd int) {
 	}
 	lay := milliseconds(info.Last_data_recv)
 	undated := info.Data_segs_in-in.segmentsRead > 1 && (!in.waiting || lay+longSilence >= processPulse().sinceThaw())
+	if undated {
+		in.undated.Store(true)
+	}
 	if in.behind || undated || lay >= staleAfter {
 		in.markStale(unread, info)
 	}
@@ -126,5 +130,6 @@ func socketState(fd int) state {
 		closed: info.State != unix.BPF_TCP_ESTABLISHED, unread: unread, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
 		unheard: milliseconds(info.Last_ack_recv), quiet: milliseconds(info.Last_data_recv), received: info.Bytes_received,
 		reset: info.State == unix.BPF_TCP_CLOSE, silent: milliseconds(info.Last_data_sent), inFlight: info.Unacked > 0, acked: info.Bytes_acked, sent: info.Bytes_sent,
+		unsent: info.Notsent_bytes > 0,
 	}
 }
