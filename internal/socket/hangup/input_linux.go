@@ -93,6 +93,10 @@ func (in *Input) lookAfterFreeze(fd int) {
 	if err != nil || unread == 0 {
 		return
 	}
+	// Until the server's first bytes, the kernel counts its silence from the handshake.
+	if in.lastRead.IsZero() && info.Bytes_sent == 0 && milliseconds(info.Last_data_sent)+longSilence < processPulse().sinceThaw() {
+		return // the connection is newer than the freeze
+	}
 	lay := milliseconds(info.Last_data_recv)
 	undated := info.Data_segs_in-in.segmentsRead > 1 && (!in.waiting || lay+longSilence >= processPulse().sinceThaw())
 	if undated {

@@ -320,3 +320,30 @@ func TestALoneRequestIsDatedThoughTheSocketWasNotFoundEmpty(t *testing.T) {
 		t.Error("a fresh request is taken for stale")
 	}
 }
+
+func TestAFreezeCountsOnlyForConnectionsThatWereMadeBeforeItEnded(t *testing.T) {
+	thaw := func() int64 {
+		now := int64(time.Since(processPulse().began))
+		processPulse().thaw.Store(now)
+		return now
+	}
+	for _, before := range []bool{true, false} {
+		thawed := thaw()
+		time.Sleep(2 * longSilence)
+		began := time.Now()
+		server, caller := withPlentyUnread(t)
+		for caller.Write([]byte("more")); stateOf(server).unread == 2*Plenty; {
+			time.Sleep(time.Millisecond)
+		}
+		if before {
+			thawed = thaw()
+		}
+		server.input.readAt.Store(0) // as on any new connection
+		server.take(4 * Plenty)
+		stale := Stale(server)
+		stalled := time.Since(began) > staleAfter/2 || processPulse().beat() != thawed
+		if stale != before && (before || !stalled) {
+			t.Errorf("the connection was made before the thaw: %v, and its input is stale: %v", before, stale)
+		}
+	}
+}
