@@ -133,3 +133,7 @@ A later reader went through the changes to the scheduler and to some tests' scen
 | `TestAnOrphanOfAMemberWithNoRecordKeepsItsLaterWrites` | Looser: it had dropped its unmarked put and delete | Its old form failed, and so showed [a new bug](bugs/upgrade-gives-up-puts-since-recovery.md) |
 | `TestAnAddCountsOnceThoughTheHeirsClockIsSlow` | Narrower: it sends attempts as clients do | The rest is [an open bug](bugs/late-first-attempt-repeats-update.md) |
 | The oracle in `sim/stale.go` | Mostly stricter: it requires a copy. It uses the product's `AsOf`, so it can't catch an error there | |
+| `TestALongCommandEndsAfterAHiddenClose` | Looser: 3 s had become about 4 | The limit is back, less the machine's stalls |
+| `TestTheWritesOfOneLongCommandAreNotRefused` | Looser: it lost the case of unread input, and excuses a freeze that the product reports | That case is back. A false freeze would still pass |
+| `TestAWatchKeepsItsRateBesideItsClientsGets` | Two more events for each move, with reason | |
+| `TestEveryPackageAndTestHasAJob` | Slightly looser: open bugs' tests that need `-full` have a job, but CI doesn't run it | |

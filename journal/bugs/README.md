@@ -84,6 +84,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [With a lead, a server that ran on behind a cut disputed the time, and could win](lead-cut-splits-clocks.md) | a tester of the fixes |
 | fixed | [A later saved time split a cluster clock that had a lead](lead-splits-saved-times.md) | a tester of the fixes |
 | fixed | [A newcomer that restarted dropped the last copy of a shard](left-out-copy-dropped.md) | an outside tester |
+| fixed | [A spare that returned with given-up servers let them serve their old shard](live-spare-ends-search-of-given-up.md) | a tester of fixes |
 | fixed | [After a power cut, a damaged write that was never acknowledged displaces the acknowledged value](lone-damaged-write-after-power-cut.md) | a tester of the fixes |
 | fixed | [The members that a lone heir's `recover` had overruled served beside it](lone-heir-splits-cluster.md) | a tester |
 | fixed | [A long Redis `DEL` goes on after a close that a full buffer hides](long-del-outlives-hidden-close.md) | a tester of fixes |

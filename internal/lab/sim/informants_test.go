@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,15 +13,21 @@ import (
 
 // returnAfterRecovery gives up the first few founders, replaces the rest, and starts those again. A search would list
 // a server of the recovered shard, whose views are slow to come. It reports whether they have served x from before.
-func (s scene) returnAfterRecovery(givenUp int) (stale bool) {
+// A spare, if there is one, is away as long as they are.
+func (s scene) returnAfterRecovery(givenUp int, withSpare bool) (stale bool) {
 	founders := append([]*machine(nil), s.machines...)
 	s.setX(founders[0], 1)
+	away := slices.Clone(founders[:givenUp])
+	if withSpare {
+		s.addServer(founders[0].region)
+		away = append(away, s.machines[3])
+	}
 	for range 3 {
 		s.addServer(founders[0].region)
 	}
-	heir := s.machines[3]
+	heir := s.machines[len(s.machines)-3]
 	s.runFor(ms * 500)
-	for _, m := range founders[:givenUp] {
+	for _, m := range away {
 		s.stop(m)
 	}
 	s.acceptLossAt(heir)
@@ -32,8 +39,11 @@ func (s scene) returnAfterRecovery(givenUp int) (stale bool) {
 	s.setX(heir, 2)
 
 	s.informants = quorum.Set{heir.id}
+	for _, spare := range away[givenUp:] {
+		s.informants.Add(spare.id)
+	}
 	s.loses = func(k *packet) bool { return k.from.id >= heir.id && k.to < heir.id }
-	for _, m := range founders[:givenUp] {
+	for _, m := range away {
 		s.start(m)
 	}
 	for end := s.now + 15*time.Second; s.now < end; s.runFor(500 * ms) {
@@ -48,7 +58,13 @@ func (s scene) returnAfterRecovery(givenUp int) (stale bool) {
 
 func TestServersThatWereGivenUpHearWhomTheirSearchFinds(t *testing.T) {
 	play(t, func(s scene) {
-		s.require(!s.returnAfterRecovery(2), "they have served their old shard")
+		s.require(!s.returnAfterRecovery(2, false), "they have served their old shard")
+	})
+}
+
+func TestASpareThatReturnsWithThemEndsNoSearch(t *testing.T) {
+	play(t, func(s scene) {
+		s.require(!s.returnAfterRecovery(2, true), "they have served their old shard")
 	})
 }
 
@@ -56,7 +72,7 @@ func TestServersThatWereGivenUpHearWhomTheirSearchFinds(t *testing.T) {
 func TestAWholeShardThatWasGivenUpLooksForTheCluster(t *testing.T) {
 	bug := openbug.Expect(t, "whole-given-up-shard-serves-before-joining")
 	play(t, func(s scene) {
-		if s.returnAfterRecovery(3) {
+		if s.returnAfterRecovery(3, false) {
 			bug.Error("they have served their old shard")
 		}
 	})

@@ -13,17 +13,15 @@ const maxSearches = 256
 // Search exchanges member lists with whoever is at the addresses, and returns when
 // each has answered, refused or timed out. Unlike seek, it leaves nothing to chance.
 //
-// If no other server is live, those that are listed may have found only each other. So it
-// then tries every address of every seed too. It returns the others that are live in the end.
+// Those that are listed, live or not, may have found only each other. So the first
+// search tries every address of every seed too. It returns the others that are live in the end.
 func (g *Gossip) Search(id quorum.ServerID, addresses []string) quorum.Set {
 	s := g.current()
 	var tries sync.WaitGroup
 	for _, address := range addresses {
 		tries.Go(func() { s.exchange(id, address) })
 	}
-	if len(g.othersLive()) == 0 {
-		g.seedsSearched.Do(s.searchSeeds)
-	}
+	g.seedsSearched.Do(s.searchSeeds)
 	tries.Wait()
 	return g.othersLive()
 }

@@ -13,12 +13,12 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
-func TestASearchTriesEverySeedUnlessAServerIsLive(t *testing.T) {
+func TestASearchTriesEverySeed(t *testing.T) {
 	const seeds = 2 * maxSearches
 	for state, want := range map[placement.State]struct {
 		dials int32
 		live  quorum.Set
-	}{placement.Waiting: {1 + seeds, nil}, placement.Live: {1, quorum.Set{2}}} {
+	}{placement.Waiting: {1 + seeds, nil}, placement.Live: {1 + seeds, quorum.Set{2}}} {
 		var dials atomic.Int32
 		g, peer := alone(t, 1), Member{ID: 2, Address: "127.0.0.1:1", State: state}
 		g.cfg.Dial = func(context.Context, string) (net.Conn, Member, error) {
