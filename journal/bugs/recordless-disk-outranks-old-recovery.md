@@ -1,13 +1,20 @@
 # A disk with no record undoes later writes, if an earlier release gave it up
 
-**Open.** Lost data. Found by a tester of the fixes, as what is left of [a given-up write's return](recordless-disk-serves-given-up-write.md).
+**Open**, in part. Lost data. Found by a tester of the fixes, as what is left of [a given-up write's return](recordless-disk-serves-given-up-write.md).
 
-**How it shows.** On real servers. `a7246072` gave two servers up, and they took puts behind a cut. After the upgrade, one's disk lost its first log file and its checkpoints, and ran during a second `recover`.
-Its puts replaced a put and an add that the whole survivor had, and neither was saved under `lost+found/`. A scripted merge shows the put's loss after a recovery by `f84ebdee` too.
+**How it showed.** On real servers. `a7246072` gave two servers up, and they took puts behind a cut. After the upgrade, one's disk lost its first log file and its checkpoints, and ran during a second `recover`.
+Its puts replaced a put and an add that the whole survivor had, and neither was saved under `lost+found/`. A scripted merge showed the put's loss after a recovery by `f84ebdee` too.
 
-**Cause.** `a7246072` recorded no recovery, and the damaged disk's age is unknown, so the two copies count as equal and the higher tag wins. After a recovery by `f84ebdee`, a tag is judged by its time.
+**Cause.** `a7246072` recorded no recovery, and the damaged disk's age is unknown, so the two copies count as equal and the higher tag won. After a recovery by `f84ebdee`, a tag is judged by its time.
 
-**What is left to try.** A put with no bump should not displace one that has the bump of the shard's era, and whatever it displaces should be saved. That was not tried.
-An update's own tag is not enough to go by: the earlier release may have made it, and then a later put with no bump.
+**What is fixed** (`rescue/unrecorded.go`). The view's number shows the era. A version that doesn't show that era no longer displaces a put, a delete or a ballot that has its bump, nor an update whose proposal has it.
+It goes to `lost+found/` instead. If it displaces any other value that may be from since the recovery, that is saved there.
 
-**Test.** `TestADiskThatAnEarlierReleaseGaveUpUndoesNoLaterWrite`, which is expected to fail.
+**What is left.** The given-up put is still served in place of a write that the earlier release made. The two copies are then just as they would be if the survivor had missed a real put, and to refuse that would bring [another bug](upgrade-gives-up-puts-since-recovery.md) back.
+The same goes for an update of a value with no bump, once its proposal has been collected. A mark in the update's own tag would settle that, but it changes the versions of updates, and was not tried.
+A delete that is undone leaves nothing to save. By reading, a given-up proposal that is still open is also taken in if the survivor has none for that object.
+
+**Cost.** After such a recovery, a disk with no record may put values under `lost+found/` that real writes had replaced.
+
+**Tests.** `TestADiskThatAnEarlierReleaseGaveUpUndoesNoLaterWrite`, `TestADiskThatAnEarlierReleaseGaveUpReplacesNoLaterProposal` and `TestADiskWithNoRecordSavesWhatItMayHaveUndone`.
+`TestADiskThatAnEarlierReleaseGaveUpUndoesNoWriteWithoutABump` is expected to fail.

@@ -9,14 +9,13 @@ import (
 )
 
 // The disk's server was given up by an earlier release, and took a put behind a cut. Damage has since cost it the shard's record.
-func TestADiskThatAnEarlierReleaseGaveUpUndoesNoLaterWrite(t *testing.T) {
+// The later write has no bump, so the two copies are just as they would be if the survivor had missed a real put.
+func TestADiskThatAnEarlierReleaseGaveUpUndoesNoWriteWithoutABump(t *testing.T) {
 	bug := openbug.Expect(t, "recordless-disk-outranks-old-recovery")
-	unbumped := sinceRecovery
-	unbumped.Bumped = 0
-	for release, h := range map[string]register.Horizon{"a7246072": {}, "f84ebdee": unbumped} {
-		later := pageWithK(recoveredTo+3, h, since(at(30, "15")))
-		s := memberOf(later).takeIn(reconfig.ForRecovery, pageWithK(reconfig.Oldest, register.Horizon{}, at(50, "100")))
+	for release, h := range earlierRecoveries() {
+		s := memberOf(pageWithK(recoveredTo+3, h, at(30, "15"))).takeIn(reconfig.ForRecovery, pageWithK(reconfig.Oldest, register.Horizon{}, at(50, "100")))
 		if string(s.saved["k"].Value.Data) != "15" {
+			s.requireK(t, release, "100", "15")
 			bug.Errorf("a put that %s gave up has undone a later one", release)
 		}
 	}

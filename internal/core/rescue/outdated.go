@@ -122,10 +122,15 @@ func (s *Shard) dropOvertaken(j *merge, page *reconfig.Page) bool {
 	for _, o := range page.Objects {
 		own, b := s.shard.Copy().Entry(o.Name), s.ballotsOf(j, o.Name)
 		flush := reconfig.FlushRecord(o.Name)
-		if !s.overtaken(held{own.Tag, b.own}, s.shard.AsOf(), held{o.Version.Tag, b.source}, page.Horizon, theirs[flush].Max(s.shard.Copy().Entry(flush).Tag)) {
+		if !s.outranksUnduly(o.Name, own.Tag, s.shard.AsOf(), held{o.Version.Tag, b.source}, page.Horizon) &&
+			!s.overtaken(held{own.Tag, b.own}, s.shard.AsOf(), held{o.Version.Tag, b.source}, page.Horizon, theirs[flush].Max(s.shard.Copy().Entry(flush).Tag)) {
 			continue
 		}
 		if !own.Deleted && !own.Damaged {
+			if hasCommits(own.Name, own.Tag) {
+				s.dropOwnProposal(j, own, page)
+				return false
+			}
 			s.shard.Saved.KeepUnread(own.Name)
 		}
 		if !s.drop(j, own) {
