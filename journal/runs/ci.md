@@ -95,3 +95,4 @@ The first two runs shared their machine with other work.
 | `187f6057` | 1 of 547 failed, in 32 minutes, alone on its machine | `TestACutOffRegionMovesNothingWithFiveCopies` | There was no time to trace it, so we put the code back to `f84ebdee` |
 | `a111e960`, which has that code | 1 of 527 failed, in 32 minutes | The same test | [A late `init` made founders lose their seats](../bugs/late-init-moves-shards.md). The revert had bought nothing, and was undone. One failure of a test says more about old code than two passes do |
 | `7cb07e16` | 1 job failed, at a load average of 100 | `TestASplitSurvivesAPowerCutAtEveryStep` | [A buffer was written twice](../bugs/ci-split-test-under-race.md) |
+| Some jobs, beside a whole run | 1 of 59 failed | `TestUnreadObjectsExpireAfterEveryServerRestarted` | Each server took 2 s to start, so the last was up only as the objects' second of grace ended. That second now counts from their time or from the last start, whichever is later |

@@ -94,7 +94,8 @@ func TestUnreadObjectsExpireAfterEveryServerRestarted(t *testing.T) {
 		s.Kill()
 	}
 	c.boot(servers...)
-	time.Sleep(time.Until(mortals[len(mortals)-1].latest.Add(expiryGrace)))
+	// On a busy machine, their time may have come before the last server has started.
+	time.Sleep(max(time.Until(mortals[len(mortals)-1].latest), 0) + expiryGrace)
 	for _, s := range servers { // a listing or a read would itself have them deleted
 		if expired := c.metric(s, "theseus_expired_total"); int(expired) != len(mortals) {
 			t.Errorf("%v after their time, a server has deleted %.0f of %d objects", expiryGrace, expired, len(mortals))
