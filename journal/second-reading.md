@@ -137,3 +137,4 @@ A later reader went through the changes to the scheduler and to some tests' scen
 | `TestTheWritesOfOneLongCommandAreNotRefused` | Looser: it lost the case of unread input, and excuses a freeze that the product reports | That case is back. A false freeze would still pass |
 | `TestAWatchKeepsItsRateBesideItsClientsGets` | Two more events for each move, with reason | |
 | `TestEveryPackageAndTestHasAJob` | Slightly looser: open bugs' tests that need `-full` have a job, but CI doesn't run it | |
+| `TestUnreadObjectsExpireAfterEveryServerRestarted` | The old form was wrong: the promise counts from a shard's having a quorum. The new one is as strict, but no longer limits how long three starts take | |

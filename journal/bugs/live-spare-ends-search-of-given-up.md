@@ -11,5 +11,6 @@
 **Not chosen.** To ask only servers that have seats would trust one whose own shards are just as old. To wait a moment for further answers would rest on a timeout.
 
 **Cost.** It falls only on a restarted server whose shards still name a member that gossip has given up. A silent seed now delays it by about 4 s even beside live servers. A server that gossip lists, and that it can't reach, delays it by up to 30 s, as a member did already.
+The fix's tester cut one such link beside a dead member: the shards that needed the restarted server's vote stopped for 31 to 34 s in five runs, against 5 to 6 s before. We keep that, as the bug lost data.
 
 **Tests.** `TestASpareThatReturnsWithThemEndsNoSearch`. `TestASearchTriesEverySeed` used to require that a live server ends the search, which was the bug.

@@ -17,6 +17,7 @@ Nor did stale input count on a closed connection, which was taken to have closed
 To date the wait by any bytes that were read would refuse slow uploads, and callers that idle after a TLS handshake.
 
 **Cost.** Two more kinds of caller that close their side get *unavailable*. One sent several segments to a server that was frozen for a second. The other went on sending while a command had no answer for 250 ms.
+A slow link can do that to a caller that never paused: at 1 Mbit/s, a `DEL` of 1,000 keys and a `SET` of 50 KB, sent at once with a close, were refused ten times of ten.
 
 **What is left.** By reading, last words still hide a close if the server froze for under a second, before it had read the write. So does a further HTTP request, pipelined behind a write that waits at a running server.
 These belong to [the open bug](unanswered-write-undoes-later.md).

@@ -14,7 +14,12 @@ It goes to `lost+found/` instead. If it displaces any other value that may be fr
 The same goes for an update of a value with no bump, once its proposal has been collected. A mark in the update's own tag would settle that, but it changes the versions of updates, and was not tried.
 A delete that is undone leaves nothing to save. By reading, a given-up proposal that is still open is also taken in if the survivor has none for that object.
 
+The fix's tester showed two more cases on real servers, in four runs of four each. Both are older than the fix.
+
+- A delete that this release made is undone once its tombstone has been collected, if the put behind the cut came after that. It looks like a real put that the survivor missed. No test has this case.
+- If the survivor's disk has lost its record too, the view is from before the recovery of `a7246072`, and shows no era. Given-up puts replaced 28 later values, and **none was saved.** A fix is left to try: compare the eras of the two tags themselves.
+
 **Cost.** After such a recovery, a disk with no record may put values under `lost+found/` that real writes had replaced.
 
 **Tests.** `TestADiskThatAnEarlierReleaseGaveUpUndoesNoLaterWrite`, `TestADiskThatAnEarlierReleaseGaveUpReplacesNoLaterProposal` and `TestADiskWithNoRecordSavesWhatItMayHaveUndone`.
-`TestADiskThatAnEarlierReleaseGaveUpUndoesNoWriteWithoutABump` is expected to fail.
+`TestADiskThatAnEarlierReleaseGaveUpUndoesNoWriteWithoutABump` and `TestTwoDisksWithNoRecordUndoNoLaterWrite` are expected to fail.
