@@ -27,6 +27,7 @@ var testOnly = []string{
 	"allow-faults",
 	"emulate-rtt",
 	"emulate-jitter",
+	"emulate-disk",
 	"emulate-clock-error",
 	"eager-tombstone-gc",
 }
