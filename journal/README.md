@@ -105,6 +105,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [promises-settled](promises-settled.md) | where the documents contradicted each other or promised less than the brief |
 | [undoing-fixes](undoing-fixes.md) | whether a fix's test fails without the fix |
 | [measuring](measuring.md) | the load generator |
+| [trusting-the-benchmark](trusting-the-benchmark.md) | stalls that were the load generator's; slow disks and links |
 | [measuring-rooms](measuring-rooms.md) | how late a watcher sees each frame; reboots and evictions |
 | [comparing-with-etcd](comparing-with-etcd.md) | giving etcd a fair deal |
 

@@ -30,7 +30,7 @@ clients and events, reads everything back and checks the history. It exits 1 if
 a promise was broken. The standard workloads are built in: driftline, handover,
 sleeper, two-deaths and more. So are those in workloads/targets, such as targets/mix.
 
-Except for watch, the commands below spread one run over several machines: see
+Except for warm and watch, the commands below spread one run over several machines: see
 docs/benchmarking.md.`,
 		Example: `  theseus bench handover --duration 30s --html report.html
   theseus bench driftline --scale 0.1 --calm --binary old/theseus`,
@@ -43,7 +43,7 @@ docs/benchmarking.md.`,
 	// because the generator pays for TLS too. Turn it on for figures that you will size a fleet by. See journal/security.md.
 	cmd.Flags().BoolVar(&run.servers.opts.Secure, "secure", false, "use TLS and a token for each client, with throwaway credentials")
 	cmd.Flags().IntVar(&run.sample, "sample", 1, benchflag.SampleUsage)
-	cmd.AddCommand(benchHostCommand(), benchStopCommand(), benchLoadCommand(), benchMergeCommand(), benchEchoCommand(), benchFilesCommand(), benchWatchCommand())
+	cmd.AddCommand(benchHostCommand(), benchStopCommand(), benchLoadCommand(), benchMergeCommand(), benchEchoCommand(), benchFilesCommand(), benchWarmCommand(), benchWatchCommand())
 	root.AddCommand(cmd)
 }
 
@@ -67,7 +67,10 @@ func (b *benchServers) register(flags *pflag.FlagSet) {
 
 func (b *benchServers) options(w *workload.Workload, emulate bool) cluster.Options {
 	opts := b.opts
-	opts.Flags, opts.Replicas = strings.Fields(b.flags), w.Replicas
+	opts.Flags, opts.Replicas, opts.LateWipes = strings.Fields(b.flags), w.Replicas, true
+	if w.DiskSpeed > 0 {
+		opts.Flags = append(opts.Flags, "--emulate-disk", fmt.Sprint(w.DiskSpeed))
+	}
 	if notice := w.ShortestNotice(); notice > 0 {
 		// Not as a flag, which an older --binary would refuse.
 		opts.Env = append(opts.Env, "THESEUS_NOTICE="+notice.String())

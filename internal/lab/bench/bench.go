@@ -5,6 +5,8 @@
 //	load      plays the clients
 //	room      plays the live rooms
 //	fleet     does the events to the servers, and watches them
+//	link      delays what a client sends and gets
+//	machine   readies a generator's memory, and watches its machine
 //	echo      relates machines' clocks
 //	record    holds what load and fleet measure, and merges it
 //	report    checks and presents it
@@ -22,6 +24,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/fleet"
 	"github.com/theseus-mem/theseus/internal/lab/bench/load"
+	"github.com/theseus-mem/theseus/internal/lab/bench/machine"
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 )
@@ -72,6 +75,7 @@ func Run(ctx context.Context, w *workload.Workload, system System, opts Options)
 	if err := clients.preload(ctx); err != nil {
 		return nil, err
 	}
+	defer machine.MakeRoom(clients.garbage())()
 
 	run := &record.Run{Workload: w, Start: time.Now(), System: system.Name(), Hosts: make([]record.Host, 1)}
 	timeline := log.follow(w, run.Start)

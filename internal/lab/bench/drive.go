@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/echo"
 	"github.com/theseus-mem/theseus/internal/lab/bench/load"
+	"github.com/theseus-mem/theseus/internal/lab/bench/machine"
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 	"github.com/theseus-mem/theseus/internal/lab/history"
@@ -49,6 +50,9 @@ func Drive(ctx context.Context, w *workload.Workload, opts DriveOptions) (*recor
 	timeline := log.follow(w, opts.Start)
 	if late := time.Since(opts.Start); (opts.Play || opts.Arrive) && late > 0 {
 		return nil, fmt.Errorf("the clients were ready %v after the start: choose a later one", late.Round(time.Millisecond))
+	}
+	if opts.Play {
+		defer machine.MakeRoom(clients.garbage())()
 	}
 	var prober *echo.Prober
 	if opts.Echo != "" {

@@ -113,7 +113,7 @@ func keepSeated(processes *cluster.Cluster, servers *fleet.Fleet) error {
 		errs = append(errs, s.Remove())
 	}
 	text, err := json.Marshal(state)
-	return errors.Join(append(errs, err, os.WriteFile(statePath(processes.Dir()), text, 0o644))...)
+	return errors.Join(append(errs, err, processes.EmptyBin(), os.WriteFile(statePath(processes.Dir()), text, 0o644))...)
 }
 
 // StopHost kills the servers that Host left in a folder. Unless their disks are

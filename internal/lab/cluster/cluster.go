@@ -49,7 +49,10 @@ type Options struct {
 	PortBase int    // take the lowest free ports from here; default: anywhere outside the ephemeral range
 	Host     string // the name by which other machines reach this one; default: loopback only
 	Label    string // goes between region and number in servers' names, to tell machines apart
-	Detach   bool   // servers outlive this process, for Adopt to find again
+	// LateWipes moves a removed server's disk out of reach, and deletes it with EmptyBin or when room is short.
+	// Deleting gigabytes stalls the syncs of the servers that share the device, which a real server's end would not.
+	LateWipes bool
+	Detach    bool // servers outlive this process, for Adopt to find again
 }
 
 // Spec is what one server has beyond the cluster's Options.
@@ -65,6 +68,7 @@ type Spec struct {
 type Cluster struct {
 	opts    Options
 	tempDir bool
+	bin     bin
 
 	mu      sync.Mutex
 	servers []*Server // those not yet removed
@@ -237,7 +241,7 @@ func (c *Cluster) CloseKeepingLogs() error {
 		removals.Go(s.Remove)
 	}
 	defer c.releaseRetired(0)
-	return removals.Wait()
+	return errors.Join(removals.Wait(), c.EmptyBin())
 }
 
 // Close also removes Dir, if it is temporary.

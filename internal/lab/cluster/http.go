@@ -137,6 +137,20 @@ func (m Metrics) Sum(name string, labels ...string) float64 {
 	return sum
 }
 
+// Buckets adds up all the series of a histogram, by their upper bounds.
+func (m Metrics) Buckets(name string) map[float64]float64 {
+	counts := map[float64]float64{}
+	for series, value := range m {
+		if labels, ok := strings.CutPrefix(series, name+"_bucket{"); ok {
+			_, text, _ := strings.Cut(labels, `le="`)
+			if bound, err := strconv.ParseFloat(strings.TrimSuffix(text, `"}`), 64); err == nil {
+				counts[bound] += value
+			}
+		}
+	}
+	return counts
+}
+
 // Metrics reads the server's /metrics.
 func (s *Server) Metrics(ctx context.Context) (Metrics, error) {
 	body, err := s.call(ctx, http.MethodGet, "/metrics", nil)

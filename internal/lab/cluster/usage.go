@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"github.com/prometheus/procfs"
 )
 
 // Usage is what the kernel has counted for a process. It is zero without Linux's /proc.
@@ -14,6 +16,8 @@ type Usage struct {
 	// SystemCalls counts from the first call of Usage. It stays zero unless we may trace the kernel.
 	SystemCalls     float64
 	ContextSwitches float64 // of the threads that are still alive
+	CoreWait        float64 // seconds for which those were ready, and had no core
+	KernelCPU       float64 // seconds
 	Memory          float64 // resident bytes, without mapped files
 }
 
@@ -31,7 +35,16 @@ func (p *Process) Usage() (u Usage) {
 			return n
 		}
 		u.ContextSwitches += field("voluntary_ctxt_switches") + field("nonvoluntary_ctxt_switches")
+		if times, err := os.ReadFile(thread + "/schedstat"); err == nil {
+			var ran, waited float64 // ns
+			_, _ = fmt.Sscan(string(times), &ran, &waited)
+			u.CoreWait += waited / 1e9
+		}
 		u.Memory = 1024 * (field("RssAnon") + field("RssShmem"))
+	}
+	if process, err := procfs.NewProc(p.Pid()); err == nil {
+		stat, _ := process.Stat()
+		u.KernelCPU = procfs.ProcStat{STime: stat.STime}.CPUTime()
 	}
 	p.tracing.Do(func() {
 		for _, thread := range threads {

@@ -125,7 +125,7 @@ func (f *Fleet) owns(seat workload.Seat) bool {
 
 func (f *Fleet) admit(server Server, seat workload.Seat, newcomer bool) {
 	m := &member{Server: server, seat: seat.ID, site: seat.Site}
-	m.series = record.Series{Name: server.Name(), ID: server.ID(), Newcomer: newcomer}
+	m.series = record.Series{Name: server.Name(), ID: server.ID(), Region: seat.Region, Newcomer: newcomer}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.members, f.everyone = append(f.members, m), append(f.everyone, m)

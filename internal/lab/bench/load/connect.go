@@ -72,6 +72,6 @@ func (g *Generator) dialer(c *client) DialFunc {
 		for only := g.reachable.Load(); only != nil && !(*only)[address] && ctx.Err() == nil; only = g.reachable.Load() {
 			wait.Sleep(ctx, time.Second) // as TCP repeats a SYN that was lost
 		}
-		return c.dial(ctx, address)
+		return c.dial(ctx, g.w.ClientLink, address)
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"time"
 
+	"github.com/theseus-mem/theseus/internal/lab/bench/link"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 )
 
@@ -126,17 +126,16 @@ func (b *sleepState) mostAttempts() (most int) {
 	return most
 }
 
-func (c *client) dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: time.Minute}
+func (c *client) dial(ctx context.Context, over *workload.Link, address string) (net.Conn, error) {
 	if c.sleepState == nil {
-		return dialer.DialContext(ctx, "tcp", address)
+		return link.Dial(ctx, over, address)
 	}
 	c.sleepState.awaitWaking()
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	c.sleepState.countAttempt(address)
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	conn, err := link.Dial(ctx, over, address)
 	if err != nil {
 		return nil, err
 	}

@@ -56,9 +56,8 @@ func (t *tally) count(o op, timing timing, out outcome) {
 	if o.due < 0 {
 		return
 	}
-	t.load.Late.Add(timing.late)
 	second := &t.load.Seconds[int(o.due)]
-	second.Late = max(second.Late, timing.late)
+	second.Late.Add(timing.late)
 	server := second.ByServer[timing.server]
 	server.Ops++
 	add(&second.Latency[o.class])

@@ -14,7 +14,7 @@ import (
 )
 
 // header changes whenever an older file would be misread.
-const header = "theseus bench record 7\n"
+const header = "theseus bench record 8\n"
 
 // Save writes the run to path, which appears only once it is whole.
 func (r *Run) Save(path string) error {

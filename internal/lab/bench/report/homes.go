@@ -6,8 +6,13 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 )
 
-// floorOf is the least that the p99 of a class can be, in milliseconds. For visitors the furthest home sets it.
+// floorOf is the least that the p99 of a class can be, in milliseconds.
 func floorOf(w *workload.Workload, region string, class record.Class) float64 {
+	return w.ClientLink.MeanRTT() + floorAtServer(w, region, class)
+}
+
+// floorAtServer leaves out the client's own link. For visitors the furthest home sets it.
+func floorAtServer(w *workload.Workload, region string, class record.Class) float64 {
 	nearest, furthest := w.Abroad(region)
 	switch {
 	case class == record.HomeWrite && w.HasHomes() && w.Places.Home.Survive == space.Region:

@@ -23,6 +23,7 @@ func (r *Report) Print(out io.Writer) {
 	if len(r.Events) > 0 {
 		r.eventTable().print(out)
 	}
+	r.windowTable().print(out)
 	r.facts().print(out)
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(out, "WARNING: %s\n", warning)
@@ -86,6 +87,7 @@ func (r *Report) SaveHTML(path string) error {
 	err := template.Must(template.New("page").Parse(page)).Execute(&out, map[string]any{
 		"Report": r, "Heading": r.heading(), "Plots": plots,
 		"Facts": r.facts(), "Latencies": r.latencyTable(), "Rooms": r.roomTable(), "Events": r.eventTable(), "Servers": r.serverTable(),
+		"Windows": r.windowTable(),
 	})
 	if err != nil {
 		return err

@@ -22,6 +22,7 @@ type Report struct {
 
 	Overall      Latency                   `json:"overall"`
 	Latencies    []Latency                 `json:"latencies"`
+	Windows      []Window                  `json:"windows"`
 	Steady       []Steady                  `json:"steady,omitempty"`
 	Offered      float64                   `json:"offered_per_s"`
 	Succeeded    float64                   `json:"succeeded_per_s"`
@@ -83,6 +84,7 @@ func New(run *record.Run) *Report {
 	r.addWarnings()
 	r.Generators = generators(run)
 	r.plotLateness(run)
+	r.addWindows(run)
 	return r
 }
 
@@ -104,7 +106,9 @@ func generators(run *record.Run) Generators {
 	g := Generators{Machines: len(run.Machines)}
 	var late record.Histogram
 	for _, load := range run.Loads {
-		late.Merge(load.Late)
+		for _, second := range load.Seconds {
+			late.Merge(second.Late)
+		}
 		g.Clients += load.Clients
 	}
 	g.LateP50, g.LateP99, g.LateMost = Millis(late.Quantile(0.5)), Millis(late.Quantile(0.99)), Millis(late.Quantile(1))
@@ -130,7 +134,7 @@ func (r *Report) plotLateness(run *record.Run) {
 			if at == len(line.Points) {
 				line.Points = append(line.Points, Point{float64(at) + 0.5, 0})
 			}
-			line.Points[at].Value = max(line.Points[at].Value, float64(millis(load.Seconds[at].Late)))
+			line.Points[at].Value = max(line.Points[at].Value, load.Seconds[at].Late.Quantile(1))
 		}
 	}
 	r.plot("lateness", "How late the load generators were, by second", "ms", line)

@@ -20,6 +20,7 @@ type Cost struct {
 	MeanMemory     float64 `json:"mean_memory_bytes"`
 	PeakMemory     float64 `json:"peak_memory_bytes"`
 	Written        float64 `json:"bytes_written"`
+	Logged         float64 `json:"bytes_logged"` // by all servers: every copy, with parity, padding and cleaning
 	Across         float64 `json:"bytes_across_regions"`
 	AcrossPerOp    float64 `json:"bytes_across_regions_per_operation"`
 	OverTwoCopies  float64 `json:"across_regions_over_two_copies"` // of what was written
@@ -38,6 +39,9 @@ type Server struct {
 	From       float64 `json:"from_s"`
 	Until      float64 `json:"until_s"`
 	Cores      float64 `json:"mean_cores"`
+	Kernel     float64 `json:"mean_cores_in_kernel"` // of those
+	CoreWait   float64 `json:"mean_threads_waiting_for_a_core"`
+	Syncing    float64 `json:"share_of_time_syncing"`
 	Copied     float64 `json:"bytes_copied_in"`
 	PeakMemory float64 `json:"peak_memory_bytes"`
 	Disk       float64 `json:"last_disk_bytes"`
@@ -47,16 +51,26 @@ type Server struct {
 }
 
 // growth is how much each counter grew since the sample before, or since a restart.
-func growth(before, now record.Counters) record.Counters {
-	if now[record.CPU] < before[record.CPU] || now[record.SentAcross] < before[record.SentAcross] {
-		return now
+func growth(before, now record.Sample) record.Sample {
+	stolen := 0.0 // the machine's count goes on through a restart, and began before a newcomer
+	if before.Counters[record.Stolen] > 0 {
+		stolen = now.Counters[record.Stolen] - before.Counters[record.Stolen]
 	}
-	return now.Plus(-1, before)
+	if now.Counters[record.CPU] < before.Counters[record.CPU] || now.Counters[record.SentAcross] < before.Counters[record.SentAcross] {
+		before = record.Sample{}
+	}
+	now.Counters, now.Answered = now.Counters.Plus(-1, before.Counters), maps.Clone(now.Answered)
+	now.Counters[record.Stolen] = stolen
+	for within := range now.Answered {
+		now.Answered[within] -= before.Answered[within]
+	}
+	return now
 }
 
 // interval is the time between two samples. Its counters are rates.
 type interval struct {
 	record.Sample
+	from     float64
 	measured float64 // seconds of it that fall in the measured time
 }
 
@@ -68,8 +82,9 @@ func intervals(series record.Series, duration float64) (list []interval) {
 	for i := 1; i < len(samples); i++ {
 		before, now := samples[i-1], samples[i]
 		if measured := min(now.At, duration) - max(before.At, 0); measured > 0 {
-			now.Counters = record.Counters{}.Plus(1/(now.At-before.At), growth(before.Counters, now.Counters))
-			list = append(list, interval{now, measured})
+			now = growth(before, now)
+			now.Counters = record.Counters{}.Plus(1/(now.At-before.At), now.Counters)
+			list = append(list, interval{now, before.At, measured})
 		}
 	}
 	return list
@@ -104,6 +119,7 @@ func (r *Report) addServers(run *record.Run) {
 				}
 			}
 			s.Cores, s.Copied = spent[record.CPU]/lived, spent[record.CopiedAcross]+spent[record.CopiedInRegion]
+			s.Kernel, s.CoreWait, s.Syncing = spent[record.KernelCPU]/lived, spent[record.CoreWait]/lived, spent[record.SyncTime]/lived
 			r.Servers = append(r.Servers, s)
 			r.Cost.PeakMemory = max(r.Cost.PeakMemory, s.PeakMemory)
 			total, serverSeconds = total.Plus(1, spent), serverSeconds+lived
@@ -116,7 +132,7 @@ func (r *Report) addServers(run *record.Run) {
 	c.Across, c.AcrossPerOp, c.OverTwoCopies = total[record.SentAcross], perOp[record.SentAcross], ratio(total[record.SentAcross], 2*c.Written)
 	c.InRegion, c.CopiedAcross, c.CopiedInRegion = total[record.SentInRegion], total[record.CopiedAcross], total[record.CopiedInRegion]
 	c.Relayed, c.Connections = ratio(total[record.Relayed], total[record.Requests]), total[record.Connections]/run.Workload.Duration
-	c.AcrossZones = total[record.SentAcrossZones]
+	c.AcrossZones, c.Logged = total[record.SentAcrossZones], total[record.Logged]
 	c.FalseAlarms = math.Round(total[record.FalseAlarms])
 	r.plotServers(seconds)
 	r.addPlacement(run)

@@ -98,9 +98,9 @@ func after(seconds *float64) string {
 }
 
 func (r *Report) serverTable() table {
-	t := table{Head: []string{"server", "from s", "until s", "cores", "peak memory", "copied in", "disk", "live", "goroutines", "links"}}
+	t := table{Head: []string{"server", "from s", "until s", "cores", "in the kernel", "waiting for one", "syncing", "peak memory", "copied in", "disk", "live", "goroutines", "links"}}
 	for _, s := range r.Servers {
-		t.row("%s\t%.0f\t%.0f\t%.2f\t%s\t%s\t%s\t%s\t%.0f\t%.0f", s.Name, s.From, s.Until, s.Cores,
+		t.row("%s\t%.0f\t%.0f\t%.2f\t%.2f\t%.2f\t%.0f%%\t%s\t%s\t%s\t%s\t%.0f\t%.0f", s.Name, s.From, s.Until, s.Cores, s.Kernel, s.CoreWait, 100*s.Syncing,
 			size(s.PeakMemory), size(s.Copied), size(s.Disk), size(s.Live), s.Goroutines, s.Links)
 	}
 	return t
@@ -153,6 +153,10 @@ func (r *Report) serverFacts(t *table) {
 	t.row("across regions\t%s an operation, which is %.2f times two copies of the %s written", size(c.AcrossPerOp), c.OverTwoCopies, size(c.Written))
 	if r.Workload.Zones > 1 {
 		t.row("across zones\t%s an operation", size(ratio(c.AcrossZones, float64(r.Overall.Ops-r.Overall.Failed))))
+	}
+	if c.Logged > 0 {
+		t.row("logs\t%s written, which is %.2f times the values and the copies that they took in", size(c.Logged),
+			ratio(c.Logged, float64(r.Workload.Replicas)*c.Written+c.CopiedInRegion+c.CopiedAcross))
 	}
 	t.row("relayed\t%.1f%% of the operations; clients opened %.1f connections a second", 100*c.Relayed, c.Connections)
 	t.row("copied\t%s within regions, %s across", size(c.CopiedInRegion), size(c.CopiedAcross))

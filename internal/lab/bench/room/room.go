@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/lab/bench/link"
 	"github.com/theseus-mem/theseus/internal/lab/bench/load"
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
@@ -56,7 +57,7 @@ func Open(ctx context.Context, w *workload.Workload, part workload.Part, connect
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelDials)
 	for _, p := range all.players {
-		group.Go(func() error { return p.connect(ctx, part.Region, connect) })
+		group.Go(func() error { return p.connect(ctx, part.Region, w.ClientLink, connect) })
 	}
 	if err := group.Wait(); err != nil {
 		all.Close()
@@ -83,11 +84,11 @@ func (all *Players) deal(part workload.Part) {
 	}
 }
 
-func (p *player) connect(ctx context.Context, region string, connect load.Connect) error {
+func (p *player) connect(ctx context.Context, region string, over *workload.Link, connect load.Connect) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	conn, err := connect(ctx, region, func(ctx context.Context, address string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return link.Dial(ctx, over, address)
 	})
 	if err != nil {
 		return err
