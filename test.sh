@@ -4,7 +4,7 @@
 #   (none)           unit tests, the simulator, and faults on real clusters, but for some slow tests
 #   all              those with the slow tests, and then lint and race
 #   lint             Go, TypeScript, JavaScript, C# and shell (test/lint/run), and the Helm chart
-#   quotes           check that every planted bug and mutant still fits the code; run it before each merge
+#   quotes           check that every planted bug has its site, and every mutant fits the code; run it before each merge
 #   race             the race detector, in tests and in real servers; needs a C compiler
 #   full [PATTERN]   what CI runs: all, the -full and -long forms, and open's short tests, as jobs side by side
 #   open [PATTERN]   the tests of docs/known-issues.md, to see which bugs still show
@@ -91,9 +91,8 @@ lint() {
 }
 
 quotes() {
-	step "the text of the core's planted bugs" run -short ./internal/lab/sim/planted
-	step "the text of the server's planted bugs and the clients' mutants" \
-		run -short -run '^(TestEarlyReuseBugsAreCaught|TestMutations)$' ./internal/server ./test/conformance
+	step "the sites of planted bugs" run -short ./internal/lab/sim/planted
+	step "the text of the clients' mutants" run -short -run '^TestMutations$' ./test/conformance
 }
 
 # race [units|clusters]: a test that is built with -race builds its servers so, and fails on a report in their logs.

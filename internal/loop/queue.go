@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/bufpool"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 const (
@@ -77,6 +78,9 @@ func (q *queue) take(pieces [][]byte, now time.Duration) (_ [][]byte, next time.
 		c := &q.chunks[q.first]
 		if c.due > now || q.taken.bytes >= limit {
 			return pieces, c.due
+		}
+		if plant.Bug == "output is put before it is written" {
+			bufpool.Put(c.bytes)
 		}
 		pieces, q.taken, c.bytes = append(pieces, c.bytes), c.end, nil
 	}

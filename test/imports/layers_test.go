@@ -15,7 +15,7 @@ var layers = []struct {
 	name    string
 	folders []string
 }{
-	{"the allocator", []string{"bufpool"}},
+	{"below the core", []string{"bufpool", "plant"}},
 	{"the core", []string{"core"}},
 	{"a server's parts", []string{"api", "auth", "frontend", "logqueue", "loop", "mesh", "socket", "store", "textfile", "tick", "wait", "wire"}},
 	{"the server and the client", []string{"server", "client"}},

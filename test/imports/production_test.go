@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -33,7 +34,7 @@ var testOnly = []string{
 }
 
 // The production image has no rigs and no fault hooks. A plain build has them
-// all, which also shows that the search can find each of them.
+// all, which also shows that the search can find each of them. Neither has a planted bug.
 func TestTheProductionImageLinksNoRigOrFaultHook(t *testing.T) {
 	dockerfile, err := os.ReadFile("../../deploy/Dockerfile")
 	if err != nil {
@@ -52,6 +53,33 @@ func TestTheProductionImageLinksNoRigOrFaultHook(t *testing.T) {
 			t.Errorf("a plain build lacks %q", text)
 		}
 	}
+	for _, name := range plantedBugs(t) {
+		if bytes.Contains(production, name) || bytes.Contains(plain, name) {
+			t.Errorf("the compiler has kept the site of the planted bug %q", name)
+		}
+	}
+}
+
+// plantedBugs returns the names at the sites in the program's source.
+func plantedBugs(t *testing.T) (names [][]byte) {
+	out, err := exec.Command("go", "list", "-deps", "-f", `{{if .Module}}{{if .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}{{end}}`, module+"cmd/theseus").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	site := regexp.MustCompile(`plant\.Bug [=!]= "([^"]+)"`)
+	for path := range strings.Lines(string(out)) {
+		source, err := os.ReadFile(strings.TrimSpace(path))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, m := range site.FindAllSubmatch(source, -1) {
+			names = append(names, m[1])
+		}
+	}
+	if len(names) == 0 {
+		t.Fatal("no site of a planted bug was found")
+	}
+	return names
 }
 
 // build returns the bytes of the theseus binary.

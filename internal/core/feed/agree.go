@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A version is agreed once each member of a quorum has said, in one view, that it holds that very version. Those are
@@ -69,15 +70,19 @@ func (f *Feed) ViewChanged() { clear(f.tallies) }
 
 // Heard counts a message if its sender was in this copy's view.
 func (f *Feed) Heard(from quorum.ServerID, epoch quorum.Epoch, m *register.Message) {
-	if f.log == nil && len(f.waiting) == 0 || epoch != f.reg.View().Epoch() || m.Origin != 0 || m.Flags&register.Tentative != 0 {
+	if f.log == nil && len(f.waiting) == 0 || epoch != f.reg.View().Epoch() && plant.Bug != "watchers count a member that spoke in another view" || m.Origin != 0 || m.Flags&register.Tentative != 0 {
 		return
 	}
 	t := f.tallies[m.Name]
 	if t == nil && f.reg.Held(m.Name).Less(m.Held) {
 		t = f.tallyOf(m.Name)
 	}
-	if t != nil && t.told.Less(m.Held) {
-		f.count(m.Name, t, t.find(m.Held), quorum.Vote{By: from, ConfigRange: m.ConfigRange})
+	held := m.Held
+	if plant.Bug == "watchers are given what a member has yet to sync" {
+		held = m.Tag
+	}
+	if t != nil && t.told.Less(held) {
+		f.count(m.Name, t, t.find(held), quorum.Vote{By: from, ConfigRange: m.ConfigRange})
 	}
 }
 
@@ -96,7 +101,11 @@ func (f *Feed) count(name string, t *tally, c *counted, vote quorum.Vote) (agree
 	if !c.votes.Has(vote.By) {
 		c.votes = append(c.votes, vote)
 	}
-	if agreed = c.value != nil && c.votes.Carry(f.reg.View()); agreed {
+	view := f.reg.View()
+	if plant.Bug == "watchers are given what only the old members hold" {
+		view = quorum.View{Current: view.Current}
+	}
+	if agreed = c.value != nil && (c.votes.Carry(view) || plant.Bug == "watchers are given what only their copy holds"); agreed {
 		f.tell(name, t, register.Version{Tag: c.tag, Value: *c.value})
 	}
 	return agreed
@@ -112,7 +121,7 @@ func (f *Feed) tell(name string, t *tally, v register.Version) {
 func (f *Feed) publishOnceSafe(name string, v register.Version) {
 	e, epoch := entryOf(name, v), f.reg.View().Epoch()
 	switch {
-	case f.owner.MayShow(e):
+	case f.owner.MayShow(e) || plant.Bug == "a watcher is sent what only the home has":
 		f.publish(name, v)
 	case f.host.Space().Transactions || !f.owner.Serves():
 		f.hint(e)

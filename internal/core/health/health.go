@@ -17,6 +17,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Peer is the estimate for one server.
@@ -39,6 +40,9 @@ func (p Peer) Delay(write bool) time.Duration {
 	case p.Suspect:
 		return p.RTT + time.Hour
 	case p.Impaired(), write && p.Sick == SlowDisk: // a read needs no sync
+		if plant.Bug == "calls don't go around a sick server" {
+			break
+		}
 		return p.RTT + p.Lag + timing.SickLag
 	case write:
 		return p.RTT + p.Lag + p.SyncLag

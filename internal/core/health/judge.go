@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Judge decides whether its own server is sick: alive, but much slower than its like.
@@ -114,6 +115,9 @@ func (j *Judge) Review(own Own, now time.Duration) {
 	for range min(1+int(own.Stall/timing.ProbeRound), freezeRounds) {
 		j.stalls.add(own.Stall)
 	}
+	if plant.Bug == "a slow disk is not counted" {
+		own.Sync = 0
+	}
 	j.disk.add(own.Sync)
 	if j.unansweredSince != 0 {
 		j.unansweredSince = min(j.unansweredSince+own.Stall, now) // the answers may be waiting unread
@@ -134,7 +138,7 @@ func (j *Judge) Review(own Own, now time.Duration) {
 			j.lateFor += elapsed
 		}
 		// The rest of the region must have room for this server's work.
-		if j.lateFor >= timing.SickLasting && !like.Busy && like.Late < 2*timing.SickLate && !j.verdict.Lasting {
+		if (j.lateFor >= timing.SickLasting || plant.Bug == "a moment's sickness evicts") && !like.Busy && like.Late < 2*timing.SickLate && !j.verdict.Lasting {
 			j.verdict.Lasting, j.strikes = true, max(j.strikes, lastingStrikes)
 		}
 	} else if prompt {
@@ -147,7 +151,9 @@ func (j *Judge) Review(own Own, now time.Duration) {
 	if stillLate || j.verdict.Sick() || now < j.hungUntil || j.unanswered(now) >= timing.Retry {
 		j.worriedUntil = now + window*timing.ProbeRound
 	}
-	j.reviewLag(now)
+	if plant.Bug != "a slow region keeps its clients" {
+		j.reviewLag(now)
+	}
 }
 
 func (j *Judge) lateness(over span, now time.Duration) time.Duration {
@@ -198,7 +204,11 @@ func (j *Judge) examine(like Report, fresh bool, now time.Duration) (late Cause,
 		over = lately // a single outage is soon forgiven
 	}
 	lateness := j.lateness(over, now)
-	if lateness < timing.SickLate+2*like.Late || j.overworked(like, now) {
+	limit := timing.SickLate + 2*like.Late
+	if plant.Bug == "a server is not compared with its region" {
+		limit = timing.SickLate
+	}
+	if lateness < limit || j.overworked(like, now) {
 		return Well, lateness < timing.SickLate/2+like.Late*3/2
 	}
 	switch stalls := j.stalls.mean(over); {
@@ -236,10 +246,14 @@ func (j *Judge) convict(cause Cause, stillLate bool, now time.Duration) {
 
 // acquit is for a round in which the server was prompt.
 func (j *Judge) acquit(now time.Duration) {
+	wait := probation[j.strikes]
+	if plant.Bug == "the probation doesn't grow" {
+		wait = min(wait, probation[lastingStrikes])
+	}
 	switch {
-	case j.verdict.Sick() && now-j.lateAt >= probation[j.strikes]:
+	case j.verdict.Sick() && now-j.lateAt >= wait:
 		j.verdict, j.told, j.clearAt = Sickness{}, false, now
-		if j.lateness(lately, now) >= timing.SickLate {
+		if j.lateness(lately, now) >= timing.SickLate && plant.Bug != "slow neighbours take turns at being sick" {
 			return // its like have become as slow, and must go on hearing that it is, or they would take turns at being sick
 		}
 		j.stalls, j.disk = series{}, series{}

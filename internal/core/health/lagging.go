@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // lag is a Judge's second verdict, which compares its server with the other regions. A server lags while
@@ -107,4 +108,9 @@ func (j *Judge) Stall() time.Duration {
 }
 
 // Starved reports whether a server with that Stall is far shorter of CPU than one with the usual.
-func Starved(stall, usual time.Duration) bool { return stall >= timing.SickLate+2*usual }
+func Starved(stall, usual time.Duration) bool {
+	if plant.Bug == "a starved cluster waits for its dead" {
+		usual = 0
+	}
+	return stall >= timing.SickLate+2*usual
+}

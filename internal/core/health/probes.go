@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Probe is a small piece of work that takes the same way as a client's value: through both
@@ -232,5 +233,8 @@ func (j *Judge) linkLateness(over span, now time.Duration, onlyNear bool) time.D
 		return 0
 	}
 	slices.Sort(each)
+	if plant.Bug == "one slow peer condemns a server" {
+		each[(len(each)-1)/2] = slices.Max(each)
+	}
 	return max(each[(len(each)-1)/2], (lossy-lossiest)/time.Duration(len(each)-1))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A client may send a plain write before its last one of that object has ended. This file is the relay's part in keeping
@@ -81,7 +82,7 @@ func (r *router) link(c *call) bool {
 	}
 	link := c.req.Link
 	if link.After != (tags.WriteID{}) {
-		if before, known := r.links.get(link.After); !known || before != nil && !r.follow(c, before) {
+		if before, known := r.links.get(link.After); !known && plant.Bug != "a relay takes a follower of a put that it doesn't know" || before != nil && !r.follow(c, before) {
 			return false
 		}
 	}
@@ -95,7 +96,7 @@ func (r *router) link(c *call) bool {
 func (r *router) unlink(c *call, reply *Reply) {
 	id := c.req.Link.ID
 	delete(r.links.older, id)
-	if reply.Status == register.OK {
+	if reply.Status == register.OK || plant.Bug == "a relay takes a failed put for a success" {
 		r.setLink(id, nil)
 	} else {
 		delete(r.links.newer, id)
@@ -112,7 +113,7 @@ func (r *router) follow(c, before *call) bool {
 	if !r.worthKeeping(c, to) {
 		return false
 	}
-	w.chained, c.retry.chained = true, true
+	w.chained, c.retry.chained = plant.Bug != "a relay retries a put that is followed", true
 	c.only, c.retry.given.After, c.retry.spent = to, w.given.ID, w.until-1
 	return true
 }
@@ -131,10 +132,12 @@ func (r *Request) linkUpdate() {
 		return
 	}
 	switch a.ID = link.ID; {
-	case a.Followed: // an update that follows itself is answered from the record, or is void
+	case a.Followed && plant.Bug != "a sequenced place applies a followed put anew": // an update that follows itself is answered from the record, or is void
 		r.Update.After = register.Tag{Time: a.Born, Boot: a.ID.Boot, Seq: a.ID.Seq}
 	case !a.IsRetry():
-		r.Update.After = link.Predecessor()
+		if plant.Bug != "a sequenced place takes a follower by itself" {
+			r.Update.After = link.Predecessor()
+		}
 	}
 }
 

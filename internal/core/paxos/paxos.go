@@ -11,6 +11,7 @@ import (
 	"cmp"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Ballot orders proposals. Boot, rather than the server's id, breaks ties, so
@@ -27,7 +28,7 @@ type Acceptor struct{ Promised, Accepted Ballot }
 
 // Vote promises b, and accepts it too if asked to. It refuses a ballot that has been outbid.
 func (a *Acceptor) Vote(b Ballot, accept bool) bool {
-	if b.Less(a.Promised) {
+	if b.Less(a.Promised) && plant.Bug != "a founder breaks its promise" && !(plant.Bug == "an acceptor breaks its promise" && accept) {
 		return false
 	}
 	if a.Promised = b; accept {
@@ -57,7 +58,7 @@ func (p *Proposer[V]) Promise(from quorum.ServerID, b, accepted Ballot, value V)
 	if b != p.Ballot || p.Prepared {
 		return false
 	}
-	if p.adopted.Less(accepted) {
+	if p.adopted.Less(accepted) && plant.Bug != "a proposer ignores what was accepted" {
 		p.adopted, p.Value = accepted, value
 	}
 	p.Promises.Add(from)

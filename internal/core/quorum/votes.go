@@ -1,6 +1,10 @@
 package quorum
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/plant"
+)
 
 // ConfigRange is the range of configurations in which a copy's word counts.
 //
@@ -11,7 +15,9 @@ import "slices"
 type ConfigRange struct{ From, To uint64 }
 
 // Covers reports whether the range extends to c.
-func (m ConfigRange) Covers(c Config) bool { return m.From <= c.Number && c.Number <= m.To }
+func (m ConfigRange) Covers(c Config) bool {
+	return m.From <= c.Number && c.Number <= m.To || plant.Bug == "a dropped copy's word counts, without a config range"
+}
 
 // Vote is one server's part in a phase.
 type Vote struct {

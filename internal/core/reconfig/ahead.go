@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // In a shard that survives a region, the far copy holds every commit that has left a proposal. But if it misses a
@@ -61,7 +62,7 @@ func (s *Shard) whenRead(f func(ok bool)) func(register.Result) {
 
 // putsOffStore reports whether m has to wait.
 func (s *Shard) putsOffStore(from quorum.ServerID, epoch quorum.Epoch, m *register.Message) bool {
-	if m.Kind != register.Store {
+	if m.Kind != register.Store || plant.Bug == "a far copy takes a version ahead of its proposal" {
 		return false
 	}
 	records := s.proposalsBehind(Object{m.Name, register.Version{Tag: m.Tag}})
@@ -80,7 +81,9 @@ func (s *Shard) takeValues(from quorum.ServerID, m *Values) {
 		return
 	}
 	if slices.ContainsFunc(m.Again, func(e register.Entry) bool { return slices.Contains(records, e.Name) }) {
-		s.Puller.fetchFirst(from, m, records)
+		if plant.Bug != "a member that is behind never fetches a lost proposal by itself" {
+			s.Puller.fetchFirst(from, m, records)
+		}
 		return
 	}
 	kept := *m

@@ -4,6 +4,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A server has amnesia in a shard if its disk may have lost some of the shard's tags, or the
@@ -25,7 +26,12 @@ import (
 // had not sealed n, so n+1 had not been installed, and nobody had consented in n+1 or later.
 
 // Amnesia returns the record of a shard whose own record is gone. Any true view will do.
-func Amnesia(view quorum.View) Record { return Record{View: view, Orphan: 1, Amnesia: true} }
+func Amnesia(view quorum.View) Record {
+	if plant.Bug == "a member with amnesia goes on voting" {
+		return Record{View: view, Since: 1}
+	}
+	return Record{View: view, Orphan: 1, Amnesia: true}
+}
 
 // withdraw is advance for a server with amnesia. A joint view is left to the other members.
 func (ag *Agreement) withdraw() {
@@ -43,5 +49,5 @@ func (ag *Agreement) withdraw() {
 
 // endsAmnesia reports whether entering view completes the withdrawal.
 func (ag *Agreement) endsAmnesia(view quorum.View) bool {
-	return ag.firstPromisedIn != 0 && view.Current.Number > ag.firstPromisedIn && !view.Has(ag.self)
+	return (ag.firstPromisedIn != 0 && view.Current.Number > ag.firstPromisedIn || plant.Bug == "amnesia ends in any view without the server") && !view.Has(ag.self)
 }

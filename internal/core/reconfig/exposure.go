@@ -5,6 +5,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/region"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // comparer finds out which of a copy's versions are exposed (register/exposure.go), when the copy has started or taken its seat.
@@ -75,6 +76,9 @@ func (c *comparer) compare() {
 		switch {
 		case c.era != era:
 		case ok:
+			if plant.Bug == "a comparison finds nothing exposed" {
+				g.ahead = nil
+			}
 			c.afterSync(func() { c.copy.EndComparison(g.ahead) })
 		default:
 			c.after(timing.Resend, c.compare)
@@ -93,6 +97,9 @@ func (l *local) exposed() (entries []register.Entry, complete bool) {
 	}
 	if !l.copy.KnowsExposure() || len(entries) > l.host.Limits().FetchNames {
 		return nil, false
+	}
+	if plant.Bug == "a neighbour passes nothing on as exposed" {
+		entries = nil
 	}
 	return entries, true
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A merge saves the values of a copy from before a recovery under other names (rescue/gate.go). But all that is left from since
@@ -30,7 +31,7 @@ func IsFallbackMarker(name string) bool { return strings.HasPrefix(name, fallbac
 // settleFallbacks drops every marker. Unless the copy is whole, it first moves the marked values to the names that it has no record of.
 func (sv *Saved) settleFallbacks(whole bool) {
 	for name, marker := range sv.markers(fallbackPrefix) {
-		if saved, returns := sv.fallback(name, marker.Tag); !whole && returns {
+		if saved, returns := sv.fallback(name, marker.Tag); (!whole || plant.Bug == "values from before a recovery return beside a whole copy") && returns && plant.Bug != "a scrap from since a recovery hides a whole copy from before" {
 			sv.KeepUnreadAs(name, saved.Name)
 			sv.remove(saved)
 		}

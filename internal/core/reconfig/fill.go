@@ -3,6 +3,7 @@ package reconfig
 import (
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // filler takes a joint view to the install of its new configuration.
@@ -28,7 +29,7 @@ const maxFillsSkipped = 4
 func (fl *filler) fill() {
 	invariant.Check(fl.record.View.Joint() && fl.Serves(), "a fill is a member's, in a joint view")
 	view := fl.record.View
-	if fl.filled.Has(fl.self) {
+	if fl.filled.Has(fl.self) || plant.Bug == "a stand-in passes for filled" && !fl.Complete() {
 		fl.tellAll(view.Members(), &IsFilled{})
 		return
 	}
@@ -41,7 +42,10 @@ func (fl *filler) fill() {
 	fl.filling = true
 	fl.puller.gather(&gather{
 		paced: !fl.Complete(), fills: true,
-		enough: func(pulled quorum.Set) bool { return view.Current.Majority(pulled.Has) },
+		enough: func(pulled quorum.Set) bool {
+			return view.Current.Majority(pulled.Has) ||
+				plant.Bug == "the old state is copied without a seal" || plant.Bug == "a fill takes one old member for a majority" && len(pulled) > 0
+		},
 		done: func(ok bool) {
 			if !ok {
 				return
@@ -60,7 +64,7 @@ func (fl *filler) fill() {
 func (fl *filler) countFilled(from quorum.ServerID) {
 	view := fl.record.View
 	fl.filled.Add(from)
-	if view.Joint() && view.Next.Majority(fl.filled.Has) {
+	if view.Joint() && (view.Next.Majority(fl.filled.Has) || plant.Bug == "one filled member installs the successor") {
 		fl.parent.Learn(quorum.View{Current: view.Next})
 	}
 }

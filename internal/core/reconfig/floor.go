@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // floorMarker is an object that is never written, only deleted.
@@ -40,7 +41,7 @@ func (fr *FloorRaiser) Raise(t uint64) bool {
 		fr.gc.Collect(1, time.Duration(now-t)*time.Microsecond)
 	}
 	// The member that a stand-in replaced may have missed the collection's last step, and may take its seat back with its tombstones.
-	return raised && fr.clearLeftovers(t) && len(fr.record.View.Newest().StandIns) == 0
+	return raised && (plant.Bug == "a floor counts as raised by its horizon alone" || fr.clearLeftovers(t)) && len(fr.record.View.Newest().StandIns) == 0
 }
 
 func markerTag(floor uint64) register.Tag { return register.Tag{Time: floor - 1, Seq: 1} }

@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A recovery forces a configuration whose number is a multiple of quorum.RecoveryLeap. Its heirs save that number as
@@ -34,7 +35,7 @@ const redraw = 1 << 56
 // Nonce draws the copy's Record.Nonce, unless it has since the server started, and so makes it an heir. It must be synced before another server hears it.
 func (sa *Salvage) Nonce() uint64 {
 	r := &sa.record
-	if r.Nonce == 0 || !sa.madeHeir && r.Nonce/redraw < math.MaxUint8 {
+	if r.Nonce == 0 || !sa.madeHeir && r.Nonce/redraw < math.MaxUint8 && plant.Bug != "a copy of an heir's disk keeps its nonce" {
 		boot, _ := sa.host.Unique() // differs in each start
 		r.Heir, r.Nonce = true, (r.Nonce/redraw+min(r.Nonce, 1))*redraw+max(boot%redraw, 1)
 		sa.save()
@@ -49,11 +50,17 @@ func (sa *Salvage) Nonce() uint64 {
 // again from a copy of the heir's disk. But one that is repeated at another server, as the heir never heard of it, must not give way to the first.
 // It is the same view. If the heir has restarted, its disk may be such a copy, so it is another view, and a higher one.
 func (s *Shard) LeapTo(members []quorum.ServerID, nonce uint64) uint64 {
-	spread := nonce
+	spread, draws := nonce, nonce/redraw
+	if plant.Bug == "a recovery that is made again has the same number" {
+		spread = 0
+	}
+	if plant.Bug == "an heir's later nonce may force a lower number" {
+		draws = 0
+	}
 	for _, id := range members {
 		spread = quorum.Mix(spread + uint64(id))
 	}
-	return (s.record.View.Newest().Number/quorum.RecoveryLeap + 2 + nonce/redraw*quorum.RecoveryLeap + spread%quorum.RecoveryLeap) * quorum.RecoveryLeap
+	return (s.record.View.Newest().Number/quorum.RecoveryLeap + 2 + draws*quorum.RecoveryLeap + spread%quorum.RecoveryLeap) * quorum.RecoveryLeap
 }
 
 // forgotRecovery reports whether a server that has just started has a seat beyond a recovery, with a copy that was no heir of that.
@@ -89,18 +96,33 @@ func (s *Shard) inherit(view quorum.View) {
 	if s.madeHeir {
 		s.inheritedIn = forced
 	}
-	s.Saved.holdUnproven()
-	s.Saved.settleDeferred(s.Salvage.Vouched())
+	if plant.Bug != "a recovery holds nothing back" {
+		s.Saved.holdUnproven()
+	}
+	if plant.Bug != "what a late merge refused stays refused" {
+		s.Saved.settleDeferred(s.Salvage.Vouched())
+	}
 	s.Saved.settleFallbacks(s.Salvage.Vouched().Fence != 0)
 	h := register.Horizon{RecoveredAt: s.host.Time(), Fence: forced - 1}
+	if plant.Bug == "an heir hears messages from before its recovery" {
+		h.Fence = 0
+	}
 	if len(view.Members()) == 1 {
-		h.Collected = r.Horizon.Floor // which is above all that any of its sources had collected
+		if plant.Bug != "a sole heir creates objects at its whole source's Collected" {
+			h.Collected = r.Horizon.Floor // which is above all that any of its sources had collected
+		}
 	}
 	r.Horizon, r.Vouched, r.Heir = r.Horizon.Max(h), Vouched{}, false
 	r.Horizon.RecoveredAt = register.RecoveryDate(r.Horizon.RecoveredAt, s.host.TimeConfirmed())
-	r.Horizon.Recovered = forced // all heirs must agree on it, whatever a set-aside disk has brought
+	if plant.Bug != "an heir doesn't record its recovery" {
+		r.Horizon.Recovered = forced // all heirs must agree on it, whatever a set-aside disk has brought
+	}
 	r.Horizon.Bumped = forced
 	invariant.Check(r.Horizon.Fence < view.Current.Number, "an heir's fence shuts out no other heir")
 	s.copy.SetHorizon(s.copyHorizon())
+	if plant.Bug == "an heir's empty vote log passes for complete" {
+		s.copy.Log.NoteSeen(r.Horizon.Floor)
+		return
+	}
 	s.copy.Log.ForgotUntil(max(s.copy.Log.Seen(), r.Horizon.Floor)) // the votes for its versions are lost, so no retry may take them for uncast
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Record.Gapless marks a copy that holds every commit which has left its own proposals (update/coverage.go).
@@ -44,7 +45,9 @@ func (m marker) MissesNothing() bool { return m.missesNothing() }
 
 func (m marker) Gapped() {
 	if m.record.Gapless {
-		m.record.Gapless, m.record.Awaited = false, false
+		if plant.Bug != "a gap leaves the mark on" {
+			m.record.Gapless, m.record.Awaited = false, false
+		}
 		m.save()
 	}
 	m.parent.mend()
@@ -99,7 +102,12 @@ func (l *local) awaitedIn(view quorum.View) bool {
 }
 
 // missesNothing spares such a copy the gaps that it would suspect after a restart. A muted one's disk may have gone back.
-func (l *local) missesNothing() bool { return l.record.Awaited && !l.Muted() }
+func (l *local) missesNothing() bool {
+	if plant.Bug == "every copy takes itself for a far one" {
+		return l.record.Gapless
+	}
+	return l.record.Awaited && !l.Muted() && plant.Bug != "a far copy suspects a gap after a restart"
+}
 
 // proposals lists a page of the copy's records of its places' proposals, beyond after.
 func (l *local) proposals(after string) (page []register.Entry) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // advance takes this server's next step in the current view, and schedules itself
@@ -21,6 +22,10 @@ func (s *Shard) advance() {
 		return
 	case s.is(roleVotedOut, roleReclaiming):
 		return // the copy is kept until the stand-in's is complete
+	case plant.Bug == "a newcomer gives up after it has proposed" && s.role == roleCandidate && s.Agreement.proposal != nil:
+		s.drop()
+		s.host.Reached(Dropped)
+		return
 	case s.role == roleCandidate:
 		if members := s.Newcomer.membersToPropose(); members != nil {
 			s.Agreement.insist(s.nextConfig(members))
@@ -28,13 +33,17 @@ func (s *Shard) advance() {
 	case s.role == roleRemoved:
 		s.leaver.askForRefresh(rec.View.Current.Members)
 		if !s.finalLog.isSyncing() { // the question follows the log, so that the answer can say whether that has come
+			if plant.Bug == "a removed member drops its copy without proof" {
+				s.leaver.retire()
+				break
+			}
 			s.tellAll(rec.View.Current.Members, &CheckView{})
 		}
 
 	// What is left is a member or a stand-in.
 	case rec.View.Joint():
 		s.filler.fill()
-	case rec.Proposal != nil:
+	case rec.Proposal != nil && plant.Bug != "nobody finishes a dead newcomer's proposal":
 		s.Agreement.insist(quorum.Config{Number: rec.View.Current.Number + 1, Members: rec.Proposal, StandIns: rec.ProposalStandIns})
 	case s.hasStaleMark() && !s.hasCaughtUp():
 		s.refresher.consider(s.self, &Refresh{})

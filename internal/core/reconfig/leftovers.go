@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // leftovers are the tombstones that a copy still had under a restore's floor, when it first found its Collected there.
@@ -43,7 +44,7 @@ func (fr *FloorRaiser) clearLeftovers(t uint64) bool {
 	if marked || slices.ContainsFunc(l.entries, func(e register.Entry) bool { return awaited(e) && !fr.gc.undecided(e) }) {
 		fr.askForCollection(t)
 	}
-	return !marked && !slices.ContainsFunc(l.entries, awaited)
+	return !marked && (!slices.ContainsFunc(l.entries, awaited) || plant.Bug == "a floor counts as raised once the marker has gone")
 }
 
 func (fr *FloorRaiser) listLeftovers(l *leftovers, after string) {

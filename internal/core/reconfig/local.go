@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // local is what all the parts of a Shard have in common: this server's record and copy, and its ways to
@@ -136,7 +137,7 @@ func (l *local) configRange() quorum.ConfigRange {
 		return quorum.ConfigRange{}
 	case view.Next.Has(l.self):
 		l.rangeEnd = view.Next.Number + 1
-	case view.Current.Has(l.self) || l.record.Consent != nil:
+	case view.Current.Has(l.self) || l.record.Consent != nil || plant.Bug == "a removed copy's config range keeps growing":
 		l.rangeEnd = view.Current.Number + 1
 	}
 	return quorum.ConfigRange{From: l.record.Since, To: l.rangeEnd}

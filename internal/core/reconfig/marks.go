@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A configuration marks the members that may lack old writes (quorum.StandIn). The status, the far
@@ -23,7 +24,7 @@ func (l *local) nextConfig(members []quorum.ServerID) quorum.Config {
 		}
 	}
 	var heirs []quorum.ServerID // to whatever a leaver has kept outside the home
-	if !l.Complete() && !current.Has(l.self) && next.Has(l.self) {
+	if !l.Complete() && !current.Has(l.self) && next.Has(l.self) && plant.Bug != "a configuration doesn't mark its stand-in" {
 		next.StandIns = append(next.StandIns, quorum.StandIn{ID: l.self, For: current.SeatOwner(l.record.StandsInFor)})
 		heirs = append(heirs, l.self)
 	}
@@ -41,7 +42,9 @@ func (l *local) nextConfig(members []quorum.ServerID) quorum.Config {
 	}
 	if far := l.farMembers(next); len(far) < len(members) && (heirs == nil || !far.Has(l.self)) &&
 		slices.ContainsFunc(l.farMembers(current), func(id quorum.ServerID) bool { return !far.Has(id) }) {
-		heirs = append(heirs, far...) // a far copy goes without a successor, or the home has moved
+		if plant.Bug != "a far copy is removed without a trace" {
+			heirs = append(heirs, far...) // a far copy goes without a successor, or the home has moved
+		}
 	}
 	for _, id := range heirs {
 		for _, out := range outs {
@@ -65,7 +68,7 @@ func withMark(c quorum.Config, mark quorum.StandIn) quorum.Config {
 
 // hasCaughtUp reports whether this member may take its mark off. With a home, even a complete copy may have been marked.
 func (l *local) hasCaughtUp() bool {
-	return l.Complete() && (!l.copy.HasHome() || l.caughtUpIn == l.record.View.Epoch())
+	return l.Complete() && (!l.copy.HasHome() || l.caughtUpIn == l.record.View.Epoch() || plant.Bug == "a complete far copy takes its mark off without a pull")
 }
 
 // noteCaughtUp follows a pull from a majority that began in this view.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Four members in three zones have two in one, and need three for a majority. So a shard goes from three
@@ -48,7 +49,7 @@ const maxPairInvitations = 20
 func (nc *Newcomer) membersToPropose() []quorum.ServerID {
 	consent := nc.record.Consent
 	switch second := nc.second(consent); {
-	case second == 0:
+	case second == 0 || plant.Bug == "the first of a pair proposes the second":
 		return consent
 	case nc.pairInvitations < maxPairInvitations && !nc.host.Peer(second).Down:
 		nc.pairInvitations++
@@ -56,5 +57,8 @@ func (nc *Newcomer) membersToPropose() []quorum.ServerID {
 		return nil
 	}
 	nc.pairInvitations = maxPairInvitations
+	if plant.Bug == "the first of a pair waits for ever" {
+		return nil
+	}
 	return slices.Clone(nc.record.View.Current.Members)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // This file has the messages that settle a tentative tag (tentative.go).
@@ -66,7 +67,9 @@ func (ps *polls) answer(to quorum.ServerID, asked Tentative) {
 			case v.Tag != ps.copy.Entry(asked.Name).Tag:
 				return // it is being written
 			case v.Tag.Less(asked.Tag) && !v.Value.Damaged:
-				own = own.with(Tentative{Fallback: v.Tag, FallbackDeleted: v.Value.Deleted})
+				if plant.Bug != "a tentative tag's fallback ignores the poll" {
+					own = own.with(Tentative{Fallback: v.Tag, FallbackDeleted: v.Value.Deleted})
+				}
 			case tentative:
 				v = versions[len(versions)-1]
 			default:

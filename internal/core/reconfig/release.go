@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Any copy may turn out to be the last, whatever its role, and however little of the shard it has.
@@ -19,9 +20,9 @@ func (lv *leaver) mayDrop() bool {
 	view := lv.record.View
 	switch {
 	case lv.is(roleWarming, roleCandidate):
-		return lv.copy.Names() == 0
+		return lv.copy.Names() == 0 || plant.Bug == "a warm-up is dropped unasked"
 	case lv.AwaitsQuorum():
-		return view.Quorum(lv.installed.Has) && !lv.owesData()
+		return (view.Quorum(lv.installed.Has) || plant.Bug == "an orphan goes on the word of one member" && len(lv.installed) > 0) && !lv.owesData()
 	case lv.role == roleRemoved:
 		return view.Current.Majority(lv.installed.Has) && !lv.owesData()
 	}
@@ -29,15 +30,26 @@ func (lv *leaver) mayDrop() bool {
 }
 
 // AwaitsQuorum reports whether the copy is an orphan that a quorum can release. One with amnesia must withdraw first.
-func (l *local) AwaitsQuorum() bool { return l.role == roleOrphan }
+func (l *local) AwaitsQuorum() bool {
+	return l.role == roleOrphan || plant.Bug == "a copy with amnesia is dropped like any orphan" && l.Orphaned() && !l.record.View.Has(l.self)
+}
 
 // owesData reports whether the copy may have something that a working majority is no proof of.
 func (lv *leaver) owesData() bool {
+	if plant.Bug == "a far copy leaves on the word of the home" || plant.Bug == "an orphan goes on the word of the home" && lv.Orphaned() {
+		return lv.hasUnsaved()
+	}
 	return lv.hasUnsaved() || lv.keptForItsRegion()
 }
 
 // hasUnsaved reports whether the copy has values that it must first write to the shard under other names.
-func (lv *leaver) hasUnsaved() bool { return lv.salvage.Overruled() || lv.saved.Owed() }
+func (lv *leaver) hasUnsaved() bool {
+	if plant.Bug == "an overruled orphan goes once the new members answer" && lv.Orphaned() ||
+		plant.Bug == "an overruled member's copy goes once the new members answer" && !lv.Orphaned() {
+		return lv.saved.Owed()
+	}
+	return lv.salvage.Overruled() || lv.saved.Owed()
+}
 
 // forgetAnswers is for a copy that is about to take in data, of which they say nothing.
 func (lv *leaver) forgetAnswers() { lv.installed, lv.refreshed, lv.refreshID = nil, nil, 0 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A fill takes a tag alone (unreadable.go) when an absent member of the old configuration may have
@@ -51,7 +52,9 @@ func (p Poll) disproves(lack func(quorum.ServerID) bool) bool { return p.Config.
 
 func (d Tentative) entry() register.Entry { return register.Entry{Name: d.Name, Tag: d.Tag} }
 
-func (d Tentative) proven() bool { return !slices.ContainsFunc(d.Polls, Poll.open) }
+func (d Tentative) proven() bool {
+	return !slices.ContainsFunc(d.Polls, Poll.open) || plant.Bug == "a tentative tag is given up without a poll"
+}
 
 func (d Tentative) awaits(id quorum.ServerID) bool {
 	return slices.ContainsFunc(d.Polls, func(p Poll) bool { return p.open() && p.Config.Has(id) && !p.Lacking.Has(id) })
@@ -126,7 +129,7 @@ func (ps *polls) begin(g *gather, e register.Entry, displaced register.Version) 
 func (ps *polls) withOwnAnswer(d Tentative) Tentative {
 	var own Tentative
 	for _, p := range d.Polls {
-		if p.Config.Has(ps.self) && ps.record.Since != 0 && ps.record.Since <= p.Config.Number && ps.record.DoubtedThrough < p.Config.Number {
+		if p.Config.Has(ps.self) && ps.record.Since != 0 && ps.record.Since <= p.Config.Number && (ps.record.DoubtedThrough < p.Config.Number || plant.Bug == "an old disk without a seat bears witness") {
 			own.Polls = append(own.Polls, newPoll(p.Config, ps.self))
 		}
 	}
@@ -191,6 +194,9 @@ func (ps *polls) carriedInto(view quorum.View) (tentatives []Tentative) {
 	for _, d := range ps.record.Tentatives {
 		if len(is.Members) != len(was.Members) || slices.ContainsFunc(is.Members, func(id quorum.ServerID) bool { return !was.Has(id) }) {
 			d = ps.withOwnAnswer(d.with(Tentative{Polls: []Poll{newPoll(was)}}))
+		}
+		if plant.Bug == "a tag stops being tentative with a change of members" && len(d.Polls) != 1 {
+			continue
 		}
 		if is.Number <= was.Number+1 && len(d.Polls) <= maxPolls {
 			tentatives = append(tentatives, d)

@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A version is confirmed once a majority of the members have seen it: this copy, and others
@@ -93,7 +94,8 @@ func (r *Replica) confirmed(op *operation, s *sighting) bool {
 			seen++
 		}
 	}
-	return seen >= max(majorityOf(op.began), majorityOf(r.view))
+	return seen >= max(majorityOf(op.began), majorityOf(r.view)) ||
+		plant.Bug == "a read returns a version that no other member has seen" || plant.Bug == "two of five members confirm a version" && seen >= 2
 }
 
 func (r *Replica) confirmedTag(op *operation, tag Tag) bool {
@@ -116,7 +118,7 @@ func (r *Replica) askToConfirm(o *object, s *sighting) {
 // mayConfirm is false for a version from before the cutoff. A retry may have been
 // told that this copy has not seen that version, and will never confirm it.
 func (r *Replica) mayConfirm(tag Tag) bool {
-	return majorityOf(r.view) > 2 && tag.RMW == 0 && tag.Time >= r.horizon.Cutoff
+	return majorityOf(r.view) > 2 && tag.RMW == 0 && (tag.Time >= r.horizon.Cutoff || plant.Bug == "a member confirms what it has reported as unseen")
 }
 
 // confirm logs a version that another member has stored, if it may.

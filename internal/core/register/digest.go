@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/siphash"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Digest sums a copy's names and tags in a few buckets, so that two copies can
@@ -35,6 +36,9 @@ func (k DigestKey) Less(other DigestKey) bool {
 
 // SumEntries is a digest of names and tags, in one bucket.
 func (k DigestKey) SumEntries(entries []Entry) uint64 {
+	if plant.Bug == "an index's sum has no key" {
+		k = DigestKey{}
+	}
 	sum := k.sumOfNothing()
 	for _, e := range entries {
 		sum ^= k.fingerprint(k.hashName(e.Name), e.Tag)
@@ -96,6 +100,9 @@ func (x *index) ClientsDigest() Digest {
 
 // SetDigestKey changes the key. A copy that has names keeps its old digest until Rekey has gone through them all.
 func (x *index) SetDigestKey(key DigestKey) {
+	if plant.Bug == "a copy's digest has no key" {
+		key = DigestKey{}
+	}
 	x.rekeying = &rekeying{keyedDigest: newDigest(key)}
 	x.Rekey(0)
 }

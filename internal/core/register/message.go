@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Kind says what a Message is for. The numbers are part of the wire format.
@@ -152,6 +153,9 @@ func (r Result) Hold() ([]byte, *bufpool.Shared) {
 	if s == nil || len(s.Value.Data) == 0 || &s.Value.Data[0] != &data[0] {
 		data = bufpool.Clone(data)
 		return data, bufpool.Share(data)
+	}
+	if plant.Bug == "a buffer is reused that a caller has kept" {
+		return data, nil
 	}
 	if s.shared == nil {
 		s.shared = bufpool.Share(s.Value.Data)

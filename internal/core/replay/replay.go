@@ -10,6 +10,8 @@
 // attempts rise. That needs no clock, no disk and no word with other servers.
 package replay
 
+import "github.com/theseus-mem/theseus/internal/plant"
+
 // Nonce names one connection. The server draws it at random.
 type Nonce [8]byte
 
@@ -24,11 +26,13 @@ type Guard struct {
 
 // Admit reports whether an attempt is new. The server must ask before it refuses the attempt
 // for any other reason. It must answer any other attempt with "outcome unknown".
-func (g *Guard) Admit(madeFor Nonce, id uint64) bool { return madeFor == g.Nonce && g.Spend(id) }
+func (g *Guard) Admit(madeFor Nonce, id uint64) bool {
+	return (madeFor == g.Nonce || plant.Bug == "an attempt is applied on another connection too") && g.Spend(id)
+}
 
 // Spend is for a request that is refused unread, and so may be an attempt. It reports whether its id is new.
 func (g *Guard) Spend(id uint64) bool {
-	if id <= g.spent {
+	if id <= g.spent && !(plant.Bug == "an attempt is applied twice on its own connection" && id == g.spent) {
 		return false
 	}
 	g.spent = id

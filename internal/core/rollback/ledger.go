@@ -1,6 +1,9 @@
 package rollback
 
-import "github.com/theseus-mem/theseus/internal/core/quorum"
+import (
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
+)
 
 // Ledger is one server's high-water mark for each of its peers' disks.
 // Under its own id is the start in which its own disk last caught up (see Forgive), with a recovery in place of the progress (node.Node.HeirOf).
@@ -40,7 +43,7 @@ func (l Ledger) Saw(id quorum.ServerID, boot, progress uint64) bool {
 // Only a server that has no seat may do so. It is then like a new server, whose ledger is empty. A member's mark
 // is what keeps twins from both joining its shard, and a catch-up in some other shard says nothing about that.
 func (l Ledger) Forgive(id quorum.ServerID, caughtUpIn uint64) {
-	if l[id].Number < caughtUpIn {
+	if l[id].Number < caughtUpIn || plant.Bug == "one catch-up excuses every later rollback" && caughtUpIn > 0 {
 		delete(l, id)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Every member is an acceptor and a learner. An acceptor's state is in records.go.
@@ -17,7 +18,7 @@ import (
 // admitBallot reports whether m's ballot is high enough, and otherwise tells its sender.
 func (o *object) admitBallot(m received) bool {
 	ballot := ballotOf(m.Tag)
-	if promised := o.promised(); ballot.Less(promised) {
+	if promised := o.promised(); ballot.Less(promised) && !(plant.Bug == "an acceptor of updates breaks its promise" && m.Kind != Prepare) {
 		o.send(m.sender.By, register.Version{Tag: promised}, Message{Kind: Outbid})
 		return false
 	}
@@ -74,7 +75,11 @@ func (o *object) parse(proposal register.Version) (p acceptedProposal, ok bool) 
 // voteFor saves a proposal. Once that is durable, it sends the other members a Propose or an Accepted.
 func (o *object) voteFor(proposal register.Version, accepted acceptedProposal, kind Kind) {
 	o.reg.Keep(proposalPrefix+o.name, proposal)
-	o.noteProposal(proposal.Tag, accepted.version)
+	if plant.Bug == "a member stores a proposal that it has only accepted" {
+		o.store(accepted)
+	} else {
+		o.noteProposal(proposal.Tag, accepted.version)
+	}
 	o.learner.add(accepted, o.limits.Unchosen)
 	if kind == Accepted {
 		proposal.Value = register.Value{}
@@ -163,7 +168,7 @@ func (l *learner) count(view quorum.View, epoch quorum.Epoch, by quorum.ServerID
 		votedFor := func(id quorum.ServerID) bool {
 			return ballotOf(t.votes[id]) == ballotOf(p.tag) && t.votes[id].RMW >= p.tag.RMW
 		}
-		if t.view.Quorum(votedFor) {
+		if t.view.Quorum(votedFor) || plant.Bug == "one vote chooses a proposal" && votedFor(by) {
 			l.accepted = slices.Delete(l.accepted, 0, i+1)
 			return p, true
 		}

@@ -1,6 +1,10 @@
 package update
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/theseus-mem/theseus/internal/plant"
+)
 
 // A client may have a chain of updates under way, each of which names the one before it (Update.After).
 //
@@ -24,6 +28,9 @@ func (s *sequencer) decideInOrder(answers []answer, req request, now uint64) []a
 		}
 		req.update = new(*u)
 		req.update.Version = before.tag
+		if plant.Bug == "a follower's swap is not fenced" {
+			req.update.Version = before.tag.Max(s.current.Tag)
+		}
 	}
 	result, decided := s.takeTurn(req, now)
 	if !decided {
@@ -64,5 +71,8 @@ func (t *outcomes) chainBroken(u *Update) bool {
 		return false
 	}
 	before, recorded := t.byID[u.After]
-	return !recorded || before.verdict != Applied
+	if !recorded {
+		return plant.Bug != "an update doesn't depend on its predecessor"
+	}
+	return before.verdict != Applied && plant.Bug != "an update follows one that has failed"
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A home shows an expiry by itself, since the far copy would make the same (exposure.go). That is false if the far copy
@@ -79,13 +80,15 @@ func (s *sequencer) firstSight() (first sight) {
 		return len(missing) == 0 || len(missing) == 1 && s.reg.IsFar(missing[0])
 	}
 	if !p.adopted.Value.Deleted {
-		first = sightOf(p.adopted.Tag)
+		if plant.Bug != "a ballot that adopts a blind proposal isn't blind" {
+			first = sightOf(p.adopted.Tag)
+		}
 	}
 	unstored := func(c Commit) bool { return c.isExpiry() && s.reg.Entry(c[0].Name).Tag.Less(c[0].Tag) }
 	switch {
 	case !s.mayBeBlind():
 		return seeing
-	case first != seeing, p.hasFar && homePromised(view.Current) && homePromised(view.Next):
+	case first != seeing, (p.hasFar || plant.Bug == "a ballot overlooks the proposals of a former member") && (homePromised(view.Current) || plant.Bug == "a ballot that lacks a promise from the home isn't blind") && homePromised(view.Next):
 		return first
 	case slices.ContainsFunc(s.ledger.commits, unstored):
 		return doubtful

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // cache is the versions that a place's sequencer knows. Nobody else writes the place, so it reads a name once in its ballot.
@@ -73,7 +74,7 @@ func (s *sequencer) evict(limit int) {
 		}
 	}
 	for name, v := range l.known {
-		if _, reading := l.fetching[name]; !reading && !needed[name] && v.Tag.Time <= l.base {
+		if _, reading := l.fetching[name]; !reading && !needed[name] && (v.Tag.Time <= l.base || plant.Bug == "a sequencer forgets a version that is only in the proposal") {
 			l.drop(name)
 		}
 	}
@@ -110,7 +111,7 @@ func (s *sequencer) fetch(req request) bool {
 func (s *sequencer) fetchName(name string, req request) {
 	l := s.ledger
 	generation := l.generation
-	s.reg.ReadNow(name, register.HeadStart{TagWillDo: true}, req.deadline, func(res register.Result) {
+	fetched := func(res register.Result) {
 		waiting := l.fetching[name]
 		delete(l.fetching, name)
 		if s.reading -= len(waiting); res.Status != register.OK {
@@ -123,5 +124,10 @@ func (s *sequencer) fetchName(name string, req request) {
 		}
 		s.ready = append(s.ready, waiting...)
 		s.proposeSoon()
-	})
+	}
+	if plant.Bug == "a sequencer reads only its own copy" {
+		s.reg.Propagate(name, s.reg.Held(name), req.deadline, fetched)
+		return
+	}
+	s.reg.ReadNow(name, register.HeadStart{TagWillDo: true}, req.deadline, fetched)
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A member may have to take the tag of a place's proposal that nobody can read, in place of one that it can
@@ -80,7 +81,7 @@ func (s *sequencer) worthStoring(displaced register.Version) []Object {
 		of, isProposal := PlaceOf(e.Name)
 		return of == place && !isProposal && e.Tag.Time > t.base && !slices.ContainsFunc(t.commits, func(c Commit) bool { return c[0].Tag == e.Tag })
 	})
-	if len(later) > 0 {
+	if len(later) > 0 && plant.Bug != "a write-off stores the commits of a rival ballot" {
 		return slices.DeleteFunc(versions, func(v Object) bool { return s.reg.Entry(v.Name).Tag != v.Tag }) // the rest may need repair
 	}
 	return versions

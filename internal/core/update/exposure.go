@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // This file says what a shard that survives a region may show: safe versions (register/exposure.go), and their expiries.
@@ -43,7 +44,7 @@ func (m *Member) MayShow(e register.Entry) bool {
 		return known && proposal.IsZero() || m.retiredAfter(e)
 	}
 	safe := m.reg.Safe(e.Name)
-	return !safe.Tag.Less(e.Tag) || e.Deleted && e.Tag == m.TombstoneAfter(safe.Tag).Tag && m.hasExpired(safe)
+	return !safe.Tag.Less(e.Tag) || e.Deleted && (e.Tag == m.TombstoneAfter(safe.Tag).Tag && m.hasExpired(safe) || plant.Bug == "any delete passes for an expiry")
 }
 
 // hasExpired allows for a sweeper whose clock is just ahead, but not for one that was set back (swept.go).

@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A recovery holds a place back if it may have part of a transaction (rescue/inspect.go). The hold is an
@@ -76,5 +77,5 @@ func (m *Member) isHeld(subject string) bool {
 	}
 	place, isPlace := strings.CutPrefix(subject, placePrefix)
 	_, held := m.holds[place]
-	return isPlace && (held || MayTear(place) && slices.ContainsFunc(slices.Collect(maps.Values(m.holds)), HoldsWholeShard))
+	return isPlace && (held || MayTear(place) && slices.ContainsFunc(slices.Collect(maps.Values(m.holds)), HoldsWholeShard)) && plant.Bug != "a member ignores its hold"
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A proposal that no member can read, and whose ballot was never closed, may hold a version that is
@@ -43,7 +44,7 @@ func (m *Member) Fenced() { m.fencedIn = m.epoch() }
 
 // settled reports whether this member can say what step 3 asks.
 func (o *object) settled() bool {
-	return o.fencedIn == o.epoch() && len(o.learner.accepted) == 0 && o.reg.Held(o.name) == o.reg.Entry(o.name).Tag
+	return (o.fencedIn == o.epoch() || plant.Bug == "a proposal is written off without a fence") && len(o.learner.accepted) == 0 && o.reg.Held(o.name) == o.reg.Entry(o.name).Tag
 }
 
 // helpStuck is for a Prepare whose sequencer is stuck. No member need learn of a proposal: a later ballot does that for it.
@@ -76,6 +77,9 @@ func (s *sequencer) mayWriteOff() bool {
 
 func (s *sequencer) everyMember(of quorum.Set) bool {
 	view := s.reg.View()
+	if plant.Bug == "a proposal is written off by a majority" {
+		return !view.Joint() && view.Quorum(of.Has)
+	}
 	return !view.Joint() && !slices.ContainsFunc(view.Current.Members, func(id quorum.ServerID) bool { return !of.Has(id) })
 }
 
@@ -95,6 +99,9 @@ func (s *sequencer) mustLeap() bool { return !s.produced && s.current.Tag.Time <
 func (s *sequencer) leastNextRMW() uint64 {
 	least := s.leastRMW()
 	if s.mustLeap() {
+		if plant.Bug == "a write-off does not leap" {
+			return max(least, s.current.Tag.RMW)
+		}
 		return (max(least, s.current.Tag.RMW)/LossLeap + 2) * LossLeap
 	}
 	return least
@@ -105,7 +112,7 @@ func (s *sequencer) leastNextRMW() uint64 {
 // say only that this attempt did nothing. A withdrawal would take one for more than that, but its condition never holds.
 func (s *sequencer) tellTooOld(answers []answer) {
 	for _, a := range answers {
-		if a.result.Status == OutOfWindow && a.update.holdsFor(s.current) {
+		if a.result.Status == OutOfWindow && (a.update.holdsFor(s.current) || plant.Bug == "a write-off answers a withdrawal") {
 			s.send(a.origin, a.result.Version, Message{Kind: Outcome, Round: a.round, Status: OutOfWindow})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A failure is answered with the value that caused it, and a change of expiry stores its value again. So a coordinator
@@ -16,7 +17,7 @@ const meetsSlack = 8 << 10
 
 // outgrownBy reports whether the values are too large for u. If so, the Result's tag has their bytes as its Time.
 func (u *Update) outgrownBy(bytes int) (Result, bool) {
-	if u.Meets == 0 || bytes <= u.Meets+u.Meets/4+meetsSlack {
+	if u.Meets == 0 || bytes <= u.Meets+u.Meets/4+meetsSlack || plant.Bug == "a sequencer decides on values that nobody has room for" {
 		return Result{}, false
 	}
 	res := ended(register.Unavailable)

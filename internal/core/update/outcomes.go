@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // outcomes is an object's completion records, as in RIFL: what became of each recent
@@ -98,7 +99,9 @@ func (t *outcomes) newest() uint64 {
 
 func (t *outcomes) forget(ids ...register.Tag) {
 	for _, id := range ids {
-		t.forgotten = max(t.forgotten, id.Time+1)
+		if plant.Bug != "a forgotten update is applied again" {
+			t.forgotten = max(t.forgotten, id.Time+1)
+		}
 		delete(t.byID, id)
 	}
 }
@@ -171,7 +174,9 @@ func (s *sequencer) readPage(p *page, done func()) {
 			s.outcomes.forgotten = max(s.outcomes.forgotten, p.newest+1)
 		}
 		for _, out := range outs {
-			s.outcomes.index(out)
+			if plant.Bug != "a new sequencer ignores the pages of outcomes" {
+				s.outcomes.index(out)
+			}
 			p.ids = append(p.ids, out.id)
 		}
 		done()

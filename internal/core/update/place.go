@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // PlaceHost is what the Host of a shard with sequenced places must be too.
@@ -158,9 +159,11 @@ func (o *object) extendHistory(proposal register.Tag, t tail, live bool) {
 	if t.base > p.revision || now >= p.pins.until {
 		p.pins = pins{}
 	}
-	if !p.known || p.revision < t.base {
+	if !p.known || p.revision < t.base && plant.Bug != "a member overlooks the commits that it has missed" {
 		p.known, p.from, p.revision, p.history, p.historyBytes = true, t.base, t.base, nil, 0
-		o.restartSnapshots()
+		if plant.Bug != "a snapshot goes on after its member has missed commits" {
+			o.restartSnapshots()
+		}
 	}
 	if o.reg.SurvivesRegion() {
 		p.noteExposed(proposal, t)
@@ -178,7 +181,9 @@ func (o *object) extendHistory(proposal register.Tag, t tail, live bool) {
 	p.proposal, p.live, p.base, p.revision = proposal, live, max(p.base, t.base), max(p.revision, t.revision)
 	for len(p.history) > 0 && p.history[0].Revision() <= p.base && (now >= p.followedUntil || p.historyBytes > o.limits.Place.HistoryBytes) {
 		p.from, p.historyBytes = p.history[0].Revision(), p.historyBytes-p.history[0].bytes()
-		p.pins.take(p.history[0], 2*o.limits.Place.HistoryBytes)
+		if plant.Bug != "pins forget the commits that leave the history" {
+			p.pins.take(p.history[0], 2*o.limits.Place.HistoryBytes)
+		}
 		p.history[0], p.history = nil, p.history[1:]
 	}
 	if p.keptUntil = 0; live {
@@ -217,7 +222,7 @@ func (o *object) holdOutcome(sub *submission, m received) {
 }
 
 func (o *object) releaseOutcome(sub *submission, chosen register.Tag) {
-	if m := sub.outcome; m != nil && sub.done != nil && ballotOf(m.Ballot) == ballotOf(chosen) && !chosen.Less(m.Ballot) {
+	if m := sub.outcome; m != nil && sub.done != nil && (ballotOf(m.Ballot) == ballotOf(chosen) || plant.Bug == "a transaction is answered when a rival's proposal is chosen") && (!chosen.Less(m.Ballot) || plant.Bug == "a transaction is answered before it is chosen") {
 		o.answer(sub, *m)
 	}
 }

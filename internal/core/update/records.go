@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // An acceptor's durable state is kept in two internal objects beside the object
@@ -63,7 +64,7 @@ func closed(ballot register.Tag) register.Tag {
 // It is open unless it is zero or has been closed.
 func (m *Member) LastBallot(name string) (ballot register.Tag, open bool) {
 	ballot = m.reg.Entry(promisePrefix + name).Tag.Max(ballotOf(m.reg.Entry(proposalPrefix + name).Tag))
-	return ballot, !ballot.IsZero() && ballot != closed(ballot)
+	return ballot, !ballot.IsZero() && ballot != closed(ballot) && plant.Bug != "a sweep begins under an open ballot"
 }
 
 // BallotRecord reports whether the named record is the promise or the proposal of an object, and of which.

@@ -1,6 +1,9 @@
 package update
 
-import "github.com/theseus-mem/theseus/internal/core/timing"
+import (
+	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
+)
 
 // A recovery may keep a version, and lose the outcome of the update that made it. So an update that has no outcome
 // on record is refused if it may be from before the recovery. An id that is dated before the recovery shows
@@ -19,6 +22,6 @@ func (s *sequencer) mayPredateRecovery(u *Update, now uint64) bool {
 	if s.reg.Horizon().RecoveryIsUndated() {
 		date = max(date, now)
 	}
-	heldUp := u.Config != 0 && u.Config < s.forced()
-	return heldUp || u.Retry && s.forced() != 0 && u.ID.Time < date+micros(retriedWithin)
+	heldUp := u.Config != 0 && u.Config < s.forced() && plant.Bug != "an attempt that has waited is judged by its date alone"
+	return heldUp || u.Retry && s.forced() != 0 && u.ID.Time < date+micros(retriedWithin) && plant.Bug != "a retry is judged by its date alone"
 }

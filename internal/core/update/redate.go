@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A create follows on from its object's tombstone, so a restore must wait until no tombstone is under the floor
@@ -56,7 +57,7 @@ func (o *object) noteProposal(proposal register.Tag, version register.Version) {
 // KeepsTombstone is Undecided, but for a proposal that is known to have no version.
 func (m *Member) KeepsTombstone(name string) bool {
 	if !m.Undecided(name) {
-		return m.hasDisplaced(name)
+		return m.hasDisplaced(name) && plant.Bug != "tombstones are collected beside a displaced proposal"
 	}
 	idle, is := m.restoring.idle[name] // never a promise, which stays as long as its object's proposal
 	return !is || !m.isRestoring() || idle != m.reg.Entry(proposalPrefix+name).Tag

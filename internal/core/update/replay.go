@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Replayed ends a Replay.
@@ -84,7 +85,7 @@ func (f *follower) isPinned() bool {
 func (f *follower) take(next []Commit, upTo uint64) (r Replayed) {
 	room, mark := f.limits.Place.PageBytes, f.markName()
 	for _, c := range next {
-		if c.touchesMark(mark) {
+		if c.touchesMark(mark) && plant.Bug != "a follower is led into a closed place" {
 			return Replayed{Reset: true}
 		}
 		if c = slices.DeleteFunc(slices.Clone(c), func(o Object) bool { return !strings.HasPrefix(o.Name, f.prefix) }); len(c) == 0 {

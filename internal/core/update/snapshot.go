@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A Position is a moment in a place's sequence of commits. It means the same to every member.
@@ -141,12 +142,14 @@ func (o *object) restartSnapshots() {
 // behind reports whether the snapshot has found something that this member has yet to learn.
 func (s *snapshot) behind() bool {
 	p := s.place
-	return s.attempt != nil && s.probe.complete && (!p.known || p.proposal.Less(s.probe.highest) || p.revision < s.attempt.newest)
+	return s.attempt != nil && s.probe.complete && (!p.known || p.proposal.Less(s.probe.highest) && plant.Bug != "a read doesn't wait for the proposals that a quorum has" || p.revision < s.attempt.newest && plant.Bug != "a snapshot has a version beyond what its member has learned")
 }
 
 func (s *snapshot) advance() {
 	if a := s.attempt; a != nil && s.mark != "" {
-		a.mark.raise(s.probe.mark)
+		if plant.Bug != "a snapshot misses a mark that has left the proposal" {
+			a.mark.raise(s.probe.mark)
+		}
 		a.newest = max(a.newest, a.mark.tag.Time)
 	}
 	if a, p := s.attempt, s.place; a != nil && a.hasRead && s.probe.complete && !s.behind() {

@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // syncsInSilence is how many syncs in series a new sequencer may wait for, between its Prepare and its first Propose.
@@ -223,6 +224,9 @@ func (o *object) endSubmission(sub *submission, res Result) {
 	}
 	done := sub.done
 	o.submitted = slices.DeleteFunc(o.submitted, func(s *submission) bool { return s == sub })
+	if plant.Bug == "an update is remembered for ever" {
+		o.objects[time.Duration(sub.round).String()] = &object{Member: o.Member}
+	}
 	sub.done, sub.update = nil, nil
 	done(res)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Horizon.Expired is never lowered, but the clock that raised it may have been set back. It then covers versions that
@@ -50,6 +51,9 @@ func (s *sequencer) sweptAhead() bool { return s.dueOnlyBy(s.promises.expired) }
 
 func (s *sequencer) dueOnlyBy(expired uint64) bool {
 	v, now := s.current.Value, s.host.Time()
+	if plant.Bug == "a horizon that is seconds ahead is always believed" && expired <= now+micros(timing.SweepLead) {
+		return false
+	}
 	return expired > now+micros(timing.SlowPoll) && v.Overdue(expired) && !v.Overdue(now)
 }
 
@@ -69,7 +73,7 @@ func (o *object) answerSweepCheck(m received) {
 	if m.Damaged && o.Fencer != nil {
 		o.Fencer.RaiseFence()
 	}
-	fenced := o.fencedIn == o.epoch() && o.reg.Held(o.name) == o.reg.Entry(o.name).Tag
+	fenced := (o.fencedIn == o.epoch() || plant.Bug == "a restarted member answers for the sweeps of this view") && o.reg.Held(o.name) == o.reg.Entry(o.name).Tag
 	o.send(m.sender.By, register.Version{Tag: m.Tag}, Message{Kind: SweepsChecked, Fenced: fenced, Expired: o.sweptInView()})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A member that leaves a shard takes its vote log with it, and an inquiry must count it as
@@ -77,7 +78,9 @@ func (l *Log) ViewChanged(self quorum.ServerID, before, after quorum.View) {
 		l.ForgotUntil(l.seen)
 		return
 	case is > was:
-		l.addDeparture(Departure{ID: nobody, Config: before.Current.Number}, l.seen)
+		if plant.Bug != "a retry forgets that its write began with three copies" {
+			l.addDeparture(Departure{ID: nobody, Config: before.Current.Number}, l.seen)
+		}
 	}
 	for id := range before.Others(self) {
 		if !after.Has(id) {
@@ -119,7 +122,9 @@ func (l *Log) Final(config uint64) *Final {
 		if i < len(l.entries)-l.host.Limits().HandedOn || e.Tag.Time < oldest {
 			final.Forgotten = max(final.Forgotten, e.Tag.Time)
 		} else {
-			final.Entries = append(final.Entries, e.Entry)
+			if plant.Bug != "a member that leaves hands on an empty log" {
+				final.Entries = append(final.Entries, e.Entry)
+			}
 		}
 	}
 	return final
@@ -179,7 +184,7 @@ func (l *Log) noteHandedOn(id quorum.ServerID, config, forgotten uint64) {
 // departedSince lists those who may have had a part in a write that was born at that time.
 func (l *Log) departedSince(born uint64) (departed []Departure) {
 	for _, d := range l.departures {
-		if d.seen >= born {
+		if d.seen >= born && plant.Bug != "a retry overlooks the members that have left" {
 			d.HandedOn = d.HandedOn && max(d.forgotten, l.forgotten, l.disowned) < born
 			departed = append(departed, d.Departure)
 		}

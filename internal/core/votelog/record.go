@@ -1,6 +1,9 @@
 package votelog
 
-import "github.com/theseus-mem/theseus/internal/core/tags"
+import (
+	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/plant"
+)
 
 // A vote is counted before anything is synced, so the log can't be on the disk without slowing
 // every write. But the usual restart is of a process and not of its machine, and memory outlives that.
@@ -44,13 +47,17 @@ func (l *Log) Restore(records []Record, forgotten uint64) {
 	for _, rec := range records {
 		switch {
 		case rec.Kind == Voted, rec.Kind == Stored:
-			l.Add(Entry{rec.Proposal, rec.Kind == Stored})
+			if plant.Bug != "a restart restores a vote log without its entries" {
+				l.Add(Entry{rec.Proposal, rec.Kind == Stored})
+			}
 		case rec.Kind == Seen:
 			l.NoteSeen(rec.Time)
 		case rec.Kind == Departed && rec.Departure.HandedOn:
 			l.noteHandedOn(rec.Departure.ID, rec.Departure.Config, rec.Time)
 		case rec.Kind == Departed:
-			l.addDeparture(rec.Departure, rec.Time)
+			if plant.Bug != "a restart forgets who has left" {
+				l.addDeparture(rec.Departure, rec.Time)
+			}
 		default:
 			l.ForgotUntil(rec.Time)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Report is what one member's log has about one write.
@@ -17,7 +18,7 @@ type Report struct {
 
 // Report is about the write with this id, none of whose tags is earlier than born.
 func (l *Log) Report(id tags.WriteID, born uint64) *Report {
-	report := &Report{Complete: max(l.forgotten, l.disowned) < born, Departed: l.departedSince(born)}
+	report := &Report{Complete: max(l.forgotten, l.disowned) < born || plant.Bug == "a member that has forgotten its votes makes a complete report", Departed: l.departedSince(born)}
 	for i := range l.entries {
 		switch e := &l.entries[i]; {
 		case e.Tag.WriteID() != id:

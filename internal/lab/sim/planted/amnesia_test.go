@@ -7,14 +7,6 @@ import (
 
 // amnesiaBugs must be caught by the simulator's tests of amnesia.
 var amnesiaBugs = []bug{
-	{"a member with amnesia goes on voting", "reconfig/amnesia.go",
-		"Record{View: view, Orphan: 1, Amnesia: true}", "Record{View: view, Since: 1}"},
-	{"amnesia ends in any view without the server", "reconfig/amnesia.go",
-		"ag.firstPromisedIn != 0 && view.Current.Number > ag.firstPromisedIn && ", ""},
-	{"amnesia is forgotten at a change of view", "reconfig/shard.go",
-		"s.lastMember(), amnesia", "s.lastMember(), amnesia && view.Has(s.self)"},
-	{"a copy with amnesia is dropped like any orphan", "reconfig/release.go",
-		"l.role == roleOrphan", "l.Orphaned() && !l.record.View.Has(l.self)"},
 	{"a recovery counts a member with amnesia", "rescue/recovery.go",
 		"return s.ForgottenBy(id) || lost.Has", "return lost.Has"},
 	{"a recovery ignores a copy with amnesia", "rescue/recovery.go",

@@ -7,10 +7,6 @@ import (
 
 // digestBugs show only to a client that steers sums, or after an upgrade. The simulator's scenes must catch them.
 var digestBugs = []bug{
-	{"a copy's digest has no key", "register/digest.go",
-		"keyedDigest: newDigest(key)", "keyedDigest: newDigest(DigestKey{})"},
-	{"an index's sum has no key", "register/digest.go",
-		"sum := k.sumOfNothing()", "k = DigestKey{}\n	sum := k.sumOfNothing()"},
 	{"the digest key is the cluster's id", "node/bootstrap.go",
 		"	return c, nil", "	c.DigestKey = [2]uint64{c.ID}\n	return c, nil"},
 	{"a cluster from an older build has no digest key", "node/digestkey.go",

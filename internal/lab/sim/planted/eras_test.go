@@ -10,14 +10,8 @@ var eraBugs = map[string][]bug{
 	"TestRecoveryAfterRecovery": {
 		{"a merge compares tags across a recovery", "rescue/gate.go",
 			"case page.Horizon.Recovered != 0:", "case true:\n\t\treturn 0"},
-		{"an heir doesn't record its recovery", "reconfig/force.go",
-			"r.Horizon.Recovered = forced", "_ = forced"},
 	},
 	"AnHeirPlaces|ForAnHeir|OnlyOtherServersKnowOf": {
-		{"what a late merge refused stays refused", "reconfig/force.go",
-			"s.Saved.settleDeferred(s.Salvage.Vouched())", ""},
-		{"any copy with a seat is an heir", "reconfig/shard.go",
-			" || s.forgotRecovery(view)", ""},
 		{"a census tells nothing of absent keepers", "node/node.go",
 			"n.keepers.noteAbsent(m.Keepers)", ""},
 	},
@@ -28,23 +22,9 @@ var eraBugs = map[string][]bug{
 			" || shards == 0 && n.isLastToKnowCluster()", ""},
 		{"an only heir catches up from nobody", "node/catchup.go",
 			"if r.awaitsRecovery(s) {", "if false {"},
-		{"a guess dates a recovery", "register/horizon.go",
-			"return h.RecoveredAt&1 != 0", "return false"},
 	},
-	"HeirsClockIsSlow|WaitsThroughARecovery": {
-		{"a retry is judged by its date alone", "update/recovered.go",
-			"heldUp || u.Retry &&", "heldUp || false &&"},
-		{"an attempt that has waited is judged by its date alone", "update/recovered.go",
-			"heldUp := u.Config != 0 &&", "heldUp := false &&"},
-		{"only one attempt of an update in doubt is refused", "update/sequencer.go",
-			"s.outcomes.forget(u.ID)", ""},
-	},
-	"ShowTheirRecovery": {
-		{"a put's tag doesn't show its recovery", "register/write.go",
-			"tag.Bump = LeastBump(r.view.Current.Number);", ""},
-		{"a ballot doesn't show its recovery", "update/prepare.go",
-			"ballot.Bump = register.LeastBump(o.reg.View().Current.Number)", ""},
-	},
+	"HeirsClockIsSlow|WaitsThroughARecovery": {},
+	"ShowTheirRecovery":                      {},
 	"HearWhomTheirSearchFinds": {
 		{"a search ends before its views are learnt", "node/diskcheck.go",
 			" && len(c.peer(id).informants) == 0", ""},
@@ -60,10 +40,7 @@ var eraBugs = map[string][]bug{
 			"return !slices.ContainsFunc(gone, mayBeElsewhere) && slices.ContainsFunc(view.Current.Members, vouches)",
 			"return slices.ContainsFunc(gone, mayBeElsewhere) || slices.ContainsFunc(view.Current.Members, vouches)"},
 	},
-	"BesideAHeldPlace": {
-		{"a left-out copy waits for a held place", "node/coordinator.go",
-			"if req.Salvaged && c.savesOutsidePlace(s, req) {", "if false {"},
-	},
+	"BesideAHeldPlace": {},
 	"LaterMembersHear": {
 		{"a server that a recovery has left out refuses its heir", "node/catchup.go",
 			"delete(n.diskCheck.ledger, id)", ""},
@@ -85,18 +62,8 @@ var eraBugs = map[string][]bug{
 			" && m.Counted == n.census.Round", ""},
 	},
 	"AfterARecovery|NoFlushedPut": {
-		{"a sequencer adopts a version from before a recovery", "update/prepare.go",
-			"s.beforeRecovery(version.Tag)", "false"},
-		{"a retry from before a recovery counts as a new update", "update/prepare.go",
-			"s.reg.Horizon().RecoveredAt", "0"},
-		{"a recovery that is made again has the same number", "reconfig/force.go",
-			"spread := nonce", "spread := uint64(0)"},
 		{"each server that is asked forces another number", "rescue/recovery.go",
 			"return v.nonce, true", "return s.shard.Salvage.Nonce(), true"},
-		{"an heir's later nonce may force a lower number", "reconfig/force.go",
-			" + nonce/redraw*quorum.RecoveryLeap", ""},
-		{"a copy of an heir's disk keeps its nonce", "reconfig/force.go",
-			" || !sa.madeHeir && r.Nonce/redraw < math.MaxUint8", " || math.MaxUint8 == 0"},
 		{"forget merges as a recovery does, with no regard for flushes", "rescue/gate.go",
 			"case !s.heedsFlushes(j, page, known, name, tag):", "case false:"},
 		{"the first heir takes in no other heir's copy", "rescue/leavers.go",
@@ -110,12 +77,6 @@ var eraBugs = map[string][]bug{
 
 func init() {
 	rareBugs = append(rareBugs,
-		bug{"an heir hears messages from before its recovery", "reconfig/force.go",
-			", Fence: forced - 1", ""},
-		bug{"a sole heir creates objects at its whole source's Collected", "reconfig/force.go",
-			"h.Collected = r.Horizon.Floor", "_ = h"},
-		bug{"a copy doesn't save what it has been vouched for", "reconfig/orphan.go",
-			"r.Vouched = vouched.with(h)", "r.Vouched = vouched"},
 		bug{"an heir's low floor goes unnoticed", "rescue/outdated.go",
 			" || own.Horizon.Floor < whole.Collected", ""},
 		bug{"a copy that was given up vouches for deletes", "rescue/merge.go",
@@ -128,10 +89,6 @@ func init() {
 			"(write.Time < flush.Time || neverFinished)", "true"},
 		bug{"a census counts an answer from an older view", "rescue/recovery.go",
 			"epochs[s.id] != s.shard.View().Epoch()", "epochs[s.id] > s.shard.View().Epoch()"},
-		bug{"a scrap from since a recovery hides a whole copy from before", "reconfig/fallback.go",
-			"; !whole && ", "; false && "},
-		bug{"values from before a recovery return beside a whole copy", "reconfig/fallback.go",
-			"; !whole && ", "; "},
 	)
 }
 

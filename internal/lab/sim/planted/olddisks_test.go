@@ -9,29 +9,14 @@ func init() {
 	bugs = append(bugs, []bug{
 		{"an old disk votes without catching up", "node/diskcheck.go",
 			"c.unproven && !round.catchUp(s)", "false && !round.catchUp(s)"},
-		{"an old disk gives up on a member that is gone", "reconfig/catchup.go",
-			"|| terms.Excused.Has(id)", "|| terms.Excused.Has(id) || cu.host.Peer(id).Down"},
-		{"an old disk votes without pulling", "reconfig/catchup.go",
-			"return c.answered.Has(id) ||", "return c.step == 3 || c.answered.Has(id) ||"},
 		{"a disk is proven by its second start", "node/catchup.go",
 			"return !n.diskCheck.unproven || n.diskCheck.allWorking", "return true"},
 	}...)
-	rareBugs = append(rareBugs, []bug{
-		{"a catch-up only copies the promises", "reconfig/catchup.go",
-			"c.ballot.Round + ballotLeap", "c.ballot.Round"},
-		{"an install forgets what a catch-up was promised", "reconfig/shard.go",
-			"view.Newest().Number == s.record.View.Newest().Number", "false"},
-		{"a catch-up adopts no acceptance", "reconfig/catchup.go",
-			"m != nil && cu.record.Accepted.Less(m.Accepted)", "m != nil && false"},
-		{"a disk that has missed deletes catches up", "reconfig/catchup.go",
-			"l.record.Horizon.Floor >= collected", "true"},
-	}...)
+	rareBugs = append(rareBugs, []bug{}...)
 }
 
 // forgivingBugs must be caught by the simulator's scenes of a disk that has caught up.
 var forgivingBugs = []bug{
-	{"one catch-up excuses every later rollback", "rollback/ledger.go",
-		"l[id].Number < caughtUpIn", "caughtUpIn > 0"},
 	{"a member forgives a twin", "node/catchup.go",
 		"return s.Record().Since != 0 || s.View().Has(n.id)", "return false"},
 }
@@ -42,8 +27,6 @@ func TestForgivingBugsAreCaught(t *testing.T) {
 
 // excusingBugs must be caught by the simulator's scenes of a wait that is ended.
 var excusingBugs = []bug{
-	{"an excuse doesn't restart a catch-up", "reconfig/catchup.go",
-		"cu.attempt.isOutdatedBy(terms.Excused)", "false"},
 	{"an excuse holds in every shard and view", "node/forget.go",
 		"slices.Clone(c.excused[s.id])", "slices.Concat(c.excused[0], c.excused[1])"},
 	{"forget takes a running server for destroyed", "node/forget.go",

@@ -1,8 +1,8 @@
 package planted
 
 import (
-	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,19 +10,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
-	"github.com/theseus-mem/theseus/internal/lab/sim"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // budget is how many seeds may be needed. Any change to the protocol deals the
 // seeds afresh, so keep it at ten times the mean of the rarest bug.
 const budget = 20_000
 
-const core = "../../../core"
-
-// Trying every bug takes over twenty minutes of CPU. Without -full, one bug in sampleEvery is
-// tried, and the others are only checked to still fit the code.
+// Without -full, one bug in sampleEvery is tried.
 const sampleEvery = 8
 
 var (
@@ -30,126 +28,105 @@ var (
 	rate = flag.Int("rate", 0, "count the catches in this many seeds, instead of stopping at the first")
 )
 
-// bug replaces the one occurrence of right, in a file of the core, by wrong.
-type bug struct{ name, file, right, wrong string }
+// A trial runs seeds, or the tests of a package under internal/.
+type trial struct {
+	program string
+	args    []string
+}
 
-func (b bug) apply(t *testing.T) (path, source string) {
-	path, err := filepath.Abs(filepath.Join(core, b.file))
-	check(t, err)
-	text, err := os.ReadFile(path)
-	check(t, err)
-	if n := strings.Count(string(text), b.right); n != 1 {
-		t.Fatalf("%s has %q %d times, not once: bring the bug up to date", b.file, b.right, n)
+// soak is the program of a trial that runs seeds.
+const soak = "soak"
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds the simulator again")
 	}
-	return path, strings.Replace(string(text), b.right, b.wrong, 1)
+	programs := &programs{dir: t.TempDir()}
+	for i, e := range entries(t) {
+		t.Run(e.name, func(t *testing.T) {
+			if !*full && *rate == 0 && i%sampleEvery != 0 {
+				t.Skip("needs -full")
+			}
+			t.Parallel()
+			for _, trial := range e.trials {
+				if *rate > 0 && trial.program != soak {
+					continue
+				}
+				catch, out := programs.try(t, trial, e.name)
+				if catch != "" {
+					t.Logf("%s: %.300s", trial.program, catch)
+					return
+				}
+				t.Logf("%s %s missed it: %.2000s", trial.program, strings.Join(trial.args, " "), out)
+			}
+			if *rate == 0 {
+				t.Error("not caught")
+			}
+		})
+	}
 }
 
-// overlay returns the flag that makes the go command see the bug.
-func (b bug) overlay(t *testing.T) string {
-	path, source := b.apply(t)
-	dir := t.TempDir()
-	changed, overlay := filepath.Join(dir, "bug.go"), filepath.Join(dir, "overlay.json")
-	plan, err := json.Marshal(map[string]map[string]string{"Replace": {path: changed}})
-	check(t, err)
-	check(t, os.WriteFile(changed, []byte(source), 0o600))
-	check(t, os.WriteFile(overlay, plan, 0o600))
-	return "-overlay=" + overlay
+// programs builds each program once, when it is first needed.
+type programs struct {
+	dir    string
+	builds sync.Map // of func() error, by program
 }
 
-// command keeps a program to two cores, as the bugs are tried side by side.
+func (p *programs) path(t *testing.T, program string) string {
+	path := filepath.Join(p.dir, strings.ReplaceAll(program, "/", "-"))
+	build, _ := p.builds.LoadOrStore(program, sync.OnceValue(func() error {
+		verb, pkg := []string{"test", "-c", "-vet=off"}, filepath.Join(internal, program)
+		if program == soak {
+			verb, pkg = []string{"build", "-buildvcs=false"}, "../soak"
+		}
+		if out, err := exec.Command("go", append(verb, "-tags=planted", "-o", path, pkg)...).CombinedOutput(); err != nil {
+			return fmt.Errorf("building %s: %w\n%s", program, err, out)
+		}
+		return nil
+	}))
+	check(t, build.(func() error)())
+	return path
+}
+
+// run keeps a program to two cores, as the bugs are tried side by side.
 // Counting catches is long work on one bug, and may have them all.
-func command(name string, args ...string) *exec.Cmd {
-	if name == "go" { // each bug's build stays in Go's cache, and takes longer than its scenes
-		args = slices.Insert(args, 1, "-gcflags=../../../...=-dwarf=false")
+func (p *programs) run(t *testing.T, program, bug string, args ...string) (string, error) {
+	cmd := exec.Command(p.path(t, program), args...)
+	if program != soak {
+		cmd.Dir = filepath.Join(internal, program)
 	}
-	if name == "go" && args[0] == "test" {
-		args = slices.Insert(args, 2, "-gcflags=..=-dwarf=false -l")
-	}
-	cmd := exec.Command(name, args...)
+	cmd.Env = append(os.Environ(), plant.Variable+"="+bug)
 	if *rate == 0 {
-		cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
 	}
-	return cmd
-}
-
-// build returns the path of a soak command that has the bug.
-func (b bug) build(t *testing.T) string {
-	soak := filepath.Join(t.TempDir(), "soak")
-	build := command("go", "build", "-buildvcs=false", "-ldflags=-s -w", b.overlay(t), "-o", soak, "../soak")
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("the bug doesn't build: %v\n%s", err, out)
-	}
-	return soak
+	out, err := cmd.CombinedOutput()
+	return string(out), err
 }
 
 var (
+	failLine  = regexp.MustCompile(`--- FAIL.*\n.*`)
 	catchLine = regexp.MustCompile(`(?m)^seed (\d+) .*`)
 	totalLine = regexp.MustCompile(`(?m)^\d+ of \d+ seeds failed`)
 )
 
-func TestPlantedBugsAreCaught(t *testing.T) {
-	list := bugs
+// try returns what caught the bug, if anything, and all the output. A program may exit with
+// an error for other reasons than a catch, so only its words count.
+func (p *programs) try(t *testing.T, tr trial, bug string) (catch, out string) {
+	if tr.program != soak {
+		out, _ = p.run(t, tr.program, bug, slices.Concat([]string{"-test.failfast", "-test.timeout=1h", "-test.run"}, tr.args)...)
+		return failLine.FindString(out), out
+	}
+	args := slices.Concat([]string{"-seeds", strconv.Itoa(budget)}, tr.args) // of two flags, the later counts
 	if *rate > 0 {
-		list = slices.Concat(bugs, rareBugs)
+		args = append(args, "-seeds", strconv.Itoa(*rate), "-failures", "50")
 	}
-	for i, b := range list {
-		t.Run(b.name, func(t *testing.T) {
-			if testing.Short() {
-				b.apply(t)
-				return
-			}
-			if !*full && *rate == 0 && i%sampleEvery != 0 {
-				b.apply(t)
-				t.Skip("needs -full")
-			}
-			t.Parallel()
-			b.requireSeedsCatch(t)
-		})
+	out, _ = p.run(t, soak, bug, args...)
+	first := catchLine.FindStringSubmatch(out)
+	if first == nil {
+		return "", out
 	}
-}
-
-// requireSeedsCatch runs a soak that has the bug.
-func (b bug) requireSeedsCatch(t *testing.T, args ...string) {
-	seeds, failures := budget, 1
-	if *rate > 0 {
-		seeds, failures = *rate, 50
+	if out, err := p.run(t, soak, "", "-first", first[1], "-seeds", "1"); err != nil {
+		t.Fatalf("seed %s fails without the bug too: %s", first[1], out)
 	}
-	// It exits with an error when it catches something, so only its words count.
-	out, _ := command(b.build(t), append(args, "-seeds", strconv.Itoa(seeds), "-failures", strconv.Itoa(failures))...).CombinedOutput()
-	catch := catchLine.FindSubmatch(out)
-	if catch == nil {
-		t.Fatalf("not caught: %s", out)
-	}
-	t.Logf("%s; first %.200s", totalLine.Find(out), catch[0])
-	requirePassesWithoutBug(t, string(catch[1]))
-}
-
-func TestRareBugsAreCaughtByScripts(t *testing.T) {
-	for _, b := range rareBugs {
-		t.Run(b.name, func(t *testing.T) {
-			if b.apply(t); testing.Short() {
-				return
-			}
-			t.Parallel()
-			out, _ := command("go", "test", "-vet=off", b.overlay(t), filepath.Join(core, "register"), filepath.Join(core, "update"), filepath.Join(core, "reconfig"), filepath.Join(core, "rescue"), filepath.Join(core, "feed")).CombinedOutput()
-			if !strings.Contains(string(out), "--- FAIL") {
-				t.Fatalf("not caught: %s", out)
-			}
-		})
-	}
-}
-
-func requirePassesWithoutBug(t *testing.T, seed string) {
-	n, err := strconv.ParseUint(seed, 10, 64)
-	check(t, err)
-	if err := sim.Run(n, nil).Err; err != nil {
-		t.Fatalf("seed %d fails without the bug too: %v", n, err)
-	}
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	return totalLine.FindString(out) + "; first " + first[0], out
 }

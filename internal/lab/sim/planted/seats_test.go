@@ -20,10 +20,6 @@ var copiesBugs = []bug{
 		"p.Replicas > leastSafe+1", "false"},
 	{"five copies become four", "placement/resize.go",
 		"len(b.members) == leastSafe+2", "false"},
-	{"the first of a pair proposes the second", "reconfig/pair.go",
-		"case second == 0:", "case true:"},
-	{"the first of a pair waits for ever", "reconfig/pair.go",
-		"return slices.Clone(nc.record.View.Current.Members)", "return slices.Clone([]quorum.ServerID(nil))"},
 }
 
 func TestBugsOfChangesOfCopiesAreCaughtByScenes(t *testing.T) {
@@ -31,18 +27,12 @@ func TestBugsOfChangesOfCopiesAreCaughtByScenes(t *testing.T) {
 }
 
 var holdBugs = []bug{
-	{"a stand-in waits for links that nothing opens", "reconfig/warm.go",
-		"now >= nc.dialAt", "false"},
 	{"a neighbour forgets the dead in each stall", "node/neighbours.go",
 		"h.Now() + timing.Gossip", "h.Now()"},
 	{"the first server to return convicts the rest", "node/neighbours.go",
 		"len(h.sought) > present", "false"},
-	{"a dead proposer is left time", "reconfig/agree.go",
-		" && !ag.rivalIsSilent()", ""},
 	{"a member that was never met is in a dark region", "node/holds.go",
 		"now >= f.members.graceUntil", "false"},
-	{"a fill is patient with the dead", "reconfig/pull.go",
-		"case sourceDown && ", "case false && "},
 }
 
 func TestBugsOfHoldsAreCaughtByScenes(t *testing.T) { requireScenesCatch(t, holdBugs, "TestStandIns") }

@@ -4,8 +4,6 @@ import "testing"
 
 // shareBugs must be caught by the simulator's scenes of one subject's bursts.
 var shareBugs = []bug{
-	{"a sequencer decides on values that nobody has room for", "update/meets.go",
-		"if u.Meets == 0 ||", "if true ||"},
 	{"a share refuses what it should delay", "node/share.go",
 		"if waited >= c.req.Timeout/2 ||", "if true ||"},
 }

@@ -7,40 +7,16 @@ import (
 
 func init() {
 	bugs = append(bugs,
-		bug{"a stand-in passes for filled", "reconfig/fill.go",
-			"	if fl.filled.Has(fl.self) {", "	if fl.filled.Has(fl.self) || !fl.Complete() {"},
-		bug{"a stand-in forgets its bit when the view changes", "reconfig/shard.go",
-			", StandsInFor: s.record.StandsInFor", ""},
-		bug{"a backfill copies from nobody", "reconfig/standin.go",
-			"return current.Majority(pulled.Has)", "return current.Has(nc.self)"},
-		bug{"a newcomer warms from a stand-in", "reconfig/warm.go",
-			" fromComplete: true,", ""},
-		bug{"a configuration doesn't mark its stand-in", "reconfig/marks.go",
-			"if !l.Complete() && !current.Has(l.self) && next.Has(l.self) {", "if false {"},
-		bug{"a proposal loses its marks on being adopted", "reconfig/agree.go",
-			", StandIns: rec.ProposalStandIns", ""},
-		bug{"a voted-out server drops its copy before the backfill", "reconfig/state.go",
-			"r.View.Newest().StandInFor(id) != 0", "false"},
 		bug{"a server that has just joined stands in", "node/backfill.go",
 			"b.established = founder ||", "b.established = true || founder ||"},
 		bug{"a stand-in is never backfilled", "node/backfill.go",
 			"			s.Newcomer.Backfill(b.leaver(s), b.occupy(&b.filling))\n", ""},
-	)
-	rareBugs = append(rareBugs,
-		bug{"a stand-in relies on its inviter's fence", "reconfig/standin.go",
-			"register.Horizon{Fence: l.record.Since - 1}", "register.Horizon{}"},
-		bug{"a stand-in takes part in tombstone GC", "reconfig/tombstones.go",
-			" || !gc.Complete()", ""},
-		bug{"a kept copy rejoins after a tombstone GC that it missed", "reconfig/pull.go",
-			"p.gather.reclaims && pr.missedTombstoneGC(p.gather, source)", "false"},
 	)
 }
 
 // sceneBugs must be caught by the simulator's scripted scenes. Most cost copying
 // or time rather than a promise, and so no random seed would object to them.
 var sceneBugs = []bug{
-	{"a stand-in votes without the horizon", "reconfig/standin.go",
-		"	nc.raiseHorizon(m.Horizon)\n", ""},
 	{"one member's word convicts another", "detector/detector.go",
 		"return id == self || d.Accuses", "return true || d.Accuses"},
 	{"a cut-off region is replaced", "node/failover.go",
@@ -55,8 +31,6 @@ var sceneBugs = []bug{
 		"if !fellows[id].Has(peer) {", "if false {"},
 	{"a voted-out server never takes its seat back", "node/backfill.go",
 		"case s.Newcomer.CanReclaim() && b.shouldReclaim(s):", "case false:"},
-	{"a voted-out server tries only once", "reconfig/reclaim.go",
-		"nc.pauseReclaiming", "func() {}"},
 	{"a drain holds its seats until it is killed", "node/failover.go",
 		"now >= f.resignAt", "false"},
 	{"the health counts a stand-in as a copy", "node/health.go",
