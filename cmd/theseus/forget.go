@@ -21,7 +21,11 @@ func init() {
 rebooted stop waiting for it. 'theseus status' says whom they are waiting for.
 
 Run it only if you or your provider know both things. A server that is silent may
-be paused or cut off, and its disk may be alone in having a write.
+be paused or cut off, and its disk may be alone in having a write. A disk that a running
+server has set aside counts as destroyed, and what it has is kept.
+
+If a waiting server's own disk has gone back in time, as from a snapshot, writes that
+only it and the named servers had are lost. Bring its newer disk back first, if you can.
 
 It is safe to repeat. It is refused while a named server runs, or while another that holds
 shards is down and not named. It restarts no shard that has lost its majority: the exit
@@ -70,5 +74,6 @@ func forgetAdvice(s client.Status) string {
 	if !slices.ContainsFunc(ids, func(id string) bool { return slices.Contains(s.WaitingFor, id) }) {
 		return ""
 	}
-	return " If their processes are dead and their disks destroyed, run: theseus forget " + strings.Join(ids, " ")
+	return " If their processes are dead and their disks destroyed or set aside, run: theseus forget " + strings.Join(ids, " ") +
+		"\nBy that you vouch for the waiting servers' disks. If one has gone back in time, as from a snapshot, writes may be lost and reads stale."
 }

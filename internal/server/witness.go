@@ -75,7 +75,7 @@ func (s *Server) logWait(before, now api.Status) {
 				"shards", len(w.Shards), "command", "theseus recover --accept-data-loss "+ids)
 			return
 		}
-		s.log.Error("copies can't catch up, and don't vote, until these servers answer; start them, or if their disks are destroyed run the command",
+		s.log.Error("copies can't catch up, and don't vote, until these servers answer; start them, or if their disks are destroyed, and this one has not gone back in time, run the command",
 			"shards", len(w.Shards), "first_shards", w.Shards[:min(len(w.Shards), 20)], "waiting_for", ids,
 			"command", "theseus forget "+strings.Join(w.For, " "), "if_damaged_or_set_aside", "theseus recover --accept-data-loss "+ids)
 	}

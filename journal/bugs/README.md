@@ -197,9 +197,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A first attempt that arrives after a recovery repeats its update](late-first-attempt-repeats-update.md) | a developer |
 | **open** | [A disk with no record undoes later writes, if an earlier release gave it up](recordless-disk-outranks-old-recovery.md) | a tester |
 | **open** | [A restore with a narrow token can't tell that the servers are old](restore-token-skips-release-check.md) | a tester of fixes |
-| **open** | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
 | **open** | [A shard whose members were all given up serves before they find the cluster](whole-given-up-shard-serves-before-joining.md) | a developer |
 | **open** | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
+| fixed | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
 | fixed | [A listing gave entries that its client's `Append` had trimmed](append-goes-backward.md) | an outside tester |
 | fixed | [An add that was applied exited 1](applied-add-exits-1.md) | an outside tester |
 | fixed | [A stand-in copied deleted values from a disk that had gone back](backfill-from-old-disk-undeletes.md) | modelling |
@@ -435,7 +435,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`backup -` and `restore -` ignored signals while their pipe blocked](pipe-ignores-signals.md) | the outside review |
 | fixed | [The release of a held place crashed a server, in a space with a home](put-back-of-hold-crashes-server.md) | a tester of the fixes |
 | fixed | [A page that carried steps froze a server](read-page-steps-freeze-server.md) | an outside tester |
-| fixed | [A rebooted server waits for a member whose disk has been set aside](reboot-beside-death-waits.md) | an outside tester |
+| undone | [A rebooted server waits for a member whose disk has been set aside](reboot-beside-death-waits.md) | an outside tester |
 | fixed | [A recovery crashed a former far copy that was taking its seat back](reclaiming-heir-crashes.md) | the simulator |
 | fixed | [`recover` copied a set-aside disk onto the same disk until its server died](recover-fills-own-disk.md) | a tester of the operator's tools |
 | fixed | [`recover` hung in a cluster that was half upgraded](recover-hangs-in-rolling-upgrade.md) | a tester |

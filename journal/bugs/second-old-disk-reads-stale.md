@@ -1,12 +1,20 @@
-# A second old disk, beside one that is set aside, serves a stale value
+# A second old disk, beside one that is set aside, served a stale value
 
-**Open.** Wrong answer, outside the promises: two disks of three have gone back. Found by a second reader.
+**Fixed.** Wrong answer. Found by a second reader.
 
-**How it shows.** Two members alone have a write. Both disks go back to before it. A peer notices one, which is set aside. The other looks like an honest disk after a reboot, and catches up with the third. A read then gives the older value.
+**How it showed.** Two members alone have a write. Both disks go back to before it. A peer notices one, which is set aside. The other looks like an honest disk after a reboot, and catches up with the third. A read then gave the older value.
 
-**Cause.** A server [forgets its own former id](reboot-beside-death-waits.md) if a catch-up waits for it. Before that fix, the shard waited for an operator.
+**Cause.** A server [forgot its own former id](reboot-beside-death-waits.md) if a catch-up waited for it. It knew that this disk would never vote again, which seemed to be all that an operator could say.
+But `forget` is safe only if the named disks and those that have gone back are a minority together, and no server can know that of another's disk.
 
-**Why it stays.** Every disk and message is the same as if the write had never been made and the second disk were honest. That is the ordinary case, a reboot beside a bad disk, in which the cluster is to need nobody. So any rule that waits here waits there.
-To wait would not keep the write, which no running disk has. It would help only an operator who still had one of the newer disks, and who didn't run the `forget` that `status` printed. Had neither disk been noticed, [the read would be stale anyway](../../docs/conditions.md#a-disk-that-has-gone-back-in-time).
+**Fix.** No server runs `forget` by itself: `node/formerid.go` is deleted. The shard waits, and `status` states the risk beside the command.
 
-**Test.** `TestTwoOldDisksServeNothingStale`, in the simulator, is expected to fail.
+| other options | verdict |
+| --- | --- |
+| Leave it, as two disks of three have gone back | That was the first choice. It gave a wrong answer with no word from anybody, where a wait was possible |
+| Tell the two histories apart | Every disk and message is the same as if the write had never been made and the second disk were honest |
+
+**Cost.** An honest reboot beside a disk that has just been set aside needs an operator again. The wait doesn't keep the write, which no running disk has. It lets an operator who still has one of the newer disks bring that back first.
+Had neither disk been noticed, [the read would be stale anyway](../../docs/conditions.md#faults-that-cant-be-detected).
+
+**Tests.** `TestTwoOldDisksServeNothingStale` and `TestARebootedServerAwaitsADiskThatIsSetAsideUntilForget`, in the simulator.

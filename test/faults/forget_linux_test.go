@@ -170,7 +170,7 @@ func TestForgetAsAnOperatorTypesIt(t *testing.T) {
 	c.boot(rebooted)
 	both := slices.Sorted(slices.Values([]string{first, second}))
 	expect(8, fmt.Sprintf(`"waiting_for":[%q,%q]`, both[0], both[1]), "status", "--json")
-	expect(8, "run: theseus forget "+both[0]+" "+both[1], "status")
+	expect(8, "run: theseus forget "+both[0]+" "+both[1]+"\nBy that you vouch for the waiting servers' disks.", "status")
 	expect(1, second+" is down too", "forget", first)
 	for range 2 {
 		expect(0, "No server waits for", "forget", first, second[:8])

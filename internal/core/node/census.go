@@ -16,7 +16,7 @@ type Census struct {
 
 // BeginRecovery starts a census. Salvage and Recover refuse until every running server has answered it.
 func (n *Node) BeginRecovery() {
-	n.census.Exclusive, n.formerIDs.counting = false, false
+	n.census.Exclusive = false
 	n.restartCensus()
 }
 

@@ -1,16 +1,17 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // One member reboots with an honest disk, while another sets its disk aside and runs on under a new id.
-func TestARebootedServerAwaitsNoDiskThatIsSetAside(t *testing.T) {
+func TestARebootedServerAwaitsADiskThatIsSetAsideUntilForget(t *testing.T) {
 	for _, reboots := range []bool{false, true} {
 		play(t, func(s scene) {
 			steady, honest, old := s.member(0).machine, s.member(1).machine, s.member(2).machine
@@ -21,12 +22,22 @@ func TestARebootedServerAwaitsNoDiskThatIsSetAside(t *testing.T) {
 			honest.proven, s.noOperator = !reboots, true
 			s.start(honest)
 			s.runFor(2 * time.Minute)
-			if status := s.read(steady); status != register.OK {
-				s.require(reboots, "a read fails after a mere restart")
-				t.Errorf("three servers have run for two minutes, and a read ends as %s: %v", statusNames[status], steady.proc.node.Waits())
+			if reboots {
+				s.requireWaitFor(steady, old.id)
+				s.runForget(steady.proc, quorum.Set{old.id}, func(lost []quorum.Shard, err error) {
+					s.require(err == nil && len(lost) == 0, "forget has not ended the wait")
+				})
+				s.runFor(5 * time.Second)
 			}
+			s.require(s.read(steady) == register.OK, "a read fails")
 		})
 	}
+}
+
+// requireWaitFor requires that reads at m are refused, and that its status names the server that they wait for.
+func (s scene) requireWaitFor(m *machine, id quorum.ServerID) {
+	s.require(s.ask(m.proc, node.Request{Op: node.Read}).Status != register.OK, "a read is answered before an operator has spoken")
+	s.require(slices.ContainsFunc(m.proc.node.Waits(), func(w node.Wait) bool { return w.For.Has(id) }), "the status doesn't name the set-aside disk")
 }
 
 // A server was started from a copy of a member's disk. That member is later only down, and may have what the rebooted one lacks.
@@ -47,7 +58,6 @@ func TestARebootedServerAwaitsADiskWhoseCopyIsSetAside(t *testing.T) {
 
 // Two members alone have a write, and both disks go back. Only one is noticed, and set aside.
 func TestTwoOldDisksServeNothingStale(t *testing.T) {
-	bug := openbug.Expect(t, "second-old-disk-reads-stale")
 	play(t, func(s scene) {
 		steady, unnoticed, noticed := s.member(0).machine, s.member(1).machine, s.member(2).machine
 		s.ask(steady.proc, node.Request{Op: node.Write, Value: text("old")})
@@ -65,8 +75,6 @@ func TestTwoOldDisksServeNothingStale(t *testing.T) {
 		s.start(steady)
 		s.start(unnoticed)
 		s.runFor(2 * time.Minute)
-		if r := s.ask(steady.proc, node.Request{Op: node.Read}); r.Status == register.OK && string(r.Version.Value.Data) != "new" {
-			bug.Errorf("a read gives %q", r.Version.Value.Data)
-		}
+		s.requireWaitFor(steady, noticed.id)
 	})
 }

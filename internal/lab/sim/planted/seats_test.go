@@ -54,12 +54,10 @@ func TestBugsOfLateMovesAreCaughtByScenes(t *testing.T) {
 }
 
 var waitBugs = []bug{
-	{"a copy of a disk has its original forgotten", "node/formerid.go",
-		"slices.DeleteFunc(f.ids, f.members.TwinIsRunning)", "f.ids"},
 	{"a power cut begins the wait for a region again", "node/node.go",
 		"	n.members.restoreAbsences()\n", ""},
 }
 
 func TestBugsOfWaitsAreCaughtByScenes(t *testing.T) {
-	requireScenesCatch(t, waitBugs, "CopyIsSetAside|OnTimeAfterAPowerCut")
+	requireScenesCatch(t, waitBugs, "OnTimeAfterAPowerCut")
 }
