@@ -3,6 +3,8 @@ package clock
 import (
 	"math"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // An unset clock claims that the time is its wall clock plus the lead that the cluster clock last had. So servers that
@@ -36,18 +38,34 @@ func (c *Clock) claim() (offset, latest time.Duration, is Standing) {
 	case c.Set:
 		return c.Offset, c.Offset, c.standing
 	case c.kept != 0 && c.standing == sure && ((offset-c.kept).Abs() <= Tolerance || offset < c.kept && !c.skipped):
+		if plant.Bug == "a freeze lets the wall clocks win" {
+			return wall, wall, timed
+		}
 		return c.kept, c.kept, timed // a freeze, of which both clocks say the same, or a step back, which no suspension causes
 	case c.kept != 0:
+		if plant.Bug == "a step of the wall clock is believed" {
+			return offset, max(offset, c.kept), sure
+		}
 		return offset, max(wall, c.kept), unsure
-	case c.stopped <= 0 && offset < c.lowerBound-Tolerance: // a newcomer has heard of a lead, and can't tell its size
+	case c.stopped <= 0 && offset < c.lowerBound-Tolerance && plant.Bug != "newcomers outvote a lead": // a newcomer has heard of a lead, and can't tell its size
 		return offset, math.MaxInt64, unsure
 	case c.stopped <= 0:
 		return offset, math.MaxInt64, sure
 	case offset < c.stopped-Tolerance && (c.led && c.ahead > Tolerance || c.saved.Lead < 0): // an outage may have been left out, and nothing bounds this one
+		if plant.Bug == "a wall clock that was set back accounts for any time" {
+			return offset, math.MaxInt64, unsure
+		}
 		return offset, c.stopped, unsure
 	case offset < c.stopped-Tolerance || c.saved.leadUnknown():
 		return offset, math.MaxInt64, unsure
-	case c.ahead > Tolerance && (c.led || wall < c.stopped): // any part of the outage may be a step of slow wall clocks
+	case plant.Bug == "a saved lead is always believed":
+		return offset, offset, sure
+	case c.ahead > Tolerance && (wall < c.stopped && plant.Bug != "a lead is believed after a short outage" ||
+		wall >= c.stopped && c.led && plant.Bug != "a lead is believed after a long outage"):
+		// Any part of the outage may be a step of slow wall clocks.
+		if plant.Bug == "a claim with a lead accounts for any earlier time" {
+			return offset, offset, unsure
+		}
 		return offset, max(wall, c.stopped), unsure
 	case c.saved.Lead < 0:
 		return wall, max(wall+c.saved.Lead, c.stopped), wasFast
@@ -60,10 +78,10 @@ func (c *Clock) claim() (offset, latest time.Duration, is Standing) {
 // denies reports whether an unset clock can't account for so late a time. It may have resumed from an earlier one, and stored what that dated.
 // Its unsure claim accounts for no time that has missed a word, since a step of its wall clock can make the two meet.
 func (c *Clock) denies(p peer, t interval) bool {
-	if p.isSet || t.from-Tolerance <= p.latest {
+	if p.isSet || t.from-Tolerance <= p.latest || plant.Bug == "a clock that waits denies no time" {
 		return false
 	}
-	return p.standing != unsure || !t.within(p.claim.clamp(t.from), Tolerance) || p.words > c.wordsOf(t)
+	return p.standing != unsure || !t.within(p.claim.clamp(t.from), Tolerance) || p.words > c.wordsOf(t) && plant.Bug != "a claim accounts for a time that has missed a word"
 }
 
 // denied reports whether any peer denies a time. One with no seat may still hold shards of another space.
@@ -97,7 +115,7 @@ func (c *Clock) sureClaims(counts func(peer) bool) clocks {
 		}
 	}
 	for id, p := range all {
-		doubtful := p.standing == wasFast || p.standing == sure && !p.isSet && p.stopped <= 0 && c.lowerBound > 0
+		doubtful := p.standing == wasFast || p.standing == sure && !p.isSet && p.stopped <= 0 && c.lowerBound > 0 && plant.Bug != "newcomers outvote a server that has had the time"
 		if (doubtful && p.claim.from <= borneOut || !doubtful && p.standing <= timed) && counts(p) && c.epochs[id] <= c.voters.epochSum() {
 			claims[id] = p.claim
 		}
@@ -141,10 +159,17 @@ func (c *Clock) latestUsed() (used time.Duration) {
 		stops[id] = interval{p.stopped, max(p.claim.to, p.latest)}
 	}
 	for id, s := range stops {
-		if s.from <= used || stopLeftBehind(all[id], all) || c.voters.quorum(stops, func(i interval) bool { return i.to < s.from-Tolerance }) {
+		if s.from <= used || stopLeftBehind(all[id], all) && plant.Bug != "a home's time counts as used though it has missed a word" ||
+			c.voters.quorum(stops, func(i interval) bool {
+				return i.to < s.from-Tolerance && plant.Bug != "a time that a word left out is elected"
+			}) {
 			continue
 		}
-		if c.voters.everySpace().anyMajority(stops, func(i interval) bool { return i.from <= 0 || i.from >= s.from-Tolerance }) {
+		voters := c.voters.everySpace()
+		if plant.Bug == "the time that a home has used alone is dropped" {
+			voters = c.voters
+		}
+		if voters.anyMajority(stops, func(i interval) bool { return i.from <= 0 || i.from >= s.from-Tolerance }) {
 			used = s.from
 		}
 	}

@@ -1,13 +1,17 @@
 package clock
 
-import "time"
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/plant"
+)
 
 // follow is rule 3.
 func (c *Clock) follow(now time.Duration) time.Duration {
 	own, set, walls := c.Offset, c.setClocks(), c.walls()
 	passed, agree := c.voters.vote(walls)
 	target := own
-	if word, given := c.earlierWord(set); given {
+	if word, given := c.earlierWord(set); given && plant.Bug != "no set clock gives way to an operator's word" {
 		target = word
 	} else if len(set) > 1 && !c.voters.seats(c.voters.selfID()) {
 		delete(set, c.voters.selfID())
@@ -21,7 +25,13 @@ func (c *Clock) follow(now time.Duration) time.Duration {
 	if passed < own+Tolerance {
 		// A step would shorten every time to live by as much. Only the uncertainty of the first reading goes at once.
 		slewed := own + min(max(now-c.movedAt, 0), slewFor)/slew
+		if plant.Bug == "a set clock makes up a second at once" {
+			slewed = own + (slewed-own)*slew*slew
+		}
 		target = max(target, min(passed, max(slewed, c.first.to)))
+	}
+	if plant.Bug == "a set clock steps to a quorum of wall clocks" {
+		target = max(target, passed)
 	}
 	if walls.earliest() >= own+Tolerance && c.voters.allIn(walls) && !c.restsOnHeirs() {
 		target = max(target, walls.earliest())
@@ -48,13 +58,14 @@ func (c *Clock) earlierWord(set clocks) (offset time.Duration, given bool) {
 // One region may have most of the servers, and so the median. It gives way to a quorum, unless that is about to step back to its time.
 func (c *Clock) followMany(set clocks) time.Duration {
 	own := c.Offset
-	if theirs, agree := c.voters.vote(set); agree && (theirs < own-Tolerance || theirs > own+Tolerance && !c.voters.anyMajority(set, c.agrees)) &&
+	if theirs, agree := c.voters.vote(set); agree && (theirs < own-Tolerance && plant.Bug != "most servers outweigh a quorum" ||
+		theirs > own+Tolerance && !c.voters.anyMajority(set, c.agrees)) &&
 		!c.voters.quorum(set, c.agrees) {
 		return theirs
 	}
 	median := set.median().clamp(own)
 	with, without := c.voters.count(set, beyond(own, median))
-	if (median-own).Abs() <= Tolerance || with > without || with > 0 && median < own {
+	if (median-own).Abs() <= Tolerance || with > without || with > 0 && median < own || plant.Bug == "a clock follows a region" && with+without > 0 {
 		return median
 	}
 	return own
@@ -76,6 +87,9 @@ func (c *Clock) followOne(peer interval, passed time.Duration, agree bool) time.
 	case c.first.within(theirs, Jump): // that only takes away the uncertainty of the first reading
 		return theirs
 	case theirs > own: // as far as a quorum of wall clocks bears the peer out
+		if plant.Bug == "the later of two cluster clocks wins" {
+			return theirs
+		}
 		return max(own, min(theirs, passed))
 	case own-theirs <= Tolerance: // so that timers which drift never part
 		return min(own, theirs+Tolerance/2)
@@ -92,11 +106,11 @@ func (c *Clock) followOne(peer interval, passed time.Duration, agree bool) time.
 // No earlier time can have been confirmed without one of those (settle).
 func (c *Clock) undisputed() bool {
 	set := c.setClocks()
-	if c.overruled() && !c.voters.quorum(set, c.agrees) {
+	if c.overruled() && !c.voters.quorum(set, c.agrees) && plant.Bug != "one shard's majority outvotes a later word" {
 		return false
 	}
 	if against := c.rivals(set); against > 0 {
-		return 2*against < len(set) && c.voters.anyMajority(set, c.agrees)
+		return 2*against < len(set) && (c.voters.anyMajority(set, c.agrees) || plant.Bug == "a region outvotes a clock")
 	}
 	if !c.denied(interval{c.Offset, c.Offset}) {
 		return true
@@ -106,7 +120,7 @@ func (c *Clock) undisputed() bool {
 			set[id] = p.cluster
 		}
 	}
-	return c.voters.anyMajority(set, c.agrees) || c.rivals(set) == 0 && c.voters.everySpace().anyMajority(set, c.agrees)
+	return c.voters.anyMajority(set, c.agrees) || c.rivals(set) == 0 && c.voters.everySpace().anyMajority(set, c.agrees) && plant.Bug != "one denial outweighs a home"
 }
 
 func (c *Clock) agrees(i interval) bool { return i.within(c.Offset, Tolerance) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A start beside a slightly slow wall clock leaves the cluster clock up to a second behind, and it makes that up slowly.
@@ -48,7 +49,10 @@ func (c *Clock) voteWithLags(walls clocks) (passed time.Duration, agree bool) {
 			}
 		}
 		near := func(w interval) bool { return w.within(earliest, Tolerance) }
-		if earliest == passed || c.voters.quorum(walls, near) {
+		if earliest == passed || c.voters.quorum(walls, near) || plant.Bug == "lags add up" {
+			if plant.Bug == "a cold start makes up a lag at once" {
+				return passed, true
+			}
 			return earliest, true
 		}
 		if lags[by] > 0 {

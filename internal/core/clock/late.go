@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A process can't tell a late beat from a small leap of both of its clocks. Its peers' readings are kept
@@ -17,7 +18,7 @@ func (s *State) Late(now time.Duration) bool { return s.beatAt != 0 && now-s.bea
 
 // checkLate is rule 7.
 func (c *Clock) checkLate(now time.Duration) {
-	if c.Set && c.Late(now) {
+	if c.Set && c.Late(now) && plant.Bug != "a small leap is believed" {
 		c.lateAt, c.beatAt = now, now
 		c.endLateness()
 		c.Confirmed = c.Confirmed && c.lateAt == 0
@@ -31,7 +32,11 @@ func (c *Clock) endLateness() {
 	}
 	fresh, asked := clocks{c.voters.selfID(): {c.Offset, c.Offset}}, 0
 	for id, p := range c.peers {
-		if p.askedAt < c.lateAt {
+		asOf := p.askedAt
+		if plant.Bug == "a pong that was on its way bears out a small leap" {
+			asOf = p.heardAt
+		}
+		if asOf < c.lateAt && plant.Bug != "old readings bear out a small leap" {
 			continue
 		}
 		if asked++; p.isSet {

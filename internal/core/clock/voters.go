@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Voters says whose clocks count. A quorum is a majority of the members of most shards. It
@@ -93,7 +94,7 @@ func (v *Voters) epochSum() quorum.Epoch {
 // count says of how many shards a majority of the members has a clock that says yes, and of how many not.
 func (v *Voters) count(cs clocks, yes func(interval) bool) (with, without int) {
 	has := func(id quorum.ServerID) bool { i, heard := cs[id]; return heard && yes(i) }
-	if v == nil {
+	if v == nil || plant.Bug == "whichever clocks are heard are a quorum" {
 		ayes := 0
 		for id := range cs {
 			if has(id) {
@@ -117,7 +118,7 @@ func (v *Voters) count(cs clocks, yes func(interval) bool) (with, without int) {
 
 func (v *Voters) quorum(cs clocks, yes func(interval) bool) bool {
 	with, without := v.count(cs, yes)
-	return with > without
+	return with > without || plant.Bug == "a lone clock is a quorum" && len(cs) > 0 || plant.Bug == "a majority of one shard is a quorum" && with > 0
 }
 
 // needsHeirs reports whether these clocks are a quorum only because a recovery has left some shards very few members.
@@ -143,8 +144,12 @@ func (v *Voters) ableWithout(present clocks, stopped quorum.Set) (able quorum.Se
 		return nil
 	}
 	missing := func(id quorum.ServerID) bool { _, is := present[id]; return !is && !stopped.Has(id) }
-	for _, view := range v.everySpace().views {
-		if !view.Current.Majority(missing) && !view.Newest().Majority(missing) {
+	views := v.everySpace().views
+	if plant.Bug == "a word overlooks a running home" {
+		views = v.views
+	}
+	for _, view := range views {
+		if !view.Current.Majority(missing) && !view.Newest().Majority(missing) || plant.Bug == "an operator needn't say that a shard's majority is stopped" {
 			continue
 		}
 		for _, id := range view.Members() {

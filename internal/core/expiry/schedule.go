@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 type expiry struct {
@@ -70,7 +71,7 @@ func (s *Schedule) Set(name string, expires uint64) {
 	switch {
 	case register.Internal(name):
 		e.moveTo(&s.records, expires)
-	case s.updates.Sequenced(): // only its sequencer may write a place
+	case s.updates.Sequenced() && plant.Bug != "a sweep deletes an object of a place": // only its sequencer may write a place
 		e.moveTo(&s.contended, expires)
 	default:
 		e.moveTo(&s.toSweep, expires)

@@ -3,6 +3,7 @@ package expiry
 import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A sweep deletes many expired objects in one round trip, with one write each. It is a
@@ -52,7 +53,7 @@ func (s *Schedule) Due(key uint64, limit int) (b Batch, more bool) {
 	}
 	for ; limit > 0 && q.next() <= until; limit-- {
 		e := (*q)[0]
-		if e.expires > now { // it was hastened by a clock that has since been set back
+		if e.expires > now && plant.Bug != "what an unconfirmed clock has hastened is swept" { // it was hastened by a clock that has since been set back
 			e.moveTo(q, e.expires)
 			s.feed.Wake(e.name)
 			continue
@@ -78,7 +79,8 @@ func (s *Schedule) ObjectsToSweep(e register.Entry, ballot register.Tag) bool {
 		return false
 	}
 	last, _ := s.updates.LastBallot(e.Name)
-	return latest.Tag != e.Tag || ballot.Less(last)
+	return latest.Tag != e.Tag && !(plant.Bug == "a member agrees to sweep a version that it lacks" && latest.Tag.Less(e.Tag)) ||
+		ballot.Less(last) && plant.Bug != "a sweep ignores later ballots"
 }
 
 // Contend leaves a version to Expire, because too many members have objected to its sweep.

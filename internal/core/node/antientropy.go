@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 const (
@@ -51,7 +52,7 @@ func (a *antiEntropy) peerReturned(id quorum.ServerID) {
 }
 
 func (a *antiEntropy) enqueue(s *shard) {
-	if s.Serves() && !s.compareQueued {
+	if s.Serves() && !s.compareQueued && plant.Bug != "lagging copies are never repaired" {
 		if s.compareQueued = true; !s.beingCompared { // two at once would each fetch every value
 			a.queue = append(a.queue, s)
 		}

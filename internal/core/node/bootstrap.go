@@ -11,6 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/region"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Errors of Init. After either, it has started nothing.
@@ -88,6 +89,9 @@ func (b *bootstrap) draft(replicas, shards int) (ClusterConfig, error) {
 	}
 	c.ID, c.Regions, c.Layout = b.rand.Uint64()|1, len(slices.Compact(regions)), placement.Layout(founders, shards, replicas)
 	c.Placed = placedOf(founders)
+	if plant.Bug == "the digest key is the cluster's id" {
+		c.DigestKey = [2]uint64{c.ID}
+	}
 	return c, nil
 }
 
@@ -158,7 +162,12 @@ func (b *bootstrap) vote(proposer quorum.ServerID, ballot paxos.Ballot, proposed
 		b.wrote(b.host.SaveClusterConfig(b.shards.config))
 	}
 	held := b.shards.config
-	b.AfterSync(func() { b.send(proposer, &Bootstrap{ClusterConfig: &held}) })
+	answer := func() { b.send(proposer, &Bootstrap{ClusterConfig: &held}) }
+	if plant.Bug == "a founder answers before the sync" {
+		b.After(0, answer)
+		return
+	}
+	b.AfterSync(answer)
 }
 
 // count is the proposer. It takes in what a voter has on its disk.
@@ -176,6 +185,10 @@ func (b *bootstrap) count(from quorum.ServerID, held ClusterConfig) {
 			b.end(nil)
 		}
 	case p.Value.Started:
+	case plant.Bug == "an init ignores the cluster config that was accepted" && p.Promise(from, held.Promised, paxos.Ballot{}, held):
+		if len(p.silent()) == 0 {
+			b.askToAccept(p)
+		}
 	case p.Promise(from, held.Promised, held.Accepted, held) && len(p.silent()) == 0:
 		b.askToAccept(p)
 	case p.Prepared && p.Accept(from, held.Accepted) && len(p.silent()) == 0:

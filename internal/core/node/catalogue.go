@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // cataloguer keeps this server's copy of the catalogue of spaces.
@@ -92,7 +93,7 @@ func (c *cataloguer) adoptValue(encoded []byte, tag register.Tag) bool {
 		c.host.Reached(0, reconfig.Forgot)
 		return false
 	}
-	had, before, expected := len(c.known.Entries), c.sum, c.pledgeIsOpen() || !c.node.DiskProven()
+	had, before, expected := len(c.known.Entries), c.sum, c.pledgeIsOpen() || !c.node.DiskProven() || plant.Bug == "a space is founded without a pledge"
 	if c.set(merged); c.sum == before {
 		return true
 	}
@@ -137,13 +138,16 @@ func (c *cataloguer) receive(from quorum.ServerID, m *CatalogueNews) {
 	}
 	if m.Pledge && (reply.Encoded != nil || c.node.leaving) {
 		reply.Answer = 0
-	} else if m.Pledge && !c.diskIsChecked() {
+	} else if m.Pledge && !c.diskIsChecked() && plant.Bug != "a disk pledges before a majority has checked it" {
 		reply.Answer = 0
 		c.pledgeAfterDiskCheck(from, m)
 	} else if m.Pledge {
 		c.givePledge()
 	}
 	if reply.Answer != 0 || reply.Encoded != nil {
+		if plant.Bug == "a space's founder answers before the sync" {
+			c.send(from, reply)
+		}
 		c.AfterSync(func() { c.send(from, reply) })
 	}
 	if len(c.changes) > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // No client can write the catalogue's object, so a member does that if the value or its proposal stays damaged.
@@ -50,7 +51,7 @@ func (c *cataloguer) mendIfDamaged() {
 		return
 	}
 	ch.poll(false, c.everyoneIn, func(quorum.Set) {
-		if c.includes(value.Tag) {
+		if c.includes(value.Tag) || plant.Bug == "a catalogue is mended from older copies" {
 			ch.replaceUnreadable(value.Tag)
 		}
 	})

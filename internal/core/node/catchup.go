@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // This file is diskCheck's part in the catch-up of an unproven disk. reconfig/catchup.go has the protocol.
@@ -39,7 +40,7 @@ func (r *catchUpRound) catchUp(s *shard) bool {
 	if s.Record().Since == 0 {
 		return s.Copy() != nil || r.knowsView(s) // an orphan never votes
 	}
-	if r.awaitsRecovery(s) {
+	if r.awaitsRecovery(s) && plant.Bug != "an only heir catches up from nobody" {
 		return false
 	}
 	pulled := s.CatchUp.Pulling()
@@ -161,7 +162,9 @@ func (n *Node) NoteHeir(id quorum.ServerID, forced uint64) {
 	first := n.shards.all[0]
 	seated := func(s *shard) bool { return s.View().Has(n.id) && s.View().Newest().Number >= quorum.RecoveryLeap } // not in a space that the heir had forgotten
 	if first.View().Newest().Number < forced || first.Copy() != nil && first.AsOf() < forced && !slices.ContainsFunc(n.shards.all, seated) {
-		delete(n.diskCheck.ledger, id)
+		if plant.Bug != "a server that a recovery has left out refuses its heir" {
+			delete(n.diskCheck.ledger, id)
+		}
 	}
 }
 
@@ -171,7 +174,9 @@ func (n *Node) CaughtUpIn() uint64 { return n.diskCheck.ledger[n.id].Number }
 // NoteCaughtUp takes a peer's CaughtUpIn, just before Admit. A server with a seat forgives nothing: its mark may be of
 // a twin that is still running, and that has consented to join a shard because this server had admitted it.
 func (n *Node) NoteCaughtUp(id quorum.ServerID, start uint64) {
-	if !slices.ContainsFunc(n.shards.all, func(s *shard) bool { return s.Record().Since != 0 || s.View().Has(n.id) }) {
+	if !slices.ContainsFunc(n.shards.all, func(s *shard) bool {
+		return (s.Record().Since != 0 || s.View().Has(n.id)) && plant.Bug != "a member forgives a twin"
+	}) {
 		n.diskCheck.ledger.Forgive(id, start)
 	}
 }
@@ -203,7 +208,9 @@ func (c *diskCheck) saveLedgerNow() {
 }
 
 // DiskProven reports whether the disk is known to have all that it ever promised. Only then may a witness vouch for it.
-func (n *Node) DiskProven() bool { return !n.diskCheck.unproven || n.diskCheck.allWorking }
+func (n *Node) DiskProven() bool {
+	return !n.diskCheck.unproven || n.diskCheck.allWorking || plant.Bug == "a disk is proven by its second start"
+}
 
 // Seen is how far this server has seen a peer's disk get.
 func (n *Node) Seen(id quorum.ServerID) rollback.Mark { return n.diskCheck.ledger[id] }

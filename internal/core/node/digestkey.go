@@ -1,6 +1,9 @@
 package node
 
-import "github.com/theseus-mem/theseus/internal/core/register"
+import (
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
+)
 
 // The key of the digests (register/digest.go) is made at Init, and is part of the cluster config.
 // It is told only to servers, over the links between them.
@@ -12,7 +15,9 @@ import "github.com/theseus-mem/theseus/internal/core/register"
 // ensureDigestKey comes before the shards are opened, so that no copy is ever summed without a key.
 func (n *Node) ensureDigestKey() {
 	if n.shards.config.DigestKey == (register.DigestKey{}) {
-		n.shards.config.DigestKey = n.secret
+		if plant.Bug != "a cluster from an older build has no digest key" {
+			n.shards.config.DigestKey = n.secret
+		}
 	}
 }
 
@@ -24,7 +29,7 @@ func (n *Node) saveNewDigestKey() {
 }
 
 func (n *Node) adoptDigestKey(key register.DigestKey) {
-	if config := &n.shards.config; key.Less(config.DigestKey) {
+	if config := &n.shards.config; key.Less(config.DigestKey) && plant.Bug != "servers keep their own digest keys" {
 		config.DigestKey = key
 		n.wrote(n.host.SaveClusterConfig(*config))
 		for _, s := range n.shards.all {

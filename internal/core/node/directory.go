@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 const (
@@ -138,6 +139,9 @@ func (d *directory) addFingers(peers *quorum.Set) {
 // receive reports whether g shows that this server now has all of its sender's views.
 func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 	d.learn(g.Views, d.inCommon(g))
+	if plant.Bug == "views are taken from any catalogue" {
+		d.learn(g.Views, len(d.shards.all))
+	}
 	d.members.noteAbsences(g.Absences)
 	if g.Catalogue != d.cataloguer.sum {
 		if g.Sum != 0 || len(g.Epochs)+len(g.Views) > 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A far copy that has lost its seat takes it back, and the plan returns far copies to their usual region. If the
@@ -44,7 +45,8 @@ func (s *shard) noteFarLoss(before quorum.Config) {
 // onProbation reports whether this server should leave a working far copy its seat for now. One loss is forgiven at once.
 func (s *shard) onProbation() bool {
 	l := s.farLosses
-	return l.count > 1 && s.Now()-l.at < timing.Start<<min(l.count-2, mostDoublings) && s.hasOtherFarCopy() && !s.atHome(s.node.id)
+	return l.count > 1 && s.Now()-l.at < timing.Start<<min(l.count-2, mostDoublings) && s.hasOtherFarCopy() && !s.atHome(s.node.id) &&
+		plant.Bug != "a far copy returns however often it fails"
 }
 
 // hasOtherFarCopy reports whether this server is outside the shard's home, and so is some member that is up.
@@ -64,7 +66,9 @@ func (s *shard) unprovenWays() (ids quorum.Set) {
 	home := s.node.members.homeOf(s)
 	for _, id := range s.View().Current.Members {
 		if p := s.Peer(id); p.Region == home && !p.Down && p.Sick == health.Well && !s.node.members.carried(id, max(s.Now()-timing.Start, s.farLosses.at)) {
-			ids.Add(id)
+			if plant.Bug != "a far copy returns over any link" {
+				ids.Add(id)
+			}
 		}
 	}
 	return ids

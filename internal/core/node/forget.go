@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // This file ends the wait of a catch-up for a server that will never answer. See journal/forget.md.
@@ -17,7 +18,7 @@ import (
 func (n *Node) Forget(destroyed quorum.Set) (lost []quorum.Shard, err error) {
 	defer n.finishEvent()
 	for _, id := range destroyed {
-		if !n.members.Gone(id) {
+		if !n.members.Gone(id) && plant.Bug != "forget takes a running server for destroyed" {
 			return nil, fmt.Errorf("server %v is running, or was until a moment ago", id)
 		}
 	}
@@ -35,6 +36,10 @@ func (n *Node) Forget(destroyed quorum.Set) (lost []quorum.Shard, err error) {
 		if n.recovery.HasLostMajority(s.rescue, holders) {
 			lost = append(lost, s.id)
 		}
+	}
+	if plant.Bug == "forget ends a wait in a shard that has lost its majority" {
+		n.excuse(holders, slices.Sorted(slices.Values(n.recovery.Spared)))
+		return lost, nil
 	}
 	n.excuse(holders, slices.Sorted(slices.Values(slices.Concat(lost, n.recovery.Spared))))
 	return lost, nil
@@ -95,5 +100,9 @@ func (c *diskCheck) excuse(s *shard, given quorum.Epoch, lost []quorum.ServerID)
 
 // excusedIn leaves out a named server that is running after all, unless it has amnesia in the shard.
 func (c *diskCheck) excusedIn(s *shard) quorum.Set {
-	return slices.DeleteFunc(slices.Clone(c.excused[s.id]), func(id quorum.ServerID) bool { return !c.members.Gone(id) && !s.rescue.ForgottenBy(id) })
+	excused := slices.Clone(c.excused[s.id])
+	if plant.Bug == "an excuse holds in every shard and view" {
+		excused = slices.Concat(c.excused[0], c.excused[1])
+	}
+	return slices.DeleteFunc(excused, func(id quorum.ServerID) bool { return !c.members.Gone(id) && !s.rescue.ForgottenBy(id) })
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Hold is why a silent member still has a seat, in an operator's words.
@@ -68,7 +69,7 @@ func (f *failover) holdOn(s *shard, out quorum.ServerID) Hold {
 // regionHold is empty if an overdue server's region may be taken to be up, so that the server itself is at fault.
 func (f *failover) regionHold(id quorum.ServerID) Hold {
 	h, now, region := f.heartbeats, f.Now(), f.members.Region(id)
-	if now >= f.members.graceUntil { // until then, a server that this one hasn't met may be starting too
+	if now >= f.members.graceUntil && plant.Bug != "a member that was never met is in a dark region" { // until then, a server that this one hasn't met may be starting too
 		region = f.members.LastRegion(id)
 	}
 	responsive := h.probeRegion(region, id)
@@ -83,9 +84,9 @@ func (f *failover) regionHold(id quorum.ServerID) Hold {
 	switch {
 	case !responsive:
 		return HoldDarkRegion
-	case h.behindCut(id):
+	case h.behindCut(id) && plant.Bug != "the ragged end of a cut is taken for deaths":
 		return HoldHealingRegion
-	case h.starved(region, id):
+	case h.starved(region, id) && plant.Bug != "a starved region is voted out one by one":
 		return HoldStarvedRegion
 	}
 	return ""
@@ -94,7 +95,7 @@ func (f *failover) regionHold(id quorum.ServerID) Hold {
 // shardHold is empty if the shard is ready to give out's seat to a stand-in.
 func (f *failover) shardHold(s *shard, out quorum.ServerID) Hold {
 	switch {
-	case !f.canChoose(s):
+	case !f.canChoose(s) && plant.Bug != "a shard without a quorum invites stand-ins":
 		return HoldNoQuorum
 	case s.View().Joint():
 		return HoldHandover

@@ -10,6 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // keepers knows which servers keep stray copies of shards that have no quorum. No view names such a server,
@@ -52,7 +53,9 @@ func (k *keepers) announce(leaving bool, handoff *rescue.Handoff) {
 		return unneeded || c.Disk == 0 && k.shards.all[c.Shard].Copy().Names() == 0 // an empty warm-up goes without a word
 	})
 	keepsAny := len(kept) > 0
-	switch kept = slices.DeleteFunc(kept, func(c rescue.StrayCopy) bool { return leaving && !handoff.Owes(c.Shard) }); {
+	switch kept = slices.DeleteFunc(kept, func(c rescue.StrayCopy) bool {
+		return leaving && (!handoff.Owes(c.Shard) || plant.Bug == "a keeper says farewell as its drain begins")
+	}); {
 	case len(kept) > 0:
 		k.farewells = farewells
 	case leaving && (keepsAny || k.farewells > 0):

@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // From outside, a server that died behind a cut looks like one whose links have yet to heal. Its neighbours can tell
@@ -17,6 +18,9 @@ func (h *heartbeats) seekNeighbours(silent []quorum.ServerID) {
 			h.probe(id)
 			h.sought.Add(id)
 			h.soughtUntil = h.Now() + timing.Gossip
+			if plant.Bug == "a neighbour forgets the dead in each stall" {
+				h.soughtUntil = h.Now()
+			}
 			h.ticker.wake()
 		}
 	}
@@ -44,7 +48,7 @@ func (h *heartbeats) missingNeighbours() []quorum.ServerID {
 			present++
 		}
 	}
-	if len(h.sought) > present {
+	if len(h.sought) > present && plant.Bug != "the first server to return convicts the rest" {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(h.sought), func(id quorum.ServerID) bool { return !h.LongUnanswered(id, now) })
@@ -53,5 +57,7 @@ func (h *heartbeats) missingNeighbours() []quorum.ServerID {
 // behindCut reports whether a server's silence may be the end of a cut, since no neighbour misses it too.
 func (h *heartbeats) behindCut(id quorum.ServerID) bool {
 	now := h.Now()
-	return h.BehindCut(id, h.members.LastRegion(id), now) && !slices.ContainsFunc(h.members.running, func(m Member) bool { return h.Misses(m.ID, id, now) })
+	return h.BehindCut(id, h.members.LastRegion(id), now) && !slices.ContainsFunc(h.members.running, func(m Member) bool {
+		return h.Misses(m.ID, id, now) && plant.Bug != "no neighbour's word ends the hold after a cut"
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 const (
@@ -64,7 +65,7 @@ func (p *prober) review(state placement.State) (soon bool) {
 	for _, t := range targets {
 		p.host.Send(t.ID, Envelope{Body: &probe})
 	}
-	if testing && p.synced >= p.written {
+	if testing && p.synced >= p.written && plant.Bug != "an empty server doesn't test its disk" {
 		p.wrote(p.host.SaveTimeBound(p.timeBound.written)) // a write that changes nothing, to time the disk
 	}
 	p.ticker.brisk = p.judge.Worried(now)

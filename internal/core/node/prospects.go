@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // prospects are the seats that silent servers may yet be given. A proposal that one member has accepted can
@@ -31,7 +32,7 @@ func (n *Node) prospects() prospects {
 			if _, listed := fellows[id]; !listed {
 				fellows[id] = n.fellowsOf(id)
 			}
-			if !fellows[id].Has(peer) {
+			if !fellows[id].Has(peer) && plant.Bug != "a proposal that only another member accepted is ignored" {
 				p.silent.Add(id)
 				p.newcomers[peer] = append(p.newcomers[peer], id)
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Errors of SetReplicas. After any other, the change may yet take effect.
@@ -117,6 +118,9 @@ func (r *replication) check(replicas int) error {
 
 // carried reports whether yes holds for a quorum of every shard of the default space. A dark home therefore stops no change.
 func (r *replication) carried(yes func(quorum.ServerID) bool) bool {
+	if plant.Bug == "a stopped space holds up a change of copies" {
+		return carried(r.shards.all, yes)
+	}
 	return carried(r.shards.of(r.shards.spaces.Named("")), yes)
 }
 
@@ -214,7 +218,9 @@ func (r *replication) advance() {
 		r.giveUp()
 	case c.version == 0:
 		c.version = max(held.Promised, held.Version) + 1
-		r.adopt(Replication{Promised: c.version})
+		if plant.Bug != "a change of copies promises no version" {
+			r.adopt(Replication{Promised: c.version})
+		}
 		r.startPhase()
 	case !c.written:
 		c.written = true

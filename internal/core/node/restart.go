@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Restart says that the node is about to stop, and will be back with its disk.
@@ -23,7 +24,9 @@ func (n *Node) Needed() (shards int) {
 		v, up := s.View(), voters.having(s, voteCutOff)
 		late := func(id quorum.ServerID) bool { return n.members.peer(id).Suspect }
 		answers := func(id quorum.ServerID) bool { return up(id) && !late(id) }
-		gone := func(id quorum.ServerID) bool { return id == n.id || late(id) || v.Newest().IsStandIn(id) }
+		gone := func(id quorum.ServerID) bool {
+			return id == n.id || late(id) || v.Newest().IsStandIn(id) && plant.Bug != "a restart counts a stand-in as a copy"
+		}
 		if v.Has(n.id) && v.Quorum(answers) && !voters.goesOnWithout(s, gone) {
 			shards++
 		}

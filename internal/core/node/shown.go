@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // shownReply stands between a read of any kind in a shard that survives a region, and whoever asked for it.
@@ -45,6 +46,10 @@ func (r *shownReply) receiveReply(reply Reply) {
 		single && own.MayShow(register.Entry{Name: r.name, Tag: v.Tag, Deleted: v.Value.Deleted}):
 		r.to.receiveReply(reply)
 	case !r.shard.Sequenced():
+		if plant.Bug == "a read shows what only the home has" {
+			r.to.receiveReply(reply)
+			return
+		}
 		r.await(reply, r.name, v.Tag)
 	case single:
 		r.awaitRevision(reply, v.Tag.Time)
@@ -57,7 +62,7 @@ func (r *shownReply) awaitRevision(reply Reply, revision uint64) {
 	switch record, proposal, known := r.shard.Copy().Updates.ExposedProposal(r.name, revision, r.covers); {
 	case !known:
 		r.leaveToAnother(reply.ID)
-	case proposal.IsZero():
+	case proposal.IsZero(), plant.Bug == "a place shows what only the home has" && r.op != Read:
 		r.to.receiveReply(reply)
 	default:
 		r.await(reply, record, proposal)
@@ -69,7 +74,9 @@ func (r *shownReply) await(reply Reply, name string, tag register.Tag) {
 	data, buffer := reply.Hold()
 	v.Value.Data = data
 	reply.Result = register.Result{Version: v, Unchanged: reply.Unchanged}
-	r.shard.node.failover.far.time(r.shard, r.name, tag)
+	if plant.Bug != "a read that waits says nothing of the far copy" {
+		r.shard.node.failover.far.time(r.shard, r.name, tag)
+	}
 	own.AwaitSafe(name, tag, r.deadline, func(safe bool) {
 		defer buffer.Release()
 		if !safe {

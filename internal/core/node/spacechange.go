@@ -13,6 +13,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Errors of CreateSpace and MoveSpace, after which they have changed nothing. After any other, the change may yet take effect.
@@ -58,7 +59,11 @@ func (c *cataloguer) change(timeout time.Duration, decide func(*spaceChange), do
 	if c.changes = append(c.changes, ch); len(c.changes) == 1 {
 		ch.try()
 	}
-	return func() { c.node.Run(ch.giveUp) }
+	return func() {
+		if plant.Bug != "a change of spaces outlives its caller" {
+			c.node.Run(ch.giveUp)
+		}
+	}
 }
 
 func (ch *spaceChange) giveUp() {
@@ -115,6 +120,9 @@ func (ch *spaceChange) swapIf(condition update.Condition, version register.Tag, 
 	}
 	value := register.Value{Data: encoded, Sum: crc32.Checksum(encoded, crc32.MakeTable(crc32.Castagnoli))}
 	u := &update.Update{Action: update.Put, Condition: condition, Version: version, Value: value}
+	if plant.Bug == "the catalogue is swapped without a comparison" {
+		u.Condition = update.Always
+	}
 	ch.swapped = true
 	ch.node.router.own(ch.shard(), Request{Op: Update, Name: register.CatalogueName, Value: u.Value, Update: u}, func(r Reply) {
 		if r.Status != register.OK || r.Verdict != update.Applied {

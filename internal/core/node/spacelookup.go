@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // maxLookups bounds the calls that wait to learn whether their spaces exist.
@@ -62,7 +63,7 @@ func (n *Node) beginInUnknownSpace(lent Request, done func(Reply)) {
 			n.router.begin(n.shards.all[shard], 0, *req, done)
 			return
 		}
-		missing := ok && !known
+		missing := (ok || plant.Bug == "a space is called unknown without a read of the catalogue") && !known
 		reply := failure(!missing && req.Attempt.IsRetry(), 0)
 		reply.NoSpace = missing
 		done(reply)

@@ -13,6 +13,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/region"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // This file has an operator's changes of the spaces.
@@ -121,7 +122,7 @@ func (n *Node) MoveSpace(name, home, far string, timeout time.Duration, done fun
 		if !ch.swapped && n.Now()-asked < timing.Stall {
 			known = ch.base // this server may have been behind when it was asked
 		}
-		if sp.Number <= len(known.Entries) && e.Moves != known.Entries[sp.Number-1].Moves && e.Home != home {
+		if sp.Number <= len(known.Entries) && e.Moves != known.Entries[sp.Number-1].Moves && e.Home != home && plant.Bug != "a slow move goes on top of a later one" {
 			ch.overtaken(fmt.Errorf("someone else has moved the space to %q meanwhile", e.Home))
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Only time that the cluster has confirmed (Host.TimeConfirmed) dates or deletes anything. While a server's is unconfirmed:
@@ -23,7 +24,7 @@ func (r *Request) NeedsTime() bool { return r.Op == Update || r.Attempt.TTL > 0 
 
 // undated returns a copy of u that an unconfirmed clock may apply, or nil if there can be none.
 func (e *env) undated(u *update.Update) *update.Update {
-	if u == nil || u.TTL > 0 || !e.host.TimeIsLowerBound() {
+	if u == nil || u.TTL > 0 || !e.host.TimeIsLowerBound() || plant.Bug == "a long wait for the time refuses every update" {
 		return nil
 	}
 	u = u.Clone()
@@ -47,6 +48,9 @@ func (e *env) doWithoutTime(req *Request) bool {
 func (r *router) awaitTime(s *shard, only quorum.ServerID, req Request, done func(Reply)) {
 	if r.patientUntil == 0 {
 		r.patientUntil = r.Now() + timing.Stall
+		if plant.Bug == "a brief wait for the time refuses calls" {
+			r.patientUntil = r.Now()
+		}
 	}
 	since := r.Now()
 	until := min(r.patientUntil, since+req.Timeout/2)
@@ -81,4 +85,6 @@ func (r *router) noteConfirmed() bool {
 }
 
 // cannotJudge reports whether a read has found a value of which this server can't say how long it has to live.
-func (e *env) cannotJudge(v register.Value) bool { return v.Expires != 0 && !e.host.TimeConfirmed() }
+func (e *env) cannotJudge(v register.Value) bool {
+	return v.Expires != 0 && !e.host.TimeConfirmed() && plant.Bug != "an unconfirmed clock judges a read"
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A vote is how far a member can take part in a shard's calls just now. Each includes those before it.
@@ -40,7 +41,7 @@ func (v voters) voteOf(s *shard, id quorum.ServerID) vote {
 		return noVote
 	case v.unreachable.Has(id):
 		return voteCutOff
-	case server.silent || server.sickness.Hung:
+	case server.silent || server.sickness.Hung && plant.Bug != "a hung disk is a spare vote":
 		return voteTooLate
 	}
 	return voteCountable
@@ -58,7 +59,9 @@ func (v voters) goesOnWithout(s *shard, gone func(quorum.ServerID) bool) bool {
 	left := func(id quorum.ServerID) bool { return !gone(id) && countable(id) }
 	return !slices.ContainsFunc(v.prospects.views(s), func(view quorum.View) bool {
 		return !slices.ContainsFunc(view.Members(), func(coordinator quorum.ServerID) bool {
-			return left(coordinator) && view.Quorum(func(id quorum.ServerID) bool { return left(id) && !v.apart(coordinator, id) })
+			return left(coordinator) && view.Quorum(func(id quorum.ServerID) bool {
+				return left(id) && (!v.apart(coordinator, id) || plant.Bug == "members that are apart are a majority")
+			})
 		})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // dim reports whether most of the region is absent. An empty server counts as
@@ -18,6 +19,9 @@ var holds = [...]time.Duration{Live: math.MaxInt64, Leaving: timing.Join, Absent
 // due reports whether it is time to move b off its member h.
 func (b *bundle) due(h *holder) bool {
 	hold := holds[h.State]
+	if plant.Bug == "a restart is waited for without end" && h.State == Restarting {
+		hold *= 1000
+	}
 	if h.State == Absent && slices.ContainsFunc(h.region.live, justReturned) {
 		return false // h is probably next
 	}

@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // leastSafe is the fewest members with which a shard can lose one.
@@ -19,7 +21,7 @@ func (p *planner) grow(b *bundle) {
 		return
 	}
 	m := Move{Reason: Rereplicate}
-	if len(b.members) == leastSafe && p.Replicas > leastSafe+1 {
+	if len(b.members) == leastSafe && p.Replicas > leastSafe+1 && plant.Bug != "three copies become four" {
 		if b.allLive() {
 			m.Reason = Balance
 		}
@@ -41,7 +43,7 @@ func (p *planner) shrink(b *bundle) {
 		return
 	}
 	out, m := p.leastNeeded(b), Move{Reason: Balance}
-	if out != nil && len(b.members) == leastSafe+2 && p.Replicas == leastSafe {
+	if out != nil && len(b.members) == leastSafe+2 && p.Replicas == leastSafe && plant.Bug != "five copies become four" {
 		first := out
 		b.remove(first)
 		if m.With, out = first.ID, p.leastNeeded(b); out == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // evictedShare bounds the servers of a region that are evicted at a time to one in so many, or else one.
@@ -39,7 +40,7 @@ func Evicted(c Cluster) (evicted quorum.Set) {
 	}
 	slices.SortStableFunc(asking, func(a, b Server) int { return cmp.Compare(load[a.ID], load[b.ID]) })
 	for _, s := range asking {
-		if r := regions[s.Region]; well >= c.Replicas && r.well >= r.sick && r.evicted < max((r.well+r.sick)/evictedShare, 1) {
+		if r := regions[s.Region]; well >= c.Replicas && (r.well >= r.sick || plant.Bug == "a sick majority is evicted") && (r.evicted < max((r.well+r.sick)/evictedShare, 1) || plant.Bug == "any number of servers are evicted") {
 			r.evicted++
 			regions[s.Region] = r
 			evicted.Add(s.ID)
@@ -52,7 +53,7 @@ func Evicted(c Cluster) (evicted quorum.Set) {
 // the wrong region or zone, or on a server that is nearly full, so without a good one it stays.
 func (p *planner) evict(b *bundle, out *holder) bool {
 	in := p.pick(out.region, b, out, Drain)
-	if in == nil || !in.takes(Balance) || !b.accepts(in, out) {
+	if in == nil || !in.takes(Balance) && plant.Bug != "seats go to a server that is nearly full" || !b.accepts(in, out) {
 		return false
 	}
 	p.move(b, out, in, Move{Reason: Drain, Eviction: true})

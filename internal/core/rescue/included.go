@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A forced view overrules every copy that it doesn't name, also those that the recovery has merged. Were such a
@@ -43,7 +44,9 @@ func (s *Shard) CheckIncluded() {
 	in, view := s.shard.Salvage.Included(), s.shard.View()
 	switch {
 	case in.Config == 0 || view.Newest().Number < in.Config:
-	case reconfig.Overrules(view, in.Config) || !in.Holds && s.shard.Copy().ClientsDigest() != in.Digest:
+	case reconfig.Overrules(view, in.Config) && plant.Bug != "any recovery releases a copy that one has merged",
+		!in.Holds && s.shard.Copy().ClientsDigest() != in.Digest,
+		plant.Bug == "an update that fails keeps a merged copy from its release" && !in.Holds && s.shard.Copy().Digest() != in.Digest:
 		in = reconfig.Inclusion{}
 	default:
 		in.Holds = true
@@ -56,6 +59,8 @@ func (s *Shard) releaseIfIncluded() {
 		return
 	}
 	if s.CheckIncluded(); s.shard.Salvage.Included().Holds { // a crash may have come between the view and the check
-		s.shard.Salvage.Release(s.shard.Copy().Digest())
+		if plant.Bug != "a copy that a recovery has merged is gone through" {
+			s.shard.Salvage.Release(s.shard.Copy().Digest())
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/region"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Copies are merged object by object, so those that survive may have only part of a transaction between them.
@@ -51,6 +52,9 @@ func (r *Recovery) knowsRefusals(s *Shard, lost quorum.Set) bool {
 	elsewhere := func(id quorum.ServerID) bool { return region.Differ(r.fleet.LastRegion(id), dark) }
 	mayBeElsewhere := func(id quorum.ServerID) bool { return r.fleet.LastRegion(id) == "" || elsewhere(id) }
 	vouches := func(id quorum.ServerID) bool { return elsewhere(id) && !view.Current.IsStandIn(id) }
+	if plant.Bug == "any space that survives a region trusts its proposals" && slices.ContainsFunc(gone, mayBeElsewhere) {
+		return true
+	}
 	return !slices.ContainsFunc(gone, mayBeElsewhere) && slices.ContainsFunc(view.Current.Members, vouches)
 }
 
@@ -113,7 +117,9 @@ func (s *Shard) hearOutline(from quorum.ServerID, m *reconfig.Outline) {
 func placesToHold(outlines []*outline, knowsRefusals bool, mixed ...string) []string {
 	places := slices.DeleteFunc(append(unprovenPlaces(outlines), mixed...), func(place string) bool { return !update.MayTear(place) })
 	if !knowsRefusals {
-		places = append(places, undecidedPlaces(outlines[0])...)
+		if plant.Bug != "a place serves a commit that may not have been chosen" {
+			places = append(places, undecidedPlaces(outlines[0])...)
+		}
 	}
 	slices.Sort(places)
 	return slices.Compact(places)

@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A server has one copy of a shard. One that has a seat, or may have been chosen for one, can't become an orphan: the
@@ -28,7 +29,13 @@ func (s *Shard) hasSeatOrConsent() bool {
 // copy with a seat catches up, and an orphan may have been made from one that hadn't. So all others go by their last fence.
 func (s *Shard) dateForLate(page *reconfig.Page) {
 	r := s.shard.Record()
-	if page.Votes = r.Since != 0 && !s.shard.Muted() && !r.MissedDeletes; !s.shard.Serves() {
+	page.Votes = r.Since != 0 && (!s.shard.Muted() || plant.Bug == "a late merge trusts a source's old disk") &&
+		(!r.MissedDeletes || plant.Bug == "a stand-in takes a handoff from a copy that has missed deletes")
+	if plant.Bug == "a late merge believes the views that a muted source has heard of" ||
+		plant.Bug == "a late merge believes the views that a former member has heard of" && page.Votes {
+		return
+	}
+	if !s.shard.Serves() {
 		page.AsOf = min(page.AsOf, max(r.Since, r.Horizon.Fence+1))
 	}
 }
@@ -75,8 +82,8 @@ func (s *Shard) takesInPlace(j *merge, page *reconfig.Page, name string, tag reg
 	switch {
 	case j.source.Disk != 0 || own.Withholds(name) || name == piecedMarker.Name:
 		return false
-	case page.Votes && (view.Has(j.source.Server) || s.shard.StandsInFor() == j.source.Server):
+	case page.Votes && (view.Has(j.source.Server) || s.shard.StandsInFor() == j.source.Server || plant.Bug == "a late merge trusts a former member like a member"):
 		return true
 	}
-	return !s.mayBeOld() && s.takesAsAStore(page, name, tag)
+	return (!s.mayBeOld() || plant.Bug == "a late merge trusts its old disk") && s.takesAsAStore(page, name, tag)
 }

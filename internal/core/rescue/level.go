@@ -6,6 +6,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Any surviving member may be alone in having a write, and a majority of the heirs may leave it out. So a recovery
@@ -40,6 +41,9 @@ func (r *Recovery) levelHeirs(s *Shard, lost quorum.Set) []quorum.ServerID {
 			target, state := s.salvageOf(reconfig.ForLevelling, reconfig.Source{Server: heirs[i-1]})
 			invariant.Check(target == id && state == salvaged, "each heir has taken in the copy of the one before it")
 		}
+	}
+	if plant.Bug == "lost servers keep their seats" {
+		return append(heirs, lost...)
 	}
 	return heirs
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A member retracts a damaged version that a majority of the others lacks (register/retract.go).
@@ -82,6 +83,9 @@ func (s *Shard) advanceRetraction(entries []register.Entry) {
 		return
 	}
 	r, number := s.retraction, s.shard.View().Current.Number
+	if plant.Bug == "a tag is retracted while a message from before a restart still counts" {
+		r.earliest = cmp.Or(r.earliest, number+2)
+	}
 	r.earliest = cmp.Or(r.earliest, number+3)
 	for _, e := range f.entries {
 		if number >= r.earliest && s.shard.Copy().Retract(e, f.highest[e.Name]) {
@@ -97,7 +101,9 @@ func (s *Shard) gatherFallbacks(entries []register.Entry) {
 	f, current := &fallbacks{entries: entries, highest: map[string]register.Version{}}, s.shard.View().Current
 	s.era().fallbacks = f
 	enough := func(pulled quorum.Set) bool {
-		return current.MeetsEveryMajority(func(id quorum.ServerID) bool { return id != s.self && pulled.Has(id) })
+		return current.MeetsEveryMajority(func(id quorum.ServerID) bool {
+			return (id != s.self || plant.Bug == "a retraction counts its own copy") && pulled.Has(id)
+		})
 	}
 	s.shard.Puller.Survey(entries, enough, f.note, func(ok bool) {
 		switch r := s.retraction; {
@@ -129,7 +135,7 @@ func (f *fallbacks) note(o reconfig.Object) bool {
 func (s *Shard) ForFill(name string, v register.Version) register.Version {
 	f := s.era().fallbacks
 	same := func(e register.Entry) bool { return e.Name == name && e.Tag == v.Tag }
-	if v.Value.Damaged && s.shard.View().Joint() && f != nil && f.complete && slices.ContainsFunc(f.entries, same) && s.shard.Copy().Withholds(name) {
+	if v.Value.Damaged && s.shard.View().Joint() && f != nil && (f.complete || plant.Bug == "a fill gets a fallback that one member has reported") && slices.ContainsFunc(f.entries, same) && s.shard.Copy().Withholds(name) {
 		if now := s.shard.Copy().Entry(name); now.Damaged && now.Tag == v.Tag {
 			return f.highest[name]
 		}

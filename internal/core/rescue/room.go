@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A salvage may use its target's margin, since it moves last copies, but not the reserve that keeps the server running.
@@ -31,7 +32,7 @@ func (s *Shard) overflows(page *reconfig.Page) bool {
 
 // ranOutOfRoom reports whether a server has left a recovery's merge of the shard unanswered while full, and still is full.
 func (r *Recovery) ranOutOfRoom(s *Shard, id quorum.ServerID) bool {
-	return s.era().cramped.Has(id) && r.fleet.Full(id)
+	return s.era().cramped.Has(id) && r.fleet.Full(id) && plant.Bug != "a recovery stays with an heir that has no room"
 }
 
 // fullLast moves the full servers to the end, and otherwise keeps the order.

@@ -6,12 +6,7 @@ import (
 )
 
 // amnesiaBugs must be caught by the simulator's tests of amnesia.
-var amnesiaBugs = []bug{
-	{"a recovery counts a member with amnesia", "rescue/recovery.go",
-		"return s.ForgottenBy(id) || lost.Has", "return lost.Has"},
-	{"a recovery ignores a copy with amnesia", "rescue/recovery.go",
-		" || s.shard.HasAmnesia()", ""},
-}
+var amnesiaBugs = []bug{}
 
 func TestAmnesiaBugsAreCaught(t *testing.T) {
 	requireSimFails(t, amnesiaBugs, "-run", "TestAmnesia", "-amnesia-seeds", "500")

@@ -13,8 +13,6 @@ var disasterBugs = []bug{
 		"case page.Horizon.Recovered != 0:", "case true:\n\t\treturn 0"},
 	{"heirs: they are not made equal", "rescue/merge.go",
 		"done: m.Source == ", "done: m.Purpose == reconfig.ForLevelling || m.Source == "},
-	{"heirs: lost servers keep their seats", "rescue/level.go",
-		"\treturn heirs\n", "\treturn append(heirs, lost...)\n"},
 }
 
 func TestDisasterBugsAreCaughtBySeeds(t *testing.T) {

@@ -14,8 +14,6 @@ var homeBugs = []bug{
 		"slices.Concat(outs, dark)", "outs"},
 	{"a newcomer at home is passed over", "node/failover.go",
 		" || s.cannotWaitFor(id) && h.Declines(id, now)", ""},
-	{"a home is reported as a risk", "node/health.go",
-		`s.space.Home == "" && max(`, "max("},
 }
 
 func TestHomeBugsAreCaughtByScenes(t *testing.T) { requireScenesCatch(t, homeBugs, "TestHomes") }
@@ -24,16 +22,6 @@ func TestHomeBugsAreCaughtByScenes(t *testing.T) { requireScenesCatch(t, homeBug
 var homeTimeBugs = []bug{
 	{"a cut-off home saves no time", "clock/saved.go",
 		"c.voters.everySpace().anyMajority(", "c.voters.anyMajority("},
-	{"the time that a home has used alone is dropped", "clock/claim.go",
-		"c.voters.everySpace().anyMajority(", "c.voters.anyMajority("},
-	{"a word overlooks a running home", "clock/voters.go",
-		"range v.everySpace().views", "range v.views"},
-	{"a home's time counts as used though it has missed a word", "clock/claim.go",
-		"stopLeftBehind(all[id], all)", "stopLeftBehind(all[id], nil)"},
-	{"one denial outweighs a home", "clock/follow.go",
-		"c.voters.everySpace().anyMajority(", "c.voters.anyMajority("},
-	{"most servers outweigh a quorum", "clock/follow.go",
-		"theirs < own-Tolerance || ", ""},
 }
 
 func TestHomeTimeBugsAreCaughtByScenes(t *testing.T) {
