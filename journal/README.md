@@ -86,6 +86,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [watching](watching.md), [watching-places](watching-places.md) | watches as repeated reads; one watch for a whole place |
 | [naming-spaces](naming-spaces.md) | how tokens, clients, Redis, HTTP and backups name a space, and keep text from leaving one |
 | [redis](redis.md) | pipelines, commands that need the old value, and notifications |
+| [http-write-ids](http-write-ids.md) | how a browser's write, or one with an `Idempotency-Key`, takes effect once |
 | [refusing](refusing.md) | what HTTP and Redis refuse, since they can't honour it |
 | [client-cost](client-cost.md) | attempts to make the Go client cheaper |
 | [dashboard](dashboard.md) | the page at `/` |

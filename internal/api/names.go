@@ -7,7 +7,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
-var errReserved = fmt.Errorf("%w: names that start with %q are reserved", ErrInvalid, ReservedPrefix)
+// KeysPrefix starts the names of the objects that keep HTTP callers' idempotency keys. Clients can't use or see them.
+// It is not under ReservedPrefix, so that the core keeps and expires them as it does any client's.
+const KeysPrefix = "\x00\xfftheseus\x01"
+
+var errReserved = fmt.Errorf("%w: names that start with %q or %q are reserved", ErrInvalid, ReservedPrefix, KeysPrefix)
 
 // Qualify turns a user's name or prefix in a space into what requests carry. Every name that a user
 // gives passes through it. It refuses one that is qualified already, so no text leads into another space.
@@ -30,7 +34,7 @@ func ValidatePrefix(qualified string) error {
 	switch in, plain := space.Split(qualified); {
 	case len(in) > space.MaxName:
 		return NoSpace(in)
-	case strings.HasPrefix(plain, ReservedPrefix):
+	case strings.HasPrefix(plain, ReservedPrefix), strings.HasPrefix(plain, KeysPrefix):
 		return errReserved
 	case len(plain) > MaxName:
 		return fmt.Errorf("%w: a prefix is at most %d bytes, not %d", ErrInvalid, MaxName, len(plain))

@@ -97,6 +97,11 @@ type Request struct {
 	Delta   int64         // Add
 	TTL     time.Duration // Put, Add, Expire: servers delete the object after this long
 	KeepTTL bool          // Put: leave the time to live as it is, as an Add without a TTL does
+	// AsUpdate makes even a plain Put or Delete one, so that its object records the outcome and recognises any copy. It is not sent.
+	AsUpdate bool
+
+	// KeyRecord says that Name is under KeysPrefix. Only a frontend's own requests may be.
+	KeyRecord bool
 
 	Steps []Step // Commit, Snapshot; lent like Value. Name is that of the first
 	Range *Range // ReadPage, Replay
@@ -209,6 +214,8 @@ func (r Request) Validate() error {
 		err = r.validateRange()
 	case len(r.Value) > MaxValue:
 		err = fmt.Errorf("%w: a value is at most %d bytes, not %d", ErrInvalid, MaxValue, len(r.Value))
+	case r.KeyRecord:
+		err = r.validateUpdate()
 	default:
 		err = cmp.Or(ValidateName(r.Name), r.Retry.validate(), r.validateUpdate())
 	}

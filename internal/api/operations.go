@@ -32,7 +32,7 @@ func (r Request) fields() operation.Fields {
 	}
 	return operation.Name | has(operation.Value, len(r.Value) > 0) | has(operation.Known, len(r.Known) > 0) |
 		has(operation.Steps, len(r.Steps) > 0) | has(operation.Range, r.Range != nil) | has(operation.Retry, r.Retry != Retry{}) |
-		has(operation.Change, r.If != Always || len(r.Match) > 0 || r.Delta != 0 || r.TTL != 0 || r.KeepTTL)
+		has(operation.Change, r.If != Always || len(r.Match) > 0 || r.Delta != 0 || r.TTL != 0 || r.KeepTTL || r.AsUpdate)
 }
 
 // ValidateFields refuses a request that has any which its operation doesn't use. To ignore one could turn a conditional write into a plain one.

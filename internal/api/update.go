@@ -35,7 +35,7 @@ var (
 // IsUpdate reports whether the request is a read-modify-write. An update needs the object's
 // servers to agree, and takes two round trips where a plain write takes one.
 func (r Request) IsUpdate() bool {
-	return r.Op == Add || r.Op == Expire || r.Op == Commit || r.If != Always || r.KeepTTL
+	return r.Op == Add || r.Op == Expire || r.Op == Commit || r.If != Always || r.KeepTTL || r.AsUpdate
 }
 
 func (r Request) validateUpdate() error {

@@ -36,8 +36,11 @@ func (p *Pass) mayBeNew(name string) bool {
 	return !known
 }
 
-// spendNames counts new names, unless the subject has made too many lately.
-func (p *Pass) spendNames(n int) error {
+// SpendNames counts new names, unless the subject has made too many lately.
+func (p *Pass) SpendNames(n int) error {
+	if p == nil || p.limits().NewNamesPerSecond == math.MaxInt {
+		return nil
+	}
 	if u, limit := p.usage, p.limits().NewNamesPerSecond; n > 0 && !u.spend(&u.nameRate, time.Now(), n, limit) {
 		return p.gate.over(limit, "new names a second")
 	}
@@ -47,7 +50,7 @@ func (p *Pass) spendNames(n int) error {
 // noteName remembers a name, or refuses it if it is one new name too many.
 func (p *Pass) noteName(name string, isNew bool) error {
 	if isNew {
-		if err := p.spendNames(1); err != nil {
+		if err := p.SpendNames(1); err != nil {
 			return err
 		}
 	}

@@ -205,6 +205,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A stand-in copied deleted values from a disk that had gone back](backfill-from-old-disk-undeletes.md) | modelling |
 | fixed | [A backup over a slow link, or one that was paused, recorded late expiries](backup-stretches-expiry.md) | a tester of the operator's tools |
 | fixed | [One `fetch` of an add counts twice when its server dies](browser-add-counts-twice.md) | an outside tester |
+| fixed | [One `fetch` of an add counts twice on a connection that was opened ahead](preconnected-add-counts-twice.md) | an outside tester |
 | fixed | [Beside cancelled adds, a get missed its client's earlier add](cancelled-add-makes-get-stale.md) | an outside tester |
 | fixed | [An old disk overlooked a version that no member could read](catch-up-ignores-unreadable-tag.md) | a tester of the fixes |
 | fixed | [An add that was retried across an upgrade counted twice](chained-retry-across-upgrade.md) | CI |

@@ -18,4 +18,4 @@
 
 **What is left.** From our memory of its source, Chromium also resends on a connection that it opened ahead of need. A server can't tell those. A proxy that keeps connections of its own must not resend either.
 
-**Test.** `TestOneFetchOfAnAddCountsOnce`. It has a fake backend, and imitates the browser's resend.
+That [was so](preconnected-add-counts-twice.md), and the redirect has replaced this fix and its test.

@@ -80,6 +80,12 @@ func TestSpaces(t *testing.T) {
 	runNode(t, "spaces", "CHROMIUM="+chromium(t), "THESEUS_URL=http://"+startCluster(t, 6, fewShards).HTTP, "THESEUS_BIN="+clustertest.Binary(t))
 }
 
+func TestFetch(t *testing.T) {
+	t.Parallel()
+	prepare(t)
+	runNode(t, "fetch", "CHROMIUM="+chromium(t), "THESEUS_URL=http://"+startCluster(t, 3, fewShards).HTTP)
+}
+
 func TestPages(t *testing.T) {
 	prepare(t)
 	// With fewer shards, a move can be over between two of the dashboard's looks.

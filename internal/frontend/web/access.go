@@ -60,24 +60,18 @@ func (d *Frontend) turnAway(w http.ResponseWriter, r *http.Request, err error) {
 		d.newStream(w, r, "").end(err)
 		return
 	}
-	d.fail(w, err)
+	d.fail(w, allowForEarlierCopy(r, err))
 }
 
 // admit lifts the bounds on unauthenticated connections from the one that carried r.
 func admit(w http.ResponseWriter, r *http.Request, pass *auth.Pass) error {
 	keepAlive, err := connOf(r).admit(pass)
-	if keepAlive && !fromBrowser(r) {
+	if keepAlive {
 		w.Header().Del("Connection") // which ServeHTTP has set to close
 	} else {
 		w.Header().Set("Connection", "close")
 	}
 	return err
-}
-
-// fromBrowser reports whether a request's connection must carry no other. If one that has been used
-// before closes without an answer, a browser sends even a POST again, and no page can prevent that.
-func fromBrowser(r *http.Request) bool {
-	return r.Header.Get("Origin") != "" || strings.HasPrefix(r.UserAgent(), "Mozilla/")
 }
 
 // checkOrigin refuses foreign pages, and tells the browser what others may do.
@@ -98,7 +92,7 @@ func (d *Frontend) checkOrigin(w http.ResponseWriter, r *http.Request) bool {
 		return true
 	}
 	h.Set("Access-Control-Allow-Methods", "GET, HEAD, PUT, POST, DELETE")
-	h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, If-None-Match")
+	h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, If-None-Match, "+keyHeader)
 	h.Set("Access-Control-Max-Age", "600")
 	w.WriteHeader(http.StatusNoContent)
 	return false

@@ -7,11 +7,11 @@ info:
 
     A failed write tells whether it may have been applied: after 503 it wasn't, and is safe
     to send again. After 504, a timeout or a broken connection it may have been, or may yet be.
-    Don't let a library or a proxy resend it: the value could return after a newer one was read.
+    Resend it, or let a library or a proxy do so, only with an `Idempotency-Key`. Otherwise that is a second write.
 
     What can't be honoured is refused, and nothing is applied. That goes for a query that doesn't parse, and a parameter
     that is unknown or given twice. On a write it also goes for a range, a condition on a date, a `Content-Encoding`,
-    a digest, an `Idempotency-Key`, a method override and `Theseus-TTL`.
+    a digest, a method override and `Theseus-TTL`.
 
     A server with credentials speaks only HTTPS and needs a token. It answers 401 if that is
     missing, forged or expired, and 403 if it doesn't grant the request. Neither is applied.
@@ -68,6 +68,7 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfAbsent"
         - $ref: "#/components/parameters/TTL"
+        - $ref: "#/components/parameters/Key"
       requestBody:
         description: At most 1 MiB. It may be empty.
         content: {application/octet-stream: {}}
@@ -77,11 +78,13 @@ paths:
             The value, or a later write, is on the disks of a majority. The ETag is the one that its readers see. There is
             none if the write was overwritten before it ended and can't be traced, as when a majority of its servers had rebooted.
           headers: {ETag: {$ref: "#/components/headers/ETag"}}
+        "307": {$ref: "#/components/responses/NeedsID"}
         "400": {$ref: "#/components/responses/Invalid"}
         "411": {$ref: "#/components/responses/Invalid"}
         "412": {$ref: "#/components/responses/ConditionFailed"}
         "413": {$ref: "#/components/responses/Invalid"}
         "415": {$ref: "#/components/responses/Invalid"}
+        "422": {$ref: "#/components/responses/KeyReused"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Unknown"}
         "507": {$ref: "#/components/responses/Full"}
@@ -96,6 +99,7 @@ paths:
         - {name: add, in: query, schema: {type: integer, format: int64}}
         - $ref: "#/components/parameters/TTL"
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/Key"
       responses:
         "200":
           description: The new total.
@@ -104,11 +108,13 @@ paths:
         "204":
           description: The time to live is changed.
           headers: {ETag: {$ref: "#/components/headers/ETag"}}
+        "307": {$ref: "#/components/responses/NeedsID"}
         "400": {$ref: "#/components/responses/Invalid"}
         "409":
-          description: Not applied, because the value is not a number or the total would overflow.
+          description: Not applied, because the value is not a number or the total would overflow, or was so for an earlier copy of this write.
           content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "412": {$ref: "#/components/responses/ConditionFailed"}
+        "422": {$ref: "#/components/responses/KeyReused"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Unknown"}
         "507": {$ref: "#/components/responses/Full"}
@@ -117,10 +123,13 @@ paths:
       summary: Delete an object
       parameters:
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/Key"
       responses:
         "204": {description: "The object is absent, whether or not it existed."}
+        "307": {$ref: "#/components/responses/NeedsID"}
         "400": {$ref: "#/components/responses/Invalid"}
         "412": {$ref: "#/components/responses/ConditionFailed"}
+        "422": {$ref: "#/components/responses/KeyReused"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Unknown"}
         "507": {$ref: "#/components/responses/Full"}
@@ -258,6 +267,13 @@ components:
       in: header
       description: Requires that there is no such object.
       schema: {const: "*"}
+    Key:
+      name: Idempotency-Key
+      in: header
+      description: |
+        The write's id, such as a UUID. Requests with the same key take effect once, at any server, if they come within 10 minutes.
+        A key counts for one subject and one object. Such a write gets 504 in place of 503 or 507, since an earlier copy may have been applied.
+      schema: {type: string, minLength: 1, maxLength: 255}
     TTL:
       name: ttl
       in: query
@@ -273,6 +289,13 @@ components:
       description: The version in hex, the same on every server. Of one object's versions, the newer sorts higher.
       schema: {type: string}
   responses:
+    NeedsID:
+      description: Not applied, because it came from a browser and has no `Idempotency-Key`. The same request at `Location` has an id.
+      headers: {Location: {schema: {type: string}}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    KeyReused:
+      description: Not applied, because the `Idempotency-Key` belongs to another write of this object.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Invalid:
       description: Not applied; retrying won't help.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -283,7 +306,7 @@ components:
       description: Not applied, because a server has no room. Reads still work, as do deletes of objects that exist.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     ConditionFailed:
-      description: Not applied. The headers and the body describe the object as the write found it.
+      description: Not applied. The headers and the body describe the object as the write found it, but may not for a repeat of a write with an id.
       headers: {ETag: {$ref: "#/components/headers/ETag"}, Theseus-TTL: {$ref: "#/components/headers/TTL"}}
       content:
         application/json:
@@ -301,7 +324,7 @@ components:
       type: object
       required: [error, message]
       properties:
-        error: {enum: [not_found, no_such_space, invalid, unauthenticated, denied, full, condition_failed, not_a_number, overflow, unavailable, unknown]}
+        error: {enum: [not_found, no_such_space, invalid, unauthenticated, denied, full, condition_failed, not_a_number, overflow, not_applied, needs_id, key_reused, unavailable, unknown]}
         message: {type: string}
     Object:
       type: object

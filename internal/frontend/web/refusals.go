@@ -26,8 +26,7 @@ var unsupportedOnWrites = []struct{ header, advice string }{
 	{"If-Modified-Since", "use If-Match"},
 	{"If", "use If-Match"},
 	{ttlHeader, "use ?ttl="},
-	{"Idempotency-Key", "a request that is sent again is a second write"},
-	{"X-Idempotency-Key", "a request that is sent again is a second write"},
+	{"X-Idempotency-Key", "use " + keyHeader},
 	{"X-HTTP-Method-Override", "use the method itself"},
 	{"Content-MD5", "it would not be checked"},
 	{"Content-Digest", "it would not be checked"},
@@ -96,5 +95,5 @@ func checkWrite(r *http.Request, known ...string) error {
 	case r.Method == http.MethodPut && !r.ProtoAtLeast(1, 1) && r.Header.Get("Content-Length") == "":
 		return errNoLength // net/http would take the body, chunked or not, for empty
 	}
-	return checkQuery(r, known...)
+	return checkQuery(r, append(known, ticketParameter)...)
 }

@@ -26,7 +26,7 @@ func TestAWriteThatCannotBeHonouredChangesNothing(t *testing.T) {
 	s.want("PUT /v1/objects/x", "0123456789", 204, "")
 	for header, value := range map[string]string{
 		"Content-Range": "bytes 8-9/10", "Range": "bytes=8-9", "If-Unmodified-Since": "Sat, 01 Jan 2000 00:00:00 GMT",
-		"Theseus-TTL": "5", "Idempotency-Key": "1", "Content-MD5": "AAAA",
+		"Theseus-TTL": "5", "X-Idempotency-Key": "1", "Content-MD5": "AAAA",
 	} {
 		s.want("PUT /v1/objects/x", "89", 400, header, header, value)
 		s.want("DELETE /v1/objects/x", "", 400, header, header, value)
