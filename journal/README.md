@@ -57,6 +57,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [health](health.md) | one estimate of how soon each peer will answer |
 | [overload](overload.md) | when to refuse |
 | [mesh](mesh.md) | links and gossip |
+| [dialling-back](dialling-back.md) | proving an advertised address before a server gets a seat |
 | [sick-servers](sick-servers.md) | finding a server that is slow but alive, and replacing it |
 | [slow-regions](slow-regions.md) | a region whose every server is slow keeps its seats, and lends out its clients |
 | [spare-connections](spare-connections.md) | TCP's window, which made copying slow |

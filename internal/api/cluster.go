@@ -256,6 +256,8 @@ type ServerStatus struct {
 	RegionSlow bool `json:"region_slow,omitempty"`
 	// Unreachable says that it is running, but that the answering server's calls can't get through to it.
 	Unreachable bool `json:"unreachable,omitempty"`
+	// Undialable says that other servers can't dial it at the address that it advertises, so that it is given no shard.
+	Undialable bool `json:"undialable,omitempty"`
 	// Unreadable says that it has values that its disk can't read, and that no peer has yet replaced.
 	Unreadable bool `json:"unreadable,omitempty"`
 	// HoldsBack says that it has places which a recovery could not prove whole.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/wait"
@@ -71,7 +72,7 @@ func (m *Mesh) newAddressOf(name string) (_ netip.AddrPort, moved bool) {
 	slices.SortFunc(ips, func(a, b netip.Addr) int { return a.Unmap().Compare(b.Unmap()) }) // IPv4 first
 	for _, ip := range ips {
 		address := netip.AddrPortFrom(ip.Unmap(), present.Port())
-		if found := m.whoIsAt(address); found.Boot == m.hello().member().Boot && found.ID == m.cfg.Self.ID || found.ID == 0 && !m.dialledByPeer.Load() {
+		if found, _ := m.whoIsAt(address, timing.Stall); found.Boot == m.hello().member().Boot && found.ID == m.cfg.Self.ID || found.ID == 0 && !m.dialledByPeer.Load() {
 			return address, true
 		}
 	}
@@ -79,12 +80,12 @@ func (m *Mesh) newAddressOf(name string) (_ netip.AddrPort, moved bool) {
 }
 
 // whoIsAt returns the zero Member if no server answers. It asks for a link with nobody, which every server refuses by name.
-func (m *Mesh) whoIsAt(address netip.AddrPort) Member {
-	ctx, cancel := context.WithTimeout(m.ctx, timing.Stall)
+func (m *Mesh) whoIsAt(address netip.AddrPort, timeout time.Duration) (Member, error) {
+	ctx, cancel := context.WithTimeout(m.ctx, timeout)
 	defer cancel()
 	_, theirs, err := m.dialAndGreet(ctx, address.String(), firstByteLink, m.gossipGreeting(stepHello))
 	if err != nil {
-		return Member{}
+		return Member{}, err
 	}
-	return theirs.Hello.member()
+	return theirs.Hello.member(), nil
 }

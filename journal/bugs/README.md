@@ -650,6 +650,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [One client's reads of overlapping prefixes starved each other](overlapping-places-starve.md) | a review of the journal |
 | fixed | [An overloaded server dropped offers in silence, and their writes ended as unknown](overload-leaves-unknown.md) | CI |
 | fixed | [A client's own gets keep restarting its watch of a place](own-gets-restart-place-watch.md) | the tester of clients |
+| fixed | [Servers that no peer could dial were given seats](own-name-advertised-as-loopback.md) | an outside tester |
 | fixed | [After an older listing had ended, a page was read name by name, and never came](page-never-comes-after-older-listing.md) | a tester of the clients |
 | fixed | [A server that a test had paused could still vote](paused-server-still-votes.md) | a developer |
 | fixed | [A place's watch ignored its rate for an object that came and went](place-rate-ignored-for-deletes.md) | an outside tester |

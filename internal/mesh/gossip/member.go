@@ -31,6 +31,7 @@ type Member struct {
 	ClockDoubt uint8  // a clock.Status
 	Unreadable bool   // it has damaged values that no peer has yet replaced
 	HoldsBack  bool   // some place, which a recovery could not prove whole
+	Undialable bool   // peers have failed to dial it at its Address
 	Stranded   bool   // see node.Member, as for the next two
 	Unreached  placement.Unreached
 	Replaces   quorum.ServerID
@@ -106,7 +107,7 @@ func (m Member) meta() []byte {
 	for _, field := range m.Public.fields() {
 		b = append(append(b, byte(len(*field))), *field...)
 	}
-	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable)|flag(m.HoldsBack)<<1, flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2)
+	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable)|flag(m.HoldsBack)<<1, flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2|flag(m.Undialable)<<3)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Unreached)), m.Nearest)
 }
@@ -150,7 +151,7 @@ func parseNode(n *memberlist.Node) (Member, error) {
 		return Member{}, errMalformed
 	}
 	m.ClockDoubt, m.Unreadable, m.Stranded, m.Replaces = flags[0], flags[1]&1 == 1, flags[2]&1 == 1, quorum.ServerID(replaces)
-	m.HoldsBack = flags[1]&2 != 0
+	m.HoldsBack, m.Undialable = flags[1]&2 != 0, flags[2]&8 != 0
 	m.Sickness.Lagging, m.Sickness.Hung = flags[2]>>1&1 == 1, flags[2]>>2&1 == 1
 	if b = b[len(b)-rest.Len():]; len(b) >= 12 {
 		m.Unreached, m.Nearest = placement.Unreached(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])
