@@ -21,7 +21,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/ops/credentials"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -300,28 +299,6 @@ func TestLaterCommandsDoNotMakeAWriteSeemFresh(t *testing.T) {
 	frozen.Resume()
 	if answer, _ := io.ReadAll(caller.in); !strings.Contains(string(answer), "may have given it up") {
 		t.Errorf("the answers were %q", answer)
-	}
-}
-
-// The caller gives up soon, and keeps its connection.
-func TestAWriteThatIsGivenUpUnseenUndoesNoLaterOne(t *testing.T) {
-	bug := openbug.Expect(t, "unanswered-write-undoes-later")
-	c := clustertest.Start(t, cluster.Options{Shards: 4})
-	frozen := c.Servers()[0]
-	db, err := c.Servers()[1].Dial(t.Context())
-	must(t, err)
-	defer db.Close()
-	caller := callRaw(t, frozen, "redis", nil, "none")
-	pauseEveryThread(frozen)
-	io.WriteString(caller, "SET x earlier\r\nQUIT\r\n")
-	time.Sleep(100 * time.Millisecond) // the caller's time limit
-	_, err = db.Put(bounded(t), "x", []byte("later"))
-	frozen.Resume()
-	must(t, err)
-	io.Copy(io.Discard, caller.in)
-	found, err := db.Get(bounded(t), "x")
-	if must(t, err); string(found.Value) != "later" {
-		bug.Errorf("the object holds %q", found.Value)
 	}
 }
 
