@@ -642,6 +642,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Making a space stopped the backups of all the data](new-space-fails-backups.md) | an outside tester |
 | fixed | [A server that joins during a cut brings the far copies home](newcomer-brings-far-copy-home.md) | an outside tester |
 | fixed | [After one freeze, first writes on new connections were sometimes refused](old-freeze-refuses-new-connections.md) | a developer |
+| fixed | [Before Linux 4.19, a connection refuses every write after a freeze](old-kernel-refuses-writes-after-freeze.md) | an outside reader |
 | fixed | [One server with a very slow disk failed calls](one-slow-disk-fails-calls.md) | a tester of the core |
 | fixed | [An orderly restart threw away the answers to Redis commands that it had applied](ops-redis-owed-answers.md) | the outside review |
 | fixed | [A tombstone GC that was outbid kept the next from beginning](outbid-gc-blocks-the-next.md) | the simulator |

@@ -32,7 +32,7 @@ type Input struct {
 	askedAt atomic.Int64 // wokeAt, as it was when a request's bytes last came
 
 	waitedAfter atomic.Uint64 // the bytes that had come when the caller was last seen to wait with its side open
-	unanswered  atomic.Uint64 // one more than the bytes that had been sent when it was last seen to wait for slowAnswer
+	unanswered  atomic.Uint64 // one more than the segments that had been sent when it was last seen to wait for slowAnswer
 	resetBy     atomic.Int64  // since the pulse began: when a caller whose close is hidden will have refused the latest answer
 	ackedBefore atomic.Uint64 // bytes, before that answer
 
@@ -46,7 +46,7 @@ type Input struct {
 	lastRead     time.Time
 	behind       bool      // the last read may have left some bytes, so a full buffer is only back-pressure
 	staleBytes   int       // that have yet to be read
-	sentBefore   uint64    // bytes, when those were found
+	sentBefore   uint32    // segments, when those were found
 	restBy       time.Time // until when the rest of their pipeline, which a full buffer held back, may follow them
 }
 
@@ -240,7 +240,7 @@ type state struct {
 	unheard   time.Duration // since the caller's last packet
 	quiet     time.Duration // since its last bytes
 	received  uint64        // bytes
-	sent      uint64        // likewise
+	sent      uint64        // segments with data
 }
 
 // stoodStill reports whether some bytes are unread, and none have gone either way for so long.

@@ -49,7 +49,7 @@ func (in *Input) look(fd int) {
 	if time.Since(in.lastRead) < patience && !in.stale.Load() {
 		return
 	}
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := tcpInfo(fd)
 	if err != nil {
 		return
 	}
@@ -57,7 +57,7 @@ func (in *Input) look(fd int) {
 	lay, silent := milliseconds(info.Last_data_recv), milliseconds(info.Last_data_sent)
 	stoodStill := lay >= patience && silent >= longSilence && info.Notsent_bytes == 0 && info.Unacked == 0
 	restComes := in.behind || time.Now().Before(in.restBy) && time.Since(in.lastRead) < delayedAck+time.Duration(info.Rtt)*time.Microsecond
-	answered := in.stale.Load() && in.staleBytes == 0 && !restComes && info.Bytes_sent > in.sentBefore
+	answered := in.stale.Load() && in.staleBytes == 0 && !restComes && info.Data_segs_out != in.sentBefore
 	if !stoodStill && !answered {
 		return
 	}
@@ -88,13 +88,13 @@ func (in *Input) look(fd int) {
 
 // lookAfterFreeze takes all input for stale if some may have waited out the freeze. The kernel dates only the newest segment.
 func (in *Input) lookAfterFreeze(fd int) {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := tcpInfo(fd)
 	unread := socketState(fd).unread
 	if err != nil || unread == 0 {
 		return
 	}
 	// Until the server's first bytes, the kernel counts its silence from the handshake.
-	if in.lastRead.IsZero() && info.Bytes_sent == 0 && milliseconds(info.Last_data_sent)+longSilence < processPulse().sinceThaw() {
+	if in.lastRead.IsZero() && info.Data_segs_out == 0 && milliseconds(info.Last_data_sent)+longSilence < processPulse().sinceThaw() {
 		return // the connection is newer than the freeze
 	}
 	lay := milliseconds(info.Last_data_recv)
@@ -111,14 +111,17 @@ func (in *Input) lookAfterFreeze(fd int) {
 }
 
 func (in *Input) noteEmpty(fd int) {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := tcpInfo(fd)
 	if unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ); err == nil && unread == 0 { // last, so that no unread segment is counted
 		in.segmentsRead = info.Data_segs_in
 	}
 }
 
 func (in *Input) markStale(unread int, info *unix.TCPInfo) {
-	in.staleBytes, in.sentBefore = unread, info.Bytes_sent
+	if info.Data_segs_in == 0 { // this kernel counts no segments, so no answer could end the doubt
+		return
+	}
+	in.staleBytes, in.sentBefore = unread, info.Data_segs_out
 	in.stale.Store(true)
 }
 
@@ -126,14 +129,14 @@ func milliseconds(n uint32) time.Duration { return time.Duration(n) * time.Milli
 
 func socketState(fd int) state {
 	unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ) // first, so that a close which comes with the last bytes isn't missed
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := tcpInfo(fd)
 	if err != nil {
 		return state{}
 	}
 	return state{
 		closed: info.State != unix.BPF_TCP_ESTABLISHED, unread: unread, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
 		unheard: milliseconds(info.Last_ack_recv), quiet: milliseconds(info.Last_data_recv), received: info.Bytes_received,
-		reset: info.State == unix.BPF_TCP_CLOSE, silent: milliseconds(info.Last_data_sent), inFlight: info.Unacked > 0, acked: info.Bytes_acked, sent: info.Bytes_sent,
+		reset: info.State == unix.BPF_TCP_CLOSE, silent: milliseconds(info.Last_data_sent), inFlight: info.Unacked > 0, acked: info.Bytes_acked, sent: uint64(info.Data_segs_out),
 		unsent: info.Notsent_bytes > 0,
 	}
 }
