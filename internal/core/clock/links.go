@@ -10,6 +10,10 @@ import (
 // If every server linked to every other, a large cluster that is short of CPU would drown in pings.
 const hubCount = 3
 
+// firstBatch is how many members a clock that needs all dials at first. Many clocks are in doubt at once when a cluster
+// is short of CPU, and most need only a few more readings. If each dialled every member, the handshakes would take the rest.
+const firstBatch = 8
+
 // Wants says whose readings a clock needs.
 type Wants struct {
 	voters *Voters // nil if it needs none
@@ -29,9 +33,14 @@ func (c *Clock) Wants() Wants {
 	return Wants{c.voters, c.Set || len(peers) > 0 && (c.stepped || !c.mayTake(peers, peers.median()))}
 }
 
-// Servers may include this one.
-func (w Wants) Servers(reachable func(quorum.ServerID) bool) []quorum.ServerID {
+// A Dialer turns what a clock wants into the servers to link to. Its zero value has dialled nobody.
+type Dialer struct{ batch int }
+
+// Next may include this server. While all are wanted, it lists twice as many each time. It begins
+// with those that follow this server, so that every member is dialled by about as many.
+func (d *Dialer) Next(w Wants, reachable func(quorum.ServerID) bool) []quorum.ServerID {
 	if w.voters == nil {
+		d.batch = 0
 		return nil
 	}
 	var hubs []quorum.ServerID
@@ -40,10 +49,13 @@ func (w Wants) Servers(reachable func(quorum.ServerID) bool) []quorum.ServerID {
 			hubs = append(hubs, id)
 		}
 	}
-	if w.all || slices.Contains(hubs, w.voters.self) {
-		return w.voters.everySpace().members
+	if !w.all && !slices.Contains(hubs, w.voters.self) {
+		return hubs
 	}
-	return hubs
+	members := w.voters.everySpace().members
+	self, _ := slices.BinarySearch(members, w.voters.self)
+	d.batch = min(max(2*d.batch, firstBatch), len(members))
+	return slices.Concat(members[self:], members[:self])[:d.batch]
 }
 
 // Members lists those of every shard.

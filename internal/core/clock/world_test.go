@@ -35,6 +35,7 @@ type timeWorld struct {
 }
 
 type timeServer struct {
+	dialer  Dialer
 	*Clock  // nil while it is down
 	id      quorum.ServerID
 	near    quorum.Set
@@ -100,7 +101,7 @@ func (w *timeWorld) step(check func(*timeServer)) {
 	wanted := make([][]quorum.ServerID, len(w.servers))
 	for i, s := range w.servers {
 		if w.runs(s) {
-			wanted[i] = s.Wants().Servers(func(id quorum.ServerID) bool { return w.reaches(s, w.servers[id-1]) })
+			wanted[i] = s.dialer.Next(s.Wants(), func(id quorum.ServerID) bool { return w.reaches(s, w.servers[id-1]) })
 		}
 	}
 	for _, i := range w.Perm(len(w.servers)) {
@@ -221,7 +222,8 @@ func TestSixtyServersHaveTheTimeWithARegionDark(t *testing.T) {
 	links := 0
 	for _, s := range w.servers {
 		if w.runs(s) {
-			links += len(s.Wants().Servers(func(id quorum.ServerID) bool { return w.reaches(s, w.servers[id-1]) }))
+			widest := Dialer{batch: len(w.servers)}
+			links += len(widest.Next(s.Wants(), func(id quorum.ServerID) bool { return w.reaches(s, w.servers[id-1]) }))
 		}
 	}
 	if links > 2*hubCount*len(w.servers) {

@@ -108,13 +108,15 @@ func (d *Detector) Heard(id quorum.ServerID, now time.Duration) {
 	}
 }
 
-// Report notes the contents of a heartbeat that has just been Heard, and reports whether it accuses a peer anew.
+// Report notes the contents of a heartbeat that has just been Heard, and reports whether it newly accuses a peer that is silent here too.
 func (d *Detector) Report(from quorum.ServerID, h Heartbeat) (news bool) {
 	p := d.peers[from]
 	if p == nil {
 		return false
 	}
-	news = slices.ContainsFunc(h.Silent, func(id quorum.ServerID) bool { return d.watches(id) && !slices.Contains(p.report.Silent, id) })
+	news = d.timeout > 0 && slices.ContainsFunc(h.Silent, func(id quorum.ServerID) bool {
+		return d.Silence(id, p.heardAt) >= d.timeout && !slices.Contains(p.report.Silent, id)
+	})
 	p.report, p.reportAt = h, p.heardAt
 	return news
 }

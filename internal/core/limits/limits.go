@@ -40,7 +40,8 @@ type Limits struct {
 	PullWindow  int // fetches that one pull has under way
 	Comparisons int // shards that one server compares with their other copies at once
 
-	Deaths int // of other servers, that a server remembers for its estimate of the risk
+	RankedSeats int // for which one event ranks stand-ins
+	Deaths      int // of other servers, that a server remembers for its estimate of the risk
 
 	// Deleting.
 	Sweep   int // expired objects in one sweep
@@ -89,7 +90,8 @@ var Default = Limits{
 	PullWindow:  3,
 	Comparisons: 16,
 
-	Deaths: 256,
+	RankedSeats: 128,
+	Deaths:      256,
 
 	Sweep:   512,
 	GCBatch: 2048,

@@ -23,6 +23,7 @@ type env struct {
 	seq    uint64 // see unique
 	rand   *rand.Rand
 	limits *limits.Limits
+	work   Work
 
 	outgoing struct { // see lend
 		message register.Message

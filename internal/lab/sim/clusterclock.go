@@ -21,6 +21,7 @@ type timekeeper struct {
 	zero     time.Duration // the true time at which the timer read zero
 	views    uint64        // how many the clock has been told of
 	peers    []*process    // whose readings it has
+	dialer   clock.Dialer
 	pingedAt time.Duration
 
 	savedSecond    time.Duration
@@ -64,7 +65,7 @@ func (p *process) beat() {
 		}
 		return closed
 	})
-	wanted := k.Wants().Servers(func(id quorum.ServerID) bool { return w.listener(id) != nil })
+	wanted := k.dialer.Next(k.Wants(), func(id quorum.ServerID) bool { return w.listener(id) != nil })
 	if len(wanted) > 0 || w.stormy || w.now-k.pingedAt > 5*time.Second {
 		k.pingedAt = w.now
 		for _, peer := range w.running() {

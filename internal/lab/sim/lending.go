@@ -98,7 +98,9 @@ func (p *process) receive(k *packet) {
 	defer l.end()
 	e := k.Envelope
 	e.Body = mapValues(e.Body, l.lend)
+	before := p.node.Work()
 	p.node.Receive(k.from.id, e)
+	p.checkMessagesWork(before, e.Body)
 	if m, ok := e.Body.(*reconfig.Excuse); ok {
 		p.noteExcuse(e.Shard, e.Epoch, m.Members)
 	}

@@ -10,8 +10,8 @@ var homeBugs = []bug{
 		" || in.Region == p.space.Home && b.lastAbroad(out)", ""},
 	{"any region will do for the far copy", "placement/home.go",
 		"bit(at.region != s.space.Far)", "0"},
-	{"a home waits for its dark far region", "node/failover.go",
-		"slices.Concat(outs, dark)", "outs"},
+	{"a home waits for its dark far region", "node/review.go",
+		"slices.Concat(sus.outs, sus.dark)", "sus.outs"},
 	{"a newcomer at home is passed over", "node/failover.go",
 		" || s.cannotWaitFor(id) && h.Declines(id, now)", ""},
 }

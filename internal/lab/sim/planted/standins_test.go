@@ -10,11 +10,11 @@ import (
 var sceneBugs = []bug{
 	{"one member's word convicts another", "detector/detector.go",
 		"return id == self || d.Accuses", "return true || d.Accuses"},
-	{"a cut-off region is replaced", "node/failover.go",
+	{"a cut-off region is replaced", "node/review.go",
 		`server.regionHold == ""`, "true"},
 	{"the newcomer of an accepted proposal is not watched", "node/heartbeats.go",
 		"s.Agreement.Prospect().Members()", "s.View().Members()"},
-	{"a drain holds its seats until it is killed", "node/failover.go",
+	{"a drain holds its seats until it is killed", "node/review.go",
 		"now >= f.resignAt", "false"},
 }
 

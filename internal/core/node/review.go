@@ -1,0 +1,168 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
+)
+
+// A server that is short of CPU finds its peers overdue, and they find it so. If that gave it much more to do,
+// the shortage would outlast its cause. So failover's work is bounded, whatever the number of suspects and seats:
+//
+//   - No message starts a review. Those that call for one share the next.
+//   - A review ranks stand-ins for limits.RankedSeats seats, and then leaves the loop to others for timing.TimerGrain.
+//   - While many peers are overdue, it ranks them only for seats that nothing else holds.
+//
+// The simulator checks the first two (sim/work.go). journal/spells-without-cpu.md has the measurements.
+
+// earlySearches is for how many overdue peers the search begins before the verdict.
+const earlySearches = 2
+
+// reviewPace is how far failover has got through the shards.
+type reviewPace struct {
+	next, left int // it goes round the table, so every shard has its turn however often a review is asked for
+
+	sliceAt time.Duration
+	ranked  int // seats, since then
+
+	resuming  bool
+	verdictAt time.Duration // of the review that reviewIn has scheduled, if any
+}
+
+// suspects are the servers whose seats may have to be given away.
+type suspects struct {
+	outs       []quorum.ServerID // overdue; or this server, if it is resigning
+	dark       []quorum.ServerID // silent, and waited for with their region
+	restarting []quorum.ServerID // for longer than it takes to convict a dead server
+	few        bool              // see earlySearches
+}
+
+// review acts on what the detector and the farJudge have found. It does nothing for
+// each shard unless some member is suspect, and reports whether a seat is in question.
+func (f *failover) review() (busy bool) {
+	f.pace.left = len(f.shards.all)
+	return f.resume()
+}
+
+// reviewSoon makes one review for all the heartbeats that are waiting to be read. Until they are, their senders seem overdue.
+func (f *failover) reviewSoon() {
+	if plant.Bug == "each accusation starts a review" {
+		f.review()
+	}
+	f.pace.left = len(f.shards.all)
+	f.resumeSoon()
+}
+
+// reviewIn makes a verdict come on time, rather than at the next tick.
+func (f *failover) reviewIn(d time.Duration) {
+	if now := f.Now(); d < timing.Tick && f.pace.verdictAt <= now {
+		f.pace.verdictAt = now + d
+		f.After(d, func() { f.review() })
+	}
+}
+
+func (f *failover) resumeSoon() {
+	if !f.pace.resuming {
+		f.pace.resuming = true
+		f.After(timing.TimerGrain, func() {
+			if f.pace.resuming = false; f.pace.left > 0 {
+				f.resume()
+			}
+		})
+	}
+}
+
+// resume finds the suspects afresh, so that no verdict rests on what was known before a pause.
+func (f *failover) resume() (busy bool) {
+	p, sus := &f.pace, f.suspects()
+	if now := f.Now(); now-p.sliceAt >= timing.TimerGrain {
+		p.sliceAt, p.ranked = now, 0
+	}
+	if len(sus.outs)+len(sus.dark)+len(sus.restarting) == 0 && !f.far.doubtsAny() {
+		p.left = 0
+	}
+	var ranker *placement.StandInRanker // made when it is first needed
+	rank := func() *placement.StandInRanker {
+		if ranker == nil {
+			ranker = &placement.StandInRanker{Cluster: f.members.cluster()}
+		}
+		p.ranked++
+		f.work.RankedSeats++
+		return ranker
+	}
+	for ; p.left > 0; p.left-- {
+		if p.ranked >= f.limits.RankedSeats && plant.Bug != "a review ranks every seat at once" {
+			if plant.Bug == "a review that is cut short begins again" {
+				p.next, p.left = 0, 0
+			}
+			f.resumeSoon()
+			return true
+		}
+		if s := f.shards.all[p.next]; s.Serves() {
+			outs := f.outsOf(s, sus)
+			busy = busy || len(outs) > 0
+			f.replaceOne(s, outs, sus.few, rank)
+		}
+		f.work.VisitedShards++
+		if p.next = (p.next + 1) % len(f.shards.all); p.next == 0 {
+			ranker = nil // it must be asked in order
+		}
+	}
+	p.next = 0
+	return busy || len(sus.outs) > 0
+}
+
+func (f *failover) suspects() (sus suspects) {
+	h, now := f.heartbeats, f.Now()
+	h.update() // which discounts a stall of this server's
+	for _, id := range h.Watched() {
+		if f.slowToRestart(id) {
+			sus.restarting = append(sus.restarting, id)
+		}
+	}
+	overdue := h.Quiet(h.Timeout()/2, now)
+	for _, id := range overdue {
+		server := f.members.server(id)
+		if server.silent {
+			server.silentAt = now
+		}
+		if server.regionHold = f.regionHold(id); server.regionHold == "" {
+			sus.outs = append(sus.outs, id)
+		} else {
+			sus.dark = append(sus.dark, id)
+		}
+	}
+	if f.resignAt != 0 && now >= f.resignAt {
+		sus.outs = append(sus.outs, f.id)
+	}
+	sus.few = len(overdue) <= earlySearches || plant.Bug == "the search begins early for any number of suspects"
+	return sus
+}
+
+// outsOf lists the suspects that have a seat in a shard that this server serves, or are proposed for one.
+func (f *failover) outsOf(s *shard, sus suspects) (outs quorum.Set) {
+	for _, id := range sus.restarting {
+		if f.restartStopsWrites(s, id) {
+			outs.Add(id)
+		}
+	}
+	candidates := sus.outs
+	// A dark region is waited for, except by a home that has a far copy there. Any other region can keep that copy.
+	if len(sus.dark) > 0 && slices.ContainsFunc(sus.dark, s.farMembers().Has) {
+		candidates = slices.Concat(sus.outs, sus.dark)
+	}
+	prospect := s.Agreement.Prospect()
+	for _, id := range candidates {
+		if prospect.Has(id) {
+			outs.Add(id)
+		}
+	}
+	for _, id := range f.far.doubted(s) {
+		outs.Add(id)
+	}
+	return outs
+}
