@@ -2,7 +2,7 @@
  * The wait for an operator's word after slow wall clocks are set right (internal/core/clock/leftout.go).
  *
  * Three members, whose wall clocks are slow. Their time has left an outage out. Each wall clock is set right at any moment.
- * Servers restart, are replaced, and hear any others. Until the wait is on a disk, a restart leaves another server that has the time, or waits.
+ * Servers restart, are replaced, and hear any others. All may be down at once.
  *
  * Checked: no server has the later time before an operator's word.
  * Left out: the sizes of steps, stale readings, and who may take a time (claims.pml).
@@ -10,9 +10,9 @@
  * Planted bugs:
  *   FOLLOW    the wall clocks take the time forward
  *   FORGET    a newcomer takes a time without what it has left out
- *   UNSAVED   the wait is not saved
- * These must fail too:
- *   COLD      every server restarts before that, which is an open bug
+ *   COLD      a step at a cold start is taken for the outage
+ *   ALL       an election waits only if every wall clock has stepped
+ * This must fail too:
  *   REACHED   proof that the search reaches a word that the others take
  */
 #define N 3
@@ -28,16 +28,14 @@
 byte time[N], faults;
 bool right[N], leftOut[N], stepped[N], savedStepped[N], word;
 
-#ifdef FOLLOW
+#if defined(FOLLOW)
 #define holds false
-#else
+#elif defined(COLD)
 #define holds (any(leftOut) && (any(stepped) || time[i] == BEHIND))
-#endif
-
-#ifdef COLD
-#define mayRestart true
+#elif defined(ALL)
+#define holds (any(leftOut) && allRight)
 #else
-#define mayRestart (any(savedStepped) || time[j] != UNSET || time[k] != UNSET || stepped[j] || stepped[k])
+#define holds any(leftOut)
 #endif
 
 inline take(p) {
@@ -49,20 +47,11 @@ inline take(p) {
 #endif
 }
 
-inline restart() {
-	time[i] = UNSET;
-#ifdef UNSAVED
-	stepped[i] = false
-#else
-	stepped[i] = savedStepped[i]
-#endif
-}
-
 proctype server(byte i) {
 end:
 	do :: atomic { if
 	:: !right[i] -> right[i] = true
-	:: faults < 4 && mayRestart -> faults++; restart()
+	:: faults < 4 -> faults++; time[i] = UNSET; stepped[i] = savedStepped[i]
 	:: faults < 4 && time[j] != UNSET && time[k] != UNSET && !allRight -> /* a newcomer */
 		faults++; leftOut[i] = false; take(j)
 
@@ -80,6 +69,12 @@ end:
 			:: time[i] == BEHIND || i == 0 && noneSet -> time[i] = RIGHT
 			:: else
 			fi
+		fi
+	/* A quorum elects the time of its wall clocks. */
+	:: right[i] && right[j] && time[i] == UNSET && time[j] == UNSET && !stepped[i] && !stepped[j] && !word ->
+		if
+		:: holds && (leftOut[i] || leftOut[j]) -> stepped[i] = true; leftOut[i] = true
+		:: else -> time[i] = RIGHT
 		fi
 	:: stepped[i] -> word = true; time[i] = RIGHT; stepped[i] = false; leftOut[i] = false
 	fi;

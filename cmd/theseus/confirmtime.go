@@ -20,8 +20,9 @@ servers then take the time from it. This machine's clock must agree within a sec
 
 Check first that this machine's clock is right: if both are fast, objects expire early, and
 if both are slow, those that are written afterwards do. If the time is not in doubt, nothing changes.
-If status says that the clocks have stepped, the word shortens every time to live by that step.
-So first wait for as long as your longest lock or lease lasts.
+If the clocks were slow during an earlier outage, the word shortens every time to live by that much.
+So if they may have been, or status says that the clocks have stepped,
+first wait for as long as your longest lock or lease lasts.
 
 Name a server that ran until the cluster stopped. If the cluster clock was ahead of its
 machine's, no machine's clock can vouch for the time, and most shards must have a majority running.

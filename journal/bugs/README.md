@@ -11,7 +11,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | **open** | [A set-aside disk that leaves no room for one shard is given up before its new copy is made](no-room-beside-set-aside.md) | a developer |
 | **open** | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
-| **open** | [Slow clocks that are set right after an outage end lives early](slow-clocks-set-right-expire-early.md) | the simulator |
 | a limit | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | fixed | [A large write whose caller had hung up undid that caller's later one](abandoned-large-write-undoes-later.md) | an outside tester |
 | fixed | [A backup succeeded without a place that always had an object](backup-misses-moved-place.md) | an outside tester |
@@ -163,6 +162,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Going from five copies to three could drop the last readable copies of a value](shrink-drops-last-readable-copy.md) | a soak of the simulator |
 | fixed | [Restarts during a change to fewer copies can drop the last readable copies of a value](shrink-restart-skips-reread.md) | a tester of the fixes |
 | fixed | [A clock that was 0.9 s slow gave a lock two holders](slightly-slow-clock-expires-early.md) | a tester of the fixes |
+| fixed | [Slow clocks that are set right after an outage end lives early](slow-clocks-set-right-expire-early.md) | the simulator |
 | fixed | [A cold start made up the cluster clock's lag in one step](slow-lag-jumps-at-restart.md) | a tester of the fixes |
 | fixed | [A slow pong at a cold start set the clock seconds behind](slow-reading-adds-to-lag.md) | the simulator |
 | fixed | [`status ID` cleared a disk with the last copies, once its server had run for a moment](status-id-clears-after-brief-run.md) | a tester of the fixes |

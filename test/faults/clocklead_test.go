@@ -252,8 +252,25 @@ func TestAWordThatIsSlowToBeSavedIsNotRefused(t *testing.T) {
 	must(t, c.pinned(c.all[0]).ConfirmTime(bounded(t)))
 }
 
-// Every clock is an hour slow when the cluster stops, so the outage is left out. It grants a lock, and the clocks are set right in turn.
 func TestALockOutlivesTheCorrectionOfSlowClocks(t *testing.T) {
+	requireLockOutlivesCorrection(t, func(c timedCluster) {
+		for _, s := range c.all {
+			c.settle()
+			s.Kill()
+			c.bootWith(0, s)
+		}
+	})
+}
+
+func TestALockOutlivesACorrectionInASecondOutage(t *testing.T) {
+	requireLockOutlivesCorrection(t, func(c timedCluster) {
+		c.killAll()
+		c.bootWith(0, c.all...)
+	})
+}
+
+// Every clock is an hour slow when the cluster stops, so the outage is left out. It grants a lock, and the clocks are set right.
+func requireLockOutlivesCorrection(t *testing.T, setRight func(timedCluster)) {
 	const outage, ttl = 5 * time.Second, time.Hour
 	c := startTimed(t, "abc")
 	c.restartWith(-time.Hour, c.all...)
@@ -263,11 +280,7 @@ func TestALockOutlivesTheCorrectionOfSlowClocks(t *testing.T) {
 	c.boot(c.all...)
 	c.awaitLock(ttl)
 	was := c.lead(c.all[0])
-	for _, s := range c.all {
-		c.settle()
-		s.Kill()
-		c.bootWith(0, s)
-	}
+	setRight(c)
 	awaitDoubt := func() {
 		for _, s := range c.all {
 			eventually(t, "the doubt", func() error {

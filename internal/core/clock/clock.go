@@ -7,7 +7,7 @@
 //     slowly, by less than Tolerance, and further only all the members together (follow.go).
 //  4. It is confirmed while it is set and undisputed. Only then does it date or delete anything.
 //  5. It is unset again after a gap in the timer, or when the wall clock and the timer part.
-//  6. If it has left an outage out, and slow wall clocks may since have been set right, it is unset until an operator's word (leftout.go).
+//  6. If it has left an outage out, no wall clocks step it forward: it is unset until an operator's word (leftout.go).
 //  7. After a shorter gap it stays set, but is unconfirmed until its peers have been asked again (late.go).
 //
 // A reading has been on its way for an unknown part of a round trip, so it gives an interval, as in
@@ -74,7 +74,7 @@ type Clock struct {
 
 	saved        Saved         // the latest that was to be saved
 	vouchedUntil time.Duration // see vouched
-	leftOut      time.Duration // see Saved
+	leftOut      bool          // see Saved
 	words        uint64        // see words.go
 	knownStopped quorum.Set    // by the word that gave this time
 }
@@ -108,7 +108,7 @@ func New(wall func() time.Duration, saved Saved, now time.Duration) *Clock {
 	c := &Clock{
 		wall: wall, peers: map[quorum.ServerID]peer{}, epochs: map[quorum.ServerID]quorum.Epoch{},
 		saved: saved, lag: saved.Lag, led: saved.Led, ahead: max(saved.Lead, 0), words: saved.Words,
-		leftOut: saved.LeftOut, stepped: saved.Stepped,
+		leftOut: saved.LeftOut > 0, stepped: saved.Stepped,
 	}
 	c.lowerBound = saved.Time - now
 	if c.Offset, c.stopped = c.lowerBound, c.lowerBound; c.lowerBound <= 0 {
@@ -211,7 +211,7 @@ func (c *Clock) check() {
 	invariant.Check(c.lateAt == 0 || c.Set && !c.Confirmed, "a clock that was late is set, and not confirmed")
 	invariant.Check(!c.Set || c.kept == 0 && c.lag == 0 && !c.led && !c.skipped, "a set clock has no use for what it knew before")
 	invariant.Check(c.Set || c.knownStopped == nil, "an operator's word ends with the time that it gave")
-	invariant.Check(!c.stepped || !c.Set && c.leftOut > 0, "a clock that waits for a word has left an outage out, and is not set")
+	invariant.Check(!c.stepped || !c.Set && c.leftOut, "a clock that waits for a word has left an outage out, and is not set")
 }
 
 // Status says whether a clock is confirmed, and if not, why.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 const slowBy, outage = 10 * time.Minute, time.Minute
@@ -69,6 +67,15 @@ func (w *timeWorld) requireHold(t *testing.T, was time.Duration) {
 	}
 }
 
+// confirmIfStepped gives the one word that an operator is asked for, if there is one.
+func (w *timeWorld) confirmIfStepped(t *testing.T) {
+	t.Helper()
+	if i := slices.IndexFunc(w.servers, func(s *timeServer) bool { return s.Status() == WallsStepped }); i >= 0 {
+		succeed(t, w.servers[i].Confirm(fleetTime+w.now, w.timer(w.servers[i])))
+		w.runFor(30*time.Second, noCheck)
+	}
+}
+
 // requireWordEndsHold also requires that the next suspension needs no word.
 func (w *timeWorld) requireWordEndsHold(t *testing.T) {
 	t.Helper()
@@ -79,8 +86,9 @@ func (w *timeWorld) requireWordEndsHold(t *testing.T) {
 	w.requireConfirmed(t, 15*time.Second)
 }
 
-func TestSlowClocksThatAreSetRightAfterAnOutageEndNoLifeEarly(t *testing.T) {
-	outages := map[string]func(*timeWorld){
+// outages are the ways to leave one out.
+func outages(t *testing.T) map[string]func(*timeWorld) {
+	return map[string]func(*timeWorld){
 		"a stop":                     stopWhileSlow,
 		"two stops":                  func(w *timeWorld) { stopWhileSlow(w); w.runFor(15*time.Second, noCheck); w.restartAfter(outage) },
 		"a stop that ends the lead":  stopUntilTheLeadIsGone,
@@ -105,6 +113,9 @@ func TestSlowClocksThatAreSetRightAfterAnOutageEndNoLifeEarly(t *testing.T) {
 		},
 		"a suspension": func(w *timeWorld) { w.setWalls(-slowBy); w.suspendFor(outage) },
 	}
+}
+
+func TestSlowClocksThatAreSetRightAfterAnOutageEndNoLifeEarly(t *testing.T) {
 	inTurn := func(setRight func(*timeWorld, *timeServer)) func(*timeWorld) {
 		return func(w *timeWorld) {
 			for _, s := range w.servers {
@@ -119,7 +130,7 @@ func TestSlowClocksThatAreSetRightAfterAnOutageEndNoLifeEarly(t *testing.T) {
 		"by restarts":  inTurn(func(w *timeWorld, s *timeServer) { s.wrong = 0; w.boot(s) }),
 		"by newcomers": inTurn(func(w *timeWorld, s *timeServer) { w.replace(s, 0) }),
 	}
-	for first, leaveOut := range outages {
+	for first, leaveOut := range outages(t) {
 		for then, setRight := range corrections {
 			t.Run(fmt.Sprint(first, ", ", then), func(t *testing.T) {
 				for seed := range uint64(4) {
@@ -153,11 +164,14 @@ func TestASuspensionThatLooksLikeACorrectionConfirmsNoOldTime(t *testing.T) {
 	}
 }
 
-func TestAStepThatNoCorrectionExplainsNeedsNoWord(t *testing.T) {
+// Nothing bounds how slow the wall clocks were, so a step of any size may hide a correction.
+func TestALongSuspensionNeedsAWordToo(t *testing.T) {
 	w := worldBehind(t, 1, 3, stopUntilTheLeadIsGone)
+	was := w.lead(w.servers[0])
 	w.suspendFor(time.Hour)
-	w.runFor(10*time.Second, noCheck)
-	w.requireNoGain(t, -slowBy)
+	w.requireHold(t, was)
+	w.stepWalls(0)
+	w.requireWordEndsHold(t)
 }
 
 func TestSlowClocksThatAreSetRightInASuspensionEndNoLifeEarly(t *testing.T) {
@@ -171,15 +185,45 @@ func TestSlowClocksThatAreSetRightInASuspensionEndNoLifeEarly(t *testing.T) {
 	}
 }
 
+// A quorum is enough for a cold start, so the last server may be down, or still be slow.
 func TestSlowClocksThatAreSetRightInASecondOutageEndNoLifeEarly(t *testing.T) {
-	bug := openbug.Expect(t, "slow-clocks-set-right-expire-early")
-	w := worldBehind(t, 1, 3, stopWhileSlow)
-	first := w.servers[0]
-	was := w.lead(first)
-	w.stepWalls(0)
-	w.restartAfter(outage)
-	if w.runFor(10*time.Second, noCheck); first.Confirmed && w.lead(first)-was > Tolerance {
-		bug.Errorf("objects go early by %v", w.lead(first)-was)
+	others := map[string]func(*timeWorld, *timeServer){
+		"all start":         func(*timeWorld, *timeServer) {},
+		"one stays down":    (*timeWorld).stop,
+		"one is still slow": func(w *timeWorld, s *timeServer) { s.wrong = -slowBy; w.boot(s) },
+	}
+	for first, leaveOut := range outages(t) {
+		for then, strike := range others {
+			t.Run(fmt.Sprint(first, ", ", then), func(t *testing.T) {
+				for seed := range uint64(6) {
+					w := worldBehind(t, seed, 3+3*int(seed%2), leaveOut)
+					was, last := w.lead(w.servers[0]), w.servers[seed%3]
+					w.stepWalls(0)
+					w.restartAfter(time.Duration(seed/3) * outage)
+					strike(w, last)
+					w.runFor(20*time.Second, func(s *timeServer) {
+						if gain := w.lead(s) - was; gain > Tolerance {
+							t.Fatalf("seed %d: at server %d objects go early by %v", seed, s.id, gain)
+						}
+					})
+					last.wrong = 0
+					w.boot(last)
+					w.requireHold(t, was)
+					w.requireWordEndsHold(t)
+				}
+			})
+		}
+	}
+}
+
+// Two are frozen, and the third restarts meanwhile. Their timers bear the time out.
+func TestAFreezeNeedsNoWord(t *testing.T) {
+	for seed := range uint64(12) {
+		w := worldBehind(t, seed, 3, stopUntilTheLeadIsGone)
+		w.now += outage
+		w.boot(w.servers[seed%3])
+		w.runFor(10*time.Second, noCheck)
+		w.requireNoGain(t, -slowBy)
 	}
 }
 
@@ -199,6 +243,20 @@ func TestSettingTheClocksBackEndsTheWaitAfterAStep(t *testing.T) {
 	w.requireHold(t, was)
 	w.stepWalls(-slowBy)
 	w.requireNoGain(t, was)
+}
+
+// The reason tells the operator to let locks run out before the word.
+func TestALoneServerRemembersWhyItWaits(t *testing.T) {
+	w := worldBehind(t, 1, 3, stopWhileSlow)
+	w.stepWalls(0)
+	w.requireHold(t, -outage)
+	for _, s := range w.servers {
+		w.stop(s)
+	}
+	w.boot(w.servers[0])
+	if w.runFor(10*time.Second, noCheck); w.servers[0].Status() != WallsStepped {
+		t.Errorf("after a restart the status is %d", w.servers[0].Status())
+	}
 }
 
 func TestAWordEndsTheWaitAfterAStepThoughAMemberIsDown(t *testing.T) {

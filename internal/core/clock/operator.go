@@ -59,7 +59,7 @@ func (c *Clock) Confirm(reference, now time.Duration, stopped ...quorum.ServerID
 	}
 	if !c.Set {
 		c.Offset, c.Set, c.standing = offset, true, sure
-		c.leftOut, c.stepped = 0, false // the wall clock is right, so no correction is to come
+		c.leftOut, c.stepped = false, false // the wall clock is right, so no correction is to come
 		if c.first, c.movedAt = (interval{offset, offset}), now; leads {
 			c.propose()
 			c.countWord()

@@ -31,8 +31,8 @@ type peer struct {
 	isSet, stepped        bool
 	standing              Standing
 	lag, stopped, heardAt time.Duration
-	latest, leftOut       time.Duration
-	askedAt               time.Duration
+	leftOut               bool
+	latest, askedAt       time.Duration
 	words                 uint64
 }
 
@@ -40,7 +40,7 @@ type peer struct {
 func (c *Clock) Read(now time.Duration) Reading {
 	c.CheckGap(now)
 	claim, latest, is := c.claim()
-	r := Reading{Wall: now + c.wall(), Claim: now + claim, Standing: is, Words: c.words, LeftOut: c.leftOut, Stepped: c.stepped, Epochs: c.voters.epochSum()}
+	r := Reading{Wall: now + c.wall(), Claim: now + claim, Standing: is, Words: c.words, LeftOut: c.outageLeftOut(), Stepped: c.stepped, Epochs: c.voters.epochSum()}
 	if c.Set && now < c.vouchedUntil {
 		if r.Standing = vouched; c.proposing() {
 			r.Standing = vouchedProposal
@@ -74,7 +74,7 @@ func (c *Clock) Observe(from quorum.ServerID, r Reading, now, least, most time.D
 	p := peer{
 		wall: span(r.Wall), cluster: span(r.Cluster), claim: span(r.Claim),
 		isSet: r.Cluster > 0, standing: r.Standing, lag: r.Lag, askedAt: askedAt, heardAt: now, latest: math.MaxInt64, words: r.Words,
-		leftOut: r.LeftOut, stepped: r.Stepped,
+		leftOut: r.LeftOut > 0, stepped: r.Stepped,
 	}
 	if r.Latest > 0 {
 		p.latest = span(r.Latest).to

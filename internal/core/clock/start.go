@@ -115,12 +115,18 @@ func (c *Clock) elect(refused clocks, now time.Duration) (offset time.Duration, 
 	}
 	switch {
 	case agree && !c.awaitsOthers(passed, now):
+		if c.refusesStep(passed) {
+			return 0, false
+		}
 		c.standing = sure
 		return passed, true
 	case agree || len(refused) > 0:
 		return 0, false
 	}
 	if offset, ok = c.electByAll(now); ok {
+		if c.refusesStep(offset) {
+			return 0, false
+		}
 		c.propose()
 	} else if ok = c.foundsTime(); ok {
 		offset, _ = c.voters.vote(c.walls())
