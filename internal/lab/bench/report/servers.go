@@ -20,7 +20,6 @@ type Cost struct {
 	MeanMemory     float64 `json:"mean_memory_bytes"`
 	PeakMemory     float64 `json:"peak_memory_bytes"`
 	Written        float64 `json:"bytes_written"`
-	Logged         float64 `json:"bytes_logged"` // by all servers: every copy, with parity, padding and cleaning
 	Across         float64 `json:"bytes_across_regions"`
 	AcrossPerOp    float64 `json:"bytes_across_regions_per_operation"`
 	OverTwoCopies  float64 `json:"across_regions_over_two_copies"` // of what was written
@@ -132,7 +131,7 @@ func (r *Report) addServers(run *record.Run) {
 	c.Across, c.AcrossPerOp, c.OverTwoCopies = total[record.SentAcross], perOp[record.SentAcross], ratio(total[record.SentAcross], 2*c.Written)
 	c.InRegion, c.CopiedAcross, c.CopiedInRegion = total[record.SentInRegion], total[record.CopiedAcross], total[record.CopiedInRegion]
 	c.Relayed, c.Connections = ratio(total[record.Relayed], total[record.Requests]), total[record.Connections]/run.Workload.Duration
-	c.AcrossZones, c.Logged = total[record.SentAcrossZones], total[record.Logged]
+	c.AcrossZones = total[record.SentAcrossZones]
 	c.FalseAlarms = math.Round(total[record.FalseAlarms])
 	r.plotServers(seconds)
 	r.addPlacement(run)

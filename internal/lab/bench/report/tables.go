@@ -154,10 +154,6 @@ func (r *Report) serverFacts(t *table) {
 	if r.Workload.Zones > 1 {
 		t.row("across zones\t%s an operation", size(ratio(c.AcrossZones, float64(r.Overall.Ops-r.Overall.Failed))))
 	}
-	if c.Logged > 0 {
-		t.row("logs\t%s written, which is %.2f times the values and the copies that they took in", size(c.Logged),
-			ratio(c.Logged, float64(r.Workload.Replicas)*c.Written+c.CopiedInRegion+c.CopiedAcross))
-	}
 	t.row("relayed\t%.1f%% of the operations; clients opened %.1f connections a second", 100*c.Relayed, c.Connections)
 	t.row("copied\t%s within regions, %s across", size(c.CopiedInRegion), size(c.CopiedAcross))
 	t.row("false alarms\t%.0f running servers voted out", c.FalseAlarms)
