@@ -80,8 +80,8 @@ func findDoubts(ctx context.Context, c *client.Client) (names []string, advice s
 		return nil, unlisted
 	}
 	return names, unlisted + fmt.Sprintf(`
-The surviving disks don't show whether some objects had been deleted. Those are now absent,
-and each one's value is saved as %sNAME.VERSION.N.
+The surviving disks don't show whether some values are their objects' latest. Those objects are now
+absent, or have another copy's value. Each value in doubt is saved as %sNAME.VERSION.N.
 %s
 Put back those that should exist, and delete the saved values. If one is a lock, its holder may still be at work.
 `, rescue.InDoubt, listed)

@@ -10,7 +10,7 @@ The next recovery served that put in place of the shard's own. An add would have
 **Fix.** The tag of a plain write or a ballot now shows its era, as an update's does. Its `Bump` starts from a number that leaps at each recovery (`register.LeastBump`), and `madeSince` goes by that.
 So a put from since the recovery is also kept if a slow clock dated it.
 
-A recovery that an earlier release made [is still judged by time](upgrade-gives-up-puts-since-recovery.md), as the tags since have no such mark. For those [the bug is still open](recordless-disk-outranks-old-recovery.md).
+A recovery that an earlier release made [is still judged by time](upgrade-gives-up-puts-since-recovery.md), as the tags since have no such mark. Those have [a rule of their own](recordless-disk-outranks-old-recovery.md).
 
 | option | verdict |
 | --- | --- |

@@ -10,4 +10,4 @@
 
 **Cost.** One more field in a shard's record, and in the horizons between servers. By reading, one case is left: three heirs or more, of which one first hears of an earlier release's recovery after the upgrade.
 
-**Test.** `TestADiskWithNoRecordKeepsWhatAnEarlierReleaseWroteSinceItsRecovery`.
+**Since then** such a put is [saved and named, rather than served](recordless-disk-outranks-old-recovery.md), if another copy has a version of its object. That entry has the tests.

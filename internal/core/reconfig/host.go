@@ -83,7 +83,7 @@ const (
 	TookLate       Step = "took a last copy late"  // a copy with a vote took in a version from a handoff
 	SavedLate      Step = "saved a late value"     // it could not, and has saved the value under another name
 	SavedOverruled Step = "saved overruled values" // a copy that a recovery left out had values that the shard lacks
-	LeftInDoubt    Step = "left in doubt"          // a merge could not tell whether an object had been deleted
+	LeftInDoubt    Step = "left in doubt"          // a merge could not tell whether a version was its object's latest
 
 	Withdrew Step = "withdrew" // a server with amnesia is no longer counted on, and has an ordinary orphan
 

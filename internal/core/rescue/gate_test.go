@@ -175,19 +175,6 @@ func TestAnOrphanOfAMemberWithNoRecordKeepsItsLaterWrites(t *testing.T) {
 	}
 }
 
-// The release that made the recovery gave the later tags no bump.
-func TestADiskWithNoRecordKeepsWhatAnEarlierReleaseWroteSinceItsRecovery(t *testing.T) {
-	unbumped, deleted := sinceRecovery, at(30, "")
-	unbumped.Bumped, deleted.Value.Deleted = 0, true
-	for _, v := range []register.Version{at(30, "30"), deleted} {
-		for route, s := range everyRoute(pageWithK(recoveredTo+3, unbumped, at(10, "10")), pageWithK(reconfig.Oldest, register.Horizon{}, v)) {
-			if route != "forget" {
-				s.requireK(t, route, string(v.Value.Data))
-			}
-		}
-	}
-}
-
 func TestACopyWithNoRecordFillsAStandInsGaps(t *testing.T) {
 	outsider := reconfig.Record{View: stable(recoveredTo, 2)}
 	standIn := reconfig.Page{AsOf: recoveredTo + 1, Horizon: register.Horizon{Recovered: recoveredTo, RecoveredAt: 25}}

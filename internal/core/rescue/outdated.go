@@ -28,7 +28,7 @@ func (s *Shard) makeWay(j *merge, page *reconfig.Page) bool {
 	case recoveries > 0 && !s.dropGivenUp(j, page):
 		return false
 	}
-	return s.dropOvertaken(j, page) && (!s.isOutdatedBy(page) || s.dropCollected(j, page))
+	return s.dropOvertaken(j, page) && (!s.isOutdatedBy(page) || s.dropCollected(j, page)) && s.dropInDoubt(j, page)
 }
 
 // drop reports false if the version is in use.
@@ -122,8 +122,7 @@ func (s *Shard) dropOvertaken(j *merge, page *reconfig.Page) bool {
 	for _, o := range page.Objects {
 		own, b := s.shard.Copy().Entry(o.Name), s.ballotsOf(j, o.Name)
 		flush := reconfig.FlushRecord(o.Name)
-		if !s.outranksUnduly(o.Name, own.Tag, s.shard.AsOf(), held{o.Version.Tag, b.source}, page.Horizon) &&
-			!s.overtaken(held{own.Tag, b.own}, s.shard.AsOf(), held{o.Version.Tag, b.source}, page.Horizon, theirs[flush].Max(s.shard.Copy().Entry(flush).Tag)) {
+		if !s.overtaken(held{own.Tag, b.own}, s.shard.AsOf(), held{o.Version.Tag, b.source}, page.Horizon, theirs[flush].Max(s.shard.Copy().Entry(flush).Tag)) {
 			continue
 		}
 		if !own.Deleted && !own.Damaged {
