@@ -183,6 +183,14 @@ groups:
           summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its room ({{ $labels.resource }}), and at 100% refuses growth."
           runbook: docs/runbook.md#a-full-disk
 
+      - alert: TheseusSetAsideDiskAwaitsRoom
+        expr: theseus_set_aside_awaits_room > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} waits for room beside a set-aside disk, and its shards may be short of a copy."
+          runbook: docs/runbook.md#a-full-disk
+
       - alert: TheseusWatchesNearlyFull
         expr: theseus_watches_fullness_ratio >= 0.8
         for: 5m

@@ -418,3 +418,17 @@ tests:
             exp_annotations: {summary: "No run of stopped-backup has succeeded for over a day.", runbook: "docs/runbook.md#backups-have-stopped"}
           - exp_labels: {job: k, namespace: "n", cronjob: never-backup, severity: critical}
             exp_annotations: {summary: "No run of never-backup has succeeded for over a day.", runbook: "docs/runbook.md#backups-have-stopped"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'theseus_set_aside_awaits_room{job="c",instance="s"}', values: 1x60}
+    alert_rule_test:
+      - alertname: TheseusSetAsideDiskAwaitsRoom
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: c, instance: s, severity: critical}
+            exp_annotations: {summary: "s waits for room beside a set-aside disk, and its shards may be short of a copy.", runbook: "docs/runbook.md#a-full-disk"}
+  - interval: 1m
+    input_series:
+      - {series: 'theseus_set_aside_awaits_room{job="c",instance="s"}', values: 0x14 1x4 0x40}
+    alert_rule_test: [{alertname: TheseusSetAsideDiskAwaitsRoom, eval_time: 19m}]

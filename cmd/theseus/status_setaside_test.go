@@ -20,4 +20,9 @@ func TestStatusSaysToKeepASetAsideDisk(t *testing.T) {
 	if out := fullServers([]client.ServerStatus{full}); !strings.Contains(out, "Delete nothing in their data folders") {
 		t.Error(out)
 	}
+	for _, full.AwaitsRoom = range []bool{false, true} {
+		if out := fullServers([]client.ServerStatus{full}); strings.Contains(out, "waits for more disk") != full.AwaitsRoom {
+			t.Error(out)
+		}
+	}
 }

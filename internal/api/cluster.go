@@ -306,6 +306,8 @@ type Capacity struct {
 	DiskPercent  int      `json:"disk_percent"`
 	NamesPercent int      `json:"names_percent"` // of the memory for names
 	Refusing     Refusing `json:"refusing,omitempty"`
+	// AwaitsRoom says that it is short of disk beside a set-aside one, which stays until new copies have taken its place.
+	AwaitsRoom bool `json:"awaits_room,omitempty"`
 }
 
 // Refusing is what a server has no room for. Each value includes those before it.

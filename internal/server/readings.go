@@ -85,6 +85,7 @@ func (r readings) ofSelf(out scrape) {
 	const fullHelp = "How close this server is to refusing growth, which it does at 1."
 	out.gauge("theseus_fullness_ratio", fullHelp, float64(self.DiskPercent)/100, "resource", "disk")
 	out.gauge("theseus_fullness_ratio", fullHelp, float64(self.NamesPercent)/100, "resource", "names")
+	out.gauge("theseus_set_aside_awaits_room", "1 while this server is short of disk beside a set-aside one.", flag(self.AwaitsRoom))
 	out.gauge("theseus_names_bytes", "Estimated memory for the names held here, tombstones included.", float64(r.store.Space().NameBytes))
 	out.counter("theseus_expired_total", "Copies of objects that were deleted here after their time to live.", float64(deletions.Expired))
 	out.gauge("theseus_expiry_overdue_seconds", "How long ago the objects that are next to be deleted here fell due.", deletions.Overdue.Seconds())

@@ -3,8 +3,6 @@ package server
 import (
 	"errors"
 	"fmt"
-	"log/slog"
-	"slices"
 	"syscall"
 	"testing"
 
@@ -40,7 +38,7 @@ func setAsideThreeShards(t *testing.T, split bool) (d *setAsideDisk, refusal *er
 	d = &setAsideDisk{opts: opts}
 	t.Cleanup(d.release)
 	for done := !split; !done; {
-		if _, done, err = d.shrink(nil); err != nil {
+		if done, err = d.shrink(nil); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -48,35 +46,18 @@ func setAsideThreeShards(t *testing.T, split bool) (d *setAsideDisk, refusal *er
 	return d, refusal
 }
 
-func TestAnErrorDoesNotPassForAnEmptySetAsideDisk(t *testing.T) {
-	s := &Server{log: slog.New(slog.DiscardHandler)}
+func TestNoErrorCostsASetAsideDiskAShard(t *testing.T) {
 	for _, split := range []bool{false, true} {
-		d, refusal := setAsideThreeShards(t, split)
-		*refusal = syscall.EMFILE
-		_, _, obstacle := d.shrink(nil)
-		for _, why := range []error{obstacle, store.ErrFull, nil} {
-			if err := s.giveUpShard(d, nil, why); errors.Is(err, errNothingToKeep) || errors.Is(err, store.ErrDamaged) {
-				t.Errorf("a disk that can't be opened goes whole (split: %v, after: %v)", split, why)
+		for _, why := range []error{syscall.EMFILE, syscall.ENOSPC, syscall.EIO} {
+			d, refusal := setAsideThreeShards(t, split)
+			*refusal = why
+			if _, err := d.shrink(nil); err == nil || errors.Is(err, errNothingToKeep) || errors.Is(err, store.ErrDamaged) {
+				t.Errorf("a disk that can't be opened gives %v (split: %v, after: %v)", err, split, why)
 			}
-		}
-	}
-}
-
-func TestOnlyALackOfRoomGivesUpASetAsideShard(t *testing.T) {
-	for _, c := range []struct {
-		split    bool
-		obstacle error
-		want     []quorum.Shard
-	}{
-		{true, nil, []quorum.Shard{1}},
-		{true, store.ErrFull, []quorum.Shard{1}},
-		{true, syscall.EMFILE, nil},
-		{false, syscall.ENOSPC, []quorum.Shard{0, 1, 2}},
-		{false, syscall.EIO, nil},
-	} {
-		d, _ := setAsideThreeShards(t, c.split)
-		if got, whole := d.nextToGiveUp([]quorum.Shard{7, 1}, c.obstacle); !slices.Equal(got, c.want) || whole != (len(c.want) == 3) {
-			t.Errorf("%+v: it gives up %v (whole: %v)", c, got, whole)
+			*refusal = nil
+			if _, err := d.shrink(nil); err != nil || len(d.names) != 3 {
+				t.Errorf("it then has %d shards of 3: %v (split: %v, after: %v)", len(d.names), err, split, why)
+			}
 		}
 	}
 }

@@ -26,7 +26,6 @@ import (
 
 // runVoucher ends when no set-aside disk is left.
 func (s *Server) runVoucher() {
-	var stuck int
 	for round := 0; len(s.keptDisks()) > 0 && s.pulse(timing.IdleTick); round++ {
 		for _, d := range s.keptDisks() {
 			if _, err := os.Stat(d.Dir); errors.Is(err, fs.ErrNotExist) && s.cfg.FS == nil {
@@ -40,7 +39,7 @@ func (s *Server) runVoucher() {
 		if s.event(func() { cramped = s.cramped() }); cramped || round%60 == 59 {
 			s.discardSetAside()
 		}
-		s.shrinkSetAside(&stuck)
+		s.shrinkSetAside()
 	}
 }
 

@@ -9,9 +9,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Damage to a small commit with no echo hides its writes from a recovery](bad-sector-hides-last-commit.md) | a developer |
 | **open** | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
 | **open** | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
-| **open** | [A set-aside disk that leaves no room for one shard is given up before its new copy is made](no-room-beside-set-aside.md) | a developer |
 | **open** | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
 | a limit | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
+| fixed | [A set-aside disk that leaves no room for one shard is given up before its new copy is made](no-room-beside-set-aside.md) | a developer |
 | fixed | [A large write whose caller had hung up undid that caller's later one](abandoned-large-write-undoes-later.md) | an outside tester |
 | fixed | [A backup succeeded without a place that always had an object](backup-misses-moved-place.md) | an outside tester |
 | fixed | [A backup took an empty page of a listing for an empty path](backup-trusts-empty-page.md) | an outside tester |

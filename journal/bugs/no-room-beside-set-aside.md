@@ -1,12 +1,24 @@
 # A set-aside disk that leaves no room for one shard is given up before its new copy is made
 
-**Open.** Lost data, if the other members are lost before the backfill ends. Found by a developer, as what [a fix](set-aside-deleted-early.md) left.
+**Fixed.** Lost data, if the other members are lost before the backfill ends. Found by a developer, as what [a fix](set-aside-deleted-early.md) left.
 
-**How it shows.** Three disks of 400 MiB hold one shard of 212 MiB. One is damaged and set aside, and the new copy doesn't fit beside it. After 30 s of a full disk, its server deletes the old copy, which a majority has.
+**How it showed.** Three disks of 400 MiB hold one shard of 212 MiB. One is damaged and set aside, and the new copy doesn't fit beside it. After 30 s of a full disk, its server deletes the old copy, which a majority has.
 The other two servers are killed at that moment. `recover` then lacked 1,868 to 1,916 of 3,400 objects, in five runs of five. With 32 shards it lacks none (`TestASetAsideDiskOutlastsItsBackfill`).
 
-**Cause.** `giveUpShard` (`server/shrinkaside.go`) does this on purpose. To keep the old copy would leave the shard with two copies of every later write, until an operator came.
+**Cause.** `giveUpShard` did this on purpose. To keep the old copy would leave the shard with two copies of every later write, until an operator came. That put a repair before data that can't be replaced.
 
-**Tried.** The fix's entry has an attempt to delete the log file by file, and why it was undone.
+**Fix.** The exception is deleted. A shard's file goes only when this server has a complete copy, or the shard has all its copies on other servers. Otherwise the server waits for room.
+Gossip carries one more flag of fullness, so any server's `status` says so, and `TheseusSetAsideDiskAwaitsRoom` fires after ten minutes. Servers that don't know the flag show it as nearly full.
 
-**Test.** `TestASetAsideShardThatDoesNotFitOutlastsItsBackfill` is expected to fail. It needs `-full`, so CI leaves it out.
+**Deleting it was not enough.** The server then warmed up until it was full, at about 100 MiB, dropped that, and began again, every five or six seconds. The flag came and went with each round, so the alert would never have fired.
+After half a minute it took a seat as a stand-in, filled up, and the shard refused new objects from then on. So a server in which not even the disk's smallest shard would fit now says that it is full from the start.
+
+**Cost.** With no spare server, those shards have two copies until somebody adds room. The sizes are those of the set-aside disk, so a server may wait though the shard has shrunk since.
+By reading, if some shards fit and the rest don't, the server can still take a seat in one of the rest, which then refuses growth. The flag stays up in that case too.
+
+| option | verdict |
+| --- | --- |
+| Delete the log file by file | [Tried, and undone](set-aside-deleted-early.md) |
+| Keep the exception behind a switch | An option is no fix for a loss, and an operator can move the folder away |
+
+**Tests.** `TestASetAsideShardThatDoesNotFitOutlastsItsBackfill` loses the other two servers. `TestASetAsideDiskWaitsForRoomForAShardThatDoesNotFit` writes through the wait, and then enlarges the disk.

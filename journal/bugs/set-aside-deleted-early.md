@@ -17,7 +17,7 @@ By hand, with writes going on, nothing was given up or refused with set-aside di
 
 **Cost.** The set-aside disk is read and written once more, and loses its parity. Copies are made a few at a time while room is short, and growth may be refused for longer.
 
-**What is left.** If not even one shard fits beside the files, the disk would stay full for good. So after 30 s of that, files are deleted one by one until one fits, each after a majority has been read again. A disk with no room for the split goes whole.
+**What was left** has [since been removed](no-room-beside-set-aside.md). If not even one shard fits beside the files, the disk would stay full for good. So after 30 s of that, files are deleted one by one until one fits, each after a majority has been read again. A disk with no room for the split goes whole.
 To keep them would leave those shards with two copies of every later write, for as long as no operator came.
 
-**Tests.** `TestASetAsideDiskOutlastsItsBackfill` loses the other two servers midway, and recovers every object; without the fix 1,978 of 3,400 were missing. `TestASetAsideDiskStopsNoWrites` watches the folder's size. `TestASetAsideDiskGivesWayToAShardThatDoesNotFit` has the exception, and `TestASplitSurvivesAPowerCutAtEveryStep` the crashes.
+**Tests.** `TestASetAsideDiskOutlastsItsBackfill` loses the other two servers midway, and recovers every object; without the fix 1,978 of 3,400 were missing. `TestASetAsideDiskStopsNoWrites` watches the folder's size. `TestASplitSurvivesAPowerCutAtEveryStep` has the crashes.

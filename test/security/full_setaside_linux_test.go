@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/api"
@@ -35,13 +36,39 @@ func TestASetAsideDiskStopsNoWrites(t *testing.T) {
 	}
 }
 
-// The disk has no room for its only shard twice.
-func TestASetAsideDiskGivesWayToAShardThatDoesNotFit(t *testing.T) {
+// The disk has no room for its only shard twice, until an operator enlarges it.
+func TestASetAsideDiskWaitsForRoomForAShardThatDoesNotFit(t *testing.T) {
 	if !*full {
 		t.Skip("needs -full")
 	}
 	s, damaged, former := setAsideAHalfFullDisk(t, 1)
+	least := watchStoredBytes(t, damaged.DataDir)
+	awaitTheWaitForRoom(t, s)
+	for i := range 40 { // for longer than it takes to fill the disk with a part of the shard
+		must(s.admin.Put(bounded(t), fmt.Sprint("new", i), []byte("x")))(t)
+		if time.Sleep(time.Second); !slices.ContainsFunc(must(s.Status(bounded(t)))(t).Servers, awaitsRoom) {
+			t.Fatal("the status has ceased to say that the server waits")
+		}
+	}
+	check(t, unix.Mount("", filepath.Dir(damaged.DataDir), "", unix.MS_REMOUNT, "size=800m"))
 	requireRefill(t, s, damaged, former, 5*time.Minute)
+	if got, want := least.Load(), int64(halfDiskObjects*len(halfDiskValue)); got < want {
+		t.Errorf("at one time its folder had only %d MiB of the %d", got>>20, want>>20)
+	}
+	if slices.ContainsFunc(must(s.Status(bounded(t)))(t).Servers, awaitsRoom) {
+		t.Error("the status still says that it waits")
+	}
+}
+
+func awaitsRoom(row api.ServerStatus) bool { return row.State == api.Live && row.AwaitsRoom }
+
+// awaitTheWaitForRoom returns once another server's status shows that.
+func awaitTheWaitForRoom(t *testing.T, s site) {
+	for end := time.Now().Add(5 * time.Minute); !slices.ContainsFunc(must(s.Status(bounded(t)))(t).Servers, awaitsRoom); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the status doesn't say that the server waits for room")
+		}
+	}
 }
 
 // The other two servers are lost as soon as a part of the set-aside disk has gone.
@@ -78,19 +105,18 @@ func loseTheOthersInMidBackfill(t *testing.T) (inTime bool) {
 	return copied < all*9/10 // the rest allows for values that were on their way
 }
 
-// The disk has no room for its only shard twice. The other two servers are lost as soon as it has given that up.
+// The disk has no room for its only shard twice. The other two servers are lost if it gives that up, or after two minutes of its wait.
 func TestASetAsideShardThatDoesNotFitOutlastsItsBackfill(t *testing.T) {
 	if !*full {
 		t.Skip("needs -full")
 	}
-	bug := openbug.Expect(t, "no-room-beside-set-aside")
 	s, damaged, former := setAsideAHalfFullDisk(t, 1)
 	least, all := watchStoredBytes(t, damaged.DataDir), int64(halfDiskObjects*len(halfDiskValue))
 	for end := time.Now().Add(2 * time.Minute); least.Load() > all/2 && time.Now().Before(end); {
 		time.Sleep(20 * time.Millisecond)
 	}
 	if missing := missingAfterRecovery(t, s, append([]string{former}, killTheOthers(s)...)); missing > lastCommits {
-		bug.Errorf("the recovery lacks %d of %d objects", missing, halfDiskObjects)
+		t.Errorf("the recovery lacks %d of %d objects", missing, halfDiskObjects)
 	}
 }
 

@@ -378,6 +378,7 @@ components:
                   bytes: {type: integer}
                   disk_percent: {type: integer, description: At 100 its shards refuse growth.}
                   names_percent: {type: integer, description: At 100 its shards refuse new names.}
+                  awaits_room: {type: boolean, description: It is short of disk beside a set-aside one.}
                   clock_error_seconds: {type: integer, description: How far its machine's clock is ahead of the cluster's. Absent under 2 s either way.}
                   sick: {type: string, description: "Why it is much slower than the others of its region. Empty if it isn't."}
                   evicted: {type: boolean, description: It is to hold no shard until it is well.}
