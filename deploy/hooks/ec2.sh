@@ -27,9 +27,20 @@ destroyed)
 	state=$(aws ec2 describe-instances --filters "Name=instance-id,Values=${2% *}" --query 'Reservations[].Instances[].State.Name' --output text)
 	[ "$state" = terminated ] || { echo no && exit; }
 	left=$(aws ec2 describe-volumes --filters "Name=volume-id,Values=${2#* }" --query 'Volumes[].VolumeId' --output text)
-	binned=$(aws ec2 list-volumes-in-recycle-bin --query 'Volumes[].VolumeId' --output text)
-	for volume in $binned; do
-		case ,${2#* }, in *,"$volume",*) left=$volume ;; esac
+	# Some releases of aws don't follow this listing's pages. Each answer is the next page's token, or "-", and then the volumes.
+	token=
+	while [ -z "$left" ] && [ "$token" != - ]; do
+		page=$(aws ec2 list-volumes-in-recycle-bin --no-paginate ${token:+"--next-token=$token"} \
+			--query "[[NextToken || '-'], Volumes[].VolumeId][]" --output text)
+		next=${page%%[[:space:]]*}
+		if [ -z "$next" ] || [ "$next" = "$token" ]; then
+			echo "the listing of the Recycle Bin has no end" >&2
+			exit 1
+		fi
+		token=$next
+		for volume in $page; do
+			case ,${2#* }, in *,"$volume",*) left=$volume ;; esac
+		done
 	done
 	if [ -z "$left" ]; then echo yes; else echo no; fi
 	;;

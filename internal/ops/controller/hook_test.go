@@ -49,10 +49,11 @@ func TestTheHookForEC2(t *testing.T) {
 *private-ip-address*) answer='i-of-another-vpc\tvol-3\n' ;;
 *describe-instances*instance-id,Values=i-1\ *) answer=$STATE ;;
 *describe-volumes*volume-id,Values=vol-1,vol-2\ *) answer=$VOLUMES ;;
+*list-volumes-in-recycle-bin*--next-token=more\ *) answer=$BINNED_TOO ;;
 *list-volumes-in-recycle-bin*) answer=$BINNED ;;
 *) answer= ;;
 esac
-[ "$answer" != fails ] && printf "$answer"`)
+[ "$answer" != fails ] && printf %b "$answer"`)
 	t.Setenv("PATH", filepath.Dir(aws)+":/usr/bin:/bin")
 	hook := Hook("../../../deploy/hooks/ec2.sh")
 	t.Setenv("VPC_IDS", "")
@@ -60,6 +61,7 @@ esac
 		t.Errorf("without a VPC: %q, %v", got, err)
 	}
 	t.Setenv("VPC_IDS", "vpc-1")
+	t.Setenv("BINNED", `-\n`)
 	for found, want := range map[string]string{`i-1\tvol-1,vol-2\n`: "i-1 vol-1,vol-2", "": "", "fails": "", `i-1\tvol-1\ni-2\tvol-2\n`: ""} {
 		t.Setenv("FOUND", found)
 		if got, err := hook.Locate(t.Context(), client.Member{Address: "10.0.0.1:7400"}); got != want || (err == nil) != (want != "" || found == "") {
@@ -80,10 +82,16 @@ esac
 		}
 	}
 	t.Setenv("STATE", "terminated")
-	for binned, want := range map[string]bool{`vol-9\tvol-2\n`: false, "fails": false, `vol-11\tvol-22\n`: true} {
-		t.Setenv("BINNED", binned)
+	t.Setenv("VOLUMES", "")
+	for pages, want := range map[[2]string]bool{
+		{`-\tvol-9\tvol-2\n`}: false, {"fails"}: false, {""}: false, {`-\tvol-11\tvol-22\n`}: true,
+		{`more\tvol-9\n`, `-\tvol-2\n`}: false, {`more\n`, `-\tvol-1\n`}: false, {`more\n`, "fails"}: false, {`more\n`, `more\n`}: false,
+		{`more\tvol-9\n`, `-\tvol-8\n`}: true,
+	} {
+		t.Setenv("BINNED", pages[0])
+		t.Setenv("BINNED_TOO", pages[1])
 		if got, err := hook.Destroyed(t.Context(), "i-1 vol-1,vol-2"); got != want {
-			t.Errorf("with %q in the Recycle Bin: %v, %v", binned, got, err)
+			t.Errorf("with %q in the Recycle Bin: %v, %v", pages, got, err)
 		}
 	}
 	if got, err := hook.Locate(t.Context(), client.Member{Address: "a1.example.com:7400"}); got != "" || err == nil {
