@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path"
 	"path/filepath"
@@ -27,7 +28,10 @@ type API struct {
 // maxResponse is room for a list of some thousand pods.
 const maxResponse = 64 << 20
 
-var errNoSuchObject = errors.New("there is no such object")
+var (
+	errNoSuchObject = errors.New("there is no such object")
+	errCannotResume = errors.New("changes may have been missed")
+)
 
 // InCluster finds the API server as any pod does. The folder has its service account's token, ca.crt and namespace.
 func InCluster(folder, release string) (*Kubernetes, error) {
@@ -69,11 +73,26 @@ func (a *API) patch(ctx context.Context, resource string, operations any) error 
 // watchFor is how long one watch lasts. A connection that has died unnoticed is given up a little later.
 const watchFor = time.Minute
 
-// watch shows each state of the objects that a query selects, down to the last of one that is deleted.
-func watch[T any](ctx context.Context, a *API, query string, see func(T)) error {
+// watch shows each state of the objects that a query selects, down to the last of one that is deleted. It goes on from
+// the resource version in *after, and keeps that up to date, so nothing is missed between two calls. With none, it lists the objects first.
+func watch[T any](ctx context.Context, a *API, query string, after *string, see func(T)) error {
 	ctx, cancel := context.WithTimeout(ctx, watchFor+watchFor/4)
 	defer cancel()
-	return a.do(ctx, http.MethodGet, fmt.Sprintf("%s&watch=true&timeoutSeconds=%.0f", query, watchFor.Seconds()), nil, func(events *json.Decoder) error {
+	if *after == "" {
+		var list struct {
+			Metadata metadata
+			Items    []T
+		}
+		if err := a.get(ctx, query, &list); err != nil {
+			return err
+		}
+		for _, object := range list.Items {
+			see(object)
+		}
+		*after = list.Metadata.ResourceVersion
+	}
+	resource := fmt.Sprintf("%s&watch=true&allowWatchBookmarks=true&resourceVersion=%s&timeoutSeconds=%.0f", query, url.QueryEscape(*after), watchFor.Seconds())
+	err := a.do(ctx, http.MethodGet, resource, nil, func(events *json.Decoder) error {
 		for {
 			var event struct {
 				Type   string
@@ -85,12 +104,19 @@ func watch[T any](ctx context.Context, a *API, query string, see func(T)) error 
 				return err
 			}
 			var object T
-			if event.Type == "ERROR" || json.Unmarshal(event.Object, &object) != nil {
-				return fmt.Errorf("the watch of %s gave %.300q", query, event.Object)
+			var its struct{ Metadata metadata }
+			if event.Type == "ERROR" || errors.Join(json.Unmarshal(event.Object, &object), json.Unmarshal(event.Object, &its)) != nil {
+				return fmt.Errorf("%w: the watch of %s gave %.300q", errCannotResume, query, event.Object)
 			}
-			see(object)
+			if *after = its.Metadata.ResourceVersion; event.Type != "BOOKMARK" {
+				see(object)
+			}
 		}
 	})
+	if errors.Is(err, errCannotResume) {
+		*after = ""
+	}
+	return err
 }
 
 func (a *API) do(ctx context.Context, method, resource string, body []byte, read func(*json.Decoder) error) error {
@@ -121,6 +147,9 @@ func (a *API) do(ctx context.Context, method, resource string, body []byte, read
 	if decoder.Decode(&status) == nil && response.StatusCode == http.StatusNotFound && status.Kind == "Status" &&
 		status.Reason == "NotFound" && status.Details.Name == path.Base(resource) {
 		return fmt.Errorf("%s: %w", resource, errNoSuchObject)
+	}
+	if response.StatusCode == http.StatusGone {
+		return fmt.Errorf("%w: %s: %.300q", errCannotResume, resource, status.Message)
 	}
 	return fmt.Errorf("%s %s: %s: %.300q", method, resource, response.Status, status.Message)
 }

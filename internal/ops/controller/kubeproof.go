@@ -57,9 +57,9 @@ func (v persistentVolume) goesWithItsDisk() bool {
 	})
 }
 
-// Watch implements Watcher.
+// Watch implements Watcher. Its calls must not overlap.
 func (k *Kubernetes) Watch(ctx context.Context) error {
-	return watch(ctx, k.API, k.podsPath(), func(p pod) {
+	return watch(ctx, k.API, k.podsPath(), &k.watched, func(p pod) {
 		if p.hasEnded() {
 			k.fates.raise(p.Metadata.UID, ended)
 		}

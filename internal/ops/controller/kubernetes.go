@@ -18,7 +18,8 @@ type Kubernetes struct {
 	Namespace string
 	Release   string
 
-	fates fates
+	fates   fates
+	watched string // the resource version up to which the pods have been seen
 }
 
 // podMachine is what Locate returns, as JSON. Names are reused, so each goes with a UID.
@@ -32,8 +33,8 @@ type podMachine struct {
 }
 
 type metadata struct {
-	Name, UID  string
-	Finalizers []string
+	Name, UID, ResourceVersion string
+	Finalizers                 []string
 }
 
 type pod struct {

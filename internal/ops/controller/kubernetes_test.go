@@ -5,6 +5,8 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -118,6 +120,58 @@ func TestAPodsEndIsSeenBetweenTwoLooks(t *testing.T) {
 	}
 	if destroyed, err := k.Destroyed(ctx, forced); destroyed || err != nil {
 		t.Errorf("a pod that was deleted by force: %v, %v", destroyed, err)
+	}
+}
+
+// watchUntil makes watches, as the controller does, until done reports true. No watch is open once it has returned.
+func watchUntil(t *testing.T, k *Kubernetes, done func() bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var watches sync.WaitGroup
+	defer watches.Wait()
+	defer cancel()
+	watches.Go(func() {
+		for again := true; again; again = wait.Sleep(ctx, time.Millisecond) {
+			_ = k.Watch(ctx) // done tells whether it has worked
+		}
+	})
+	for !done() {
+		if !wait.Sleep(ctx, time.Millisecond) {
+			t.Fatal("the watches have not shown it")
+		}
+	}
+}
+
+func TestAPodsEndIsSeenBetweenTwoWatches(t *testing.T) {
+	for name, before := range map[string]func(*kubemock.Mock){
+		"as it resumes": func(*kubemock.Mock) {},
+		"once its version has expired": func(m *kubemock.Mock) {
+			m.AddPod("theseus-1", "other", "10.0.0.2", "")
+			m.Compact()
+		},
+		"once its version has been refused": func(m *kubemock.Mock) {
+			m.AddPod("theseus-1", "other", "10.0.0.2", "")
+			pods := strings.TrimSuffix(kubemock.Pods, "/")
+			m.Break(pods, func(w http.ResponseWriter, _ *http.Request) {
+				m.Break(pods, nil)
+				kubemock.Refuse(w, http.StatusGone, "Expired", "")
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, k := onKubernetes(t, "")
+			machine := locatePod(t, k)
+			watchUntil(t, k, func() bool { return m.Reads(kubemock.Watches) > 0 })
+			before(m)
+			watches := m.Reads(kubemock.Watches)
+			watchUntil(t, k, func() bool { return m.Reads(kubemock.Watches) > watches })
+			m.End(podName)
+			m.Delete(itsPod)
+			watchUntil(t, k, func() bool {
+				destroyed, err := k.Destroyed(t.Context(), machine)
+				return destroyed && err == nil
+			})
+		})
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -27,7 +28,7 @@ const (
 	Volumes = "/api/v1/persistentvolumes/"
 	Nodes   = "/api/v1/nodes/"
 	Leases  = "/apis/coordination.k8s.io/v1/namespaces/kube-node-lease/leases/"
-	Watches = "watches" // for Reads
+	Watches = "watches" // for Reads, which counts those that were served
 
 	configMap = "/api/v1/namespaces/games/configmaps/" + Release + "-machines"
 	token     = "the-mock's-token"
@@ -42,7 +43,8 @@ type Mock struct {
 	objects map[string]string // JSON, by path
 	faults  map[string]http.HandlerFunc
 	reads   map[string]int
-	events  []string      // of pods
+	events  []string      // of pods; the resource version of each is its number, from 1
+	dropped int           // how many of those no watch can have any more
 	changed chan struct{} // closed at the next event
 }
 
@@ -119,6 +121,7 @@ func (m *Mock) Set(path, object string) {
 
 func (m *Mock) announce(kind, path string) {
 	if object, exists := m.objects[path]; exists && strings.HasPrefix(path, Pods) {
+		object = strings.Replace(object, `"metadata": {`, fmt.Sprintf(`"metadata": {"resourceVersion": "%d", `, len(m.events)+1), 1)
 		m.events = append(m.events, fmt.Sprintf(`{"type": %q, "object": %s}`, kind, object))
 		close(m.changed)
 		m.changed = make(chan struct{})
@@ -140,6 +143,13 @@ func (m *Mock) stream(w http.ResponseWriter, r *http.Request, next int) {
 			return
 		}
 	}
+}
+
+// Compact drops the events so far, as Kubernetes does after some minutes.
+func (m *Mock) Compact() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.dropped = len(m.events)
 }
 
 // Delete removes objects.
@@ -196,8 +206,14 @@ func (m *Mock) serve(w http.ResponseWriter, r *http.Request) {
 	case r.Method != http.MethodGet:
 		Refuse(w, http.StatusForbidden, "Forbidden", path.Base(r.URL.Path))
 	case r.URL.Path+"/" == Pods && r.URL.Query().Get("watch") == "true":
+		next, err := strconv.Atoi(r.URL.Query().Get("resourceVersion"))
+		if err != nil {
+			next = len(m.events)
+		} else if next < m.dropped {
+			io.WriteString(w, `{"type": "ERROR", "object": {"kind": "Status", "reason": "Expired", "code": 410}}`)
+			return
+		}
 		m.reads[Watches]++
-		next := len(m.events)
 		m.mu.Unlock()
 		defer m.mu.Lock()
 		m.stream(w, r, next)
@@ -208,7 +224,7 @@ func (m *Mock) serve(w http.ResponseWriter, r *http.Request) {
 				items = append(items, pod)
 			}
 		}
-		fmt.Fprintf(w, `{"items": [%s]}`, strings.Join(items, ","))
+		fmt.Fprintf(w, `{"metadata": {"resourceVersion": "%d"}, "items": [%s]}`, len(m.events), strings.Join(items, ","))
 	case exists:
 		io.WriteString(w, object)
 	default:
