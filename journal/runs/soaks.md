@@ -200,3 +200,9 @@ In 8500000012 an update is applied twice. The oracle is right, and it is the ope
 3. The other members are lost, and s3 becomes the heir. Its clock is 471 s behind the id, so the waiting attempt passes for one from after the recovery. It is applied again, above the delete.
 
 Ordinary disasters avoid this by an outage that is longer than the clocks are apart (`outlastSkew`). The worse ones don't.
+
+## A survivor that a second disaster took
+
+At `423a2fdf`, 8000000557, 670, 705 and 974, and 8500000360, failed because an heir lacked a version that had "survived". The oracle was wrong. In the first, which was traced, an only heir reboots, and the oracle notes what survives of its shard.
+A second disaster then wipes that heir, and the note stayed. It is now struck out, and all five pass.
+8000000784 and 8500000488 miss progress: "a server has not heard of the recovery". The first does so at `423a2fdf` too, and ends with a joint view of an only heir. Neither was traced.

@@ -99,6 +99,7 @@ func (w *world) loseMajority() {
 		if slices.Contains(members, m.id) {
 			sound := m.disk.sound()
 			w.remove(m, "is lost")
+			w.survivesNoMore(m.id)
 			if sound && w.chance(500) && !m.isAQuorum() {
 				sleepers = append(sleepers, m)
 			}

@@ -127,6 +127,15 @@ func (w *world) noteDrop(p *process, s quorum.Shard, r reconfig.Record, askedAt 
 	}
 }
 
+// survivesNoMore is for a server that a disaster takes while a shard still waits for a recovery, as that of a rebooted only heir does.
+func (w *world) survivesNoMore(id quorum.ServerID) {
+	for _, t := range w.chains {
+		if t.loss != nil {
+			delete(t.loss.survived, id)
+		}
+	}
+}
+
 func hasCopy(r reconfig.Record) bool { return r.Since != 0 || r.Reopened().Orphan != 0 }
 
 // beginEra is told of a view that p is about to force.
