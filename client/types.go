@@ -76,6 +76,7 @@ type (
 // Stats counts what a Client has done since Dial.
 type Stats struct {
 	Server        Member         // the server in use; zero between connections
+	ClosesPlaces  bool           // the last server in use said that it hides a place while a restore writes it
 	Routes        int            // with routing, the servers that requests can go straight to
 	Dials         int            // connection attempts
 	Attempts      map[string]int // connection attempts, by address

@@ -12,7 +12,7 @@ To write such places object by object would be code that only serves old servers
 
 **Tried on paper.** A read of the closed place would test the rule itself, but clients repeat a refused read until its deadline, so every restore would wait.
 
-**Left.** [A token that may not see the status](restore-token-skips-release-check.md) skips the check.
+**Left.** [A token that may not see the status](restore-token-skips-release-check.md) skipped the check, until the hello had the flag too.
 
 **The reproducer was wrong afterwards,** as it took any failure of the restore for the bug. The fix's tester replaced it with one that accepts only a whole restore, or a refusal that changes nothing and whose advice then works. That showed the bug in three runs of three before the fix, and in none after.
 

@@ -13,7 +13,6 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/ops/backup"
 )
 
@@ -43,12 +42,17 @@ func TestARestoreThatMayNotSeeTheStatusRefusesThemToo(t *testing.T) {
 	if !*full {
 		t.Skip("needs -full")
 	}
-	bug := openbug.Expect(t, "restore-token-skips-release-check")
 	b, to := placeAndOlderServers(t)
 	_, err := to.CreateSpace(bounded(t), client.SpaceInfo{Name: "game", Shards: 1, Transactions: true})
 	must(t, err)
-	if outcome, err := b.Restore(bounded(t), deniedStatus{to}, backup.Refuse, restoreOptions); outcome.Written > 0 {
-		bug.Errorf("%d objects were written in a place that was not closed (%v)", outcome.Written, err)
+	outcome, err := b.Restore(bounded(t), deniedStatus{to}, backup.Refuse, restoreOptions)
+	if err == nil || !strings.Contains(err.Error(), "use a token that may see it") || outcome.Written > 0 {
+		t.Errorf("the restore ends with %+v: %v", outcome, err)
+	}
+
+	current := startGameSpace(t)
+	if outcome, err := b.Restore(bounded(t), deniedStatus{current.db}, backup.Refuse, restoreOptions); err != nil || outcome.Written != 2 {
+		t.Errorf("into servers of this release, it ends with %+v: %v", outcome, err)
 	}
 }
 

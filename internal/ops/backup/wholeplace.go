@@ -31,17 +31,21 @@ func (r *restorer) eachUnit(ctx context.Context, b *Backup, visit func(place, ma
 	return visit(current, objects)
 }
 
-var errOpenPlaces = errors.New("the servers are of an earlier release, and would serve places that are half restored; restore with that release's program, or upgrade them")
+var (
+	errOpenPlaces      = errors.New("the servers are of an earlier release, and would serve places that are half restored; restore with that release's program, or upgrade them")
+	errMayBeOpenPlaces = fmt.Errorf("%w: the servers are of an earlier release, and only their status says whether they would serve places that are half restored; "+
+		"use a token that may see it, restore with that release's program, or upgrade them", client.ErrDenied)
+)
 
-// checkPlacesClose refuses servers that would ignore a mark. It can't tell with a token that may not see the status.
+// checkPlacesClose refuses servers that may ignore a mark. Some that heed it say so only in their status.
 func (r *restorer) checkPlacesClose(ctx context.Context, wanted []space.Space) error {
-	if !slices.ContainsFunc(wanted, func(s space.Space) bool { return r.sequenced[s.Name] }) {
+	if !slices.ContainsFunc(wanted, func(s space.Space) bool { return r.sequenced[s.Name] }) || r.cluster.(catalogued).Stats().ClosesPlaces {
 		return nil
 	}
 	return r.retry(ctx, func(ctx context.Context) error {
 		switch status, err := r.cluster.(catalogued).Status(ctx); {
 		case errors.Is(err, client.ErrDenied):
-			return nil
+			return errMayBeOpenPlaces
 		case err == nil && !status.Self.ClosesPlaces:
 			return errOpenPlaces
 		default:

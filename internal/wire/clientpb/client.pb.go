@@ -1222,6 +1222,8 @@ type Response struct {
 	Withdraws bool `protobuf:"varint,50,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
 	// HELLO: how many writes of one object may be under way, each `after` the last.
 	MaxChain uint32 `protobuf:"varint,60,opt,name=max_chain,json=maxChain,proto3" json:"max_chain,omitempty"`
+	// HELLO: the server hides a place while a restore writes it.
+	ClosesPlaces bool `protobuf:"varint,61,opt,name=closes_places,json=closesPlaces,proto3" json:"closes_places,omitempty"`
 	// With id 0, for a client that asked in its hello: more of the request with this id has arrived, but not all.
 	Receiving uint64 `protobuf:"varint,51,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	// With CODE_UNAVAILABLE: no attempt with this retry id is ever applied, so the write
@@ -1422,6 +1424,13 @@ func (x *Response) GetMaxChain() uint32 {
 		return x.MaxChain
 	}
 	return 0
+}
+
+func (x *Response) GetClosesPlaces() bool {
+	if x != nil {
+		return x.ClosesPlaces
+	}
+	return false
 }
 
 func (x *Response) GetReceiving() uint64 {
@@ -2061,7 +2070,7 @@ const file_client_proto_rawDesc = "" +
 	"\tshard_map\x18\x16 \x01(\bR\bshardMap\x12!\n" +
 	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\x12!\n" +
 	"\fpaced_events\x18( \x01(\bR\vpacedEvents\x12!\n" +
-	"\flarge_frames\x18) \x01(\bR\vlargeFrames\"\xe2\a\n" +
+	"\flarge_frames\x18) \x01(\bR\vlargeFrames\"\x87\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -2085,7 +2094,8 @@ const file_client_proto_rawDesc = "" +
 	"connection\x18\x11 \x01(\fR\n" +
 	"connection\x12\x1c\n" +
 	"\twithdraws\x182 \x01(\bR\twithdraws\x12\x1b\n" +
-	"\tmax_chain\x18< \x01(\rR\bmaxChain\x12\x1c\n" +
+	"\tmax_chain\x18< \x01(\rR\bmaxChain\x12#\n" +
+	"\rcloses_places\x18= \x01(\bR\fclosesPlaces\x12\x1c\n" +
 	"\treceiving\x183 \x01(\x04R\treceiving\x12\x12\n" +
 	"\x04void\x18  \x01(\bR\x04void\x12\x1b\n" +
 	"\tnot_ready\x18! \x01(\bR\bnotReady\x125\n" +
