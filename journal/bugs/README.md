@@ -531,6 +531,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Calls stall for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
 | **open** | [A newcomer on a thin link is excused as copying, and fails calls](thin-link-fails-calls.md) | the tester of clients |
 | fixed | [The controller missed a pod's end that fell between two watches](controller-misses-end-between-watches.md) | a tester |
+| fixed | [No backup could go to storage that refuses `If-None-Match`](backup-needs-conditional-uploads.md) | a tester, by reading |
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |
 | fixed | [A backup of large values over a slow link threw away what it received, and failed](backup-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [A backup never finishes a large place that is being written](backup-livelocks-on-large-place.md) | an outside tester |

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"crypto/rand"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -31,7 +33,8 @@ type bucket struct {
 	client       *s3.Client
 	name, prefix string
 	patience     patience
-	answered     bool // any request, ever
+	answered     bool    // any request, ever
+	condition    *string // with which an upload replaces nothing; nil once the path is held (see hold)
 }
 
 // openBucket takes BUCKET/PATH. AWS's own library finds the endpoint, the region and the credentials.
@@ -60,7 +63,7 @@ func openBucket(ctx context.Context, path string) (*bucket, error) {
 			return nil, fmt.Errorf("the endpoint of S3 is set to %q, which is no http or https URL", *address)
 		}
 	}
-	return &bucket{client: client, name: name, prefix: prefix + "/", patience: usualPatience}, nil
+	return &bucket{client: client, name: name, prefix: prefix + "/", patience: usualPatience, condition: new("*")}, nil
 }
 
 // awsSettings fails unless they lead to credentials.
@@ -94,17 +97,17 @@ func awsSettings(ctx context.Context) (aws.Config, error) {
 	return settings, nil
 }
 
-// first returns the first object whose name starts with prefix, if there is any. A page may be empty, and yet not the last.
-func (b *bucket) first(ctx context.Context, prefix string) (found []types.Object, err error) {
-	query := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.prefix + prefix), MaxKeys: new(int32(1))}
-	for more := true; more && len(found) == 0 && err == nil; {
+// first returns the first objects whose names start with prefix, up to so many. A page may be empty, and yet not the last.
+func (b *bucket) first(ctx context.Context, prefix string, most int) (found []types.Object, err error) {
+	query := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.prefix + prefix), MaxKeys: new(int32(most))}
+	for more := true; more && len(found) < most && err == nil; {
 		err = b.request(ctx, func(ctx context.Context, _ func()) error {
 			page, err := b.client.ListObjectsV2(ctx, query)
 			if err != nil {
 				return err
 			}
-			found, more = page.Contents, aws.ToBool(page.IsTruncated)
-			endless := more && len(found) == 0 && aws.ToString(page.NextContinuationToken) == aws.ToString(query.ContinuationToken)
+			found, more = append(found, page.Contents...), aws.ToBool(page.IsTruncated)
+			endless := more && len(found) < most && aws.ToString(page.NextContinuationToken) == aws.ToString(query.ContinuationToken)
 			if page.Name == nil && page.IsTruncated == nil || endless { // the library takes any web page for an empty listing
 				return errors.New("the endpoint answers, but not as S3 does")
 			}
@@ -116,7 +119,7 @@ func (b *bucket) first(ctx context.Context, prefix string) (found []types.Object
 }
 
 func (b *bucket) claim(ctx context.Context) error {
-	found, err := b.first(ctx, "")
+	found, err := b.first(ctx, "", 1)
 	if len(found) > 0 {
 		return errTaken
 	}
@@ -129,7 +132,7 @@ func (b *bucket) write(ctx context.Context, file string, content []byte) error {
 	err := b.request(ctx, func(ctx context.Context, moved func()) error {
 		body := bytes.NewReader(content)
 		_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: &b.name, Key: new(b.prefix + file), IfNoneMatch: new("*"), ContentMD5: new(base64.StdEncoding.EncodeToString(sum[:])),
+			Bucket: &b.name, Key: new(b.prefix + file), IfNoneMatch: b.condition, ContentMD5: new(base64.StdEncoding.EncodeToString(sum[:])),
 			Body: struct {
 				io.Reader
 				io.Seeker
@@ -137,11 +140,18 @@ func (b *bucket) write(ctx context.Context, file string, content []byte) error {
 		})
 		return err
 	})
+	if status(err) == http.StatusNotImplemented && b.condition != nil {
+		if err := b.hold(ctx); err != nil {
+			b.condition = new("*")
+			return err
+		}
+		return b.write(ctx, file, content)
+	}
 	if status(err) != http.StatusPreconditionFailed {
 		return err
 	}
 	// The listing needs no right to read. But an ETag is no MD5 under some kinds of encryption.
-	if found, _ := b.first(ctx, file); len(found) > 0 && aws.ToString(found[0].Key) == b.prefix+file && aws.ToString(found[0].ETag) == fmt.Sprintf(`"%x"`, sum) {
+	if found, _ := b.first(ctx, file, 1); len(found) > 0 && aws.ToString(found[0].Key) == b.prefix+file && aws.ToString(found[0].ETag) == fmt.Sprintf(`"%x"`, sum) {
 		return nil
 	}
 	stored, err := b.read(ctx, file)
@@ -149,6 +159,25 @@ func (b *bucket) write(ctx context.Context, file string, content []byte) error {
 		return nil
 	}
 	return fmt.Errorf("%s: %w: %w", file, fs.ErrExist, cmp.Or(err, errTaken))
+}
+
+// hold is for storage that refuses an upload with a condition. It writes a file with a random name, and then requires that to
+// be the only one. Of two backups that do so, at least one sees the other's, so their parts can't mix.
+func (b *bucket) hold(ctx context.Context) error {
+	b.condition = nil
+	own := "held-by-" + rand.Text()
+	if err := b.write(ctx, own, []byte("This path has been taken by one backup.\n")); err != nil {
+		return err
+	}
+	switch found, err := b.first(ctx, "", 2); {
+	case err != nil:
+		return err
+	case slices.ContainsFunc(found, func(o types.Object) bool { return aws.ToString(o.Key) != b.prefix+own }):
+		return errTaken
+	case len(found) == 0:
+		return errors.New("the storage takes no If-None-Match, and doesn't list a new object at once; back up to a folder, and upload that")
+	}
+	return nil
 }
 
 func (*bucket) commit() error { return nil }

@@ -336,3 +336,45 @@ func TestAnEmptyPageIsNoEmptyPath(t *testing.T) {
 		t.Errorf("the first backup: %v; the second: %v", first, second)
 	}
 }
+
+func refuseConditions(w http.ResponseWriter, r *http.Request, storage http.Handler) {
+	if r.Header.Get("If-None-Match") != "" {
+		refuse(http.StatusNotImplemented, "NotImplemented")(w, r, storage)
+	} else {
+		storage.ServeHTTP(w, r)
+	}
+}
+
+func TestABackupGoesToStorageThatRefusesConditions(t *testing.T) {
+	startStorage(t, refuseConditions)
+	if first, second := backUpAndVerify(t), backUpAndVerify(t); first != nil || !errors.Is(second, errTaken) {
+		t.Errorf("the first backup: %v; the second: %v", first, second)
+	}
+}
+
+func TestTwoBackupsDoNotMixInStorageThatRefusesConditions(t *testing.T) {
+	startStorage(t, refuseConditions)
+	first, second := open(t), open(t)
+	if err := errors.Join(first.claim(t.Context()), second.claim(t.Context()), first.write(t.Context(), "part", []byte("first"))); err != nil {
+		t.Fatal(err)
+	}
+	if err := second.write(t.Context(), "part", []byte("second")); !errors.Is(err, errTaken) {
+		t.Errorf("the second backup's upload ended with %v", err)
+	}
+	if content, err := first.read(t.Context(), "part"); string(content) != "first" {
+		t.Errorf("the part has %q: %v", content, err)
+	}
+}
+
+func TestABackupRefusesStorageThatHasNeitherConditionsNorFreshListings(t *testing.T) {
+	startStorage(t, func(w http.ResponseWriter, r *http.Request, storage http.Handler) {
+		if r.URL.Query().Has("list-type") {
+			io.WriteString(w, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
+			return
+		}
+		refuseConditions(w, r, storage)
+	})
+	if err := backUpAndVerify(t); err == nil || !strings.Contains(err.Error(), "back up to a folder") {
+		t.Errorf("the backup ended with %v", err)
+	}
+}
