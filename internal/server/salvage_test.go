@@ -16,7 +16,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/store"
 )
 
@@ -165,8 +164,7 @@ func TestABadSectorHidesNoSmallCommitThatAnotherFollows(t *testing.T) {
 }
 
 func TestABadSectorHidesNoSmallCommitThatEndsItsSegment(t *testing.T) {
-	bug := openbug.Expect(t, "bad-sector-hides-last-commit")
 	if !namesWornSmallCommit(t, 2) {
-		bug.Error("the object is not named as unread")
+		t.Error("the object is not named as unread")
 	}
 }

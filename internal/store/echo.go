@@ -7,7 +7,8 @@ import "bytes"
 //
 //	header, the frame's offset, changes
 //
-// It follows the frame's own parity if that has a page, and the frame is mostly values. Otherwise it follows the next frame.
+// It follows the frame's own parity if that has a page, and the frame is mostly values. Otherwise it follows the next frame,
+// and lies where that would if the segment ends, the store closes, or no commit comes for a while.
 // It is masked, so that it can pass for neither a frame nor a trailer. See journal/bugs/bad-tail-sector-crash-loop.md.
 
 const valuesPerChanges = 8
@@ -21,6 +22,23 @@ func mask(b []byte) []byte {
 
 func (f frame) appendEcho(b []byte, offset uint32, bodySize int) []byte {
 	return append(b, mask(append(be.AppendUint32(f.appendHeader(nil, bodySize), offset), f.changes...))...)
+}
+
+// settleEcho writes the echo that is owed, just beyond the end of the log. A next frame overwrites it, and has it too, so it makes no garbage.
+// No commit waits for a sync of it: the system writes it out in its own time.
+func (w *writer) settleEcho(end place) error {
+	if len(w.echo) == 0 || w.InReserve() {
+		return nil
+	}
+	pages := append(w.echo, zeros[:-len(w.echo)&(pageSize-1)]...)
+	err := w.health.write(len(pages), func() error {
+		_, err := w.segment.file.WriteAt(pages, int64(end.offset))
+		return err
+	})
+	if err == nil {
+		w.grow(int64(end.offset) + int64(len(pages)))
+	}
+	return err
 }
 
 // restoreFromEchoes puts back the headers and changes that lie on a segment's bad pages. A frame's CRC still has to pass.

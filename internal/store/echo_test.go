@@ -66,3 +66,51 @@ func TestAFlippedBitBeforeTheLastCommitHidesNoneFromARecovery(t *testing.T) {
 		remains.Close()
 	}
 }
+
+// requireLastNames wears out the page of each value in turn, and then flips a bit of its name.
+func requireLastNames(t *testing.T, r *rig, mem vfs.FS, names ...string) {
+	t.Helper()
+	files := readFiles(t, mem, testDir)
+	for _, name := range names {
+		h := r.index.get(object{0, name})
+		path := r.segmentPath(h.at.segment)
+		worn := wornDisk{files.with(t, "", nil), new(atomic.Pointer[wornSpot])}
+		worn.spot.Store(&wornSpot{path, int64(h.at.offset)})
+		flipped := bytes.Clone(files[path])
+		flipped[h.at.offset+h.size+9] ^= 1
+		for damage, disk := range map[string]vfs.FS{"a bad sector": worn, "a flipped bit": files.with(t, path, flipped)} {
+			remains, err := OpenRemains(Options{Dir: testDir, FS: disk, tick: time.Millisecond})
+			must(t, err)
+			if got, err := remains.Get(0, name); got.Tag != h.tag || (err == nil) != (damage == "a flipped bit") {
+				t.Errorf("with %s, %s has the tag %v and the error %v", damage, name, got.Tag, err)
+			}
+			remains.Close()
+		}
+	}
+}
+
+func TestTheLastCommitOfEachSegmentHasAnEcho(t *testing.T) {
+	mem := vfs.NewMem()
+	r := mustOpen(t, Options{FS: mem, tick: time.Hour, leastSegment: 4 * pageSize})
+	var names []string
+	for n := uint64(1); r.index.lockedEnd().segment < 3; n++ {
+		names = append(names, fmt.Sprint(n))
+		must(t, r.sync(r.Put(0, fmt.Sprint(n), version(n, 10))))
+	}
+	must(t, r.Close())
+	requireLastNames(t, r, mem, names...)
+}
+
+func TestAnIdleStoreEchoesItsLastCommit(t *testing.T) {
+	mem := vfs.NewMem()
+	r := mustOpen(t, Options{FS: mem, tick: 10 * time.Millisecond})
+	for n := range uint64(3) {
+		must(t, r.sync(r.Put(0, fmt.Sprint(n), version(n+1, 10))))
+		end := r.index.lockedEnd()
+		eventually(t, "the echo", func() bool { return len(readFiles(t, mem, testDir)[r.segmentPath(end.segment)]) > int(end.offset) })
+		requireLastNames(t, r, mem, fmt.Sprint(n))
+		if r.index.lockedEnd() != end {
+			t.Fatal("the echo has moved the end of the log")
+		}
+	}
+}

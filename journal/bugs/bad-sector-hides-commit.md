@@ -14,6 +14,6 @@ Any other frame has [its echo after the next](bad-tail-sector-crash-loop.md), so
 
 A flipped bit in a header or in names gives no error, and at first still hid the commit, without a word. That is the very damage for which a disk is set aside. A recovery now mends it from the echo, if the echo passes the frame's CRC and the frame's other half agrees with it (`TestAFlippedBitBeforeTheLastCommitHidesNoneFromARecovery`).
 
-**Not covered.** [A frame with no echo](bad-sector-hides-last-commit.md). A commit of one page also loses its values with that page.
+**Not covered.** The last frame of a segment had no echo [until later](bad-sector-hides-last-commit.md). A commit of one page loses its values with that page.
 
 **Test.** `TestABadSectorOnItsHeaderHidesNoCommit` in `internal/server`. The two tests of a hidden commit there now put their bad sector on the names, and assert what they did.
