@@ -58,11 +58,8 @@ func findDoubts(ctx context.Context, c *client.Client) (names []string, advice s
 	found, everySpace := listDoubts(ctx, c)
 	for _, d := range found {
 		command := "theseus list " + rescue.InDoubt + spaceFlag(d.space)
-		if len(d.names) > 0 {
-			listed += fmt.Sprintf("\n'%s' lists:\n", command)
-		}
 		for _, name := range d.names {
-			if listed += fmt.Sprintf("  %q\n", name); d.space != "" {
+			if listed += "  " + copyBackCommand(d.space, name) + "\n"; d.space != "" {
 				name = d.space + ":" + name
 			}
 			names = append(names, name)
@@ -73,7 +70,7 @@ func findDoubts(ctx context.Context, c *client.Client) (names []string, advice s
 		case d.incomplete && len(d.names) == 0:
 			unlisted += fmt.Sprintf("Objects may have been left in doubt. Once every shard serves, run '%s'.\n", command)
 		case d.incomplete:
-			listed += "  ...\n"
+			listed += fmt.Sprintf("  ... and others, which '%s' lists\n", command)
 		}
 	}
 	if len(names) == 0 {
@@ -82,7 +79,9 @@ func findDoubts(ctx context.Context, c *client.Client) (names []string, advice s
 	return names, unlisted + fmt.Sprintf(`
 The surviving disks don't show whether some values are their objects' latest. Those objects are now
 absent, or have another copy's value. Each value in doubt is saved as %sNAME.VERSION.N.
+To give one to its object, run its command:
+
 %s
-Put back those that should exist, and delete the saved values. If one is a lock, its holder may still be at work.
+Then delete the saved values. If one is a lock, its holder may still be at work.
 `, rescue.InDoubt, listed)
 }

@@ -6,10 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 )
 
@@ -96,4 +100,36 @@ func TestARecoveryNamesWhatIsInDoubt(t *testing.T) {
 	if o, err := db.Get(bounded(t), saved); err != nil || string(o.Value) != "held" {
 		t.Errorf("%s has %q (%v)", saved, o.Value, err)
 	}
+	command := regexp.MustCompile(`copy-back .+`).FindString(said)
+	if out, code := theseus(t, "", append(strings.Fields(command), "--addr", all[0].Address)...); code != 0 {
+		t.Fatalf("%q exits with %d: %s", command, code, out)
+	}
+	if o, err := db.Get(bounded(t), "lock"); err != nil || string(o.Value) != "held" {
+		t.Errorf("once it is copied back, the lock has %q (%v)", o.Value, err)
+	}
+}
+
+func TestACopyBackKeepsTheExpiryAndOverwritesNothingUnasked(t *testing.T) {
+	t.Parallel()
+	c := startGameSpace(t)
+	saved := rescue.InDoubt + reconfig.VersionedName("{a}/lock", register.Tag{Time: 7, Seq: 1}) + ".0"
+	game := c.db.Space("game")
+	_, err := game.Put(bounded(t), saved, []byte("ana"), client.TTL(time.Hour))
+	must(t, err)
+	copyBack := func(wantCode int, want string, flags ...string) string {
+		t.Helper()
+		out, code := theseus(t, "", append([]string{"copy-back", saved, "--space", "game", "--addr", c.Servers()[0].Address}, flags...)...)
+		o, err := game.Get(bounded(t), "{a}/lock")
+		if expires := 0 < o.TTL() && o.TTL() < time.Hour+time.Minute; code != wantCode || string(o.Value) != want || expires != (want == "ana") {
+			t.Fatalf("it exits with %d, and the lock has %q for %v (%v): %s", code, o.Value, o.TTL(), err, out)
+		}
+		return out
+	}
+	copyBack(0, "ana")
+	_, err = game.Put(bounded(t), "{a}/lock", []byte("bo"))
+	must(t, err)
+	stale := strings.Fields(regexp.MustCompile(`--if-version [0-9a-f]+`).FindString(copyBack(7, "bo")))
+	_, err = game.Put(bounded(t), "{a}/lock", []byte("cy"))
+	must(t, err)
+	copyBack(0, "ana", strings.Fields(regexp.MustCompile(`--if-version [0-9a-f]+`).FindString(copyBack(7, "cy", stale...)))...)
 }

@@ -39,3 +39,12 @@ func TestARefusedValueThatIsInDoubtStopsNoMerge(t *testing.T) {
 		t.Errorf("its fate is %d, after the steps %v", s.fate(), *s.steps)
 	}
 }
+
+// The whole copy missed the object's creation, and the only disk that has it has lost the shard's record. A deleted object leaves the same bytes.
+func TestAMergeSavesALiveObjectWhoseDiskHasLostItsRecord(t *testing.T) {
+	disk := underCollected{register.Horizon{}, 1, 25}.page()
+	s := merged(reconfig.Record{View: stable(2, 1, 2, 3), Since: 1, Horizon: afterGC}, disk)
+	if s.requireDoubt(t, "a member", "", string(disk.Objects[1].Version.Value.Data)); !slices.Contains(*s.steps, reconfig.LeftInDoubt) {
+		t.Error("the server doesn't say so")
+	}
+}
