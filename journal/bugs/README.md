@@ -7,8 +7,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
-| **open** | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | a limit | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
+| a condition | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | a condition | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
 | fixed | [Damage to a small commit with no echo hides its writes from a recovery](bad-sector-hides-last-commit.md) | a developer |
 | fixed | [The hook for EC2 read only the first page of the Recycle Bin](ec2-hook-reads-one-page-of-bin.md) | a tester |

@@ -2,13 +2,16 @@ package faults
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // A write reaches one disk, is never acknowledged, and is damaged there. All three servers reboot, and no disk goes back.
@@ -19,19 +22,33 @@ func TestADamagedWriteThatNobodyElseHadIsRebuiltAfterAPowerCut(t *testing.T) {
 	}
 }
 
-func TestALoneWriteThatIsDamagedWithItsParityStopsNoRead(t *testing.T) {
-	bug := openbug.Expect(t, "lone-write-damaged-beyond-parity")
-	c, lone := eraseLoneWriteInAPowerCut(t, damage)
-	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
-		got, err := c.readKeyAt(c.Servers()[0])
-		if err == nil && got != "acknowledged" && got != string(lone) {
-			t.Fatalf("read %q", got)
-		} else if err == nil {
-			return
-		} else if time.Since(began) > 30*time.Second {
-			bug.Errorf("the acknowledged value can't be read: %v", err)
-			return
+// Nobody can tell whether that write was acknowledged, so reads wait for an operator.
+func TestALoneWriteThatIsDamagedWithItsParityWaitsForItsPutBack(t *testing.T) {
+	c, _ := eraseLoneWriteInAPowerCut(t, damage)
+	address := c.Servers()[0].Address
+	var command string
+	eventually(t, "status to print a put-back", func() error {
+		for _, s := range c.Servers() {
+			if got, err := c.readKeyAt(s); err == nil || errors.Is(err, client.ErrNotFound) {
+				t.Fatalf("a read gives %.40q (%v), though a later write may have been acknowledged", got, err)
+			}
 		}
+		out, _ := theseus(t, "", "status", "--addr", address)
+		if command = regexp.MustCompile(`put-back k .+`).FindString(out); command == "" {
+			return errors.New(out)
+		}
+		return nil
+	})
+	eventually(t, "the put-back", func() error {
+		if out, code := theseus(t, "", append(strings.Fields(command), "--addr", address)...); code != 0 {
+			return errors.New(out)
+		} else if !strings.Contains(out, "lost+found/k.") {
+			t.Errorf("it names no saved value: %s", out)
+		}
+		return nil
+	})
+	for _, s := range c.Servers() {
+		c.awaitKey(s, "acknowledged")
 	}
 }
 
