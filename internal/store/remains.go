@@ -92,7 +92,7 @@ func (s *Store) scavenge(segments []*segment, shards map[quorum.Shard]bool) erro
 }
 
 // readCommits goes through every sound frame of the log in order, and applies the changes that are wanted.
-// It leaves out a put whose value is bad, which may be torn and would hide the version before it. It calls met for each commit.
+// It leaves out a put whose value is bad and may be torn, which would hide the version before it. It calls met for each commit.
 func (s *Store) readCommits(segments []*segment, wanted func(frame, *change) bool, met func(frame)) error {
 	var last frame     // the latest commit
 	var parts []change // the values of large commits since then, which their last frames may no longer name
@@ -101,11 +101,13 @@ func (s *Store) readCommits(segments []*segment, wanted func(frame, *change) boo
 		if err != nil {
 			return err
 		}
-		for f := range s.framesIn(seg, data) {
+		found := slices.Collect(s.framesIn(seg, data))
+		for i, f := range found {
+			synced := i < len(found)-1
 			if f.progress != 0 {
-				for i := range parts {
-					if !f.follows(last) && wanted(frame{marker: last.marker, progress: last.progress + 1}, &parts[i]) {
-						s.index.apply(&parts[i])
+				for n := range parts {
+					if !f.follows(last) && wanted(frame{marker: last.marker, progress: last.progress + 1}, &parts[n]) {
+						s.index.apply(&parts[n])
 					}
 				}
 				met(f)
@@ -113,7 +115,7 @@ func (s *Store) readCommits(segments []*segment, wanted func(frame, *change) boo
 			}
 			_ = parseChanges(f.changes, func(c *change) { // what comes before a senseless change is still good
 				switch {
-				case f.progress != 0 && !wanted(f, c), c.head.at != place{} && !s.isSound(c.head, seg, data):
+				case f.progress != 0 && !wanted(f, c), c.head.at != place{} && !s.isSound(c.head, seg, data) && !s.keepsDamaged(c.head, seg, synced):
 				case f.progress == 0:
 					parts = append(parts, *c)
 				default:
@@ -172,6 +174,12 @@ func (s *Store) isSound(h head, seg *segment, data []byte) bool {
 	value := make([]byte, h.size)
 	_, err := seg.readAt(value, int64(h.at.offset))
 	return s.health.refused(err) == nil && checksum(value) == h.sum
+}
+
+// keepsDamaged reports whether a set-aside disk keeps the head of a bad value: if its frame was synced, or its parity rebuilds it.
+// A recovery then gets the value, or names the object.
+func (s *Store) keepsDamaged(h head, seg *segment, synced bool) bool {
+	return s.readAround != nil && h.at.segment == seg.number && (synced || s.rebuild(seg, h, make([]byte, h.size)))
 }
 
 // owner is the shard that a change belongs to, or noShard.

@@ -1,10 +1,15 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestRemainsKnowTheirGaps(t *testing.T) {
@@ -63,5 +68,36 @@ func TestRemainsHaveEveryValueOfALargeCommit(t *testing.T) {
 	defer remains.Close()
 	if found := remains.store.index.objects; found != values || remains.HasGaps(0) {
 		t.Errorf("a recovery finds %d objects, and gaps is %v", found, remains.HasGaps(0))
+	}
+}
+
+// Each object is written twice, and its second value is damaged in the tail of the log, with no error.
+func TestRemainsGiveNoOlderVersionForADamagedValue(t *testing.T) {
+	mem := vfs.NewMem()
+	r := mustOpen(t, Options{FS: mem, tick: time.Hour})
+	for n := range uint64(2) {
+		for _, name := range []string{"middle", "last"} {
+			must(t, r.sync(r.Put(0, name, version(n+1, 100))))
+		}
+	}
+	must(t, r.Close())
+	files, path := readFiles(t, mem, testDir), r.segmentPath(1)
+	for _, tc := range []struct {
+		name        string
+		parityToo   bool
+		wantTime    uint64
+		wantDamaged bool
+	}{{"middle", false, 2, false}, {"middle", true, 2, true}, {"last", false, 2, false}, {"last", true, 1, false}} { // that one may be torn
+		log, at := bytes.Clone(files[path]), int(r.index.get(object{0, tc.name}).at.offset)
+		if log[at] ^= 1; tc.parityToo {
+			log[at+bytes.Index(log[at:], []byte(parityMagic))+parityHeaderSize+1] ^= 1
+		}
+		remains, err := OpenRemains(Options{Dir: testDir, FS: files.with(t, path, log)})
+		must(t, err)
+		got, err := remains.Get(0, tc.name)
+		if want := version(tc.wantTime, 100); got.Tag != want.Tag || isBadValue(err) != tc.wantDamaged || !tc.wantDamaged && !reflect.DeepEqual(got, want) {
+			t.Errorf("%+v: it has the tag %v and the error %v", tc, got.Tag, err)
+		}
+		remains.Close()
 	}
 }

@@ -22,6 +22,6 @@ Echoes are found by their pattern, so it needs no frame. The end of the log and 
 **Cost.** One page at the end of each segment, and one write with no sync for each pause. No commit is slower by a sync.
 
 **What is left** is in the conditions: the last commit before a crash, and a disk that is short of room. Only a second page in the same sync could cover those.
-A value on the bad page is still lost. Its object is named, and reads of it fail. A value that reads back wrong with no error is left out, and the version before it is served, as the tester noted.
+A value on the bad page is still lost. Its object is named, and reads of it fail. A value that reads back wrong with no error was [a bug of its own](flipped-value-hides-write-from-recovery.md).
 
 **Tests.** `TestABadSectorHidesNoSmallCommitThatEndsItsSegment`, `TestTheLastCommitOfEachSegmentHasAnEcho` and `TestAnIdleStoreEchoesItsLastCommit`.
