@@ -103,3 +103,24 @@ func (s quietStage) LoadMany(names []string, done func([]register.Version)) {
 }
 
 func (diskStage) ForFill(_ string, v register.Version) register.Version { return v }
+
+// mixedStage is a diskStage on which only "k" is damaged.
+type mixedStage struct{ diskStage }
+
+func (s mixedStage) LoadMany(_ []string, done func([]register.Version)) {
+	done([]register.Version{{Tag: version(9).Tag, Value: register.Value{Damaged: true}}, version(5)})
+}
+
+// A puller that got the rest of its chunk, and no word of the damaged value, would count the source as pulled.
+func TestASourceHandsBackADamagedValueToBeAskedForAgain(t *testing.T) {
+	s := mixedStage{diskStage{&stage{}}}
+	s.Shard = NewShard(1, s, Record{View: stable(1, 1, 2, 3), Since: 1})
+	damaged, sound := register.Entry{Name: "k", Tag: version(9).Tag}, register.Entry{Name: "sound", Tag: version(5).Tag}
+	s.Copy().Restore(damaged)
+	s.Copy().Restore(sound)
+	s.Wake()
+	s.hear(2, &Fetch{Entries: []register.Entry{damaged, sound}})
+	if reply := last[*Values](s.told); reply == nil || len(reply.Objects) != 1 || !slices.Equal(reply.Again, []register.Entry{damaged}) {
+		t.Fatalf("the source has answered %+v", reply)
+	}
+}

@@ -20,3 +20,23 @@ func TestABatchsTagIsNoEarlierThanAnyOfItsWrites(t *testing.T) {
 		t.Errorf("a write that was born at 500 shares the tag %v", tag)
 	}
 }
+
+// The batch's tag would be a second one for the retry's value, which may have been read under its first.
+func TestARetryJoinsNoBatch(t *testing.T) {
+	c := newCast(t, 1, 2, 3)
+	c.copies[2].near = 3
+	c.write(2, "v", first)
+	c.among(2, 3)
+	stored := c.copies[2].Entry("k").Tag
+
+	coordinator := c.copies[3]
+	o := coordinator.activate("k")
+	o.writes.freeAt = time.Hour
+	c.write(3, "h", Attempt{ID: rival.ID, Born: rival.Born, Until: retry.Until + 1})
+	retried := c.write(3, "v", retry)
+	c.among(1, 2, 3)
+	coordinator.launch(&o.writes)
+	if c.among(1, 2, 3); retried.Result == nil || retried.Version.Tag != stored {
+		t.Fatalf("v was stored as %v, and its retry has ended as %+v", stored, retried.Result)
+	}
+}

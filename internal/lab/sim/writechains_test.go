@@ -247,3 +247,25 @@ func TestAnOverloadedRelayRefusesFollowers(t *testing.T) {
 		})
 	}
 }
+
+// The failed put's client will retry it, under a tag that would be above its follower's.
+func TestARelayRefusesTheFollowerOfAFailedPut(t *testing.T) {
+	play(t, func(s scene) {
+		p := s.listener(1)
+		put := func(seq, after uint64) register.Status {
+			a := register.Attempt{ID: tags.NewWriteID(1, seq), Born: p.Time(), Until: p.Time() + 1e6}
+			req := node.Request{Op: node.Write, Name: "n", Value: counterValue(int64(seq)), Attempt: a, Timeout: 5 * time.Second}
+			req.Link = node.Link{ID: a.ID, After: tags.NewWriteID(1, after)}
+			var reply *node.Reply
+			p.run(func() { p.do(req, func(r node.Reply) { reply = &r }) })
+			s.awaitDone(callLimit, "a put", func() bool { return reply != nil })
+			return reply.Status
+		}
+		if put(2, 1) == register.OK {
+			s.failf("the follower of a put that never came succeeds")
+		}
+		if put(3, 2) == register.OK {
+			s.failf("the follower of a failed put succeeds")
+		}
+	})
+}

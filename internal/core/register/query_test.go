@@ -1,0 +1,44 @@
+package register
+
+import (
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+)
+
+// In these scripts servers 4 and 5 take the seats of 2 and 3, while server 1 reads.
+var joint = quorum.View{Current: config(1, 1, 2, 3), Next: config(2, 1, 4, 5)}
+
+// beginRead returns a function that has a server answer the read, and one that says whether the read has ended.
+func (s *stage) beginRead() (answer func(quorum.ServerID), ended func() bool) {
+	done := false
+	s.Read("k", Tag{}, time.Hour, func(Result) { done = true })
+	round := s.sent[0].Round
+	return func(id quorum.ServerID) { s.hear(id, Message{Kind: Answer, Round: round, ConfigRange: always}) }, func() bool { return done }
+}
+
+// The others may have installed the successor, and finished a write that only servers 4 and 5 hold.
+func TestAQueryInAJointViewNeedsBothMajorities(t *testing.T) {
+	answer, ended := newStage(joint).beginRead()
+	if answer(2); ended() {
+		t.Fatal("the read ended on the word of the old configuration")
+	}
+	if answer(4); !ended() {
+		t.Fatal("the read has both majorities, and goes on")
+	}
+}
+
+// Server 4 answers before it is filled, so only servers 2 and 3 may know the latest write.
+func TestAQueryThatOutlivesAHandoverStillNeedsTheOldMajority(t *testing.T) {
+	s := newStage(joint)
+	answer, ended := s.beginRead()
+	answer(4)
+	s.SetView(quorum.View{Current: joint.Next}, always)
+	if answer(4); ended() {
+		t.Fatal("the read ended on an answer from before the fill")
+	}
+	if answer(2); !ended() {
+		t.Fatal("the read has both majorities, and goes on")
+	}
+}
