@@ -343,3 +343,14 @@ func TestEachRecoveryAsksForTheNonceAgain(t *testing.T) {
 		}
 	}
 }
+
+// A write under the floor may have been stored, deleted and collected, on the votes of the members that are lost.
+// A retry that took those for uncast would bring its value back under a second tag.
+func TestAnHeirDoesNotVouchForVotesFromBeforeItsRecovery(t *testing.T) {
+	heir := newLateStage(reconfig.Record{View: stable(5, 2, 3, 4)}, true)
+	heir.takeHandoff(reconfig.Source{Server: 2}, reconfig.Page{AsOf: 5, Horizon: register.Horizon{Floor: 20}})
+	heir.Force([]quorum.ServerID{1}, 1)
+	if write := at(9, "").Tag; heir.Copy().Log.Report(write.WriteID(), write.Time).Complete {
+		t.Fatal("an heir's report passes for complete")
+	}
+}

@@ -294,3 +294,30 @@ func TestALatePutMayHaveTheLargestValue(t *testing.T) {
 		}
 	})
 }
+
+// The snapshot's probe is answered before a transfer, and its reads after that. Its member hears of no proposal meanwhile.
+func TestASnapshotWaitsForTheCommitsOfWhatItHasRead(t *testing.T) {
+	playBank(t, plain, func(s scene, o *place) {
+		sequencer, reader := s.machines[0].proc, s.machines[2].proc
+		s.trade(sequencer, o, transfer)
+		s.runFor(100 * ms)
+		losing := func(kind register.Kind) func(*packet) bool {
+			return func(k *packet) bool {
+				m, ok := k.Body.(*register.Message)
+				return ok && m.Kind == kind && (k.to == reader.id || k.from == reader)
+			}
+		}
+		s.loses = losing(register.Query)
+		c := s.newTrade(o, audit)
+		c.names, c.req = o.accounts, node.SnapshotOf(o.accounts)
+		s.tradeAt(reader, c, callLimit)
+		s.runFor(11 * ms)
+
+		s.loses = func(k *packet) bool { return losing(register.Query)(k) || losing(register.Carrier)(k) }
+		s.trade(sequencer, o, transfer)
+		s.require(!c.succeeded, "the snapshot has ended before the transfer")
+		s.loses = losing(register.Carrier)
+		s.after(time.Second, func() { s.loses = nil })
+		s.awaitDone(callLimit, c, func() bool { return c.succeeded })
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 var sweepSeeds = flag.Uint64("sweep-seeds", 100, "how many seeds TestSweepsRaceUpdates runs")
@@ -154,6 +155,36 @@ func TestSweepsBindTheNextSequencer(t *testing.T) {
 		s.attemptAt(s.listener(2), add, time.Second)
 		s.runFor(time.Second)
 		s.require(add.succeeded && o.versions[add.tag].total == add.amount(), "the add has failed, or found the deleted value")
+		s.checkCounters()
+	})
+}
+
+// Server 2 has proposed to renew an object, with server 3's promise. Server 1 has heard of neither, and finds the object due.
+func TestSweepsGiveWayToALaterBallot(t *testing.T) {
+	play(t, func(s scene) {
+		o := s.mortal(5 * time.Second)
+		s.runFor(4500 * ms)
+		closed := s.promise(o)
+		for _, m := range s.machines[1:] {
+			m.proc.skew = -4 * time.Second
+		}
+		s.loses = func(k *packet) bool {
+			m, ok := k.Body.(*register.Message)
+			if !ok {
+				return false
+			}
+			u, ok := m.Payload.(*update.Message)
+			return ok && (k.to == 1 || k.from.id == 1 || u.Kind == update.Propose)
+		}
+		add := s.newCounterCall(o, addTo)
+		s.attemptAt(s.listener(2), add, callLimit)
+		s.runFor(400 * ms)
+		s.require(s.promise(o) == closed && !s.disks[2].others[update.ProposalRecord(o.name)].Tag.Less(closed), "server 2 is not alone with its proposal")
+		s.awaitDone(3*time.Second, "the sweep", func() bool { return s.disks[3].records[0].Horizon.Expired != 0 })
+		s.runFor(100 * ms)
+		s.require(!s.disks[1].others[o.name].Value.Deleted, "the object is swept beside a proposal that would change it")
+		s.loses = nil
+		s.runFor(10 * time.Second)
 		s.checkCounters()
 	})
 }

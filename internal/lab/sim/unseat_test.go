@@ -129,3 +129,19 @@ func (w *world) deadSeat() string {
 	}
 	return ""
 }
+
+// From outside, the dead server looks like one whose links have yet to heal. Only its neighbours can tell.
+func TestAServerThatDiedBehindACutLosesItsSeatOnItsNeighboursWord(t *testing.T) {
+	playWith(t, withHeartbeats(9, 3), func(s scene) {
+		const cut = 30 * time.Second
+		member := s.member(0)
+		for _, p := range s.running() {
+			p.liedUntil = s.now + time.Hour // gossip lists everyone, so the plan stays out of it
+		}
+		s.cutOffFor(cut, func(m *machine) bool { return m.region == member.region })
+		member.pause(time.Hour)
+		s.runFor(cut)
+		s.require(s.standIns() == 0, "the cut was taken for a death")
+		s.awaitDone(timing.Unseat, "the dead server's replacement", func() bool { return !s.installed().Has(member.id) })
+	})
+}
