@@ -24,6 +24,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 const (
@@ -95,12 +96,17 @@ type State struct {
 func (s *State) At(now time.Duration) time.Duration { return now + s.Offset }
 
 // Leapt reports whether the process has been frozen since its last beat, or its timer has leapt.
-func (s *State) Leapt(now time.Duration) bool { return s.beatAt != 0 && now-s.beatAt > maxGap }
+func (s *State) Leapt(now time.Duration) bool {
+	return s.beatAt != 0 && now-s.beatAt > maxGap && plant.Bug != "a timer that leaps is believed"
+}
 
 // HasGap reports whether it has Leapt, or the wall clock's offset has changed, as by a suspension or a step.
 // The clock may be nearly Tolerance behind already, so even a short suspension counts.
 func (s *State) HasGap(now, wall time.Duration) bool {
-	return s.Leapt(now) || s.beatAt != 0 && (wall-s.beatWall > leastLead || s.beatWall-wall > Tolerance)
+	if plant.Bug == "a short suspension goes unnoticed" && (wall-s.beatWall).Abs() <= Tolerance {
+		return s.Leapt(now)
+	}
+	return s.Leapt(now) || s.beatAt != 0 && (wall-s.beatWall > leastLead || s.beatWall-wall > Tolerance) && plant.Bug != "a timer that stood still is believed"
 }
 
 // New resumes from what the last process saved. wall gives the wall clock's offset.
@@ -108,7 +114,7 @@ func New(wall func() time.Duration, saved Saved, now time.Duration) *Clock {
 	c := &Clock{
 		wall: wall, peers: map[quorum.ServerID]peer{}, epochs: map[quorum.ServerID]quorum.Epoch{},
 		saved: saved, lag: saved.Lag, led: saved.Led, ahead: max(saved.Lead, 0), words: saved.Words,
-		leftOut: saved.LeftOut > 0, stepped: saved.Stepped,
+		leftOut: saved.LeftOut > 0, stepped: saved.Stepped && plant.Bug != "a restart ends the wait after a step",
 	}
 	c.lowerBound = saved.Time - now
 	if c.Offset, c.stopped = c.lowerBound, c.lowerBound; c.lowerBound <= 0 {
@@ -163,7 +169,7 @@ func (c *Clock) CheckGap(now time.Duration) {
 func (c *Clock) unset() {
 	if c.Set {
 		c.kept, c.lowerBound, c.stopped, c.ahead = c.Offset, c.Offset, c.Offset, c.Offset-c.beatWall
-		if c.ahead >= -Tolerance { // a lag is no error of the wall clock, and counts towards the gap
+		if c.ahead >= -Tolerance && plant.Bug != "short suspensions add up" { // a lag is no error of the wall clock, and counts towards the gap
 			c.ahead = max(c.ahead, 0)
 		}
 	}

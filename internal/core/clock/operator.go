@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Why Confirm refuses.
@@ -46,11 +47,11 @@ func (c *Clock) Confirm(reference, now time.Duration, stopped ...quorum.ServerID
 	case c.undisputed():
 	case c.rivals(c.setClocks()) > 0:
 		return ErrDisputed
-	case !leads && offset > wall+Tolerance:
+	case !leads && offset > wall+Tolerance && plant.Bug != "a time that is denied takes an operator's word":
 		return ErrDenied
 	}
 	if leads {
-		if !c.hearsQuorum() {
+		if !c.hearsQuorum() && plant.Bug != "an operator's clock vouches for a lead" {
 			return ErrLeads
 		}
 		if len(c.voters.ableWithout(c.walls(), stopped)) > 0 {
@@ -60,7 +61,7 @@ func (c *Clock) Confirm(reference, now time.Duration, stopped ...quorum.ServerID
 	if !c.Set {
 		c.Offset, c.Set, c.standing = offset, true, sure
 		c.leftOut, c.stepped = false, false // the wall clock is right, so no correction is to come
-		if c.first, c.movedAt = (interval{offset, offset}), now; leads {
+		if c.first, c.movedAt = (interval{offset, offset}), now; leads && plant.Bug != "an operator's word with a lead counts before it is saved" {
 			c.propose()
 			c.countWord()
 		}
@@ -77,7 +78,7 @@ func (c *Clock) timeToConfirm() (offset time.Duration, leads bool) {
 	switch offset = wall - max(c.lag, 0); {
 	case len(peers) > 0:
 		theirs := peers.median()
-		if theirs.from > wall+Tolerance && (c.denies(c.asPeer(), theirs) || c.denied(theirs)) { // an earlier word may have left it behind
+		if theirs.from > wall+Tolerance && (c.denies(c.asPeer(), theirs) || c.denied(theirs)) && plant.Bug != "an operator's word brings back a time that was left behind" { // an earlier word may have left it behind
 			return max(offset, c.stopped, c.latestUsed()), true
 		}
 		return theirs.from, !c.hearsSettled(theirs.from) // a time that is running somewhere is worth more

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // start is rules 1 and 2.
@@ -12,7 +13,7 @@ func (c *Clock) start(now time.Duration) (offset time.Duration, set bool) {
 		return c.lowerBound, false
 	}
 	walls, peers := c.walls(), c.clocksToTake()
-	if len(peers) > 0 && c.mayTake(peers, peers.median()) {
+	if len(peers) > 0 && (c.mayTake(peers, peers.median()) || plant.Bug == "any peer's time is taken") {
 		if c.first = peers.median(); c.first.to-c.first.from > Tolerance {
 			return max(c.lowerBound, c.first.from), false // a slow handshake says too little, and a pong will say more
 		}
@@ -66,8 +67,8 @@ func (c *Clock) mayTake(peers clocks, theirs interval) bool {
 	for id := range peers {
 		p := c.peers[id]
 		// An operator vouches for a wall clock, and not for a lead over it.
-		plausible := accounted || !c.denies(c.asPeer(), theirs) || p.wall.to >= theirs.from-Tolerance || p.standing == vouchedProposal && theirs.from <= claim
-		if p.standing >= vouched && plausible && p.cluster.within(theirs.from, Tolerance) {
+		plausible := accounted || !c.denies(c.asPeer(), theirs) || p.wall.to >= theirs.from-Tolerance || p.standing == vouchedProposal && theirs.from <= claim || plant.Bug == "an operator's word for a lead overrides a denial"
+		if p.standing >= vouched && plausible && (p.cluster.within(theirs.from, Tolerance) || plant.Bug == "an operator's word for one peer counts for another") {
 			return true
 		}
 		borneOut = borneOut || p.wall.to >= theirs.from-Tolerance || p.wall.within(own, Tolerance)
@@ -96,20 +97,24 @@ func (c *Clock) allClaim(offset time.Duration) bool {
 // but only if their wall clocks agree. Otherwise the peer may be right, and the quorum slow.
 func (c *Clock) elect(refused clocks, now time.Duration) (offset time.Duration, ok bool) {
 	for id := range refused {
-		if !c.peers[id].wall.within(c.wall(), Tolerance) {
+		if !c.peers[id].wall.within(c.wall(), Tolerance) && plant.Bug != "a slow quorum outvotes a server that has the time" {
 			return 0, false
 		}
 	}
 	if c.hearsStepped() {
 		return 0, false
 	}
-	if c.doubtsHeirs() {
+	if c.doubtsHeirs() && plant.Bug != "one heir's wall clock is a quorum" {
 		return 0, false
 	}
 	if len(c.peers) == 0 && c.lowerBound > 0 && c.wall() > c.lowerBound+Tolerance && c.restsOnHeirs() {
 		return 0, false // nothing tells an outage from a wall clock that has become fast
 	}
 	passed, agree := c.claimed()
+	if plant.Bug == "the earlier of two claims counts" {
+		passed, _ = c.voters.vote(c.sureClaims(func(peer) bool { return true }))
+		agree = passed != 0
+	}
 	if c.lowerBound < passed+Tolerance { // a later one is a time that was left behind
 		passed = max(passed, c.lowerBound)
 	}
@@ -172,12 +177,13 @@ func (c *Clock) electByAll(now time.Duration) (offset time.Duration, ok bool) {
 	passed, _ := c.voters.vote(c.walls())
 	walls := clocks{}
 	for id, p := range c.everyClock() {
-		if c.voters.seats(id) && now-longWait <= p.heardAt && c.epochs[id] <= c.voters.epochSum() && p.wall.within(passed, Tolerance) {
+		if c.voters.seats(id) && now-longWait <= p.heardAt && c.epochs[id] <= c.voters.epochSum() &&
+			(p.wall.within(passed, Tolerance) || plant.Bug == "a quorum of wall clocks is believed when all are heard" && passed != 0) {
 			walls[id] = p.wall
 		}
 	}
 	passed, agree := c.voteWithLags(walls)
-	return max(passed, c.latestUsed(), c.agreedClaim(walls)), agree && c.voters.allIn(walls) && c.voters.everySpace().allIn(c.walls())
+	return max(passed, c.latestUsed(), c.agreedClaim(walls)), agree && (c.voters.allIn(walls) || plant.Bug == "an outage is left out though a member is missing") && c.voters.everySpace().allIn(c.walls())
 }
 
 // foundsTime reports whether all the members are heard, and none has ever had the time. Then nothing has been

@@ -30,6 +30,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Heartbeat says that its sender is running.
@@ -228,7 +229,7 @@ func (d *Detector) Declines(id quorum.ServerID, now time.Duration) bool {
 // Convicted reports whether a majority of c, self included, finds the member silent.
 func (d *Detector) Convicted(c quorum.Config, self, member quorum.ServerID, now time.Duration) bool {
 	return d.Silence(member, now) >= d.timeout && c.Majority(func(id quorum.ServerID) bool {
-		return id == self || d.Accuses(id, member, now)
+		return id == self || d.Accuses(id, member, now) || plant.Bug == "one member's word convicts another"
 	})
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Census is a question to every running server, before a recovery merges or forces anything.
@@ -39,7 +40,7 @@ func (n *Node) nextCensusRound() {
 
 // giveWayTo is told of another server's question before that is answered.
 func (n *Node) giveWayTo(rival Census) {
-	if rival.Exclusive && n.census.Exclusive {
+	if rival.Exclusive && n.census.Exclusive && plant.Bug != "a recovery goes on beside a later one" {
 		n.EndRecovery()
 	}
 }

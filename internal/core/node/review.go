@@ -130,13 +130,13 @@ func (f *failover) suspects() (sus suspects) {
 		if server.silent {
 			server.silentAt = now
 		}
-		if server.regionHold = f.regionHold(id); server.regionHold == "" {
+		if server.regionHold = f.regionHold(id); server.regionHold == "" || plant.Bug == "a cut-off region is replaced" {
 			sus.outs = append(sus.outs, id)
 		} else {
 			sus.dark = append(sus.dark, id)
 		}
 	}
-	if f.resignAt != 0 && now >= f.resignAt {
+	if f.resignAt != 0 && now >= f.resignAt && plant.Bug != "a drain holds its seats until it is killed" {
 		sus.outs = append(sus.outs, f.id)
 	}
 	sus.few = len(overdue) <= earlySearches || plant.Bug == "the search begins early for any number of suspects"
@@ -152,7 +152,7 @@ func (f *failover) outsOf(s *shard, sus suspects) (outs quorum.Set) {
 	}
 	candidates := sus.outs
 	// A dark region is waited for, except by a home that has a far copy there. Any other region can keep that copy.
-	if len(sus.dark) > 0 && slices.ContainsFunc(sus.dark, s.farMembers().Has) {
+	if len(sus.dark) > 0 && slices.ContainsFunc(sus.dark, s.farMembers().Has) && plant.Bug != "a home waits for its dark far region" {
 		candidates = slices.Concat(sus.outs, sus.dark)
 	}
 	prospect := s.Agreement.Prospect()

@@ -4,6 +4,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/invariant"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // The target of a merge may be the older of the two copies. Before it takes a page in, it gives up those of its own versions
@@ -14,9 +15,9 @@ import (
 func (s *Shard) isOutdatedBy(page *reconfig.Page) bool {
 	own, whole := s.shard.Record(), page.Horizon
 	if s.shard.Orphaned() {
-		return predates(s.shard.AsOf(), own.Horizon, whole)
+		return predates(s.shard.AsOf(), own.Horizon, whole) && plant.Bug != "an old orphan keeps deleted objects"
 	}
-	return whole.Fence != 0 && (own.MissedDeletes || own.Horizon.Floor < whole.Collected)
+	return whole.Fence != 0 && (own.MissedDeletes || own.Horizon.Floor < whole.Collected && plant.Bug != "an heir's low floor goes unnoticed")
 }
 
 // makeWay reports false if some version has to stay for now, because it is in use or must be saved first.

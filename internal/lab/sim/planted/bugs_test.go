@@ -38,8 +38,6 @@ var bugs = []bug{
 	// Leaks and stalls.
 
 	// Spaces.
-	{"a far copy that confirms nothing keeps its seat", "node/farseat.go",
-		"!held && j.Now() >= deadline", "false && j.Now() >= deadline"},
 }
 
 // rareBugs need so many coincidences that seeds within the budget miss them.

@@ -7,10 +7,7 @@ import (
 
 // eraBugs break the rules of journal/eras.md. Each is listed under the simulator's tests that must catch it.
 var eraBugs = map[string][]bug{
-	"TestRecoveryAfterRecovery": {
-		{"a merge compares tags across a recovery", "rescue/gate.go",
-			"case page.Horizon.Recovered != 0:", "case true:\n\t\treturn 0"},
-	},
+	"TestRecoveryAfterRecovery": {},
 	"AnHeirPlaces|ForAnHeir|OnlyOtherServersKnowOf": {
 		{"a census tells nothing of absent keepers", "node/node.go",
 			"n.keepers.noteAbsent(m.Keepers)", ""},
@@ -23,41 +20,16 @@ var eraBugs = map[string][]bug{
 			" && len(c.peer(id).informants) == 0", ""},
 	},
 	"InTheSurvivorsProposal|SafeOnlyWithAKeeperOutside": {},
-	"FarCopyVouches":   {},
-	"BesideAHeldPlace": {},
-	"LaterMembersHear": {},
-	"AMendedCatalogue": {},
-	"ConfirmOneFastClock": {
-		{"one heir's wall clock is a quorum", "clock/start.go",
-			"if c.doubtsHeirs() {", "if false {"},
-	},
+	"FarCopyVouches":      {},
+	"BesideAHeldPlace":    {},
+	"LaterMembersHear":    {},
+	"AMendedCatalogue":    {},
+	"ConfirmOneFastClock": {},
 	"InterruptedRecovery|GivesWayToALaterOne|CensusCounts": {
-		{"a recovery goes on beside a later one", "node/census.go",
-			"if rival.Exclusive && ", "if false && "},
 		{"a census counts any answer", "node/node.go",
 			" && m.Counted == n.census.Round", ""},
 	},
-	"AfterARecovery|NoFlushedPut": {
-		{"forget merges as a recovery does, with no regard for flushes", "rescue/gate.go",
-			"case !s.heedsFlushes(j, page, known, name, tag):", "case false:"},
-		{"the heirs are not made equal", "rescue/merge.go",
-			"done: m.Source == ", "done: m.Purpose == reconfig.ForLevelling || m.Source == "},
-	},
-}
-
-func init() {
-	rareBugs = append(rareBugs,
-		bug{"an heir's low floor goes unnoticed", "rescue/outdated.go",
-			" || own.Horizon.Floor < whole.Collected", ""},
-		bug{"a copy that was given up vouches for deletes", "rescue/merge.go",
-			"known = register.Horizon{}", "_ = known"},
-		bug{"a tag alone passes by the gate", "rescue/unread.go",
-			"r == superseded || r == putAside", "r == superseded"},
-		bug{"a recovery takes a put that an update has overtaken", "rescue/gate.go",
-			"return (flushed || ", "return (false && flushed || "},
-		bug{"any retry passes for a flush", "rescue/gate.go",
-			"(write.Time < flush.Time || neverFinished)", "true"},
-	)
+	"AfterARecovery|NoFlushedPut": {},
 }
 
 func TestEraBugsAreCaught(t *testing.T) {

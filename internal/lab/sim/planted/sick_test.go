@@ -6,8 +6,6 @@ import "testing"
 var sicknessBugs = []bug{
 	{"a sick server believes its own gossip", "node/mover.go",
 		"m.members.sickness.Sick() || ", ""},
-	{"a starved region believes its own gossip", "node/heartbeats.go",
-		" || h.starved(region, 0)", ""},
 }
 
 func TestSicknessBugsAreCaughtByScenes(t *testing.T) {
