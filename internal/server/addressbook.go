@@ -85,7 +85,10 @@ func (s *Server) updateAddressBook() {
 }
 
 func (h host) Search(id quorum.ServerID, done func(live quorum.Set)) {
-	addresses := h.addresses.lookUp(id)
+	var addresses []string
+	if id != h.store.ID() {
+		addresses = h.addresses.lookUp(id)
+	}
 	h.background.Go(func() {
 		live := h.mesh.Search(id, addresses)
 		peers(h).Changed() // the node must have the new member list first

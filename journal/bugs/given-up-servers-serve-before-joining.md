@@ -12,7 +12,7 @@ For some seconds they gave stale reads, and acknowledged puts that could not be 
 - If gossip lists no other live server, the search also tries every address of every seed (`gossip/search.go`).
 - If it lists some after the search, one of those must give its views (`node/diskcheck.go`).
 
-Both steps [were later widened](live-spare-ends-search-of-given-up.md). [A shard whose members all return together](whole-given-up-shard-serves-before-joining.md) makes no search, and that is still open.
+Both steps [were later widened](live-spare-ends-search-of-given-up.md). [A shard whose members all return together](whole-given-up-shard-serves-before-joining.md) made no search, until every restart did.
 
 **Cost.** When every server restarts and a member stays away, a seed that is silent delays its shards for a dial's timeout, about 5 s. The member's own address did so already, unless it refused.
 A tester timed the first put after such a restart, once each: 2.2 s before, 6.3 s with a silent seed, 10.3 s if its name also took 4 s to resolve, and 11.3 s with 301 silent addresses.

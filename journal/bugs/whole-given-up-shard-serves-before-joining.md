@@ -1,15 +1,31 @@
-# A shard whose members were all given up serves before they find the cluster
+# A shard whose members were all given up served before they found the cluster
 
-**Open.** Lost data and wrong answers. Found by a developer, as what is left of [a tester's find](given-up-servers-serve-before-joining.md).
+**Fixed.** Lost data and wrong answers. Found by a developer, as what was left of [a tester's find](given-up-servers-serve-before-joining.md).
 
-**How it shows.** In a scene of the simulator. `recover` has named every member of a shard. They are all started again, and meet each other before they hear another server's views. Until then they serve the old shard.
-What they acknowledge goes to `lost+found/`, unless a later version has replaced it.
+**How it showed.** `recover` has named every member of a shard. They are all started again, and meet each other before they hear another server's views. Until then they served the old shard.
 On real servers, whose `--join` name had one live address among 200 stale ones, one run had 59 stale reads and lost 59 acknowledged puts. With 60 stale addresses it didn't show.
 
-**Cause.** A restarted server looks for the rest of the cluster only if a member of its shards is missing.
+**Cause.** A restarted server looked for the rest of the cluster only if a member of its shards was missing.
 
-**Built, and not shipped.** [A patch of `bb305c39`](../every-restart-searches.patch) has every restarted server make that search. With it, one run of that scene lost nothing.
-It trusts any live server, which [turned out to be wrong](live-spare-ends-search-of-given-up.md). Joined to that fix, every plain restart would wait for each silent seed, and for the views of every server.
-It changes every start, no tester had read it, and only one run of CI was left. **A fix is left to try:** join the two, and test rolling restarts of a large fleet.
+**Fix.** Every restart searches all its seeds, and learns the views of each server of the cluster that is then listed, before it votes (`node/diskcheck.go`).
+A search used to list only live servers. Now that each start waits, none may be live yet after a power cut, so it lists those that are starting or leaving too.
 
-**Test.** `TestAWholeShardThatWasGivenUpLooksForTheCluster`, which is expected to fail.
+| other options | verdict |
+| --- | --- |
+| Trust any one live server | Built first, and [wrong](live-spare-ends-search-of-given-up.md): it may have been away as long |
+| Skip the search if a member is already voting | That member may only have been paused. Not built |
+| Ask only servers whose gossip tells of other recoveries | It would spare the links. But gossip is second-hand and may be a second late, and the links cost nothing that could be measured. Not built |
+
+**Cost.** Sixty idle servers shared four cores, in three emulated regions, with 2,048 shards and all sixty addresses in `--join`. They were restarted one at a time, in turn with `423a2fdf` and with this fix. These are the seconds from the start of the process until it was ready.
+
+| `--join` | `423a2fdf` | with the fix |
+| --- | --- | --- |
+| all answer: medians of three rounds of six | 0.67, 0.63, 0.60 | 0.68, 0.59, 0.74 |
+| the slowest of those 18 | 0.70 | 0.89 |
+| one more address, which accepts and never answers: two restarts | 0.68, 0.65 | 5.65, 5.70 |
+
+By the code, a listed server that can't be reached adds 30 s. Each restart also opens links to every server, which close again when they are idle.
+
+**What is left.** Given-up servers that reach nobody else look like one side of a cut, and [still serve](../../docs/conditions.md#after-a-majority-is-lost).
+
+**Test.** `TestAWholeShardThatWasGivenUpLooksForTheCluster`, in the simulator, with a planted bug.

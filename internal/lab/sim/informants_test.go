@@ -8,7 +8,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // returnAfterRecovery gives up the first few founders, replaces the rest, and starts those again. A search would list
@@ -68,12 +67,9 @@ func TestASpareThatReturnsWithThemEndsNoSearch(t *testing.T) {
 	})
 }
 
-// No member of the old shard is missing, so none of them makes a search.
+// No member of the old shard is missing.
 func TestAWholeShardThatWasGivenUpLooksForTheCluster(t *testing.T) {
-	bug := openbug.Expect(t, "whole-given-up-shard-serves-before-joining")
 	play(t, func(s scene) {
-		if s.returnAfterRecovery(3, false) {
-			bug.Error("they have served their old shard")
-		}
+		s.require(!s.returnAfterRecovery(3, false), "they have served their old shard")
 	})
 }

@@ -3,7 +3,6 @@ package gossip
 import (
 	"sync"
 
-	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
@@ -14,7 +13,8 @@ const maxSearches = 256
 // each has answered, refused or timed out. Unlike seek, it leaves nothing to chance.
 //
 // Those that are listed, live or not, may have found only each other. So the first
-// search tries every address of every seed too. It returns the others that are live in the end.
+// search tries every address of every seed too. It returns the cluster's other servers that are listed in the end.
+// Those that have only just started count too, since after a power cut no server that knows of a recovery is live yet.
 func (g *Gossip) Search(id quorum.ServerID, addresses []string) quorum.Set {
 	s := g.current()
 	var tries sync.WaitGroup
@@ -23,16 +23,16 @@ func (g *Gossip) Search(id quorum.ServerID, addresses []string) quorum.Set {
 	}
 	g.seedsSearched.Do(s.searchSeeds)
 	tries.Wait()
-	return g.othersLive()
+	return g.othersInCluster()
 }
 
-func (g *Gossip) othersLive() (live quorum.Set) {
+func (g *Gossip) othersInCluster() (listed quorum.Set) {
 	for _, m := range g.Members() {
-		if m.ID != g.id() && m.State == placement.Live {
-			live.Add(m.ID)
+		if m.ID != g.id() && m.Cluster != 0 {
+			listed.Add(m.ID)
 		}
 	}
-	return live
+	return listed
 }
 
 func (s *session) searchSeeds() {

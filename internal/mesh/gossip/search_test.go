@@ -15,12 +15,14 @@ import (
 
 func TestASearchTriesEverySeed(t *testing.T) {
 	const seeds = 2 * maxSearches
-	for state, want := range map[placement.State]struct {
-		dials int32
-		live  quorum.Set
-	}{placement.Waiting: {1 + seeds, nil}, placement.Live: {1 + seeds, quorum.Set{2}}} {
+	for peer, want := range map[Member]quorum.Set{
+		{State: placement.Waiting}:             nil,
+		{State: placement.Waiting, Cluster: 1}: {2},
+		{State: placement.Live, Cluster: 1}:    {2},
+	} {
 		var dials atomic.Int32
-		g, peer := alone(t, 1), Member{ID: 2, Address: "127.0.0.1:1", State: state}
+		g := alone(t, 1)
+		peer.ID, peer.Address = 2, "127.0.0.1:1"
 		g.cfg.Dial = func(context.Context, string) (net.Conn, Member, error) {
 			dials.Add(1)
 			return nil, Member{}, net.ErrClosed
@@ -30,8 +32,8 @@ func TestASearchTriesEverySeed(t *testing.T) {
 		}
 		s := g.current()
 		s.others[peer.name()], s.heardAt = peer, g.now()+time.Hour // so that the list stays fresh
-		if live := g.Search(3, []string{"127.0.0.1:2"}); dials.Load() != want.dials || !slices.Equal(live, want.live) {
-			t.Errorf("beside a server in state %v it dialled %d times, and reported %v", state, dials.Load(), live)
+		if listed := g.Search(3, []string{"127.0.0.1:2"}); dials.Load() != 1+seeds || !slices.Equal(listed, want) {
+			t.Errorf("beside %+v it dialled %d times, and reported %v", peer, dials.Load(), listed)
 		}
 	}
 }

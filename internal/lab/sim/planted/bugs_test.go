@@ -29,9 +29,9 @@ var bugs = []bug{
 	{"a restarted server votes without a quorum's word", "node/diskcheck.go",
 		"view.Quorum(checked) &&", "(true || view.Quorum(checked)) &&"},
 	{"a restarted server doesn't wait for a slow peer", "node/diskcheck.go",
-		"c.members.Gone(id) && c.peer(id).searched", "!c.members.Gone(id) || c.peer(id).searched"},
+		"c.members.Gone(id) && c.peer(id).searchIsOver()", "!c.members.Gone(id) || c.peer(id).searchIsOver()"},
 	{"a restarted server gives up a peer that it never looked for", "node/diskcheck.go",
-		"c.members.Gone(id) && c.peer(id).searched", "c.members.Gone(id)"},
+		"c.members.Gone(id) && c.peer(id).searchIsOver()", "c.members.Gone(id)"},
 	{"a restarted server doesn't wait for objections", "node/diskcheck.go",
 		"c.Now()-c.firstAt < timing.DiskCheck", "false"},
 

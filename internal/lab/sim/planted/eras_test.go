@@ -17,7 +17,7 @@ var eraBugs = map[string][]bug{
 	"ShowTheirRecovery":                                                                        {},
 	"HearWhomTheirSearchFinds": {
 		{"a search ends before its views are learnt", "node/diskcheck.go",
-			" && len(c.peer(id).informants) == 0", ""},
+			" && len(p.informants) == 0", ""},
 	},
 	"InTheSurvivorsProposal|SafeOnlyWithAKeeperOutside": {},
 	"FarCopyVouches":      {},
