@@ -108,6 +108,8 @@ func (m *Mesh) respond(theirs greeting) (greeting, error) {
 	case theirs.Step == stepVerdict:
 	case !m.compatible(theirs):
 		ours = ErrWireVersion
+	case m.uninvited(theirs.Hello.Cluster):
+		ours = errRefused
 	default:
 		ours = m.cfg.Handler.Admit(theirs.Hello)
 	}
@@ -118,6 +120,9 @@ func (m *Mesh) respond(theirs greeting) (greeting, error) {
 	}
 	return reply, errors.Join(ours, m.refusedBy(theirs))
 }
+
+// uninvited reports whether this server has no cluster, and was not told to join this one. The refusal has no reason, as the caller has done no wrong.
+func (m *Mesh) uninvited(cluster uint64) bool { return m.cluster.Load() == 0 && !m.MayJoin(cluster) }
 
 // toldTo is no less than any progress that this process remembers having told a peer. The comparison
 // is made here and not at the peer, where a greeting may be overtaken by a frame on another link.

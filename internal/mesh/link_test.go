@@ -106,6 +106,7 @@ func TestSetClusterShakesHandsAgainAndLosesNothing(t *testing.T) {
 	converge(t, a, b)
 	linkUp(t, a, b)
 	a.Send(b.id, LaneTag, numbered(0), nil)
+	b.AllowCluster(5) // as a founder does when it votes
 	a.SetCluster(5)
 	a.Send(b.id, LaneTag, numbered(1), nil)
 	expectSequence(t, b, 2)

@@ -106,8 +106,7 @@ func TestSleepersCatchUpInOneJump(t *testing.T) {
 	l.finish()
 }
 
-// occupy moves a server of another cluster to some ports. It is founded elsewhere,
-// since an empty server at an address in --join would simply be taken in.
+// occupy moves a server of another cluster to some ports.
 func occupy(t *testing.T, ports cluster.Ports) {
 	foreign := start(t, cluster.Options{Shards: 1})
 	before := foreign.Servers()[0]

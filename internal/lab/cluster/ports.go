@@ -60,8 +60,8 @@ func ReservePorts(base int) (ports Ports, release func(), err error) {
 }
 
 // quarantine is how many removed servers' ports the cluster keeps reserved. The
-// servers that remain go on calling their --join seeds, and would take in another
-// run's new server that they found at one. A PortBase is a range of one's own.
+// servers that remain go on calling their --join seeds, and another
+// run's servers there would be disturbed. A PortBase is a range of one's own.
 func (c *Cluster) quarantine() int {
 	if c.opts.PortBase != 0 {
 		return 0

@@ -60,13 +60,14 @@ type Gossip struct {
 	life sync.Mutex // orders restarting, publishing, leaving and shutting down
 	left bool
 
-	mu       sync.Mutex // taken inside memberlist's locks: never call it with mu held
-	self     Member
-	session  *session
-	founders founders
-	lost     map[string]loss // by address
-	trying   map[string]bool // addresses and seeds with an attempt under way
-	soughtAt time.Duration   // when Missing was last asked
+	mu        sync.Mutex // taken inside memberlist's locks: never call it with mu held
+	self      Member
+	session   *session
+	founders  founders
+	admission admission
+	lost      map[string]loss // by address
+	trying    map[string]bool // addresses and seeds with an attempt under way
+	soughtAt  time.Duration   // when Missing was last asked
 }
 
 // New prepares to gossip. Nobody is contacted or heard before Start.
@@ -85,7 +86,7 @@ func New(cfg Config) (*Gossip, error) {
 	}
 	g := &Gossip{
 		cfg: cfg, self: cfg.Self, nudge: wait.NewSignal(),
-		lost: map[string]loss{}, trying: map[string]bool{},
+		lost: map[string]loss{}, trying: map[string]bool{}, admission: admission{allowed: map[uint64]bool{}},
 	}
 	g.address.Store(&address)
 	g.ctx, g.stop = context.WithCancel(context.Background())

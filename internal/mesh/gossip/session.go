@@ -135,11 +135,11 @@ func (s *session) NotifyMsg([]byte) {}
 // GetBroadcasts implements memberlist.Delegate.
 func (s *session) GetBroadcasts(int, int) [][]byte { return nil }
 
-// NotifyAlive implements memberlist.AliveDelegate. A server without a cluster
-// talks to anyone, so news of foreigners can arrive through it.
+// NotifyAlive implements memberlist.AliveDelegate. Servers without a cluster
+// talk to each other, so news of foreigners can arrive through one.
 func (s *session) NotifyAlive(n *memberlist.Node) error {
 	m, err := parseNode(n)
-	if err == nil && Foreign(m.Cluster, s.g.cluster()) {
+	if err == nil && s.g.Shuns(m.Cluster) {
 		return errors.New("member of another cluster")
 	}
 	return err

@@ -94,7 +94,7 @@ func (g *Gossip) hear(e envelope, from net.Addr) *session {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.session
-	if Foreign(e.cluster, g.self.Cluster) {
+	if g.shunsLocked(e.cluster) {
 		return nil
 	}
 	if s.staleLocked() {
@@ -110,8 +110,7 @@ func (g *Gossip) hear(e envelope, from net.Addr) *session {
 }
 
 // DialAddressTimeout implements memberlist.NodeAwareTransport. Only a seed,
-// which has no name, may turn out to be anybody: otherwise a server with no
-// cluster yet could be captured by one that used to own its address.
+// which has no name, may turn out to be anybody. Its cluster is one that this server was told to join.
 func (s *session) DialAddressTimeout(address memberlist.Address, timeout time.Duration) (net.Conn, error) {
 	g := s.g
 	if s.over() {
@@ -129,8 +128,11 @@ func (s *session) DialAddressTimeout(address memberlist.Address, timeout time.Du
 	if err != nil {
 		return nil, err
 	}
+	if address.Name == "" && g.cluster() == 0 {
+		g.Allow(found.Cluster)
+	}
 	expected := address.Name == "" || found.ID == wanted.ID || (found.Cluster != 0 && found.Cluster == g.cluster())
-	if !expected || found.ID == g.id() || s.over() {
+	if !expected || g.Shuns(found.Cluster) || found.ID == g.id() || s.over() {
 		_ = conn.Close()
 		return nil, fmt.Errorf("no use for server %s at %s", found.ID, address.Addr)
 	}
