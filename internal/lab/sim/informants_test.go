@@ -73,3 +73,29 @@ func TestAWholeShardThatWasGivenUpLooksForTheCluster(t *testing.T) {
 		s.require(!s.returnAfterRecovery(3, false), "they have served their old shard")
 	})
 }
+
+// restartBesideADeadMember returns how long a process with a proven disk takes to be ready.
+func (s scene) restartBesideADeadMember() time.Duration {
+	restarted, began := s.machines[0], s.now
+	s.stop(s.machines[1])
+	s.stop(restarted)
+	s.start(restarted)
+	s.stepUntil(restarted.proc.node.Ready)
+	return s.now - began
+}
+
+func TestARestartWaitsForTheSearchOfAMissingMember(t *testing.T) {
+	play(t, func(s scene) {
+		s.slowSearch = 10 * time.Second
+		s.require(s.restartBesideADeadMember() > s.slowSearch, "it has given up a member before the search has ended")
+	})
+}
+
+// A search takes a random time, which is often shorter.
+func TestARestartWaitsForObjectionsHoweverQuickItsSearch(t *testing.T) {
+	play(t, func(s scene) {
+		for range 20 {
+			s.require(s.restartBesideADeadMember() >= diskCheckWait, "it has not waited for a silent member to object")
+		}
+	})
+}

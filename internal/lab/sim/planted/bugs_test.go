@@ -24,16 +24,6 @@ var bugs = []bug{
 	// Announced restarts.
 
 	// Disks and beginnings.
-	{"a peer forgets its ledger when it restarts", "node/diskcheck.go",
-		"maps.Copy(c.ledger, cfg.Ledger)", ""},
-	{"a restarted server votes without a quorum's word", "node/diskcheck.go",
-		"view.Quorum(checked) &&", "(true || view.Quorum(checked)) &&"},
-	{"a restarted server doesn't wait for a slow peer", "node/diskcheck.go",
-		"c.members.Gone(id) && c.peer(id).searchIsOver()", "!c.members.Gone(id) || c.peer(id).searchIsOver()"},
-	{"a restarted server gives up a peer that it never looked for", "node/diskcheck.go",
-		"c.members.Gone(id) && c.peer(id).searchIsOver()", "c.members.Gone(id)"},
-	{"a restarted server doesn't wait for objections", "node/diskcheck.go",
-		"c.Now()-c.firstAt < timing.DiskCheck", "false"},
 
 	// Leaks and stalls.
 

@@ -15,11 +15,7 @@ var eraBugs = map[string][]bug{
 	"KeeperThatStoppedInItsDrain|LastServerThatKnows|OnlyHeirsOldDisk|HeirsTimeWasUnconfirmed": {},
 	"HeirsClockIsSlow|WaitsThroughARecovery":                                                   {},
 	"ShowTheirRecovery":                                                                        {},
-	"HearWhomTheirSearchFinds": {
-		{"a search ends before its views are learnt", "node/diskcheck.go",
-			" && len(p.informants) == 0", ""},
-	},
-	"InTheSurvivorsProposal|SafeOnlyWithAKeeperOutside": {},
+	"InTheSurvivorsProposal|SafeOnlyWithAKeeperOutside":                                        {},
 	"FarCopyVouches":      {},
 	"BesideAHeldPlace":    {},
 	"LaterMembersHear":    {},

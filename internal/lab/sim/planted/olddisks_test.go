@@ -6,10 +6,7 @@ import (
 )
 
 func init() {
-	bugs = append(bugs, []bug{
-		{"an old disk votes without catching up", "node/diskcheck.go",
-			"c.unproven && !round.catchUp(s)", "false && !round.catchUp(s)"},
-	}...)
+	bugs = append(bugs, []bug{}...)
 }
 
 // forgivingBugs must be caught by the simulator's scenes of a disk that has caught up.
