@@ -20,6 +20,20 @@ Latency still counts from when a call was due, and no window is dropped.
 **Not built: a fixed pool of workers with grown stacks, and a queue for late calls.** The collector shrinks idle stacks again, and a queue would hold calls back exactly when the servers are slow, which an open loop must not.
 The ballast went: it spaced collections out, but with pages that had never been touched.
 
+## What it gained, with the same servers
+
+`theseus bench big-move --scale 0.1 --sample 5 --set warmup_s=6 --set events.0.at_s=8 --duration 28s`, in turn, on a quiet machine of 32 cores that had been warmed. Both ran the servers of `423a2fdf`, so **none of this is the product's gain.**
+
+| | old generator | new |
+| --- | --- | --- |
+| worst 5 s from a, ms | 111, 108, 100 | 78, 95, 77 |
+| the worst region's worst 5 s, over calm | 1.52, 1.78, 1.44 | 1.21, 1.45, 1.15 |
+| the latest start of a call, ms | 58, 59, 53 | 22, 13, 12 |
+
+In the second new run the host stole 16% of the worst second. The changes were not timed apart, and no run was on cold memory.
+
+**A wrong guess:** the first room was 2,500 bytes a call. A call leaves about 2,800, and the collector can start at 70% of its limit, so each run still had one collection, in its worst window. The new table showed that at once.
+
 ## A slow disk and a headset's link
 
 `--emulate-disk` wraps the store's file system, so checkpoints and the cleaner share the speed with commits, and the store's own count of sync time includes it.
