@@ -91,6 +91,9 @@ type Request struct {
 	Upload  time.Duration // how long a slow link has held the request up
 	Payer   uint64        // a digest of the token's subject, whose share of the servers' budgets it uses; or zero
 
+	// Connected, beside a Retry, is when the connection that the attempt was made for was opened, by the server's loop.
+	Connected time.Duration
+
 	// These make the request an update (update.go).
 	If      Condition
 	Match   Version       // for IfVersion
@@ -134,6 +137,8 @@ type Result struct {
 	Rewritten int
 	// Unsent is the size of the values that were read and are not returned, as by a withdrawal. Nor is this sent.
 	Unsent int
+	// Reconnect says that the attempt was refused because its connection is too old, so the frontend should end that.
+	Reconnect bool
 
 	Receipt *Receipt // if the Op NeedsTransactions, and the servers have agreed on its outcome
 }

@@ -197,7 +197,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | state | bug | found by |
 | --- | --- | --- |
 | **open** | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
-| **open** | [A first attempt that arrives after a recovery repeats its update](late-first-attempt-repeats-update.md) | a developer |
 | **open** | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
 | fixed | [A shard whose members were all given up serves before they find the cluster](whole-given-up-shard-serves-before-joining.md) | a developer |
 | fixed | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
@@ -264,6 +263,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Failed starts hid an old disk, and deleted objects came back](known-old-disk-crash-loop.md) | the outside review |
 | fixed | [An old disk voted before it had caught up](known-old-disk-votes-first.md) | the outside review |
 | fixed | [A put that timed out undid its own client's acknowledged delete](known-unknown-write-overtakes.md) | the outside review |
+| fixed | [A first attempt that arrives after a recovery repeats its update](late-first-attempt-repeats-update.md) | a developer |
 | fixed | [An interrupted `replicas 3` undoes a later, confirmed `replicas 5`](late-replicas-change.md) | an outside tester |
 | fixed | [An interrupted `space move` undid a later, confirmed one](late-space-move.md) | the tester of operators' tools |
 | fixed | [With a lead, the clock went back past times that a shard had used](lead-clock-goes-back.md) | a tester of the fixes |

@@ -16,7 +16,7 @@ The refusal raises the object's bound on forgotten outcomes. So it holds for eve
 
 An earlier fix covers a survivor that has restarted, and runs from the time that it had saved. It marks a date that it has only guessed, and refuses updates until the time is confirmed (`datesRecovery`).
 
-[A narrower case](late-first-attempt-repeats-update.md) is still open.
+[Two narrower cases](late-first-attempt-repeats-update.md) were left, and are now judged by the attempt's connection.
 
 **What was considered.**
 

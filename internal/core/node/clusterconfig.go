@@ -141,6 +141,7 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 		}
 		s.Shard = reconfig.NewShard(n.id, s, record)
 		s.SetDigestKey(n.shards.config.DigestKey)
+		s.noteRecovery(quorum.View{})
 		if s.Copy() != nil && logs != nil {
 			s.Copy().Log.Restore(logs.Records[s.id], logs.Forgotten)
 		} else if s.Copy() != nil && n.diskCheck.restarted {

@@ -8,10 +8,11 @@ import (
 // A recovery may keep a version, and lose the outcome of the update that made it. So an update that has no outcome
 // on record is refused if it may be from before the recovery. An id that is dated before the recovery shows
 // that (forgottenInRecovery). A later one proves nothing, since the clock may have gone back in between.
+// What reaches a relay after that has heard of the recovery is also judged by its connection (node/connection.go).
 
-// retriedWithin is how far the id of a retry from before a recovery can be after that recovery's date. A client retries
+// RetriedWithin is how far the id of a retry from before a recovery can be after that recovery's date. A client retries
 // for a RetryWindow by its own timer, and a server takes an attempt only once its clock has nearly reached the id.
-const retriedWithin = timing.RetryWindow + timing.MaxEarly + timing.Stall
+const RetriedWithin = timing.RetryWindow + timing.MaxEarly + timing.Stall
 
 // forced is the configuration of the shard's latest recovery, or zero. A set-aside disk may bring a rival's.
 func (m *Member) forced() uint64 { return min(m.reg.Horizon().Recovered, m.reg.View().Current.Number) }
@@ -23,5 +24,5 @@ func (s *sequencer) mayPredateRecovery(u *Update, now uint64) bool {
 		date = max(date, now)
 	}
 	heldUp := u.Config != 0 && u.Config < s.forced() && plant.Bug != "an attempt that has waited is judged by its date alone"
-	return heldUp || u.Retry && s.forced() != 0 && u.ID.Time < date+micros(retriedWithin) && plant.Bug != "a retry is judged by its date alone"
+	return heldUp || u.Retry && s.forced() != 0 && u.ID.Time < date+micros(RetriedWithin) && plant.Bug != "a retry is judged by its date alone"
 }

@@ -127,7 +127,7 @@ func (m *machine) isAQuorum() bool {
 	return slices.ContainsFunc(m.disk.records, func(r reconfig.Record) bool { return r.View.Has(m.id) && len(r.View.Current.Members) == 1 })
 }
 
-// outlastSkew makes an outage longer than the clocks are apart. These clients don't mark their retries, and so would meet the open bug late-first-attempt-repeats-update.
+// outlastSkew makes an outage longer than the clocks are apart. These clients have no connections and don't mark their retries, so only its date shows that an update is from before a recovery.
 func (w *world) outlastSkew() {
 	if w.mix.Walls == noClusterClock && !hasWorseDisasters(w.seed) {
 		w.epoch += 2 * w.mix.Skew
