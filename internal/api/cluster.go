@@ -258,6 +258,8 @@ type ServerStatus struct {
 	Unreachable bool `json:"unreachable,omitempty"`
 	// Undialable says that other servers can't dial it at the address that it advertises, so that it is given no shard.
 	Undialable bool `json:"undialable,omitempty"`
+	// RefusedShards lists up to 32 shards that it has long been unable to take, and that go to other servers if any can take them.
+	RefusedShards []int `json:"refused_shards,omitempty"`
 	// Unreadable says that it has values that its disk can't read, and that no peer has yet replaced.
 	Unreadable bool `json:"unreadable,omitempty"`
 	// HoldsBack says that it has places which a recovery could not prove whole.

@@ -436,6 +436,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A client that never stops adding or committing starves its own watch of a sequenced place](own-adds-starve-whole-batches.md) | a tester |
 | fixed | [In Go, an owner's write could spin until its deadline](owner-write-spins.md) | a tester of the clients |
 | fixed | [A connection with paced events stopped for good](paced-connection-deadlocks.md) | an outside tester |
+| fixed | [After a recovery, a shard that survives a region never got a far copy](passed-over-far-copy-never-joins.md) | an outside tester |
 | fixed | [`backup -` and `restore -` ignored signals while their pipe blocked](pipe-ignores-signals.md) | the outside review |
 | fixed | [The release of a held place crashed a server, in a space with a home](put-back-of-hold-crashes-server.md) | a tester of the fixes |
 | fixed | [A page that carried steps froze a server](read-page-steps-freeze-server.md) | an outside tester |

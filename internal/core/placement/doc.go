@@ -35,7 +35,7 @@
 //     servers whose plans disagree waste a copy at worst.
 //   - A plan has at most one move for each shard, and none for a shard that is in a
 //     handover or has no majority up. A server that is cut off therefore plans nothing.
-//   - Only a live server is given a shard.
+//   - Only a live server is given a shard, and never one that it has long refused (refused.go).
 //   - A move's destination never depends on what only some servers can know, such
 //     as the region of a server that died before they started. Otherwise two
 //     servers could each wait for ever for the other to make the move.

@@ -58,7 +58,7 @@ func (b *bundle) inZone(z *zone, without *holder) int {
 
 // accepts reports whether in could take out's seat, and leave the zones no more crowded.
 func (b *bundle) accepts(in, out *holder) bool {
-	return !b.has(in) && (in.zone == out.zone || b.crowding(in.zone, out) <= b.crowding(out.zone, out))
+	return b.openTo(in) && (in.zone == out.zone || b.crowding(in.zone, out) <= b.crowding(out.zone, out))
 }
 
 // uncrowds reports whether some live server of r would crowd its zone by less than so much, in out's seat.

@@ -129,6 +129,7 @@ func (g *Gossip) Update(change func(*Member)) {
 	g.mu.Lock()
 	before := g.self
 	change(&g.self)
+	g.self.fit()
 	urgent := differ(before, g.self)
 	g.mu.Unlock()
 	if urgent {

@@ -32,8 +32,9 @@ type Member struct {
 	Unreadable bool   // it has damaged values that no peer has yet replaced
 	HoldsBack  bool   // some place, which a recovery could not prove whole
 	Undialable bool   // peers have failed to dial it at its Address
-	Stranded   bool   // see node.Member, as for the next two
+	Stranded   bool   // see node.Member, as for the next three
 	Unreached  placement.Unreached
+	Refused    placement.Refused
 	Replaces   quorum.ServerID
 	Recoveries uint64 // a count of those that it knows of; zero until its drain ends with no copy that one of them left out
 	Nearest    uint32 // a hash of the name of the nearest other region, or zero
@@ -109,7 +110,18 @@ func (m Member) meta() []byte {
 	}
 	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable)|flag(m.HoldsBack)<<1, flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2|flag(m.Undialable)<<3)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Unreached)), m.Nearest)
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Unreached)), m.Nearest)
+	if m.Refused == "" {
+		return b
+	}
+	return append(append(b, byte(len(m.Refused))), m.Refused...)
+}
+
+// fit shortens the one field for which long addresses may leave no room.
+func (m *Member) fit() {
+	if m.Refused != "" {
+		m.Refused = m.Refused.Within(len(m.Refused) + memberlist.MetaMaxSize - len(m.meta()))
+	}
 }
 
 func flag(set bool) byte {
@@ -155,6 +167,9 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	m.Sickness.Lagging, m.Sickness.Hung = flags[2]>>1&1 == 1, flags[2]>>2&1 == 1
 	if b = b[len(b)-rest.Len():]; len(b) >= 12 {
 		m.Unreached, m.Nearest = placement.Unreached(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])
+	}
+	if len(b) > 12 {
+		m.Refused = placement.Refused(b[13:]).Within(int(b[12]))
 	}
 	m.Address = n.Address()
 	return m, nil

@@ -3,17 +3,19 @@ package gossip
 import (
 	"bytes"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/hashicorp/memberlist"
 
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/mesh/netem"
 )
 
 func FuzzNode(f *testing.F) {
-	m := Member{ID: 1, Boot: 2, Cluster: 3, Region: "eu.west", Public: Public{Native: "a0.example.com:7400", HTTP: "h:1", Release: "v1"}, State: placement.Live, Sickness: health.Sickness{Cause: health.Flapping, Cut: true, Lasting: true}, Bytes: 4, Number: 5, Undialable: true, Stranded: true, Unreached: 1<<63 | 5, Replaces: 1 << 63, Recoveries: 300}
+	m := Member{ID: 1, Boot: 2, Cluster: 3, Region: "eu.west", Public: Public{Native: "a0.example.com:7400", HTTP: "h:1", Release: "v1"}, State: placement.Live, Sickness: health.Sickness{Cause: health.Flapping, Cut: true, Lasting: true}, Bytes: 4, Number: 5, Undialable: true, Refused: placement.Refused("").With(300), Stranded: true, Unreached: 1<<63 | 5, Replaces: 1 << 63, Recoveries: 300}
 	f.Add(m.name(), m.meta())
 	f.Fuzz(func(t *testing.T, name string, meta []byte) {
 		node := memberlist.Node{Name: name, Meta: meta, Addr: net.IPv4(10, 0, 0, 1)}
@@ -47,4 +49,20 @@ func FuzzLosses(f *testing.F) {
 			t.Fatal("the list of losses has no bound")
 		}
 	})
+}
+
+func TestRefusedShardsGiveWayToLongAddresses(t *testing.T) {
+	for length, whole := range map[int]bool{20: true, maxPublic: false} {
+		host := strings.Repeat("h", length)
+		m := Member{ID: 1, Public: Public{host, host, strings.Repeat("v", maxRelease), strings.Repeat("z", maxRegion)}}
+		for shard := range quorum.Shard(100) {
+			m.Refused = m.Refused.With(1000 + shard)
+		}
+		m.fit()
+		heard, err := parseNode(&memberlist.Node{Name: m.name(), Meta: m.meta()})
+		shards := heard.Refused.Shards()
+		if err != nil || len(m.meta()) > memberlist.MetaMaxSize || heard.Refused != m.Refused || shards[0] != 1000 || (len(shards) == placement.MaxRefused) != whole {
+			t.Errorf("%d bytes list %v: %v", len(m.meta()), shards, err)
+		}
+	}
 }
