@@ -118,7 +118,7 @@ Nothing has been changed. To go ahead:
 func warnOfDarkHomes(s client.Status) string {
 	var names []string
 	for _, sp := range s.Spaces {
-		if sp.HomeDark && sp.Lost > 0 {
+		if sp.StoppedHome() != "" {
 			names = append(names, sp.Name)
 		}
 	}
@@ -126,7 +126,7 @@ func warnOfDarkHomes(s client.Status) string {
 		return ""
 	}
 	return fmt.Sprintf(`
-That also recovers these spaces, whose home is dark: %s.
+That also recovers these spaces, whose servers at home can't be reached: %s.
 A home that is only cut off is still taking writes, and its spaces would have two histories.
 Unless it has stopped for good, add --spaces with the other spaces that you want to recover.
 `, strings.Join(names, ", "))

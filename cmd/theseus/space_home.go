@@ -86,6 +86,11 @@ func aboutHome(ctx context.Context, c *client.Client, s client.SpaceInfo) string
 	if err != nil { // the change has been made, and the rest is only advice
 		return about
 	}
+	for _, sp := range status.Spaces {
+		if home := sp.StoppedHome(); sp.Name == s.Name && home != "" {
+			about += fmt.Sprintf("Its servers in %s can't be reached, and may still be taking writes. Their shards move only once they are back; see 'theseus status'.\n", home)
+		}
+	}
 	servers := 0
 	for _, server := range status.Servers {
 		if server.Region == s.Home && server.State == api.Live {

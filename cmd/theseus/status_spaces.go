@@ -25,10 +25,11 @@ func crowdedZones(s client.Status) string {
 
 // troubledSpaces names each dark home with its spaces, and each space that is not where it should be.
 func troubledSpaces(s client.Status) (out string) {
-	stopped := map[string][]string{}
+	stopped, warn := map[string][]string{}, false
 	for _, sp := range s.Spaces {
-		if sp.HomeDark && sp.Lost > 0 {
-			stopped[sp.Home] = append(stopped[sp.Home], sp.Name)
+		home := sp.StoppedHome()
+		if warn = warn || home != ""; home != "" && sp.HomeDark {
+			stopped[home] = append(stopped[home], sp.Name)
 		} else {
 			out += spaceTrouble(sp, s.Replicas)
 		}
@@ -36,7 +37,7 @@ func troubledSpaces(s client.Status) (out string) {
 	for _, home := range slices.Sorted(maps.Keys(stopped)) {
 		out += fmt.Sprintf("Region %s is dark, and is the home of these spaces, which are unavailable from here: %s.\n", home, strings.Join(stopped[home], ", "))
 	}
-	if len(stopped) > 0 {
+	if warn {
 		out += "A home that is only cut off is still serving its own region. Don't recover its shards unless its servers have stopped for good.\n"
 	}
 	return out

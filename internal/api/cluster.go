@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -163,9 +164,19 @@ type SpaceStatus struct {
 	Lost       int `json:"lost"`
 	Moving     int `json:"moving"`
 	// The rest is for a space with a home.
-	HomeDark  bool `json:"home_dark"`        // the answering server knows of no server there that is up
-	Away      int  `json:"away"`             // they serve, but have no majority at home, as during a move
-	NoFarCopy int  `json:"without_far_copy"` // they serve, but have no complete copy up outside the home
+	// SilentHome is the region of servers that have some shard's majority and can't be reached, so that they may be serving. During a move it may not be Home.
+	SilentHome string `json:"silent_home,omitempty"`
+	HomeDark   bool   `json:"home_dark"`        // the answering server knows of no server that is up in that region, or else in Home
+	Away       int    `json:"away"`             // they serve, but have no majority at home, as during a move
+	NoFarCopy  int    `json:"without_far_copy"` // they serve, but have no complete copy up outside the home
+}
+
+// StoppedHome is the region with which some of the space's shards have stopped, as seen from here, or is empty. It may be only cut off.
+func (s SpaceStatus) StoppedHome() string {
+	if s.Lost == 0 || !s.HomeDark && s.SilentHome == "" {
+		return ""
+	}
+	return cmp.Or(s.SilentHome, s.Home)
 }
 
 // Folder is what a data folder says of itself.

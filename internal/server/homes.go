@@ -80,7 +80,7 @@ func chooseFar(running []mesh.Member, home string, survive space.Survive) (far s
 func spaceStatuses(spaces []node.SpaceHealth) (rows []api.SpaceStatus) {
 	for _, s := range spaces {
 		if s.Number != 0 {
-			rows = append(rows, api.SpaceStatus{Space: s.Space, FirstShard: s.First, Lost: s.Lost, Moving: s.Moving, HomeDark: s.HomeDark, Away: s.Away, NoFarCopy: s.NoFarCopy})
+			rows = append(rows, api.SpaceStatus{Space: s.Space, FirstShard: s.First, Lost: s.Lost, Moving: s.Moving, HomeDark: s.HomeDark, SilentHome: s.Silent, Away: s.Away, NoFarCopy: s.NoFarCopy})
 		}
 	}
 	return rows
@@ -88,10 +88,10 @@ func spaceStatuses(spaces []node.SpaceHealth) (rows []api.SpaceStatus) {
 
 func (out scrape) ofSpaces(spaces []api.SpaceStatus) {
 	for _, s := range spaces {
-		labels := []string{"space", s.Name, "home", s.Home}
+		labels := []string{"space", s.Name, "home", cmp.Or(s.SilentHome, s.Home)}
 		out.gauge("theseus_space_shards_lost", "A space's shards without a live majority, as this server sees it.", float64(s.Lost), labels...)
 		if s.Home != "" {
-			out.gauge("theseus_space_home_dark", "1 if this server knows of no server that is up in a space's home.", flag(s.HomeDark), labels...)
+			out.gauge("theseus_space_home_dark", "1 if this server reaches no server in a space's home, or none of those that have a shard's majority there.", flag(s.HomeDark || s.SilentHome != ""), labels...)
 			out.gauge("theseus_space_shards_away", "A space's shards that serve, but have no majority at home.", float64(s.Away), labels...)
 			out.gauge("theseus_space_shards_without_far_copy", "A space's shards that serve, but have no complete copy up outside the home.", float64(s.NoFarCopy), labels...)
 		}

@@ -93,6 +93,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A long Redis pipeline hid its caller's close from a queued write](long-pipeline-hides-close.md) | a tester of fixes |
 | fixed | [A value under `lost+found/` kept its place from being restored](lost-found-blocks-restore-of-place.md) | the tester of the operator's tools |
 | fixed | [Objects that were deleted just after `recover` were saved under `lost+found/`](merged-copy-saves-deleted-values.md) | a tester |
+| fixed | [Moving a space hid that its dark home might still be taking writes](move-hides-dark-home.md) | an outside tester |
 | fixed | [A newcomer dropped the last copy of a shard, and its drain exited 0](newcomer-drops-last-copy.md) | an outside tester |
 | fixed | [The `backup` of a release before spaces left them out, and reported success](old-backup-skips-spaces.md) | an outside tester |
 | fixed | [A disk that went back to a joint view could break a promise that it gave after the install](old-disk-forgets-promise-after-install.md) | a soak of the simulator |

@@ -90,3 +90,47 @@ func TestServersRestartOneByOneBesideADarkHome(t *testing.T) {
 		eventually(t, "the server to be whole", func() error { return s.Whole(bounded(t)) })
 	}
 }
+
+// The home is cut off. Then its space is moved, the server that answers is new, and another joins the home's region on this side.
+func TestNoCommandHidesThatAHomeMayBeServing(t *testing.T) {
+	t.Parallel()
+	d := &disaster{testCluster: start(t, cluster.Options{Servers: 6, Shards: 2, RTT: nearRegions})}
+	d.operate(0, "space", "create", homedSpace, "--home", "a", "--survive", "zone", "--shards", "2")
+	d.settle()
+	home, at := d.in("a"), d.in("b")[0]
+	ids := []string{home[0].ID(), home[1].ID()}
+	must(t, cluster.Isolate(bounded(t), home...))
+	requireWarnings := func(after string) {
+		var st client.Status
+		d.awaitStatus(at, "the home's servers to be dead", func(s client.Status) bool {
+			st = s
+			return len(s.Spaces) > 0 && !slices.ContainsFunc(s.Servers, func(row client.ServerStatus) bool { return slices.Contains(ids, row.ID) && row.State != "dead" })
+		})
+		for _, id := range ids {
+			if row, _ := client.FindServer(st, id); row.Region != "a" {
+				t.Errorf("after %s, a server of the home is in region %q", after, row.Region)
+			}
+		}
+		for _, command := range []string{"status", "recover"} {
+			if out, _ := theseus(t, "", command, "--addr", at.Address); !strings.Contains(out, "only cut off") {
+				t.Errorf("after %s, %s gives no warning:\n%s", after, command, out)
+			}
+		}
+		eventually(t, "the metric after "+after, func() error {
+			if d.metric(at, "theseus_space_home_dark", `home="a"`) != 1 || d.metric(at, "theseus_space_shards_lost", `home="a"`) != 2 {
+				return errors.New("the alert would not fire")
+			}
+			return nil
+		})
+	}
+	requireWarnings("the cut")
+	if out, _ := theseus(t, "", "space", "move", homedSpace, "--home", "b", "--addr", at.Address); !strings.Contains(out, "may still be taking writes") {
+		t.Errorf("the move gives no warning:\n%s", out)
+	}
+	requireWarnings("a move")
+	at = d.add("c")
+	requireWarnings("a new server")
+	id := d.add("a").ID()
+	d.awaitStatus(at, "the newcomer", func(s client.Status) bool { row, _ := client.FindServer(s, id); return row.State == "live" })
+	requireWarnings("a new server in the home's region")
+}

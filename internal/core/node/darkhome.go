@@ -45,19 +45,19 @@ func (n *Node) spare(spared func(number int) bool) (shards []quorum.Shard) {
 	return shards
 }
 
-// inDarkHomes lists the servers that are down with their home. A server that has started since doesn't know their regions.
+// inDarkHomes lists the servers that are down with their home. A member of a shard there counts if nothing says where it was.
 func (n *Node) inDarkHomes(h Health) (ids quorum.Set) {
 	for _, id := range h.Lost {
 		s := n.shards.all[id]
 		for _, member := range s.View().Members() {
-			if h.Spaces[s.space.Number].HomeDark && n.members.Gone(member) && (s.atHome(member) || n.members.Region(member) == "") {
+			if h.Spaces[s.space.Number].HomeDark && n.members.Gone(member) && n.members.LastRegion(member) == "" {
 				ids.Add(member)
 			}
 		}
 	}
 	for _, sp := range h.Spaces {
 		for _, s := range h.Servers {
-			if sp.HomeDark && sp.Lost > 0 && s.Region == sp.Home && n.members.Gone(s.ID) {
+			if sp.HomeDark && sp.Lost > 0 && s.LastRegion() == sp.ActingHome() && n.members.Gone(s.ID) {
 				ids.Add(s.ID)
 			}
 		}

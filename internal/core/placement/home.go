@@ -93,7 +93,7 @@ func (b *bundle) abroad(without *holder) int {
 // A region that is unknown is never taken for the home.
 func (b *bundle) lastAbroad(out *holder) bool {
 	s := &b.part.space
-	if out.lastRegion() == s.Home || b.abroad(out) > 0 {
+	if out.LastRegion() == s.Home || b.abroad(out) > 0 {
 		return false
 	}
 	if s.Far == "" { // the home was the only region when it was set, and may be so again

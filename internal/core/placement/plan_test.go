@@ -163,7 +163,7 @@ func unseen(servers []Server) []Server {
 	servers = slices.Clone(servers)
 	for i, s := range servers {
 		if s.State == Absent {
-			servers[i].Region, servers[i].Recorded = "", s.lastRegion()
+			servers[i].Region, servers[i].Recorded = "", s.LastRegion()
 		}
 	}
 	return servers

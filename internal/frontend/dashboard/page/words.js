@@ -37,7 +37,7 @@ export function verdict({ self, status, flows, traffic, suspects = [] }, dev) {
     const remedy = servers.some((s) => s.unreachable) && !silent
       ? "Gossip lists the servers, but calls can't reach them. Check that they run, and that firewalls pass TCP as well as UDP."
       : "Bring those servers back with their disks. Only if the disks are gone for good, see “theseus recover”.";
-    const home = status.spaces?.some((s) => s.home_dark && s.lost > 0) ? " A home that is only cut off is still serving its own region." : "";
+    const home = status.spaces?.some((s) => (s.home_dark || s.silent_home) && s.lost > 0) ? " A home that is only cut off is still serving its own region." : "";
     return ["bad", `${number(lost.length)} of ${count(shards, "shard")} can't be read or written.`,
       `${silent}Too few copies can be reached from here, so requests fail rather than give a wrong answer. ${remedy}${home}${load}`];
   }
