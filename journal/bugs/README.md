@@ -732,6 +732,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A home that was lost just after the upgrade had all its places held back](upgrade-holds-back-places.md) | a tester |
 | fixed | [`upgrade.sh` restarted pods while shards were short of a copy](upgrade-script-ignores-missing-copies.md) | a tester of the operator's tools |
 | fixed | [A long pause of a slow uplink threw a large put away](upload-restarts-after-pause.md) | a review of the journal |
+| fixed | [Across one cut link, visitors could not write a place or read it whole](visitor-needs-direct-link-to-home.md) | an outside tester |
 | fixed | [After a headset changed networks, some watches were silent for half a minute](watches-silent-after-roam.md) | a review of the journal |
 
 ## A fault of the test

@@ -28,6 +28,17 @@ func (o *object) leavesToHome(id quorum.ServerID) bool {
 	return o.place != nil && o.reg.SurvivesRegion() && o.reg.IsFar(id)
 }
 
+// memberAtHome is asked to sequence what a far copy may not, since the relay may reach no other. It is each that answers in turn, or zero.
+func (o *object) memberAtHome(turn int) quorum.ServerID {
+	able := slices.DeleteFunc(slices.Clone(o.reg.View().Newest().Members), func(id quorum.ServerID) bool {
+		return o.leavesToHome(id) || o.host.Peer(id).Suspect
+	})
+	if len(able) == 0 {
+		return 0
+	}
+	return able[turn%len(able)]
+}
+
 // exposedProposal is a chosen proposal that brought new commits, up to a revision. No second region is known to hold it.
 type exposedProposal struct {
 	tag      register.Tag

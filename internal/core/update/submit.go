@@ -30,7 +30,8 @@ type submission struct {
 	deadline time.Duration
 	done     func(Result) // nil once it has ended
 
-	ballot   register.Tag // of the sequencer that it last went to
+	ballot   register.Tag    // of the sequencer that it last went to
+	to       quorum.ServerID // that one, unless it is this member; or one that was asked to become it
 	sent     int
 	timeout  time.Duration
 	sync     time.Duration // the longest that this member's syncs have been seen to take meanwhile
@@ -107,12 +108,16 @@ func (o *object) recallSequencer() {
 // The message says what this copy holds, and was sent after the update began. It is
 // therefore a vote in the sequencer's read, which then often needs no other.
 func (o *object) submit(sub *submission) {
-	if !o.inView(o.self) || o.yields() || o.leavesToHome(o.self) && o.otherSequencer() == 0 {
+	to := o.otherSequencer()
+	if to == 0 && o.leavesToHome(o.self) {
+		to = o.memberAtHome(sub.sent)
+	}
+	if !o.inView(o.self) || o.yields() || o.leavesToHome(o.self) && to == 0 {
 		o.endSubmission(sub, ended(register.Moved)) // the router tries another member
 		return
 	}
-	sub.sent, sub.lastSent = sub.sent+1, o.host.Now()
-	if to := o.otherSequencer(); to == 0 {
+	sub.to, sub.sent, sub.lastSent = to, sub.sent+1, o.host.Now()
+	if to == 0 {
 		o.sequence(request{update: sub.update, origin: o.self, round: sub.round}, sub.deadline, nil)
 	} else {
 		o.send(to, register.Version{Tag: o.following.ballot, Value: sub.update.Value},
@@ -180,7 +185,7 @@ func (o *object) watchSubmission(sub *submission) {
 		return
 	}
 	if sub.timeout == 0 { // the way to the sequencer, its read, and its proposal
-		sub.timeout = o.host.Peer(ownerOf(o.following.ballot)).Timeout + 2*o.quorumTimeout()
+		sub.timeout = o.host.Peer(cmp.Or(sub.to, ownerOf(o.following.ballot))).Timeout + 2*o.quorumTimeout()
 	}
 	o.later(min(sub.lastSent+sub.timeout, sub.deadline)-o.host.Now(), func() {
 		switch now := o.host.Now(); {

@@ -24,7 +24,8 @@ var (
 	statusNames = [...]string{register.OK: "ok", register.Moved: "moved", register.Unavailable: "unavailable", register.Unknown: "unknown", update.OutOfWindow: "out of window", update.Void: "void", register.Expired: "expired"}
 	stateNames  = [...]string{"waiting", "live", "leaving", "restarting", "absent"}
 	opNames     = [...]string{node.Read: "read", node.Await: "await", node.Write: "write", node.Scan: "scan", node.Peek: "peek", node.Update: "update", node.Follow: "follow", node.Index: "index", node.Flush: "flush",
-		node.Snapshot: "snapshot", node.SnapshotPage: "snapshot page", node.Replay: "replay", node.Spread: "spread", node.Proposals: "proposals", node.PlaceIndex: "place index"}
+		node.Snapshot: "snapshot", node.SnapshotPage: "snapshot page", node.Replay: "replay", node.Spread: "spread", node.Proposals: "proposals", node.PlaceIndex: "place index",
+		node.QuorumIndex: "quorum index"}
 )
 
 func (w *world) logf(m *machine, format string, args ...any) {
