@@ -431,6 +431,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A client that kept creating counters never got its place, and in C# its puts hung](new-counters-starve-place.md) | a tester of the fixes |
 | fixed | [An older build started on this one's disks, and then couldn't serve a contended place](old-build-hangs-on-contended-place.md) | a tester of the fixes |
 | fixed | [One shard that is out of reach blocks the drains of healthy servers](one-shard-strands-every-server.md) | a tester of the fixes |
+| fixed | [An only heir that drained could not hand its shard to another region](only-heir-cannot-leave-its-region.md) | a developer |
 | fixed | [A large pipeline from a blocking Redis client hung, and was then half applied](ops-redis-long-pipeline.md) | the outside review |
 | fixed | [A former far copy that had missed a collection could never be the far copy again](outdated-far-copy-blocks-its-seat.md) | a tester of the fixes |
 | fixed | [Snapshots that were too large were read whole before they were refused](oversized-snapshots-exhaust-server.md) | an outside tester |

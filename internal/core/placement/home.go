@@ -102,6 +102,12 @@ func (b *bundle) lastAbroad(out *holder) bool {
 	return s.Survive == space.Region || !out.State.Up() // a drain must end
 }
 
+// confines reports whether the move would take a shard that survives a region from two regions into one. The newcomer would refuse it.
+func (b *bundle) confines(in, out *holder) bool {
+	others := len(b.members) - 1
+	return b.part.space.Survive == space.Region && others > 0 && b.copies(in.region, out) == others && out.LastRegion() != in.Region
+}
+
 // keepsShape reports whether a shard with a home should move from out to in at once, rather than hope for a better server.
 func (f *fleet) keepsShape(in *holder, cost int, why Reason) bool {
 	if why != Rereplicate {

@@ -392,3 +392,15 @@ func TestAFullFarCopyGoesToAnyRegionButTheHome(t *testing.T) {
 		m.requireShape(homed, shape)
 	}
 }
+
+// The newcomer would refuse that move, and the shard would go without the copy that it can have.
+func TestNoPlanTakesAShardThatSurvivesARegionIntoOne(t *testing.T) {
+	m := zonedModel(t, "a b b b", 3, 1)
+	number := m.create("a", "b", 1)
+	m.Spaces[number].Survive = space.Region
+	home, far := m.Servers[m.inRegion("a")[0]].ID, m.Servers[m.inRegion("b")[0]].ID
+	m.Views[1].Current.Members = []quorum.ServerID{home, far}
+	m.change(Leaving, at("a"))
+	m.pass(time.Hour)
+	m.requireShape(number, "abb")
+}

@@ -290,7 +290,13 @@ func loseSuccessor(t *testing.T, homeRefreshed bool) {
 }
 
 // A server at home is told that the far copy is leaving, and that no server outside the home is left.
+// If it is told that a member is restarting too, its plan can't tell that the others are at home, and only the newcomer's own check is left.
 func TestTheFarCopyIsNeverReplacedAtHome(t *testing.T) {
+	offerFarSeatAtHome(t, placement.Live)
+	offerFarSeatAtHome(t, placement.Restarting)
+}
+
+func offerFarSeatAtHome(t *testing.T, firstAtHome placement.State) {
 	playWithFarCopy(t, space.Region, 3, func(s farScene) {
 		home, far := s.members()
 		for _, p := range s.running() {
@@ -298,6 +304,7 @@ func TestTheFarCopyIsNeverReplacedAtHome(t *testing.T) {
 				continue
 			}
 			members := slices.DeleteFunc(s.reachableMembers(nil, p), func(m node.Member) bool { return m.Region != "a" })
+			members[slices.IndexFunc(members, func(m node.Member) bool { return m.ID == home[0].id })].State = firstAtHome
 			p.liedUntil = s.now + 20*time.Second
 			p.tell(append(members, node.Member{ID: far.id, Region: far.region, Cluster: s.clusterConfig.ID, State: placement.Leaving}))
 		}
