@@ -33,13 +33,22 @@ func TestAServerFillsAndEmptiesInSteps(t *testing.T) {
 }
 
 func TestAServerTakesNoShardBackThatFilledIt(t *testing.T) {
+	fillAndDrop(t, 100, api.RefusingNames, func(*Server) {})
+}
+
+func TestAServerBeginsNoShardAgainThatNearlyFilledIt(t *testing.T) {
+	fillAndDrop(t, 95, api.RefusingShards, func(s *Server) { s.noteOrphaned(0) })
+}
+
+// fillAndDrop has one shard take so many percent of the memory for names.
+func fillAndDrop(t *testing.T, percent int64, refuses api.Refusing, beforeDrop func(*Server)) {
 	synced := make(chan uint64, 1)
 	disk, err := store.Open(store.Options{Dir: "/data", FS: vfs.NewMem(), Synced: func(seq uint64) { synced <- seq }})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer disk.Close()
-	s := &Server{store: disk, cfg: Config{NamesBytes: 1 << 20}}
+	s := &Server{store: disk}
 	require := func(when string, want api.Refusing) {
 		if s.capacity = s.assessSelf(); refusing(node.Fullness(s.capacity.Fullness)) != want {
 			t.Errorf("%s it has %+v, and should refuse %q", when, s.capacity, want)
@@ -50,7 +59,9 @@ func TestAServerTakesNoShardBackThatFilledIt(t *testing.T) {
 	}
 	disk.Flush()
 	<-synced
-	require("with the shard", api.RefusingNames)
+	s.cfg.NamesBytes = disk.Space().NameBytes * 100 / percent
+	require("with the shard", refuses)
+	beforeDrop(s)
 	host{s}.DropObjects(0)
 	disk.Flush()
 	<-synced

@@ -708,6 +708,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A member that misses two handovers, and keeps its seat, can't vouch for its votes](sleeper-with-seat-forgets-votes.md) | a tester of the core |
 | fixed | [A sick far copy that is alone in its region is never replaced](slow-far-copy-never-replaced.md) | an outside tester |
 | fixed | [A slow sync could cost a retried put its version](slow-sync-costs-put-its-version.md) | CI |
+| fixed | [A server with too small a disk took shards and gave them back, again and again](small-disk-rebalances-for-ever.md) | an outside tester |
 | fixed | [A small server took a group of shards and shed it, again and again](small-server-sheds-in-circles.md) | a developer |
 | fixed | [A transaction on an object and its lock deadlocked the owner's put](snapshot-deadlocks-owner.md) | an outside tester |
 | fixed | [A snapshot whose values fit the limit is refused](snapshot-within-limit-refused.md) | an outside tester |

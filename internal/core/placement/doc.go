@@ -41,4 +41,5 @@
 //     servers could each wait for ever for the other to make the move.
 //   - While no server changes, the plans come to an end. Each move brings a shard
 //     closer to one of the first four rules, or keeps them and raises the overlap.
+//     Moves change a server's room, so a lack of room only bars them, unless the server is full (room.go).
 package placement

@@ -80,3 +80,27 @@ func TestAFullStandInIsRelieved(t *testing.T) {
 		t.Errorf("the plan is %v", moves)
 	}
 }
+
+// A newcomer has room for part of its share. Its moves end one at a time, in any order, and it judges its room as a server does.
+func TestPlansComeToRestBesideASmallDisk(t *testing.T) {
+	for _, servers := range []int{3, 9, 30} {
+		m := newModel(t, servers, 3, 3, 512)
+		id := m.add("a")
+		small, disk := &m.Servers[m.find(id)], 512/len(m.inRegion("a"))*2/3
+		small.For = time.Hour
+		for moves := Plan(m.Cluster); len(moves) > 0; moves = Plan(m.Cluster) {
+			m.apply(moves[m.rand.IntN(len(moves))])
+			if percent := 100 * m.loads()[id] / disk; percent >= 90 {
+				small.Room = NearlyFull
+			} else if percent <= 80 {
+				small.Room = Roomy
+			}
+			if m.moves > disk {
+				t.Fatalf("of %d servers, the small one has %d shards after %d moves", servers, m.loads()[id], m.moves)
+			}
+		}
+		if m.requireWhole(3); m.loads()[id] < disk*8/10 {
+			t.Errorf("of %d servers, the small one has %d shards, where %d fit", servers, m.loads()[id], disk)
+		}
+	}
+}
