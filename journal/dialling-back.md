@@ -13,6 +13,8 @@ It had been met twice: a name that [had yet to move](bugs/stale-name-advertised-
 **Details.**
 
 - Three peers of other regions are asked, and the server's own region only if none of those answers. One success is enough, and it takes two rounds of failures to say so.
+- At first that was all, and a tester showed the cost: with new connections into one region dropped, its replacements waited for ever, where fifteen drains had ended before. With the excuse below, fifteen end again (one run of each).
+  So a server is excused if a voting neighbour can dial it, and the far peers can't dial that neighbour either. It is then no worse a member. `status` still names it. With no such neighbour, it waits.
 - A server with no copy stays `waiting` until it is proven. That one state already keeps away plans, invitations, new spaces, last copies and clients, in earlier releases too. The core needed no new state.
 - A server that has copies stays live, since its votes are better than none. It says that it is stranded from everyone, which bars further seats, and `status` no longer calls the data safe.
 - The question is a greeting that wants no server. An earlier release refuses it without an error of dialling, which counts as a success. So nothing is checked until the peers are upgraded.

@@ -11,7 +11,8 @@ import (
 func passedOverServers(servers []client.ServerStatus) (out string) {
 	for _, s := range byRegion(servers) {
 		if s.Undialable {
-			out += fmt.Sprintf("Other servers can't dial server %s at %s, so it is given no shard. Check its --advertise, what that name resolves to on its machine, and its firewall.\n", s.ID, s.Address)
+			out += fmt.Sprintf("Other servers can't dial server %s at %s. It is given no shard, unless its whole region is closed to them.\n"+
+				"Check its --advertise, what that name resolves to on its machine, and its firewall.\n", s.ID, s.Address)
 		}
 		if len(s.RefusedShards) > 0 {
 			out += fmt.Sprintf("Server %s keeps refusing %s, as it has an earlier copy to keep, or a disk to check. Other servers take them; if none can, add one to region %s.\n",

@@ -267,7 +267,7 @@ type ServerStatus struct {
 	RegionSlow bool `json:"region_slow,omitempty"`
 	// Unreachable says that it is running, but that the answering server's calls can't get through to it.
 	Unreachable bool `json:"unreachable,omitempty"`
-	// Undialable says that other servers can't dial it at the address that it advertises, so that it is given no shard.
+	// Undialable says that other servers can't dial it at the address that it advertises. It is then given no shard, unless its neighbours are no better.
 	Undialable bool `json:"undialable,omitempty"`
 	// RefusedShards lists up to 32 shards that it has long been unable to take, and that go to other servers if any can take them.
 	RefusedShards []int `json:"refused_shards,omitempty"`

@@ -42,8 +42,8 @@ type greeting struct {
 	Refusal         string          `json:",omitempty"`
 	Seen            rollback.Mark   `json:",omitzero"` // of the receiver's disk
 	Clock           clock.Reading
-	DialBack        bool   `json:",omitempty"` // see dialback.go
-	DialBackError   string `json:",omitempty"`
+	Dial            dialRequest `json:",omitzero"` // see dialback.go
+	DialError       string      `json:",omitempty"`
 
 	askedAt, readAt time.Duration // when the receiver sent the step before this one, and read this
 }

@@ -14,7 +14,7 @@ import (
 // state is what gossip and operators are told. It runs in a turn of the engine.
 func (s *Server) state() placement.State {
 	state, dialling := s.node.State(), s.mesh.Dialling()
-	if state != placement.Live || dialling == mesh.Dialable {
+	if state != placement.Live || dialling == mesh.Dialable || dialling == mesh.RegionClosed {
 		return state
 	}
 	if dialling == mesh.Untried && (s.announced == placement.Live || len(s.mesh.Members()) == 1) { // alone, it may have the last copies to recover

@@ -384,7 +384,7 @@ components:
                   evicted: {type: boolean, description: It is to hold no shard until it is well.}
                   unreachable: {type: boolean, description: "Gossip lists it, but this server's calls can't get through to it."}
                   unreadable: {type: boolean, description: "It has values that it can't read, and that no peer has yet replaced."}
-                  undialable: {type: boolean, description: "Other servers can't dial it at the address that it advertises, so it is given no shard."}
+                  undialable: {type: boolean, description: "Other servers can't dial it at the address that it advertises. It is then given no shard, unless its neighbours are no better."}
                   refused_shards: {type: array, items: {type: integer}, description: "Up to 32 shards that it has long been unable to take."}
                   holds_back: {type: boolean, description: "It has places that a recovery could not prove whole."}
                   refusing: {enum: [shards, new names, growth, puts], description: Absent while it has room.}
