@@ -197,7 +197,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
 | **open** | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
 | fixed | [A shard whose members were all given up serves before they find the cluster](whole-given-up-shard-serves-before-joining.md) | a developer |
 | fixed | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
@@ -239,6 +238,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In C#, a late `await` made an object go backward](csharp-late-await-goes-backward.md) | an outside tester |
 | fixed | [Objects could still go backward on a game's thread in C#](csharp-long-frames.md) | a tester of the clients |
 | fixed | [A C# watch of a place missed a delete, and existing objects, for good](csharp-place-watch-misses-delete.md) | the tester of clients |
+| fixed | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
 | fixed | [In a named space, C# calls that shared a read of a place found it empty](csharp-shared-place-read-is-empty.md) | a tester of fixes |
 | fixed | [A damaged record of an update in a rescued copy brought deleted objects back](damaged-record-undeletes.md) | a developer |
 | fixed | [One damaged value in a rescued copy brought deleted objects back](damaged-value-undeletes.md) | a tester of the fixes |

@@ -8,6 +8,6 @@
 
 **Fix.** A task that has a continuation ends as its answer comes. Only the others end in the context. To post each answer after the last one's continuations would allow just one in a frame.
 
-**Cost.** It reads a private field of `Task`, which we have tried only in Mono. A second, late `await` of a task that already had a continuation [could go ahead of earlier answers](csharp-second-await-goes-backward.md).
+**Cost.** It reads a private field of `Task`, which we have tried only in Mono. A second, late `await` of a task that already had a continuation [could go ahead of earlier answers](csharp-second-await-goes-backward.md), and that bug's fix has replaced this one.
 
 **Test.** `TestNothingGoesBackwardAfterALongFrame`.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // The driver's awaits run on the thread pool. A game's share one thread with its callbacks, and wait there in line.
@@ -25,7 +24,7 @@ func TestACounterNeverFallsOnAGamesThread(t *testing.T) {
 	c := clustertest.Start(t, opts)
 	writer := must(client.Dial(t.Context(), c.Target(), client.WithRegion("b"), client.Unordered()))(t)
 	defer writer.Close()
-	for i, ways := range []string{"place+get", "getplace+get", "watch+get"} {
+	for i, ways := range []string{"place+get", "getplace+get", "watch+get", "watch+continued", "place+get+continued"} {
 		prefix := fmt.Sprintf("{game%d}/", i)
 		must(writer.Put(t.Context(), prefix+"score", []byte("0")))(t)
 		ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
@@ -65,7 +64,7 @@ func TestNothingGoesBackwardAfterALongFrame(t *testing.T) {
 }
 
 func TestALateAwaitOfAContinuedTaskKeepsItsOrder(t *testing.T) {
-	bug := openbug.Expect(t, "csharp-second-await-goes-backward")
+	t.Parallel()
 	csharp := languages[2]
 	csharp.prepare(t)
 	dir := filepath.Dir(csharp.command[1])
@@ -74,6 +73,21 @@ func TestALateAwaitOfAContinuedTaskKeepsItsOrder(t *testing.T) {
 	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer stop()
 	if shown := must(exec.CommandContext(ctx, "mono", dir+"/Continued.exe", c.Servers()[0].Address, "continued").Output())(t); string(shown) != "1 2\n" {
-		bug.Errorf("the game saw %s", shown)
+		t.Errorf("the game saw %s", shown)
+	}
+}
+
+func TestAGameWithTenWaitsInAFrameKeepsUp(t *testing.T) {
+	t.Parallel()
+	csharp := languages[2]
+	csharp.prepare(t)
+	dir := filepath.Dir(csharp.command[1])
+	check(t, run(".", "mcs", "-out:"+dir+"/BusyFrames.exe", "-r:"+dir+"/Theseus.dll", "testdata/BusyFrames.cs"))
+	c := clustertest.Start(t, options(3))
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer stop()
+	out, err := exec.CommandContext(ctx, "mono", dir+"/BusyFrames.exe", c.Servers()[0].Address).CombinedOutput()
+	if t.Logf("%s", out); err != nil {
+		t.Error(err)
 	}
 }

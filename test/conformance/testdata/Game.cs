@@ -66,6 +66,8 @@ class Game : SynchronizationContext
                 game.Drain();
                 if (ways.ContainsKey("getplace")) game.Await("getplace", client.GetPlaceAsync(prefix), place => place[name]);
                 if (ways.ContainsKey("get")) game.Await("get", client.GetAsync(name), entry => entry);
+                if (ways.ContainsKey("continued"))
+                    client.GetAsync(name).ContinueWith(get => game.Saw("continued", get.Result), CancellationToken.None, TaskContinuationOptions.OnlyOnRanToCompletion, TaskScheduler.FromCurrentSynchronizationContext());
                 Thread.Sleep(frame % 15 == 0 ? 100 : 16);
             }
         }

@@ -21,7 +21,7 @@ class LateAwait
         }
     }
 
-    static int Main(string[] args) // the target, and "continued" for the case that is open
+    static int Main(string[] args) // the target, and "continued" if the task has another continuation too
     {
         var frames = new CallbackQueue(); // stands for Unity's context
         Action<Task> playUntil = task => { for (; !task.IsCompleted; Thread.Sleep(16)) frames.Run(); };

@@ -66,6 +66,8 @@ namespace Theseus.Internal
 
         public abstract void Complete(State state, Exception error);
 
+        public virtual void NoteAnswer(Sightings sightings, State state) => sightings.NoteCall(Name, state, Began);
+
         public void Send(Request request)
         {
             if (request.Owner != null) request = request.Owner.Fence(request, Follows);
@@ -109,12 +111,18 @@ namespace Theseus.Internal
         Delivery<T> delivery;
 
         /// <summary>Returns the application's task. It must be called on the caller's thread, before the call goes to the loop.</summary>
-        public Task<T> Begin()
+        public Task<T> Begin(string name, bool isPrefix)
         {
             var context = SynchronizationContext.Current;
-            if (context == null || context.GetType() == typeof(SynchronizationContext)) return Done.Task; // the thread pool keeps no order
-            delivery = new Delivery<T>(Done.Task, context, Cancel.CanBeCanceled);
+            if (!Turns.AreKeptIn(context)) return Done.Task;
+            delivery = new Delivery<T>(Done.Task, name, isPrefix, context, Cancel.CanBeCanceled);
             return delivery.Task;
+        }
+
+        public override void NoteAnswer(Sightings sightings, State state)
+        {
+            var noted = sightings.NoteCall(Name, state, Began, delivery != null);
+            delivery?.TellWhenShown(sightings, noted);
         }
 
         public override void Complete(State state, Exception error)

@@ -294,7 +294,7 @@ namespace Theseus.Internal
 
         void ShowNow(Call call, State state, Exception error)
         {
-            if (Shows(state, error)) Note(call, state);
+            if (Shows(state, error)) call.NoteAnswer(sightings, state);
             call.Complete(state, error);
             call.Asked.Owner?.EndPut();
         }

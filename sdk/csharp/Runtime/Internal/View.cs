@@ -35,6 +35,7 @@ namespace Theseus.Internal
         Dictionary<string, Sighting> swept; // by prefix: it stands for each name there that seen lacks
         int bytes; // of values
         long queuedAt; // when the reader last judged a result on the loop
+        long shownAt; // the latest note of something that the application may have seen by now
 
         public readonly Reader Kind;
         public string Name;
@@ -113,8 +114,12 @@ namespace Theseus.Internal
             lock (sightings) return Judge(Name, ref state) == Verdict.InOrder;
         }
 
-        public void Note(string name, State state, long began)
+        /// <summary>Is for an answer that was noted at that time, and has waited for its turn until now.</summary>
+        public void NoteShown(long noted) => shownAt = Math.Max(shownAt, noted);
+
+        public void Note(string name, State state, long began, bool waits = false)
         {
+            if (!waits) shownAt = sightings.Now();
             if (seen?.ContainsKey(name) != true && !HasRoom()) return;
             var g = Find(name);
             if (g == nothing) g = new Sighting();
@@ -137,6 +142,7 @@ namespace Theseus.Internal
         /// <summary>Notes that nothing exists under another view's prefix but the names that it shows.</summary>
         public void Sweep(View source, ICollection<string> shown)
         {
+            shownAt = sightings.Now();
             if (!HasRoom()) return;
             foreach (var name in Names.Where(n => source.Covers(n) && !shown.Contains(n)).ToList()) Note(name, State.Absent, source.AsOf);
             (swept = swept ?? new Dictionary<string, Sighting>())[source.Name] = new Sighting { Gone = sightings.Now(), Fresh = source.AsOf > Began };
@@ -145,10 +151,12 @@ namespace Theseus.Internal
         /// <summary>
         /// Checks an event, on the loop as it is queued, and again in its callback. Answers that were noted in between may be
         /// queued behind the callback, on the same thread. So the callback may take one's state only if none of them is older.
+        /// If they all are still queued, nothing has overtaken the event, however long it has waited.
         /// </summary>
         public Verdict JudgeEvent(string name, ref State state, bool queued)
         {
             if (queued) queuedAt = sightings.Now();
+            else if (shownAt < queuedAt && Kind != Reader.Place) return Verdict.InOrder;
             var verdict = Judge(name, ref state);
             var other = state;
             if (queued && verdict == Verdict.Doubtful && Earlier?.Judge(name, ref other) == Verdict.Unrelated)
