@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -24,12 +23,14 @@ func (s *Server) drain() error {
 		s.node.Drain()
 		s.announce(s.node.State())
 	})
-	notice := cmp.Or(s.cfg.Notice, timing.Notice)
-	clientsTold, timeout := false, min(timing.Start, notice/3)
+	notice := s.cfg.notice()
+	timeout := min(timing.Start, notice/3)
+	var lingered <-chan struct{} // nil until the clients are told
 	stranded, expectsKill := false, false
 	for reported := began; ; {
 		var shards, handedOn, disks int
 		var bytes int64
+		mayDepart := wait.Closed(lingered)
 		if !s.event(func() {
 			if !expectsKill && wait.Closed(s.asked.killed) {
 				expectsKill = true
@@ -39,7 +40,7 @@ func (s *Server) drain() error {
 			if shards, handedOn = s.node.Outstanding(); shards > 0 {
 				return
 			}
-			if disks = s.setAsideHoldsUpDrain(); disks == 0 {
+			if disks = s.setAsideHoldsUpDrain(); disks == 0 && mayDepart {
 				s.node.Depart()
 			}
 		}) {
@@ -47,11 +48,10 @@ func (s *Server) drain() error {
 		}
 		waited := time.Since(began)
 		s.store.KeepGarbage(waited < notice) // a drain that outlasts its notice may go on for days
-		if !clientsTold && (shards == 0 || waited > timeout || waited > timing.AwaitNeighbours && s.regionHasRoom()) {
-			clientsTold = true
-			close(s.leaving)
+		if lingered == nil && (shards == 0 || waited > timeout || waited > timing.AwaitNeighbours && s.regionHasRoom()) {
+			lingered = s.leave(began)
 		}
-		if shards+disks == 0 {
+		if shards+disks == 0 && mayDepart {
 			break
 		}
 		if shards > 0 && handedOn == shards && !stranded {
@@ -59,7 +59,7 @@ func (s *Server) drain() error {
 				"It stays to vote until their majority returns or 'theseus recover' has run", "shards", shards)
 		}
 		stranded = handedOn == shards
-		if time.Since(reported) > drainEvery {
+		if shards+disks > 0 && time.Since(reported) > drainEvery {
 			reported = time.Now()
 			s.log.Info("draining; this waits for other servers to take the shards, and SIGINT after a first signal stops it", "shards", shards, "bytes", bytes, "set_aside_disks", disks)
 		}

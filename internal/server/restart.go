@@ -31,8 +31,12 @@ func (s *Server) restart() error {
 		s.node.Restart()
 		s.announce(s.node.State())
 	})
-	close(s.leaving)
+	lingered := s.leave(began)
 	s.sleep(timing.Rumour)
+	select {
+	case <-lingered:
+	case <-s.asked.drain.Done(): // which needs the time
+	}
 	s.depart()
 	if s.life.Err() != nil {
 		return context.Cause(s.life)

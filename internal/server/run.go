@@ -1,13 +1,11 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
-	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh"
 	"github.com/theseus-mem/theseus/internal/store"
 )
@@ -70,7 +68,7 @@ func Run(ctx context.Context, cfg Config, drain <-chan struct{}) error {
 	defer asked.askDrain()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go asked.awaitSignal(ctx, drain, cmp.Or(cfg.Notice, timing.Notice))
+	go asked.awaitSignal(ctx, drain, cfg.notice())
 	for {
 		err := runOnce(ctx, cfg, asked)
 		if untrusted(err) {

@@ -665,6 +665,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A place's watch ignored its rate for an object that came and went](place-rate-ignored-for-deletes.md) | an outside tester |
 | fixed | [A client's reads of places ended its watches for good](place-reads-end-watches.md) | the tester of clients |
 | fixed | [A place within the limits was refused as too large](place-within-limit-refused-as-too-large.md) | an outside tester |
+| fixed | [A leaver closes its ports before a load balancer can notice](ports-close-before-balancer-notices.md) | an outside tester |
 | fixed | [A power cut made a tentative tag final](power-cut-makes-tentative-tag-final.md) | the simulator |
 | fixed | [`put-back` didn't say why it had changed nothing](put-back-says-not-found.md) | a tester of rescue |
 | fixed | [A Go put with no deadline could wait 20 s for a place](put-waits-for-place.md) | a tester |

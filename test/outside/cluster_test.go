@@ -212,6 +212,7 @@ func (s *server) start() {
 	defer log.Close()
 	cmd.Env, cmd.Stderr = []string{"GOMAXPROCS=2", "GORACE=halt_on_error=1"}, log
 	cmd.Env = append(cmd.Env, "THESEUS_EAGER_TOMBSTONE_GC=true") // a run is too short for tombstones to age
+	cmd.Env = append(cmd.Env, "THESEUS_LINGER=0s")               // the checks of /readyz are no balancer's
 	if cmd.Env = append(cmd.Env, s.env...); *shippedGC {
 		cmd.Env = append(cmd.Env, lazyGC)
 	}

@@ -39,7 +39,7 @@ func (d *Frontend) require(right auth.Right, next http.Handler) http.Handler {
 		if err == nil {
 			defer pass.Close()
 			time.Sleep(pass.Pace())
-			err = admit(w, r, pass)
+			err = d.admit(w, r, pass)
 		} else if token != "" { // checking it was costly, so the next try waits its turn for a handshake
 			w.Header().Set("Connection", "close")
 		}
@@ -64,9 +64,9 @@ func (d *Frontend) turnAway(w http.ResponseWriter, r *http.Request, err error) {
 }
 
 // admit lifts the bounds on unauthenticated connections from the one that carried r.
-func admit(w http.ResponseWriter, r *http.Request, pass *auth.Pass) error {
+func (d *Frontend) admit(w http.ResponseWriter, r *http.Request, pass *auth.Pass) error {
 	keepAlive, err := connOf(r).admit(pass)
-	if keepAlive {
+	if keepAlive && !d.sendsAway.Load() {
 		w.Header().Del("Connection") // which ServeHTTP has set to close
 	} else {
 		w.Header().Set("Connection", "close")

@@ -41,6 +41,7 @@ type Options struct {
 	Flags    []string // more flags for every server
 	Env      []string // more environment for every server
 	Cores    int      // GOMAXPROCS for every server; zero leaves it alone
+	Balanced bool     // a load balancer checks the servers, so they linger as they leave
 	CPUs     string   // pins every server to these CPUs, as taskset -c does
 
 	Secure      bool   // turn on TLS and tokens, with credentials made in Dir
