@@ -674,6 +674,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`recover` doesn't name the objects that it leaves in doubt in a named space](recover-hides-doubts-in-spaces.md) | an outside tester |
 | fixed | [After a recovery, an object with a damaged value could not be overwritten for 20 s](recovered-damage-refuses-puts.md) | a tester of the fixes |
 | fixed | [No proposal retired while a recovery's time was ahead](recovery-ahead-keeps-proposals.md) | the simulator's [seeds with disasters](../disasters.md) |
+| fixed | [Redis callers stay at a server that is cut off](redis-callers-stay-at-cut-off-server.md) | an outside tester |
 | fixed | [`SET IFEQ` with two values of 1 MiB ended its connection](redis-ifeq-of-large-values.md) | a tester |
 | fixed | [In a space, a Redis pattern that the token could use was denied](redis-pattern-denied-in-space.md) | an outside tester |
 | fixed | [An update that every member had turned away could end as unknown](refused-update-ends-unknown.md) | a tester of the core |

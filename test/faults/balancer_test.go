@@ -1,10 +1,13 @@
 package faults
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -90,4 +93,41 @@ func TestALeaverServesUntilItsBalancerHasNoticed(t *testing.T) {
 			b.stop()
 		})
 	}
+}
+
+// A balancer places only new connections, and a library keeps one for as long as PING is answered.
+func TestAServerThatIsCutOffEndsItsConnections(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Shards: 8}).Servers()[0]
+	const get = "GET /v1/objects/x HTTP/1.1\r\nHost: localhost\r\n\r\n"
+	send := func(address, request string) net.Conn {
+		conn, err := net.Dial("tcp", address)
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		conn.SetDeadline(time.Now().Add(time.Minute)) // less than an idle HTTP connection is kept
+		io.WriteString(conn, request)
+		return conn
+	}
+	awaitEnd := func(what string, conn net.Conn, answer string) {
+		if got, err := io.ReadAll(conn); err != nil || !strings.Contains(string(got), answer) {
+			t.Fatalf("%s: %q, and then %v", what, got, err)
+		}
+	}
+	idleRedis, idleHTTP := send(s.RESP, "PING\r\n"), send(s.HTTP, get)
+	must(t, cluster.Isolate(t.Context(), s))
+	awaitEnd("an idle Redis connection", idleRedis, "PONG")
+	awaitEnd("an idle HTTP connection", idleHTTP, "HTTP/1.1")
+
+	newRedis, newHTTP := send(s.RESP, "PING\r\nGET x\r\n"), send(s.HTTP, get)
+	awaitEnd("a new Redis connection", newRedis, "-UNAVAILABLE")
+	awaitEnd("a new HTTP connection", newHTTP, "503")
+
+	must(t, cluster.Heal(t.Context(), s))
+	eventually(t, "connections to be kept again", func() error {
+		res, err := http.ReadResponse(bufio.NewReader(send(s.HTTP, get)), nil)
+		if err == nil && (res.Body.Close() != nil || res.Close) {
+			err = errors.New("this one was not")
+		}
+		return err
+	})
 }

@@ -31,16 +31,17 @@ type Frontend struct {
 	cursors   cursors
 	slowCalls frontend.SlowCalls
 	stopping  atomic.Bool
+	sendsAway atomic.Bool
 	running   sync.WaitGroup
 
 	mu        sync.Mutex
 	listeners []net.Listener
-	conns     map[net.Conn]struct{}
+	conns     map[net.Conn]*session
 }
 
 // New returns a frontend.
 func New(backend api.Backend, hub *watch.Hub, gate *auth.Gate, log *slog.Logger) *Frontend {
-	return &Frontend{backend: backend, hub: hub, gate: gate, log: log, conns: make(map[net.Conn]struct{})}
+	return &Frontend{backend: backend, hub: hub, gate: gate, log: log, conns: make(map[net.Conn]*session)}
 }
 
 // Serve accepts clients until the listener is closed, as it is by Shutdown.
@@ -79,14 +80,28 @@ func (d *Frontend) start(conn net.Conn) {
 		conn.Close()
 		return
 	}
-	d.conns[conn] = struct{}{}
+	s := d.newSession(conn)
+	d.conns[conn] = s
 	d.running.Go(func() {
-		d.newSession(conn).run()
+		s.run()
 		conn.Close()
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		delete(d.conns, conn)
 	})
+}
+
+// SendAway, when turned on, ends every connection once its commands are answered. While it
+// is on, a new connection lasts until one of its commands has failed, so that its caller learns why.
+func (d *Frontend) SendAway(on bool) {
+	if was := d.sendsAway.Swap(on); was || !on {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, s := range d.conns {
+		s.lapse(nil)
+	}
 }
 
 // Shutdown answers the commands that have been read and closes every

@@ -165,6 +165,9 @@ func (s *session) answer(c *call) {
 	for ; c != nil; c = s.pipeline.pop() {
 		close(c.oldest)
 		<-c.done
+		if _, failed := c.reply.(error); failed && s.frontend.sendsAway.Load() {
+			s.lapse(nil)
+		}
 		s.writing.Lock()
 		if s.reply(c.reply); !s.pipeline.nextIsDone() {
 			s.flush()
