@@ -74,9 +74,7 @@ func (d *setAsideDisk) open() (err error) {
 	d.names, d.openedAt = map[quorum.Shard][]string{}, time.Now()
 	d.split.Store(d.remains.IsSplit())
 	d.remains.Entries(func(shard quorum.Shard, e register.Entry) { d.names[shard] = append(d.names[shard], e.Name) })
-	smallest, largest := d.remains.ShardSizes()
-	d.smallest.Store(smallest)
-	d.largest.Store(largest)
+	d.largest.Store(d.remains.LargestShard())
 	return nil
 }
 

@@ -13,7 +13,7 @@ import (
 // A set-aside disk may take the room that the server's new copies need. It is then split into a file for each shard.
 //
 // Invariant: a shard's file goes only when the cluster has vouched for it, and a complete copy has taken its place.
-// If not even one shard fits beside the files, the server waits for an operator to add room. No error passes for an empty disk.
+// If some shard doesn't fit beside the files, the server waits for an operator to add room. No error passes for an empty disk.
 
 var _ node.SharedDisk = host{}
 
@@ -27,13 +27,13 @@ func (h host) CopiesThatFit() int {
 	return int(fit)
 }
 
-// fullnessBesideSetAside has the flags that the set-aside disks add to f. A server in which none of a disk's shards would fit is
-// full from the start. It would otherwise fill up with a part of one, again and again, or take a seat and have that shard refuse growth.
+// fullnessBesideSetAside has the flags that the set-aside disks add to f. A server in which one of a disk's shards would not fit is full
+// from the start, and so takes no seat. It would otherwise fill up with a part of that one, and have all of its shards refuse growth.
 func (s *Server) fullnessBesideSetAside(space store.Space, f node.Fullness) (more node.Fullness) {
 	for _, d := range s.setAside {
 		switch room := roomToGrow(space); {
 		case d.deleted.Load():
-		case d.smallest.Load() > max(0, room)+space.Used:
+		case d.largest.Load() > max(0, room)+space.Used:
 			more |= node.DiskShared | node.DiskNearlyFull | node.DiskFull
 		case d.largest.Load() > room || f.Has(node.DiskNearlyFull):
 			more |= node.DiskShared | node.DiskNearlyFull
@@ -92,10 +92,14 @@ func (d *setAsideDisk) shrink(replaced []quorum.Shard) (done bool, err error) {
 	if err := d.open(); err != nil {
 		return false, err
 	}
+	shards := len(d.names)
 	for _, shard := range replaced {
 		if err == nil && d.remains.IsSplit() && d.names[shard] != nil {
 			err = d.drop(shard)
 		}
+	}
+	if err == nil && len(d.names) < shards {
+		d.largest.Store(d.remains.LargestShard())
 	}
 	if err == nil && len(d.names) == 0 && !d.remains.MayHideCommits() {
 		return true, errNothingToKeep

@@ -61,3 +61,13 @@ func TestNoErrorCostsASetAsideDiskAShard(t *testing.T) {
 		}
 	}
 }
+
+func TestADroppedShardNeedsNoRoom(t *testing.T) {
+	d, _ := setAsideThreeShards(t, true)
+	if _, err := d.shrink([]quorum.Shard{0, 1}); err != nil || d.largest.Load() == 0 {
+		t.Fatalf("its last shard has %d bytes: %v", d.largest.Load(), err)
+	}
+	if _, err := d.shrink([]quorum.Shard{2}); !errors.Is(err, errNothingToKeep) || d.largest.Load() != 0 {
+		t.Errorf("with no shard, the largest has %d bytes: %v", d.largest.Load(), err)
+	}
+}

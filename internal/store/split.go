@@ -44,13 +44,12 @@ func (r *Remains) IsSplit() bool { return r.split != nil }
 // Dropped reports whether the disk is split, and has nothing of the shard.
 func (r *Remains) Dropped(shard quorum.Shard) bool { return r.IsSplit() && r.split[shard] == nil }
 
-// ShardSizes is about the least and the most room that a new copy of one of the disk's shards takes.
-func (r *Remains) ShardSizes() (smallest, largest int64) {
+// LargestShard is about the most room that a new copy of one of the disk's shards takes.
+func (r *Remains) LargestShard() (bytes int64) {
 	for shard := range r.store.index.shards {
-		bytes := r.store.ShardSpace(shard).Used
-		smallest, largest = min(cmp.Or(smallest, bytes), bytes), max(largest, bytes)
+		bytes = max(bytes, r.store.ShardSpace(shard).Used)
 	}
-	return smallest, largest
+	return bytes
 }
 
 // Split takes one step towards a file for each shard, and reports whether none is left but those that bad sectors hold up. A step

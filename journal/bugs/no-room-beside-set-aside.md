@@ -11,10 +11,13 @@ The other two servers are killed at that moment. `recover` then lacked 1,868 to 
 Gossip carries one more flag of fullness, so any server's `status` says so, and `TheseusSetAsideDiskAwaitsRoom` fires after ten minutes. Servers that don't know the flag show it as nearly full.
 
 **Deleting it was not enough.** The server then warmed up until it was full, at about 100 MiB, dropped that, and began again, every five or six seconds. The flag came and went with each round, so the alert would never have fired.
-After half a minute it took a seat as a stand-in, filled up, and the shard refused new objects from then on. So a server in which not even the disk's smallest shard would fit now says that it is full from the start.
+After half a minute it took a seat as a stand-in, filled up, and the shard refused new objects from then on. So such a server now says that it is full from the start, and takes no seat.
+
+**That first went by the disk's smallest shard,** so that those which fit would get their copies. We knew that a mix of sizes was left, and took it for rare. A tester showed that it is the usual case, since the default space nearly always has a tiny shard.
+With one large shard and four small ones the server took all five seats and filled up, and both spaces refused new names from 8 s on, in three runs of three. It now goes by the largest shard that the disk still has.
 
 **Cost.** With no spare server, those shards have two copies until somebody adds room. The sizes are those of the set-aside disk, so a server may wait though the shard has shrunk since.
-By reading, if some shards fit and the rest don't, the server can still take a seat in one of the rest, which then refuses growth. The flag stays up in that case too.
+The small shards wait with the large one. To refuse seats shard by shard would mend that, but the plan knows only how full a server is, and no shard's size.
 
 | option | verdict |
 | --- | --- |

@@ -36,16 +36,24 @@ func TestASetAsideDiskStopsNoWrites(t *testing.T) {
 	}
 }
 
-// The disk has no room for its only shard twice, until an operator enlarges it.
+// The disk has no room for its large shard twice, until an operator enlarges it. Another space's small ones would fit.
 func TestASetAsideDiskWaitsForRoomForAShardThatDoesNotFit(t *testing.T) {
 	if !*full {
 		t.Skip("needs -full")
 	}
-	s, damaged, former := setAsideAHalfFullDisk(t, 1)
+	s := fillHalfOfEachDisk(t, 1)
+	must(s.admin.CreateSpace(bounded(t), client.SpaceInfo{Name: "small", Shards: 2}))(t)
+	small := s.admin.Space("small")
+	for i := range 20 {
+		must(small.Put(bounded(t), fmt.Sprint("old", i), []byte("x")))(t)
+	}
+	damaged, former := damageTheLastDisk(t, s)
+	check(t, damaged.Start(bounded(t)))
 	least := watchStoredBytes(t, damaged.DataDir)
 	awaitTheWaitForRoom(t, s)
 	for i := range 40 { // for longer than it takes to fill the disk with a part of the shard
 		must(s.admin.Put(bounded(t), fmt.Sprint("new", i), []byte("x")))(t)
+		must(small.Put(bounded(t), fmt.Sprint("new", i), []byte("x")))(t)
 		if time.Sleep(time.Second); !slices.ContainsFunc(must(s.Status(bounded(t)))(t).Servers, awaitsRoom) {
 			t.Fatal("the status has ceased to say that the server waits")
 		}
@@ -216,6 +224,12 @@ func setAsideAHalfFullDisk(t *testing.T, shards int) (s site, damaged *cluster.S
 
 // damageAHalfFullDisk leaves that server stopped.
 func damageAHalfFullDisk(t *testing.T, shards int) (s site, damaged *cluster.Server, former string) {
+	s = fillHalfOfEachDisk(t, shards)
+	damaged, former = damageTheLastDisk(t, s)
+	return s, damaged, former
+}
+
+func fillHalfOfEachDisk(t *testing.T, shards int) (s site) {
 	const diskMB = 400
 	opts := cluster.Options{Shards: shards, Cores: 2, Secure: true, RTT: "a-b=4,b-c=4,a-c=8", Env: []string{"THESEUS_EAGER_TOMBSTONE_GC=false"}}
 	s = startEach(t, opts, "abc", func(int, *cluster.Spec) string {
@@ -227,8 +241,11 @@ func damageAHalfFullDisk(t *testing.T, shards int) (s site, damaged *cluster.Ser
 		puts.Go(func() error { _, err := s.admin.Put(bounded(t), halfDiskName(i), halfDiskValue); return err })
 	}
 	check(t, puts.Wait())
-	time.Sleep(3 * time.Second)
+	return s
+}
 
+func damageTheLastDisk(t *testing.T, s site) (damaged *cluster.Server, former string) {
+	time.Sleep(3 * time.Second)
 	damaged = s.cluster.Servers()[2]
 	former = damaged.ID()
 	damaged.Kill()
@@ -242,7 +259,7 @@ func damageAHalfFullDisk(t *testing.T, shards int) (s site, damaged *cluster.Ser
 			break
 		}
 	}
-	return s, damaged, former
+	return damaged, former
 }
 
 func requireRefill(t *testing.T, s site, damaged *cluster.Server, former string, within time.Duration) {
